@@ -1,0 +1,60 @@
+// Package probe holds all the SQL that the proxy runs on a client's backend,
+// beside BEGIN, COMMIT, ROLLBACK, SHOW, LISTEN, UNLISTEN and DISCARD SEQUENCES.
+// It runs as the client's role and under its search path, so it needs no
+// privilege and qualifies every name.
+package probe
+
+// MarkerPrefix is the prefix of every WAL message that Holdfast writes. A
+// marker's content is its token, a space and the xid. A barrier has none.
+const MarkerPrefix = "holdfast"
+
+// GuardClass is the first key of the advisory lock that a backend holds while
+// it commits. The second key is its PID. Signals are sent only under this lock.
+const GuardClass = "1752132708"
+
+const guard = `select pg_catalog.pg_advisory_xact_lock(` + GuardClass + `, pg_catalog.pg_backend_pid()),
+ pg_catalog.set_config('synchronous_commit', 'on', true), `
+
+// ForcedMarker leaves evidence of the transaction in the WAL. $1 is the token, as text.
+const ForcedMarker = guard + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix +
+	`', pg_catalog.concat($1, ' ', pg_catalog.pg_current_xact_id()))`
+
+// Marker is ForcedMarker for a transaction that has written; otherwise it does nothing.
+const Marker = ForcedMarker + ` where pg_catalog.pg_current_xact_id_if_assigned() is not null`
+
+// Barrier commits only once the quorum has everything written before it.
+const Barrier = guard + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', '')`
+
+// Set changes the setting named by the text $1. $2 is its value as bytea in the
+// database's encoding, or NULL to reset it. The boolean $3 makes the change local.
+const Set = `select pg_catalog.set_config($1, pg_catalog.convert_from($2, pg_catalog.getdatabaseencoding()), $3)`
+
+// Get reads the setting named by the text $1, in the form that Set takes.
+const Get = `select pg_catalog.convert_to(pg_catalog.current_setting($1, true), pg_catalog.getdatabaseencoding())`
+
+// Position reads how far a standby has replayed and received.
+const Position = `select pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn()`
+
+// Currval reads the session's value of the sequence whose regclass is $1.
+const Currval = `select pg_catalog.currval($1)`
+
+// Lastval reads the session's latest sequence value.
+const Lastval = `select pg_catalog.lastval()`
+
+// SequenceSetting carries a session's sequence values to a statement that asks
+// for them on another backend. It reads ",OID=VALUE,OID=VALUE,", and OID 0 is lastval.
+const SequenceSetting = "holdfast.sequences"
+
+// Holdings tells whether the backend has temporary objects, session advisory
+// locks and held cursors. It runs only after a statement that may change those.
+const Holdings = `select
+ exists (select from pg_catalog.pg_depend where refclassid operator(pg_catalog.=) 2615::pg_catalog.oid
+  and refobjid operator(pg_catalog.=) pg_catalog.pg_my_temp_schema()),
+ exists (select from pg_catalog.pg_locks where locktype operator(pg_catalog.=) 'advisory'
+  and pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()),
+ exists (select from pg_catalog.pg_cursors where is_holdable)`
+
+// Backend runs once on a new backend. It reads the default isolation level and
+// a time, in microseconds since 2000 as binary timestamptz gives it, that is
+// later than the backend's start and earlier than that of any successor with its PID.
+const Backend = `select pg_catalog.current_setting('default_transaction_isolation'), pg_catalog.clock_timestamp()`

@@ -1,0 +1,47 @@
+package wire
+
+// Severities of an Error.
+const (
+	SeverityWarning = "WARNING"
+	SeverityError   = "ERROR"
+	SeverityFatal   = "FATAL"
+)
+
+// Error is an ErrorResponse, or a NoticeResponse if its severity is WARNING.
+type Error struct {
+	Severity, Code, Message, Detail, Hint string
+}
+
+func (e *Error) Error() string { return e.Severity + " " + e.Code + ": " + e.Message }
+
+// Append appends e as a message.
+func (e *Error) Append(dst []byte) []byte {
+	start, kind := len(dst), byte(ErrorResponse)
+	if e.Severity == SeverityWarning {
+		kind = NoticeResponse
+	}
+	dst = Begin(dst, kind)
+	for i, value := range [...]string{e.Severity, e.Severity, e.Code, e.Message, e.Detail, e.Hint} {
+		if value != "" {
+			dst = AppendString(append(dst, "SVCMDH"[i]), value)
+		}
+	}
+	return End(append(dst, 0), start)
+}
+
+// Field returns one field of a whole ErrorResponse or NoticeResponse, or nil.
+func Field(msg []byte, code byte) []byte {
+	r := Body(msg)
+	for c := r.Byte(); c != 0; c = r.Byte() {
+		if value := r.String(); c == code {
+			return value
+		}
+	}
+	return nil
+}
+
+// ParseError decodes a whole ErrorResponse or NoticeResponse.
+func ParseError(msg []byte) *Error {
+	field := func(code byte) string { return string(Field(msg, code)) }
+	return &Error{Severity: field('V'), Code: field('C'), Message: field('M'), Detail: field('D'), Hint: field('H')}
+}
