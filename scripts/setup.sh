@@ -1,0 +1,87 @@
+# Set-up shared by the scripts in this folder. Each function installs only what
+# is missing, and says so first.
+# shellcheck shell=bash
+
+export HOLDFAST_PG18=${HOLDFAST_PG18:-/opt/holdfast/pg18}
+
+say() { printf '==> %s\n' "$*" >&2; }
+
+die() {
+	printf 'error: %s\n' "$*" >&2
+	exit 1
+}
+
+have() { command -v "$1" >/dev/null; }
+
+as_root() {
+	if [ "$(id -u)" = 0 ]; then
+		"$@"
+	else
+		have sudo || die "this step needs root, and there is no sudo: $*"
+		sudo "$@"
+	fi
+}
+
+need_debian() {
+	have dpkg-query || die "this is not a Debian system; install these yourself and run the go command at the end of $0: $*"
+	local package missing=()
+	for package; do
+		[ "$(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null)" = installed ] || missing+=("$package")
+	done
+	[ ${#missing[@]} -gt 0 ] || return 0
+	say "installing Debian packages: ${missing[*]}"
+	as_root apt-get update -qq
+	as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends \
+		-o DPkg::Lock::Timeout=300 "${missing[@]}" >/dev/null
+}
+
+# The SQL parser is C, so the build needs a C compiler as well as Go.
+need_compilers() {
+	have go || die "Go 1.21 or newer must be on PATH (it fetches the version in go.mod itself); see go.dev/doc/install"
+	have "$(go env CC)" || need_debian gcc libc6-dev
+}
+
+need_postgres15() { need_debian postgresql-15 postgresql-client-15; }
+
+need_postgres18() {
+	[ ! -x "$HOLDFAST_PG18/bin/postgres" ] || return 0
+	have micromamba || die "PostgreSQL 18 comes from conda-forge, and micromamba is not on PATH.
+Install micromamba, or set HOLDFAST_PG18 to the folder that holds bin/postgres of any PostgreSQL 18
+with its contrib modules, such as /usr/lib/postgresql/18."
+	say "installing PostgreSQL 18 from conda-forge into $HOLDFAST_PG18"
+	local parent
+	parent=$(dirname "$HOLDFAST_PG18")
+	if ! { mkdir -p "$parent" 2>/dev/null && [ -w "$parent" ]; }; then
+		as_root install -d -o "$(id -u)" "$HOLDFAST_PG18"
+	fi
+	micromamba create -y -q -p "$HOLDFAST_PG18" -c conda-forge 'postgresql=18'
+}
+
+need_drivers() {
+	need_debian libpostgresql-jdbc-java default-jdk-headless \
+		python3-psycopg2 python3-psycopg python3-asyncpg python3-sqlalchemy python3-django
+	{ have node && have npm; } || need_debian nodejs npm
+	local project=test/drivers/testdata/node
+	if [ -f $project/package-lock.json ] && [ ! -d $project/node_modules ]; then
+		say "installing node-postgres from npm into $project"
+		npm ci --silent --prefix $project
+	fi
+}
+
+need_browser() { have chromium || need_debian chromium; }
+
+need_patroni() { need_debian patroni python3-etcd etcd-server; }
+
+# need_linter leaves the linter's path in $linter.
+need_linter() {
+	local version=v2.15.0
+	linter=$PWD/.tools/$version/golangci-lint
+	[ ! -x "$linter" ] || return 0
+	say "building golangci-lint $version into .tools"
+	GOBIN=$(dirname "$linter") go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$version"
+}
+
+build() {
+	say "building bin/holdfast (the first build takes a few minutes)"
+	go build -o bin/holdfast ./cmd/holdfast
+}
