@@ -1,0 +1,103 @@
+// Package engine is the contract between the agent and a database server.
+package engine
+
+import (
+	"context"
+	"log/slog"
+
+	"holdfast/internal/cluster"
+)
+
+// Names that every engine creates at Init.
+const (
+	Database  = "app"            // the database that applications use
+	Superuser = "postgres"       // the operator's role
+	AgentRole = "holdfast_agent" // a superuser for the agent and for replication
+)
+
+// Options is what an engine needs to run one server.
+type Options struct {
+	Name    string // the node; a standby acknowledges commits under this name
+	Dir     string // the agent's own directory, for logs and generated files
+	DataDir string
+	Listen  string // host:port that the server listens on
+
+	AgentPassword     string // of AgentRole; the same on every node
+	SuperuserPassword string // of Superuser, set at Init; empty leaves it without one
+
+	MaxConnections int               // that the proxies may open; the engine adds a reserve
+	Settings       map[string]string // the user's server settings
+	BinDir         string            // PostgreSQL's programs
+	RunAs          string            // the system user for PostgreSQL when the agent is root
+	HBA            []string          // lines that go before the generated pg_hba.conf rules
+	Adopt          bool              // take over a data directory that Holdfast did not create
+
+	Log *slog.Logger
+	// Exited is called, from any goroutine, when the server ends other than by
+	// the engine's own doing. It does not block. The agent then calls Stop.
+	Exited func()
+}
+
+// Engine runs one database server. The agent calls one method at a time, and
+// cancels the context when it has changed its mind. Only Status and Barrier
+// may be called while another call runs.
+//
+// The server must outlive the agent, and must never become a primary, or
+// follow one, unless it is told to.
+type Engine interface {
+	// Inspect looks at the data directory and takes charge of a server that an
+	// earlier agent left running. If it reports no Instance, every process of
+	// an earlier server is gone.
+	Inspect(ctx context.Context) (cluster.Found, error)
+
+	// Init creates a new database in epoch 1 and leaves it stopped.
+	Init(ctx context.Context) error
+
+	// Start starts the server as a standby that follows nobody, whatever it was
+	// before, and returns once it answers queries.
+	Start(ctx context.Context) error
+
+	// Instance is Found.Instance for the server that runs now.
+	Instance() string
+
+	// Stop ends the server as a crash would, so that no commit that waits for
+	// standbys becomes visible. It returns once all its processes are gone, and
+	// succeeds if there are none.
+	Stop(ctx context.Context) error
+
+	// Settle detaches a standby, so that it acknowledges nothing more, ends
+	// whatever holds replay back, and returns once all of its log is replayed.
+	Settle(ctx context.Context) (cluster.Settled, error)
+
+	// Promote makes a settled standby the primary of epoch. The quorum is in
+	// force before the first commit. It writes a first record in that epoch, so
+	// that Status.Flushed lies beyond the fork, and does not wait for standbys.
+	Promote(ctx context.Context, epoch uint64, quorum cluster.Quorum) (cluster.History, error)
+
+	// SetQuorum changes a primary's quorum. Commits that are acknowledged after
+	// it returns have met the new one.
+	SetQuorum(ctx context.Context, quorum cluster.Quorum) error
+
+	// Barrier commits a record on the primary and waits for the quorum.
+	// Cancelling it abandons the wait without signalling the backend.
+	Barrier(ctx context.Context) error
+
+	// Follow makes a settled standby, whose log is a prefix of the upstream's
+	// history, stream from it and acknowledge. It need not wait for the
+	// connection, and the server reconnects by itself.
+	Follow(ctx context.Context, upstream cluster.Upstream) error
+
+	// Rebuild replaces whatever is in the data directory (nothing, a diverged
+	// log, or one too old to catch up) by a prefix of the upstream's history.
+	// The server may be running when it is called, and runs as a standby when it
+	// returns. It acknowledges nothing meanwhile. The agent settles it next.
+	Rebuild(ctx context.Context, upstream cluster.Upstream) error
+
+	// Status is polled about twenty times a second while the server runs. A
+	// primary whose Status gives no answer for the failure timeout is replaced;
+	// an error that wraps a *pgconn.PgError counts as an answer.
+	Status(ctx context.Context) (cluster.Status, error)
+
+	// Close releases the engine's connections and leaves the server running.
+	Close()
+}

@@ -1,0 +1,101 @@
+// Package cluster holds the rules of epochs, quorums, leases, promotion and
+// rejoining. It has no sockets, files or clocks: a driver feeds a Node with
+// events and the time, and carries out the Output that it returns.
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// LSN is a place in the write-ahead log. It means nothing without an epoch.
+type LSN uint64
+
+// String formats the position as PostgreSQL does.
+func (l LSN) String() string { return fmt.Sprintf("%X/%X", uint64(l)>>32, uint32(l)) }
+
+// ParseLSN is the inverse of LSN.String.
+func ParseLSN(text string) (LSN, error) {
+	var high, low uint32
+	if _, err := fmt.Sscanf(text, "%X/%X", &high, &low); err != nil {
+		return 0, fmt.Errorf("log position %q: %w", text, err)
+	}
+	return LSN(high)<<32 | LSN(low), nil
+}
+
+// Position is the end of a log: the epoch in which its last record was
+// written, and where that record ends.
+type Position struct {
+	Epoch uint64
+	LSN   LSN
+}
+
+// Compare orders logs by how much of the surviving history they can hold.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.LSN, other.LSN))
+}
+
+func (p Position) String() string { return fmt.Sprintf("%d:%s", p.Epoch, p.LSN) }
+
+// Fork is the place where an epoch's records begin.
+type Fork struct {
+	Epoch uint64
+	Start LSN
+}
+
+// History lists the epochs that a log passes through, oldest first. The first
+// starts at zero. Epoch numbers rise, and may skip.
+type History []Fork
+
+// Contains reports whether a log that ends at p is a prefix of this history,
+// so that its owner can follow without being rewound.
+func (h History) Contains(p Position) bool {
+	for i, fork := range h {
+		if fork.Epoch == p.Epoch {
+			return i == len(h)-1 || p.LSN <= h[i+1].Start
+		}
+	}
+	return false
+}
+
+// Quorum says when a commit is safe: once Need of the Standbys have flushed
+// it. Need is zero only in a cluster of one.
+type Quorum struct {
+	Standbys []string
+	Need     int
+}
+
+// Upstream is a primary as its standbys need to know it.
+type Upstream struct {
+	Name    string
+	SQLAddr string
+	Epoch   uint64
+	History History // ends with Epoch
+}
+
+// Settled describes a standby that is detached and has replayed all it holds.
+type Settled struct {
+	Position Position
+	// System identifies the database: it is chosen at creation and shared by
+	// every copy.
+	System string
+}
+
+// Found is what lies in a data directory, and what runs on it.
+type Found struct {
+	HasData bool // false also after an Init or a Rebuild that did not finish
+	// Instance identifies the running server and differs after any restart.
+	// It is empty if none runs.
+	Instance string
+	Primary  bool // the running server is not a standby
+}
+
+// Status is a running server's progress.
+type Status struct {
+	// Flushed is the end of the durable log. On a standby it is only valid
+	// while Streaming, and its epoch is the one being received.
+	Flushed   Position
+	Replayed  LSN  // standby only
+	Streaming bool // a standby is connected to its upstream
+	Oldest    LSN  // primary only: a standby whose log ends before this cannot catch up
+}
