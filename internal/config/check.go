@@ -1,0 +1,123 @@
+package config
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"holdfast/internal/control"
+)
+
+// A node's name is also a PostgreSQL application_name, which has 63 bytes at most.
+var nodeName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,62}$`)
+
+// checker collects the problems of a File.
+type checker struct{ problems []problem }
+
+func (c *checker) require(ok bool, key, format string, args ...any) {
+	if !ok {
+		c.problems = append(c.problems, problem{key, fmt.Sprintf(format, args...)})
+	}
+}
+
+func (c *checker) oneOf(key, value string, allowed ...string) {
+	c.require(slices.Contains(allowed, value), key, "%q is not one of %s", value, strings.Join(allowed, ", "))
+}
+
+// listenAddr checks a host:port whose host may be empty, for every interface.
+func (c *checker) listenAddr(key, addr string) (host string, ok bool) {
+	host, port, err := net.SplitHostPort(addr)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	c.require(err == nil, key, `%q is not an address such as "10.0.0.1:5432"`, addr)
+	return host, err == nil
+}
+
+// dialAddr checks a host:port that others connect to.
+func (c *checker) dialAddr(key, addr string) {
+	if host, ok := c.listenAddr(key, addr); ok {
+		c.require(host != "" && !net.ParseIP(host).IsUnspecified(), key, "%q names no host that others could connect to", addr)
+	}
+}
+
+// check finds what is wrong whichever process reads the file.
+func (f *File) check() []problem {
+	var c checker
+	c.require(f.Version == Version, "version", "must be %d", Version)
+	c.require(len(f.Secret) >= control.MinSecretLength, "secret",
+		"needs at least %d characters; 'openssl rand -hex 32' makes a good one", control.MinSecretLength)
+	c.require(f.Backends > 0, "backends", "must be at least 1")
+	for _, k := range f.keys() {
+		c.require(k.value.Kind() != reflect.Int || k.name == "backends" || k.value.Int() >= 0, k.name, "must not be negative")
+	}
+	for _, from := range slices.Sorted(maps.Keys(f.Routes)) {
+		c.dialAddr("routes."+from, from)
+		c.dialAddr("routes."+from, f.Routes[from])
+	}
+	c.oneOf("log.level", f.Log.Level, "debug", "info", "warn", "error")
+	c.oneOf("log.format", f.Log.Format, "text", "json")
+	c.require(len(f.AgentAddrs()) > 0, "node", "the file names no server; add a [[node]] for each, or set proxy.agents")
+	c.proxy(&f.Proxy)
+	c.agent(f)
+	c.nodes(f.Nodes)
+	return c.problems
+}
+
+func (c *checker) proxy(p *Proxy) {
+	c.listenAddr("proxy.listen", p.Listen)
+	if p.HTTP != "" {
+		c.listenAddr("proxy.http", p.HTTP)
+	}
+	for _, addr := range p.Agents {
+		c.dialAddr("proxy.agents", addr)
+	}
+	c.oneOf("proxy.consistency", p.Consistency, "global", "session")
+	c.require(p.TLS.Cert == "" || p.TLS.Key != "", "proxy.tls.cert_file", "needs key_file too")
+	c.require(p.TLS.Key == "" || p.TLS.Cert != "", "proxy.tls.key_file", "needs cert_file too")
+	c.require(p.TLS.ClientCA == "" || p.TLS.Cert != "", "proxy.tls.client_ca_file", "needs cert_file and key_file too")
+	c.oneOf("proxy.backend_tls.mode", p.BackendTLS.Mode, "disable", "require", "verify-full")
+	c.require(p.BackendTLS.CA == "" || p.BackendTLS.Mode == "verify-full", "proxy.backend_tls.ca_file", `has no effect unless mode is "verify-full"`)
+}
+
+func (c *checker) agent(f *File) {
+	c.oneOf("agent.engine", f.Agent.Engine, "postgres", "builtin")
+	c.require(f.Agent.Dir != "", "agent.dir", "must not be empty")
+	if f.Agent.Name != "" {
+		_, err := f.Self()
+		c.require(err == nil, "agent.name", "%v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.Agent.Settings)) {
+		switch f.Agent.Settings[name].(type) {
+		case string, bool, int64, float64:
+		default:
+			c.require(false, "agent.settings."+name, "must be a string, a number or a boolean; put a name that has a dot in quotes")
+		}
+	}
+}
+
+func (c *checker) nodes(nodes []Node) {
+	taken := map[string]string{}
+	unique := func(key, value string) {
+		c.require(value == "" || taken[value] == "", key, "%q is also %s", value, taken[value])
+		taken[value] = key
+	}
+	for i, n := range nodes {
+		table := fmt.Sprintf("node[%d].", i+1)
+		c.require(nodeName.MatchString(n.Name), table+"name", "%q must start with a letter and have only a-z, 0-9, _ and -, 63 at most", n.Name)
+		unique(table+"name", n.Name)
+		addrs := [][2]string{{"sql", n.SQL}, {"agent", n.Agent}}
+		if n.EtcdPeer != "" || n.EtcdClient != "" {
+			addrs = append(addrs, [2]string{"etcd_peer", n.EtcdPeer}, [2]string{"etcd_client", n.EtcdClient})
+		}
+		for _, a := range addrs {
+			c.dialAddr(table+a[0], a[1])
+			unique(table+a[0], a[1])
+		}
+	}
+}

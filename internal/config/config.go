@@ -1,0 +1,141 @@
+// Package config reads the one TOML file that configures proxies and agents.
+// Example is that file with every key explained.
+package config
+
+import (
+	_ "embed"
+	"time"
+)
+
+// Example is the annotated configuration file.
+//
+//go:embed holdfast.toml
+var Example string
+
+// Version is the format that this build reads.
+const Version = 1
+
+// File is a whole configuration. The same file can serve every host: an agent
+// finds itself among Nodes by its name.
+type File struct {
+	Version int    `toml:"version"`
+	Secret  Secret `toml:"secret"`
+	// Backends is the fleet's connection budget. The primary's agent keeps it.
+	Backends int `toml:"backends"`
+	// Routes maps an advertised address to the one this process dials in its place.
+	Routes map[string]string `toml:"routes,omitempty"`
+	Log    Log               `toml:"log"`
+	Proxy  Proxy             `toml:"proxy"`
+	Agent  Agent             `toml:"agent"`
+	Nodes  []Node            `toml:"node,omitempty"`
+}
+
+// Log says what is logged to standard error, and how.
+type Log struct {
+	Level  string `toml:"level"`  // debug, info, warn or error
+	Format string `toml:"format"` // text or json
+}
+
+// Node is a founding member of the cluster, at the addresses (host:port) by
+// which others reach it. The first is the primary of a new cluster.
+type Node struct {
+	Name  string `toml:"name"`
+	SQL   string `toml:"sql"`
+	Agent string `toml:"agent"`
+	// EtcdPeer and EtcdClient are set on the nodes that embed etcd.
+	EtcdPeer   string `toml:"etcd_peer,omitempty"`
+	EtcdClient string `toml:"etcd_client,omitempty"`
+}
+
+// Agent configures the agent beside a database server.
+type Agent struct {
+	Name   string `toml:"name"`   // of its Node
+	Engine string `toml:"engine"` // postgres or builtin
+	// Dir holds all that the node stores.
+	Dir string `toml:"dir"`
+	// DataDir is the server's data directory. Load makes an empty one Dir/data.
+	DataDir string `toml:"data_dir,omitempty"`
+	PGBin   string `toml:"pg_bin,omitempty"`
+	// RunAs is the user that runs PostgreSQL when the agent is root.
+	RunAs string `toml:"run_as"`
+	// ListenHost replaces the host of the Node's addresses for listening.
+	ListenHost string `toml:"listen_host,omitempty"`
+	// Settings are added to the server's configuration.
+	Settings  map[string]any `toml:"settings,omitempty"`
+	Bootstrap Bootstrap      `toml:"bootstrap"`
+}
+
+// Bootstrap is what a new cluster starts with. An existing one ignores it.
+type Bootstrap struct {
+	User     string `toml:"user"` // a superuser
+	Password Secret `toml:"password,omitempty"`
+	Database string `toml:"database"`
+}
+
+// Proxy configures a proxy.
+type Proxy struct {
+	Name   string `toml:"name,omitempty"`
+	Listen string `toml:"listen"`
+	// HTTP is the address of the status page, the metrics and the health checks.
+	HTTP string `toml:"http"`
+	// Agents are added to those of Nodes; see File.AgentAddrs.
+	Agents       []string `toml:"agents,omitempty"`
+	ReplicaReads bool     `toml:"replica_reads"`
+	Consistency  string   `toml:"consistency"` // global or session
+	// HBA is the path of a file in the form of pg_hba.conf.
+	HBA        string     `toml:"hba_file,omitempty"`
+	TLS        ClientTLS  `toml:"tls"`
+	BackendTLS BackendTLS `toml:"backend_tls"`
+	Limits     Limits     `toml:"limits"`
+}
+
+// ClientTLS is the proxy's TLS towards clients. Without Cert there is none.
+type ClientTLS struct {
+	Cert     string `toml:"cert_file,omitempty"`
+	Key      string `toml:"key_file,omitempty"`
+	ClientCA string `toml:"client_ca_file,omitempty"`
+}
+
+// BackendTLS is the proxy's TLS towards the servers.
+type BackendTLS struct {
+	Mode string `toml:"mode"` // disable, require or verify-full
+	CA   string `toml:"ca_file,omitempty"`
+}
+
+// Limits are the points past which a proxy refuses.
+type Limits struct {
+	Clients      int      `toml:"clients"`
+	LoginTimeout Duration `toml:"login_timeout"`
+}
+
+// Default returns the values of keys that a file leaves out.
+func Default() *File {
+	return &File{
+		Version:  Version,
+		Backends: 100,
+		Log:      Log{Level: "info", Format: "text"},
+		Proxy: Proxy{
+			Listen:       "127.0.0.1:6432",
+			HTTP:         "127.0.0.1:6480",
+			ReplicaReads: true,
+			Consistency:  "global",
+			BackendTLS:   BackendTLS{Mode: "disable"},
+			Limits:       Limits{Clients: 100_000, LoginTimeout: Duration{time.Minute}},
+		},
+		Agent: Agent{
+			Engine:    "postgres",
+			Dir:       "/var/lib/holdfast",
+			RunAs:     "postgres",
+			Bootstrap: Bootstrap{User: "postgres", Database: "postgres"},
+		},
+	}
+}
+
+// AgentAddrs lists every agent that the file names.
+func (f *File) AgentAddrs() []string {
+	addrs := append([]string(nil), f.Proxy.Agents...)
+	for _, n := range f.Nodes {
+		addrs = append(addrs, n.Agent)
+	}
+	return addrs
+}

@@ -1,0 +1,138 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/agnivade/levenshtein"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// problem is a fault in the value of a key. The tables of a list are numbered
+// from 1, as in "node[2].sql".
+type problem struct{ key, text string }
+
+// source is the text of a file, kept so that errors can name lines.
+type source struct {
+	path string
+	text []byte
+}
+
+// report joins problems into one error, or returns nil if there are none.
+func (s *source) report(problems []problem) error {
+	var errs []error
+	lines := s.lines()
+	for _, p := range problems {
+		place := s.path
+		table, _, _ := strings.Cut(p.key, ".")
+		if line := cmp.Or(lines[p.key], lines[table]); line > 0 {
+			place = fmt.Sprintf("%s:%d", s.path, line)
+		}
+		errs = append(errs, fmt.Errorf("%s: %s: %s", place, p.key, p.text))
+	}
+	return errors.Join(errs...)
+}
+
+// lines finds the line of each key, and of each table of a list.
+func (s *source) lines() map[string]int {
+	lines, counts := map[string]int{}, map[string]int{}
+	var parser unstable.Parser
+	var table string
+	for parser.Reset(s.text); parser.NextExpression(); {
+		expr := parser.Expression()
+		var parts []string
+		var line int
+		for it := expr.Key(); it.Next(); {
+			parts = append(parts, string(it.Node().Data))
+			line = parser.Shape(it.Node().Raw).Start.Line
+		}
+		name := strings.Join(parts, ".")
+		switch expr.Kind {
+		case unstable.Table:
+			table = name + "."
+		case unstable.ArrayTable:
+			counts[name]++
+			name = fmt.Sprintf("%s[%d]", name, counts[name])
+			table, lines[name] = name+".", line
+		default:
+			lines[table+name] = line
+		}
+	}
+	return lines
+}
+
+// explain rewords the decoder's error. It never uses the decoder's excerpt of
+// the file, which may show a secret.
+func (s *source) explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var errs []error
+		for _, e := range unknown.Errors {
+			line, _ := e.Position()
+			name := strings.Join(e.Key(), ".")
+			errs = append(errs, fmt.Errorf("%s:%d: unknown key %s; the nearest is %s", s.path, line, name, nearest(name)))
+		}
+		return errors.Join(errs...)
+	}
+	if e, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := e.Position()
+		text := strings.TrimPrefix(e.Error(), "toml: ")
+		if name := strings.Join(e.Key(), "."); name != "" {
+			if want := expected(name); want != "" && strings.HasPrefix(text, "cannot ") {
+				text = "the value must be " + want
+			}
+			text = name + ": " + text
+		}
+		return fmt.Errorf("%s:%d: %s", s.path, line, text)
+	}
+	return fmt.Errorf("%s: %w", s.path, err)
+}
+
+// allKeys is File.keys with the keys of a [[node]].
+func allKeys() []key {
+	return appendKeys(Default().keys(), "node.", reflect.ValueOf(Node{}))
+}
+
+// expected describes the kind of value that a key takes.
+func expected(name string) string {
+	for _, k := range allKeys() {
+		if k.name != name {
+			continue
+		}
+		switch k.value.Interface().(type) {
+		case bool:
+			return "true or false, without quotes"
+		case int:
+			return "a whole number, without quotes"
+		case string, Secret:
+			return "a string in quotes"
+		case []string:
+			return `a list such as ["a", "b"]`
+		case []Node:
+			return "a list of tables, each headed [[node]]"
+		}
+	}
+	return ""
+}
+
+// nearest returns the key or table whose name is most like the unknown one.
+// The last part weighs most, so that a right key in the wrong table is found.
+func nearest(unknown string) string {
+	var names []string
+	for _, k := range allKeys() {
+		names = append(names, k.name)
+		if i := strings.LastIndexByte(k.name, '.'); i > 0 {
+			names = append(names, k.name[:i])
+		}
+	}
+	unknown = strings.ToLower(unknown)
+	last := func(name string) string { return name[strings.LastIndexByte(name, '.')+1:] }
+	distance := func(name string) int {
+		return 3*levenshtein.ComputeDistance(last(unknown), last(name)) + levenshtein.ComputeDistance(unknown, name)
+	}
+	return slices.MinFunc(names, func(a, b string) int { return distance(a) - distance(b) })
+}
