@@ -1,0 +1,262 @@
+package netloop
+
+import (
+	"bytes"
+	"time"
+)
+
+// BackedUp is the amount of buffered output from which Drained is promised,
+// even if the socket then takes it all at once.
+const BackedUp = 4 << 10
+
+// Handler is told what happens on a connection. Calls come on the loop, and
+// never from inside a method of Loop or Conn other than Run.
+type Handler = interface {
+	// Receive is given input, which is lent for the call.
+	Receive(p []byte)
+	// Drained says that output which had backed up is all written.
+	Drained()
+	// Closed is the last call, made once. Unless Close or Abort caused it, all
+	// input that arrived has been delivered, even after a reset or a failed write.
+	Closed()
+}
+
+type state uint8
+
+const (
+	open     state = iota
+	closing        // input is dropped; output is being flushed
+	released       // the socket is gone
+)
+
+// Conn is an adopted connection. Its methods never block, must be called on
+// the loop, and do nothing once it is closed.
+type Conn struct {
+	loop    *Loop
+	handler Handler // nil once Closed has been called
+	link    link
+	tls     *tlsStream    // nil without TLS
+	out     *bytes.Buffer // for the socket; nil when empty
+	timer   *time.Timer   // bounds the closing state
+
+	state       state
+	paused      bool
+	dirty       bool // listed in loop.dirty
+	blocked     bool // the link will call writable
+	backedUp    bool
+	writeClosed bool // no more output is accepted
+	writeEnded  bool // and none will be sent
+	readEnded   bool
+
+	owedInput, owedDrained, owedClosed bool
+}
+
+// Write copies p, to be sent at the end of the turn.
+func (c *Conn) Write(p []byte) {
+	if c.writeClosed || len(p) == 0 {
+		return
+	}
+	if c.tls != nil {
+		c.loop.fill(&c.tls.unsealed, p)
+	} else {
+		c.loop.fill(&c.out, p)
+	}
+	c.backedUp = c.backedUp || c.Buffered() >= BackedUp
+	c.touch()
+}
+
+// Buffered returns the number of bytes that the socket has yet to take.
+func (c *Conn) Buffered() int {
+	n := 0
+	if c.out != nil {
+		n = c.out.Len()
+	}
+	if c.tls != nil && c.tls.unsealed != nil {
+		n += c.tls.unsealed.Len()
+	}
+	return n
+}
+
+// Pause stops calls to Receive until Resume, with one exception: if the peer
+// hangs up, the input that has already arrived is delivered, and then Closed.
+func (c *Conn) Pause() { c.setPaused(true) }
+
+// Resume undoes Pause.
+func (c *Conn) Resume() { c.setPaused(false) }
+
+func (c *Conn) setPaused(paused bool) {
+	if c.state != open || c.paused == paused {
+		return
+	}
+	c.paused = paused
+	c.link.pause(paused)
+	if !paused && c.tls != nil {
+		c.owe(&c.owedInput)
+	}
+}
+
+// CloseWrite sends end-of-file after the buffered output. Input goes on.
+func (c *Conn) CloseWrite() {
+	c.writeClosed = true
+	c.touch()
+}
+
+// Close drops further input and flushes the output, for five seconds at most.
+// Closed follows when that is over.
+func (c *Conn) Close() {
+	if c.state != open {
+		return
+	}
+	c.link.pause(false)
+	c.state = closing
+	c.CloseWrite()
+}
+
+// Abort resets the connection at once. Unsent output is dropped, including
+// what the kernel holds.
+func (c *Conn) Abort() { c.release(true) }
+
+// received is called by the driver with bytes from the socket.
+func (c *Conn) received(p []byte) {
+	if c.state != open {
+		return
+	}
+	intact := true
+	if c.tls != nil {
+		p, intact = c.tls.open(p)
+	}
+	if len(p) > 0 {
+		c.handler.Receive(p)
+	}
+	if !intact {
+		c.Close()
+		c.owe(&c.owedClosed)
+	}
+}
+
+// ended is called by the driver, once, when no more input can come.
+func (c *Conn) ended() {
+	if c.owedInput || c.paused {
+		c.received(nil) // records that crypto/tls read during the handshake
+	}
+	c.readEnded = true
+	c.Close()
+	c.touch()
+	c.owe(&c.owedClosed)
+}
+
+// writable is called by the driver when a short send is worth repeating.
+func (c *Conn) writable() {
+	c.blocked = false
+	c.touch()
+}
+
+func (c *Conn) touch() {
+	if !c.dirty && c.state != released {
+		c.dirty = true
+		c.loop.dirty = append(c.loop.dirty, c)
+	}
+}
+
+func (c *Conn) owe(call *bool) {
+	*call = true
+	c.loop.owed = append(c.loop.owed, c)
+}
+
+func (c *Conn) notify() {
+	if c.owedInput {
+		c.owedInput = false
+		if !c.paused {
+			c.received(nil)
+		}
+	}
+	if c.owedDrained {
+		c.owedDrained = false
+		if c.state == open {
+			c.backedUp = c.Buffered() > 0 // more was written meanwhile
+			if !c.backedUp {
+				c.handler.Drained()
+			}
+		}
+	}
+	if h := c.handler; c.owedClosed && h != nil {
+		c.handler = nil
+		h.Closed()
+	}
+}
+
+// flush makes this turn's one send, and moves a close along.
+func (c *Conn) flush() {
+	if c.state == released {
+		return
+	}
+	if c.tls != nil {
+		c.tls.seal(c.writeClosed)
+	}
+	if c.out != nil && !c.blocked {
+		c.send()
+	}
+	if c.out == nil && c.writeClosed && !c.writeEnded {
+		c.writeEnded = true
+		c.link.closeWrite()
+	}
+	if c.state == closing {
+		c.finishClose()
+	}
+}
+
+func (c *Conn) send() {
+	n, err := c.link.send(c.out.Bytes())
+	switch {
+	case err != nil:
+		c.writeClosed, c.writeEnded = true, true
+		c.loop.discard(&c.out)
+	case n < c.out.Len():
+		c.out.Next(n)
+		c.blocked, c.backedUp = true, true
+	default:
+		c.loop.discard(&c.out)
+		if c.backedUp {
+			c.backedUp = false
+			c.owe(&c.owedDrained)
+		}
+	}
+}
+
+// finishClose lingers after the flush until the peer closes too. Closing a
+// socket that has unread input resets it, which can destroy our last message.
+func (c *Conn) finishClose() {
+	switch {
+	case c.writeEnded && c.readEnded:
+		c.release(false)
+	case c.writeEnded && !c.owedClosed:
+		c.owe(&c.owedClosed)
+		c.releaseAfter(c.loop.lingerLimit)
+	case c.timer == nil:
+		c.releaseAfter(c.loop.flushLimit)
+	}
+}
+
+func (c *Conn) releaseAfter(d time.Duration) {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.timer = time.AfterFunc(d, func() { c.loop.Post(func() { c.release(!c.writeEnded) }) })
+}
+
+func (c *Conn) release(reset bool) {
+	if c.state == released {
+		return
+	}
+	c.state, c.writeClosed = released, true
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.link.close(reset)
+	c.loop.discard(&c.out)
+	if c.tls != nil {
+		c.loop.discard(&c.tls.unsealed)
+	}
+	delete(c.loop.conns, c)
+	c.owe(&c.owedClosed)
+}

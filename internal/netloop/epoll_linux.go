@@ -1,0 +1,277 @@
+package netloop
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxEvents   = 1024 // per turn; the kernel serves the rest first next time
+	maxSleep    = time.Hour
+	silentLimit = 15 * time.Second
+)
+
+// epoll is the Linux driver. Sockets are level-triggered, so one read per
+// event is enough and a busy peer cannot starve the others.
+type epoll struct {
+	fd, wakeFD, timerFD int
+
+	links      []*epollLink // by descriptor
+	generation int32
+	events     []unix.EpollEvent
+	input      []byte
+
+	started time.Time
+	alarm   time.Duration // when timerFD fires, since started; zero if it has
+
+	dialled     map[*epollLink]struct{}
+	silentLimit time.Duration
+	nextSweep   time.Duration
+}
+
+func newNativeDriver(*Loop) (driver, error) {
+	e := &epoll{
+		events: make([]unix.EpollEvent, maxEvents), input: make([]byte, readSize),
+		started: time.Now(), dialled: map[*epollLink]struct{}{}, silentLimit: silentLimit,
+	}
+	var errs [5]error
+	e.fd, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	e.wakeFD, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	e.timerFD, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	// Edge-triggered, so that neither has to be read.
+	for i, fd := range []int{e.wakeFD, e.timerFD} {
+		errs[3+i] = unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)})
+	}
+	if err := errors.Join(errs[:]...); err != nil {
+		e.close()
+		return nil, fmt.Errorf("set up epoll: %w", err)
+	}
+	return e, nil
+}
+
+func (e *epoll) close() {
+	for _, fd := range []int{e.fd, e.wakeFD, e.timerFD} {
+		_ = unix.Close(fd)
+	}
+}
+
+func (e *epoll) wake() {
+	var one [8]byte
+	binary.NativeEndian.PutUint64(one[:], 1)
+	_, _ = unix.Write(e.wakeFD, one[:]) // fails only when the counter is full
+}
+
+// attach moves the socket out of the Go runtime's poller, by way of a duplicate.
+func (e *epoll) attach(c *Conn, s *socket) (link, error) {
+	defer func() { _ = s.Close() }()
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	e.generation++
+	k := &epollLink{epoll: e, conn: c, generation: e.generation}
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { k.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(err, dupErr); err != nil {
+		return nil, fmt.Errorf("adopt a socket: %w", err)
+	}
+	k.watching = k.wanted()
+	if err := k.control(unix.EPOLL_CTL_ADD); err != nil {
+		_ = unix.Close(k.fd)
+		return nil, os.NewSyscallError("epoll_ctl", err)
+	}
+	if missing := k.fd + 1 - len(e.links); missing > 0 {
+		e.links = append(e.links, make([]*epollLink, missing)...)
+	}
+	e.links[k.fd] = k
+	if s.dialled {
+		e.dialled[k] = struct{}{}
+	}
+	return k, nil
+}
+
+func (e *epoll) wait(d time.Duration) error {
+	now := time.Since(e.started)
+	if len(e.dialled) > 0 {
+		if now >= e.nextSweep {
+			e.sweep()
+			e.nextSweep = now + e.silentLimit/8
+		}
+		d = min(d, e.nextSweep-now)
+	}
+	timeout := 0
+	if d > 0 {
+		timeout = -1
+		if err := e.setAlarm(now, min(d, maxSleep)); err != nil {
+			return err
+		}
+	}
+	n, err := unix.EpollWait(e.fd, e.events, timeout)
+	if errors.Is(err, unix.EINTR) {
+		return nil
+	} else if err != nil {
+		return os.NewSyscallError("epoll_wait", err)
+	}
+	for _, event := range e.events[:n] {
+		fd := int(event.Fd)
+		if fd == e.timerFD {
+			e.alarm = 0
+		} else if fd < len(e.links) && e.links[fd] != nil && e.links[fd].generation == event.Pad {
+			e.links[fd].ready(event.Events)
+		}
+	}
+	return nil
+}
+
+// setAlarm leaves an earlier alarm alone: one needless turn costs less than
+// programming a timer before every sleep.
+func (e *epoll) setAlarm(now, d time.Duration) error {
+	if e.alarm != 0 && e.alarm <= now+d {
+		return nil
+	}
+	e.alarm = now + d
+	return os.NewSyscallError("timerfd_settime",
+		unix.TimerfdSettime(e.timerFD, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil))
+}
+
+// sweep fails the dialled sockets whose peer no longer acknowledges. Keepalive
+// covers only those with nothing in flight. TCP_USER_TIMEOUT would also end a
+// healthy server that is not reading, such as a COPY that waits for a lock.
+func (e *epoll) sweep() {
+	for k := range e.dialled {
+		info, err := unix.GetsockoptTCPInfo(k.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			continue // not TCP
+		}
+		unanswered := info.Retransmits > 0 || info.Probes > 1
+		if unanswered && time.Duration(info.Last_ack_recv)*time.Millisecond >= e.silentLimit {
+			k.fail()
+		}
+	}
+}
+
+type epollLink struct {
+	epoll      *epoll
+	conn       *Conn
+	fd         int
+	generation int32  // tells an event for an earlier owner of fd
+	watching   uint32 // zero when not registered
+
+	paused, blocked, ended, failed bool
+}
+
+func (k *epollLink) ready(events uint32) {
+	const broken = unix.EPOLLHUP | unix.EPOLLERR
+	if k.blocked && events&(unix.EPOLLOUT|broken) != 0 {
+		k.blocked = false
+		k.conn.writable()
+	}
+	hungUp := events&(unix.EPOLLRDHUP|broken) != 0
+	if !k.ended && (hungUp || !k.paused && events&unix.EPOLLIN != 0) {
+		k.receive()
+	} else if k.paused && events&unix.EPOLLIN != 0 {
+		k.update()
+	}
+}
+
+func (k *epollLink) receive() {
+	input := k.epoll.input
+	n, errno := transfer(unix.SYS_RECVFROM, k.fd, input, 0)
+	switch {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+	case errno == 0 && n > 0:
+		k.conn.received(input[:n])
+	default:
+		k.ended = true
+		k.update()
+		k.conn.ended()
+	}
+}
+
+func (k *epollLink) send(p []byte) (int, error) {
+	n, errno := transfer(unix.SYS_SENDTO, k.fd, p, unix.MSG_NOSIGNAL)
+	if errno == unix.EAGAIN || errno == unix.EINTR {
+		n = 0
+	} else if errno != 0 {
+		k.fail()
+		return 0, errno
+	}
+	if k.blocked = n < len(p); k.blocked || k.watching&unix.EPOLLOUT != 0 {
+		k.update()
+	}
+	return n, nil
+}
+
+// transfer skips the scheduler's bookkeeping, since the socket never blocks.
+func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
+	return int(n), errno
+}
+
+// fail makes the socket report the input that it holds, and then its end.
+func (k *epollLink) fail() {
+	k.failed = true
+	_ = unix.Shutdown(k.fd, unix.SHUT_RDWR) // fails only if it is already down
+}
+
+// pause is lazy: most pauses end before more input comes, and cost no system call.
+func (k *epollLink) pause(paused bool) {
+	if k.paused = paused; !paused {
+		k.update()
+	}
+}
+
+func (k *epollLink) wanted() uint32 {
+	var events uint32
+	if !k.ended {
+		events = unix.EPOLLRDHUP
+		if !k.paused {
+			events |= unix.EPOLLIN
+		}
+	}
+	if k.blocked {
+		events |= unix.EPOLLOUT
+	}
+	return events
+}
+
+func (k *epollLink) update() {
+	wanted, op := k.wanted(), unix.EPOLL_CTL_MOD
+	switch {
+	case wanted == k.watching:
+		return
+	case wanted == 0:
+		op = unix.EPOLL_CTL_DEL // a hang-up would be reported whatever the mask
+	case k.watching == 0:
+		op = unix.EPOLL_CTL_ADD
+	}
+	k.watching = wanted
+	if k.control(op) != nil {
+		k.fail()
+	}
+}
+
+func (k *epollLink) control(op int) error {
+	return unix.EpollCtl(k.epoll.fd, op, k.fd, &unix.EpollEvent{Events: k.watching, Fd: int32(k.fd), Pad: k.generation})
+}
+
+func (k *epollLink) closeWrite() { _ = unix.Shutdown(k.fd, unix.SHUT_WR) }
+
+func (k *epollLink) close(reset bool) {
+	// Closing alone would leave it registered while a forked child holds a copy.
+	k.ended, k.blocked = true, false
+	k.update()
+	if reset || k.failed {
+		_ = unix.SetsockoptLinger(k.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
+	_ = unix.Close(k.fd)
+	k.epoll.links[k.fd] = nil
+	delete(k.epoll.dialled, k)
+}
