@@ -1,0 +1,136 @@
+package store
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math"
+	"slices"
+
+	"holdfast/internal/minidb/sqlerr"
+	"holdfast/internal/minidb/value"
+	"holdfast/internal/minidb/wal"
+)
+
+// named is the history of one name in the catalog.
+type named = chain[*Relation]
+
+func (s *Store) entry(name string) *named {
+	entry, _ := s.catalog.LoadOrStore(name, &named{})
+	return entry.(*named)
+}
+
+func (t *Txn) relationAt(name string, at wal.LSN) *Relation {
+	if entry, ok := t.store.catalog.Load(name); ok {
+		if v := entry.(*named).visible(view{at, t.view.own, math.MaxUint32}); v != nil {
+			return v.data
+		}
+	}
+	return nil
+}
+
+// Latest finds a relation as it is now, or returns nil.
+func (t *Txn) Latest(name string) *Relation { return t.relationAt(name, t.store.Visible.Load()) }
+
+// Lookup finds a relation as the statement's snapshot has it, so that readers
+// need no lock. One that was created since is found too, and looks empty.
+func (t *Txn) Lookup(name string) *Relation {
+	if r := t.relationAt(name, t.view.at); r != nil {
+		return r
+	}
+	return t.Latest(name)
+}
+
+// RequireLatest fails a transaction that would write to a table which a schema
+// change has replaced since its snapshot.
+func (t *Txn) RequireLatest(r *Relation) {
+	if t.Latest(r.Name) != r {
+		raiseConcurrentUpdate()
+	}
+}
+
+// Relations lists the relations as they are now, by OID.
+func (t *Txn) Relations() []*Relation {
+	return t.store.relations(view{t.store.Visible.Load(), t.view.own, math.MaxUint32})
+}
+
+func (s *Store) relations(in view) (list []*Relation) {
+	for _, entry := range s.catalog.Range {
+		if v := entry.(*named).visible(in); v != nil && v.data != nil {
+			list = append(list, v.data)
+		}
+	}
+	slices.SortFunc(list, func(a, b *Relation) int { return cmp.Compare(a.OID, b.OID) })
+	return list
+}
+
+// LockName locks a relation's name: Shared to write its rows, exclusively to change its definition.
+func (t *Txn) LockName(name string, mode Mode) bool {
+	return t.Lock(Key{nameSpace, 0, maphash.String(hashSeed, name)}, mode)
+}
+
+// NewOID returns an OID that no relation has.
+func (t *Txn) NewOID() uint32 { return uint32(t.store.lastOID.Add(1)) }
+
+// Define makes an empty relation, in place of any with its name.
+func (t *Txn) Define(def Definition) *Relation {
+	t.XID(true)
+	r := newRelation(def, t.view.own)
+	t.bind(def.Name, r)
+	t.record(r.defineOperation())
+	return r
+}
+
+// Drop removes a relation.
+func (t *Txn) Drop(r *Relation) {
+	t.XID(true)
+	t.bind(r.Name, nil)
+	t.record(operation{code: opDrop, id: uint64(r.OID)})
+}
+
+func (t *Txn) bind(name string, r *Relation) {
+	t.LockName(name, 0)
+	entry := t.store.entry(name)
+	entry.push(r, t.view)
+	t.undo = append(t.undo, change{chain: entry})
+}
+
+// ScanLatest visits every committed row of a table whose name is locked
+// exclusively, and the transaction's own, whatever its snapshot.
+func (t *Txn) ScanLatest(r *Relation, visit func(Tuple) bool) {
+	r.scan(view{math.MaxUint64, t.view.own, math.MaxUint32}, visit)
+}
+
+// Nextval advances a sequence. Its counter is logged with the commit, so no
+// value that a committed transaction has seen is ever issued again.
+func (t *Txn) Nextval(r *Relation) int64 {
+	t.useSequence(r)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	next := r.Sequence.Start
+	if r.counter.Valid {
+		if r.counter.N > r.Sequence.Max-r.Sequence.Increment {
+			sqlerr.Raise("2200H", `nextval: reached maximum value of sequence "%s" (%d)`, r.Name, r.Sequence.Max)
+		}
+		next = r.counter.N + r.Sequence.Increment
+	}
+	r.counter = value.Int(next)
+	return next
+}
+
+// Setval makes last the value that a sequence gave last.
+func (t *Txn) Setval(r *Relation, last int64) {
+	t.useSequence(r)
+	r.setCounter(value.Int(last))
+}
+
+func (r *Relation) setCounter(v value.Value) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.counter = v
+}
+
+func (t *Txn) useSequence(r *Relation) {
+	if t.XID(true); !slices.Contains(t.sequences, r) {
+		t.sequences = append(t.sequences, r)
+	}
+}

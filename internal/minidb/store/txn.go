@@ -1,0 +1,218 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"holdfast/internal/minidb/sqlerr"
+	"holdfast/internal/minidb/value"
+	"holdfast/internal/minidb/wal"
+	"holdfast/internal/wire"
+)
+
+// Txn runs one session's transactions, one after another. Only Interrupt may be
+// called from another goroutine. Its methods raise SQL errors through sqlerr.
+type Txn struct {
+	Session                      uint32
+	DeadlockTimeout, LockTimeout time.Duration
+	// Repeatable keeps the first snapshot for the whole transaction.
+	Repeatable bool
+
+	store        *Store
+	view         view          // its position is 0 until the first snapshot
+	pinned       atomic.Uint64 // no later than the view's position, while that is in use
+	xid          uint64
+	undo         []change
+	redo         []byte
+	sequences    []*Relation // whose counters go into the commit record
+	locks        []heldLock
+	sessionLocks []heldLock
+	awaited      *lock // guarded by the lock table's mutex
+
+	interruption atomic.Pointer[wire.Error]
+	interrupted  chan struct{}
+}
+
+// change is a version that the transaction has pushed.
+type change struct {
+	chain interface{ pop() }
+	table *Relation // nil for a change of the catalog
+}
+
+// Attach starts a session's use of the store, which Detach ends.
+func (s *Store) Attach(session uint32) *Txn {
+	t := &Txn{Session: session, DeadlockTimeout: time.Second, store: s, interrupted: make(chan struct{}, 1)}
+	s.sessions.Store(t, nil)
+	return t
+}
+
+// Detach rolls back and releases everything.
+func (t *Txn) Detach() {
+	t.Rollback()
+	t.UnlockAll()
+	t.store.sessions.Delete(t)
+}
+
+// Interrupt makes the running statement fail with err, unless it is committing.
+func (t *Txn) Interrupt(err *wire.Error) {
+	if err.Severity == wire.SeverityFatal {
+		t.interruption.Store(err)
+	} else {
+		t.interruption.CompareAndSwap(nil, err)
+	}
+	select {
+	case t.interrupted <- struct{}{}:
+	default:
+	}
+}
+
+// ForgetInterrupt discards an interruption that is not fatal.
+func (t *Txn) ForgetInterrupt() {
+	if err := t.interruption.Load(); err != nil && err.Severity != wire.SeverityFatal {
+		t.interruption.CompareAndSwap(err, nil)
+	}
+}
+
+// CheckInterrupt raises the interruption, if there is one.
+func (t *Txn) CheckInterrupt() {
+	if err := t.interruption.Load(); err != nil {
+		panic(err)
+	}
+}
+
+// Sleep waits, and can be interrupted.
+func (t *Txn) Sleep(d time.Duration) {
+	for over := time.After(d); ; {
+		t.CheckInterrupt()
+		select {
+		case <-over:
+			return
+		case <-t.interrupted:
+		}
+	}
+}
+
+// HasSnapshot reports whether the transaction has called Snapshot.
+func (t *Txn) HasSnapshot() bool { return t.view.at != 0 }
+
+// Snapshot starts a statement, which will see what has been written so far.
+func (t *Txn) Snapshot() {
+	t.view.command++
+	if !t.Repeatable || !t.HasSnapshot() {
+		// Pinned first, so that a horizon computed meanwhile is not past the view.
+		t.pinned.Store(t.store.Visible.Load())
+		t.view.at = t.store.Visible.Load()
+	}
+}
+
+// EndStatement lets old versions go, if the transaction will not read them again.
+func (t *Txn) EndStatement() {
+	if !t.Repeatable {
+		t.pinned.Store(0)
+	}
+}
+
+// XID returns the transaction's number, or 0 if it has none and assign is false.
+func (t *Txn) XID(assign bool) uint64 {
+	if t.xid == 0 && assign {
+		if !t.store.Writable() {
+			sqlerr.Raise("25006", "cannot assign a transaction ID during recovery")
+		}
+		t.xid, t.view.own = t.store.lastXID.Add(1), &stamp{}
+	}
+	return t.xid
+}
+
+// record adds an operation to the commit record.
+func (t *Txn) record(op operation) {
+	t.XID(true)
+	if t.redo = op.append(t.redo); len(t.redo) > maxTransaction {
+		sqlerr.Raise("54000", "a transaction of the built-in database can write at most %d MB", maxTransaction>>20)
+	}
+}
+
+// maxTransaction leaves room in a record for what Commit adds.
+const maxTransaction = wal.MaxRecord - 24<<20
+
+// Emit puts a message into the commit record.
+func (t *Txn) Emit(prefix, content string) {
+	t.record(operation{code: opMessage, values: []value.Value{value.String(prefix), value.String(content)}})
+}
+
+// Savepoint is a state to which the transaction can return.
+type Savepoint struct{ undo, redo, locks int }
+
+// Savepoint notes the present state.
+func (t *Txn) Savepoint() Savepoint { return Savepoint{len(t.undo), len(t.redo), len(t.locks)} }
+
+// RollbackTo undoes the writes made since a savepoint, and releases the locks taken since.
+func (t *Txn) RollbackTo(to Savepoint) {
+	for i := len(t.undo) - 1; i >= to.undo; i-- {
+		if t.undo[i].chain.pop(); t.undo[i].table != nil {
+			t.undo[i].table.garbage.Add(1)
+		}
+	}
+	clear(t.undo[to.undo:])
+	t.undo, t.redo = t.undo[:to.undo], t.redo[:to.redo]
+	t.releaseFrom(to.locks)
+}
+
+// Rollback ends the transaction without effect.
+func (t *Txn) Rollback() {
+	t.RollbackTo(Savepoint{})
+	t.reset()
+}
+
+func (t *Txn) reset() {
+	const keptBytes = 4 << 10
+	t.releaseFrom(0)
+	clear(t.undo)
+	t.undo, t.redo, t.sequences = t.undo[:0], t.redo[:0], nil
+	if cap(t.redo) > keptBytes {
+		t.undo, t.redo, t.locks = nil, nil, nil
+	}
+	t.view, t.xid, t.Repeatable = view{}, 0, false
+	t.pinned.Store(0)
+}
+
+// Commit logs the transaction as one record and returns once it is visible.
+// Nothing ends that wait but the closing of the store, and the locks are held
+// throughout, so no one can act on a commit that the quorum does not have.
+func (t *Txn) Commit() {
+	defer t.reset()
+	if len(t.redo) == 0 && len(t.sequences) == 0 {
+		return
+	}
+	s := t.store
+	crash := NoCrash
+	if len(t.undo) > 0 {
+		crash = s.takeCrashPoint()
+	}
+	s.crashIf(crash == BeforeLog)
+	if crash == AfterFlush {
+		s.withheld.Store(true)
+	}
+	end := t.log()
+	if crash == AfterFlush {
+		s.crashIf(s.Log.Flushed.Wait(s.ctx, end) == nil)
+	}
+	if s.Visible.Wait(s.ctx, end) != nil {
+		panic(&wire.Error{Severity: wire.SeverityFatal, Code: "57P01", Message: "the server stopped while the commit waited"})
+	}
+	s.crashIf(crash == AfterQuorum)
+}
+
+func (t *Txn) log() wal.LSN {
+	t.redo = operation{code: opCommit, id: t.xid, slot: uint64(time.Now().UnixMicro())}.append(t.redo)
+	t.store.logging.Lock()
+	defer t.store.logging.Unlock()
+	// Counters are read in the order of the log, so that replay ends on the newest.
+	for _, sequence := range t.sequences {
+		if t.Latest(sequence.Name) == sequence {
+			t.redo = sequence.counterOperation().append(t.redo)
+		}
+	}
+	end := t.store.Log.Append(t.redo)
+	t.view.own.commit.Store(end)
+	return end
+}
