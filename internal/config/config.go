@@ -4,6 +4,7 @@ package config
 
 import (
 	_ "embed"
+	"fmt"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type File struct {
 	Log    Log               `toml:"log"`
 	Proxy  Proxy             `toml:"proxy"`
 	Agent  Agent             `toml:"agent"`
+	Etcd   Etcd              `toml:"etcd"`
 	Nodes  []Node            `toml:"node,omitempty"`
 }
 
@@ -61,15 +63,27 @@ type Agent struct {
 	// ListenHost replaces the host of the Node's addresses for listening.
 	ListenHost string `toml:"listen_host,omitempty"`
 	// Settings are added to the server's configuration.
-	Settings  map[string]any `toml:"settings,omitempty"`
-	Bootstrap Bootstrap      `toml:"bootstrap"`
+	Settings map[string]any `toml:"settings,omitempty"`
+	// SuperuserPassword is given to the role postgres when the database is created.
+	SuperuserPassword Secret `toml:"superuser_password,omitempty"`
+	// HBA is lines that go before the generated ones in the server's pg_hba.conf.
+	HBA []string `toml:"hba,omitempty"`
+	// Adopt takes over the existing, stopped primary in DataDir.
+	Adopt bool `toml:"adopt,omitempty"`
+	// FailureTimeout and Lease are left to the agent's defaults when zero.
+	FailureTimeout Duration `toml:"failure_timeout,omitempty"`
+	Lease          Duration `toml:"lease,omitempty"`
 }
 
-// Bootstrap is what a new cluster starts with. An existing one ignores it.
-type Bootstrap struct {
-	User     string `toml:"user"` // a superuser
-	Password Secret `toml:"password,omitempty"`
-	Database string `toml:"database"`
+// Etcd names the user's own etcd. Without Endpoints, the nodes embed one.
+type Etcd struct {
+	Cluster   string   `toml:"cluster"` // names the cluster's keys
+	Endpoints []string `toml:"endpoints,omitempty"`
+	Username  string   `toml:"username,omitempty"`
+	Password  Secret   `toml:"password,omitempty"`
+	CA        string   `toml:"ca_file,omitempty"`
+	Cert      string   `toml:"cert_file,omitempty"`
+	Key       string   `toml:"key_file,omitempty"`
 }
 
 // Proxy configures a proxy.
@@ -123,11 +137,11 @@ func Default() *File {
 			Limits:       Limits{Clients: 100_000, LoginTimeout: Duration{time.Minute}},
 		},
 		Agent: Agent{
-			Engine:    "postgres",
-			Dir:       "/var/lib/holdfast",
-			RunAs:     "postgres",
-			Bootstrap: Bootstrap{User: "postgres", Database: "postgres"},
+			Engine: "postgres",
+			Dir:    "/var/lib/holdfast",
+			RunAs:  "postgres",
 		},
+		Etcd: Etcd{Cluster: "holdfast"},
 	}
 }
 
@@ -138,4 +152,13 @@ func (f *File) AgentAddrs() []string {
 		addrs = append(addrs, n.Agent)
 	}
 	return addrs
+}
+
+// ServerSettings returns Settings with every value as text.
+func (a Agent) ServerSettings() map[string]string {
+	settings := make(map[string]string, len(a.Settings))
+	for name, value := range a.Settings {
+		settings[name] = fmt.Sprint(value)
+	}
+	return settings
 }
