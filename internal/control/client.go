@@ -71,3 +71,6 @@ func (c *Client) CatalogChanged(ctx context.Context) error { return errPending }
 
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (Status, error) { return Status{}, errPending }
+
+// Close ends idle connections.
+func (c *Client) Close() {}

@@ -1,0 +1,135 @@
+package local
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	recordFile    = "local.json"
+	infoFile      = "cluster.json"
+	recordVersion = 1
+)
+
+// record is what outlasts a run.
+type record struct {
+	Version  int    `json:"version"`
+	Engine   string `json:"engine"`
+	PGBin    string `json:"pg_bin,omitempty"`
+	Port     int    `json:"port"`
+	Nodes    []int  `json:"nodes"`      // node n is called dbN
+	Etcd     int    `json:"etcd_nodes"` // nodes up to this number embed etcd
+	Secret   string `json:"secret"`
+	Password string `json:"password"`
+}
+
+// lockFolder makes the folder if need be, and keeps other clusters out of it
+// until the file is closed.
+func lockFolder(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		lock.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("a cluster is already running in %s", dir)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return lock, nil
+}
+
+// openRecord reads the folder's record, or makes one that is not yet saved.
+func openRecord(o Options) (record, error) {
+	path := filepath.Join(o.Dir, recordFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return newRecord(o)
+	}
+	if err != nil {
+		return record{}, err
+	}
+	var r record
+	err = json.Unmarshal(text, &r)
+	switch {
+	case r.Version > recordVersion:
+		return r, fmt.Errorf("%s has format %d, which needs a newer holdfast", path, r.Version)
+	case err != nil:
+		return r, fmt.Errorf("%s is damaged: %w", path, err)
+	case r.Version < 1 || len(r.Nodes) == 0 || r.Secret == "":
+		return r, fmt.Errorf("%s was not written by holdfast up", path)
+	case o.Engine != "" && o.Engine != r.Engine:
+		return r, fmt.Errorf("%s holds a cluster of the %s engine, not %s", o.Dir, r.Engine, o.Engine)
+	}
+	r.PGBin, r.Port = cmp.Or(o.PGBin, r.PGBin), o.Port
+	return r, nil
+}
+
+func newRecord(o Options) (record, error) {
+	r := record{
+		Version: recordVersion, Engine: cmp.Or(o.Engine, DefaultEngine), PGBin: o.PGBin, Port: o.Port,
+		Etcd: 1, Secret: rand.Text(), Password: rand.Text(),
+	}
+	for n := 1; n <= o.Replicas+1; n++ {
+		r.Nodes = append(r.Nodes, n)
+		if n == 3 || n == 5 {
+			r.Etcd = n
+		}
+		// Data without its record has passwords that we no longer know.
+		if _, err := os.Stat(filepath.Join(o.Dir, nodeName(n), "data")); err == nil {
+			return r, fmt.Errorf("%s has data in %s but no %s; restore that file or choose another folder", o.Dir, nodeName(n), recordFile)
+		}
+	}
+	return r, nil
+}
+
+// writeJSON replaces the file in one step. Only its owner may read it.
+func writeJSON(path string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(text, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// inheritedDir names the cluster's folder within a member that was handed it as
+// its first extra file.
+const inheritedDir = "/proc/self/fd/3"
+
+// needsHandle tells whether the unprivileged user who runs PostgreSQL for root
+// is barred from dir by one of its parents, as below /root or a mktemp -d. The
+// servers then reach it through an inherited descriptor, and the parents stay
+// as private as they were.
+func needsHandle(dir string) (bool, error) {
+	dir, err := filepath.EvalSymlinks(dir)
+	for err == nil && dir != "/" {
+		dir = filepath.Dir(dir)
+		var info fs.FileInfo
+		if info, err = os.Stat(dir); err == nil && info.Mode()&0o001 == 0 {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// letThrough lets every user pass through dir, though not list it.
+func letThrough(dir string) error {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return err
+	}
+	return os.Chmod(dir, info.Mode()|0o011)
+}

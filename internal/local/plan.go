@@ -1,0 +1,133 @@
+package local
+
+import (
+	"fmt"
+	"net"
+	"net/url"
+	"path/filepath"
+	"strconv"
+
+	"github.com/google/renameio/v2"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/config"
+)
+
+func nodeName(n int) string  { return "db" + strconv.Itoa(n) }
+func proxyName(n int) string { return "proxy" + strconv.Itoa(n) }
+
+// ConfigPath is where a member's configuration is. A proxy's can be copied to
+// start more proxies on other ports.
+func (c *Cluster) ConfigPath(member string) string {
+	return filepath.Join(c.opts.Dir, "conf", member+".toml")
+}
+
+// LogPath is where a member's output goes.
+func (c *Cluster) LogPath(member string) string {
+	return filepath.Join(c.opts.Dir, "logs", member+".log")
+}
+
+func (c *Cluster) dataDir(node string) string { return filepath.Join(c.opts.Dir, node, "data") }
+
+func (c *Cluster) addr(member string, offset int) string {
+	host := "127.0.0.1"
+	if c.opts.Host != nil {
+		host = c.opts.Host(member)
+	}
+	return net.JoinHostPort(host, strconv.Itoa(c.opts.Port+offset))
+}
+
+func (c *Cluster) dsn(addr string) string {
+	u := url.URL{Scheme: "postgres", User: url.UserPassword(engine.Superuser, c.record.Password), Host: addr, Path: engine.Database}
+	return u.String()
+}
+
+func (c *Cluster) node(n int) config.Node {
+	name, first := nodeName(n), 2*maxProxies+(n-1)*portsPerNode
+	node := config.Node{Name: name, SQL: c.addr(name, first), Agent: c.addr(name, first+1)}
+	if n <= c.record.Etcd {
+		node.EtcdPeer, node.EtcdClient = c.addr(name, first+2), c.addr(name, first+3)
+	}
+	return node
+}
+
+// sharedConfig returns what all members' configurations have in common.
+func (c *Cluster) sharedConfig() (f *config.File, err error) {
+	f = config.Default()
+	if c.opts.Base != "" {
+		if f, err = config.LoadBase(c.opts.Base); err != nil {
+			return nil, err
+		}
+	}
+	f.Secret, f.Backends, f.Nodes = config.Secret(c.record.Secret), c.opts.Backends, nil
+	f.Agent.Name, f.Agent.DataDir = "", ""
+	for _, n := range c.record.Nodes {
+		f.Nodes = append(f.Nodes, c.node(n))
+	}
+	return f, nil
+}
+
+// planNode writes the configuration of node n.
+func (c *Cluster) planNode(n int) (*member, error) {
+	node := c.node(n)
+	m := &member{name: node.Name, command: "agent", dsn: c.dsn(node.SQL), listens: []string{node.SQL, node.Agent}}
+	if node.EtcdPeer != "" {
+		m.listens = append(m.listens, node.EtcdPeer, node.EtcdClient)
+	}
+	return m, c.writeConfig(m.name, func(f *config.File) {
+		a := &f.Agent
+		a.Name, a.Engine, a.PGBin = m.name, c.record.Engine, c.record.PGBin
+		a.SuperuserPassword = config.Secret(c.record.Password)
+		a.Dir = filepath.Join(c.opts.Dir, m.name)
+		if c.handle != nil {
+			a.Dir = filepath.Join(inheritedDir, m.name)
+		}
+	})
+}
+
+// planProxy writes the configuration of proxy n.
+func (c *Cluster) planProxy(n int) (*member, error) {
+	name := proxyName(n)
+	listen, http := c.addr(name, n-1), c.addr(name, maxProxies+n-1)
+	m := &member{name: name, command: "proxy", dsn: c.dsn(listen), http: "http://" + http, listens: []string{listen, http}}
+	return m, c.writeConfig(name, func(f *config.File) {
+		f.Proxy.Name, f.Proxy.Listen, f.Proxy.HTTP = name, listen, http
+	})
+}
+
+func (c *Cluster) writeConfig(member string, fill func(*config.File)) error {
+	f, err := c.sharedConfig()
+	if err != nil {
+		return err
+	}
+	fill(f)
+	if c.opts.Configure != nil {
+		c.opts.Configure(member, f)
+	}
+	text, err := f.Marshal()
+	if err != nil {
+		return err
+	}
+	text = append([]byte("# Written by 'holdfast up' at every start. Its --config flag adds settings.\n"), text...)
+	path := c.ConfigPath(member)
+	if err := renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	_, err = config.Load(path)
+	return err
+}
+
+// checkPorts fails if another program has one of the member's ports.
+func (c *Cluster) checkPorts(m *member) error {
+	if c.opts.Wrap != nil {
+		return nil // its addresses may exist only inside the wrapper
+	}
+	for _, addr := range m.listens {
+		l, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("%s cannot have its port; choose another with --port: %w", m.name, err)
+		}
+		l.Close()
+	}
+	return nil
+}
