@@ -1,0 +1,157 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Any quorum's best log is right. But a voter that is left out may be ahead of
+// the winner and need a rewind, so those about to vote get a moment more.
+const (
+	voteGrace      = 30 * time.Millisecond
+	preferredGrace = 200 * time.Millisecond // when a switchover's choice is among them
+)
+
+// election is the claimant's work between its claim and the appointment.
+type election struct {
+	record   Record // as it was claimed
+	reason   string
+	since    time.Time // the decision to replace the primary
+	began    time.Time
+	callAt   time.Time
+	votes    map[string]Vote
+	heard    map[string]time.Time
+	leaseEnd time.Time // when the last lease granted by a voter runs out
+	quorumAt time.Time
+}
+
+func (n *Node) beginElection(reason string, since time.Time) {
+	if reason == "" { // the primary came back while the claim was on its way
+		reason, since = "the primary was silent", n.now
+	}
+	n.note("claimed epoch %d", n.promised)
+	n.watch.leader = n.name()
+	n.election = &election{
+		record: n.record, reason: reason, since: since, began: n.now,
+		votes: map[string]Vote{}, heard: map[string]time.Time{},
+	}
+}
+
+func (n *Node) onCall(from string) {
+	if w := &n.watch; w.beat == nil && w.appoint == nil && n.reign == nil {
+		n.hear(from)
+		w.caller, w.voted = from, nil
+	}
+}
+
+// offerVote answers a call, and answers again as soon as the server has settled.
+func (n *Node) offerVote() {
+	w, s := &n.watch, &n.server
+	if w.caller == "" {
+		return
+	}
+	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted)}
+	if s.op == nil && s.state == settled {
+		vote.Standing, vote.Settled = n.standing(), s.settled
+	} else if s.op == nil && (s.state == blank || s.state == damaged) {
+		vote.Standing = n.standing()
+	}
+	if w.voted == nil || w.voted.Standing != vote.Standing {
+		w.voted = &vote
+		n.send(w.caller, Message{Vote: &vote})
+	}
+}
+
+func (n *Node) onVote(from string, vote *Vote) {
+	e := n.election
+	if !e.record.votes(from) {
+		return
+	}
+	e.heard[from], e.votes[from] = n.now, *vote
+	e.leaseEnd = later(e.leaseEnd, n.now.Add(vote.LeaseLeft))
+}
+
+func (n *Node) elect() {
+	e := n.election
+	if n.due(&e.callAt, n.cfg.HeartbeatInterval()) {
+		n.broadcast(Message{Call: &Call{}})
+	}
+	if !e.record.canPromote(func(name string) Standing { return e.votes[name].Standing }) {
+		n.abandonIfDeaf()
+		return
+	}
+	if e.quorumAt.IsZero() {
+		e.quorumAt = n.now
+	}
+	var candidates []string
+	grace := time.Duration(0)
+	for _, member := range e.record.Members {
+		vote, heard := e.votes[member.Name]
+		switch {
+		case vote.Standing >= Restarted:
+			candidates = append(candidates, member.Name)
+		case member.Name == n.watch.prefer:
+			grace = preferredGrace
+		case heard && vote.Standing == Absent && member.Name != e.record.Primary:
+			grace = max(grace, voteGrace)
+		}
+	}
+	if n.since(e.quorumAt) >= grace {
+		n.appoint(candidates)
+	}
+}
+
+// abandonIfDeaf frees the voters from a claimant that cannot hear them.
+func (n *Node) abandonIfDeaf() {
+	e := n.election
+	recent := func(name string) bool { return n.since(later(e.began, e.heard[name])) < n.cfg.FailureTimeout }
+	for _, voters := range e.record.voterSets() {
+		if count(voters, recent) < min(len(voters), blocking(voters)+1) && n.since(e.began) > n.cfg.FailureTimeout &&
+			!e.record.canPromote(func(name string) Standing { return e.prospect(name, recent(name)) }) {
+			n.election = nil
+			n.suspect("too few members voted")
+			return
+		}
+	}
+}
+
+// prospect is the best that a voter's standing can still become.
+func (e *election) prospect(name string, recent bool) Standing {
+	if standing := e.votes[name].Standing; standing != Absent || !recent {
+		return standing
+	}
+	return Trusted
+}
+
+func (n *Node) appoint(candidates []string) {
+	e := n.election
+	merit := func(name string) int {
+		member, _ := e.record.Member(name)
+		switch {
+		case member.Leaving:
+			return 0
+		case name == n.watch.prefer:
+			return int(Trusted) + 1
+		}
+		return int(e.votes[name].Standing)
+	}
+	winner := slices.MaxFunc(candidates, func(a, b string) int {
+		return cmp.Or(e.votes[a].Position.Compare(e.votes[b].Position), cmp.Compare(merit(a), merit(b)))
+	})
+	best := e.votes[winner]
+	if i := slices.IndexFunc(candidates, func(name string) bool { return e.votes[name].System != best.System }); i >= 0 {
+		if n.server.problem == "" {
+			n.fail(winner + " and " + candidates[i] + " hold different databases; empty the data directory that is not wanted")
+		}
+		return
+	}
+	n.note("%s wins epoch %d at %s", winner, n.promised, best.Position)
+	n.election = nil
+	n.hear(winner)
+	n.watch.caller = ""
+	n.watch.appoint = &Appoint{
+		Run: best.Run, LeaseLeft: n.until(e.leaseEnd), Record: e.record, Reason: e.reason, Elapsed: n.since(e.since),
+	}
+	n.watchLeader()
+}

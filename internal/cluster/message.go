@@ -1,0 +1,96 @@
+package cluster
+
+import "time"
+
+// Message goes from one node to another. It may be lost, delayed, repeated or
+// overtaken. Exactly one of the pointers is set.
+type Message struct {
+	From, To string
+	Promised uint64 // the sender refuses every lower epoch
+	// Released is the newest opened epoch whose server is known to be gone, so
+	// that nobody need wait for its lease.
+	Released uint64
+
+	Heartbeat *Heartbeat `json:",omitempty"`
+	Ack       *Ack       `json:",omitempty"`
+	Poll      *Poll      `json:",omitempty"`
+	Opinion   *Opinion   `json:",omitempty"`
+	Call      *Call      `json:",omitempty"`
+	Vote      *Vote      `json:",omitempty"`
+	Appoint   *Appoint   `json:",omitempty"`
+}
+
+// Stamp is a moment on its sender's clock. A reply echoes it, so that a node
+// only ever compares times that it took itself.
+type Stamp struct {
+	Boot uint64
+	At   time.Duration
+}
+
+// Heartbeat is the primary's request for a lease.
+type Heartbeat struct {
+	Stamp    Stamp
+	Upstream Upstream // without a History until the server has been promoted
+	System   string
+	Open     bool
+	// Starved says that the primary has had no lease for a while. Its standbys
+	// then replace it as if it were silent: it may be unable to hear them.
+	Starved bool
+	Oldest  LSN    // see Status.Oldest
+	Trust   uint64 // the Ack.Run that has caught up, if any
+}
+
+// Ack answers a Heartbeat.
+type Ack struct {
+	Stamp Stamp
+	Grant time.Duration // from Stamp; zero if the heartbeat's epoch is refused
+	Report
+}
+
+// Report is a node's own account of its server.
+type Report struct {
+	Role      string // a word for operators
+	Problem   string `json:",omitempty"`
+	Following uint64 // the epoch whose primary the server was told to follow
+	Run       uint64 // differs whenever the server's log may have changed under it
+	Trusted   bool
+	Streaming bool
+	Flushed   Position // valid while Streaming
+}
+
+// Poll asks whether the primary should be replaced. It binds nobody, and keeps
+// a node that is merely cut off from disturbing the rest.
+type Poll struct {
+	Stamp  Stamp
+	Reason string
+	Prefer string `json:",omitempty"` // the successor that a switchover asks for
+}
+
+// Opinion answers a Poll.
+type Opinion struct {
+	Stamp    Stamp
+	Agree    bool
+	Standing Standing
+	Held     uint64 // the epoch of the log's end, which an adopted database brings along
+}
+
+// Call asks for a Vote in the epoch that the sender has claimed.
+type Call struct{}
+
+// Vote says that the sender has detached and refuses every epoch below the
+// message's Promised. With Standing Absent, it only says that it is working on it.
+type Vote struct {
+	Standing Standing
+	Settled
+	Run       uint64
+	LeaseLeft time.Duration // of any lease that the sender has granted
+}
+
+// Appoint tells the winner to become the primary of the message's Promised.
+type Appoint struct {
+	Run       uint64 // from its vote, which is void if the server has changed since
+	LeaseLeft time.Duration
+	Record    Record // as it was claimed
+	Reason    string
+	Elapsed   time.Duration // since the decision to replace the primary
+}

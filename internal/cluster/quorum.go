@@ -1,0 +1,68 @@
+package cluster
+
+import "slices"
+
+// Standing is how far a node's log can be relied on in a promotion.
+type Standing int
+
+const (
+	// Absent cannot say where its log ends.
+	Absent Standing = iota
+	// Blank has no database.
+	Blank
+	// Damaged has a database that does not start, or is being rebuilt.
+	Damaged
+	// Restarted has a log that may be older than what it once acknowledged.
+	Restarted
+	// Trusted holds everything that it has ever acknowledged.
+	Trusted
+)
+
+// commitQuorum is the quorum with which primary and standbys make a majority.
+func commitQuorum(voters []string, primary string) Quorum {
+	return Quorum{Standbys: without(voters, primary), Need: len(voters) / 2}
+}
+
+// met reports whether enough of the quorum's standbys satisfy ok.
+func (q Quorum) met(ok func(name string) bool) bool { return count(q.Standbys, ok) >= q.Need }
+
+func count(names []string, ok func(name string) bool) (n int) {
+	for _, name := range names {
+		if ok(name) {
+			n++
+		}
+	}
+	return n
+}
+
+// blocking is the size of the smallest set that meets every majority.
+func blocking(voters []string) int { return len(voters) - len(voters)/2 }
+
+// covers reports whether the best log among these voters must hold every
+// acknowledged commit, even if one disk has gone back in time.
+//
+// Every commit is on a majority. Trusted voters suffice once they meet every
+// majority. Otherwise one more voter is needed, so that each majority is met
+// twice. A voter with no log is that one stale disk, so only one of them counts.
+func covers(voters []string, standing func(name string) Standing) bool {
+	var have [Trusted + 1]int
+	for _, name := range voters {
+		have[standing(name)]++
+	}
+	withLog := have[Trusted] + have[Restarted]
+	withoutLog := min(1, have[Blank]+have[Damaged])
+	return have[Trusted] >= blocking(voters) ||
+		withLog > 0 && withLog+withoutLog >= min(len(voters), blocking(voters)+1)
+}
+
+// canPromote reports whether a promotion may go ahead on these standings.
+// Until an epoch has opened, any member may hold a database that the operator
+// brought along, so all are heard and none may be in doubt.
+func (r Record) canPromote(standing func(name string) Standing) bool {
+	if r.Epoch == 0 {
+		hasLog := func(name string) bool { return standing(name) >= Restarted }
+		unclear := func(name string) bool { return !hasLog(name) && standing(name) != Blank }
+		return slices.ContainsFunc(r.Voters, hasLog) && !slices.ContainsFunc(r.Voters, unclear)
+	}
+	return !slices.ContainsFunc(r.voterSets(), func(voters []string) bool { return !covers(voters, standing) })
+}

@@ -1,0 +1,146 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Format is the version of the Record and of a node's Saved state.
+const Format = 1
+
+// keptFailovers bounds the record's size.
+const keptFailovers = 50
+
+// Member is one node of the cluster.
+type Member struct {
+	Name      string
+	SQLAddr   string
+	AgentAddr string
+	Leaving   bool `json:",omitempty"` // it is removed once no quorum counts on it
+}
+
+// Failover is one change of epoch, kept for operators.
+type Failover struct {
+	Epoch    uint64
+	From, To string
+	Reason   string
+	At       time.Time
+	Took     time.Duration
+}
+
+// Record is what the cluster has agreed on. It lives in a linearizable store,
+// and its slices are never modified in place.
+type Record struct {
+	Format  int
+	Version uint64 // rises with every change; zero before the cluster is founded
+	System  string // see Settled.System; empty until an epoch has opened
+
+	// Claimed is the highest epoch that anyone has begun. No node has promised
+	// more, so it stands in for any promise that a restarted node has lost.
+	Claimed  uint64
+	Claimant string
+	Ticket   uint64 // lets the claimant recognise its claim when the reply is lost
+
+	Epoch   uint64 // the newest that has opened
+	Primary string // of that epoch
+
+	Members []Member
+	Voters  []string // the members that quorums are drawn from
+	// Next is the set that is replacing Voters, if any. Commits may then rest
+	// on either, so a promotion needs a quorum of each.
+	Next    []string `json:",omitempty"`
+	Removed []string `json:",omitempty"` // these do not join again by themselves
+
+	Failovers []Failover `json:",omitempty"`
+}
+
+// Change edits a copy of the record and reports whether to store it. It may be
+// called more than once, on any goroutine, so it uses only what it captured.
+type Change func(*Record) bool
+
+// Apply returns the record after the change, and whether that differs.
+func (r Record) Apply(change Change) (Record, bool) {
+	next := r
+	if !change(&next) {
+		return r, false
+	}
+	next.Format, next.Version = Format, r.Version+1
+	return next, true
+}
+
+// Member finds a member by name.
+func (r Record) Member(name string) (Member, bool) {
+	i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Name == name })
+	if i < 0 {
+		return Member{}, false
+	}
+	return r.Members[i], true
+}
+
+// Remove marks a standby as leaving. The primary then takes it out of the quorum.
+func (r *Record) Remove(name string) error {
+	member, ok := r.Member(name)
+	switch {
+	case !ok:
+		return fmt.Errorf("the cluster has no member %q", name)
+	case r.Epoch == 0 || r.Claimed != r.Epoch:
+		return fmt.Errorf("the cluster has no primary now")
+	case name == r.Primary:
+		return fmt.Errorf("%s is the primary; switch over to another member first", name)
+	}
+	member.Leaving = true
+	r.put(member)
+	return nil
+}
+
+// Readmit lets a removed member's agent join again.
+func (r *Record) Readmit(name string) bool {
+	before := len(r.Removed)
+	r.Removed = without(r.Removed, name)
+	return len(r.Removed) < before
+}
+
+func (r *Record) put(member Member) {
+	r.Members = slices.Clone(r.Members)
+	if i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Name == member.Name }); i >= 0 {
+		r.Members[i] = member
+	} else {
+		r.Members = append(r.Members, member)
+	}
+}
+
+// enrol founds the cluster, or makes sure that it lists self as it is now.
+func enrol(self Member, founders []Member) Change {
+	return func(r *Record) bool {
+		if r.Version == 0 {
+			r.Members = founders
+			for _, m := range founders {
+				r.Voters = append(r.Voters, m.Name)
+			}
+			return true
+		}
+		listed, _ := r.Member(self.Name)
+		if listed == self || listed.Leaving || slices.Contains(r.Removed, self.Name) {
+			return false
+		}
+		r.put(self)
+		return true
+	}
+}
+
+// voterSets returns every set on which a commit may rest.
+func (r Record) voterSets() [][]string {
+	if r.Next == nil {
+		return [][]string{r.Voters}
+	}
+	return [][]string{r.Voters, r.Next}
+}
+
+func (r Record) votes(name string) bool {
+	return slices.Contains(r.Voters, name) || slices.Contains(r.Next, name)
+}
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(n string) bool { return n == name })
+}

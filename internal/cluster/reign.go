@@ -1,0 +1,208 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// A primary counts on this share of a grant, which allows the two clocks to
+// differ in rate by five percent.
+const leaseShare = 0.95
+
+// reign is a primary's state, from its appointment to the end of its epoch.
+type reign struct {
+	history History  // nil until the server has been promoted
+	voters  []string // the set whose quorum the server enforces; nil if unknown
+	// appointed is the start of the epoch's opening; nil once it has opened.
+	appointed   *Appoint
+	appointedAt time.Time
+	barrier     bool      // one has committed in this epoch
+	leasedAt    time.Time // the last moment with a lease
+	beatAt      time.Time
+	standbys    map[string]*standby
+	shift       *shift
+}
+
+// standby is what the primary knows of another member.
+type standby struct {
+	report   Report
+	heard    time.Time
+	leaseEnd time.Time
+	catchUp  mark // what report.Run must reach to be trusted
+}
+
+// mark is the end of the primary's log at or after a given moment.
+type mark struct {
+	after time.Time
+	at    Position // zero until a Status was asked for after that moment
+}
+
+func (m *mark) observe(asked time.Time, s Status) {
+	if m.at == (Position{}) && asked.After(m.after) {
+		m.at = s.Flushed
+	}
+}
+
+func (m mark) reachedBy(r Report) bool {
+	return m.at != (Position{}) && r.Streaming && r.Flushed.Epoch == m.at.Epoch && r.Flushed.LSN >= m.at.LSN
+}
+
+func (r *reign) standby(name string) *standby {
+	if r.standbys[name] == nil {
+		r.standbys[name] = &standby{}
+	}
+	return r.standbys[name]
+}
+
+func (n *Node) newReign() *reign { return &reign{leasedAt: n.now, standbys: map[string]*standby{}} }
+
+func (n *Node) isOpen() bool { return n.reign != nil && n.reign.appointed == nil }
+
+func (n *Node) onAppoint(a *Appoint) {
+	s := &n.server
+	n.learn(a.Record)
+	if n.reign != nil || s.state != settled || s.op != nil || s.run != a.Run || a.Record.Claimed != n.promised {
+		return
+	}
+	r := n.newReign()
+	r.appointed, r.appointedAt, r.voters = a, n.now, a.Record.Voters
+	if slices.Contains(a.Record.Next, n.name()) {
+		r.voters = a.Record.Next
+	}
+	n.reign = r
+	n.hear(n.name())
+	n.watch.caller, n.watch.appoint, n.watch.prefer = "", nil, ""
+	s.state, s.run = primary, n.newID()
+	n.begin(Op{Kind: OpPromote, Epoch: n.promised, Quorum: commitQuorum(r.voters, n.name())}, func(result Result) {
+		r.history, r.beatAt = result.History, n.now
+	})
+}
+
+// Resign ends this node's epoch by stopping its server, and asks for the given
+// successor. That one wins unless another standby's log is longer.
+func (n *Node) Resign(now time.Time, reason, prefer string) Output {
+	return n.step(now, func() {
+		if n.reign != nil {
+			n.resign(reason)
+			n.watch.prefer = prefer
+		}
+	})
+}
+
+func (n *Node) resign(reason string) {
+	n.note("no longer the primary: %s", reason)
+	// A proxy that still holds the lease would take whatever listens at this
+	// address for the primary.
+	n.server.startAt = n.now.Add(n.cfg.Lease)
+	n.reign = nil
+	n.stopServer()
+	n.suspect(reason)
+}
+
+func (n *Node) onAck(from string, ack *Ack) {
+	s := n.reign.standby(from)
+	sent := n.stamped(ack.Stamp)
+	if ack.Grant == 0 || sent.Before(s.heard) || sent.IsZero() {
+		return
+	}
+	if ack.Run != s.report.Run {
+		s.catchUp = mark{after: n.now}
+	}
+	s.report, s.heard = ack.Report, sent
+	s.leaseEnd = sent.Add(time.Duration(leaseShare * float64(min(ack.Grant, n.cfg.Lease))))
+}
+
+// leaseEnd is the time until which no quorum of a promotion can be free of
+// this primary's grants.
+func (n *Node) leaseEnd(voterSets ...[]string) time.Time {
+	end := n.now.Add(time.Duration(leaseShare * float64(n.cfg.Lease)))
+	for _, voters := range voterSets {
+		quorum := commitQuorum(voters, n.name())
+		if quorum.Need == 0 {
+			continue
+		}
+		ends := make([]time.Time, len(quorum.Standbys))
+		for i, name := range quorum.Standbys {
+			ends[i] = n.reign.standby(name).leaseEnd
+		}
+		slices.SortFunc(ends, time.Time.Compare)
+		if kth := ends[len(ends)-quorum.Need]; kth.Before(end) {
+			end = kth
+		}
+	}
+	return end
+}
+
+func (n *Node) lead() {
+	r := n.reign
+	if r.appointed != nil {
+		n.open()
+	}
+	voterSets := [][]string{r.voters}
+	if r.appointed == nil {
+		voterSets = n.record.voterSets()
+		n.shiftVoters()
+	}
+	if n.leaseEnd(voterSets...).After(n.now) {
+		r.leasedAt = n.now
+	}
+	if !n.due(&r.beatAt, n.cfg.HeartbeatInterval()) {
+		return
+	}
+	for _, member := range n.record.Members {
+		if member.Name == n.name() {
+			continue
+		}
+		beat := &Heartbeat{
+			Stamp:    n.stamp(),
+			Upstream: Upstream{Name: n.name(), SQLAddr: n.cfg.Self.SQLAddr, Epoch: n.promised, History: r.history},
+			System:   n.system(),
+			Open:     r.appointed == nil,
+			Starved:  n.since(r.leasedAt) > n.cfg.FailureTimeout/2,
+			Oldest:   n.server.status.Oldest,
+		}
+		if s := r.standby(member.Name); s.report.Following == n.promised && s.catchUp.reachedBy(s.report) {
+			beat.Trust = s.report.Run
+		}
+		n.send(member.Name, Message{Heartbeat: beat})
+	}
+}
+
+func (n *Node) system() string {
+	if n.record.System != "" {
+		return n.record.System
+	}
+	return n.server.settled.System
+}
+
+// open takes a promoted server through the barrier and the end of the old
+// lease to the record, after which it may serve.
+func (n *Node) open() {
+	r, a := n.reign, n.reign.appointed
+	switch {
+	case n.record.Epoch == n.promised:
+		n.note("opened epoch %d, %s after the decision", n.promised, (a.Elapsed + n.since(r.appointedAt)).Round(time.Millisecond))
+		r.appointed, r.beatAt, n.server.trusted = nil, n.now, true
+	case n.server.op != nil:
+	case !r.barrier:
+		n.begin(Op{Kind: OpBarrier}, func(Result) { r.barrier = true })
+	case n.released >= a.Record.Epoch || n.since(r.appointedAt) >= a.LeaseLeft:
+		system, voters := n.system(), r.voters
+		failover := Failover{
+			Epoch: n.promised, From: a.Record.Primary, To: n.name(), Reason: a.Reason,
+			At: n.now.Round(0), Took: a.Elapsed + n.since(r.appointedAt),
+		}
+		n.update(func(rec *Record) bool {
+			if rec.Claimed > failover.Epoch || rec.Epoch == failover.Epoch {
+				return false
+			}
+			if rec.Epoch > 0 {
+				kept := rec.Failovers[max(0, len(rec.Failovers)+1-keptFailovers):]
+				rec.Failovers = append(slices.Clone(kept), failover)
+			}
+			rec.Claimed, rec.Epoch, rec.Primary, rec.System = failover.Epoch, failover.Epoch, failover.To, system
+			rec.Voters, rec.Next = voters, nil
+			return true
+		})
+	}
+}

@@ -1,0 +1,361 @@
+package cluster
+
+import (
+	"time"
+)
+
+// OpKind names a method of the engine.
+type OpKind string
+
+// The operations on a server.
+const (
+	OpInspect   OpKind = "inspect"
+	OpInit      OpKind = "create the database"
+	OpStart     OpKind = "start"
+	OpStop      OpKind = "stop" // and then inspect
+	OpSettle    OpKind = "detach"
+	OpPromote   OpKind = "promote"
+	OpSetQuorum OpKind = "change the quorum"
+	OpBarrier   OpKind = "commit a barrier"
+	OpFollow    OpKind = "follow"
+	OpRebuild   OpKind = "rebuild"
+)
+
+// Op is work for the engine.
+type Op struct {
+	ID       uint64
+	Kind     OpKind
+	Epoch    uint64
+	Quorum   Quorum
+	Upstream Upstream
+}
+
+// Result is the outcome of an Op.
+type Result struct {
+	Err      error
+	Instance string // of the server that runs afterwards
+	Found    Found
+	Settled  Settled
+	History  History
+}
+
+const (
+	// failedStarts in a row mark a database as damaged.
+	failedStarts = 3
+	// maxRetryPause bounds the wait between attempts at what keeps failing.
+	maxRetryPause = 5 * time.Second
+	// standbyPatience is how long a standby may give no answer, or fail to
+	// connect to a live primary, before it is restarted.
+	standbyPatience = 10 * time.Second
+	// rebuildPatience is how long a diverged log is kept while the new epoch
+	// has not opened. Beyond that, the opening is probably waiting for this node.
+	rebuildPatience = 2 * time.Second
+)
+
+type serverState int
+
+const (
+	unknown   serverState = iota // not inspected yet
+	stopping                     // some of its processes may be left
+	blank                        // no database
+	damaged                      // a database that does not start
+	stopped                      // a database
+	loose                        // a standby that may follow someone or have log to replay
+	settled                      // a standby, detached and replayed
+	following                    // a standby that was told to follow
+	primary
+)
+
+// server is what the node knows of its own database server.
+type server struct {
+	state    serverState
+	instance string
+	run      uint64 // see Report.Run
+	trusted  bool
+	settled  Settled // as it last was
+	// following is the epoch whose primary it follows, while in that state.
+	following uint64
+	foreign   bool // it holds some other cluster's database
+
+	op      *Op
+	done    func(Result)
+	changed time.Time // when the last op began or ended
+
+	status   Status
+	answered time.Time
+	streamed time.Time // when it was last seen streaming, or told to
+
+	startAt  time.Time
+	retryAt  time.Time
+	failures int // in a row
+	problem  string
+}
+
+func (s *server) runs() bool { return s.state >= loose }
+
+func (s *server) doing(kind OpKind) bool { return s.op != nil && s.op.Kind == kind }
+
+// Finished ends an Op.
+func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
+	return n.step(now, func() {
+		s := &n.server
+		if s.op == nil || s.op.ID != id {
+			return
+		}
+		kind := s.op.Kind
+		s.op, s.changed, s.answered = nil, now, now
+		if result.Err == nil {
+			s.instance = result.Instance
+			s.done(result)
+			return
+		}
+		n.fail("cannot " + string(kind) + ": " + result.Err.Error())
+		switch {
+		case n.reign != nil:
+			n.resign(n.name() + " could not " + string(kind))
+		case kind != OpInspect && kind != OpStop:
+			n.stopServer()
+		}
+	})
+}
+
+// Exited reports that the server has ended by itself.
+func (n *Node) Exited(now time.Time) Output {
+	return n.step(now, func() {
+		switch {
+		case n.reign != nil:
+			n.resign("the server on " + n.name() + " ended")
+		case n.server.runs() && !n.server.doing(OpRebuild):
+			n.note("the server has ended")
+			n.stopServer()
+		case n.server.doing(OpStart), n.server.doing(OpRebuild), n.server.doing(OpInspect):
+			// If that op succeeds all the same, the next finds the server gone.
+		}
+	})
+}
+
+// Observe takes the server's answer to a Status that was asked at that time.
+// The status is nil if the answer was an error.
+func (n *Node) Observe(now, asked time.Time, status *Status) Output {
+	return n.step(now, func() {
+		s := &n.server
+		s.answered = now
+		if status == nil || !asked.After(s.changed) {
+			return
+		}
+		s.status = *status
+		if status.Streaming {
+			s.streamed, s.failures, s.problem = now, 0, ""
+		}
+		if r := n.reign; r != nil && r.history != nil {
+			s.failures, s.problem = 0, ""
+			for _, standby := range r.standbys {
+				standby.catchUp.observe(asked, *status)
+			}
+			if r.shift != nil {
+				r.shift.drain.observe(asked, *status)
+			}
+		}
+	})
+}
+
+func (n *Node) fail(problem string) {
+	s := &n.server
+	if problem != s.problem {
+		n.note("%s", problem)
+	}
+	s.problem = problem
+	s.retryAt = n.now.Add(min(maxRetryPause, 100*time.Millisecond<<min(s.failures, 10)))
+	s.failures++
+}
+
+// begin replaces the op in flight. done is called only if the new one succeeds.
+func (n *Node) begin(op Op, done func(Result)) {
+	op.ID = n.newID()
+	n.server.op, n.server.done, n.server.changed, n.out.Op = &op, done, n.now, &op
+}
+
+func (n *Node) stopServer() {
+	s := &n.server
+	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
+	n.begin(Op{Kind: OpStop}, func(r Result) { n.foundStopped(r.Found) })
+}
+
+func (n *Node) foundStopped(found Found) {
+	switch s := &n.server; {
+	case !found.HasData:
+		s.state, s.foreign, s.settled = blank, false, Settled{}
+	case s.failures >= failedStarts:
+		s.state = damaged
+	default:
+		s.state = stopped
+	}
+}
+
+// resume picks up where an earlier life of the agent left off.
+func (n *Node) resume(result Result) {
+	s, found, saved := &n.server, result.Found, n.saved
+	s.run = n.newID()
+	same := found.Instance != "" && found.Instance == saved.Instance
+	n.informed = n.informed || same
+	switch {
+	case found.Instance == "":
+		n.foundStopped(found)
+	case !same, found.Primary && saved.Leading != n.promised:
+		n.stopServer()
+	case found.Primary:
+		s.state, s.trusted = primary, true
+		n.reign = n.newReign()
+		n.reign.history = saved.History
+		n.note("still the primary of epoch %d", n.promised)
+	case saved.Following != 0:
+		s.state, s.trusted, s.following, s.streamed = following, saved.Trusted, saved.Following, n.now
+	default:
+		s.state, s.trusted = loose, saved.Trusted
+	}
+	if n.watch.leader == "" && n.record.Epoch == n.promised {
+		n.watch.leader = n.record.Primary
+	}
+}
+
+// tendServer takes the next step towards a server that follows the primary of
+// the promised epoch, or is ready to vote in it.
+func (n *Node) tendServer() {
+	s := &n.server
+	// A node without data may be a replacement, and cannot speak for the original.
+	if n.record.Primary == n.name() && s.state >= damaged && s.state != primary {
+		n.released = max(n.released, n.record.Epoch)
+	}
+	switch silence := n.since(s.answered); {
+	case s.doing(OpRebuild):
+		if s.op.Upstream.Epoch < n.promised {
+			n.stopServer()
+		}
+	case n.reign != nil && n.reign.history != nil && silence > n.cfg.FailureTimeout:
+		n.resign("the server on " + n.name() + " does not answer")
+	case s.runs() && silence > standbyPatience && n.since(s.changed) > standbyPatience:
+		n.fail("the server does not answer")
+		n.replaceServer()
+	case s.runs() && n.removed():
+		n.note("this member has been removed from the cluster")
+		n.replaceServer()
+	}
+	if s.op != nil {
+		return
+	}
+	switch s.state {
+	case loose:
+		n.settle()
+	case settled:
+		n.join()
+	case following:
+		n.keepFollowing()
+	case unknown, stopping, blank, damaged, stopped:
+		if !n.now.Before(s.retryAt) {
+			n.revive()
+		}
+	case primary:
+	}
+}
+
+func (n *Node) replaceServer() {
+	if n.reign != nil {
+		n.resign(n.server.problem)
+	} else {
+		n.stopServer()
+	}
+}
+
+func (n *Node) revive() {
+	s, beat := &n.server, n.upstream()
+	switch {
+	case s.state == unknown:
+		n.begin(Op{Kind: OpInspect}, n.resume)
+	case s.state == stopping:
+		n.stopServer()
+	case n.removed() || n.now.Before(s.startAt):
+	case beat != nil && (s.state == blank || s.state == damaged && beat.Open):
+		n.rebuild(beat, "there is no usable database here")
+	case s.state != blank:
+		n.begin(Op{Kind: OpStart}, func(Result) { s.state, s.run = loose, n.newID() })
+	}
+}
+
+func (n *Node) createDatabase() {
+	if s := &n.server; s.state == blank && s.op == nil && !n.now.Before(s.retryAt) {
+		n.note("creating the database")
+		n.begin(Op{Kind: OpInit}, func(Result) { s.state = stopped })
+	}
+}
+
+func (n *Node) settle() {
+	s := &n.server
+	s.state, s.following, s.status = loose, 0, Status{}
+	n.begin(Op{Kind: OpSettle}, func(r Result) { s.state, s.settled, s.run = settled, r.Settled, n.newID() })
+}
+
+// join lets a settled standby acknowledge only if its log is a prefix of the
+// primary's: one that is ahead of the fork would confirm commits that it lacks.
+func (n *Node) join() {
+	s, beat := &n.server, n.upstream()
+	system := n.record.System
+	if beat != nil {
+		system = beat.System
+	}
+	s.foreign = system != "" && system != s.settled.System
+	switch {
+	case s.foreign:
+		s.problem = "the data directory holds another cluster's database; empty it to let this member join"
+	case beat == nil:
+	case beat.Upstream.History.Contains(s.settled.Position):
+		n.note("following %s in epoch %d from %s", beat.Upstream.Name, n.promised, s.settled.Position)
+		epoch := n.promised
+		s.state = loose
+		n.begin(Op{Kind: OpFollow, Upstream: beat.Upstream}, func(Result) {
+			s.state, s.following, s.streamed = following, epoch, n.now
+		})
+	case (beat.Open || n.since(n.watch.firstAt) > rebuildPatience) && !n.now.Before(s.retryAt):
+		n.rebuild(beat, "the log ends at "+s.settled.Position.String()+", off the surviving history")
+	}
+}
+
+func (n *Node) keepFollowing() {
+	s, beat := &n.server, n.upstream()
+	switch {
+	case s.following < n.promised:
+		n.settle()
+	case beat == nil:
+		s.streamed = n.now
+	case n.since(s.streamed) > n.cfg.FailureTimeout && s.status.Replayed != 0 && s.status.Replayed < beat.Oldest:
+		n.rebuild(beat, "the primary no longer keeps the log that this standby needs")
+	case n.since(s.streamed) > standbyPatience:
+		n.fail("the server cannot stream from " + beat.Upstream.Name)
+		if s.streamed = n.now; s.failures >= failedStarts {
+			n.stopServer()
+		}
+	}
+}
+
+func (n *Node) rebuild(beat *Heartbeat, why string) {
+	s := &n.server
+	n.note("rebuilding from %s: %s", beat.Upstream.Name, why)
+	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
+	n.begin(Op{Kind: OpRebuild, Upstream: beat.Upstream}, func(Result) { s.state = loose })
+}
+
+// standing is what this node's vote would count for, given a moment to detach.
+func (n *Node) standing() Standing {
+	switch s := &n.server; {
+	case s.foreign, s.doing(OpInit), s.doing(OpStart) && s.state != damaged:
+		return Absent
+	case s.state == blank:
+		return Blank
+	case s.state == damaged, s.doing(OpRebuild):
+		return Damaged
+	case s.runs() && s.trusted:
+		return Trusted
+	case s.state == settled, s.state == following:
+		return Restarted
+	}
+	return Absent
+}

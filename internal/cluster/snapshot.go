@@ -1,0 +1,82 @@
+package cluster
+
+import "time"
+
+// Snapshot is a node's state as its driver publishes it.
+type Snapshot struct {
+	Record Record
+	Self   Report
+	Runs   bool // the server runs, and its Status is wanted
+
+	// The rest is set only on the primary of Record.Epoch.
+
+	Serving  bool
+	LeaseEnd time.Time // no later epoch opens before it
+	Quorum   Quorum
+	Admitted []string          // standbys that may serve reads
+	Reports  map[string]Report // from the members that are in touch
+}
+
+// Snapshot describes the node as of its last event.
+func (n *Node) Snapshot() Snapshot {
+	s := Snapshot{Record: n.record, Self: n.report(), Runs: n.server.runs()}
+	if !n.isOpen() {
+		return s
+	}
+	s.Serving, s.LeaseEnd, s.Reports = true, n.leaseEnd(n.record.voterSets()...), map[string]Report{}
+	// While the voters change, a position is safe if it meets the larger quorum.
+	s.Quorum = commitQuorum(n.record.Voters, n.name())
+	s.Quorum.Need = max(s.Quorum.Need, len(n.record.Next)/2)
+	for _, member := range n.record.Members {
+		if member.Name == n.name() {
+			continue
+		}
+		if standby := n.reign.standby(member.Name); n.since(standby.heard) < n.cfg.FailureTimeout {
+			s.Reports[member.Name] = standby.report
+		}
+		if n.admits(member.Name) && !member.Leaving {
+			s.Admitted = append(s.Admitted, member.Name)
+		}
+	}
+	return s
+}
+
+// CanHandOver reports whether the admitted standbys could elect a successor
+// without the primary, or at the least together with it once it has restarted.
+func (s Snapshot) CanHandOver() bool {
+	admitted := func(name string) bool { return s.Reports[name].Trusted && s.Reports[name].Streaming }
+	voters := s.Record.Voters
+	return s.Serving && s.Record.Next == nil && len(voters) > 1 && count(voters, admitted) >= blocking(voters)
+}
+
+func (n *Node) report() Report {
+	s := &n.server
+	r := Report{Role: n.role(), Problem: s.problem, Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
+	if r.Problem == "" && !n.informed {
+		r.Problem = "waiting for etcd"
+	}
+	return r
+}
+
+func (n *Node) role() string {
+	switch s := &n.server; {
+	case n.removed():
+		return "removed"
+	case n.isOpen():
+		return "primary"
+	case n.reign != nil:
+		return "promoting"
+	case s.doing(OpRebuild):
+		return "rebuilding"
+	case s.state == following && s.trusted:
+		return "standby"
+	case s.state == following:
+		return "catching up"
+	case s.runs():
+		return "detached"
+	case s.state == blank:
+		return "empty"
+	}
+	return "starting"
+}

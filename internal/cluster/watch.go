@@ -1,0 +1,164 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// pollInterval is short because voters come to suspect at slightly different times.
+const pollInterval = 2 * TickInterval
+
+// watch is a node's view of whoever leads the promised epoch: first its
+// claimant, then its primary. Each new promise starts it afresh.
+type watch struct {
+	leader  string
+	heard   time.Time  // when the leader last showed that it is working
+	beat    *Heartbeat // the latest
+	beatAt  time.Time
+	firstAt time.Time // of the first heartbeat
+	granted time.Time // until when some primary may hold this node's lease
+	probeAt time.Time
+
+	caller string // who wants this node's vote
+	voted  *Vote  // what was last sent there
+
+	appoint   *Appoint // sent to the leader until its first heartbeat
+	appointAt time.Time
+
+	reason   string // why the leader should be replaced; empty if it should not
+	since    time.Time
+	prefer   string
+	pollAt   time.Time
+	opinions map[string]Opinion
+	ticket   uint64
+}
+
+// Refused reports that a member's agent and server both refuse connections.
+// That is reason to replace it at once, but not to cut its lease short: a
+// backend can outlive its postmaster, and a firewall can refuse too.
+func (n *Node) Refused(now time.Time, name string) Output {
+	return n.step(now, func() {
+		if name == n.watch.leader && n.leaderIsLate() {
+			n.suspect(name + " refuses connections")
+		}
+	})
+}
+
+func (n *Node) leaderIsLate() bool { return n.since(n.watch.heard) >= 2*n.cfg.HeartbeatInterval() }
+
+func (n *Node) suspect(reason string) {
+	if w := &n.watch; w.reason == "" {
+		w.reason, w.since, w.opinions, w.ticket = reason, n.now, map[string]Opinion{}, n.newID()
+		n.note("looking for a new primary: %s", reason)
+	}
+}
+
+func (n *Node) hear(leader string) {
+	w := &n.watch
+	w.leader, w.heard, w.reason, w.opinions = leader, n.now, "", nil
+}
+
+func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
+	w := &n.watch
+	ack := &Ack{Stamp: beat.Stamp}
+	if current {
+		if !beat.Starved || n.since(w.beatAt) > n.cfg.FailureTimeout/2 {
+			n.hear(from)
+		}
+		if w.beat == nil {
+			w.firstAt = n.now
+		}
+		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
+		w.granted, ack.Grant = n.now.Add(n.cfg.Lease), n.cfg.Lease
+		if s := &n.server; beat.Trust == s.run && s.state == following && !s.trusted {
+			s.trusted = true
+			n.note("caught up with %s", from)
+		}
+	}
+	ack.Report = n.report()
+	n.send(from, Message{Ack: ack})
+}
+
+// upstream returns the heartbeat of a live primary that can be followed.
+func (n *Node) upstream() *Heartbeat {
+	if w := n.watch; w.beat != nil && w.beat.Upstream.History != nil && n.since(w.beatAt) < n.cfg.Lease {
+		return w.beat
+	}
+	return nil
+}
+
+func (n *Node) watchLeader() {
+	w := &n.watch
+	if w.appoint != nil && n.due(&w.appointAt, pollInterval) {
+		n.send(w.leader, Message{Appoint: w.appoint})
+	}
+	switch {
+	case n.server.state == unknown:
+		return
+	case n.promised == 0:
+		n.suspect("the cluster is new")
+	case w.leader == n.name() && w.appoint == nil:
+		n.suspect(n.name() + " has restarted")
+	case n.since(w.heard) >= n.cfg.FailureTimeout:
+		n.suspect(cmp.Or(w.leader, "the primary") + " is silent")
+	}
+	if w.reason == "" {
+		if leader, ok := n.record.Member(w.leader); ok && n.leaderIsLate() && n.due(&w.probeAt, pollInterval) {
+			n.out.Probe = &leader
+		}
+		return
+	}
+	if n.due(&w.pollAt, pollInterval) {
+		n.broadcast(Message{Poll: &Poll{Stamp: n.stamp(), Reason: w.reason, Prefer: w.prefer}})
+	}
+	n.claim()
+}
+
+func (n *Node) onPoll(from string, poll *Poll, current bool) {
+	if current && from == n.watch.leader && from != n.name() {
+		n.suspect(poll.Reason) // the leader itself has given up
+		n.watch.prefer = poll.Prefer
+	}
+	n.send(from, Message{Opinion: &Opinion{
+		Stamp: poll.Stamp, Agree: n.watch.reason != "", Standing: n.standing(), Held: n.server.settled.Position.Epoch,
+	}})
+}
+
+func (n *Node) onOpinion(from string, opinion *Opinion) {
+	if n.watch.reason != "" {
+		n.watch.opinions[from] = *opinion
+	}
+}
+
+// claim begins the next epoch once enough voters agree for it to succeed. Any
+// number of nodes may try; the store lets one of them through.
+func (n *Node) claim() {
+	w := &n.watch
+	standing := func(name string) Standing {
+		if o := w.opinions[name]; o.Agree && n.since(n.stamped(o.Stamp)) < n.cfg.Lease {
+			return o.Standing
+		}
+		return Absent
+	}
+	if voters := n.record.Voters; n.record.Epoch == 0 && slices.Index(voters, n.name()) == 0 &&
+		count(voters, func(name string) bool { return standing(name) == Blank }) == len(voters) {
+		n.createDatabase()
+	}
+	if !n.record.canPromote(standing) {
+		return
+	}
+	seen, epoch, name, ticket := n.promised, n.promised+1, n.name(), w.ticket
+	for voter, o := range w.opinions {
+		if standing(voter) != Absent {
+			epoch = max(epoch, o.Held+1)
+		}
+	}
+	n.update(func(r *Record) bool {
+		if r.Claimed > seen {
+			return false
+		}
+		r.Claimed, r.Claimant, r.Ticket = epoch, name, ticket
+		return true
+	})
+}
