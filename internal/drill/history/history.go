@@ -1,0 +1,191 @@
+// Package history is the record of a drill: what each client sent and got,
+// which faults struck, and what the database held before and after.
+//
+// The record states facts and judges nothing. All its times are offsets from
+// Record.Start on one process's monotonic clock, so they can be compared with
+// each other whatever the wall clock does.
+package history
+
+import (
+	"slices"
+	"time"
+)
+
+// Kind is the shape of an operation.
+type Kind uint8
+
+// The operations of the freight-dispatch workload.
+const (
+	Lookup   Kind = iota // autocommit: read a truck
+	Tally                // autocommit: a slow read of many trucks, left out of the waits
+	Retune               // SET one of the session's settings
+	Move                 // autocommit: advance a truck, and see its new version
+	Ping                 // autocommit: insert a ping
+	Dispatch             // transaction: insert a load, read the truck, advance it
+	Booking              // as Dispatch, but sees the load's generated id, and adds a ping
+	Survey               // repeatable read: insert a load, read the truck, add a ping
+	Inspect              // after the traffic: read back every setting of the session
+)
+
+func (k Kind) String() string {
+	return [...]string{"lookup", "tally", "retune", "move", "ping", "dispatch", "booking", "survey", "inspect"}[k]
+}
+
+// Writes reports whether the operation changes the database.
+func (k Kind) Writes() bool { return k >= Move && k <= Survey }
+
+// Explicit reports whether it runs between BEGIN and COMMIT. Those are also the
+// operations that insert a load.
+func (k Kind) Explicit() bool { return k >= Dispatch && k <= Survey }
+
+// Advances reports whether it makes a new version of its truck.
+func (k Kind) Advances() bool { return k == Move || k == Dispatch || k == Booking }
+
+// Pings reports whether it inserts a ping.
+func (k Kind) Pings() bool { return k == Ping || k == Booking || k == Survey }
+
+// Outcome is what the client was told about an operation's effect.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Acknowledged Outcome = iota
+	Refused              // told that it had no effect, or its commit was never sent
+	Unknown              // 08007, or the connection ended with the commit under way
+)
+
+// Codes of failures that carry no SQLSTATE.
+const (
+	CodeClosed     = "closed"      // the connection ended
+	CodeTimeout    = "timeout"     // the client gave up waiting
+	CodeUnsent     = "unsent"      // still queued at the client when the run ended
+	CodeRolledBack = "rolled-back" // COMMIT answered ROLLBACK, with no error before it
+	CodeDriver     = "driver"      // the driver rejected the reply
+)
+
+// Version is one state of a truck's row. Each write adds one to Moves and
+// leaves its own id, so a version names the write that made it.
+type Version struct {
+	Moves int64
+	Op    int64
+}
+
+// Op is one operation. It holds no pointers, so that millions of them cost the
+// garbage collector nothing.
+type Op struct {
+	ID int64
+
+	Due     time.Duration // when the schedule wanted it sent
+	Sent    time.Duration // just before its first byte left
+	First   time.Duration // after a transaction's first real statement was answered; else zero
+	Done    time.Duration // just after its last reply
+	Slowest time.Duration // the longest that one of its statements took
+
+	// Alive is when the session's connection was last seen to work before this.
+	Alive time.Duration
+
+	Saw      Version // what its SELECT showed, if Read
+	Replaced Version // what its UPDATE replaced, if Advanced
+	LoadID   int64   // the generated id that it was shown; else zero
+
+	Session int32
+	Truck   int32
+	Address uint16 // index of the address that the session was connected to
+	Kind    Kind
+	Outcome Outcome
+
+	Read     bool
+	Advanced bool
+	Replica  bool // its SELECT ran on a standby
+	Dropped  bool // the session's connection did not outlive it
+}
+
+// Wait is the time that the client's user waited.
+func (o *Op) Wait() time.Duration { return o.Done - o.Due }
+
+// Failure is the error that ended an operation.
+type Failure struct {
+	Code    string
+	Message string
+}
+
+// Truck is a row of the trucks table.
+type Truck struct {
+	Version
+	PrevOp int64
+}
+
+// LoadRow is a row of the loads table.
+type LoadRow struct{ ID, Op int64 }
+
+// PingRow is a row of the pings table. Tenant is a setting as the server had it
+// when it ran the INSERT; Expected is what the client had set it to.
+type PingRow struct {
+	Op               int64
+	Tenant, Expected string
+}
+
+// Tables is the part of the database that belongs to one run. Trucks that never
+// moved are left out.
+type Tables struct {
+	Trucks map[int32]Truck
+	Loads  []LoadRow
+	Pings  []PingRow
+}
+
+// Fault is one injected fault.
+type Fault struct {
+	Name       string
+	Target     string
+	Start, End time.Duration // End is when the cluster was whole again
+	Failovers  int           // changes of epoch seen during it
+	// Addresses lists the proxies that were themselves killed, frozen or cut off
+	// from their clients. Nothing is promised to those clients but their data.
+	Addresses []uint16
+	// Codes lists errors that the fault asks for, such as 57014 for a cancel.
+	Codes []string
+}
+
+// Record is everything known about one run of one load process.
+type Record struct {
+	Start    time.Time
+	Warmup   time.Duration // operations due before it are checked, but not measured
+	Length   time.Duration // nothing was due after it
+	Sessions int
+	// ChecksState says that statements read the sessions' settings back.
+	ChecksState bool
+	// Watched says that Faults is complete: a proxy not named there stayed up.
+	Watched bool
+
+	Ops      []Op
+	Failures map[int64]Failure // by operation
+	// WrongState describes, by operation, each reply that showed a setting or a
+	// prepared statement other than the session's own.
+	WrongState map[int64]string
+	Faults     []Fault
+
+	Before map[int32]Truck
+	After  Tables
+}
+
+// LostProxy reports whether a fault took away the operation's own proxy at some
+// time since the session's connection could last have been seen to work.
+func (r *Record) LostProxy(op *Op) bool {
+	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
+		// An idle session learns of its proxy's death only at its next operation.
+		since := op.Due
+		if op.Dropped {
+			since = min(since, op.Alive)
+		}
+		overlaps := op.Done >= f.Start && since <= f.End
+		return overlaps && slices.Contains(f.Addresses, op.Address)
+	})
+}
+
+// Provoked reports whether a fault asked for the operation's error.
+func (r *Record) Provoked(op *Op) bool {
+	code := r.Failures[op.ID].Code
+	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
+		return op.Done >= f.Start && op.Sent <= f.End && slices.Contains(f.Codes, code)
+	})
+}

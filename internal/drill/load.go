@@ -1,0 +1,72 @@
+// Package drill puts traffic and faults on a cluster, and has the record judged.
+//
+// Its parts are independent of the system under test: traffic makes the
+// record (history), fault breaks a local cluster, check judges the record, and
+// report measures and presents it.
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"holdfast/internal/drill/history"
+	"holdfast/internal/drill/traffic"
+)
+
+// auditPatience is how long the final tables may stay unreadable.
+const auditPatience = 30 * time.Second
+
+// Load describes a run against given addresses, with no fault of its own.
+type Load struct {
+	Traffic  traffic.Config
+	Duration time.Duration // measured, after the warm-up
+	StartAt  time.Time     // common to all shards; zero starts once the sessions are open
+	// AuditDSNs are tried in turn for the final tables. None means the traffic's own.
+	AuditDSNs []string
+}
+
+// Run plays the traffic and returns its record. The tables must exist.
+func (l Load) Run(ctx context.Context) (*history.Record, error) {
+	t, err := traffic.Open(ctx, l.Traffic)
+	if err != nil {
+		return nil, err
+	}
+	var delay time.Duration
+	if !l.StartAt.IsZero() {
+		if delay = time.Until(l.StartAt); delay < 0 {
+			t.Finish(ctx)
+			return nil, fmt.Errorf("the sessions were open only %v after the start time", -delay.Round(time.Millisecond))
+		}
+	}
+	t.Start(ctx, delay)
+	select {
+	case <-time.After(delay + l.Traffic.Warmup + l.Duration):
+	case <-ctx.Done():
+	}
+	record := t.Finish(ctx)
+	dsns := l.AuditDSNs
+	if len(dsns) == 0 {
+		dsns = l.Traffic.DSNs
+	}
+	record.After, err = audit(ctx, t, dsns)
+	return record, err
+}
+
+// audit reads the final tables from the first address that can give them.
+func audit(ctx context.Context, t *traffic.Traffic, dsns []string) (history.Tables, error) {
+	deadline := time.Now().Add(auditPatience)
+	for try := 0; ; try++ {
+		tables, err := t.ReadTables(ctx, dsns[try%len(dsns)])
+		switch {
+		case err == nil:
+			return tables, nil
+		case ctx.Err() != nil:
+			return tables, errors.New("interrupted before the verdict")
+		case time.Now().After(deadline):
+			return tables, fmt.Errorf("read the final tables: %w", err)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}

@@ -1,0 +1,177 @@
+package report
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"holdfast/internal/drill/check"
+	"holdfast/internal/drill/history"
+)
+
+const (
+	// An outage is a gap between acknowledged writes of at least minOutage, and
+	// outageOdds mean gaps; chance alone gives one gap in three million that long.
+	minOutage  = 40 * time.Millisecond
+	outageOdds = 15
+)
+
+// gap is a time without an acknowledged write.
+type gap struct{ from, to time.Duration }
+
+func empty() *Report {
+	return &Report{Format: formatVersion, Impact: Impact{Errors: map[string]int{}}, ErrorExamples: map[string]string{}}
+}
+
+// Build checks and measures a record.
+func Build(record *history.Record) *Report {
+	result := check.Run(record)
+	r := empty()
+	r.Verdicts, r.Replayed, r.Sessions = result.Verdicts, result.Replayed, record.Sessions
+	r.Seconds = max(0, record.Length-record.Warmup).Seconds()
+	for _, f := range record.Faults {
+		r.Failovers += f.Failovers
+		r.Faults = append(r.Faults, Fault{
+			Name: f.Name, Target: f.Target, Failovers: f.Failovers, Impact: Impact{Errors: map[string]int{}},
+			Start: record.Start.Add(f.Start).UnixMilli(), End: record.Start.Add(f.End).UnixMilli(),
+		})
+	}
+	windows := timeline{}
+	for i := range record.Ops {
+		// An inspection is no part of the traffic, but may be the first to find a session gone.
+		if op := &record.Ops[i]; op.Due >= record.Warmup && (op.Kind != history.Inspect || op.Outcome != history.Acknowledged) {
+			r.measure(record, op, windows)
+		}
+	}
+	r.measureGaps(record)
+	r.finish(windows)
+	return r
+}
+
+// impacts returns the totals in which an event at that time counts: the whole
+// run's, and those of the last fault to have started.
+func (r *Report) impacts(record *history.Record, at time.Duration) []*Impact {
+	started := sort.Search(len(record.Faults), func(i int) bool { return record.Faults[i].Start > at })
+	if started == 0 {
+		return []*Impact{&r.Impact}
+	}
+	return []*Impact{&r.Impact, &r.Faults[started-1].Impact}
+}
+
+func (r *Report) measure(record *history.Record, op *history.Op, windows timeline) {
+	r.Operations++
+	failure, failed := record.Failures[op.ID]
+	lostProxy := record.LostProxy(op)
+	for _, impact := range r.impacts(record, op.Done) {
+		impact.count(op, failure.Code, lostProxy)
+	}
+	if !lostProxy && op.Kind != history.Tally {
+		due := windows.at(record.Start.Add(op.Due).UnixMilli())
+		due.Waits.observe(op.Wait())
+		due.Longest = max(due.Longest, millis(op.Wait()))
+	}
+	done := windows.at(record.Start.Add(op.Done).UnixMilli())
+	switch {
+	case failed:
+		done.Errors++
+		if !lostProxy {
+			r.ErrorExamples[failure.Code] = failure.Message
+		}
+		return
+	case op.Kind.Writes():
+		done.Writes++
+	default:
+		done.Reads++
+	}
+	if op.Done <= record.Length {
+		r.TPS += 1 / r.Seconds
+	}
+	if op.Kind == history.Lookup {
+		r.Reads++
+		if op.Replica {
+			r.ReplicaReads++
+		}
+	}
+}
+
+func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
+	if lostProxy {
+		if op.Dropped {
+			i.DroppedWithProxy++
+		}
+		return
+	}
+	if op.Kind != history.Tally {
+		i.LongestWait = max(i.LongestWait, millis(op.Wait()))
+	}
+	if code != "" {
+		i.Errors[code]++
+		if op.Kind == history.Lookup {
+			i.ReadErrors++
+		}
+	}
+	if op.Dropped {
+		i.Dropped++
+	}
+}
+
+// measureGaps finds the times without a write, and what became of the
+// transactions that were open during them.
+func (r *Report) measureGaps(record *history.Record) {
+	acks := []time.Duration{record.Warmup, record.Length}
+	writes := 0
+	for i := range record.Ops {
+		if op := &record.Ops[i]; op.Kind.Writes() && op.Done > record.Warmup {
+			if writes++; op.Outcome == history.Acknowledged {
+				acks = append(acks, op.Done)
+			}
+		}
+	}
+	if writes == 0 {
+		return
+	}
+	slices.Sort(acks)
+	long := max(minOutage, outageOdds*(record.Length-record.Warmup)/time.Duration(writes))
+	var outages []gap
+	for i := 1; i < len(acks); i++ {
+		g := gap{acks[i-1], acks[i]}
+		for _, impact := range r.impacts(record, g.to) {
+			impact.LongestWriteGap = max(impact.LongestWriteGap, millis(g.to-g.from))
+		}
+		if g.to-g.from >= long && (!record.Watched || g.spansFailover(record)) {
+			outages = append(outages, g)
+		}
+	}
+	for i := range record.Ops {
+		if op := &record.Ops[i]; op.First > 0 && slices.ContainsFunc(outages, func(g gap) bool { return g.interrupts(op) }) && !record.LostProxy(op) {
+			r.countRescue(op)
+		}
+	}
+}
+
+func (g gap) spansFailover(record *history.Record) bool {
+	return slices.ContainsFunc(record.Faults, func(f history.Fault) bool {
+		return f.Failovers > 0 && g.to > f.Start && g.from < f.End
+	})
+}
+
+// interrupts reports whether the transaction had done work before the outage
+// and had not ended. The midpoint stands for "before", since the last write may
+// have been acknowledged a little ahead of the failure.
+func (g gap) interrupts(op *history.Op) bool {
+	return op.First < (g.from+g.to)/2 && op.Done > g.from
+}
+
+func (r *Report) countRescue(op *history.Op) {
+	rescue := &r.Ordinary
+	switch op.Kind {
+	case history.Booking:
+		rescue = &r.Generated
+	case history.Survey:
+		rescue = &r.Repeatable
+	default:
+	}
+	if rescue.Interrupted++; op.Outcome == history.Acknowledged {
+		rescue.Rescued++
+	}
+}
