@@ -22,7 +22,7 @@ const patience = 20 * time.Second
 var testTLS = sync.OnceValues(func() (server, client *tls.Config) {
 	s := httptest.NewTLSServer(nil)
 	defer s.Close()
-	client = &tls.Config{InsecureSkipVerify: true} //nolint:gosec // the peer is this test
+	client = &tls.Config{InsecureSkipVerify: true}
 	return &tls.Config{Certificates: s.TLS.Certificates}, client
 })
 

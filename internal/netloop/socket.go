@@ -73,11 +73,15 @@ func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	return &socket{Conn: c, dialled: true}, nil
 }
 
-// unwrap finds the socket in nc, and closes nc if there is none.
+// unwrap finds the socket in nc, and closes nc if there is none. Beneath TLS it
+// also looks through one wrapper that has a NetConn method.
 func unwrap(nc net.Conn) (*socket, *tls.Conn, error) {
 	secure, _ := nc.(*tls.Conn)
 	if secure != nil {
 		nc = secure.NetConn()
+		if wrapper, ok := nc.(interface{ NetConn() net.Conn }); ok {
+			nc = wrapper.NetConn()
+		}
 	}
 	s, ok := nc.(*socket)
 	if !ok {

@@ -1,0 +1,110 @@
+package login
+
+import (
+	"crypto"
+	_ "crypto/sha512" // for crypto.SHA384 and crypto.SHA512
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+)
+
+const (
+	tlsHandshakeRecord = 0x16
+	alpn               = "postgresql"
+)
+
+// serverTLS adapts base to the protocol, and returns its channel binding too.
+func serverTLS(base *tls.Config) (*tls.Config, []byte) {
+	c := base.Clone()
+	c.NextProtos = []string{alpn}
+	c.MinVersion = max(c.MinVersion, tls.VersionTLS12)
+	// As in PostgreSQL: drivers do not resume, and a ticket would outlive a reload.
+	c.SessionTicketsDisabled = true
+	c.DynamicRecordSizingDisabled = true
+	if c.ClientCAs != nil && c.ClientAuth == tls.NoClientCert {
+		c.ClientAuth = tls.VerifyClientCertIfGiven
+	}
+	if len(c.Certificates) != 1 {
+		return c, nil
+	}
+	leaf, err := x509.ParseCertificate(c.Certificates[0].Certificate[0])
+	if err != nil {
+		return c, nil
+	}
+	return c, channelBinding(leaf)
+}
+
+// channelBinding is RFC 5929's tls-server-end-point, or nil for a signature
+// algorithm for which it is undefined.
+func channelBinding(cert *x509.Certificate) []byte {
+	var algorithm crypto.Hash
+	switch cert.SignatureAlgorithm {
+	case x509.MD5WithRSA, x509.SHA1WithRSA, x509.ECDSAWithSHA1, x509.SHA256WithRSA, x509.SHA256WithRSAPSS, x509.ECDSAWithSHA256:
+		algorithm = crypto.SHA256
+	case x509.SHA384WithRSA, x509.SHA384WithRSAPSS, x509.ECDSAWithSHA384:
+		algorithm = crypto.SHA384
+	case x509.SHA512WithRSA, x509.SHA512WithRSAPSS, x509.ECDSAWithSHA512:
+		algorithm = crypto.SHA512
+	default:
+		return nil
+	}
+	h := algorithm.New()
+	h.Write(cert.Raw)
+	return h.Sum(nil)
+}
+
+// answerSSLRequest has read nothing past the request, so plain text sent ahead
+// of the handshake breaks the handshake and is never taken for encrypted input.
+func (l *attempt) answerSSLRequest() error {
+	if l.TLS == nil {
+		_, err := l.conn.Write([]byte{'N'})
+		return err
+	}
+	if _, err := l.conn.Write([]byte{'S'}); err != nil {
+		return err
+	}
+	return l.handshake(l.conn)
+}
+
+// directTLS serves a client that began with a handshake, of which start has been read.
+func (l *attempt) directTLS(start []byte) error {
+	if l.TLS == nil {
+		return errors.New("the client began with TLS, which is not configured")
+	}
+	if err := l.handshake(&rewound{Conn: l.conn, unread: start}); err != nil {
+		return err
+	}
+	if l.secure.ConnectionState().NegotiatedProtocol != alpn {
+		return fatal(codeProtocolViolation, "received direct SSL connection request without ALPN protocol negotiation extension")
+	}
+	return nil
+}
+
+func (l *attempt) handshake(transport net.Conn) error {
+	l.secure = tls.Server(transport, l.TLS)
+	l.conn = l.secure
+	if err := l.secure.Handshake(); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	return nil
+}
+
+// rewound is a connection with some bytes put back.
+type rewound struct {
+	net.Conn
+	unread []byte
+}
+
+func (c *rewound) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+// NetConn lets the event loop find the socket.
+func (c *rewound) NetConn() net.Conn { return c.Conn }
