@@ -1,0 +1,374 @@
+// Package commit breaks the connection between proxy and server at exact
+// messages, and checks what the client is told against what the database holds.
+package commit
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lib/pq"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// The ways that a transaction can end for its client.
+const (
+	acknowledged = "acknowledged"
+	replayed     = "replayed"
+	notReplayed  = "ERROR 40001"
+	inDoubt      = "ERROR 08007"
+)
+
+// shape is one way to commit one row, whose tag stands in for TAG.
+type shape struct {
+	name  string
+	steps []string
+	libpq func(db *sql.DB, tag string) error // in place of steps
+	// mayFail is the one error that a fault may cause, if any.
+	mayFail string
+	// varies means that the replies differ from run to run.
+	varies bool
+}
+
+const (
+	insertText  = "Query insert into ledger values ('TAG')"
+	insertBound = "Run insert into ledger values ($1) <- TAG"
+)
+
+// An autocommit statement can commit while its reply is lost, which only 08007 can express.
+var shapes = []shape{
+	{name: "explicit-simple", steps: []string{"Query begin", insertText, "Query commit"}},
+	{name: "explicit-extended", steps: []string{"Run begin | Sync", insertBound + " | Sync", "Run commit | Sync"}},
+	{name: "explicit-string", steps: []string{"Query begin; insert into ledger values ('TAG'); commit"}, mayFail: inDoubt},
+	{name: "explicit-pipeline", steps: []string{"Run begin | " + insertBound + " | Run commit | Sync"}, mayFail: inDoubt},
+	{name: "autocommit-simple", steps: []string{insertText}, mayFail: inDoubt},
+	{name: "autocommit-extended", steps: []string{insertBound + " | Sync"}, mayFail: inDoubt},
+	{name: "autocommit-flushed", steps: []string{insertBound + " | Flush | until CommandComplete", "Sync"}},
+	{name: "autocommit-copy", steps: []string{"Query copy ledger from stdin -- TAG | until CopyInResponse", "CopyData TAG<0a> | CopyDone | until ReadyForQuery"}, mayFail: inDoubt},
+	{name: "repeatable-read", steps: []string{"Query begin isolation level repeatable read", insertText, "Query commit"}, mayFail: notReplayed},
+	{name: "diverging", steps: []string{"Query begin", insertText + " returning gen_random_uuid()", "Query commit"}, mayFail: notReplayed, varies: true},
+	{name: "commits-itself", steps: []string{"Query do $$ begin insert into ledger values ('TAG'); commit; end $$"}, mayFail: inDoubt},
+	// database/sql runs a statement again if lib/pq calls its connection bad.
+	{name: "libpq-simple", mayFail: inDoubt, libpq: func(db *sql.DB, tag string) error {
+		_, err := db.Exec("insert into ledger values ('" + tag + "')")
+		return err
+	}},
+	{name: "libpq-bound", mayFail: inDoubt, libpq: func(db *sql.DB, tag string) error {
+		_, err := db.Exec("insert into ledger values ($1)", tag)
+		return err
+	}},
+}
+
+// slots is how many attempts run at once. Each has a role, and so a backend, of its own.
+const slots = 80
+
+type rig struct {
+	*testkit.Cluster
+	tap *pgtest.Tap
+}
+
+func eachRig(t *testing.T, test func(*testing.T, *rig)) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		r := &rig{}
+		r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{
+			Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: 2 * slots,
+		})
+		setup := "create table ledger (tag text); grant all on ledger to public;"
+		for slot := range slots {
+			setup += fmt.Sprintf("create role slot%d login password '%s';", slot, pgtest.Password)
+		}
+		pgtest.Exec(t, r.DSN(0), setup)
+		test(t, r)
+	})
+}
+
+func (r *rig) slotDSN(t *testing.T, slot int) string {
+	return pgtest.As(t, r.DSN(0), fmt.Sprint("slot", slot))
+}
+
+// rows counts a tag's rows on the primary itself.
+func (r *rig) rows(t *testing.T) map[string]int {
+	counts := map[string]int{}
+	for _, tag := range pgtest.Exec(t, r.PrimaryNode(t).DSN, "select tag from ledger where tag <> 'warm'") {
+		counts[tag]++
+	}
+	return counts
+}
+
+// attempt is one run of a shape, with a cut planned.
+type attempt struct {
+	shape
+	direction pgtest.Direction
+	after     int
+
+	cut     *pgtest.Cut
+	done    chan struct{}
+	commit  func(tag string) (pgtest.Replies, error)
+	usual   pgtest.Replies
+	replies pgtest.Replies
+	err     error
+}
+
+func (a *attempt) String() string {
+	return fmt.Sprintf("%s, cut after %s %d", a.name, a.direction, a.after)
+}
+
+// connect also runs the shape once, so that the messages do not depend on what the backend has seen.
+func (a *attempt) connect(t *testing.T, r *rig, slot int) (hangUp func()) {
+	if dsn := r.slotDSN(t, slot); a.libpq != nil {
+		db, err := sql.Open("postgres", dsn)
+		testkit.Must(t, err)
+		a.commit = func(tag string) (pgtest.Replies, error) { return asReplies(a.libpq(db, tag)) }
+		hangUp = func() { testkit.Must(t, db.Close()) }
+	} else {
+		client := pgtest.Connect(t, dsn)
+		a.commit = func(tag string) (pgtest.Replies, error) { return runSteps(client, a.steps, tag) }
+		hangUp = client.Close
+	}
+	var err error
+	if a.usual, err = a.commit("warm"); err != nil || a.usual.Failure() != "" {
+		t.Fatalf("%s fails without a fault: %v\n%s", a.name, err, a.usual)
+	}
+	a.cut, a.done = r.tap.CutTagged(a.direction, a.after), make(chan struct{})
+	return hangUp
+}
+
+func asReplies(err error) (pgtest.Replies, error) {
+	if refusal, ok := errors.AsType[*pq.Error](err); ok {
+		return pgtest.Replies{{Type: "ErrorResponse", Brief: refusal.Severity + " " + string(refusal.Code)}}, nil
+	}
+	return nil, err
+}
+
+// runSteps stops at an error, and then checks that the session goes on.
+func runSteps(client *pgtest.Client, steps []string, tag string) (pgtest.Replies, error) {
+	var all pgtest.Replies
+	for _, step := range steps {
+		replies, err := client.Do(strings.ReplaceAll(step, "TAG", tag))
+		if all = append(all, replies...); err != nil {
+			return all, err
+		}
+		if replies.Failure() == "" {
+			continue
+		}
+		if _, err := client.Must("Sync | Query rollback | Query select 'usable' | until DataRow"); err != nil {
+			return all, fmt.Errorf("the session did not stay: %w", err)
+		}
+		break
+	}
+	return all, nil
+}
+
+// start runs the attempt, and returns when the cut has fired or the attempt is over.
+func (a *attempt) start() (fired bool) {
+	go func() {
+		defer close(a.done)
+		a.replies, a.err = a.commit(a.cut.Tag)
+	}()
+	select {
+	case <-a.cut.Fired:
+	case <-a.done:
+	}
+	_, fired = a.cut.Disarm()
+	return fired
+}
+
+// judge holds what the client was told against the rows that exist.
+func (a *attempt) judge(t *testing.T, rows map[string]int) (ending string) {
+	t.Helper()
+	<-a.done
+	count, failure := rows[a.cut.Tag], a.replies.Failure()
+	var problem string
+	switch {
+	case a.err != nil:
+		problem = a.err.Error()
+	case count > 1:
+		problem = "the write was doubled"
+	case failure == "" && count != 1:
+		problem = "an acknowledged write is missing"
+	case failure == "" && !a.varies && !slices.Equal(a.replies, a.usual):
+		problem = "the replies are not the usual ones"
+	case failure != "" && failure != a.mayFail:
+		problem = "this error is not allowed"
+	case failure == notReplayed && count != 0:
+		problem = "it committed, but the client got 40001"
+	case failure == inDoubt && a.cut.Carriers() > 1:
+		problem = "it was sent again, and still got 08007"
+	case failure == inDoubt && count == 0 && a.name != "commits-itself":
+		problem = "it did not commit and could have been replayed"
+	case a.name == "repeatable-read" && a.cut.Carriers() > 1:
+		problem = "it was replayed"
+	}
+	if problem != "" {
+		t.Errorf("%s: %s (%d rows, sent on %d connections)\n%s", a, problem, count, a.cut.Carriers(), a.replies)
+	}
+	switch {
+	case failure != "":
+		return failure
+	case a.cut.Carriers() > 1:
+		return replayed
+	}
+	return acknowledged
+}
+
+// everyCut plans an attempt for each message of each shape, in the given directions.
+func (r *rig) everyCut(t *testing.T, directions ...pgtest.Direction) []*attempt {
+	var attempts []*attempt
+	for _, s := range shapes {
+		for _, direction := range directions {
+			counting := &attempt{shape: s, direction: direction, after: math.MaxInt}
+			hangUp := counting.connect(t, r, 0)
+			counting.start()
+			hangUp()
+			messages, _ := counting.cut.Disarm()
+			if messages == 0 {
+				t.Fatalf("the tap saw no %s of %s", direction, s.name)
+			}
+			for after := range messages {
+				attempts = append(attempts, &attempt{shape: s, direction: direction, after: after})
+			}
+		}
+	}
+	return attempts
+}
+
+// runCuts runs the attempts, many at once. When a batch's cuts have all fired,
+// it calls fault with them, and then judges each. It returns the count of each ending.
+func (r *rig) runCuts(t *testing.T, attempts []*attempt, fault func(stopped []*attempt)) map[string]int {
+	endings, fired := map[string]int{}, 0
+	for batch := range slices.Chunk(attempts, slots) {
+		r.Healthy(t)
+		var stopped []*attempt
+		var hangUps []func()
+		for slot, a := range batch {
+			hangUps = append(hangUps, a.connect(t, r, slot))
+		}
+		for _, a := range batch {
+			if a.start() {
+				stopped = append(stopped, a)
+			}
+		}
+		fault(stopped)
+		for _, a := range batch {
+			<-a.done
+		}
+		rows := r.rows(t)
+		for _, a := range batch {
+			if ending := a.judge(t, rows); slices.Contains(stopped, a) {
+				endings[ending]++
+			}
+		}
+		for _, hangUp := range hangUps {
+			hangUp()
+		}
+		fired += len(stopped)
+	}
+	t.Logf("%d of %d cuts fired; endings: %v", fired, len(attempts), endings)
+	// Only a reply that trails the client's answer can come too late for its cut.
+	if fired < len(attempts)-2*len(shapes) {
+		t.Errorf("only %d of %d cuts fired", fired, len(attempts))
+	}
+	return endings
+}
+
+func wantEndings(t *testing.T, endings map[string]int, wanted ...string) {
+	t.Helper()
+	for _, ending := range wanted {
+		if endings[ending] == 0 {
+			t.Errorf("no attempt ended as %q", ending)
+		}
+	}
+}
+
+func inParallel(attempts []*attempt, do func(*attempt)) {
+	var group sync.WaitGroup
+	for _, a := range attempts {
+		group.Go(func() { do(a) })
+	}
+	group.Wait()
+}
+
+func TestCutAtEveryMessageWithThePrimaryAlive(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		endings := r.runCuts(t, r.everyCut(t, pgtest.ToServer, pgtest.ToProxy), func(stopped []*attempt) {
+			inParallel(stopped, func(a *attempt) { a.cut.Sever() })
+		})
+		wantEndings(t, endings, acknowledged, replayed, notReplayed, inDoubt)
+	})
+}
+
+func TestCutAtEveryMessageWithThePrimaryDead(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		endings := r.runCuts(t, r.everyCut(t, pgtest.ToServer, pgtest.ToProxy), func([]*attempt) {
+			time.Sleep(100 * time.Millisecond) // for the server to act on what has passed
+			r.KillPrimary(t)
+		})
+		wantEndings(t, endings, acknowledged, replayed, notReplayed, inDoubt)
+	})
+}
+
+// The network fails, and hands the server the rest of the commit only after the client has its answer.
+func TestRequestsThatArriveLateCannotCommit(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		endings := r.runCuts(t, r.everyCut(t, pgtest.ToServer), func(stopped []*attempt) {
+			inParallel(stopped, func(a *attempt) {
+				deliver := a.cut.SeverProxySide()
+				<-a.done
+				deliver()
+			})
+		})
+		wantEndings(t, endings, replayed, notReplayed, inDoubt)
+	})
+}
+
+// Every commit is on the primary's disk and on no other when the primary dies.
+func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		var attempts []*attempt
+		for slot, s := range shapes {
+			a := &attempt{shape: s, direction: pgtest.ToProxy, after: math.MaxInt}
+			t.Cleanup(a.connect(t, r, slot))
+			attempts = append(attempts, a)
+		}
+		primary := pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		for _, sender := range primary.Exec(t, "select pid from pg_stat_replication") {
+			pid, err := strconv.Atoi(sender)
+			testkit.Must(t, err)
+			testkit.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
+		}
+		for _, a := range attempts {
+			go a.start()
+		}
+		testkit.Eventually(t, "every commit to wait for a standby", func() error {
+			waiting := primary.Exec(t, "select pid from pg_stat_activity where wait_event = 'SyncRep' and usename like 'slot%'")
+			if len(waiting) < len(attempts) {
+				return fmt.Errorf("%d of %d wait", len(waiting), len(attempts))
+			}
+			return nil
+		})
+		r.KillPrimary(t)
+		inParallel(attempts, func(a *attempt) { <-a.done })
+		rows := r.rows(t)
+		for _, a := range attempts {
+			want := replayed
+			if a.mayFail == notReplayed || a.name == "commits-itself" {
+				want = a.mayFail
+			}
+			if ending := a.judge(t, rows); ending != want {
+				t.Errorf("%s ended as %q, want %q", a.name, ending, want)
+			}
+		}
+	})
+}

@@ -1,0 +1,231 @@
+package commit
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// interrupted is a transaction that is open when its backend is lost. It
+// inserts its tag, and then tries to go on and commit.
+type interrupted struct {
+	name      string
+	admin     string // runs before the login; ROLE is the session's role
+	login     map[string]string
+	before    []string
+	meanwhile string // runs in another session, just before the fault
+	next      string // the first step after the fault
+	wantRows  []string
+	want      string // replayed or notReplayed
+	forbidden bool   // a replay must not even be tried
+}
+
+const replaySchema = `
+create table prices (item text primary key, price int);
+insert into prices select item, 1 from unnest('{same,changed,deleted}'::text[]) item;
+create unlogged table scratch (n int);
+create sequence ids;
+create function careful(level text) returns void language plpgsql as $$ begin perform set_config('default_transaction_isolation', level, false); end $$;
+create function stamp() returns trigger language plpgsql as $$ begin new.price := 7; return new; end $$;
+create table stamped (price int); create trigger stamp before insert on stamped for each row execute function stamp();
+grant all on prices, scratch, ids, stamped to public`
+
+var replays = []interrupted{
+	{name: "reads", want: replayed, before: []string{"Query begin", "Query select price from prices where item = 'same'"}},
+	{name: "own-writes", want: replayed, before: []string{"Query begin; insert into prices values ('own', 5)"},
+		next: "Query select price from prices where item = 'own'", wantRows: []string{"5"}},
+	{name: "trigger", want: replayed, before: []string{"Query begin; insert into stamped values (1) returning price"}},
+	{name: "settings", want: replayed, login: map[string]string{"app.a": "1"},
+		before: []string{"Query set app.b = '2'", "Query begin", "Query select current_setting('app.b')", "Query set app.b = '3'; set local work_mem = '9MB'"},
+		next:   "Query select current_setting('app.a'), current_setting('app.b'), current_setting('work_mem')", wantRows: []string{"1 3 9MB"}},
+	{name: "errors-and-savepoints", want: replayed,
+		before: []string{"Query begin; savepoint s", "Query select 1/0", "Query rollback to s", "Query do $$ begin raise notice 'once'; end $$"},
+		next:   "Query release s"},
+	{name: "statements", want: replayed,
+		before: []string{"Parse s select 1 | Sync", "Query begin", "Call s | Close S s | Parse s select 2 | Sync", "Query prepare q as select 3"},
+		next:   "Call s | Run execute q | Sync", wantRows: []string{"2", "3"}},
+	{name: "portal-and-cursor", want: replayed,
+		before: []string{"Query begin; declare c cursor for select generate_series(1, 3); fetch c", "Parse s select generate_series(4, 6) | Bind p s | Execute p 2 | Sync"},
+		next:   "Run fetch c | Execute p | Sync", wantRows: []string{"2", "6"}},
+	{name: "copy", want: replayed, before: []string{"Query begin; copy prices from stdin | CopyData copied<09>4<0a> | CopyDone"},
+		next: "Query select price from prices where item = 'copied'", wantRows: []string{"4"}},
+	{name: "unseen-sequence-value", want: replayed, before: []string{"Query begin; insert into prices values ('drawn', nextval('ids'))"}},
+	{name: "read-committed-over-a-default", want: replayed,
+		before: []string{"Query set default_transaction_isolation = serializable", "Query begin isolation level read committed"}},
+
+	{name: "row-changed", want: notReplayed, before: []string{"Query begin", "Query select price from prices where item = 'changed'"},
+		meanwhile: "update prices set price = 2 where item = 'changed'"},
+	{name: "row-deleted", want: notReplayed, before: []string{"Run begin | Run select 1 from prices where item = $1 <- deleted | Sync"},
+		meanwhile: "delete from prices where item = 'deleted'"},
+	{name: "count-in-the-tag-changed", want: notReplayed, before: []string{"Query begin", "Query update prices set price = 3 where item = 'late'"},
+		meanwhile: "insert into prices values ('late', 1)"},
+	{name: "error-now-succeeds", want: notReplayed, before: []string{"Query begin; savepoint s; select * from soon", "Query rollback to s"},
+		meanwhile: "create table soon (); grant all on soon to public"},
+	{name: "notice-changed", want: notReplayed, before: []string{"Query begin; do $$ begin raise notice '%', gen_random_uuid(); end $$"}},
+	{name: "seen-sequence-value", want: notReplayed, before: []string{"Query begin; select nextval('ids')"},
+		meanwhile: "select setval('ids', 1000)"},
+	{name: "seen-time", want: notReplayed, before: []string{"Query begin; select now()"}},
+	{name: "unlogged-table", want: notReplayed, forbidden: true, before: []string{"Query begin; insert into scratch values (1)"}},
+}
+
+// withLevel lists every way to give a transaction an isolation level.
+func withLevel(level string) []interrupted {
+	const begin = "Query begin"
+	quoted := "'" + level + "'"
+	ways := []interrupted{
+		{name: "begin", before: []string{"Query begin isolation level " + level}},
+		{name: "start", before: []string{"Run START TRANSACTION READ WRITE, ISOLATION /**/ LEVEL " + level + " | Sync"}},
+		{name: "second-begin", before: []string{begin, "Query begin isolation level " + level}},
+		{name: "set-transaction", before: []string{begin, "Query set transaction isolation level " + level}},
+		{name: "set-before-begin", before: []string{"Query set transaction isolation level " + level + "; begin"}},
+		{name: "set", before: []string{"Query begin; set transaction_isolation = " + quoted}},
+		{name: "set-local", before: []string{begin, "Run set local transaction_isolation to " + quoted + " | Sync"}},
+		{name: "chain", before: []string{"Query begin isolation level " + level, "Query select 1", "Query commit and chain"}},
+		{name: "rollback-chain", before: []string{"Query begin isolation level " + level + "; select 1/0", "Query rollback and chain"}},
+		{name: "characteristics", before: []string{"Query set session characteristics as transaction isolation level " + level, begin}},
+		{name: "default", before: []string{"Query set default_transaction_isolation = " + quoted + "; commit; begin"}},
+		{name: "default-changed-since", before: []string{"Query set default_transaction_isolation = " + quoted, begin, "Query reset default_transaction_isolation"}},
+		{name: "set-config", before: []string{"Run select set_config($1, $2, false) <- default_transaction_isolation " + quoted + " | Sync", begin}},
+		{name: "function", before: []string{"Query select careful(" + quoted + ")", begin}},
+		{name: "startup", login: map[string]string{"default_transaction_isolation": level}, before: []string{begin}},
+		{name: "options", login: map[string]string{"options": "--default-transaction-isolation=" + strings.ReplaceAll(level, " ", `\ `)}, before: []string{begin}},
+		{name: "role", admin: "alter role ROLE set default_transaction_isolation = " + quoted, before: []string{begin}},
+		{name: "role-in-database", admin: "alter role ROLE in database app set default_transaction_isolation = " + quoted, before: []string{begin}},
+	}
+	for i := range ways {
+		ways[i].name, ways[i].want, ways[i].forbidden = level+"/"+ways[i].name, notReplayed, true
+	}
+	return ways
+}
+
+// eachFault runs test once with connections cut and once with the primary killed.
+func eachFault(t *testing.T, test func(t *testing.T, r *rig, kill bool)) {
+	t.Parallel()
+	for name, kill := range map[string]bool{"cut": false, "failover": true} {
+		t.Run(name, func(t *testing.T) {
+			eachRig(t, func(t *testing.T, r *rig) { test(t, r, kill) })
+		})
+	}
+}
+
+func TestOpenTransactionIsReplayedOrRefused(t *testing.T) {
+	eachFault(t, func(t *testing.T, r *rig, kill bool) {
+		admin := pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, replaySchema)
+		cases := slices.Concat(replays, withLevel("repeatable read"), withLevel("serializable"))
+		var clients []*pgtest.Client
+		var cuts []*pgtest.Cut
+		for slot, c := range cases {
+			admin.Exec(t, strings.ReplaceAll(c.admin, "ROLE", fmt.Sprint("slot", slot)))
+			client, err := pgtest.Dial(r.slotDSN(t, slot), c.login)
+			testkit.Must(t, err)
+			t.Cleanup(client.Close)
+			for _, step := range c.before {
+				_, err := client.Do(step)
+				testkit.Must(t, err)
+			}
+			cut := r.tap.CutTagged(pgtest.ToServer, math.MaxInt)
+			client.Exec(t, "insert into ledger values ('"+cut.Tag+"')")
+			admin.Exec(t, c.meanwhile)
+			clients, cuts = append(clients, client), append(cuts, cut)
+		}
+		if kill {
+			r.KillPrimary(t)
+		}
+		for _, cut := range cuts {
+			if !kill {
+				cut.SeverCarriers()
+			}
+		}
+		for i, c := range cases {
+			t.Run(c.name, func(t *testing.T) {
+				c.finish(t, clients[i])
+				rows, sent := r.rows(t)[cuts[i].Tag], cuts[i].Carriers()
+				if c.want == replayed && (rows != 1 || sent != 2) || c.want == notReplayed && rows != 0 || c.forbidden && sent != 1 {
+					t.Errorf("%d rows, sent on %d connections", rows, sent)
+				}
+			})
+		}
+	})
+}
+
+func (c interrupted) finish(t *testing.T, client *pgtest.Client) {
+	if c.next == "" {
+		c.next, c.wantRows = "Query select 'on'", []string{"on"}
+	}
+	replies, err := client.Do(c.next)
+	testkit.Must(t, err)
+	wantTag := "COMMIT"
+	if c.want == notReplayed {
+		wantTag = "ROLLBACK"
+		if got := replies.Brief(); !slices.Equal(got, []string{"ErrorResponse " + notReplayed, "ReadyForQuery E"}) {
+			t.Fatalf("want 40001 and a failed transaction, got\n%s", replies)
+		}
+		if replies, err = client.Do(insertText); err != nil || replies.Failure() != "ERROR 25P02" {
+			t.Fatalf("the failed transaction went on: %v\n%s", err, replies)
+		}
+	} else if client.Status != 'T' || !slices.Equal(replies.Of("DataRow"), c.wantRows) ||
+		replies.Of("NoticeResponse") != nil || replies.Of("ParameterStatus") != nil {
+		t.Fatalf("want the rows %q and nothing else, got\n%s", c.wantRows, replies)
+	}
+	if replies, err = client.Must("Query commit"); err != nil || !slices.Equal(replies.Of("CommandComplete"), []string{wantTag}) {
+		t.Fatalf("COMMIT should answer %s: %v\n%s", wantTag, err, replies)
+	}
+	client.Exec(t, "select 1")
+}
+
+// Each result is far longer than a buffer, so the client has its first half when the connection stops.
+func TestResultIsCutInTheMiddle(t *testing.T) {
+	const (
+		rows   = 20_000
+		steady = "select g, repeat('x', 90), 'TAG' = '' from generate_series(1, 20000) g"
+		random = "select g, repeat('x', 90), 'TAG' = '' or random() < 0.5 from generate_series(1, 20000) g"
+		write  = "insert into ledger values ('TAG')"
+	)
+	cases := []shape{
+		{name: "read", steps: []string{"Query " + steady}},
+		{name: "in-a-block", steps: []string{"Query begin; " + write, "Query " + steady, "Query commit"}},
+		{name: "extended", steps: []string{"Run begin | Run " + write + " | Run " + steady + " | Sync", "Query commit"}},
+		{name: "copy-out", steps: []string{"Query begin; " + write, "Query copy (" + steady + ") to stdout", "Query commit"}},
+		{name: "second-of-a-string", steps: []string{"Query begin", "Query " + write + "; " + steady + "; select 1", "Query commit"}},
+		{name: "diverging-read", steps: []string{"Query " + random}, mayFail: notReplayed},
+		{name: "diverging", steps: []string{"Query begin; " + write, "Query " + random, "Query commit"}, mayFail: notReplayed},
+		{name: "repeatable-read", steps: []string{"Query begin isolation level repeatable read; " + write, "Query " + steady, "Query commit"}, mayFail: notReplayed},
+	}
+	eachFault(t, func(t *testing.T, r *rig, kill bool) {
+		var attempts []*attempt
+		for slot, s := range cases {
+			a := &attempt{shape: s, direction: pgtest.ToProxy, after: rows / 2}
+			t.Cleanup(a.connect(t, r, slot))
+			attempts = append(attempts, a)
+		}
+		for _, a := range attempts {
+			if !a.start() {
+				t.Fatalf("%s: the cut did not fire", a)
+			}
+		}
+		if kill {
+			r.KillPrimary(t)
+		}
+		inParallel(attempts, func(a *attempt) {
+			a.cut.Sever() // a read may be on a standby, which the kill leaves alone
+			<-a.done
+		})
+		counts := r.rows(t)
+		for _, a := range attempts {
+			wantRows := 0
+			if a.mayFail == "" && a.name != "read" {
+				wantRows = 1
+			}
+			if a.err != nil || a.replies.Failure() != a.mayFail || counts[a.cut.Tag] != wantRows ||
+				a.mayFail == "" && !slices.Equal(a.replies, a.usual) {
+				t.Errorf("%s: %v, %d rows\n%s", a.name, a.err, counts[a.cut.Tag], a.replies)
+			}
+		}
+	})
+}
