@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -47,7 +48,9 @@ type Config struct {
 	Members []Member
 	// ListenHost replaces the host of this member's addresses for listening.
 	ListenHost string
-	Etcd       Etcd
+	// Routes maps an advertised address to the one that this agent dials in its place.
+	Routes map[string]string
+	Etcd   Etcd
 
 	Dir     string // the agent's state, etcd's data and the server's log
 	DataDir string // default Dir/data
@@ -68,7 +71,7 @@ type Config struct {
 }
 
 // memberName keeps names usable, unquoted, in server settings and etcd's flags.
-var memberName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,39}$`)
+var memberName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,62}$`)
 
 // WithDefaults returns the configuration with its zero values filled in.
 func (c Config) WithDefaults() Config {
@@ -107,7 +110,7 @@ func (c Config) Validate() error {
 	seen := map[string]bool{}
 	for _, m := range c.Members {
 		if !memberName.MatchString(m.Name) {
-			return fmt.Errorf("member name %q must be a lower-case letter followed by up to 39 letters, digits, - or _", m.Name)
+			return fmt.Errorf("member name %q must be a lower-case letter followed by up to 62 letters, digits, - or _", m.Name)
 		}
 		if seen[m.Name] {
 			return fmt.Errorf("member %s is listed twice", m.Name)
@@ -151,3 +154,6 @@ func (c Config) listenAddr(addr string) string {
 	}
 	return addr
 }
+
+// route is where to dial so as to reach addr.
+func (c Config) route(addr string) string { return cmp.Or(c.Routes[addr], addr) }

@@ -25,12 +25,13 @@ type Options struct {
 	AgentPassword     string // of AgentRole; the same on every node
 	SuperuserPassword string // of Superuser, set at Init; empty leaves it without one
 
-	MaxConnections int               // that the proxies may open; the engine adds a reserve
-	Settings       map[string]string // the user's server settings
-	BinDir         string            // PostgreSQL's programs
-	RunAs          string            // the system user for PostgreSQL when the agent is root
-	HBA            []string          // lines that go before the generated pg_hba.conf rules
-	Adopt          bool              // take over a data directory that Holdfast did not create
+	MaxConnections    int               // that the proxies may open; the engine adds a reserve
+	Settings          map[string]string // the user's server settings
+	BinDir            string            // PostgreSQL's programs
+	RunAs             string            // the system user for PostgreSQL when the agent is root
+	HBA               []string          // lines that go before the generated pg_hba.conf rules
+	Adopt             bool              // take over a data directory that Holdfast did not create
+	CertFile, KeyFile string            // the cluster's identity, for the server's TLS
 
 	Log *slog.Logger
 	// Exited is called, from any goroutine, when the server ends other than by

@@ -1,0 +1,312 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// quitPatience is how long a server gets to tidy up after SIGQUIT.
+	quitPatience = 50 * time.Millisecond
+	// maxLogSize is the size at which the server's log replaces the one before it.
+	maxLogSize = 64 << 20
+)
+
+// Process runs a server that outlives the agent, and accounts for every one of
+// its processes.
+//
+// They all inherit one locked file as their standard input. The lock is free
+// exactly when the last of them is gone, whoever their parent has become.
+type Process struct {
+	lockPath, logPath string
+	exited            func()
+
+	mu       sync.Mutex
+	main     *os.Process // nil unless a server runs and is meant to
+	instance string
+}
+
+// NewProcess keeps its files in dir, and calls exited when the main process
+// ends other than through Stop or Shutdown.
+func NewProcess(dir string, exited func()) *Process {
+	return &Process{lockPath: filepath.Join(dir, "server.lock"), logPath: filepath.Join(dir, "server.log"), exited: exited}
+}
+
+// Attach takes charge of a server that an earlier agent started. If there is
+// none, it ends whatever that agent or its server left behind.
+func (p *Process) Attach(ctx context.Context) error {
+	if p.Instance() != "" {
+		return nil
+	}
+	text, _ := os.ReadFile(p.lockPath) // absent on a new disk
+	pidText, _, _ := strings.Cut(string(text), " ")
+	pid, err := strconv.Atoi(pidText)
+	if err != nil || !p.owns(pid) {
+		return p.Stop(ctx)
+	}
+	main, err := os.FindProcess(pid)
+	if err != nil {
+		return err
+	}
+	p.watch(main, string(text))
+	return nil
+}
+
+// Start runs cmd as the server, with its output in the log.
+func (p *Process) Start(cmd *exec.Cmd) error {
+	lock, err := p.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if cmd.SysProcAttr == nil {
+		cmd.SysProcAttr = &syscall.SysProcAttr{}
+	}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr.Setsid = lock, log, log, true
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	instance := fmt.Sprintf("%d %s", cmd.Process.Pid, rand.Text())
+	p.watch(cmd.Process, instance)
+	_, err = lock.WriteAt([]byte(instance), 0)
+	return err
+}
+
+// Run runs a tool that must have the data directory to itself, and returns its
+// output. Like a server, it is ended by Stop if the agent dies first.
+func (p *Process) Run(cmd *exec.Cmd) ([]byte, error) {
+	lock, err := p.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	cmd.Stdin = lock
+	return Output(cmd)
+}
+
+// Output runs cmd, and puts the end of what it printed into any error.
+func Output(cmd *exec.Cmd) ([]byte, error) {
+	cmd.WaitDelay = quitPatience
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		return output, fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, lastLines(output))
+	}
+	return output, nil
+}
+
+func lastLines(output []byte) string {
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	return strings.Join(lines[max(0, len(lines)-4):], "; ")
+}
+
+// lock returns the emptied lock file, unless an earlier process still holds it.
+func (p *Process) lock() (*os.File, error) {
+	lock, err := os.OpenFile(p.lockPath, os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// A child that this process is forking shares its descriptors for a moment.
+	for range 20 {
+		if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			return lock, lock.Truncate(0)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	lock.Close()
+	return nil, fmt.Errorf("processes of an earlier server still run: %w", err)
+}
+
+func (p *Process) allGone() (bool, error) {
+	lock, err := os.Open(p.lockPath)
+	if err != nil {
+		if errors.Is(err, os.ErrNotExist) {
+			return true, nil
+		}
+		return false, err
+	}
+	defer lock.Close()
+	if syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		return false, nil
+	}
+	return true, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN)
+}
+
+func (p *Process) watch(main *os.Process, instance string) {
+	p.mu.Lock()
+	p.main, p.instance = main, instance
+	p.mu.Unlock()
+	go func() {
+		if _, err := main.Wait(); err != nil { // an earlier agent's child
+			for p.owns(main.Pid) {
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+		p.mu.Lock()
+		unexpected := p.main == main
+		if unexpected {
+			p.main, p.instance = nil, ""
+		}
+		p.mu.Unlock()
+		if unexpected {
+			p.exited()
+		}
+	}()
+}
+
+// Instance identifies the running server, and is empty if there is none.
+func (p *Process) Instance() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.instance
+}
+
+// PID is that of the main process, or zero.
+func (p *Process) PID() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.main == nil {
+		return 0
+	}
+	return p.main.Pid
+}
+
+// Signal signals the main process.
+func (p *Process) Signal(signal syscall.Signal) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.main == nil {
+		return errors.New("the server is not running")
+	}
+	return p.main.Signal(signal)
+}
+
+// Stop sends SIGQUIT, then SIGKILL, and returns once every process is gone.
+func (p *Process) Stop(ctx context.Context) error {
+	return p.Shutdown(ctx, syscall.SIGQUIT, quitPatience)
+}
+
+// Shutdown is Stop with another first signal, and more patience.
+func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience time.Duration) error {
+	p.mu.Lock()
+	main := p.main
+	p.main, p.instance = nil, ""
+	p.mu.Unlock()
+	killAt := time.Now()
+	if main != nil && main.Signal(signal) == nil && State(main.Pid) != 'T' {
+		killAt = killAt.Add(patience)
+	}
+	for {
+		if gone, err := p.allGone(); gone || err != nil {
+			return err
+		}
+		if time.Now().After(killAt) {
+			if main != nil {
+				_ = main.Kill() // it may be gone already
+			}
+			p.killAll()
+			killAt = time.Now().Add(quitPatience)
+		}
+		if err := Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Process) killAll() {
+	entries, _ := os.ReadDir("/proc") // elsewhere than on Linux, orphans must end by themselves
+	lock, err := os.Stat(p.lockPath)
+	if err != nil {
+		return
+	}
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && readsFrom(pid, lock) {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // it may be gone already
+		}
+	}
+}
+
+func (p *Process) owns(pid int) bool {
+	lock, err := os.Stat(p.lockPath)
+	return err == nil && readsFrom(pid, lock)
+}
+
+func readsFrom(pid int, file os.FileInfo) bool {
+	stdin, err := os.Stat("/proc/" + strconv.Itoa(pid) + "/fd/0")
+	return err == nil && os.SameFile(stdin, file)
+}
+
+// State is the kernel's letter for a process, such as 'S' for sleeping and 'T'
+// for stopped, or zero if it cannot be told.
+func State(pid int) byte {
+	stat, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	if i := bytes.LastIndexByte(stat, ')'); i >= 0 && i+2 < len(stat) {
+		return stat[i+2]
+	}
+	return 0
+}
+
+// LogSize is the offset at which the server's next output will be.
+func (p *Process) LogSize() int64 {
+	info, err := os.Stat(p.logPath)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// LogSince returns the end of what the server has printed since that offset.
+func (p *Process) LogSince(offset int64) []byte {
+	log, err := os.Open(p.logPath)
+	if err != nil {
+		return nil
+	}
+	defer log.Close()
+	const limit = 64 << 10
+	text, _ := io.ReadAll(io.NewSectionReader(log, max(offset, p.LogSize()-limit), limit))
+	return text
+}
+
+// Ended explains a server that has ended by its last words since that offset.
+func (p *Process) Ended(offset int64) error {
+	return fmt.Errorf("the server ended: %s", lastLines(p.LogSince(offset)))
+}
+
+// TrimLog moves a log that has grown large to server.log.1.
+func (p *Process) TrimLog() error {
+	if p.LogSize() < maxLogSize {
+		return nil
+	}
+	text, err := os.ReadFile(p.logPath)
+	if err != nil {
+		return err
+	}
+	// The server appends through a descriptor that cannot be reopened.
+	return errors.Join(os.Truncate(p.logPath, 0), os.WriteFile(p.logPath+".1", text, 0o600))
+}
+
+// Sleep waits, unless ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
