@@ -88,7 +88,7 @@ func newLoop(newDriver func(*Loop) (driver, error)) (*Loop, error) {
 // the longest the loop may then sleep; zero or less means not at all.
 func (l *Loop) Run(ctx context.Context, turn func() time.Duration) error {
 	// With one P, the loop keeps it through its short system calls, and other
-	// goroutines wait 10 ms or more for the runtime to take it away.
+	// goroutines wait milliseconds for the runtime to take it away.
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
