@@ -49,10 +49,14 @@ const (
 	// Unparsed means that the grammar refused the text, so it may be several
 	// statements and may hold transaction control.
 	Unparsed
+	// Acquires goes with Holds, and means that it asks for such a thing rather
+	// than only releasing one. DDL that makes a temporary object just because of
+	// the search path, or of what it depends on, has only Holds.
+	Acquires
 )
 
 // Unknown is the effects of a statement that is not understood.
-const Unknown = Writes | PrimaryOnly | Outside | Opaque | Unlogged | ForceMarker | Holds |
+const Unknown = Writes | PrimaryOnly | Outside | Opaque | Unlogged | ForceMarker | Holds | Acquires |
 	Schema | OwnTransaction | ReadsSequence | ReadsAnySetting | TransactionTime
 
 // Kind names the statements that the proxy must follow one by one.

@@ -1,0 +1,119 @@
+package effects
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Analyzer answers for one snapshot of one database's catalog. It is safe for
+// concurrent use. When the catalog changes, make a new one.
+type Analyzer struct {
+	catalog *catalog
+	cache   cache
+}
+
+// NewAnalyzer takes a snapshot from LoadCatalog or BuildCatalog.
+func NewAnalyzer(snapshot []byte) (*Analyzer, error) {
+	c, err := openCatalog(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	a := &Analyzer{catalog: c}
+	a.cache.seed = maphash.MakeSeed()
+	return a, nil
+}
+
+var keyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Lookup answers from the cache, or returns nil. It neither blocks nor
+// allocates. It always returns nil for a text of more than 128 KiB, and an entry
+// can be evicted at any time, so use the result of Analyze after a miss.
+func (a *Analyzer) Lookup(text []byte, lexing Lexing) *Query {
+	if len(text) > maxLookupText {
+		return nil
+	}
+	s := scanner{text: text, dialect: lexing.dialect()}
+	buffer := keyBuffers.Get().(*[]byte)
+	// A key is at most twice its text, and a step's key adds nine bytes.
+	*buffer = slices.Grow((*buffer)[:0], 2*len(text)+16)
+	var query *Query
+	if key, ok := appendKey(*buffer, &s); ok {
+		query = a.cache.find(key, text, s.dialect)
+	}
+	keyBuffers.Put(buffer)
+	return query
+}
+
+// Analyze returns what text can do, from the cache or else from the parser. It
+// takes any input, never returns nil and keeps no reference to text.
+func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
+	if query := a.Lookup(text, lexing); query != nil {
+		return query
+	}
+	d := lexing.dialect()
+	cacheable := len(text) <= maxLookupText
+	key, ok := appendKey(nil, &scanner{text: text[:min(len(text), maxLookupText)], dialect: d})
+	query := &Query{Shape: shapeOf(key)}
+	if bytes.IndexByte(text, 0) >= 0 {
+		query.Statements = unparsed()
+		return query
+	}
+	var reads []int
+	query.Statements = a.statements(scanner{text: text, dialect: d}, &reads)
+	if !ok || !cacheable {
+		return query
+	}
+	return a.cache.store(key, text, d, ordinalsOf(reads, scanner{text: text, dialect: d}), query)
+}
+
+func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn}} }
+
+func (a *Analyzer) statements(s scanner, reads *[]int) []Statement {
+	var statements []Statement
+	shared := newAnalysis(a.catalog)
+	var earlier Flags
+	for span, ok := s.statement(); ok; span, ok = s.statement() {
+		w := walker{analysis: shared, top: &Statement{}}
+		if !w.run(newSource(s.over(span), reads)) {
+			return unparsed()
+		}
+		if earlier&Schema != 0 && w.top.Kind == Plain {
+			w.Flags |= notProven // the snapshot may not describe what it names
+		}
+		statement := w.finish()
+		statements, earlier = append(statements, statement), earlier|statement.Flags
+	}
+	return statements
+}
+
+// ordinalsOf turns the places of string constants into their ordinals, keeping
+// the order in which they were first read.
+func ordinalsOf(starts []int, s scanner) []int {
+	if len(starts) == 0 {
+		return nil
+	}
+	ordinalAt := map[int]int{}
+	for t := s.next(); t.kind != tokenEnd; t = s.next() {
+		if t.kind == tokenString {
+			ordinalAt[t.start] = len(ordinalAt)
+		}
+	}
+	var ordinals []int
+	for _, start := range starts {
+		if ordinal, ok := ordinalAt[start]; ok {
+			ordinals = append(ordinals, ordinal)
+			delete(ordinalAt, start)
+		}
+	}
+	return ordinals
+}
+
+// Inert tells whether the dotted setting, in lower case, can be read only
+// through current_setting and SHOW, because no module of the server may own it.
+func (a *Analyzer) Inert(setting string) bool {
+	prefix, _, dotted := strings.Cut(setting, ".")
+	return dotted && !a.catalog.UnknownModule && !a.catalog.modulePrefixes[prefix]
+}

@@ -1,0 +1,246 @@
+package effects
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxLookupText bounds the time that Lookup takes from an event loop.
+	maxLookupText = 128 << 10
+	// maxCacheBytes bounds the memory of one Analyzer's cache.
+	maxCacheBytes = 16 << 20
+	cacheSets     = 1 << 12
+	cacheWays     = 4
+	// entryOverhead is roughly what an entry or a statement takes beside its strings.
+	entryOverhead = 160
+	shapeLength   = 200
+)
+
+// A key is a text with each comment replaced by a space and each constant by
+// NUL, which no text holds, and one of these.
+const (
+	markNumber = 'n'
+	markString = 's'
+	markNow    = 't' // a string for which mayMeanNow holds
+	markBits   = 'b'
+	markStep   = 'k' // starts a key made by appendStepKey
+)
+
+// appendKey appends the key of the scanner's text. It fails on a broken text.
+func appendKey(key []byte, s *scanner) ([]byte, bool) {
+	mode := byte(s.charset) << 1
+	if s.backslash {
+		mode++
+	}
+	key = append(key, mode)
+	copied := 0
+	for {
+		t := s.next()
+		var mark byte
+		switch t.kind {
+		case tokenEnd:
+			return append(key, s.text[copied:]...), true
+		case tokenBad:
+			return key, false
+		case tokenComment:
+			key = append(append(key, s.text[copied:t.start]...), ' ')
+			copied = t.end
+			continue
+		case tokenNumber:
+			mark = markNumber
+		case tokenBits:
+			mark = markBits
+		case tokenString:
+			if mark = markString; s.mayMeanNow(t) {
+				mark = markNow
+			}
+		default:
+			continue
+		}
+		key = append(append(key, s.text[copied:t.start]...), 0, mark)
+		copied = t.end
+	}
+}
+
+// appendStepKey appends the key under which a step goes on for this constant.
+func appendStepKey(key []byte, step *entry, constant []byte) []byte {
+	return append(binary.LittleEndian.AppendUint64(append(key, markStep), step.id), constant...)
+}
+
+// shapeOf makes Query.Shape from a key.
+func shapeOf(key []byte) string {
+	var shape []byte
+	for i := 1; i < len(key) && len(shape) < shapeLength; i++ {
+		switch c := key[i]; {
+		case c == 0:
+			shape = append(shape, '?')
+			i++
+		case classes[c] != classSpace:
+			shape = append(shape, c)
+		case len(shape) > 0 && shape[len(shape)-1] != ' ':
+			shape = append(shape, ' ')
+		}
+	}
+	return strings.ToValidUTF8(strings.TrimSuffix(string(shape), " "), "\uFFFD")
+}
+
+// An entry holds either the answer for its key, or a step: the analysis of such
+// a text went on to read one of its string constants, so the answer is under a
+// key made from that constant.
+type entry struct {
+	key     string
+	hash    uint64
+	query   *Query
+	id      uint64 // of a step, never used again
+	ordinal int    // of a step's constant among the text's strings
+	size    int
+	used    atomic.Bool
+}
+
+// cache maps keys to entries. Readers take no lock, and keys are compared in
+// full, so no text can be made to collide with another.
+type cache struct {
+	seed  maphash.Seed
+	slots [cacheSets * cacheWays]atomic.Pointer[entry]
+
+	mu     sync.Mutex // held by writers
+	bytes  int
+	hand   int
+	lastID uint64
+}
+
+func (c *cache) set(hash uint64) []atomic.Pointer[entry] {
+	return c.slots[hash%cacheSets*cacheWays:][:cacheWays]
+}
+
+func (c *cache) get(key []byte) *entry {
+	hash := maphash.Bytes(c.seed, key)
+	set := c.set(hash)
+	for i := range set {
+		if e := set[i].Load(); e != nil && e.hash == hash && e.key == string(key) {
+			if !e.used.Load() {
+				e.used.Store(true)
+			}
+			return e
+		}
+	}
+	return nil
+}
+
+// find follows the steps from key, which it overwrites, to the answer for text.
+func (c *cache) find(key, text []byte, d dialect) *Query {
+	constants := stringCursor{scanner: scanner{text: text, dialect: d}}
+	for e := c.get(key); e != nil; e = c.get(key) {
+		if e.query != nil {
+			return e.query
+		}
+		key = appendStepKey(key[:0], e, constants.seek(e.ordinal))
+	}
+	return nil
+}
+
+// store files query under key, by way of the constants with these ordinals. It
+// returns the query that the cache holds, which is another if one came first.
+func (c *cache) store(key, text []byte, d dialect, ordinals []int, query *Query) *Query {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	constants := stringCursor{scanner: scanner{text: text, dialect: d}}
+	for _, ordinal := range ordinals {
+		step := c.get(key)
+		if step == nil || step.query != nil || step.ordinal != ordinal {
+			c.lastID++
+			step = &entry{id: c.lastID, ordinal: ordinal}
+			c.put(key, step)
+		}
+		key = appendStepKey(key[:0], step, constants.seek(ordinal))
+	}
+	if e := c.get(key); e != nil && e.query != nil {
+		return e.query
+	}
+	c.put(key, &entry{query: query, size: query.size()})
+	return query
+}
+
+func (c *cache) put(key []byte, e *entry) {
+	e.key, e.hash = string(key), maphash.Bytes(c.seed, key)
+	e.size += entryOverhead + len(key)
+	if e.size > maxCacheBytes/4 {
+		return
+	}
+	for c.bytes+e.size > maxCacheBytes {
+		c.hand = (c.hand + 1) % len(c.slots)
+		if old := c.slots[c.hand].Load(); old != nil && !old.used.Swap(false) {
+			c.replace(&c.slots[c.hand], nil)
+		}
+	}
+	c.replace(c.victim(e), e)
+}
+
+// victim picks e's slot: the one with its key, or an empty one, or one that was
+// never asked for again. So texts that come once displace only each other.
+func (c *cache) victim(e *entry) *atomic.Pointer[entry] {
+	set := c.set(e.hash)
+	var empty, unused *atomic.Pointer[entry]
+	for i := range set {
+		switch old := set[i].Load(); {
+		case old == nil:
+			empty = &set[i]
+		case old.key == e.key:
+			return &set[i]
+		case !old.used.Load():
+			unused = &set[i]
+		}
+	}
+	if empty != nil {
+		return empty
+	}
+	if unused != nil {
+		return unused
+	}
+	for i := range set {
+		set[i].Load().used.Store(false)
+	}
+	return &set[e.hash>>32%cacheWays]
+}
+
+func (c *cache) replace(slot *atomic.Pointer[entry], e *entry) {
+	if old := slot.Swap(e); old != nil {
+		c.bytes -= old.size
+	}
+	if e != nil {
+		c.bytes += e.size
+	}
+}
+
+func (q *Query) size() int {
+	size := len(q.Shape)
+	for _, s := range q.Statements {
+		size += entryOverhead*(1+len(s.Sets)+len(s.Gets)) + len(s.Name) + 4*len(s.Sequences)
+	}
+	return size
+}
+
+// stringCursor finds a text's string constants by ordinal, in rising order.
+type stringCursor struct {
+	scanner
+	passed int
+}
+
+// seek returns the constant as written, or nil if there is none.
+func (c *stringCursor) seek(ordinal int) []byte {
+	if ordinal < c.passed {
+		c.pos, c.passed = 0, 0
+	}
+	for t := c.next(); t.kind != tokenEnd; t = c.next() {
+		if t.kind == tokenString {
+			if c.passed++; c.passed > ordinal {
+				return c.bytes(t)
+			}
+		}
+	}
+	return nil
+}

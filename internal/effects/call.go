@@ -1,0 +1,215 @@
+package effects
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// A role says what the arguments of a function mean for its effects.
+type role uint8
+
+const (
+	setsSetting role = iota + 1
+	getsSetting
+	advancesSequence
+	emitsMessage
+	runsSQL       // its first argument is a query
+	runsSecondSQL // its second and last argument is a query
+	runsAllSQL    // its first two arguments are queries
+)
+
+var argumentsMatter = map[string]role{
+	"set_config":                 setsSetting,
+	"current_setting":            getsSetting,
+	"nextval":                    advancesSequence,
+	"setval":                     advancesSequence,
+	"pg_logical_emit_message":    emitsMessage,
+	"query_to_xml":               runsSQL,
+	"query_to_xmlschema":         runsSQL,
+	"query_to_xml_and_xmlschema": runsSQL,
+	"ts_stat":                    runsSQL,
+	"ts_rewrite":                 runsSecondSQL,
+	"crosstab":                   runsAllSQL,
+	"crosstab2":                  runsSQL,
+	"crosstab3":                  runsSQL,
+	"crosstab4":                  runsSQL,
+}
+
+// arguments gives the arguments of a call when asked, so that the cache learns
+// of only the constants that made a difference.
+type arguments []argument
+
+type argument struct {
+	texts func() []string // the values that it may have, with holes
+	param int             // the bound parameter that it is, if any
+}
+
+func (a arguments) texts(i int) []string {
+	if i >= len(a) {
+		return []string{hole}
+	}
+	return a[i].texts()
+}
+
+func (a arguments) param(i int) int {
+	if i >= len(a) {
+		return 0
+	}
+	return a[i].param
+}
+
+// isTrue tells whether the argument is certainly true.
+func (a arguments) isTrue(i int) bool {
+	return !slices.ContainsFunc(a.texts(i), func(text string) bool {
+		return !slices.Contains([]string{"true", "t", "on", "yes", "1"}, strings.ToLower(text))
+	})
+}
+
+func constantArguments(texts []string) arguments {
+	args := make(arguments, len(texts))
+	for i, text := range texts {
+		args[i].texts = func() []string { return []string{text} }
+	}
+	return args
+}
+
+func (w *walker) call(n *pg.FuncCall) {
+	schema, name := w.qualified(n.Funcname)
+	var args arguments
+	if argumentsMatter[name] != 0 {
+		for _, arg := range n.Args {
+			a := argument{texts: func() []string { return w.texts(arg) }}
+			// Elsewhere $1 belongs to a function or to PREPARE, and is never bound.
+			if w.top != nil && w.top.Kind != Prepare {
+				a.param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
+			}
+			args = append(args, a)
+		}
+	}
+	w.function(schema, name, args)
+}
+
+// function notes a call of any function of this name.
+func (w *walker) function(schema, name string, args arguments) {
+	c := w.catalog
+	volatile, builtin := c.builtins[name]
+	known := builtin || c.Builtins == ""
+	if known {
+		w.Flags |= builtinEffects(name, volatile)
+	}
+	if schema != "pg_catalog" || !builtin {
+		found := c.functions.find(name, w.comparable())
+		w.useAll(found)
+		isType := w.useType(name)
+		known = w.callRoutines(name) || known || isType || len(found) > 0
+	}
+	if known {
+		w.callWith(name, args)
+	}
+	switch {
+	case known && !strings.HasPrefix(name, hole) && !strings.HasPrefix(schema, "pg_temp"):
+	case w.called[name]:
+		w.Flags |= PrimaryOnly
+	case w.inDDL:
+		// A migration uses what it has just created, before any snapshot can.
+		w.Flags |= Unknown &^ (Opaque | OwnTransaction | Acquires)
+	default:
+		w.Flags |= Unknown
+	}
+}
+
+// callRoutines analyses the functions of this name that the text has created.
+func (w *walker) callRoutines(name string) bool {
+	routines := w.routines[name]
+	if len(routines) == 0 || w.called[name] {
+		return len(routines) > 0
+	}
+	w.Flags |= notProven
+	for _, r := range routines {
+		w.within(len(r.src.canonical), func(inner *walker) {
+			inner.called[name], inner.src = true, r.src
+			inner.visitAll(r.stmt.Parameters)
+			for _, option := range r.stmt.Options {
+				clause := option.GetDefElem().GetArg().GetVariableSetStmt()
+				if setting := inner.dottedName(clause.GetName()); routineSetting(setting) {
+					inner.set(setting, true, false)
+				}
+			}
+			if r.stmt.SqlBody != nil {
+				inner.visit(r.stmt.SqlBody)
+			} else {
+				inner.code(inner.options(r.stmt.Options), "sql")
+			}
+		})
+	}
+	return true
+}
+
+// callWith notes what a function does because of its arguments.
+func (w *walker) callWith(name string, args arguments) {
+	switch argumentsMatter[name] {
+	case setsSetting:
+		w.setConfig(args)
+	case getsSetting:
+		if param := args.param(0); param > 0 {
+			w.Flags |= PrimaryOnly | TransactionTime // it may name a built-in setting
+			w.Gets = append(w.Gets, Setting{Param: param})
+			return
+		}
+		for _, setting := range args.texts(0) {
+			w.get(setting)
+		}
+	case advancesSequence:
+		for _, sequence := range args.texts(0) {
+			w.advance(sequence)
+		}
+	case emitsMessage:
+		if w.Flags |= writes | ForceMarker; !args.isTrue(0) {
+			w.Flags |= Outside
+		}
+	case runsSQL:
+		w.dynamic(args.texts(0))
+	case runsSecondSQL:
+		if len(args) != 3 {
+			w.dynamic(args.texts(1))
+		}
+	case runsAllSQL:
+		if w.dynamic(args.texts(0)); len(args) > 1 {
+			w.dynamic(args.texts(1))
+		}
+	}
+}
+
+func (w *walker) setConfig(args arguments) {
+	local := args.isTrue(2)
+	if param := args.param(0); param > 0 {
+		w.Flags |= PrimaryOnly
+		w.Sets = append(w.Sets, Setting{Param: param, Local: local})
+		return
+	}
+	for _, setting := range args.texts(0) {
+		w.set(setting, local, false)
+		if strings.EqualFold(setting, "transaction_isolation") {
+			for _, level := range args.texts(1) {
+				w.Isolation = max(w.Isolation, isolationOf(level))
+			}
+		}
+	}
+}
+
+func (w *walker) advance(sequence string) {
+	w.Flags |= advances
+	if schema, name, ok := splitQualified(sequence, w.src.dialect); ok {
+		found, complete := w.relations(schema, name)
+		if complete && slices.ContainsFunc(found, func(r *relation) bool { return r.Actions[actAdvance] != 0 }) {
+			w.act(schema, name, actAdvance)
+			return
+		}
+	}
+	w.advanceUnknown()
+	if w.catalog.UnloggedSequence {
+		w.Flags |= Unlogged
+	}
+}

@@ -1,0 +1,86 @@
+package effects
+
+// maxDepth bounds the height of a parse tree, in tokens. The parser's C code
+// recurses over the tree without a check, and would overrun its stack.
+const maxDepth = 3000
+
+// bracketDepth is what a pair of brackets counts for: it can add a few nodes.
+const bracketDepth = 6
+
+// depthGauge gives an upper bound of a tree's height from its tokens. Operators
+// nest within a run of tokens that has no comma, AND or OR, since the grammar
+// keeps those flat. Set operations and joins nest across runs.
+type depthGauge struct {
+	level
+	outer []level
+}
+
+// level is the state within one pair of brackets, or within CASE and END.
+type level struct {
+	isCase   bool
+	betweens int // BETWEENs that still wait for their AND
+	chain    int // set operations and joins
+	run      int // tokens in the current run
+	inner    int // the deepest brackets in the current run
+	deepest  int // of the runs that have ended
+	earlier  int // the deepest statement that has ended
+}
+
+func (l *level) endRun() {
+	l.deepest = max(l.deepest, l.run+l.inner)
+	l.run, l.inner = 0, 0
+}
+
+func (l *level) height() int { return max(l.earlier, l.chain+max(l.deepest, l.run+l.inner)) }
+
+func (g *depthGauge) pop() {
+	height := g.height() + bracketDepth
+	g.level, g.outer = g.outer[len(g.outer)-1], g.outer[:len(g.outer)-1]
+	g.inner = max(g.inner, height)
+}
+
+// add takes the next token, and tells whether the tree is still low enough.
+func (g *depthGauge) add(s *scanner, previous, t token) bool {
+	g.run++
+	switch {
+	case t.kind != tokenWord && t.kind != tokenPunct:
+	case s.is(t, ","):
+		g.endRun()
+	case s.is(t, ";"):
+		g.earlier, g.chain = max(g.earlier, g.height()), 0
+		g.deepest, g.run, g.inner = 0, 0, 0
+	case s.is(t, ")", "]"):
+		// CASE can also be a column label, which no END closes.
+		for g.isCase {
+			g.pop()
+		}
+		if len(g.outer) > 0 {
+			g.pop()
+		}
+	case s.is(t, "(", "["):
+		g.level, g.outer = level{}, append(g.outer, g.level)
+	case s.is(previous, "."):
+	case s.is(t, "case"):
+		g.level, g.outer = level{isCase: true}, append(g.outer, g.level)
+	case g.isCase && s.is(t, "end"):
+		g.pop()
+	case s.is(t, "between"):
+		g.betweens++
+	case g.betweens > 0 && s.is(t, "and"):
+		g.betweens--
+	case s.is(t, "and", "or", "when"):
+		g.endRun()
+	case s.is(t, "union", "intersect", "except", "join"):
+		g.chain++
+		g.endRun()
+	}
+	return g.height()+len(g.outer)*bracketDepth <= maxDepth
+}
+
+// finish is add for the end of the statement.
+func (g *depthGauge) finish() bool {
+	for len(g.outer) > 0 {
+		g.pop()
+	}
+	return g.height() <= maxDepth
+}

@@ -1,0 +1,232 @@
+package effects
+
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+)
+
+// The catalog stores views, rules, defaults and the like as node trees:
+//
+//	{FUNCEXPR :funcid 1574 :args ({CONST :consttype 2205 :constvalue 4 [ 1 64 0 0 0 0 0 0 ]})}
+//
+// They are read as they are. Turning them back into SQL would lock their tables,
+// and so wait behind any migration, and would lose the OIDs.
+
+// treeNode is the little that is kept of a node once it has been read.
+type treeNode struct {
+	tag      string
+	function uint32
+	relation uint32
+	dataType uint32
+	datum    []byte
+	args     []treeNode
+
+	command, target int // of a query; target counts in tables from 1
+	tables          []treeNode
+	onConflict      bool
+}
+
+// Values of CmdType and OIDs of types, which all supported versions share.
+const (
+	commandUpdate  = 2
+	commandInsert  = 3
+	commandDelete  = 4
+	commandMerge   = 5
+	commandUtility = 6
+
+	typeBool     = 16
+	typeText     = 25
+	typeVarchar  = 1043
+	typeRegclass = 2205
+
+	lastTimeFunction = 8 // SVFOP_LOCALTIMESTAMP_N
+)
+
+var timeTypes = map[uint32]bool{1082: true, 1083: true, 1114: true, 1184: true, 1266: true}
+
+var commandActions = map[int][]action{
+	commandUpdate: {actUpdate},
+	commandInsert: {actInsert, actDefaults},
+	commandDelete: {actDelete},
+	commandMerge:  {actInsert, actDefaults, actUpdate, actDelete},
+}
+
+// treeReader adds what a stored tree does to one node of the graph.
+type treeReader struct {
+	*loader
+	text      string
+	node      nodeID
+	relations []uint32 // all that the tree reads
+	defaults  bool     // a DEFAULT was seen in place of a value
+}
+
+// readTree returns the relations that the tree reads.
+func (l *loader) readTree(node nodeID, text []byte) []uint32 {
+	r := treeReader{loader: l, text: string(text), node: node}
+	for r.text != "" {
+		r.value(r.token(), nil)
+	}
+	return r.relations
+}
+
+func (r *treeReader) token() string {
+	text := strings.TrimLeft(r.text, " \n\t")
+	end := 0
+	for end < len(text) && !endsTreeToken(text[end]) {
+		if text[end] == '\\' {
+			end++
+		}
+		end++
+	}
+	end = min(max(end, 1), len(text))
+	r.text = text[end:]
+	return text[:end]
+}
+
+func endsTreeToken(c byte) bool {
+	return c == ' ' || c == '\n' || c == '\t' || c == '(' || c == ')' || c == '{' || c == '}'
+}
+
+// value reads the value that starts with first, and adds its nodes to into, if any.
+func (r *treeReader) value(first string, into *[]treeNode) {
+	switch first {
+	case "{":
+		if n := r.object(); into != nil {
+			*into = append(*into, n)
+		}
+	case "(":
+		for t := r.token(); t != ")" && t != ""; t = r.token() {
+			r.value(t, into)
+		}
+	}
+}
+
+func (r *treeReader) object() treeNode {
+	n := treeNode{tag: r.token()}
+	for field := r.token(); field != "}" && field != ""; field = r.token() {
+		if field[0] == ':' {
+			r.field(&n, field[1:], r.token())
+		} else if b, err := strconv.Atoi(field); err == nil && n.tag == "CONST" {
+			n.datum = append(n.datum, byte(b))
+		} else {
+			r.value(field, nil)
+		}
+	}
+	switch n.tag {
+	case "FUNCEXPR":
+		return r.call(n)
+	case "RELABELTYPE":
+		if len(n.args) == 1 {
+			return n.args[0]
+		}
+	case "COERCEVIAIO":
+		if timeTypes[n.dataType] {
+			r.flag(r.node, TransactionTime) // the text may be 'now'
+		}
+	case "SETTODEFAULT":
+		r.defaults = true
+	case "QUERY":
+		r.query(n)
+	}
+	return n
+}
+
+func (r *treeReader) field(n *treeNode, name, value string) {
+	switch name {
+	case "funcid":
+		n.function = parseOID(value)
+	case "aggfnoid", "winfnoid", "tsmhandler":
+		r.useFunction(r.node, parseOID(value))
+	case "opfuncid":
+		r.useImplied(r.node, parseOID(value))
+	case "resulttype", "consttype", "row_typeid":
+		n.dataType = parseOID(value)
+		r.link(r.node, r.typeNode(n.dataType))
+	case "relid":
+		if n.relation = parseOID(value); n.relation != 0 {
+			r.relations = append(r.relations, n.relation)
+			r.link(r.node, r.action(n.relation, actRead))
+		}
+	case "commandType":
+		n.command = int(parseOID(value))
+	case "resultRelation":
+		n.target = int(parseOID(value))
+	case "hasForUpdate":
+		if value == "true" {
+			r.flag(r.node, writes)
+		}
+	case "op":
+		if n.tag == "SQLVALUEFUNCTION" && parseOID(value) <= lastTimeFunction {
+			r.flag(r.node, TransactionTime)
+		}
+	case "args", "arg":
+		r.value(value, &n.args)
+	case "rtable":
+		r.value(value, &n.tables)
+	case "onConflict":
+		n.onConflict = value == "{"
+		r.value(value, nil)
+	default:
+		r.value(value, nil)
+	}
+}
+
+func (r *treeReader) query(n treeNode) {
+	if n.command == commandUtility { // NOTIFY is the only one that can be stored
+		r.flag(r.node, writes|ForceMarker)
+	}
+	if n.target == 0 || n.target > len(n.tables) {
+		return
+	}
+	r.flag(r.node, writes)
+	target := n.tables[n.target-1].relation
+	for _, a := range commandActions[n.command] {
+		r.link(r.node, r.action(target, a))
+	}
+	if n.onConflict {
+		r.link(r.node, r.action(target, actUpdate))
+	}
+	if r.defaults {
+		r.link(r.node, r.action(target, actDefaults))
+	}
+}
+
+func (r *treeReader) call(n treeNode) treeNode {
+	name := r.functions[n.function].name
+	switch role := argumentsMatter[name]; {
+	case name == "regclass" && len(n.args) == 1:
+		return n.args[0]
+	case role == 0:
+		r.useFunction(r.node, n.function)
+	case role == advancesSequence && n.function < firstUserOID && n.args[0].dataType == typeRegclass && len(n.args[0].datum) == 8:
+		r.flag(r.node, advances)
+		r.link(r.node, r.action(uint32(binary.NativeEndian.Uint64(n.args[0].datum)), actAdvance))
+	default:
+		call := storedCall{Name: name}
+		for _, arg := range n.args {
+			call.Args = append(call.Args, arg.constant())
+		}
+		r.Nodes[r.node].Calls = append(r.Nodes[r.node].Calls, call)
+		r.link(r.node, r.functions[n.function].node)
+	}
+	return n
+}
+
+// constant gives a text or boolean constant as text, and anything else as a hole.
+func (n treeNode) constant() string {
+	const header = 4 // of a value of variable length
+	switch {
+	case n.tag != "CONST" || len(n.datum) < header:
+	case n.dataType == typeText || n.dataType == typeVarchar:
+		return string(n.datum[header:])
+	case n.dataType == typeBool:
+		return strconv.FormatBool(strings.Trim(string(n.datum), "\x00") != "")
+	}
+	return hole
+}
+
+func parseOID[T string | []byte](text T) uint32 {
+	n, _ := strconv.ParseUint(string(text), 10, 32) // NULL and <> mean none
+	return uint32(n)
+}

@@ -1,0 +1,109 @@
+package effects
+
+import (
+	"errors"
+	"regexp"
+	"runtime"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// parserSlots limits the calls into the parser, each of which takes a thread.
+var parserSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// grammarVersion is the PostgreSQL version whose grammar the parser has.
+const grammarVersion = 17
+
+// newerSyntax turns what only PostgreSQL 18 accepts into older syntax with the
+// same effects. It works on canonical text, and only after the parser refused it.
+var newerSyntax = []struct {
+	pattern *regexp.Regexp
+	older   string
+}{
+	{regexp.MustCompile(` returning with \( [^()]*\) `), " returning "},
+	{regexp.MustCompile(`\) virtual `), ") "},
+	{regexp.MustCompile(`\) stored `), ") "},
+	{regexp.MustCompile(` generated always as \( `), " check ( "},
+	{regexp.MustCompile(` without overlaps \) `), " ) "},
+	{regexp.MustCompile(` , period (\S+|"[^"]*") \) `), " , $1 ) "},
+	{regexp.MustCompile(` alter constraint (\S+|"[^"]*") (no )?inherit `), " alter constraint $1 "},
+	{regexp.MustCompile(` (not )?enforced `), " "},
+	{regexp.MustCompile(` (\(|,|add) (constraint (?:\S+|"[^"]*") )?not null ("[^"]*"|\S+)`), " $1 ${2}check ( $3 )"},
+	{regexp.MustCompile(`^((?:vacuum|analyze|analyse) .*?)only `), "$1"},
+	{regexp.MustCompile(` on large objects `), " on tables "},
+}
+
+// maxTrees bounds the parse trees that one analysis keeps for reuse.
+const maxTrees = 256
+
+// parse returns the tree of one statement, or nil if the grammar refuses it.
+func (a *analysis) parse(src *source) *pg.Node {
+	if src.broken || src.tooLarge {
+		return nil
+	}
+	if tree, ok := a.trees[string(src.canonical)]; ok {
+		return tree
+	}
+	text := string(src.canonical)
+	tree := parseOne(text)
+	if tree == nil && a.catalog.Server > grammarVersion {
+		if older := olderSyntax(text); older != text {
+			tree = parseOne(older)
+		}
+	}
+	if a.treeBytes += len(text); len(a.trees) < maxTrees && a.treeBytes < maxCanonical {
+		a.trees[text] = tree
+	}
+	return tree
+}
+
+func olderSyntax(text string) string {
+	for _, syntax := range newerSyntax {
+		// Matches can share a space, and those take a second pass.
+		for range 2 {
+			text = syntax.pattern.ReplaceAllString(text, syntax.older)
+		}
+	}
+	return text
+}
+
+// ErrTooDeep says that a text nests too deeply for the parser.
+var ErrTooDeep = errors.New("statement is nested too deeply")
+
+// Parse is the parser's own Parse for any input: it refuses with ErrTooDeep a
+// text that would overrun the parser's stack. Other errors are the parser's.
+func Parse(text string) (*pg.ParseResult, error) {
+	s := scanner{text: []byte(text)}
+	var depth depthGauge
+	var previous token
+	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
+		if !depth.add(&s, previous, t) {
+			return nil, ErrTooDeep
+		}
+	}
+	if !depth.finish() {
+		return nil, ErrTooDeep
+	}
+	return parseShallow(text)
+}
+
+func parseShallow(text string) (*pg.ParseResult, error) {
+	parserSlots <- struct{}{}
+	defer func() { <-parserSlots }()
+	return pg.Parse(text)
+}
+
+func parseOne(text string) *pg.Node {
+	result, err := parseShallow(text)
+	if err != nil || len(result.Stmts) != 1 {
+		return nil
+	}
+	return result.Stmts[0].Stmt
+}
+
+func isKeyword(word string) bool {
+	parserSlots <- struct{}{}
+	defer func() { <-parserSlots }()
+	result, err := pg.Scan(word)
+	return err == nil && len(result.Tokens) == 1 && result.Tokens[0].KeywordKind != pg.KeywordKind_NO_KEYWORD
+}

@@ -1,0 +1,381 @@
+package effects
+
+import (
+	"slices"
+	"strings"
+)
+
+// PL/pgSQL is a thin layer of control flow around pieces of SQL. Since any piece
+// may run, its nesting makes no difference here: the body is cut into pieces, at
+// the same words at which PL/pgSQL cuts it, and the real grammar reads each.
+
+// A piece is SQL that a body may run.
+type piece struct {
+	sql      string
+	executes bool   // its value is run as SQL
+	assigns  string // the variable that gets its value, if any
+	appends  bool   // the value starts with that variable's
+}
+
+// variables holds what the declared variables of a body may contain.
+type variables map[string]*variable
+
+type variable struct {
+	earlier, latest []string
+	appended        bool
+	spoiled         bool // it is also set by other means than assignment
+}
+
+func (vs variables) texts(name string) []string {
+	v := vs[name]
+	if v == nil || v.spoiled {
+		return anyText
+	}
+	texts := bounded(slices.Concat(v.earlier, v.latest))
+	if v.appended {
+		// Pieces may have been skipped or repeated, so no value is exact.
+		return concatenate(texts, []string{" " + hole})
+	}
+	return texts
+}
+
+func (w *walker) plpgsqlBody(text string) {
+	w.within(len(text), func(inner *walker) {
+		body := cutter{scanner: inner.scan(text), variables: variables{}}
+		if !body.cut() {
+			inner.Flags |= Unknown
+		}
+		inner.Flags |= body.flags
+		inner.variables = body.variables
+		for _, name := range body.types {
+			inner.useType(name)
+		}
+		for _, p := range body.pieces {
+			inner.assign(p)
+		}
+		for _, p := range body.pieces {
+			if !inner.sql(p.sql) {
+				inner.Flags |= Unknown
+			} else if p.executes {
+				inner.dynamic(inner.textsOfPiece(p))
+			}
+		}
+	})
+}
+
+func (w *walker) assign(p piece) {
+	v := w.variables[p.assigns]
+	if v == nil || v.spoiled {
+		return
+	}
+	earlier := slices.Concat(v.earlier, v.latest)
+	appended := v.appended || p.appends
+	if p.appends {
+		// Extend only the latest values, or n optional pieces would give 2^n.
+		v.earlier, v.appended = nil, false
+		if len(v.latest) == 0 {
+			v.latest = []string{""}
+		}
+	}
+	v.latest = w.textsOfPiece(p)
+	v.earlier, v.appended = earlier, appended
+	v.spoiled = len(earlier) > maxTexts || totalSize(earlier) > maxTextBytes
+}
+
+func (w *walker) textsOfPiece(p piece) []string {
+	outer := w.src
+	w.src = newSource(w.scan(p.sql), nil)
+	defer func() { w.src = outer }()
+	return w.textsOfQuery(w.parse(w.src).GetSelectStmt())
+}
+
+// cutter cuts a PL/pgSQL body into pieces.
+type cutter struct {
+	scanner
+	tokens    []token
+	declaring bool
+
+	pieces    []piece
+	variables variables
+	types     []string
+	flags     Flags
+}
+
+// cut tells whether the body could be read.
+func (c *cutter) cut() bool {
+	for t := c.code(); t.kind != tokenEnd; t = c.code() {
+		if t.kind == tokenBad {
+			return false
+		}
+		c.tokens = append(c.tokens, t)
+	}
+	for rest := c.tokens; len(rest) > 0; {
+		rest = c.step(rest)
+	}
+	return true
+}
+
+// until splits tokens at the first of these words or symbols outside brackets.
+// The second part starts with it, and is empty if there is none.
+func (c *cutter) until(tokens []token, stops ...string) (before, rest []token) {
+	depth := 0
+	for i, t := range tokens {
+		switch {
+		case depth == 0 && c.is(t, stops...) && (i == 0 || t.kind != tokenWord || !c.is(tokens[i-1], ".")):
+			return tokens[:i], tokens[i:]
+		case c.is(t, "(", "["):
+			depth++
+		case c.is(t, ")", "]"):
+			depth--
+		}
+	}
+	return tokens, nil
+}
+
+// starts tells whether tokens start with one of these words or symbols.
+func (c *cutter) starts(tokens []token, spellings ...string) bool {
+	return len(tokens) > 0 && c.is(tokens[0], spellings...)
+}
+
+func drop(tokens []token, n int) []token { return tokens[min(n, len(tokens)):] }
+
+func (c *cutter) textOf(tokens []token) string {
+	if len(tokens) == 0 {
+		return ""
+	}
+	return string(c.text[tokens[0].start:tokens[len(tokens)-1].end])
+}
+
+// expression adds a piece that computes tokens, which may be a list.
+func (c *cutter) expression(tokens []token) {
+	if len(tokens) > 0 {
+		c.pieces = append(c.pieces, piece{sql: "select " + c.textOf(tokens)})
+	}
+}
+
+// spoil notes that the variables among tokens get values that are not followed.
+func (c *cutter) spoil(tokens []token) {
+	for _, t := range tokens {
+		if t.isName() && c.variables[c.name(t)] != nil {
+			c.variables[c.name(t)].spoiled = true
+		}
+	}
+}
+
+// step reads a statement, or the head of a compound one, and returns the rest.
+func (c *cutter) step(tokens []token) []token {
+	first := tokens[0]
+	switch {
+	case c.is(first, "<<", "#"): // a label or a compiler option
+		return drop(tokens, 3)
+	case c.is(first, "declare", "begin"):
+		c.declaring = c.is(first, "declare")
+		return tokens[1:]
+	case c.declaring, c.isAssignment(tokens):
+	case c.is(first, "loop", "else", "exception", "then"):
+		return tokens[1:]
+	case c.is(first, "if", "elsif", "elseif", "when", "while", "case"):
+		stop := map[string]string{"while": "loop", "case": "when"}[c.name(first)]
+		condition, rest := c.until(tokens[1:], "then", stop)
+		c.expression(condition)
+		return rest
+	case c.is(first, "for", "foreach"):
+		head, rest := c.until(tokens[1:], "loop")
+		c.loop(head, c.is(first, "foreach"))
+		return rest
+	}
+	statement, rest := c.until(tokens, ";")
+	switch {
+	case len(statement) == 0:
+	case c.declaring:
+		c.declaration(statement)
+	case c.isAssignment(statement):
+		c.assignment(statement)
+	default:
+		c.simple(statement)
+	}
+	return drop(rest, 1)
+}
+
+// assignedValue splits at the := or = of an assignment. The scanner may have
+// joined a sign to the =, which makes no difference to effects.
+func (c *cutter) assignedValue(tokens []token) (target, value []token) {
+	target, value = c.until(tokens, ":=", "=", "=-", "=+", "default", ";")
+	return target, drop(value, 1)
+}
+
+func (c *cutter) isAssignment(tokens []token) bool {
+	return len(tokens) > 1 && (tokens[0].isName() || tokens[0].kind == tokenParam) &&
+		c.is(tokens[1], ":=", "=", "=-", "=+", ".", "[")
+}
+
+func (c *cutter) assignment(tokens []token) {
+	target, value := c.assignedValue(tokens)
+	if len(target) > 1 {
+		c.expression(target)
+		c.spoil(target)
+	}
+	if len(target) > 0 {
+		c.give(target[0], value)
+	}
+}
+
+func (c *cutter) give(target token, value []token) {
+	if len(value) == 0 {
+		return
+	}
+	p := piece{sql: "select " + c.textOf(value)}
+	if target.isName() && (len(value) != 1 || !c.is(value[0], "null")) {
+		p.assigns = c.name(target)
+		p.appends = slices.ContainsFunc(value, func(t token) bool { return t.isName() && c.name(t) == p.assigns })
+	}
+	c.pieces = append(c.pieces, p)
+}
+
+func (c *cutter) declaration(tokens []token) {
+	if !tokens[0].isName() {
+		return
+	}
+	if head, query := c.until(tokens[1:], "for", "is"); c.starts(head, "alias") {
+		c.spoil(query)
+		return
+	} else if c.starts(head, "cursor", "scroll", "no") && len(query) > 0 {
+		c.query(query[1:])
+		return
+	}
+	typeName, value := c.assignedValue(tokens[1:])
+	for _, t := range typeName {
+		if t.isName() {
+			c.types = append(c.types, c.name(t))
+		}
+	}
+	if name := c.name(tokens[0]); c.variables[name] == nil {
+		c.variables[name] = &variable{}
+	}
+	c.give(tokens[0], value)
+}
+
+// loop reads what stands between FOR and LOOP.
+func (c *cutter) loop(head []token, overArray bool) {
+	targets, source := c.until(head, "in")
+	c.spoil(targets)
+	if source = drop(source, 1); overArray || c.starts(source, "reverse") {
+		source = drop(source, 1)
+	}
+	switch low, high := c.until(source, ".."); {
+	case overArray || len(high) > 0:
+		high, stride := c.until(drop(high, 1), "by")
+		c.expression(low)
+		c.expression(high)
+		c.expression(drop(stride, 1))
+	case c.starts(source, "select", "with", "values", "table", "(", "insert", "update", "delete", "merge", "explain", "show", "fetch", "execute"):
+		c.query(source)
+	default:
+		c.cursorArguments(drop(source, 1))
+	}
+}
+
+func (c *cutter) cursorArguments(tokens []token) {
+	if len(tokens) > 0 {
+		c.pieces = append(c.pieces, piece{sql: "select pg_catalog.concat" + c.textOf(tokens)})
+	}
+}
+
+// simple reads a statement that ends with its semicolon.
+func (c *cutter) simple(tokens []token) {
+	rest := tokens[1:]
+	switch word := strings.ToLower(string(c.bytes(tokens[0]))); word {
+	case "end", "null":
+	case "get":
+		c.spoil(rest)
+	case "perform", "assert":
+		c.pieces = append(c.pieces, piece{sql: "select " + c.textOf(rest)})
+	case "exit", "continue":
+		_, condition := c.until(rest, "when")
+		c.expression(drop(condition, 1))
+	case "return":
+		switch {
+		case c.starts(rest, "query") && len(rest) > 1:
+			c.query(rest[1:])
+		case c.starts(rest, "next"):
+			c.expression(rest[1:])
+		default:
+			c.expression(rest)
+		}
+	case "raise":
+		c.raise(rest)
+	case "open":
+		c.flags |= PrimaryOnly // the cursor lasts as long as the transaction
+		if head, query := c.until(rest, "for"); len(query) > 0 {
+			c.query(query[1:])
+		} else {
+			c.cursorArguments(drop(head, 1))
+		}
+	case "fetch", "move", "close":
+		c.flags |= PrimaryOnly
+		c.spoil(rest)
+		if count, from := c.until(rest, "from", "in"); len(from) > 0 && len(count) > 1 && !c.is(count[1], "all") {
+			if c.starts(count, "absolute", "relative", "forward", "backward") {
+				count = count[1:]
+			}
+			c.expression(count)
+		}
+	default:
+		if word == "call" {
+			c.spoil(rest)
+		}
+		c.query(tokens)
+	}
+}
+
+func (c *cutter) raise(tokens []token) {
+	if c.starts(tokens, "debug", "log", "info", "notice", "warning", "exception") {
+		tokens = tokens[1:]
+	}
+	message, options := c.until(tokens, "using")
+	_, values := c.until(message, ",")
+	c.expression(drop(values, 1))
+	for len(options) > 0 {
+		var option []token
+		option, options = c.until(options[1:], ",")
+		c.expression(drop(option, 2))
+	}
+}
+
+// query reads an SQL statement, or an EXECUTE that makes one.
+func (c *cutter) query(tokens []token) {
+	before, after := c.withoutInto(tokens)
+	if !c.starts(before, "execute") {
+		p := piece{sql: c.textOf(before) + " " + c.textOf(after)}
+		if targets := tokens[len(before) : len(tokens)-len(after)]; len(targets) == 2 && targets[1].isName() {
+			p.assigns = c.name(targets[1])
+		} else {
+			c.spoil(targets)
+		}
+		c.pieces = append(c.pieces, p)
+		return
+	}
+	c.spoil(tokens[len(before) : len(tokens)-len(after)])
+	command, values := c.until(before[1:], "using")
+	c.pieces = append(c.pieces, piece{sql: "select " + c.textOf(command), executes: true})
+	c.expression(drop(values, 1))
+	c.expression(drop(after, 1))
+}
+
+// withoutInto returns the tokens on either side of INTO and its variables.
+func (c *cutter) withoutInto(tokens []token) (before, after []token) {
+	for i := 1; i < len(tokens) && !c.is(tokens[0], "import"); i++ {
+		if !c.is(tokens[i], "into") || c.is(tokens[i-1], "insert", "merge") {
+			continue
+		}
+		after = tokens[i+1:]
+		if c.starts(after, "strict") {
+			after = after[1:]
+		}
+		for after = drop(after, 1); c.starts(after, ".", ","); {
+			after = drop(after, 2)
+		}
+		return tokens[:i], after
+	}
+	return tokens, nil
+}

@@ -1,0 +1,236 @@
+package effects
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// visit analyses a query or an expression: any pointer in a parse tree.
+func (w *walker) visit(node any) {
+	switch n := node.(type) {
+	case *pg.Node:
+		if n != nil && n.Node != nil {
+			w.children(n.Node)
+		}
+		return
+	case *pg.A_Const, *pg.ParamRef, *pg.String, *pg.Alias, *pg.WithClause:
+		return
+	case *pg.SelectStmt:
+		outer := w.query
+		w.query = n
+		w.withCTEs(n.WithClause, func() { w.children(n) })
+		w.query = outer
+		return
+	case *pg.InsertStmt:
+		w.withCTEs(n.WithClause, func() { w.insert(n) })
+		return
+	case *pg.UpdateStmt:
+		w.withCTEs(n.WithClause, func() { w.modify(n, n.Relation, actUpdate) })
+		return
+	case *pg.DeleteStmt:
+		w.withCTEs(n.WithClause, func() { w.modify(n, n.Relation, actDelete) })
+		return
+	case *pg.MergeStmt:
+		w.withCTEs(n.WithClause, func() { w.modify(n, n.Relation, mergeActions(n)...) })
+		return
+	case *pg.LockingClause:
+		w.Flags |= writes
+		return
+	case *pg.IntoClause:
+		w.create(n.Rel)
+		return
+	}
+	w.expression(node)
+	w.children(node)
+}
+
+// expression notes what a node does by itself, apart from its children.
+func (w *walker) expression(node any) {
+	switch n := node.(type) {
+	case *pg.RangeVar:
+		if n.Schemaname != "" || !slices.Contains(w.ctes, w.src.resolve(n.Relname)) {
+			w.actOn(n, actRead)
+		}
+	case *pg.FuncCall:
+		w.call(n)
+	case *pg.RangeTableSample:
+		schema, name := w.qualified(n.Method)
+		w.function(schema, name, nil)
+	case *pg.ColumnRef:
+		w.fields(n.Fields[1:])
+	case *pg.A_Indirection:
+		w.fields(n.Indirection)
+	case *pg.A_Expr:
+		w.operator(n.Name)
+	case *pg.SubLink:
+		w.operator(n.OperName)
+	case *pg.SortBy:
+		w.operator(n.UseOp)
+	case *pg.TypeName:
+		_, name := w.qualified(n.Names)
+		w.useType(name)
+		if len(n.ArrayBounds) > 0 {
+			w.useType("_" + name)
+		}
+	case *pg.SQLValueFunction:
+		if n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N {
+			w.Flags |= TransactionTime
+		}
+	case *pg.SetToDefault:
+		w.usesDefault = true
+	case *pg.ExecuteStmt:
+		w.named(Execute, n.Name)
+		if w.top == nil {
+			w.Flags |= Unknown
+		}
+	}
+}
+
+func (w *walker) operator(parts []*pg.Node) {
+	if _, name := w.qualified(parts); name != "" {
+		w.useAll(w.catalog.operators[name])
+	}
+}
+
+func (w *walker) useType(name string) bool {
+	found := w.catalog.types.find(name, w.comparable())
+	w.useAll(found)
+	return len(found) > 0
+}
+
+func (w *walker) fields(fields []*pg.Node) {
+	for _, field := range fields {
+		w.field(w.src.resolve(field.GetString_().GetSval()))
+	}
+}
+
+// field follows the rule that x.f can mean f(x).
+func (w *walker) field(name string) {
+	if name == "" || strings.Contains(name, hole) {
+		return
+	}
+	for _, f := range w.catalog.functions.find(name, w.comparable()) {
+		if f.Unary {
+			w.use(f.Node)
+		}
+	}
+	if _, builtin := w.catalog.builtins[name]; builtin {
+		w.callWith(name, nil)
+		w.Flags |= builtinFlags[name] &^ TransactionTime
+	}
+}
+
+// withCTEs analyses a WITH clause, and then body with its names in scope.
+func (w *walker) withCTEs(with *pg.WithClause, body func()) {
+	outer := len(w.ctes)
+	for _, cte := range with.GetCtes() {
+		if !with.Recursive {
+			w.visit(cte)
+		}
+		w.ctes = append(w.ctes, w.src.resolve(cte.GetCommonTableExpr().GetCtename()))
+	}
+	if with.GetRecursive() {
+		w.visitAll(with.Ctes)
+	}
+	body()
+	w.ctes = w.ctes[:outer]
+}
+
+// modify analyses a statement that changes target in these ways.
+func (w *walker) modify(stmt any, target *pg.RangeVar, actions ...action) []*relation {
+	outer := w.usesDefault
+	w.usesDefault = false
+	w.children(stmt)
+	if w.usesDefault {
+		actions = append(actions, actDefaults)
+	}
+	w.usesDefault = outer
+	return w.write(target, actions...)
+}
+
+func (w *walker) write(target *pg.RangeVar, actions ...action) []*relation {
+	w.Flags |= writes
+	for _, name := range w.triggers {
+		w.function("", name, nil)
+	}
+	return w.actOn(target, actions...)
+}
+
+func (w *walker) insert(n *pg.InsertStmt) {
+	actions := []action{actInsert}
+	if n.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE {
+		actions = append(actions, actUpdate)
+	}
+	var given []string
+	if n.Override != pg.OverridingKind_OVERRIDING_USER_VALUE {
+		for _, column := range n.Cols {
+			given = append(given, column.GetResTarget().GetName())
+		}
+	}
+	w.defaultsBut(given, w.modify(n, n.Relation, actions...))
+}
+
+// defaultsBut notes the defaults of the columns that an insert does not give.
+func (w *walker) defaultsBut(given []string, targets []*relation) {
+	for _, r := range targets {
+		for _, column := range r.Defaults {
+			if column.Name == "" || !slices.Contains(given, column.Name) {
+				w.use(column.Node)
+			}
+		}
+	}
+}
+
+func mergeActions(n *pg.MergeStmt) []action {
+	var actions []action
+	for _, clause := range n.MergeWhenClauses {
+		switch clause.GetMergeWhenClause().GetCommandType() {
+		case pg.CmdType_CMD_INSERT:
+			actions = append(actions, actInsert, actDefaults)
+		case pg.CmdType_CMD_UPDATE:
+			actions = append(actions, actUpdate)
+		case pg.CmdType_CMD_DELETE:
+			actions = append(actions, actDelete)
+		}
+	}
+	return actions
+}
+
+func (w *walker) visitAll(nodes []*pg.Node) {
+	for _, n := range nodes {
+		w.visit(n)
+	}
+}
+
+// childFields caches, for each type of node, the fields that hold other nodes.
+var childFields sync.Map
+
+// children visits every node that node points to. It goes by reflection, so no
+// corner of the grammar can hide a call.
+func (w *walker) children(node any) {
+	value := reflect.ValueOf(node).Elem()
+	fields, ok := childFields.Load(value.Type())
+	if !ok {
+		var indexes []int
+		for i := range value.NumField() {
+			f := value.Type().Field(i)
+			if f.IsExported() && (f.Type.Kind() == reflect.Pointer || f.Type == reflect.TypeFor[[]*pg.Node]()) {
+				indexes = append(indexes, i)
+			}
+		}
+		fields, _ = childFields.LoadOrStore(value.Type(), indexes)
+	}
+	for _, i := range fields.([]int) {
+		switch field := value.Field(i); {
+		case field.IsNil():
+		case field.Kind() == reflect.Pointer:
+			w.visit(field.Interface())
+		default:
+			w.visitAll(*field.Addr().Interface().(*[]*pg.Node))
+		}
+	}
+}

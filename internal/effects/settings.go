@@ -1,0 +1,158 @@
+package effects
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// sameOnStandby lists the built-in settings that are part of a session's state,
+// or that a standby shares with its primary. Any other may differ there.
+var sameOnStandby = setOf(`application_name array_nulls backslash_quote block_size bytea_output
+	client_encoding client_min_messages datestyle default_text_search_config extra_float_digits
+	idle_in_transaction_session_timeout integer_datetimes intervalstyle is_superuser lc_collate lc_ctype
+	lc_monetary lc_numeric lc_time lock_timeout max_function_args max_identifier_length max_index_keys role
+	row_security search_path server_encoding server_version server_version_num session_authorization
+	session_replication_role standard_conforming_strings statement_timeout timezone timezone_abbreviations
+	work_mem xmlbinary xmloption`)
+
+// transactionModes are the settings that never outlast a transaction.
+var transactionModes = setOf("transaction_isolation transaction_read_only transaction_deferrable")
+
+// formerNames are still accepted for these settings.
+var formerNames = map[string]string{"sort_mem": "work_mem", "vacuum_mem": "maintenance_work_mem"}
+
+func setOf(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
+
+// settingName returns a setting's name as Setting gives it, if it is known.
+func (w *walker) settingName(written string) (string, bool) {
+	name := string(w.src.appendLower(nil, []byte(written)))
+	if current, ok := formerNames[name]; ok {
+		return current, true
+	}
+	// Stored code is in the database's encoding, which the client may not share.
+	return name, !strings.Contains(name, hole) && (isASCII(name) || w.top != nil || w.catalog.UTF8)
+}
+
+// get notes that the statement reads a setting.
+func (w *walker) get(written string) {
+	switch name, known := w.settingName(written); {
+	case !known || name == "all":
+		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting
+	case strings.Contains(name, "."):
+		w.Gets = append(w.Gets, Setting{Name: name})
+	case transactionModes[name]:
+		w.Flags |= PrimaryOnly | TransactionTime
+	case !sameOnStandby[name]:
+		w.Flags |= PrimaryOnly
+	}
+}
+
+// set notes that the statement changes a setting.
+func (w *walker) set(written string, local, reset bool) {
+	w.Flags |= PrimaryOnly
+	name, known := w.settingName(written)
+	switch {
+	case !known && local && strings.Contains(name[:asciiPrefix(name)], "."):
+		return // some custom setting, which ends with the transaction
+	case !known && local:
+		name = "synchronous_commit" // the one that would matter
+	case !known:
+		w.Flags |= Opaque
+		name = "synchronous_commit"
+	case name == "seed":
+		w.Flags |= Opaque
+		return
+	}
+	// Code may skip its RESET, so only a statement of its own is sure to reset.
+	w.Sets = append(w.Sets, Setting{Name: name, Local: local || transactionModes[name], Reset: reset && w.top != nil})
+	if name == "session_authorization" {
+		w.set("role", local, true)
+	}
+}
+
+func (w *walker) resetAll() {
+	if w.top == nil {
+		w.Flags |= opaque
+	} else {
+		w.Flags |= PrimaryOnly | ResetsAll
+	}
+}
+
+func isolationOf(level string) Isolation {
+	if strings.EqualFold(level, "read committed") || strings.EqualFold(level, "read uncommitted") {
+		return ReadCommitted
+	}
+	return Snapshot
+}
+
+func (w *walker) setStatement(n *pg.VariableSetStmt) {
+	if n.IsLocal {
+		w.Flags |= NeedsBlock
+	}
+	switch n.Kind {
+	case pg.VariableSetKind_VAR_RESET_ALL:
+		w.resetAll()
+		return
+	case pg.VariableSetKind_VAR_SET_MULTI:
+		w.setModes(n)
+		return
+	case pg.VariableSetKind_VAR_SET_CURRENT:
+		w.get(w.dottedName(n.Name))
+	}
+	name := w.dottedName(n.Name)
+	w.set(name, n.IsLocal, n.Kind == pg.VariableSetKind_VAR_RESET || n.Kind == pg.VariableSetKind_VAR_SET_DEFAULT)
+	if strings.EqualFold(name, "transaction_isolation") {
+		level := ""
+		if len(n.Args) == 1 {
+			level = w.src.resolve(n.Args[0].GetAConst().GetSval().GetSval())
+		}
+		w.Isolation = max(w.Isolation, isolationOf(level))
+		if n.Kind == pg.VariableSetKind_VAR_RESET {
+			w.Flags |= NeedsBlock
+		}
+	}
+}
+
+// dottedName resolves a name whose parts the parser has joined.
+func (w *walker) dottedName(name string) string {
+	parts := strings.Split(name, ".")
+	for i, part := range parts {
+		parts[i] = w.src.resolve(part)
+	}
+	return strings.Join(parts, ".")
+}
+
+// setModes analyses SET TRANSACTION and SET SESSION CHARACTERISTICS.
+func (w *walker) setModes(n *pg.VariableSetStmt) {
+	if n.Name == "SESSION CHARACTERISTICS" {
+		for _, mode := range n.Args {
+			w.set("default_"+mode.GetDefElem().GetDefname(), n.IsLocal, false)
+		}
+		return
+	}
+	w.Flags |= PrimaryOnly | NeedsBlock
+	if n.Name == "TRANSACTION SNAPSHOT" {
+		w.Isolation = Snapshot
+		return
+	}
+	for _, mode := range n.Args {
+		name := mode.GetDefElem().GetDefname()
+		w.set(name, true, false)
+		if name == "transaction_isolation" {
+			w.Isolation = max(w.Isolation, isolationOf(mode.GetDefElem().Arg.GetAConst().GetSval().GetSval()))
+		}
+	}
+}
+
+// routineSetting tells whether a routine's SET clause matters after the routine
+// has returned. A custom setting stays defined, with an empty value.
+func routineSetting(name string) bool {
+	return name == "synchronous_commit" || strings.Contains(name, ".")
+}

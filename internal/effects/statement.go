@@ -1,0 +1,328 @@
+package effects
+
+import (
+	"bytes"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// statement analyses a whole statement.
+func (w *walker) statement(tree *pg.Node) {
+	switch n := tree.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt,
+		*pg.Node_MergeStmt, *pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt:
+		w.use(w.catalog.Always)
+		w.visit(tree)
+	case *pg.Node_ExplainStmt:
+		// Even planning can run functions, and plans are the primary's to show.
+		w.Flags |= PrimaryOnly
+		w.statement(n.ExplainStmt.Query)
+	case *pg.Node_TransactionStmt:
+		w.transaction(n.TransactionStmt)
+	case *pg.Node_VariableSetStmt:
+		w.setStatement(n.VariableSetStmt)
+	case *pg.Node_VariableShowStmt:
+		w.get(w.dottedName(n.VariableShowStmt.Name))
+	case *pg.Node_CopyStmt:
+		w.copy(n.CopyStmt)
+	case *pg.Node_DoStmt:
+		w.code(w.options(n.DoStmt.Args), "plpgsql")
+	case *pg.Node_TruncateStmt:
+		for _, r := range n.TruncateStmt.Relations {
+			w.write(r.GetRangeVar(), actTruncate)
+		}
+	case *pg.Node_NotifyStmt:
+		w.Flags |= writes | ForceMarker
+	case *pg.Node_LockStmt:
+		w.Flags |= writes | NeedsBlock
+	case *pg.Node_ConstraintsSetStmt:
+		w.Flags |= writes | NeedsBlock // it runs the deferred triggers
+	default:
+		if !w.sessionStatement(tree) && !w.maintenance(tree) {
+			w.definition(tree)
+		}
+	}
+}
+
+// sessionStatement analyses a statement about the objects of a session.
+func (w *walker) sessionStatement(tree *pg.Node) bool {
+	switch n := tree.Node.(type) {
+	case *pg.Node_PrepareStmt:
+		w.named(Prepare, n.PrepareStmt.Name)
+		w.visitAll(n.PrepareStmt.Argtypes)
+		w.statement(n.PrepareStmt.Query)
+	case *pg.Node_DeallocateStmt:
+		if n.DeallocateStmt.Isall {
+			w.named(DeallocateAll, "")
+		} else {
+			w.named(Deallocate, n.DeallocateStmt.Name)
+		}
+		w.Flags |= PrimaryOnly
+	case *pg.Node_DiscardStmt:
+		w.discard(n.DiscardStmt.Target)
+	case *pg.Node_ListenStmt:
+		w.named(Listen, n.ListenStmt.Conditionname)
+		w.Flags |= PrimaryOnly
+	case *pg.Node_UnlistenStmt:
+		w.named(Unlisten, n.UnlistenStmt.Conditionname)
+		w.Flags |= PrimaryOnly
+	case *pg.Node_DeclareCursorStmt:
+		const withHold = 0x20 // CURSOR_OPT_HOLD
+		if n.DeclareCursorStmt.Options&withHold != 0 {
+			w.Flags |= PrimaryOnly | Holds | Acquires | ForceMarker
+		} else {
+			w.Flags |= PrimaryOnly | NeedsBlock
+		}
+		w.statement(n.DeclareCursorStmt.Query)
+	case *pg.Node_FetchStmt:
+		w.Flags |= writes // the cursor's other effects are reported where it is declared
+	case *pg.Node_ClosePortalStmt:
+		w.Flags |= PrimaryOnly | Holds
+	case *pg.Node_LoadStmt:
+		w.Flags |= opaque
+	default:
+		return false
+	}
+	return true
+}
+
+// named gives the statement a kind that the proxy follows. Within other code
+// the proxy cannot tell whether it ran, so its state cannot be named.
+func (w *walker) named(kind Kind, name string) {
+	if w.top == nil {
+		w.Flags |= opaque
+		return
+	}
+	w.top.Kind, w.top.Name = kind, w.src.resolve(name)
+}
+
+func (w *walker) discard(target pg.DiscardMode) {
+	w.Flags |= PrimaryOnly
+	switch target {
+	case pg.DiscardMode_DISCARD_ALL:
+		w.named(DiscardAll, "")
+		w.Flags |= Holds | OwnTransaction
+		w.resetAll()
+	case pg.DiscardMode_DISCARD_SEQUENCES:
+		w.named(DiscardSequences, "")
+	case pg.DiscardMode_DISCARD_TEMP:
+		w.Flags |= writes | Holds
+	}
+}
+
+var transactionKinds = map[pg.TransactionStmtKind]struct {
+	kind  Kind
+	flags Flags
+}{
+	pg.TransactionStmtKind_TRANS_STMT_BEGIN:             {Begin, 0},
+	pg.TransactionStmtKind_TRANS_STMT_START:             {StartTransaction, 0},
+	pg.TransactionStmtKind_TRANS_STMT_COMMIT:            {Commit, 0},
+	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:          {Rollback, 0},
+	pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:         {Savepoint, NeedsBlock},
+	pg.TransactionStmtKind_TRANS_STMT_RELEASE:           {Release, NeedsBlock},
+	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:       {RollbackTo, NeedsBlock},
+	pg.TransactionStmtKind_TRANS_STMT_PREPARE:           {PrepareTransaction, writes | OwnTransaction},
+	pg.TransactionStmtKind_TRANS_STMT_COMMIT_PREPARED:   {Plain, writes | OwnTransaction | Schema},
+	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_PREPARED: {Plain, writes | OwnTransaction},
+}
+
+func (w *walker) transaction(n *pg.TransactionStmt) {
+	if w.top == nil {
+		w.Flags |= writes | OwnTransaction
+		return
+	}
+	known := transactionKinds[n.Kind]
+	w.named(known.kind, n.SavepointName)
+	w.Flags |= known.flags
+	w.top.Chain = n.Chain
+	for _, option := range n.Options {
+		switch mode := option.GetDefElem(); mode.GetDefname() {
+		case "transaction_isolation":
+			w.Isolation = isolationOf(mode.Arg.GetAConst().GetSval().GetSval())
+		case "transaction_read_only":
+			w.top.ReadOnly = mode.Arg.GetAConst().GetIval().GetIval() != 0
+		}
+	}
+}
+
+func (w *walker) copy(n *pg.CopyStmt) {
+	w.use(w.catalog.Always)
+	if n.Filename != "" {
+		w.Flags |= outside
+	}
+	switch {
+	case n.Query != nil:
+		w.statement(n.Query)
+	case n.IsFrom:
+		if n.Filename == "" {
+			w.Flags |= CopyIn
+		}
+		var given []string
+		if _, defaultMarker := w.options(n.Options)["default"]; !defaultMarker {
+			for _, column := range n.Attlist {
+				given = append(given, column.GetString_().GetSval())
+			}
+		}
+		w.defaultsBut(given, w.write(n.Relation, actInsert))
+		w.visit(n.WhereClause)
+	default:
+		w.actOn(n.Relation, actRead)
+	}
+}
+
+// options maps the names in a list of options to their arguments.
+func (w *walker) options(list []*pg.Node) map[string]*pg.Node {
+	options := map[string]*pg.Node{}
+	for _, option := range list {
+		options[option.GetDefElem().GetDefname()] = option.GetDefElem().GetArg()
+	}
+	return options
+}
+
+// code analyses the body of a DO block or a routine.
+func (w *walker) code(options map[string]*pg.Node, language string) {
+	if option := options["language"]; option != nil {
+		language = w.src.resolve(option.GetString_().GetSval())
+	}
+	body := options["as"]
+	if list := body.GetList().GetItems(); len(list) > 0 {
+		body = list[0]
+	}
+	switch text := w.src.resolve(body.GetString_().GetSval()); {
+	case text == hole:
+		w.Flags |= Unknown
+	case language == "plpgsql":
+		w.plpgsqlBody(text)
+	case language == "sql":
+		w.sqlBody(text)
+	default:
+		w.Flags |= Unknown
+	}
+}
+
+// maintenance analyses a statement that changes nothing that a snapshot holds.
+func (w *walker) maintenance(tree *pg.Node) bool {
+	switch n := tree.Node.(type) {
+	case *pg.Node_VacuumStmt:
+		w.Flags |= writes
+		if n.VacuumStmt.IsVacuumcmd {
+			w.Flags |= OwnTransaction
+		}
+	case *pg.Node_ClusterStmt, *pg.Node_ReindexStmt:
+		w.Flags |= writes | OwnTransaction
+	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt, *pg.Node_AlterSystemStmt,
+		*pg.Node_CreateTableSpaceStmt, *pg.Node_DropTableSpaceStmt,
+		*pg.Node_CreateSubscriptionStmt, *pg.Node_AlterSubscriptionStmt, *pg.Node_DropSubscriptionStmt:
+		w.Flags |= outside | OwnTransaction
+	case *pg.Node_CheckPointStmt:
+		w.Flags |= outside
+	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt,
+		*pg.Node_AlterRoleSetStmt, *pg.Node_AlterDatabaseSetStmt:
+		w.Flags |= writes | ReadsAnySetting // SET ... FROM CURRENT
+	case *pg.Node_RefreshMatViewStmt:
+		w.use(w.catalog.DDL)
+		w.write(n.RefreshMatViewStmt.Relation, actRefresh, actCheck)
+	default:
+		return false
+	}
+	return true
+}
+
+// definition analyses DDL. Most of it only stores its expressions.
+func (w *walker) definition(tree *pg.Node) {
+	outer := w.inDDL
+	w.inDDL = true
+	defer func() { w.inDDL = outer }()
+	switch n := tree.Node.(type) {
+	case *pg.Node_CreateStmt:
+		w.create(n.CreateStmt.Relation)
+		w.visitAll(n.CreateStmt.Partbound.GetListdatums())
+		w.visitAll(n.CreateStmt.Partbound.GetLowerdatums())
+		w.visitAll(n.CreateStmt.Partbound.GetUpperdatums())
+		return
+	case *pg.Node_CreateSeqStmt:
+		w.create(n.CreateSeqStmt.Sequence)
+		return
+	case *pg.Node_ViewStmt:
+		w.create(n.ViewStmt.View)
+		return
+	case *pg.Node_CreateTableAsStmt:
+		w.create(n.CreateTableAsStmt.Into.GetRel())
+		w.statement(n.CreateTableAsStmt.Query)
+		return
+	case *pg.Node_CreateFunctionStmt:
+		_, name := w.qualified(n.CreateFunctionStmt.Funcname)
+		if w.routines == nil {
+			w.routines = map[string][]routine{}
+		}
+		w.routines[name] = append(w.routines[name], routine{w.src, n.CreateFunctionStmt})
+	case *pg.Node_CreateTrigStmt:
+		_, name := w.qualified(n.CreateTrigStmt.Funcname)
+		w.triggers = append(w.triggers, name)
+	case *pg.Node_IndexStmt:
+		if n.IndexStmt.Concurrent {
+			w.Flags |= OwnTransaction
+		}
+		w.visitAll(n.IndexStmt.IndexParams)
+		w.visit(n.IndexStmt.WhereClause)
+	case *pg.Node_DropStmt:
+		if n.DropStmt.Concurrent {
+			w.Flags |= OwnTransaction
+		}
+	case *pg.Node_AlterTableStmt:
+		w.alterTable(n.AlterTableStmt)
+	case *pg.Node_AlterDomainStmt:
+		w.visit(n.AlterDomainStmt.Def.GetConstraint().GetRawExpr())
+	}
+	if w.Flags |= changesSchema; tree.GetDropStmt() == nil && bytes.Contains(w.src.canonical, []byte(" pg_temp . ")) {
+		w.Flags |= Acquires
+	}
+	w.use(w.catalog.DDL)
+}
+
+func (w *walker) create(r *pg.RangeVar) {
+	flags := changesSchema
+	if r.GetRelpersistence() == "t" || strings.HasPrefix(r.GetSchemaname(), "pg_temp") {
+		flags = flags&^Schema | Acquires
+	}
+	if r.GetRelpersistence() == "u" {
+		flags |= Unlogged
+	}
+	w.Flags |= flags
+	w.use(w.catalog.DDL)
+}
+
+func (w *walker) alterTable(n *pg.AlterTableStmt) {
+	w.actOn(n.Relation, actCheck)
+	for _, command := range n.Cmds {
+		switch c := command.GetAlterTableCmd(); c.GetSubtype() {
+		case pg.AlterTableType_AT_AddColumn:
+			w.addColumn(c.Def.GetColumnDef())
+		case pg.AlterTableType_AT_AlterColumnType:
+			w.visit(c.Def)
+		case pg.AlterTableType_AT_AddConstraint:
+			w.visit(c.Def.GetConstraint().GetRawExpr())
+		case pg.AlterTableType_AT_SetUnLogged:
+			w.Flags |= Unlogged
+		case pg.AlterTableType_AT_DetachPartition:
+			if c.Def.GetPartitionCmd().GetConcurrent() {
+				w.Flags |= OwnTransaction
+			}
+		}
+	}
+}
+
+// addColumn analyses what fills a new column in the rows that exist.
+func (w *walker) addColumn(column *pg.ColumnDef) {
+	_, typeName := w.qualified(column.GetTypeName().GetNames())
+	w.useType(typeName)
+	counts := strings.Contains(typeName, "serial")
+	for _, constraint := range column.GetConstraints() {
+		w.visit(constraint.GetConstraint().GetRawExpr())
+		counts = counts || constraint.GetConstraint().GetContype() == pg.ConstrType_CONSTR_IDENTITY
+	}
+	if counts {
+		w.advanceUnknown()
+	}
+}

@@ -1,0 +1,240 @@
+package effects
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// Sets of flags that go together.
+const (
+	writes    = Writes | PrimaryOnly
+	advances  = writes | ForceMarker
+	outside   = writes | Outside
+	opaque    = PrimaryOnly | Opaque
+	notProven = writes | ReadsAnySetting // what a relation that the snapshot lacks may do
+	// Any DDL may make or drop a temporary object, since the search path decides.
+	changesSchema = writes | Schema | Holds | ReadsAnySetting | TransactionTime
+)
+
+const (
+	// maxNesting bounds SQL within SQL: DO blocks, dynamic SQL, function bodies.
+	maxNesting = 16
+	// maxNestedBytes bounds the nested SQL that one analysis reads.
+	maxNestedBytes = 64 << 20
+	// maxSequences is the longest Statement.Sequences. Beyond it, OID 0 stands for all.
+	maxSequences = 64
+)
+
+// analysis is what the statements of one text share.
+type analysis struct {
+	catalog   *catalog
+	trees     map[string]*pg.Node
+	treeBytes int
+	nested    int // bytes of nested SQL read so far
+
+	// The snapshot cannot know what the text itself has created so far.
+	routines map[string][]routine
+	triggers []string // their functions
+}
+
+// A routine is a CREATE FUNCTION or CREATE PROCEDURE of the text.
+type routine struct {
+	src  *source
+	stmt *pg.CreateFunctionStmt
+}
+
+func newAnalysis(c *catalog) *analysis {
+	return &analysis{catalog: c, trees: map[string]*pg.Node{}}
+}
+
+// walker gathers the facts of one statement, or of the code within one.
+type walker struct {
+	*analysis
+	facts
+	src       *source
+	top       *Statement // nil within a function, DO block or dynamic SQL
+	nesting   int
+	ctes      []string
+	variables variables
+	called    map[string]bool // routines of the text that this statement has reached
+
+	inDDL       bool
+	usesDefault bool           // a DEFAULT was seen in place of a value
+	query       *pg.SelectStmt // the innermost SELECT
+}
+
+// run analyses one statement. It returns false if that may be a syntax error.
+func (w *walker) run(src *source) bool {
+	outer := w.src
+	w.src = src
+	defer func() { w.src = outer }()
+	if src.now {
+		w.Flags |= TransactionTime
+	}
+	if src.tooLarge && !src.broken {
+		return w.loosely(src.scanner)
+	}
+	tree := w.parse(src)
+	if tree != nil {
+		w.statement(tree)
+	}
+	return tree != nil
+}
+
+// within analyses code that the statement runs, in a scope of its own.
+func (w *walker) within(size int, analyse func(inner *walker)) {
+	if w.nested += size; w.nesting >= maxNesting || w.nested > maxNestedBytes {
+		w.Flags |= Unknown
+		return
+	}
+	if w.called == nil {
+		w.called = map[string]bool{}
+	}
+	inner := walker{analysis: w.analysis, facts: w.facts, src: w.src, nesting: w.nesting + 1, called: w.called, inDDL: w.inDDL}
+	analyse(&inner)
+	const onlyAtTop = NeedsBlock | CopyIn
+	inner.Flags = inner.Flags&^onlyAtTop | w.Flags&onlyAtTop
+	w.facts = inner.facts
+}
+
+// scan returns a scanner for SQL that was found within the current statement.
+func (w *walker) scan(text string) scanner {
+	return scanner{text: []byte(text), dialect: w.src.dialect}
+}
+
+// sql analyses the statements of text, and tells whether they all parsed.
+func (w *walker) sql(text string) bool {
+	s := w.scan(text)
+	for span, ok := s.statement(); ok; span, ok = s.statement() {
+		if !w.run(newSource(s.over(span), nil)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *walker) sqlBody(text string) {
+	w.within(len(text), func(inner *walker) {
+		if !inner.sql(text) {
+			inner.Flags |= Unknown
+		}
+	})
+}
+
+func (w *walker) use(id nodeID) {
+	if id != 0 {
+		w.Uses = append(w.Uses, id)
+	}
+}
+
+func (w *walker) useAll(objects []object) {
+	for _, o := range objects {
+		w.use(o.Node)
+	}
+}
+
+// comparable tells whether the statement and the snapshot spell names alike.
+func (w *walker) comparable() bool { return w.catalog.UTF8 && w.src.charset == charsetUTF8 }
+
+// qualified returns the last two parts of a dotted name.
+func (w *walker) qualified(parts []*pg.Node) (schema, name string) {
+	for _, part := range parts {
+		schema, name = name, w.src.resolve(part.GetString_().GetSval())
+	}
+	return schema, name
+}
+
+// relations returns the relations that a name may stand for, and whether it can
+// stand for no other.
+func (w *walker) relations(schema, name string) (found []*relation, complete bool) {
+	if strings.HasPrefix(schema, "pg_temp") {
+		return nil, false
+	}
+	unsure := strings.Contains(name, hole)
+	for _, r := range w.catalog.relations.find(name, w.comparable()) {
+		if r.Schema == "pg_catalog" && unsure {
+			continue
+		}
+		if schema == "" || r.Schema == "" || r.Schema == schema || !isASCII(schema) {
+			found = append(found, r)
+		}
+	}
+	return found, len(found) > 0 && !unsure || schema == "information_schema"
+}
+
+// act notes these uses of a relation, and returns what the name may stand for.
+func (w *walker) act(schema, name string, actions ...action) []*relation {
+	found, complete := w.relations(schema, name)
+	if !complete {
+		w.Flags |= notProven
+		if slices.Contains(actions, actInsert) || slices.Contains(actions, actDefaults) {
+			w.advanceUnknown()
+		}
+	}
+	for _, r := range found {
+		for _, a := range actions {
+			w.use(r.Actions[a])
+		}
+	}
+	return found
+}
+
+func (w *walker) actOn(r *pg.RangeVar, actions ...action) []*relation {
+	if r == nil {
+		return nil
+	}
+	return w.act(w.src.resolve(r.Schemaname), w.src.resolve(r.Relname), actions...)
+}
+
+func (w *walker) advanceUnknown() {
+	w.Flags |= advances
+	w.Sequences = append(w.Sequences, 0)
+}
+
+// finish follows the graph from what the statement names, and sums up.
+func (w *walker) finish() Statement {
+	s := *w.top
+	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences
+	seen := map[nodeID]bool{}
+	for pending := w.Uses; len(pending) > 0; {
+		id := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; seen[id] {
+			continue
+		}
+		seen[id] = true
+		f := w.catalog.node(id)
+		s.Flags |= f.Flags
+		s.Isolation = max(s.Isolation, f.Isolation)
+		s.Sets, s.Gets = append(s.Sets, f.Sets...), append(s.Gets, f.Gets...)
+		s.Sequences = append(s.Sequences, f.Sequences...)
+		pending = append(pending, f.Uses...)
+	}
+	if s.Flags&Unknown == Unknown {
+		s.Sequences = append(s.Sequences, 0)
+	}
+	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
+	slices.SortFunc(s.Sequences, cmp.Compare)
+	if s.Sequences = slices.Compact(s.Sequences); len(s.Sequences) > maxSequences {
+		s.Sequences = []uint32{0}
+	}
+	s.Sequences = slices.Clone(s.Sequences)
+	return s
+}
+
+// distinct drops repeats, and keeps the order.
+func distinct(settings []Setting) []Setting {
+	if len(settings) < 2 {
+		return settings
+	}
+	var kept []Setting
+	seen := map[Setting]bool{}
+	for _, s := range settings {
+		if !seen[s] {
+			kept, seen[s] = append(kept, s), true
+		}
+	}
+	return kept
+}
