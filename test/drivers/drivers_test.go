@@ -119,7 +119,7 @@ func withLibpq(ctx context.Context, dsn string) error {
 	if err != nil {
 		return err
 	}
-	config.Options = "-c app.driver=libpq"
+	config.Options, config.SSLMode = "-c app.driver=libpq", pq.SSLModeDisable
 	connector, err := pq.NewConnectorConfig(config)
 	if err != nil {
 		return err
