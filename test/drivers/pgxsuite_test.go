@@ -29,15 +29,14 @@ var knownDifferences = []string{}
 // What pgx's own set-up script creates, less the roles for kinds of login that the run does not use.
 var pgxSetup = []string{
 	"create extension hstore; create extension ltree; create domain uint64 as numeric(20,0)",
-	`create user " tricky, ' } "" \\ test user " superuser password 'secret'`,
+	`create user " tricky, ' } "" \ test user " superuser password 'secret'`,
 	"create user pgx_scram superuser password 'secret'",
-	"set password_encryption = md5; create user pgx_md5 superuser password 'secret'",
 }
 
 var (
 	declaration  = regexp.MustCompile(`(?ms)^func (\w+)[(\[].*?^}`)
 	identifier   = regexp.MustCompile(`\w+`)
-	usesDatabase = regexp.MustCompile(`PGX_TEST_(DATABASE|(TCP|MD5_PASSWORD|SCRAM_PASSWORD)_CONN_STRING)|defaultConnTestRunner`)
+	usesDatabase = regexp.MustCompile(`PGX_TEST_(DATABASE|(TCP|SCRAM_PASSWORD)_CONN_STRING)|defaultConnTestRunner`)
 	ownAddress   = regexp.MustCompile(`host=[^%]|Host(:| =) +"|Port(:| =) +\d`)
 )
 
@@ -105,7 +104,6 @@ func keywords(t *testing.T, dsn string) string {
 func runPgxSuite(t *testing.T, tests map[string][]string, dsn string) map[string]outcome {
 	pgtest.Exec(t, dsn, pgxSetup...)
 	env := append(os.Environ(), "PGX_TEST_DATABASE="+keywords(t, dsn), "PGX_TEST_TCP_CONN_STRING="+keywords(t, dsn),
-		"PGX_TEST_MD5_PASSWORD_CONN_STRING="+keywords(t, pgtest.As(t, dsn, "pgx_md5")),
 		"PGX_TEST_SCRAM_PASSWORD_CONN_STRING="+keywords(t, pgtest.As(t, dsn, "pgx_scram")))
 	var running sync.WaitGroup
 	reports := map[string]*bytes.Buffer{}

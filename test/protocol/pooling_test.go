@@ -1,0 +1,214 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// startSmall starts one proxy with few backends, and returns a superuser's DSN through it.
+func startSmall(t *testing.T, version, backends int) (*testkit.Cluster, *pgtest.Tap, string) {
+	cluster, tap := pgtest.StartTapped(t, local.Options{
+		Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: backends,
+	})
+	return cluster, tap, cluster.DSN(0)
+}
+
+func wantRows(t *testing.T, client *pgtest.Client, step string, want ...string) {
+	t.Helper()
+	replies, err := client.Must(step)
+	testkit.Must(t, err)
+	if !slices.Equal(replies.Of("DataRow"), want) {
+		t.Fatalf("%.200s: want the rows %q, got\n%s", step, want, replies)
+	}
+}
+
+// With far more sessions than backends, any of these that kept its backend would starve the rest.
+// Each session then has its state on a new primary.
+func TestSessionStateHoldsNoBackend(t *testing.T) {
+	const sessions, backends = 24, 10
+	var settings, readings []string
+	for i := range 256 {
+		settings = append(settings, fmt.Sprintf("set app.s%d = '@'", i))
+		readings = append(readings, fmt.Sprintf("(current_setting('app.s%d'))", i))
+	}
+	// The check of session @ must return @.
+	kinds := []struct{ name, step, check string }{
+		{"256 settings", "Query " + strings.Join(settings, "; "), "Query select distinct * from (values " + strings.Join(readings, ", ") + ") v"},
+		{"setting from a function", "Query select remember('@')", "Query show app.a"},
+		{"setting from a DO block", "Query do $$ begin set app.a = '@'; end $$", "Query show app.a"},
+		{"named statement", "Parse s select @ | Sync", "Call s | Sync"},
+		{"unnamed statement", "Parse - select @ | Sync", "Call - | Sync"},
+		{"PREPARE", "Query prepare q as select @", "Query execute q"},
+		{"lastval through a trigger", "Query insert into logged values (@)", "Query select who from log where id = lastval()"},
+		{"dropped temporary table", "Query create temp table scratch () | Query drop table scratch", "Query select @"},
+		{"table dropped at commit", "Query begin; create temp table scratch () on commit drop; commit", "Query select @"},
+		{"released advisory lock", "Query select pg_advisory_lock(@) | Query select pg_advisory_unlock(@)", "Query select @"},
+		{"closed cursor", "Query declare h cursor with hold for select 1 | Query close h", "Query select @"},
+		{"discarded", "Query do $$ begin execute 'create temp table ' || 'x ()'; end $$ | Query discard all", "Query select @"},
+		{"stopped listening", "Query listen news | Query unlisten *", "Query select @"},
+	}
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, backends)
+		pgtest.Exec(t, dsn, sharedSchema, `create table logged (who int); create table log (id serial, who int);
+			create function log() returns trigger language plpgsql as $$ begin insert into log (who) values (new.who); return null; end $$;
+			create trigger log after insert on logged for each row execute function log()`)
+		var checks []func()
+		for _, kind := range kinds {
+			for range sessions {
+				client, number := pgtest.Connect(t, dsn), len(checks)
+				if _, err := client.Must(inSlot(kind.step, number)); err != nil {
+					t.Fatalf("%s: %v", kind.name, err)
+				}
+				checks = append(checks, func() { wantRows(t, client, inSlot(kind.check, number), strconv.Itoa(number)) })
+			}
+		}
+		var listeners []*pgtest.Client
+		for range sessions {
+			listeners = append(listeners, pgtest.Connect(t, dsn))
+			listeners[len(listeners)-1].Exec(t, "listen news")
+		}
+		pgtest.Exec(t, dsn, "notify news")
+		for _, listener := range listeners {
+			_, err := listener.Must("until NotificationResponse")
+			testkit.Must(t, err)
+		}
+		for _, check := range checks {
+			check()
+		}
+		cluster.KillPrimary(t)
+		for _, check := range checks {
+			check()
+		}
+	})
+}
+
+func TestBackendKeepsABoundedNumberOfStatements(t *testing.T) {
+	const statements = 3000
+	t.Parallel()
+	_, _, dsn := startSmall(t, 18, 10)
+	client := pgtest.Connect(t, dsn)
+	client.Exec(t, "begin", "select txid_current()") // one backend throughout
+	for i := range statements {
+		wantRows(t, client, inSlot("Parse s@ select @ | Call s@ | Sync", i), strconv.Itoa(i))
+	}
+	client.Exec(t, "commit")
+	for i := range statements {
+		wantRows(t, client, inSlot("Call s@ | Run select 1 where txid_current() < 0 | Sync", i), strconv.Itoa(i))
+	}
+	wantRows(t, client, fmt.Sprintf("Query select count(*) < %d / 2 from pg_prepared_statements", statements), "t")
+}
+
+func TestLostStateEndsTheSessionAndIsNamed(t *testing.T) {
+	holdings := map[string]string{
+		"temporary": "create temp table scratch ()",
+		"advisory":  "select pg_advisory_lock(1)",
+		"cursor":    "declare h cursor with hold for select 1",
+		"notificat": "listen news",
+	}
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 40)
+		clients := map[string]*pgtest.Client{}
+		for word, sql := range holdings {
+			clients[word] = pgtest.Connect(t, dsn)
+			clients[word].Exec(t, sql)
+		}
+		cluster.KillPrimary(t)
+		for word, client := range clients {
+			// The client sends nothing: the holder of a lock must hear of its loss unasked.
+			replies, err := client.Do("until EOF")
+			if err != nil || replies.Failure() != stateLost || !strings.Contains(replies[0].Detail, word) {
+				t.Errorf("%s: want %s that names it, got %v\n%s", holdings[word], stateLost, err, replies)
+			}
+		}
+	})
+}
+
+func TestWorkOnAnotherServerIsNeverRepeated(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, tap, dsn := startSmall(t, version, 40)
+		remote := testkit.StartPostgres(t, version)
+		// A sequence counts each attempt, even one that is rolled back.
+		pgtest.Exec(t, remote.DSN, "create sequence visits; create view visit as select nextval('visits') > 0 as ok")
+		host, port, _ := strings.Cut(remote.Addr, ":")
+		pgtest.Exec(t, dsn, fmt.Sprintf(`create extension dblink; create extension postgres_fdw;
+			create server far foreign data wrapper postgres_fdw options (host '%s', port '%s', dbname 'app');
+			create user mapping for public server far options (user 'postgres', password '%s');
+			create foreign table visit (ok bool) server far;
+			create view innocent as select * from visit;
+			create function call_out() returns bool language sql stable as $$ select ok from dblink('far', 'table visit') as r (ok bool) $$;
+			create table ledger (tag text); create table calling (ok bool default call_out())`, host, port, remote.Password))
+		visits := []string{"select * from visit", "select * from innocent", "select call_out()", "insert into calling default values"}
+		var open []*pgtest.Client
+		var cuts []*pgtest.Cut
+		for _, sql := range visits {
+			client, cut := pgtest.Connect(t, dsn), tap.CutTagged(pgtest.ToServer, math.MaxInt)
+			client.Exec(t, "begin", "insert into ledger values ('"+cut.Tag+"')", sql)
+			open, cuts = append(open, client), append(cuts, cut)
+		}
+		cluster.KillPrimary(t)
+		for i, client := range open {
+			replies, err := client.Do("Query commit")
+			if err != nil || !slices.Contains([]string{notReplayed, inDoubt, stateLost}, replies.Failure()) || cuts[i].Carriers() != 1 {
+				t.Errorf("%s: sent on %d connections: %v\n%s", visits[i], cuts[i].Carriers(), err, replies)
+			}
+		}
+		for _, sql := range visits {
+			client, cut := pgtest.Connect(t, dsn), tap.CutTagged(pgtest.ToProxy, 0)
+			disarm := severWhenFired(cut)
+			replies, err := client.Do("Query " + sql + " -- " + cut.Tag)
+			disarm()
+			if err != nil || replies.Failure() != inDoubt || cut.Carriers() != 1 {
+				t.Errorf("%s, alone: sent on %d connections: %v\n%s", sql, cut.Carriers(), err, replies)
+			}
+		}
+		wantRows(t, pgtest.Connect(t, remote.DSN), fmt.Sprintf("Query select last_value <= %d from visits", 2*len(visits)), "t")
+	})
+}
+
+func TestReadOnlyTransactionOutlivesItsStandbyBackend(t *testing.T) {
+	const open = "from pg_stat_activity where state = 'idle in transaction' and application_name = 'reader'"
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 20)
+		pgtest.Exec(t, dsn, "create table t as select 1 as id")
+		faults := map[string]func(standby string){
+			"termination": func(standby string) { pgtest.Exec(t, standby, "select pg_terminate_backend(pid) "+open) },
+			// The standby must take this lock too, and the reader is in its way.
+			"recovery conflict": func(string) { pgtest.Exec(t, dsn, "alter table t add extra int") },
+		}
+		for name, fault := range faults {
+			client := pgtest.Connect(t, dsn)
+			var standby string
+			var pids []string
+			testkit.Eventually(t, "a read-only transaction to run on a standby", func() error {
+				client.Exec(t, "rollback; set application_name = reader", "begin read only", "select id from t")
+				for _, node := range cluster.Standbys(t) {
+					if standby, pids = node.DSN, pgtest.Exec(t, node.DSN, "select pid "+open); pids != nil {
+						return nil
+					}
+				}
+				return errors.New("it ran on the primary")
+			})
+			fault(standby)
+			testkit.Eventually(t, "the "+name+" to end the backend", func() error {
+				if pgtest.Exec(t, standby, "select 1 from pg_stat_activity where pid = "+pids[0]) != nil {
+					return errors.New("it is still there")
+				}
+				return nil
+			})
+			wantRows(t, client, "Query select id from t | Query commit", "1")
+		}
+	})
+}
