@@ -255,7 +255,8 @@ func TestDumpAndRestoreAcrossAFailover(t *testing.T) {
 		checkDump("after a failover")
 
 		archive := filepath.Join(t.TempDir(), "archive")
-		testkit.Must(t, program(filepath.Join(bin, "pg_dump"), "--format=custom", "--file", archive)(t.Context(), dsn))
+		// Its workers share a snapshot, so they must all be on one server.
+		testkit.Must(t, program(filepath.Join(bin, "pg_dump"), "--format=directory", "--jobs=3", "--file", archive)(t.Context(), dsn))
 		pgtest.Exec(t, dsn, "drop table stops, legs, ledger cascade; drop function gate; select lo_unlink(oid) from pg_largeobject_metadata")
 		cluster.Healthy(t)
 		restore := program(filepath.Join(bin, "pg_restore"), "--exit-on-error", "--dbname=app", archive)
