@@ -13,9 +13,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/local"
 )
 
 // Object is a part of Patroni's configuration.
@@ -139,31 +140,9 @@ func (m *PatroniMember) Start() error {
 }
 
 // Kill ends the member's Patroni and its server.
-func (m *PatroniMember) Kill() error {
+func (m *PatroniMember) Kill() {
 	m.Process.Kill()
-	return SignalServer(m.DataDir, syscall.SIGKILL)
-}
-
-// SignalServer sends sig to every process of the PostgreSQL server on dataDir, if there is one.
-func SignalServer(dataDir string, sig syscall.Signal) error {
-	dataDir, err := filepath.EvalSymlinks(dataDir)
-	if err != nil {
-		return err
-	}
-	// Each process of a server leads a session of its own, but all work in its data directory.
-	links, _ := filepath.Glob("/proc/[0-9]*/cwd")
-	for _, link := range links {
-		process := filepath.Dir(link)
-		cwd, _ := os.Readlink(link)
-		name, _ := os.ReadFile(filepath.Join(process, "comm"))
-		if cwd == dataDir && string(name) == "postgres\n" {
-			pid, _ := strconv.Atoi(filepath.Base(process))
-			if err := syscall.Kill(pid, sig); err != nil && !errors.Is(err, syscall.ESRCH) {
-				return err
-			}
-		}
-	}
-	return nil
+	local.KillServer(m.DataDir)
 }
 
 // is asks the REST API whether the member has a role, such as primary or replica.
@@ -254,7 +233,7 @@ listen primary
 // Stop ends every process of the cluster. It leaves the files.
 func (c *PatroniCluster) Stop() {
 	for _, m := range c.Members {
-		_ = m.Kill() // fails only if the server never had a data directory
+		m.Kill()
 	}
 	for _, p := range c.helpers {
 		p.Kill()

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"holdfast/internal/local"
 )
 
 // startLimit bounds each wait for a program to become ready.
@@ -71,7 +73,8 @@ func start(log string, credential *syscall.Credential, argv []string) (*Process,
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Dir = filepath.Dir(log)
 	cmd.Stdout, cmd.Stderr = output, output
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Credential: credential}
+	cmd.SysProcAttr = local.ChildAttributes(syscall.SIGKILL)
+	cmd.SysProcAttr.Credential = credential
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sys/unix"
+
+	"holdfast/internal/config"
+	"holdfast/internal/drill/traffic"
+	"holdfast/internal/local"
+)
+
+// Offsets from --port. The shared cluster takes the first local.PortSpan.
+const (
+	poolerPort   = local.PortSpan
+	failoverPort = local.PortSpan + 10
+)
+
+// bench holds what the comparisons share.
+type bench struct {
+	options
+	dir       string
+	poolerCPU string // which nothing else that the bench starts may use
+	running   string // the comparison and side
+
+	cluster  *local.Cluster // nil if the cluster is elsewhere
+	primary  *url.URL
+	standbys []*url.URL
+}
+
+func command(ctx context.Context, argv ...string) error {
+	if output, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", strings.Join(argv, " "), err, output)
+	}
+	return nil
+}
+
+func (b *bench) path(name string) string { return filepath.Join(b.dir, name) }
+
+// prepare finds or makes the binary and a certificate, and sets a core aside.
+func (b *bench) prepare(ctx context.Context) (err error) {
+	if err := os.Chmod(b.dir, 0o755); err != nil {
+		return err
+	}
+	if b.holdfast == "" {
+		b.holdfast = b.path("holdfast")
+		if err := command(ctx, "go", "build", "-o", b.holdfast, "holdfast/cmd/holdfast"); err != nil {
+			return err
+		}
+	}
+	// Each program runs in a folder of its own.
+	for _, program := range []*string{&b.holdfast, &b.pgbouncer, &b.patroni} {
+		if strings.Contains(*program, "/") {
+			if *program, err = filepath.Abs(*program); err != nil {
+				return err
+			}
+		}
+	}
+	err = command(ctx, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+		"-subj", "/CN=localhost", "-out", b.path("cert.pem"), "-keyout", b.path("key.pem"))
+	if err != nil {
+		return err
+	}
+
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	var cpus []string
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, strconv.Itoa(cpu))
+		}
+	}
+	b.poolerCPU = cpus[len(cpus)-1]
+	return command(ctx, "taskset", "-apc", strings.Join(cpus[:max(1, len(cpus)-1)], ","), strconv.Itoa(os.Getpid()))
+}
+
+// startLocal starts a primary and two standbys on this machine.
+func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int) (*local.Cluster, error) {
+	return local.Start(ctx, local.Options{
+		Dir: dir, Engine: "postgres", PGBin: b.pgBin, Binary: b.holdfast,
+		Proxies: proxies, Replicas: 2, Backends: b.backends, Port: port,
+		Configure: func(_ string, f *config.File) { f.Agent.Settings = serverSettings },
+	})
+}
+
+// serverSettings keep the tables in memory and checkpoints out of the runs.
+var serverSettings = map[string]any{"shared_buffers": "1GB", "max_wal_size": "8GB"}
+
+// needCluster starts or finds the shared cluster and loads its tables, the first time.
+func (b *bench) needCluster(ctx context.Context) (err error) {
+	if b.primary != nil {
+		return nil
+	}
+	if b.config == "" {
+		if b.cluster, err = b.startLocal(ctx, b.path("cluster"), b.port, 0); err != nil {
+			return err
+		}
+		if err := b.cluster.WaitHealthy(ctx); err != nil {
+			return err
+		}
+		node, err := primaryOf(ctx, b.cluster)
+		if err != nil {
+			return err
+		}
+		b.config, b.dsn = b.cluster.ConfigPath(node.Name), node.DSN
+	}
+	if b.primary, err = url.Parse(b.dsn); err != nil {
+		return err
+	}
+	f, err := config.Load(b.config)
+	if err != nil {
+		return err
+	}
+	b.backends = f.Backends
+	for _, node := range f.Nodes {
+		if node.SQL != b.primary.Host {
+			b.standbys = append(b.standbys, at(b.primary, node.SQL))
+		}
+	}
+	if err := traffic.CreateTables(ctx, b.dsn, int(b.rows), 40); err != nil {
+		return err
+	}
+	return execute(ctx, b.primary, fmt.Sprintf(schema, b.rows-1), "vacuum analyze", "checkpoint")
+}
+
+func primaryOf(ctx context.Context, c *local.Cluster) (local.NodeInfo, error) {
+	name, _, err := c.Primary(ctx)
+	if err != nil {
+		return local.NodeInfo{}, err
+	}
+	nodes := c.Info().Nodes
+	return nodes[slices.IndexFunc(nodes, func(n local.NodeInfo) bool { return n.Name == name })], nil
+}
+
+func (b *bench) stopCluster() {
+	if b.cluster != nil {
+		b.cluster.Stop()
+	}
+}
+
+// at returns u with another address.
+func at(u *url.URL, addr string) *url.URL {
+	moved := *u
+	moved.Host = addr
+	return &moved
+}
+
+func execute(ctx context.Context, server *url.URL, statements ...string) error {
+	conn, err := pgx.Connect(ctx, server.String())
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	for _, sql := range statements {
+		if _, err := conn.Exec(ctx, sql); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stock adds up the items' stock on the primary.
+func (b *bench) stock(ctx context.Context) (sum int64, err error) {
+	conn, err := pgx.Connect(ctx, b.dsn)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	err = conn.QueryRow(ctx, "select sum(stock) from bench_item").Scan(&sum)
+	return sum, err
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"syscall"
+	"time"
+
+	"holdfast/internal/drill/report"
+	"holdfast/internal/drill/traffic"
+	"holdfast/internal/local"
+	"holdfast/internal/peers"
+)
+
+// A fault hits the primary, given its data directory and the process that manages it.
+type fault struct {
+	inject func(dataDir string, manager int)
+	// settle is long enough for the slower side to recover.
+	settle time.Duration
+}
+
+var (
+	crash  = fault{func(dataDir string, _ int) { local.KillServer(dataDir) }, 15 * time.Second}
+	freeze = fault{func(dataDir string, manager int) {
+		for _, pid := range append(local.ServerPIDs(dataDir), manager) {
+			_ = syscall.Kill(pid, syscall.SIGSTOP) // it may have just ended
+		}
+	}, 35 * time.Second}
+)
+
+// failover puts the same traffic and fault on a fresh cluster of each kind.
+func (b *bench) failover(name, about string, f fault) comparison {
+	return comparison{
+		name: "failover/" + name, about: about + ", under the mix", ownCluster: true,
+		columns: []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations"},
+		sides: []side{
+			{"Patroni, HAProxy, PgBouncer", func(ctx context.Context) ([]float64, error) { return b.failPatroni(ctx, f) }},
+			{"Holdfast", func(ctx context.Context) ([]float64, error) { return b.failOurs(ctx, f) }},
+		},
+	}
+}
+
+func (b *bench) failPatroni(ctx context.Context, f fault) ([]float64, error) {
+	dir := b.path("failover")
+	defer os.RemoveAll(dir)
+	c, err := peers.Patroni{
+		Program: b.patroni, PGBin: b.pgBin, Dir: dir, Port: b.port + failoverPort, Members: 3, Parameters: serverSettings,
+		// Before Patroni 4, which has quorum commit, this means one named standby.
+		Dynamic: peers.Object{"synchronous_mode": "quorum"},
+	}.Start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Stop()
+	primary, err := c.Primary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	balancer, err := c.StartHAProxy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t, err := b.startPgBouncer(ctx, balancer)
+	if err != nil {
+		return nil, err
+	}
+	defer t.process.Kill()
+	if err := t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "create table ready ()") }); err != nil {
+		return nil, err
+	}
+	return b.suffer(ctx, t, f.settle, func() { f.inject(primary.DataDir, primary.Process.PID()) })
+}
+
+func (b *bench) failOurs(ctx context.Context, f fault) ([]float64, error) {
+	dir := b.path("failover")
+	defer os.RemoveAll(dir)
+	c, err := b.startLocal(ctx, dir, b.port+failoverPort, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Stop()
+	if err := c.WaitHealthy(ctx); err != nil {
+		return nil, err
+	}
+	primary, errPrimary := primaryOf(ctx, c)
+	proxy, errProxy := url.Parse(c.Info().Proxies[0].DSN)
+	if err := errors.Join(errPrimary, errProxy); err != nil {
+		return nil, err
+	}
+	return b.suffer(ctx, &target{url: proxy}, f.settle, func() { f.inject(primary.DataDir, primary.AgentPID) })
+}
+
+// suffer runs the mix across the fault and reports what clients experienced.
+func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inject func()) ([]float64, error) {
+	const lead = 5 * time.Second
+	if err := traffic.CreateTables(ctx, t.dsn("disable"), int(b.rows), 40); err != nil {
+		return nil, err
+	}
+	l := b.load(t, "mixed", steadyRate)
+	l.StartAt, l.Duration, l.Traffic.Patience = time.Now().Add(lead), lead+settle, time.Minute
+	// The fault falls anywhere within Patroni's one-second loop.
+	timer := time.AfterFunc(lead+b.warmup+lead-rand.N(time.Second), inject)
+	defer timer.Stop()
+	record, err := l.Run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := report.Build(record)
+	violations := 0
+	for _, v := range r.Verdicts {
+		violations += v.Violations
+	}
+	return []float64{
+		float64(r.LongestWait), float64(r.LongestWriteGap), float64(r.P99NormalAfter),
+		errorCount(r), float64(r.Dropped), float64(violations),
+	}, nil
+}

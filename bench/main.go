@@ -1,0 +1,183 @@
+// Command bench measures Holdfast beside PgBouncer and Patroni, and prints a
+// Markdown table for each comparison. The sides of a comparison take turns, each
+// run has a fresh pooler on one core, and every answer is checked.
+//
+//	go run ./bench --pgbouncer /usr/sbin/pgbouncer
+//
+// It starts a primary and two standbys on this machine, unless --config and
+// --dsn name a cluster elsewhere. It needs Linux, taskset and openssl.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	holdfast, pgbouncer, patroni, pgBin string
+	config, dsn                         string
+	proxyTOML, profiles                 string
+	only, sides                         *regexp.Regexp
+	runs, backends, port                int
+	rows                                int64
+	warmup, window, p99Limit            time.Duration
+}
+
+func regexpFlag(into **regexp.Regexp, name, usage string) {
+	*into = regexp.MustCompile("")
+	flag.Func(name, usage, func(text string) (err error) {
+		*into, err = regexp.Compile(text)
+		return err
+	})
+}
+
+func main() {
+	log.SetFlags(0)
+	var o options
+	flag.StringVar(&o.holdfast, "holdfast", "", "Holdfast's `binary` (default: build this checkout)")
+	flag.StringVar(&o.pgbouncer, "pgbouncer", "pgbouncer", "`binary` of PgBouncer 1.21 or newer")
+	flag.StringVar(&o.patroni, "patroni", "patroni", "Patroni's `program`")
+	flag.StringVar(&o.pgBin, "pg-bin", "/usr/lib/postgresql/15/bin", "`folder` of PostgreSQL's programs")
+	flag.StringVar(&o.config, "config", "", "configuration `file` of a running cluster that has no proxy and no data of value")
+	flag.StringVar(&o.dsn, "dsn", "", "`URL` of a superuser on that cluster's primary; the bench_ and drill_ tables are replaced")
+	flag.StringVar(&o.proxyTOML, "set", "", "`TOML` laid over each proxy's configuration, such as 'proxy.replica_reads = false'")
+	flag.StringVar(&o.profiles, "profiles", "", "`folder` for a perf record of each pooler; it slows them")
+	regexpFlag(&o.only, "only", "run the comparisons whose names match this `regexp`")
+	regexpFlag(&o.sides, "sides", "run the sides whose names match this `regexp`")
+	flag.IntVar(&o.runs, "runs", 3, "runs of each side")
+	flag.IntVar(&o.backends, "backends", 32, "backend connections of a local cluster; --config gives its own")
+	flag.IntVar(&o.port, "port", 21000, "first of 500 free loopback ports")
+	flag.Int64Var(&o.rows, "rows", 1_000_000, "rows in each table")
+	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "unmeasured start of each run")
+	flag.DurationVar(&o.window, "for", 4*time.Second, "measured part of each run")
+	flag.DurationVar(&o.p99Limit, "p99", 50*time.Millisecond, "limit on the p99 in the capacity comparisons")
+	list := flag.Bool("list", false, "list the comparisons")
+	flag.Parse()
+
+	b := &bench{options: o}
+	chosen := slices.DeleteFunc(b.comparisons(), func(c comparison) bool { return !o.only.MatchString(c.name) })
+	switch {
+	case flag.NArg() > 0:
+		log.Fatalf("bench: unexpected argument %q", flag.Arg(0))
+	case len(chosen) == 0:
+		log.Fatal("bench: --only matches nothing; see --list")
+	case o.runs < 1 || o.rows < 1000 || o.window <= 0:
+		log.Fatal("bench: --runs and --for must be positive, and --rows at least 1000")
+	case (o.config == "") != (o.dsn == ""):
+		log.Fatal("bench: --config and --dsn go together")
+	case *list:
+		for _, c := range chosen {
+			fmt.Printf("%-20s %s\n", c.name, c.about)
+		}
+		return
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := b.run(ctx, chosen)
+	stop()
+	if err != nil {
+		log.Fatal("bench: ", err)
+	}
+}
+
+func (b *bench) run(ctx context.Context, chosen []comparison) (err error) {
+	if b.dir, err = os.MkdirTemp("", "holdfast-bench-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(b.dir)
+	defer b.stopCluster()
+	if err := b.prepare(ctx); err != nil {
+		return err
+	}
+	var failures []error
+	for _, c := range chosen {
+		if !c.ownCluster {
+			if err := b.needCluster(ctx); err != nil {
+				return err
+			}
+		}
+		failures = append(failures, b.compare(ctx, c))
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// A comparison is one table: a row for each side.
+type comparison struct {
+	name, about string
+	columns     []string
+	sides       []side
+	ownCluster  bool // its sides start whatever they need
+}
+
+// A side is one row. measure makes one run, and returns a figure for each column.
+type side struct {
+	name    string
+	measure func(ctx context.Context) ([]float64, error)
+}
+
+// compare runs the sides in turn and prints their table. A side that fails once has no figures.
+func (b *bench) compare(ctx context.Context, c comparison) error {
+	sides := slices.DeleteFunc(c.sides, func(s side) bool { return !b.sides.MatchString(s.name) })
+	figures := make([][][]float64, len(sides))
+	failures := make([]error, len(sides))
+	for range b.runs {
+		for i, s := range sides {
+			if failures[i] != nil || ctx.Err() != nil {
+				continue
+			}
+			b.running = c.name + " " + s.name
+			row, err := s.measure(ctx)
+			if err != nil {
+				failures[i] = fmt.Errorf("%s: %w", b.running, err)
+			}
+			figures[i] = append(figures[i], row)
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	fmt.Printf("\n%s: %s\n\n| | %s |\n|%s\n", c.name, c.about, strings.Join(c.columns, " | "), strings.Repeat("---|", 1+len(c.columns)))
+	for i, s := range sides {
+		cells := []string{s.name}
+		for column := range c.columns {
+			if failures[i] != nil {
+				cells = append(cells, "failed")
+			} else {
+				cells = append(cells, summary(figures[i], column))
+			}
+		}
+		fmt.Printf("| %s |\n", strings.Join(cells, " | "))
+	}
+	return errors.Join(failures...)
+}
+
+// summary gives the median and the range of one column.
+func summary(runs [][]float64, column int) string {
+	values := make([]float64, len(runs))
+	for i, row := range runs {
+		values[i] = row[column]
+	}
+	slices.Sort(values)
+	n := len(values)
+	median, low, high := (values[(n-1)/2]+values[n/2])/2, values[0], values[n-1]
+	decimals := 0
+	for limit := 100.0; limit >= 10 && median < limit && median != float64(int(median)); limit /= 10 {
+		decimals++
+	}
+	if low == high {
+		return fmt.Sprintf("%.*f", decimals, median)
+	}
+	return fmt.Sprintf("%.*f (%.*f-%.*f)", decimals, median, decimals, low, decimals, high)
+}

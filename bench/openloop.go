@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"holdfast/internal/drill"
+	"holdfast/internal/drill/report"
+	"holdfast/internal/drill/traffic"
+)
+
+// load describes the drill's traffic through a target, with no session
+// settings, which PgBouncer would lose. A rate of zero is a closed loop.
+func (b *bench) load(t *target, mix string, rate float64) drill.Load {
+	cfg := traffic.Defaults()
+	if err := cfg.SetMix(mix); err != nil {
+		panic(err) // the names are constants
+	}
+	cfg.DSNs, cfg.Drivers = []string{t.dsn("disable")}, []string{"pgx-prepared"}
+	cfg.Sessions, cfg.Rate, cfg.Settings, cfg.Warmup = manyClients, rate, 0, b.warmup
+	return drill.Load{Traffic: cfg, Duration: b.window}
+}
+
+// play runs the traffic, and fails if the checker finds a promise broken.
+func play(ctx context.Context, l drill.Load) (*report.Report, error) {
+	record, err := l.Run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := report.Build(record)
+	if !r.Passed() {
+		var text strings.Builder
+		return nil, errors.Join(r.WriteText(&text), errors.New(text.String()))
+	}
+	return r, nil
+}
+
+func errorCount(r *report.Report) (n float64) {
+	for _, count := range r.Errors {
+		n += float64(count)
+	}
+	return n
+}
+
+var openColumns = []string{"A second", "p50, ms", "p99, ms", "Reads on replicas, %", "Errors"}
+
+func openRow(r *report.Report) []float64 {
+	return []float64{r.TPS, float64(r.P50), float64(r.P99), 100 * r.ReplicaShare, errorCount(r)}
+}
+
+// capacity finds the highest open-loop rate at which the p99 is within the limit,
+// by bisection below what a closed loop reaches.
+func (b *bench) capacity(mix string) comparison {
+	const steps = 4
+	measure := func(ctx context.Context, t *target) ([]float64, error) {
+		closed, err := play(ctx, b.load(t, mix, 0))
+		if err != nil {
+			return nil, err
+		}
+		best, low, high := new(report.Report), 0.3*closed.TPS, 1.1*closed.TPS
+		for range steps {
+			rate := (low + high) / 2
+			r, err := play(ctx, b.load(t, mix, rate))
+			switch {
+			case err != nil:
+				return nil, err
+			case float64(r.P99) <= millis(b.p99Limit) && len(r.Errors) == 0:
+				best, low = r, rate
+			default:
+				high = rate
+			}
+		}
+		return append([]float64{closed.TPS}, openRow(best)...), nil
+	}
+	return comparison{
+		name: "capacity/" + mix, about: fmt.Sprintf("the highest open-loop rate with a p99 within %s", b.p99Limit),
+		columns: append([]string{"Closed loop"}, openColumns...), sides: b.each(measure, b.peer(), b.ours()),
+	}
+}
+
+// stacking shows what reads pay for sharing a backend when a few of them are slow.
+func (b *bench) stacking() comparison {
+	measure := func(ctx context.Context, t *target) ([]float64, error) {
+		var row []float64
+		for _, run := range []struct{ slow, rate float64 }{{0, 0}, {0.01, 0}, {0.01, steadyRate}} {
+			l := b.load(t, "mixed", run.rate)
+			l.Traffic.Slow = run.slow
+			r, err := play(ctx, l)
+			if err != nil {
+				return nil, err
+			}
+			if row = append(row, r.TPS); run.slow > 0 {
+				row = append(row, float64(r.P50), float64(r.P99))
+			}
+		}
+		return row, nil
+	}
+	contenders := []contender{b.peer()}
+	for _, depth := range []int{1, 4, 16, 64} {
+		contenders = append(contenders, b.oursWith(fmt.Sprint("Holdfast, depth ", depth), fmt.Sprint("proxy.stack_depth = ", depth)))
+	}
+	return comparison{
+		name: "stacking", about: "the mix in a closed loop, then with 1% slow reads, then those open-loop; the waits leave the slow reads out",
+		columns: []string{"A second", "With slow reads", "p50, ms", "p99, ms", "Open loop", "p50, ms", "p99, ms"},
+		sides:   b.each(measure, contenders...),
+	}
+}
+
+// steadyRate is a load that every contender carries with room to spare.
+const steadyRate = 4000
+
+// lag runs half writes and half reads, the most that can show a stale read, with
+// and without one standby that replays 2 s late.
+func (b *bench) lag() comparison {
+	delay := func(ctx context.Context, value string) error {
+		return execute(ctx, b.standbys[len(b.standbys)-1], "alter system set recovery_min_apply_delay = "+value, "select pg_reload_conf()")
+	}
+	with := func(name, value string) side {
+		return b.side(b.oursWith(name, ""), func(ctx context.Context, t *target) (row []float64, err error) {
+			if err := delay(ctx, value); err != nil {
+				return nil, err
+			}
+			defer func() { err = errors.Join(err, delay(context.WithoutCancel(ctx), "default")) }()
+			l := b.load(t, "busy", steadyRate)
+			l.Traffic.Warmup += 2 * time.Second
+			r, err := play(ctx, l)
+			if err != nil {
+				return nil, err
+			}
+			return openRow(r), nil
+		})
+	}
+	return comparison{
+		name: "lag", about: "half writes and half reads, open-loop; a stale read fails the run", columns: openColumns,
+		sides: []side{with("Holdfast", "0"), with("Holdfast, a replica 2 s behind", "'2s'")},
+	}
+}

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/prometheus/procfs"
+
+	"holdfast/internal/config"
+	"holdfast/internal/peers"
+)
+
+// A target is what clients connect to: a running pooler, or the primary itself.
+type target struct {
+	url     *url.URL
+	process *peers.Process // nil for the primary
+}
+
+func (t *target) dsn(sslmode string) string {
+	u := *t.url
+	u.RawQuery = "sslmode=" + sslmode
+	return u.String()
+}
+
+type usage struct {
+	cpu          time.Duration
+	rss, peakRSS float64
+}
+
+func (t *target) usage() (usage, error) {
+	if t.process == nil {
+		return usage{}, nil
+	}
+	proc, err := procfs.NewProc(t.process.PID())
+	if err != nil {
+		return usage{}, err
+	}
+	stat, errStat := proc.Stat()
+	status, errStatus := proc.NewStatus()
+	return usage{
+		cpu: time.Duration(stat.CPUTime() * float64(time.Second)),
+		rss: float64(status.VmRSS), peakRSS: float64(status.VmHWM),
+	}, errors.Join(errStat, errStatus)
+}
+
+// A contender knows how to start a target.
+type contender struct {
+	name  string
+	start func(ctx context.Context) (*target, error)
+}
+
+func (b *bench) direct() contender {
+	return contender{"Direct", func(context.Context) (*target, error) { return &target{url: b.primary}, nil }}
+}
+
+func (b *bench) peer() contender {
+	return contender{"PgBouncer", func(ctx context.Context) (*target, error) { return b.startPgBouncer(ctx, b.primary) }}
+}
+
+func (b *bench) startPgBouncer(ctx context.Context, server *url.URL) (*target, error) {
+	cert, errCert := os.ReadFile(b.path("cert.pem"))
+	key, errKey := os.ReadFile(b.path("key.pem"))
+	if err := errors.Join(errCert, errKey); err != nil {
+		return nil, err
+	}
+	p := peers.PgBouncer{
+		Program: b.pgbouncer, Dir: b.path("pgbouncer"), Port: b.port + poolerPort,
+		Server: server, Backends: b.backends, Cert: string(cert), Key: string(key),
+	}
+	process, err := p.Start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := command(ctx, "taskset", "-apc", b.poolerCPU, strconv.Itoa(process.PID())); err != nil {
+		process.Kill()
+		return nil, err
+	}
+	return &target{url: p.URL(), process: process}, nil
+}
+
+func (b *bench) ours() contender { return b.oursWith("Holdfast", "") }
+
+func (b *bench) oursOnPrimary() contender {
+	return b.oursWith("Holdfast, no replica reads", "proxy.replica_reads = false")
+}
+
+// oursWith is a proxy with some TOML laid over its configuration.
+func (b *bench) oursWith(name, overlay string) contender {
+	return contender{name, func(ctx context.Context) (*target, error) {
+		f, err := config.Load(b.config)
+		if err != nil {
+			return nil, err
+		}
+		f.Proxy.Name, f.Proxy.TLS = "bench", config.ClientTLS{Cert: b.path("cert.pem"), Key: b.path("key.pem")}
+		f.Proxy.Listen = fmt.Sprint("127.0.0.1:", b.port+poolerPort)
+		f.Proxy.HTTP = fmt.Sprint("127.0.0.1:", b.port+poolerPort+1)
+		for _, text := range []string{b.proxyTOML, overlay} {
+			if err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(f); err != nil {
+				return nil, fmt.Errorf("%s: %w", text, err)
+			}
+		}
+		text, err := f.Marshal()
+		if err != nil {
+			return nil, err
+		}
+		if err := os.WriteFile(b.path("proxy.toml"), text, 0o600); err != nil {
+			return nil, err
+		}
+		process, err := peers.Start(b.path("proxy.log"), "taskset", "-c", b.poolerCPU, b.holdfast, "proxy", "--config", b.path("proxy.toml"))
+		if err != nil {
+			return nil, err
+		}
+		return &target{url: at(b.primary, f.Proxy.Listen), process: process}, nil
+	}}
+}
+
+// side returns the row in which measure runs on a fresh target of the contender.
+func (b *bench) side(c contender, measure func(context.Context, *target) ([]float64, error)) side {
+	return side{c.name, func(ctx context.Context) ([]float64, error) {
+		t, err := c.start(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if t.process == nil {
+			return measure(ctx, t)
+		}
+		defer t.process.Stop()
+		if err := t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "select 1") }); err != nil {
+			return nil, err
+		}
+		if b.profiles != "" {
+			name := strings.NewReplacer("/", "-", " ", "-", ",", "").Replace(b.running)
+			perf, err := peers.Start(filepath.Join(b.profiles, "perf.log"), "perf", "record", "-g", "-F", "999",
+				"-p", strconv.Itoa(t.process.PID()), "-o", name+".perf")
+			if err != nil {
+				return nil, err
+			}
+			defer perf.Stop()
+		}
+		return measure(ctx, t)
+	}}
+}
+
+// each gives every contender a row with the same measure.
+func (b *bench) each(measure func(context.Context, *target) ([]float64, error), contenders ...contender) []side {
+	var sides []side
+	for _, c := range contenders {
+		sides = append(sides, b.side(c, measure))
+	}
+	return sides
+}
