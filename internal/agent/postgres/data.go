@@ -1,0 +1,167 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"holdfast/internal/agent/engine"
+)
+
+const (
+	standbySignal = "standby.signal"
+	// formatFile marks a data directory as Holdfast's, and holds dataFormat.
+	formatFile = "holdfast.format"
+	dataFormat = 1
+)
+
+// unfinishedPath exists while the data directory is being created or replaced.
+// What lies there meanwhile is no database, whatever it looks like.
+func (s *Server) unfinishedPath() string { return s.serverPath("unfinished") }
+
+func (s *Server) prepareDirs() error {
+	for _, dir := range []string{s.serverPath(""), s.opts.DataDir} {
+		if err := os.MkdirAll(filepath.Dir(dir), 0o711); err != nil {
+			return err
+		}
+		if err := errors.Join(os.MkdirAll(dir, 0o700), s.tools.own(dir)); err != nil {
+			return err
+		}
+	}
+	if s.tools.owner != nil {
+		if err := os.Chmod(s.opts.Dir, 0o711); err != nil { // lets the server's user through
+			return err
+		}
+	}
+	passfile := "*:*:*:" + engine.AgentRole + ":" + s.opts.AgentPassword + "\n"
+	if old, _ := os.ReadFile(s.serverPath("pgpass")); string(old) == passfile {
+		return nil // so that an agent can start on a full disk
+	}
+	return s.tools.write(s.serverPath("pgpass"), []byte(passfile))
+}
+
+// inspectData reports whether there is a database, and adopts one if told to.
+func (s *Server) inspectData(ctx context.Context) (bool, error) {
+	version, err := os.ReadFile(s.dataPath("PG_VERSION"))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, s.prepareDirs()
+	}
+	if err != nil {
+		return false, err
+	}
+	if made, err := strconv.Atoi(strings.TrimSpace(string(version))); err == nil && made != s.tools.version {
+		return false, fmt.Errorf("%s was made by PostgreSQL %d, but %s has %d", s.opts.DataDir, made, s.tools.bin, s.tools.version)
+	}
+	text, err := os.ReadFile(s.dataPath(formatFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return true, s.adopt(ctx)
+	}
+	if format, _ := strconv.Atoi(strings.TrimSpace(string(text))); format > dataFormat {
+		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.opts.DataDir, format)
+	}
+	return true, err
+}
+
+func (s *Server) adopt(ctx context.Context) error {
+	if !s.opts.Adopt {
+		return fmt.Errorf("%s holds a database that Holdfast did not create; set adopt = true to take it over, or empty it", s.opts.DataDir)
+	}
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return err
+	}
+	if state := control["Database cluster state"]; state != "shut down" || exists(s.dataPath(standbySignal)) {
+		return fmt.Errorf("only a primary that was stopped cleanly can be adopted, and %s is %q", s.opts.DataDir, state)
+	}
+	s.opts.Log.Info("adopting the existing database", "data_dir", s.opts.DataDir)
+	return s.install(ctx)
+}
+
+// Init implements engine.Engine.
+func (s *Server) Init(ctx context.Context) error {
+	if exists(s.dataPath("PG_VERSION")) && !exists(s.unfinishedPath()) {
+		return fmt.Errorf("%s already holds a database", s.opts.DataDir)
+	}
+	if err := s.clearData(); err != nil {
+		return err
+	}
+	// Promotion copies a segment and every standby streams it again, so small ones halve a failover.
+	if _, err := s.process.Run(s.tools.command(ctx, "initdb", "-D", s.opts.DataDir, "-U", engine.Superuser, "-A", "reject",
+		"-E", "UTF8", "--locale=C.UTF-8", "--data-checksums", "--wal-segsize=1")); err != nil {
+		return err
+	}
+	const note = "# The agent writes the server's settings. Add your own under [agent.settings] in its file.\n"
+	if err := s.tools.write(s.dataPath("postgresql.conf"), []byte(note)); err != nil {
+		return err
+	}
+	statements := []string{"CREATE DATABASE " + engine.Database + " STRATEGY file_copy"}
+	if s.opts.SuperuserPassword != "" {
+		statements = append(statements, "ALTER ROLE "+engine.Superuser+" PASSWORD "+literal(s.opts.SuperuserPassword))
+	}
+	if err := s.install(ctx, statements...); err != nil {
+		return err
+	}
+	return s.finishData()
+}
+
+// install gives a stopped primary the agent's role, without letting anyone connect.
+func (s *Server) install(ctx context.Context, statements ...string) error {
+	statements = append(statements,
+		"DO $$BEGIN CREATE ROLE "+engine.AgentRole+"; EXCEPTION WHEN duplicate_object THEN END$$",
+		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(s.opts.AgentPassword))
+	if !exists(s.dataPath("postgresql.conf")) { // Debian keeps it in /etc
+		if err := s.tools.write(s.dataPath("postgresql.conf"), nil); err != nil {
+			return err
+		}
+	}
+	args := []string{"--single", "-D", s.opts.DataDir}
+	for _, setting := range []string{
+		"exit_on_error=on", "log_min_error_statement=panic", "log_statement=none", "password_encryption=scram-sha-256",
+		"wal_level=replica", "synchronous_standby_names=", "default_transaction_read_only=off",
+	} {
+		args = append(args, "-c", setting)
+	}
+	cmd := s.tools.command(ctx, "postgres", append(args, "postgres")...)
+	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
+	if _, err := engine.Output(cmd); err != nil {
+		return err
+	}
+	return s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n"))
+}
+
+// clearData empties the data directory, which may be a mount point. It refuses
+// to delete anything that it cannot tell to be Holdfast's own.
+func (s *Server) clearData() error {
+	if err := s.prepareDirs(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(s.opts.DataDir)
+	if err != nil {
+		return err
+	}
+	if len(entries) > 0 && !exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()) {
+		return fmt.Errorf("%s is not empty, and holds no database of Holdfast's", s.opts.DataDir)
+	}
+	if err := s.tools.write(s.unfinishedPath(), nil); err != nil {
+		return err
+	}
+	// A clone puts each tablespace where the primary has it, and wants that place empty.
+	spaces, _ := filepath.Glob(s.dataPath("pg_tblspc", "*", "PG_*")) // fails only on a bad pattern
+	for _, entry := range entries {
+		spaces = append(spaces, s.dataPath(entry.Name()))
+	}
+	for _, path := range spaces {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return os.Chmod(s.opts.DataDir, 0o700)
+}
+
+func (s *Server) finishData() error {
+	return errors.Join(os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())))
+}

@@ -1,0 +1,81 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+)
+
+// reloadMargin is time for every sender of log to act on a signal that it has been sent.
+const reloadMargin = 100 * time.Millisecond
+
+// Promote implements engine.Engine.
+func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quorum) (cluster.History, error) {
+	settled := s.settled
+	if settled == nil || settled.Epoch >= epoch {
+		return nil, fmt.Errorf("the server is not settled in an epoch before %d", epoch)
+	}
+	s.settled = nil
+	s.setRole(epoch, 0)
+	if err := errors.Join(s.writeHistories(nil, epoch-1), s.applyQuorum(ctx, quorum)); err != nil {
+		return nil, err
+	}
+	// Waiting inside pg_promote would poll only ten times a second.
+	if err := s.ops.exec(ctx, "select pg_promote(false)"); err != nil {
+		return nil, err
+	}
+	if err := s.ops.await(ctx, "select not pg_is_in_recovery()"); err != nil {
+		return nil, err
+	}
+	history, err := s.readHistory(epoch)
+	if err != nil {
+		return nil, fmt.Errorf("the server chose a timeline other than %d: %w", epoch, err)
+	}
+	if last := len(history) - 1; last < 1 || (cluster.Position{Epoch: history[last-1].Epoch, LSN: history[last].Start}) != *settled {
+		return nil, fmt.Errorf("the server was settled at %s, but its history is %v", settled, history)
+	}
+	return history, nil
+}
+
+func (s *Server) applyQuorum(ctx context.Context, quorum cluster.Quorum) error {
+	r := role{quorum: &quorum}
+	if err := errors.Join(s.dropReservedOverrides(), s.writeRole(r), s.reload()); err != nil {
+		return err
+	}
+	return s.ops.await(ctx, "select current_setting('synchronous_standby_names') = "+literal(r.standbyNames()))
+}
+
+// SetQuorum implements engine.Engine.
+func (s *Server) SetQuorum(ctx context.Context, quorum cluster.Quorum) error {
+	var before string
+	if err := s.ops.row(ctx, "select current_setting('synchronous_standby_names')", &before); err != nil {
+		return err
+	}
+	if err := errors.Join(s.applyQuorum(ctx, quorum), engine.Sleep(ctx, reloadMargin)); err != nil {
+		return err
+	}
+	if before == "" && quorum.Need > 0 {
+		// Commits begin to wait only once the checkpointer has read the setting.
+		return s.ops.exec(ctx, "checkpoint")
+	}
+	return nil
+}
+
+// Barrier implements engine.Engine.
+func (s *Server) Barrier(ctx context.Context) error {
+	config, warned := s.admin.Copy(), false
+	config.RuntimeParams["client_min_messages"] = "warning"
+	config.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { warned = true }
+	err := once(ctx, config, "select pg_logical_emit_message(true, 'holdfast', '')")
+	if err == nil && warned {
+		// A wait that somebody cancels ends in a warning and an apparent success.
+		return errors.New("the wait for the standbys was interrupted")
+	}
+	return err
+}

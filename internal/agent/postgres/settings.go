@@ -1,0 +1,284 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+)
+
+// fixed is what the promises rest on. It goes on the command line, which
+// neither a settings file nor ALTER SYSTEM can override.
+var fixed = map[string]string{
+	"fsync":                    "on",
+	"full_page_writes":         "on",
+	"wal_log_hints":            "on", // pg_rewind needs it where there are no checksums
+	"synchronous_commit":       "on",
+	"hot_standby":              "on",
+	"restart_after_crash":      "off", // a crash restart would fork history within one timeline
+	"recovery_target_timeline": "latest",
+	"restore_command":          "", // a detached standby must have no other source of log
+	"primary_slot_name":        "",
+	"track_activities":         "on",
+	// One failed connect costs a failover this long.
+	"wal_retrieve_retry_interval": "100ms",
+	// A standby's old connection must be gone before it gives up and makes a new
+	// one, or the two would count as two standbys.
+	"wal_sender_timeout":   "5s",
+	"wal_receiver_timeout": "10s",
+}
+
+// managed is what the agent changes while the server runs, or derives from the node's addresses.
+var managed = []string{
+	"primary_conninfo", "synchronous_standby_names",
+	"listen_addresses", "port", "data_directory", "config_file", "hba_file",
+}
+
+// sizes are the settings in which a standby must not be below its primary,
+// with the label of the primary's value in pg_controldata.
+var sizes = map[string]string{
+	"max_connections":           "max_connections setting",
+	"max_worker_processes":      "max_worker_processes setting",
+	"max_wal_senders":           "max_wal_senders setting",
+	"max_prepared_transactions": "max_prepared_xacts setting",
+	"max_locks_per_transaction": "max_locks_per_xact setting",
+}
+
+// spareConnections is for the agent, the proxies' services and operators.
+const spareConnections = 50
+
+var settingName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]*(\.[a-zA-Z_][a-zA-Z0-9_]*)*$`)
+
+func isReserved(name string) bool {
+	name = strings.ToLower(name)
+	_, isFixed := fixed[name]
+	return isFixed || slices.Contains(managed, name) || strings.HasPrefix(name, "recovery_target") || strings.HasPrefix(name, "include")
+}
+
+// CheckSettings refuses server settings that would weaken a promise.
+func CheckSettings(settings map[string]string) error {
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		value := settings[name]
+		switch {
+		case !settingName.MatchString(name):
+			return fmt.Errorf("%q is not the name of a server setting", name)
+		case isReserved(name):
+			return fmt.Errorf("the server setting %s is Holdfast's to choose, since failover depends on it", name)
+		case strings.EqualFold(name, "wal_level") && strings.EqualFold(value, "minimal"):
+			return fmt.Errorf("the server setting %s must be replica or logical", name)
+		}
+	}
+	return nil
+}
+
+// defaults can be overridden by the user.
+func (s *Server) defaults() map[string]string {
+	d := map[string]string{
+		"wal_level":                      "replica",
+		"hot_standby_feedback":           "on",
+		"max_standby_streaming_delay":    "1s", // bounds the backlog that a promotion has to replay
+		"wal_receiver_status_interval":   "1s",
+		"max_slot_wal_keep_size":         "64GB",
+		"superuser_reserved_connections": "20",
+		"unix_socket_directories":        "",
+		"tcp_keepalives_idle":            "10",
+		"tcp_keepalives_interval":        "2",
+		"tcp_keepalives_count":           "5",
+		"password_encryption":            "scram-sha-256",
+		"timezone":                       "UTC",
+		"log_timezone":                   "UTC",
+		"lc_messages":                    "C",
+		"default_text_search_config":     "pg_catalog.english",
+		"cluster_name":                   s.opts.Name,
+	}
+	// Megabytes. Servers on loopback share their machine with the other members.
+	buffers, keep, checkpoint := uint64(256), uint64(1<<10), uint64(1<<10)
+	if !isLoopback(s.opts.Listen) {
+		disk := diskSize(s.opts.DataDir) >> 20
+		buffers = min(max(memorySize()>>20/4, 128), 16<<10)
+		keep, checkpoint = min(max(disk/10, 256), 16<<10), min(max(disk/10, 256), 8<<10)
+	}
+	d["shared_buffers"], d["wal_keep_size"], d["max_wal_size"] = megabytes(buffers), megabytes(keep), megabytes(checkpoint)
+	d["wal_buffers"] = "16MB" // PostgreSQL's own choice is at most one segment
+	if s.opts.CertFile != "" {
+		d["ssl"], d["ssl_key_file"] = "on", s.serverPath("server.key")
+		d["ssl_cert_file"], d["ssl_ca_file"] = s.serverPath("server.crt"), s.serverPath("server.crt")
+	}
+	return d
+}
+
+func megabytes(n uint64) string { return strconv.FormatUint(n, 10) + "MB" }
+
+// memorySize and diskSize are zero when they cannot be told.
+func memorySize() uint64 {
+	text, _ := os.ReadFile("/proc/meminfo")
+	var kilobytes uint64
+	_, _ = fmt.Sscanf(string(text), "MemTotal: %d kB", &kilobytes)
+	return kilobytes << 10
+}
+
+func diskSize(dir string) uint64 {
+	var stat syscall.Statfs_t
+	_ = syscall.Statfs(dir, &stat)
+	return stat.Blocks * uint64(stat.Bsize)
+}
+
+// configure writes every file that the server reads at its start.
+func (s *Server) configure(ctx context.Context, r role) error {
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return err
+	}
+	user := map[string]string{}
+	for name, value := range s.opts.Settings {
+		user[strings.ToLower(name)] = value
+	}
+	least := map[string]uint64{"max_connections": uint64(s.opts.MaxConnections + spareConnections), "max_wal_senders": 40}
+	for name, label := range sizes {
+		asked, _ := strconv.ParseUint(user[name], 10, 64) // zero if not given
+		user[name] = strconv.FormatUint(max(asked, least[name], control.number(label)), 10)
+	}
+	files := map[string]string{
+		"postgresql.conf": "# Written by the agent at every start of the server.\n" + formatSettings(s.defaults()) +
+			"include_if_exists " + quote(s.dataPath("postgresql.conf")) + "\n" + formatSettings(user) + "include 'role.conf'\n",
+		"pg_hba.conf": s.hba(),
+	}
+	if s.opts.CertFile != "" {
+		for name, source := range map[string]string{"server.crt": s.opts.CertFile, "server.key": s.opts.KeyFile} {
+			text, err := os.ReadFile(source)
+			if err != nil {
+				return err
+			}
+			files[name] = string(text)
+		}
+	}
+	for name, content := range files {
+		if err := s.tools.writeQuickly(s.serverPath(name), content); err != nil {
+			return err
+		}
+	}
+	if err := s.dropReservedOverrides(); err != nil {
+		return err
+	}
+	return s.writeRole(r)
+}
+
+func (s *Server) hba() string {
+	lines := []string{
+		"# Written by the agent at every start of the server.",
+		"host all,replication " + engine.AgentRole + " all scram-sha-256",
+	}
+	lines = append(lines, s.opts.HBA...)
+	if s.opts.CertFile != "" && !isOff(s.opts.Settings["ssl"]) {
+		// Roles that log in to a proxy by certificate have no password to pass on.
+		lines = append(lines, "hostssl all +holdfast_certificate all trust clientcert=verify-ca")
+	}
+	// md5 means SCRAM for every role that has a SCRAM verifier.
+	return strings.Join(append(lines, "local all all peer", "host all,replication all all md5", ""), "\n")
+}
+
+func (s *Server) serverArgs() []string {
+	host, port, _ := net.SplitHostPort(s.opts.Listen) // checked with the configuration
+	if host == "" {
+		host = "*"
+	}
+	settings := maps.Clone(fixed)
+	settings["listen_addresses"], settings["port"], settings["data_directory"] = host, port, s.opts.DataDir
+	settings["config_file"], settings["hba_file"] = s.serverPath("postgresql.conf"), s.serverPath("pg_hba.conf")
+	args := []string{"-D", s.opts.DataDir}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		args = append(args, "-c", name+"="+settings[name])
+	}
+	return args
+}
+
+// role is the part of the settings that changes while the server runs.
+type role struct {
+	conninfo string          // of the server to follow
+	quorum   *cluster.Quorum // nil on a standby
+}
+
+// standbyNames is never empty on a standby. The server learns that commits must
+// wait through a background process, so to begin waiting at promotion is a race.
+func (r role) standbyNames() string {
+	switch {
+	case r.quorum == nil:
+		return `ANY 1 ("no standby")`
+	case r.quorum.Need == 0:
+		return ""
+	}
+	return fmt.Sprintf(`ANY %d ("%s")`, r.quorum.Need, strings.Join(r.quorum.Standbys, `", "`))
+}
+
+func (s *Server) writeRole(r role) error {
+	return s.tools.writeQuickly(s.serverPath("role.conf"),
+		formatSettings(map[string]string{"primary_conninfo": r.conninfo, "synchronous_standby_names": r.standbyNames()}))
+}
+
+// conninfo is how PostgreSQL's programs reach another server. The password is
+// in a file, since the server logs this text.
+func (s *Server) conninfo(addr, name string) string {
+	host, port, _ := net.SplitHostPort(addr) // checked with the configuration
+	security := "sslmode=disable"
+	if s.encrypts(addr) {
+		security = "sslmode=require channel_binding=require" // the password proves who the server is
+	}
+	word := func(text string) string { return "'" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(text) + "'" }
+	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres passfile=%s application_name=%s connect_timeout=5 tcp_user_timeout=10000 %s",
+		word(host), port, engine.AgentRole, word(s.serverPath("pgpass")), word(name), security)
+}
+
+func formatSettings(settings map[string]string) string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		fmt.Fprintf(&text, "%s = %s\n", name, quote(settings[name]))
+	}
+	return text.String()
+}
+
+// quote makes a value for a settings file.
+func quote(value string) string { return strings.TrimPrefix(literal(value), "E") }
+
+const autoConf = "postgresql.auto.conf"
+
+// reservedOverrides splits what ALTER SYSTEM has stored into the names that the
+// user may not set, and the text of the rest.
+func (s *Server) reservedOverrides() (names []string, rest []byte) {
+	text, _ := os.ReadFile(s.dataPath(autoConf)) // it need not exist
+	for line := range strings.Lines(string(text)) {
+		name, _, _ := strings.Cut(line, "=")
+		if name = strings.TrimSpace(name); isReserved(name) {
+			names = append(names, name)
+		} else {
+			rest = append(rest, line...)
+		}
+	}
+	return names, rest
+}
+
+func (s *Server) dropReservedOverrides() error {
+	names, rest := s.reservedOverrides()
+	if names == nil {
+		return nil
+	}
+	s.opts.Log.Warn("undoing ALTER SYSTEM for settings that failover depends on", "settings", strings.Join(names, ", "))
+	return s.tools.write(s.dataPath(autoConf), rest)
+}
+
+func (s *Server) dataPath(names ...string) string {
+	return filepath.Join(append([]string{s.opts.DataDir}, names...)...)
+}
+
+// serverPath names a generated file. These lie outside the data directory, so
+// that a rewind or a clone does not copy another node's.
+func (s *Server) serverPath(name string) string { return filepath.Join(s.opts.Dir, "server", name) }

@@ -1,0 +1,125 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+)
+
+// choreInterval spaces the checks that cost more than a query.
+const choreInterval = 2 * time.Second
+
+const statusQuery = `
+select pg_is_in_recovery(),
+       coalesce(case when pg_is_in_recovery() then r.flushed_lsn else pg_current_wal_flush_lsn() end, '0/0')::text,
+       coalesce(pg_last_wal_replay_lsn(), '0/0')::text,
+       coalesce(r.received_tli, 0),
+       r.status is not distinct from 'streaming',
+       case when pg_is_in_recovery() then pg_is_wal_replay_paused() else false end
+  from (select) one left join pg_stat_wal_receiver r on true`
+
+// Status implements engine.Engine.
+func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) {
+	if engine.State(s.process.PID()) == 'T' {
+		// Its backends may still answer, but nobody can connect.
+		return status, errors.New("the postmaster is stopped by a signal")
+	}
+	instance := s.Instance()
+	var standby, paused bool
+	var flushed, replayed string
+	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming, &paused); err != nil {
+		return status, err
+	}
+	if status.Flushed.LSN, err = cluster.ParseLSN(flushed); err != nil {
+		return status, err
+	}
+	if status.Replayed, err = cluster.ParseLSN(replayed); err != nil {
+		return status, err
+	}
+
+	s.mu.Lock()
+	epoch, delay, chores := s.epoch, "", time.Since(s.choresAt) > choreInterval
+	if !standby || status.Streaming && status.Flushed.Epoch == s.following {
+		delay, s.delay = s.delay, ""
+	}
+	if chores {
+		s.choresAt = time.Now()
+	}
+	status.Oldest = s.oldest
+	s.mu.Unlock()
+
+	if !standby && epoch == 0 && instance == s.Instance() {
+		return status, s.disown()
+	}
+	if !standby {
+		status.Flushed.Epoch = epoch
+	}
+	if chores {
+		go s.doChores(paused)
+	}
+	if delay != "" {
+		err = errors.Join(s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
+	}
+	return status, errors.Join(err, s.guardOverrides())
+}
+
+// disown gives up a standby that somebody has promoted by hand. Its commits
+// cannot have been acknowledged, but its timeline could pass for a later epoch.
+func (s *Server) disown() error {
+	s.opts.Log.Warn("the standby was promoted behind the agent's back, and will be copied afresh")
+	if err := s.tools.write(s.unfinishedPath(), nil); err != nil {
+		return err
+	}
+	s.opts.Exited()
+	return errors.New("the standby was promoted by hand")
+}
+
+// guardOverrides undoes an ALTER SYSTEM that would take over the agent's settings.
+func (s *Server) guardOverrides() error {
+	info, err := os.Stat(s.dataPath(autoConf))
+	if err != nil || info.ModTime().Equal(s.autoChanged) || exists(s.unfinishedPath()) {
+		return nil
+	}
+	s.autoChanged = info.ModTime()
+	if names, _ := s.reservedOverrides(); names == nil {
+		return nil
+	}
+	return errors.Join(s.dropReservedOverrides(), s.reload())
+}
+
+// doChores runs beside Status, so that a slow disk does not pass for a dead server.
+func (s *Server) doChores(paused bool) {
+	oldest := s.oldestKept()
+	s.mu.Lock()
+	s.oldest = oldest
+	s.mu.Unlock()
+	if err := s.process.TrimLog(); err != nil {
+		s.opts.Log.Warn("cannot trim the server's log", "error", err)
+	}
+	if paused && s.outgrown() {
+		s.opts.Log.Info("restarting the standby with the primary's larger limits")
+		s.opts.Exited()
+	}
+}
+
+// outgrown reports whether the primary runs with a larger limit than this
+// standby, which then pauses until it is restarted.
+func (s *Server) outgrown() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), choreInterval)
+	defer cancel()
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return false
+	}
+	for name, label := range sizes {
+		var current uint64
+		if once(ctx, s.admin, "select current_setting('"+name+"')::int", &current) == nil && current < control.number(label) {
+			return true
+		}
+	}
+	return false
+}

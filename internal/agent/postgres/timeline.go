@@ -1,0 +1,157 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+)
+
+// PostgreSQL numbers a new timeline after the last in an unbroken run of
+// history files. A file of this text fills the place of an epoch that is not
+// in this history, so that timeline and epoch stay equal.
+const placeholder = "# This epoch is not an ancestor of the current one.\n"
+
+const segmentNameLength = 24
+
+func (s *Server) historyPath(timeline uint64) string {
+	return s.dataPath("pg_wal", fmt.Sprintf("%08X.history", timeline))
+}
+
+func (s *Server) walFiles() ([]string, error) {
+	dir, err := os.Open(s.dataPath("pg_wal"))
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return dir.Readdirnames(0)
+}
+
+// historyFiles lists the timelines that have one, in rising order.
+func (s *Server) historyFiles() ([]uint64, error) {
+	names, err := s.walFiles()
+	var timelines []uint64
+	for _, name := range names {
+		if number, ok := strings.CutSuffix(name, ".history"); ok {
+			if timeline, err := strconv.ParseUint(number, 16, 32); err == nil {
+				timelines = append(timelines, timeline)
+			}
+		}
+	}
+	slices.Sort(timelines)
+	return timelines, err
+}
+
+// readHistory returns the timeline's ancestry. That of a placeholder has only itself.
+func (s *Server) readHistory(timeline uint64) (cluster.History, error) {
+	text, err := os.ReadFile(s.historyPath(timeline))
+	if err != nil {
+		return nil, err
+	}
+	var history cluster.History
+	var start cluster.LSN
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		parent, err := strconv.ParseUint(fields[0], 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", s.historyPath(timeline), err)
+		}
+		history = append(history, cluster.Fork{Epoch: parent, Start: start})
+		if start, err = cluster.ParseLSN(fields[1]); err != nil {
+			return nil, fmt.Errorf("%s: %w", s.historyPath(timeline), err)
+		}
+	}
+	return append(history, cluster.Fork{Epoch: timeline, Start: start}), nil
+}
+
+// writeHistories supplies every missing history file up to last. It goes
+// downwards, so that a running standby never takes a lesser one for the newest.
+func (s *Server) writeHistories(history cluster.History, last uint64) error {
+	for timeline := last; timeline > 1; timeline-- {
+		if exists(s.historyPath(timeline)) {
+			continue
+		}
+		text := []byte(placeholder)
+		if i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timeline }); i > 0 {
+			text = nil
+			for j := range i {
+				text = fmt.Appendf(text, "%d\t%s\tpromotion\n", history[j].Epoch, history[j+1].Start)
+			}
+		}
+		if err := s.tools.write(s.historyPath(timeline), text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropUnreachedTimelines removes the history files of epochs that a stopped
+// server's log does not reach. With one of them it would refuse to follow a
+// later epoch that passed it by, and once promoted would claim it as a parent.
+func (s *Server) dropUnreachedTimelines(ctx context.Context) error {
+	timelines, err := s.historyFiles()
+	if err != nil {
+		return err
+	}
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return err
+	}
+	certain := max(control.number("Latest checkpoint's TimeLineID"), control.number("Min recovery ending loc's timeline"))
+	for _, timeline := range slices.Backward(timelines) {
+		if timeline <= certain {
+			break
+		}
+		if reached, err := s.reaches(ctx, timeline, control.number("Bytes per WAL segment")); reached || err != nil {
+			return err
+		}
+		if err := os.Remove(s.historyPath(timeline)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reaches reports whether the log on disk has the timeline's first record.
+func (s *Server) reaches(ctx context.Context, timeline, segmentSize uint64) (bool, error) {
+	history, err := s.readHistory(timeline)
+	if err != nil || len(history) == 1 || segmentSize == 0 {
+		return false, err
+	}
+	fork := history[len(history)-1].Start
+	segment := fmt.Sprintf("%08X%08X%08X", timeline, uint64(fork)>>32, uint64(uint32(fork))/segmentSize)
+	if !exists(s.dataPath("pg_wal", segment)) {
+		return false, nil
+	}
+	output, err := engine.Output(s.tools.command(ctx, "pg_waldump", "-p", s.dataPath("pg_wal"),
+		"-t", strconv.FormatUint(timeline, 10), "-s", fork.String(), "-n", "1"))
+	if bytes.Contains(output, []byte("could not find a valid record")) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// oldestKept is the start of the oldest segment, or zero if that cannot be told.
+func (s *Server) oldestKept() cluster.LSN {
+	names, _ := s.walFiles()
+	names = slices.DeleteFunc(names, func(name string) bool { return len(name) != segmentNameLength })
+	if len(names) == 0 {
+		return 0
+	}
+	oldest := slices.MinFunc(names, func(a, b string) int { return strings.Compare(a[8:], b[8:]) })
+	var high, low uint64
+	info, err := os.Stat(s.dataPath("pg_wal", oldest))
+	if _, scanErr := fmt.Sscanf(oldest[8:], "%08X%08X", &high, &low); err != nil || scanErr != nil {
+		return 0
+	}
+	return cluster.LSN(high<<32 + low*uint64(info.Size()))
+}

@@ -1,0 +1,154 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"holdfast/internal/agent/engine"
+)
+
+// oldestVersion is the first with pg_walinspect.
+const oldestVersion = 15
+
+// tools runs PostgreSQL's programs, and writes its files, as its user.
+type tools struct {
+	bin     string
+	version int
+	owner   *syscall.Credential // nil unless the agent is root, whom PostgreSQL refuses
+}
+
+var versionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
+
+func findTools(opts engine.Options) (t tools, err error) {
+	if t.bin = cmp.Or(opts.BinDir, newestInstalled()); t.bin == "" {
+		return t, errors.New("PostgreSQL is not installed in /usr/lib/postgresql or on the PATH; say where its programs are with pg_bin")
+	}
+	if os.Geteuid() == 0 {
+		if t.owner, err = credential(opts.RunAs); err != nil {
+			return t, fmt.Errorf("PostgreSQL cannot run as root, so run_as must name another user: %w", err)
+		}
+	}
+	output, err := engine.Output(t.command(context.Background(), "postgres", "--version"))
+	if err != nil {
+		return t, err
+	}
+	if match := versionPattern.FindSubmatch(output); match != nil {
+		t.version, _ = strconv.Atoi(string(match[1])) // digits
+	}
+	if t.version < oldestVersion {
+		return t, fmt.Errorf("%s has %s; Holdfast needs %d or newer", t.bin, strings.TrimSpace(string(output)), oldestVersion)
+	}
+	return t, nil
+}
+
+func newestInstalled() string {
+	if found, _ := filepath.Glob("/usr/lib/postgresql/[1-9][0-9]/bin/postgres"); len(found) > 0 {
+		return filepath.Dir(slices.Max(found))
+	}
+	if path, err := exec.LookPath("postgres"); err == nil {
+		return filepath.Dir(path)
+	}
+	return ""
+}
+
+func credential(name string) (*syscall.Credential, error) {
+	u, err := user.Lookup(name)
+	if err != nil {
+		return nil, err
+	}
+	uid, uidErr := strconv.ParseUint(u.Uid, 10, 32)
+	gid, gidErr := strconv.ParseUint(u.Gid, 10, 32)
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, errors.Join(uidErr, gidErr)
+}
+
+func (t tools) command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, filepath.Join(t.bin, program), args...)
+	// The agent's environment may hold secrets, and PG* variables meant for others.
+	cmd.Env = []string{"LC_ALL=C"}
+	for _, name := range []string{"PATH", "LD_LIBRARY_PATH", "TZ"} {
+		if value, ok := os.LookupEnv(name); ok {
+			cmd.Env = append(cmd.Env, name+"="+value)
+		}
+	}
+	cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Credential: t.owner}
+	return cmd
+}
+
+func (t tools) own(path string) error {
+	if t.owner == nil {
+		return nil
+	}
+	return os.Chown(path, int(t.owner.Uid), int(t.owner.Gid))
+}
+
+// write replaces a file in one step, and durably.
+func (t tools) write(path string, content []byte) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // nothing is left to clean up after a success
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	if err := t.own(file.Name()); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// writeQuickly replaces a file that is written again at every start.
+func (t tools) writeQuickly(path, content string) error {
+	next := path + ".new"
+	if err := errors.Join(os.WriteFile(next, []byte(content), 0o600), t.own(next)); err != nil {
+		return err
+	}
+	return os.Rename(next, path)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// controlData is pg_controldata's report, by the label of each line.
+type controlData map[string]string
+
+func (s *Server) controlData(ctx context.Context) (controlData, error) {
+	output, err := engine.Output(s.tools.command(ctx, "pg_controldata", "-D", s.opts.DataDir))
+	if err != nil {
+		return nil, err
+	}
+	data := controlData{}
+	for line := range strings.Lines(string(output)) {
+		label, value, _ := strings.Cut(line, ":")
+		data[label] = strings.TrimSpace(value)
+	}
+	return data, nil
+}
+
+// number is zero for a line that is missing.
+func (c controlData) number(label string) uint64 {
+	n, _ := strconv.ParseUint(c[label], 10, 64)
+	return n
+}
