@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"holdfast/internal/cluster"
 )
 
 // Engines that an agent can run.
@@ -157,3 +159,8 @@ func (c Config) listenAddr(addr string) string {
 
 // route is where to dial so as to reach addr.
 func (c Config) route(addr string) string { return cmp.Or(c.Routes[addr], addr) }
+
+// listed is the member as the cluster's record has it.
+func (m Member) listed() cluster.Member {
+	return cluster.Member{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr}
+}

@@ -65,7 +65,7 @@ func (n *Node) offerVote() {
 
 func (n *Node) onVote(from string, vote *Vote) {
 	e := n.election
-	if !e.record.votes(from) {
+	if !e.record.Votes(from) {
 		return
 	}
 	e.heard[from], e.votes[from] = n.now, *vote

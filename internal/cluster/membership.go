@@ -60,7 +60,7 @@ func (n *Node) proposeVoters() {
 	n.reign.shift = nil
 	var next, gone []string
 	for _, m := range n.record.Members {
-		switch voter := n.record.votes(m.Name); {
+		switch voter := n.record.Votes(m.Name); {
 		case m.Name == n.name(), !m.Leaving && (voter || n.admits(m.Name)):
 			next = append(next, m.Name)
 		case m.Leaving && !voter:

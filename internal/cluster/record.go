@@ -137,7 +137,8 @@ func (r Record) voterSets() [][]string {
 	return [][]string{r.Voters, r.Next}
 }
 
-func (r Record) votes(name string) bool {
+// Votes reports whether some quorum may count on the member.
+func (r Record) Votes(name string) bool {
 	return slices.Contains(r.Voters, name) || slices.Contains(r.Next, name)
 }
 

@@ -16,6 +16,7 @@ type reign struct {
 	// appointed is the start of the epoch's opening; nil once it has opened.
 	appointed   *Appoint
 	appointedAt time.Time
+	openedAt    time.Time
 	barrier     bool      // one has committed in this epoch
 	leasedAt    time.Time // the last moment with a lease
 	beatAt      time.Time
@@ -28,7 +29,8 @@ type standby struct {
 	report   Report
 	heard    time.Time
 	leaseEnd time.Time
-	catchUp  mark // what report.Run must reach to be trusted
+	streamed time.Time // when it last said that its server streams
+	catchUp  mark      // what report.Run must reach to be trusted
 }
 
 // mark is the end of the primary's log at or after a given moment.
@@ -54,7 +56,9 @@ func (r *reign) standby(name string) *standby {
 	return r.standbys[name]
 }
 
-func (n *Node) newReign() *reign { return &reign{leasedAt: n.now, standbys: map[string]*standby{}} }
+func (n *Node) newReign() *reign {
+	return &reign{leasedAt: n.now, openedAt: n.now, standbys: map[string]*standby{}}
+}
 
 func (n *Node) isOpen() bool { return n.reign != nil && n.reign.appointed == nil }
 
@@ -109,6 +113,9 @@ func (n *Node) onAck(from string, ack *Ack) {
 		s.catchUp = mark{after: n.now}
 	}
 	s.report, s.heard = ack.Report, sent
+	if ack.Streaming {
+		s.streamed = n.now
+	}
 	s.leaseEnd = sent.Add(time.Duration(leaseShare * float64(min(ack.Grant, n.cfg.Lease))))
 }
 
@@ -182,7 +189,7 @@ func (n *Node) open() {
 	switch {
 	case n.record.Epoch == n.promised:
 		n.note("opened epoch %d, %s after the decision", n.promised, (a.Elapsed + n.since(r.appointedAt)).Round(time.Millisecond))
-		r.appointed, r.beatAt, n.server.trusted = nil, n.now, true
+		r.appointed, r.beatAt, r.openedAt, n.server.trusted = nil, n.now, n.now, true
 	case n.server.op != nil:
 	case !r.barrier:
 		n.begin(Op{Kind: OpBarrier}, func(Result) { r.barrier = true })

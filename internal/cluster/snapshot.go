@@ -24,6 +24,11 @@ func (n *Node) Snapshot() Snapshot {
 		return s
 	}
 	s.Serving, s.LeaseEnd, s.Reports = true, n.leaseEnd(n.record.voterSets()...), map[string]Report{}
+	if !commitQuorum(n.record.Voters, n.name()).met(func(name string) bool {
+		return n.since(later(n.reign.openedAt, n.reign.standby(name).streamed)) < n.cfg.FailureTimeout
+	}) {
+		s.LeaseEnd = time.Time{} // a commit would hang, so proxies had better not send one
+	}
 	// While the voters change, a position is safe if it meets the larger quorum.
 	s.Quorum = commitQuorum(n.record.Voters, n.name())
 	s.Quorum.Need = max(s.Quorum.Need, len(n.record.Next)/2)
@@ -41,8 +46,7 @@ func (n *Node) Snapshot() Snapshot {
 	return s
 }
 
-// CanHandOver reports whether the admitted standbys could elect a successor
-// without the primary, or at the least together with it once it has restarted.
+// CanHandOver reports whether the standbys could elect a successor by themselves.
 func (s Snapshot) CanHandOver() bool {
 	admitted := func(name string) bool { return s.Reports[name].Trusted && s.Reports[name].Streaming }
 	voters := s.Record.Voters

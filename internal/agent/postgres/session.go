@@ -2,10 +2,12 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -70,16 +72,14 @@ func (s *session) use(ctx context.Context, work func(context.Context, *pgx.Conn)
 	for {
 		fresh := s.conn == nil
 		if fresh {
-			conn, err := pgx.ConnectConfig(ctx, s.config)
+			conn, err := connect(ctx, s.config)
 			if err != nil {
 				return err
 			}
 			s.conn = conn
 		}
 		socket := s.conn.PgConn().Conn()
-		// Left to itself, the driver sends a cancel request after any failed read.
 		keep := context.AfterFunc(ctx, func() { socket.Close() })
-		clear(s.conn.PgConn().SecretKey())
 		err := work(context.WithoutCancel(ctx), s.conn)
 		if keep() && !s.conn.IsClosed() {
 			return err
@@ -92,6 +92,22 @@ func (s *session) use(ctx context.Context, work func(context.Context, *pgx.Conn)
 			return err
 		}
 	}
+}
+
+// connect opens a connection that cannot dial again: left to itself, the driver
+// sends a cancel request after any failed read.
+func connect(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
+	var connected atomic.Bool
+	dial := config.DialFunc
+	config = config.Copy()
+	config.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if connected.Load() {
+			return nil, errors.ErrUnsupported
+		}
+		return dial(ctx, network, addr)
+	}
+	defer connected.Store(true)
+	return pgx.ConnectConfig(ctx, config)
 }
 
 func (s *session) exec(ctx context.Context, sql string) error {

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"holdfast/internal/agent"
+	"holdfast/internal/config"
+)
+
+// handOverTimeout is how long a primary that is told to stop waits for running transactions.
+const handOverTimeout = 10 * time.Second
+
+func init() {
+	register(command{
+		name:    "agent",
+		summary: "Run one database server as a member of the cluster",
+		usage:   "--config FILE",
+		help: `
+The agent creates or copies the database, runs the server, and with the other
+agents replaces a primary that fails.
+
+Signals:
+  SIGTERM  hand the primary's role to a standby if need be, then stop the server
+  SIGINT   stop the server at once
+  SIGHUP   read the file again, for the log level and the connection budget
+  SIGUSR2  start the installed binary in this process's place; the server keeps running`,
+		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
+			path := flags.String("config", "/etc/holdfast/holdfast.toml", "the configuration `FILE`")
+			return func(ctx context.Context, _ []string) error { return runAgent(ctx, *path) }
+		},
+	})
+}
+
+func runAgent(ctx context.Context, path string) error {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGUSR2)
+	binary, err := os.Executable() // now, before an upgrade replaces the file
+	if err != nil {
+		return err
+	}
+	f, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	if _, err := f.Self(); err != nil {
+		return err
+	}
+	cfg, logger := agentConfig(f), f.Logger()
+	a, err := agent.New(cfg, logger)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	config.ReloadOnHangup(ctx, path, logger, func(f *config.File) error {
+		a.SetBackends(f.Backends)
+		return nil
+	})
+	go func() { stop(awaitStop(ctx, signals, a, path, logger)) }()
+
+	err = a.Run(ctx)
+	if errors.Is(err, agent.ErrRestart) {
+		logger.Info("starting again; the server keeps running", "reason", err)
+		return syscall.Exec(binary, os.Args, os.Environ())
+	}
+	return err
+}
+
+// awaitStop returns the cause with which the agent is to end.
+func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, path string, logger *slog.Logger) error {
+	received := <-signals
+	for ; received == syscall.SIGUSR2; received = <-signals {
+		f, err := config.Load(path)
+		if err == nil {
+			err = agentConfig(f).Validate()
+		}
+		if err == nil {
+			return agent.ErrRestart
+		}
+		logger.Error("restart refused; this agent carries on", "error", err)
+	}
+	signal.Reset(syscall.SIGTERM, syscall.SIGINT)
+	if received == syscall.SIGTERM {
+		if _, err := a.Switchover(ctx, "", handOverTimeout); err != nil && !errors.Is(err, agent.ErrNotPrimary) {
+			logger.Warn("stopping without a switchover", "reason", err)
+		}
+	}
+	return context.Canceled
+}
+
+func agentConfig(f *config.File) agent.Config {
+	a := f.Agent
+	cfg := agent.Config{
+		Cluster: f.Etcd.Cluster, Secret: f.Secret.Reveal(), Name: a.Name, ListenHost: a.ListenHost, Routes: f.Routes,
+		Etcd: agent.Etcd{
+			Endpoints: f.Etcd.Endpoints, Username: f.Etcd.Username, Password: f.Etcd.Password.Reveal(),
+			CAFile: f.Etcd.CA, CertFile: f.Etcd.Cert, KeyFile: f.Etcd.Key,
+		},
+		Dir: a.Dir, DataDir: a.DataDir, Engine: a.Engine, PGBin: a.PGBin, RunAs: a.RunAs,
+		SuperuserPassword: a.SuperuserPassword.Reveal(), Backends: f.Backends, Settings: a.ServerSettings(),
+		HBA: a.HBA, Adopt: a.Adopt, FailureTimeout: a.FailureTimeout.Duration, Lease: a.Lease.Duration,
+	}
+	if self, err := f.Self(); err == nil {
+		cfg.Name = self.Name
+	}
+	for _, n := range f.Nodes {
+		cfg.Members = append(cfg.Members, agent.Member{
+			Name: n.Name, SQLAddr: n.SQL, AgentAddr: n.Agent, EtcdPeerAddr: n.EtcdPeer, EtcdClientAddr: n.EtcdClient,
+		})
+	}
+	return cfg
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"time"
+
+	"holdfast/internal/agent"
+	"holdfast/internal/config"
+)
+
+func init() {
+	register(command{
+		name:    "switchover",
+		summary: "Make a standby the primary, with no error for any client",
+		usage:   "--config FILE [--to NAME]",
+		help: `
+Proxies hold new transactions back while the running ones finish, and the
+primary then steps down. If they do not finish in time, nothing changes.`,
+		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
+			connect := agentClientFlag(flags)
+			to := flags.String("to", "", "the `NAME` of the new primary; by default, any standby that has caught up")
+			timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying for a moment with no transaction")
+			return func(ctx context.Context, _ []string) error {
+				if *timeout <= 0 {
+					return usageError("--timeout must be above zero")
+				}
+				client, err := connect()
+				if err != nil {
+					return err
+				}
+				return switchover(ctx, client, *to, *timeout)
+			}
+		},
+	})
+}
+
+func switchover(ctx context.Context, client *agent.Client, to string, timeout time.Duration) error {
+	done, err := client.Switchover(ctx, to, timeout)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s is the primary in place of %s, in epoch %d. The change took %s.\n", done.To, done.From, done.Epoch, done.Took.Round(time.Millisecond))
+	if to != "" && done.To != to {
+		return fmt.Errorf("%s was passed over, because its log was not the longest; try again", to)
+	}
+	return nil
+}
+
+// agentClientFlag declares --config, and returns a function that makes a client from that file.
+func agentClientFlag(flags *flag.FlagSet) func() (*agent.Client, error) {
+	path := flags.String("config", "/etc/holdfast/holdfast.toml", "the configuration `FILE`")
+	return func() (*agent.Client, error) {
+		f, err := config.Load(*path)
+		if err != nil {
+			return nil, err
+		}
+		return agent.NewClient(f.Control(f.Logger()))
+	}
+}

@@ -1,0 +1,250 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/store"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+)
+
+// ErrRestart, as the cause of Run's context or as its result, means that the
+// server is left running for another agent process, which must start at once.
+var ErrRestart = errors.New("the agent restarts")
+
+// stopPatience bounds each step of stopping.
+const stopPatience = 5 * time.Second
+
+// Agent is one member of the cluster.
+type Agent struct {
+	cfg      Config
+	rules    cluster.Config
+	log      *slog.Logger
+	identity *control.Identity
+	lock     *os.File // on cfg.Dir
+
+	certFile, keyFile string
+
+	engine   engine.Engine
+	database control.Database
+	control  *control.Server
+	store    *store.Store
+	embedded *store.Embedded // nil unless this member embeds etcd
+	peers    *peers
+
+	events chan event
+	done   chan struct{} // closed once events are no longer read
+	saved  cluster.Saved
+
+	// These belong to the loop.
+	cancelOp context.CancelFunc
+	opDone   chan struct{}
+
+	probing   atomic.Bool
+	switching sync.Mutex
+	published published
+}
+
+// event hands the node one input, at the moment of its turn.
+type event func(node *cluster.Node, now time.Time) cluster.Output
+
+// New checks the configuration and takes possession of the agent's directory.
+func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	cfg = cfg.WithDefaults()
+	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{})}
+	a.rules = cluster.Config{Self: cfg.self().listed(), Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
+	for _, m := range cfg.Members {
+		a.rules.Founders = append(a.rules.Founders, m.listed())
+	}
+	if a.identity, err = control.NewIdentity(cfg.Secret); err != nil {
+		return nil, err
+	}
+	if a.lock, err = lockDir(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if err := a.prepare(); err != nil {
+		a.lock.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Agent) prepare() (err error) {
+	if a.saved, err = a.loadState(); err != nil {
+		return err
+	}
+	if a.certFile, a.keyFile, err = a.identity.WriteFiles(a.cfg.Dir); err != nil {
+		return err
+	}
+	a.engine, a.database, err = newEngine(a.cfg.Engine, engine.Options{
+		Name: a.cfg.Name, Dir: a.cfg.Dir, DataDir: a.cfg.DataDir, Listen: a.cfg.listenAddr(a.cfg.self().SQLAddr),
+		AgentPassword: a.identity.Password(engine.AgentRole), SuperuserPassword: a.cfg.SuperuserPassword,
+		MaxConnections: a.cfg.Backends, Settings: a.cfg.Settings, BinDir: a.cfg.PGBin, RunAs: a.cfg.RunAs,
+		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
+		Exited: func() { go a.post((*cluster.Node).Exited) },
+	})
+	if err != nil {
+		return err
+	}
+	a.published.init(a.saved.Record)
+	a.control = control.NewServer(control.ServerConfig{
+		Node: a.cfg.Name, Host: a, Database: a.database, Identity: a.identity, Backends: a.cfg.Backends, Routes: a.cfg.Routes, Logger: a.log,
+	})
+	return nil
+}
+
+func lockDir(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o711); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		dir.Close()
+		return nil, fmt.Errorf("another agent is using %s: %w", path, err)
+	}
+	return dir, nil
+}
+
+// SetBackends changes the fleet's connection budget, as far as the server has room.
+func (a *Agent) SetBackends(n int) { a.control.SetBackends(n) }
+
+// Run serves until ctx ends, and then stops the server. See ErrRestart for the
+// exception. An Agent runs once.
+func (a *Agent) Run(ctx context.Context) error {
+	defer a.lock.Close()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	// What the loop depends on outlasts it.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+
+	a.peers = newPeers(life, a.cfg, a.identity)
+	if err := a.openStore(life); err != nil {
+		return err
+	}
+	stopServing, err := a.serve(life)
+	if err != nil {
+		return err
+	}
+	defer stopServing()
+	var background sync.WaitGroup
+	if a.embedded != nil {
+		background.Go(func() {
+			if err := a.embedded.Run(life); err != nil {
+				fail(fmt.Errorf("%w: %w", ErrRestart, err))
+			}
+		})
+	}
+	go a.control.Run(life)
+	go a.followRecord(life, fail)
+	go a.pollStatus(ctx)
+
+	a.loop(ctx)
+
+	cause := context.Cause(ctx)
+	if errors.Is(cause, ErrRestart) {
+		if a.embedded != nil && !errors.Is(cause, store.ErrBroken) {
+			a.embedded.Yield()
+		}
+		return cause
+	}
+	stopping, cancel := context.WithTimeout(life, stopPatience)
+	defer cancel()
+	err = a.engine.Stop(stopping)
+	end()
+	waitFor(&background, stopPatience)
+	if errors.Is(cause, store.ErrNewerFormat) {
+		return cause
+	}
+	return err
+}
+
+func waitFor(group *sync.WaitGroup, patience time.Duration) {
+	done := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(patience):
+	}
+}
+
+// loop is the only goroutine that touches the rules.
+func (a *Agent) loop(ctx context.Context) {
+	node := cluster.NewNode(time.Now(), a.rules, a.saved)
+	ticker := time.NewTicker(cluster.TickInterval)
+	defer ticker.Stop()
+	for next := event((*cluster.Node).Tick); ctx.Err() == nil; {
+		out := next(node, time.Now())
+		// The lease must be gone from the snapshot before anything is promised.
+		a.published.set(node.Snapshot())
+		a.carryOut(ctx, out)
+		select {
+		case next = <-a.events:
+		case <-ticker.C:
+			next = (*cluster.Node).Tick
+		case <-ctx.Done():
+		}
+	}
+	close(a.done)
+	a.published.set(cluster.Snapshot{Record: node.Snapshot().Record})
+	if a.opDone != nil {
+		<-a.opDone
+	}
+}
+
+func (a *Agent) post(e event) {
+	select {
+	case a.events <- e:
+	case <-a.done:
+	}
+}
+
+func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
+	if out.Save != nil {
+		a.saveState(*out.Save)
+		a.store.Remember(out.Save.Record)
+		a.peers.setMembers(out.Save.Record.Members)
+	}
+	if out.Op != nil {
+		a.startOp(ctx, *out.Op)
+	}
+	for _, m := range out.Messages {
+		a.peers.send(m)
+	}
+	if update := out.Update; update != nil {
+		go func() {
+			record, err := a.store.Update(ctx, update.Change)
+			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Updated(now, update.ID, record, err) })
+		}()
+	}
+	if member := out.Probe; member != nil && a.probing.CompareAndSwap(false, true) {
+		go func() {
+			defer a.probing.Store(false)
+			if a.peers.refuses(ctx, member.AgentAddr) && a.peers.refuses(ctx, member.SQLAddr) {
+				a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Refused(now, member.Name) })
+			}
+		}()
+	}
+	for _, note := range out.Notes {
+		a.log.Info(note)
+	}
+}

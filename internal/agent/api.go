@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"holdfast/internal/agent/store"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+)
+
+// The agents' own protocol. The number is its version.
+const (
+	messagesPath   = "/agent/1/messages"
+	holdingPath    = "/agent/1/holding"
+	recordPath     = "/agent/1/record"
+	switchoverPath = "/agent/1/switchover"
+	removePath     = "/agent/1/remove"
+	readmitPath    = "/agent/1/readmit"
+)
+
+// request is the body of every call.
+type request struct {
+	Member  string        `json:",omitempty"`
+	Timeout time.Duration `json:",omitempty"`
+}
+
+// serve answers other agents, proxies and tools, all of which must hold the secret.
+func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
+	listener, err := net.Listen("tcp", a.cfg.listenAddr(a.cfg.self().AgentAddr))
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle(control.PathPrefix, a.control)
+	mux.HandleFunc(messagesPath, a.receiveMessages)
+	handle(mux, holdingPath, func(context.Context, request) (store.Holding, error) {
+		if a.embedded == nil {
+			return store.Holding{}, nil
+		}
+		return a.embedded.Holding(), nil
+	})
+	handle(mux, recordPath, func(ctx context.Context, _ request) (cluster.Record, error) { return a.store.Read(ctx) })
+	handle(mux, switchoverPath, func(ctx context.Context, r request) (cluster.Failover, error) {
+		return a.Switchover(ctx, r.Member, r.Timeout)
+	})
+	handle(mux, removePath, func(ctx context.Context, r request) (cluster.Record, error) { return a.remove(ctx, r.Member) })
+	handle(mux, readmitPath, func(ctx context.Context, r request) (cluster.Record, error) {
+		return a.store.Update(ctx, func(record *cluster.Record) bool { return record.Readmit(r.Member) })
+	})
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+	go server.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
+	return func() { server.Close() }, nil
+}
+
+func handle[Reply any](mux *http.ServeMux, path string, answer func(context.Context, request) (Reply, error)) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		var body request
+		if err := json.NewDecoder(r.Body).Decode(&body); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		reply, err := answer(r.Context(), body)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(reply) // the caller has gone
+	})
+}
+
+func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error) {
+	record, err := a.store.Update(ctx, func(r *cluster.Record) bool {
+		member, _ := r.Member(name)
+		return !member.Leaving && r.Remove(name) == nil
+	})
+	if member, _ := record.Member(name); err != nil || member.Leaving || slices.Contains(record.Removed, name) {
+		return record, err
+	}
+	return record, record.Remove(name) // says why not
+}

@@ -1,0 +1,157 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	awaitPause  = 50 * time.Millisecond
+)
+
+// Client gives the agents an operator's orders.
+type Client struct {
+	agents []string
+	routes map[string]string
+	tls    *tls.Config
+	http   *http.Client
+}
+
+// NewClient connects to nothing yet.
+func NewClient(cfg control.ClientConfig) (*Client, error) {
+	identity, err := control.NewIdentity(cfg.Secret)
+	if err != nil {
+		return nil, err
+	}
+	return newClient(cfg.Agents, identity, cfg.Routes), nil
+}
+
+func newClient(agents []string, identity *control.Identity, routes map[string]string) *Client {
+	c := &Client{agents: agents, routes: routes, tls: identity.ClientTLS()}
+	c.http = &http.Client{Transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := c.dial(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return conn, nil
+		},
+		DisableKeepAlives: true,
+	}}
+	return c
+}
+
+func (c *Client) dial(ctx context.Context, network, addr string) (*tls.Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: c.tls}
+	conn, err := dialer.DialContext(ctx, network, cmp.Or(c.routes[addr], addr))
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*tls.Conn), nil
+}
+
+// refusal is an agent's reason for not doing as it was asked.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (c *Client) call(ctx context.Context, addr, path string, body *request, reply any) error {
+	text, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(text))
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return json.NewDecoder(response.Body).Decode(reply)
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // whatever came
+	return refusal(strings.TrimSpace(string(reason)))
+}
+
+// callAny asks one agent after another until one of them obeys.
+func (c *Client) callAny(ctx context.Context, path, member string) (record cluster.Record, err error) {
+	var refused error
+	for _, addr := range c.agents {
+		if err = c.call(ctx, addr, path, &request{Member: member}, &record); err == nil {
+			return record, nil
+		}
+		if _, ok := errors.AsType[refusal](err); ok {
+			refused = err
+		}
+	}
+	if refused != nil {
+		return record, refused
+	}
+	return record, fmt.Errorf("no agent answers: %w", err)
+}
+
+// Record returns the cluster's record as it is now.
+func (c *Client) Record(ctx context.Context) (cluster.Record, error) {
+	return c.callAny(ctx, recordPath, "")
+}
+
+// Switchover hands the primary's role to a standby: the named one, or any if
+// to is empty. Running transactions get the timeout to finish.
+func (c *Client) Switchover(ctx context.Context, to string, timeout time.Duration) (done cluster.Failover, err error) {
+	record, err := c.Record(ctx)
+	if err != nil {
+		return done, err
+	}
+	primary, ok := record.Member(record.Primary)
+	if !ok {
+		return done, errors.New("the cluster has no primary")
+	}
+	err = c.call(ctx, primary.AgentAddr, switchoverPath, &request{Member: to, Timeout: timeout}, &done)
+	return done, err
+}
+
+// Remove takes a standby out of the cluster, and waits until no quorum counts on it.
+func (c *Client) Remove(ctx context.Context, name string) error {
+	if _, err := c.callAny(ctx, removePath, name); err != nil {
+		return err
+	}
+	return c.await(ctx, func(r cluster.Record) bool { return slices.Contains(r.Removed, name) })
+}
+
+// Add lets the named agent join even if it was once removed, and waits until it votes.
+func (c *Client) Add(ctx context.Context, name string) error {
+	if _, err := c.callAny(ctx, readmitPath, name); err != nil {
+		return err
+	}
+	return c.await(ctx, func(r cluster.Record) bool { return r.Next == nil && r.Votes(name) })
+}
+
+func (c *Client) await(ctx context.Context, done func(cluster.Record) bool) error {
+	for {
+		if record, err := c.Record(ctx); err == nil && done(record) {
+			return nil
+		}
+		if err := engine.Sleep(ctx, awaitPause); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package agent
+
+import (
+	"fmt"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/control"
+	"holdfast/internal/control/pgservices"
+)
+
+// newEngine returns the named engine, and its server as the proxies need it.
+func newEngine(name string, opts engine.Options) (engine.Engine, control.Database, error) {
+	switch name {
+	case EnginePostgres:
+		server, err := postgres.New(opts)
+		if err != nil {
+			return nil, nil, err
+		}
+		return server, pgservices.New(server.Admin()), nil
+	default:
+		return nil, nil, fmt.Errorf("this build has no engine %q", name)
+	}
+}

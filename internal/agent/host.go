@@ -1,0 +1,106 @@
+package agent
+
+import (
+	"context"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+)
+
+// published is the loop's state as other goroutines may read it.
+type published struct {
+	latest   atomic.Pointer[cluster.Snapshot]
+	etcdDown atomic.Bool
+
+	mu       sync.Mutex
+	draining uint64 // the epoch that a switchover is ending
+	state    control.State
+	changed  chan struct{}
+}
+
+func (p *published) init(record cluster.Record) {
+	p.changed = make(chan struct{})
+	p.set(cluster.Snapshot{Record: record})
+}
+
+func (p *published) snapshot() *cluster.Snapshot { return p.latest.Load() }
+
+func (p *published) set(s cluster.Snapshot) {
+	p.latest.Store(&s)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refresh()
+}
+
+// drain asks the proxies to start no transaction in that epoch; zero lifts that.
+func (p *published) drain(epoch uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.draining = epoch
+	p.refresh()
+}
+
+func (p *published) refresh() {
+	s := p.snapshot()
+	state := control.State{
+		Epoch: s.Record.Epoch, Primary: s.Record.Primary,
+		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need,
+	}
+	for _, m := range s.Record.Members {
+		state.Nodes = append(state.Nodes, control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr})
+	}
+	if !reflect.DeepEqual(state, p.state) {
+		close(p.changed)
+		p.state, p.changed = state, make(chan struct{})
+	}
+}
+
+// State implements control.Host.
+func (a *Agent) State() (control.State, <-chan struct{}) {
+	a.published.mu.Lock()
+	defer a.published.mu.Unlock()
+	return a.published.state, a.published.changed
+}
+
+// Lease implements control.Host.
+func (a *Agent) Lease(epoch uint64) time.Duration {
+	if s := a.published.snapshot(); s.Serving && s.Record.Epoch == epoch {
+		return max(0, time.Until(s.LeaseEnd))
+	}
+	return 0
+}
+
+// Status implements control.Host. Only the primary knows how the others are.
+func (a *Agent) Status(context.Context) (control.Status, error) {
+	s := a.published.snapshot()
+	status := control.Status{Epoch: s.Record.Epoch, Primary: s.Record.Primary, Quorum: len(s.Record.Voters) / 2}
+	for _, m := range s.Record.Members {
+		report, heard := s.Reports[m.Name]
+		switch {
+		case m.Name == a.cfg.Name:
+			if report = s.Self; report.Problem == "" && a.published.etcdDown.Load() {
+				report.Problem = "etcd does not answer, so no failover is possible"
+			}
+		case !s.Serving:
+			report.Role = "unknown"
+		case !heard:
+			report.Role, report.Problem = "down", "its agent does not answer"
+		}
+		if m.Leaving {
+			report.Role = "leaving"
+		} else if report.Role == "standby" && !s.Record.Votes(m.Name) {
+			report.Role = "joining"
+		}
+		status.Nodes = append(status.Nodes, control.NodeStatus{
+			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Role: report.Role, Detail: report.Problem,
+		})
+	}
+	for _, f := range s.Record.Failovers {
+		status.Failovers = append(status.Failovers, control.Failover(f))
+	}
+	return status, nil
+}

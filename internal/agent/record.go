@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/store"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+)
+
+// rereadInterval bounds how long a change that the watch missed goes unseen.
+const rereadInterval = time.Second
+
+func (a *Agent) openStore(ctx context.Context) (err error) {
+	own := a.cfg.Etcd
+	config := store.Config{Cluster: a.cfg.Cluster, Endpoints: own.Endpoints, Username: own.Username, Password: own.Password}
+	if own.CAFile != "" || own.CertFile != "" || slices.ContainsFunc(own.Endpoints, func(e string) bool { return strings.HasPrefix(e, "https:") }) {
+		files := transport.TLSInfo{TrustedCAFile: own.CAFile, CertFile: own.CertFile, KeyFile: own.KeyFile}
+		if config.TLS, err = files.ClientConfig(); err != nil {
+			return err
+		}
+	}
+	self := a.cfg.self()
+	var members []store.Peer
+	for _, m := range a.cfg.Members {
+		if m.embedsEtcd() {
+			members = append(members, m.etcdPeer())
+			at := len(config.Endpoints)
+			if m == self {
+				at = 0
+			}
+			config.Endpoints = slices.Insert(config.Endpoints, at, "https://"+a.cfg.route(m.EtcdClientAddr))
+			config.TLS = a.identity.ClientTLS()
+		}
+	}
+	slices.SortFunc(members, func(a, b store.Peer) int { return strings.Compare(a.Name, b.Name) })
+	a.store = store.New(ctx, config)
+	a.store.Remember(a.saved.Record)
+	a.peers.setMembers(a.saved.Record.Members)
+	if self.embedsEtcd() {
+		a.embedded = store.NewEmbedded(store.EmbeddedConfig{
+			Dir: filepath.Join(a.cfg.Dir, "etcd"), Self: self.etcdPeer(), Peers: members,
+			Listen:   store.Peer{PeerAddr: a.cfg.listenAddr(self.EtcdPeerAddr), ClientAddr: a.cfg.listenAddr(self.EtcdClientAddr)},
+			CertFile: a.certFile, KeyFile: a.keyFile, ServerName: control.ServerName, Log: a.log,
+			Ask:   a.askHolding,
+			Heirs: func() []string { return a.published.snapshot().Admitted },
+		}, a.store)
+	}
+	return nil
+}
+
+func (m Member) etcdPeer() store.Peer {
+	return store.Peer{Name: m.Name, PeerAddr: m.EtcdPeerAddr, ClientAddr: m.EtcdClientAddr}
+}
+
+func (a *Agent) askHolding(ctx context.Context, name string) (holding store.Holding, err error) {
+	i := slices.IndexFunc(a.cfg.Members, func(m Member) bool { return m.Name == name })
+	err = a.peers.client.call(ctx, a.cfg.Members[i].AgentAddr, holdingPath, nil, &holding)
+	return holding, err
+}
+
+// followRecord keeps the rules informed of the record.
+func (a *Agent) followRecord(ctx context.Context, fail func(error)) {
+	learn := func(r cluster.Record) {
+		a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Learn(now, r) })
+	}
+	a.store.Watch(ctx, learn)
+	const tolerated = 3 // failures in a row; fewer are an election or a start
+	for failures := 0; engine.Sleep(ctx, rereadInterval) == nil; {
+		record, err := a.store.Read(ctx)
+		switch {
+		case errors.Is(err, store.ErrNewerFormat):
+			fail(err)
+		case err == nil:
+			if failures >= tolerated {
+				a.log.Info("etcd answers again")
+			}
+			failures = 0
+			learn(record)
+		default:
+			if failures++; failures == tolerated {
+				a.log.Warn("etcd does not answer; traffic goes on, but no failover is possible", "error", err)
+			}
+		}
+		a.published.etcdDown.Store(failures >= tolerated)
+	}
+}

@@ -1,0 +1,53 @@
+package agent
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"holdfast/internal/cluster"
+)
+
+func (a *Agent) statePath() string { return filepath.Join(a.cfg.Dir, "agent.json") }
+
+// loadState treats a damaged file as a lost one, which the rules allow for.
+func (a *Agent) loadState() (cluster.Saved, error) {
+	var saved cluster.Saved
+	text, err := os.ReadFile(a.statePath())
+	if errors.Is(err, os.ErrNotExist) {
+		return saved, nil
+	}
+	if err != nil {
+		return saved, err
+	}
+	err = json.Unmarshal(text, &saved)
+	if saved.Format > cluster.Format {
+		return saved, fmt.Errorf("%s has format %d, which needs a newer holdfast", a.statePath(), saved.Format)
+	}
+	if err != nil {
+		a.log.Warn("ignoring the agent's damaged state", "path", a.statePath(), "error", err)
+		return cluster.Saved{}, nil
+	}
+	return saved, nil
+}
+
+// saveState never fails. A state that cannot be written, as on a full disk, is
+// removed instead, and the next agent starts as if the disk were new.
+func (a *Agent) saveState(saved cluster.Saved) {
+	text, err := json.Marshal(saved)
+	if err == nil {
+		err = renameio.WriteFile(a.statePath(), text, 0o600, renameio.WithTempDir(a.cfg.Dir))
+	}
+	if err == nil {
+		return
+	}
+	a.log.Warn("cannot save the agent's state", "error", err)
+	if err := os.Remove(a.statePath()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		// The server cannot write to this disk either, and the state dies with it.
+		a.log.Error("cannot remove the agent's outdated state", "error", err)
+	}
+}

@@ -1,0 +1,405 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"holdfast/internal/cluster"
+)
+
+const (
+	// An election takes between one and two timeouts, which must fit into the
+	// failure timeout in case the leader dies together with the primary.
+	tickMs     = 25
+	electionMs = 250
+
+	tendInterval = 100 * time.Millisecond
+	// leaderlessPatience is how long a member goes without a leader before it
+	// asks whether the others have lost their data.
+	leaderlessPatience = 3 * time.Second
+	// roomNeeded is free space without which etcd is not started: it treats a
+	// full disk as fatal.
+	roomNeeded = 16 << 20
+)
+
+func init() { wal.SegmentSizeBytes = 4 << 20 } // the record is small
+
+// ErrBroken means that etcd has failed in a way that only a new process can
+// recover from. The member's data has been marked for replacement.
+var ErrBroken = errors.New("the embedded etcd has failed")
+
+// Peer is one member of the embedded etcd.
+type Peer struct{ Name, PeerAddr, ClientAddr string }
+
+// Holding is what a member has on its disk.
+type Holding struct {
+	Data   bool // it has data that it can start from
+	Joined bool // and with that it has been part of a working cluster
+	Record cluster.Record
+}
+
+// EmbeddedConfig describes this agent's member.
+type EmbeddedConfig struct {
+	Dir               string
+	Self, Listen      Peer
+	Peers             []Peer // including Self
+	CertFile, KeyFile string
+	ServerName        string
+	Log               *slog.Logger
+
+	// Ask returns another member's Holding, by way of its agent.
+	Ask func(ctx context.Context, name string) (Holding, error)
+	// Heirs lists the members that should have the leadership in place of this
+	// one. It is empty unless this node is the primary.
+	Heirs func() []string
+}
+
+// Embedded is an etcd member that looks after itself. Raft cannot tolerate a
+// member that forgets, so one whose disk is old, empty or broken leaves the
+// cluster and joins it anew.
+type Embedded struct {
+	cfg    EmbeddedConfig
+	store  *Store
+	broken chan string
+	etcd   atomic.Pointer[embed.Etcd]
+}
+
+// NewEmbedded starts nothing. The store must have every member's endpoint.
+func NewEmbedded(cfg EmbeddedConfig, store *Store) *Embedded {
+	return &Embedded{cfg: cfg, store: store, broken: make(chan string, 1)}
+}
+
+func (e *Embedded) path(name string) string { return filepath.Join(e.cfg.Dir, name) }
+
+// The marker holds the member's address, and says that its data is to be used.
+// Removing it needs no free space.
+const (
+	usableMarker = "usable"
+	joinedMarker = "joined"
+)
+
+// Holding describes this member's disk.
+func (e *Embedded) Holding() Holding {
+	addr, _ := os.ReadFile(e.path(usableMarker)) // absent on an empty disk
+	h := Holding{Record: e.store.Remember(cluster.Record{})}
+	h.Data = string(addr) == e.cfg.Self.PeerAddr && wal.Exist(filepath.Join(e.cfg.Dir, "member", "wal"))
+	_, err := os.Stat(e.path(joinedMarker))
+	h.Joined = h.Data && err == nil
+	return h
+}
+
+func (e *Embedded) discard() { _ = os.Remove(e.path(usableMarker)) } // it may be gone already
+
+// Run keeps the member going until ctx ends or it is broken.
+func (e *Embedded) Run(ctx context.Context) error {
+	done := make(chan struct{})
+	go func() { // it never returns if etcd breaks under it
+		defer close(done)
+		var reported string
+		for pause := time.Duration(0); sleep(ctx, pause); pause = tendInterval {
+			if err := e.runOnce(ctx); err != nil && ctx.Err() == nil && err.Error() != reported {
+				reported = err.Error()
+				e.cfg.Log.Info("the embedded etcd is not running", "reason", err)
+			}
+		}
+	}()
+	select {
+	case <-done:
+		return nil
+	case reason := <-e.broken:
+		return fmt.Errorf("%w: %s", ErrBroken, reason)
+	}
+}
+
+func (e *Embedded) runOnce(ctx context.Context) error {
+	if slices.Contains(e.store.Remember(cluster.Record{}).Removed, e.cfg.Self.Name) {
+		e.discard()
+		return errors.New("this member has been removed")
+	}
+	if !e.Holding().Data {
+		if err := os.RemoveAll(e.cfg.Dir); err != nil {
+			return err
+		}
+	}
+	if err := e.checkRoom(); err != nil {
+		return err
+	}
+	config := e.config()
+	if !e.Holding().Data {
+		if err := e.enter(ctx, config); err != nil {
+			return err
+		}
+	}
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		if !strings.Contains(err.Error(), "listen tcp") {
+			e.discard()
+		}
+		return err
+	}
+	e.etcd.Store(etcd)
+	defer func() {
+		e.etcd.Store(nil)
+		etcd.Server.HardStop() // Close would first wait for the watches of every client
+		etcd.Close()
+	}()
+	if err := os.WriteFile(e.path(usableMarker), []byte(e.cfg.Self.PeerAddr), 0o600); err != nil {
+		return err
+	}
+	return e.tend(ctx, etcd)
+}
+
+func (e *Embedded) checkRoom() error {
+	if err := os.MkdirAll(e.cfg.Dir, 0o700); err != nil {
+		return err
+	}
+	free, err := freeSpace(e.cfg.Dir)
+	if err == nil && free < roomNeeded {
+		return errors.New("the disk is full")
+	}
+	return err
+}
+
+// census is what the members hold, as far as their agents answer.
+type census struct {
+	data, joined, silent []string
+}
+
+// survey also remembers the newest record that any member has.
+func (e *Embedded) survey(ctx context.Context) (c census) {
+	for _, peer := range e.cfg.Peers {
+		holding, err := e.Holding(), error(nil)
+		if peer != e.cfg.Self {
+			asking, cancel := context.WithTimeout(ctx, time.Second)
+			holding, err = e.cfg.Ask(asking, peer.Name)
+			cancel()
+		}
+		if err != nil {
+			c.silent = append(c.silent, peer.Name)
+			continue
+		}
+		e.store.Remember(holding.Record)
+		if holding.Data {
+			c.data = append(c.data, peer.Name)
+		}
+		if holding.Joined {
+			c.joined = append(c.joined, peer.Name)
+		}
+	}
+	return c
+}
+
+// enter gives a member without data its place: in a new cluster if every member
+// says that it has none, and otherwise in the existing one, under a new identity.
+func (e *Embedded) enter(ctx context.Context, config *embed.Config) error {
+	switch c := e.survey(ctx); {
+	case c.joined != nil:
+		return e.join(ctx, config)
+	case c.silent != nil:
+		return fmt.Errorf("waiting for %s", strings.Join(c.silent, ", "))
+	case len(c.data) < slices.Index(e.cfg.Peers, e.cfg.Self):
+		// Members that start together wait a second for each other's answer.
+		return errors.New("waiting for its turn to start")
+	}
+	var initial []string
+	for _, peer := range e.cfg.Peers {
+		initial = append(initial, peer.Name+"="+address(peer.PeerAddr))
+	}
+	config.InitialCluster = strings.Join(initial, ",")
+	return nil
+}
+
+func (e *Embedded) join(ctx context.Context, config *embed.Config) error {
+	self := address(e.cfg.Self.PeerAddr)
+	list, err := hedge(ctx, e.store, func(ctx context.Context, c *clientv3.Client) (*clientv3.MemberListResponse, error) {
+		return c.MemberList(ctx)
+	})
+	if err != nil {
+		return errors.New("waiting for a majority of etcd's members")
+	}
+	members := list.Members
+	i := slices.IndexFunc(members, func(m *etcdserverpb.Member) bool {
+		return m.Name == e.cfg.Self.Name || slices.Contains(m.PeerURLs, self)
+	})
+	// A member that has never announced its client address has not run yet.
+	if i < 0 || len(members[i].ClientURLs) > 0 || !slices.Contains(members[i].PeerURLs, self) {
+		if members, err = e.reenter(ctx, members, i); err != nil {
+			return err
+		}
+	}
+	var initial []string
+	for _, m := range members {
+		name := fmt.Sprintf("%x", m.ID)
+		if slices.Contains(m.PeerURLs, self) {
+			name = e.cfg.Self.Name
+		}
+		initial = append(initial, name+"="+m.PeerURLs[0])
+	}
+	config.InitialCluster, config.ClusterState = strings.Join(initial, ","), embed.ClusterStateFlagExisting
+	return nil
+}
+
+// reenter replaces members[old], or just adds this member if old is negative.
+func (e *Embedded) reenter(ctx context.Context, members []*etcdserverpb.Member, old int) ([]*etcdserverpb.Member, error) {
+	e.cfg.Log.Info("joining etcd as a new member")
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	client, err := e.store.endpoints[e.store.preferred.Load()].connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if old >= 0 {
+		if _, err := client.MemberRemove(ctx, members[old].ID); err != nil {
+			return nil, err
+		}
+	}
+	added, err := client.MemberAdd(ctx, []string{address(e.cfg.Self.PeerAddr)})
+	if err != nil {
+		return nil, err
+	}
+	return added.Members, nil
+}
+
+func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
+	server, ready, led := etcd.Server, etcd.Server.ReadyNotify(), time.Now()
+	ticker := time.NewTicker(tendInterval)
+	defer ticker.Stop()
+	for turn := 0; ; turn++ {
+		select {
+		case <-ctx.Done():
+			e.Yield()
+			return nil
+		case <-server.StopNotify():
+			e.discard()
+			return errors.New("the other members no longer know this one")
+		case err := <-etcd.Err():
+			return err
+		case <-ready:
+			ready = nil
+			if err := os.WriteFile(e.path(joinedMarker), nil, 0o600); err != nil {
+				return err
+			}
+		case <-ticker.C:
+		}
+		switch {
+		case server.Leader() == server.MemberID():
+			led = time.Now()
+			e.leaderChores(ctx, etcd, turn)
+		case server.Leader() != 0:
+			led = time.Now()
+		case time.Since(led) > leaderlessPatience:
+			led = time.Now()
+			if c := e.survey(ctx); c.silent == nil && len(c.data) <= len(e.cfg.Peers)/2 {
+				e.discard()
+				return errors.New("most members have lost their data, so etcd is founded again from the agents' copies of the record")
+			}
+		}
+	}
+}
+
+// leaderChores drops the members that have left the cluster, and moves the
+// leadership off the primary's host, so that a failover never waits for an election.
+func (e *Embedded) leaderChores(ctx context.Context, etcd *embed.Etcd, turn int) {
+	ctx, cancel := context.WithTimeout(ctx, 2*electionMs*time.Millisecond)
+	defer cancel()
+	server, removed, wanted := etcd.Server, e.store.Remember(cluster.Record{}).Removed, e.cfg.Heirs()
+	var heirs []uint64
+	for _, m := range server.Cluster().Members() {
+		if slices.Contains(removed, m.Name) {
+			_, _ = server.RemoveMember(ctx, uint64(m.ID)) // tried again at the next turn
+		} else if slices.Contains(wanted, m.Name) && len(m.ClientURLs) > 0 {
+			heirs = append(heirs, uint64(m.ID))
+		}
+	}
+	if len(heirs) > 0 {
+		_ = server.MoveLeader(ctx, uint64(server.MemberID()), heirs[turn%len(heirs)]) // likewise
+	}
+}
+
+// Leads reports whether this member is etcd's leader.
+func (e *Embedded) Leads() bool {
+	etcd := e.etcd.Load()
+	return etcd != nil && etcd.Server.Leader() == etcd.Server.MemberID()
+}
+
+// Yield briefly tries to pass the leadership on, before this member stops.
+func (e *Embedded) Yield() {
+	if etcd := e.etcd.Load(); etcd != nil {
+		go func() { _ = etcd.Server.TryTransferLeadershipOnShutdown() }() // an election follows otherwise
+		for wait := 0; wait < electionMs && e.Leads() && len(e.cfg.Peers) > 1; wait += tickMs {
+			time.Sleep(tickMs * time.Millisecond)
+		}
+	}
+}
+
+func (e *Embedded) config() *embed.Config {
+	urls := func(addr string) []url.URL { return []url.URL{{Scheme: "https", Host: addr}} }
+	tls := transport.TLSInfo{
+		CertFile: e.cfg.CertFile, KeyFile: e.cfg.KeyFile, TrustedCAFile: e.cfg.CertFile,
+		ClientCertAuth: true, ServerName: e.cfg.ServerName, SkipClientSANVerify: true,
+	}
+	c := embed.NewConfig()
+	c.Name, c.Dir, c.InitialCluster = e.cfg.Self.Name, e.cfg.Dir, e.cfg.Self.Name+"="+address(e.cfg.Self.PeerAddr)
+	c.ListenPeerUrls, c.AdvertisePeerUrls = urls(e.cfg.Listen.PeerAddr), urls(e.cfg.Self.PeerAddr)
+	c.ListenClientUrls, c.AdvertiseClientUrls = urls(e.cfg.Listen.ClientAddr), urls(e.cfg.Self.ClientAddr)
+	c.PeerTLSInfo, c.ClientTLSInfo, c.EnableGRPCGateway = tls, tls, false
+	c.TickMs, c.ElectionMs = tickMs, electionMs
+	c.StrictReconfigCheck = false // it would keep a member with a lost disk out for seconds
+	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "1000"
+	c.SnapshotCount, c.SnapshotCatchUpEntries = 1000, 500
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(
+		zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg"}), zapcore.AddSync(debugWriter{e.cfg.Log}), zap.WarnLevel),
+		zap.WithPanicHook(e), zap.WithFatalHook(e)))
+	return c
+}
+
+// OnWrite is called where etcd would end the process, as it does when its log
+// is shorter than the leader remembers, or its disk is full.
+func (e *Embedded) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
+	e.discard()
+	e.broken <- entry.Message
+	select {} // etcd must not go on from here
+}
+
+// debugWriter keeps etcd's complaints about dead peers out of an ordinary log.
+type debugWriter struct{ log *slog.Logger }
+
+func (w debugWriter) Write(line []byte) (int, error) {
+	w.log.Debug("etcd: " + strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+func address(hostPort string) string { return "https://" + hostPort }
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func freeSpace(dir string) (uint64, error) {
+	var stat syscall.Statfs_t
+	err := syscall.Statfs(dir, &stat)
+	return stat.Bavail * uint64(stat.Bsize), err
+}

@@ -1,0 +1,246 @@
+// Package store keeps the cluster's record in etcd, and runs the embedded etcd.
+package store
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"holdfast/internal/cluster"
+)
+
+const (
+	// attemptTimeout is short because a request that etcd has forwarded to a dead
+	// leader is never answered. A slow write still lands, and the watch reports it.
+	attemptTimeout = 500 * time.Millisecond
+	// hedgeDelay is how long one endpoint has before the next is asked as well.
+	hedgeDelay = 40 * time.Millisecond
+	retryPause = 200 * time.Millisecond
+)
+
+// ErrNewerFormat means that a later version of Holdfast has written the record.
+var ErrNewerFormat = errors.New("the cluster's record needs a newer holdfast")
+
+// Config says how to reach etcd.
+type Config struct {
+	Cluster            string
+	Endpoints          []string // the nearest first
+	TLS                *tls.Config
+	Username, Password string
+}
+
+// Store is the cluster's record. It talks to each endpoint separately, so that
+// a silent one delays nothing for long.
+type Store struct {
+	key       string
+	endpoints []*endpoint
+	preferred atomic.Int32 // the endpoint that answered last
+
+	mu    sync.Mutex
+	known cluster.Record // the newest seen
+}
+
+type endpoint struct {
+	config clientv3.Config
+	mu     sync.Mutex
+	client *clientv3.Client
+}
+
+// New connects to nothing yet. Its connections end with ctx.
+func New(ctx context.Context, cfg Config) *Store {
+	s := &Store{key: "/holdfast/" + cfg.Cluster + "/record"}
+	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond},
+		MinConnectTimeout: 2 * time.Second,
+	})}
+	if cfg.TLS != nil && cfg.TLS.ServerName != "" {
+		options = append(options, grpc.WithAuthority(cfg.TLS.ServerName)) // gRPC verifies this name
+	}
+	for _, addr := range cfg.Endpoints {
+		s.endpoints = append(s.endpoints, &endpoint{config: clientv3.Config{
+			Endpoints: []string{addr}, TLS: cfg.TLS, Username: cfg.Username, Password: cfg.Password,
+			Context: ctx, Logger: zap.NewNop(), DialOptions: options,
+			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second,
+		}})
+	}
+	return s
+}
+
+// connect blocks only to log in with a password.
+func (e *endpoint) connect(ctx context.Context) (*clientv3.Client, error) {
+	if !e.mu.TryLock() {
+		if e.config.Username != "" {
+			return nil, fmt.Errorf("still logging in to %s", e.config.Endpoints[0])
+		}
+		e.mu.Lock()
+	}
+	defer e.mu.Unlock()
+	if e.client == nil && ctx.Err() == nil {
+		client, err := clientv3.New(e.config)
+		if err != nil {
+			return nil, err
+		}
+		e.client = client
+		context.AfterFunc(e.config.Context, func() { client.Close() })
+	}
+	return e.client, ctx.Err()
+}
+
+// Remember notes a record that has come from elsewhere, and returns the newest.
+// Should etcd turn out to have lost its data, it is given that one back.
+func (s *Store) Remember(r cluster.Record) cluster.Record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.Version > s.known.Version {
+		s.known = r
+	}
+	return s.known
+}
+
+// Update applies change in one linearizable step and returns the stored record.
+// The change may run several times, also on its own result.
+func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Record, error) {
+	return hedge(ctx, s, func(ctx context.Context, client *clientv3.Client) (cluster.Record, error) {
+		for {
+			known := s.Remember(cluster.Record{})
+			got, err := client.Get(ctx, s.key)
+			if err != nil {
+				return cluster.Record{}, err
+			}
+			var stored cluster.Record
+			var revision int64
+			if len(got.Kvs) > 0 {
+				revision = got.Kvs[0].ModRevision
+				if stored, err = decode(got.Kvs[0].Value); err != nil {
+					return cluster.Record{}, err
+				}
+			}
+			lost := stored.Version < known.Version
+			if lost {
+				stored = known
+			}
+			next, changed := stored.Apply(change)
+			if changed || lost {
+				text, err := json.Marshal(next)
+				if err != nil {
+					return cluster.Record{}, err
+				}
+				put, err := client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(s.key), "=", revision)).
+					Then(clientv3.OpPut(s.key, string(text))).Commit()
+				if err != nil {
+					return cluster.Record{}, err
+				}
+				if !put.Succeeded {
+					continue
+				}
+			}
+			s.Remember(next)
+			return next, nil
+		}
+	})
+}
+
+// Read returns the record as it is now.
+func (s *Store) Read(ctx context.Context) (cluster.Record, error) {
+	return s.Update(ctx, func(*cluster.Record) bool { return false })
+}
+
+// hedge asks one endpoint after another, without giving up on the earlier
+// ones, and returns the first success.
+func hedge[T any](ctx context.Context, s *Store, ask func(context.Context, *clientv3.Client) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+hedgeDelay*time.Duration(len(s.endpoints)))
+	defer cancel()
+	type answer struct {
+		value T
+		err   error
+		from  int
+	}
+	answers, first := make(chan answer, len(s.endpoints)), int(s.preferred.Load())
+	for turn := range s.endpoints {
+		timer := time.AfterFunc(time.Duration(turn)*hedgeDelay, func() {
+			a := answer{from: (first + turn) % len(s.endpoints)}
+			var client *clientv3.Client
+			if client, a.err = s.endpoints[a.from].connect(ctx); a.err == nil {
+				a.value, a.err = ask(ctx, client)
+			}
+			answers <- a
+		})
+		defer timer.Stop()
+	}
+	var zero T
+	var failure error
+	for range s.endpoints {
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				s.preferred.Store(int32(a.from))
+				return a.value, nil
+			}
+			if failure == nil || errors.Is(failure, context.DeadlineExceeded) {
+				failure = a.err
+			}
+		case <-ctx.Done():
+			return zero, fmt.Errorf("etcd: %w", errors.Join(failure, ctx.Err()))
+		}
+	}
+	return zero, fmt.Errorf("etcd: %w", failure)
+}
+
+// Watch reports changes of the record, from any goroutine and in any order,
+// until ctx ends. It can miss some, so the caller also reads now and then.
+func (s *Store) Watch(ctx context.Context, changed func(cluster.Record)) {
+	for _, e := range s.endpoints {
+		go func() {
+			for ctx.Err() == nil {
+				s.watch(ctx, e, changed)
+				time.Sleep(retryPause)
+			}
+		}()
+	}
+}
+
+func (s *Store) watch(ctx context.Context, e *endpoint, changed func(cluster.Record)) {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	client, err := e.connect(ctx)
+	if err != nil {
+		return
+	}
+	report := func(value []byte) {
+		if r, err := decode(value); err == nil { // Update reports what is wrong with it
+			changed(s.Remember(r))
+		}
+	}
+	for batch := range client.Watch(ctx, s.key, clientv3.WithCreatedNotify()) {
+		if batch.Created {
+			if got, err := client.Get(ctx, s.key, clientv3.WithSerializable()); err == nil && len(got.Kvs) > 0 {
+				report(got.Kvs[0].Value)
+			}
+		}
+		for _, event := range batch.Events {
+			report(event.Kv.Value)
+		}
+	}
+}
+
+func decode(text []byte) (cluster.Record, error) {
+	var r cluster.Record
+	err := json.Unmarshal(text, &r)
+	if r.Format > cluster.Format {
+		return cluster.Record{}, fmt.Errorf("%w: its format is %d", ErrNewerFormat, r.Format)
+	}
+	if err != nil {
+		return cluster.Record{}, fmt.Errorf("the cluster's record is damaged: %w", err)
+	}
+	return r, nil
+}

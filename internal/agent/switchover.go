@@ -1,0 +1,138 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+)
+
+const (
+	// drainWindow is how long new transactions are held back at a time, waiting
+	// for the running ones. If one outlasts it, traffic flows for drainRest and
+	// the next window is longer.
+	drainWindow    = 150 * time.Millisecond
+	maxDrainWindow = 5 * time.Second // half of what a statement may wait
+	drainRest      = 500 * time.Millisecond
+	// nearEnough is the replay backlog with which a successor may begin.
+	nearEnough = 4 << 20
+	// openPatience is how long a switchover waits to hear how it has ended.
+	openPatience = 30 * time.Second
+)
+
+// ErrNotPrimary is Switchover's answer on any other node.
+var ErrNotPrimary = errors.New("this agent's server is not the primary")
+
+// Switchover lets running transactions finish, ends this node's epoch and
+// returns once the next has opened. If they have not finished within the
+// timeout, or no standby is fit to take over, nothing changes.
+func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration) (cluster.Failover, error) {
+	if !a.switching.TryLock() {
+		return cluster.Failover{}, errors.New("another switchover is under way")
+	}
+	defer a.switching.Unlock()
+	epoch := a.published.snapshot().Record.Epoch
+	if err := a.checkSuccessor(epoch, to); err != nil {
+		return cluster.Failover{}, err
+	}
+	// Without etcd, nobody could claim the next epoch.
+	if _, err := a.store.Read(ctx); err != nil {
+		return cluster.Failover{}, fmt.Errorf("nothing was changed: %w", err)
+	}
+	preparing, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer a.published.drain(0)
+	for window := drainWindow; ; window = min(2*window, maxDrainWindow) {
+		if err := a.checkSuccessor(epoch, to); err != nil {
+			return cluster.Failover{}, err
+		}
+		successor, err := a.quiesce(preparing, epoch, to, window)
+		if err == nil {
+			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Resign(now, "switchover", successor) })
+			return a.awaitEpochAfter(ctx, epoch)
+		}
+		a.published.drain(0)
+		if engine.Sleep(preparing, drainRest) != nil {
+			return cluster.Failover{}, fmt.Errorf("nothing was changed, because within %s %w", timeout, err)
+		}
+	}
+}
+
+func (a *Agent) checkSuccessor(epoch uint64, to string) error {
+	s := a.published.snapshot()
+	_, isMember := s.Record.Member(to)
+	switch {
+	case !s.Serving || s.Record.Epoch != epoch:
+		return ErrNotPrimary
+	case to == a.cfg.Name:
+		return fmt.Errorf("%s is the primary already", to)
+	case to != "" && !isMember:
+		return fmt.Errorf("the cluster has no member %q", to)
+	case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)):
+		return fmt.Errorf("%s has not caught up with the primary", to)
+	case !s.CanHandOver():
+		return errors.New("too few standbys are up to elect another primary")
+	}
+	return nil
+}
+
+// quiesce stops the traffic and returns a standby that has the whole log.
+func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window time.Duration) (string, error) {
+	// A standby that is far behind catches up while the traffic still flows.
+	if _, err := a.awaitSuccessor(ctx, to, nearEnough); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, window)
+	defer cancel()
+	a.published.drain(epoch)
+	if err := a.control.WaitDrained(ctx); err != nil {
+		return "", errors.New("running transactions did not finish")
+	}
+	if _, err := a.database.Barrier(ctx); err != nil {
+		return "", fmt.Errorf("no commit reached the standbys: %w", err)
+	}
+	return a.awaitSuccessor(ctx, to, 0)
+}
+
+// awaitSuccessor waits until the named standby, or any voter, has flushed the
+// log as it is now, give or take slack, and has little left to replay.
+func (a *Agent) awaitSuccessor(ctx context.Context, to string, slack control.LSN) (string, error) {
+	var end control.LSN
+	for {
+		positions, err := a.database.Positions(ctx)
+		if end == 0 || slack > 0 {
+			end = positions.Flushed
+		}
+		s := a.published.snapshot()
+		for _, standby := range positions.Standbys {
+			eligible := standby.Name == to || to == "" && s.Record.Votes(standby.Name) && slices.Contains(s.Admitted, standby.Name)
+			if err == nil && eligible && standby.Flushed+slack >= end && standby.Replayed+nearEnough >= end {
+				return standby.Name, nil
+			}
+		}
+		if engine.Sleep(ctx, time.Millisecond) != nil {
+			return "", errors.New("the successor did not catch up")
+		}
+	}
+}
+
+func (a *Agent) awaitEpochAfter(ctx context.Context, epoch uint64) (cluster.Failover, error) {
+	ctx, cancel := context.WithTimeout(ctx, openPatience)
+	defer cancel()
+	for {
+		state, changed := a.State()
+		if failovers := a.published.snapshot().Record.Failovers; state.Epoch > epoch && len(failovers) > 0 {
+			return failovers[len(failovers)-1], nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return cluster.Failover{}, errors.New("the primary has stepped down, but no successor has opened yet; see 'holdfast status'")
+		}
+	}
+}
