@@ -1,7 +1,8 @@
 package control
 
 import (
-	"crypto/ed25519"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/tls"
@@ -41,7 +42,11 @@ func NewIdentity(secret string) (*Identity, error) {
 		return nil, fmt.Errorf("the cluster secret must have at least %d characters; 'openssl rand -hex 32' makes a good one", MinSecretLength)
 	}
 	id := &Identity{secret: secret, pool: x509.NewCertPool()}
-	key := ed25519.NewKeyFromSeed(id.derive("tls identity"))
+	// PostgreSQL serves this certificate too, and its channel binding cannot use Ed25519.
+	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), id.derive("tls identity"))
+	if err != nil {
+		return nil, fmt.Errorf("this cluster secret gives no usable key; choose another: %w", err)
+	}
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: ServerName},
@@ -54,7 +59,7 @@ func NewIdentity(secret string) (*Identity, error) {
 		BasicConstraintsValid: true,
 		IsCA:                  true,
 	}
-	// Ed25519 signs without randomness, so the certificate is the same everywhere.
+	// Without a source of randomness the signature is the same everywhere.
 	der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("make the cluster certificate: %w", err)
@@ -69,7 +74,7 @@ func NewIdentity(secret string) (*Identity, error) {
 }
 
 func (id *Identity) derive(purpose string) []byte {
-	key, err := hkdf.Key(sha256.New, []byte(id.secret), []byte("holdfast 1"), purpose, ed25519.SeedSize)
+	key, err := hkdf.Key(sha256.New, []byte(id.secret), []byte("holdfast 1"), purpose, sha256.Size)
 	if err != nil {
 		panic(err) // only an impossible length fails
 	}

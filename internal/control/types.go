@@ -24,8 +24,9 @@ type View struct {
 	Epoch    uint64 // the newest epoch that has opened; it never decreases
 	Primary  string // the primary of that epoch
 	Nodes    []Node
-	Draining bool // a switchover asks that no new transaction start
-	Share    int  // backend connections that this proxy may hold, over all nodes
+	Draining bool   // a switchover asks that no new transaction start
+	Share    int    // backend connections that this proxy may hold, over all nodes
+	Grant    uint64 // numbers the views; Usage quotes it
 }
 
 // Frontier is the primary's answer to one request on a frontier connection.
@@ -74,6 +75,7 @@ type Verdict struct {
 
 // Usage is what a proxy reports to the keeper of the connection budget.
 type Usage struct {
+	Grant    uint64    // of the latest View that the proxy obeys
 	Held     int       // connections open, opening or closing
 	Wanted   int       // connections that it could keep busy
 	Busy     int       // transactions running on the primary
