@@ -1,10 +1,20 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
 )
 
 // ClientConfig says how a proxy or a tool reaches the agents.
@@ -21,6 +31,7 @@ type ClientConfig struct {
 // Events receives what the agents announce. The functions are called one at a
 // time and must not block. Any may be nil.
 type Events struct {
+	// View must be answered by a SetUsage that quotes its Grant.
 	View   func(View)
 	Cancel func(CancelKey) // also one that this client broadcast
 	// Catalog says that Frontier.Catalog has changed and someone waits for this
@@ -28,49 +39,225 @@ type Events struct {
 	Catalog func()
 }
 
-// Client is a proxy's link to the agents.
-type Client struct{}
+// Client is a proxy's link to the agents. It is safe for concurrent use. Status
+// works by itself; everything else needs Run.
+type Client struct {
+	cfg    ClientConfig
+	id     string // of this process
+	origin time.Time
+	tls    *tls.Config
+	http   *http.Client
+	roles  batcher[Login, []Role]
 
-var errPending = errors.ErrUnsupported
+	// announcing is held from the change of the view to the end of its event, so
+	// that events keep their order. It is taken before mu.
+	announcing sync.Mutex
+	events     Events
+
+	mu    sync.Mutex
+	view  View
+	share share
+	links map[string]*link // by address
+	// reach ends when calls to the primary should be given up: at a new epoch,
+	// or when its link breaks.
+	reach    context.Context
+	endReach context.CancelFunc
+	catalogs map[string]catalogReply // without snapshots
+}
 
 // NewClient checks the configuration. It connects to nothing.
-func NewClient(cfg ClientConfig) (*Client, error) { return &Client{}, nil }
-
-// Run follows the cluster until ctx ends.
-func (c *Client) Run(ctx context.Context, events Events) {}
-
-// SetUsage notes what the proxy holds and wants.
-func (c *Client) SetUsage(u Usage) {}
-
-// DialFrontier opens a frontier connection to the view's primary.
-func (c *Client) DialFrontier(ctx context.Context, v View, dial func(ctx context.Context, network, addr string) (net.Conn, error)) (net.Conn, error) {
-	return nil, errPending
+func NewClient(cfg ClientConfig) (*Client, error) {
+	identity, err := NewIdentity(cfg.Secret)
+	if err != nil {
+		return nil, err
+	}
+	if len(cfg.Agents) == 0 {
+		return nil, errors.New("the address of at least one agent is needed")
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	c := &Client{cfg: cfg, id: rand.Text(), origin: time.Now(), tls: identity.ClientTLS(), links: map[string]*link{}, catalogs: map[string]catalogReply{}}
+	c.http = &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: silenceLimit}).DialContext,
+		TLSClientConfig:     c.tls,
+		TLSHandshakeTimeout: silenceLimit,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     time.Minute,
+	}}
+	c.reach, c.endReach = context.WithCancel(context.Background())
+	c.roles.run = c.fetchRoles
+	return c, nil
 }
-
-// Resolve settles a doubt.
-func (c *Client) Resolve(ctx context.Context, d Doubt) (Verdict, error) { return Verdict{}, errPending }
-
-// Cancel interrupts a backend's statement.
-func (c *Client) Cancel(ctx context.Context, b Backend) error { return errPending }
-
-// BroadcastCancel hands the key to every proxy.
-func (c *Client) BroadcastCancel(ctx context.Context, key CancelKey) error { return errPending }
-
-// Role looks a user up.
-func (c *Client) Role(ctx context.Context, user, database string) (Role, error) {
-	return Role{}, errPending
-}
-
-// Catalog returns a database's snapshot.
-func (c *Client) Catalog(ctx context.Context, database string, have uint64) (snapshot []byte, version uint64, err error) {
-	return nil, 0, errPending
-}
-
-// CatalogChanged invalidates every proxy's catalog.
-func (c *Client) CatalogChanged(ctx context.Context) error { return errPending }
-
-// Status describes the cluster.
-func (c *Client) Status(ctx context.Context) (Status, error) { return Status{}, errPending }
 
 // Close ends idle connections.
-func (c *Client) Close() {}
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Run follows the cluster until ctx ends. It keeps a link to every agent, so the
+// first to know of a new epoch tells it, whatever has become of the others.
+func (c *Client) Run(ctx context.Context, events Events) {
+	c.announcing.Lock()
+	c.events = events
+	c.announcing.Unlock()
+	defer c.Close()
+
+	var links sync.WaitGroup
+	defer links.Wait()
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	for {
+		c.announce(nil) // the share may have lapsed
+		c.mendLinks(ctx, &links)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// mendLinks starts and ends links as the membership changes, and has those with news report.
+func (c *Client) mendLinks(ctx context.Context, running *sync.WaitGroup) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	addrs := c.agentAddrs()
+	for _, addr := range addrs {
+		if c.links[addr] == nil {
+			ctx, stop := context.WithCancel(ctx)
+			l := &link{client: c, addr: addr, stop: stop, wake: make(chan struct{}, 1), retry: make(chan struct{}, 1)}
+			c.links[addr] = l
+			running.Go(func() { l.run(ctx) })
+		}
+	}
+	for addr, l := range c.links {
+		if !slices.Contains(addrs, addr) {
+			l.stop()
+			delete(c.links, addr)
+		} else if l.due() {
+			nudge(l.wake)
+		}
+	}
+}
+
+// agentAddrs lists the members' agents or, until those are known, the configured
+// ones. An agent must not get two links under two names. The caller holds c.mu.
+func (c *Client) agentAddrs() (addrs []string) {
+	for _, n := range c.view.Nodes {
+		addrs = append(addrs, n.AgentAddr)
+	}
+	if len(addrs) == 0 {
+		for _, addr := range c.cfg.Agents {
+			addrs = append(addrs, c.route(addr))
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+func (c *Client) route(addr string) string { return cmp.Or(c.cfg.Routes[addr], addr) }
+
+// announce applies an agent's update, if there is one, and tells the proxy what has changed.
+func (c *Client) announce(u *update) {
+	c.announcing.Lock()
+	defer c.announcing.Unlock()
+
+	c.mu.Lock()
+	old := c.view
+	if u != nil {
+		c.apply(u)
+	}
+	c.view.Share = c.share.current(time.Since(c.origin))
+	changed := c.view.Epoch != old.Epoch || c.view.Draining != old.Draining || c.view.Share != old.Share || !slices.Equal(c.view.Nodes, old.Nodes)
+	if changed {
+		c.view.Grant++
+		c.share.shown(c.view, old)
+	}
+	view := c.view
+	c.wakeUrgent()
+	c.mu.Unlock()
+
+	if changed && c.events.View != nil {
+		c.events.View(view)
+	}
+	if u == nil {
+		return
+	}
+	if u.Catalog && c.events.Catalog != nil {
+		c.events.Catalog()
+	}
+	for _, key := range u.Cancels {
+		if c.events.Cancel != nil {
+			c.events.Cancel(key)
+		}
+	}
+}
+
+// apply merges an update into the view. The caller holds c.mu.
+func (c *Client) apply(u *update) {
+	newer := u.Epoch > c.view.Epoch
+	fromPrimary := u.Epoch >= c.view.Epoch && u.Node == u.Primary
+	if u.Epoch == 0 || !newer && !fromPrimary {
+		return
+	}
+	nodes := slices.Clone(u.Nodes)
+	for i, n := range nodes {
+		nodes[i].SQLAddr, nodes[i].AgentAddr = c.route(n.SQLAddr), c.route(n.AgentAddr)
+	}
+	c.view.Epoch, c.view.Primary, c.view.Nodes = u.Epoch, u.Primary, nodes
+	c.view.Draining = fromPrimary && u.Draining
+	if newer {
+		c.share.seq = 0
+		c.renewReach()
+		for _, l := range c.links {
+			nudge(l.retry)
+		}
+	}
+	if fromPrimary && u.Seq != 0 {
+		c.share.granted(u)
+	}
+}
+
+// renewReach gives up the calls to the primary that are under way. The caller holds c.mu.
+func (c *Client) renewReach() {
+	c.endReach()
+	c.reach, c.endReach = context.WithCancel(context.Background())
+}
+
+// SetUsage notes what the proxy holds and wants. It does not block, and does not
+// keep u.Backends. What the keeper is waiting for is sent at once, and the rest soon.
+func (c *Client) SetUsage(u Usage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.share.used(u, c.view)
+	c.wakeUrgent()
+}
+
+// wakeUrgent has the keeper told of what cannot wait. The caller holds c.mu.
+func (c *Client) wakeUrgent() {
+	if l := c.links[c.view.agentAddr(c.view.Primary)]; l != nil && l.urgent() {
+		nudge(l.wake)
+	}
+}
+
+func (v View) agentAddr(node string) string {
+	for _, n := range v.Nodes {
+		if n.Name == node {
+			return n.AgentAddr
+		}
+	}
+	return ""
+}
+
+// DialFrontier opens a frontier connection to the view's primary, as a *tls.Conn
+// over dial's connection. The agent closes it when its epoch ends.
+func (c *Client) DialFrontier(ctx context.Context, v View, dial func(ctx context.Context, network, addr string) (net.Conn, error)) (net.Conn, error) {
+	c.announce(nil) // after a freeze, the lapse of the share must come before a new lease
+	addr := v.agentAddr(v.Primary)
+	if addr == "" {
+		return nil, errNoPrimary
+	}
+	query := url.Values{"id": {c.id}, "epoch": {strconv.FormatUint(v.Epoch, 10)}}
+	conn, err := openStream(ctx, dial, c.tls, addr, pathFrontier+"?"+query.Encode())
+	if err != nil {
+		return nil, fmt.Errorf("frontier of %s: %w", v.Primary, err)
+	}
+	return conn, nil
+}

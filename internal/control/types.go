@@ -1,10 +1,16 @@
 // Package control is the authenticated protocol between proxies and agents.
 package control
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // LSN is a position in the write-ahead log. It means nothing without an epoch.
 type LSN uint64
+
+// String writes the position as PostgreSQL does.
+func (l LSN) String() string { return fmt.Sprintf("%X/%X", uint64(l)>>32, uint32(l)) }
 
 // Position is a place in the cluster's history.
 type Position struct {

@@ -1,18 +1,141 @@
-// Package pgservices implements control.Database on PostgreSQL.
+// Package pgservices implements control.Database on PostgreSQL. It leaves
+// nothing behind in any database.
 package pgservices
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"holdfast/internal/control"
 )
 
+// ApplicationName marks the services' own connections in pg_stat_activity.
+const ApplicationName = "holdfast control"
+
+// The services' connections, by use.
+const (
+	generalConnections = 5 // a barrier, two scans, roles and one to spare
+	visitConnections   = 4 // brief ones, to the databases of applications
+	watchConnections   = 6 // lasting ones, to those databases
+
+	// MaxConnections is the most that the services hold at once.
+	MaxConnections = 1 + generalConnections + visitConnections + watchConnections
+)
+
+// sessionSettings outrank whatever the owner of a database has made its defaults.
+var sessionSettings = map[string]string{
+	"application_name":                    ApplicationName,
+	"search_path":                         "pg_catalog, pg_temp",
+	"role":                                "none",
+	"client_encoding":                     "UTF8",
+	"client_min_messages":                 "warning",
+	"standard_conforming_strings":         "on",
+	"default_transaction_isolation":       "read committed",
+	"default_transaction_read_only":       "off",
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_session_timeout":                "0",
+	"idle_in_transaction_session_timeout": "0",
+	"jit":                                 "off",
+}
+
 // Services is the control.Database of one PostgreSQL server.
-type Services struct{ control.Database }
+type Services struct {
+	admin     *pgx.ConnConfig
+	positions *pgxpool.Pool // one connection, so that the frontier waits for nothing else
+	general   *pgxpool.Pool
+	visits    chan struct{}
 
-// New returns services that connect, when first needed, as admin says: a
-// superuser in a maintenance database. They outlive restarts of the server.
-func New(admin *pgx.ConnConfig) *Services { return &Services{} }
+	mu       sync.Mutex
+	watchers map[string]*watcher
+}
 
-// Close ends all connections.
-func (s *Services) Close() {}
+var _ control.Database = (*Services)(nil)
+
+// New returns services that connect as admin says: a superuser in a maintenance
+// database. They outlive restarts of the server. They connect ahead of need,
+// also to a standby, so that a failover waits for no login.
+func New(admin *pgx.ConnConfig) *Services {
+	admin = admin.Copy()
+	maps.Copy(admin.RuntimeParams, sessionSettings)
+	admin.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
+	admin.OnNotice = noteWarning
+
+	// PostgreSQL compares the names in a login byte by byte, and so must we.
+	maintenance := admin.Copy()
+	maintenance.RuntimeParams["client_encoding"] = "SQL_ASCII"
+	return &Services{
+		admin:     admin,
+		positions: newPool(maintenance, 1, 1),
+		general:   newPool(maintenance, 2, generalConnections),
+		visits:    make(chan struct{}, visitConnections),
+		watchers:  map[string]*watcher{},
+	}
+}
+
+func newPool(conn *pgx.ConnConfig, least, most int32) *pgxpool.Pool {
+	const forever = 100 * 365 * 24 * time.Hour
+	cfg, err := pgxpool.ParseConfig(conn.ConnString())
+	if err != nil {
+		panic(err) // conn was made from this string
+	}
+	cfg.ConnConfig, cfg.MinConns, cfg.MaxConns = conn, least, most
+	cfg.HealthCheckPeriod, cfg.MaxConnIdleTime, cfg.MaxConnLifetime = time.Second, time.Minute, forever
+	pool, err := pgxpool.NewWithConfig(context.Background(), cfg)
+	if err != nil {
+		panic(err) // only a size below 1 fails
+	}
+	return pool
+}
+
+// Close ends all connections. The contexts of all calls must have ended.
+func (s *Services) Close() {
+	s.positions.Close()
+	s.general.Close()
+}
+
+// connect opens a connection to one of the application's databases.
+func (s *Services) connect(ctx context.Context, database string) (*pgx.Conn, error) {
+	const (
+		noSuchDatabase = "3D000"
+		closedDatabase = "55000"
+	)
+	cfg := s.admin.Copy()
+	cfg.Database = database
+	conn, err := pgx.ConnectConfig(ctx, cfg)
+	if code := sqlState(err); code == noSuchDatabase || code == closedDatabase {
+		return nil, fmt.Errorf("%w: %s", control.ErrNoDatabase, database)
+	}
+	return conn, err
+}
+
+// visit runs f on a connection of its own to that database.
+func (s *Services) visit(ctx context.Context, database string, f func(*pgx.Conn) error) error {
+	select {
+	case s.visits <- struct{}{}:
+		defer func() { <-s.visits }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	conn, err := s.connect(ctx, database)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return f(conn)
+}
+
+func sqlState(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return ""
+}

@@ -1,0 +1,197 @@
+// Package budget divides one number of backend connections among the proxies.
+// It has no sockets and no clock: reports and the time go in, grants come out.
+//
+// A connection moves in two steps. One proxy's share is lowered, and only when
+// that proxy has reported that it obeys is another's raised. So the keeper
+// always knows a bound on what each may hold, and the bounds sum to the budget
+// at most.
+package budget
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A proxy's need follows its peaks and fades fast, so that it gives way to
+	// others. Its habit fades slowly, and decides where the slack waits.
+	needHalfLife  = 100 * time.Millisecond
+	habitHalfLife = 5 * time.Second
+	// calmInterval spaces the moves that nobody is waiting for.
+	calmInterval = 250 * time.Millisecond
+	// stuckAfter is how long a proxy may hold more than its goal before the
+	// others divide the rest without it.
+	stuckAfter = 50 * time.Millisecond
+	// turnLength is how long a proxy keeps a connection when there are too few to go round.
+	turnLength = 50 * time.Millisecond
+)
+
+// Report is what a proxy tells the keeper.
+type Report struct {
+	Seq    uint64 // of the latest Grant that it has received from this keeper
+	Bound  int    // it holds no more than this, and will not, short of a later Grant
+	Wanted int    // connections that it could keep busy now
+	Peak   int    // the greatest Wanted since its last report
+}
+
+// Grant sets a proxy's share.
+type Grant struct {
+	Proxy string
+	Seq   uint64
+	Share int
+}
+
+type proxy struct {
+	id          string
+	share, goal int
+	bound       int
+	seq         uint64
+	pending     bool // the latest grant is unanswered, and no other may follow it yet
+	wanted      int
+	need, habit float64
+	overSince   time.Duration // since when bound has been above goal; else the time of the last Plan
+	turnSince   time.Duration // when it last gained or lost its only connection, or began to wait
+}
+
+// Keeper holds the budget for one epoch. It is not safe for concurrent use.
+type Keeper struct {
+	total     int
+	unclaimed int
+	proxies   []*proxy
+	seq       uint64
+	now       time.Duration
+	aimedAt   time.Duration
+	reaim     bool
+}
+
+// NewKeeper returns a keeper that has inherited nothing but the number. Proxies
+// may still hold all of it from an earlier keeper, so it hands out only what
+// they Join with and what is given to Release.
+func NewKeeper(total int) *Keeper { return &Keeper{total: total, unclaimed: total} }
+
+// Total returns the budget.
+func (k *Keeper) Total() int { return k.total }
+
+// SetTotal changes the budget. A lower one is met as proxies let go.
+func (k *Keeper) SetTotal(total int) {
+	k.total, k.unclaimed, k.reaim = total, min(k.unclaimed, total), true
+}
+
+// Release declares up to n connections of an earlier keeper's grants to be gone.
+func (k *Keeper) Release(n int) {
+	if n = min(n, k.unclaimed); n > 0 {
+		k.unclaimed, k.reaim = k.unclaimed-n, true
+	}
+}
+
+// Join admits a proxy whose last share, from whichever keeper, was claim. It
+// keeps as much of that as nobody else may hold.
+func (k *Keeper) Join(id string, claim int, r Report) Grant {
+	k.Release(max(claim, r.Bound))
+	share := max(0, min(claim, k.free()))
+	p := &proxy{id: id, goal: share, bound: r.Bound, overSince: k.now, turnSince: k.now}
+	k.proxies, k.reaim = append(k.proxies, p), true
+	grant := k.grant(p, share)
+	r.Seq = 0 // it quotes another keeper
+	k.Report(id, r)
+	return grant
+}
+
+// Leave forgets a proxy. The caller has made sure that its connections are gone.
+func (k *Keeper) Leave(id string) {
+	k.proxies = slices.DeleteFunc(k.proxies, func(p *proxy) bool { return p.id == id })
+	k.reaim = true
+}
+
+// Report takes the word of a proxy that has joined. Its reports must come in order.
+func (k *Keeper) Report(id string, r Report) {
+	p := k.proxies[slices.IndexFunc(k.proxies, func(p *proxy) bool { return p.id == id })]
+	if r.Seq == p.seq {
+		p.pending, p.bound = false, max(p.share, r.Bound)
+	}
+	if p.wanted == 0 && p.share == 0 {
+		p.turnSince = k.now
+	}
+	peak := float64(max(r.Wanted, r.Peak))
+	p.wanted, p.need, p.habit = r.Wanted, max(p.need, peak), max(p.habit, peak)
+}
+
+// Plan returns the grants to send. Call it after any other method, and every
+// few milliseconds. now is read from a monotonic clock with any origin.
+func (k *Keeper) Plan(now time.Duration) (grants []Grant) {
+	k.age(now)
+	if targets := k.targets(); k.worthMoving(targets) {
+		k.reaim, k.aimedAt = false, now
+		for p, target := range targets {
+			p.goal = target
+		}
+	}
+	// Those who have the least of what they are due get the first free connections.
+	queue := slices.Clone(k.proxies)
+	slices.SortStableFunc(queue, func(a, b *proxy) int {
+		return cmp.Or(cmp.Compare(a.satisfaction(), b.satisfaction()), cmp.Compare(a.turnSince, b.turnSince))
+	})
+	for _, p := range queue {
+		share := min(p.goal, max(p.share, p.bound+k.free()))
+		if share != p.share && !p.pending {
+			grants = append(grants, k.grant(p, share))
+		}
+	}
+	return grants
+}
+
+func (k *Keeper) grant(p *proxy, share int) Grant {
+	if (share == 0) != (p.share == 0) {
+		p.turnSince = k.now
+	}
+	k.seq++
+	p.share, p.bound, p.seq, p.pending = share, max(p.bound, share), k.seq, true
+	return Grant{Proxy: p.id, Seq: p.seq, Share: share}
+}
+
+// free is what nobody may hold. It is negative after the budget was lowered.
+func (k *Keeper) free() int {
+	free := k.total - k.unclaimed
+	for _, p := range k.proxies {
+		free -= p.bound
+	}
+	return free
+}
+
+func (k *Keeper) age(now time.Duration) {
+	fade := func(halfLife time.Duration) float64 { return math.Exp2(-float64(now-k.now) / float64(halfLife)) }
+	needFade, habitFade := fade(needHalfLife), fade(habitHalfLife)
+	for _, p := range k.proxies {
+		p.need, p.habit = max(p.need*needFade, float64(p.wanted)), max(p.habit*habitFade, float64(p.wanted))
+		if p.bound <= p.goal {
+			p.overSince = now
+		}
+	}
+	k.now = now
+}
+
+// worthMoving damps the noise of demand, since every move may close one
+// connection and open another.
+func (k *Keeper) worthMoving(targets map[*proxy]int) bool {
+	calm := k.now-k.aimedAt >= calmInterval
+	for p, target := range targets {
+		waiting := p.goal < p.wanted && p.goal < target
+		if waiting && (target >= p.wanted || p.goal < target-target/8) {
+			return true
+		}
+		if calm && (waiting || p.goal < target-target/4) {
+			return true
+		}
+	}
+	return k.reaim
+}
+
+// satisfaction is the part of its present demand that a proxy's share meets.
+func (p *proxy) satisfaction() float64 {
+	if p.wanted == 0 {
+		return math.Inf(1)
+	}
+	return float64(p.share) / float64(min(p.wanted, max(p.goal, 1)))
+}

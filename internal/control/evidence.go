@@ -1,0 +1,127 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// farScan is the length of log past which a doubt is kept from delaying the others.
+const farScan = 32 << 20
+
+// evidence settles the commits in doubt of one term.
+type evidence struct {
+	term     *term
+	barriers batcher[struct{}, LSN]
+	first    atomic.Uint64 // this term's first barrier; earlier epochs end before it
+	proven   atomic.Uint64 // its latest
+
+	near, far batcher[search, []bool]
+}
+
+// search is a token and the part of the log that holds its marker, if any does.
+type search struct {
+	token    string
+	from, to LSN
+}
+
+func newEvidence(t *term) *evidence {
+	e := &evidence{term: t}
+	e.barriers.run, e.near.run, e.far.run = e.commitBarrier, e.scan, e.scan
+	return e
+}
+
+// commitBarrier has no timeout: each one given up would leave a backend waiting for the quorum.
+func (e *evidence) commitBarrier([]struct{}) (LSN, error) {
+	t := e.term
+	position, err := t.db.Barrier(t.ctx)
+	if err != nil {
+		return 0, fmt.Errorf("barrier: %w", err)
+	}
+	if t.lease() == 0 {
+		return 0, errNotServing // the position may be of another history
+	}
+	e.first.CompareAndSwap(0, uint64(position))
+	e.proven.Store(uint64(position))
+	return position, nil
+}
+
+func (e *evidence) barrier(ctx context.Context) (LSN, error) {
+	position, _, err := e.barriers.ask(ctx, struct{}{})
+	return position, err
+}
+
+// resolve proves three things in order: that the backend can add nothing to
+// this history, that what it has added is on the quorum, and what that is.
+func (t *term) resolve(ctx context.Context, d Doubt) (Verdict, error) {
+	b, began := d.Backend, time.Now()
+	local := b.Node == t.node
+	switch {
+	case b.Epoch > t.epoch || d.From.Epoch > t.epoch:
+		return Verdict{}, errNotServing
+	case d.Token != "" && d.From.LSN == 0:
+		return Verdict{}, fmt.Errorf("no position was noted before the commit: %w", ErrNoEvidence)
+	case d.Token != "" && !local && b.Epoch == t.epoch:
+		return Verdict{}, fmt.Errorf("%s was not the primary of epoch %d: %w", b.Node, b.Epoch, ErrNoEvidence)
+	}
+	// Another node's backend is fenced by the epoch. One of ours may have
+	// outlived its epoch, if the server was promoted again without a restart.
+	if local {
+		if err := t.db.Fence(ctx, b); err != nil {
+			return Verdict{}, fmt.Errorf("fence: %w", err)
+		}
+	}
+	// Even without a token the barrier is needed, to show that this server is not dying.
+	end, err := t.evidence.barrier(ctx)
+	if err != nil || d.Token == "" {
+		return Verdict{Epoch: t.epoch}, err
+	}
+	if first := LSN(t.evidence.first.Load()); !local && d.From.LSN < first {
+		end = first
+	}
+	if d.From.LSN >= end {
+		return Verdict{}, fmt.Errorf("the noted position is beyond this history: %w", ErrNoEvidence)
+	}
+	committed, err := t.evidence.find(ctx, search{d.Token, d.From.LSN, end})
+	if err != nil {
+		return Verdict{}, err
+	}
+	t.log.Debug("commit in doubt settled", "token", d.Token, "committed", committed, "log_bytes", uint64(end-d.From.LSN), "took", time.Since(began))
+	return Verdict{Committed: committed, Epoch: t.epoch}, nil
+}
+
+func (e *evidence) find(ctx context.Context, s search) (bool, error) {
+	shared := &e.near
+	if s.to-s.from > farScan {
+		shared = &e.far
+	}
+	committed, i, err := shared.ask(ctx, s)
+	if errors.Is(err, errSharedScan) {
+		committed, err = e.scan([]search{s})
+		i = 0
+	}
+	return err == nil && committed[i], err
+}
+
+// errSharedScan says that a scan lacked evidence, though perhaps only for another doubt.
+var errSharedScan = errors.New("a shared scan lacked evidence")
+
+func (e *evidence) scan(searches []search) ([]bool, error) {
+	from, to := searches[0].from, searches[0].to
+	tokens := make([]string, len(searches))
+	for i, s := range searches {
+		from, to, tokens[i] = min(from, s.from), max(to, s.to), s.token
+	}
+	ctx, cancel := context.WithTimeout(e.term.ctx, slowQueryTimeout)
+	defer cancel()
+	committed, err := e.term.db.Committed(ctx, from, to, tokens)
+	if errors.Is(err, ErrNoEvidence) && len(searches) > 1 {
+		return nil, errSharedScan
+	}
+	if err != nil {
+		e.term.log.Warn("the search for commit markers failed", "doubts", len(searches), "error", err)
+	}
+	return committed, err
+}

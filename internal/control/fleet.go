@@ -1,0 +1,338 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"holdfast/internal/budget"
+)
+
+const (
+	planInterval = 10 * time.Millisecond
+	// coldStartWait is how long a keeper waits for claims if it has never heard
+	// of a share, as after a restart of everything. Live proxies redial sooner.
+	coldStartWait = 300 * time.Millisecond
+	// sweepTimeout bounds the wait for a lost proxy's backends to end.
+	sweepTimeout = 10 * time.Second
+	// maxQueuedCancels bounds what a frozen proxy can make an agent keep.
+	maxQueuedCancels = 4096
+)
+
+// fleet is the proxies that are linked to this agent. On the primary it also keeps the budget.
+type fleet struct {
+	server *Server
+	origin time.Time
+
+	mu        sync.Mutex
+	state     State
+	budget    int
+	members   map[string]*member
+	sawShare  bool // some proxy has claimed one
+	closed    bool
+	keeper    *budget.Keeper // nil unless this node is the primary
+	keptSince time.Time
+}
+
+// member is one life of one proxy. Its fields are guarded by fleet.mu.
+type member struct {
+	id, name, addr string
+	present        context.Context // ends when it is given up for lost
+	lose           context.CancelFunc
+	conn           net.Conn // nil between links
+	wake           chan struct{}
+	deadline       time.Time // by which it must be heard again
+	last           report
+	backends       []Backend
+
+	joined  bool // with the keeper
+	grant   budget.Grant
+	cancels []CancelKey
+	catalog bool
+	updated time.Time
+}
+
+func newFleet(s *Server, total int) *fleet {
+	return &fleet{server: s, origin: time.Now(), budget: total, members: map[string]*member{}}
+}
+
+func (f *fleet) run(ctx context.Context) {
+	ticker := time.NewTicker(planInterval)
+	defer ticker.Stop()
+	for last := time.Now(); ; last = time.Now() {
+		select {
+		case <-ticker.C:
+			f.tick(ctx, time.Since(last))
+		case <-ctx.Done():
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.closed = true
+			for _, m := range f.members {
+				m.lose()
+			}
+			return
+		}
+	}
+}
+
+func (f *fleet) tick(ctx context.Context, gap time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	for _, m := range f.members {
+		if gap > heartbeat {
+			m.deadline = m.deadline.Add(gap) // it was we who were away
+		}
+		if m.present.Err() == nil && now.After(m.deadline) {
+			m.lose()
+			go f.sweep(ctx, m, m.backends)
+		}
+	}
+	f.plan()
+}
+
+// sweep ends a lost proxy's backends on this node, which frees their locks, and
+// then returns its share. The other agents do the same at about the same time.
+func (f *fleet) sweep(ctx context.Context, m *member, backends []Backend) {
+	f.server.log.Info("proxy gone", "proxy", m.name, "backends_here", len(backends))
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	var fences sync.WaitGroup
+	for _, b := range backends {
+		fences.Go(func() {
+			if err := f.server.db.Fence(ctx, b); err != nil {
+				f.server.log.Debug("cannot end a lost proxy's backend", "proxy", m.name, "pid", b.PID, "error", err)
+			}
+		})
+	}
+	_ = sleep(ctx, sweepMargin) // the agent is stopping
+	fences.Wait()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.members, m.id)
+	if m.joined {
+		f.keeper.Leave(m.id)
+	} else if f.keeper != nil {
+		f.keeper.Release(m.last.Bound)
+	}
+}
+
+// plan lets the keeper move shares. The caller holds f.mu.
+func (f *fleet) plan() {
+	if f.keeper == nil {
+		return
+	}
+	// What nobody has claimed by now has lapsed, and has been swept.
+	kept := time.Since(f.keptSince)
+	if kept > silenceLimit+sweepMargin || !f.sawShare && (kept > coldStartWait || f.state.Epoch == 1) {
+		f.keeper.Release(f.budget)
+	}
+	for _, grant := range f.keeper.Plan(time.Since(f.origin)) {
+		m := f.members[grant.Proxy]
+		m.grant = grant
+		nudge(m.wake)
+	}
+}
+
+func (f *fleet) setState(state State) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if state.Epoch != f.state.Epoch || state.Primary != f.state.Primary {
+		f.keeper = nil
+		if state.Primary == f.server.node && state.Epoch > 0 {
+			f.keeper, f.keptSince = budget.NewKeeper(f.budget), time.Now()
+		}
+		for _, m := range f.members {
+			m.joined, m.grant = false, budget.Grant{}
+		}
+	}
+	f.state = state
+	for _, m := range f.members {
+		nudge(m.wake)
+	}
+	f.plan()
+}
+
+func (f *fleet) setBudget(total int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.budget = total; f.keeper != nil {
+		f.keeper.SetTotal(total)
+	}
+}
+
+func (f *fleet) serveLink(w http.ResponseWriter, r *http.Request) {
+	conn, err := acceptStream(w)
+	if err != nil {
+		return
+	}
+	defer hangUp(conn)
+	m, wake := f.attach(r.FormValue("id"), r.FormValue("name"), conn)
+	if m == nil {
+		return
+	}
+	defer f.detach(m, conn)
+	ctx, cancel := context.WithCancel(m.present)
+	defer cancel()
+	context.AfterFunc(ctx, func() { hangUp(conn) })
+
+	for in, first := json.NewDecoder(conn), true; ; first = false {
+		var r report
+		if in.Decode(&r) != nil {
+			return
+		}
+		f.hear(m, conn, r)
+		if first {
+			go f.sendUpdates(ctx, m, conn, wake)
+		}
+	}
+}
+
+// attach makes conn the proxy's link. It returns nil while an earlier life of
+// the proxy is being swept.
+func (f *fleet) attach(id, name string, conn net.Conn) (*member, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	m := f.member(id)
+	if f.closed || m.present.Err() != nil {
+		return nil, nil
+	}
+	if m.conn != nil {
+		hangUp(m.conn)
+	}
+	m.name, m.addr, m.conn, m.wake = name, conn.RemoteAddr().String(), conn, make(chan struct{}, 1)
+	nudge(m.wake)
+	return m, m.wake
+}
+
+// member finds or adds a proxy. The caller holds f.mu.
+func (f *fleet) member(id string) *member {
+	m := f.members[id]
+	if m == nil {
+		m = &member{id: id, deadline: time.Now().Add(silenceLimit)}
+		m.present, m.lose = context.WithCancel(context.Background())
+		f.members[id] = m
+	}
+	return m
+}
+
+// presence returns a context that ends when the proxy is given up for lost.
+func (f *fleet) presence(id string) context.Context {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.member(id).present
+}
+
+func (f *fleet) detach(m *member, conn net.Conn) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m.conn != conn {
+		return
+	}
+	m.conn = nil
+	if soon := time.Now().Add(redialLimit); soon.Before(m.deadline) {
+		m.deadline = soon
+	}
+}
+
+func (f *fleet) hear(m *member, conn net.Conn, r report) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m.conn != conn || m.present.Err() != nil {
+		return
+	}
+	m.last, m.deadline, f.sawShare = r, time.Now().Add(silenceLimit), f.sawShare || r.Claim > 0
+	if r.Backends != nil {
+		m.backends = *r.Backends
+	}
+	if time.Since(m.updated) >= heartbeat/2 {
+		nudge(m.wake)
+	}
+	// A proxy that knows this epoch takes no more grants from an earlier keeper.
+	if f.keeper == nil || r.Epoch != f.state.Epoch {
+		return
+	}
+	said := budget.Report{Seq: r.Seq, Bound: r.Bound, Wanted: r.Wanted, Peak: r.Peak}
+	if m.joined {
+		f.keeper.Report(m.id, said)
+	} else {
+		m.joined, m.grant = true, f.keeper.Join(m.id, r.Claim, said)
+		nudge(m.wake)
+	}
+	f.plan()
+}
+
+func (f *fleet) sendUpdates(ctx context.Context, m *member, conn net.Conn, wake <-chan struct{}) {
+	for out := json.NewEncoder(conn); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wake:
+		}
+		f.mu.Lock()
+		u := update{
+			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Draining: f.state.Draining,
+			Echo: m.last.Clock, Cancels: m.cancels, Catalog: m.catalog, Seq: m.grant.Seq, Share: m.grant.Share,
+		}
+		m.cancels, m.catalog, m.updated = nil, false, time.Now()
+		f.mu.Unlock()
+		if out.Encode(u) != nil {
+			hangUp(conn)
+			return
+		}
+	}
+}
+
+// tell changes what each linked proxy is sent next, and has it sent.
+func (f *fleet) tell(change func(*member)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, m := range f.members {
+		if m.conn != nil {
+			change(m)
+			nudge(m.wake)
+		}
+	}
+}
+
+func (f *fleet) announceCatalog() { f.tell(func(m *member) { m.catalog = true }) }
+
+func (f *fleet) broadcast(_ context.Context, key CancelKey) (struct{}, error) {
+	f.tell(func(m *member) {
+		if len(m.cancels) < maxQueuedCancels {
+			m.cancels = append(m.cancels, key)
+		}
+	})
+	return struct{}{}, nil
+}
+
+func (f *fleet) drained() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, m := range f.members {
+		if m.conn != nil && m.last.Drained != f.state.Epoch {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *fleet) describe() (total int, proxies []ProxyStatus) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, m := range f.members {
+		if m.conn != nil {
+			proxies = append(proxies, ProxyStatus{Name: m.name, Addr: m.addr, Share: m.last.Claim, Held: m.last.Held, Wanted: m.last.Wanted, Busy: m.last.Busy})
+		}
+	}
+	slices.SortFunc(proxies, func(a, b ProxyStatus) int {
+		return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Addr, b.Addr))
+	})
+	return f.budget, proxies
+}

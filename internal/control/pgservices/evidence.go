@@ -1,0 +1,141 @@
+package pgservices
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"holdfast/internal/control"
+	"holdfast/internal/probe"
+)
+
+// Barrier implements control.Database.
+func (s *Services) Barrier(ctx context.Context) (position control.LSN, err error) {
+	err = s.general.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
+		conn := pooled.Conn().PgConn()
+		delete(conn.CustomData(), lastWarning)
+		result := conn.ExecParams(ctx, probe.Barrier, nil, nil, nil, allBinary).Read()
+		if result.Err != nil {
+			return result.Err
+		}
+		// A cancelled wait for the standbys ends in a warning and a success.
+		if warning, ok := conn.CustomData()[lastWarning]; ok {
+			return fmt.Errorf("the quorum did not confirm: %s", warning)
+		}
+		row := result.Rows[0]
+		position = binaryLSN(row[len(row)-1])
+		return nil
+	})
+	return position, err
+}
+
+// The extension exists only within a transaction that is rolled back, so no
+// other session ever sees it. The replica role keeps event triggers quiet.
+const borrowExtension = `set local session_replication_role = replica;
+set local work_mem = '64MB';
+create extension if not exists pg_walinspect schema pg_catalog`
+
+const extensionSchemaQuery = `select extnamespace::regnamespace::text from pg_extension where extname = 'pg_walinspect'`
+
+// markerDescription is how pg_walinspect begins to describe a marker. The
+// payload's length and its bytes in hex follow.
+const markerDescription = `transactional, prefix "` + probe.MarkerPrefix + `"; payload (`
+
+// markersQuery also returns the record that ends the range, as proof that the
+// scan got there. That record is a barrier, which shows that descriptions still
+// have the form that we expect.
+const markersQuery = `select description, end_lsn >= $2::text::pg_lsn
+from %s.pg_get_wal_records_info($1::text::pg_lsn, $2::text::pg_lsn)
+where resource_manager = 'LogicalMessage' and starts_with(description, $3)`
+
+// Committed implements control.Database.
+func (s *Services) Committed(ctx context.Context, from, to control.LSN, tokens []string) ([]bool, error) {
+	tx, err := s.general.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
+
+	xids, err := findMarkers(ctx, tx, from, to, tokens)
+	if err != nil {
+		return nil, err
+	}
+	// A marker in the surviving log reserves its xid, so this status is of the
+	// marker's own transaction and not of a later one with the same number.
+	ordered := make([]*string, len(tokens))
+	for i, token := range tokens {
+		ordered[i] = xids[token]
+	}
+	const statusQuery = `select case when xid is null then 'aborted' else coalesce(pg_xact_status(xid::xid8), 'forgotten') end
+		from unnest($1::text[]) with ordinality x(xid, n) order by n`
+	rows, _ := tx.Query(ctx, statusQuery, ordered) // the rows carry the error
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (bool, error) {
+		var status string
+		if err := row.Scan(&status); err != nil {
+			return false, err
+		}
+		if status != "committed" && status != "aborted" {
+			return false, fmt.Errorf("the transaction is %s: %w", status, control.ErrNoEvidence)
+		}
+		return status == "committed", nil
+	})
+}
+
+// findMarkers maps each token to the xid in its marker, or to nil if it has none.
+func findMarkers(ctx context.Context, tx pgx.Tx, from, to control.LSN, tokens []string) (map[string]*string, error) {
+	if _, err := tx.Exec(ctx, borrowExtension); err != nil {
+		return nil, fmt.Errorf("load pg_walinspect: %w", err)
+	}
+	var schema string
+	if err := tx.QueryRow(ctx, extensionSchemaQuery).Scan(&schema); err != nil {
+		return nil, err
+	}
+	xids := make(map[string]*string, len(tokens))
+	for _, token := range tokens {
+		xids[token] = nil
+	}
+	var description string
+	var last, complete bool
+	rows, _ := tx.Query(ctx, fmt.Sprintf(markersQuery, schema), pgx.QueryExecModeExec, from.String(), to.String(), markerDescription)
+	_, err := pgx.ForEachRow(rows, []any{&description, &last}, func() error {
+		complete = complete || last
+		token, xid, err := parseMarker(description)
+		earlier, wanted := xids[token]
+		if err != nil || !wanted {
+			return err
+		}
+		if earlier != nil && *earlier != xid {
+			return fmt.Errorf("two transactions have the same token: %w", control.ErrNoEvidence)
+		}
+		xids[token] = &xid
+		return nil
+	})
+	const undefinedFile = "58P01"
+	switch {
+	case sqlState(err) == undefinedFile:
+		return nil, fmt.Errorf("%w: %w", control.ErrNoEvidence, err)
+	case err != nil:
+		return nil, err
+	case !complete:
+		return nil, errors.New("the scan of the log stopped before its barrier")
+	}
+	return xids, nil
+}
+
+// parseMarker returns an empty token for a barrier.
+func parseMarker(description string) (token, xid string, err error) {
+	_, digits, found := strings.Cut(description, " bytes):")
+	payload, err := hex.DecodeString(strings.ReplaceAll(digits, " ", ""))
+	if err != nil || !found {
+		return "", "", fmt.Errorf("cannot read the log record %.100q", description)
+	}
+	if i := strings.LastIndexByte(string(payload), ' '); i > 0 {
+		token, xid = string(payload[:i]), string(payload[i+1:])
+	}
+	return token, xid, nil
+}

@@ -1,0 +1,88 @@
+package pgservices
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"holdfast/internal/control"
+)
+
+// positionsQuery avoids pg_stat_replication, which copies the status of every
+// backend to find the standbys' names. A sender that is not yet streaming does
+// not acknowledge commits.
+const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, replay_lsn, sync_priority > 0
+from (select) one left join pg_stat_get_wal_senders()
+  on state = 'streaming' and flush_lsn is not null and replay_lsn is not null`
+
+const senderNameQuery = `select coalesce(min(application_name), '') from pg_stat_get_activity($1)`
+
+// senderNames is the key of a connection's map from the senders' process ids to
+// their standbys' names.
+const senderNames = "sender names"
+
+var allBinary = []int16{pgx.BinaryFormatCode}
+
+// Positions implements control.Database.
+func (s *Services) Positions(ctx context.Context) (p control.Positions, err error) {
+	err = s.positions.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		p, err = readPositions(ctx, conn.Conn())
+		return err
+	})
+	return p, err
+}
+
+func readPositions(ctx context.Context, conn *pgx.Conn) (p control.Positions, err error) {
+	if _, err := conn.Prepare(ctx, "positions", positionsQuery); err != nil { // once a connection
+		return p, err
+	}
+	var pids []uint32
+	var senders []control.Standby
+	rows := conn.PgConn().ExecPrepared(ctx, "positions", nil, nil, allBinary)
+	for rows.NextRow() {
+		v := rows.Values()
+		if p.Flushed = binaryLSN(v[0]); v[1] != nil {
+			pids = append(pids, binary.BigEndian.Uint32(v[1]))
+			senders = append(senders, control.Standby{Flushed: binaryLSN(v[2]), Replayed: binaryLSN(v[3]), Counts: v[4][0] != 0})
+		}
+	}
+	if _, err := rows.Close(); err != nil {
+		return p, err
+	}
+
+	known, _ := conn.PgConn().CustomData()[senderNames].(map[uint32]string)
+	names := make(map[uint32]string, len(pids))
+	for i, sender := range senders {
+		if sender.Name = known[pids[i]]; sender.Name == "" {
+			if err := conn.QueryRow(ctx, senderNameQuery, pids[i]).Scan(&sender.Name); err != nil {
+				return p, err
+			}
+		}
+		names[pids[i]] = sender.Name
+		// A standby that has reconnected may still have its old sender. It counts
+		// once. What it has flushed stays flushed, but a restart takes replay back.
+		if j := slices.IndexFunc(p.Standbys, func(s control.Standby) bool { return s.Name == sender.Name }); j >= 0 {
+			twin := &p.Standbys[j]
+			twin.Flushed, twin.Replayed = max(twin.Flushed, sender.Flushed), min(twin.Replayed, sender.Replayed)
+		} else if sender.Name != "" {
+			p.Standbys = append(p.Standbys, sender)
+		}
+	}
+	conn.PgConn().CustomData()[senderNames] = names
+	return p, nil
+}
+
+func binaryLSN(v []byte) control.LSN { return control.LSN(binary.BigEndian.Uint64(v)) }
+
+// lastWarning is the key of the warning that a connection has last received.
+const lastWarning = "last warning"
+
+func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.SeverityUnlocalized == "WARNING" {
+		conn.CustomData()[lastWarning] = notice.Message
+	}
+}
