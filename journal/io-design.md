@@ -52,6 +52,9 @@ The shim works because a `tls.Conn` survives a read error that says it is tempor
 Two details: records that arrived with the end of the login are already inside the `tls.Conn`, where epoll cannot see
 them, so adoption drains it once; and a turn's output is encrypted together, so many small messages share a record.
 A plain round trip allocates nothing. One over TLS makes three small allocations, both ends counted.
+The price is memory (`BenchmarkIdleConnection`): an idle connection holds 144 bytes of heap without TLS, 7.1 KB with
+it, and 29 KB once it has received a full-size record, since `crypto/tls` never shrinks its input buffer. So the
+2 KiB target is missed for TLS sessions. Meeting it would take a record layer of our own, which is not worth the risk.
 
 **`TCP_USER_TIMEOUT` is the wrong tool for a silent server.** It was the plan. But tcp(7) applies it to data held
 back by a zero window too, and a healthy backend stops reading whenever it waits for a lock. A large COPY behind an
