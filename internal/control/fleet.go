@@ -130,7 +130,7 @@ func (f *fleet) plan() {
 	}
 	// What nobody has claimed by now has lapsed, and has been swept.
 	kept := time.Since(f.keptSince)
-	if kept > silenceLimit+sweepMargin || !f.sawShare && (kept > coldStartWait || f.state.Epoch == 1) {
+	if kept > silenceLimit+sweepMargin || !f.sawShare && kept > coldStartWait {
 		f.keeper.Release(f.budget)
 	}
 	for _, grant := range f.keeper.Plan(time.Since(f.origin)) {

@@ -96,6 +96,22 @@ func newRecord(o Options) (record, error) {
 	return r, nil
 }
 
+// ReadInfo reads the cluster.json of the cluster that runs in dir.
+func ReadInfo(dir string) (info Info, err error) {
+	path := filepath.Join(dir, infoFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return info, fmt.Errorf("no cluster is running in %s, or it is still starting", dir)
+	}
+	if err != nil {
+		return info, err
+	}
+	if json.Unmarshal(text, &info) != nil || len(info.Nodes) == 0 {
+		return info, fmt.Errorf("%s was not written by holdfast up", path)
+	}
+	return info, nil
+}
+
 // writeJSON replaces the file in one step. Only its owner may read it.
 func writeJSON(path string, v any) error {
 	text, err := json.MarshalIndent(v, "", "  ")

@@ -18,9 +18,10 @@ func proxyName(n int) string { return "proxy" + strconv.Itoa(n) }
 
 // ConfigPath is where a member's configuration is. A proxy's can be copied to
 // start more proxies on other ports.
-func (c *Cluster) ConfigPath(member string) string {
-	return filepath.Join(c.opts.Dir, "conf", member+".toml")
-}
+func (c *Cluster) ConfigPath(member string) string { return ConfigPath(c.opts.Dir, member) }
+
+// ConfigPath is Cluster.ConfigPath for the cluster in dir.
+func ConfigPath(dir, member string) string { return filepath.Join(dir, "conf", member+".toml") }
 
 // LogPath is where a member's output goes.
 func (c *Cluster) LogPath(member string) string {

@@ -11,13 +11,14 @@ import (
 // rolesQuery lists the columns in the order of control.Role's fields. MemberOf
 // has the role itself and every role above it, as "+role" in pg_hba.conf sees
 // them. A connection limit of -2 marks a database that is half dropped.
-const rolesQuery = `select r.oid is not null, r.rolcanlogin is true, r.rolsuper is true,
+const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit <> 0 or r.rolsuper)) is true,  r.rolsuper is true,
   (r.rolvaliduntil < now()) is true, coalesce(r.rolpassword, ''),
   array(with recursive above(oid) as (
       select r.oid union select m.roleid from pg_auth_members m join above on m.member = above.oid)
     select pg_get_userbyid(oid)::text from above where oid is not null),
   d.oid is not null,
-  (d.datallowconn and d.datconnlimit <> -2 and has_database_privilege(r.oid, d.oid, 'connect')) is true,
+  (d.datallowconn and d.datconnlimit <> -2 and (d.datconnlimit <> 0 or r.rolsuper)
+    and has_database_privilege(r.oid, d.oid, 'connect')) is true,
   concat_ws('/', r.oid, r.rolsuper, d.oid,
     (select hashtextextended(string_agg(s::text, '' order by setdatabase, setrole), 0)
      from pg_db_role_setting s where setrole in (0, r.oid) and setdatabase in (0, d.oid)))

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"holdfast/internal/config"
+	"holdfast/internal/control"
+	"holdfast/internal/local"
+)
+
+// shownFailovers is how many of the latest failovers the table lists.
+const shownFailovers = 10
+
+func init() {
+	register(command{
+		name:    "status",
+		summary: "Show the nodes, the proxies and past failovers",
+		usage:   "[--config FILE | --dir DIR] [--json | --dsn]",
+		help:    `Asks the agents, so it works with every proxy down. It exits with 1 unless a primary is serving.`,
+		setup:   setupStatus,
+	})
+}
+
+func setupStatus(flags *flag.FlagSet) func(context.Context, []string) error {
+	path := flags.String("config", config.DefaultPath, "the cluster's configuration `FILE`")
+	dir := flags.String("dir", "", "the `DIR` of a cluster run by 'holdfast up', in place of --config")
+	asJSON := flags.Bool("json", false, "print everything as JSON")
+	onlyDSN := flags.Bool("dsn", false, "with --dir, print only the first proxy's URL, password included")
+
+	return func(ctx context.Context, _ []string) error {
+		if *dir != "" {
+			info, err := local.ReadInfo(*dir)
+			if err != nil {
+				return err
+			}
+			if *onlyDSN {
+				return printDSN(info)
+			}
+			*path = local.ConfigPath(*dir, info.Nodes[0].Name)
+		} else if *onlyDSN {
+			return usageError("--dsn needs --dir")
+		}
+		file, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		status, err := clusterStatus(ctx, file)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			out := json.NewEncoder(os.Stdout)
+			out.SetIndent("", "  ")
+			err = out.Encode(status)
+		} else {
+			err = printStatus(os.Stdout, status)
+		}
+		if err == nil && !status.Serving {
+			err = errors.New("no primary is serving")
+		}
+		return err
+	}
+}
+
+func clusterStatus(ctx context.Context, file *config.File) (control.Status, error) {
+	client, err := control.NewClient(file.Control(slog.New(slog.DiscardHandler)))
+	if err != nil {
+		return control.Status{}, err
+	}
+	defer client.Close()
+	return client.Status(ctx)
+}
+
+func printDSN(info local.Info) error {
+	if len(info.Proxies) == 0 {
+		return errors.New("the cluster has no proxy")
+	}
+	_, err := fmt.Println(info.Proxies[0].DSN)
+	return err
+}
+
+func printStatus(out io.Writer, s control.Status) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	switch {
+	case s.Serving:
+		fmt.Fprintf(w, "Epoch %d: %s is the primary, and commits wait for %d of %d standbys.\n", s.Epoch, s.Primary, s.Quorum, len(s.Nodes)-1)
+	case s.Epoch > 0:
+		fmt.Fprintf(w, "No primary is serving. The last was %s, in epoch %d.\n", s.Primary, s.Epoch)
+	default:
+		fmt.Fprintln(w, "No primary is serving, and this agent knows of none before.")
+	}
+
+	fmt.Fprintln(w, "\nNODE\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\t")
+	for _, n := range s.Nodes {
+		position, lag, reads := "-", "-", "no"
+		if n.Position != 0 {
+			position = n.Position.String()
+		}
+		if n.Streaming {
+			lag = humanize.IBytes(n.LagBytes)
+		}
+		if n.Readable || s.Serving && n.Name == s.Primary {
+			reads = "yes"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.SQLAddr, position, lag, reads, n.Detail)
+	}
+
+	fmt.Fprintf(w, "\nPROXY\tSHARE OF %d\tHELD\tWANTED\tBUSY\n", s.Budget)
+	for _, p := range s.Proxies {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\n", p.Name, p.Share, p.Held, p.Wanted, p.Busy)
+	}
+	if len(s.Proxies) == 0 {
+		fmt.Fprintln(w, "(none)")
+	}
+
+	if len(s.Failovers) > 0 {
+		fmt.Fprintln(w, "\nEPOCH\tOPENED\tFROM\tTO\tTOOK\tREASON")
+	}
+	for _, f := range s.Failovers[max(0, len(s.Failovers)-shownFailovers):] {
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\n", f.Epoch, f.At.Local().Format(time.DateTime), f.From, f.To, f.Took.Round(time.Millisecond), f.Reason)
+	}
+	return w.Flush()
+}
