@@ -52,7 +52,7 @@ var builtinFlags = flagsByName(map[Flags]string{
 
 	writes | ForceMarker: `pg_notify`,
 
-	writes | Holds | Acquires: `pg_advisory_lock pg_advisory_lock_shared pg_try_advisory_lock pg_try_advisory_lock_shared`,
+	writes | Holds | Acquires | SessionLock: `pg_advisory_lock pg_advisory_lock_shared pg_try_advisory_lock pg_try_advisory_lock_shared`,
 
 	writes | Holds: `pg_advisory_unlock pg_advisory_unlock_shared pg_advisory_unlock_all`,
 

@@ -53,6 +53,9 @@ const (
 	// than only releasing one. DDL that makes a temporary object just because of
 	// the search path, or of what it depends on, has only Holds.
 	Acquires
+	// SessionLock goes with Acquires for a session advisory lock, which a
+	// rollback does not release and so a replay cannot stand for.
+	SessionLock
 )
 
 // Unknown is the effects of a statement that is not understood.

@@ -95,7 +95,7 @@ func smallAnalyzer(t testkit.T) *Analyzer {
 
 var (
 	flagNames = strings.Fields(`Writes PrimaryOnly Outside Opaque Unlogged ForceMarker Holds Schema OwnTransaction
-		NeedsBlock CopyIn ReadsSequence ReadsAnySetting ResetsAll TransactionTime Unparsed Acquires`)
+		NeedsBlock CopyIn ReadsSequence ReadsAnySetting ResetsAll TransactionTime Unparsed Acquires SessionLock`)
 	kindNames = strings.Fields(`Plain Begin StartTransaction Commit Rollback Savepoint Release RollbackTo
 		PrepareTransaction Prepare Execute Deallocate DeallocateAll DiscardAll DiscardSequences Listen Unlisten`)
 )

@@ -12,8 +12,12 @@ const MarkerPrefix = "holdfast"
 // it commits. The second key is its PID. Signals are sent only under this lock.
 const GuardClass = "1752132708"
 
+// guard also restores the wait for standbys, and the warning that tells when
+// that wait was cut short, whatever the client has set.
 const guard = `select pg_catalog.pg_advisory_xact_lock(` + GuardClass + `, pg_catalog.pg_backend_pid()),
- pg_catalog.set_config('synchronous_commit', 'on', true), `
+ pg_catalog.set_config('synchronous_commit', 'on', true),
+ pg_catalog.set_config('client_min_messages',
+  pg_catalog.replace(pg_catalog.current_setting('client_min_messages'), 'error', 'warning'), true), `
 
 // ForcedMarker leaves evidence of the transaction in the WAL. $1 is the token, as text.
 const ForcedMarker = guard + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix +
@@ -31,9 +35,6 @@ const Set = `select pg_catalog.set_config($1, pg_catalog.convert_from($2, pg_cat
 
 // Get reads the setting named by the text $1, in the form that Set takes.
 const Get = `select pg_catalog.convert_to(pg_catalog.current_setting($1, true), pg_catalog.getdatabaseencoding())`
-
-// Position reads how far a standby has replayed and received.
-const Position = `select pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn()`
 
 // Currval reads the session's value of the sequence whose regclass is $1.
 const Currval = `select pg_catalog.currval($1)`

@@ -1,0 +1,69 @@
+// Package replay holds the rules of recovery: what may be done about an
+// interrupted transaction, and whether a second run gave the same replies.
+package replay
+
+import (
+	"math/rand/v2"
+
+	"github.com/zeebo/xxh3"
+)
+
+// seed keeps anyone from preparing two replies with one digest.
+var seed = rand.Uint64()
+
+const markSize = 24
+
+// mark stands for one piece of output that the client was given.
+type mark struct {
+	length int
+	digest xxh3.Uint128
+}
+
+// Digests remembers everything that a client was given in one transaction,
+// at a fixed cost for each piece. The zero value is ready.
+type Digests struct {
+	marks []mark
+	next  int // marks before it have been matched, or recorded, in this run
+}
+
+// Record notes output that goes to the client.
+func (d *Digests) Record(p []byte) {
+	d.marks = append(d.marks, mark{len(p), xxh3.Hash128Seed(p, seed)})
+	d.next++
+}
+
+// Rewind starts another run, which must produce everything recorded so far.
+func (d *Digests) Rewind() { d.next = 0 }
+
+// Verifying reports whether this run has yet to match some recorded output.
+func (d *Digests) Verifying() bool { return d.next < len(d.marks) }
+
+// Verify compares the front of this run's output with the record. It returns
+// how many bytes matched, which the caller must drop, or false if they differ.
+// Output too short to judge is left for a later call.
+func (d *Digests) Verify(p []byte) (matched int, ok bool) {
+	for ; d.Verifying(); d.next++ {
+		m := d.marks[d.next]
+		if len(p)-matched < m.length {
+			break
+		}
+		if xxh3.Hash128Seed(p[matched:matched+m.length], seed) != m.digest {
+			return matched, false
+		}
+		matched += m.length
+	}
+	return matched, true
+}
+
+// Empty reports whether the client has been given nothing.
+func (d *Digests) Empty() bool { return len(d.marks) == 0 }
+
+// Size returns the memory that the record takes, in bytes.
+func (d *Digests) Size() int { return len(d.marks) * markSize }
+
+// Reset forgets the record.
+func (d *Digests) Reset() {
+	if d.marks, d.next = d.marks[:0], 0; cap(d.marks) > 64 {
+		d.marks = nil
+	}
+}

@@ -1,0 +1,132 @@
+// Package route keeps track of the primary's frontier: whether its lease is
+// live, which replicas are fresh enough for a read, and which replies are safe
+// to release. Times are readings of one monotonic clock.
+package route
+
+import (
+	"time"
+
+	"holdfast/internal/control"
+)
+
+const (
+	heartbeat   = 25 * time.Millisecond  // between requests when nobody waits
+	pollGap     = 250 * time.Microsecond // between requests for those who wait on a position
+	overlapGap  = 500 * time.Microsecond // before a request may follow an unanswered one
+	maxInFlight = 4
+	history     = 1024 // answers kept for FreshAt
+)
+
+// Ticket stands for the first frontier request sent after it was taken. Its
+// answer was therefore read later than everything known when it was taken.
+type Ticket uint64
+
+// Frontier follows the answers of one epoch's primary.
+type Frontier struct {
+	Latest control.Frontier
+
+	leaseEnd time.Duration
+	heard    time.Duration // when the latest answer was asked for
+
+	sent, replied Ticket // requests, counted over all connections
+	answered      Ticket // the latest request whose answer counts
+	wanted        Ticket
+	sentAt        [maxInFlight]time.Duration
+	lastSent      time.Duration
+	fresh         [history]control.LSN // by ticket
+}
+
+// Ticket asks for an answer as soon as possible.
+func (f *Frontier) Ticket() Ticket {
+	f.wanted = f.sent + 1
+	return f.wanted
+}
+
+// LazyTicket is a Ticket that the next heartbeat will do for.
+func (f *Frontier) LazyTicket() Ticket { return f.sent + 1 }
+
+// Due returns how long from now the next request should be sent. Polling says
+// that someone waits for a position to advance.
+func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
+	inFlight, gap := f.sent-f.replied, heartbeat
+	switch {
+	case inFlight == maxInFlight:
+		return heartbeat
+	case f.wanted > f.sent && inFlight == 0:
+		return 0
+	case f.wanted > f.sent:
+		gap = overlapGap
+	case polling && inFlight == 0:
+		gap = pollGap
+	}
+	return f.lastSent + gap - now
+}
+
+// Sent notes a request.
+func (f *Frontier) Sent(now time.Duration) {
+	f.sent++
+	f.sentAt[f.sent%maxInFlight], f.lastSent = now, now
+}
+
+// Answer takes the reply to the oldest open request, and reports whether it
+// counts: it must be of this epoch and under a lease.
+func (f *Frontier) Answer(a *control.Frontier, epoch uint64) bool {
+	if f.replied == f.sent {
+		return false
+	}
+	f.replied++
+	if a.Epoch != epoch || a.Lease <= 0 {
+		return false
+	}
+	for t := max(f.answered+1, f.replied-min(f.replied, history-1)); t <= f.replied; t++ {
+		f.fresh[t%history] = a.Fresh
+	}
+	f.answered, f.heard = f.replied, f.sentAt[f.replied%maxInFlight]
+	f.leaseEnd = f.heard + a.Lease
+	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
+	f.Latest = *a
+	f.Latest.Replicas = replicas
+	return true
+}
+
+// Disconnected drops the open requests. Their tickets go to the next answer.
+func (f *Frontier) Disconnected() { f.replied = f.sent }
+
+// NewEpoch forgets the old primary. Its positions mean nothing in the new
+// history, so every ticket taken so far goes to the next answer.
+func (f *Frontier) NewEpoch() {
+	f.Disconnected()
+	f.answered, f.leaseEnd = 0, 0
+	f.Latest = control.Frontier{}
+}
+
+// Live reports whether no other epoch can have opened by now.
+func (f *Frontier) Live(now time.Duration) bool { return now < f.leaseEnd }
+
+// Heard returns when the primary was last known to be serving.
+func (f *Frontier) Heard() time.Duration { return f.heard }
+
+// FreshAt returns a position no older than the ticket, once there is one.
+func (f *Frontier) FreshAt(t Ticket) (control.LSN, bool) {
+	if t > f.answered {
+		return 0, false
+	}
+	return f.fresh[max(t, f.answered-min(f.answered, history-1))%history], true
+}
+
+// Safe reports whether the quorum has everything that any server could have
+// shown when the ticket was taken. A standby has only what the primary flushed.
+func (f *Frontier) Safe(t Ticket) bool {
+	fresh, ok := f.FreshAt(t)
+	return ok && fresh <= f.Latest.Safe
+}
+
+// Replayed returns how far a replica has come, and whether it may serve reads.
+func (f *Frontier) Replayed(name string) (control.LSN, bool) {
+	for i := range f.Latest.Replicas {
+		if r := &f.Latest.Replicas[i]; r.Name == name {
+			return r.Replayed, true
+		}
+	}
+	return 0, false
+}

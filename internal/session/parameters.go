@@ -1,0 +1,56 @@
+package session
+
+import (
+	"hash/maphash"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+var seed = maphash.MakeSeed()
+
+// HashPair hashes one name and value. The sum of such hashes identifies a set of them.
+func HashPair(name, value string) uint64 { return maphash.Comparable(seed, [2]string{name, value}) }
+
+// ParseTime lists the reported parameters whose values a statement keeps from
+// the moment it was parsed.
+var ParseTime = []string{"DateStyle", "IntervalStyle", "TimeZone", "client_encoding", "standard_conforming_strings"}
+
+// Parameters is a set of values that a server has reported. It is immutable.
+type Parameters struct {
+	values Settings
+
+	Hash      uint64
+	ParseHash uint64 // of the ParseTime values only
+	Lexing    effects.Lexing
+}
+
+// NewParameters copies the reported values.
+func NewParameters(reported *Settings) *Parameters {
+	p := &Parameters{values: reported.Clone(), Hash: reported.Hash()}
+	for _, name := range ParseTime {
+		p.ParseHash += HashPair(name, p.Get(name))
+	}
+	p.Lexing = effects.Lexing{
+		BackslashEscapes: p.Get("standard_conforming_strings") == "off",
+		Encoding:         p.Get("client_encoding"),
+	}
+	return p
+}
+
+// Get returns a value, by the name that the server reports it under.
+func (p *Parameters) Get(name string) string {
+	value, _ := p.values.Get(name)
+	return value
+}
+
+// AppendChanges appends a ParameterStatus for each value that is new to a
+// client who knows told, which may be nil.
+func (p *Parameters) AppendChanges(dst []byte, told *Parameters) []byte {
+	for name, value := range p.values.All() {
+		if told == nil || told.Get(name) != value {
+			dst = wire.AppendText(dst, wire.ParameterStatus, name, value)
+		}
+	}
+	return dst
+}

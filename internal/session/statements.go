@@ -1,0 +1,87 @@
+package session
+
+import "slices"
+
+// Statements is a session's prepared statements by name. A pipeline defines
+// statements before the server has agreed, and a replay starts from an earlier
+// state, so changes are logged until Forget and can be undone.
+type Statements struct {
+	unnamed *Statement
+	named   map[string]*Statement
+	log     []Change
+}
+
+// Change is one entry in the log of a Statements.
+type Change struct {
+	name          string
+	before, after *Statement
+}
+
+// Get returns the statement of that name, or nil.
+func (s *Statements) Get(name []byte) *Statement {
+	if len(name) == 0 {
+		return s.unnamed
+	}
+	return s.named[string(name)]
+}
+
+// Len returns the number of named statements.
+func (s *Statements) Len() int { return len(s.named) }
+
+// Put defines a statement, or with nil removes it.
+func (s *Statements) Put(name string, st *Statement) {
+	if before := s.Get([]byte(name)); before != st {
+		s.log = append(s.log, Change{name, before, st})
+		s.store(name, st)
+	}
+}
+
+// DropNamed removes every named statement.
+func (s *Statements) DropNamed() {
+	for name := range s.named {
+		s.Put(name, nil)
+	}
+}
+
+func (s *Statements) store(name string, st *Statement) {
+	switch {
+	case name == "":
+		s.unnamed = st
+	case st == nil:
+		delete(s.named, name)
+	case s.named == nil:
+		s.named = map[string]*Statement{name: st}
+	default:
+		s.named[name] = st
+	}
+}
+
+// Mark returns the place in the log to which Undo can return.
+func (s *Statements) Mark() int { return len(s.log) }
+
+// Undo takes back the changes since a Mark.
+func (s *Statements) Undo(mark int) {
+	for len(s.log) > mark {
+		last := len(s.log) - 1
+		s.store(s.log[last].name, s.log[last].before)
+		s.log = slices.Delete(s.log, last, last+1)
+	}
+}
+
+// Changes returns a copy of the log up to a Mark, for Redo.
+func (s *Statements) Changes(mark int) []Change { return slices.Clone(s.log[:min(mark, len(s.log))]) }
+
+// Redo makes the changes again.
+func (s *Statements) Redo(changes []Change) {
+	for _, c := range changes {
+		s.Put(c.name, c.after)
+	}
+}
+
+// Forget makes all changes final.
+func (s *Statements) Forget() {
+	clear(s.log)
+	if s.log = s.log[:0]; cap(s.log) > 4 {
+		s.log = nil
+	}
+}
