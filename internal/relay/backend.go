@@ -1,0 +1,358 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/route"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// streamFrom is the size from which a row is passed on before all of it has come.
+const streamFrom = 32 << 10
+
+type backendState uint8
+
+const (
+	dialing     backendState = iota
+	unconfirmed              // logged in, but not yet known to belong to the epoch
+	idle
+	busy
+	retiring // it has been hung up on, and counts until the server has too
+	gone
+)
+
+// Backend is one connection to a server.
+type Backend struct {
+	r       *Relay
+	pool    *pool
+	link    Link
+	id      control.Backend
+	replica bool
+	state   backendState
+	since   time.Duration // in this state
+	ticket  route.Ticket  // whose answer confirms it
+
+	users    []*Session // in the order of their messages; several only if all are reading
+	queue    ring[expect]
+	progress time.Duration // when it was last given work while idle, or finished some
+	in       []byte        // the start of a message
+	rest     int           // bytes still to come of a message that is being streamed
+	types    []byte        // of the statement being described
+	status   byte
+	paused   bool
+	cancels  int  // on their way to it; until they land it gets nothing new
+	tainted  bool // it may hold state that nobody can name
+
+	settings        session.Settings // where they differ from a new connection's
+	reported        session.Settings
+	reportedHash    uint64
+	snapshotDefault bool
+	statements      map[string]*prepared
+	uses            uint64
+	unnamed         *session.Statement
+	lastUser        uint32
+	seqOwner        *Session
+	seqUsed         bool
+}
+
+// Greeting is what a backend said when it was opened.
+type Greeting struct {
+	PID        uint32
+	Started    int64
+	Parameters map[string]string
+	Isolation  string // default_transaction_isolation
+}
+
+// Connected hands the backend its connection.
+func (b *Backend) Connected(link Link, g Greeting) {
+	r := b.r
+	r.now, b.link = r.world.Now(), link
+	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, isSnapshot(g.Isolation)
+	for name, value := range g.Parameters {
+		b.report(name, value)
+	}
+	switch standby := g.Parameters["in_hot_standby"] == "on"; {
+	case b.state != dialing:
+		link.Close()
+	case standby != b.replica:
+		b.pool.retryAt = r.now + dialRetry
+		b.retire()
+	default:
+		// The server may have been restarted into another epoch while we dialled.
+		// If this one still stands after the login, it was not.
+		b.enter(unconfirmed)
+		b.ticket = r.frontier.Ticket()
+		r.unconfirmed = append(r.unconfirmed, b)
+	}
+}
+
+func (r *Relay) confirmBackends() {
+	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(b *Backend) bool {
+		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.state == unconfirmed {
+			b.pool.class.snapshotDefault = b.snapshotDefault
+			b.enter(busy)
+			b.offer()
+		}
+		return b.state != unconfirmed
+	})
+}
+
+// report notes a ParameterStatus. Clients talk to a primary, whoever answers.
+func (b *Backend) report(name, value string) {
+	if name == "in_hot_standby" {
+		value = "off"
+	}
+	if old, had := b.reported.Get(name); had {
+		b.reportedHash -= session.HashPair(name, old)
+	}
+	b.reported.Set(name, value)
+	b.reportedHash += session.HashPair(name, value)
+}
+
+func (b *Backend) forgetEverything() {
+	clear(b.statements)
+	b.settings, b.seqUsed = session.Settings{}, b.seqOwner != nil
+}
+
+func (b *Backend) pause() {
+	if !b.paused {
+		b.paused = true
+		b.link.Pause()
+	}
+}
+
+func (b *Backend) resume() {
+	if b.paused {
+		b.paused = false
+		b.link.Resume()
+	}
+}
+
+// Drained says that the server has taken what was sent.
+func (b *Backend) Drained() {
+	b.r.now = b.r.world.Now()
+	b.wakeBlocked()
+}
+
+func (b *Backend) wakeBlocked() {
+	for _, s := range snapshot(b.users) {
+		if s.backend == b && s.w != nil && s.w.wait == forRoom {
+			s.wake()
+		}
+	}
+}
+
+// Closed says that the connection has ended.
+func (b *Backend) Closed() {
+	b.r.now = b.r.world.Now()
+	b.lose(nil)
+	b.enter(gone)
+}
+
+// Receive takes input from the server.
+func (b *Backend) Receive(p []byte) {
+	b.r.now = b.r.world.Now()
+	buffered := len(b.in) > 0
+	if buffered {
+		b.in = append(b.in, p...)
+		p = b.in
+	}
+	size := len(p)
+	for len(p) > 0 && b.state < retiring {
+		n := b.take(p)
+		if n == 0 {
+			break
+		}
+		p = p[n:]
+	}
+	switch {
+	case b.state >= retiring:
+		b.in = nil
+	case len(p) == 0:
+		b.in = small(b.in)
+	case !buffered || len(p) < size:
+		b.in = append(b.in[:0], p...)
+	}
+}
+
+// take handles the message, or the part of one, that starts p, and returns its
+// length. It returns zero if it needs more.
+func (b *Backend) take(p []byte) int {
+	if b.rest > 0 {
+		n := min(b.rest, len(p))
+		b.rest -= n
+		b.stream(p[:n], true)
+		return n
+	}
+	n := wire.Size(p)
+	switch {
+	case n < 0:
+		b.violation("an invalid length")
+		return 0
+	case n == 0:
+		return 0
+	case n <= len(p):
+		b.message(p[:n])
+		return n
+	case n >= streamFrom && (p[0] == wire.DataRow || p[0] == wire.CopyData) && b.queue.len() > 0 && b.queue.front().role == client:
+		b.rest = n - len(p)
+		b.stream(p, false)
+		return len(p)
+	}
+	return 0
+}
+
+func (b *Backend) stream(p []byte, midMessage bool) {
+	if s := b.queue.front().s; s != nil {
+		s.pass(p, midMessage)
+	}
+}
+
+func (b *Backend) violation(what string) {
+	b.r.log.Error("the server broke the protocol", "node", b.id.Node, "pid", b.id.PID, "sent", what)
+	b.lose(nil)
+}
+
+// message handles one whole message from the server.
+func (b *Backend) message(msg []byte) {
+	switch kind := msg[0]; {
+	case kind == wire.ParameterStatus:
+		body := wire.Body(msg)
+		b.report(string(body.String()), string(body.String()))
+	case kind == wire.NotificationResponse:
+		if len(b.users) == 1 && b.users[0].hub != nil {
+			b.users[0].hub.broadcast(msg)
+		}
+	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
+		b.lose(wire.ParseError(msg))
+	case kind == wire.NoticeResponse:
+		if b.queue.len() > 0 && b.queue.front().s != nil {
+			b.queue.front().s.notice(b.queue.front(), msg)
+		}
+	case b.queue.len() == 0:
+		b.violation("a reply to nothing: " + string(kind))
+	case kind == wire.ErrorResponse:
+		b.failed(msg)
+	case kind == wire.ReadyForQuery:
+		b.readyForQuery(msg)
+	default:
+		b.reply(msg)
+	}
+}
+
+// reply handles a message that answers the oldest open one.
+func (b *Backend) reply(msg []byte) {
+	e, kind := b.queue.front(), msg[0]
+	if kind == wire.ParameterDescription {
+		b.types = append(b.types[:0], msg[wire.HeaderSize:]...)
+	}
+	if s := e.s; s != nil {
+		s.reply(e, msg)
+	}
+	if b.state >= retiring {
+		return
+	}
+	// The session may have sent more, which can move the queue.
+	switch e = b.queue.front(); kind {
+	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.NoData, wire.PortalSuspended:
+	case wire.RowDescription, wire.CommandComplete, wire.EmptyQueryResponse:
+	default:
+		return
+	}
+	if !e.awaitsReady() {
+		b.continueAfter(b.pop().s)
+	}
+}
+
+// pop takes the oldest message off the queue.
+func (b *Backend) pop() expect {
+	e := b.queue.pop()
+	if e.s != nil {
+		e.s.w.pending--
+		if e.role == client {
+			e.s.w.asked--
+		}
+	}
+	return e
+}
+
+// continueAfter lets a session go on if it was waiting for that reply.
+func (b *Backend) continueAfter(s *Session) {
+	if s == nil {
+		b.offer()
+	} else if w := s.w; w.pending == 0 && w.drain && (w.wait == forReplies || w.wait == forInput) {
+		s.wake()
+	}
+}
+
+func (b *Backend) readyForQuery(msg []byte) {
+	if len(msg) != wire.HeaderSize+1 || !b.queue.front().awaitsReady() {
+		b.violation("an early ReadyForQuery")
+		return
+	}
+	e := b.pop()
+	b.status = msg[wire.HeaderSize]
+	if s := e.s; s != nil {
+		w := s.w
+		w.backendStatus = b.status
+		switch {
+		case b.status != wire.Idle:
+		case e.reads == commitDone:
+			w.confirmed = true
+		case e.reads == barrierDone && w.epilogue == sent:
+			w.confirmed, w.needBarrier = true, false
+		}
+	}
+	b.continueAfter(e.s)
+	b.progress = b.r.now
+}
+
+// failed handles an ErrorResponse. After one in the extended protocol the
+// server ignores everything up to a Sync, and the queue must do the same.
+func (b *Backend) failed(msg []byte) {
+	e := *b.queue.front()
+	s := e.s
+	if e.role != client && (s == nil || s.w.shared) || e.role == prelude {
+		// What the server now skips, and what state it has, is in doubt for
+		// everyone on it. None of them has had any effect.
+		b.misfit(s, &e, wire.ParseError(msg))
+		return
+	}
+	b.forget(&e)
+	synced := e.awaitsReady()
+	for !synced && b.queue.len() > 0 {
+		if synced = b.queue.front().sent == wire.Sync; !synced {
+			skipped := b.pop()
+			b.forget(&skipped)
+		}
+	}
+	if s == nil {
+		return // it was left with a Sync behind it
+	}
+	if !synced {
+		s.send(syncMessage, support)
+	}
+	s.failedOn(&e, msg)
+}
+
+// forget takes back the assumption that a message prepared a statement.
+func (b *Backend) forget(e *expect) {
+	if e.st == nil {
+		return
+	}
+	if delete(b.statements, e.name); e.name == "" {
+		b.unnamed = nil
+	}
+}
+
+// orphan drops the replies that are owed to a session.
+func (b *Backend) orphan(s *Session) {
+	for i := range b.queue.len() {
+		if e := b.queue.at(i); e.s == s {
+			e.s = nil
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"crypto/subtle"
+
+	"holdfast/internal/control"
+)
+
+// Cancel interrupts the statement of the session that has this key, and
+// reports whether this relay has such a session.
+func (r *Relay) Cancel(key control.CancelKey) bool {
+	s := r.sessions[key.PID]
+	if s == nil || subtle.ConstantTimeEq(int32(s.key.Secret), int32(key.Secret)) == 0 {
+		return false
+	}
+	r.now = r.world.Now()
+	r.counters.Cancels++
+	if s.w != nil && s.midRequest {
+		s.cancel()
+	}
+	return true
+}
+
+func (s *Session) cancel() {
+	w, b := s.w, s.backend
+	switch {
+	case w.pending > 0 && b != nil && b.queue.front().s == s:
+		b.evict() // a cancel hits whichever statement is running when it lands
+		b.signal()
+	case w.read && w.wait != forVerdict, !w.started && w.wait != forInput:
+		s.fail(errCanceled)
+	case w.wait == forPin:
+		s.wakeToRefuse(errCanceled)
+	}
+}
+
+// signal cancels the backend's statement, unless that is a commit.
+func (b *Backend) signal() {
+	b.cancels++
+	b.r.world.Cancel(b.id, func(err error) {
+		b.r.now = b.r.world.Now()
+		if b.cancels--; err != nil {
+			b.r.log.Warn("cannot cancel a statement", "node", b.id.Node, "pid", b.id.PID, "error", err)
+			b.tainted = true // the signal may yet come
+		}
+		b.wakeBlocked()
+		b.offer()
+	})
+}

@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"time"
+
+	"holdfast/internal/control"
+)
+
+// Identity is who a backend logs in as.
+type Identity struct {
+	User, Database string
+	// Profile changes when the server's defaults for them do.
+	Profile string
+	// Credentials are only handed back to the World.
+	Credentials any
+}
+
+type classKey struct{ user, database, profile string }
+
+// class is the sessions that can use each other's backends.
+type class struct {
+	Identity
+	db       *database
+	pools    []*pool // one for each node that it has used
+	sessions int
+	backends int
+	emptyAt  time.Duration // when its last session left
+
+	snapshotDefault bool
+	greetings       map[uint64]greeting
+}
+
+// join adds a session to its class.
+func (r *Relay) join(who Identity) *class {
+	key := classKey{who.User, who.Database, who.Profile}
+	c := r.classes[key]
+	if c == nil {
+		db := r.databases[who.Database]
+		if db == nil {
+			db = &database{name: who.Database, generation: noGeneration}
+			r.databases[who.Database] = db
+		}
+		db.classes++
+		c = &class{db: db, greetings: map[uint64]greeting{}}
+		r.classes[key] = c
+	}
+	c.Identity = who // the latest password is the one that works
+	c.sessions++
+	return c
+}
+
+func (c *class) leave(now time.Duration) {
+	c.sessions--
+	c.emptyAt = now
+}
+
+// forgetClass drops a class that has neither sessions nor backends.
+func (r *Relay) forgetClass(key classKey, c *class) {
+	delete(r.classes, key)
+	if c.db.classes--; c.db.classes == 0 {
+		delete(r.databases, c.db.name)
+	}
+}
+
+// pool returns the class's pool on a node.
+func (c *class) pool(node string) *pool {
+	for _, p := range c.pools {
+		if p.node == node {
+			return p
+		}
+	}
+	p := &pool{class: c, node: node}
+	c.pools = append(c.pools, p)
+	return p
+}
+
+func (r *Relay) node(name string) (control.Node, bool) {
+	for _, n := range r.view.Nodes {
+		if n.Name == name {
+			return n, true
+		}
+	}
+	return control.Node{}, false
+}

@@ -1,0 +1,242 @@
+package relay
+
+import (
+	"bytes"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+func opensBlock(st *effects.Statement) bool {
+	return st.Kind == effects.Begin || st.Kind == effects.StartTransaction
+}
+
+func endsBlock(st *effects.Statement) bool {
+	return st.Kind == effects.Commit || st.Kind == effects.Rollback
+}
+
+// command runs the statements that the proxy carries out itself, under either
+// protocol. more says that a Query goes on after it. If it is handled but not
+// done, the session is waiting or the request has failed.
+func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool) (handled, done bool) {
+	if len(stmts) != 1 {
+		return false, false
+	}
+	w, st := s.w, &stmts[0]
+	switch st.Kind {
+	case effects.Begin, effects.StartTransaction:
+		return true, s.beginBlock(st)
+	case effects.Commit, effects.Rollback:
+		return true, s.endBlock(st)
+	case effects.Deallocate, effects.DeallocateAll:
+		return true, s.deallocate(st)
+	case effects.Listen, effects.Unlisten:
+		return s.hub == nil, s.hub == nil && s.listen(q, st, more)
+	case effects.Savepoint, effects.Release, effects.RollbackTo:
+		if w.wrapped {
+			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
+			return true, false
+		}
+	}
+	return false, false
+}
+
+var savepointCommands = map[effects.Kind]string{
+	effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE SAVEPOINT", effects.RollbackTo: "ROLLBACK TO SAVEPOINT",
+}
+
+// usable waits for earlier replies, and refuses a command in a failed block.
+func (s *Session) usable() bool {
+	if !s.caughtUp() {
+		return false
+	}
+	if s.w.status == wire.Failed {
+		s.refuse(errFailedBlock)
+		return false
+	}
+	return true
+}
+
+// commandText returns the text of the one statement being executed.
+func (s *Session) commandText() []byte {
+	if c := &s.w.script; c.active {
+		return s.pieceText(c.next, c.next+1)
+	}
+	return s.w.executing.Text
+}
+
+// control returns a BEGIN command as a statement of the proxy's own.
+func (r *Relay) control(text []byte) *session.Statement {
+	const maxControls = 256
+	st := r.controls[string(text)]
+	if st == nil {
+		if len(r.controls) >= maxControls {
+			clear(r.controls)
+		}
+		st = session.Own(string(text))
+		r.controls[string(text)] = st
+	}
+	return st
+}
+
+// beginBlock answers BEGIN without a backend if it can. A session that has
+// only begun holds nothing, and the first statement saves a round trip.
+func (s *Session) beginBlock(st *effects.Statement) bool {
+	w := s.w
+	if !s.usable() {
+		return false
+	}
+	begin := s.r.control(bytes.TrimSpace(s.commandText()))
+	if w.started || w.block {
+		// It joins a transaction that is under way, and its options may be refused.
+		if !w.rebegun {
+			if s.enter(nil, nil, nil) {
+				w.rebegun, w.snapshot = true, w.snapshot || st.Isolation == effects.Snapshot
+				s.run(begin, support)
+			}
+			return false
+		}
+		if w.rebegun = false; w.block {
+			w.held = warnInBlock.Append(w.held)
+		}
+	}
+	if !w.block {
+		w.begin, w.beginFx = begin, st
+	}
+	w.block, w.wrapped, w.status = true, false, wire.InBlock
+	if st.Kind == effects.StartTransaction {
+		s.complete("START TRANSACTION")
+	} else {
+		s.complete("BEGIN")
+	}
+	return true
+}
+
+// openBlock sends the BEGIN that the client has been promised.
+func (s *Session) openBlock() {
+	w := s.w
+	level := effects.DefaultIsolation
+	if w.block && !w.read {
+		s.run(w.begin, support)
+		level = w.beginFx.Isolation
+	}
+	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
+}
+
+// defaultsToSnapshot reports whether the session's transactions are repeatable
+// read or serializable unless they say otherwise, given whether the server's are.
+func (s *Session) defaultsToSnapshot(server bool) bool {
+	if level, ok := s.eagerSettings().Get("default_transaction_isolation"); ok {
+		return isSnapshot(level)
+	}
+	return server
+}
+
+func isSnapshot(level string) bool { return level != "read committed" && level != "read uncommitted" }
+
+// endBlock runs COMMIT or ROLLBACK.
+func (s *Session) endBlock(st *effects.Statement) bool {
+	w := s.w
+	if st.Chain && !w.block {
+		s.refuse(errNeedsBlock(commandTag(st.Kind == effects.Commit) + " AND CHAIN"))
+		return false
+	}
+	if !w.block {
+		if !s.caughtUp() {
+			return false
+		}
+		if !w.warned {
+			w.held, w.warned = warnNoBlock.Append(w.held), w.started
+		}
+	}
+	if w.started {
+		return s.commit(st)
+	}
+	commits, failure := st.Kind == effects.Commit, w.failure
+	tag := commandTag(commits && w.status != wire.Failed)
+	w.failure = nil
+	s.leaveBlock(st.Chain && (failure == nil || !commits))
+	if commits && failure != nil {
+		s.raise(failure) // the client must not take a quiet ROLLBACK for success
+		return false
+	}
+	s.complete(tag)
+	return true
+}
+
+func commandTag(commits bool) string {
+	if commits {
+		return "COMMIT"
+	}
+	return "ROLLBACK"
+}
+
+// leaveBlock ends the client's block, and with chain starts another like it.
+func (s *Session) leaveBlock(chain bool) {
+	w := s.w
+	w.portals = w.portals[:0]
+	if w.block, w.status = chain, wire.InBlock; !chain {
+		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
+	}
+}
+
+func (s *Session) deallocate(st *effects.Statement) bool {
+	switch {
+	case !s.usable():
+		return false
+	case st.Kind == effects.DeallocateAll:
+		s.statements.DropNamed()
+		s.complete("DEALLOCATE ALL")
+	case s.statements.Get([]byte(st.Name)) == nil:
+		s.refuse(errNoStatement(st.Name))
+		return false
+	default:
+		s.statements.Put(st.Name, nil)
+		s.complete("DEALLOCATE")
+	}
+	return true
+}
+
+// afterExecute follows statements that have just been sent.
+func (s *Session) afterExecute(stmts []effects.Statement) {
+	if len(stmts) != 1 {
+		return
+	}
+	switch st := &stmts[0]; st.Kind {
+	case effects.Prepare:
+		s.definedBySQL(st.Name)
+	case effects.DiscardAll:
+	default:
+		s.restoreStartup(st)
+	}
+}
+
+// executed acts on the success of statements.
+func (s *Session) executed(e *expect) {
+	w := s.w
+	for i := range e.fx {
+		st := &e.fx[i]
+		if s.flagsOf(st)&effects.Opaque != 0 {
+			w.opaque = true
+		}
+		switch st.Kind {
+		case effects.Savepoint, effects.Release, effects.RollbackTo:
+			s.followSavepoint(st, int(e.changes))
+		case effects.DiscardAll:
+			s.discardAll()
+		case effects.DiscardSequences:
+			s.sequences, w.advanced = nil, nil
+		}
+	}
+}
+
+// discardAll follows a DISCARD ALL, which commits at once.
+func (s *Session) discardAll() {
+	w, b := s.w, s.backend
+	s.statements.DropNamed()
+	s.stopListening()
+	s.settings, s.eager, s.sequences = s.startup.Clone(), eagerSettings{}, nil
+	b.forgetEverything()
+	w.changes, w.resync = nil, s.startup.Len() > 0
+}

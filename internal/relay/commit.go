@@ -1,0 +1,343 @@
+package relay
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// markable is the effects that make a commit matter.
+const markable = effects.Writes | effects.ForceMarker | effects.Outside | effects.Schema
+
+// What can pin a session to its backend.
+const (
+	pinOpaque = "whatever a statement that is not understood left behind"
+	pinListen = "the channels that it listens on"
+)
+
+// ending is the state of an attempt's commit, and of what follows it.
+type ending struct {
+	committing bool   // the end of the transaction has been sent
+	token      uint64 // of its marker; zero if it has none
+	from       control.Position
+	tag        string // owed to the client's COMMIT or ROLLBACK
+	chain      bool
+	confirmed  bool // the backend has said that the transaction is over
+	aborted    bool
+	erred      bool // in this segment
+	mustRoll   bool // an error has left the backend in a block that the client is out of
+	refusal    *wire.Error
+
+	epilogue stage
+	retries  int
+	holdings string
+	captured []uint32 // sequences
+	resync   bool     // the backend has lost the settings from the startup packet
+
+	// Marks that let a step run twice.
+	warned, rebegun, lentSequences bool
+	executing                      *session.Statement
+	checking, changedShape         *session.Statement
+}
+
+type stage uint8
+
+const (
+	notSent stage = iota
+	sent
+	failed
+)
+
+// commit ends the backend's transaction. st is the client's COMMIT or
+// ROLLBACK, or nil for the end of an implicit transaction.
+func (s *Session) commit(st *effects.Statement) bool {
+	w := s.w
+	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
+	marked := commits && !w.ownCommit && (w.block && !w.read || w.flags&markable != 0)
+	if commits && !w.read && !s.verified() || marked && !s.admitted() {
+		return false
+	}
+	if s.backend.cancels > 0 {
+		s.park(forRoom)
+		return false
+	}
+	if w.chain = st != nil && st.Chain; w.chain && w.status != wire.Failed {
+		for _, name := range characteristics {
+			s.readSetting(name, closing)
+		}
+	}
+	if marked {
+		s.mark()
+	} else if commits && !w.replica && !w.ownCommit && w.executed {
+		w.unmarked = true
+	}
+	w.committing = true
+	switch {
+	case st != nil && !commits:
+		w.tag, w.aborted = commandTag(false), true
+		s.run(sqlRollback, closing)
+	case st != nil:
+		w.tag = commandTag(true)
+		fallthrough
+	case w.wrapped:
+		s.run(sqlCommit, closing)
+	}
+	s.send(syncMessage, closing).reads = commitDone
+	s.sendEpilogue()
+	w.drain = true
+	return true
+}
+
+// mark leaves evidence of the commit in the WAL. The replies so far are flushed
+// first, so that they are known if the commit is the last the backend does.
+func (s *Session) mark() {
+	r, w := s.r, s.w
+	if w.asked > 0 || slices.ContainsFunc(w.changes, isAssigned) {
+		s.readSettings(closing)
+		s.flush()
+	}
+	r.serial++
+	w.token, w.from = r.serial, control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}
+	marker := sqlMarker
+	if w.flags&(effects.ForceMarker|effects.Outside) != 0 {
+		marker = sqlForcedMarker
+	}
+	var token [32]byte
+	s.run(marker, closing, r.appendToken(token[:0], w.token))
+}
+
+func isAssigned(c change) bool { return c.kind == assigned }
+
+func (r *Relay) appendToken(dst []byte, token uint64) []byte {
+	return strconv.AppendUint(append(dst, r.tokenPrefix...), token, 36)
+}
+
+// sendEpilogue asks what the transaction has left in the session. It follows
+// the commit without waiting, and is sent again if that assumption fails.
+func (s *Session) sendEpilogue() {
+	w := s.w
+	w.epilogue = sent
+	s.readSettings(epilogue)
+	if w.flags&effects.Holds != 0 && s.pin != pinOpaque && (s.pin != "" || w.flags&pinning != 0 || s.mayDefaultToTemp()) {
+		s.run(sqlHoldings, epilogue).reads = holdings
+	}
+	if w.needBarrier {
+		s.run(sqlBarrier, epilogue)
+		s.send(syncMessage, epilogue).reads = barrierDone
+	} else if w.open {
+		s.send(syncMessage, epilogue)
+	}
+	s.readSequences()
+}
+
+// mayDefaultToTemp reports whether plain DDL may create temporary objects.
+func (s *Session) mayDefaultToTemp() bool {
+	path, _ := s.settings.Get("search_path")
+	return strings.Contains(path, "pg_temp") || s.w.hasOwn("search_path")
+}
+
+func (w *work) gotHoldings(row *wire.Reader) {
+	var held []string
+	for _, what := range [...]string{"temporary tables", "advisory locks", "held cursors"} {
+		if value := row.Value(); len(value) == 1 && value[0] != 0 {
+			held = append(held, what)
+		}
+	}
+	w.holdings = "its " + strings.Join(held, ", ")
+}
+
+// noHoldings is what gotHoldings makes of an empty list.
+const noHoldings = "its "
+
+// settle runs when everything sent has been answered, and decides what follows.
+func (s *Session) settle() {
+	const maxRetries = 2
+	w, b := s.w, s.backend
+	if w.open {
+		w.drain = false
+		return
+	}
+	if b.cancels > 0 {
+		s.park(forRoom)
+		return
+	}
+	w.erred = false
+	switch {
+	case w.backendStatus == wire.Failed && (w.wrapped || w.mustRoll):
+		w.wrapped, w.mustRoll, w.committing, w.token = false, false, true, 0
+		s.run(sqlRollback, epilogue)
+		s.send(syncMessage, epilogue).reads = commitDone
+		s.sendEpilogue()
+	case w.backendStatus != wire.Idle:
+		s.stayInBlock()
+	case w.epilogue == failed && w.retries == maxRetries:
+		b.lose(nil)
+	case w.epilogue != sent || w.needBarrier:
+		w.confirmed = true
+		w.retries++
+		s.sendEpilogue()
+	case w.resync:
+		w.resync = false
+		s.prelude(nil, nil)
+		s.endSegment()
+	default:
+		s.finish()
+	}
+}
+
+// stayInBlock ends a segment that has not ended the transaction.
+func (s *Session) stayInBlock() {
+	w := s.w
+	w.drain, w.committing, w.confirmed, w.token, w.tag, w.epilogue = false, false, false, 0, "", notSent
+	if !w.wrapped {
+		if w.status, w.block = w.backendStatus, true; w.begin == nil {
+			w.begin, w.beginFx = sqlBegin, &effects.Statement{Kind: effects.Begin} // opened by text that was not parsed
+		}
+	}
+	s.noteParameters()
+	if w.skip {
+		s.deliver()
+	}
+}
+
+// finish ends an attempt whose backend is idle again.
+func (s *Session) finish() {
+	r, w, b := s.r, s.w, s.backend
+	if !w.aborted || w.ownCommit {
+		s.keepChanges(&b.settings)
+	}
+	s.noteParameters()
+	s.repin()
+	s.observeCost()
+	if w.flags&effects.Opaque != 0 && s.pin == "" {
+		b.tainted = true // it failed, but may have got far enough
+	}
+	switch {
+	case w.replica:
+		r.counters.ReplicaReads++
+	case w.read:
+		r.counters.PrimaryReads++
+	}
+	if s.pin == "" {
+		s.release()
+	}
+	if w.replica {
+		s.park(forSafe)
+		s.awaitSafe()
+		return
+	}
+	s.conclude()
+}
+
+// conclude gives the client the result of a transaction that is over.
+func (s *Session) conclude() {
+	r, w := s.r, s.w
+	if w.tag != "" {
+		w.held = wire.AppendText(w.held, wire.CommandComplete, w.tag)
+	}
+	if w.flags&effects.Schema != 0 && (!w.aborted || w.ownCommit) {
+		// No proxy may judge this client's next statement by the old catalog.
+		w.flags &^= effects.Schema
+		w.tag = ""
+		waiting := s.park(forTask)
+		r.world.CatalogChanged(func() {
+			s.class.db.generation = noGeneration
+			if r.now = r.world.Now(); waiting.valid() {
+				s.conclude()
+			}
+		})
+		return
+	}
+	if !s.deliver() {
+		return
+	}
+	if w.digests.Verifying() {
+		s.diverged()
+		return
+	}
+	if w.executed {
+		r.counters.Transactions++
+	}
+	if w.recovered && w.attempts > 0 {
+		r.counters.Rescued++
+	}
+	if w.token != 0 || w.ownCommit {
+		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.aborted
+	}
+	switch {
+	case !w.read || !w.block:
+		s.rechain()
+		s.leaveBlock(w.chain && w.tag != "")
+	case w.aborted:
+		w.status = wire.Failed
+	}
+	s.settleListening()
+	s.endJournal()
+	s.wake()
+}
+
+// characteristics are what AND CHAIN hands on to the next transaction.
+var characteristics = [...]string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"}
+
+// rechain builds the BEGIN that stands for AND CHAIN.
+func (s *Session) rechain() {
+	w := s.w
+	level, readOnly, deferrable := w.values[characteristics[0]], w.values[characteristics[1]], w.values[characteristics[2]]
+	if level == nil || readOnly == nil || deferrable == nil {
+		return
+	}
+	text := "BEGIN ISOLATION LEVEL " + *level +
+		map[string]string{"on": " READ ONLY", "off": " READ WRITE"}[*readOnly] +
+		map[string]string{"on": " DEFERRABLE", "off": " NOT DEFERRABLE"}[*deferrable]
+	w.begin = s.r.control([]byte(text))
+	w.beginFx = &effects.Statement{Kind: effects.Begin, Isolation: effects.ReadCommitted, ReadOnly: *readOnly == "on"}
+	if isSnapshot(*level) {
+		w.beginFx.Isolation = effects.Snapshot
+	}
+}
+
+// repin ties the session to its backend, or unties it, by what the transaction left there.
+func (s *Session) repin() {
+	w, pin := s.w, s.pin
+	switch {
+	case s.hub != nil && w.executed:
+		pin = pinListen
+	case w.opaque, pin == pinOpaque:
+		pin = pinOpaque
+	case w.holdings == noHoldings:
+		pin = ""
+	case w.holdings != "":
+		pin = w.holdings
+	}
+	s.setPin(pin)
+}
+
+func (s *Session) setPin(pin string) {
+	if s.pin == "" && pin != "" {
+		s.r.pinned++
+	} else if s.pin != "" && pin == "" {
+		s.r.pinned--
+	}
+	s.pin = pin
+}
+
+// noteParameters arranges to tell the client of reported values that have changed.
+func (s *Session) noteParameters() {
+	const maxShared = 4096
+	r, w, b := s.r, s.w, s.backend
+	if w.params = nil; s.told != nil && s.told.Hash == b.reportedHash {
+		return
+	}
+	if w.params = r.reported[b.reportedHash]; w.params == nil {
+		if len(r.reported) >= maxShared {
+			clear(r.reported)
+		}
+		w.params = session.NewParameters(&b.reported)
+		r.reported[b.reportedHash] = w.params
+	}
+}

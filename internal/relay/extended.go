@@ -1,0 +1,270 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+var (
+	noParameters         = []byte{0, 0}
+	describeNoParameters = []byte{wire.ParameterDescription, 0, 0, 0, 6, 0, 0}
+)
+
+// runsLocally reports whether the proxy can prepare, bind and describe a
+// statement by itself: it has no rows, and its Execute is the proxy's to run.
+func runsLocally(st *session.Statement, q *effects.Query) bool {
+	if !bytes.Equal(st.Types, noParameters) || len(q.Statements) > 1 {
+		return false
+	}
+	return len(q.Statements) == 0 || opensBlock(&q.Statements[0]) || endsBlock(&q.Statements[0])
+}
+
+// locally reports whether a message about st can be answered here and now.
+// Behind other messages it is cheaper to let the backend answer.
+func (s *Session) locally(st *session.Statement, q *effects.Query) bool {
+	return s.w.pending == 0 && runsLocally(st, q) &&
+		(s.w.status != wire.Failed || len(q.Statements) == 0 || endsBlock(&q.Statements[0]))
+}
+
+func reserved(name []byte) bool { return bytes.HasPrefix(name, []byte(session.ReservedPrefix)) }
+
+// wellFormed refuses a message that is cut short or names something of the proxy's.
+func (s *Session) wellFormed(body *wire.Reader, name []byte) bool {
+	switch {
+	case body.Short:
+		s.refuse(errMalformed)
+	case reserved(name):
+		s.refuse(errReserved(string(name)))
+	default:
+		return true
+	}
+	return false
+}
+
+func (s *Session) parse(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	name, text := body.String(), body.String()
+	if !s.wellFormed(&body, name) || len(name) > 0 && !s.mayDefine(string(name)) {
+		return
+	}
+	q := s.analyze(text)
+	if q == nil {
+		return
+	}
+	draft := session.Statement{Text: text, Types: body.Rest}
+	local := s.locally(&draft, q)
+	if !local && (!s.enter(q, q.Statements, notYetBound) || !s.supply(q.Statements)) {
+		return
+	}
+	st := s.newStatement(&draft, q, len(name) > 0)
+	w.pos += len(msg)
+	if local {
+		s.statements.Put(string(name), st)
+		s.answer(wire.ParseComplete)
+		return
+	}
+	if len(name) == 0 {
+		s.statements.Put("", nil) // a Parse that fails drops the old one too
+	}
+	s.prepare(st, client)
+	s.statements.Put(string(name), st)
+}
+
+// mayDefine refuses a name that is taken, or one statement too many.
+func (s *Session) mayDefine(name string) bool {
+	switch {
+	case s.statements.Get([]byte(name)) != nil && s.w.status == wire.Failed:
+		s.refuse(errFailedBlock)
+	case s.statements.Get([]byte(name)) != nil:
+		s.refuse(errDuplicateStatement(name))
+	case s.statements.Len() >= s.r.cfg.MaxStatements:
+		s.refuse(errLimit("the number of prepared statements", s.r.cfg.MaxStatements))
+	default:
+		return true
+	}
+	return false
+}
+
+// lookup returns a statement that a message names, and what it does. It
+// returns nil if the session is parked or the request refused.
+func (s *Session) lookup(name []byte) (*session.Statement, *effects.Query) {
+	st := s.statements.Get(name)
+	if st == nil {
+		s.refuse(errNoStatement(string(name)))
+		return nil, nil
+	}
+	q := s.effectsOf(st)
+	if q == nil {
+		return nil, nil
+	}
+	if st.SQL {
+		q = bodyOf(q)
+	}
+	return st, q
+}
+
+// bodyOf returns the effects of running what a PREPARE command prepared.
+func bodyOf(q *effects.Query) *effects.Query {
+	body := q.Statements[0]
+	body.Kind, body.Name = effects.Plain, ""
+	return &effects.Query{Shape: q.Shape, Statements: []effects.Statement{body}}
+}
+
+func (s *Session) bind(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	portalName, name := body.String(), body.String()
+	if !s.wellFormed(&body, portalName) {
+		return
+	}
+	st, q := s.lookup(name)
+	if st == nil {
+		return
+	}
+	values := parameters(msg)
+	local := s.locally(st, q) && values.Uint16() == 0 && !values.Short
+	if local {
+		defer s.answer(wire.BindComplete)
+	} else {
+		alias, ok := s.present(name, st, q, msg)
+		if !ok {
+			return
+		}
+		s.noteAll(q.Statements, msg)
+		s.lendSequences(q.Statements)
+		if len(name) == 0 {
+			s.send(msg, client)
+		} else {
+			m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portalName), alias)
+			m = wire.End(append(m, body.Rest...), 0)
+			s.send(m, client)
+			s.r.scratch = small(m)
+		}
+	}
+	w.pos += len(msg)
+	if p := w.portal(portalName); p != nil {
+		p.st, p.query, p.local = st, q, local
+	} else {
+		w.portals = append(w.portals, portal{string(portalName), st, q, local})
+	}
+}
+
+// parameters returns a reader at the count of a Bind's values.
+func parameters(bind []byte) wire.Reader {
+	body := wire.Body(bind)
+	body.String()
+	body.String()
+	body.Bytes(2 * body.Uint16())
+	return body
+}
+
+func (s *Session) describe(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	kind, name := body.Byte(), body.String()
+	if !s.wellFormed(&body, name) {
+		return
+	}
+	if kind == 'S' {
+		s.describeStatement(msg, name)
+	} else if p := w.portal(name); p != nil && p.local {
+		if s.caughtUp() {
+			w.pos += len(msg)
+			s.answer(wire.NoData)
+		}
+	} else if s.enter(nil, nil, nil) {
+		w.pos += len(msg)
+		s.send(msg, client)
+	}
+}
+
+func (s *Session) describeStatement(msg, name []byte) {
+	w := s.w
+	st, q := s.lookup(name)
+	if st == nil {
+		return
+	}
+	if s.locally(st, q) {
+		w.pos += len(msg)
+		w.held = append(w.held, describeNoParameters...)
+		s.answer(wire.NoData)
+	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
+		w.pos += len(msg)
+		s.send(s.r.named(wire.Describe, 'S', alias), client)
+	}
+}
+
+func (s *Session) execute(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	name := body.String()
+	if body.Int32(); !s.wellFormed(&body, name) {
+		return
+	}
+	var stmts []effects.Statement
+	if p := w.portal(name); p != nil {
+		stmts = p.query.Statements
+		if len(stmts) == 0 && p.local {
+			if s.caughtUp() {
+				w.pos += len(msg)
+				s.answer(wire.EmptyQueryResponse)
+			}
+			return
+		}
+		w.executing = p.st
+		if handled, done := s.command(p.query, stmts, false); handled {
+			if done {
+				w.pos += len(msg)
+			}
+			return
+		}
+	}
+	if !s.enter(nil, nil, nil) || !s.supply(stmts) {
+		return
+	}
+	w.pos += len(msg)
+	s.send(msg, client).fx = stmts
+	s.afterExecute(stmts)
+	if len(stmts) == 0 {
+		return
+	}
+	switch st := &stmts[0]; {
+	case st.Flags&(effects.CopyIn|effects.Unparsed) != 0:
+		s.caughtUp() // the backend takes nothing but data during a COPY
+	case st.Kind == effects.RollbackTo, st.Kind == effects.DiscardAll, st.Kind == effects.PrepareTransaction:
+		s.endSegment()
+	}
+}
+
+func (s *Session) closeObject(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	kind, name := body.Byte(), body.String()
+	if !s.wellFormed(&body, name) {
+		return
+	}
+	if kind != 'S' && kind != 'P' {
+		s.refuse(newError(codeProtocol, "invalid CLOSE message subtype %d", kind))
+		return
+	}
+	// A portal may also be a cursor, which only the backend knows.
+	remote := w.pending > 0 || kind == 'P' && (w.started || s.pin != "" && !w.dead())
+	if remote && !s.enter(nil, nil, nil) {
+		return
+	}
+	w.pos += len(msg)
+	switch {
+	case remote && kind == 'P':
+		s.send(msg, client)
+	case remote:
+		s.sendClose('S', noStatement, client)
+	}
+	if kind == 'S' {
+		s.statements.Put(string(name), nil)
+	} else {
+		w.portals = slices.DeleteFunc(w.portals, func(p portal) bool { return p.name == string(name) })
+	}
+	if !remote {
+		s.answer(wire.CloseComplete)
+	}
+}

@@ -1,0 +1,206 @@
+package relay
+
+import (
+	"maps"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+	"holdfast/internal/wire"
+)
+
+// Counters only ever grow.
+type Counters struct {
+	Logins, Requests, Transactions uint64
+	BytesIn, BytesOut              uint64
+	PrimaryReads, ReplicaReads     uint64 // requests of proven reads only
+	Stacked                        uint64 // reads sent behind another session's
+	Evicted                        uint64 // of those, moved because the one ahead was slow
+	Reruns                         uint64 // reads sent to the primary after a standby's error
+	SettingsApplied                uint64
+	Cancels, Notifications         uint64
+	Waited                         time.Duration // for backends, in all
+
+	Epochs, BackendsOpened, BackendsLost uint64
+	Replays, Rescued, Diverged           uint64
+	JournalOverflows                     uint64
+
+	InDoubt, DoubtCommitted, DoubtAborted, DoubtUnknown uint64
+
+	Errors map[string]uint64 // of the proxy's own, by SQLSTATE
+}
+
+func (r *Relay) count(e *wire.Error) {
+	if r.counters.Errors == nil {
+		r.counters.Errors = map[string]uint64{}
+	}
+	r.counters.Errors[e.Code]++
+}
+
+// judged logs the verdict on a commit that was in doubt.
+func (r *Relay) judged(d control.Doubt, v control.Verdict, err error, took time.Duration) replay.Commit {
+	commit, verdict, counter := replay.Uncommitted, "not committed", &r.counters.DoubtAborted
+	attrs := []any{"token", d.Token, "database", d.Backend.Database, "node", d.Backend.Node, "epoch", d.Backend.Epoch, "took", took}
+	switch {
+	case err != nil:
+		commit, verdict, counter = replay.Unprovable, "unknown", &r.counters.DoubtUnknown
+		attrs = append(attrs, "error", err)
+	case v.Committed:
+		commit, verdict, counter = replay.Committed, "committed", &r.counters.DoubtCommitted
+	}
+	*counter++
+	r.log.Info("commit in doubt", append(attrs, "verdict", verdict)...)
+	return commit
+}
+
+type barredShape struct{ shape, reason string }
+
+// noteBarred counts a transaction that a statement made unreplayable.
+func (r *Relay) noteBarred(q *effects.Query, why string) {
+	const maxShapes = 1000
+	key := barredShape{reason: why}
+	if q != nil {
+		key.shape = q.Shape
+	}
+	if len(r.barred) >= maxShapes && r.barred[key] == 0 {
+		key.shape = "(others)"
+	}
+	r.barred[key]++
+}
+
+// Snapshot is the relay's state at one moment.
+type Snapshot struct {
+	View         control.View
+	Serving      bool
+	Closing      bool
+	Paused       []string // databases; "" is all
+	Sessions     int
+	Pinned       int
+	JournalBytes int
+	Counters     Counters
+	Pools        []PoolInfo
+	Backends     []BackendInfo
+	Unreplayable []Unreplayable
+}
+
+// PoolInfo describes the backends of one user and database on one node.
+type PoolInfo struct {
+	User, Database, Node string
+	Primary              bool
+	Sessions             int // of the user and database, whichever node they use
+	Waiting              int
+	LongestWait          time.Duration
+	Busy, Idle, Opening  int
+}
+
+// BackendInfo describes a connection to a server.
+type BackendInfo struct {
+	control.Backend
+	User, State string
+	For         time.Duration // in that state
+	Sessions    int
+	Statements  int
+}
+
+// Unreplayable counts transactions that a statement kept from being replayed.
+type Unreplayable struct {
+	Shape, Reason string
+	Count         uint64
+}
+
+// ClientInfo describes a session.
+type ClientInfo struct {
+	PID                                  uint32
+	User, Database, Address, Application string
+	State                                string
+	Age, Waiting                         time.Duration
+	Node                                 string // of its backend, if it has one
+	BackendPID                           uint32
+	Pin                                  string // what ties it to that backend
+	Settings, Statements, Channels       int
+}
+
+var (
+	backendStates = [...]string{dialing: "opening", unconfirmed: "opening", idle: "idle", busy: "active", retiring: "closing", gone: "closed"}
+	waitNames     = [...]string{
+		running: "active", forInput: "idle in transaction", forReplies: "active", forRoom: "active",
+		forPrimary: "waiting for a primary", forFresh: "waiting for a replica", forBackend: "waiting for a backend",
+		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active",
+	}
+)
+
+// Snapshot copies the relay's state, but for its sessions.
+func (r *Relay) Snapshot() Snapshot {
+	r.now = r.world.Now()
+	snap := Snapshot{
+		View: r.view, Serving: r.serving(), Closing: r.closing, Sessions: r.Clients(),
+		Pinned: r.pinned, JournalBytes: r.journals, Counters: r.counters,
+	}
+	snap.Counters.Errors = maps.Clone(r.counters.Errors)
+	for name := range r.paused {
+		snap.Paused = append(snap.Paused, name)
+	}
+	for _, c := range r.classes {
+		for _, p := range c.pools {
+			snap.Pools = append(snap.Pools, r.describePool(p))
+		}
+	}
+	for _, b := range r.backends {
+		snap.Backends = append(snap.Backends, BackendInfo{b.id, b.pool.class.User, backendStates[b.state], r.now - b.since, len(b.users), len(b.statements)})
+	}
+	for key, n := range r.barred {
+		snap.Unreplayable = append(snap.Unreplayable, Unreplayable{key.shape, key.reason, n})
+	}
+	return snap
+}
+
+func (r *Relay) describePool(p *pool) PoolInfo {
+	info := PoolInfo{
+		User: p.class.User, Database: p.class.Database, Node: p.node, Primary: p.node == r.view.Primary, Sessions: p.class.sessions,
+		Waiting: p.waiting(), Busy: p.count - p.opening - len(p.idle), Idle: len(p.idle), Opening: p.opening,
+	}
+	for i := range p.lanes {
+		if lane := &p.lanes[i]; lane.len() > 0 {
+			info.LongestWait = max(info.LongestWait, r.now-lane.front().s.w.since)
+		}
+	}
+	return info
+}
+
+// Clients returns the number of connected clients.
+func (r *Relay) Clients() int {
+	n := len(r.sessions)
+	for _, h := range r.hubs {
+		if !h.session.closed {
+			n--
+		}
+	}
+	return n
+}
+
+// DescribeClients describes every session.
+func (r *Relay) DescribeClients() []ClientInfo {
+	r.now = r.world.Now()
+	list := make([]ClientInfo, 0, len(r.sessions))
+	for _, s := range r.sessions {
+		info := ClientInfo{
+			PID: s.key.PID, User: s.class.User, Database: s.class.Database, Address: s.address, State: "idle",
+			Age: r.now - s.since, Pin: s.pin, Settings: s.settings.Len(), Statements: s.statements.Len(),
+		}
+		info.Application, _ = s.settings.Get("application_name")
+		if s.w != nil {
+			if info.State = waitNames[s.w.wait]; s.w.wait > forRoom {
+				info.Waiting = r.now - s.w.since
+			}
+		}
+		if s.backend != nil {
+			info.Node, info.BackendPID = s.backend.id.Node, s.backend.id.PID
+		}
+		if s.listening != nil {
+			info.Channels = len(s.listening.channels)
+		}
+		list = append(list, info)
+	}
+	return list
+}

@@ -1,0 +1,275 @@
+package relay
+
+import (
+	"strings"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// maxQueuedNotifications is how many bytes of notifications may wait for one client.
+const maxQueuedNotifications = 16 << 20
+
+// hubKey is what listeners must have in common to share a connection.
+type hubKey struct{ database, encoding string }
+
+// hub listens on one backend for all of a database's listeners. It gets that
+// backend by being the client of a session of its own.
+type hub struct {
+	r        *Relay
+	key      hubKey
+	session  *Session
+	channels map[string]*channel
+	asked    []*channel  // one for each request that has no ReadyForQuery yet; nil for UNLISTEN
+	output   []byte      // from the session, not yet looked at
+	failure  *wire.Error // of the oldest request
+}
+
+type channel struct {
+	name      string
+	live      bool // the backend listens on it
+	failure   *wire.Error
+	listeners map[*Session]bool
+	waiting   []waiter
+}
+
+// listening is a session's side of a hub.
+type listening struct {
+	hub *hub
+	// channels is true for those whose LISTEN has committed. The others are
+	// collected for already, so that nothing is missed while the commit is on its way.
+	channels map[string]bool
+	queue    []byte
+}
+
+// listen runs LISTEN or UNLISTEN, which take effect at commit.
+func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) bool {
+	w := s.w
+	kind, tag := unlistened, "UNLISTEN"
+	if st.Kind == effects.Listen {
+		kind, tag = listened, "LISTEN"
+	}
+	if !s.usable() || kind == listened && !s.subscribe(st.Name) || !s.enter(q, nil, nil) {
+		return false
+	}
+	if more && !w.block && !w.wrapped {
+		s.wrap()
+	}
+	s.sendClose('S', noStatement, support) // so that the backend has a transaction to end
+	w.changes = append(w.changes, change{kind, st.Name})
+	s.complete(tag)
+	return true
+}
+
+// subscribe reports whether the hub is collecting the channel for the session.
+func (s *Session) subscribe(name string) bool {
+	if s.listening == nil {
+		s.listening = &listening{hub: s.r.hubFor(s), channels: map[string]bool{}}
+	}
+	l, h := s.listening, s.listening.hub
+	c := h.channels[name]
+	if c == nil {
+		c = &channel{name: name, listeners: map[*Session]bool{}}
+		h.channels[name] = c
+		h.ask("LISTEN", c, c)
+	}
+	c.listeners[s] = true
+	if _, known := l.channels[name]; !known {
+		l.channels[name] = false
+	}
+	switch {
+	case c.failure != nil:
+		s.unsubscribe(name)
+		s.refuse(c.failure)
+	case !c.live:
+		if !s.w.started && s.pin == "" {
+			s.release()
+		}
+		c.waiting = append(c.waiting, s.park(forTask))
+	}
+	return c.live
+}
+
+func (s *Session) unsubscribe(name string) {
+	h := s.listening.hub
+	delete(s.listening.channels, name)
+	c := h.channels[name]
+	if delete(c.listeners, s); len(c.listeners) == 0 {
+		delete(h.channels, name)
+		h.ask("UNLISTEN", c, nil)
+	}
+}
+
+// keepListening applies a committed LISTEN or UNLISTEN.
+func (s *Session) keepListening(c change) {
+	if s.listening == nil {
+		return
+	}
+	for name := range s.listening.channels {
+		if name == c.name || c.name == "" {
+			s.listening.channels[name] = c.kind == listened
+		}
+	}
+}
+
+// settleListening leaves the channels that a finished transaction has not kept.
+func (s *Session) settleListening() {
+	l := s.listening
+	if l == nil {
+		return
+	}
+	for name, kept := range l.channels {
+		if !kept {
+			s.unsubscribe(name)
+		}
+	}
+	if len(l.channels) == 0 {
+		s.listening, s.r.hubNews = nil, true
+	}
+}
+
+func (s *Session) stopListening() {
+	s.keepListening(change{kind: unlistened})
+	s.settleListening()
+}
+
+// notify sends the queued notifications. The client must be outside a transaction.
+func (s *Session) notify() {
+	l := s.listening
+	if l == nil || s.w != nil && s.w.digests.Verifying() {
+		return
+	}
+	for rest := l.queue; len(rest) > 0; {
+		msg := rest[:wire.Size(rest)]
+		if rest = rest[len(msg):]; l.channels[string(channelOf(msg))] {
+			s.link.Write(msg)
+		}
+	}
+	l.queue = nil
+}
+
+func channelOf(notification []byte) []byte {
+	body := wire.Body(notification)
+	body.Int32()
+	return body.String()
+}
+
+func (r *Relay) hubFor(s *Session) *hub {
+	key := hubKey{s.class.Database, s.told.Lexing.Encoding}
+	h := r.hubs[key]
+	if h == nil {
+		h = &hub{r: r, key: key, channels: map[string]*channel{}, asked: []*channel{nil}}
+		r.hubs[key] = h
+		client := Client{Address: "listener"}
+		client.Settings.Set("client_encoding", key.encoding)
+		h.session = r.NewSession(&client)
+		h.session.hub = h
+		h.session.Start(h, s.class.Identity)
+	}
+	return h
+}
+
+func (h *hub) ask(command string, c, answerTo *channel) {
+	h.asked = append(h.asked, answerTo)
+	h.session.Receive(wire.AppendText(nil, wire.Query, command+` "`+strings.ReplaceAll(c.name, `"`, `""`)+`"`))
+}
+
+// broadcast hands a notification to the sessions that listen on its channel.
+func (h *hub) broadcast(msg []byte) {
+	c := h.channels[string(channelOf(msg))]
+	if c == nil {
+		return
+	}
+	h.r.counters.Notifications++
+	for s := range c.listeners {
+		l := s.listening
+		switch l.queue = append(l.queue, msg...); {
+		case len(l.queue)+s.link.Buffered() > maxQueuedNotifications:
+			s.missNotifications()
+		case s.w == nil:
+			s.notify()
+		}
+	}
+}
+
+// missNotifications ends a listener, without cutting into a request.
+func (s *Session) missNotifications() {
+	s.stopListening()
+	if s.doom = errStateLost(pinListen + "; it may have missed notifications"); s.w == nil {
+		s.end(s.doom)
+	}
+}
+
+// tendHubs reads what the hubs' sessions have written.
+func (r *Relay) tendHubs() {
+	if !r.hubNews {
+		return
+	}
+	r.hubNews = false
+	for key, h := range r.hubs {
+		h.read()
+		if len(h.channels) == 0 {
+			h.session.close()
+		}
+		if h.session.closed {
+			delete(r.hubs, key)
+			h.fail()
+		}
+	}
+}
+
+func (h *hub) read() {
+	for len(h.output) > 0 {
+		msg := h.output[:wire.Size(h.output)]
+		h.output = h.output[len(msg):]
+		switch msg[0] {
+		case wire.ErrorResponse:
+			h.failure = withSeverity(wire.SeverityError, wire.ParseError(msg))
+		case wire.ReadyForQuery:
+			c, failure := h.asked[0], h.failure
+			if h.asked, h.failure = h.asked[1:], nil; c != nil {
+				c.live, c.failure = failure == nil, failure
+				for _, w := range c.waiting {
+					w.wake()
+				}
+				c.waiting = nil
+			}
+		}
+	}
+}
+
+// fail deals with the listeners of a hub whose session has ended.
+func (h *hub) fail() {
+	var waiting []waiter
+	for _, c := range h.channels {
+		waiting = append(waiting, c.waiting...)
+		for s := range c.listeners {
+			if c.live {
+				s.missNotifications()
+			}
+		}
+	}
+	for _, w := range waiting {
+		if w.valid() {
+			w.s.stopListening()
+			w.s.wakeToRefuse(errNoPrimary)
+		}
+	}
+}
+
+// Write makes a hub the Link of its session.
+func (h *hub) Write(p []byte) {
+	h.output, h.r.hubNews = append(h.output, p...), true
+}
+
+// Buffered is zero: a hub takes everything at once.
+func (h *hub) Buffered() int { return 0 }
+
+// Pause does nothing, nor do Resume, CloseWrite and Close: a hub has no socket.
+func (h *hub) Pause()      {}
+func (h *hub) Resume()     {}
+func (h *hub) CloseWrite() {}
+func (h *hub) Close()      {}
+
+// Abort has the hub notice that its session has ended.
+func (h *hub) Abort() { h.r.hubNews = true }

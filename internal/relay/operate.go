@@ -1,0 +1,42 @@
+package relay
+
+// Pause holds new transactions in a database, or with "" in all, until Resume.
+// Those that are running go on; Busy counts them.
+func (r *Relay) Pause(database string) { r.paused[database] = true }
+
+// Resume undoes Pause. With "" it undoes every one.
+func (r *Relay) Resume(database string) {
+	r.now = r.world.Now()
+	if delete(r.paused, database); database == "" {
+		clear(r.paused)
+	}
+	r.openGate()
+}
+
+// Kill ends the sessions of a database, or with "" all, and returns their number.
+// One whose commit is under way gets its answer first.
+func (r *Relay) Kill(database string) int {
+	r.now = r.world.Now()
+	n := 0
+	for _, s := range r.sessions {
+		if s.hub != nil || database != "" && s.class.Database != database {
+			continue
+		}
+		if n++; s.w != nil && (s.w.committing || s.w.unjudged && s.w.pending > 0 || s.partlyDone) {
+			s.doom = errShutdown
+		} else {
+			s.end(errShutdown)
+		}
+	}
+	return n
+}
+
+// Drain ends each session as soon as it is between transactions.
+func (r *Relay) Drain() {
+	r.now, r.closing = r.world.Now(), true
+	for _, s := range r.sessions {
+		if s.w == nil {
+			s.becameIdle()
+		}
+	}
+}

@@ -1,0 +1,290 @@
+package relay
+
+import (
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// holdBack is how much of a reply is kept before the client gets any. A reply
+// that the client has not seen can be replaced; one it has seen must be matched.
+const holdBack = 64 << 10
+
+// pass takes a message from the backend, or part of one, for the client. What
+// came before may be sent on, but the last message is always held back: it may
+// be the one that says that a statement is complete.
+func (s *Session) pass(p []byte, midMessage bool) {
+	w := s.w
+	if len(w.held) >= holdBack && !w.replica && !s.deliverPart(midMessage) {
+		return
+	}
+	w.held = append(w.held, p...)
+	if w.replica && len(w.held) >= holdBack {
+		s.backend.pause()
+		s.awaitSafe()
+	}
+}
+
+// deliverPart is deliver while the backend is still sending.
+func (s *Session) deliverPart(midMessage bool) bool {
+	if !s.deliver() {
+		return false
+	}
+	if !s.w.digests.Verifying() {
+		s.w.torn = midMessage
+	}
+	if s.link.Buffered() > highWater {
+		s.backend.pause()
+	}
+	return true
+}
+
+// deliver gives the client its held output. In a replay it checks the output
+// instead, as far as the client has had it before; if that differs it fails
+// the transaction and returns false.
+func (s *Session) deliver() bool {
+	w := s.w
+	out := w.held
+	w.tagAt = 0
+	if w.digests.Verifying() {
+		matched, ok := w.digests.Verify(out)
+		if !ok {
+			s.diverged()
+			return false
+		}
+		if out = out[matched:]; w.digests.Verifying() {
+			w.held = w.held[:copy(w.held, out)]
+			return true
+		}
+		w.due = 0
+	}
+	if len(out) > 0 {
+		if w.started && !w.overflow {
+			w.digests.Record(out)
+			s.charge()
+		}
+		w.torn = false
+		s.r.counters.BytesOut += uint64(len(out))
+		s.link.Write(out)
+	}
+	w.held, w.told = w.held[:0], s.confirmedStatements()
+	return true
+}
+
+// confirmedStatements returns the mark up to which the backend has agreed to
+// the changes in the session's statements.
+func (s *Session) confirmedStatements() int {
+	if b := s.backend; s.w.pending > 0 && b.queue.front().s == s {
+		return int(b.queue.front().undo)
+	}
+	return s.statements.Mark()
+}
+
+// verified is for a replay that can go no further without the client, or is
+// about to commit. It reports whether everything the client saw has been
+// matched; if not, the session is waiting for replies or has failed.
+func (s *Session) verified() bool {
+	w := s.w
+	if !w.digests.Verifying() {
+		return true
+	}
+	if s.caughtUp() && s.deliver() && w.digests.Verifying() {
+		s.diverged()
+	}
+	return false
+}
+
+// ready ends a request.
+func (s *Session) ready() {
+	w := s.w
+	if w.params != nil && !w.digests.Verifying() {
+		s.deliver()
+		s.link.Write(w.params.AppendChanges(nil, s.told))
+		s.told, w.params = w.params, nil
+	}
+	if w.status == wire.Idle {
+		w.portals = w.portals[:0]
+		s.deliver()
+		s.notify()
+	}
+	s.midRequest, s.partlyDone = false, false
+	w.held = wire.AppendReady(w.held, w.status)
+	if s.deliver() && len(w.held) > 0 {
+		s.diverged() // the first run's output ended here
+	}
+	if !w.digests.Verifying() {
+		w.due = 0
+		s.r.counters.Requests++
+	}
+}
+
+// answer gives the client a reply that needed no backend. Nothing may be pending.
+func (s *Session) answer(kind byte) {
+	s.w.held = wire.Begin(s.w.held, kind)
+	s.deliverLocal()
+}
+
+// complete is answer for a command tag.
+func (s *Session) complete(tag string) {
+	s.w.held = wire.AppendText(s.w.held, wire.CommandComplete, tag)
+	s.deliverLocal()
+}
+
+// deliverLocal sends on a local reply, unless a reply that a failure could
+// still replace precedes it.
+func (s *Session) deliverLocal() {
+	if !s.w.started {
+		s.deliver()
+	}
+}
+
+// raise fails the current request, which no backend is working on.
+func (s *Session) raise(e *wire.Error) {
+	w := s.w
+	s.r.count(e)
+	w.held = e.Append(w.held)
+	s.skipRequest(w.script.active)
+	if w.block {
+		w.status = wire.Failed
+	}
+	if s.deliver() && !w.digests.Verifying() {
+		s.endJournal()
+	}
+}
+
+// raiseFailure refuses a statement in a failed block that no backend has.
+func (s *Session) raiseFailure() {
+	e := s.w.failure
+	if s.w.failure = nil; e == nil {
+		e = errFailedBlock
+	}
+	s.raise(e)
+}
+
+// skipRequest drops the rest of the client's Query, or everything up to its Sync.
+func (s *Session) skipRequest(simple bool) {
+	w := s.w
+	if simple {
+		w.script.stop()
+	} else {
+		w.skip, w.script = true, script{}
+	}
+}
+
+// refuse fails the current request as PostgreSQL would: after the replies to
+// earlier messages, and with the transaction aborted.
+func (s *Session) refuse(e *wire.Error) {
+	switch w := s.w; {
+	case w.dead():
+		s.raiseFailure()
+	case !w.started:
+		if s.pin == "" {
+			s.release()
+		}
+		s.raise(e)
+	case s.caughtUp():
+		w.refusal = e
+		s.sendFailing()
+		s.endSegment()
+	}
+}
+
+func (s *Session) wakeToRefuse(e *wire.Error) {
+	s.w.pumping = true
+	s.refuse(e)
+	s.w.pumping = false
+	s.wake()
+}
+
+// keepJournal starts the journal afresh between transactions, and within one
+// holds it to its caps.
+func (s *Session) keepJournal() {
+	w := s.w
+	if w.started && !w.overflow {
+		s.charge()
+	}
+	between := !w.started && !w.digests.Verifying()
+	if between || w.overflow {
+		w.in, w.pos = w.in[w.pos:], 0
+	}
+	if between {
+		w.checkpoint, w.told = w.cursor, 0
+		s.statements.Forget()
+	}
+}
+
+// charge counts the journal against its caps, and drops it if it passes one.
+func (s *Session) charge() {
+	const statementCost = 128
+	r, w := s.r, s.w
+	size := w.pos + w.digests.Size() + s.statements.Mark()*statementCost + len(w.checkpoint.script.msg)
+	if size <= w.charged {
+		return
+	}
+	r.journals += size - w.charged
+	w.charged = size
+	if w.digests.Verifying() || size <= r.cfg.MaxJournal && r.journals <= r.cfg.MaxJournals {
+		return
+	}
+	r.journals -= w.charged
+	w.charged, w.overflow, w.checkpoint = 0, true, cursor{}
+	w.digests.Reset()
+	r.counters.JournalOverflows++
+	s.bar("its journal passed the size limit")
+}
+
+// endJournal forgets a transaction that is over.
+func (s *Session) endJournal() {
+	w := s.w
+	s.r.journals -= w.charged
+	w.digests.Reset()
+	w.txn, w.attempt = txn{}, attempt{}
+}
+
+// bar notes a reason why the transaction cannot be replayed.
+func (s *Session) bar(why string) {
+	if w := s.w; w.barred == "" {
+		w.barred = why
+		s.r.noteBarred(w.query, why)
+	}
+}
+
+// note adds what statements that are being sent can do to the attempt.
+func (s *Session) note(stmts []effects.Statement, bind []byte) {
+	w := s.w
+	w.executed = true
+	for i := range stmts {
+		st := &stmts[i]
+		flags := st.Flags
+		switch {
+		case st.Kind == effects.Prepare:
+			continue // its body does not run yet
+		case st.Kind == effects.DiscardAll:
+			flags = flags&^(effects.OwnTransaction|effects.Writes) | effects.Holds
+		case w.distrust:
+			flags |= effects.Writes
+		}
+		if w.flags&effects.Schema != 0 {
+			s.backend.tainted = true // the catalog does not show this transaction's own changes
+		}
+		w.flags |= flags
+		ownCommit := flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped ||
+			flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction
+		w.ownCommit = w.ownCommit || ownCommit
+		w.needBarrier = w.needBarrier || ownCommit || flags&effects.Opaque != 0
+		w.unjudged = w.unjudged || ownCommit || flags&effects.Outside != 0
+		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
+		s.noteSettings(st, bind)
+		s.noteSequences(st)
+	}
+	switch {
+	case w.read:
+	case w.unjudged:
+		s.bar("it commits on its own or acts outside the transaction")
+	case w.snapshot:
+		s.bar(barredSnapshot)
+	case w.flags&effects.Unlogged != 0:
+		s.bar("it used an unlogged table")
+	}
+}
+
+const barredSnapshot = "it is repeatable read or serializable"

@@ -1,0 +1,313 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// The lanes of a pool's queue.
+const (
+	replayLane = iota // served first
+	normalLane
+	slowLane // shapes that hold a backend for long; they may not take all
+	laneCount
+)
+
+// recently is how long other traffic keeps room reserved for it.
+const recently = 5 * time.Second
+
+// pool is the backends of one class on one node, and those who wait for them.
+type pool struct {
+	class *class
+	node  string
+	idle  []*Backend // the most recently used last
+	lanes [laneCount]ring[waiter]
+
+	count   int  // backends, but for those that are retiring
+	opening int  // of those, not yet usable
+	listed  bool // in Relay.hungry
+	warm    bool // it should have a backend, though nobody waits for it
+	yield   bool // the next backend to come free is given up for another pool
+	retryAt time.Duration
+	served  time.Duration // when it last handed out a backend
+	typical time.Duration // how long a short read takes
+}
+
+// pools is the relay's share of the connection budget, and how it is used.
+type pools struct {
+	backends    []*Backend // all that count against the share
+	unconfirmed []*Backend
+	hungry      []*pool
+	stacks      []*Backend // that have had several users
+	lingering   []lingering
+
+	retiringCount int
+	busyCount     int
+	slowCount     int
+	pinned        int
+	fastAt        time.Duration // when work outside the slow lane was last served
+	lastClass     *class        // the latest to be served
+	otherClassAt  time.Duration // when a different one was
+	nextSteal     time.Duration
+	usage         usage
+}
+
+// lingering is a client connection that has been sent its last message.
+type lingering struct {
+	link  Link
+	since time.Duration
+}
+
+// waiting returns the number of sessions in the queue, give or take those that
+// have left it from the middle.
+func (p *pool) waiting() int {
+	n := 0
+	for i := range p.lanes {
+		lane := &p.lanes[i]
+		for lane.len() > 0 && !lane.front().valid() {
+			lane.pop()
+		}
+		n += lane.len()
+	}
+	return n
+}
+
+// next returns the lane whose head should be served, or nil.
+func (r *Relay) next(p *pool) *ring[waiter] {
+	if p.waiting() == 0 {
+		return nil
+	}
+	urgent, normal, slow := &p.lanes[replayLane], &p.lanes[normalLane], &p.lanes[slowLane]
+	slowMayRun := slow.len() > 0 && (r.now-r.fastAt > recently || r.slowCount < max(1, r.view.Share-reserve(r.view.Share)))
+	switch {
+	case urgent.len() > 0:
+		return urgent
+	case slowMayRun && (normal.len() == 0 || slow.front().s.w.since < normal.front().s.w.since):
+		return slow
+	case normal.len() > 0:
+		return normal
+	}
+	return nil
+}
+
+// reserve is the part of a share that no one kind of work may take.
+func reserve(share int) int { return (share + 3) / 4 }
+
+// mayPin reports whether the session may tie up its backend.
+func (s *Session) mayPin() bool {
+	r := s.r
+	return s.pin != "" || s.w.flags&pinning != 0 || r.pinned < max(1, r.view.Share-reserve(r.view.Share))
+}
+
+// enqueue has the session wait for one of the pool's backends.
+func (s *Session) enqueue(p *pool) {
+	r, w := s.r, s.w
+	lane := &p.lanes[normalLane]
+	switch {
+	case w.recovered:
+		lane = &p.lanes[replayLane]
+	case w.first != nil && w.first.Cost >= slowCost:
+		lane = &p.lanes[slowLane]
+	}
+	// A queue that moves, and is still this long, is overload. Waiting in it
+	// would only make everyone late.
+	if p.waiting(); !w.recovered && lane.len() > 0 && r.now-p.served < time.Second && r.now-lane.front().s.w.since > r.cfg.QueueTimeout/2 &&
+		r.now-r.servingSince > r.cfg.QueueTimeout {
+		s.fail(errNoBackend)
+		return
+	}
+	*lane.push() = s.park(forBackend)
+	r.list(p)
+}
+
+func (r *Relay) list(p *pool) {
+	if !p.listed {
+		p.listed = true
+		r.hungry = append(r.hungry, p)
+	}
+}
+
+// dispatch hands idle backends to waiting sessions, and gets more for the rest.
+func (r *Relay) dispatch() {
+	if !r.serving() {
+		return
+	}
+	for i := 0; i < len(r.hungry); i++ { // serving one pool can list another
+		r.serve(r.hungry[i])
+	}
+	r.hungry = slices.DeleteFunc(r.hungry, func(p *pool) bool {
+		p.listed = p.waiting() > 0 || p.warm
+		return !p.listed
+	})
+	r.grow()
+}
+
+func (r *Relay) serve(p *pool) {
+	for len(p.idle) > 0 {
+		s := r.takeNext(p, false)
+		if s == nil {
+			return
+		}
+		b := p.pick(s)
+		b.enter(busy)
+		b.progress, p.served = r.now, r.now
+		r.attach(s, b)
+		// Short reads that are waiting anyway go out in one write and come back in few.
+		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable && s.w.drain && !s.w.open && b.cancels == 0 {
+			next := r.takeNext(p, true)
+			if next == nil {
+				break
+			}
+			if len(b.users) == 1 && !slices.Contains(r.stacks, b) {
+				r.stacks = append(r.stacks, b)
+			}
+			s.w.shared, next.w.shared, s = true, true, next
+			r.counters.Stacked++
+			r.attach(s, b)
+		}
+	}
+}
+
+// takeNext takes the session whose turn it is out of the queue.
+func (r *Relay) takeNext(p *pool, stacking bool) *Session {
+	for {
+		lane := r.next(p)
+		if lane == nil || stacking && !lane.front().s.w.stackable {
+			return nil
+		}
+		s := lane.pop().s
+		if !s.fits(p) {
+			s.wake()
+			continue
+		}
+		if s.w.slow = lane == &p.lanes[slowLane]; s.w.slow {
+			r.slowCount++
+		} else {
+			r.fastAt = r.now
+		}
+		if p.class != r.lastClass {
+			if r.lastClass != nil {
+				r.otherClassAt = r.now
+			}
+			r.lastClass = p.class
+		}
+		r.counters.Waited += r.now - s.w.since
+		return s
+	}
+}
+
+// pick chooses the idle backend that is nearest to the session's state. The
+// one that it used last needs no change at all, if nobody has had it since.
+func (p *pool) pick(s *Session) *Backend {
+	const lookBack = 8
+	for i := len(p.idle) - 1; i >= max(0, len(p.idle)-lookBack) && s.settings.Len() > 0; i-- {
+		if p.idle[i].lastUser == s.key.PID {
+			return p.idle[i]
+		}
+	}
+	return p.idle[len(p.idle)-1]
+}
+
+func (r *Relay) attach(s *Session, b *Backend) {
+	b.users, b.lastUser = append(b.users, s), s.key.PID
+	s.backend, s.w.replica = b, b.replica
+	s.wake()
+}
+
+func (s *Session) leaveLane() {
+	if s.w != nil && s.w.slow {
+		s.w.slow = false
+		s.r.slowCount--
+	}
+}
+
+// release gives the session's backend back.
+func (s *Session) release() {
+	b := s.backend
+	if b == nil {
+		return
+	}
+	s.leaveLane()
+	i := slices.Index(b.users, s)
+	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)
+	b.resume()
+	b.offer()
+}
+
+// offer makes a backend idle, if it has nothing left to do.
+func (b *Backend) offer() {
+	r, p := b.r, b.pool
+	switch {
+	case b.state != busy || len(b.users) > 0 || b.queue.len() > 0 || b.cancels > 0:
+	case b.tainted || b.status != 'I' || p.yield || r.overShare():
+		p.yield = false
+		b.retire()
+	default:
+		b.enter(idle)
+	}
+}
+
+// enter moves a backend to another state, and keeps every count in step.
+func (b *Backend) enter(state backendState) {
+	r, p := b.r, b.pool
+	if b.state == gone {
+		return
+	}
+	b.count(-1)
+	switch {
+	case b.state == idle:
+		i := len(p.idle) - 1
+		for p.idle[i] != b {
+			i--
+		}
+		p.idle = slices.Delete(p.idle, i, i+1)
+	case state == idle:
+		p.idle = append(p.idle, b)
+	}
+	b.state, b.since = state, r.now
+	b.count(+1)
+	if state == gone {
+		r.backends = slices.DeleteFunc(r.backends, func(other *Backend) bool { return other == b })
+	}
+}
+
+func (b *Backend) count(n int) {
+	switch b.state {
+	case gone:
+		return
+	case retiring:
+		b.r.retiringCount += n
+		return
+	case dialing, unconfirmed:
+		b.pool.opening += n
+	case busy:
+		b.r.busyCount += n
+	}
+	b.pool.count += n
+	b.pool.class.backends += n
+}
+
+// retire hangs up on a backend. The server rolls back whatever is open.
+func (b *Backend) retire() {
+	if b.state >= retiring {
+		return
+	}
+	b.enter(retiring)
+	b.queue, b.seqOwner, b.statements = ring[expect]{}, nil, map[string]*prepared{}
+	switch {
+	case b.link == nil: // its dial will end
+	case !b.replica && b.id.Epoch != b.r.view.Epoch:
+		b.abort()
+	default:
+		b.resume()
+		b.link.Write(terminateMessage)
+		b.link.CloseWrite()
+	}
+}
+
+func (b *Backend) abort() {
+	if b.link != nil {
+		b.link.Abort()
+	}
+	b.enter(gone)
+}

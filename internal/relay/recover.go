@@ -1,0 +1,345 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// lose gives up a backend and has its sessions recover. cause is the FATAL
+// that the server sent, if any.
+func (b *Backend) lose(cause *wire.Error) {
+	if b.state >= retiring {
+		return
+	}
+	if b.state != dialing {
+		b.r.counters.BackendsLost++
+	}
+	for _, s := range b.evacuate() {
+		s.interrupted(b, cause)
+	}
+}
+
+// evacuate retires a backend and returns the sessions that were on it.
+func (b *Backend) evacuate() []*Session {
+	users := b.users
+	b.users = nil
+	for _, s := range users {
+		s.leaveLane()
+		s.backend = nil
+	}
+	b.retire()
+	return users
+}
+
+// misfit gives up a backend that has refused a message of the proxy's own
+// before the client's request could run.
+func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
+	const maxMisfits = 2 // the first may be the backend's own fault
+	for _, s := range b.evacuate() {
+		switch w := s.w; {
+		case s.closed:
+		case s != culprit || e.role != prelude:
+			s.rerunAlone()
+		case s.told == nil && err.Code != codeCanceled:
+			s.end(err)
+		case s.pin != "":
+			s.end(errStateLost(s.pin))
+		case w.misfits == maxMisfits || w.confirmed:
+			s.end(errStateLost("the server refuses one of its settings: " + err.Message))
+		default:
+			w.misfits, w.barred, w.unmarked, w.unstacked = w.misfits+1, "", false, true
+			s.rerun()
+		}
+	}
+}
+
+// interrupted starts the recovery of a session whose backend is gone.
+func (s *Session) interrupted(b *Backend, cause *wire.Error) {
+	r, w := s.r, s.w
+	switch {
+	case s.closed:
+		return
+	case w != nil && w.started:
+	case s.pin != "" && s.midRequest && s.partlyDone:
+		s.doom = errStateLost(s.pin)
+		s.setPin("")
+		return
+	case s.pin != "":
+		s.end(errStateLost(s.pin))
+		return
+	default:
+		s.wake()
+		return
+	}
+	s.freeze()
+	if w.owed && !r.serving() {
+		w.due = r.frontier.Heard() + r.holdLimit()
+	} else if w.due == 0 {
+		w.due = r.now + r.holdLimit()
+	}
+	if b.replica {
+		w.solo = true
+		s.decide(replay.Uncommitted, nil)
+		return
+	}
+	commit := replay.Uncommitted
+	switch {
+	case w.confirmed && !w.needBarrier && (w.token != 0 && !w.aborted || w.ownCommit):
+		commit = replay.Committed
+	case w.token != 0:
+		commit = replay.InDoubt
+	}
+	if commit == replay.Committed || commit == replay.Uncommitted && b.id.Epoch != r.view.Epoch {
+		s.decide(commit, nil)
+		return
+	}
+	s.resolve(b.id, cause)
+}
+
+// resolve has the backend fenced, and its commit judged if it has one. Even
+// without one, a replay would only wait for the old backend's locks, or be
+// wasted on a server that is dying.
+func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
+	r, w := s.r, s.w
+	doubt := control.Doubt{Backend: backend}
+	if w.token != 0 {
+		doubt.Token, doubt.From = string(r.appendToken(nil, w.token)), w.from
+		r.counters.InDoubt++
+	}
+	waiting, asked := s.park(forVerdict), r.now
+	r.world.Resolve(doubt, w.due-r.now, func(v control.Verdict, err error) {
+		r.now = r.world.Now()
+		commit := replay.Uncommitted
+		if doubt.Token != "" {
+			commit = r.judged(doubt, v, err, r.now-asked)
+		}
+		if !waiting.valid() {
+			return
+		}
+		// A server that ends one connection and carries on has done so on purpose.
+		if err != nil || v.Epoch != backend.Epoch {
+			cause = nil
+		}
+		s.decide(commit, cause)
+	})
+}
+
+// fencedByEpoch ends the wait for a fence, which a new epoch is.
+func (s *Session) fencedByEpoch() {
+	if s.w.token == 0 {
+		s.decide(replay.Uncommitted, nil)
+	}
+}
+
+// freeze notes what the client knows, before the attempt is thrown away.
+func (s *Session) freeze() {
+	w := s.w
+	if w.digests.Verifying() {
+		return // it knows what it did when the replay began
+	}
+	w.owed = w.started && (w.asked > 0 || len(w.held) > 0 || w.committing || !w.block || w.read)
+	w.live, w.known = w.cursor, s.statements.Changes(w.told)
+	if w.tag != "" {
+		w.live.block = false
+	}
+}
+
+// decide acts on an interrupted transaction. killed is the server's FATAL, if
+// it ended the connection on purpose; the proxy does not undo that.
+func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
+	w := s.w
+	lost := s.lostState(commit)
+	facts := replay.Facts{
+		Commit: commit, ReplyKnown: w.asked == 0, Unjudged: w.unjudged,
+		StateLost: lost != "" || killed != nil, Barred: w.barred, Attempts: w.attempts,
+	}
+	if w.snapshot && w.executed && !w.digests.Empty() {
+		facts.Barred = barredSnapshot
+	}
+	s.setPin("")
+	if s.doom = killed; killed == nil && lost != "" {
+		s.doom = errStateLost(lost)
+	}
+	if commit == replay.Committed {
+		s.loseSequences()
+		s.keepChanges(&session.Settings{})
+	}
+	switch action := replay.Decide(facts); {
+	case action == replay.Acknowledge:
+		w.wrapped = false
+		s.conclude()
+	case action == replay.ReportNoReply:
+		s.failFrozen(errReplyLost)
+	case action == replay.ReportUnknown && commit == replay.Unprovable:
+		s.failFrozen(errCommitUnknown)
+	case action == replay.ReportUnknown:
+		s.failFrozen(errEffectUnknown)
+	case action == replay.EndSession:
+		s.failFrozen(s.doom)
+	case s.overAnyway():
+	case action == replay.Abort && facts.Barred == "":
+		s.failFrozen(errNotReplayed("it was interrupted too often"))
+	case action == replay.Abort:
+		s.failFrozen(errNotReplayed(facts.Barred))
+	default:
+		w.attempts++
+		s.r.counters.Replays++
+		s.rewind()
+	}
+}
+
+// lostState names session state that has gone with the backend, if any has.
+func (s *Session) lostState(commit replay.Commit) string {
+	w := s.w
+	mayHaveCommitted := commit != replay.Uncommitted || w.ownCommit
+	switch {
+	case s.pin != "":
+		return s.pin
+	case w.opaque:
+		return pinOpaque
+	case w.flags&effects.Acquires != 0 && w.flags&effects.Opaque == 0 && mayHaveCommitted && w.holdings != noHoldings:
+		return "its temporary tables, advisory locks or held cursors"
+	case w.flags&effects.SessionLock != 0 && (w.overflow || !w.digests.Empty()) && w.flags&effects.Opaque == 0:
+		return "its advisory locks"
+	case commit == replay.Committed:
+		if name := w.unreadSetting(); name != "" {
+			return "the setting " + name
+		}
+	case mayHaveCommitted && slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == assigned || c.kind == resetAll || c.kind >= listened }):
+		return "the settings or channels that its last transaction may have changed"
+	}
+	return ""
+}
+
+// overAnyway finishes a transaction that had failed or was being rolled back,
+// and reports whether it was one. There is no point in replaying it.
+func (s *Session) overAnyway() bool {
+	w := s.w
+	switch {
+	case w.digests.Verifying() || w.asked > 0:
+		return false
+	case w.tag == commandTag(false):
+		s.conclude()
+	case w.status == wire.Failed && !w.owed && !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == savepoint }):
+		s.endJournal()
+		s.wake()
+	default:
+		return false
+	}
+	return true
+}
+
+// rewind runs the transaction again from its start.
+func (s *Session) rewind() {
+	w := s.w
+	w.ran = w.ran || w.executed && w.attempts > 0
+	w.cursor, w.attempt, w.held, w.recovered = w.checkpoint, attempt{}, w.held[:0], true
+	w.digests.Rewind()
+	s.statements.Undo(0)
+	s.wake()
+}
+
+// rerun starts over with a transaction that has had no effect.
+func (s *Session) rerun() {
+	s.freeze()
+	s.abandon()
+	if s.w.overflow {
+		s.failFrozen(errNotReplayed(s.w.barred))
+		return
+	}
+	s.rewind()
+}
+
+// rerunAlone is rerun on the primary, on a backend of its own.
+func (s *Session) rerunAlone() {
+	s.w.solo, s.w.unstacked = true, true
+	s.r.counters.Reruns++
+	s.rerun()
+}
+
+func (s *Session) diverged() {
+	s.r.counters.Diverged++
+	s.r.noteBarred(s.w.query, "its replay gave other results")
+	s.fail(errNotReplayed("its replay gave other results than the client had seen"))
+}
+
+// fail gives up the transaction, which has not committed, and tells the client.
+func (s *Session) fail(e *wire.Error) {
+	s.freeze()
+	s.failFrozen(e)
+}
+
+func (s *Session) failFrozen(e *wire.Error) {
+	w := s.w
+	if s.partlyDone && e.Code != codeOutcomeUnknown && e != errCanceled {
+		e = errPartlyDone // anything else invites the application to run it all again
+	}
+	if s.told == nil || w.torn || e.Severity == wire.SeverityFatal {
+		s.end(e)
+		return
+	}
+	if w.started && s.backend != nil && (s.pin != "" || w.opaque || w.flags&effects.SessionLock != 0) {
+		s.doom = errStateLost("what it held on its server connection")
+	}
+	if w.started || s.pin == "" {
+		s.abandon()
+	}
+	if w.started || w.recovered {
+		s.statements.Undo(0)
+		s.statements.Redo(w.known)
+	}
+	owed := w.owed
+	w.cursor, w.held, w.portals, w.params, w.due = w.live, w.held[:0], slices.DeleteFunc(w.portals, func(p portal) bool { return !p.local }), nil, 0
+	s.endJournal()
+	s.settleListening()
+	if !w.block {
+		s.leaveBlock(false)
+	}
+	if owed || !w.block {
+		s.raise(e)
+	} else {
+		w.status, w.failure = wire.Failed, e
+	}
+	s.wake()
+}
+
+// abandon leaves the backend, whatever is running on it.
+func (s *Session) abandon() {
+	w, b := s.w, s.backend
+	if b == nil {
+		s.setPin("")
+		return
+	}
+	started := w != nil && w.started
+	running := started && w.asked > 0 && b.queue.front().s == s
+	switch {
+	case s.pin != "":
+		b.tainted = true
+	case !started:
+	case w.read:
+		s.endSegment()
+	case w.pending > 0 || w.flags&(effects.Holds|effects.Opaque) != 0:
+		b.tainted = true
+	default:
+		s.run(sqlRollback, support)
+		s.endSegment()
+	}
+	s.setPin("")
+	b.orphan(s)
+	if b.tainted {
+		b.evacuate()
+		if running {
+			s.r.world.Cancel(b.id, func(error) {})
+		}
+		return
+	}
+	if running && s.closed && len(b.users) == 1 {
+		b.signal()
+	}
+	s.release()
+}

@@ -1,0 +1,261 @@
+// Package relay holds the proxy's rules, free of sockets, clocks and locks.
+// Its caller feeds it bytes and events on one goroutine, and carries out what
+// it asks of the World.
+//
+// A session's requests are cut into segments, each of which ends with a
+// ReadyForQuery from the backend. Within a segment messages are forwarded
+// without waiting, on the assumption that all succeed; PostgreSQL skips the
+// rest after an error, and the assumptions are then undone. A transaction
+// always ends a segment, so a session has at most one commit in doubt.
+//
+// The journal is the client's own input, kept from the start of the
+// transaction. A replay moves the cursor back and runs the same code, while
+// the output is compared with digests instead of being sent.
+package relay
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/route"
+	"holdfast/internal/session"
+)
+
+const (
+	sweepEvery = 10 * time.Millisecond
+	watchEvery = time.Millisecond // while someone waits for a replica, or behind another read
+)
+
+// Link is a connection. Its methods neither block nor call back.
+type Link interface {
+	Write(p []byte) // copies p
+	Buffered() int
+	Pause()
+	Resume()
+	CloseWrite()
+	Close()
+	Abort()
+}
+
+// World does the slow things. No method blocks, and each calls done later, on
+// the relay's goroutine.
+type World interface {
+	// Now reads a monotonic clock.
+	Now() time.Duration
+	// Dial logs a backend in, then calls its Connected or DialFailed.
+	Dial(b *Backend, node control.Node, who Identity)
+	// DialFrontier connects to the view's primary, then calls the feed's Connected or Closed.
+	DialFrontier(f *Feed, v control.View)
+	// Catalog gives a nil analyzer if the database's catalog is still at version have.
+	Catalog(database string, have uint64, done func(a *effects.Analyzer, version uint64, err error))
+	// CatalogChanged returns once every proxy knows, or cannot be told.
+	CatalogChanged(done func())
+	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
+	Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error))
+	Cancel(b control.Backend, done func(error))
+	// Report may keep u.
+	Report(u control.Usage)
+}
+
+// Config is the relay's settings. Sizes are in bytes.
+type Config struct {
+	ReplicaReads       bool
+	SessionConsistency bool          // a read need only see its own session's commits
+	ReplicaWait        time.Duration // for a replica to catch up, before the primary serves a read
+	StackDepth         int           // reads that may share a backend at once
+
+	Hold         time.Duration // the longest wait for a primary
+	QueueTimeout time.Duration // the longest wait for a backend
+
+	MaxClients        int
+	MaxMessage        int
+	MaxSettings       int // in one session
+	MaxStatements     int // in one session
+	BackendStatements int // prepared on one backend
+	MaxJournal        int // for one transaction
+	MaxJournals       int // for all together
+}
+
+// Relay is the state of one proxy.
+type Relay struct {
+	cfg   Config
+	world World
+	log   *slog.Logger
+	now   time.Duration // never earlier than the arrival of any input seen so far
+
+	view     control.View
+	frontier route.Frontier
+	feed     *Feed
+	redial   time.Duration // when the feed may be dialled again
+
+	sessions  map[uint32]*Session // by the PID in their cancel key
+	classes   map[classKey]*class
+	databases map[string]*database
+	hubs      map[hubKey]*hub
+	reported  map[uint64]*session.Parameters // shared among sessions, by hash
+	controls  map[string]*session.Statement  // texts of BEGIN
+
+	active       []*Session // those that have work
+	spare        []*work
+	gated        []waiter // for a primary, a catalog or the end of a pause
+	stale        []waiter // for a replica to catch up
+	unsafe       []heldReply
+	laggedAt     control.LSN // a position that no replica reached in time
+	choice       choice
+	listed       []string // the replicas, as last acted on
+	servingSince time.Duration
+	pinWaiters   int // as of the last sweep
+	hubNews      bool
+
+	pools
+	paused    map[string]bool // by database; "" is all of them
+	closing   bool            // sessions end as they become idle
+	journals  int             // bytes held for replay
+	nextSweep time.Duration
+
+	tokenPrefix string
+	serial      uint64   // for marker tokens, and for statements that are not shared
+	scratch     []byte   // for one outgoing message
+	names       []string // for one prelude
+
+	counters Counters
+	barred   map[barredShape]uint64
+}
+
+// New returns a relay that serves nobody until it has a view.
+func New(cfg Config, world World, log *slog.Logger) *Relay {
+	return &Relay{
+		cfg: cfg, world: world, log: log,
+		sessions:    map[uint32]*Session{},
+		classes:     map[classKey]*class{},
+		databases:   map[string]*database{},
+		hubs:        map[hubKey]*hub{},
+		reported:    map[uint64]*session.Parameters{},
+		controls:    map[string]*session.Statement{},
+		paused:      map[string]bool{},
+		barred:      map[barredShape]uint64{},
+		tokenPrefix: rand.Text()[:13],
+	}
+}
+
+// Reconfigure changes the settings for all work from now on.
+func (r *Relay) Reconfigure(cfg Config) { r.cfg = cfg }
+
+// SetView tells the relay how the cluster stands.
+func (r *Relay) SetView(v control.View) {
+	r.now = r.world.Now()
+	newEpoch := v.Epoch != r.view.Epoch
+	r.view = v
+	if newEpoch {
+		r.enterEpoch()
+	}
+	r.openGate()
+}
+
+// enterEpoch gives up everything that came from the old primary's history.
+func (r *Relay) enterEpoch() {
+	r.log.Info("new epoch", "epoch", r.view.Epoch, "primary", r.view.Primary)
+	r.counters.Epochs++
+	r.frontier.NewEpoch()
+	r.laggedAt = 0
+	r.dropFeed()
+	for _, db := range r.databases {
+		db.generation = noGeneration
+	}
+	for _, b := range snapshot(r.backends) {
+		b.lose(nil)
+	}
+	for _, s := range snapshot(r.active) {
+		if s.w == nil {
+			continue
+		}
+		switch s.w.wait {
+		case forSafe:
+			s.rerun()
+		case forBackend, forFresh:
+			s.wake()
+		case forVerdict:
+			s.fencedByEpoch()
+		}
+	}
+}
+
+// snapshot copies a list that the caller's loop will change.
+func snapshot[T any](list []T) []T { return append([]T(nil), list...) }
+
+// serving reports whether a request that has arrived may be sent. A lease that
+// is live after the request's arrival proves that no commit had been
+// acknowledged elsewhere by then, so the answer cannot be stale, however late.
+func (r *Relay) serving() bool { return r.frontier.Live(r.now) }
+
+// holding reports whether new transactions in a database must wait.
+func (r *Relay) holding(db *database) bool { return r.view.Draining || r.isPaused(db) }
+
+func (r *Relay) isPaused(db *database) bool {
+	return len(r.paused) > 0 && (r.paused[""] || r.paused[db.name])
+}
+
+// openGate lets everyone who waits for a primary look again.
+func (r *Relay) openGate() {
+	gated := r.gated
+	r.gated = nil
+	for _, w := range gated {
+		w.wake()
+	}
+}
+
+// Turn ends a round of input. It hands out backends and fires timers, and
+// returns how long the relay can do without another call.
+func (r *Relay) Turn() time.Duration {
+	r.now = r.world.Now()
+	if r.now >= r.nextSweep {
+		r.nextSweep = r.now + sweepEvery
+		r.sweep()
+	}
+	r.tendHubs()
+	r.routeStale(false)
+	r.unblockStacks()
+	r.dispatch()
+	r.report()
+	sleep := min(r.nextSweep-r.now, r.askFrontier())
+	if r.hubNews {
+		return 0
+	}
+	if len(r.stacks)+len(r.stale)+len(r.hungry) > 0 {
+		sleep = min(sleep, watchEvery)
+	}
+	return sleep
+}
+
+// sweep enforces the deadlines.
+func (r *Relay) sweep() {
+	if !r.serving() && r.now > r.frontier.Heard()+r.holdLimit()-time.Second {
+		r.abandonSilentPrimary()
+	}
+	r.pinWaiters = 0
+	for i := len(r.active) - 1; i >= 0; i-- {
+		if i < len(r.active) {
+			r.active[i].checkDeadline()
+		}
+	}
+	if r.serving() {
+		r.openGate()
+	}
+	r.tendPools()
+}
+
+// holdLimit is a little short of Hold, so that the refusal arrives within it.
+func (r *Relay) holdLimit() time.Duration { return r.cfg.Hold - r.cfg.Hold/20 }
+
+// abandonSilentPrimary stops waiting for replies from a primary that has had no
+// lease for most of the hold. Idle connections stay, in case it comes back.
+func (r *Relay) abandonSilentPrimary() {
+	for _, b := range snapshot(r.backends) {
+		if b.queue.len() > 0 {
+			b.lose(nil)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"slices"
+	"strconv"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// reply takes a reply to one of the session's messages, other than an error, a
+// notice or a ReadyForQuery.
+func (s *Session) reply(e *expect, msg []byte) {
+	if e.role != client {
+		s.read(e, msg)
+		return
+	}
+	w, b := s.w, s.backend
+	if s.pass(msg, false); s.backend != b {
+		return // a replay has diverged
+	}
+	switch msg[0] {
+	case wire.CommandComplete:
+		w.tagAt = len(w.held) - len(msg) + 1
+		w.before, w.barredBefore = w.risks, w.barred
+		s.executed(e)
+	case wire.PortalSuspended, functionCallResponse:
+		s.executed(e)
+	case wire.CopyInResponse:
+		if s.deliver() {
+			w.copying, w.drain = true, true
+			s.wake()
+		}
+	}
+}
+
+const functionCallResponse = 'V'
+
+// read takes what the proxy asked for from the reply to a message of its own.
+func (s *Session) read(e *expect, msg []byte) {
+	w, row := s.w, wire.Body(msg)
+	if kind := msg[0]; e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
+		s.described(e, s.backend.types, msg)
+	} else if kind != wire.DataRow {
+		return
+	}
+	switch row.Uint16(); e.reads {
+	case settingValue:
+		w.gotSetting(e.name, row.Value())
+	case sequenceValue:
+		s.gotSequence(e.oid, row.Value())
+	case holdings:
+		w.gotHoldings(&row)
+	}
+}
+
+// notice takes a NoticeResponse that came while the backend worked on e.
+func (s *Session) notice(e *expect, msg []byte) {
+	w := s.w
+	switch code := string(wire.Field(msg, 'C')); {
+	case string(wire.Field(msg, 'R')) == "SyncRepWaitForLSN":
+		// Someone has cut the wait for standbys short, so the commit is not safe yet.
+		if w.needBarrier = true; e.role == epilogue {
+			w.epilogue = failed
+		}
+	case code == codeAdminShutdown, code == codeCrashShutdown:
+		// The connection is about to end, and that is no part of the reply.
+	case e.role == closing && code != codeNoBlock && w.wrapped && w.tagAt > 0:
+		w.held = slices.Insert(w.held, w.tagAt-1, msg...)
+		w.tagAt += len(msg)
+	case e.role == closing && code != codeNoBlock:
+		w.held = append(w.held, msg...)
+	case e.role == client:
+		b := s.backend
+		if s.pass(msg, false); s.backend == b && !w.read && !(w.committing && w.asked == 0) {
+			s.deliverPart(false) // a long statement may be reporting its progress
+		}
+	}
+}
+
+// failedOn takes the error that the backend gave for e.
+func (s *Session) failedOn(e *expect, msg []byte) {
+	w := s.w
+	w.copying, w.drain = false, true
+	switch {
+	case e.role == epilogue:
+		w.epilogue = failed
+		return
+	case e.role == optional:
+		return
+	case w.erred:
+		return // the marker behind a failed Query
+	}
+	code := wire.Field(msg, 'C')
+	if (w.replica || w.shared) && worthRetrying(code) {
+		w.distrust = w.distrust || string(code) == codeReadOnly
+		s.rerunAlone()
+		return
+	}
+	w.erred, w.aborted, w.tag = true, true, ""
+	s.statements.Undo(int(e.undo))
+	if e.role == closing {
+		// The marker's error is the commit's, and a failed commit has no tag.
+		if w.mustRoll = true; w.wrapped && w.tagAt > 0 {
+			w.held = w.held[:w.tagAt-1]
+		}
+	}
+	position, placed := errorPosition(msg)
+	if placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 && e.fx[0].Flags&effects.Opaque != 0 {
+		w.risks, w.barred = w.before, w.barredBefore // a mistake in the text: none of it ran
+	}
+	switch {
+	case w.refusal != nil:
+		s.r.count(w.refusal)
+		msg, w.refusal = w.refusal.Append(nil), nil
+	case placed && e.sent == wire.Query && w.shift > 0:
+		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
+	}
+	w.held, w.tagAt = append(w.held, msg...), 0
+	s.skipRequest(e.simple)
+}
+
+func errorPosition(msg []byte) (position int, ok bool) {
+	position, err := strconv.Atoi(string(wire.Field(msg, 'P')))
+	return position, err == nil && len(wire.Field(msg, 'C')) == 5
+}
+
+const codeReadOnly = "25006"
+
+// worthRetrying reports whether a read's error may be due to the standby, or
+// to the reads ahead of it, and not to the statement.
+func worthRetrying(code []byte) bool {
+	switch string(code[:min(2, len(code))]) {
+	case "0A", "25", "26", "40", "53", "55", "58", "72", "XX":
+		return true
+	}
+	return false
+}

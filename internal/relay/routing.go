@@ -1,0 +1,376 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/route"
+	"holdfast/internal/wire"
+)
+
+// Thresholds of a shape's Cost, which rises fast and falls slowly.
+const (
+	unstackableCost = 16
+	maxReadCost     = 32
+	slowCost        = 48
+	maxCost         = 64
+
+	slowHold = 50 * time.Millisecond
+)
+
+// route finds the session a backend, or parks it until there is one.
+func (s *Session) route() {
+	r, w := s.r, s.w
+	if !w.surveyed && !s.survey() {
+		return
+	}
+	if w.read && !w.solo && r.cfg.ReplicaReads && r.replicasKeepUp() && !s.defaultsToSnapshot(s.class.snapshotDefault) {
+		if w.fresh == 0 {
+			if w.fresh = s.floor; !r.cfg.SessionConsistency {
+				w.fresh = r.frontier.Ticket()
+			} else if _, answered := r.frontier.FreshAt(w.fresh); !answered {
+				r.frontier.Ticket()
+			}
+		}
+		if !s.tryReplica(false) {
+			r.stale = append(r.stale, s.park(forFresh))
+		}
+		return
+	}
+	s.enqueue(s.class.pool(r.view.Primary))
+}
+
+// survey looks over the whole request, to see whether it is nothing but proven
+// reads. It returns false if the session must wait first.
+func (s *Session) survey() bool {
+	w := s.w
+	w.first, w.read, w.stackable = w.query, false, false
+	v := surveyor{s: s, read: s.told != nil && s.hub == nil && !w.distrust, short: true}
+	if w.block {
+		// Under read committed each statement has its own snapshot anyway, so a
+		// block that promises not to write can be a series of separate reads.
+		begin := w.beginFx
+		v.read = v.read && begin.ReadOnly && (begin.Isolation == effects.ReadCommitted ||
+			begin.Isolation == effects.DefaultIsolation && !s.defaultsToSnapshot(s.class.snapshotDefault))
+	}
+	switch {
+	case !v.read:
+	case w.script.active:
+		v.read, v.count = w.script.next == 0, 1
+		v.add(w.script.query)
+	case !v.batch():
+		return false
+	}
+	w.surveyed, w.read = true, v.read && v.count > 0
+	w.stackable = w.read && v.short && !w.unstacked && s.r.cfg.StackDepth > 1
+	return true
+}
+
+// surveyor gathers what a request does.
+type surveyor struct {
+	s     *Session
+	read  bool
+	short bool // and it needs nothing of the backend that would make it wait
+	count int  // queries
+}
+
+func (v *surveyor) add(q *effects.Query) {
+	v.short = v.short && q.Cost < unstackableCost
+	for i := range q.Statements {
+		st := &q.Statements[i]
+		v.read = v.read && provenRead(st) && (!v.s.w.block || st.Flags&effects.TransactionTime == 0)
+		// Only the first statement's settings can go in the prelude.
+		late := slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
+		v.short = v.short && !late && (q == v.s.w.first || len(st.Gets) == 0 && st.Flags&effects.ReadsAnySetting == 0)
+	}
+}
+
+// batch surveys extended messages up to their Sync.
+func (v *surveyor) batch() bool {
+	const maxBatch, maxStackedBatch = 64 << 10, 4 << 10
+	s, w := v.s, v.s.w
+	parsed := make([][]byte, 0, 8)
+	unfinished := 0 // portals bound and not run to their end
+	for at := w.pos; v.read; {
+		n := wire.Size(w.in[at:])
+		if n <= 0 || at+n > len(w.in) || at+n-w.pos > maxBatch {
+			v.read = false // its end has not come, and anything may precede it
+			break
+		}
+		msg, body := w.in[at:at+n], wire.Body(w.in[at:at+n])
+		at += n
+		switch msg[0] {
+		case wire.Sync:
+			v.read = unfinished == 0 || !w.block
+			v.short = v.short && at-w.pos <= maxStackedBatch
+			return true
+		case wire.Parse:
+			name, text := body.String(), body.String()
+			q := s.analyze(text)
+			if q == nil {
+				return false
+			}
+			parsed = append(parsed, name)
+			v.add(q)
+		case wire.Bind:
+			body.String()
+			name := body.String()
+			unfinished++
+			if !slices.ContainsFunc(parsed, func(p []byte) bool { return string(p) == string(name) }) && !v.prepared(name) {
+				return false
+			}
+		case wire.Execute:
+			body.String()
+			if v.count++; body.Int32() == 0 {
+				unfinished--
+			}
+			v.read = v.read && len(w.portals) == 0
+		case wire.Describe, wire.Close:
+		default:
+			v.read = false
+		}
+	}
+	return true
+}
+
+func (v *surveyor) prepared(name []byte) bool {
+	st := v.s.statements.Get(name)
+	if st == nil {
+		v.read = false
+		return true
+	}
+	q := v.s.effectsOf(st)
+	if q == nil {
+		return false
+	}
+	v.add(q)
+	v.short = v.short && (st.Shape == 0 || st.Checked == v.s.class.db.version)
+	return true
+}
+
+// replicasKeepUp reports whether waiting for a replica is worth trying.
+func (r *Relay) replicasKeepUp() bool {
+	for i := range r.frontier.Latest.Replicas {
+		if r.frontier.Latest.Replicas[i].Replayed >= r.laggedAt {
+			return true
+		}
+	}
+	return false
+}
+
+// choice is the latest answer of pickReplica. Reads that come together go to
+// one replica, so that they can share a backend.
+type choice struct {
+	pool  *pool
+	fresh control.LSN
+	at    time.Duration
+	left  int
+	turn  int
+}
+
+// tryReplica queues the session for a replica that has caught up, if one has.
+func (s *Session) tryReplica(lastChance bool) bool {
+	r := s.r
+	fresh, answered := r.frontier.FreshAt(s.w.fresh)
+	if !answered {
+		return false
+	}
+	c := &r.choice
+	if c.left--; c.left <= 0 || c.pool == nil || c.pool.class != s.class || c.fresh != fresh || c.at != r.now || r.now < c.pool.retryAt {
+		*c = choice{r.pickReplica(s.class, fresh, lastChance), fresh, r.now, r.cfg.StackDepth, c.turn + 1}
+	}
+	if c.pool == nil || !s.fits(c.pool) {
+		return false
+	}
+	s.enqueue(c.pool)
+	return true
+}
+
+// pickReplica returns the least loaded pool on a replica that has replayed fresh.
+func (r *Relay) pickReplica(c *class, fresh control.LSN, lastChance bool) *pool {
+	var best, cold *pool
+	bestLoad, anyOpen := 0, false
+	replicas := r.frontier.Latest.Replicas
+	for i := range replicas {
+		replica := &replicas[(i+r.choice.turn)%len(replicas)]
+		p := c.pool(replica.Name)
+		usable := p.count - p.opening
+		anyOpen = anyOpen || usable > 0
+		switch load := p.waiting()/r.cfg.StackDepth + 1 - min(1, len(p.idle)); {
+		case replica.Replayed < fresh || r.now < p.retryAt && usable == 0:
+		case usable == 0:
+			if cold == nil || p.opening > cold.opening {
+				cold = p
+			}
+		case best == nil || load*(best.count-best.opening) < bestLoad*usable:
+			best, bestLoad = p, load
+		}
+	}
+	room := len(r.backends) < r.view.Share
+	switch {
+	case cold == nil || r.view.Share < 2+r.pinned && best == nil:
+	case best == nil && (room || cold.opening > 0 || !anyOpen || lastChance):
+		return cold
+	case r.view.Share > len(replicas):
+		cold.warm = true
+		r.list(cold)
+	}
+	return best
+}
+
+// fits reports whether the pool's node can serve the session now.
+func (s *Session) fits(p *pool) bool {
+	r, w := s.r, s.w
+	if p.node == r.view.Primary {
+		return true
+	}
+	replayed, listed := r.frontier.Replayed(p.node)
+	fresh, answered := r.frontier.FreshAt(w.fresh)
+	return w.read && w.fresh != 0 && listed && answered && replayed >= fresh
+}
+
+// routeStale looks again at the reads that wait for a replica. Without news of
+// the frontier it only sends those that have waited too long to the primary.
+func (r *Relay) routeStale(news bool) {
+	kept := r.stale[:0]
+	for i := 0; i < len(r.stale); i++ { // a refused session can add itself again
+		waiting := r.stale[i]
+		if !waiting.valid() {
+			continue
+		}
+		s := waiting.s
+		late := r.now-s.w.since >= r.cfg.ReplicaWait || r.view.Share < 2
+		if !news && !late && len(kept) == i {
+			return // the rest are younger
+		}
+		switch {
+		case (news || late) && s.tryReplica(late):
+		case late:
+			if fresh, answered := r.frontier.FreshAt(s.w.fresh); answered {
+				r.laggedAt = max(r.laggedAt, fresh)
+			}
+			s.w.solo = true
+			s.enqueue(s.class.pool(r.view.Primary))
+		default:
+			kept = append(kept, waiting)
+		}
+	}
+	clear(r.stale[len(kept):])
+	r.stale = kept
+}
+
+// dropUnlistedReplicas gives up connections to standbys that may no longer serve.
+func (r *Relay) dropUnlistedReplicas() {
+	replicas := r.frontier.Latest.Replicas
+	if slices.EqualFunc(r.listed, replicas, func(name string, rep control.Replica) bool { return name == rep.Name }) {
+		return
+	}
+	r.listed = r.listed[:0]
+	for _, replica := range replicas {
+		r.listed = append(r.listed, replica.Name)
+	}
+	for _, b := range snapshot(r.backends) {
+		if b.replica && !slices.Contains(r.listed, b.id.Node) {
+			b.lose(nil)
+			b.abort()
+		}
+	}
+	for _, p := range snapshot(r.hungry) {
+		if p.node != r.view.Primary && !slices.Contains(r.listed, p.node) {
+			p.reroute()
+		}
+	}
+}
+
+// heldReply is a session that has rows from a replica.
+type heldReply struct {
+	s      *Session
+	ticket route.Ticket
+}
+
+// awaitSafe holds the session's output until the quorum has everything that
+// the replica could have shown: a standby shows a commit as soon as it has it.
+func (s *Session) awaitSafe() {
+	if ticket := s.r.frontier.Ticket(); ticket != s.w.safe {
+		s.w.safe = ticket
+		s.r.unsafe = append(s.r.unsafe, heldReply{s, ticket})
+	}
+}
+
+func (r *Relay) releaseSafe() {
+	n := 0
+	for ; n < len(r.unsafe); n++ {
+		s, ticket := r.unsafe[n].s, r.unsafe[n].ticket
+		if s.w == nil || s.w.safe != ticket {
+			continue
+		}
+		if !r.frontier.Safe(ticket) {
+			break
+		}
+		if s.w.safe = 0; s.w.wait == forSafe {
+			s.conclude()
+		} else if b := s.backend; b != nil && s.deliverPart(b.rest > 0) && s.link.Buffered() <= highWater {
+			b.resume()
+		}
+	}
+	r.unsafe = slices.Delete(r.unsafe, 0, n)
+}
+
+// unblockStacks moves reads from behind one that is slow, or has a slow reader.
+func (r *Relay) unblockStacks() {
+	for i := 0; i < len(r.stacks); {
+		b := r.stacks[i]
+		if b.state == busy && b.queue.len() > 0 && len(b.users) > 0 {
+			if !b.paused && r.now-b.progress < b.pool.patience() {
+				i++
+				continue
+			}
+			b.evict()
+		}
+		r.stacks = slices.Delete(r.stacks, i, i+1)
+	}
+}
+
+// patience is how long a read may take before it counts as slow.
+func (p *pool) patience() time.Duration { return 2*time.Millisecond + 4*p.typical }
+
+// evict reruns elsewhere every read but the one that the backend is working on.
+func (b *Backend) evict() {
+	paused, running := b.paused, b.queue.front().s
+	for _, s := range snapshot(b.users) {
+		if s != running && s.backend == b {
+			b.r.counters.Evicted++
+			s.w.unstacked = true
+			s.rerun()
+		}
+	}
+	if paused && running != nil {
+		b.pause()
+	}
+}
+
+// observeCost notes how long the attempt kept its backend.
+func (s *Session) observeCost() {
+	w, b := s.w, s.backend
+	if w.first == nil {
+		return
+	}
+	took, cost := s.r.now-w.sentAt, w.first.Cost
+	if w.read {
+		first := b.progress <= w.sentAt // it bore the round trip
+		if took = s.r.now - max(w.sentAt, b.progress); first {
+			b.pool.typical += (min(took, b.pool.patience()) - b.pool.typical) / 16
+		}
+	}
+	switch {
+	case took > slowHold:
+		cost = min(maxCost, cost+unstackableCost)
+	case w.read && (took > b.pool.patience() || !w.digests.Empty()) && cost < maxReadCost:
+		cost = min(maxReadCost, cost+unstackableCost/2)
+	default:
+		cost = max(0, cost-1)
+	}
+	w.first.Cost = cost
+}

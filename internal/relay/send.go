@@ -1,0 +1,196 @@
+package relay
+
+import (
+	"encoding/binary"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+const (
+	oidBool     = 16
+	oidBytea    = 17
+	oidText     = 25
+	oidRegclass = 2205
+
+	// ownPortal keeps the proxy's statements off the client's unnamed portal.
+	ownPortal = session.ReservedPrefix + "portal"
+	// noStatement is never prepared.
+	noStatement = session.ReservedPrefix + "none"
+)
+
+// The proxy's own statements.
+var (
+	sqlBegin            = session.Own("BEGIN")
+	sqlBeginPrelude     = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
+	sqlCommit           = session.Own("COMMIT")
+	sqlRollback         = session.Own("ROLLBACK")
+	sqlDiscardSequences = session.Own("DISCARD SEQUENCES")
+	sqlMarker           = session.Own(probe.Marker, oidText)
+	sqlForcedMarker     = session.Own(probe.ForcedMarker, oidText)
+	sqlBarrier          = session.Own(probe.Barrier)
+	sqlSet              = session.Own(probe.Set, oidText, oidBytea, oidBool)
+	sqlGet              = session.Own(probe.Get, oidText)
+	sqlCurrval          = session.Own(probe.Currval, oidRegclass)
+	sqlLastval          = session.Own(probe.Lastval)
+	sqlHoldings         = session.Own(probe.Holdings)
+
+	syncMessage  = wire.Begin(nil, wire.Sync)
+	flushMessage = wire.Begin(nil, wire.Flush)
+)
+
+// role says whose a message is, and so what becomes of its replies.
+type role uint8
+
+const (
+	client   role = iota // they go to the client
+	support              // they are dropped, but an error is the client's
+	prelude              // an error means that the backend lacks the session's state
+	closing              // support for the end of a transaction; an error ends it too
+	epilogue             // it follows the transaction; an error is the proxy's trouble
+	optional             // an error is ignored
+)
+
+// reading says what the proxy wants from the reply to a message of its own.
+type reading uint8
+
+const (
+	nothing reading = iota
+	settingValue
+	sequenceValue
+	holdings
+	barrierDone
+	statementShape
+	commitDone // on the message whose ReadyForQuery follows a commit
+)
+
+// expect is one message that a backend has yet to answer.
+type expect struct {
+	s      *Session // nil if nobody waits for it any more
+	sent   byte
+	role   role
+	reads  reading
+	simple bool // it is part of running a Query
+
+	undo    int32 // the mark in the session's statements before it
+	changes int32 // the length of the attempt's changes before it
+	oid     uint32
+
+	name string              // the statement that it prepares, or the setting that it reads
+	st   *session.Statement  // the statement that it prepares or describes
+	fx   []effects.Statement // what it executes
+}
+
+// awaitsReady reports whether only a ReadyForQuery ends the replies.
+func (e *expect) awaitsReady() bool {
+	return e.sent == wire.Sync || e.sent == wire.Query || e.sent == wire.FunctionCall
+}
+
+// send writes a message to the session's backend, and queues what to do with
+// the replies. The result is valid until the next send.
+func (s *Session) send(msg []byte, role role) *expect {
+	w, b := s.w, s.backend
+	b.link.Write(msg)
+	e := b.queue.push()
+	*e = expect{
+		s: s, sent: msg[0], role: role, simple: w.script.active,
+		undo: int32(s.statements.Mark()), changes: int32(len(w.changes)),
+	}
+	w.pending++
+	if role == client {
+		w.asked++
+	}
+	if w.open = !e.awaitsReady(); e.sent == wire.Query {
+		b.unnamed = nil
+	}
+	return e
+}
+
+// flush asks the backend for the replies that it is keeping.
+func (s *Session) flush() {
+	if s.w.open {
+		s.backend.link.Write(flushMessage)
+	}
+}
+
+// endSegment has the backend report its status, and waits for it.
+func (s *Session) endSegment() {
+	if s.w.open {
+		s.send(syncMessage, support)
+	}
+	s.w.drain = true
+}
+
+// sendClose drops a statement ('S') or a portal ('P').
+func (s *Session) sendClose(kind byte, name string, role role) {
+	s.send(s.r.named(wire.Close, kind, name), role)
+}
+
+// named builds a Close or a Describe.
+func (r *Relay) named(message, kind byte, name string) []byte {
+	r.scratch = wire.End(wire.AppendString(append(wire.Begin(r.scratch[:0], message), kind), name), 0)
+	return r.scratch
+}
+
+// sendFailing aborts the backend's transaction.
+func (s *Session) sendFailing() { s.send(s.r.named(wire.Describe, 'S', noStatement), support) }
+
+// run executes a statement of the proxy's own. Arguments and results are
+// binary. It returns the entry for the rows.
+func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect {
+	s.ensure(st, role)
+	m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), ownPortal), st.Alias)
+	m = binary.BigEndian.AppendUint16(append(m, 0, 1, 0, 1), uint16(len(args)))
+	for _, arg := range args {
+		length := uint32(len(arg))
+		if arg == nil {
+			length--
+		}
+		m = append(binary.BigEndian.AppendUint32(m, length), arg...)
+	}
+	s.r.scratch = wire.End(append(m, 0, 1, 0, 1), 0)
+	s.send(s.r.scratch, role)
+	s.send(executeOwnPortal, role)
+	s.send(closeOwnPortal, role)
+	return s.backend.queue.at(s.backend.queue.len() - 2)
+}
+
+var (
+	executeOwnPortal = wire.End(append(wire.AppendString(wire.Begin(nil, wire.Execute), ownPortal), 0, 0, 0, 0), 0)
+	closeOwnPortal   = wire.AppendText(nil, wire.Close, "P"+ownPortal)
+)
+
+// ring is a queue that grows as needed and reuses its memory.
+type ring[T any] struct {
+	items       []T // its length is a power of two
+	head, count int
+}
+
+func (q *ring[T]) len() int    { return q.count }
+func (q *ring[T]) at(i int) *T { return &q.items[(q.head+i)&(len(q.items)-1)] }
+func (q *ring[T]) front() *T   { return q.at(0) }
+
+func (q *ring[T]) push() *T {
+	if q.count == len(q.items) {
+		items := make([]T, max(16, 2*q.count))
+		for i := range q.count {
+			items[i] = *q.at(i)
+		}
+		q.items, q.head = items, 0
+	}
+	q.count++
+	return q.at(q.count - 1)
+}
+
+func (q *ring[T]) pop() T {
+	var zero T
+	item := *q.front()
+	*q.front() = zero
+	q.head++
+	if q.count--; q.count == 0 && len(q.items) > 1024 {
+		q.items = nil
+	}
+	return item
+}

@@ -1,0 +1,123 @@
+package relay
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/session"
+)
+
+// No SQL sets currval or lastval without changing the sequence. So the proxy
+// reads them after each transaction that may have moved them, and rewrites the
+// calls to take those values when they run on another backend.
+
+// claimSequences clears another session's values off the backend, before
+// statements that could see them.
+func (s *Session) claimSequences(stmts []effects.Statement, role role) {
+	b := s.backend
+	if b.seqOwner == s && s.seqHome == b {
+		return
+	}
+	for i := range stmts {
+		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 {
+			if b.seqUsed {
+				s.run(sqlDiscardSequences, role)
+			}
+			b.seqOwner, b.seqUsed, s.seqHome = s, true, b
+			return
+		}
+	}
+}
+
+func readsSequence(stmts []effects.Statement) bool {
+	for i := range stmts {
+		if stmts[i].Flags&(effects.ReadsSequence|effects.Unparsed) == effects.ReadsSequence {
+			return true
+		}
+	}
+	return false
+}
+
+// rewriteSequenceCalls returns the text with its calls rewritten, or nil if it has none.
+func (s *Session) rewriteSequenceCalls(text []byte, stmts []effects.Statement) []byte {
+	if !readsSequence(stmts) {
+		return nil
+	}
+	return effects.RewriteSequenceCalls(text, s.told.Lexing)
+}
+
+// lendSequences gives rewritten calls the values from earlier transactions.
+func (s *Session) lendSequences(stmts []effects.Statement) {
+	w := s.w
+	if len(s.sequences) == 0 && !w.lentSequences || !readsSequence(stmts) {
+		return
+	}
+	changed := slices.Clone(w.advanced)
+	for i := range stmts {
+		if stmts[i].Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped {
+			return // it must come first in its transaction
+		}
+		changed = append(changed, stmts[i].Sequences...)
+	}
+	if len(changed) > 0 {
+		changed = append(changed, session.Lastval)
+	}
+	text := s.sequences.Text(changed)
+	if w.opaque || s.pin == pinOpaque {
+		text = "," // only the backend knows
+	}
+	w.lentSequences = true
+	s.set(probe.SequenceSetting, &text, true, support)
+}
+
+func (s *Session) noteSequences(st *effects.Statement) {
+	w := s.w
+	for _, oid := range st.Sequences {
+		if len(w.advanced) == 0 {
+			w.advanced = append(w.advanced, session.Lastval)
+		}
+		if !slices.Contains(w.advanced, oid) {
+			w.advanced = append(w.advanced, oid)
+		}
+	}
+}
+
+// readSequences asks for the values that the transaction may have changed. One
+// that it did not is an error, so each but the first gets a Sync of its own.
+func (s *Session) readSequences() {
+	for i, oid := range s.w.advanced {
+		if i > 1 {
+			s.send(syncMessage, optional)
+		}
+		var e *expect
+		if oid == session.Lastval {
+			e = s.run(sqlLastval, optional)
+		} else {
+			e = s.run(sqlCurrval, optional, binary.BigEndian.AppendUint32(nil, oid))
+		}
+		e.reads, e.oid = sequenceValue, oid
+	}
+	if s.w.open {
+		s.send(syncMessage, optional)
+	}
+}
+
+func (s *Session) gotSequence(oid uint32, value []byte) {
+	if len(value) == 8 {
+		s.sequences.Set(oid, strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10))
+	}
+	w := s.w
+	w.captured = append(w.captured, oid)
+}
+
+// loseSequences makes it an error to ask for values that went with the backend.
+func (s *Session) loseSequences() {
+	for _, oid := range s.w.advanced {
+		if !slices.Contains(s.w.captured, oid) {
+			s.sequences.Set(oid, session.Lost)
+		}
+	}
+}

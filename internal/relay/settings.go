@@ -1,0 +1,405 @@
+package relay
+
+import (
+	"slices"
+	"strings"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+)
+
+// The proxy never works out what a SET does. It notes which names a
+// transaction may change and reads their values back once it has committed,
+// which leaves rollback, SET LOCAL and the spelling of values to the server.
+//
+// A custom setting can only matter to a statement that reads it, so a backend
+// is given one only then. It never keeps another session's value, though.
+
+// eagerSettings is the settings that a backend must have for any statement.
+type eagerSettings struct {
+	session.Settings
+	analyzer *effects.Analyzer // by whose word the others can wait
+	context  uint64            // identifies those that can affect how text is parsed
+}
+
+func (s *Session) eagerSettings() *eagerSettings {
+	if a := s.class.db.analyzer; s.eager.analyzer != a {
+		eager := s.settings.Only(func(name string) bool { return !strings.Contains(name, ".") || !a.Inert(name) })
+		parsing := eager.Only(affectsParsing)
+		s.eager = eagerSettings{eager, a, parsing.Hash()}
+	}
+	return &s.eager
+}
+
+func affectsParsing(name string) bool {
+	switch name {
+	case "search_path", "role", "session_authorization", "datestyle", "intervalstyle", "timezone", "timezone_abbreviations",
+		"client_encoding", "standard_conforming_strings", "backslash_quote", "transform_null_equals", "array_nulls",
+		"lc_monetary", "xmloption":
+		return true
+	}
+	return false
+}
+
+// changeKind is a kind of event in a transaction that a rollback undoes.
+type changeKind uint8
+
+const (
+	lent      changeKind = iota // the proxy gave the backend the session's value
+	lentAll                     // the same, for every setting
+	assigned                    // the client may have changed it
+	localized                   // the same, until the end of the transaction
+	resetAll
+	savepoint
+	listened
+	unlistened
+)
+
+type change struct {
+	kind changeKind
+	name string
+}
+
+// changed reports whether the transaction has made a change since any RESET ALL.
+func (w *work) changed(kind changeKind, name string) bool {
+	for _, c := range slices.Backward(w.changes) {
+		if c.kind == kind && c.name == name {
+			return true
+		}
+		if c.kind == resetAll {
+			break
+		}
+	}
+	return false
+}
+
+func (w *work) addChange(kind changeKind, name string) {
+	if !w.changed(kind, name) {
+		w.changes = append(w.changes, change{kind, name})
+	}
+}
+
+// changedParsing reports whether the transaction may have changed how text is parsed.
+func (s *Session) changedParsing() bool {
+	return slices.ContainsFunc(s.w.changes, func(c change) bool {
+		return c.kind == resetAll || (c.kind == assigned || c.kind == localized) && affectsParsing(c.name)
+	})
+}
+
+// followSavepoint keeps the changes in step with a savepoint command that has
+// succeeded. SAVEPOINT has left its mark when it was sent.
+func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
+	w := s.w
+	if st.Kind == effects.Savepoint {
+		return
+	}
+	at := min(sentAt, len(w.changes)) - 1
+	for at >= 0 && w.changes[at] != (change{savepoint, st.Name}) {
+		at--
+	}
+	if at < 0 {
+		return
+	}
+	if st.Kind == effects.RollbackTo {
+		w.changes, w.aborted = w.changes[:at+1], false
+		return
+	}
+	for i := at; i < sentAt; i++ {
+		if w.changes[i].kind == savepoint {
+			w.changes[i].name = "" // no savepoint can have this name
+		}
+	}
+	for last := len(w.changes) - 1; last >= 0 && w.pending <= 1 && w.changes[last] == (change{savepoint, ""}); last-- {
+		w.changes = w.changes[:last]
+	}
+}
+
+// notYetBound stands for the Bind of a statement that is only being prepared or described.
+var notYetBound = []byte{}
+
+// settingName returns the name of a setting, which may be a bound value.
+func settingName(set effects.Setting, bind []byte) (name string, known bool) {
+	if set.Param == 0 {
+		return set.Name, true
+	}
+	if len(bind) == 0 {
+		return "", bind != nil
+	}
+	values := parameters(bind)
+	if set.Param > values.Uint16() {
+		return "", true // the Bind will fail
+	}
+	for range set.Param - 1 {
+		values.Value()
+	}
+	return strings.ToLower(string(values.Value())), true
+}
+
+// noteSettings records the names that a statement may change.
+func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
+	w := s.w
+	if st.Kind == effects.Savepoint {
+		w.changes = append(w.changes, change{savepoint, st.Name})
+	}
+	if st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
+		w.changes = append(w.changes, change{kind: resetAll})
+	}
+	for _, set := range st.Sets {
+		name, known := settingName(set, bind)
+		switch {
+		case !known:
+			w.flags, w.opaque = w.flags|effects.Opaque, true
+		case name == "transaction_isolation":
+			w.snapshot = w.snapshot || st.Isolation != effects.ReadCommitted
+		case name == "seed":
+			w.opaque = true
+		case name == "synchronous_commit":
+			w.needBarrier = w.needBarrier || st.Flags&effects.Writes != 0
+			fallthrough
+		case name != "" && session.Lasting(name):
+			kind := assigned
+			if set.Local {
+				kind = localized
+			}
+			if w.addChange(kind, name); name == "session_authorization" {
+				w.addChange(kind, "role")
+			}
+		}
+	}
+}
+
+var (
+	binaryFalse = []byte{0}
+	binaryTrue  = []byte{1}
+)
+
+// set changes a setting on the backend, or with nil resets it.
+func (s *Session) set(name string, value *string, local bool, role role) {
+	var arg []byte
+	if value != nil {
+		arg = append([]byte{}, *value...)
+	}
+	scope := binaryFalse
+	if local {
+		scope = binaryTrue
+	}
+	s.r.counters.SettingsApplied++
+	s.run(sqlSet, role, []byte(name), arg, scope)
+}
+
+// wanted calls want for each of the session's settings that the statements can
+// read, or can change without replacing. It stops and returns true if that is all of them.
+func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name string)) (all bool) {
+	for i := range stmts {
+		st := &stmts[i]
+		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || s.w.flags&effects.Schema != 0 {
+			return true
+		}
+		for _, list := range [...][]effects.Setting{st.Gets, st.Sets} {
+			for _, set := range list {
+				name, known := settingName(set, bind)
+				if !known {
+					return true
+				}
+				want(name)
+			}
+		}
+	}
+	return false
+}
+
+// prelude brings the backend to the session's state, ahead of a transaction.
+// It is a transaction of its own, so that the client's rollback cannot undo it,
+// and it has no Sync, so that the client's request is skipped if it fails.
+func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
+	b, names := s.backend, s.r.names[:0]
+	differs := func(name string) {
+		want, wanted := s.settings.Get(name)
+		if have, held := b.settings.Get(name); want != have || wanted != held {
+			names = append(names, name)
+		}
+	}
+	eager := s.eagerSettings()
+	for name := range eager.All() {
+		differs(name)
+	}
+	if s.wanted(stmts, bind, differs) {
+		for name := range s.settings.All() {
+			differs(name)
+		}
+	}
+	needed := len(names)
+	for name := range b.settings.All() {
+		differs(name)
+	}
+	if len(names) > 0 {
+		s.applySettings(names, needed)
+	}
+	s.r.names = names[:0]
+	s.claimSequences(stmts, prelude)
+}
+
+// applySettings gives the backend the session's values of names[:needed], and
+// clears the other names, whose values are someone else's.
+func (s *Session) applySettings(names []string, needed int) {
+	b := s.backend
+	slices.Sort(names[:needed])
+	apply := func(name string) {
+		value, has := s.settings.Get(name)
+		_, isNeeded := slices.BinarySearch(names[:needed], name)
+		have, held := b.settings.Get(name)
+		if has = has && (isNeeded || session.Identity(name)); has && held && have == value {
+			return
+		}
+		if held && (!has || name == "datestyle") { // a DateStyle may be partial, and keep the rest
+			s.set(name, nil, false, prelude)
+			b.settings.Delete(name)
+		}
+		if has {
+			s.set(name, &value, false, prelude)
+			b.settings.Set(name, value)
+		}
+	}
+	s.run(sqlBeginPrelude, prelude)
+	// Another role may lack the right to make the changes, so it goes first and comes last.
+	for _, name := range [...]string{"session_authorization", "role"} {
+		if _, held := b.settings.Get(name); held {
+			s.set(name, nil, false, prelude)
+			b.settings.Delete(name)
+		}
+	}
+	for _, name := range names {
+		if !session.Identity(name) {
+			apply(name)
+		}
+	}
+	apply("session_authorization")
+	apply("role")
+	s.run(sqlCommit, prelude)
+}
+
+// lend gives the backend, in the middle of a transaction, the custom settings
+// that the next statements need.
+func (s *Session) lend(stmts []effects.Statement, bind []byte) {
+	w, b := s.w, s.backend
+	one := func(name string) {
+		value, has := s.settings.Get(name)
+		if have, held := b.settings.Get(name); !has || held && have == value || w.hasOwn(name) {
+			return
+		}
+		s.set(name, &value, false, support)
+		w.changes = append(w.changes, change{lent, name})
+	}
+	if s.wanted(stmts, bind, one) && !w.changed(lentAll, "") {
+		for name := range s.settings.All() {
+			one(name)
+		}
+		w.changes = append(w.changes, change{kind: lentAll})
+	}
+	s.claimSequences(stmts, support)
+	if w.script.active {
+		s.lendSequences(stmts)
+	}
+}
+
+// hasOwn reports whether the transaction has already settled a setting's value.
+func (w *work) hasOwn(name string) bool {
+	return slices.ContainsFunc(w.changes, func(c change) bool {
+		return c.kind == resetAll || c.name == name && c.kind <= localized
+	})
+}
+
+// undoesStartup reports whether a statement resets a setting from the startup
+// packet. The backend did not get that packet, and would go back too far.
+func (s *Session) undoesStartup(st *effects.Statement) bool {
+	if s.startup.Len() == 0 {
+		return false
+	}
+	return st.Flags&effects.ResetsAll != 0 || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
+		_, has := s.startup.Get(set.Name)
+		return set.Reset && has
+	})
+}
+
+// restoreStartup follows a RESET with the values from the startup packet.
+func (s *Session) restoreStartup(st *effects.Statement) {
+	if !s.undoesStartup(st) || !s.w.open && !s.w.block && !s.w.wrapped {
+		return
+	}
+	for name, value := range s.startup.All() {
+		i := slices.IndexFunc(st.Sets, func(set effects.Setting) bool { return set.Reset && set.Name == name })
+		if i >= 0 {
+			s.set(name, &value, st.Sets[i].Local, support)
+		} else if st.Flags&effects.ResetsAll != 0 && !session.Identity(name) {
+			s.set(name, &value, false, support)
+			s.w.addChange(assigned, name)
+		}
+	}
+}
+
+// readSettings asks for the values of the settings that the client may have changed.
+func (s *Session) readSettings(role role) {
+	for _, c := range s.w.changes {
+		if c.kind == assigned {
+			s.readSetting(c.name, role)
+		}
+	}
+}
+
+func (s *Session) readSetting(name string, role role) {
+	e := s.run(sqlGet, role, []byte(name))
+	e.reads, e.name = settingValue, name
+}
+
+func (w *work) gotSetting(name string, value []byte) {
+	if w.values == nil {
+		w.values = map[string]*string{}
+	}
+	if w.values[name] = nil; value != nil {
+		w.values[name] = new(string(value))
+	}
+}
+
+// unreadSetting names a changed setting whose value was not read after the
+// commit, and cannot be told from what was read before it.
+func (w *work) unreadSetting() string {
+	for _, c := range w.changes {
+		if _, read := w.values[c.name]; c.kind == assigned && (!read || slices.Contains(w.changes, change{localized, c.name})) {
+			return c.name
+		}
+	}
+	return ""
+}
+
+// keepChanges makes a committed transaction's changes the session's. held is
+// the backend's settings, if it is still there.
+func (s *Session) keepChanges(held *session.Settings) {
+	w := s.w
+	for _, c := range w.changes {
+		switch c.kind {
+		case lent:
+			value, _ := s.settings.Get(c.name)
+			held.Set(c.name, value)
+		case resetAll:
+			s.settings, *held = s.settings.Only(session.Identity), held.Only(session.Identity)
+			s.eager = eagerSettings{}
+		case assigned:
+			s.keepSetting(c.name, w.values[c.name], held)
+		case listened, unlistened:
+			s.keepListening(c)
+		}
+	}
+	if s.settings.Len() > s.r.cfg.MaxSettings {
+		s.doom = errLimit("the number of settings", s.r.cfg.MaxSettings)
+	}
+}
+
+func (s *Session) keepSetting(name string, value *string, held *session.Settings) {
+	if value == nil {
+		return // a conditional change that did not happen
+	}
+	s.eager = eagerSettings{}
+	if held.Set(name, *value); session.Lasting(name) {
+		s.settings.Set(name, *value)
+	}
+}

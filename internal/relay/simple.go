@@ -1,0 +1,201 @@
+package relay
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// script is a Query or a FunctionCall in progress. A Query of several
+// statements runs in pieces, cut where the proxy has to step in.
+type script struct {
+	active   bool
+	stopped  bool // by an error
+	msg      []byte
+	query    *effects.Query
+	analyzer *effects.Analyzer
+	spans    []effects.Span // only once a piece needs them
+	next     int
+}
+
+func (c *script) stop()        { c.stopped = true }
+func (c *script) text() []byte { return c.msg[wire.HeaderSize : len(c.msg)-1] }
+
+func (s *Session) startQuery(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	w.script = script{active: true, msg: msg}
+	w.pos += len(msg)
+	if body.String(); body.Short || len(body.Rest) > 0 {
+		w.script.msg = malformedQuery
+	}
+}
+
+var malformedQuery = []byte{0}
+
+var (
+	largeObjectCall = &effects.Query{Shape: "large object call", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly}}}
+	unknownCall     = &effects.Query{Shape: "function call", Statements: []effects.Statement{{Flags: effects.Unknown &^ effects.OwnTransaction}}}
+
+	// largeObjectFunctions are what drivers use FunctionCall for.
+	largeObjectFunctions = []int{715, 952, 953, 954, 955, 956, 957, 958, 964, 1004, 3170, 3171, 3172, 3457, 3458, 3459, 3460}
+)
+
+func (s *Session) startCall(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	w.script = script{active: true, msg: msg, query: unknownCall}
+	w.pos += len(msg)
+	if slices.Contains(largeObjectFunctions, body.Int32()) {
+		w.script.query = largeObjectCall
+	}
+}
+
+// runScript runs the next piece, or ends the script.
+func (s *Session) runScript() {
+	w := s.w
+	c := &w.script
+	if a := s.class.db.analyzer; c.msg[0] == wire.Query && c.analyzer != a && !c.stopped {
+		if c.query = s.analyze(c.text()); c.query == nil {
+			return
+		}
+		c.analyzer = a
+	}
+	switch {
+	case c.stopped:
+		s.endScript()
+	case c.query == nil:
+		s.refuse(errMalformed)
+	case len(c.query.Statements) == 0 && c.next == 0:
+		if s.caughtUp() {
+			c.next++
+			s.answer(wire.EmptyQueryResponse)
+		}
+	case c.next >= len(c.query.Statements):
+		s.endScript()
+	default:
+		s.runPiece()
+	}
+}
+
+func (s *Session) endScript() {
+	switch w := s.w; {
+	case w.wrapped, w.open && !w.block:
+		s.commit(nil)
+	case w.open, w.pending > 0:
+		s.endSegment()
+	default:
+		if w.script.msg[0] == wire.Query {
+			s.statements.Put("", nil)
+		}
+		w.script = script{}
+		s.ready()
+	}
+}
+
+// alone reports whether a statement must be a piece of its own.
+func (s *Session) alone(st *effects.Statement) bool {
+	return st.Kind != effects.Plain || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
+		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
+}
+
+func (s *Session) runPiece() {
+	w := s.w
+	c := &w.script
+	all, end := c.query.Statements, c.next+1
+	for end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) {
+		end++
+	}
+	stmts, last := all[c.next:end], end == len(all)
+	if handled, done := s.command(c.query, stmts, !last); handled {
+		if done {
+			c.next = end
+		}
+		return
+	}
+	if !s.enter(c.query, stmts, nil) || !s.supply(stmts) {
+		return
+	}
+	if s.needsWrapper(stmts, len(all) > 1, last) {
+		s.wrap()
+	}
+	msg := s.pieceMessage(c.next, end)
+	w.before, w.barredBefore, c.next = w.risks, w.barred, end
+	s.noteAll(stmts, nil)
+	s.send(msg, client).fx = stmts
+	s.afterExecute(stmts)
+	switch {
+	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0 || !last || w.block:
+		s.endSegment()
+	case w.wrapped:
+		// The commit follows at once, unless a replay must be verified first.
+	default:
+		w.unmarked = w.unmarked || !w.replica && w.flags&effects.Writes == 0
+		s.sendEpilogue()
+		s.endSegment()
+	}
+}
+
+// needsWrapper reports whether a piece outside a block must run in one of the
+// proxy's making, so that a marker, or the next piece, can join its transaction.
+func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bool {
+	w := s.w
+	if w.block || w.wrapped {
+		return false
+	}
+	flags := w.flags
+	for i := range stmts {
+		flags |= s.flagsOf(&stmts[i])
+	}
+	st := &stmts[0]
+	switch {
+	case st.Kind == effects.Savepoint, st.Kind == effects.Release, st.Kind == effects.RollbackTo:
+		return false // it fails, as it should
+	case !last, several && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
+		return true
+	case st.Kind == effects.DiscardAll, st.Kind == effects.PrepareTransaction,
+		w.flags&markable == 0 && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
+		return false
+	}
+	return flags&markable != 0 || w.distrust || s.undoesStartup(st)
+}
+
+func (s *Session) wrap() {
+	s.run(sqlBegin, support)
+	s.w.wrapped = true
+}
+
+// pieceMessage returns the message that runs the statements from start to end.
+func (s *Session) pieceMessage(start, end int) []byte {
+	w := s.w
+	c := &w.script
+	w.shift = 0
+	if c.msg[0] != wire.Query {
+		return c.msg
+	}
+	text, stmts := s.pieceText(start, end), c.query.Statements[start:end]
+	if start > 0 {
+		w.shift = utf8.RuneCount(c.text()[:c.spans[start].Start])
+	}
+	if rewritten := s.rewriteSequenceCalls(text, stmts); rewritten != nil {
+		text = rewritten
+	} else if len(text) == len(c.text()) {
+		return c.msg
+	}
+	return wire.AppendText(nil, wire.Query, text)
+}
+
+func (s *Session) pieceText(start, end int) []byte {
+	c := &s.w.script
+	if end-start == len(c.query.Statements) {
+		return c.text()
+	}
+	if c.spans == nil {
+		c.spans = effects.Split(c.text(), s.told.Lexing, nil)
+	}
+	from := 0
+	if start > 0 {
+		from = c.spans[start].Start
+	}
+	return c.text()[from:c.spans[end-1].End]
+}

@@ -1,0 +1,265 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// prepared is a statement that a backend has, or will have if nothing fails.
+type prepared struct {
+	shape uint64             // as the backend described it
+	used  uint64             // when, on the backend's count
+	st    *session.Statement // only for one under the client's own name
+}
+
+// newStatement copies a statement out of the client's Parse.
+func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named bool) *session.Statement {
+	text := draft.Text
+	if rewritten := s.rewriteSequenceCalls(text, q.Statements); rewritten != nil {
+		text = rewritten
+	}
+	both := slices.Concat(text, draft.Types)
+	st := &session.Statement{
+		Text: both[:len(text):len(text)], Types: both[len(text):],
+		Parsed: s.told, Query: q, Analyzer: s.class.db.analyzer,
+	}
+	if !named {
+		return st
+	}
+	st.Types = bytes.Clone(st.Types)
+	context := s.told.ParseHash + s.eagerSettings().context
+	if len(s.w.changes) > 0 && s.changedParsing() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute {
+		s.r.serial++
+		context += s.r.serial // what it means cannot be told from here, so it is not shared
+	}
+	st.Share(context)
+	return st
+}
+
+// prepare has the backend parse a statement, replacing any under its alias.
+func (s *Session) prepare(st *session.Statement, role role) {
+	b := s.backend
+	if st.Alias == "" {
+		b.unnamed = st
+	} else {
+		s.makeRoom(st.Alias, role)
+		b.statements[st.Alias] = &prepared{shape: st.Shape, used: b.uses}
+	}
+	s.parseAs(st.Alias, st, role)
+	if st.Alias != "" && st.Parsed != nil {
+		e := s.send(s.r.named(wire.Describe, 'S', st.Alias), support)
+		e.reads, e.st, e.name = statementShape, st, st.Alias
+	}
+}
+
+// parseAs sends a Parse under the settings that the statement was first parsed under.
+func (s *Session) parseAs(name string, st *session.Statement, role role) {
+	swap := st.Parsed != nil && st.Parsed.ParseHash != s.told.ParseHash && s.w.status != wire.Failed &&
+		(len(st.Query.Statements) != 1 || st.Query.Statements[0].Flags&effects.OwnTransaction == 0)
+	if swap {
+		s.parseUnder(st.Parsed, s.told)
+	}
+	var e *expect
+	if st.SQL {
+		e = s.run(session.Own(string(st.Text)), role)
+	} else {
+		m := st.AppendParse(s.r.scratch[:0], name)
+		e = s.send(m, role)
+		s.r.scratch = small(m)
+	}
+	e.st, e.name = st, name
+	if swap {
+		s.parseUnder(s.told, st.Parsed)
+	}
+}
+
+func (s *Session) parseUnder(want, have *session.Parameters) {
+	for _, name := range session.ParseTime {
+		if value := want.Get(name); value != have.Get(name) {
+			s.set(name, &value, true, support)
+		}
+	}
+}
+
+// makeRoom closes whatever the backend has under a name, and the statement
+// that it has used least recently if it has too many.
+func (s *Session) makeRoom(name string, role role) {
+	b := s.backend
+	if role == client {
+		role = support
+	}
+	s.sendClose('S', name, role)
+	if b.statements[name] != nil || len(b.statements) < s.r.cfg.BackendStatements {
+		return
+	}
+	oldest, used := "", b.uses+1
+	for other, p := range b.statements {
+		if p.used < used {
+			oldest, used = other, p.used
+		}
+	}
+	delete(b.statements, oldest)
+	s.sendClose('S', oldest, role)
+}
+
+// ensure prepares a statement unless the backend has it, and reports whether it had.
+func (s *Session) ensure(st *session.Statement, role role) bool {
+	b := s.backend
+	if st.Alias == "" && b.unnamed == st {
+		return true
+	}
+	if p := b.statements[st.Alias]; p != nil && (p.shape == st.Shape || st.Shape == 0) {
+		b.uses++
+		p.used = b.uses
+		return true
+	}
+	s.prepare(st, role)
+	return false
+}
+
+// present makes the backend ready for a message that names one of the client's
+// statements, and returns the name to use there.
+func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, bind []byte) (string, bool) {
+	w := s.w
+	if w.changedShape == st {
+		if s.refuse(errResultChanged); w.refusal != nil {
+			w.changedShape = nil
+		}
+		return "", false
+	}
+	if !s.enter(q, q.Statements, bind) || !s.supply(q.Statements) {
+		return "", false
+	}
+	if st.SQL {
+		s.mirror(string(name))
+		return string(name), true
+	}
+	if !s.ensure(st, support) && st.Shape != 0 && st.Checked != s.class.db.version {
+		// The client's own backend would refuse to change the result type under it.
+		w.checking = st
+		return "", s.caughtUp()
+	}
+	return st.Alias, true
+}
+
+// described takes a backend's description of a statement that it has just prepared.
+func (s *Session) described(e *expect, types, description []byte) {
+	w, st, shape := s.w, e.st, session.ShapeOf(types, description)
+	if p := s.backend.statements[e.name]; p != nil {
+		p.shape = shape
+	}
+	switch {
+	case st.Shape == 0:
+		st.Shape, st.Types = shape, bytes.Clone(types)
+	case st.Shape == shape:
+	case w.checking == st:
+		w.changedShape = st
+		return
+	default:
+		// The schema changed too lately for the catalog to show it, and the
+		// rows that follow are not what the client expects.
+		st.Checked = 0
+		s.backend.lose(nil)
+		return
+	}
+	st.Checked = s.class.db.version
+}
+
+// mirror makes the backend agree with the session on one name, for SQL that
+// uses it: the backend may have another client's statement there.
+func (s *Session) mirror(name string) {
+	b, st := s.backend, s.statements.Get([]byte(name))
+	if p := b.statements[name]; p != nil && p.st == st {
+		return
+	}
+	s.makeRoom(name, support)
+	if delete(b.statements, name); st != nil {
+		s.parseAs(name, st, support)
+		b.statements[name] = &prepared{st: st, used: b.uses}
+	}
+}
+
+// supply makes the backend ready for a PREPARE or an EXECUTE.
+func (s *Session) supply(stmts []effects.Statement) bool {
+	if len(stmts) != 1 || stmts[0].Kind != effects.Prepare && stmts[0].Kind != effects.Execute {
+		return true
+	}
+	st := &stmts[0]
+	target := s.statements.Get([]byte(st.Name))
+	switch {
+	case reserved([]byte(st.Name)):
+		s.refuse(errReserved(st.Name))
+		return false
+	case st.Kind == effects.Prepare && target == nil && !s.mayDefine(st.Name):
+		return false
+	case st.Kind == effects.Execute && target != nil:
+		if s.effectsOf(target) == nil || !s.enter(nil, s.executes(st), nil) {
+			return false
+		}
+	}
+	s.mirror(st.Name)
+	return true
+}
+
+// executes returns the effects of the statement that an EXECUTE runs, if any.
+func (s *Session) executes(st *effects.Statement) []effects.Statement {
+	if st.Kind != effects.Execute {
+		return nil
+	}
+	target := s.statements.Get([]byte(st.Name))
+	if target == nil || len(target.Query.Statements) != 1 {
+		return nil
+	}
+	if body := bodyOf(target.Query).Statements; target.SQL || target.Query.Statements[0].Kind == effects.Plain {
+		return body
+	}
+	return unknownCall.Statements
+}
+
+// flagsOf returns what running a statement can do.
+func (s *Session) flagsOf(st *effects.Statement) effects.Flags {
+	if st.Kind == effects.Prepare {
+		return 0
+	}
+	if body := s.executes(st); body != nil {
+		return st.Flags | body[0].Flags
+	}
+	return st.Flags
+}
+
+// noteAll is note, including what an EXECUTE runs.
+func (s *Session) noteAll(stmts []effects.Statement, bind []byte) {
+	if len(stmts) == 1 {
+		if body := s.executes(&stmts[0]); body != nil {
+			s.note(body, nil)
+		}
+	}
+	s.note(stmts, bind)
+}
+
+// definedBySQL follows a PREPARE that has just been sent.
+func (s *Session) definedBySQL(name string) {
+	w, b := s.w, s.backend
+	if s.statements.Get([]byte(name)) != nil {
+		return // it is about to fail
+	}
+	st := &session.Statement{SQL: true, Parsed: s.told}
+	if c := &w.script; c.active {
+		text := s.pieceText(c.next-1, c.next)
+		if st.Text = s.rewriteSequenceCalls(text, c.query.Statements[c.next-1:c.next]); st.Text == nil {
+			st.Text = bytes.Clone(text)
+		}
+		st.Query = &effects.Query{Shape: c.query.Shape, Statements: c.query.Statements[c.next-1 : c.next]}
+	} else {
+		st.Text, st.Query = w.executing.Text, w.executing.Query
+	}
+	st.Analyzer = s.class.db.analyzer
+	e := b.queue.at(b.queue.len() - 1)
+	e.st, e.name = st, name
+	s.statements.Put(name, st)
+	b.statements[name] = &prepared{st: st, used: b.uses}
+}

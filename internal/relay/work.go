@@ -1,0 +1,231 @@
+package relay
+
+import (
+	"time"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+	"holdfast/internal/route"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// keptBuffer is the largest buffer that is kept for the next session's use.
+const keptBuffer = 16 << 10
+
+// wait is what a session is waiting for.
+type wait uint8
+
+const (
+	running    wait = iota
+	forInput        // the client's next message
+	forReplies      // everything it has sent to be answered
+	forRoom         // a socket to drain, or a cancel to land
+	forPrimary      // a lease, a current catalog or the end of a pause
+	forFresh        // a replica to catch up
+	forBackend      // its turn in a pool
+	forPin          // room under the cap on pinned backends
+	forSafe         // the quorum to have what a replica showed
+	forVerdict      // the outcome of its commit
+	forTask         // an analysis, a subscription or a catalog announcement
+)
+
+// work is the state of a session that is not idle. Idle sessions have none.
+type work struct {
+	index   int // in Relay.active
+	wait    wait
+	pumping bool
+	since   time.Duration // when the wait began
+	due     time.Duration // when to stop waiting for a primary; zero if not waiting
+
+	// in is the client's input. What lies before the cursor is the journal.
+	// It is never overwritten while there is work, so slices of it stay valid.
+	in    []byte
+	store []byte // the memory that in starts from
+	held  []byte // output that the client has not been given
+
+	cursor
+	checkpoint cursor // where the transaction began
+	txn
+	attempt
+
+	portals  []portal
+	failure  *wire.Error         // why the block failed, until the client has been told
+	params   *session.Parameters // to report with the next ReadyForQuery
+	analyzed analysis
+	digests  replay.Digests
+}
+
+// cursor is a place in the conversation with the client.
+type cursor struct {
+	pos    int
+	script script
+	skip   bool // after an error, messages are dropped until Sync
+	status byte // for the next ReadyForQuery
+	block  bool // the client is in a block, if everything sent so far succeeds
+
+	// begin opened the block. The backend gets it with the first statement.
+	begin   *session.Statement
+	beginFx *effects.Statement
+}
+
+// txn is what holds for a transaction across all attempts to run it.
+type txn struct {
+	attempts int
+	barred   string // why it may not be replayed
+	charged  int    // bytes counted against the caps on journals
+	overflow bool   // the journal has been dropped
+	torn     bool   // the client has been given part of a message
+	told     int    // the mark in the session's statements that the client knows of
+
+	ran       bool // an earlier attempt has executed statements
+	misfits   int  // backends that have refused the session's settings
+	unstacked bool
+	solo      bool // it must run on the primary, alone
+	distrust  bool // a standby refused it, so it counts as a write
+	unmarked  bool // an attempt on the primary could commit without a marker
+
+	// What the client knew when the backend was lost.
+	live      cursor
+	known     []session.Change
+	owed      bool // it awaits a reply to something that was sent
+	recovered bool // it has outlived a backend
+}
+
+// attempt is what holds for one run of a transaction on one backend.
+type attempt struct {
+	routing
+	started       bool // the backend has been sent something of it
+	pending       int  // messages that the backend has yet to answer
+	asked         int  // of those, the client's own
+	open          bool // extended messages have been sent since the last ReadyForQuery
+	drain         bool // nothing more is sent until pending is zero
+	copying       bool
+	wrapped       bool // it is in a block of the proxy's making
+	backendStatus byte
+
+	risks
+	before       risks // as they were before the latest Query
+	barredBefore string
+	query        *effects.Query
+	executed     bool // a statement has been bound
+	snapshot     bool // it is repeatable read or serializable
+	opaque       bool // a statement that is not understood has succeeded
+	changes      []change
+	values       map[string]*string // of changed settings; nil for one that is not defined
+	advanced     []uint32           // sequences
+
+	ending
+	tagAt int // where held has the last CommandComplete, plus one
+	shift int // characters of the client's Query that precede the piece being run
+}
+
+// risks is what the statements of an attempt can do.
+type risks struct {
+	flags       effects.Flags
+	unjudged    bool // it may act in a way that no marker covers
+	ownCommit   bool // a statement may commit by itself
+	needBarrier bool
+}
+
+// routing is where an attempt may run, and does.
+type routing struct {
+	surveyed  bool
+	read      bool // it is one batch of proven reads
+	stackable bool
+	shared    bool // it was sent behind or ahead of other sessions' reads
+	slow      bool // it is in the pool's slow lane
+	replica   bool
+	fresh     route.Ticket
+	safe      route.Ticket
+	sentAt    time.Duration
+	first     *effects.Query
+}
+
+// portal is one that the client has bound.
+type portal struct {
+	name  string
+	st    *session.Statement
+	query *effects.Query
+	local bool // the backend does not know it
+}
+
+func (w *work) portal(name []byte) *portal {
+	for i := range w.portals {
+		if w.portals[i].name == string(name) {
+			return &w.portals[i]
+		}
+	}
+	return nil
+}
+
+// dead reports whether the client is in a failed block that no backend has.
+func (w *work) dead() bool { return w.status == wire.Failed && !w.started }
+
+// activate gives the session work.
+func (s *Session) activate() {
+	r := s.r
+	if last := len(r.spare) - 1; last >= 0 {
+		s.w, r.spare = r.spare[last], r.spare[:last]
+	} else {
+		s.w = &work{store: make([]byte, 0, 1<<10)}
+	}
+	w := s.w
+	w.index, w.wait, w.in, w.status = len(r.active), forInput, w.store[:0], wire.Idle
+	r.active = append(r.active, s)
+}
+
+// deactivate takes the session's work away, and keeps its buffers for reuse.
+func (s *Session) deactivate() {
+	const maxSpare = 4096
+	r, w := s.r, s.w
+	s.endJournal()
+	last := len(r.active) - 1
+	r.active[w.index] = r.active[last]
+	r.active[w.index].w.index = w.index
+	r.active[last] = nil
+	r.active = r.active[:last]
+	s.w = nil
+	s.serial++
+	if len(r.spare) < maxSpare {
+		clear(w.portals)
+		*w = work{store: w.store, held: small(w.held), portals: w.portals[:0], digests: w.digests}
+		r.spare = append(r.spare, w)
+	}
+}
+
+func small(buffer []byte) []byte {
+	if cap(buffer) > keptBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// waiter names one wait of one session. It goes stale when that wait ends, so
+// queues and callbacks need never be searched.
+type waiter struct {
+	s      *Session
+	serial uint32
+}
+
+func (w waiter) valid() bool { return w.s.serial == w.serial }
+
+func (w waiter) wake() {
+	if w.valid() {
+		w.s.wake()
+	}
+}
+
+// park stops the session until it is woken.
+func (s *Session) park(why wait) waiter {
+	s.serial++
+	s.w.wait, s.w.since = why, s.r.now
+	return waiter{s, s.serial}
+}
+
+// wake ends the session's wait and lets it run.
+func (s *Session) wake() {
+	s.serial++
+	s.w.wait = running
+	s.pump()
+}
