@@ -96,6 +96,14 @@ type Proxy struct {
 	Agents       []string `toml:"agents,omitempty"`
 	ReplicaReads bool     `toml:"replica_reads"`
 	Consistency  string   `toml:"consistency"` // global or session
+	// ReplicaWait is how long a read waits for a replica to catch up before the primary serves it.
+	ReplicaWait Duration `toml:"replica_wait"`
+	// StackDepth is how many sessions' short reads may be in flight on one backend.
+	StackDepth int `toml:"stack_depth"`
+	// DrainTimeout is how long a stopping proxy lets transactions finish.
+	DrainTimeout Duration `toml:"drain_timeout"`
+	// ReusePort lets several proxies listen on one address.
+	ReusePort bool `toml:"reuse_port"`
 	// HBA is the path of a file in the form of pg_hba.conf.
 	HBA        string     `toml:"hba_file,omitempty"`
 	TLS        ClientTLS  `toml:"tls"`
@@ -118,8 +126,15 @@ type BackendTLS struct {
 
 // Limits are the points past which a proxy refuses.
 type Limits struct {
-	Clients      int      `toml:"clients"`
-	LoginTimeout Duration `toml:"login_timeout"`
+	Clients           int      `toml:"clients"`
+	LoginTimeout      Duration `toml:"login_timeout"`
+	QueueTimeout      Duration `toml:"queue_timeout"` // the longest wait for a backend
+	Message           Size     `toml:"message_size"`
+	Settings          int      `toml:"settings"`           // in one session
+	Statements        int      `toml:"statements"`         // prepared in one session
+	BackendStatements int      `toml:"backend_statements"` // kept prepared on one backend
+	Journal           Size     `toml:"journal_size"`       // of one transaction
+	Journals          Size     `toml:"journal_total"`      // of all transactions
 }
 
 // Default returns the values of keys that a file leaves out.
@@ -134,7 +149,14 @@ func Default() *File {
 			ReplicaReads: true,
 			Consistency:  "global",
 			BackendTLS:   BackendTLS{Mode: "disable"},
-			Limits:       Limits{Clients: 100_000, LoginTimeout: Duration{time.Minute}},
+			ReplicaWait:  Duration{10 * time.Millisecond},
+			StackDepth:   16,
+			DrainTimeout: Duration{30 * time.Second},
+			Limits: Limits{
+				Clients: 100_000, LoginTimeout: Duration{time.Minute}, QueueTimeout: Duration{10 * time.Second},
+				Message: Size{256 << 20}, Settings: 4096, Statements: 16384, BackendStatements: 500,
+				Journal: Size{4 << 20}, Journals: Size{256 << 20},
+			},
 		},
 		Agent: Agent{
 			Engine: "postgres",

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"flag"
+
+	"holdfast/internal/config"
+	"holdfast/internal/proxy"
+)
+
+func init() {
+	register(command{
+		name:    "proxy",
+		summary: "Run a proxy, which applications connect to",
+		usage:   "--config FILE",
+		help: `A proxy stores nothing, and any number can run behind a TCP balancer or a
+multi-host connection string. SIGHUP reloads the file. SIGTERM stops taking
+connections, lets running transactions finish, and then exits.`,
+		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
+			path := flags.String("config", "/etc/holdfast/holdfast.toml", "the configuration `FILE`")
+			return func(ctx context.Context, _ []string) error { return runProxy(ctx, *path) }
+		},
+	})
+}
+
+func runProxy(ctx context.Context, path string) error {
+	f, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	log := f.Logger()
+	p, err := proxy.New(f, log)
+	if err != nil {
+		return err
+	}
+	config.ReloadOnHangup(ctx, path, log, p.Reload)
+	return p.Run(ctx)
+}
