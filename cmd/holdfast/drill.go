@@ -6,26 +6,32 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"holdfast/internal/drill"
+	"holdfast/internal/drill/fault"
 	"holdfast/internal/drill/history"
 	"holdfast/internal/drill/report"
 	"holdfast/internal/drill/traffic"
+	"holdfast/internal/local"
 )
 
 func init() {
 	register(command{
 		name:    "drill",
 		summary: "Check the promises under load and faults",
-		usage:   "[init | load | merge REPORT... | check RECORD] [flags]",
+		usage:   "[faults | init | load | merge REPORT... | check RECORD] [flags]",
 		help: `
 The drill plays a freight dispatcher's traffic through real drivers, records what
 every client sent and got, and checks that record and the final database against
 each promise. It exits with status 1 if one was broken.
 
+  drill                    start a cluster of its own, and break it as --faults says
+  drill faults             list the faults
   drill init --dsn URL     replace the tables drill_trucks, drill_loads and drill_pings
   drill load --dsn URL...  run the traffic against any servers or poolers; the faults are yours
   drill merge REPORT...    join the --json reports of shards that ran together
@@ -36,18 +42,28 @@ each promise. It exits with status 1 if one was broken.
 }
 
 type drillCommand struct {
-	load             drill.Load
-	trucks, rowBytes int
-	outputs          drillOutputs
+	load    drill.Load
+	local   drill.Local
+	faults  string
+	outputs drillOutputs
 }
 
 func newDrillCommand(flags *flag.FlagSet) *drillCommand {
 	c := &drillCommand{load: drill.Load{Traffic: traffic.Defaults()}}
 	c.outputs.declare(flags)
 	declareTraffic(flags, &c.load.Traffic)
-	flags.IntVar(&c.trucks, "trucks", 10_000, "rows that init puts in drill_trucks")
-	flags.IntVar(&c.rowBytes, "row-bytes", 40, "padding that init puts in each row")
-	flags.DurationVar(&c.load.Duration, "duration", 30*time.Second, "how long to run, after the warm-up")
+	flags.IntVar(&c.local.Trucks, "trucks", 10_000, "rows in drill_trucks")
+	flags.IntVar(&c.local.RowBytes, "row-bytes", 40, "padding in each of them")
+	declareDrillCluster(flags, &c.local.Cluster)
+	flags.IntVar(&c.local.Cluster.Proxies, "proxies", 3, "proxies in the drill's own cluster")
+	flags.IntVar(&c.local.Cluster.Replicas, "replicas", 2, "standbys in it")
+	flags.IntVar(&c.local.Cluster.Backends, "backends", local.DefaultBackends, "its connection budget")
+	flags.StringVar(&c.local.Cluster.Base, "config", "", "configuration `file` that each of its members starts from")
+	flags.StringVar(&c.faults, "faults", "primary", "comma-separated `list` of faults and groups, or all, or none; -NAME takes one out")
+	flags.IntVar(&c.local.Rounds, "rounds", 1, "play each fault at least this many times")
+	flags.IntVar(&c.local.Failovers, "failovers", 0, "go on until there have been this many failovers")
+	flags.DurationVar(&c.local.Calm, "calm", time.Second, "plain traffic before each fault")
+	flags.DurationVar(&c.load.Duration, "duration", 10*time.Second, "how long to run after the warm-up; faults may take longer")
 	flags.Func("dsn", "`URL` of a proxy, pooler or server; repeat it to spread the sessions", appendTo(&c.load.Traffic.DSNs))
 	flags.Func("audit-dsn", "`URL` from which load reads the final tables, if not a --dsn; repeat it for alternatives", appendTo(&c.load.AuditDSNs))
 	flags.Func("start-at", "Unix `time` at which load starts its schedule, so that shards start together", func(text string) error {
@@ -67,6 +83,13 @@ func appendTo(list *[]string) func(string) error {
 		*list = append(*list, text)
 		return nil
 	}
+}
+
+func declareDrillCluster(flags *flag.FlagSet, opts *local.Options) {
+	flags.StringVar(&opts.Engine, "engine", "builtin", "database under the cluster: builtin or postgres")
+	flags.StringVar(&opts.PGBin, "pg-bin", "", "`folder` of PostgreSQL's programs (default the newest installed)")
+	flags.IntVar(&opts.Port, "port", 16432, "first of the 200 loopback ports that the cluster may use")
+	flags.StringVar(&opts.Dir, "dir", "", "new `folder` in which to keep the cluster and its logs (default a temporary one, kept only after a failure)")
 }
 
 func declareTraffic(flags *flag.FlagSet, cfg *traffic.Config) {
@@ -103,8 +126,12 @@ func (c *drillCommand) run(ctx context.Context, args []string) error {
 	}
 	dsns := c.load.Traffic.DSNs
 	switch {
+	case action == "" && len(dsns) == 0:
+		return c.runLocal(ctx)
+	case action == "faults" && len(args) == 0:
+		return listFaults()
 	case action == "init" && len(args) == 0 && len(dsns) > 0:
-		return traffic.CreateTables(ctx, dsns[0], c.trucks, c.rowBytes)
+		return traffic.CreateTables(ctx, dsns[0], c.local.Trucks, c.local.RowBytes)
 	case action == "load" && len(args) == 0 && len(dsns) > 0:
 		record, err := c.load.Run(ctx)
 		if err != nil {
@@ -120,8 +147,34 @@ func (c *drillCommand) run(ctx context.Context, args []string) error {
 		}
 		return c.outputs.judge(record)
 	default:
-		return usageError("init and load take --dsn, merge takes reports, and check takes one record")
+		return usageError("only init and load take --dsn, and they need it; merge takes reports, and check takes one record")
 	}
+}
+
+func (c *drillCommand) runLocal(ctx context.Context) (err error) {
+	if c.faults != "none" {
+		if c.local.Faults, err = fault.Select(c.faults); err != nil {
+			return usageError(err.Error())
+		}
+	}
+	if c.local.NeedsSandbox() && !fault.Inside() {
+		return fault.Reenter()
+	}
+	c.local.Traffic, c.local.Duration, c.local.Watcher = c.load.Traffic, c.load.Duration, &drill.Progress{Out: os.Stdout}
+	return c.outputs.runLocal(ctx, &c.local)
+}
+
+func listFaults() error {
+	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(out, "GROUP\tFAULT\tNEEDS\tWHAT HAPPENS")
+	for _, f := range fault.Catalog() {
+		needs := ""
+		if f.Sandboxed {
+			needs = "root"
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", f.Group, f.Name, needs, f.About)
+	}
+	return out.Flush()
 }
 
 func (c *drillCommand) merge(paths []string) error {
@@ -143,6 +196,28 @@ func (o *drillOutputs) declare(flags *flag.FlagSet) {
 	flags.StringVar(&o.json, "json", "", "write the report to this `file` as JSON")
 	flags.StringVar(&o.html, "html", "", "write the report and its timeline to this `file` as one page")
 	flags.StringVar(&o.record, "record", "", "write every operation and the final tables to this `file`")
+}
+
+// runLocal runs a drill on a cluster of its own, and presents the result.
+func (o *drillOutputs) runLocal(ctx context.Context, d *drill.Local) (err error) {
+	temporary := d.Cluster.Dir == ""
+	if temporary {
+		if d.Cluster.Dir, err = os.MkdirTemp("", "holdfast-drill-"); err != nil {
+			return err
+		}
+	}
+	record, err := d.Run(ctx)
+	if err == nil {
+		err = o.judge(record)
+	}
+	logs := filepath.Join(d.Cluster.Dir, "logs")
+	if kept, _ := os.ReadDir(logs); err != nil && ctx.Err() == nil && len(kept) > 0 {
+		return fmt.Errorf("%w\nThe members' logs are in %s", err, logs)
+	}
+	if temporary {
+		return errors.Join(err, os.RemoveAll(d.Cluster.Dir))
+	}
+	return err
 }
 
 func (o *drillOutputs) judge(record *history.Record) error {

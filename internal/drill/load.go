@@ -41,24 +41,25 @@ func (l Load) Run(ctx context.Context) (*history.Record, error) {
 		}
 	}
 	t.Start(ctx, delay)
-	select {
-	case <-time.After(delay + l.Traffic.Warmup + l.Duration):
-	case <-ctx.Done():
-	}
+	sleep(ctx, delay+l.Traffic.Warmup+l.Duration)
 	record := t.Finish(ctx)
 	dsns := l.AuditDSNs
 	if len(dsns) == 0 {
 		dsns = l.Traffic.DSNs
 	}
-	record.After, err = audit(ctx, t, dsns)
+	record.After, err = audit(ctx, t, dsns, nil)
 	return record, err
 }
 
 // audit reads the final tables from the first address that can give them.
-func audit(ctx context.Context, t *traffic.Traffic, dsns []string) (history.Tables, error) {
+// If want is set, it waits until they equal that.
+func audit(ctx context.Context, t *traffic.Traffic, dsns []string, want *history.Tables) (history.Tables, error) {
 	deadline := time.Now().Add(auditPatience)
 	for try := 0; ; try++ {
 		tables, err := t.ReadTables(ctx, dsns[try%len(dsns)])
+		if err == nil && want != nil && !sameTables(&tables, want) {
+			err = errors.New("they differ from the primary's")
+		}
 		switch {
 		case err == nil:
 			return tables, nil

@@ -163,6 +163,8 @@ type Record struct {
 	// prepared statement other than the session's own.
 	WrongState map[int64]string
 	Faults     []Fault
+	// Problems lists failures outside the promises, such as a node that did not heal.
+	Problems []string
 
 	Before map[int32]Truck
 	After  Tables

@@ -28,6 +28,7 @@ func Build(record *history.Record) *Report {
 	result := check.Run(record)
 	r := empty()
 	r.Verdicts, r.Replayed, r.Sessions = result.Verdicts, result.Replayed, record.Sessions
+	r.Problems = record.Problems
 	r.Seconds = max(0, record.Length-record.Warmup).Seconds()
 	for _, f := range record.Faults {
 		r.Failovers += f.Failovers
