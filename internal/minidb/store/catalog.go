@@ -76,6 +76,7 @@ func (t *Txn) Define(def Definition) *Relation {
 	t.XID(true)
 	r := newRelation(def, t.view.own)
 	t.bind(def.Name, r)
+	t.store.names.Store(def.OID, def.Name)
 	t.record(r.defineOperation())
 	return r
 }
@@ -133,4 +134,14 @@ func (t *Txn) useSequence(r *Relation) {
 	if t.XID(true); !slices.Contains(t.sequences, r) {
 		t.sequences = append(t.sequences, r)
 	}
+}
+
+// ByOID is Latest for an OID.
+func (t *Txn) ByOID(oid uint32) *Relation {
+	if name, ok := t.store.names.Load(oid); ok {
+		if r := t.Latest(name.(string)); r != nil && r.OID == oid {
+			return r
+		}
+	}
+	return nil
 }

@@ -102,6 +102,7 @@ func (s *Store) apply(end wal.LSN, record []byte) error {
 			}
 			s.replayed[op.id] = newRelation(def, by.own)
 			s.entry(def.Name).push(s.replayed[op.id], by)
+			s.names.Store(def.OID, def.Name)
 			raise(&s.lastOID, op.id)
 		case opDrop:
 			s.entry(r.Name).push(nil, by)
