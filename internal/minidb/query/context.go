@@ -32,7 +32,7 @@ type Host interface {
 
 // Activity is a row of pg_stat_activity.
 type Activity struct {
-	PID                              uint32
+	PID                                uint32
 	User, Database, Application, State string
 }
 
@@ -48,7 +48,8 @@ type Context struct {
 
 	TransactionStart, StatementStart time.Time
 
-	currval map[uint32]int64 // by sequence; the key 0 holds lastval
+	currval      map[uint32]int64 // by sequence
+	lastSequence uint32           // whose currval is lastval
 }
 
 // Zone is the session's time zone.
@@ -58,7 +59,7 @@ func (c *Context) Zone() *time.Location { return c.Settings.Zone }
 func (c *Context) Now() time.Time { return c.TransactionStart }
 
 // DiscardSequences forgets currval and lastval.
-func (c *Context) DiscardSequences() { c.currval = nil }
+func (c *Context) DiscardSequences() { c.currval, c.lastSequence = nil, 0 }
 
 // RelationOID resolves the text of a regclass.
 func (c *Context) RelationOID(text string) uint32 {

@@ -305,7 +305,9 @@ func (c *compiler) require(t value.Type, e *expr, construct string) *expr {
 	return converted
 }
 
-func (c *compiler) boolean(e *expr, construct string) *expr { return c.require(value.Bool, e, construct) }
+func (c *compiler) boolean(e *expr, construct string) *expr {
+	return c.require(value.Bool, e, construct)
+}
 
 // unify converts the alternatives of a construct to one type, in place.
 func (c *compiler) unify(construct string, list []*expr) value.Type {
@@ -393,6 +395,7 @@ func (c *compiler) choice(n *pg.CaseExpr, sc *scope) *expr {
 }
 
 func (c *compiler) subquery(n *pg.SubLink, sc *scope) *expr {
+	sqlerr.RefuseIf(c.stored, "subqueries in a default or a constraint")
 	var tested, e *expr
 	if n.Testexpr != nil {
 		tested = c.expression(n.Testexpr, sc)

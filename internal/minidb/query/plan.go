@@ -25,11 +25,11 @@ type Plan struct {
 	Params  []value.Type
 	Columns []Column // nil if it returns no rows
 
-	source    *pg.Node
-	root      *query
-	uses      []use
-	writes    string   // the first action that needs a writable transaction
-	constants []*expr  // that may fail, and are certain to be evaluated
+	source      *pg.Node
+	root        *query
+	uses        []use
+	writes      string   // the first action that needs a writable transaction
+	constants   []*expr  // that may fail, and are certain to be evaluated
 	sideQueries []*query // the WITH queries that write, which run even if nothing reads them
 }
 
@@ -98,7 +98,8 @@ type compiler struct {
 	*Context
 	plan        *Plan
 	takesParams bool
-	conditional int // how many enclosing expressions may skip the one being compiled
+	stored      bool // it compiles a default or a constraint
+	conditional int  // how many enclosing expressions may skip the one being compiled
 }
 
 // Plannable reports whether a statement is one for Compile.
@@ -222,3 +223,6 @@ func (c *Context) Evaluate(nodes []*pg.Node, types []value.Type) []value.Value {
 func (c *Context) standalone() (*compiler, *frame) {
 	return &compiler{Context: c, plan: &Plan{}}, &frame{execution: &execution{Context: c}}
 }
+
+// Writes reports whether p changes or locks rows.
+func (p *Plan) Writes() bool { return p.writes != "" }

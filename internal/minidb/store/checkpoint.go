@@ -65,10 +65,11 @@ func Restore(dir string, dump io.Reader) error {
 	})
 }
 
-// Create makes dir an empty store.
+// Create makes dir an empty store in epoch 1.
 func Create(dir string) error {
 	return wal.WriteFile(filepath.Join(dir, checkpointFile), func(w io.Writer) error {
-		_, err := w.Write(wal.AppendRecord(nil, 0, operation{code: opEnd, id: firstLSN, slot: firstOID - 1}.append(nil)))
+		record := operation{code: opEnd, id: firstLSN, slot: firstOID - 1}.append(Epoch{Number: 1}.operation().append(nil))
+		_, err := w.Write(wal.AppendRecord(nil, 0, record))
 		return err
 	})
 }

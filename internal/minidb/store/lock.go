@@ -43,7 +43,9 @@ type claim struct {
 	granted chan struct{} // only for a claim that waits
 }
 
-func (c claim) blocks(other claim) bool { return c.owner != other.owner && c.mode&other.mode&Shared == 0 }
+func (c claim) blocks(other claim) bool {
+	return c.owner != other.owner && c.mode&other.mode&Shared == 0
+}
 
 // lock grants claims in the order of their arrival, so that no one starves on a hot row.
 type lock struct{ holders, queue []claim }

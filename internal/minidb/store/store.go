@@ -46,7 +46,7 @@ type Store struct {
 	options  Options
 	writable atomic.Bool
 	catalog  sync.Map // name to *named
-	names sync.Map // OID to name
+	names    sync.Map // OID to name
 	sessions sync.Map // *Txn to nil
 	locks    lockTable
 	horizon  atomic.Uint64 // no snapshot is, or will be, before it
