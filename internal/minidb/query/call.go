@@ -105,6 +105,11 @@ func (c *compiler) function(name string, args ...*expr) *expr {
 			args[i] = unary(value.Text, e, func(f *frame, v value.Value) value.Value { return value.String(e.Type.Format(f.Context, v)) })
 		}
 	}
+	if name == "nextval" && c.stored {
+		sqlerr.RefuseIf(args[0].varies != never, "nextval of a computed name in a default")
+		_, f := c.standalone()
+		c.advances = append(c.advances, uint32(args[0].eval(f).N))
+	}
 	e := derived(best.result, func(f *frame) value.Value {
 		values := evalAll(f, args)
 		if best.traits&takesNull == 0 && slices.Contains(values, value.Null) {

@@ -137,8 +137,10 @@ func (c *Context) createTable(n *pg.CreateStmt) {
 func (c *Context) rewrite(old *store.Relation, def *store.Definition) {
 	compiler, f := c.standalone()
 	compiler.stored = true
-	t := compiler.newTarget(c.Txn.Define(*def))
+	t := compiler.newTarget(&store.Relation{Definition: *def})
 	defaults := compiler.withDefaults(t, make([]*expr, len(def.Columns)))
+	def.Advances = compiler.advances
+	t.Relation = c.Txn.Define(*def)
 	if old != nil {
 		c.Txn.ScanLatest(old, func(row store.Tuple) bool {
 			c.Txn.CheckInterrupt()
@@ -238,7 +240,7 @@ func (c *Context) drop(n *pg.DropStmt, kind string) {
 			def := editable(owner)
 			def.Indexes = slices.DeleteFunc(def.Indexes, func(index store.Index) bool { return index.Name == v.Relname })
 			c.rewrite(owner, def)
-		case r.Sequence != nil && r.Sequence.Owner != 0:
+		case slices.ContainsFunc(c.Txn.Relations(), func(table *store.Relation) bool { return slices.Contains(table.Advances, r.OID) }):
 			sqlerr.Raise("2BP01", "cannot drop sequence %s because other objects depend on it", r.Name)
 		default:
 			for _, each := range append(c.ownedSequences(r), r) {

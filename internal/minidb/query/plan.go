@@ -98,8 +98,9 @@ type compiler struct {
 	*Context
 	plan        *Plan
 	takesParams bool
-	stored      bool // it compiles a default or a constraint
-	conditional int  // how many enclosing expressions may skip the one being compiled
+	stored      bool     // it compiles a default or a constraint
+	advances    []uint32 // the sequences that those call nextval on
+	conditional int      // how many enclosing expressions may skip the one being compiled
 }
 
 // Plannable reports whether a statement is one for Compile.

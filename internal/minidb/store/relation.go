@@ -17,6 +17,7 @@ type Definition struct {
 	Columns  []Column  `json:",omitempty"`
 	Indexes  []Index   `json:",omitempty"`
 	Checks   []Check   `json:",omitempty"`
+	Advances []uint32  `json:",omitempty"` // the sequences that its defaults and checks advance
 	Sequence *Sequence `json:",omitempty"` // nil for a table
 }
 

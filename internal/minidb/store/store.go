@@ -8,7 +8,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -166,11 +165,9 @@ func (s *Store) noteEpoch(op operation) {
 	}
 }
 
-// Promote starts a new epoch and allows writes. Replay must have applied the whole log, and stopped.
+// Promote starts an epoch later than any in the log, and allows writes.
+// Replay must have applied the whole log, and stopped.
 func (s *Store) Promote(epoch uint64) error {
-	if held := s.Epoch(); epoch <= held {
-		return fmt.Errorf("cannot start epoch %d: the log already holds epoch %d", epoch, held)
-	}
 	s.Receive(Epoch{epoch, s.Log.End()}.operation().append(nil))
 	s.replayed = nil
 	s.writable.Store(true)

@@ -284,3 +284,10 @@ func (t *tail) Read(p []byte) (int, error) {
 }
 
 func (t *tail) Close() error { return t.file.Close() }
+
+// Oldest is the earliest position from which Tail can read.
+func (l *Log) Oldest() LSN {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.segments[0]
+}

@@ -1,0 +1,188 @@
+package minidb
+
+import (
+	"errors"
+	"strings"
+
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/minidb/sqlerr"
+	"holdfast/internal/minidb/store"
+	"holdfast/internal/minidb/value"
+	"holdfast/internal/minidb/wal"
+	"holdfast/internal/probe"
+)
+
+// Admin is the server as its agent reaches it, through Client. The methods have
+// the form that net/rpc wants, and the contracts of engine.Engine and control.Database.
+type Admin struct{ s *server }
+
+// None is the argument or result of a call that has none.
+type None = struct{}
+
+// Promotion is the argument of Promote.
+type Promotion struct {
+	Epoch  uint64
+	Quorum cluster.Quorum
+}
+
+// Status is the result of Status.
+type Status struct {
+	cluster.Status
+	Primary bool
+}
+
+// Search is the argument of Committed.
+type Search struct {
+	From, To control.LSN
+	Tokens   []string
+}
+
+// Status reports progress.
+func (a *Admin) Status(_ None, status *Status) error {
+	s := a.s
+	status.Flushed = s.position(s.store.Log.Flushed.Load())
+	if status.Primary = s.store.Writable(); status.Primary {
+		status.Oldest = cluster.LSN(s.store.Log.Oldest())
+	} else {
+		status.Replayed, status.Streaming = cluster.LSN(s.store.Visible.Load()), s.standby.streaming.Load()
+	}
+	return nil
+}
+
+// Settle detaches a standby and replays its whole log.
+func (a *Admin) Settle(_ None, settled *cluster.Settled) error {
+	a.s.changing.Lock()
+	defer a.s.changing.Unlock()
+	err := a.s.settle()
+	*settled = cluster.Settled{Position: a.s.position(a.s.store.Log.End()), System: a.s.identity.System}
+	return err
+}
+
+// Follow makes a standby stream from a primary.
+func (a *Admin) Follow(upstream Upstream, _ *None) error {
+	a.s.changing.Lock()
+	defer a.s.changing.Unlock()
+	return a.s.follow(upstream)
+}
+
+// Promote makes a standby the primary of an epoch.
+func (a *Admin) Promote(p Promotion, history *cluster.History) error {
+	a.s.changing.Lock()
+	defer a.s.changing.Unlock()
+	err := a.s.promote(p.Epoch, p.Quorum)
+	*history = a.s.history()
+	return err
+}
+
+// SetQuorum changes which standbys a commit waits for.
+func (a *Admin) SetQuorum(quorum cluster.Quorum, _ *None) error {
+	return a.onPrimary(func(*store.Txn) { a.s.updateQuorum(func() { a.s.primary.quorum = quorum }) })
+}
+
+func (a *Admin) onPrimary(work func(*store.Txn)) error {
+	if !a.s.store.Writable() {
+		return errStandby
+	}
+	t := a.s.store.Attach(0)
+	defer t.Detach()
+	if err := sqlerr.Catch(func() { work(t) }); err != nil {
+		return err
+	}
+	return nil
+}
+
+// Barrier commits a record and waits for the quorum.
+func (a *Admin) Barrier(_ None, safe *control.LSN) error {
+	return a.onPrimary(func(t *store.Txn) {
+		t.Emit(probe.MarkerPrefix, "")
+		t.Commit()
+		*safe = control.LSN(a.s.store.Visible.Load())
+	})
+}
+
+// Positions reads the state of a primary's log.
+func (a *Admin) Positions(_ None, positions *control.Positions) error {
+	if !a.s.store.Writable() {
+		return errStandby
+	}
+	*positions = a.s.positions()
+	return nil
+}
+
+func (a *Admin) find(wanted control.Backend) *backend {
+	if b := a.s.backend(wanted.PID); b != nil && value.Instant(b.Started).N <= wanted.Started {
+		return b
+	}
+	return nil
+}
+
+// Fence ends a session and waits until it is gone.
+func (a *Admin) Fence(wanted control.Backend, _ *None) error {
+	if b := a.find(wanted); b != nil {
+		b.Terminate()
+		<-b.gone
+	}
+	return a.s.ctx.Err()
+}
+
+// Cancel interrupts a session's statement.
+func (a *Admin) Cancel(wanted control.Backend, _ *None) error {
+	if b := a.find(wanted); b != nil {
+		b.Cancel()
+	}
+	return nil
+}
+
+// Committed looks for markers. The log holds only whole committed transactions, so one that is found has committed.
+func (a *Admin) Committed(search Search, committed *[]bool) error {
+	if !a.s.store.Writable() {
+		return errStandby
+	}
+	found := map[string]bool{}
+	for _, token := range search.Tokens {
+		found[token] = false
+	}
+	err := a.s.store.Messages(wal.LSN(search.From), wal.LSN(search.To), func(prefix, content string) {
+		token, _, _ := strings.Cut(content, " ")
+		if _, wanted := found[token]; wanted && token != "" && prefix == probe.MarkerPrefix {
+			found[token] = true
+		}
+	})
+	if errors.Is(err, wal.ErrGone) {
+		return control.ErrNoEvidence
+	}
+	for _, token := range search.Tokens {
+		*committed = append(*committed, found[token])
+	}
+	return err
+}
+
+// Roles describes the users of some logins.
+func (a *Admin) Roles(logins []control.Login, roles *[]control.Role) error {
+	return a.onPrimary(func(*store.Txn) {
+		for _, l := range logins {
+			*roles = append(*roles, a.s.role(l))
+		}
+	})
+}
+
+// Catalog makes a snapshot for package effects.
+func (a *Admin) Catalog(database string, snapshot *[]byte) error {
+	if database != a.s.identity.Database {
+		return control.ErrNoDatabase
+	}
+	return a.onPrimary(func(t *store.Txn) {
+		var tables []effects.Table
+		var sequences []effects.Sequence
+		for _, r := range t.Relations() {
+			if r.Sequence != nil {
+				sequences = append(sequences, effects.Sequence{Name: r.Name, OID: r.OID})
+			} else {
+				tables = append(tables, effects.Table{Name: r.Name, Sequences: r.Advances})
+			}
+		}
+		*snapshot = effects.BuildCatalog(tables, sequences, nil)
+	})
+}
