@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 
+	"holdfast/internal/agent/builtin"
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
 	"holdfast/internal/control"
@@ -18,6 +19,12 @@ func newEngine(name string, opts engine.Options) (engine.Engine, control.Databas
 			return nil, nil, err
 		}
 		return server, pgservices.New(server.Admin()), nil
+	case EngineBuiltin:
+		server, err := builtin.New(opts)
+		if err != nil {
+			return nil, nil, err
+		}
+		return server, server.Database(), nil
 	default:
 		return nil, nil, fmt.Errorf("this build has no engine %q", name)
 	}
