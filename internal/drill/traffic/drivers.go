@@ -161,6 +161,8 @@ type pqConn struct {
 	db   *sql.Conn
 	stmt *sql.Stmt
 	tx   *sql.Tx
+
+	lookupSQL string
 }
 
 func dialPq(ctx context.Context, dsn string, d *dialer) (conn, error) {
@@ -185,13 +187,18 @@ func dialPq(ctx context.Context, dsn string, d *dialer) (conn, error) {
 }
 
 func (c *pqConn) prepare(lookup string, _ []string) (err error) {
+	c.lookupSQL = lookup
 	c.stmt, err = c.db.PrepareContext(context.Background(), lookup) //nolint:sqlclosecheck // It lives as long as the connection.
 	return err
 }
 
-// A statement prepared on a sql.Conn runs on that connection, and so inside its
-// open transaction too.
-func (c *pqConn) lookup(truck int32) row { return c.stmt.QueryRowContext(context.Background(), truck) }
+func (c *pqConn) lookup(truck int32) row {
+	if c.tx != nil {
+		// database/sql deadlocks if a connection's own statement fails inside a transaction.
+		return c.query(c.lookupSQL, truck)
+	}
+	return c.stmt.QueryRowContext(context.Background(), truck)
+}
 
 func (c *pqConn) query(sql string, args ...any) row {
 	if c.tx != nil {
