@@ -101,7 +101,7 @@ func (a *Agent) prepare() (err error) {
 	}
 	a.published.init(a.saved.Record)
 	a.control = control.NewServer(control.ServerConfig{
-		Node: a.cfg.Name, Host: a, Database: a.database, Identity: a.identity, Backends: a.cfg.Backends, Routes: a.cfg.Routes, Logger: a.log,
+		Node: a.cfg.Name, Host: a, Database: a.database, Backends: a.cfg.Backends, Logger: a.log,
 	})
 	return nil
 }

@@ -27,9 +27,6 @@ type ServerConfig struct {
 	Database Database
 	Backends int // the fleet's connection budget
 	Logger   *slog.Logger
-
-	Identity *Identity         // unused
-	Routes   map[string]string // unused
 }
 
 // Server answers proxies. Every agent runs one for its whole life: each

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"holdfast/internal/agent"
 	"holdfast/internal/control"
 )
 
@@ -33,6 +34,7 @@ type Cluster struct {
 	lock       *os.File
 	handle     *os.File // of the folder, if servers cannot reach it by its path
 	client     *control.Client
+	orders     *agent.Client
 	abortStart context.CancelCauseFunc
 	stopOnce   sync.Once
 
@@ -102,6 +104,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	if c.client, err = control.NewClient(shared.Control(c.opts.Logger)); err != nil {
+		return err
+	}
+	if c.orders, err = agent.NewClient(shared.Control(c.opts.Logger)); err != nil {
 		return err
 	}
 	if err := c.launchAll(); err != nil {

@@ -26,8 +26,9 @@ type record struct {
 	Engine   string `json:"engine"`
 	PGBin    string `json:"pg_bin,omitempty"`
 	Port     int    `json:"port"`
-	Nodes    []int  `json:"nodes"`      // node n is called dbN
-	Etcd     int    `json:"etcd_nodes"` // nodes up to this number embed etcd
+	Nodes    []int  `json:"nodes"`               // node n is called dbN
+	Etcd     int    `json:"etcd_nodes"`          // nodes up to this number embed etcd
+	LastNode int    `json:"last_node,omitempty"` // so that the number of a removed node is not used again
 	Secret   string `json:"secret"`
 	Password string `json:"password"`
 }

@@ -1,0 +1,190 @@
+package control_test
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"holdfast/internal/config"
+	"holdfast/internal/control"
+	"holdfast/internal/probe"
+	"holdfast/internal/testkit"
+)
+
+// standIn plays a proxy's part: it follows the views and answers each with its usage.
+type standIn struct {
+	*control.Client
+	stop    context.CancelFunc
+	cancels chan control.CancelKey
+
+	mu    sync.Mutex
+	view  control.View
+	usage control.Usage
+}
+
+func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn {
+	t.Helper()
+	cfg.Name, cfg.Logger = name, slog.New(slog.DiscardHandler)
+	client, err := control.NewClient(cfg)
+	testkit.Must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	p := &standIn{Client: client, stop: stop, cancels: make(chan control.CancelKey, 16)}
+	var running sync.WaitGroup
+	running.Go(func() {
+		client.Run(ctx, control.Events{
+			View:   func(v control.View) { p.update(func(u *control.Usage) { p.view, u.Grant = v, v.Grant }) },
+			Cancel: func(key control.CancelKey) { p.cancels <- key },
+		})
+	})
+	t.Cleanup(running.Wait)
+	p.await(t, "a view arrives", func(v control.View) bool { return v.Epoch > 0 })
+	return p
+}
+
+func clientConfig(t testing.TB, c *testkit.Cluster) control.ClientConfig {
+	file, err := config.Load(c.ConfigPath("db1"))
+	testkit.Must(t, err)
+	return file.Control(nil)
+}
+
+func (p *standIn) update(change func(*control.Usage)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(&p.usage)
+	p.SetUsage(p.usage)
+}
+
+func (p *standIn) current() control.View {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.view
+}
+
+func (p *standIn) await(t testing.TB, what string, ok func(control.View) bool) control.View {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(100 * time.Microsecond) {
+		v := p.current()
+		if ok(v) {
+			return v
+		}
+		if time.Since(start) > testkit.Patience {
+			t.Fatalf("gave up waiting until %s; the view is %+v", what, v)
+		}
+	}
+}
+
+// frontierConn drives a frontier connection one request at a time.
+type frontierConn struct {
+	net.Conn
+	quoted uint64
+	buf    [1024]byte
+}
+
+func (p *standIn) dialFrontier(t testing.TB) *frontierConn {
+	t.Helper()
+	conn, err := p.DialFrontier(t.Context(), p.current(), (&net.Dialer{}).DialContext)
+	testkit.Must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return &frontierConn{Conn: conn}
+}
+
+func (c *frontierConn) try() (f control.Frontier, err error) {
+	if _, err := c.Write(control.AppendFrontierRequest(c.buf[:0], c.quoted)); err != nil {
+		return f, err
+	}
+	for have := 0; ; {
+		n, err := io.ReadAtLeast(c, c.buf[have:], 1)
+		if err != nil {
+			return f, err
+		}
+		have += n
+		if n, err := control.ParseFrontier(c.buf[:have], &f); n > 0 || err != nil {
+			return f, err
+		}
+	}
+}
+
+// await asks until an answer with a lease passes the check.
+func (c *frontierConn) await(t testing.TB, what string, ok func(control.Frontier) bool) control.Frontier {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(time.Millisecond) {
+		f, err := c.try()
+		testkit.Must(t, err)
+		if f.Lease > 0 && ok(f) {
+			return f
+		}
+		if time.Since(start) > testkit.Patience {
+			t.Fatalf("gave up waiting until %s; the frontier is %+v", what, f)
+		}
+	}
+}
+
+func (c *frontierConn) ask(t testing.TB) control.Frontier {
+	t.Helper()
+	return c.await(t, "there is a lease", func(f control.Frontier) bool { return f.Safe > 0 })
+}
+
+// backend is a connection such as a proxy holds.
+type backend struct {
+	*pgx.Conn
+	id control.Backend
+}
+
+func openBackend(t testing.TB, dsn, node string, epoch uint64) backend {
+	t.Helper()
+	conn := testkit.Connect(t, dsn)
+	var isolation string
+	var now time.Time
+	testkit.Must(t, conn.QueryRow(t.Context(), probe.Backend).Scan(&isolation, &now))
+	started := now.Sub(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds()
+	return backend{conn, control.Backend{Node: node, Epoch: epoch, Database: conn.Config().Database, PID: conn.PgConn().PID(), Started: started}}
+}
+
+func (b backend) run(t testing.TB, sql string, args ...any) {
+	t.Helper()
+	_, err := b.Exec(t.Context(), sql, args...)
+	testkit.Must(t, err)
+}
+
+// mark leaves the backend just short of the COMMIT that would add the token to the table t.
+func (b backend) mark(t testing.TB, token string) {
+	t.Helper()
+	b.run(t, "begin")
+	b.run(t, "savepoint s") // the marker's own record then has another xid
+	b.run(t, "insert into t values ($1)", token)
+	result := b.PgConn().ExecParams(t.Context(), probe.Marker, [][]byte{[]byte(token)}, []uint32{pgtype.TextOID}, nil, nil).Read()
+	testkit.Must(t, result.Err)
+}
+
+func (b backend) doubt(token string, f control.Frontier) control.Doubt {
+	return control.Doubt{Backend: b.id, Token: token, From: control.Position{Epoch: f.Epoch, LSN: f.Safe}}
+}
+
+func count(t testing.TB, conn *pgx.Conn, sql string, args ...any) (n int) {
+	t.Helper()
+	testkit.Must(t, conn.QueryRow(t.Context(), sql, args...).Scan(&n))
+	return n
+}
+
+func signalAll(pids []int, send func(pid int) error) {
+	for _, pid := range pids {
+		_ = send(pid) // a short-lived one may have ended
+	}
+}
+
+// commitMarked sends an insert, its marker and the commit in one write.
+func (b backend) commitMarked(ctx context.Context, token string) error {
+	var batch pgconn.Batch
+	for _, sql := range []string{"insert into t values ($1)", probe.Marker} {
+		batch.ExecParams(sql, [][]byte{[]byte(token)}, []uint32{pgtype.TextOID}, nil, nil)
+	}
+	return b.PgConn().ExecBatch(ctx, &batch).Close()
+}
