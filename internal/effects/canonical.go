@@ -3,7 +3,6 @@ package effects
 import (
 	"bytes"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -61,18 +60,20 @@ type list struct {
 	unordered bool // its own elements can be dropped
 	inValues  bool // rows of VALUES are being written into it
 	isRow     bool
+	droppable bool // it lies within an element that can be dropped
+	telling   bool // its constants and parameters may matter, so they tell elements apart
 	seen      map[string]bool
 	element   mark // before the current element or row, and before its comma
 }
 
 // A mark is a state of the writer that it can go back to.
-type mark struct{ canonical, shape, constants, telling int }
+type mark struct{ canonical, shape, constants int }
 
 // writer builds a source.
 type writer struct {
 	*source
-	shape   []byte // like canonical, but the same for all constants and parameters
-	telling int    // how many calls there were whose constants matter
+	shape   []byte // like canonical, but the same for constants and parameters that do not matter
+	telling bool   // the last token names a function whose arguments matter
 	lists   []list
 	depth   depthGauge
 }
@@ -96,7 +97,7 @@ func newSource(s scanner, reads *[]int) *source {
 }
 
 func (w *writer) mark() mark {
-	return mark{len(w.canonical), len(w.shape), len(w.constants), w.telling}
+	return mark{len(w.canonical), len(w.shape), len(w.constants)}
 }
 
 // structure writes t, and follows the lists that it opens and closes.
@@ -106,8 +107,13 @@ func (w *writer) structure(previous, t token) {
 	case c == '(' || c == '[':
 		isRow := c == '(' && top.inValues && w.is(previous, "values", ",")
 		top.inValues = isRow
+		inner := list{unordered: isRow || w.is(previous, "in", "array"), isRow: isRow,
+			droppable: top.droppable || top.unordered, telling: top.telling || w.telling}
+		// Within a query, the argument may be a column that a later clause fixes.
+		top.telling = inner.telling && (top.telling || !top.unordered)
 		w.write(t)
-		w.lists = append(w.lists, list{unordered: isRow || w.is(previous, "in", "array"), isRow: isRow, element: w.mark()})
+		inner.element = w.mark()
+		w.lists = append(w.lists, inner)
 	case (c == ')' || c == ']') && len(w.lists) > 1:
 		if top.unordered {
 			w.dropRepeat(top)
@@ -142,19 +148,9 @@ func (w *writer) dropRepeat(l *list) {
 	if !bytes.HasPrefix(key, []byte(",")) {
 		return
 	}
-	if w.telling > from.telling {
-		if bytes.IndexByte(key, '$') >= 0 {
-			return
-		}
-		key = bytes.Clone(key)
-		for _, constant := range w.constants[from.constants:] {
-			w.note(constant)
-			key = append(append(key, 0), w.bytes(constant)...)
-		}
-	}
 	if l.seen[string(key)] {
 		w.canonical, w.shape = w.canonical[:from.canonical], w.shape[:from.shape]
-		w.constants, w.telling = w.constants[:from.constants], from.telling
+		w.constants = w.constants[:from.constants]
 		return
 	}
 	if l.seen == nil {
@@ -165,6 +161,7 @@ func (w *writer) dropRepeat(l *list) {
 
 func (w *writer) write(t token) {
 	start, text, shape := len(w.canonical), w.bytes(t), ""
+	w.telling = false
 	switch t.kind {
 	case tokenWord, tokenQuoted:
 		w.writeName(t)
@@ -184,9 +181,13 @@ func (w *writer) write(t token) {
 		w.canonical = append(w.canonical, text...)
 	}
 	w.canonical = append(w.canonical, ' ')
-	if shape == "" {
+	switch top := &w.lists[len(w.lists)-1]; {
+	case shape == "":
 		w.shape = append(w.shape, w.canonical[start:]...)
-	} else {
+	case top.telling && (top.droppable || top.unordered):
+		w.shape = append(append(w.shape, text...), 0)
+		w.note(t)
+	default:
 		w.shape = append(w.shape, shape...)
 	}
 }
@@ -199,7 +200,7 @@ func (w *writer) writeName(t token) {
 		// The parser decodes U&"...", which must not spell a reference.
 		w.canonical = append(w.canonical, text...)
 		w.broken = !plain || bytes.Contains(text, []byte("0001")) || bytes.Contains(text, []byte("0002"))
-		w.telling++
+		w.telling = true
 	case !plain || bytes.IndexByte(text, 0) >= 0 || len(text) > 1 && text[1] <= refConstant[0]:
 		w.canonical = append(w.canonical, `"`+refName...)
 		w.canonical = append(strconv.AppendInt(w.canonical, int64(len(w.names)), 10), '"')
@@ -209,9 +210,7 @@ func (w *writer) writeName(t token) {
 	default:
 		w.canonical = append(w.canonical, text...)
 	}
-	if argumentsMatter[strings.Trim(string(w.canonical[start:]), `"`)] != 0 {
-		w.telling++
-	}
+	w.telling = w.telling || argumentsMatter[string(bytes.Trim(w.canonical[start:], `"`))] != 0
 }
 
 func isASCII[T string | []byte](text T) bool { return asciiPrefix(text) == len(text) }

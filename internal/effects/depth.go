@@ -43,6 +43,8 @@ func (g *depthGauge) pop() {
 func (g *depthGauge) add(s *scanner, previous, t token) bool {
 	g.run++
 	switch {
+	case t.kind == tokenOperator:
+		g.run += t.end - t.start - 1 // +-+- is four operators
 	case t.kind != tokenWord && t.kind != tokenPunct:
 	case s.is(t, ","):
 		g.endRun()

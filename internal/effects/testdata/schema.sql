@@ -27,8 +27,8 @@ create foreign table far (id int) server remote;
 
 create function pure(int) returns int language sql volatile as 'select $1 + 1';
 create function reads() returns bigint language plpgsql as $$ declare n bigint; begin select count(*) into n from plain; return n; end $$;
-create function writer(int default 0) returns int language sql as $$ insert into log values ('x'); select 1 $$;
-create function liar(int default 0) returns int language sql immutable as 'select writer()';
+create function writer(int default 0) returns int language sql as $$ insert into public.log values ('x'); select 1 $$;
+create function liar(int default 0) returns int language sql immutable as 'select public.writer()';
 create function atomic_writer() returns int begin atomic insert into serials (v) values ('x'); select 1; end;
 create function atomic_reader() returns text return current_setting('app.atomic', true);
 create function by_default(n bigint default nextval('counter')) returns bigint language sql as 'select n';

@@ -1,0 +1,169 @@
+package effects
+
+import (
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"holdfast/internal/testkit"
+)
+
+var awkwardTexts = []struct {
+	text   string
+	lexing Lexing
+	want   []string
+}{
+	{" ;; -- nothing", Lexing{}, nil},
+	{"select 1 -- a; b\n; /* c /* ; */ ; */ select 2 /* d */", Lexing{}, []string{"select 1", "select 2"}},
+	{`select 'a;''b' as "c;""d"; select 2`, Lexing{}, []string{`select 'a;''b' as "c;""d"`, "select 2"}},
+	{`select $a$ $$; $b$ $a$, 1 as x$a$; select 2`, Lexing{}, []string{`select $a$ $$; $b$ $a$, 1 as x$a$`, "select 2"}},
+	{`select '\'; select '\'`, Lexing{}, []string{`select '\'`, `select '\'`}},
+	{`select '\'; select \''`, Lexing{BackslashEscapes: true}, []string{`select '\'; select \''`}},
+	{"select e'a' -- b\n'\\';'; select 2", Lexing{}, []string{"select e'a' -- b\n'\\';'", "select 2"}},
+	{`select U&'!0061\' /**/ UESCAPE '!';select 1*/* ; */2`, Lexing{}, []string{`select U&'!0061\' /**/ UESCAPE '!'`, "select 1*/* ; */2"}},
+	{"select e'\x95\\'; select 2", Lexing{Encoding: "SJIS"}, []string{"select e'\x95\\'", "select 2"}},
+	{"select e'\xb1\\'; select 2'", Lexing{Encoding: "SJIS"}, []string{"select e'\xb1\\'; select 2'"}},
+	{"select 1 as \xb3\\, e'\xb3\\'; select 2", Lexing{Encoding: "BIG5"}, []string{"select 1 as \xb3\\, e'\xb3\\'", "select 2"}},
+	{"select e'\xe9\\'; select 2'", Lexing{Encoding: "LATIN1"}, []string{"select e'\xe9\\'; select 2'"}},
+	{"select begin atomic from (select 1 as begin) t; select 2", Lexing{}, []string{"select begin atomic from (select 1 as begin) t", "select 2"}},
+	{"create or replace function f() returns int begin atomic select case when true then 1 end end; select 1 as end; end; select 2", Lexing{},
+		[]string{"create or replace function f() returns int begin atomic select case when true then 1 end end; select 1 as end; end", "select 2"}},
+	{"create procedure p() begin atomic end; select 2", Lexing{}, []string{"create procedure p() begin atomic end", "select 2"}},
+}
+
+func TestSplitAgreesWithTheServer(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		a := smallAnalyzer(t)
+		for _, c := range awkwardTexts {
+			var got []string
+			for _, span := range Split([]byte(c.text), c.lexing, nil) {
+				got = append(got, c.text[span.Start:span.End])
+			}
+			if query := a.Analyze([]byte(c.text), c.lexing); !slices.Equal(got, c.want) || len(query.Statements) != len(got) || describe(query, nil) == "Unparsed" {
+				t.Errorf("%q: split into %q, analysed as %s", c.text, got, describe(query, nil))
+			}
+			execute(t, conn, "reset all; set backslash_quote = on")
+			if c.lexing.Encoding != "" {
+				execute(t, conn, "set client_encoding = "+c.lexing.Encoding)
+			}
+			if c.lexing.BackslashEscapes {
+				execute(t, conn, "set standard_conforming_strings = off")
+			}
+			if results, err := conn.Exec(t.Context(), c.text).ReadAll(); err != nil || len(got) > 0 && len(results) != len(got) {
+				t.Errorf("%q: the server ran %d statements: %v", c.text, len(results), err)
+			}
+		}
+	})
+}
+
+func addSeeds(f *testing.F, add func(text string)) {
+	for _, c := range awkwardTexts {
+		add(c.text)
+	}
+	for _, c := range readCases(f) {
+		add(c.text)
+	}
+	for _, nest := range nestings {
+		add(nest(3))
+	}
+	for line := range strings.Lines(readFile(f, "testdata/schema.sql")) {
+		add(line)
+	}
+	add("select 1..2, 1.e5, .5, 0x1F, 1_000, $1.a, b'01', x'f'\n'f', n'a', a::b, f(a := 1, b => 2), 1+-2, e'\\n\\x41\\''")
+}
+
+// The parser and the scanner must find the same statements and constants, and
+// what the parser accepts must still parse in canonical form.
+func FuzzScannerAgainstParser(f *testing.F) {
+	addSeeds(f, func(text string) { f.Add(text) })
+	f.Fuzz(func(t *testing.T, text string) {
+		if !utf8.ValidString(text) || strings.Contains(text, "\x00") {
+			return
+		}
+		tree, err := Parse(text)
+		if err != nil {
+			return
+		}
+		spans := Split([]byte(text), Lexing{}, nil)
+		if len(spans) != len(tree.Stmts) {
+			t.Fatalf("%d spans for %d statements", len(spans), len(tree.Stmts))
+		}
+		s := scanner{text: []byte(text)}
+		for i, stmt := range tree.Stmts {
+			if start := int(stmt.StmtLocation); spans[i].Start < start || stmt.StmtLen > 0 && spans[i].End > start+int(stmt.StmtLen) {
+				t.Fatalf("statement %d is at %v, and the parser has it at %d+%d", i, spans[i], start, stmt.StmtLen)
+			}
+			if src := newSource(s.over(spans[i]), nil); !src.broken && !src.tooLarge && parseOne(string(src.canonical)) == nil {
+				t.Fatalf("canonical form %q does not parse", src.canonical)
+			}
+		}
+		checkStrings(t, s)
+	})
+}
+
+func checkStrings(t *testing.T, s scanner) {
+	scanned, err := pg.Scan(string(s.text))
+	testkit.Must(t, err)
+	var want, got []int
+	for _, token := range scanned.Tokens {
+		if token.Token == pg.Token_UESCAPE {
+			return // one token here, and three there
+		}
+		if token.Token == pg.Token_SCONST || token.Token == pg.Token_USCONST {
+			want = append(want, int(token.Start))
+		}
+	}
+	for token := s.next(); token.kind != tokenEnd; token = s.next() {
+		if token.kind != tokenString {
+			continue
+		}
+		if s.text[token.start]|0x20 == 'n' {
+			token.start++ // the parser makes a type name of the prefix
+		}
+		got = append(got, token.start)
+		parsed := parseOne("select " + string(s.bytes(token))).GetSelectStmt().GetTargetList()
+		if value := s.value(token); !strings.Contains(value, hole) && value != parsed[0].GetResTarget().Val.GetAConst().GetSval().GetSval() {
+			t.Fatalf("%s was read as %q", s.bytes(token), value)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("strings start at %v, and the parser has them at %v", got, want)
+	}
+}
+
+var simpleString = regexp.MustCompile(`'[^']*'`)
+
+// No input may crash anything, and after one text the cache must answer a text
+// with another constant as a fresh analysis would.
+func FuzzAnalyze(f *testing.F) {
+	addSeeds(f, func(text string) {
+		f.Add(text, "synchronous_commit", uint8(0))
+		f.Add(text, "counter", uint8(len(text)))
+	})
+	a := smallAnalyzer(f)
+	f.Fuzz(func(t *testing.T, text, constant string, choice uint8) {
+		lexing := Lexing{BackslashEscapes: choice&1 != 0, Encoding: []string{"UTF8", "LATIN1", "SJIS", "GBK"}[choice>>1%4]}
+		RewriteSequenceCalls([]byte(text), lexing)
+		a.Analyze([]byte(text), lexing)
+		if places := simpleString.FindAllStringIndex(text, -1); len(places) > 0 {
+			place := places[int(choice>>3)%len(places)]
+			text = text[:place[0]+1] + constant + text[place[1]-1:]
+		}
+		if strings.Contains(text, "\x00") {
+			return
+		}
+		cached := a.Analyze([]byte(text), lexing).Statements
+		if fresh := a.statements(scanner{text: []byte(text), dialect: lexing.dialect()}, nil); !reflect.DeepEqual(cached, fresh) {
+			t.Fatalf("%q\ncached: %+v\n fresh: %+v", text, cached, fresh)
+		}
+		if spans := Split([]byte(text), lexing, nil); len(spans) != len(cached) && cached[0].Flags&Unparsed == 0 {
+			t.Fatalf("%d spans for %d statements", len(spans), len(cached))
+		}
+	})
+}
