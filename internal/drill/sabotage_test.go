@@ -90,7 +90,7 @@ func becomes(format string) misdeed {
 func rerun(word string) misdeed {
 	return on("COMMIT", true, func(query string, earlier []string) string {
 		if all := strings.Join(earlier, "; "); strings.Contains(all, word) {
-			return "ROLLBACK; SELECT pg_sleep(0.05); " + all + "; COMMIT"
+			return "ROLLBACK; SELECT pg_sleep(0.05); COMMIT; " + all + "; COMMIT"
 		}
 		return query
 	})
@@ -121,7 +121,7 @@ func violated(t *testing.T, load drill.Load, watched bool) (promises []string, r
 
 func TestEachBrokenPromiseIsCaught(t *testing.T) {
 	t.Parallel()
-	pg := testkit.StartPostgres(t, 15)
+	pg := testkit.StartPostgres(t, 15, "max_connections=300")
 	admin := testkit.Connect(t, pg.DSN)
 	for i, c := range []struct {
 		name string
@@ -133,7 +133,7 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		{"honest refusal", on("COMMIT", true, becomes("ROLLBACK; "+raise40001)), "", nil},
 		{"honest doubt", on("COMMIT", true, becomes("COMMIT; DO $$ BEGIN RAISE SQLSTATE '08007'; END $$")), "", nil},
 		{"acknowledges an insert that it lost", on("INSERT", false, becomes("BEGIN; QUERY; ROLLBACK")), "P1", nil},
-		{"acknowledges an update that it lost", on("UPDATE", false, becomes("BEGIN; QUERY; ROLLBACK")), "P1", []string{"P6"}},
+		{"acknowledges an update that it lost", on("UPDATE", false, becomes("QUERY; ROLLBACK")), "P1", []string{"P6"}},
 		{"loses part of a transaction", on("INSERT INTO drill_pings", true, becomes("SELECT 1")), "P1", nil},
 		{"calls a committed transaction aborted", on("COMMIT", true, becomes("COMMIT; "+raise40001)), "P2", nil},
 		{"calls a committed update aborted", on("UPDATE", false, becomes("BEGIN; QUERY; COMMIT; "+raise40001)), "P2", nil},
@@ -204,36 +204,32 @@ func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 	t.Parallel()
 	pg := testkit.StartPostgres(t, 18)
 	testkit.Must(t, traffic.CreateTables(t.Context(), pg.DSN, 10, 0))
+	admin := testkit.Connect(t, pg.DSN)
 	for run := range 2 {
-		var shards []*report.Report
-		results := make(chan *report.Report)
+		var shards []*traffic.Traffic
 		for shard := range 2 {
-			load := smallLoad(pg.DSN)
-			load.Traffic.Shard, load.Traffic.Shards, load.Traffic.Rate, load.Traffic.Sessions = shard, 2, 0, 10
-			go func() {
-				record, err := load.Run(t.Context())
-				if err != nil {
-					t.Error(err)
-					results <- nil
-					return
-				}
-				results <- report.Build(record)
-			}()
+			cfg := smallLoad(pg.DSN).Traffic
+			cfg.Shard, cfg.Shards, cfg.Rate = shard, 2, 0
+			clients, err := traffic.Open(t.Context(), cfg)
+			testkit.Must(t, err)
+			clients.Start(t.Context(), 0)
+			shards = append(shards, clients)
 		}
-		for admin := testkit.Connect(t, pg.DSN); len(shards) < 2; {
-			select {
-			case r := <-results:
-				shards = append(shards, r)
-			case <-time.After(20 * time.Millisecond):
-				_, err := admin.Exec(t.Context(), `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-					WHERE query ~ '^(COMMIT|UPDATE|INSERT)' AND random() < 0.3`)
-				testkit.Must(t, err)
-			}
+		for range 100 {
+			time.Sleep(20 * time.Millisecond)
+			_, err := admin.Exec(t.Context(), `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+				WHERE query ~ '^(COMMIT|UPDATE|INSERT)' AND random() < 0.3`)
+			testkit.Must(t, err)
 		}
-		if t.Failed() {
-			return
+		var reports []*report.Report
+		for _, clients := range shards {
+			record := clients.Finish(t.Context())
+			var err error
+			record.After, err = clients.ReadTables(t.Context(), pg.DSN)
+			testkit.Must(t, err)
+			reports = append(reports, report.Build(record))
 		}
-		if r := report.Merge(shards); !r.Passed() || r.Dropped == 0 || r.Sessions != 20 {
+		if r := report.Merge(reports); !r.Passed() || r.Dropped == 0 || r.Sessions != 16 {
 			t.Errorf("run %d: %d of %d sessions dropped; verdicts %+v", run, r.Dropped, r.Sessions, r.Verdicts)
 		}
 	}

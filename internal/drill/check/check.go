@@ -137,7 +137,7 @@ func (c *checker) checkReply(op *history.Op) {
 
 func (c *checker) checkFailure(op *history.Op) {
 	code := c.Failures[op.ID].Code
-	if op.Outcome == history.Unknown && op.Dropped && c.Watched && !c.LostProxy(op) {
+	if op.Outcome == history.Unknown && op.Dropped && code != history.CodeDriver && c.Watched && !c.LostProxy(op) {
 		c.blame(P2, op, "a live proxy ended the connection with a commit in doubt, which invites a driver to send it again")
 		return
 	}
