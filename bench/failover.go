@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"holdfast/internal/drill/check"
 	"holdfast/internal/drill/report"
 	"holdfast/internal/drill/traffic"
 	"holdfast/internal/local"
@@ -35,7 +36,7 @@ var (
 func (b *bench) failover(name, about string, f fault) comparison {
 	return comparison{
 		name: "failover/" + name, about: about + ", under the mix", ownCluster: true,
-		columns: []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations"},
+		columns: []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations of P1 to P6"},
 		sides: []side{
 			{"Patroni, HAProxy, PgBouncer", func(ctx context.Context) ([]float64, error) { return b.failPatroni(ctx, f) }},
 			{"Holdfast", func(ctx context.Context) ([]float64, error) { return b.failOurs(ctx, f) }},
@@ -110,7 +111,7 @@ func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inj
 	}
 	r := report.Build(record)
 	violations := 0
-	for _, v := range r.Verdicts {
+	for _, v := range r.Verdicts[:check.P6] { // P7 would count each wait over 10 s
 		violations += v.Violations
 	}
 	return []float64{
