@@ -13,7 +13,7 @@ import (
 )
 
 // Patience bounds one step. It is well above the proxy's longest hold.
-const Patience = 30 * time.Second
+const Patience = 20 * time.Second
 
 // Client is one session. It is not safe for concurrent use, except for Cancel.
 type Client struct {

@@ -33,7 +33,7 @@ func createRoles(t *testing.T, adminDSN string) {
 
 // startDirect returns alice's DSN on a bare server.
 func startDirect(t *testing.T, version int) string {
-	server := testkit.StartPostgres(t, version)
+	server := testkit.StartPostgres(t, version, "timezone=UTC") // as on a cluster
 	createRoles(t, server.DSN)
 	return pgtest.As(t, server.DSN, "alice")
 }
