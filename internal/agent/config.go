@@ -73,7 +73,7 @@ type Config struct {
 }
 
 // memberName keeps names usable, unquoted, in server settings and etcd's flags.
-var memberName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,62}$`)
+var memberName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,49}$`)
 
 // WithDefaults returns the configuration with its zero values filled in.
 func (c Config) WithDefaults() Config {
@@ -112,7 +112,7 @@ func (c Config) Validate() error {
 	seen := map[string]bool{}
 	for _, m := range c.Members {
 		if !memberName.MatchString(m.Name) {
-			return fmt.Errorf("member name %q must be a lower-case letter followed by up to 62 letters, digits, - or _", m.Name)
+			return fmt.Errorf("member name %q must be a lower-case letter followed by up to 49 letters, digits, - or _", m.Name)
 		}
 		if seen[m.Name] {
 			return fmt.Errorf("member %s is listed twice", m.Name)

@@ -104,7 +104,7 @@ func (p *peers) pump(ctx context.Context, l *link) error {
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	go func() {
 		for pulse := make([]byte, 64); ctx.Err() == nil; {
-			conn.SetReadDeadline(time.Now().Add(linkTimeout))
+			conn.NetConn().SetReadDeadline(time.Now().Add(linkTimeout))
 			if _, err := conn.Read(pulse); err != nil {
 				broken(err)
 			}

@@ -26,16 +26,14 @@ type election struct {
 	quorumAt time.Time
 }
 
-func (n *Node) beginElection(reason string, since time.Time) {
-	if reason == "" { // the primary came back while the claim was on its way
-		reason, since = "the primary was silent", n.now
-	}
+func (n *Node) beginElection() {
 	n.note("claimed epoch %d", n.promised)
-	n.watch.leader = n.name()
+	n.hear(n.name())
 	n.election = &election{
-		record: n.record, reason: reason, since: since, began: n.now,
+		record: n.record, reason: n.bid.reason, since: n.bid.since, began: n.now,
 		votes: map[string]Vote{}, heard: map[string]time.Time{},
 	}
+	n.bid = bid{}
 }
 
 func (n *Node) onCall(from string) {
@@ -54,10 +52,10 @@ func (n *Node) offerVote() {
 	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted)}
 	if s.op == nil && s.state == settled {
 		vote.Standing, vote.Settled = n.standing(), s.settled
-	} else if s.op == nil && (s.state == blank || s.state == damaged) {
+	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != Absent && !s.runs() {
 		vote.Standing = n.standing()
 	}
-	if w.voted == nil || w.voted.Standing != vote.Standing {
+	if w.voted == nil || w.voted.Standing != vote.Standing || w.voted.Settled != vote.Settled {
 		w.voted = &vote
 		n.send(w.caller, Message{Vote: &vote})
 	}
@@ -89,7 +87,7 @@ func (n *Node) elect() {
 	for _, member := range e.record.Members {
 		vote, heard := e.votes[member.Name]
 		switch {
-		case vote.Standing >= Restarted:
+		case vote.System != "":
 			candidates = append(candidates, member.Name)
 		case member.Name == n.watch.prefer:
 			grace = preferredGrace
@@ -97,7 +95,7 @@ func (n *Node) elect() {
 			grace = max(grace, voteGrace)
 		}
 	}
-	if n.since(e.quorumAt) >= grace {
+	if n.since(e.quorumAt) >= grace && candidates != nil {
 		n.appoint(candidates)
 	}
 }
@@ -106,13 +104,9 @@ func (n *Node) elect() {
 func (n *Node) abandonIfDeaf() {
 	e := n.election
 	recent := func(name string) bool { return n.since(later(e.began, e.heard[name])) < n.cfg.FailureTimeout }
-	for _, voters := range e.record.voterSets() {
-		if count(voters, recent) < min(len(voters), blocking(voters)+1) && n.since(e.began) > n.cfg.FailureTimeout &&
-			!e.record.canPromote(func(name string) Standing { return e.prospect(name, recent(name)) }) {
-			n.election = nil
-			n.suspect("too few members voted")
-			return
-		}
+	if !e.record.canPromote(func(name string) Standing { return e.prospect(name, recent(name)) }) && n.since(e.began) > n.cfg.FailureTimeout {
+		n.election = nil
+		n.suspect("too few members voted")
 	}
 }
 

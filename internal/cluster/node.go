@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 )
@@ -32,9 +31,16 @@ type Saved struct {
 	Record    Record
 	Instance  string // see Found.Instance
 	Trusted   bool
+	Spared    bool    // see server.spared
 	Following uint64  // the epoch whose primary the server follows
 	Leading   uint64  // the opened epoch of which it is the primary
 	History   History // if Leading
+}
+
+func (s Saved) differs(old Saved) bool {
+	return s.Format != old.Format || s.Promised != old.Promised || s.Record.Version != old.Record.Version ||
+		s.Instance != old.Instance || s.Trusted != old.Trusted || s.Spared != old.Spared ||
+		s.Following != old.Following || s.Leading != old.Leading
 }
 
 // Output is what the driver must do after an event. Save comes first.
@@ -75,6 +81,7 @@ type Node struct {
 
 	server   server
 	watch    watch
+	bid      bid
 	election *election // while this node has claimed the promised epoch and gathers votes
 	reign    *reign    // while it is the primary of the promised epoch
 }
@@ -85,6 +92,9 @@ func NewNode(now time.Time, cfg Config, saved Saved) *Node {
 	// An earlier life may have granted a lease, or held one, a moment ago.
 	n.watch = watch{heard: now, granted: now.Add(cfg.Lease)}
 	n.server = server{startAt: now.Add(cfg.Lease)}
+	if saved.Spared {
+		n.server.spared = Restarted
+	}
 	return n
 }
 
@@ -112,8 +122,14 @@ func (n *Node) Updated(now time.Time, id uint64, r Record, err error) Output {
 			return
 		}
 		n.learn(r)
-		n.informed = true
+		n.inform()
 	})
+}
+
+func (n *Node) inform() {
+	if !n.informed {
+		n.informed, n.server.counted = true, n.promised
+	}
 }
 
 // step runs one event and then everything that has become due.
@@ -128,8 +144,9 @@ func (n *Node) step(now time.Time, event func()) Output {
 	for again := true; again; again = n.deliverOwn() {
 		n.advance()
 	}
-	if saved := n.durable(); n.server.state != unknown && !reflect.DeepEqual(saved, n.saved) {
-		n.saved, n.out.Save = saved, &saved
+	if saved := n.durable(); n.server.state != unknown && saved.differs(n.saved) {
+		n.saved = saved
+		n.out.Save = new(saved)
 	}
 	out := n.out
 	n.out = Output{}
@@ -198,7 +215,6 @@ func (n *Node) learn(r Record) {
 	if r.Version <= n.record.Version {
 		return
 	}
-	ticket, reason, since := n.watch.ticket, n.watch.reason, n.watch.since
 	n.record = r
 	n.promise(r.Claimed)
 	if r.Claimed != n.promised {
@@ -207,10 +223,9 @@ func (n *Node) learn(r Record) {
 	switch {
 	case r.Epoch == r.Claimed:
 		n.watch.leader = r.Primary
-	case n.watch.leader != "":
-	case r.Claimant == n.name() && r.Ticket == ticket:
-		n.beginElection(reason, since)
-	default:
+	case r.Claimant == n.name() && r.Ticket == n.bid.ticket && r.Ticket != 0:
+		n.beginElection()
+	case n.watch.leader == "":
 		n.watch.leader = r.Claimant
 	}
 }
@@ -229,7 +244,7 @@ func (n *Node) promise(epoch uint64) {
 }
 
 func (n *Node) durable() Saved {
-	s := Saved{Format: Format, Promised: n.promised, Record: n.record}
+	s := Saved{Format: Format, Promised: n.promised, Record: n.record, Spared: n.server.spared != Absent}
 	if n.informed && n.server.runs() {
 		s.Instance, s.Trusted, s.Following = n.server.instance, n.server.trusted, n.server.following
 		if n.isOpen() {

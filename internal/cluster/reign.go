@@ -77,6 +77,7 @@ func (n *Node) onAppoint(a *Appoint) {
 	n.hear(n.name())
 	n.watch.caller, n.watch.appoint, n.watch.prefer = "", nil, ""
 	s.state, s.run = primary, n.newID()
+	n.countOn()
 	n.begin(Op{Kind: OpPromote, Epoch: n.promised, Quorum: commitQuorum(r.voters, n.name())}, func(result Result) {
 		r.history, r.beatAt = result.History, n.now
 	})

@@ -75,6 +75,13 @@ type server struct {
 	settled  Settled // as it last was
 	// following is the epoch whose primary it follows, while in that state.
 	following uint64
+	// counted is the newest epoch in which a commit may have counted on this node.
+	counted uint64
+	// spared is the node's standing while it has thrown its diverged log away.
+	// That lost nothing: the epoch that it rebuilds from had opened, so a majority
+	// without this node held every commit. It ends when the node acknowledges again.
+	spared    Standing
+	discarded bool // the log has been thrown away, in an epoch that may not have opened
 	foreign   bool // it holds some other cluster's database
 
 	op      *Op
@@ -197,7 +204,9 @@ func (n *Node) resume(result Result) {
 	s, found, saved := &n.server, result.Found, n.saved
 	s.run = n.newID()
 	same := found.Instance != "" && found.Instance == saved.Instance
-	n.informed = n.informed || same
+	if same {
+		n.inform()
+	}
 	switch {
 	case found.Instance == "":
 		n.foundStopped(found)
@@ -311,12 +320,31 @@ func (n *Node) join() {
 		n.note("following %s in epoch %d from %s", beat.Upstream.Name, n.promised, s.settled.Position)
 		epoch := n.promised
 		s.state = loose
+		n.countOn()
 		n.begin(Op{Kind: OpFollow, Upstream: beat.Upstream}, func(Result) {
 			s.state, s.following, s.streamed = following, epoch, n.now
 		})
 	case (beat.Open || n.since(n.watch.firstAt) > rebuildPatience) && !n.now.Before(s.retryAt):
+		s.discarded = true
+		n.spare(beat)
 		n.rebuild(beat, "the log ends at "+s.settled.Position.String()+", off the surviving history")
 	}
+}
+
+// spare applies once the primary's epoch has opened without this node's help.
+func (n *Node) spare(beat *Heartbeat) {
+	switch s := &n.server; {
+	case !s.discarded || !beat.Open:
+	case s.counted < n.promised:
+		s.spared = Trusted
+	default: // an earlier life may have acknowledged in this epoch
+		s.spared = max(s.spared, Restarted)
+	}
+}
+
+// countOn notes that commits of the promised epoch may rest on this node from now on.
+func (n *Node) countOn() {
+	n.server.counted, n.server.spared, n.server.discarded = n.promised, Absent, false
 }
 
 func (n *Node) keepFollowing() {
@@ -346,6 +374,8 @@ func (n *Node) rebuild(beat *Heartbeat, why string) {
 // standing is what this node's vote would count for, given a moment to detach.
 func (n *Node) standing() Standing {
 	switch s := &n.server; {
+	case s.spared != Absent && !s.foreign:
+		return s.spared
 	case s.foreign, s.doing(OpInit), s.doing(OpStart) && s.state != damaged:
 		return Absent
 	case s.state == blank:

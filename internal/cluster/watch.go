@@ -31,7 +31,14 @@ type watch struct {
 	prefer   string
 	pollAt   time.Time
 	opinions map[string]Opinion
-	ticket   uint64
+}
+
+// bid is the node's latest attempt to claim an epoch. It outlasts the watch,
+// since word of the claim can arrive from others before the store's reply.
+type bid struct {
+	ticket uint64
+	reason string
+	since  time.Time // the decision to replace the primary
 }
 
 // Refused reports that a member's agent and server both refuse connections.
@@ -49,7 +56,7 @@ func (n *Node) leaderIsLate() bool { return n.since(n.watch.heard) >= 2*n.cfg.He
 
 func (n *Node) suspect(reason string) {
 	if w := &n.watch; w.reason == "" {
-		w.reason, w.since, w.opinions, w.ticket = reason, n.now, map[string]Opinion{}, n.newID()
+		w.reason, w.since, w.opinions = reason, n.now, map[string]Opinion{}
 		n.note("looking for a new primary: %s", reason)
 	}
 }
@@ -70,6 +77,7 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 			w.firstAt = n.now
 		}
 		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
+		n.spare(beat)
 		w.granted, ack.Grant = n.now.Add(n.cfg.Lease), n.cfg.Lease
 		if s := &n.server; beat.Trust == s.run && s.state == following && !s.trusted {
 			s.trusted = true
@@ -82,7 +90,7 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 
 // upstream returns the heartbeat of a live primary that can be followed.
 func (n *Node) upstream() *Heartbeat {
-	if w := n.watch; w.beat != nil && w.beat.Upstream.History != nil && n.since(w.beatAt) < n.cfg.Lease {
+	if w := n.watch; w.beat != nil && w.reason == "" && w.beat.Upstream.History != nil && n.since(w.beatAt) < n.cfg.Lease {
 		return w.beat
 	}
 	return nil
@@ -148,7 +156,10 @@ func (n *Node) claim() {
 	if !n.record.canPromote(standing) {
 		return
 	}
-	seen, epoch, name, ticket := n.promised, n.promised+1, n.name(), w.ticket
+	if !n.bid.since.Equal(w.since) || n.bid.ticket == 0 {
+		n.bid = bid{ticket: n.newID(), reason: w.reason, since: w.since}
+	}
+	seen, epoch, name, ticket := n.promised, n.promised+1, n.name(), n.bid.ticket
 	for voter, o := range w.opinions {
 		if standing(voter) != Absent {
 			epoch = max(epoch, o.Held+1)

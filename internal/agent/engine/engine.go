@@ -85,7 +85,8 @@ type Engine interface {
 
 	// Follow makes a settled standby, whose log is a prefix of the upstream's
 	// history, stream from it and acknowledge. It need not wait for the
-	// connection, and the server reconnects by itself.
+	// connection, and the server reconnects by itself. Its acknowledgements must
+	// count only in upstream.Epoch, whatever runs at that address later.
 	Follow(ctx context.Context, upstream cluster.Upstream) error
 
 	// Rebuild replaces whatever is in the data directory (nothing, a diverged

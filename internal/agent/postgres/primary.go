@@ -44,7 +44,9 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 }
 
 func (s *Server) applyQuorum(ctx context.Context, quorum cluster.Quorum) error {
-	r := role{quorum: &quorum}
+	s.mu.Lock()
+	r := role{quorum: &quorum, epoch: s.epoch}
+	s.mu.Unlock()
 	if err := errors.Join(s.dropReservedOverrides(), s.writeRole(r), s.reload()); err != nil {
 		return err
 	}

@@ -206,6 +206,7 @@ func (s *Server) serverArgs() []string {
 type role struct {
 	conninfo string          // of the server to follow
 	quorum   *cluster.Quorum // nil on a standby
+	epoch    uint64          // of the quorum
 }
 
 // standbyNames is never empty on a standby. The server learns that commits must
@@ -217,8 +218,17 @@ func (r role) standbyNames() string {
 	case r.quorum.Need == 0:
 		return ""
 	}
-	return fmt.Sprintf(`ANY %d ("%s")`, r.quorum.Need, strings.Join(r.quorum.Standbys, `", "`))
+	var names []string
+	for _, node := range r.quorum.Standbys {
+		names = append(names, `"`+standbyName(node, r.epoch)+`"`)
+	}
+	return fmt.Sprintf("ANY %d (%s)", r.quorum.Need, strings.Join(names, ", "))
 }
+
+// standbyName is good for one epoch. A standby whose agent is away keeps calling
+// the same address, and if that node is promoted again, may be ahead of the
+// new fork: under a listed name it would acknowledge commits that it lacks.
+func standbyName(node string, epoch uint64) string { return fmt.Sprintf("%s@%d", node, epoch) }
 
 func (s *Server) writeRole(r role) error {
 	return s.tools.writeQuickly(s.serverPath("role.conf"),

@@ -138,5 +138,5 @@ func (s *Server) Follow(_ context.Context, upstream cluster.Upstream) error {
 	if err := s.writeHistories(upstream.History, upstream.Epoch); err != nil {
 		return err
 	}
-	return errors.Join(s.writeRole(role{conninfo: s.conninfo(upstream.SQLAddr, s.opts.Name)}), s.reload())
+	return errors.Join(s.writeRole(role{conninfo: s.conninfo(upstream.SQLAddr, standbyName(s.opts.Name, upstream.Epoch))}), s.reload())
 }

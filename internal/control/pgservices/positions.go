@@ -19,7 +19,8 @@ const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, repla
 from (select) one left join pg_stat_get_wal_senders()
   on state = 'streaming' and flush_lsn is not null and replay_lsn is not null`
 
-const senderNameQuery = `select coalesce(min(application_name), '') from pg_stat_get_activity($1)`
+// A standby's application_name is its node's name, an @ and the epoch that it follows.
+const senderNameQuery = `select coalesce(min(split_part(application_name, '@', 1)), '') from pg_stat_get_activity($1)`
 
 // senderNames is the key of a connection's map from the senders' process ids to
 // their standbys' names.

@@ -1,0 +1,356 @@
+package cluster_test
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"holdfast/internal/cluster"
+)
+
+// host is one machine: a disk, perhaps a server, and perhaps an agent.
+type host struct {
+	w      *world
+	member cluster.Member
+	origin time.Time
+	rate   float64
+
+	disk    disk
+	backups []disk
+	forgot  bool // it has lost data, and has not been trusted since
+
+	server  *server
+	orphans bool // backends of a killed server may still answer
+	node    *cluster.Node
+	op      uint64 // the latest that the agent has asked for
+	frozen  bool
+	backlog []func()
+
+	// What a proxy may believe, on the world's clock.
+	leaseEpoch uint64
+	leaseEnd   time.Duration
+}
+
+type disk struct {
+	saved cluster.Saved
+	log   []entry // empty if there is no database; never changed in place
+}
+
+type entry struct {
+	epoch uint64
+	id    int
+}
+
+type server struct {
+	instance string
+	frozen   bool
+
+	upstream  *host
+	following uint64
+	streaming bool
+
+	epoch     uint64 // zero on a standby
+	quorum    cluster.Quorum
+	acks      map[string]int
+	waiting   []commit
+	announced bool
+}
+
+func (s *server) hasQuorum(length int) bool {
+	met := 0
+	for _, name := range s.quorum.Standbys {
+		if s.acks[name] >= length {
+			met++
+		}
+	}
+	return met >= s.quorum.Need
+}
+
+func (h *host) clock() time.Time { return h.origin.Add(time.Duration(float64(h.w.now) * h.rate)) }
+func (h *host) answers() bool    { return h.server != nil && !h.server.frozen && !h.frozen }
+
+func (h *host) append(epoch uint64) commit {
+	c := commit{len(h.disk.log), entry{epoch, h.w.unique()}}
+	h.disk.log = append(h.disk.log, c.entry)
+	return c
+}
+
+func (h *host) position() cluster.Position {
+	return cluster.Position{Epoch: h.disk.log[len(h.disk.log)-1].epoch, LSN: cluster.LSN(len(h.disk.log))}
+}
+
+// stream behaves as PostgreSQL does: it takes log from whatever runs at the
+// upstream's address, and a standby that has diverged acknowledges all the same.
+func (h *host) stream() {
+	s := h.server
+	if s == nil || s.upstream == nil {
+		return
+	}
+	source, have := s.upstream, len(h.disk.log)
+	if s.streaming = h.w.connected(h, source); !s.streaming {
+		return
+	}
+	if have <= len(source.disk.log) && source.disk.log[have-1] == h.disk.log[have-1] && h.w.chance(0.7) {
+		upTo := min(len(source.disk.log), have+1+h.w.rng.IntN(40))
+		h.disk.log = source.disk.log[:upTo:upTo]
+	}
+	if source.server.epoch == s.following {
+		source.server.acks[h.member.Name] = len(h.disk.log)
+	}
+}
+
+func (h *host) startAgent() {
+	if h.node != nil {
+		return
+	}
+	w := h.w
+	cfg := cluster.Config{Self: h.member, Founders: w.initial, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, Lease: lease}
+	node := cluster.NewNode(h.clock(), cfg, h.disk.saved)
+	h.node = node
+	var repeat func(interval time.Duration, run func())
+	repeat = func(interval time.Duration, run func()) {
+		if h.node != node {
+			return
+		}
+		if !h.frozen {
+			run()
+		}
+		w.after(interval+w.upTo(interval), func() { repeat(interval, run) })
+	}
+	repeat(cluster.TickInterval, func() { h.post(node, (*cluster.Node).Tick) })
+	repeat(cfg.HeartbeatInterval(), func() { h.observe(node) })
+	repeat(time.Second, func() { h.learn(w.record) })
+}
+
+func (h *host) learn(r cluster.Record) {
+	if h.w.reachesStore(h) {
+		h.post(h.node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Learn(now, r) })
+	}
+}
+
+func (h *host) observe(node *cluster.Node) {
+	if !h.answers() {
+		return
+	}
+	asked := h.clock()
+	status := &cluster.Status{Flushed: h.position(), Replayed: h.position().LSN, Streaming: h.server.streaming}
+	h.w.after(1+h.w.upTo(ms), func() {
+		h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Observe(now, asked, status) })
+	})
+}
+
+// whenThawed runs work now, or once the host runs again, unless that agent has died.
+func (h *host) whenThawed(node *cluster.Node, work func()) {
+	switch {
+	case node == nil || h.node != node:
+	case h.frozen:
+		h.backlog = append(h.backlog, func() { h.whenThawed(node, work) })
+	default:
+		work()
+	}
+}
+
+func (h *host) thaw() {
+	backlog := h.backlog
+	h.frozen, h.backlog = false, nil
+	if h.server != nil {
+		h.server.frozen = false
+	}
+	for _, work := range backlog {
+		work()
+	}
+}
+
+// post does for the node what the agent's loop does.
+func (h *host) post(node *cluster.Node, event func(*cluster.Node, time.Time) cluster.Output) {
+	h.whenThawed(node, func() {
+		w, out := h.w, event(node, h.clock())
+		if out.Save != nil {
+			h.disk.saved = *out.Save
+			h.forgot = h.forgot && !out.Save.Trusted
+		}
+		if h.disk.saved.Leading != 0 {
+			h.publish(node.Snapshot())
+		}
+		for _, note := range out.Notes {
+			w.log("%s: %s", h.member.Name, note)
+		}
+		for _, m := range out.Messages {
+			w.deliver(h, m)
+		}
+		if out.Update != nil {
+			w.update(h, *out.Update)
+		}
+		if out.Op != nil {
+			h.op = out.Op.ID
+			h.schedule(node, *out.Op, w.delay(30*ms))
+		}
+		if out.Probe != nil {
+			// A firewall can refuse connections to a primary that is well.
+			target := w.host(out.Probe.Name)
+			if target.node == nil && target.server == nil || w.lossy && w.cut[[2]*host{h, target}] {
+				w.after(ms, func() {
+					h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Refused(now, target.member.Name) })
+				})
+			}
+		}
+	})
+}
+
+func (h *host) publish(s cluster.Snapshot) {
+	left := s.LeaseEnd.Sub(h.clock())
+	if !s.Serving || left <= 0 {
+		return
+	}
+	if h.leaseEpoch = s.Record.Epoch; h.server != nil && !h.server.announced {
+		h.server.announced = true
+		if h.leaseEpoch == h.w.record.Epoch {
+			h.w.checkHolds(h)
+		}
+	}
+	h.leaseEnd = max(h.leaseEnd, h.w.now+time.Duration(float64(left)/h.rate))
+}
+
+var (
+	errBusy    = errors.New("not yet")
+	errStopped = errors.New("the server is not running")
+)
+
+// schedule models the engine. An op takes effect some time before its result is heard.
+func (h *host) schedule(node *cluster.Node, op cluster.Op, wait time.Duration) {
+	begun := 0 // how far the op has come
+	var attempt func()
+	attempt = func() {
+		h.whenThawed(node, func() {
+			if h.op != op.ID {
+				return
+			}
+			result := h.perform(op, &begun)
+			if errors.Is(result.Err, errBusy) {
+				h.w.after(10*ms, attempt)
+				return
+			}
+			if h.server != nil {
+				result.Instance = h.server.instance
+			}
+			h.w.after(h.w.delay(2*ms), func() {
+				h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Finished(now, op.ID, result) })
+			})
+		})
+	}
+	h.w.after(wait, attempt)
+}
+
+func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
+	switch op.Kind {
+	case cluster.OpStop, cluster.OpInspect:
+		if h.orphans = false; op.Kind == cluster.OpStop {
+			h.server = nil
+		}
+		r.Found.HasData = len(h.disk.log) > 0
+		if h.server != nil {
+			r.Found.Instance, r.Found.Primary = h.server.instance, h.server.epoch != 0
+		}
+	case cluster.OpInit:
+		if len(h.disk.log) > 0 || len(h.w.acknowledged) > 0 {
+			h.w.violate("%s creates a second database", h.member.Name)
+		}
+		h.append(1)
+	case cluster.OpStart:
+		h.server = &server{instance: strconv.Itoa(h.w.unique())}
+	case cluster.OpRebuild:
+		r.Err = h.rebuild(op.Upstream, begun)
+	default:
+		if h.server == nil {
+			r.Err = errStopped
+		} else if h.server.frozen {
+			r.Err = errBusy
+		} else {
+			return h.command(op, begun)
+		}
+	}
+	return r
+}
+
+func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
+	source := h.w.host(upstream.Name)
+	if !source.answers() || h.w.cut[[2]*host{h, source}] {
+		return errStopped
+	}
+	if *begun++; *begun == 1 {
+		h.forgot = h.forgot || len(h.disk.log) > 0 && !h.disk.saved.Spared
+		h.server, h.disk.log = nil, nil
+	}
+	if *begun < 20 {
+		return errBusy
+	}
+	h.disk.log = slices.Clip(source.disk.log)
+	h.server = &server{instance: strconv.Itoa(h.w.unique())}
+	return nil
+}
+
+func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
+	switch s := h.server; op.Kind {
+	case cluster.OpSettle:
+		if s.epoch != 0 {
+			h.w.violate("%s is told to settle a primary", h.member.Name)
+		}
+		if !h.w.flaws.settleStaysAttached {
+			s.upstream, s.streaming = nil, false
+		}
+		r.Settled = cluster.Settled{Position: h.position(), System: "system"}
+	case cluster.OpFollow:
+		s.upstream, s.following = h.w.host(op.Upstream.Name), op.Upstream.Epoch
+	case cluster.OpPromote:
+		s.upstream, s.epoch, s.quorum, s.acks = nil, op.Epoch, op.Quorum, map[string]int{}
+		h.disk.log = slices.Clip(h.disk.log)
+		h.append(op.Epoch)
+		for i, e := range h.disk.log {
+			if i == 0 || e.epoch != h.disk.log[i-1].epoch {
+				r.History = append(r.History, cluster.Fork{Epoch: e.epoch, Start: cluster.LSN(i)})
+			}
+		}
+	case cluster.OpSetQuorum:
+		s.quorum = op.Quorum
+	case cluster.OpBarrier:
+		if *begun == 0 {
+			*begun = h.append(s.epoch).index + 1
+		}
+		if !s.hasQuorum(*begun) {
+			r.Err = errBusy
+		}
+	default:
+		h.w.violate("unknown op %q", op.Kind)
+	}
+	return r
+}
+
+// Faults.
+
+func (h *host) killServer() {
+	if h.server != nil {
+		h.server, h.orphans = nil, true
+		node := h.node
+		h.w.after(h.w.upTo(3*ms), func() { h.post(node, (*cluster.Node).Exited) })
+	}
+}
+
+func (h *host) killAgent() { h.node = nil }
+
+func (h *host) powerOff() {
+	h.node, h.server, h.orphans, h.frozen, h.backlog = nil, nil, false, false, nil
+}
+
+func (h *host) backUp() { h.backups = append(h.backups, disk{h.disk.saved, slices.Clip(h.disk.log)}) }
+
+func (h *host) restore(old disk) {
+	h.powerOff()
+	h.disk, h.forgot = old, true
+}
+
+func (h *host) isolate(cut bool) {
+	for _, other := range append([]*host{nil}, h.w.hosts...) {
+		h.w.cut[[2]*host{h, other}], h.w.cut[[2]*host{other, h}] = cut, cut
+	}
+}
