@@ -77,9 +77,9 @@ type server struct {
 	following uint64
 	// counted is the newest epoch in which a commit may have counted on this node.
 	counted uint64
-	// spared is the node's standing while it has thrown its diverged log away.
-	// That lost nothing: the epoch that it rebuilds from had opened, so a majority
-	// without this node held every commit. It ends when the node acknowledges again.
+	// spared is the node's standing, with or without a log, once an epoch has
+	// opened that it has had no part in: a majority without this node then holds
+	// every commit. It ends when the node acknowledges again.
 	spared    Standing
 	discarded bool // the log has been thrown away, in an epoch that may not have opened
 	foreign   bool // it holds some other cluster's database
@@ -334,10 +334,10 @@ func (n *Node) join() {
 // spare applies once the primary's epoch has opened without this node's help.
 func (n *Node) spare(beat *Heartbeat) {
 	switch s := &n.server; {
-	case !s.discarded || !beat.Open:
+	case !beat.Open:
 	case s.counted < n.promised:
 		s.spared = Trusted
-	default: // an earlier life may have acknowledged in this epoch
+	case s.discarded: // an earlier life may have acknowledged in this epoch
 		s.spared = max(s.spared, Restarted)
 	}
 }

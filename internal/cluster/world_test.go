@@ -85,6 +85,7 @@ func newWorld(seed uint64, size int, flaws flaws) *world {
 func (w *world) addHost() *host {
 	name := fmt.Sprintf("db%d", len(w.hosts)+1)
 	h := &host{w: w, member: cluster.Member{Name: name, SQLAddr: name, AgentAddr: name}}
+	h.forgot = true // until it is first trusted, nothing tells it from a node that has lost its disk
 	h.origin = time.Unix(w.rng.Int64N(1e9), 0)
 	h.rate = 1 + max(0.02, w.flaws.drift)*(2*w.rng.Float64()-1)
 	w.hosts = append(w.hosts, h)
