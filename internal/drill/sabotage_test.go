@@ -136,7 +136,7 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		{"acknowledges an update that it lost", on("UPDATE", false, becomes("QUERY; ROLLBACK")), "P1", []string{"P6"}},
 		{"loses part of a transaction", on("INSERT INTO drill_pings", true, becomes("SELECT 1")), "P1", nil},
 		{"calls a committed transaction aborted", on("COMMIT", true, becomes("COMMIT; "+raise40001)), "P2", nil},
-		{"calls a committed update aborted", on("UPDATE", false, becomes("BEGIN; QUERY; COMMIT; "+raise40001)), "P2", nil},
+		{"calls a committed update aborted", on("UPDATE", false, becomes("BEGIN; QUERY; COMMIT; "+raise40001)), "P2", []string{"P3", "P7"}},
 		{"hangs up on a commit", on("COMMIT", true, becomes("COMMIT; SELECT pg_terminate_backend(pg_backend_pid())")), "P2", nil},
 		{"doubles an insert", on("INSERT", false, becomes("QUERY; QUERY")), "P3", nil},
 		{"doubles an update", on("UPDATE", false, becomes("QUERY; QUERY")), "P3", nil},

@@ -100,7 +100,7 @@ func (l *lineage) trace(ops []int) {
 		}
 	}
 	if explained := l.Verdicts[P2-P1].Violations+l.Verdicts[P3-P1].Violations > found; l.last.Moves > possible && !explained {
-		l.violate(P3, "truck %d ended at move %d, but the writes that may have committed reach only move %d", l.truck, l.last.Moves, possible)
+		l.violate(P3, "truck %d ended at move %d, but the writes that may have committed reach only move %d: one ran twice, or one that was refused ran", l.truck, l.last.Moves, possible)
 	}
 }
 

@@ -86,9 +86,10 @@ var primaryFaults = []Fault{
 		s.kill(s.primary())
 		s.awaitFailover()
 	}},
-	{Name: "kill-primary-agent", About: "SIGKILL only the primary's agent", strike: func(s *Stage) {
+	{Name: "kill-primary-agent", About: "SIGKILL only the primary's agent, and start it again within 3 s", strike: func(s *Stage) {
+		s.hold(s.primary())
 		s.signal(syscall.SIGKILL, s.process(s.primary()))
-		s.awaitFailover()
+		s.pause(0, 3*time.Second)
 	}},
 	{Name: "restart-primary", About: "SIGTERM the primary's agent, and start it again", strike: func(s *Stage) { s.restart(s.primary()) }},
 	{Name: "freeze-primary-host", About: "SIGSTOP the primary's server and agent; thaw them after the failover", strike: func(s *Stage) {
@@ -272,7 +273,12 @@ var diskFaults = []Fault{
 }
 
 var plannedFaults = []Fault{
-	{Name: "switchover", About: "run holdfast switchover", strike: (*Stage).switchover},
+	{Name: "switchover", About: "a planned change of primary", strike: (*Stage).switchover},
+	{Name: "add-standby", About: "add a standby, and remove it again", strike: (*Stage).addNode},
+	{Name: "crash-primary-with-new-standby", About: "the same, with a crash of the primary in between", strike: func(s *Stage) {
+		s.addNode()
+		s.crashPrimary()
+	}},
 }
 
 var networkFaults = []Fault{

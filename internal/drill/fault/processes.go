@@ -2,7 +2,6 @@ package fault
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -84,13 +83,6 @@ func (s *Stage) restart(member string) {
 		time.Sleep(10 * ms)
 	}
 	s.kill(member)
-}
-
-func (s *Stage) switchover() {
-	self, err := os.Executable()
-	if s.check("find this program", err); err == nil {
-		s.check("switch over", run(exec.CommandContext(s.ctx, self, "switchover", "--config", s.cluster.ConfigPath(s.primary()))))
-	}
 }
 
 // run returns what a command printed as part of its error.

@@ -2,16 +2,12 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"holdfast/internal/config"
-	"holdfast/internal/control"
 )
 
 // direct runs statements straight on a node's server, and returns the first
@@ -125,36 +121,36 @@ func (s *Stage) layout() *config.File {
 	return file
 }
 
-// etcdLeader asks etcd itself which node leads it.
 func (s *Stage) etcdLeader() string {
 	ctx, cancel := context.WithTimeout(s.ctx, failoverPatience)
 	defer cancel()
-	file := s.layout()
-	identity, err := control.NewIdentity(string(file.Secret))
-	if s.check("derive the cluster's certificate", err); err != nil {
+	name, err := s.cluster.EtcdLeader(ctx)
+	if s.check("find etcd's leader", err); err != nil {
 		return s.replica()
 	}
-	for ctx.Err() == nil {
-		for _, node := range file.Nodes {
-			if node.EtcdClient != "" && leadsEtcd(ctx, node.EtcdClient, identity) {
-				return s.aim(node.Name)
-			}
-		}
-		s.sleep(100 * ms)
-	}
-	s.check("find etcd's leader", errors.New("no member says that it leads"))
-	return s.replica()
+	return s.aim(name)
 }
 
-func leadsEtcd(ctx context.Context, endpoint string, identity *control.Identity) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+func (s *Stage) switchover() {
+	s.check("switch over", s.cluster.Switchover(s.ctx, s.replica()))
+}
+
+// addNode brings in a standby, which is taken out again when the fault is mended.
+func (s *Stage) addNode() {
+	ctx, cancel := context.WithTimeout(s.ctx, healPatience)
 	defer cancel()
-	endpoint = "https://" + endpoint
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{endpoint}, TLS: identity.ClientTLS(), Context: ctx, Logger: zap.NewNop()})
-	if err != nil {
-		return false
+	name, err := s.cluster.AddNode(ctx)
+	if s.check("add a standby", err); err != nil {
+		return
 	}
-	defer client.Close()
-	status, err := client.Status(ctx, endpoint)
-	return err == nil && status.Leader == status.Header.MemberId
+	s.check("bring "+s.aim(name)+" into service", s.cluster.WaitHealthy(ctx))
+	s.later(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, healPatience)
+		defer cancel()
+		s.check("heal before removing "+name, s.cluster.WaitHealthy(ctx))
+		if primary, _, _ := s.cluster.Primary(ctx); primary == name {
+			s.check("switch over", s.cluster.Switchover(ctx, s.nodes[0]))
+		}
+		s.check("remove "+name, s.cluster.RemoveNode(ctx, name))
+	})
 }
