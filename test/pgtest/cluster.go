@@ -2,6 +2,8 @@ package pgtest
 
 import (
 	"net/url"
+	"os"
+	"regexp"
 	"strings"
 
 	"holdfast/internal/config"
@@ -24,8 +26,23 @@ func StartTapped(t testkit.T, options local.Options) (*testkit.Cluster, *Tap) {
 			f.Routes[node.SQL] = addr
 		}
 	}
-	return testkit.StartCluster(t, options), tap
+	cluster := testkit.StartCluster(t, options)
+	t.Cleanup(func() { checkNoPanic(t, cluster) })
+	return cluster, tap
 }
+
+// checkNoPanic shows a proxy's crash, which its restart would otherwise push out of sight.
+func checkNoPanic(t testkit.T, cluster *testkit.Cluster) {
+	for _, proxy := range cluster.Info().Proxies {
+		log, err := os.ReadFile(cluster.LogPath(proxy.Name))
+		testkit.Must(t, err)
+		if at := crash.FindIndex(log); at != nil {
+			t.Fatalf("%s crashed:\n%.3000s", proxy.Name, log[at[0]:])
+		}
+	}
+}
+
+var crash = regexp.MustCompile(`panic|fatal error:`)
 
 // Password is that of every role that the tests create.
 const Password = "secret"
