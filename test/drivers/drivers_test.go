@@ -238,8 +238,12 @@ func TestDumpAndRestoreAcrossAFailover(t *testing.T) {
 		cluster, dsn := startCluster(t, version)
 		bin := testkit.PGBin(t, version)
 		pgtest.Exec(t, dsn, archived)
-		want, err := dump(t, bin, pgtest.As(t, cluster.PrimaryNode(t).DSN, "alice"), func() {})
-		testkit.Must(t, err)
+		dumpDirectly := func() string {
+			script, err := dump(t, bin, pgtest.As(t, cluster.PrimaryNode(t).DSN, "alice"), func() {})
+			testkit.Must(t, err)
+			return script
+		}
+		want := dumpDirectly()
 		checkDump := func(when string) {
 			if got, err := dump(t, bin, dsn, func() {}); err != nil || got != want {
 				t.Fatalf("%s, the dump differs from a direct one: %v", when, err)
@@ -252,6 +256,8 @@ func TestDumpAndRestoreAcrossAFailover(t *testing.T) {
 		if err == nil && got != want || err != nil && !strings.Contains(err.Error(), "ERROR:") {
 			t.Fatalf("an interrupted dump must be whole or end with an ERROR: %v", err)
 		}
+		cluster.Healthy(t)
+		want = dumpDirectly() // a promotion moves sequences on
 		checkDump("after a failover")
 
 		archive := filepath.Join(t.TempDir(), "archive")
