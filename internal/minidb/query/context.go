@@ -117,8 +117,9 @@ func Parse(text string) []*pg.RawStmt {
 // deparse gives an expression as the text of a SELECT, which is how the
 // catalog keeps it and how two expressions are compared.
 func deparse(n *pg.Node) string {
-	query := &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(n, 0)}, Op: pg.SetOperation_SETOP_NONE}
-	text, err := pg.Deparse(&pg.ParseResult{Stmts: []*pg.RawStmt{{Stmt: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}}}})
+	tree, _ := pg.Parse("select") // cannot fail
+	tree.Stmts[0].Stmt.GetSelectStmt().TargetList = []*pg.Node{pg.MakeResTargetNodeWithVal(n, 0)}
+	text, err := pg.Deparse(tree)
 	if err != nil {
 		sqlerr.Raise("XX000", "%v", err)
 	}

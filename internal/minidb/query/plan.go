@@ -206,6 +206,7 @@ func (c *Context) Run(p *Plan, args []value.Value, emit func([]value.Value)) (co
 	for _, q := range p.sideQueries {
 		q.rows(f, noLimit)
 	}
+	c.Txn.CheckInterrupt()
 	return count
 }
 

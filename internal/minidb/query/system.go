@@ -186,7 +186,7 @@ func defineServerFunctions() {
 	for name, terminate := range map[string]bool{"pg_cancel_backend": false, "pg_terminate_backend": true} {
 		define(name+"(int4) bool", always, personal, func(c *Context, a arguments) value.Value {
 			found := c.Host.Signal(uint32(a[0].N), terminate)
-			if c.Txn.CheckInterrupt(); !found {
+			if !found {
 				c.Notify(wire.SeverityWarning, "01000", fmt.Sprintf("PID %d is not a PostgreSQL backend process", a[0].N))
 			}
 			return value.Boolean(found)
@@ -225,9 +225,9 @@ var views = map[string]*view{
 		}
 		return rows
 	}},
-	"pg_locks": {"locktype text, pid int4", func(c *Context) (rows [][]value.Value) {
-		for _, pid := range c.Store.AdvisoryLocks() {
-			rows = append(rows, arguments{value.String("advisory"), value.Int(int64(pid))})
+	"pg_locks": {"locktype text, pid int4, granted bool", func(c *Context) (rows [][]value.Value) {
+		for _, l := range c.Store.Locks() {
+			rows = append(rows, arguments{value.String(l.Kind), value.Int(int64(l.Session)), value.Boolean(l.Granted)})
 		}
 		return rows
 	}},

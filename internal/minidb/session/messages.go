@@ -56,7 +56,7 @@ func (s *Session) query(body *wire.Reader) {
 }
 
 func (s *Session) parse(body *wire.Reader) {
-	name, text := string(body.String()), body.String()
+	name, text := readName(body), body.String()
 	params := make([]value.Type, body.Uint16())
 	for i := range params {
 		if params[i] = value.Type(body.Int32()); params[i] == 0 {
@@ -80,6 +80,12 @@ func (s *Session) parse(body *wire.Reader) {
 	s.send(wire.ParseComplete)
 }
 
+// readName reads the name of a statement or portal, of which PostgreSQL keeps 63 bytes.
+func readName(body *wire.Reader) string {
+	name := body.String()
+	return string(name[:min(len(name), 63)])
+}
+
 func readFormats(body *wire.Reader) formats {
 	list := make(formats, body.Uint16())
 	for i := range list {
@@ -89,18 +95,18 @@ func readFormats(body *wire.Reader) formats {
 }
 
 func (s *Session) bind(body *wire.Reader) {
-	name, statementName, given := string(body.String()), body.String(), readFormats(body)
+	name, statementName, given := readName(body), readName(body), readFormats(body)
 	raw := make([][]byte, body.Uint16())
 	for i := range raw {
 		raw[i] = body.Value()
 	}
 	wanted := readFormats(body)
 	s.start(body)
-	prepared := s.statement(string(statementName))
+	prepared := s.statement(statementName)
 	if len(given) > 1 && len(given) != len(raw) {
 		sqlerr.Raise("08P01", "bind message has %d parameter formats but %d parameters", len(given), len(raw))
 	} else if len(raw) != len(prepared.params) {
-		sqlerr.Raise("08P01", `bind message supplies %d parameters, but prepared statement "%s" requires %d`, len(raw), string(statementName), len(prepared.params))
+		sqlerr.Raise("08P01", `bind message supplies %d parameters, but prepared statement "%s" requires %d`, len(raw), statementName, len(prepared.params))
 	}
 	if s.requireUsable(prepared.node); name != "" && s.portals[name] != nil {
 		sqlerr.Raise("42P03", `cursor "%s" already exists`, name)
@@ -118,20 +124,20 @@ func (s *Session) bind(body *wire.Reader) {
 	s.send(wire.BindComplete)
 }
 
-func (s *Session) portal(name []byte) *portal {
-	p := s.portals[string(name)]
+func (s *Session) portal(name string) *portal {
+	p := s.portals[name]
 	if p == nil {
-		sqlerr.Raise("34000", `portal "%s" does not exist`, string(name))
+		sqlerr.Raise("34000", `portal "%s" does not exist`, name)
 	}
 	return p
 }
 
 func (s *Session) describe(body *wire.Reader) {
-	kind, name := body.Byte(), body.String()
+	kind, name := body.Byte(), readName(body)
 	s.start(body)
 	switch kind {
 	case 'S':
-		prepared := s.statement(string(name))
+		prepared := s.statement(name)
 		if prepared.plan != nil && prepared.plan.Columns != nil || prepared.node.GetVariableShowStmt() != nil {
 			s.requireUsable(nil)
 		}
@@ -180,7 +186,7 @@ func (s *Session) sendColumns(columns []query.Column, f formats) {
 }
 
 func (s *Session) execute(body *wire.Reader) {
-	name, limit := body.String(), max(body.Int32(), 0)
+	name, limit := readName(body), max(body.Int32(), 0)
 	s.start(body)
 	p := s.portal(name)
 	if p.node == nil {
@@ -196,12 +202,12 @@ func (s *Session) execute(body *wire.Reader) {
 }
 
 func (s *Session) close(body *wire.Reader) {
-	kind, name := body.Byte(), body.String()
+	kind, name := body.Byte(), readName(body)
 	switch requireEnd(body); kind {
 	case 'S':
-		delete(s.statements, string(name))
+		delete(s.statements, name)
 	case 'P':
-		delete(s.portals, string(name))
+		delete(s.portals, name)
 	default:
 		sqlerr.Raise("08P01", "invalid CLOSE message subtype %d", kind)
 	}

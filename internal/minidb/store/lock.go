@@ -211,16 +211,22 @@ func (t *Txn) UnlockAll() {
 	t.sessionLocks = nil
 }
 
-// AdvisoryLocks gives the session number of the holder of each advisory lock.
-func (s *Store) AdvisoryLocks() (holders []uint32) {
+// LockInfo describes a lock that is held or awaited.
+type LockInfo struct {
+	Kind    string // as pg_locks.locktype has it
+	Session uint32
+	Granted bool
+}
+
+// Locks lists every claim on a lock.
+func (s *Store) Locks() (list []LockInfo) {
+	kinds := map[space]string{nameSpace: "relation", rowSpace: "tuple", uniqueSpace: "tuple", advisorySpace: "advisory"}
 	s.locks.mu.Lock()
 	defer s.locks.mu.Unlock()
 	for key, l := range s.locks.locks {
-		for _, c := range l.holders {
-			if key.space == advisorySpace {
-				holders = append(holders, c.owner.Session)
-			}
+		for i, c := range slices.Concat(l.holders, l.queue) {
+			list = append(list, LockInfo{kinds[key.space], c.owner.Session, i < len(l.holders)})
 		}
 	}
-	return holders
+	return list
 }

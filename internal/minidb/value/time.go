@@ -88,6 +88,7 @@ func (t Type) parseTime(env Env, s string) Value {
 	}
 	m := isoTime.FindStringSubmatch(s)
 	if m == nil {
+		sqlerr.RefuseIf(strings.ContainsAny(s, "0123456789"), "times that are not in the ISO form")
 		sqlerr.Raise("22007", `invalid input syntax for type %s: "%s"`, t, s)
 	}
 	field := func(i int) int { return int(atof(m[i])) }
