@@ -77,7 +77,7 @@ func (a *Analyzer) statements(s scanner, reads *[]int) []Statement {
 	var earlier Flags
 	for span, ok := s.statement(); ok; span, ok = s.statement() {
 		w := walker{analysis: shared, top: &Statement{}}
-		if !w.run(newSource(s.over(span), reads)) {
+		if !w.run(newSource(s.over(span), a.catalog, reads)) {
 			return unparsed()
 		}
 		if earlier&Schema != 0 && w.top.Kind == Plain {

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"holdfast/internal/testkit"
 )
 
 const pointQuery = "SELECT abalance FROM pgbench_accounts WHERE aid = 4711;"
@@ -21,7 +19,7 @@ var benchTexts = []struct{ name, text string }{
 func BenchmarkLookup(b *testing.B) {
 	for _, c := range benchTexts {
 		b.Run(c.name, func(b *testing.B) {
-			a, text := smallAnalyzer(b), []byte(c.text)
+			a, text := SmallAnalyzer(b), []byte(c.text)
 			a.Analyze(text, Lexing{})
 			b.ReportAllocs()
 			b.SetBytes(int64(len(text)))
@@ -38,43 +36,11 @@ func BenchmarkLookup(b *testing.B) {
 func BenchmarkNeverRepeated(b *testing.B) {
 	for _, c := range benchTexts {
 		b.Run(c.name, func(b *testing.B) {
-			a := smallAnalyzer(b)
+			a := SmallAnalyzer(b)
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
 				a.Analyze(fmt.Appendf(nil, "with n%d as (select) %s", i, c.text), Lexing{})
 			}
-		})
-	}
-}
-
-func BenchmarkCatalog(b *testing.B) {
-	for _, tables := range []int{100, 10_000} {
-		b.Run(fmt.Sprint(tables), func(b *testing.B) {
-			conn, _ := fixtureFor(b, 18).newDatabase(b, "")
-			execute(b, conn, readFile(b, "testdata/schema.sql"))
-			for i := range tables {
-				execute(b, conn, fmt.Sprintf(`create table t%d (id bigserial primary key, parent bigint references t%d, name text not null,
-					made timestamptz default now(), amount numeric check (amount >= 0), a int, b int, c int)`, i, i/10*10))
-			}
-			execute(b, conn, "vacuum analyze")
-			snapshot := load(b, conn)
-			b.Run("Fingerprint", func(b *testing.B) {
-				for b.Loop() {
-					_, err := Fingerprint(b.Context(), conn)
-					testkit.Must(b, err)
-				}
-			})
-			b.Run("LoadCatalog", func(b *testing.B) {
-				for b.Loop() {
-					load(b, conn)
-				}
-				b.ReportMetric(float64(len(snapshot)), "bytes")
-			})
-			b.Run("NewAnalyzer", func(b *testing.B) {
-				for b.Loop() {
-					analyzerOf(b, snapshot)
-				}
-			})
 		})
 	}
 }

@@ -25,7 +25,7 @@ func TestTextsThatShareAQuery(t *testing.T) {
 		{"listen a1", "listen a2", false},
 		{"select set_config($1, $2, true)", "select set_config($2, $1, true)", false},
 	} {
-		a := smallAnalyzer(t)
+		a := SmallAnalyzer(t)
 		first := a.Analyze([]byte(c.first), Lexing{})
 		if got := a.Lookup([]byte(c.second), Lexing{}); c.shared && got != first || !c.shared && got != nil {
 			t.Errorf("after %s, a lookup of %s gave %v", c.first, c.second, got)
@@ -37,14 +37,14 @@ func TestTextsThatShareAQuery(t *testing.T) {
 }
 
 func TestShapeHidesConstants(t *testing.T) {
-	query := smallAnalyzer(t).Analyze([]byte("  update plain\n\tset v = 'secret' /* who */ where id = 17 "), Lexing{})
+	query := SmallAnalyzer(t).Analyze([]byte("  update plain\n\tset v = 'secret' /* who */ where id = 17 "), Lexing{})
 	if want := "update plain set v = ? where id = ?"; query.Shape != want {
 		t.Errorf("got %q, want %q", query.Shape, want)
 	}
 }
 
 func TestLookupDoesNotAllocate(t *testing.T) {
-	a := smallAnalyzer(t)
+	a := SmallAnalyzer(t)
 	for _, text := range []string{pointQuery, "select set_config('app.a', 'x', false)", "select " + strings.Repeat("1,", 5000) + "1"} {
 		bytes := []byte(text)
 		a.Analyze(bytes, Lexing{})
@@ -55,7 +55,7 @@ func TestLookupDoesNotAllocate(t *testing.T) {
 }
 
 func TestCacheIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
-	a := smallAnalyzer(t)
+	a := SmallAnalyzer(t)
 	hot := a.Analyze([]byte(pointQuery), Lexing{})
 	padding := strings.Repeat(" ", 4000)
 	var wg sync.WaitGroup

@@ -77,15 +77,12 @@ func constantArguments(texts []string) arguments {
 
 func (w *walker) call(n *pg.FuncCall) {
 	schema, name := w.qualified(n.Funcname)
-	var args arguments
-	if argumentsMatter[name] != 0 {
-		for _, arg := range n.Args {
-			a := argument{texts: func() []string { return w.texts(arg) }}
-			// Elsewhere $1 belongs to a function or to PREPARE, and is never bound.
-			if w.top != nil && w.top.Kind != Prepare {
-				a.param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
-			}
-			args = append(args, a)
+	args := make(arguments, len(n.Args))
+	for i, arg := range n.Args {
+		args[i].texts = func() []string { return w.texts(arg) }
+		// Elsewhere $1 belongs to a function or to PREPARE, and is never bound.
+		if argumentsMatter[name] != 0 && w.top != nil && w.top.Kind != Prepare {
+			args[i].param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
 		}
 	}
 	w.function(schema, name, args)
@@ -101,7 +98,9 @@ func (w *walker) function(schema, name string, args arguments) {
 	}
 	if schema != "pg_catalog" || !builtin {
 		found := c.functions.find(name, w.comparable())
-		w.useAll(found)
+		for _, f := range found {
+			w.callFunction(f, args)
+		}
 		isType := w.useType(name)
 		known = w.callRoutines(name) || known || isType || len(found) > 0
 	}

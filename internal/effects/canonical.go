@@ -72,6 +72,7 @@ type mark struct{ canonical, shape, constants int }
 // writer builds a source.
 type writer struct {
 	*source
+	catalog *catalog
 	shape   []byte // like canonical, but the same for constants and parameters that do not matter
 	telling bool   // the last token names a function whose arguments matter
 	lists   []list
@@ -79,8 +80,8 @@ type writer struct {
 }
 
 // newSource rewrites the statement that s is about to scan.
-func newSource(s scanner, reads *[]int) *source {
-	w := writer{source: &source{scanner: s, reads: reads}, lists: make([]list, 1, 8)}
+func newSource(s scanner, c *catalog, reads *[]int) *source {
+	w := writer{catalog: c, source: &source{scanner: s, reads: reads}, lists: make([]list, 1, 8)}
 	var previous token
 	for t := w.code(); t.kind != tokenEnd && !w.broken; previous, t = t, w.code() {
 		w.now = w.now || t.kind == tokenString && w.mayMeanNow(t)
@@ -204,13 +205,13 @@ func (w *writer) writeName(t token) {
 	case !plain || bytes.IndexByte(text, 0) >= 0 || len(text) > 1 && text[1] <= refConstant[0]:
 		w.canonical = append(w.canonical, `"`+refName...)
 		w.canonical = append(strconv.AppendInt(w.canonical, int64(len(w.names)), 10), '"')
-		w.names = append(w.names, w.name(t))
+		w.names, w.telling = append(w.names, w.name(t)), true
 	case t.kind == tokenWord:
 		w.canonical = w.appendLower(w.canonical, text)
 	default:
 		w.canonical = append(w.canonical, text...)
 	}
-	w.telling = w.telling || argumentsMatter[string(bytes.Trim(w.canonical[start:], `"`))] != 0
+	w.telling = w.telling || w.catalog.telling[string(bytes.Trim(w.canonical[start:], `"`))]
 }
 
 func isASCII[T string | []byte](text T) bool { return asciiPrefix(text) == len(text) }

@@ -1,17 +1,19 @@
-package effects
+package effects_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
+	. "holdfast/internal/effects"
 	"holdfast/internal/testkit"
 )
 
 func TestFingerprintFollowsTheSnapshot(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
-		execute(t, conn, readFile(t, "testdata/schema.sql"))
+		execute(t, conn, ReadFile(t, "testdata/schema.sql"))
 		watcher := connect(t, dsn)
 		observe := func() (string, []byte) {
 			fingerprint, err := Fingerprint(t.Context(), watcher)
@@ -63,7 +65,7 @@ func TestFingerprintFollowsTheSnapshot(t *testing.T) {
 func TestCatalogIsReadPastLocks(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
-		execute(t, conn, readFile(t, "testdata/schema.sql"))
+		execute(t, conn, ReadFile(t, "testdata/schema.sql"))
 		execute(t, conn, "begin; lock serials, tenant_view, guarded, audited, checked, ruled")
 		reader := connect(t, dsn)
 		execute(t, reader, "set lock_timeout = 1000; set search_path = other")
@@ -81,12 +83,12 @@ func TestNamesInOtherEncodings(t *testing.T) {
 	execute(t, latin, `set client_encoding = utf8; create unlogged table größe (); create table grid ()`)
 	for _, snapshot := range [][]byte{load(t, latin), fixtureFor(t, 15).snapshot} {
 		for encoding, text := range map[string]string{"UTF8": "table größe", "LATIN1": "table gr\xf6\xdfe"} {
-			if got := describe(analyzerOf(t, snapshot).Analyze([]byte(text), Lexing{Encoding: encoding}), nil); got != "PrimaryOnly Unlogged" {
+			if got := Describe(AnalyzerOf(t, snapshot).Analyze([]byte(text), Lexing{Encoding: encoding}), nil); got != "PrimaryOnly Unlogged" {
 				t.Errorf("%s: got %s", encoding, got)
 			}
 		}
 	}
-	if got := describe(analyzerOf(t, load(t, latin)).Analyze([]byte("table grid"), Lexing{Encoding: "LATIN1"}), nil); got != "read" {
+	if got := Describe(AnalyzerOf(t, load(t, latin)).Analyze([]byte("table grid"), Lexing{Encoding: "LATIN1"}), nil); got != "read" {
 		t.Errorf("a name in ASCII: got %s", got)
 	}
 }
@@ -94,7 +96,7 @@ func TestNamesInOtherEncodings(t *testing.T) {
 func TestInert(t *testing.T) {
 	conn, _ := fixtureFor(t, 15).newDatabase(t, "")
 	execute(t, conn, "create extension pg_trgm")
-	a := analyzerOf(t, load(t, conn))
+	a := AnalyzerOf(t, load(t, conn))
 	for setting, want := range map[string]bool{"app.tenant": true, "request.jwt.claims": true,
 		"pg_trgm.similarity_threshold": false, "plpgsql.variable_conflict": false, "work_mem": false} {
 		if a.Inert(setting) != want {
@@ -104,13 +106,13 @@ func TestInert(t *testing.T) {
 	// This library is in no list, so it may own any name.
 	execute(t, conn, `set check_function_bodies = off;
 		create function f(int, int, cstring, internal, int, bool) returns int language c as '$libdir/utf8_and_sjis', 'sjis_to_utf8'`)
-	if analyzerOf(t, load(t, conn)).Inert("app.tenant") {
+	if AnalyzerOf(t, load(t, conn)).Inert("app.tenant") {
 		t.Error("a setting is inert beside an unknown library")
 	}
 }
 
 func TestBuiltCatalog(t *testing.T) {
-	a := smallAnalyzer(t)
+	a := SmallAnalyzer(t)
 	for text, want := range map[string]string{
 		"select abs(id), count(*) from public.plain": "read",
 		"insert into serials (v) values (1)":         "W ForceMarker seq:20001",
@@ -119,7 +121,7 @@ func TestBuiltCatalog(t *testing.T) {
 		"select pg_advisory_lock(1)":                 "W Holds Acquires",
 		"table missing":                              "W ReadsAnySetting",
 	} {
-		if got := describe(a.Analyze([]byte(text), Lexing{}), nil); got != want {
+		if got := Describe(a.Analyze([]byte(text), Lexing{}), nil); got != want {
 			t.Errorf("%s: got %s, want %s", text, got, want)
 		}
 	}
@@ -136,5 +138,37 @@ func TestBadSnapshotsAreRefused(t *testing.T) {
 		if _, err := NewAnalyzer([]byte(snapshot)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", snapshot, err, want)
 		}
+	}
+}
+
+func BenchmarkCatalog(b *testing.B) {
+	for _, tables := range []int{100, 10_000} {
+		b.Run(fmt.Sprint(tables), func(b *testing.B) {
+			conn, _ := fixtureFor(b, 18).newDatabase(b, "")
+			execute(b, conn, ReadFile(b, "testdata/schema.sql"))
+			for i := range tables {
+				execute(b, conn, fmt.Sprintf(`create table t%d (id bigserial primary key, parent bigint references t%d, name text not null,
+					made timestamptz default now(), amount numeric check (amount >= 0), a int, b int, c int)`, i, i/10*10))
+			}
+			execute(b, conn, "vacuum analyze")
+			snapshot := load(b, conn)
+			b.Run("Fingerprint", func(b *testing.B) {
+				for b.Loop() {
+					_, err := Fingerprint(b.Context(), conn)
+					testkit.Must(b, err)
+				}
+			})
+			b.Run("LoadCatalog", func(b *testing.B) {
+				for b.Loop() {
+					load(b, conn)
+				}
+				b.ReportMetric(float64(len(snapshot)), "bytes")
+			})
+			b.Run("NewAnalyzer", func(b *testing.B) {
+				for b.Loop() {
+					AnalyzerOf(b, snapshot)
+				}
+			})
+		})
 	}
 }

@@ -49,6 +49,8 @@ func (w *walker) texts(node *pg.Node) []string {
 		}
 	case *pg.Node_ColumnRef:
 		return w.textsOfColumn(n.ColumnRef)
+	case *pg.Node_ParamRef:
+		return w.variables.texts("$" + strconv.Itoa(int(n.ParamRef.Number)))
 	}
 	return anyText
 }
@@ -142,7 +144,8 @@ func (w *walker) format(format string, call *pg.FuncCall) []string {
 				position, _ = strconv.Atoi(format[m[2]:m[3]])
 			}
 			piece = anyText
-			if position < len(call.Args) && !call.FuncVariadic && !strings.Contains(format, "%*") {
+			known := position < len(call.Args) && !call.FuncVariadic && !strings.Contains(format, "%*")
+			if known && (verb != 'L' || call.Args[position].GetAConst() != nil) {
 				piece = w.texts(call.Args[position])
 			}
 			piece = quoteAll(piece, verb)

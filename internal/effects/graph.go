@@ -32,6 +32,7 @@ type function struct {
 	volatile  bool
 	aggregate bool
 	node      nodeID
+	index     int // in Functions
 }
 
 func newLoader() *loader {
@@ -130,7 +131,7 @@ func (l *loader) implyForTypes(function uint32, types ...uint32) {
 }
 
 func (l *loader) declareFunction(r row) {
-	f := function{name: r.text(1), language: r.text(2), volatile: r.flag(3), aggregate: r.flag(5), node: l.newNode()}
+	f := function{name: r.text(1), language: r.text(2), volatile: r.flag(3), aggregate: r.flag(5), node: l.newNode(), index: len(l.Functions)}
 	l.functions[r.oid(0)] = f
 	l.Functions = append(l.Functions, object{Name: f.name, Node: f.node, Unary: r.flag(4)})
 }
@@ -155,14 +156,19 @@ func (l *loader) defineFunction(r row) {
 	default:
 		l.flag(f.node, Unknown)
 	}
-	l.addTree(f.node, r[4])
+	rest := l.newNode()
+	l.link(f.node, rest)
+	if body := l.Nodes[f.node]; r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
+		l.Functions[f.index].Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
+	}
+	l.addTree(rest, r[4])
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
 		if name, _, _ := strings.Cut(strings.ToLower(clause), "="); routineSetting(name) {
-			l.addSetting(f.node, Setting{Name: name, Local: true})
+			l.addSetting(rest, Setting{Name: name, Local: true})
 		}
 	}
 	for oid := range strings.FieldsSeq(r.text(6)) {
-		l.link(f.node, l.typeNode(parseOID(oid)))
+		l.link(rest, l.typeNode(parseOID(oid)))
 	}
 }
 

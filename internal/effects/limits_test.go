@@ -33,7 +33,7 @@ var nestings = map[string]func(n int) string{
 }
 
 func TestDeepStatementsDoNotCrashOrPin(t *testing.T) {
-	a := smallAnalyzer(t)
+	a := SmallAnalyzer(t)
 	for name, nest := range nestings {
 		for _, n := range []int{100, 300, 490, 990, 1490, 2990, 9000, 100_000} {
 			text := nest(n)
@@ -55,7 +55,7 @@ func TestLongFlatStatementsAreUnderstood(t *testing.T) {
 		}
 		return text.String()
 	}
-	a := smallAnalyzer(t)
+	a := SmallAnalyzer(t)
 	for _, c := range []struct{ text, want string }{
 		{"insert into plain values " + repeat(300_000, "(%d, 'v%[1]d', null, -1.5, '{}'::json), ") + "(nextval('counter'))", "W ForceMarker seq:20002"},
 		{"insert into plain values " + repeat(30_000, "($1%d, nextval('counter')), ") + "(1, 1)", "W ForceMarker seq:20002"},
@@ -66,7 +66,7 @@ func TestLongFlatStatementsAreUnderstood(t *testing.T) {
 		{"select '" + strings.Repeat("x", 20<<20) + "'", "read"},
 		{"update plain set v = case " + repeat(100_000, "when id = %d then 'a' ") + "end", "W ReadsAnySetting TransactionTime"},
 	} {
-		if got := describe(a.Analyze([]byte(c.text), Lexing{}), nil); got != c.want {
+		if got := Describe(a.Analyze([]byte(c.text), Lexing{}), nil); got != c.want {
 			t.Errorf("%.60s: got %s, want %s", c.text, got, c.want)
 		}
 	}
@@ -82,7 +82,7 @@ func TestNestedCodeIsBounded(t *testing.T) {
 	}
 	doubling := "do $$ declare q text := 'select 1'; begin " + strings.Repeat("q := q || q;", 200) + " execute q; end $$"
 	for _, text := range []string{nested, doubling} {
-		if got := describe(smallAnalyzer(t).Analyze([]byte(text), Lexing{}), nil); got != "Unknown" {
+		if got := Describe(SmallAnalyzer(t).Analyze([]byte(text), Lexing{}), nil); got != "Unknown" {
 			t.Errorf("%.60s: got %s", text, got)
 		}
 	}

@@ -42,7 +42,9 @@ var steps = []step{
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid >= 16384 and pronamespace in ` + lastingSchemas + ` order by p.oid`,
 		(*loader).declareFunction},
 	{`select oid, prosrc, probin, prosqlbody, proargdefaults, array_to_string(proconfig, chr(1)),
-		concat(prorettype, ' ', array_to_string(coalesce(proallargtypes, proargtypes::oid[]), ' '))
+		concat(prorettype, ' ', array_to_string(coalesce(proallargtypes, proargtypes::oid[]), ' ')),
+		case when pronargs > 0 and coalesce(proargmodes[:pronargs] <@ '{i}', true)
+			then array_to_string(coalesce(proargnames[:pronargs], array_fill(''::text, array[pronargs])), chr(1)) end
 		from pg_proc where oid >= 16384 order by oid`,
 		(*loader).defineFunction},
 	{`select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,

@@ -10,6 +10,11 @@ import (
 // for the kinds of statement that need more than that.
 func (w *walker) loosely(s scanner) bool {
 	first := s.code()
+	if s.is(first, "explain") {
+		for first.kind != tokenEnd && !s.is(first, "select", "insert", "update", "delete", "with", "execute") {
+			first = s.code()
+		}
+	}
 	ddl := s.is(first, "create", "alter", "drop", "grant", "revoke", "comment")
 	if !ddl && !s.is(first, "select", "insert", "update", "delete", "merge", "with", "values", "(", "truncate") {
 		return false

@@ -27,6 +27,7 @@ var newerSyntax = []struct {
 	{regexp.MustCompile(` without overlaps \) `), " ) "},
 	{regexp.MustCompile(` , period (\S+|"[^"]*") \) `), " , $1 ) "},
 	{regexp.MustCompile(` alter constraint (\S+|"[^"]*") (no )?inherit `), " alter constraint $1 "},
+	{regexp.MustCompile(` not null no inherit `), " not null "},
 	{regexp.MustCompile(` (not )?enforced `), " "},
 	{regexp.MustCompile(` (\(|,|add) (constraint (?:\S+|"[^"]*") )?not null ("[^"]*"|\S+)`), " $1 ${2}check ( $3 )"},
 	{regexp.MustCompile(`^((?:vacuum|analyze|analyse) .*?)only `), "$1"},

@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
@@ -21,9 +22,17 @@ type piece struct {
 type variables map[string]*variable
 
 type variable struct {
+	initial         func() []string // of a parameter
 	earlier, latest []string
 	appended        bool
 	spoiled         bool // it is also set by other means than assignment
+}
+
+// settle gives a parameter its argument, which is not read until it is needed.
+func (v *variable) settle() {
+	if v.initial != nil {
+		v.latest, v.initial = v.initial(), nil
+	}
 }
 
 func (vs variables) texts(name string) []string {
@@ -31,6 +40,7 @@ func (vs variables) texts(name string) []string {
 	if v == nil || v.spoiled {
 		return anyText
 	}
+	v.settle()
 	texts := bounded(slices.Concat(v.earlier, v.latest))
 	if v.appended {
 		// Pieces may have been skipped or repeated, so no value is exact.
@@ -39,9 +49,10 @@ func (vs variables) texts(name string) []string {
 	return texts
 }
 
-func (w *walker) plpgsqlBody(text string) {
+func (w *walker) plpgsqlBody(text string, params variables) {
 	w.within(len(text), func(inner *walker) {
 		body := cutter{scanner: inner.scan(text), variables: variables{}}
+		maps.Copy(body.variables, params)
 		if !body.cut() {
 			inner.Flags |= Unknown
 		}
@@ -68,6 +79,7 @@ func (w *walker) assign(p piece) {
 	if v == nil || v.spoiled {
 		return
 	}
+	v.settle()
 	earlier := slices.Concat(v.earlier, v.latest)
 	appended := v.appended || p.appends
 	if p.appends {
@@ -84,7 +96,7 @@ func (w *walker) assign(p piece) {
 
 func (w *walker) textsOfPiece(p piece) []string {
 	outer := w.src
-	w.src = newSource(w.scan(p.sql), nil)
+	w.src = newSource(w.scan(p.sql), w.catalog, nil)
 	defer func() { w.src = outer }()
 	return w.textsOfQuery(w.parse(w.src).GetSelectStmt())
 }
@@ -156,10 +168,21 @@ func (c *cutter) expression(tokens []token) {
 // spoil notes that the variables among tokens get values that are not followed.
 func (c *cutter) spoil(tokens []token) {
 	for _, t := range tokens {
-		if t.isName() && c.variables[c.name(t)] != nil {
-			c.variables[c.name(t)].spoiled = true
+		if v := c.variables[c.variableName(t)]; v != nil {
+			v.spoiled = true
 		}
 	}
+}
+
+// variableName returns the name of the variable that t may be, or "".
+func (c *cutter) variableName(t token) string {
+	switch {
+	case t.isName():
+		return c.name(t)
+	case t.kind == tokenParam:
+		return string(c.bytes(t))
+	}
+	return ""
 }
 
 // step reads a statement, or the head of a compound one, and returns the rest.
@@ -205,8 +228,7 @@ func (c *cutter) assignedValue(tokens []token) (target, value []token) {
 }
 
 func (c *cutter) isAssignment(tokens []token) bool {
-	return len(tokens) > 1 && (tokens[0].isName() || tokens[0].kind == tokenParam) &&
-		c.is(tokens[1], ":=", "=", "=-", "=+", ".", "[")
+	return len(tokens) > 1 && c.variableName(tokens[0]) != "" && c.is(tokens[1], ":=", "=", "=-", "=+", ".", "[")
 }
 
 func (c *cutter) assignment(tokens []token) {
@@ -225,9 +247,9 @@ func (c *cutter) give(target token, value []token) {
 		return
 	}
 	p := piece{sql: "select " + c.textOf(value)}
-	if target.isName() && (len(value) != 1 || !c.is(value[0], "null")) {
-		p.assigns = c.name(target)
-		p.appends = slices.ContainsFunc(value, func(t token) bool { return t.isName() && c.name(t) == p.assigns })
+	if len(value) != 1 || !c.is(value[0], "null") {
+		p.assigns = c.variableName(target)
+		p.appends = slices.ContainsFunc(value, func(t token) bool { return c.variableName(t) == p.assigns })
 	}
 	c.pieces = append(c.pieces, p)
 }
@@ -237,7 +259,7 @@ func (c *cutter) declaration(tokens []token) {
 		return
 	}
 	if head, query := c.until(tokens[1:], "for", "is"); c.starts(head, "alias") {
-		c.spoil(query)
+		c.alias(tokens[0], drop(query, 1))
 		return
 	} else if c.starts(head, "cursor", "scroll", "no") && len(query) > 0 {
 		c.query(query[1:])
@@ -253,6 +275,14 @@ func (c *cutter) declaration(tokens []token) {
 		c.variables[name] = &variable{}
 	}
 	c.give(tokens[0], value)
+}
+
+func (c *cutter) alias(name token, of []token) {
+	if len(of) != 1 || c.variables[c.name(name)] != nil {
+		c.spoil(append([]token{name}, of...))
+	} else if v := c.variables[c.variableName(of[0])]; v != nil {
+		c.variables[c.name(name)] = v
+	}
 }
 
 // loop reads what stands between FOR and LOOP.

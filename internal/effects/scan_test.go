@@ -9,14 +9,12 @@ import (
 	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"holdfast/internal/testkit"
 )
 
-var awkwardTexts = []struct {
-	text   string
-	lexing Lexing
-	want   []string
+var AwkwardTexts = []struct {
+	Text   string
+	Lexing Lexing
+	Want   []string
 }{
 	{" ;; -- nothing", Lexing{}, nil},
 	{"select 1 -- a; b\n; /* c /* ; */ ; */ select 2 /* d */", Lexing{}, []string{"select 1", "select 2"}},
@@ -36,43 +34,17 @@ var awkwardTexts = []struct {
 	{"create procedure p() begin atomic end; select 2", Lexing{}, []string{"create procedure p() begin atomic end", "select 2"}},
 }
 
-func TestSplitAgreesWithTheServer(t *testing.T) {
-	testkit.EachVersion(t, func(t *testing.T, version int) {
-		conn, _ := fixtureFor(t, version).newDatabase(t, "")
-		a := smallAnalyzer(t)
-		for _, c := range awkwardTexts {
-			var got []string
-			for _, span := range Split([]byte(c.text), c.lexing, nil) {
-				got = append(got, c.text[span.Start:span.End])
-			}
-			if query := a.Analyze([]byte(c.text), c.lexing); !slices.Equal(got, c.want) || len(query.Statements) != len(got) || describe(query, nil) == "Unparsed" {
-				t.Errorf("%q: split into %q, analysed as %s", c.text, got, describe(query, nil))
-			}
-			execute(t, conn, "reset all; set backslash_quote = on")
-			if c.lexing.Encoding != "" {
-				execute(t, conn, "set client_encoding = "+c.lexing.Encoding)
-			}
-			if c.lexing.BackslashEscapes {
-				execute(t, conn, "set standard_conforming_strings = off")
-			}
-			if results, err := conn.Exec(t.Context(), c.text).ReadAll(); err != nil || len(got) > 0 && len(results) != len(got) {
-				t.Errorf("%q: the server ran %d statements: %v", c.text, len(results), err)
-			}
-		}
-	})
-}
-
 func addSeeds(f *testing.F, add func(text string)) {
-	for _, c := range awkwardTexts {
-		add(c.text)
+	for _, c := range AwkwardTexts {
+		add(c.Text)
 	}
-	for _, c := range readCases(f) {
-		add(c.text)
+	for _, c := range ReadCases(f) {
+		add(c.Text)
 	}
 	for _, nest := range nestings {
 		add(nest(3))
 	}
-	for line := range strings.Lines(readFile(f, "testdata/schema.sql")) {
+	for line := range strings.Lines(ReadFile(f, "testdata/schema.sql")) {
 		add(line)
 	}
 	add("select 1..2, 1.e5, .5, 0x1F, 1_000, $1.a, b'01', x'f'\n'f', n'a', a::b, f(a := 1, b => 2), 1+-2, e'\\n\\x41\\''")
@@ -99,7 +71,7 @@ func FuzzScannerAgainstParser(f *testing.F) {
 			if start := int(stmt.StmtLocation); spans[i].Start < start || stmt.StmtLen > 0 && spans[i].End > start+int(stmt.StmtLen) {
 				t.Fatalf("statement %d is at %v, and the parser has it at %d+%d", i, spans[i], start, stmt.StmtLen)
 			}
-			if src := newSource(s.over(spans[i]), nil); !src.broken && !src.tooLarge && parseOne(string(src.canonical)) == nil {
+			if src := newSource(s.over(spans[i]), &catalog{}, nil); !src.broken && !src.tooLarge && parseOne(string(src.canonical)) == nil {
 				t.Fatalf("canonical form %q does not parse", src.canonical)
 			}
 		}
@@ -109,7 +81,7 @@ func FuzzScannerAgainstParser(f *testing.F) {
 
 func checkStrings(t *testing.T, s scanner) {
 	scanned, err := pg.Scan(string(s.text))
-	testkit.Must(t, err)
+	must(t, err)
 	var want, got []int
 	for _, token := range scanned.Tokens {
 		if token.Token == pg.Token_UESCAPE {
@@ -146,7 +118,7 @@ func FuzzAnalyze(f *testing.F) {
 		f.Add(text, "synchronous_commit", uint8(0))
 		f.Add(text, "counter", uint8(len(text)))
 	})
-	a := smallAnalyzer(f)
+	a := SmallAnalyzer(f)
 	f.Fuzz(func(t *testing.T, text, constant string, choice uint8) {
 		lexing := Lexing{BackslashEscapes: choice&1 != 0, Encoding: []string{"UTF8", "LATIN1", "SJIS", "GBK"}[choice>>1%4]}
 		RewriteSequenceCalls([]byte(text), lexing)

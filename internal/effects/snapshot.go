@@ -90,6 +90,8 @@ type object struct {
 	Name  string `json:"n"`
 	Node  nodeID `json:"d,omitempty"`
 	Unary bool   `json:"u,omitempty"` // a function that can be written as a column
+
+	Wrapper *wrapper `json:"w,omitempty"`
 }
 
 // Table describes a table of an engine that has no pg_catalog.
@@ -154,7 +156,8 @@ type catalog struct {
 	operators      index[object]
 	builtins       map[string]bool // true if volatile
 	modulePrefixes map[string]bool
-	analysed       []sync.Once // guards each node's facts
+	telling        map[string]bool // functions whose arguments may be read
+	analysed       []sync.Once     // guards each node's facts
 }
 
 func openCatalog(data []byte) (*catalog, error) {
@@ -183,6 +186,15 @@ func openCatalog(data []byte) (*catalog, error) {
 	for _, prefix := range c.ModulePrefixes {
 		c.modulePrefixes[prefix] = true
 	}
+	c.telling = map[string]bool{}
+	for name := range argumentsMatter {
+		c.telling[name] = true
+	}
+	for _, f := range c.Functions {
+		if f.Wrapper != nil {
+			c.telling[f.Name] = true
+		}
+	}
 	c.analysed = make([]sync.Once, len(c.Nodes))
 	return c, nil
 }
@@ -201,7 +213,9 @@ func (s *snapshot) eachLink(visit func(*nodeID)) {
 	}
 	for _, list := range lists {
 		for i := range list {
-			visit(&list[i].Node)
+			if visit(&list[i].Node); list[i].Wrapper != nil {
+				visit(&list[i].Wrapper.Rest)
+			}
 		}
 	}
 }
@@ -224,8 +238,8 @@ func (c *catalog) node(id nodeID) *facts {
 		for _, call := range f.Calls {
 			w.callWith(call.Name, constantArguments(call.Args))
 		}
-		w.sqlBody(f.SQL)
-		w.plpgsqlBody(f.PLpgSQL)
+		w.sqlBody(f.SQL, nil)
+		w.plpgsqlBody(f.PLpgSQL, nil)
 		*f = w.facts
 	})
 	return f

@@ -1,13 +1,15 @@
-package effects
+package effects_test
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	. "holdfast/internal/effects"
 	"holdfast/internal/testkit"
 )
 
@@ -37,16 +39,16 @@ union all select format('select count(*) from (select %s.%I(%s) offset 0) r', pr
 func TestProvenReadsRunOnAStandby(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		f := fixtureFor(t, version)
-		a := analyzerOf(t, f.snapshot)
+		a := AnalyzerOf(t, f.snapshot)
 		primary, standby := connect(t, f.DSN), connect(t, f.StartStandby(t, "standby").DSN)
 		var texts []string
 		for _, r := range execute(t, primary, generatedReads) {
 			texts = append(texts, string(r[0]))
 		}
 		generated := len(texts)
-		for _, c := range readCases(t) {
-			if !c.dontRun && (!c.only18 || version >= 18) {
-				texts = append(texts, c.text)
+		for _, c := range ReadCases(t) {
+			if !c.DontRun && (!c.Only18 || version >= 18) {
+				texts = append(texts, c.Text)
 			}
 		}
 		clean, checked := string(execute(t, primary, traces)[0][0]), 0
@@ -80,7 +82,7 @@ func TestEveryBuiltinThatSQLCanCallIsUnderstood(t *testing.T) {
 		conn := connect(t, fixtureFor(t, version).DSN)
 		for _, r := range execute(t, conn, `select distinct proname from pg_proc where oid < 16384 and provolatile = 'v'
 			and not 'internal'::regtype = any (proargtypes) and proname !~ '^(binary_upgrade_|RI_FKey_|plpgsql_|pg_stop_making)'`) {
-			if builtinEffects(string(r[0]), true) == Unknown {
+			if BuiltinEffects(string(r[0]), true) == Unknown {
 				t.Errorf("%s is in no list", r[0])
 			}
 		}
@@ -144,4 +146,30 @@ func TestRewriteLeavesOtherTextAlone(t *testing.T) {
 			t.Errorf("%s became %s", text, got)
 		}
 	}
+}
+
+func TestSplitAgreesWithTheServer(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		a := SmallAnalyzer(t)
+		for _, c := range AwkwardTexts {
+			var got []string
+			for _, span := range Split([]byte(c.Text), c.Lexing, nil) {
+				got = append(got, c.Text[span.Start:span.End])
+			}
+			if query := a.Analyze([]byte(c.Text), c.Lexing); !slices.Equal(got, c.Want) || len(query.Statements) != len(got) || Describe(query, nil) == "Unparsed" {
+				t.Errorf("%q: split into %q, analysed as %s", c.Text, got, Describe(query, nil))
+			}
+			execute(t, conn, "reset all; set backslash_quote = on")
+			if c.Lexing.Encoding != "" {
+				execute(t, conn, "set client_encoding = "+c.Lexing.Encoding)
+			}
+			if c.Lexing.BackslashEscapes {
+				execute(t, conn, "set standard_conforming_strings = off")
+			}
+			if results, err := conn.Exec(t.Context(), c.Text).ReadAll(); err != nil || len(got) > 0 && len(results) != len(got) {
+				t.Errorf("%q: the server ran %d statements: %v", c.Text, len(results), err)
+			}
+		}
+	})
 }

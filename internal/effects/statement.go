@@ -193,9 +193,9 @@ func (w *walker) code(options map[string]*pg.Node, language string) {
 	case text == hole:
 		w.Flags |= Unknown
 	case language == "plpgsql":
-		w.plpgsqlBody(text)
+		w.plpgsqlBody(text, nil)
 	case language == "sql":
-		w.sqlBody(text)
+		w.sqlBody(text, nil)
 	default:
 		w.Flags |= Unknown
 	}
@@ -211,6 +211,7 @@ func (w *walker) maintenance(tree *pg.Node) bool {
 		}
 	case *pg.Node_ClusterStmt, *pg.Node_ReindexStmt:
 		w.Flags |= writes | OwnTransaction
+		w.use(w.catalog.DDL)
 	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt, *pg.Node_AlterSystemStmt,
 		*pg.Node_CreateTableSpaceStmt, *pg.Node_DropTableSpaceStmt,
 		*pg.Node_CreateSubscriptionStmt, *pg.Node_AlterSubscriptionStmt, *pg.Node_DropSubscriptionStmt:

@@ -1,10 +1,11 @@
-package effects
+package effects_test
 
 import (
 	"slices"
 	"strings"
 	"testing"
 
+	. "holdfast/internal/effects"
 	"holdfast/internal/testkit"
 )
 
@@ -19,18 +20,18 @@ func sameWords(a, b string) bool {
 func TestStatements(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		f := fixtureFor(t, version)
-		a := analyzerOf(t, f.snapshot)
+		a := AnalyzerOf(t, f.snapshot)
 		for range 2 {
-			for _, c := range readCases(t) {
-				if c.only18 && version < 18 {
+			for _, c := range ReadCases(t) {
+				if c.Only18 && version < 18 {
 					continue
 				}
-				query := a.Analyze([]byte(c.text), Lexing{})
-				if got := describe(query, f.sequences); !sameWords(got, c.want) {
-					t.Errorf("%s\n got: %s\nwant: %s", c.text, got, c.want)
+				query := a.Analyze([]byte(c.Text), Lexing{})
+				if got := Describe(query, f.sequences); !sameWords(got, c.Want) {
+					t.Errorf("%s\n got: %s\nwant: %s", c.Text, got, c.Want)
 				}
-				if spans := Split([]byte(c.text), Lexing{}, nil); c.want != "Unparsed" && len(spans) != len(query.Statements) {
-					t.Errorf("%s: %d spans for %d statements", c.text, len(spans), len(query.Statements))
+				if spans := Split([]byte(c.Text), Lexing{}, nil); c.Want != "Unparsed" && len(spans) != len(query.Statements) {
+					t.Errorf("%s: %d spans for %d statements", c.Text, len(spans), len(query.Statements))
 				}
 			}
 			if t.Failed() {

@@ -35,6 +35,8 @@ type analysis struct {
 	treeBytes int
 	nested    int // bytes of nested SQL read so far
 
+	withoutWrappers bool // a wrapper is itself being examined
+
 	// The snapshot cannot know what the text itself has created so far.
 	routines map[string][]routine
 	triggers []string // their functions
@@ -109,15 +111,16 @@ func (w *walker) scan(text string) scanner {
 func (w *walker) sql(text string) bool {
 	s := w.scan(text)
 	for span, ok := s.statement(); ok; span, ok = s.statement() {
-		if !w.run(newSource(s.over(span), nil)) {
+		if !w.run(newSource(s.over(span), w.catalog, nil)) {
 			return false
 		}
 	}
 	return true
 }
 
-func (w *walker) sqlBody(text string) {
+func (w *walker) sqlBody(text string, params variables) {
 	w.within(len(text), func(inner *walker) {
+		inner.variables = params
 		if !inner.sql(text) {
 			inner.Flags |= Unknown
 		}

@@ -37,6 +37,10 @@ create function even(n int) returns bool language plpgsql as $$ begin return n =
 create function odd(n int) returns bool language plpgsql as $$ begin perform nextval('counter'); return n <> 0 and even(n - 1); end $$;
 create function set_tenant(t text) returns text language sql as $$ select set_config('app.tenant', t, false) $$;
 create function set_any(n text, v text) returns text language sql as 'select set_config(n, v, false)';
+create function set_context(text, text) returns void language plpgsql as $$
+declare key alias for $1; begin perform set_config('app.' || key, $2, false); end $$;
+create function log_in(who text) returns void language plpgsql as $$ begin perform set_context('login', who); end $$;
+create function set_hidden(v text) returns text language sql as $$ select set_config(v, '', false) from plain $$;
 create function set_any_local(n text, v text) returns text language sql as 'select set_config(n, v, true)';
 create function get_any(n text) returns text language sql as 'select current_setting(n, true)';
 create function with_path() returns int language sql set search_path = public as 'select 1';
