@@ -28,11 +28,9 @@ func runProxy(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	log := f.Logger()
-	p, err := proxy.New(f, log)
+	p, err := proxy.New(f, path, buildVersion(), f.Logger())
 	if err != nil {
 		return err
 	}
-	config.ReloadOnHangup(ctx, path, log, p.Reload)
 	return p.Run(ctx)
 }

@@ -109,6 +109,14 @@ type Proxy struct {
 	TLS        ClientTLS  `toml:"tls"`
 	BackendTLS BackendTLS `toml:"backend_tls"`
 	Limits     Limits     `toml:"limits"`
+	Console    Console    `toml:"console"`
+}
+
+// Console says who may use the admin console, besides superusers.
+type Console struct {
+	Admins []string `toml:"admins,omitempty"`
+	// Password is that of the user holdfast_console, who needs no primary to log in.
+	Password Secret `toml:"password,omitempty"`
 }
 
 // ClientTLS is the proxy's TLS towards clients. Without Cert there is none.

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"holdfast/internal/config"
@@ -14,12 +15,20 @@ import (
 // hold is the longest that a statement waits for a primary. It is a promise, not a setting.
 const hold = 10 * time.Second
 
+const (
+	// spareFiles are kept from clients, beyond the backends, for agents, HTTP and the console.
+	spareFiles = 128
+	// loginRoom is kept from sessions, so that a full proxy still takes cancel requests and admins.
+	loginRoom = 64
+)
+
 // settings is a configuration with the files that it names read.
 type settings struct {
 	file       *config.File
 	relay      relay.Config
 	login      login.Config
 	backendTLS *tls.Config
+	sockets    int // that clients may take, logged in or not
 }
 
 func (p *Proxy) load(f *config.File) (*settings, error) {
@@ -34,9 +43,12 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 			MaxSettings: limits.Settings, MaxStatements: limits.Statements, BackendStatements: limits.BackendStatements,
 			MaxJournal: limits.Journal.Bytes, MaxJournals: limits.Journals.Bytes,
 		},
-		login: login.Config{Roles: p.agents.Role, Timeout: limits.LoginTimeout.Duration, Secret: p.identity.Password("salts")},
+		login: login.Config{Roles: p.admin.Role, Timeout: limits.LoginTimeout.Duration, Secret: p.identity.Password("salts")},
 	}
-	var err error
+	err := s.fitFileLimit()
+	if err != nil {
+		return nil, err
+	}
 	if s.login.TLS, err = c.TLS.Load(); err != nil {
 		return nil, err
 	}
@@ -51,4 +63,40 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 		return nil, fmt.Errorf("proxy.hba_file: %w", err)
 	}
 	return s, nil
+}
+
+// fitFileLimit keeps clients from taking the descriptors that a failover needs.
+func (s *settings) fitFileLimit() error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	files := int(min(limit.Cur, 1<<30))
+	s.sockets = files - min(s.file.Backends+spareFiles, files/2)
+	s.relay.MaxClients = min(s.relay.MaxClients, s.sockets-loginRoom)
+	return nil
+}
+
+// reload applies a new configuration without disturbing any session.
+func (p *Proxy) reload(f *config.File) error {
+	p.reloading.Lock()
+	defer p.reloading.Unlock()
+	old := p.current.Load().file
+	for key, same := range map[string]bool{
+		"secret": f.Secret == old.Secret, "proxy.name": f.Proxy.Name == old.Proxy.Name, "proxy.listen": f.Proxy.Listen == old.Proxy.Listen,
+		"proxy.http": f.Proxy.HTTP == old.Proxy.HTTP, "proxy.reuse_port": f.Proxy.ReusePort == old.Proxy.ReusePort,
+	} {
+		if !same {
+			return fmt.Errorf("%s cannot change without a restart", key)
+		}
+	}
+	s, err := p.load(f)
+	if err != nil {
+		return err
+	}
+	p.current.Store(s)
+	p.admin.Reconfigure(f)
+	p.acceptor.Reload(s.login)
+	p.loop.Post(func() { p.relay.Reconfigure(s.relay) })
+	return nil
 }

@@ -84,14 +84,15 @@ type Snapshot struct {
 	Unreplayable []Unreplayable
 }
 
-// PoolInfo describes the backends of one user and database on one node.
+// PoolInfo describes the sessions and backends of one user and database. After
+// a change of their defaults there are two, until the older sessions have left.
 type PoolInfo struct {
-	User, Database, Node string
-	Primary              bool
-	Sessions             int // of the user and database, whichever node they use
-	Waiting              int
-	LongestWait          time.Duration
-	Busy, Idle, Opening  int
+	User, Database      string
+	Sessions            int
+	Waiting             int // for a backend, a primary or the end of a pause
+	LongestWait         time.Duration
+	Busy, Idle, Opening int
+	OnReplicas          int // of those backends
 }
 
 // BackendInfo describes a connection to a server.
@@ -141,11 +142,7 @@ func (r *Relay) Snapshot() Snapshot {
 	for name := range r.paused {
 		snap.Paused = append(snap.Paused, name)
 	}
-	for _, c := range r.classes {
-		for _, p := range c.pools {
-			snap.Pools = append(snap.Pools, r.describePool(p))
-		}
-	}
+	snap.Pools = r.describePools()
 	for _, b := range r.backends {
 		snap.Backends = append(snap.Backends, BackendInfo{b.id, b.pool.class.User, backendStates[b.state], r.now - b.since, len(b.users), len(b.statements)})
 	}
@@ -155,17 +152,27 @@ func (r *Relay) Snapshot() Snapshot {
 	return snap
 }
 
-func (r *Relay) describePool(p *pool) PoolInfo {
-	info := PoolInfo{
-		User: p.class.User, Database: p.class.Database, Node: p.node, Primary: p.node == r.view.Primary, Sessions: p.class.sessions,
-		Waiting: p.waiting(), Busy: p.count - p.opening - len(p.idle), Idle: len(p.idle), Opening: p.opening,
+func (r *Relay) describePools() []PoolInfo {
+	list := make([]PoolInfo, 0, len(r.classes))
+	place := make(map[*class]int, len(r.classes))
+	for _, c := range r.classes {
+		info := PoolInfo{User: c.User, Database: c.Database, Sessions: c.sessions}
+		for _, p := range c.pools {
+			info.Busy, info.Idle, info.Opening = info.Busy+p.count-p.opening-len(p.idle), info.Idle+len(p.idle), info.Opening+p.opening
+			if p.node != r.view.Primary {
+				info.OnReplicas += p.count
+			}
+		}
+		place[c], list = len(list), append(list, info)
 	}
-	for i := range p.lanes {
-		if lane := &p.lanes[i]; lane.len() > 0 {
-			info.LongestWait = max(info.LongestWait, r.now-lane.front().s.w.since)
+	for _, s := range r.active {
+		if w := s.w; w.wait == forPrimary || w.wait == forBackend || w.wait == forPin || w.wait == forVerdict {
+			info := &list[place[s.class]]
+			info.Waiting++
+			info.LongestWait = max(info.LongestWait, r.now-w.since)
 		}
 	}
-	return info
+	return list
 }
 
 // Clients returns the number of connected clients.

@@ -4,6 +4,9 @@ package relay
 // Those that are running go on; Busy counts them.
 func (r *Relay) Pause(database string) { r.paused[database] = true }
 
+// Paused reports whether a database, or with "" every one, is paused.
+func (r *Relay) Paused(database string) bool { return r.paused[""] || r.paused[database] }
+
 // Resume undoes Pause. With "" it undoes every one.
 func (r *Relay) Resume(database string) {
 	r.now = r.world.Now()

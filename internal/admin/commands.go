@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"holdfast/internal/admin/console"
+	"holdfast/internal/relay"
+)
+
+const (
+	pauseLimit = time.Minute
+	pausePoll  = 5 * time.Millisecond
+)
+
+type helpRow struct {
+	Command     string `json:"command"`
+	Description string `json:"description"`
+}
+
+// commands returns the console's table. Whatever changes something is logged.
+func (a *Admin) commands(log *slog.Logger) []console.Command {
+	action := func(name, argument, help string, run func(context.Context, string) error) console.Command {
+		return console.Command{Name: name, Argument: argument, Help: help, Run: func(ctx context.Context, database string) ([][]any, error) {
+			log.Info("console command", "command", strings.TrimSpace(name+" "+database))
+			return nil, run(ctx, database)
+		}}
+	}
+	var all []console.Command
+	all = append(a.views(),
+		console.View("SHOW HELP", "This list", func(context.Context) ([]helpRow, error) {
+			return mapped(all, func(c console.Command) helpRow { return helpRow{strings.TrimSpace(c.Name + " " + c.Argument), c.Help} }), nil
+		}),
+		action("PAUSE", "[database]", "Hold new transactions, and wait for those that are running", a.pause),
+		action("RESUME", "[database]", "Undo PAUSE", a.resume),
+		action("KILL", "database", "End the database's sessions", func(ctx context.Context, database string) error {
+			return a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Kill(database) })
+		}),
+		action("RELOAD", "", "Read the configuration, the rules and the certificates again", func(context.Context, string) error {
+			return a.proxy.Reload()
+		}),
+		action("SHUTDOWN WAIT_FOR_CLIENTS", "", "Take no more connections, and exit once the clients have left", a.shutdown(true)),
+		action("SHUTDOWN", "", "End each session between two transactions and exit, as SIGTERM does", a.shutdown(false)),
+	)
+	return all
+}
+
+func (a *Admin) shutdown(patient bool) func(context.Context, string) error {
+	return func(context.Context, string) error {
+		a.proxy.Shutdown(patient)
+		return nil
+	}
+}
+
+func (a *Admin) pause(ctx context.Context, database string) error {
+	if err := a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Pause(database) }); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(pauseLimit); ; time.Sleep(pausePoll) {
+		var busy int
+		paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool {
+			busy = r.Busy(database)
+			return r.Paused(database)
+		})
+		switch {
+		case err != nil:
+			return err
+		case !paused:
+			return errors.New("another console resumed before the running transactions had ended")
+		case busy == 0:
+			return nil
+		case time.Now().After(deadline):
+			return fmt.Errorf("%d transactions are still running after %v; the pause stays until RESUME", busy, pauseLimit)
+		}
+	}
+}
+
+func (a *Admin) resume(ctx context.Context, database string) error {
+	paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool {
+		r.Resume(database)
+		return r.Paused(database)
+	})
+	if paused {
+		return errors.New("every database is paused; use RESUME without a name")
+	}
+	return err
+}
+
+func mapped[T, U any](items []T, f func(T) U) []U {
+	result := make([]U, len(items))
+	for i, item := range items {
+		result[i] = f(item)
+	}
+	return result
+}

@@ -1,0 +1,187 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"holdfast/internal/control"
+	"holdfast/internal/relay"
+)
+
+const metricPrefix = "holdfast_"
+
+// The errors that a failover can cause. Their series exist from the start, so
+// that the first one shows as an increase.
+const (
+	codeSessionLost = "08006"
+	codeUnknown     = "08007"
+	codeRetry       = "40001"
+	codeNoBackend   = "53300"
+	codeNoPrimary   = "57P03"
+)
+
+type emit = func(value float64, labels ...string)
+
+// metric is a family of series that is read from a T. It is a counter if its
+// name ends in _total, and otherwise a gauge.
+type metric[T any] struct {
+	name, labels, help string
+	read               func(*T, emit)
+}
+
+func single[T any, N ~int | ~uint64 | ~float64](name, help string, read func(*T) N) metric[T] {
+	return metric[T]{name, "", help, func(t *T, e emit) { e(float64(read(t))) }}
+}
+
+func flag(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+type snapshot = relay.Snapshot
+
+func perPool(name, help string, read func(poolRow) float64) metric[snapshot] {
+	return metric[snapshot]{name, "database user", help, func(s *snapshot, e emit) {
+		for _, p := range pools(s) {
+			e(read(p), p.Database, p.User)
+		}
+	}}
+}
+
+var proxyMetrics = []metric[snapshot]{
+	single("serving", "1 while the proxy has a primary with a live lease.", func(s *snapshot) float64 { return flag(s.Serving) }),
+	single("draining", "1 once the proxy is shutting down.", func(s *snapshot) float64 { return flag(s.Closing) }),
+	single("paused", "1 while any database is paused.", func(s *snapshot) float64 { return flag(len(s.Paused) > 0) }),
+	single("epoch", "The newest epoch that the proxy knows. Each change of primary raises it.", func(s *snapshot) uint64 { return s.View.Epoch }),
+	single("share", "Server connections that the proxy may hold.", func(s *snapshot) int { return s.View.Share }),
+	single("pinned_sessions", "Sessions that keep a server connection to themselves.", func(s *snapshot) int { return s.Pinned }),
+	single("journal_bytes", "Memory held for replay.", func(s *snapshot) int { return s.JournalBytes }),
+	perPool("clients", "Connected clients.", func(p poolRow) float64 { return float64(p.ClientsActive + p.Waiting) }),
+	perPool("clients_waiting", "Clients that wait for a server connection, a primary or the end of a pause.", func(p poolRow) float64 { return float64(p.Waiting) }),
+	perPool("longest_wait_seconds", "How long the oldest of those has waited.", func(p poolRow) float64 { return p.LongestWait.Seconds() }),
+	{"server_connections", "node state", "Connections to servers.", func(s *snapshot, e emit) {
+		counts := map[[2]string]float64{}
+		for _, b := range s.Backends {
+			counts[[2]string{b.Node, b.State}]++
+		}
+		for labels, n := range counts {
+			e(n, labels[:]...)
+		}
+	}},
+
+	single("logins_total", "Sessions started.", func(s *snapshot) uint64 { return s.Counters.Logins }),
+	single("requests_total", "Requests answered, each up to its ReadyForQuery.", func(s *snapshot) uint64 { return s.Counters.Requests }),
+	single("transactions_total", "Transactions ended, reads included.", func(s *snapshot) uint64 { return s.Counters.Transactions }),
+	{"reads_total", "served_by", "Transactions proven to be reads.", func(s *snapshot, e emit) {
+		e(float64(s.Counters.PrimaryReads), "primary")
+		e(float64(s.Counters.ReplicaReads), "replica")
+	}},
+	single("reads_stacked_total", "Reads sent behind another session's on one server connection.", func(s *snapshot) uint64 { return s.Counters.Stacked }),
+	single("reads_moved_total", "Stacked reads moved because the one ahead was slow.", func(s *snapshot) uint64 { return s.Counters.Evicted }),
+	single("reads_rerun_total", "Reads run again on the primary after a replica could not serve them.", func(s *snapshot) uint64 { return s.Counters.Reruns }),
+	single("wait_seconds_total", "Time that clients spent in the queue for a server connection.", func(s *snapshot) float64 { return s.Counters.Waited.Seconds() }),
+	single("received_bytes_total", "Bytes from clients.", func(s *snapshot) uint64 { return s.Counters.BytesIn }),
+	single("sent_bytes_total", "Bytes to clients.", func(s *snapshot) uint64 { return s.Counters.BytesOut }),
+	single("settings_applied_total", "Times that a server connection was given a session's settings.", func(s *snapshot) uint64 { return s.Counters.SettingsApplied }),
+	single("cancels_total", "Cancel requests for this proxy's sessions.", func(s *snapshot) uint64 { return s.Counters.Cancels }),
+	single("notifications_total", "Notifications received for listeners.", func(s *snapshot) uint64 { return s.Counters.Notifications }),
+	single("server_connections_opened_total", "Server connections opened.", func(s *snapshot) uint64 { return s.Counters.BackendsOpened }),
+	single("server_connections_lost_total", "Server connections that broke, or were given up at a failover.", func(s *snapshot) uint64 { return s.Counters.BackendsLost }),
+	single("replays_total", "Replays begun.", func(s *snapshot) uint64 { return s.Counters.Replays }),
+	single("replays_diverged_total", "Replays that gave different results, and so 40001.", func(s *snapshot) uint64 { return s.Counters.Diverged }),
+	single("transactions_rescued_total", "Transactions that outlived their server connection.", func(s *snapshot) uint64 { return s.Counters.Rescued }),
+	single("transactions_unreplayable_total", "Transactions that could not have been replayed, had they been interrupted.", func(s *snapshot) (n uint64) {
+		for _, u := range s.Unreplayable {
+			n += u.Count
+		}
+		return n
+	}),
+	single("journal_overflows_total", "Transactions that outgrew the journal.", func(s *snapshot) uint64 { return s.Counters.JournalOverflows }),
+	{"commits_in_doubt_total", "verdict", "Commits whose connection broke before the answer.", func(s *snapshot, e emit) {
+		e(float64(s.Counters.DoubtCommitted), "committed")
+		e(float64(s.Counters.DoubtAborted), "not_committed")
+		e(float64(s.Counters.DoubtUnknown), "unknown")
+	}},
+	{"errors_total", "sqlstate", "Errors that the proxy itself raised.", func(s *snapshot, e emit) {
+		counts := map[string]uint64{codeSessionLost: 0, codeUnknown: 0, codeRetry: 0, codeNoBackend: 0, codeNoPrimary: 0}
+		maps.Copy(counts, s.Counters.Errors)
+		for _, code := range slices.Sorted(maps.Keys(counts)) {
+			e(float64(counts[code]), code)
+		}
+	}},
+}
+
+func perNode(name, help string, read func(*control.Status, control.NodeStatus) float64) metric[control.Status] {
+	return metric[control.Status]{name, "node", help, func(s *control.Status, e emit) {
+		for _, n := range s.Nodes {
+			e(read(s, n), n.Name)
+		}
+	}}
+}
+
+var clusterMetrics = []metric[control.Status]{
+	single("cluster_budget", "Server connections that the whole fleet may hold.", func(s *control.Status) int { return s.Budget }),
+	single("cluster_quorum", "Standbys that a commit waits for.", func(s *control.Status) int { return s.Quorum }),
+	single("cluster_proxies", "Proxies that hold a share of the budget.", func(s *control.Status) int { return len(s.Proxies) }),
+	perNode("node_primary", "1 for the primary.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Name == s.Primary) }),
+	perNode("node_streaming", "1 for a standby that streams from the primary.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Streaming && n.Name != s.Primary) }),
+	perNode("node_readable", "1 for a standby that may serve reads.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Readable && n.Name != s.Primary) }),
+	perNode("node_lag_bytes", "WAL that a streaming standby has yet to replay.", func(_ *control.Status, n control.NodeStatus) float64 { return float64(n.LagBytes) }),
+}
+
+func newLoginFailures() *prometheus.CounterVec {
+	return prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "login_failures_total", Help: "Logins refused."}, []string{"sqlstate"})
+}
+
+func (a *Admin) registry() *prometheus.Registry {
+	r := prometheus.NewRegistry()
+	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		a.loginFailures, collector{a},
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: metricPrefix + "build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": a.version, "name": a.name},
+		}, func() float64 { return 1 }))
+	return r
+}
+
+// collector describes nothing in advance, so that registering it asks nothing of the proxy.
+type collector struct{ *Admin }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect fails the scrape if the relay does not answer, but only leaves out
+// the cluster's series if no agent does.
+func (a collector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), answerLimit)
+	defer cancel()
+	s, err := a.snapshot(ctx)
+	if err != nil {
+		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	send(out, proxyMetrics, &s)
+	if status, known := a.cluster.get(); known {
+		send(out, clusterMetrics, &status)
+	}
+}
+
+func send[T any](out chan<- prometheus.Metric, metrics []metric[T], source *T) {
+	for _, m := range metrics {
+		desc, kind := prometheus.NewDesc(metricPrefix+m.name, m.help, strings.Fields(m.labels), nil), prometheus.GaugeValue
+		if strings.HasSuffix(m.name, "_total") {
+			kind = prometheus.CounterValue
+		}
+		m.read(source, func(value float64, labels ...string) {
+			// A name that is not UTF-8 cannot be a label, and its series is left out.
+			if series, err := prometheus.NewConstMetric(desc, kind, value, labels...); err == nil {
+				out <- series
+			}
+		})
+	}
+}
