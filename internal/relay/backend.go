@@ -223,8 +223,8 @@ func (b *Backend) message(msg []byte) {
 		body := wire.Body(msg)
 		b.report(string(body.String()), string(body.String()))
 	case kind == wire.NotificationResponse:
-		if len(b.users) == 1 && b.users[0].hub != nil {
-			b.users[0].hub.broadcast(msg)
+		if len(b.users) == 1 {
+			b.users[0].notified(msg)
 		}
 	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
 		b.lose(wire.ParseError(msg))

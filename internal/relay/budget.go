@@ -209,7 +209,7 @@ func (r *Relay) report() {
 	for _, p := range r.hungry {
 		wanted += p.opening + max(0, r.deficit(p))
 	}
-	if len(r.sessions) > 0 {
+	if len(r.active) > 0 {
 		wanted = max(wanted, r.pinned+1)
 	}
 	u.peak = max(u.peak, wanted)
@@ -217,7 +217,7 @@ func (r *Relay) report() {
 	if since := r.now - u.at; since < reportEvery && (!urgent || since < stealEvery) {
 		return
 	}
-	report := control.Usage{Held: len(r.backends), Wanted: u.peak, Busy: r.Busy("")}
+	report := control.Usage{Grant: r.view.Grant, Held: len(r.backends), Wanted: u.peak, Busy: r.Busy("")}
 	if r.view.Draining && report.Busy == 0 {
 		report.Drained = r.view.Epoch
 	}

@@ -98,7 +98,7 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 			return false
 		}
 		if w.rebegun = false; w.block {
-			w.held = warnInBlock.Append(w.held)
+			s.warn(warnInBlock)
 		}
 	}
 	if !w.block {
@@ -120,6 +120,9 @@ func (s *Session) openBlock() {
 	if w.block && !w.read {
 		s.run(w.begin, support)
 		level = w.beginFx.Isolation
+		if w.queried {
+			s.run(sqlGet, support, []byte("role")) // it is too late for SET TRANSACTION
+		}
 	}
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
 }
@@ -147,7 +150,8 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 			return false
 		}
 		if !w.warned {
-			w.held, w.warned = warnNoBlock.Append(w.held), w.started
+			s.warn(warnNoBlock)
+			w.warned = w.started
 		}
 	}
 	if w.started {
@@ -175,7 +179,7 @@ func commandTag(commits bool) string {
 // leaveBlock ends the client's block, and with chain starts another like it.
 func (s *Session) leaveBlock(chain bool) {
 	w := s.w
-	w.portals = w.portals[:0]
+	w.portals, w.queried = w.portals[:0], false
 	if w.block, w.status = chain, wire.InBlock; !chain {
 		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
 	}

@@ -275,6 +275,8 @@ func (s *Session) conclude() {
 		s.leaveBlock(w.chain && w.tag != "")
 	case w.aborted:
 		w.status = wire.Failed
+	default:
+		w.queried = true
 	}
 	s.settleListening()
 	s.endJournal()

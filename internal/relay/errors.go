@@ -82,7 +82,6 @@ func errLimit(what string, limit int) *wire.Error {
 var (
 	errFailedBlock = newError(codeFailedBlock, "current transaction is aborted, commands ignored until end of transaction block")
 	errCanceled    = newError(codeCanceled, "canceling statement due to user request")
-	errMalformed   = newError(codeProtocol, "invalid message format")
 	errShutdown    = withSeverity(wire.SeverityFatal, newError(codeAdminShutdown, "terminating connection due to administrator command"))
 	warnNoBlock    = withSeverity(wire.SeverityWarning, newError(codeNoBlock, "there is no transaction in progress"))
 	warnInBlock    = withSeverity(wire.SeverityWarning, newError(codeInBlock, "there is already a transaction in progress"))
@@ -93,6 +92,17 @@ var (
 		Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
 	}
 )
+
+// errMalformed describes a message whose body did not end with its fields.
+func errMalformed(body *wire.Reader) *wire.Error {
+	switch {
+	case body.Unterminated:
+		return newError(codeProtocol, "invalid string in message")
+	case body.Short:
+		return newError(codeProtocol, "insufficient data left in message")
+	}
+	return newError(codeProtocol, "invalid message format")
+}
 
 func errNeedsBlock(command string) *wire.Error {
 	return newError(codeNoBlock, "%s can only be used in transaction blocks", command)

@@ -36,7 +36,7 @@ func reserved(name []byte) bool { return bytes.HasPrefix(name, []byte(session.Re
 func (s *Session) wellFormed(body *wire.Reader, name []byte) bool {
 	switch {
 	case body.Short:
-		s.refuse(errMalformed)
+		s.refuse(errMalformed(body))
 	case reserved(name):
 		s.refuse(errReserved(string(name)))
 	default:
@@ -146,9 +146,9 @@ func (s *Session) bind(msg []byte) {
 	}
 	w.pos += len(msg)
 	if p := w.portal(portalName); p != nil {
-		p.st, p.query, p.local = st, q, local
+		*p = portal{name: p.name, st: st, query: q, local: local}
 	} else {
-		w.portals = append(w.portals, portal{string(portalName), st, q, local})
+		w.portals = append(w.portals, portal{name: string(session.Truncate(portalName)), st: st, query: q, local: local})
 	}
 }
 
@@ -212,10 +212,15 @@ func (s *Session) execute(msg []byte) {
 			}
 			return
 		}
+		if p.done {
+			s.refuse(newError("55000", `portal "%s" cannot be run`, name))
+			return
+		}
 		w.executing = p.st
 		if handled, done := s.command(p.query, stmts, false); handled {
 			if done {
 				w.pos += len(msg)
+				p.done = !endsBlock(&stmts[0]) // which a replay runs again, without a new Bind
 			}
 			return
 		}
@@ -262,7 +267,7 @@ func (s *Session) closeObject(msg []byte) {
 	if kind == 'S' {
 		s.statements.Put(string(name), nil)
 	} else {
-		w.portals = slices.DeleteFunc(w.portals, func(p portal) bool { return p.name == string(name) })
+		w.portals = slices.DeleteFunc(w.portals, func(p portal) bool { return p.name == string(session.Truncate(name)) })
 	}
 	if !remote {
 		s.answer(wire.CloseComplete)

@@ -174,6 +174,19 @@ func (h *hub) ask(command string, c, answerTo *channel) {
 	h.session.Receive(wire.AppendText(nil, wire.Query, command+` "`+strings.ReplaceAll(c.name, `"`, `""`)+`"`))
 }
 
+// notified takes a notification from the session's own backend. Only a hub's
+// listens, or one on which a statement that is not understood has run.
+func (s *Session) notified(msg []byte) {
+	switch {
+	case s.hub != nil:
+		s.hub.broadcast(msg)
+	case s.w != nil && s.w.started:
+		s.w.held, s.w.tagAt = append(s.w.held, msg...), 0
+	default:
+		s.link.Write(msg)
+	}
+}
+
 // broadcast hands a notification to the sessions that listen on its channel.
 func (h *hub) broadcast(msg []byte) {
 	c := h.channels[string(channelOf(msg))]

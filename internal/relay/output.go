@@ -73,7 +73,7 @@ func (s *Session) deliver() bool {
 // confirmedStatements returns the mark up to which the backend has agreed to
 // the changes in the session's statements.
 func (s *Session) confirmedStatements() int {
-	if b := s.backend; s.w.pending > 0 && b.queue.front().s == s {
+	if b := s.backend; b != nil && s.w.pending > 0 && b.queue.front().s == s {
 		return int(b.queue.front().undo)
 	}
 	return s.statements.Mark()
@@ -127,6 +127,13 @@ func (s *Session) answer(kind byte) {
 func (s *Session) complete(tag string) {
 	s.w.held = wire.AppendText(s.w.held, wire.CommandComplete, tag)
 	s.deliverLocal()
+}
+
+// warn gives the client a warning that the server would have.
+func (s *Session) warn(e *wire.Error) {
+	if level, _ := s.settings.Get("client_min_messages"); level != "error" {
+		s.w.held = e.Append(s.w.held)
+	}
 }
 
 // deliverLocal sends on a local reply, unless a reply that a failure could
@@ -266,7 +273,9 @@ func (s *Session) note(stmts []effects.Statement, bind []byte) {
 		if w.flags&effects.Schema != 0 {
 			s.backend.tainted = true // the catalog does not show this transaction's own changes
 		}
-		w.flags |= flags
+		if w.flags |= flags; flags&effects.Opaque != 0 {
+			s.backend.doubtStatements()
+		}
 		ownCommit := flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped ||
 			flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction
 		w.ownCommit = w.ownCommit || ownCommit

@@ -94,6 +94,7 @@ type Relay struct {
 	sessions  map[uint32]*Session // by the PID in their cancel key
 	classes   map[classKey]*class
 	databases map[string]*database
+	expiring  map[*Session]expiry
 	hubs      map[hubKey]*hub
 	reported  map[uint64]*session.Parameters // shared among sessions, by hash
 	controls  map[string]*session.Statement  // texts of BEGIN
@@ -132,6 +133,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		sessions:    map[uint32]*Session{},
 		classes:     map[classKey]*class{},
 		databases:   map[string]*database{},
+		expiring:    map[*Session]expiry{},
 		hubs:        map[hubKey]*hub{},
 		reported:    map[uint64]*session.Parameters{},
 		controls:    map[string]*session.Statement{},
@@ -148,7 +150,7 @@ func (r *Relay) Reconfigure(cfg Config) { r.cfg = cfg }
 func (r *Relay) SetView(v control.View) {
 	r.now = r.world.Now()
 	newEpoch := v.Epoch != r.view.Epoch
-	r.view = v
+	r.view, r.usage.at = v, -reportEvery
 	if newEpoch {
 		r.enterEpoch()
 	}
@@ -245,6 +247,7 @@ func (r *Relay) sweep() {
 		r.openGate()
 	}
 	r.tendPools()
+	r.expire()
 }
 
 // holdLimit is a little short of Hold, so that the refusal arrives within it.

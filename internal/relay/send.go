@@ -102,6 +102,7 @@ func (s *Session) send(msg []byte, role role) *expect {
 	if role == client {
 		w.asked++
 	}
+	w.implicit = e.sent == wire.Execute || w.implicit && !e.awaitsReady()
 	if w.open = !e.awaitsReady(); e.sent == wire.Query {
 		b.unnamed = nil
 	}

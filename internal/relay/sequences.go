@@ -17,19 +17,21 @@ import (
 // claimSequences clears another session's values off the backend, before
 // statements that could see them.
 func (s *Session) claimSequences(stmts []effects.Statement, role role) {
-	b := s.backend
-	if b.seqOwner == s && s.seqHome == b {
-		return
+	if b := s.backend; s.needsSequences(stmts) {
+		if b.seqUsed {
+			s.run(sqlDiscardSequences, role)
+		}
+		b.seqOwner, b.seqUsed, s.seqHome = s, true, b
 	}
+}
+
+func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
 		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 {
-			if b.seqUsed {
-				s.run(sqlDiscardSequences, role)
-			}
-			b.seqOwner, b.seqUsed, s.seqHome = s, true, b
-			return
+			return s.backend.seqOwner != s || s.seqHome != s.backend
 		}
 	}
+	return false
 }
 
 func readsSequence(stmts []effects.Statement) bool {

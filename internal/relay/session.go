@@ -156,6 +156,7 @@ func (s *Session) close() {
 		s.deactivate()
 	}
 	delete(s.r.sessions, s.key.PID)
+	delete(s.r.expiring, s)
 	s.class.leave(s.r.now)
 }
 
@@ -179,13 +180,6 @@ func (s *Session) pump() {
 		s.becameIdle()
 	default:
 		s.throttle()
-	}
-}
-
-func (s *Session) becameIdle() {
-	s.notify()
-	if s.r.closing && s.hub == nil {
-		s.end(errShutdown)
 	}
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
@@ -18,15 +19,17 @@ import (
 // eagerSettings is the settings that a backend must have for any statement.
 type eagerSettings struct {
 	session.Settings
-	analyzer *effects.Analyzer // by whose word the others can wait
-	context  uint64            // identifies those that can affect how text is parsed
+	analyzer    *effects.Analyzer // by whose word the others can wait
+	idleTimeout time.Duration
+	context     uint64 // identifies those that can affect how text is parsed
 }
 
 func (s *Session) eagerSettings() *eagerSettings {
 	if a := s.class.db.analyzer; s.eager.analyzer != a {
 		eager := s.settings.Only(func(name string) bool { return !strings.Contains(name, ".") || !a.Inert(name) })
 		parsing := eager.Only(affectsParsing)
-		s.eager = eagerSettings{eager, a, parsing.Hash()}
+		timeout, _ := eager.Get("idle_session_timeout")
+		s.eager = eagerSettings{eager, a, parseTimeout(timeout), parsing.Hash()}
 	}
 	return &s.eager
 }
@@ -232,11 +235,16 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
 	for name := range b.settings.All() {
 		differs(name)
 	}
-	if len(names) > 0 {
+	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
+	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
+	if len(names) > 0 || first {
+		s.run(sqlBeginPrelude, prelude)
 		s.applySettings(names, needed)
+		s.claimSequences(stmts, prelude)
+		s.run(sqlCommit, prelude)
+		s.w.implicit = false
 	}
 	s.r.names = names[:0]
-	s.claimSequences(stmts, prelude)
 }
 
 // applySettings gives the backend the session's values of names[:needed], and
@@ -260,7 +268,6 @@ func (s *Session) applySettings(names []string, needed int) {
 			b.settings.Set(name, value)
 		}
 	}
-	s.run(sqlBeginPrelude, prelude)
 	// Another role may lack the right to make the changes, so it goes first and comes last.
 	for _, name := range [...]string{"session_authorization", "role"} {
 		if _, held := b.settings.Get(name); held {
@@ -275,7 +282,6 @@ func (s *Session) applySettings(names []string, needed int) {
 	}
 	apply("session_authorization")
 	apply("role")
-	s.run(sqlCommit, prelude)
 }
 
 // lend gives the backend, in the middle of a transaction, the custom settings
@@ -340,10 +346,22 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 // readSettings asks for the values of the settings that the client may have changed.
 func (s *Session) readSettings(role role) {
 	for _, c := range s.w.changes {
-		if c.kind == assigned {
+		if c.kind == assigned && !privileged(c.name) {
 			s.readSetting(c.name, role)
 		}
 	}
+	for _, c := range s.w.changes {
+		if c.kind == assigned && privileged(c.name) && role == epilogue {
+			s.set("session_authorization", nil, true, role)
+			s.set("role", nil, true, role)
+			s.readSetting(c.name, role)
+		}
+	}
+}
+
+// privileged reports whether a role that the session has since taken may be unable to read a setting.
+func privileged(name string) bool {
+	return name == "dynamic_library_path" || name == "extension_control_path" || name == "session_preload_libraries"
 }
 
 func (s *Session) readSetting(name string, role role) {

@@ -11,13 +11,14 @@ import (
 // script is a Query or a FunctionCall in progress. A Query of several
 // statements runs in pieces, cut where the proxy has to step in.
 type script struct {
-	active   bool
-	stopped  bool // by an error
-	msg      []byte
-	query    *effects.Query
-	analyzer *effects.Analyzer
-	spans    []effects.Span // only once a piece needs them
-	next     int
+	active    bool
+	stopped   bool // by an error
+	malformed *wire.Error
+	msg       []byte
+	query     *effects.Query
+	analyzer  *effects.Analyzer
+	spans     []effects.Span // only once a piece needs them
+	next      int
 }
 
 func (c *script) stop()        { c.stopped = true }
@@ -28,11 +29,9 @@ func (s *Session) startQuery(msg []byte) {
 	w.script = script{active: true, msg: msg}
 	w.pos += len(msg)
 	if body.String(); body.Short || len(body.Rest) > 0 {
-		w.script.msg = malformedQuery
+		w.script.malformed = errMalformed(&body)
 	}
 }
-
-var malformedQuery = []byte{0}
 
 var (
 	largeObjectCall = &effects.Query{Shape: "large object call", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly}}}
@@ -55,7 +54,7 @@ func (s *Session) startCall(msg []byte) {
 func (s *Session) runScript() {
 	w := s.w
 	c := &w.script
-	if a := s.class.db.analyzer; c.msg[0] == wire.Query && c.analyzer != a && !c.stopped {
+	if a := s.class.db.analyzer; c.msg[0] == wire.Query && c.analyzer != a && !c.stopped && c.malformed == nil {
 		if c.query = s.analyze(c.text()); c.query == nil {
 			return
 		}
@@ -64,8 +63,8 @@ func (s *Session) runScript() {
 	switch {
 	case c.stopped:
 		s.endScript()
-	case c.query == nil:
-		s.refuse(errMalformed)
+	case c.malformed != nil:
+		s.refuse(c.malformed)
 	case len(c.query.Statements) == 0 && c.next == 0:
 		if s.caughtUp() {
 			c.next++
@@ -122,7 +121,11 @@ func (s *Session) runPiece() {
 	msg := s.pieceMessage(c.next, end)
 	w.before, w.barredBefore, c.next = w.risks, w.barred, end
 	s.noteAll(stmts, nil)
+	joined := w.implicit && !w.block && !w.wrapped
 	s.send(msg, client).fx = stmts
+	if joined && stmts[0].Flags&effects.CopyIn == 0 {
+		s.send(syncMessage, support) // from PostgreSQL 18, nothing else ends that transaction
+	}
 	s.afterExecute(stmts)
 	switch {
 	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0 || !last || w.block:

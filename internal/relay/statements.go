@@ -11,9 +11,16 @@ import (
 
 // prepared is a statement that a backend has, or will have if nothing fails.
 type prepared struct {
-	shape uint64             // as the backend described it
-	used  uint64             // when, on the backend's count
-	st    *session.Statement // only for one under the client's own name
+	shape   uint64             // as the backend described it
+	doubted bool               // a statement that is not understood may have deallocated it
+	used    uint64             // when, on the backend's count
+	st      *session.Statement // only for one under the client's own name
+}
+
+func (b *Backend) doubtStatements() {
+	for _, p := range b.statements {
+		p.doubted = true
+	}
 }
 
 // newStatement copies a statement out of the client's Parse.
@@ -112,7 +119,7 @@ func (s *Session) ensure(st *session.Statement, role role) bool {
 	if st.Alias == "" && b.unnamed == st {
 		return true
 	}
-	if p := b.statements[st.Alias]; p != nil && (p.shape == st.Shape || st.Shape == 0) {
+	if p := b.statements[st.Alias]; p != nil && !p.doubted && (p.shape == st.Shape || st.Shape == 0) {
 		b.uses++
 		p.used = b.uses
 		return true
@@ -173,7 +180,7 @@ func (s *Session) described(e *expect, types, description []byte) {
 // uses it: the backend may have another client's statement there.
 func (s *Session) mirror(name string) {
 	b, st := s.backend, s.statements.Get([]byte(name))
-	if p := b.statements[name]; p != nil && p.st == st {
+	if p := b.statements[name]; p != nil && !p.doubted && p.st == st {
 		return
 	}
 	s.makeRoom(name, support)

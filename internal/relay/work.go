@@ -67,6 +67,7 @@ type cursor struct {
 	// begin opened the block. The backend gets it with the first statement.
 	begin   *session.Statement
 	beginFx *effects.Statement
+	queried bool // the block has had reads, which ran outside it
 }
 
 // txn is what holds for a transaction across all attempts to run it.
@@ -99,6 +100,7 @@ type attempt struct {
 	pending       int  // messages that the backend has yet to answer
 	asked         int  // of those, the client's own
 	open          bool // extended messages have been sent since the last ReadyForQuery
+	implicit      bool // and among them an Execute, whose transaction a Query may not end
 	drain         bool // nothing more is sent until pending is zero
 	copying       bool
 	wrapped       bool // it is in a block of the proxy's making
@@ -147,12 +149,13 @@ type portal struct {
 	name  string
 	st    *session.Statement
 	query *effects.Query
+	done  bool // a command that the proxy runs has been executed
 	local bool // the backend does not know it
 }
 
 func (w *work) portal(name []byte) *portal {
 	for i := range w.portals {
-		if w.portals[i].name == string(name) {
+		if w.portals[i].name == string(session.Truncate(name)) {
 			return &w.portals[i]
 		}
 	}
@@ -170,6 +173,7 @@ func (s *Session) activate() {
 	} else {
 		s.w = &work{store: make([]byte, 0, 1<<10)}
 	}
+	delete(r.expiring, s)
 	w := s.w
 	w.index, w.wait, w.in, w.status = len(r.active), forInput, w.store[:0], wire.Idle
 	r.active = append(r.active, s)

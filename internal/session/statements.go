@@ -17,12 +17,15 @@ type Change struct {
 	before, after *Statement
 }
 
+// Truncate cuts a statement's or a portal's name to the part that the server looks at.
+func Truncate[T string | []byte](name T) T { return name[:min(len(name), 63)] }
+
 // Get returns the statement of that name, or nil.
 func (s *Statements) Get(name []byte) *Statement {
 	if len(name) == 0 {
 		return s.unnamed
 	}
-	return s.named[string(name)]
+	return s.named[string(Truncate(name))]
 }
 
 // Len returns the number of named statements.
@@ -30,6 +33,7 @@ func (s *Statements) Len() int { return len(s.named) }
 
 // Put defines a statement, or with nil removes it.
 func (s *Statements) Put(name string, st *Statement) {
+	name = Truncate(name)
 	if before := s.Get([]byte(name)); before != st {
 		s.log = append(s.log, Change{name, before, st})
 		s.store(name, st)

@@ -102,6 +102,8 @@ func AppendReady(dst []byte, status byte) []byte {
 type Reader struct {
 	Rest  []byte
 	Short bool
+	// Unterminated says that the first field to be cut short was a string.
+	Unterminated bool
 }
 
 // Body returns a Reader over the body of the whole message msg.
@@ -120,7 +122,9 @@ func (r *Reader) Bytes(n int) []byte {
 
 // String takes a terminated string and drops the terminator.
 func (r *Reader) String() []byte {
-	p := r.Bytes(bytes.IndexByte(r.Rest, 0))
+	n := bytes.IndexByte(r.Rest, 0)
+	r.Unterminated = r.Unterminated || n < 0 && !r.Short
+	p := r.Bytes(n)
 	r.Bytes(1)
 	return p
 }
