@@ -1,0 +1,112 @@
+package control
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+)
+
+var exampleFrontier = Frontier{Epoch: 3, Fresh: 90, Safe: 80, Lease: time.Second, Catalog: 5, Replicas: []Replica{{"db2", 70}, {"db3", 60}}}
+
+func TestAFrontierIsReadWholeOrNotAtAll(t *testing.T) {
+	frame := AppendFrontier(nil, &exampleFrontier)
+	var f Frontier
+	for n := range len(frame) {
+		if got, err := ParseFrontier(frame[:n], &f); got != 0 || err != nil {
+			t.Fatalf("%d of %d bytes gave %d, %v", n, len(frame), got, err)
+		}
+	}
+	allocations := testing.AllocsPerRun(10, func() {
+		if n, err := ParseFrontier(frame, &f); n != len(frame) || err != nil {
+			t.Fatalf("the whole frame gave %d, %v", n, err)
+		}
+	})
+	if !reflect.DeepEqual(f, exampleFrontier) || allocations != 0 {
+		t.Errorf("read %+v, with %v allocations", f, allocations)
+	}
+}
+
+func FuzzParseFrontier(f *testing.F) {
+	f.Add(AppendFrontier(nil, &exampleFrontier))
+	f.Add([]byte{0, 0, 0, 1})
+	f.Fuzz(func(t *testing.T, p []byte) {
+		var read Frontier
+		if n, err := ParseFrontier(p, &read); err == nil && n > 0 && !bytes.Equal(AppendFrontier(nil, &read), p[:n]) {
+			t.Errorf("%x was read as %+v", p[:n], read)
+		}
+	})
+}
+
+func TestProgress(t *testing.T) {
+	const page = 10 * walPageSize
+	at := func(name string, flushed, replayed LSN) Standby { return Standby{name, flushed, replayed, true} }
+	type step struct {
+		after    time.Duration
+		flushed  LSN
+		standbys []Standby
+
+		safe                LSN
+		replicas            int
+		quorumLost, barrier bool
+	}
+	for name, steps := range map[string][]step{
+		"safe is what two of the counted standbys have": {
+			{0, 90, []Standby{at("a", 90, 0), at("b", 70, 0), at("c", 50, 0), {"backup", 90, 90, false}}, 70, 3, false, false},
+		},
+		"safe stays when a standby acknowledges and dies": {
+			{0, 90, []Standby{at("a", 90, 0), at("b", 90, 0), at("c", 50, 0)}, 90, 3, false, false},
+			{0, 90, []Standby{at("a", 90, 0), at("c", 50, 0)}, 90, 2, false, false},
+		},
+		"a frozen standby leaves the list, and a slow one stays": {
+			{0, 90, []Standby{at("a", 90, 0), at("b", 60, 0), at("c", 50, 0)}, 60, 3, false, false},
+			{stallLimit, 95, []Standby{at("a", 95, 0), at("b", 61, 0), at("c", 50, 0)}, 61, 2, false, false},
+		},
+		"an idle standby is not frozen": {
+			{0, 90, []Standby{at("a", 90, 90), at("b", 90, 90)}, 90, 2, false, false},
+			{time.Hour, 95, []Standby{at("a", 90, 90), at("b", 90, 90)}, 90, 2, false, false},
+		},
+		"too few standbys lose the quorum after a while": {
+			{0, 90, []Standby{at("a", 90, 90), at("b", 90, 90)}, 90, 2, false, false},
+			{0, 90, []Standby{at("a", 90, 90)}, 90, 1, false, false},
+			{stallLimit, 90, []Standby{at("a", 90, 90)}, 90, 1, true, false},
+			{0, 90, []Standby{at("a", 90, 90), at("c", 90, 90)}, 90, 2, false, false},
+		},
+		"a stall inside a record gets one barrier": {
+			{0, page, []Standby{at("a", page, page-8), at("b", page, page-8)}, page, 2, false, false},
+			{midRecordPatience, page, []Standby{at("a", page, page-8), at("b", page, page-8)}, page, 2, false, true},
+			{midRecordPatience, page, []Standby{at("a", page, page-8), at("b", page, page-8)}, page, 2, false, false},
+		},
+		"a stall of safe gets a barrier": {
+			{0, 90, []Standby{at("a", 80, 80), at("b", 80, 80)}, 80, 2, false, false},
+			{unsafePatience, 90, []Standby{at("a", 80, 80), at("b", 80, 80)}, 80, 2, false, true},
+		},
+	} {
+		var p progress
+		now := time.Now()
+		for i, want := range steps {
+			now = now.Add(want.after)
+			got := p.observe(now, State{Quorum: 2, Admitted: []string{"a", "b", "c"}}, Positions{want.flushed, want.standbys}, 0)
+			if got.safe != want.safe || len(got.replicas) != want.replicas || got.quorumLost != want.quorumLost || got.needsBarrier != want.barrier {
+				t.Errorf("%s: step %d gave %+v", name, i, got)
+			}
+		}
+	}
+}
+
+// The proxy's loop hears of a view later than the client does, and may open
+// connections under the old share meanwhile.
+func TestALoweredShareIsBoundedByTheOldOneUntilItIsQuoted(t *testing.T) {
+	var s share
+	high, low := View{Grant: 1, Share: 50}, View{Grant: 2, Share: 10}
+	s.shown(high, View{})
+	s.shown(low, high)
+	for _, step := range []struct {
+		usage Usage
+		bound int
+	}{{Usage{Grant: 1, Held: 5}, 50}, {Usage{Grant: 2, Held: 30}, 30}, {Usage{Grant: 2, Held: 5}, 10}} {
+		if s.used(step.usage, low); s.report(low, true).Bound != step.bound {
+			t.Errorf("after %+v the bound is %d, not %d", step.usage, s.report(low, true).Bound, step.bound)
+		}
+	}
+}
