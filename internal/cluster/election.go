@@ -50,12 +50,12 @@ func (n *Node) offerVote() {
 		return
 	}
 	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted)}
-	if s.op == nil && s.state == settled {
-		vote.Standing, vote.Settled = n.standing(), s.settled
-	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != Absent && !s.runs() {
-		vote.Standing = n.standing()
+	if s.op == nil && s.state == settled && !s.foreign {
+		vote.Ballot, vote.Settled = n.ballot(), s.settled
+	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != 0 && !s.runs() {
+		vote.Ballot = n.ballot()
 	}
-	if w.voted == nil || w.voted.Standing != vote.Standing || w.voted.Settled != vote.Settled {
+	if w.voted == nil || w.voted.Ballot != vote.Ballot || w.voted.Settled != vote.Settled {
 		w.voted = &vote
 		n.send(w.caller, Message{Vote: &vote})
 	}
@@ -75,8 +75,12 @@ func (n *Node) elect() {
 	if n.due(&e.callAt, n.cfg.HeartbeatInterval()) {
 		n.broadcast(Message{Call: &Call{}})
 	}
-	if !e.record.canPromote(func(name string) Standing { return e.votes[name].Standing }) {
-		n.abandonIfDeaf()
+	ballots := tally{}
+	for name, vote := range e.votes {
+		ballots[name] = vote.Ballot
+	}
+	if !e.record.canPromote(ballots) {
+		n.abandonIfHopeless(ballots)
 		return
 	}
 	if e.quorumAt.IsZero() {
@@ -95,27 +99,24 @@ func (n *Node) elect() {
 			grace = max(grace, voteGrace)
 		}
 	}
-	if n.since(e.quorumAt) >= grace && candidates != nil {
+	if n.since(e.quorumAt) >= grace {
 		n.appoint(candidates)
 	}
 }
 
-// abandonIfDeaf frees the voters from a claimant that cannot hear them.
-func (n *Node) abandonIfDeaf() {
+// abandonIfHopeless frees the voters from a claimant that does not hear enough
+// of them. One that is still replaying its log is waited for.
+func (n *Node) abandonIfHopeless(ballots tally) {
 	e := n.election
-	recent := func(name string) bool { return n.since(later(e.began, e.heard[name])) < n.cfg.FailureTimeout }
-	if !e.record.canPromote(func(name string) Standing { return e.prospect(name, recent(name)) }) && n.since(e.began) > n.cfg.FailureTimeout {
+	for name, ballot := range ballots {
+		if ballot.Standing == Absent && n.since(e.heard[name]) < n.cfg.FailureTimeout {
+			ballots[name] = Ballot{Standing: Trusted, Holds: n.promised}
+		}
+	}
+	if n.since(e.began) > n.cfg.FailureTimeout && !e.record.canPromote(ballots) {
 		n.election = nil
 		n.suspect("too few members voted")
 	}
-}
-
-// prospect is the best that a voter's standing can still become.
-func (e *election) prospect(name string, recent bool) Standing {
-	if standing := e.votes[name].Standing; standing != Absent || !recent {
-		return standing
-	}
-	return Trusted
 }
 
 func (n *Node) appoint(candidates []string) {

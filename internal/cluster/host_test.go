@@ -275,11 +275,10 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 
 func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 	source := h.w.host(upstream.Name)
-	if !source.answers() || h.w.cut[[2]*host{h, source}] {
+	if !source.answers() || source.server.epoch != upstream.Epoch || h.w.cut[[2]*host{h, source}] {
 		return errStopped
 	}
 	if *begun++; *begun == 1 {
-		h.forgot = h.forgot || len(h.disk.log) > 0 && !h.disk.saved.Spared
 		h.server, h.disk.log = nil, nil
 	}
 	if *begun < 20 {

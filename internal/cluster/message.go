@@ -36,6 +36,9 @@ type Heartbeat struct {
 	// Starved says that the primary has had no lease for a while. Its standbys
 	// then replace it as if it were silent: it may be unable to hear them.
 	Starved bool
+	// Discard lets a diverged standby throw its log away although the epoch has
+	// not opened, because it cannot open without that standby.
+	Discard bool
 	Oldest  LSN    // see Status.Oldest
 	Trust   uint64 // the Ack.Run that has caught up, if any
 }
@@ -49,13 +52,15 @@ type Ack struct {
 
 // Report is a node's own account of its server.
 type Report struct {
-	Role      string // a word for operators
-	Problem   string `json:",omitempty"`
-	Following uint64 // the epoch whose primary the server was told to follow
-	Run       uint64 // differs whenever the server's log may have changed under it
-	Trusted   bool
-	Streaming bool
-	Flushed   Position // valid while Streaming
+	Role       string // a word for operators
+	Problem    string `json:",omitempty"`
+	Following  uint64 // the epoch whose primary the server was told to follow
+	Run        uint64 // differs whenever the server's log may have changed under it
+	Trusted    bool
+	Diverged   bool // it keeps a log that is off the primary's history
+	Rebuilding bool
+	Streaming  bool
+	Flushed    Position // valid while Streaming
 }
 
 // Poll asks whether the primary should be replaced. It binds nobody, and keeps
@@ -68,10 +73,9 @@ type Poll struct {
 
 // Opinion answers a Poll.
 type Opinion struct {
-	Stamp    Stamp
-	Agree    bool
-	Standing Standing
-	Held     uint64 // the epoch of the log's end, which an adopted database brings along
+	Stamp Stamp
+	Agree bool
+	Ballot
 }
 
 // Call asks for a Vote in the epoch that the sender has claimed.
@@ -80,8 +84,8 @@ type Call struct{}
 // Vote says that the sender has detached and refuses every epoch below the
 // message's Promised. With Standing Absent, it only says that it is working on it.
 type Vote struct {
-	Standing Standing
-	Settled
+	Ballot
+	Settled   // zero if the node votes without a log
 	Run       uint64
 	LeaseLeft time.Duration // of any lease that the sender has granted
 }

@@ -31,7 +31,7 @@ type Saved struct {
 	Record    Record
 	Instance  string // see Found.Instance
 	Trusted   bool
-	Spared    bool    // see server.spared
+	Discarded uint64  // see server.discarded
 	Following uint64  // the epoch whose primary the server follows
 	Leading   uint64  // the opened epoch of which it is the primary
 	History   History // if Leading
@@ -39,7 +39,7 @@ type Saved struct {
 
 func (s Saved) differs(old Saved) bool {
 	return s.Format != old.Format || s.Promised != old.Promised || s.Record.Version != old.Record.Version ||
-		s.Instance != old.Instance || s.Trusted != old.Trusted || s.Spared != old.Spared ||
+		s.Instance != old.Instance || s.Trusted != old.Trusted || s.Discarded != old.Discarded ||
 		s.Following != old.Following || s.Leading != old.Leading
 }
 
@@ -91,10 +91,7 @@ func NewNode(now time.Time, cfg Config, saved Saved) *Node {
 	n := &Node{cfg: cfg, born: now, now: now, ids: cfg.Boot, saved: saved, record: saved.Record, promised: saved.Promised}
 	// An earlier life may have granted a lease, or held one, a moment ago.
 	n.watch = watch{heard: now, granted: now.Add(cfg.Lease)}
-	n.server = server{startAt: now.Add(cfg.Lease)}
-	if saved.Spared {
-		n.server.spared = Restarted
-	}
+	n.server = server{startAt: now.Add(cfg.Lease), discarded: saved.Discarded}
 	return n
 }
 
@@ -244,7 +241,7 @@ func (n *Node) promise(epoch uint64) {
 }
 
 func (n *Node) durable() Saved {
-	s := Saved{Format: Format, Promised: n.promised, Record: n.record, Spared: n.server.spared != Absent}
+	s := Saved{Format: Format, Promised: n.promised, Record: n.record, Discarded: n.server.discarded}
 	if n.informed && n.server.runs() {
 		s.Instance, s.Trusted, s.Following = n.server.instance, n.server.trusted, n.server.following
 		if n.isOpen() {

@@ -18,6 +18,25 @@ const (
 	Trusted
 )
 
+// Ballot is what a node brings to a promotion.
+type Ballot struct {
+	Standing Standing
+	Holds    uint64 // the epoch in which its log ends; zero if it has none
+	// Requires is the epoch that the winner must hold for this ballot to count,
+	// because the node has discarded its log in favour of that epoch's.
+	Requires uint64 `json:",omitempty"`
+}
+
+// tally has the ballots of the voters that have answered.
+type tally map[string]Ballot
+
+func (t tally) best() (epoch uint64) {
+	for _, b := range t {
+		epoch = max(epoch, b.Holds)
+	}
+	return epoch
+}
+
 // commitQuorum is the quorum with which primary and standbys make a majority.
 func commitQuorum(voters []string, primary string) Quorum {
 	return Quorum{Standbys: without(voters, primary), Need: len(voters) / 2}
@@ -51,18 +70,25 @@ func covers(voters []string, standing func(name string) Standing) bool {
 	}
 	withLog := have[Trusted] + have[Restarted]
 	withoutLog := min(1, have[Blank]+have[Damaged])
-	return have[Trusted] >= blocking(voters) ||
-		withLog > 0 && withLog+withoutLog >= min(len(voters), blocking(voters)+1)
+	return have[Trusted] >= blocking(voters) || withLog+withoutLog >= min(len(voters), blocking(voters)+1)
 }
 
-// canPromote reports whether a promotion may go ahead on these standings.
+// canPromote reports whether a promotion may go ahead on these ballots.
 // Until an epoch has opened, any member may hold a database that the operator
 // brought along, so all are heard and none may be in doubt.
-func (r Record) canPromote(standing func(name string) Standing) bool {
+func (r Record) canPromote(ballots tally) bool {
+	best := ballots.best()
+	if best == 0 {
+		return false
+	}
+	standing := func(name string) Standing {
+		if ballots[name].Requires > best {
+			return Absent
+		}
+		return ballots[name].Standing
+	}
 	if r.Epoch == 0 {
-		hasLog := func(name string) bool { return standing(name) >= Restarted }
-		unclear := func(name string) bool { return !hasLog(name) && standing(name) != Blank }
-		return slices.ContainsFunc(r.Voters, hasLog) && !slices.ContainsFunc(r.Voters, unclear)
+		return !slices.ContainsFunc(r.Voters, func(name string) bool { return standing(name) == Absent || standing(name) == Damaged })
 	}
 	return !slices.ContainsFunc(r.voterSets(), func(voters []string) bool { return !covers(voters, standing) })
 }

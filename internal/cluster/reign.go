@@ -157,6 +157,7 @@ func (n *Node) lead() {
 	if !n.due(&r.beatAt, n.cfg.HeartbeatInterval()) {
 		return
 	}
+	needed := n.neededDiverged()
 	for _, member := range n.record.Members {
 		if member.Name == n.name() {
 			continue
@@ -167,6 +168,7 @@ func (n *Node) lead() {
 			System:   n.system(),
 			Open:     r.appointed == nil,
 			Starved:  n.since(r.leasedAt) > n.cfg.FailureTimeout/2,
+			Discard:  slices.Contains(needed, member.Name),
 			Oldest:   n.server.status.Oldest,
 		}
 		if s := r.standby(member.Name); s.report.Following == n.promised && s.catchUp.reachedBy(s.report) {
@@ -174,6 +176,27 @@ func (n *Node) lead() {
 		}
 		n.send(member.Name, Message{Heartbeat: beat})
 	}
+}
+
+// neededDiverged picks as few diverged standbys as the barrier must have. Until
+// it has committed, their logs may be the only other copies of some commits.
+func (n *Node) neededDiverged() []string {
+	r := n.reign
+	if r.appointed == nil || n.since(r.appointedAt) < n.cfg.FailureTimeout/2 {
+		return nil
+	}
+	quorum := commitQuorum(r.voters, n.name())
+	var diverged []string
+	for _, name := range quorum.Standbys {
+		switch s := r.standby(name); {
+		case n.since(s.heard) > n.cfg.FailureTimeout:
+		case s.report.Diverged:
+			diverged = append(diverged, name)
+		case s.report.Problem == "" || s.report.Rebuilding: // it follows, or soon will
+			quorum.Need--
+		}
+	}
+	return diverged[:min(len(diverged), max(0, quorum.Need))]
 }
 
 func (n *Node) system() string {

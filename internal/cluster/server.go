@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -47,9 +48,6 @@ const (
 	// standbyPatience is how long a standby may give no answer, or fail to
 	// connect to a live primary, before it is restarted.
 	standbyPatience = 10 * time.Second
-	// rebuildPatience is how long a diverged log is kept while the new epoch
-	// has not opened. Beyond that, the opening is probably waiting for this node.
-	rebuildPatience = 2 * time.Second
 )
 
 type serverState int
@@ -77,11 +75,13 @@ type server struct {
 	following uint64
 	// counted is the newest epoch in which a commit may have counted on this node.
 	counted uint64
-	// spared is the node's standing, with or without a log, once an epoch has
-	// opened that it has had no part in: a majority without this node then holds
-	// every commit. It ends when the node acknowledges again.
-	spared    Standing
-	discarded bool // the log has been thrown away, in an epoch that may not have opened
+	// spared is an epoch that has opened and in which the node has had no part. A
+	// majority without it then holds every commit, so it has lost nothing that
+	// matters, whatever has become of its log.
+	spared uint64
+	// discarded is the epoch for whose sake it has thrown a diverged log away.
+	// Any log of that epoch holds all the commits that this one did.
+	discarded uint64
 	foreign   bool // it holds some other cluster's database
 
 	op      *Op
@@ -324,27 +324,15 @@ func (n *Node) join() {
 		n.begin(Op{Kind: OpFollow, Upstream: beat.Upstream}, func(Result) {
 			s.state, s.following, s.streamed = following, epoch, n.now
 		})
-	case (beat.Open || n.since(n.watch.firstAt) > rebuildPatience) && !n.now.Before(s.retryAt):
-		s.discarded = true
-		n.spare(beat)
+	case (beat.Open || beat.Discard || s.spared != 0) && !n.now.Before(s.retryAt):
+		s.discarded = cmp.Or(s.discarded, s.spared, n.promised)
 		n.rebuild(beat, "the log ends at "+s.settled.Position.String()+", off the surviving history")
-	}
-}
-
-// spare applies once the primary's epoch has opened without this node's help.
-func (n *Node) spare(beat *Heartbeat) {
-	switch s := &n.server; {
-	case !beat.Open:
-	case s.counted < n.promised:
-		s.spared = Trusted
-	case s.discarded: // an earlier life may have acknowledged in this epoch
-		s.spared = max(s.spared, Restarted)
 	}
 }
 
 // countOn notes that commits of the promised epoch may rest on this node from now on.
 func (n *Node) countOn() {
-	n.server.counted, n.server.spared, n.server.discarded = n.promised, Absent, false
+	n.server.counted, n.server.spared, n.server.discarded = n.promised, 0, 0
 }
 
 func (n *Node) keepFollowing() {
@@ -374,9 +362,13 @@ func (n *Node) rebuild(beat *Heartbeat, why string) {
 // standing is what this node's vote would count for, given a moment to detach.
 func (n *Node) standing() Standing {
 	switch s := &n.server; {
-	case s.spared != Absent && !s.foreign:
-		return s.spared
-	case s.foreign, s.doing(OpInit), s.doing(OpStart) && s.state != damaged:
+	case s.foreign:
+		return Absent
+	case s.spared != 0:
+		return Trusted
+	case s.discarded != 0:
+		return Restarted
+	case s.doing(OpInit), s.doing(OpStart) && s.state != damaged:
 		return Absent
 	case s.state == blank:
 		return Blank
@@ -388,4 +380,14 @@ func (n *Node) standing() Standing {
 		return Restarted
 	}
 	return Absent
+}
+
+// ballot is what this node's vote would be, given a moment to detach.
+func (n *Node) ballot() Ballot {
+	s := &n.server
+	b := Ballot{Standing: n.standing(), Requires: s.discarded}
+	if s.runs() && !s.foreign {
+		b.Holds = max(s.settled.Position.Epoch, s.following)
+	}
+	return b
 }

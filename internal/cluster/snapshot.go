@@ -57,6 +57,10 @@ func (n *Node) report() Report {
 	s := &n.server
 	r := Report{Role: n.role(), Problem: s.problem, Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
+	r.Rebuilding = s.doing(OpRebuild)
+	if beat := n.upstream(); beat != nil && s.state == settled && !s.foreign {
+		r.Diverged = !beat.Upstream.History.Contains(s.settled.Position)
+	}
 	if r.Problem == "" && !n.informed {
 		r.Problem = "waiting for etcd"
 	}

@@ -16,7 +16,6 @@ type watch struct {
 	heard   time.Time  // when the leader last showed that it is working
 	beat    *Heartbeat // the latest
 	beatAt  time.Time
-	firstAt time.Time // of the first heartbeat
 	granted time.Time // until when some primary may hold this node's lease
 	probeAt time.Time
 
@@ -73,11 +72,10 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 		if !beat.Starved || n.since(w.beatAt) > n.cfg.FailureTimeout/2 {
 			n.hear(from)
 		}
-		if w.beat == nil {
-			w.firstAt = n.now
-		}
 		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
-		n.spare(beat)
+		if beat.Open && n.server.counted < n.promised {
+			n.server.spared = n.promised
+		}
 		w.granted, ack.Grant = n.now.Add(n.cfg.Lease), n.cfg.Lease
 		if s := &n.server; beat.Trust == s.run && s.state == following && !s.trusted {
 			s.trusted = true
@@ -128,9 +126,7 @@ func (n *Node) onPoll(from string, poll *Poll, current bool) {
 		n.suspect(poll.Reason) // the leader itself has given up
 		n.watch.prefer = poll.Prefer
 	}
-	n.send(from, Message{Opinion: &Opinion{
-		Stamp: poll.Stamp, Agree: n.watch.reason != "", Standing: n.standing(), Held: n.server.settled.Position.Epoch,
-	}})
+	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: n.watch.reason != "", Ballot: n.ballot()}})
 }
 
 func (n *Node) onOpinion(from string, opinion *Opinion) {
@@ -143,28 +139,24 @@ func (n *Node) onOpinion(from string, opinion *Opinion) {
 // number of nodes may try; the store lets one of them through.
 func (n *Node) claim() {
 	w := &n.watch
-	standing := func(name string) Standing {
-		if o := w.opinions[name]; o.Agree && n.since(n.stamped(o.Stamp)) < n.cfg.Lease {
-			return o.Standing
+	ballots := tally{}
+	for voter, o := range w.opinions {
+		if o.Agree && n.since(n.stamped(o.Stamp)) < n.cfg.Lease && n.record.Votes(voter) {
+			ballots[voter] = o.Ballot
 		}
-		return Absent
 	}
 	if voters := n.record.Voters; n.record.Epoch == 0 && slices.Index(voters, n.name()) == 0 &&
-		count(voters, func(name string) bool { return standing(name) == Blank }) == len(voters) {
+		count(voters, func(name string) bool { return ballots[name].Standing == Blank }) == len(voters) {
 		n.createDatabase()
 	}
-	if !n.record.canPromote(standing) {
+	if !n.record.canPromote(ballots) {
 		return
 	}
 	if !n.bid.since.Equal(w.since) || n.bid.ticket == 0 {
 		n.bid = bid{ticket: n.newID(), reason: w.reason, since: w.since}
 	}
-	seen, epoch, name, ticket := n.promised, n.promised+1, n.name(), n.bid.ticket
-	for voter, o := range w.opinions {
-		if standing(voter) != Absent {
-			epoch = max(epoch, o.Held+1)
-		}
-	}
+	// An adopted database may bring a higher epoch along than any claimed here.
+	seen, epoch, name, ticket := n.promised, max(n.promised, ballots.best())+1, n.name(), n.bid.ticket
 	n.update(func(r *Record) bool {
 		if r.Claimed > seen {
 			return false

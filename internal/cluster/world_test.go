@@ -35,6 +35,7 @@ type world struct {
 	noStore bool
 
 	acknowledged []commit
+	mayStall     bool // more logs have been lost than the rules can do without
 	trace        []string
 	violation    error
 }

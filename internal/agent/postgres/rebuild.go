@@ -49,17 +49,23 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 	return s.finishRebuild(ctx, upstream, own)
 }
 
+// sourceQuery fails on a standby.
+const sourceQuery = `select system_identifier, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint from pg_control_system()`
+
 // checkSource makes sure, before anything here is destroyed, that the upstream
-// answers and is a copy of the same database.
+// still is that epoch's primary, and of the same database.
 func (s *Server) checkSource(ctx context.Context, upstream cluster.Upstream, diverged bool) error {
 	source, err := s.connConfig(upstream.SQLAddr)
 	if err != nil {
 		return err
 	}
 	source.ConnectTimeout = 5 * time.Second
-	var system int64
-	if err := once(ctx, source, "select system_identifier from pg_control_system()", &system); err != nil {
+	var system, timeline int64
+	if err := once(ctx, source, sourceQuery, &system, &timeline); err != nil {
 		return err
+	}
+	if uint64(timeline) != upstream.Epoch {
+		return fmt.Errorf("%s is no longer the primary of epoch %d", upstream.Name, upstream.Epoch)
 	}
 	if control, err := s.controlData(ctx); err == nil && !exists(s.unfinishedPath()) {
 		if _, corrupt := control["WARNING"]; !corrupt && control.number("Database system identifier") != uint64(system) {
