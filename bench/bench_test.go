@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"holdfast/internal/testkit"
+)
+
+func TestSummaryGivesMedianAndRange(t *testing.T) {
+	for want, runs := range map[string][][]float64{
+		"1200 (900-1500)":  {{1500}, {900}, {1200.4}},
+		"12.5 (11.0-14.0)": {{14}, {11}},
+		"1.25 (1.00-3.00)": {{1}, {3}, {1.25}},
+		"0":                {{0}, {0}, {0}},
+	} {
+		if got := summary(runs, 0); got != want {
+			t.Errorf("%v gave %q, want %q", runs, got, want)
+		}
+	}
+}
+
+// A pooler that returned other rows must not get a figure.
+func TestWorkloadsNoticeWrongAnswers(t *testing.T) {
+	server, err := url.Parse(testkit.StartPostgres(t, 15).DSN)
+	testkit.Must(t, err)
+	ctx, b := testkit.Context(t), &bench{options: options{rows: 1000}}
+	testkit.Must(t, execute(ctx, server, fmt.Sprintf(schema, b.rows-1)))
+	once := func(w workload) error {
+		clients, err := b.connect(ctx, &target{url: server}, w)
+		testkit.Must(t, err)
+		defer disconnect(clients)
+		return w.op(ctx, clients[0])
+	}
+	workloads := map[string]workload{
+		"simple": pointReads("simple", 1), "extended": pointReads("extended", 1), "prepared": pointReads("prepared", 1),
+		"novel": novelTexts(1), "pipeline": pipelines(1, 10), "range": ranges(1, 100), "login": logins(1, false),
+		"copy in": copiesIn(1, 10), "copy out": copiesOut(1, 10), "settings": withSettings(1, 256, len(ownSettings), true),
+	}
+	for name, w := range workloads {
+		if err := once(w); err != nil {
+			t.Errorf("%s on the right data: %v", name, err)
+		}
+	}
+	testkit.Must(t, execute(ctx, server,
+		"update bench_item set code = code + 1, note = 'short'",
+		"create function discard() returns trigger language plpgsql as 'begin return null; end'",
+		"create trigger discard before insert on bench_sink for each row execute function discard()"))
+	for name, w := range workloads {
+		if err := once(w); err == nil || !strings.Contains(err.Error(), "wrong answer") {
+			t.Errorf("%s on the wrong data: got %v, want a wrong answer", name, err)
+		}
+	}
+}
