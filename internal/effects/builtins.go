@@ -118,7 +118,8 @@ var libraryFlags = flagsByName(map[Flags]string{
 	writes:               `lo pg_prewarm`,
 	writes | ForceMarker: `tcn`,
 	outside:              `adminpack dblink file_fdw pg_surgery postgres_fdw`,
-	Unknown:              `autoinc plperl plpython3 pltcl postgis_topology refint`,
+	Unknown:              `plperl plpython3 pltcl`,
+	anyWrite:             `autoinc postgis_topology refint`,
 })
 
 // symbolFlags lists the functions of those libraries that do more than the rest,

@@ -113,7 +113,7 @@ func (w *walker) function(schema, name string, args arguments) {
 		w.Flags |= PrimaryOnly
 	case w.inDDL:
 		// A migration uses what it has just created, before any snapshot can.
-		w.Flags |= Unknown &^ (Opaque | OwnTransaction | Acquires)
+		w.Flags |= anyWrite
 	default:
 		w.Flags |= Unknown
 	}

@@ -118,7 +118,7 @@ func TestBuiltCatalog(t *testing.T) {
 		"insert into serials (v) values (1)":         "W ForceMarker seq:20001",
 		"select nextval('counter'), now()":           "W ForceMarker TransactionTime seq:20002",
 		"select writer()":                            "W",
-		"select pg_advisory_lock(1)":                 "W Holds Acquires",
+		"select pg_advisory_lock(1)":                 "W Holds Acquires SessionLock",
 		"table missing":                              "W ReadsAnySetting",
 	} {
 		if got := Describe(a.Analyze([]byte(text), Lexing{}), nil); got != want {

@@ -216,7 +216,12 @@ func (l *loader) operator(r row) {
 
 func (l *loader) cast(r row) {
 	if explicit := r.flag(3); !explicit {
-		l.implyForTypes(r.oid(0), r.oid(1), r.oid(2))
+		// It runs only where there is a value of its source type.
+		if r.oid(1) >= firstUserOID {
+			l.implyForTypes(r.oid(0), r.oid(1))
+		} else {
+			l.implyForTypes(r.oid(0), r.oid(2))
+		}
 		return
 	}
 	node := l.typeNode(r.oid(2))

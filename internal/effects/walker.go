@@ -17,6 +17,8 @@ const (
 	notProven = writes | ReadsAnySetting // what a relation that the snapshot lacks may do
 	// Any DDL may make or drop a temporary object, since the search path decides.
 	changesSchema = writes | Schema | Holds | ReadsAnySetting | TransactionTime
+	// anyWrite is code that is not understood, but that leaves the session alone.
+	anyWrite = Unknown &^ (Opaque | OwnTransaction | Acquires)
 )
 
 const (
@@ -215,7 +217,7 @@ func (w *walker) finish() Statement {
 		s.Sequences = append(s.Sequences, f.Sequences...)
 		pending = append(pending, f.Uses...)
 	}
-	if s.Flags&Unknown == Unknown {
+	if s.Flags&anyWrite == anyWrite {
 		s.Sequences = append(s.Sequences, 0)
 	}
 	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
