@@ -15,12 +15,11 @@ import (
 )
 
 const (
-	// A proxy's need follows its peaks and fades fast, so that it gives way to
-	// others. Its habit fades slowly, and decides where the slack waits.
-	needHalfLife  = 100 * time.Millisecond
-	habitHalfLife = 5 * time.Second
-	// calmInterval spaces the moves that nobody is waiting for.
-	calmInterval = 250 * time.Millisecond
+	// Two peaks of each proxy's demand are kept, which fade at these rates.
+	recentHalfLife = 30 * time.Millisecond
+	habitHalfLife  = 5 * time.Second
+	// calmInterval spaces the moves that are small, or that nobody is waiting for.
+	calmInterval = time.Second
 	// stuckAfter is how long a proxy may hold more than its goal before the
 	// others divide the rest without it.
 	stuckAfter = 50 * time.Millisecond
@@ -44,15 +43,16 @@ type Grant struct {
 }
 
 type proxy struct {
-	id          string
-	share, goal int
-	bound       int
-	seq         uint64
-	pending     bool // the latest grant is unanswered, and no other may follow it yet
-	wanted      int
-	need, habit float64
-	overSince   time.Duration // since when bound has been above goal; else the time of the last Plan
-	turnSince   time.Duration // when it last gained or lost its only connection, or began to wait
+	id            string
+	share, goal   int
+	bound         int
+	seq           uint64
+	pending       bool // the latest grant is unanswered, and no other may follow it yet
+	wanted        int
+	recent, habit float64
+	stuck         bool
+	overSince     time.Duration // since when bound has been above goal; else the time of the last Plan
+	turnSince     time.Duration // when it last gained or lost its only connection, or began to wait
 }
 
 // Keeper holds the budget for one epoch. It is not safe for concurrent use.
@@ -115,7 +115,7 @@ func (k *Keeper) Report(id string, r Report) {
 		p.turnSince = k.now
 	}
 	peak := float64(max(r.Wanted, r.Peak))
-	p.wanted, p.need, p.habit = r.Wanted, max(p.need, peak), max(p.habit, peak)
+	p.wanted, p.recent, p.habit = r.Wanted, max(p.recent, peak), max(p.habit, peak)
 }
 
 // Plan returns the grants to send. Call it after any other method, and every
@@ -162,11 +162,14 @@ func (k *Keeper) free() int {
 
 func (k *Keeper) age(now time.Duration) {
 	fade := func(halfLife time.Duration) float64 { return math.Exp2(-float64(now-k.now) / float64(halfLife)) }
-	needFade, habitFade := fade(needHalfLife), fade(habitHalfLife)
+	recentFade, habitFade := fade(recentHalfLife), fade(habitHalfLife)
 	for _, p := range k.proxies {
-		p.need, p.habit = max(p.need*needFade, float64(p.wanted)), max(p.habit*habitFade, float64(p.wanted))
+		p.recent, p.habit = max(p.recent*recentFade, float64(p.wanted)), max(p.habit*habitFade, float64(p.wanted))
 		if p.bound <= p.goal {
 			p.overSince = now
+		}
+		if stuck := now-p.overSince >= stuckAfter; stuck != p.stuck {
+			p.stuck, k.reaim = stuck, true
 		}
 	}
 	k.now = now
@@ -175,13 +178,15 @@ func (k *Keeper) age(now time.Duration) {
 // worthMoving damps the noise of demand, since every move may close one
 // connection and open another.
 func (k *Keeper) worthMoving(targets map[*proxy]int) bool {
-	calm := k.now-k.aimedAt >= calmInterval
+	calm, needed := k.now-k.aimedAt >= calmInterval, 0
+	for _, p := range k.proxies {
+		needed += p.demand()
+	}
+	slack := needed <= k.total-k.unclaimed
 	for p, target := range targets {
-		waiting := p.goal < p.wanted && p.goal < target
-		if waiting && (target >= p.wanted || p.goal < target-target/8) {
-			return true
-		}
-		if calm && (waiting || p.goal < target-target/4) {
+		waiting := p.goal < min(p.wanted, target)
+		farOff := p.goal < target-target/4-1
+		if waiting && (slack || farOff || calm || p.goal == 0) || calm && farOff {
 			return true
 		}
 	}

@@ -16,7 +16,7 @@ func (k *Keeper) targets() map[*proxy]int {
 	// low target. The others divide what is really left.
 	var movable []*proxy
 	for _, p := range k.proxies {
-		if k.now-p.overSince >= stuckAfter && p.bound > targets[p] {
+		if p.stuck && p.bound > targets[p] {
 			available -= p.bound
 		} else {
 			movable = append(movable, p)
@@ -52,7 +52,9 @@ func (k *Keeper) divide(targets map[*proxy]int, proxies []*proxy, total int) {
 	}
 }
 
-func (p *proxy) demand() int { return int(math.Round(p.need)) }
+// demand is the proxy's habit, which noise hardly moves, unless it has lately
+// wanted less than half of that.
+func (p *proxy) demand() int { return int(math.Round(min(p.habit, 2*p.recent))) }
 
 // apportion gives each proxy its base, and the rest of total by weight.
 func apportion(targets map[*proxy]int, proxies []*proxy, total int, base func(*proxy) int, weight func(*proxy) float64) {

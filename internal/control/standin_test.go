@@ -25,9 +25,10 @@ type standIn struct {
 	stop    context.CancelFunc
 	cancels chan control.CancelKey
 
-	mu    sync.Mutex
-	view  control.View
-	usage control.Usage
+	mu     sync.Mutex
+	view   control.View
+	usage  control.Usage
+	viewed chan struct{} // has a token when the view may have changed
 }
 
 func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn {
@@ -36,11 +37,11 @@ func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn 
 	client, err := control.NewClient(cfg)
 	testkit.Must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
-	p := &standIn{Client: client, stop: stop, cancels: make(chan control.CancelKey, 16)}
+	p := &standIn{Client: client, stop: stop, viewed: make(chan struct{}, 1), cancels: make(chan control.CancelKey, 16)}
 	var running sync.WaitGroup
 	running.Go(func() {
 		client.Run(ctx, control.Events{
-			View:   func(v control.View) { p.update(func(u *control.Usage) { p.view, u.Grant = v, v.Grant }) },
+			View:   p.obey,
 			Cancel: func(key control.CancelKey) { p.cancels <- key },
 		})
 	})
@@ -53,6 +54,14 @@ func clientConfig(t testing.TB, c *testkit.Cluster) control.ClientConfig {
 	file, err := config.Load(c.ConfigPath("db1"))
 	testkit.Must(t, err)
 	return file.Control(nil)
+}
+
+func (p *standIn) obey(v control.View) {
+	p.update(func(u *control.Usage) { p.view, u.Grant = v, v.Grant })
+	select {
+	case p.viewed <- struct{}{}:
+	default:
+	}
 }
 
 func (p *standIn) update(change func(*control.Usage)) {
@@ -70,12 +79,14 @@ func (p *standIn) current() control.View {
 
 func (p *standIn) await(t testing.TB, what string, ok func(control.View) bool) control.View {
 	t.Helper()
-	for start := time.Now(); ; time.Sleep(100 * time.Microsecond) {
+	for patience := time.After(testkit.Patience); ; {
 		v := p.current()
 		if ok(v) {
 			return v
 		}
-		if time.Since(start) > testkit.Patience {
+		select {
+		case <-p.viewed:
+		case <-patience:
 			t.Fatalf("gave up waiting until %s; the view is %+v", what, v)
 		}
 	}
