@@ -1,0 +1,199 @@
+// Package faults_test breaks running clusters under load, and holds them to the
+// promises. It asserts what must be true on any machine. Waits that depend on
+// the machine's speed are logged; docs/performance.md has them measured.
+package faults_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdfast/internal/drill/fault"
+	"holdfast/internal/drill/history"
+	"holdfast/internal/drill/report"
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+// builtin stands for the built-in engine among PostgreSQL's versions.
+const builtin = 0
+
+func engineFlags(t *testing.T, version int) []string {
+	flags := []string{"--port", fmt.Sprint(testkit.Ports(t, local.PortSpan))}
+	if version == builtin {
+		return append(flags, "--engine", "builtin")
+	}
+	return append(flags, "--engine", "postgres", "--pg-bin", testkit.PGBin(t, version))
+}
+
+// sized scales a figure meant for 16 cores or more down to this machine.
+func sized(full int) string { return fmt.Sprint(full * min(16, runtime.NumCPU()) / 16) }
+
+// runDrill runs the program as a user would, and requires a clean verdict.
+func runDrill(t *testing.T, version int, args ...string) *report.Report {
+	t.Helper()
+	dir := testkit.Dir(t)
+	cluster, result := filepath.Join(dir, "cluster"), filepath.Join(dir, "report.json")
+	args = slices.Concat([]string{"drill", "--dir", cluster, "--json", result}, engineFlags(t, version), args)
+	output, err := exec.CommandContext(t.Context(), testkit.Binary(t), args...).CombinedOutput()
+	t.Logf("holdfast %s\n%s", strings.Join(args, " "), output)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, local.LogTails(cluster, 40))
+	}
+	r, err := report.Load(result)
+	testkit.Must(t, err)
+	for _, verdict := range r.Verdicts {
+		if verdict.Checked == 0 {
+			t.Errorf("nothing put %s to the test", verdict.Promise)
+		}
+	}
+	if r.Dropped > 0 {
+		t.Errorf("%d sessions were dropped by a proxy that stayed up", r.Dropped)
+	}
+	return r
+}
+
+// What clients may be told, beyond what the promises themselves allow.
+var (
+	// unnoticed faults cause no failover, and no error for an autocommit read.
+	unnoticed = []string{"replica", "proxy", "lose-etcd-quorum", "isolate-replica", "strand-replica", "add-standby"}
+	// decided faults end in a failover that leaves no commit in doubt and no
+	// statement refused.
+	decided = []string{
+		"crash-primary", "crash-postmaster", "crash-backend", "stop-primary-server", "kill-primary-host", "restart-primary",
+		"freeze-primary-host", "freeze-primary-server", "freeze-primary-agent", "isolate-primary", "mute-primary", "deafen-primary",
+		"depose-primary", "lose-tail", "crash-primary-while-lagging", "crash-primary-during-long-query", "switchover",
+	}
+)
+
+func among(t *testing.T, name string, list []string) bool {
+	faults, err := fault.Select(strings.Join(list, ","))
+	testkit.Must(t, err)
+	return slices.ContainsFunc(faults, func(f fault.Fault) bool { return f.Name == name })
+}
+
+func checkImpact(t *testing.T, f report.Fault) {
+	t.Helper()
+	switch {
+	case among(t, f.Name, unnoticed) && (f.Failovers > 0 || f.ReadErrors > 0):
+		t.Errorf("%s caused %d failovers, and %d errors for readers", f.Name, f.Failovers, f.ReadErrors)
+	case among(t, f.Name, decided) && (f.Failovers == 0 || f.ReadErrors+f.Errors["08007"]+f.Errors["57P03"] > 0):
+		t.Errorf("%s caused %d failovers, and the errors %v (%d for readers)", f.Name, f.Failovers, f.Errors, f.ReadErrors)
+	case f.Name == "switchover" && len(f.Errors) > 0:
+		t.Errorf("a switchover gave clients the errors %v", f.Errors)
+	}
+}
+
+// Every fault is played once on 1+2. Those whose logic differs with a wider
+// quorum or another engine are played there too.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	const core = "crash-primary,kill-primary-host,freeze-primary-host,crash-winner,lose-tail,cancel-commits,strand-minority,old-witness-disk"
+	var played []string
+	for _, c := range []struct {
+		name              string
+		version, replicas int
+		faults            string
+	}{
+		{"network", 15, 2, "network"},
+		{"double", 18, 2, "double,planned"},
+		{"disk", 15, 2, "disk"},
+		{"primary", 18, 2, "primary,etcd"},
+		{"others", 15, 2, "replica,proxy"},
+		{"wide", 18, 6, core},
+		{"builtin", builtin, 2, core + ",lag-replica,empty-replica-disk,switchover"},
+	} {
+		if c.version != builtin && c.replicas == 2 {
+			played = append(played, c.faults)
+		}
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := runDrill(t, c.version, "--faults", c.faults, "--replicas", fmt.Sprint(c.replicas), "--duration", "1s", "--calm", "300ms",
+				"--mix", "busy", "--think", "3ms", "--sessions", "150", "--rate", sized(800))
+			for _, f := range r.Faults {
+				checkImpact(t, f)
+			}
+		})
+	}
+	for _, f := range fault.Catalog() {
+		if !among(t, f.Name, played) {
+			t.Errorf("no test plays %s", f.Name)
+		}
+	}
+}
+
+func TestTwoThousandSessionsRideThroughACrash(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		r := runDrill(t, version, "--faults", "crash-primary", "--calm", "3s", "--duration", "8s",
+			"--sessions", "2000", "--rate", sized(4000), "--drivers", "pgx-prepared,pgx-describe,pq")
+		checkImpact(t, r.Faults[0])
+		// Ten times the usual wait, so that it holds on a busy machine.
+		if r.LongestWait >= 2000 {
+			t.Errorf("a client waited %v", r.LongestWait)
+		}
+	})
+}
+
+func TestDemoPassesAndCleansUp(t *testing.T) {
+	t.Parallel()
+	for name, version := range map[string]int{"builtin": builtin, "postgres": 15} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			temporary, record := testkit.Dir(t), filepath.Join(t.TempDir(), "record")
+			demo := exec.CommandContext(t.Context(), testkit.Binary(t), append([]string{"demo", "--record", record}, engineFlags(t, version)...)...)
+			demo.Env = append(os.Environ(), "TMPDIR="+temporary)
+			output, err := demo.CombinedOutput()
+			if err != nil || !strings.Contains(string(output), "PASSED: no violation across 1 failover") {
+				t.Fatalf("%v\n%s", err, output)
+			}
+			if left, _ := os.ReadDir(temporary); len(left) > 0 {
+				t.Errorf("the demo left %v behind", left)
+			}
+			checkThatALostRowFails(t, record)
+		})
+	}
+}
+
+func checkThatALostRowFails(t *testing.T, path string) {
+	record, err := history.Load(path)
+	testkit.Must(t, err)
+	record.After.Pings = record.After.Pings[1:]
+	testkit.Must(t, record.Save(path))
+	check := exec.CommandContext(t.Context(), testkit.Binary(t), "drill", "check", path)
+	if output, _ := check.CombinedOutput(); check.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "VIOLATED") {
+		t.Errorf("with a row taken out of the record: %v\n%s", check.ProcessState, output)
+	}
+}
+
+func TestDrillRefusesBadArguments(t *testing.T) {
+	t.Parallel()
+	used := t.TempDir()
+	testkit.Must(t, os.WriteFile(filepath.Join(used, "precious"), nil, 0o600))
+	for args, want := range map[string]string{
+		"--faults crash":           `no fault or group "crash"`,
+		"--faults disk,-disk":      "leaves no fault",
+		"--settings 257":           "0 to 256 settings",
+		"--shard 2/2":              "shards count from 0",
+		"--mix all":                "unknown mix",
+		"--drivers jdbc":           "unknown driver",
+		"--rate NaN":               "the rate must be",
+		"--replicas 1":             "two replicas or more",
+		"load":                     "--dsn",
+		"merge " + used + "/none":  "no such file",
+		"--dir " + used:            "is not empty",
+		"check " + used + "/none ": "no such file",
+	} {
+		output, err := exec.CommandContext(t.Context(), testkit.Binary(t), strings.Fields("drill "+args)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), want) {
+			t.Errorf("drill %s: %v: %s", args, err, output)
+		}
+	}
+	_, err := os.Stat(filepath.Join(used, "precious"))
+	testkit.Must(t, err)
+}
