@@ -29,7 +29,7 @@ func Plan(out io.Writer) (*drill.Local, error) {
 	load := traffic.Defaults()
 	load.Sessions, load.Rate = 300, 1500
 	// Enough slow transactions that the crash is sure to catch some open.
-	load.Writes, load.Think, load.Plateau = 0.4, 20*time.Millisecond, 500
+	load.Writes, load.Think, load.Plateau = 0.6, 4*time.Millisecond, 500
 	return &drill.Local{
 		Cluster: local.Options{Proxies: 2, Replicas: 2, Backends: 100},
 		Traffic: load, Trucks: 20_000, Faults: crash, Rounds: 1, Calm: 3 * time.Second,
