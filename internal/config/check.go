@@ -81,7 +81,7 @@ func (c *checker) proxy(p *Proxy) {
 	c.require(p.TLS.Cert == "" || p.TLS.Key != "", "proxy.tls.cert_file", "needs key_file too")
 	c.require(p.TLS.Key == "" || p.TLS.Cert != "", "proxy.tls.key_file", "needs cert_file too")
 	c.require(p.TLS.ClientCA == "" || p.TLS.Cert != "", "proxy.tls.client_ca_file", "needs cert_file and key_file too")
-	c.oneOf("proxy.backend_tls.mode", p.BackendTLS.Mode, "disable", "require", "verify-full")
+	c.oneOf("proxy.backend_tls.mode", p.BackendTLS.Mode, "auto", "cluster", "verify-full", "require", "disable")
 	c.require(p.BackendTLS.CA == "" || p.BackendTLS.Mode == "verify-full", "proxy.backend_tls.ca_file", `has no effect unless mode is "verify-full"`)
 }
 

@@ -128,7 +128,9 @@ type ClientTLS struct {
 
 // BackendTLS is the proxy's TLS towards the servers.
 type BackendTLS struct {
-	Mode string `toml:"mode"` // disable, require or verify-full
+	// Mode is cluster (the certificate that agents give their servers), auto
+	// (the same, but none on loopback), verify-full, require or disable.
+	Mode string `toml:"mode"`
 	CA   string `toml:"ca_file,omitempty"`
 }
 
@@ -156,7 +158,7 @@ func Default() *File {
 			HTTP:         "127.0.0.1:6480",
 			ReplicaReads: true,
 			Consistency:  "global",
-			BackendTLS:   BackendTLS{Mode: "disable"},
+			BackendTLS:   BackendTLS{Mode: "auto"},
 			ReplicaWait:  Duration{10 * time.Millisecond},
 			StackDepth:   16,
 			DrainTimeout: Duration{30 * time.Second},

@@ -82,10 +82,10 @@ func (t ClientTLS) Load() (*tls.Config, error) {
 	return cfg, nil
 }
 
-// Load reads the authorities. It returns nil for the mode "disable". The caller
-// sets ServerName for each server.
+// Load reads the authorities. It returns nil unless the mode is "require" or
+// "verify-full". The caller sets ServerName for each server.
 func (t BackendTLS) Load() (cfg *tls.Config, err error) {
-	if t.Mode == "disable" {
+	if t.Mode != "require" && t.Mode != "verify-full" {
 		return nil, nil //nolint:nilnil // as in ClientTLS.Load
 	}
 	cfg = &tls.Config{MinVersion: tls.VersionTLS12, InsecureSkipVerify: t.Mode == "require"}

@@ -18,6 +18,9 @@ import (
 	"holdfast/internal/wire"
 )
 
+// ErrTLS marks a server that offers no TLS, or not the certificate that was asked for.
+var ErrTLS = errors.New("TLS cannot be set up")
+
 // Target is a server and the way to reach it.
 type Target struct {
 	Addr string
@@ -80,7 +83,7 @@ func (d *dialling) startTLS(t Target) error {
 	if _, err := io.ReadFull(d.Conn, answer[:]); err != nil {
 		return err
 	} else if answer[0] != 'S' {
-		return errors.New("the server does not offer TLS")
+		return fmt.Errorf("%w: the server does not offer it", ErrTLS)
 	}
 	config := t.TLS.Clone()
 	config.DynamicRecordSizingDisabled = true
@@ -88,7 +91,10 @@ func (d *dialling) startTLS(t Target) error {
 		config.ServerName, _, _ = net.SplitHostPort(t.Addr) // it has been dialled, so it parses
 	}
 	secure := tls.Client(d.Conn, config)
-	if err := secure.Handshake(); err != nil {
+	err := secure.Handshake()
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return fmt.Errorf("%w: %w", ErrTLS, err)
+	} else if err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	d.Conn, d.binding = secure, channelBinding(secure.ConnectionState().PeerCertificates[0])

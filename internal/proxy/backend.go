@@ -2,10 +2,12 @@ package proxy
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -27,13 +29,11 @@ var backendSettings = []login.Setting{
 // openBackend logs in to a server as the client.
 func (p *Proxy) openBackend(ctx context.Context, node control.Node, who relay.Identity) (net.Conn, relay.Greeting, error) {
 	credentials, _ := who.Credentials.(login.Credentials)
-	target := login.Target{Addr: node.SQLAddr, Dial: netloop.Dial, TLS: p.current.Load().backendTLS.Clone()}
-	if credentials == (login.Credentials{}) {
-		target.TLS = p.identity.ClientTLS() // a certificate client has no password to pass on
-	} else if target.TLS != nil {
-		target.TLS.ServerName, _, _ = net.SplitHostPort(node.SQLAddr)
-	}
+	target := login.Target{Addr: node.SQLAddr, Dial: netloop.Dial, TLS: p.backendTLS(node.SQLAddr, credentials)}
 	server, err := login.Dial(ctx, target, who.User, who.Database, credentials, backendSettings)
+	if errors.Is(err, login.ErrTLS) {
+		err = fmt.Errorf("%w; see proxy.backend_tls.mode", err)
+	}
 	if err != nil {
 		return nil, relay.Greeting{}, err
 	}
@@ -45,6 +45,24 @@ func (p *Proxy) openBackend(ctx context.Context, node control.Node, who relay.Id
 		return nil, g, errors.Join(fmt.Errorf("inspecting a new backend: %w", err), server.Conn.Close())
 	}
 	return server.Conn, g, nil
+}
+
+// backendTLS returns nil if the connection is to be plain.
+func (p *Proxy) backendTLS(addr string, credentials login.Credentials) *tls.Config {
+	s := p.current.Load()
+	byCertificate := credentials == login.Credentials{} // the proxy's own then stands in for a password
+	if s.backendTLS != nil {
+		c := s.backendTLS.Clone()
+		if byCertificate {
+			c.Certificates = p.identity.ClientTLS().Certificates
+		}
+		return c
+	}
+	server, _ := netip.ParseAddrPort(addr) // a name counts as remote
+	if mode := s.file.Proxy.BackendTLS.Mode; byCertificate || mode == "cluster" || mode == "auto" && !server.Addr().IsLoopback() {
+		return p.identity.ClientTLS()
+	}
+	return nil
 }
 
 // inspect runs probe.Backend. It opens its own block, because a standby refuses
