@@ -19,11 +19,13 @@ const (
 	// failoverPatience is how long a fault stays in force while it waits for a
 	// successor. It is above P7's limit, so that a missing one shows in the verdict.
 	failoverPatience = 12 * time.Second
+	caughtUp         = 200 * ms
 )
 
 // Clients is the traffic, as the faults need it.
 type Clients interface {
 	Now() time.Duration
+	Backlog() time.Duration
 	CancelRunning(ctx context.Context)
 }
 
@@ -101,6 +103,13 @@ func (s *Stage) heal() {
 	if s.err == nil {
 		s.check("the cluster did not stay healed", s.cluster.WaitHealthy(ctx))
 		s.look()
+	}
+	// Clients must work off this fault's backlog, or the next would be charged with it.
+	for ctx.Err() == nil && s.clients.Backlog() > caughtUp {
+		s.sleep(20 * ms)
+	}
+	if backlog := s.clients.Backlog(); ctx.Err() != nil && s.err == nil {
+		s.err = fmt.Errorf("clients are still %v behind their schedule: %w", backlog.Round(ms), ctx.Err())
 	}
 }
 

@@ -35,6 +35,7 @@ type session struct {
 	socket  net.Conn
 	alive   time.Duration
 	running atomic.Pointer[conn] // set during an operation, for CancelRunning
+	due     atomic.Int64         // of the operation under way, or the last
 
 	op         history.Op
 	committing bool // the operation's commit may have been sent
@@ -148,6 +149,7 @@ func (s *session) perform(kind history.Kind, truck int32, due time.Duration, sen
 	} else {
 		s.committing = false
 		c := s.conn
+		s.due.Store(int64(due))
 		s.running.Store(&c)
 		err := s.send()
 		op.Done = t.Now()

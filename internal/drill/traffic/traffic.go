@@ -154,25 +154,28 @@ func (t *Traffic) CancelRunning(ctx context.Context) {
 	cancels.Wait()
 }
 
+// Backlog is how long ago the oldest operation under way was due.
+func (t *Traffic) Backlog() (longest time.Duration) {
+	for _, s := range t.sessions {
+		if s.running.Load() != nil {
+			longest = max(longest, t.Now()-time.Duration(s.due.Load()))
+		}
+	}
+	return longest
+}
+
 // Pulse is what clients have experienced since the last one was taken.
 type Pulse struct {
 	Reads, Writes, Failed, Dropped int64
-	Waiting                        int // sessions with an operation under way
 	Longest                        time.Duration
 }
 
 // TakePulse returns the counts since it was last called.
 func (t *Traffic) TakePulse() Pulse {
-	pulse := Pulse{
+	return Pulse{
 		Reads: t.reads.Swap(0), Writes: t.writes.Swap(0), Failed: t.failed.Swap(0), Dropped: t.dropped.Swap(0),
 		Longest: time.Duration(t.longest.Swap(0)),
 	}
-	for _, s := range t.sessions {
-		if s.running.Load() != nil {
-			pulse.Waiting++
-		}
-	}
-	return pulse
 }
 
 func (t *Traffic) count(op *history.Op) {
