@@ -57,6 +57,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1000}, // all of a proxy's doubts at once
 	}
 	go server.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
 	return func() { server.Close() }, nil

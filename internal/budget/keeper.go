@@ -68,8 +68,11 @@ type Keeper struct {
 
 // NewKeeper returns a keeper that has inherited nothing but the number. Proxies
 // may still hold all of it from an earlier keeper, so it hands out only what
-// they Join with and what is given to Release.
-func NewKeeper(total int) *Keeper { return &Keeper{total: total, unclaimed: total} }
+// they Join with and what is given to Release. Its grants are numbered from
+// after lastSeq, which must be above those of any earlier keeper.
+func NewKeeper(total int, lastSeq uint64) *Keeper {
+	return &Keeper{total: total, unclaimed: total, seq: lastSeq}
+}
 
 // Total returns the budget.
 func (k *Keeper) Total() int { return k.total }
@@ -94,7 +97,6 @@ func (k *Keeper) Join(id string, claim int, r Report) Grant {
 	p := &proxy{id: id, goal: share, bound: r.Bound, overSince: k.now, turnSince: k.now}
 	k.proxies, k.reaim = append(k.proxies, p), true
 	grant := k.grant(p, share)
-	r.Seq = 0 // it quotes another keeper
 	k.Report(id, r)
 	return grant
 }

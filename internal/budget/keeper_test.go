@@ -44,7 +44,7 @@ type delayed[T any] struct {
 }
 
 func newWorld(t *testing.T, seed uint64, total, proxies int) *world {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), total: total, maxDelay: 1, keeper: NewKeeper(total)}
+	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), total: total, maxDelay: 1, keeper: NewKeeper(total, 0)}
 	w.keeper.Release(total)
 	for range proxies {
 		w.add()
@@ -71,7 +71,7 @@ func (w *world) evict(i int) {
 
 // failOver replaces the keeper, and loses whatever was on its way.
 func (w *world) failOver() {
-	w.keeper = NewKeeper(w.total)
+	w.keeper = NewKeeper(w.total, w.keeper.seq)
 	for _, m := range w.proxies {
 		m.joined, m.seq, m.grants, m.reports = false, 0, nil, nil
 	}

@@ -13,8 +13,8 @@ import (
 	"holdfast/internal/control"
 )
 
-// A node's name is also a PostgreSQL application_name, which has 63 bytes at most.
-var nodeName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,62}$`)
+// A node's name goes into a PostgreSQL application_name, which has 63 bytes at most.
+var nodeName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,39}$`)
 
 // checker collects the problems of a File.
 type checker struct{ problems []problem }
@@ -109,7 +109,7 @@ func (c *checker) nodes(nodes []Node) {
 	}
 	for i, n := range nodes {
 		table := fmt.Sprintf("node[%d].", i+1)
-		c.require(nodeName.MatchString(n.Name), table+"name", "%q must start with a letter and have only a-z, 0-9, _ and -, 63 at most", n.Name)
+		c.require(nodeName.MatchString(n.Name), table+"name", "%q must start with a letter and have only a-z, 0-9, _ and -, 40 at most", n.Name)
 		unique(table+"name", n.Name)
 		addrs := [][2]string{{"sql", n.SQL}, {"agent", n.Agent}}
 		if n.EtcdPeer != "" || n.EtcdClient != "" {

@@ -78,10 +78,11 @@ func NewClient(cfg ClientConfig) (*Client, error) {
 	c := &Client{cfg: cfg, id: rand.Text(), origin: time.Now(), tls: identity.ClientTLS(), links: map[string]*link{}, catalogs: map[string]catalogReply{}}
 	c.http = &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: silenceLimit}).DialContext,
-		TLSClientConfig:     c.tls,
+		TLSClientConfig:     identity.ClientTLS(),
 		TLSHandshakeTimeout: silenceLimit,
-		MaxIdleConnsPerHost: 64,
-		IdleConnTimeout:     time.Minute,
+		// A failover brings hundreds of calls at once, and they must not each shake hands.
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: silenceLimit - time.Second},
 	}}
 	c.reach, c.endReach = context.WithCancel(context.Background())
 	c.roles.run = c.fetchRoles

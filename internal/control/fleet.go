@@ -146,7 +146,7 @@ func (f *fleet) setState(state State) {
 	if state.Epoch != f.state.Epoch || state.Primary != f.state.Primary {
 		f.keeper = nil
 		if state.Primary == f.server.node && state.Epoch > 0 {
-			f.keeper, f.keptSince = budget.NewKeeper(f.budget), time.Now()
+			f.keeper, f.keptSince = budget.NewKeeper(f.budget, uint64(time.Now().UnixNano())), time.Now()
 		}
 		for _, m := range f.members {
 			m.joined, m.grant = false, budget.Grant{}

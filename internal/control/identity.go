@@ -95,6 +95,7 @@ func (id *Identity) ServerTLS() *tls.Config {
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		ClientCAs:              id.pool,
 		SessionTicketsDisabled: true,
+		NextProtos:             []string{"h2", "http/1.1"},
 	}
 }
 

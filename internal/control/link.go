@@ -89,6 +89,7 @@ func (l *link) converse(ctx context.Context) (heard bool, err error) {
 			c.mu.Lock()
 			l.node = u.Node
 			c.mu.Unlock()
+			go c.call(ctx, l.addr, pathHello, struct{}{}, &struct{}{}) //nolint:errcheck // it only opens the connection for later calls
 		}
 		c.announce(&u)
 	}
@@ -100,7 +101,6 @@ func (l *link) broke() {
 	defer c.mu.Unlock()
 	if l.toKeeper() {
 		c.renewReach()
-		c.http.CloseIdleConnections() // they may be as dead
 	}
 	l.node, l.backendsVersion = "", 0
 }

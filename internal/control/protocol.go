@@ -14,17 +14,18 @@ import (
 	"time"
 )
 
-// PathPrefix is where an agent mounts its Server, on an HTTP/1.1 listener that
+// PathPrefix is where an agent mounts its Server, on an HTTP server whose listener
 // uses Identity.ServerTLS. It holds the version of the protocol. Within a
 // version, fields may be added but keep their meaning.
 const PathPrefix = "/control/1/"
 
-// Calls are POSTs of JSON. The two streams begin as an HTTP upgrade: a link
+// Calls are POSTs of JSON. The two streams begin as HTTP/1.1 upgrades: a link
 // carries reports one way and updates the other, as lines of JSON, and a
 // frontier connection carries the frames of frame.go.
 const (
 	pathLink           = "link"
 	pathFrontier       = "frontier"
+	pathHello          = "hello"
 	pathResolve        = "resolve"
 	pathCancel         = "cancel"
 	pathBroadcast      = "broadcast"

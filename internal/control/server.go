@@ -60,6 +60,7 @@ func NewServer(cfg ServerConfig) *Server {
 	s.fleet = newFleet(s, cfg.Backends)
 	s.mux.HandleFunc("GET "+PathPrefix+pathLink, s.fleet.serveLink)
 	s.mux.HandleFunc("GET "+PathPrefix+pathFrontier, s.serveFrontier)
+	handle(s, pathHello, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
 	handle(s, pathStatus, s.status)
 	handle(s, pathCancel, func(ctx context.Context, b Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
 	handle(s, pathBroadcast, s.fleet.broadcast)

@@ -50,7 +50,7 @@ func startSolo(t testing.TB, version, backends int, settings ...string) *soloHos
 	services := pgservices.New(admin)
 	quiet := slog.DiscardHandler
 	h.Server = control.NewServer(control.ServerConfig{Node: node, Host: h, Database: services, Backends: backends, Logger: slog.New(quiet)})
-	server := &http.Server{Handler: h.Server, ErrorLog: slog.NewLogLogger(quiet, slog.LevelError)}
+	server := &http.Server{Handler: h.Server, ErrorLog: slog.NewLogLogger(quiet, slog.LevelError), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000}}
 	var running sync.WaitGroup
 	running.Go(func() { h.Run(t.Context()) })
 	running.Go(func() { _ = server.Serve(listener) })
@@ -185,14 +185,13 @@ func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
 			t.Error("a backend could still commit after its verdict")
 		}
 
-		// Between its marker and the end of its commit a backend is left alone.
+		// One that holds its guard, and whose COMMIT is held up on the way.
 		marked.mark(t, "marked")
-		if !outlasts(t, func(ctx context.Context) error { _, err := p.Resolve(ctx, marked.doubt("marked", from)); return err }) {
-			t.Fatal("a committing backend got a verdict")
+		if v := resolveAll(t, p, []control.Doubt{marked.doubt("marked", from)})[0]; v.Committed {
+			t.Error("a marker without a commit was taken for one")
 		}
-		marked.run(t, "commit")
-		if v := resolveAll(t, p, []control.Doubt{marked.doubt("marked", from)})[0]; !v.Committed {
-			t.Error("the late commit was missed")
+		if _, err := marked.Exec(t.Context(), "commit"); err == nil {
+			t.Error("a COMMIT that came after its verdict succeeded")
 		}
 
 		for _, database := range []string{"app", "postgres"} {
@@ -257,6 +256,52 @@ func TestCancel(t *testing.T) {
 	testkit.Must(t, p.Cancel(t.Context(), sleeper.id))
 	if err := <-ended; err == nil || sleeper.IsClosed() {
 		t.Errorf("the statement ended with %v", err)
+	}
+}
+
+func TestACommitThatWaitsForALockCanBeCancelled(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		p, first, second, observer := startStandIn(t, h.cfg, "p"), h.backend(t), h.backend(t), h.backend(t)
+		first.run(t, "create table t (token text unique deferrable initially deferred)")
+		first.run(t, "begin; insert into t values ('x')")
+		second.mark(t, "x")
+		ended := make(chan error)
+		go func() { ended <- second.PgConn().Exec(t.Context(), "commit").Close() }()
+		testkit.Eventually(t, "the commit waits", func() error {
+			return observer.QueryRow(t.Context(), "select from pg_stat_activity where wait_event_type = 'Lock'").Scan()
+		})
+		testkit.Must(t, p.Cancel(t.Context(), second.id))
+		if err := <-ended; err == nil || second.IsClosed() {
+			t.Errorf("the commit ended with %v", err)
+		}
+	})
+}
+
+// The COMMIT is sent at about the time of the fence, so that each wins sometimes.
+func TestAFenceThatRacesTheCommitGivesTheRightVerdict(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 18, 10)
+	p, observer := startStandIn(t, h.cfg, "p"), h.backend(t)
+	observer.run(t, "create table t (token text)")
+	from := p.dialFrontier(t).ask(t)
+	delay := 10 * time.Millisecond
+	for i := range 60 {
+		b, token := h.backend(t), fmt.Sprint("race", i)
+		b.mark(t, token)
+		var commit sync.WaitGroup
+		commit.Go(func() {
+			time.Sleep(delay)
+			_, _ = b.Exec(t.Context(), "commit") // the table tells
+		})
+		v := resolveAll(t, p, []control.Doubt{b.doubt(token, from)})[0]
+		commit.Wait()
+		if rows := count(t, observer.Conn, "select count(*) from t where token = $1", token); v.Committed != (rows == 1) {
+			t.Fatalf("%s has %d rows, but the verdict is %+v", token, rows, v)
+		}
+		if delay -= delay / 8; v.Committed {
+			delay += delay / 3
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 
 // Defaults of Options.
 const (
-	DefaultEngine   = "postgres"
+	DefaultEngine   = "builtin"
 	DefaultProxies  = 2
 	DefaultReplicas = 2
 	DefaultBackends = 100

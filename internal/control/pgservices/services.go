@@ -72,6 +72,7 @@ func New(admin *pgx.ConnConfig) *Services {
 	// PostgreSQL compares the names in a login byte by byte, and so must we.
 	maintenance := admin.Copy()
 	maintenance.RuntimeParams["client_encoding"] = "SQL_ASCII"
+	maintenance.RuntimeParams["plan_cache_mode"] = "force_generic_plan" // planning costs more than our queries
 	return &Services{
 		admin:     admin,
 		positions: newPool(maintenance, 1, 1),

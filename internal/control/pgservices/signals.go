@@ -3,6 +3,7 @@ package pgservices
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -11,8 +12,10 @@ import (
 	"holdfast/internal/probe"
 )
 
-// backendQuery finds a backend, and tells whether it waits for the standbys.
-const backendQuery = `select wait_event is not distinct from 'SyncRep' from pg_stat_get_activity($1)
+// backendQuery finds a backend, and tells whether it waits for the standbys, or
+// for something that it never waits for once its commit has begun.
+const backendQuery = `select (wait_event = 'SyncRep') is true, (wait_event in ('ClientRead', 'PgSleep') or wait_event_type = 'Lock') is true
+from pg_stat_get_activity($1)
 where backend_start <= timestamptz '2000-01-01 00:00+00' + ($2::int8 || ' microseconds')::interval`
 
 // guardQuery takes the lock that a backend holds from its marker to the end of
@@ -24,6 +27,7 @@ type backendState int
 const (
 	gone backendState = iota
 	running
+	blocked
 	awaitingStandbys
 )
 
@@ -32,40 +36,51 @@ type querier interface {
 }
 
 func stateOf(ctx context.Context, q querier, b control.Backend) (backendState, error) {
-	var waiting bool
-	err := q.QueryRow(ctx, backendQuery, b.PID, b.Started).Scan(&waiting)
+	var waiting, isBlocked bool
+	err := q.QueryRow(ctx, backendQuery, b.PID, b.Started).Scan(&waiting, &isBlocked)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return gone, nil
 	case waiting:
 		return awaitingStandbys, err
+	case isBlocked:
+		return blocked, err
 	}
 	return running, err
 }
 
-// underGuard runs signal while the backend cannot begin to commit, and does
-// nothing if it is committing or gone. A signal during the wait for standbys
-// would show everyone a commit that a failover may lose.
-func (s *Services) underGuard(ctx context.Context, b control.Backend, signal func(*pgx.Conn) error) error {
-	return s.visit(ctx, b.Database, func(conn *pgx.Conn) error {
-		var locked bool // until the connection closes
-		if err := conn.QueryRow(ctx, guardQuery, b.PID).Scan(&locked); err != nil || !locked {
+// signalFunctions send the signals from within the server.
+var signalFunctions = map[syscall.Signal]string{
+	syscall.SIGINT:  `select pg_cancel_backend($1)`,
+	syscall.SIGTERM: `select pg_terminate_backend($1)`,
+}
+
+// signal reaches the backend only where it cannot be committing. A signal during
+// the wait for standbys would show everyone a commit that a failover may lose.
+func (s *Services) signal(ctx context.Context, b control.Backend, signal syscall.Signal) (sent bool, err error) {
+	err = s.visit(ctx, b.Database, func(conn *pgx.Conn) error {
+		var guarded bool // until the connection closes
+		if err := conn.QueryRow(ctx, guardQuery, b.PID).Scan(&guarded); err != nil {
 			return err
 		}
-		// A statement that commits by itself takes no guard.
-		if state, err := stateOf(ctx, conn, b); err != nil || state != running {
-			return err
+		// The state matters under the guard too: a statement that commits by itself takes none.
+		state, err := stateOf(ctx, conn, b)
+		switch {
+		case err != nil || state == gone || state == awaitingStandbys:
+		case guarded:
+			err = conn.QueryRow(ctx, signalFunctions[signal], b.PID).Scan(&sent)
+		case state == blocked:
+			sent, err = signalStill(ctx, conn, b, signal)
 		}
-		return signal(conn)
+		return err
 	})
+	return sent, err
 }
 
 // Cancel implements control.Database.
 func (s *Services) Cancel(ctx context.Context, b control.Backend) error {
-	return s.underGuard(ctx, b, func(conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, `select pg_cancel_backend($1)`, b.PID)
-		return err
-	})
+	_, err := s.signal(ctx, b, syscall.SIGINT)
+	return err
 }
 
 // Fence implements control.Database.
@@ -78,12 +93,10 @@ func (s *Services) Fence(ctx context.Context, b control.Backend) error {
 		if err != nil || state == gone {
 			return err
 		}
-		if state == running && !first && !signalled {
-			err := s.underGuard(ctx, b, func(conn *pgx.Conn) error {
-				signalled, pause = true, time.Millisecond/2
-				_, err := conn.Exec(ctx, `select pg_terminate_backend($1)`, b.PID)
-				return err
-			})
+		if state != awaitingStandbys && !first && !signalled {
+			if signalled, err = s.signal(ctx, b, syscall.SIGTERM); signalled {
+				pause = time.Millisecond
+			}
 			// A database that takes no new connections leaves us to wait for the backend.
 			if err != nil && !errors.Is(err, control.ErrNoDatabase) {
 				return err
