@@ -109,8 +109,10 @@ func (w *walker) function(schema, name string, args arguments) {
 	}
 	switch {
 	case known && !strings.HasPrefix(name, hole) && !strings.HasPrefix(schema, "pg_temp"):
-	case w.called[name]:
-		w.Flags |= PrimaryOnly
+	case len(w.routines[name]) > 0:
+	case w.inCatalog && !strings.Contains(name, hole) && !strings.HasPrefix(schema, "pg_temp"):
+		// It is a column written as f(row), or a branch for an extension that is absent.
+		w.Flags |= notProven
 	case w.inDDL:
 		// A migration uses what it has just created, before any snapshot can.
 		w.Flags |= anyWrite
@@ -138,6 +140,7 @@ func (w *walker) callRoutines(name string) bool {
 			}
 			if r.stmt.SqlBody != nil {
 				inner.visit(r.stmt.SqlBody)
+				inner.settleColumns()
 			} else {
 				inner.code(inner.options(r.stmt.Options), "sql")
 			}

@@ -150,6 +150,7 @@ func BenchmarkCatalog(b *testing.B) {
 				execute(b, conn, fmt.Sprintf(`create table t%d (id bigserial primary key, parent bigint references t%d, name text not null,
 					made timestamptz default now(), amount numeric check (amount >= 0), a int, b int, c int)`, i, i/10*10))
 			}
+			execute(b, conn, "drop server remote cascade")
 			execute(b, conn, "vacuum analyze")
 			snapshot := load(b, conn)
 			b.Run("Fingerprint", func(b *testing.B) {

@@ -21,6 +21,15 @@ var anyText = []string{hole}
 // texts returns the values that an expression may have as text. Each is a
 // skeleton: constant text, with a hole for each piece that is computed.
 func (w *walker) texts(node *pg.Node) []string {
+	if w.work > maxWork {
+		return anyText
+	}
+	texts := w.evaluate(node)
+	w.work += totalSize(texts) + 32*len(texts)
+	return texts
+}
+
+func (w *walker) evaluate(node *pg.Node) []string {
 	switch n := w.withoutCasts(node).GetNode().(type) {
 	case *pg.Node_AConst:
 		switch c := n.AConst.Val.(type) {
@@ -117,6 +126,9 @@ func (w *walker) textsOfCall(call *pg.FuncCall) []string {
 		texts := []string{""}
 		for _, arg := range call.Args {
 			texts = concatenate(texts, w.texts(arg))
+			if w.work += totalSize(texts); w.work > maxWork {
+				return anyText
+			}
 		}
 		return texts
 	case "string_agg":
@@ -137,6 +149,7 @@ var formatSpecifier = regexp.MustCompile(`%(?:(\d+)\$)?-?(?:\d+|\*(?:\d+\$)?)?([
 func (w *walker) format(format string, call *pg.FuncCall) []string {
 	texts := []string{""}
 	copied, position := 0, 0
+	inOrder := !call.FuncVariadic && !strings.Contains(format, "%*") && !strings.Contains(format, "%-*")
 	for _, m := range formatSpecifier.FindAllStringSubmatchIndex(format, -1) {
 		piece := []string{"%"}
 		if verb := format[m[4]]; verb != '%' {
@@ -144,14 +157,16 @@ func (w *walker) format(format string, call *pg.FuncCall) []string {
 				position, _ = strconv.Atoi(format[m[2]:m[3]])
 			}
 			piece = anyText
-			known := position < len(call.Args) && !call.FuncVariadic && !strings.Contains(format, "%*")
+			known := position < len(call.Args) && inOrder
 			if known && (verb != 'L' || call.Args[position].GetAConst() != nil) {
 				piece = w.texts(call.Args[position])
 			}
 			piece = quoteAll(piece, verb)
 		}
 		texts = concatenate(concatenate(texts, []string{format[copied:m[0]]}), piece)
-		copied = m[1]
+		if copied, w.work = m[1], w.work+totalSize(texts); w.work > maxWork {
+			return anyText
+		}
 	}
 	return concatenate(texts, []string{format[copied:]})
 }
@@ -221,7 +236,15 @@ func (w *walker) dynamic(skeletons []string) {
 	}
 }
 
+// sqlWithoutTail is sql for a text whose last holes may be clauses, or nothing.
 func (w *walker) sqlWithoutTail(text string) bool {
-	trimmed := strings.TrimRight(text, " \t\r\n"+hole)
-	return trimmed != "" && strings.HasSuffix(text, " "+hole) && w.sql(trimmed)
+	const mostClauses = 3
+	for range mostClauses {
+		trimmed, ok := strings.CutSuffix(text, " "+hole)
+		if !ok || w.sql(trimmed) {
+			return ok
+		}
+		text = strings.TrimRight(trimmed, " \t\r\n")
+	}
+	return false
 }

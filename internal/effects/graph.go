@@ -13,6 +13,7 @@ type loader struct {
 	types     map[uint32]nodeID
 	functions map[uint32]function
 	bySymbol  map[string]uint32 // built-in functions by their C names
+	bodies    map[[2]string]nodeID
 
 	builtinNames, volatileNames []string
 	libraries                   []string
@@ -40,7 +41,7 @@ func newLoader() *loader {
 		snapshot: snapshot{Version: snapshotVersion, Nodes: make([]facts, 1)},
 		tables:   map[uint32]table{}, types: map[uint32]nodeID{}, functions: make(map[uint32]function, 4096),
 		bySymbol: make(map[string]uint32, 4096), domainDefaults: map[uint32][]byte{},
-		libraries: []string{"plpgsql", "auto_explain"},
+		bodies: map[[2]string]nodeID{}, libraries: []string{"plpgsql", "auto_explain"},
 	}
 	l.Always, l.DDL = l.newNode(), l.newNode()
 	return l
@@ -110,12 +111,23 @@ func (l *loader) useFunction(node nodeID, oid uint32) {
 	}
 }
 
-// useImplied is useFunction for the function behind an operator, a cast or an
-// index. C code that is not volatile is trusted here, as the server's own
-// indexes trust it; otherwise one extension's = would hide every read.
+// useImplied is useFunction for the function behind an operator or a cast. C code
+// that is not volatile is trusted here, as the server's own indexes trust it;
+// otherwise one extension's = would hide every read.
 func (l *loader) useImplied(node nodeID, oid uint32) {
-	if f := l.functions[oid]; f.language != "c" || f.volatile {
+	switch f := l.functions[oid]; {
+	case f.language == "c" && !f.volatile:
+	case f.language == "c" && l.Nodes[f.node].Flags == Unknown:
+		l.flag(node, notProven)
+	default:
 		l.useFunction(node, oid)
+	}
+}
+
+// indexSupport notes a function of an operator class, which sorts can run too.
+func (l *loader) indexSupport(r row) {
+	if l.functions[r.oid(0)].language != "c" {
+		l.implyForTypes(r.oid(0), r.oid(1), r.oid(2))
 	}
 }
 
@@ -133,7 +145,7 @@ func (l *loader) implyForTypes(function uint32, types ...uint32) {
 func (l *loader) declareFunction(r row) {
 	f := function{name: r.text(1), language: r.text(2), volatile: r.flag(3), aggregate: r.flag(5), node: l.newNode(), index: len(l.Functions)}
 	l.functions[r.oid(0)] = f
-	l.Functions = append(l.Functions, object{Name: f.name, Node: f.node, Unary: r.flag(4)})
+	l.Functions = append(l.Functions, object{Name: f.name, Node: f.node, Unary: r.flag(4), OfRow: r.flag(4) && r.flag(6)})
 }
 
 func (l *loader) defineFunction(r row) {
@@ -141,14 +153,15 @@ func (l *loader) defineFunction(r row) {
 	if !ok {
 		return
 	}
+	var body facts
 	switch source := r.text(1); {
 	case f.aggregate:
 	case r[3] != nil:
 		l.addTree(f.node, r[3])
 	case f.language == "sql":
-		l.Nodes[f.node].SQL = source
+		body.SQL = source
 	case f.language == "plpgsql":
-		l.Nodes[f.node].PLpgSQL = source
+		body.PLpgSQL = source
 	case f.language == "internal" && l.bySymbol[source] != 0:
 		l.useFunction(f.node, l.bySymbol[source])
 	case f.language == "c":
@@ -158,7 +171,8 @@ func (l *loader) defineFunction(r row) {
 	}
 	rest := l.newNode()
 	l.link(f.node, rest)
-	if body := l.Nodes[f.node]; r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
+	l.link(f.node, l.bodyNode(body))
+	if r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
 		l.Functions[f.index].Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
 	}
 	l.addTree(rest, r[4])
@@ -170,6 +184,16 @@ func (l *loader) defineFunction(r row) {
 	for oid := range strings.FieldsSeq(r.text(6)) {
 		l.link(rest, l.typeNode(parseOID(oid)))
 	}
+}
+
+// bodyNode gives equal bodies one node, since each tenant's schema may have a copy.
+func (l *loader) bodyNode(body facts) nodeID {
+	key := [2]string{body.SQL, body.PLpgSQL}
+	if l.bodies[key] == 0 {
+		l.bodies[key] = l.newNode()
+		l.Nodes[l.bodies[key]] = body
+	}
+	return l.bodies[key]
 }
 
 func (l *loader) addSetting(node nodeID, s Setting) {

@@ -81,7 +81,8 @@ func TestNestedCodeIsBounded(t *testing.T) {
 		nested = fmt.Sprintf("do $t%d$ begin %s; end $t%[1]d$", i, nested)
 	}
 	doubling := "do $$ declare q text := 'select 1'; begin " + strings.Repeat("q := q || q;", 200) + " execute q; end $$"
-	for _, text := range []string{nested, doubling} {
+	formats := "do $$ begin execute " + strings.Repeat("format('%1$s%1$s', ", 200) + "''" + strings.Repeat(")", 200) + "; end $$"
+	for _, text := range []string{nested, doubling, formats} {
 		if got := Describe(SmallAnalyzer(t).Analyze([]byte(text), Lexing{}), nil); got != "Unknown" {
 			t.Errorf("%.60s: got %s", text, got)
 		}

@@ -38,7 +38,8 @@ var steps = []step{
 	{`select oid, typname, typbasetype, typelem, typdefaultbin from pg_type t
 		where oid >= 16384 and typnamespace in ` + lastingSchemas + ` order by oid`,
 		(*loader).dataType},
-	{`select p.oid, proname, lanname, provolatile = 'v', pronargs > 0 and pronargs - pronargdefaults <= 1, prokind = 'a'
+	{`select p.oid, proname, lanname, provolatile = 'v', pronargs > 0 and pronargs - pronargdefaults <= 1, prokind = 'a',
+		(select typtype in ('c', 'd', 'p') or typelem <> 0 and provariadic <> 0 from pg_type t where t.oid = proargtypes[0])
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid >= 16384 and pronamespace in ` + lastingSchemas + ` order by p.oid`,
 		(*loader).declareFunction},
 	{`select oid, prosrc, probin, prosqlbody, proargdefaults, array_to_string(proconfig, chr(1)),
@@ -56,7 +57,7 @@ var steps = []step{
 		join pg_type t on t.oid = casttarget where c.oid >= 16384 order by c.oid`,
 		(*loader).cast},
 	{`select amproc::oid, amproclefttype, amprocrighttype from pg_amproc where oid >= 16384 order by oid`,
-		func(l *loader, r row) { l.implyForTypes(r.oid(0), r.oid(1), r.oid(2)) }},
+		(*loader).indexSupport},
 	{`select rngtypid, rngsubtype, rngmultitypid from pg_range where rngtypid >= 16384 order by 1`,
 		func(l *loader, r row) {
 			l.link(l.typeNode(r.oid(0)), l.typeNode(r.oid(1)))

@@ -10,16 +10,24 @@ import (
 // for the kinds of statement that need more than that.
 func (w *walker) loosely(s scanner) bool {
 	first := s.code()
+	if s.is(first, "set") && w.top == nil {
+		for t := s.code(); t.kind != tokenEnd; t = s.code() {
+			if s.is(t, "=", "to") {
+				return w.sql(string(s.text[first.start:t.end]) + " unknown")
+			}
+		}
+	}
 	if s.is(first, "explain") {
 		for first.kind != tokenEnd && !s.is(first, "select", "insert", "update", "delete", "with", "execute") {
 			first = s.code()
 		}
 	}
 	ddl := s.is(first, "create", "alter", "drop", "grant", "revoke", "comment")
-	if !ddl && !s.is(first, "select", "insert", "update", "delete", "merge", "with", "values", "(", "truncate") {
+	if !ddl && !s.is(first, "select", "insert", "update", "delete", "merge", "with", "values", "(", "truncate", "analyze", "lock") {
 		return false
 	}
-	inner := walker{analysis: w.analysis, facts: w.facts, src: &source{scanner: s}, nesting: w.nesting, called: w.called, inDDL: ddl || w.inDDL}
+	inner := *w
+	inner.src, inner.inDDL = &source{scanner: s}, ddl || w.inDDL
 	inner.Flags |= notProven | TransactionTime
 	inner.use(w.catalog.Always)
 	if ddl {
@@ -55,7 +63,7 @@ func (w *walker) loosely(s scanner) bool {
 		if exists && ahead.peekByte() == '(' || m.isCalled && (t.kind == tokenQuoted || !isKeyword(m.name)) {
 			inner.function("", m.name, nil)
 		} else if s.is(previous, ".") {
-			inner.field(m.name)
+			inner.field(m.name, false)
 		}
 	}
 	w.facts = inner.facts

@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -198,8 +199,8 @@ func (c *cutter) step(tokens []token) []token {
 	case c.is(first, "loop", "else", "exception", "then"):
 		return tokens[1:]
 	case c.is(first, "if", "elsif", "elseif", "when", "while", "case"):
-		stop := map[string]string{"while": "loop", "case": "when"}[c.name(first)]
-		condition, rest := c.until(tokens[1:], "then", stop)
+		stop := cmp.Or(map[string]string{"while": "loop", "case": "when"}[c.name(first)], "then")
+		condition, rest := c.until(tokens[1:], stop)
 		c.expression(condition)
 		return rest
 	case c.is(first, "for", "foreach"):

@@ -61,9 +61,11 @@ func (w *walker) expression(node any) {
 		schema, name := w.qualified(n.Method)
 		w.function(schema, name, nil)
 	case *pg.ColumnRef:
-		w.fields(n.Fields[1:])
+		w.fields(n.Fields[1:], true)
 	case *pg.A_Indirection:
-		w.fields(n.Indirection)
+		w.fields(n.Indirection, false)
+	case *pg.RangeFunction:
+		w.hasScalarAlias = true
 	case *pg.A_Expr:
 		w.operator(n.Name)
 	case *pg.SubLink:
@@ -102,26 +104,40 @@ func (w *walker) useType(name string) bool {
 	return len(found) > 0
 }
 
-func (w *walker) fields(fields []*pg.Node) {
+func (w *walker) fields(fields []*pg.Node, ofRow bool) {
 	for _, field := range fields {
-		w.field(w.src.resolve(field.GetString_().GetSval()))
+		name := w.src.resolve(field.GetString_().GetSval())
+		if w.field(name, ofRow); ofRow {
+			w.columns = append(w.columns, name)
+		}
 	}
 }
 
-// field follows the rule that x.f can mean f(x).
-func (w *walker) field(name string) {
+// field follows the rule that x.f can mean f(x). Unless x is in parentheses or
+// is a function in FROM or a parameter, it is a row, which most functions cannot take.
+func (w *walker) field(name string, ofRow bool) {
 	if name == "" || strings.Contains(name, hole) {
 		return
 	}
 	for _, f := range w.catalog.functions.find(name, w.comparable()) {
-		if f.Unary {
+		if f.OfRow || f.Unary && !ofRow {
 			w.use(f.Node)
 		}
 	}
-	if _, builtin := w.catalog.builtins[name]; builtin {
+	if _, builtin := w.catalog.builtins[name]; builtin && !ofRow {
 		w.callWith(name, nil)
 		w.Flags |= builtinFlags[name] &^ TransactionTime
 	}
+}
+
+// settleColumns ends a statement, in which FROM may have come after the columns.
+func (w *walker) settleColumns() {
+	if w.hasScalarAlias || w.inSQLFunction {
+		for _, name := range w.columns {
+			w.field(name, false)
+		}
+	}
+	w.columns, w.hasScalarAlias = nil, false
 }
 
 // withCTEs analyses a WITH clause, and then body with its names in scope.

@@ -90,6 +90,7 @@ type object struct {
 	Name  string `json:"n"`
 	Node  nodeID `json:"d,omitempty"`
 	Unary bool   `json:"u,omitempty"` // a function that can be written as a column
+	OfRow bool   `json:"r,omitempty"` // and can take a table's row
 
 	Wrapper *wrapper `json:"w,omitempty"`
 }
@@ -234,7 +235,7 @@ func (c *catalog) node(id nodeID) *facts {
 		if f.Calls == nil && f.SQL == "" && f.PLpgSQL == "" {
 			return
 		}
-		w := walker{analysis: newAnalysis(c), facts: *f, src: &source{}}
+		w := walker{analysis: newAnalysis(c), facts: *f, src: &source{}, inCatalog: true}
 		for _, call := range f.Calls {
 			w.callWith(call.Name, constantArguments(call.Args))
 		}

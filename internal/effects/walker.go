@@ -24,8 +24,8 @@ const (
 const (
 	// maxNesting bounds SQL within SQL: DO blocks, dynamic SQL, function bodies.
 	maxNesting = 16
-	// maxNestedBytes bounds the nested SQL that one analysis reads.
-	maxNestedBytes = 64 << 20
+	// maxWork bounds the bytes of nested SQL that one analysis reads or puts together.
+	maxWork = 32 << 20
 	// maxSequences is the longest Statement.Sequences. Beyond it, OID 0 stands for all.
 	maxSequences = 64
 )
@@ -35,7 +35,7 @@ type analysis struct {
 	catalog   *catalog
 	trees     map[string]*pg.Node
 	treeBytes int
-	nested    int // bytes of nested SQL read so far
+	work      int // see maxWork
 
 	withoutWrappers bool // a wrapper is itself being examined
 
@@ -66,8 +66,13 @@ type walker struct {
 	called    map[string]bool // routines of the text that this statement has reached
 
 	inDDL       bool
+	inCatalog   bool           // the code is a stored function's
 	usesDefault bool           // a DEFAULT was seen in place of a value
 	query       *pg.SelectStmt // the innermost SELECT
+
+	columns        []string // the qualified ones
+	hasScalarAlias bool     // FROM has a function
+	inSQLFunction  bool     // its parameters are scalars too
 }
 
 // run analyses one statement. It returns false if that may be a syntax error.
@@ -84,20 +89,21 @@ func (w *walker) run(src *source) bool {
 	tree := w.parse(src)
 	if tree != nil {
 		w.statement(tree)
+		w.settleColumns()
 	}
 	return tree != nil
 }
 
 // within analyses code that the statement runs, in a scope of its own.
 func (w *walker) within(size int, analyse func(inner *walker)) {
-	if w.nested += size; w.nesting >= maxNesting || w.nested > maxNestedBytes {
+	if w.work += size; w.nesting >= maxNesting || w.work > maxWork {
 		w.Flags |= Unknown
 		return
 	}
 	if w.called == nil {
 		w.called = map[string]bool{}
 	}
-	inner := walker{analysis: w.analysis, facts: w.facts, src: w.src, nesting: w.nesting + 1, called: w.called, inDDL: w.inDDL}
+	inner := walker{analysis: w.analysis, facts: w.facts, src: w.src, nesting: w.nesting + 1, called: w.called, inDDL: w.inDDL, inCatalog: w.inCatalog}
 	analyse(&inner)
 	const onlyAtTop = NeedsBlock | CopyIn
 	inner.Flags = inner.Flags&^onlyAtTop | w.Flags&onlyAtTop
@@ -122,7 +128,7 @@ func (w *walker) sql(text string) bool {
 
 func (w *walker) sqlBody(text string, params variables) {
 	w.within(len(text), func(inner *walker) {
-		inner.variables = params
+		inner.variables, inner.inSQLFunction = params, true
 		if !inner.sql(text) {
 			inner.Flags |= Unknown
 		}

@@ -21,6 +21,10 @@ type wrapper struct {
 	opaque bool
 }
 
+// maxWrapperWork is the work after which an analysis follows no more wrappers,
+// since wrappers that call each other take exponential time.
+const maxWrapperWork = 1 << 20
+
 // mayWrap finds the bodies that are worth keeping as wrappers.
 var mayWrap = regexp.MustCompile(`(?i)set_config|execute`)
 
@@ -31,7 +35,7 @@ var mayNameColumns = regexp.MustCompile(`(?i)\b(from|into|update)\b`)
 // Only then may they split the cache by their values.
 func (f *wrapper) needsArguments(c *catalog) bool {
 	f.once.Do(func() {
-		w := walker{analysis: newAnalysis(c), src: &source{}}
+		w := walker{analysis: newAnalysis(c), src: &source{}, inCatalog: true}
 		w.withoutWrappers = true
 		w.sqlBody(f.SQL, nil)
 		w.plpgsqlBody(f.PLpgSQL, nil)
@@ -42,7 +46,8 @@ func (f *wrapper) needsArguments(c *catalog) bool {
 
 // callFunction notes a call of one of the catalog's functions.
 func (w *walker) callFunction(f object, args arguments) {
-	if f.Wrapper == nil || len(args) == 0 || w.withoutWrappers || w.nesting > maxNesting/2 || !f.Wrapper.needsArguments(w.catalog) {
+	if f.Wrapper == nil || len(args) == 0 || w.withoutWrappers || w.nesting > maxNesting/2 || w.work > maxWrapperWork ||
+		!f.Wrapper.needsArguments(w.catalog) {
 		w.use(f.Node)
 		return
 	}
@@ -56,7 +61,7 @@ func (w *walker) callFunction(f object, args arguments) {
 	}
 	w.use(f.Wrapper.Rest)
 	w.within(0, func(inner *walker) {
-		inner.src, inner.inDDL = &source{}, false
+		inner.src, inner.inDDL, inner.inCatalog = &source{}, false, true
 		inner.sqlBody(f.Wrapper.SQL, params)
 		inner.plpgsqlBody(f.Wrapper.PLpgSQL, params)
 	})

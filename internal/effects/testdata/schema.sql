@@ -50,6 +50,7 @@ create function alias_of_nextval(regclass) returns bigint language internal as '
 create function touch(plain) returns int language sql as 'select writer()';
 create function count_rows(t text) returns bigint language plpgsql as $$
 declare n bigint; begin execute format('select count(*) from plain where v = %L', t) into n; return n; end $$;
+create function optional() returns void language plpgsql as $$ begin if false then perform not_installed(); end if; end $$;
 create function run(q text) returns void language plpgsql as $$ begin execute q; end $$;
 create procedure commits() language plpgsql as $$ begin insert into log values ('p'); commit; end $$;
 create procedure stays() language plpgsql as $$ begin insert into log values ('p'); end $$;
