@@ -51,7 +51,7 @@ func main() {
 	flag.StringVar(&o.config, "config", "", "configuration `file` of a running cluster that has no proxy and no data of value")
 	flag.StringVar(&o.dsn, "dsn", "", "`URL` of a superuser on that cluster's primary; the bench_ and drill_ tables are replaced")
 	flag.StringVar(&o.proxyTOML, "set", "", "`TOML` laid over each proxy's configuration, such as 'proxy.replica_reads = false'")
-	flag.StringVar(&o.profiles, "profiles", "", "`folder` for a perf record of each pooler; it slows them")
+	flag.StringVar(&o.profiles, "profiles", "", "`folder` for a CPU profile of each proxy")
 	regexpFlag(&o.only, "only", "run the comparisons whose names match this `regexp`")
 	regexpFlag(&o.sides, "sides", "run the sides whose names match this `regexp`")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each side")

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -22,6 +24,7 @@ import (
 type target struct {
 	url     *url.URL
 	process *peers.Process // nil for the primary
+	http    string         // the status address of a Holdfast proxy
 }
 
 func (t *target) dsn(sslmode string) string {
@@ -102,6 +105,7 @@ func (b *bench) oursWith(name, overlay string) contender {
 		f.Proxy.Name, f.Proxy.TLS = "bench", config.ClientTLS{Cert: b.path("cert.pem"), Key: b.path("key.pem")}
 		f.Proxy.Listen = fmt.Sprint("127.0.0.1:", b.port+poolerPort)
 		f.Proxy.HTTP = fmt.Sprint("127.0.0.1:", b.port+poolerPort+1)
+		f.Proxy.BackendTLS.Mode = "disable" // as for PgBouncer
 		for _, text := range []string{b.proxyTOML, overlay} {
 			if err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(f); err != nil {
 				return nil, fmt.Errorf("%s: %w", text, err)
@@ -118,13 +122,13 @@ func (b *bench) oursWith(name, overlay string) contender {
 		if err != nil {
 			return nil, err
 		}
-		return &target{url: at(b.primary, f.Proxy.Listen), process: process}, nil
+		return &target{url: at(b.primary, f.Proxy.Listen), process: process, http: f.Proxy.HTTP}, nil
 	}}
 }
 
 // side returns the row in which measure runs on a fresh target of the contender.
 func (b *bench) side(c contender, measure func(context.Context, *target) ([]float64, error)) side {
-	return side{c.name, func(ctx context.Context) ([]float64, error) {
+	return side{c.name, func(ctx context.Context) (row []float64, err error) {
 		t, err := c.start(ctx)
 		if err != nil {
 			return nil, err
@@ -136,17 +140,29 @@ func (b *bench) side(c contender, measure func(context.Context, *target) ([]floa
 		if err := t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "select 1") }); err != nil {
 			return nil, err
 		}
-		if b.profiles != "" {
-			name := strings.NewReplacer("/", "-", " ", "-", ",", "").Replace(b.running)
-			perf, err := peers.Start(filepath.Join(b.profiles, "perf.log"), "perf", "record", "-g", "-F", "999",
-				"-p", strconv.Itoa(t.process.PID()), "-o", name+".perf")
-			if err != nil {
-				return nil, err
-			}
-			defer perf.Stop()
+		if b.profiles != "" && t.http != "" {
+			profiled := make(chan error, 1)
+			go func() { profiled <- b.profile(ctx, t) }()
+			defer func() { err = errors.Join(err, <-profiled) }()
 		}
 		return measure(ctx, t)
 	}}
+}
+
+// profile saves a CPU profile of a proxy, taken after the warm-up.
+func (b *bench) profile(ctx context.Context, t *target) error {
+	sleep(ctx, b.warmup)
+	response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", t.http, max(1, b.window.Seconds())))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	name := strings.NewReplacer("/", "-", " ", "-", ",", "", "'", "").Replace(b.running)
+	return os.WriteFile(filepath.Join(b.profiles, name+".prof"), data, 0o644)
 }
 
 // each gives every contender a row with the same measure.
