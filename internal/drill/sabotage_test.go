@@ -209,7 +209,7 @@ func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 		var shards []*traffic.Traffic
 		for shard := range 2 {
 			cfg := smallLoad(pg.DSN).Traffic
-			cfg.Shard, cfg.Shards, cfg.Rate = shard, 2, 0
+			cfg.Shard, cfg.Shards, cfg.Rate, cfg.Varied = shard, 2, 0, true
 			clients, err := traffic.Open(t.Context(), cfg)
 			testkit.Must(t, err)
 			clients.Start(t.Context(), 0)

@@ -114,7 +114,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			r := runDrill(t, c.version, "--faults", c.faults, "--replicas", fmt.Sprint(c.replicas), "--duration", "1s", "--calm", "300ms",
-				"--mix", "busy", "--think", "3ms", "--sessions", "150", "--rate", sized(800))
+				"--mix", "busy", fmt.Sprint("--varied=", c.version != builtin), "--think", "3ms", "--sessions", "150", "--rate", sized(800))
 			for _, f := range r.Faults {
 				checkImpact(t, f)
 			}

@@ -97,7 +97,9 @@ type Op struct {
 	Read     bool
 	Advanced bool
 	Replica  bool // its SELECT ran on a standby
-	Dropped  bool // the session's connection did not outlive it
+	// Unjudgeable says that it commits by itself, out of any proxy's sight.
+	Unjudgeable bool
+	Dropped     bool // the session's connection did not outlive it
 }
 
 // Wait is the time that the client's user waited.

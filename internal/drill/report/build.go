@@ -14,6 +14,9 @@ const (
 	// outageOdds mean gaps; chance alone gives one gap in three million that long.
 	minOutage  = 40 * time.Millisecond
 	outageOdds = 15
+
+	// codeUnjudgeable keeps apart the unknown outcomes that no proxy could avoid.
+	codeUnjudgeable = "08007-unjudgeable"
 )
 
 // gap is a time without an acknowledged write.
@@ -62,6 +65,9 @@ func (r *Report) impacts(record *history.Record, at time.Duration) []*Impact {
 func (r *Report) measure(record *history.Record, op *history.Op, windows timeline) {
 	r.Operations++
 	failure, failed := record.Failures[op.ID]
+	if failure.Code == "08007" && op.Unjudgeable {
+		failure.Code = codeUnjudgeable
+	}
 	lostProxy := record.LostProxy(op)
 	for _, impact := range r.impacts(record, op.Done) {
 		impact.count(op, failure.Code, lostProxy)

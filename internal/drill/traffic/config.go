@@ -22,10 +22,12 @@ type Config struct {
 	Drivers []string // sessions take them in turn
 
 	Sessions int
-	Rate     float64       // operations a second; zero sends each as soon as the last is answered
-	Writes   float64       // the share of operations that write
-	Explicit float64       // the share of writes that are explicit transactions
-	Slow     float64       // the share of reads that add up a hundred thousand trucks
+	Rate     float64 // operations a second; zero sends each as soon as the last is answered
+	Writes   float64 // the share of operations that write
+	Explicit float64 // the share of writes that are explicit transactions
+	Slow     float64 // the share of reads that add up a hundred thousand trucks
+	// Varied sends autocommit inserts in many forms, some beyond the built-in engine.
+	Varied   bool
 	Think    time.Duration // pause between the statements of a transaction
 	Warmup   time.Duration
 	Patience time.Duration // a client hangs up after waiting this long for one statement

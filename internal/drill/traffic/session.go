@@ -171,7 +171,7 @@ func (s *session) fail(err error) {
 	if s.committing && (failure.Code == "08007" || dropped && failure.Code != "08006") {
 		op.Outcome = history.Unknown
 	}
-	if !dropped && op.Kind.Explicit() {
+	if !dropped {
 		err := s.statement(s.conn.rollback)
 		if err != nil && s.traffic.cancelling.Load() {
 			err = s.statement(s.conn.rollback) // a late cancel can hit the ROLLBACK
@@ -219,6 +219,9 @@ func (s *session) send() error {
 		return s.statement(s.move)
 	case history.Ping:
 		s.committing = true
+		if c, ok := s.conn.(*pgxConn); ok && s.traffic.cfg.Varied {
+			return s.statement(func() error { return s.pingInSomeForm(c) })
+		}
 		return s.statement(s.ping)
 	case history.Dispatch:
 		return s.transaction(s.lookup, s.move)

@@ -26,6 +26,7 @@ type state struct {
 	tuning  int // how many times it has changed
 
 	want               string // what those statements should see
+	tenantSQL          string // reads it
 	lookupSQL, pingSQL string
 }
 
@@ -37,6 +38,7 @@ func newState(cfg *Config, session int) state {
 		s.want = s.value(s.watched)
 		tenant = s.read(s.watched)
 	}
+	s.tenantSQL = tenant
 	s.lookupSQL = fmt.Sprintf("SELECT moves, last_op, pg_is_in_recovery(), %d, %s FROM drill_trucks WHERE id = $1", s.variant, tenant)
 	s.pingSQL = "INSERT INTO drill_pings VALUES ($1, $2, " + tenant + ", $3)"
 	return s

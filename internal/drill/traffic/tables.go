@@ -103,6 +103,12 @@ func (t *Traffic) readStart(ctx context.Context) error {
 		if t.trucks = (last + 1) / t.cfg.Shards; t.trucks == 0 {
 			return fmt.Errorf("%d trucks are too few for %d shards", last+1, t.cfg.Shards)
 		}
+		// Shards start together, and would collide in replacing the same functions.
+		if t.cfg.Varied {
+			if _, err := db.Exec(ctx, "LOCK drill_trucks IN SHARE UPDATE EXCLUSIVE MODE; "+strings.Join(pingFunction, "; ")); err != nil {
+				return fmt.Errorf("create the functions for varied writes, which need PostgreSQL: %w", err)
+			}
+		}
 		t.before, err = t.readTrucks(ctx, db)
 		return err
 	})
