@@ -89,14 +89,14 @@ var proxyMetrics = []metric[snapshot]{
 	single("wait_seconds_total", "Time that clients spent in the queue for a server connection.", func(s *snapshot) float64 { return s.Counters.Waited.Seconds() }),
 	single("received_bytes_total", "Bytes from clients.", func(s *snapshot) uint64 { return s.Counters.BytesIn }),
 	single("sent_bytes_total", "Bytes to clients.", func(s *snapshot) uint64 { return s.Counters.BytesOut }),
-	single("settings_applied_total", "Times that a server connection was given a session's settings.", func(s *snapshot) uint64 { return s.Counters.SettingsApplied }),
+	single("settings_applied_total", "Settings sent to a server connection that changed hands.", func(s *snapshot) uint64 { return s.Counters.SettingsApplied }),
 	single("cancels_total", "Cancel requests for this proxy's sessions.", func(s *snapshot) uint64 { return s.Counters.Cancels }),
 	single("notifications_total", "Notifications received for listeners.", func(s *snapshot) uint64 { return s.Counters.Notifications }),
 	single("server_connections_opened_total", "Server connections opened.", func(s *snapshot) uint64 { return s.Counters.BackendsOpened }),
 	single("server_connections_lost_total", "Server connections that broke, or were given up at a failover.", func(s *snapshot) uint64 { return s.Counters.BackendsLost }),
 	single("replays_total", "Replays begun.", func(s *snapshot) uint64 { return s.Counters.Replays }),
 	single("replays_diverged_total", "Replays that gave different results, and so 40001.", func(s *snapshot) uint64 { return s.Counters.Diverged }),
-	single("transactions_rescued_total", "Transactions that outlived their server connection.", func(s *snapshot) uint64 { return s.Counters.Rescued }),
+	single("transactions_rescued_total", "Transactions that a replay carried to their end.", func(s *snapshot) uint64 { return s.Counters.Rescued }),
 	single("transactions_unreplayable_total", "Transactions that could not have been replayed, had they been interrupted.", func(s *snapshot) (n uint64) {
 		for _, u := range s.Unreplayable {
 			n += u.Count

@@ -66,7 +66,7 @@ function showTiles({ totals, samples }) {
     outcome("commits in doubt, settled", totals.settled, "good"),
     outcome("told to retry (40001)", totals.aborted, "warn"),
     outcome("no primary (57P03)", totals.refused, "warn"),
-    outcome("outcome unknown (08007)", totals.unknown, "bad"),
+    outcome("unknown (08007)", totals.unknown, "bad"),
     outcome("sessions lost (08006)", totals.sessions_lost, "bad"),
   ]);
 }
@@ -129,7 +129,7 @@ function showCluster({ cluster, cluster_known }) {
   byId("topology").classList.toggle("stale", !cluster_known);
   show("topology", (cluster.nodes ?? []).toSorted((a, b) => leads(b) - leads(a)).map((node) => nodeCard(node, cluster)));
   show("failovers", (cluster.failovers ?? []).toReversed().map((f) =>
-    html("li", {}, html("b", {}, f.from ? `${f.from} → ${f.to}` : f.to), ` in ${duration(f.took_ns)}`,
+    html("li", {}, html("b", {}, f.from ? `${f.from} → ${f.to}` : f.to), `, promoted in ${duration(f.took_ns)}`,
       html("small", {}, `${new Date(f.at).toLocaleString()} · epoch ${f.epoch} · ${f.reason}`))));
   show("budget", [`sharing ${count(cluster.budget)} server connections`]);
   showTable("proxies", cluster.proxies, {

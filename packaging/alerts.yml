@@ -1,0 +1,79 @@
+# Example Prometheus rules for Holdfast. docs/monitoring.md explains the metrics.
+groups:
+  - name: holdfast
+    rules:
+      - alert: HoldfastProxyDown
+        expr: up{job="holdfast"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: HoldfastNoPrimary
+        expr: holdfast_serving == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no primary, and refuses statements with 57P03."
+          action: Run holdfast status. If other proxies serve, check this one's network.
+
+      - alert: HoldfastOutcomeUnknown
+        expr: increase(holdfast_errors_total{sqlstate="08007"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A client of {{ $labels.instance }} may not know whether its transaction committed."
+          action: Find the "commit in doubt" lines in the proxy's log, and check the application's data.
+
+      - alert: HoldfastNoStandbyToSpare
+        expr: sum without (node) (holdfast_node_streaming) <= holdfast_cluster_quorum and holdfast_cluster_quorum > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The loss of one more node will stop commits.
+
+      - alert: HoldfastStandbyDown
+        expr: max by (job, node) (holdfast_node_streaming + holdfast_node_primary) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} does not stream from the primary."
+
+      - alert: HoldfastStandbyLagging
+        expr: max by (job, node) (holdfast_node_lag_bytes) > 64 * 1024 * 1024
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value | humanize1024 }}B behind. It serves no reads, and would be slow to promote."
+
+      - alert: HoldfastFailover
+        expr: max by (job) (changes(holdfast_epoch[10m])) > 0 and min by (job) (min_over_time(holdfast_epoch[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The primary has changed. SHOW FAILOVERS says why.
+
+      - alert: HoldfastSessionsLost
+        expr: increase(holdfast_errors_total{sqlstate="08006"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} closed sessions whose state it could not restore."
+
+      - alert: HoldfastClientsWaiting
+        expr: holdfast_longest_wait_seconds > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients of {{ $labels.user }} in {{ $labels.database }} wait over a second."
+          action: Look at SHOW POOLS and SHOW PINNED for long transactions, or raise backends.
+
+      - alert: HoldfastClientsRefused
+        expr: increase(holdfast_errors_total{sqlstate="53300"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing work for lack of connections."
+
+      - alert: HoldfastLeftPaused
+        expr: holdfast_paused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still paused."

@@ -1,0 +1,133 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"holdfast/internal/config"
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+func withConsoleUsers(_ string, f *config.File) {
+	f.Proxy.Console = config.Console{Admins: []string{"oncall"}, Password: password}
+}
+
+func TestConsole(t *testing.T) {
+	t.Parallel()
+	c := testkit.StartCluster(t, local.Options{Proxies: 1, Configure: withConsoleUsers})
+	admin, app := console(t, c), testkit.Connect(t, c.DSN(0))
+	run(t, app, "create table loads (id int primary key)", "create user oncall password 'secret'", "create user clerk password 'secret'", "create database other")
+
+	t.Run("who may enter", func(t *testing.T) {
+		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "oncall", "pgbouncer")), "show version")
+		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "holdfast_console", "holdfast")), "show version")
+		refused(t, dsn(t, c.DSN(0), "clerk", "holdfast"), "42501")
+		refused(t, dsn(t, c.DSN(0), "holdfast_console", "app"), "28P01")
+		refused(t, dsn(t, c.DSN(0), "holdfast_console", "holdfast", "password=wrong"), "28P01")
+		serves(t, c, "/metrics", http.StatusOK, `holdfast_login_failures_total{sqlstate="42501"} 1`)
+	})
+
+	t.Run("psql runs every view, and sees no secret", func(t *testing.T) {
+		psql := func(command string) string {
+			output, err := exec.Command(filepath.Join(testkit.PGBin(t, 18), "psql"), "-XAt", "-c", command, dsn(t, c.DSN(0), "", "holdfast")).CombinedOutput()
+			if err != nil {
+				t.Fatalf("%s: %v\n%s", command, err, output)
+			}
+			return string(output)
+		}
+		f, err := config.Load(c.ConfigPath("proxy1"))
+		testkit.Must(t, err)
+		for line := range strings.Lines(psql("SHOW HELP;")) {
+			if view, _, _ := strings.Cut(line, "|"); strings.HasPrefix(view, "SHOW") {
+				if output := psql(view); strings.Contains(output, f.Secret.Reveal()) || strings.Contains(output, "|"+password+"|") {
+					t.Errorf("%s shows a secret:\n%s", view, output)
+				}
+			}
+		}
+	})
+
+	t.Run("views follow the sessions", func(t *testing.T) {
+		clerk := testkit.Connect(t, dsn(t, c.DSN(0), "clerk", "", "application_name=billing"))
+		run(t, clerk, "create temp table scratch (n int)")
+		pid, primary := value(t, clerk, "select pg_backend_pid()"), c.PrimaryNode(t).Name
+		shows(t, admin, "show pinned", "user=clerk", "application_name=billing", "remote_pid="+pid, "node="+primary)
+		shows(t, admin, "show servers", "user=clerk", "remote_pid="+pid, "clients=1")
+		shows(t, admin, "show pools", "user=clerk", "database=app", "cl_active=1", "sv_active=1")
+		shows(t, admin, "show cluster", "name="+primary, "role=primary")
+		shows(t, admin, "show proxies", "name=proxy1")
+		shows(t, admin, "show config", "key=proxy.console.admins", "value=[oncall]")
+		run(t, app, "begin isolation level serializable", "insert into loads values (41)", "commit")
+		shows(t, admin, "show unreplayable", "transactions=1")
+		serves(t, c, "/metrics", http.StatusOK, `holdfast_clients{database="app",user="clerk"} 1`)
+		serves(t, c, "/metrics", http.StatusOK, fmt.Sprintf(`holdfast_node_primary{node=%q} 1`, primary))
+	})
+
+	t.Run("pause waits for transactions and holds new ones", func(t *testing.T) {
+		ctx, late, elsewhere := testkit.Context(t), testkit.Connect(t, c.DSN(0)), testkit.Connect(t, dsn(t, c.DSN(0), "", "other"))
+		run(t, app, "begin", "insert into loads values (1)")
+		pauser := console(t, c)
+		paused := inBackground(func() error { _, err := pauser.Exec(ctx, "pause app"); return err })
+		shows(t, admin, "show state", "state=paused")
+		held := inBackground(func() error { _, err := late.Exec(ctx, "insert into loads values (2)"); return err })
+		shows(t, admin, "show pools", "database=app", "cl_waiting=1", "paused=true")
+		run(t, elsewhere, "select 1")
+		if len(paused) > 0 {
+			t.Fatalf("PAUSE returned during a transaction: %v", <-paused)
+		}
+		run(t, app, "commit")
+		testkit.Must(t, <-paused)
+		if len(held) > 0 {
+			t.Fatalf("a statement ran during the pause: %v", <-held)
+		}
+		run(t, admin, "resume app")
+		testkit.Must(t, <-held)
+	})
+
+	t.Run("kill ends one database's sessions", func(t *testing.T) {
+		victim := testkit.Connect(t, dsn(t, c.DSN(0), "", "other"))
+		run(t, victim, "begin", "create table doomed ()")
+		run(t, admin, "kill other")
+		if _, err := victim.Exec(testkit.Context(t), "commit"); sqlState(err) != "57P01" {
+			t.Errorf("the killed session got %v", err)
+		}
+		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "", "other")), "create table doomed ()")
+		run(t, app, "select 1")
+	})
+}
+
+func inBackground(f func() error) <-chan error {
+	done := make(chan error, 1)
+	go func() { done <- f() }()
+	return done
+}
+
+func TestOperatorCanLookWhileThereIsNoPrimary(t *testing.T) {
+	t.Parallel()
+	c := testkit.StartCluster(t, local.Options{Proxies: 1, Replicas: testkit.None, Configure: withConsoleUsers})
+	testkit.Must(t, c.Hold("db1"))
+	testkit.Must(t, c.Kill("db1"))
+	serves(t, c, "/readyz", http.StatusOK, "holding") // a balancer must ride through a failover
+
+	admin := testkit.Connect(t, dsn(t, c.DSN(0), "holdfast_console", "holdfast"))
+	shows(t, admin, "show state", "state=holding")
+	serves(t, c, "/metrics", http.StatusOK, "holdfast_serving 0")
+	serves(t, c, "/status.json", http.StatusOK, `"cluster_known":false`)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := admin.Exec(ctx, "show cluster"); sqlState(err) != "55000" {
+		t.Errorf("SHOW CLUSTER without agents: %v", err)
+	}
+	refused(t, dsn(t, c.DSN(0), "", "holdfast", "sslmode=disable"), "57P03")
+	serves(t, c, "/readyz", http.StatusServiceUnavailable, "holding")
+	serves(t, c, "/healthz", http.StatusOK, "ok")
+
+	testkit.Must(t, c.Release("db1"))
+	serves(t, c, "/readyz", http.StatusOK, "serving")
+}
