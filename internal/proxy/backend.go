@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -68,10 +67,8 @@ func (p *Proxy) backendTLS(addr string, credentials login.Credentials) *tls.Conf
 // inspect runs probe.Backend. It opens its own block, because a standby refuses
 // any query under a default of serializable.
 func inspect(ctx context.Context, conn net.Conn, g *relay.Greeting) error {
-	deadline, _ := ctx.Deadline()
-	if err := conn.SetDeadline(deadline); err != nil {
-		return err
-	}
+	keepOpen := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	defer keepOpen()
 	front := pgproto3.NewFrontend(conn, conn)
 	for _, text := range []string{"BEGIN ISOLATION LEVEL READ COMMITTED", probe.Backend, "COMMIT"} {
 		front.Send(&pgproto3.Parse{Query: text})
@@ -95,7 +92,10 @@ func inspect(ctx context.Context, conn net.Conn, g *relay.Greeting) error {
 		case *pgproto3.ErrorResponse:
 			return pgconn.ErrorResponseToPgError(m)
 		case *pgproto3.ReadyForQuery:
-			return conn.SetDeadline(time.Time{})
+			if !keepOpen() {
+				return ctx.Err()
+			}
+			return nil
 		}
 	}
 }

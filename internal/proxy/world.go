@@ -20,20 +20,21 @@ const (
 type world struct{ *Proxy }
 
 // call runs work in a goroutine, and on the loop the function that it returns.
-func (w world) call(timeout time.Duration, work func(ctx context.Context) func()) {
+func (w world) call(timeout time.Duration, work func(ctx context.Context) func()) context.CancelFunc {
+	ctx, cancel := context.WithTimeout(w.life, timeout)
 	go func() {
-		ctx, cancel := context.WithTimeout(w.life, timeout)
 		defer cancel()
 		w.loop.Post(work(ctx))
 	}()
+	return cancel
 }
 
 func (w world) Now() time.Duration { return time.Since(w.started) }
 
 func (w world) Report(u control.Usage) { w.agents.SetUsage(u) }
 
-func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) {
-	w.call(callTimeout, func(ctx context.Context) func() {
+func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) func() {
+	return w.call(callTimeout, func(ctx context.Context) func() {
 		conn, greeting, err := w.openBackend(ctx, node, who)
 		return func() {
 			var link *netloop.Conn

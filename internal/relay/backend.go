@@ -35,6 +35,8 @@ type Backend struct {
 	since   time.Duration // in this state
 	ticket  route.Ticket  // whose answer confirms it
 
+	cancelDial func()
+
 	users    []*Session // in the order of their messages; several only if all are reading
 	queue    ring[expect]
 	progress time.Duration // when it was last given work while idle, or finished some

@@ -118,7 +118,7 @@ func (r *Relay) dial(p *pool) {
 	b.count(+1)
 	r.backends = append(r.backends, b)
 	r.counters.BackendsOpened++
-	r.world.Dial(b, node, p.class.Identity)
+	b.cancelDial = r.world.Dial(b, node, p.class.Identity)
 }
 
 // DialFailed says that the backend could not be opened.

@@ -295,7 +295,8 @@ func (b *Backend) retire() {
 	b.enter(retiring)
 	b.queue, b.seqOwner, b.statements = ring[expect]{}, nil, map[string]*prepared{}
 	switch {
-	case b.link == nil: // its dial will end
+	case b.link == nil:
+		b.cancelDial()
 	case !b.replica && b.id.Epoch != b.r.view.Epoch:
 		b.abort()
 	default:

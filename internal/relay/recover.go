@@ -98,7 +98,16 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		s.decide(commit, nil)
 		return
 	}
+	if !r.serving() || r.servingSince > w.sentAt || cause != nil && !aimedAtSession(cause.Code) {
+		cause = nil // agents end the backends of a proxy that has been out of touch
+	}
 	s.resolve(b.id, cause)
+}
+
+// aimedAtSession reports whether a FATAL may be meant for the client: an
+// operator's terminate, one of its own timeouts, or its breach of the protocol.
+func aimedAtSession(code string) bool {
+	return code == codeAdminShutdown || code == codeProtocol || code == "25P03" || code == "25P04"
 }
 
 // resolve has the backend fenced, and its commit judged if it has one. Even

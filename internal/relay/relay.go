@@ -46,7 +46,7 @@ type World interface {
 	// Now reads a monotonic clock.
 	Now() time.Duration
 	// Dial logs a backend in, then calls its Connected or DialFailed.
-	Dial(b *Backend, node control.Node, who Identity)
+	Dial(b *Backend, node control.Node, who Identity) (cancel func())
 	// DialFrontier connects to the view's primary, then calls the feed's Connected or Closed.
 	DialFrontier(f *Feed, v control.View)
 	// Catalog gives a nil analyzer if the database's catalog is still at version have.
@@ -162,7 +162,7 @@ func (r *Relay) enterEpoch() {
 	r.log.Info("new epoch", "epoch", r.view.Epoch, "primary", r.view.Primary)
 	r.counters.Epochs++
 	r.frontier.NewEpoch()
-	r.laggedAt = 0
+	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
 	r.dropFeed()
 	for _, db := range r.databases {
 		db.generation = noGeneration
