@@ -56,8 +56,20 @@ func (s *Server) settle(ctx context.Context) (cluster.Settled, error) {
 	}
 	system := results[0].Rows[0]
 	timeline, err := strconv.ParseUint(string(system[1]), 10, 32)
-	s.settled = &cluster.Position{Epoch: timeline, LSN: end}
-	return cluster.Settled{Position: *s.settled, System: string(system[0])}, err
+	if err != nil {
+		return cluster.Settled{}, err
+	}
+	at := cluster.Position{Epoch: timeline, LSN: end}
+	var segmentSize uint64
+	if err := s.ops.row(ctx, "select pg_size_bytes(current_setting('wal_segment_size'))", &segmentSize); err != nil {
+		return cluster.Settled{}, err
+	}
+	capped, err := s.capTornRecord(at, segmentSize)
+	if capped && err == nil {
+		_, err = s.awaitEndOfLog(ctx) // lets the server find the cap
+	}
+	s.settled = &at
+	return cluster.Settled{Position: at, System: string(system[0])}, err
 }
 
 // replayState also ends what can hold replay back. While a query or a pause

@@ -24,6 +24,11 @@ func (s *Server) historyPath(timeline uint64) string {
 	return s.dataPath("pg_wal", fmt.Sprintf("%08X.history", timeline))
 }
 
+// segmentPath names the file that has that place in the timeline's log.
+func (s *Server) segmentPath(timeline uint64, at cluster.LSN, segmentSize uint64) string {
+	return s.dataPath("pg_wal", fmt.Sprintf("%08X%08X%08X", timeline, uint64(at)>>32, uint64(uint32(at))/segmentSize))
+}
+
 func (s *Server) walFiles() ([]string, error) {
 	dir, err := os.Open(s.dataPath("pg_wal"))
 	if err != nil {
@@ -128,8 +133,7 @@ func (s *Server) reaches(ctx context.Context, timeline, segmentSize uint64) (boo
 		return false, err
 	}
 	fork := history[len(history)-1].Start
-	segment := fmt.Sprintf("%08X%08X%08X", timeline, uint64(fork)>>32, uint64(uint32(fork))/segmentSize)
-	if !exists(s.dataPath("pg_wal", segment)) {
+	if !exists(s.segmentPath(timeline, fork, segmentSize)) {
 		return false, nil
 	}
 	output, err := engine.Output(s.tools.command(ctx, "pg_waldump", "-p", s.dataPath("pg_wal"),

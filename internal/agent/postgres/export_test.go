@@ -1,0 +1,30 @@
+package postgres
+
+import (
+	"context"
+	"os/exec"
+
+	"holdfast/internal/agent/engine"
+)
+
+// The tests are outside the package, because their kit depends on it.
+
+const (
+	FormatFile       = formatFile
+	SpareConnections = spareConnections
+)
+
+var (
+	Connect        = connect
+	FormatSettings = formatSettings
+)
+
+func (s *Server) Options() *engine.Options    { return &s.opts }
+func (s *Server) Process() *engine.Process    { return s.process }
+func (s *Server) DataPath(name string) string { return s.dataPath(name) }
+
+func (s *Server) Command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	return s.tools.command(ctx, program, args...)
+}
+
+func (s *Server) Write(path string, content []byte) error { return s.tools.write(path, content) }

@@ -1,0 +1,154 @@
+package postgres_test
+
+import (
+	"errors"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+func TestServerOutlivesItsAgentAndNoProcessOutlivesStop(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+
+		next, err := postgres.New(*a.opts)
+		testkit.Must(t, err)
+		defer next.Close()
+		found, err := next.Inspect(a.ctx)
+		if err != nil || !found.Primary || found.Instance != a.Instance() {
+			t.Fatalf("a new agent finds %+v (%v), want the primary %q", found, err, a.Instance())
+		}
+		if status, err := next.Status(a.ctx); err != nil || status.Flushed.Epoch != 2 {
+			t.Fatalf("its status is %+v (%v)", status, err)
+		}
+
+		// A backend that computes does not notice that its postmaster has died.
+		orphan := a.begin("do $$ begin loop end loop; end $$")
+		a.await("exists (select from pg_stat_activity where state = 'active' and query like 'do %')")
+		testkit.Must(t, a.Process().Signal(syscall.SIGKILL))
+		<-a.exited
+		<-a.exited
+		if len(local.ServerPIDs(a.opts.DataDir)) == 0 {
+			t.Fatal("the test has made no orphan")
+		}
+		testkit.Must(t, next.Stop(a.ctx))
+		if left := local.ServerPIDs(a.opts.DataDir); len(left) > 0 || <-orphan == nil {
+			t.Fatalf("processes %v survive Stop", left)
+		}
+
+		// PostgreSQL would restart by itself after a backend's crash, as a primary and on the same timeline.
+		testkit.Must(t, a.Start(a.ctx))
+		a.want("pg_is_in_recovery()", "true")
+		a.promote(3)
+		testkit.Must(t, syscall.Kill(int(a.connect().PgConn().PID()), syscall.SIGKILL))
+		<-a.exited
+	})
+}
+
+func TestStandbyTakesOnThePrimarysLargerLimits(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b, c, _ := newTrio(t, version)
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), b.Stop(b.ctx)))
+		c.settle()
+		a.opts.MaxConnections = 200
+		testkit.Must(t, a.Start(a.ctx))
+		up := a.promote(3, "c")
+		c.follow(up)
+		c.await("pg_is_wal_replay_paused()")
+		_, err := c.Status(c.ctx)
+		testkit.Must(t, err)
+		<-c.exited
+		testkit.Must(t, errors.Join(c.Stop(c.ctx), c.Start(c.ctx)))
+		c.follow(up)
+		a.awaitReplay(c)
+		c.want("current_setting('max_connections')", strconv.Itoa(200+postgres.SpareConnections))
+	})
+}
+
+func TestAdoptsOnlyAStoppedPrimaryAndOnlyWhenTold(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		old := testkit.StartPostgres(t, version)
+		_, err := testkit.Connect(t, old.DSN).Exec(testkit.Context(t), "create table t as select 1 id")
+		testkit.Must(t, err)
+		inPlace := func(o *engine.Options) { o.DataDir, o.SuperuserPassword = old.DataDir, old.Password }
+		wantError := func(err error, want string) {
+			t.Helper()
+			if err == nil || !strings.Contains(err.Error(), want) {
+				t.Fatalf("got %v, want an error that says %q", err, want)
+			}
+		}
+
+		stranger := newNode(t, version, "x")
+		testkit.Must(t, errors.Join(stranger.Init(stranger.ctx), stranger.Start(stranger.ctx)))
+		untold := newNode(t, version, "a", inPlace)
+		_, err = untold.Inspect(untold.ctx)
+		wantError(err, "adopt = true")
+		wantError(untold.Init(untold.ctx), "already holds a database")
+		wantError(untold.Rebuild(untold.ctx, stranger.promote(2)), "another cluster's database")
+
+		a := newNode(t, version, "a", inPlace, func(o *engine.Options) { o.Adopt = true })
+		_, err = a.Inspect(a.ctx)
+		wantError(err, "stopped cleanly")
+		_, err = engine.Output(a.Command(a.ctx, "pg_ctl", "stop", "-D", old.DataDir))
+		testkit.Must(t, err)
+		if found, err := a.Inspect(a.ctx); err != nil || !found.HasData {
+			t.Fatalf("found %+v, %v", found, err)
+		}
+		testkit.Must(t, a.Start(a.ctx))
+		b := newNode(t, version, "b", func(o *engine.Options) { o.SuperuserPassword = old.Password })
+		b.rebuild(a.promote(2, "b"))
+		a.exec("insert into t values (2)")
+		a.awaitReplay(b)
+		b.want(ids, "1,2")
+
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), os.WriteFile(b.DataPath(postgres.FormatFile), []byte("2\n"), 0o600)))
+		_, err = b.Inspect(b.ctx)
+		wantError(err, "newer holdfast")
+	})
+}
+
+func TestFilesThatAreNoDatabaseAreLeftAlone(t *testing.T) {
+	n := newNode(t, testkit.Versions[0], "a")
+	precious := n.DataPath("photos")
+	testkit.Must(t, os.WriteFile(precious, nil, 0o600))
+	if err := n.Init(n.ctx); err == nil {
+		t.Error("Init succeeds")
+	}
+	_, err := os.Stat(precious)
+	testkit.Must(t, err)
+}
+
+func TestCheckSettings(t *testing.T) {
+	for setting, allowed := range map[string]bool{
+		"work_mem=64MB":                    true,
+		"wal_level=logical":                true,
+		"pg_stat_statements.track=all":     true,
+		"search_path=a'\nfsync = off":      true, // and stays one value
+		"fsync=off":                        false,
+		"Synchronous_Commit=off":           false,
+		"synchronous_standby_names=":       false,
+		"restart_after_crash=on":           false,
+		"recovery_target_time=2020-01-01":  false,
+		"include=/etc/other.conf":          false,
+		"wal_level=minimal":                false,
+		"work_mem\nsynchronous_commit=off": false,
+	} {
+		name, value, _ := strings.Cut(setting, "=")
+		settings := map[string]string{name: value}
+		if err := postgres.CheckSettings(settings); (err == nil) != allowed {
+			t.Errorf("%q: got %v", setting, err)
+		}
+		if allowed && strings.Count(postgres.FormatSettings(settings), "\n") != 1 {
+			t.Errorf("%q is written as %q", setting, postgres.FormatSettings(settings))
+		}
+	}
+}
