@@ -120,7 +120,7 @@ func (c *Client) receive(req request) (Replies, error) {
 		case *pgproto3.ReadyForQuery:
 			c.Status = m.TxStatus
 		case *pgproto3.NotificationResponse:
-			if m.PID == c.conn.PID {
+			if m.Channel == "whose" && m.PID == c.conn.PID { // elsewhere the sender is not compared
 				reply.Brief += " from itself"
 			}
 			c.notifications = append(c.notifications, reply)

@@ -17,7 +17,6 @@ const (
 	pinsTag   = "pins"   // it holds state that a fault may lose
 	timingTag = "timing" // a fault would rightly change its replies, so it runs without
 	variesTag = "varies" // the versions answer differently, so only the direct replies count
-	proxyTag  = "proxy"  // it records a known difference, so it does not run directly
 )
 
 var freshSchema = []string{
@@ -26,8 +25,8 @@ var freshSchema = []string{
 	"set role alice; create table t (id int primary key, v text); grant select on t to clerk",
 }
 
-func loadCases(t *testing.T) ([]*pgtest.Transcript, []*pgtest.Case) {
-	transcripts, err := pgtest.Load("testdata")
+func loadCases(t *testing.T, dir string) ([]*pgtest.Transcript, []*pgtest.Case) {
+	transcripts, err := pgtest.Load(dir)
 	testkit.Must(t, err)
 	var cases []*pgtest.Case
 	for _, transcript := range transcripts {
@@ -76,11 +75,11 @@ func TestRecordedReplies(t *testing.T) {
 		t.Parallel()
 	}
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		transcripts, cases := loadCases(t)
+		transcripts, cases := loadCases(t, "testdata")
 		record := *update && version == testkit.Versions[0]
 		direct := startDirect(t, version)
 		for _, c := range cases {
-			if !c.Has(proxyTag) && (record || !*update) {
+			if record || !*update {
 				t.Run(c.Name, func(t *testing.T) { checkRecorded(t, newStage(t, direct), c, record) })
 			}
 		}
@@ -90,6 +89,30 @@ func TestRecordedReplies(t *testing.T) {
 			}
 		}
 	})
+}
+
+// TestKnownDifferences holds the proxy to what docs/compatibility.md says it does instead.
+// With -update it writes the proxy's replies.
+func TestKnownDifferences(t *testing.T) {
+	t.Parallel()
+	transcripts, cases := loadCases(t, "testdata/differences")
+	r := startRig(t, testkit.Versions[len(testkit.Versions)-1])
+	for _, c := range cases {
+		t.Run(c.Name, func(t *testing.T) {
+			proxied := checkRecorded(t, newStage(t, r.proxies[0]), c, *update)
+			stage := newStage(t, r.direct)
+			if !slices.ContainsFunc(c.Steps, func(step pgtest.Step) bool {
+				next := proxied[0]
+				proxied = proxied[1:]
+				return !slices.Equal(do(t, stage, step), next)
+			}) {
+				t.Error("it no longer differs: move it to the other transcripts, and out of the docs")
+			}
+		})
+	}
+	if *update {
+		testkit.Must(t, transcripts[0].Save())
+	}
 }
 
 // comparison plays cases through a rig's proxies and compares every reply, in full, with the direct one.
@@ -102,7 +125,7 @@ type comparison struct {
 func eachComparison(t *testing.T, test func(*testing.T, *comparison)) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		_, cases := loadCases(t)
+		_, cases := loadCases(t, "testdata")
 		test(t, &comparison{rig: startRig(t, version), cases: cases, wanted: map[*pgtest.Case][]pgtest.Replies{}})
 	})
 }
@@ -115,10 +138,6 @@ func (m *comparison) want(t *testing.T, c *pgtest.Case) []pgtest.Replies {
 }
 
 func (m *comparison) play(t *testing.T, c *pgtest.Case, stage *pgtest.Stage, beforeStep func()) {
-	if c.Has(proxyTag) {
-		checkRecorded(t, stage, c, false)
-		return
-	}
 	defer stage.Close()
 	for i, want := range m.want(t, c) {
 		beforeStep()
@@ -191,7 +210,7 @@ func anotherLostItsState(stage *pgtest.Stage, name string) bool {
 }
 
 func (m *comparison) casesForFaults() []*pgtest.Case {
-	return slices.DeleteFunc(slices.Clone(m.cases), func(c *pgtest.Case) bool { return c.Has(timingTag) || c.Has(proxyTag) })
+	return slices.DeleteFunc(slices.Clone(m.cases), func(c *pgtest.Case) bool { return c.Has(timingTag) })
 }
 
 // severWhenFired ends the connection that a cut stops. The function returned disarms the cut.
