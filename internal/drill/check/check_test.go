@@ -125,6 +125,10 @@ func TestStories(t *testing.T) {
 			s.add(slow, "")
 			s.Faults = []history.Fault{{End: time.Minute, Addresses: []uint16{0}}}
 		}},
+		{"a proxy thaws, and hangs up on a commit", "P2", func(s *story) {
+			s.add(history.Op{Kind: history.Ping, Outcome: history.Unknown, Dropped: true}, history.CodeClosed)
+			s.Watched, s.Faults = true, []history.Fault{{End: time.Minute, Addresses: []uint16{0}, Thawed: true}}
+		}},
 		{"it waits while another proxy is frozen", "P7", func(s *story) {
 			s.add(slow, "")
 			s.Faults = []history.Fault{{End: time.Minute, Addresses: []uint16{1}}}

@@ -145,7 +145,7 @@ var proxyFaults = []Fault{
 	}},
 	{Name: "restart-proxy", About: "SIGTERM a proxy, and start it again", strike: func(s *Stage) { s.restart(s.loseProxy()) }},
 	{Name: "freeze-proxy", About: "SIGSTOP a proxy, with the locks that its clients hold, for up to 12 s", strike: func(s *Stage) {
-		s.freeze(s.process(s.loseProxy()))
+		s.freezeProxy()
 		s.pause(time.Second, 12*time.Second)
 	}},
 }
@@ -204,7 +204,7 @@ var doubleFaults = []Fault{
 		s.awaitFailover()
 	}},
 	{Name: "freeze-proxy-across-failover", About: "a proxy sleeps through a failover", strike: func(s *Stage) {
-		s.freeze(s.process(s.loseProxy()))
+		s.freezeProxy()
 		s.crashPrimary()
 	}},
 	{Name: "crash-primary-while-lagging", About: "crash the primary while every replica's replay is 2 s behind", strike: func(s *Stage) {

@@ -52,6 +52,11 @@ func (s *Stage) freeze(pids []int) {
 	s.later(func() { s.signal(syscall.SIGCONT, pids) })
 }
 
+func (s *Stage) freezeProxy() {
+	s.record.Thawed = true
+	s.freeze(s.process(s.loseProxy()))
+}
+
 func (s *Stage) hold(member string) {
 	s.check("hold "+member, s.cluster.Hold(member))
 	s.later(func() { s.release(member) })

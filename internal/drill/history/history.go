@@ -141,9 +141,12 @@ type Fault struct {
 	Target     string
 	Start, End time.Duration // End is when the cluster was whole again
 	Failovers  int           // changes of epoch seen during it
-	// Addresses lists the proxies that were themselves killed, frozen or cut off
-	// from their clients. Nothing is promised to those clients but their data.
+	// Addresses lists the proxies that were themselves killed or frozen. Their
+	// clients' data is checked like any other's, but their waits are not.
 	Addresses []uint16
+	// Thawed says that those proxies were only frozen, and so owe their clients
+	// their connections.
+	Thawed bool
 	// Codes lists errors that the fault asks for, such as 57014 for a cancel.
 	Codes []string
 }
@@ -176,9 +179,12 @@ type Record struct {
 // time since the session's connection could last have been seen to work.
 func (r *Record) LostProxy(op *Op) bool {
 	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
-		// An idle session learns of its proxy's death only at its next operation.
 		since := op.Due
+		if op.Dropped && f.Thawed {
+			return false
+		}
 		if op.Dropped {
+			// An idle session learns of its proxy's death only at its next operation.
 			since = min(since, op.Alive)
 		}
 		overlaps := op.Done >= f.Start && since <= f.End
