@@ -1,0 +1,226 @@
+package relay
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/control"
+	"holdfast/internal/wire"
+)
+
+// pipe is one end of a connection as the relay sees it.
+type pipe struct {
+	out          []byte // written by the relay
+	paused       bool
+	eof, aborted bool
+}
+
+func (p *pipe) Write(b []byte) {
+	if !p.eof {
+		p.out = append(p.out, b...)
+	}
+}
+func (p *pipe) Buffered() int { return 0 }
+func (p *pipe) Pause()        { p.paused = true }
+func (p *pipe) Resume()       { p.paused = false }
+func (p *pipe) CloseWrite()   { p.eof = true }
+func (p *pipe) Close()        { p.eof = true }
+func (p *pipe) Abort()        { p.eof, p.aborted = true, true }
+
+// next takes one whole message, or returns nil.
+func (p *pipe) next() []byte {
+	n := wire.Size(p.out)
+	if n <= 0 || n > len(p.out) {
+		return nil
+	}
+	msg := bytes.Clone(p.out[:n])
+	p.out = p.out[n:]
+	return msg
+}
+
+// server models a PostgreSQL backend: the protocol's rules for transactions,
+// errors and flushing, one table of inserted texts, and settings.
+type server struct {
+	pipe
+	world   *simulation
+	backend *Backend
+	id      control.Backend
+	standby bool
+	dead    bool // it runs nothing more
+	closed  bool // the relay has been told
+
+	kept, flushed []byte // replies
+	status        byte
+	skipping      bool
+	statements    map[string]string
+	portals       map[string]bound
+	rows          []string // inserted by the open transaction
+	token         string
+	settings      map[string]string
+	changed       map[string]string // by the open transaction
+}
+
+type bound struct {
+	text string
+	args [][]byte
+}
+
+func (s *server) say(msg pgproto3.BackendMessage) { s.kept, _ = msg.Encode(s.kept) }
+
+func (s *server) flush() { s.flushed, s.kept = append(s.flushed, s.kept...), nil }
+
+// step handles one message, and reports whether there was one.
+func (s *server) step() bool {
+	msg := s.next()
+	if msg == nil || s.dead {
+		s.dead = s.dead || s.eof
+		return false
+	}
+	body := wire.Body(msg)
+	switch kind := msg[0]; {
+	case kind == wire.Terminate:
+		s.dead = true
+	case kind == wire.Sync:
+		s.skipping = false
+		s.ready()
+	case s.skipping:
+	case kind == wire.Flush:
+		s.flush()
+	case kind == wire.Query, kind == wire.FunctionCall:
+		for text := range strings.SplitSeq(string(body.String()), ";") {
+			if !s.execute(bound{text: text}) {
+				break
+			}
+		}
+		s.ready()
+	default:
+		s.skipping = !s.extended(kind, &body)
+	}
+	return true
+}
+
+func (s *server) extended(kind byte, body *wire.Reader) bool {
+	switch kind {
+	case wire.Parse:
+		name := string(body.String())
+		s.statements[name] = string(body.String())
+		s.say(&pgproto3.ParseComplete{})
+	case wire.Bind:
+		var m pgproto3.Bind
+		if m.Decode(body.Rest) != nil {
+			return s.fail("08P01")
+		}
+		text, ok := s.statements[m.PreparedStatement]
+		if !ok {
+			return s.fail("26000")
+		}
+		s.portals[m.DestinationPortal] = bound{text, m.Parameters}
+		s.say(&pgproto3.BindComplete{})
+	case wire.Describe:
+		if body.Byte() == 'S' {
+			if _, ok := s.statements[string(body.String())]; !ok {
+				return s.fail("26000")
+			}
+			s.say(&pgproto3.ParameterDescription{})
+		}
+		s.say(&pgproto3.NoData{})
+	case wire.Execute:
+		portal, ok := s.portals[string(body.String())]
+		return ok && s.execute(portal) || !ok && s.fail("34000")
+	case wire.Close:
+		if body.Byte() == 'S' {
+			delete(s.statements, string(body.String()))
+		}
+		s.say(&pgproto3.CloseComplete{})
+	}
+	return true
+}
+
+func (s *server) fail(code string) bool {
+	s.say(&pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: code, Message: "refused"})
+	s.flush()
+	if s.status == wire.Idle {
+		s.end(false)
+	} else {
+		s.status = wire.Failed
+	}
+	return false
+}
+
+func (s *server) end(commit bool) {
+	if commit {
+		for _, row := range s.rows {
+			s.world.rows[row]++
+		}
+		for name, value := range s.changed {
+			s.settings[name] = value
+		}
+		s.world.markers[s.token] = true
+	}
+	s.rows, s.token, s.changed, s.status = nil, "", map[string]string{}, wire.Idle
+}
+
+func (s *server) ready() {
+	if s.status == wire.Idle {
+		s.end(true)
+	}
+	s.say(&pgproto3.ReadyForQuery{TxStatus: s.status})
+	s.flush()
+}
+
+func (s *server) setting(name string) []byte {
+	if value, ok := s.changed[name]; ok {
+		return []byte(value)
+	}
+	return []byte(s.settings[name])
+}
+
+func (s *server) execute(p bound) bool {
+	text := strings.TrimSpace(p.text)
+	verb, _, _ := strings.Cut(strings.ToUpper(text), " ")
+	row := func(value []byte) { s.say(&pgproto3.DataRow{Values: [][]byte{value}}) }
+	switch {
+	case verb == "COMMIT", verb == "ROLLBACK":
+		s.end(verb == "COMMIT" && s.status != wire.Failed)
+	case s.status == wire.Failed:
+		return s.fail("25P02")
+	case verb == "BEGIN":
+		s.status = wire.InBlock
+	case strings.Contains(text, "1/0"):
+		return s.fail("22012")
+	case verb == "INSERT" && s.standby:
+		s.world.t.Errorf("a standby was sent %q", text)
+	case verb == "INSERT":
+		s.rows = append(s.rows, text)
+	case verb == "SET":
+		var name, value string
+		_, _ = fmt.Sscanf(text, "set %s = %s", &name, &value)
+		s.changed[name] = value
+	case text == string(sqlMarker.Text), text == string(sqlForcedMarker.Text):
+		s.token = string(p.args[0])
+	case text == string(sqlSet.Text):
+		s.changed[string(p.args[0])] = string(p.args[1])
+	case text == string(sqlGet.Text):
+		row(s.setting(string(p.args[0])))
+	case text == readTenant:
+		row(s.setting("app.tenant"))
+	case text == readClock:
+		row([]byte(s.world.now.String()))
+	case text == readMany:
+		for range 3 {
+			row(bytes.Repeat([]byte{'x'}, holdBack*2/3))
+		}
+	}
+	s.say(&pgproto3.CommandComplete{CommandTag: []byte(verb)})
+	return true
+}
+
+// The reads that the model answers.
+const (
+	readTenant = "select current_setting('app.tenant')"
+	readClock  = "select clock_timestamp()" // which no replay can match
+	readMany   = "select * from t"
+)

@@ -1,0 +1,205 @@
+package relay
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// simulation is a World in which a seed decides the order of all events.
+type simulation struct {
+	t      testing.TB
+	random *rand.Rand
+	relay  *Relay
+	now    time.Duration
+	view   control.View
+	down   bool // there is no primary
+
+	tasks   []func() bool // each returns false while it has to wait
+	servers []*server
+	feed    *Feed
+	asked   *pipe
+	opened  uint32
+
+	rows    map[string]int // how often each was committed
+	markers map[string]bool
+}
+
+var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, nil)
+
+func newSimulation(t testing.TB, seed uint64, share int) *simulation {
+	w := &simulation{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, rows: map[string]int{}, markers: map[string]bool{},
+		view: control.View{Epoch: 1, Primary: "a", Share: share, Nodes: []control.Node{{Name: "a"}, {Name: "b"}}},
+	}
+	w.relay = New(Config{
+		ReplicaReads: true, ReplicaWait: 10 * time.Millisecond, StackDepth: 4, Hold: 10 * time.Second, QueueTimeout: 10 * time.Second,
+		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 16, BackendStatements: 12, MaxJournal: 1 << 12, MaxJournals: 1 << 20,
+	}, w, slog.New(slog.DiscardHandler))
+	w.relay.SetView(w.view)
+	return w
+}
+
+func (w *simulation) later(f func()) { w.tasks = append(w.tasks, func() bool { f(); return true }) }
+
+func (w *simulation) Now() time.Duration { return w.now }
+
+func (w *simulation) Report(control.Usage) {}
+
+func (w *simulation) Dial(b *Backend, node control.Node, _ Identity) func() {
+	w.later(func() {
+		standby := node.Name != w.view.Primary
+		if w.down && !standby {
+			b.DialFailed(errors.New("refused"))
+			return
+		}
+		w.opened++
+		s := &server{
+			world: w, backend: b, standby: standby, status: wire.Idle, id: control.Backend{PID: w.opened},
+			statements: map[string]string{}, portals: map[string]bound{}, settings: map[string]string{}, changed: map[string]string{},
+		}
+		w.servers = append(w.servers, s)
+		b.Connected(&s.pipe, Greeting{
+			PID: s.id.PID, Isolation: "read committed",
+			Parameters: map[string]string{"in_hot_standby": map[bool]string{true: "on", false: "off"}[standby], "client_encoding": "UTF8"},
+		})
+	})
+	return func() {}
+}
+
+func (w *simulation) DialFrontier(f *Feed, _ control.View) {
+	w.later(func() {
+		w.feed, w.asked = f, &pipe{}
+		f.Connected(w.asked)
+	})
+}
+
+func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer, uint64, error)) {
+	w.later(func() {
+		if have == 1 {
+			done(nil, 1, nil)
+			return
+		}
+		a, err := effects.NewAnalyzer(testCatalog)
+		done(a, 1, err)
+	})
+}
+
+func (w *simulation) CatalogChanged(done func()) { w.later(done) }
+
+func (w *simulation) Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query)) {
+	w.later(func() { done(a.Analyze(text, lexing)) })
+}
+
+func (w *simulation) Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error)) {
+	deadline := w.now + within
+	w.tasks = append(w.tasks, func() bool {
+		switch {
+		case !w.down:
+			for _, s := range w.servers {
+				s.dead = s.dead || s.id.PID == d.Backend.PID
+			}
+			done(control.Verdict{Committed: d.Token != "" && w.markers[d.Token], Epoch: w.view.Epoch}, nil)
+		case w.now >= deadline:
+			done(control.Verdict{}, errors.New("no primary"))
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (w *simulation) Cancel(_ control.Backend, done func(error)) { w.later(func() { done(nil) }) }
+
+// cut breaks a connection. The server may still run what had reached it.
+func (w *simulation) cut(s *server) {
+	s.out = s.out[:w.random.IntN(len(s.out)+1)]
+	s.eof, s.closed = true, true
+	s.backend.Closed()
+}
+
+// crash ends the primary, losing what its connections had not delivered.
+func (w *simulation) crash() {
+	w.down = true
+	for _, s := range w.servers {
+		if !s.standby {
+			s.dead, s.flushed = true, s.flushed[:w.random.IntN(len(s.flushed)+1)]
+		}
+	}
+}
+
+func (w *simulation) promote() {
+	w.down, w.view.Epoch, w.view.Primary = false, w.view.Epoch+1, w.standby()
+	w.relay.SetView(w.view)
+}
+
+func (w *simulation) standby() string { return map[string]string{"a": "b", "b": "a"}[w.view.Primary] }
+
+// turn lets each thing that could happen do so with the given probability.
+func (w *simulation) turn(chance float64) {
+	happens := func() bool { return w.random.Float64() < chance }
+	w.now += 200 * time.Microsecond
+	tasks := w.tasks
+	w.tasks = nil
+	for _, task := range tasks {
+		if !happens() || !task() {
+			w.tasks = append(w.tasks, task)
+		}
+	}
+	for _, s := range w.servers {
+		for happens() && s.step() { //nolint:revive // the work is in the condition
+		}
+		if n := len(s.flushed); n > 0 && !s.paused && !s.closed && !s.aborted && happens() {
+			if !happens() {
+				n = 1 + w.random.IntN(n)
+			}
+			part := s.flushed[:n]
+			s.flushed = s.flushed[n:]
+			s.backend.Receive(part)
+		}
+		if (s.aborted || s.dead && len(s.flushed) == 0) && !s.closed && happens() {
+			s.closed = true
+			s.backend.Closed()
+		}
+	}
+	w.servers = slices.DeleteFunc(w.servers, func(s *server) bool { return s.dead && s.closed })
+	if size := len(control.AppendFrontierRequest(nil, 0)); w.asked != nil && !w.asked.eof && len(w.asked.out) >= size && !w.down && happens() {
+		w.asked.out = w.asked.out[size:]
+		w.feed.Receive(control.AppendFrontier(nil, &control.Frontier{
+			Epoch: w.view.Epoch, Fresh: 1, Safe: 1, Lease: 500 * time.Millisecond, Catalog: 1,
+			Replicas: []control.Replica{{Name: w.standby(), Replayed: 1}},
+		}))
+	}
+	w.relay.Turn()
+	if held := len(w.relay.backends); held > w.view.Share {
+		w.t.Fatalf("%d backends on a share of %d", held, w.view.Share)
+	}
+}
+
+func (w *simulation) connect() (*Session, *pipe) {
+	s, link := w.relay.NewSession(&Client{}), &pipe{}
+	s.Start(link, Identity{User: "u", Database: "d"})
+	return s, link
+}
+
+// checkAtRest closes every session and fails if anything is left behind.
+func (w *simulation) checkAtRest() {
+	r := w.relay
+	for _, s := range r.sessions {
+		s.Closed()
+	}
+	for range 20 {
+		w.turn(1)
+		w.now += 400 * time.Millisecond
+	}
+	if left := []int{len(r.active), len(r.backends), r.journals, r.pinned, r.busyCount, r.slowCount, r.retiringCount, len(r.hubs)}; slices.Max(left) != 0 || slices.Min(left) != 0 {
+		w.t.Fatalf("left at rest: %v", left)
+	}
+}
