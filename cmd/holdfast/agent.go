@@ -32,7 +32,7 @@ Signals:
   SIGHUP   read the file again, for the log level and the connection budget
   SIGUSR2  start the installed binary in this process's place; the server keeps running`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
-			path := flags.String("config", "/etc/holdfast/holdfast.toml", "the configuration `FILE`")
+			path := configFlag(flags)
 			return func(ctx context.Context, _ []string) error { return runAgent(ctx, *path) }
 		},
 	})

@@ -17,7 +17,7 @@ func init() {
 multi-host connection string. SIGHUP reloads the file. SIGTERM stops taking
 connections, lets running transactions finish, and then exits.`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
-			path := flags.String("config", "/etc/holdfast/holdfast.toml", "the configuration `FILE`")
+			path := configFlag(flags)
 			return func(ctx context.Context, _ []string) error { return runProxy(ctx, *path) }
 		},
 	})

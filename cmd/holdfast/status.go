@@ -33,7 +33,7 @@ func init() {
 }
 
 func setupStatus(flags *flag.FlagSet) func(context.Context, []string) error {
-	path := flags.String("config", config.DefaultPath, "the cluster's configuration `FILE`")
+	path := configFlag(flags)
 	dir := flags.String("dir", "", "the `DIR` of a cluster run by 'holdfast up', in place of --config")
 	asJSON := flags.Bool("json", false, "print everything as JSON")
 	onlyDSN := flags.Bool("dsn", false, "with --dir, print only the first proxy's URL, password included")

@@ -50,7 +50,7 @@ func switchover(ctx context.Context, client *agent.Client, to string, timeout ti
 
 // agentClientFlag declares --config, and returns a function that makes a client from that file.
 func agentClientFlag(flags *flag.FlagSet) func() (*agent.Client, error) {
-	path := flags.String("config", "/etc/holdfast/holdfast.toml", "the configuration `FILE`")
+	path := configFlag(flags)
 	return func() (*agent.Client, error) {
 		f, err := config.Load(*path)
 		if err != nil {

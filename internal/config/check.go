@@ -14,14 +14,14 @@ import (
 )
 
 // A node's name goes into a PostgreSQL application_name, which has 63 bytes at most.
-var nodeName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,39}$`)
+var nodeName = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,49}$`)
 
 // checker collects the problems of a File.
 type checker struct{ problems []problem }
 
 func (c *checker) require(ok bool, key, format string, args ...any) {
 	if !ok {
-		c.problems = append(c.problems, problem{key, fmt.Sprintf(format, args...)})
+		c.problems = append(c.problems, problem{key, fmt.Errorf(format, args...)})
 	}
 }
 
@@ -31,11 +31,15 @@ func (c *checker) oneOf(key, value string, allowed ...string) {
 
 // listenAddr checks a host:port whose host may be empty, for every interface.
 func (c *checker) listenAddr(key, addr string) (host string, ok bool) {
+	if addr == "" {
+		c.require(false, key, "is missing")
+		return "", false
+	}
 	host, port, err := net.SplitHostPort(addr)
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
-	c.require(err == nil, key, `%q is not an address such as "10.0.0.1:5432"`, addr)
+	c.require(err == nil, key, `%q is not an address such as "192.0.2.1:5432"`, addr)
 	return host, err == nil
 }
 
@@ -55,6 +59,10 @@ func (f *File) check() []problem {
 	c.require(f.Backends > 0, "backends", "must be at least 1")
 	for _, k := range f.keys() {
 		c.require(k.value.Kind() != reflect.Int || k.name == "backends" || k.value.Int() >= 0, k.name, "must not be negative")
+		// Other poolers read a limit of zero as none. A journal of zero only forgoes replay.
+		if strings.HasPrefix(k.name, "proxy.limits.") && !strings.Contains(k.name, "journal") {
+			c.require(!k.value.IsZero(), k.name, `must be above zero; no value means "unlimited"`)
+		}
 	}
 	for _, from := range slices.Sorted(maps.Keys(f.Routes)) {
 		c.dialAddr("routes."+from, from)
@@ -89,7 +97,7 @@ func (c *checker) agent(f *File) {
 	c.oneOf("agent.engine", f.Agent.Engine, "postgres", "builtin")
 	c.require(f.Agent.Dir != "", "agent.dir", "must not be empty")
 	if f.Agent.Name != "" {
-		_, err := f.Self()
+		_, err := f.self()
 		c.require(err == nil, "agent.name", "%v", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Agent.Settings)) {
@@ -109,7 +117,7 @@ func (c *checker) nodes(nodes []Node) {
 	}
 	for i, n := range nodes {
 		table := fmt.Sprintf("node[%d].", i+1)
-		c.require(nodeName.MatchString(n.Name), table+"name", "%q must start with a letter and have only a-z, 0-9, _ and -, 40 at most", n.Name)
+		c.require(nodeName.MatchString(n.Name), table+"name", "%q must start with a letter and have only a-z, 0-9, _ and -, 50 at most", n.Name)
 		unique(table+"name", n.Name)
 		addrs := [][2]string{{"sql", n.SQL}, {"agent", n.Agent}}
 		if n.EtcdPeer != "" || n.EtcdClient != "" {

@@ -30,6 +30,10 @@ type File struct {
 	Agent  Agent             `toml:"agent"`
 	Etcd   Etcd              `toml:"etcd"`
 	Nodes  []Node            `toml:"node,omitempty"`
+
+	// unread says, by table, which secrets could not be read. A host has only
+	// those of the processes that it runs.
+	unread map[string]error
 }
 
 // Log says what is logged to standard error, and how.
@@ -70,9 +74,10 @@ type Agent struct {
 	HBA []string `toml:"hba,omitempty"`
 	// Adopt takes over the existing, stopped primary in DataDir.
 	Adopt bool `toml:"adopt,omitempty"`
-	// FailureTimeout and Lease are left to the agent's defaults when zero.
-	FailureTimeout Duration `toml:"failure_timeout,omitempty"`
-	Lease          Duration `toml:"lease,omitempty"`
+	// FailureTimeout is how long a primary may be silent before it is replaced.
+	FailureTimeout Duration `toml:"failure_timeout"`
+	// Lease is derived from FailureTimeout when it is zero.
+	Lease Duration `toml:"lease,omitempty"`
 }
 
 // Etcd names the user's own etcd. Without Endpoints, the nodes embed one.
@@ -169,9 +174,10 @@ func Default() *File {
 			},
 		},
 		Agent: Agent{
-			Engine: "postgres",
-			Dir:    "/var/lib/holdfast",
-			RunAs:  "postgres",
+			Engine:         "postgres",
+			FailureTimeout: Duration{time.Second},
+			Dir:            "/var/lib/holdfast",
+			RunAs:          "postgres",
 		},
 		Etcd: Etcd{Cluster: "holdfast"},
 	}

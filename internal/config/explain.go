@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"encoding"
 	"errors"
 	"fmt"
 	"reflect"
@@ -15,7 +16,10 @@ import (
 
 // problem is a fault in the value of a key. The tables of a list are numbered
 // from 1, as in "node[2].sql".
-type problem struct{ key, text string }
+type problem struct {
+	key string
+	err error
+}
 
 // source is the text of a file, kept so that errors can name lines.
 type source struct {
@@ -33,7 +37,7 @@ func (s *source) report(problems []problem) error {
 		if line := cmp.Or(lines[p.key], lines[table]); line > 0 {
 			place = fmt.Sprintf("%s:%d", s.path, line)
 		}
-		errs = append(errs, fmt.Errorf("%s: %s: %s", place, p.key, p.text))
+		errs = append(errs, fmt.Errorf("%s: %s: %w", place, p.key, p.err))
 	}
 	return errors.Join(errs...)
 }
@@ -89,7 +93,27 @@ func (s *source) explain(err error) error {
 		}
 		return fmt.Errorf("%s:%d: %s", s.path, line, text)
 	}
-	return fmt.Errorf("%s: %w", s.path, err)
+	return cmp.Or(s.report(s.bareValues()), fmt.Errorf("%s: %w", s.path, err))
+}
+
+// bareValues finds durations and sizes that are wrong and not in quotes. The
+// decoder reports those without their place.
+func (s *source) bareValues() (problems []problem) {
+	var tree map[string]any
+	_ = toml.Unmarshal(s.text, &tree) // then there is nothing to find
+	for _, k := range Default().keys() {
+		var value any = tree
+		for part := range strings.SplitSeq(k.name, ".") {
+			table, _ := value.(map[string]any)
+			value = table[part]
+		}
+		if target, ok := k.value.Addr().Interface().(encoding.TextUnmarshaler); ok && value != nil {
+			if err := target.UnmarshalText(fmt.Append(nil, value)); err != nil {
+				problems = append(problems, problem{k.name, err})
+			}
+		}
+	}
+	return problems
 }
 
 // allKeys is File.keys with the keys of a [[node]].
@@ -119,6 +143,15 @@ func expected(name string) string {
 	return ""
 }
 
+// pgbouncerNames are settings that people bring along, and our keys for them.
+var pgbouncerNames = map[string]string{
+	"listen_addr": "proxy.listen", "listen_port": "proxy.listen", "so_reuseport": "proxy.reuse_port",
+	"default_pool_size": "backends", "max_db_connections": "backends", "pool_size": "backends",
+	"max_client_conn": "proxy.limits.clients", "query_wait_timeout": "proxy.limits.queue_timeout",
+	"auth_hba_file": "proxy.hba_file", "admin_users": "proxy.console.admins",
+	"max_prepared_statements": "proxy.limits.backend_statements",
+}
+
 // nearest returns the key or table whose name is most like the unknown one.
 // The last part weighs most, so that a right key in the wrong table is found.
 func nearest(unknown string) string {
@@ -131,6 +164,9 @@ func nearest(unknown string) string {
 	}
 	unknown = strings.ToLower(unknown)
 	last := func(name string) string { return name[strings.LastIndexByte(name, '.')+1:] }
+	if name, ok := pgbouncerNames[last(unknown)]; ok {
+		return name
+	}
 	distance := func(name string) int {
 		return 3*levenshtein.ComputeDistance(last(unknown), last(name)) + levenshtein.ComputeDistance(unknown, name)
 	}

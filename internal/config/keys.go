@@ -18,6 +18,9 @@ func (f *File) keys() []key { return appendKeys(nil, "", reflect.ValueOf(f).Elem
 
 func appendKeys(keys []key, prefix string, table reflect.Value) []key {
 	for field, value := range table.Fields() {
+		if !field.IsExported() {
+			continue
+		}
 		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 		if _, leaf := value.Interface().(encoding.TextMarshaler); leaf || value.Kind() != reflect.Struct {
 			keys = append(keys, key{prefix + name, value})

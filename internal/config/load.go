@@ -34,7 +34,10 @@ func Load(path string) (*File, error) {
 // so need not be complete.
 func LoadBase(path string) (*File, error) {
 	f, _, err := read(path)
-	return f, err
+	if err != nil {
+		return nil, err
+	}
+	return f, errors.Join(f.ProxySecrets(), f.agentSecrets())
 }
 
 func read(path string) (*File, *source, error) {
@@ -52,7 +55,7 @@ func read(path string) (*File, *source, error) {
 	// A later format may have keys that would be reported as unknown.
 	var header struct{ Version int }
 	if toml.Unmarshal(text, &header) == nil && header.Version > Version {
-		return nil, nil, src.report([]problem{{"version", fmt.Sprintf("format %d needs a newer holdfast; this one reads format %d", header.Version, Version)}})
+		return nil, nil, src.report([]problem{{"version", fmt.Errorf("format %d needs a newer holdfast; this one reads format %d", header.Version, Version)}})
 	}
 	f := Default()
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(f); err != nil {
@@ -62,19 +65,22 @@ func read(path string) (*File, *source, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := src.report(f.resolve(dir)); err != nil {
+	f.resolve(src, dir)
+	if err := f.unread["secret"]; err != nil {
 		return nil, nil, err
 	}
 	return f, src, nil
 }
 
 // resolve reads secrets and makes paths absolute.
-func (f *File) resolve(dir string) (problems []problem) {
+func (f *File) resolve(src *source, dir string) {
+	f.unread = map[string]error{}
 	for _, s := range f.keys() {
 		switch v := s.value.Addr().Interface().(type) {
 		case *Secret:
 			if err := v.resolve(dir); err != nil {
-				problems = append(problems, problem{s.name, err.Error()})
+				table, _, _ := strings.Cut(s.name, ".")
+				*v, f.unread[table] = "", errors.Join(f.unread[table], src.report([]problem{{s.name, err}}))
 			}
 		case *string:
 			if *v != "" && isPath(s.name) {
@@ -85,8 +91,10 @@ func (f *File) resolve(dir string) (problems []problem) {
 	if f.Agent.DataDir == "" {
 		f.Agent.DataDir = filepath.Join(f.Agent.Dir, "data")
 	}
-	return problems
 }
+
+// ProxySecrets fails if a secret that only a proxy needs could not be read.
+func (f *File) ProxySecrets() error { return f.unread["proxy"] }
 
 // isPath knows the keys that hold paths by the way they are named.
 func isPath(key string) bool {
@@ -104,8 +112,22 @@ func within(dir, path string) string {
 func (f *File) Marshal() ([]byte, error) { return toml.Marshal(f) }
 
 // Self returns the Node that the agent of this file runs. Without agent.name,
-// that is the one named as the host is.
+// that is the one named as the host is. It also fails if a secret that only an
+// agent needs could not be read.
 func (f *File) Self() (Node, error) {
+	node, err := f.self()
+	return node, errors.Join(err, f.agentSecrets())
+}
+
+// IsNode tells whether this host is one of Nodes.
+func (f *File) IsNode() bool {
+	_, err := f.self()
+	return err == nil
+}
+
+func (f *File) agentSecrets() error { return errors.Join(f.unread["agent"], f.unread["etcd"]) }
+
+func (f *File) self() (Node, error) {
 	name := f.Agent.Name
 	if name == "" {
 		host, err := os.Hostname()
@@ -115,7 +137,7 @@ func (f *File) Self() (Node, error) {
 		name, _, _ = strings.Cut(host, ".")
 	}
 	for _, n := range f.Nodes {
-		if n.Name == name {
+		if strings.EqualFold(n.Name, name) {
 			return n, nil
 		}
 	}

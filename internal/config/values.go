@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -67,7 +68,7 @@ type Size struct{ Bytes int }
 // UnmarshalText reads a number with an optional unit.
 func (s *Size) UnmarshalText(text []byte) error {
 	n, err := humanize.ParseBytes(string(text))
-	if err != nil {
+	if err != nil || bytes.ContainsRune(text, ',') { // a comma may mark thousands or decimals
 		return fmt.Errorf(`%q is not a size such as "512KiB" or "64MiB"`, text)
 	}
 	if n > 1<<50 {

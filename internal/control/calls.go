@@ -18,6 +18,7 @@ const (
 	lastRetry  = 50 * time.Millisecond
 	// statusPatience is how long Status waits for the primary once another agent has answered.
 	statusPatience = time.Second
+	auditTimeout   = 15 * time.Second
 )
 
 var errNoPrimary = errors.New("no primary is known")
@@ -188,6 +189,15 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		return Status{}, fmt.Errorf("no agent answers:\n%w", errors.Join(errs...))
 	}
 	return *best, nil
+}
+
+// Audit asks the agent at an address from Status what is wrong with its server,
+// given a budget of that many backends.
+func (c *Client) Audit(ctx context.Context, addr string, backends int) (findings []Finding, err error) {
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	err = c.call(ctx, c.route(addr), pathAudit, backends, &findings)
+	return findings, err
 }
 
 func (c *Client) primary() (addr string, reach context.Context) {

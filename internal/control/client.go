@@ -40,7 +40,7 @@ type Events struct {
 }
 
 // Client is a proxy's link to the agents. It is safe for concurrent use. Status
-// works by itself; everything else needs Run.
+// and Audit work by themselves; everything else needs Run.
 type Client struct {
 	cfg    ClientConfig
 	id     string // of this process
@@ -138,13 +138,16 @@ func (c *Client) mendLinks(ctx context.Context, running *sync.WaitGroup) {
 	}
 }
 
-// agentAddrs lists the members' agents or, until those are known, the configured
-// ones. An agent must not get two links under two names. The caller holds c.mu.
+// agentAddrs lists the members' agents and, while none of those answers, the
+// configured ones. An agent takes only one link from a proxy, so it must not be
+// dialled for long under two names. The caller holds c.mu.
 func (c *Client) agentAddrs() (addrs []string) {
+	linked := false
 	for _, n := range c.view.Nodes {
-		addrs = append(addrs, n.AgentAddr)
+		l := c.links[n.AgentAddr]
+		addrs, linked = append(addrs, n.AgentAddr), linked || l != nil && l.node != ""
 	}
-	if len(addrs) == 0 {
+	if !linked {
 		for _, addr := range c.cfg.Agents {
 			addrs = append(addrs, c.route(addr))
 		}

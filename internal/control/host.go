@@ -62,6 +62,18 @@ type Database interface {
 	Catalog(ctx context.Context, database string) ([]byte, error)
 }
 
+// Auditor is a Database whose settings can be wrong.
+type Auditor interface {
+	// Audit lists what weakens a promise, or will not do for that budget.
+	Audit(ctx context.Context, backends int) ([]Finding, error)
+}
+
+// Finding is one result of an audit.
+type Finding struct {
+	Severe bool
+	Text   string
+}
+
 var (
 	// ErrNoEvidence means that the log which could settle a doubt is gone.
 	ErrNoEvidence = errors.New("the log that would settle the commit is no longer kept")

@@ -32,6 +32,7 @@ const (
 	pathRoles          = "roles"
 	pathCatalog        = "catalog"
 	pathCatalogChanged = "catalog-changed"
+	pathAudit          = "audit"
 	pathStatus         = "status"
 )
 

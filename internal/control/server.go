@@ -61,6 +61,7 @@ func NewServer(cfg ServerConfig) *Server {
 	s.mux.HandleFunc("GET "+PathPrefix+pathLink, s.fleet.serveLink)
 	s.mux.HandleFunc("GET "+PathPrefix+pathFrontier, s.serveFrontier)
 	handle(s, pathHello, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	handle(s, pathAudit, s.audit)
 	handle(s, pathStatus, s.status)
 	handle(s, pathCancel, func(ctx context.Context, b Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
 	handle(s, pathBroadcast, s.fleet.broadcast)
@@ -194,6 +195,13 @@ func (t *term) queryRoles(requests [][]Login) (map[Login]Role, error) {
 		found[logins[i]] = role
 	}
 	return found, err
+}
+
+func (s *Server) audit(ctx context.Context, backends int) ([]Finding, error) {
+	if auditor, ok := s.db.(Auditor); ok {
+		return auditor.Audit(ctx, backends)
+	}
+	return nil, nil
 }
 
 func (s *Server) status(ctx context.Context, _ struct{}) (Status, error) {

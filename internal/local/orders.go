@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"holdfast/internal/control"
 )
@@ -95,7 +96,10 @@ func (c *Cluster) EtcdLeader(ctx context.Context) (name string, err error) {
 func leadsEtcd(ctx context.Context, identity *control.Identity, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer cancel()
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{url}, TLS: identity.ClientTLS(), Logger: zap.NewNop()})
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{url}, TLS: identity.ClientTLS(), Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithAuthority(control.ServerName)},
+	})
 	if err != nil {
 		return false
 	}

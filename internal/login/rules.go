@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -95,6 +96,18 @@ func (rules Rules) match(who applicant, memberOf func() ([]string, error)) (*Rul
 		}
 	}
 	return nil, nil
+}
+
+// ReadRules is ParseRules for a file. An empty path gives the nil rules.
+func ReadRules(path string) (Rules, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseRules(string(text))
 }
 
 // ParseRules reads a pg_hba.conf. It skips the lines that cannot apply to a

@@ -2,8 +2,8 @@ package proxy
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
-	"os"
 	"syscall"
 	"time"
 
@@ -45,21 +45,17 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 		},
 		login: login.Config{Roles: p.admin.Role, Timeout: limits.LoginTimeout.Duration, Secret: p.identity.Password("salts")},
 	}
-	err := s.fitFileLimit()
+	err := errors.Join(f.ProxySecrets(), s.fitFileLimit())
 	if err != nil {
 		return nil, err
 	}
 	if s.login.TLS, err = c.TLS.Load(); err != nil {
 		return nil, err
 	}
-	if s.backendTLS, err = c.BackendTLS.Load(); err != nil || c.HBA == "" {
-		return s, err
+	if s.backendTLS, err = c.BackendTLS.Load(); err != nil {
+		return nil, err
 	}
-	text, err := os.ReadFile(c.HBA)
-	if err == nil {
-		s.login.Rules, err = login.ParseRules(string(text))
-	}
-	if err != nil {
+	if s.login.Rules, err = login.ReadRules(c.HBA); err != nil {
 		return nil, fmt.Errorf("proxy.hba_file: %w", err)
 	}
 	return s, nil

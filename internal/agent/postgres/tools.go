@@ -152,3 +152,9 @@ func (c controlData) number(label string) uint64 {
 	n, _ := strconv.ParseUint(c[label], 10, 64)
 	return n
 }
+
+// CheckPrograms fails unless this host has a PostgreSQL that an agent can run.
+func CheckPrograms(binDir, runAs string) error {
+	_, err := findTools(engine.Options{BinDir: binDir, RunAs: runAs})
+	return err
+}

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/config"
+	"holdfast/internal/control"
+	"holdfast/internal/login"
+)
+
+func init() {
+	register(command{
+		name:    "check",
+		summary: "Check a configuration file and the running servers",
+		usage:   "[--config FILE] [--offline]",
+		help: `
+Reads the file, and the secrets, certificates and rules that it names. Then asks each
+agent whether its server's settings uphold the promises. It changes nothing.
+
+It exits with 1 if there is an error. Warnings alone exit with 0.`,
+		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
+			path := configFlag(flags)
+			offline := flags.Bool("offline", false, "check only the file, as before the first start or a reload")
+			example := flags.Bool("example", false, "print the annotated example file, and check nothing")
+			return func(ctx context.Context, _ []string) error {
+				if *example {
+					_, err := fmt.Print(config.Example)
+					return err
+				}
+				return check(ctx, *path, *offline)
+			}
+		},
+	})
+}
+
+func configFlag(flags *flag.FlagSet) *string {
+	return flags.String("config", config.DefaultPath, "the configuration `FILE`")
+}
+
+// checklist prints findings as they come, and counts them.
+type checklist struct{ errors, warnings int }
+
+func (c *checklist) fail(err error) {
+	if err == nil {
+		return
+	}
+	for line := range strings.Lines(err.Error()) {
+		c.errors++
+		fmt.Println("error:  ", strings.TrimSpace(line))
+	}
+}
+
+func (c *checklist) warn(format string, args ...any) {
+	c.warnings++
+	fmt.Println("warning:", fmt.Sprintf(format, args...))
+}
+
+func check(ctx context.Context, path string, offline bool) error {
+	var c checklist
+	f, err := config.Load(path)
+	if c.fail(err); err == nil {
+		c.proxy(f)
+		c.agent(f)
+		if !offline {
+			c.cluster(ctx, f)
+		}
+	}
+	if c.errors > 0 {
+		return fmt.Errorf("errors: %d, warnings: %d", c.errors, c.warnings)
+	}
+	fmt.Printf("ok: %s (nodes: %d, backends: %d, proxy: %s), warnings: %d\n", path, len(f.Nodes), f.Backends, f.Proxy.Listen, c.warnings)
+	return nil
+}
+
+// proxy checks what only a proxy reads. On a database host, which need not run
+// one, a missing file is only a warning.
+func (c *checklist) proxy(f *config.File) {
+	_, clientErr := f.Proxy.TLS.Load()
+	_, backendErr := f.Proxy.BackendTLS.Load()
+	_, rulesErr := login.ReadRules(f.Proxy.HBA)
+	if rulesErr != nil {
+		rulesErr = fmt.Errorf("proxy.hba_file: %w", rulesErr)
+	}
+	for _, err := range []error{f.ProxySecrets(), clientErr, backendErr, rulesErr} {
+		if errors.Is(err, os.ErrNotExist) && f.IsNode() {
+			c.warn("no proxy can run on this host: %v", err)
+		} else {
+			c.fail(err)
+		}
+	}
+}
+
+// agent checks what the agents read, and on a database host what they need there.
+func (c *checklist) agent(f *config.File) {
+	if len(f.Nodes) == 0 {
+		return
+	}
+	cfg := agentConfig(f)
+	if f.IsNode() {
+		_, err := f.Self()
+		c.fail(err)
+	} else {
+		cfg.Name = f.Nodes[0].Name
+		fmt.Println("note:    no [[node]] has this host's name and agent.name is not set, so only a proxy can run here")
+	}
+	c.fail(cfg.Validate())
+	switch f.Agent.Engine {
+	case "builtin":
+		c.warn("the builtin engine is for demonstrations and tests; run production on postgres")
+	case "postgres":
+		c.fail(postgres.CheckSettings(cfg.Settings))
+		if f.IsNode() {
+			c.fail(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs))
+		}
+	}
+	if len(f.Nodes) < 3 {
+		c.warn("a failover needs at least 3 nodes, and the file names %d", len(f.Nodes))
+	}
+	var etcds int
+	for _, n := range f.Nodes {
+		if n.EtcdPeer != "" {
+			etcds++
+		}
+	}
+	if len(f.Nodes) >= 3 && etcds > 0 && etcds < 3 {
+		c.warn("etcd is embedded in only %d of the nodes, so there is no failover while one of those is down; give 3 or 5 nodes etcd addresses", etcds)
+	}
+}
+
+// cluster asks the running agents.
+func (c *checklist) cluster(ctx context.Context, f *config.File) {
+	client, err := control.NewClient(f.Control(slog.New(slog.DiscardHandler)))
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	defer client.Close()
+	status, err := client.Status(ctx)
+	if err != nil {
+		c.fail(fmt.Errorf("%s; --offline checks only the file", strings.ReplaceAll(err.Error(), "\n", " ")))
+		return
+	}
+	if !status.Serving {
+		c.fail(errors.New("no primary is serving"))
+	}
+	if status.Budget != f.Backends {
+		c.warn("the file says backends = %d, but the primary's agent has %d; reload every agent", f.Backends, status.Budget)
+	}
+	for _, n := range status.Nodes {
+		findings, err := client.Audit(ctx, n.AgentAddr, max(f.Backends, status.Budget))
+		if err != nil {
+			c.fail(fmt.Errorf("%s cannot be checked: %w", n.Name, err))
+		} else if status.Serving && n.Name != status.Primary && !n.Readable {
+			c.warn("%s is not following the primary: %s", n.Name, strings.TrimSpace(n.Role+" "+n.Detail))
+		}
+		for _, finding := range findings {
+			if finding.Severe {
+				c.fail(fmt.Errorf("%s: %s", n.Name, finding.Text))
+			} else {
+				c.warn("%s: %s", n.Name, finding.Text)
+			}
+		}
+	}
+}

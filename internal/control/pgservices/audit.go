@@ -1,0 +1,76 @@
+package pgservices
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/control"
+)
+
+// auditQuery lists what is wrong with the server's settings. $1 is the
+// connections that Holdfast may hold.
+const auditQuery = `with s as (select name, setting, pending_restart from pg_settings),
+n as (select name, setting::bigint as value from pg_settings where vartype = 'integer')
+select true, format('%s is %s, so %s', name, setting, why) from s join (values
+    ('fsync', 'off', 'a power loss can destroy acknowledged commits'),
+    ('full_page_writes', 'off', 'a power loss can corrupt the database'),
+    ('hot_standby', 'off', 'this server cannot be examined or read as a standby'),
+    ('wal_level', 'minimal', 'no standby can follow this server'),
+    ('wal_keep_size', '0', 'the log that settles a commit in doubt may be gone; keep at least 1GB')
+  ) bad(name, setting, why) using (name, setting)
+union all
+select true, format('max_connections leaves %s connections for ordinary roles, but the budget is %s; restart the servers one by one, or lower backends', free, $1::int)
+from (select sum(case name when 'max_connections' then value else -value end) as free from n
+  where name in ('max_connections', 'superuser_reserved_connections', 'reserved_connections')) x where free < $1::int
+union all
+select true, 'the extension pg_walinspect is not installed, so every commit in doubt ends in error 08007; install the contrib package'
+where not exists (select from pg_available_extensions where name = 'pg_walinspect')
+union all
+select false, format('%s is %s, which a failover to this server may have to wait out', name, current_setting(name))
+from n where name = 'recovery_min_apply_delay' and value > 0 or name = 'max_standby_streaming_delay' and value not between 0 and 5000
+union all
+select false, format('the new value of %s waits for a restart', name) from s where pending_restart
+union all
+select false, format('the logical replication slot %s sees commit markers, and a failover does not carry it over', slot_name)
+from pg_replication_slots where slot_type = 'logical'`
+
+// auditedDatabases bounds the databases that an audit enters.
+const auditedDatabases = 50
+
+const databasesQuery = `select datname::text from pg_database
+where datallowconn and not datistemplate and not pg_is_in_recovery() order by oid limit $1`
+
+const unloggedQuery = `select count(*), coalesce(min(oid::regclass::text), '') from pg_class where relpersistence = 'u' and relkind = 'r'`
+
+var _ control.Auditor = (*Services)(nil)
+
+// Audit implements control.Auditor.
+func (s *Services) Audit(ctx context.Context, backends int) ([]control.Finding, error) {
+	rows, _ := s.general.Query(ctx, auditQuery, backends) // the rows carry the error
+	findings, err := pgx.CollectRows(rows, pgx.RowToStructByPos[control.Finding])
+	if err != nil {
+		return nil, err
+	}
+	rows, _ = s.general.Query(ctx, databasesQuery, auditedDatabases)
+	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return nil, err
+	}
+	for _, database := range databases {
+		var unlogged int
+		var example string
+		err := s.visit(ctx, database, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, unloggedQuery).Scan(&unlogged, &example) })
+		if err != nil && !errors.Is(err, control.ErrNoDatabase) {
+			return nil, err
+		}
+		if unlogged > 0 {
+			findings = append(findings, control.Finding{
+				Text: fmt.Sprintf("a failover empties unlogged tables, and the database %s has %d, such as %s", database, unlogged, example),
+			})
+		}
+	}
+	return findings, nil
+}
