@@ -49,10 +49,28 @@ func (a *Analyzer) Lookup(text []byte, lexing Lexing) *Query {
 
 // Analyze returns what text can do, from the cache or else from the parser. It
 // takes any input, never returns nil and keeps no reference to text.
+// It can take a second or more, when text is huge or reaches many functions.
 func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
 	if query := a.Lookup(text, lexing); query != nil {
 		return query
 	}
+	return a.analyze(text, lexing, false)
+}
+
+// maxQuickText is the longest text that Quick parses.
+const maxQuickText = 1 << 10
+
+// Quick is Analyze for an event loop. It returns nil rather than wait for
+// another goroutine, parse a long text, or read a function's body or other
+// nested SQL. So a miss takes about a millisecond at most.
+func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query {
+	if query := a.Lookup(text, lexing); query != nil || len(text) > maxQuickText {
+		return query
+	}
+	return a.analyze(text, lexing, true)
+}
+
+func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 	d := lexing.dialect()
 	cacheable := len(text) <= maxLookupText
 	key, ok := appendKey(nil, &scanner{text: text[:min(len(text), maxLookupText)], dialect: d})
@@ -62,7 +80,11 @@ func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
 		return query
 	}
 	var reads []int
-	query.Statements = a.statements(scanner{text: text, dialect: d}, &reads)
+	shared := newAnalysis(a.catalog)
+	shared.hurried = hurried
+	if query.Statements = shared.statements(scanner{text: text, dialect: d}, &reads); shared.gaveUp {
+		return nil
+	}
 	if !ok || !cacheable {
 		return query
 	}
@@ -71,12 +93,11 @@ func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
 
 func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn}} }
 
-func (a *Analyzer) statements(s scanner, reads *[]int) []Statement {
+func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 	var statements []Statement
-	shared := newAnalysis(a.catalog)
 	var earlier Flags
 	for span, ok := s.statement(); ok; span, ok = s.statement() {
-		w := walker{analysis: shared, top: &Statement{}}
+		w := walker{analysis: a, top: &Statement{}}
 		if !w.run(newSource(s.over(span), a.catalog, reads)) {
 			return unparsed()
 		}

@@ -21,7 +21,7 @@ var anyText = []string{hole}
 // texts returns the values that an expression may have as text. Each is a
 // skeleton: constant text, with a hole for each piece that is computed.
 func (w *walker) texts(node *pg.Node) []string {
-	if w.work > maxWork {
+	if w.work > maxWork || w.withoutCasts(node).GetFuncCall() != nil && !w.mayTakeTime() {
 		return anyText
 	}
 	texts := w.evaluate(node)

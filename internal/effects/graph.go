@@ -307,7 +307,7 @@ func (l *loader) liveNodes() []bool {
 		for _, used := range f.Uses {
 			users[used] = append(users[used], nodeID(id))
 		}
-		if f.Flags != 0 || f.Calls != nil || f.SQL != "" || f.PLpgSQL != "" {
+		if f.Flags != 0 || f.hasCode() {
 			pending = append(pending, nodeID(id))
 		}
 	}

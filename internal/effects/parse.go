@@ -11,6 +11,11 @@ import (
 // parserSlots limits the calls into the parser, each of which takes a thread.
 var parserSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
+func takeParserSlot() (release func()) {
+	parserSlots <- struct{}{}
+	return func() { <-parserSlots }
+}
+
 // grammarVersion is the PostgreSQL version whose grammar the parser has.
 const grammarVersion = 17
 
@@ -46,6 +51,9 @@ func (a *analysis) parse(src *source) *pg.Node {
 		return tree
 	}
 	text := string(src.canonical)
+	if !a.hurried {
+		defer takeParserSlot()()
+	}
 	tree := parseOne(text)
 	if tree == nil && a.catalog.Server > grammarVersion {
 		if older := olderSyntax(text); older != text {
@@ -85,17 +93,12 @@ func Parse(text string) (*pg.ParseResult, error) {
 	if !depth.finish() {
 		return nil, ErrTooDeep
 	}
-	return parseShallow(text)
-}
-
-func parseShallow(text string) (*pg.ParseResult, error) {
-	parserSlots <- struct{}{}
-	defer func() { <-parserSlots }()
+	defer takeParserSlot()()
 	return pg.Parse(text)
 }
 
 func parseOne(text string) *pg.Node {
-	result, err := parseShallow(text)
+	result, err := pg.Parse(text)
 	if err != nil || len(result.Stmts) != 1 {
 		return nil
 	}
@@ -103,8 +106,7 @@ func parseOne(text string) *pg.Node {
 }
 
 func isKeyword(word string) bool {
-	parserSlots <- struct{}{}
-	defer func() { <-parserSlots }()
+	defer takeParserSlot()()
 	result, err := pg.Scan(word)
 	return err == nil && len(result.Tokens) == 1 && result.Tokens[0].KeywordKind != pg.KeywordKind_NO_KEYWORD
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unicode/utf8"
 )
 
@@ -158,8 +159,16 @@ type catalog struct {
 	builtins       map[string]bool // true if volatile
 	modulePrefixes map[string]bool
 	telling        map[string]bool // functions whose arguments may be read
-	analysed       []sync.Once     // guards each node's facts
+	states         []nodeState
 }
+
+// nodeState guards a node's facts, which change once, when its code is analysed.
+type nodeState struct {
+	analyse sync.Once
+	ready   atomic.Bool
+}
+
+func (f *facts) hasCode() bool { return f.Calls != nil || f.SQL != "" || f.PLpgSQL != "" }
 
 func openCatalog(data []byte) (*catalog, error) {
 	c := &catalog{relations: index[*relation]{}, builtins: map[string]bool{}, modulePrefixes: map[string]bool{}}
@@ -196,7 +205,10 @@ func openCatalog(data []byte) (*catalog, error) {
 			c.telling[f.Name] = true
 		}
 	}
-	c.analysed = make([]sync.Once, len(c.Nodes))
+	c.states = make([]nodeState, len(c.Nodes))
+	for id := range c.Nodes {
+		c.states[id].ready.Store(!c.Nodes[id].hasCode())
+	}
 	return c, nil
 }
 
@@ -230,11 +242,11 @@ func (s *snapshot) linksAreValid() bool {
 
 // node returns a node's facts, with its calls and body analysed.
 func (c *catalog) node(id nodeID) *facts {
-	f := &c.Nodes[id]
-	c.analysed[id].Do(func() {
-		if f.Calls == nil && f.SQL == "" && f.PLpgSQL == "" {
-			return
-		}
+	f, state := &c.Nodes[id], &c.states[id]
+	if state.ready.Load() {
+		return f
+	}
+	state.analyse.Do(func() {
 		w := walker{analysis: newAnalysis(c), facts: *f, src: &source{}, inCatalog: true}
 		for _, call := range f.Calls {
 			w.callWith(call.Name, constantArguments(call.Args))
@@ -242,6 +254,7 @@ func (c *catalog) node(id nodeID) *facts {
 		w.sqlBody(f.SQL, nil)
 		w.plpgsqlBody(f.PLpgSQL, nil)
 		*f = w.facts
+		state.ready.Store(true)
 	})
 	return f
 }

@@ -40,3 +40,23 @@ func TestStatements(t *testing.T) {
 		}
 	})
 }
+
+func TestQuickAgreesWithAnalyzeOrDeclines(t *testing.T) {
+	f := fixtureFor(t, 15)
+	a := AnalyzerOf(t, f.snapshot)
+	for text, answers := range map[string]bool{
+		"select * from plain where id = 1": true, "insert into serials (v) values (1)": true, "select set_config('a.b', '', true)": true,
+		"select reads()": false, "update audited set id = 1": false, "do 'begin end'": false, "select run('select 1')": false,
+		"select " + strings.Repeat("1, ", 1000) + "1": false,
+	} {
+		if got := a.Quick([]byte(text), Lexing{}); (got != nil) != answers {
+			t.Errorf("%.50s: got %v", text, got)
+		}
+	}
+	for _, c := range ReadCases(t) {
+		if got := a.Quick([]byte(c.Text), Lexing{}); got != nil && !c.Only18 && !sameWords(Describe(got, f.sequences), c.Want) {
+			t.Errorf("%s: got %s, want %s", c.Text, Describe(got, f.sequences), c.Want)
+		}
+		a.Analyze([]byte(c.Text), Lexing{})
+	}
+}

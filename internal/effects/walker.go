@@ -38,6 +38,8 @@ type analysis struct {
 	work      int // see maxWork
 
 	withoutWrappers bool // a wrapper is itself being examined
+	hurried         bool // it is for Quick
+	gaveUp          bool // and met something slow
 
 	// The snapshot cannot know what the text itself has created so far.
 	routines map[string][]routine
@@ -52,6 +54,12 @@ type routine struct {
 
 func newAnalysis(c *catalog) *analysis {
 	return &analysis{catalog: c, trees: map[string]*pg.Node{}}
+}
+
+// mayTakeTime comes before each step that can be slow, which is skipped if it says no.
+func (a *analysis) mayTakeTime() bool {
+	a.gaveUp = a.hurried
+	return !a.hurried
 }
 
 // walker gathers the facts of one statement, or of the code within one.
@@ -84,7 +92,7 @@ func (w *walker) run(src *source) bool {
 		w.Flags |= TransactionTime
 	}
 	if src.tooLarge && !src.broken {
-		return w.loosely(src.scanner)
+		return w.mayTakeTime() && w.loosely(src.scanner)
 	}
 	tree := w.parse(src)
 	if tree != nil {
@@ -96,7 +104,7 @@ func (w *walker) run(src *source) bool {
 
 // within analyses code that the statement runs, in a scope of its own.
 func (w *walker) within(size int, analyse func(inner *walker)) {
-	if w.work += size; w.nesting >= maxNesting || w.work > maxWork {
+	if w.work += size; !w.mayTakeTime() || w.nesting >= maxNesting || w.work > maxWork {
 		w.Flags |= Unknown
 		return
 	}
@@ -215,7 +223,9 @@ func (w *walker) finish() Statement {
 		if pending = pending[:len(pending)-1]; seen[id] {
 			continue
 		}
-		seen[id] = true
+		if seen[id] = true; !w.catalog.states[id].ready.Load() && !w.mayTakeTime() {
+			break
+		}
 		f := w.catalog.node(id)
 		s.Flags |= f.Flags
 		s.Isolation = max(s.Isolation, f.Isolation)

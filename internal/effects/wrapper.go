@@ -47,7 +47,7 @@ func (f *wrapper) needsArguments(c *catalog) bool {
 // callFunction notes a call of one of the catalog's functions.
 func (w *walker) callFunction(f object, args arguments) {
 	if f.Wrapper == nil || len(args) == 0 || w.withoutWrappers || w.nesting > maxNesting/2 || w.work > maxWrapperWork ||
-		!f.Wrapper.needsArguments(w.catalog) {
+		!w.mayTakeTime() || !f.Wrapper.needsArguments(w.catalog) {
 		w.use(f.Node)
 		return
 	}
