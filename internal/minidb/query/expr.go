@@ -29,6 +29,7 @@ type expr struct {
 	eval   func(*frame) value.Value
 	varies variability
 
+	weakName   bool       // a cast or a CASE around it would not keep its name
 	place      *place     // if it is just a column of this query
 	param      int        // if it is just a parameter, its number
 	equalities []equality // that must hold for it to be true
@@ -277,13 +278,8 @@ func (c *compiler) cast(n *pg.TypeCast, sc *scope) *expr {
 		sqlerr.Raise("42846", "cannot cast type %s to %s", from.Type, to)
 	}
 	e = c.fit(e, modifier, value.Explicit)
-	// A cast names its column only if its operand has no name of its own.
-	inner := n.Arg
-	for inner.GetTypeCast() != nil {
-		inner = inner.GetTypeCast().Arg
-	}
-	if e.Name = from.Name; e.Name == "" || e.Name == "case" || inner.GetAConst() != nil || inner.GetParamRef() != nil || inner.GetAExpr() != nil && e.Name != "nullif" {
-		e.Name = builtinName(n.TypeName.Names)
+	if e.Name = from.Name; from.Name == "" || from.weakName {
+		e.Name, e.weakName = builtinName(n.TypeName.Names), true
 	}
 	return e
 }
@@ -363,35 +359,36 @@ func connect(decisive bool, list ...*expr) *expr {
 func (c *compiler) choice(n *pg.CaseExpr, sc *scope) *expr {
 	c.conditional++
 	defer func() { c.conditional-- }()
-	var subject *expr
+	subject, current := constant(value.Bool, value.Null), value.Null // the subject is evaluated once for all arms
 	if n.Arg != nil {
 		subject = c.resolved(c.expression(n.Arg, sc))
-		sqlerr.RefuseIf(subject.varies == always, "CASE on a volatile or correlated value")
 	}
 	var tests []*expr
 	results := []*expr{constant(value.Unknown, value.Null)} // ELSE first, as it counts most for the type
 	for _, arm := range n.Args {
 		test := c.expression(arm.GetCaseWhen().Expr, sc)
-		if subject != nil {
-			test = c.operator("=", subject, test)
+		if n.Arg != nil {
+			test = c.operator("=", derived(subject.Type, func(*frame) value.Value { return current }, subject), test)
 		}
 		tests, results = append(tests, c.boolean(test, "CASE/WHEN")), append(results, c.expression(arm.GetCaseWhen().Result, sc))
 	}
-	name := "case"
 	if n.Defresult != nil {
 		results[0] = c.expression(n.Defresult, sc)
-		if results[0].Name != "" && n.Defresult.GetTypeCast() == nil {
-			name = results[0].Name
-		}
 	}
-	return derived(c.unify("CASE", results), func(f *frame) value.Value {
+	otherwise := results[0]
+	e := derived(c.unify("CASE", results), func(f *frame) value.Value {
+		current = subject.eval(f)
 		for i, test := range tests {
 			if test.eval(f).True() {
 				return results[i+1].eval(f)
 			}
 		}
 		return results[0].eval(f)
-	}, append(tests[:len(tests):len(tests)], results...)...).named(name)
+	}, append(tests[:len(tests):len(tests)], results...)...)
+	if e.Name = otherwise.Name; otherwise.Name == "" || otherwise.weakName {
+		e.Name, e.weakName = "case", true
+	}
+	return e
 }
 
 func (c *compiler) subquery(n *pg.SubLink, sc *scope) *expr {

@@ -51,6 +51,10 @@ func tableSource(r *store.Relation) *source {
 
 // table resolves the name of a table, on which the plan then depends.
 func (c *compiler) table(v *pg.RangeVar, written bool) *store.Relation {
+	if written { // a change of its definition may be under way
+		c.Txn.LockName(v.Relname, store.Shared)
+		c.Txn.Snapshot()
+	}
 	r := c.Txn.Lookup(relationName(v))
 	if r == nil {
 		refuseSystemTable(v.Relname)

@@ -68,7 +68,7 @@ func New(client *login.Client, key control.CancelKey, db *store.Store, host quer
 	}
 	txn := db.Attach(key.PID)
 	s.sql = &query.Context{
-		Host: host, Store: db, Txn: txn, Settings: settings.New(db, txn, client.User),
+		Host: host, Store: db, Txn: txn, Settings: settings.New(db, txn, client.User, func() bool { return len(s.savepoints) > 0 }),
 		User: client.User, Database: client.Database, Notify: s.notify,
 	}
 	s.application.Store(new(""))

@@ -35,6 +35,7 @@ type Values struct {
 
 	store    *store.Store
 	txn      *store.Txn
+	nested   func() bool
 	defaults Mode
 	entries  map[string]*entry
 	undo     []saved
@@ -56,9 +57,9 @@ type saved struct {
 	state state
 }
 
-// New returns the settings of a session that user has just opened.
-func New(db *store.Store, txn *store.Txn, user string) *Values {
-	v := &Values{store: db, txn: txn, entries: map[string]*entry{}}
+// New returns the settings of a session that user has just opened. nested tells whether a savepoint is open.
+func New(db *store.Store, txn *store.Txn, user string, nested func() bool) *Values {
+	v := &Values{store: db, txn: txn, nested: nested, entries: map[string]*entry{}}
 	for name, d := range definitions {
 		e := &entry{reset: d.initial, definition: d}
 		if name == "session_authorization" {
@@ -171,7 +172,7 @@ func (v *Values) setMode(name string, text *string) {
 	if text != nil {
 		to = d.check(name, *text)
 	}
-	late := v.txn.HasSnapshot()
+	late := v.txn.HasSnapshot() || v.nested()
 	switch name {
 	case "transaction_isolation":
 		if late && to != v.Mode.Isolation {

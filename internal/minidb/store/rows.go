@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 
 	"holdfast/internal/minidb/sqlerr"
@@ -14,8 +16,12 @@ func (t *Txn) Scan(r *Relation, visit func(Tuple) bool) bool { return r.scan(t.v
 
 // Probe is Scan for the rows whose key in an index is that of example. It may visit others too.
 func (t *Txn) Probe(r *Relation, index int, example []value.Value, visit func(Tuple) bool) bool {
+	rows := make([]*row, 0, 4)
 	for e := r.bucket(index, r.hash(index, example)); e != nil; e = e.next {
-		if !e.row.offer(t.view, visit) {
+		rows = append(rows, e.row)
+	}
+	for _, each := range slices.Backward(rows) { // oldest first, as a scan would find them
+		if !each.offer(t.view, visit) {
 			return false
 		}
 	}
@@ -63,30 +69,34 @@ func raiseConcurrentUpdate() {
 func (t *Txn) owns(r *Relation) bool { return r.creator == t.view.own }
 
 // Conflict finds the row that has the same key as values in a unique index,
-// after waiting for any transaction that is adding or removing that key. If
-// there is none, the key is reserved for this transaction.
+// after waiting for any transaction that is adding that key or changing its
+// row. If there is none, the key is reserved for this transaction.
 func (t *Txn) Conflict(r *Relation, index int, values []value.Value) (Tuple, bool) {
 	hash, held := r.hash(index, values), len(t.locks)
-	t.lockKey(r, index, hash)
+	if hash != 0 && !t.owns(r) {
+		t.Lock(Key{uniqueSpace, r.OID, hash + uint64(index)}, 0)
+	}
+	now := view{t.store.Visible.Load(), t.view.own, math.MaxUint32}
 	for e := r.bucket(index, hash); e != nil; e = e.next {
-		if head := e.row.head.Load(); head != nil && head.data != nil && r.sameKey(index, head.data, values) {
-			t.releaseFrom(held)
-			return Tuple{head.data, e.row, head}, true
+		v := e.row.visible(now)
+		if v == nil || v.data == nil || !r.sameKey(index, v.data, values) {
+			continue
 		}
+		t.releaseFrom(held)
+		if v == e.row.head.Load() {
+			return Tuple{v.data, e.row, v}, true
+		}
+		t.Lock(Key{rowSpace, r.OID, e.row.slot}, Shared)
+		t.releaseFrom(held)
+		return t.Conflict(r, index, values)
 	}
 	return Tuple{}, false
 }
 
 // RequireVisible fails a repeatable-read transaction that would act on a row which it cannot see.
 func (t *Txn) RequireVisible(found Tuple) {
-	if t.Repeatable && found.version.writer != t.view.own && found.row.visible(t.view) == nil {
+	if t.Repeatable && found.version.writer != t.view.own && found.version != found.row.visible(t.view) {
 		raiseConcurrentUpdate()
-	}
-}
-
-func (t *Txn) lockKey(r *Relation, index int, hash uint64) {
-	if hash != 0 && !t.owns(r) {
-		t.Lock(Key{uniqueSpace, r.OID, hash + uint64(index)}, 0)
 	}
 }
 
@@ -98,7 +108,6 @@ func (t *Txn) Write(env value.Env, r *Relation, old Tuple, values []value.Value)
 		if !index.Unique || old.Values != nil && values != nil && r.sameKey(i, old.Values, values) {
 			continue
 		}
-		t.lockKey(r, i, r.hash(i, old.Values))
 		if _, taken := t.Conflict(r, i, values); taken {
 			r.raiseDuplicate(env, index, values)
 		}

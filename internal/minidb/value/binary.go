@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/shopspring/decimal"
@@ -45,13 +47,7 @@ func (t Type) appendBinary(dst []byte, v Value) []byte {
 	case Interval:
 		return appendWords(network.AppendUint64(dst, uint64(v.N)), int(v.Days), int(v.Months))
 	case Numeric:
-		d := v.Decimal()
-		n := pgtype.Numeric{Int: d.Coefficient(), Exp: d.Exponent(), Valid: true}
-		dst, err := pgtype.NumericCodec{}.PlanEncode(nil, uint32(t), pgtype.BinaryFormatCode, n).Encode(n, dst)
-		if err != nil {
-			sqlerr.Raise("22003", "%v", err)
-		}
-		return dst
+		return appendNumeric(dst, v.S)
 	}
 	element := t.Element()
 	if element == 0 {
@@ -64,6 +60,31 @@ func (t Type) appendBinary(dst []byte, v Value) []byte {
 	dst = appendWords(dst, 1, int(Boolean(slices.Contains(elements, Null)).N), int(element), len(elements), 1)
 	for _, e := range elements {
 		dst = element.AppendField(nil, dst, e, true)
+	}
+	return dst
+}
+
+// appendNumeric writes decimal text in base 10,000, without zeros at either end.
+func appendNumeric(dst []byte, text string) []byte {
+	unsigned, negative := strings.CutPrefix(text, "-")
+	whole, fraction, _ := strings.Cut(unsigned, ".")
+	weight, sign := (len(whole)-1)/4, 0x4000*int(Boolean(negative).N)
+	var groups []int
+	for rest := "000"[:-len(whole)&3] + whole + fraction + "000"; len(rest) >= 4; rest = rest[4:] {
+		if group, _ := strconv.Atoi(rest[:4]); group != 0 || groups != nil {
+			groups = append(groups, group)
+		} else {
+			weight--
+		}
+	}
+	for len(groups) > 0 && groups[len(groups)-1] == 0 {
+		groups = groups[:len(groups)-1]
+	}
+	if groups == nil {
+		weight = 0
+	}
+	for _, n := range append([]int{len(groups), weight, sign, len(fraction)}, groups...) {
+		dst = network.AppendUint16(dst, uint16(n))
 	}
 	return dst
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -160,7 +161,29 @@ func (t Type) appendFloat(dst []byte, f float64) []byte {
 	case size != 0 && (size < 1e-4 || size >= limit):
 		format = 'e'
 	}
-	return strconv.AppendFloat(dst, f, format, -1, 8*int(t.Size()))
+	bits := 8 * int(t.Size())
+	text := strconv.FormatFloat(f, format, -1, bits)
+	for digits := 1; math.Abs(f) >= limit && !t.identifies(text, f); digits++ {
+		text = strconv.FormatFloat(f, format, digits, bits)
+	}
+	return append(dst, text...)
+}
+
+// identifies reports whether a decimal is nearer to f than to any other float.
+// Go's shortest form may lie exactly halfway, as 1e+23 does; PostgreSQL's never does.
+func (t Type) identifies(text string, f float64) bool {
+	exact, _ := new(big.Rat).SetString(text)
+	for _, factor := range []string{"1.00000000000000000000000001", "0.99999999999999999999999999"} {
+		nudge, _ := new(big.Rat).SetString(factor)
+		near, _ := nudge.Mul(nudge, exact).Float64()
+		if near32, _ := nudge.Float32(); t == Float4 {
+			near = float64(near32)
+		}
+		if near != f {
+			return false
+		}
+	}
+	return true
 }
 
 // parseArray reads an array whose elements have type t.
