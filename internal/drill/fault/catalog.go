@@ -217,6 +217,7 @@ var doubleFaults = []Fault{
 		s.pause(100*ms, 500*ms)
 		s.crashPrimary()
 	}},
+	{Name: "storm", About: "three to six random kills, freezes and partitions that overlap", Sandboxed: true, strike: (*Stage).storm},
 	{Name: "no-primary", About: "kill the primary's host and a quorum of the others for 12 s", strike: func(s *Stage) {
 		s.kill(append(s.replicas(s.quorum()), s.primary())...)
 		s.sleep(12 * time.Second)
@@ -319,6 +320,13 @@ var networkFaults = []Fault{
 	{Name: "isolate-proxy", About: "cut a proxy from every node, but not from its clients, for up to 12 s", strike: func(s *Stage) {
 		s.partition(s.proxy())
 		s.pause(time.Second, 12*time.Second)
+	}},
+	{Name: "reset-connections", About: "a firewall resets the proxies' connections to a healthy primary, five times", strike: func(s *Stage) {
+		for range 5 {
+			s.resetConnections(s.primary())
+			s.mendNetwork()
+			s.pause(100*ms, 400*ms)
+		}
 	}},
 	{Name: "lose-tail", About: "let commits reach too few standbys, then kill every host that has them", strike: func(s *Stage) {
 		primary, standbys := s.primary(), s.replicas(s.standbyCount())

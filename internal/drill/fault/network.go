@@ -52,8 +52,18 @@ func port(address string) string {
 	return port
 }
 
-func (s *Stage) filter(matches ...string) {
-	s.check("drop packets", s.sandbox.dropPackets(matches))
+// resetConnections answers packets between a node and the proxies with a reset,
+// as a firewall does that has forgotten their connections. Only the sender
+// learns of it; the other end waits on.
+func (s *Stage) resetConnections(node string) {
+	proxies := s.others(s.nodes)
+	s.stop("reject with tcp reset", s.sandbox.between([]string{node}, proxies)+" meta l4proto tcp", s.sandbox.between(proxies, []string{node})+" meta l4proto tcp")
+}
+
+func (s *Stage) filter(matches ...string) { s.stop("drop", matches...) }
+
+func (s *Stage) stop(verdict string, matches ...string) {
+	s.check("filter packets", s.sandbox.stopPackets(verdict, matches))
 	s.later(s.mendNetwork)
 }
 

@@ -96,11 +96,11 @@ func (b *Sandbox) between(from, to []string) string {
 	return fmt.Sprintf("ip saddr { %s } ip daddr { %s }", addresses(from), addresses(to))
 }
 
-// dropPackets applies all of the matches at one instant.
-func (b *Sandbox) dropPackets(matches []string) error {
+// stopPackets applies the verdict to all of the matches at one instant.
+func (b *Sandbox) stopPackets(verdict string, matches []string) error {
 	var rules strings.Builder
 	for _, match := range matches {
-		fmt.Fprintf(&rules, "add rule ip drill faults %s drop\n", match)
+		fmt.Fprintf(&rules, "add rule ip drill faults %s %s\n", match, verdict)
 	}
 	return command(rules.String(), "nft", "-f", "-")
 }

@@ -188,6 +188,16 @@ func (s *Stage) pause(least, most time.Duration) {
 	s.sleep(least + time.Duration(s.random.Int64N(int64(most-least))))
 }
 
+// currentPrimary returns the primary that serves now, or else the last one known.
+func (s *Stage) currentPrimary() string {
+	ctx, cancel := context.WithTimeout(s.ctx, 50*ms)
+	defer cancel()
+	if name, _, err := s.cluster.Primary(ctx); err == nil {
+		return name
+	}
+	return s.leader
+}
+
 // awaitFailover keeps the fault in force until a new epoch has served for a moment.
 func (s *Stage) awaitFailover() {
 	ctx, cancel := context.WithTimeout(s.ctx, failoverPatience)
