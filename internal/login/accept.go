@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -76,7 +77,8 @@ type Client struct {
 // Acceptor logs clients in. It is safe for concurrent use.
 type Acceptor struct {
 	policy   atomic.Pointer[policy]
-	fallback string // for Config.Secret
+	fallback string        // for Config.Secret
+	slots    chan struct{} // see transport
 }
 
 // policy is a Config made ready for use.
@@ -87,7 +89,8 @@ type policy struct {
 
 // NewAcceptor returns an Acceptor that follows c.
 func NewAcceptor(c Config) *Acceptor {
-	a := &Acceptor{fallback: rand.Text()}
+	// Half of the processors stay free for those who are already logged in.
+	a := &Acceptor{fallback: rand.Text(), slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
 	a.Reload(c)
 	return a
 }
@@ -113,11 +116,16 @@ func (a *Acceptor) Accept(ctx context.Context, conn net.Conn) (*Client, error) {
 	p := a.policy.Load()
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	l := &attempt{policy: p, ctx: ctx, conn: conn}
-	if err := interruptibly(ctx, conn, l.run); err != nil {
+	t := &transport{Conn: conn, slots: a.slots}
+	l := &attempt{policy: p, ctx: ctx, transport: t, conn: t}
+	err := interruptibly(ctx, conn, l.run)
+	t.yield()
+	if t.slots = nil; err != nil {
 		return nil, l.refuse(err)
 	}
-	l.client.Conn = l.conn
+	if l.client.Conn = conn; l.secure != nil {
+		l.client.Conn = l.secure
+	}
 	return &l.client, nil
 }
 
@@ -141,11 +149,12 @@ func interruptibly(ctx context.Context, conn net.Conn, f func() error) error {
 // attempt is one login in progress.
 type attempt struct {
 	*policy
-	ctx    context.Context
-	conn   net.Conn
-	secure *tls.Conn // conn, once TLS has begun
-	out    []byte    // sent before the next read
-	client Client
+	ctx       context.Context
+	transport *transport
+	secure    *tls.Conn // over transport, once TLS has begun
+	conn      net.Conn  // one of those two
+	out       []byte    // sent before the next read
+	client    Client
 
 	options  string // the start-up parameter of that name
 	lookedUp bool   // client.Role is filled in
@@ -204,6 +213,7 @@ func (l *attempt) lookUp() error {
 	if l.lookedUp {
 		return nil
 	}
+	l.transport.yield()
 	ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
 	defer cancel()
 	role, err := l.Roles(ctx, l.client.User, l.client.Database)

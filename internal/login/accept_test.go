@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -220,6 +221,28 @@ func TestFailedLookupAndSlowClient(t *testing.T) {
 	if said, _ := io.ReadAll(conn); !bytes.Contains(said, []byte("57014")) {
 		t.Errorf("a silent client was told %q", said)
 	}
+}
+
+func TestStalledLoginsDelayNobody(t *testing.T) {
+	addr, _ := greet(t, login.NewAcceptor(login.Config{Roles: func(ctx context.Context, user, database string) (control.Role, error) {
+		if user == "stuck" {
+			<-t.Context().Done()
+		}
+		return roles(ctx, user, database)
+	}}))
+	for range runtime.GOMAXPROCS(0) {
+		for _, input := range []string{hello[:10], beginSCRAM, packet(3, 0, "user\x00stuck\x00\x00"), "not a packet"} {
+			conn, err := net.Dial("tcp", addr)
+			testkit.Must(t, err)
+			defer conn.Close()
+			_, err = io.WriteString(conn, input)
+			testkit.Must(t, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := login.Dial(ctx, login.Target{Addr: addr}, "alice", "app", login.Password("pw"), nil)
+	testkit.Must(t, err)
 }
 
 func TestReloadAndCertificateRole(t *testing.T) {

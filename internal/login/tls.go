@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 )
 
 const (
@@ -65,7 +64,7 @@ func (l *attempt) answerSSLRequest() error {
 	if _, err := l.conn.Write([]byte{'S'}); err != nil {
 		return err
 	}
-	return l.handshake(l.conn)
+	return l.handshake(nil)
 }
 
 // directTLS serves a client that began with a handshake, of which start has been read.
@@ -73,7 +72,7 @@ func (l *attempt) directTLS(start []byte) error {
 	if l.TLS == nil {
 		return errors.New("the client began with TLS, which is not configured")
 	}
-	if err := l.handshake(&rewound{Conn: l.conn, unread: start}); err != nil {
+	if err := l.handshake(start); err != nil {
 		return err
 	}
 	if l.secure.ConnectionState().NegotiatedProtocol != alpn {
@@ -82,29 +81,12 @@ func (l *attempt) directTLS(start []byte) error {
 	return nil
 }
 
-func (l *attempt) handshake(transport net.Conn) error {
-	l.secure = tls.Server(transport, l.TLS)
+func (l *attempt) handshake(unread []byte) error {
+	l.transport.unread = unread
+	l.secure = tls.Server(l.transport, l.TLS)
 	l.conn = l.secure
 	if err := l.secure.Handshake(); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	return nil
 }
-
-// rewound is a connection with some bytes put back.
-type rewound struct {
-	net.Conn
-	unread []byte
-}
-
-func (c *rewound) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
-
-// NetConn lets the event loop find the socket.
-func (c *rewound) NetConn() net.Conn { return c.Conn }
