@@ -70,7 +70,11 @@ type bound struct {
 
 func (s *server) say(msg pgproto3.BackendMessage) { s.kept, _ = msg.Encode(s.kept) }
 
-func (s *server) flush() { s.flushed, s.kept = append(s.flushed, s.kept...), nil }
+func (s *server) flush() {
+	if !s.dead {
+		s.flushed, s.kept = append(s.flushed, s.kept...), nil
+	}
+}
 
 // step handles one message, and reports whether there was one.
 func (s *server) step() bool {
@@ -159,6 +163,9 @@ func (s *server) end(commit bool) {
 			s.settings[name] = value
 		}
 		s.world.markers[s.token] = true
+		if len(s.rows) > 0 && s.world.random.Float64() < s.world.crashAtCommit {
+			s.world.crash()
+		}
 	}
 	s.rows, s.token, s.changed, s.status = nil, "", map[string]string{}, wire.Idle
 }

@@ -185,10 +185,12 @@ func (a *application) act(told verdicts, more bool) {
 func (w *simulation) disturb(apps []*application) {
 	a := apps[w.random.IntN(len(apps))]
 	switch n := w.random.IntN(1000); {
+	case w.down && w.now < w.longOutage:
+		w.now += 200 * time.Millisecond
 	case w.down && n < 40:
 		w.promote()
 	case w.down && n < 48:
-		w.now += 3 * time.Second
+		w.longOutage = w.now + 11*time.Second
 	case n < 4:
 		w.crash()
 	case n < 30 && len(w.servers) > 0:
@@ -225,7 +227,8 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 						a.act(told, turn < turns)
 					}
 				}
-				if turn < turns {
+				if w.crashAtCommit = 0; turn < turns {
+					w.crashAtCommit = 0.05
 					w.disturb(apps)
 				} else if w.down {
 					w.promote()

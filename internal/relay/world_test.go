@@ -22,6 +22,9 @@ type simulation struct {
 	view   control.View
 	down   bool // there is no primary
 
+	longOutage    time.Duration // until when there can be none
+	crashAtCommit float64       // how likely the primary is to die between a commit and its reply
+
 	tasks   []func() bool // each returns false while it has to wait
 	servers []*server
 	feed    *Feed
