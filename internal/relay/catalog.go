@@ -12,9 +12,6 @@ import (
 const (
 	noGeneration = math.MaxUint64
 	catalogRetry = 20 * time.Millisecond
-	// inlineAnalysis is the longest text that is parsed on the relay's
-	// goroutine, where that is cheaper than handing it to another.
-	inlineAnalysis = 2 << 10
 )
 
 // database is what the relay knows of one database's catalog.
@@ -61,11 +58,8 @@ func (r *Relay) catalogCurrent(db *database) bool {
 // sure that it is current. It returns nil if the session must wait.
 func (s *Session) analyze(text []byte) *effects.Query {
 	w, a, lexing := s.w, s.class.db.analyzer, s.told.Lexing
-	if q := a.Lookup(text, lexing); q != nil {
+	if q := a.Quick(text, lexing); q != nil {
 		return q
-	}
-	if len(text) <= inlineAnalysis {
-		return a.Analyze(text, lexing)
 	}
 	if done := &w.analyzed; done.analyzer == a && bytes.Equal(done.text, text) {
 		return done.query
@@ -80,7 +74,7 @@ func (s *Session) analyze(text []byte) *effects.Query {
 	return nil
 }
 
-// analysis is the result for a long text, which the cache need not have kept.
+// analysis is the result for a costly text, which the cache need not have kept.
 type analysis struct {
 	analyzer *effects.Analyzer
 	text     []byte

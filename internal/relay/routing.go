@@ -28,11 +28,7 @@ func (s *Session) route() {
 	}
 	if w.read && !w.solo && r.cfg.ReplicaReads && r.replicasKeepUp() && !s.defaultsToSnapshot(s.class.snapshotDefault) {
 		if w.fresh == 0 {
-			if w.fresh = s.floor; !r.cfg.SessionConsistency {
-				w.fresh = r.frontier.Ticket()
-			} else if _, answered := r.frontier.FreshAt(w.fresh); !answered {
-				r.frontier.Ticket()
-			}
+			s.askFresh()
 		}
 		if !s.tryReplica(false) {
 			r.stale = append(r.stale, s.park(forFresh))
@@ -40,6 +36,32 @@ func (s *Session) route() {
 		return
 	}
 	s.enqueue(s.class.pool(r.view.Primary))
+}
+
+// askFresh finds out which commits the session's read must see. While nothing
+// is being written the read goes ahead on the last known position, and the
+// answer that releases its reply also shows whether that was right.
+func (s *Session) askFresh() {
+	w, frontier := s.w, &s.r.frontier
+	if w.fresh = frontier.LazyTicket(); s.r.cfg.SessionConsistency {
+		w.fresh = s.floor
+	}
+	if _, answered := frontier.FreshAt(w.fresh); answered {
+		return
+	}
+	if frontier.Quiet() && !w.recovered {
+		w.assumed = frontier.Latest.Fresh
+	} else {
+		frontier.Ticket()
+	}
+}
+
+// freshness returns the position that a replica must have replayed, once it is known.
+func (s *Session) freshness() (control.LSN, bool) {
+	if fresh, answered := s.r.frontier.FreshAt(s.w.fresh); answered && s.w.assumed == 0 {
+		return fresh, true
+	}
+	return s.w.assumed, s.w.assumed != 0
 }
 
 // survey looks over the whole request, to see whether it is nothing but proven
@@ -173,7 +195,7 @@ type choice struct {
 // tryReplica queues the session for a replica that has caught up, if one has.
 func (s *Session) tryReplica(lastChance bool) bool {
 	r := s.r
-	fresh, answered := r.frontier.FreshAt(s.w.fresh)
+	fresh, answered := s.freshness()
 	if !answered {
 		return false
 	}
@@ -227,7 +249,7 @@ func (s *Session) fits(p *pool) bool {
 		return true
 	}
 	replayed, listed := r.frontier.Replayed(p.node)
-	fresh, answered := r.frontier.FreshAt(w.fresh)
+	fresh, answered := s.freshness()
 	return w.read && w.fresh != 0 && listed && answered && replayed >= fresh
 }
 
@@ -248,7 +270,7 @@ func (r *Relay) routeStale(news bool) {
 		switch {
 		case (news || late) && s.tryReplica(late):
 		case late:
-			if fresh, answered := r.frontier.FreshAt(s.w.fresh); answered {
+			if fresh, answered := s.freshness(); answered {
 				r.laggedAt = max(r.laggedAt, fresh)
 			}
 			s.w.solo = true
@@ -309,7 +331,11 @@ func (r *Relay) releaseSafe() {
 		if !r.frontier.Safe(ticket) {
 			break
 		}
-		if s.w.safe = 0; s.w.wait == forSafe {
+		fresh, _ := r.frontier.FreshAt(s.w.fresh)
+		missed := s.w.assumed != 0 && fresh > s.w.assumed
+		if s.w.safe, s.w.assumed = 0, 0; missed {
+			s.rerun()
+		} else if s.w.wait == forSafe {
 			s.conclude()
 		} else if b := s.backend; b != nil && s.deliverPart(b.rest > 0) && s.link.Buffered() <= highWater {
 			b.resume()

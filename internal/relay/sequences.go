@@ -62,10 +62,7 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 		if stmts[i].Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped {
 			return // it must come first in its transaction
 		}
-		changed = append(changed, stmts[i].Sequences...)
-	}
-	if len(changed) > 0 {
-		changed = append(changed, session.Lastval)
+		changed = s.sequences.Affected(changed, stmts[i].Sequences)
 	}
 	text := s.sequences.Text(changed)
 	if w.opaque || s.pin == pinOpaque {
@@ -76,15 +73,7 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 }
 
 func (s *Session) noteSequences(st *effects.Statement) {
-	w := s.w
-	for _, oid := range st.Sequences {
-		if len(w.advanced) == 0 {
-			w.advanced = append(w.advanced, session.Lastval)
-		}
-		if !slices.Contains(w.advanced, oid) {
-			w.advanced = append(w.advanced, oid)
-		}
-	}
+	s.w.advanced = s.sequences.Affected(s.w.advanced, st.Sequences)
 }
 
 // readSequences asks for the values that the transaction may have changed. One

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
 	"holdfast/internal/route"
@@ -139,6 +140,7 @@ type routing struct {
 	slow      bool // it is in the pool's slow lane
 	replica   bool
 	fresh     route.Ticket
+	assumed   control.LSN // to be what fresh will show; zero if it has waited for that
 	safe      route.Ticket
 	sentAt    time.Duration
 	first     *effects.Query

@@ -13,8 +13,9 @@ const (
 	heartbeat   = 25 * time.Millisecond  // between requests when nobody waits
 	pollGap     = 250 * time.Microsecond // between requests for those who wait on a position
 	overlapGap  = 500 * time.Microsecond // before a request may follow an unanswered one
-	maxInFlight = 4
-	history     = 1024 // answers kept for FreshAt
+	maxInFlight = 8
+	quietAfter  = 100 * time.Millisecond // without a write
+	history     = 1024                   // answers kept for FreshAt
 )
 
 // Ticket stands for the first frontier request sent after it was taken. Its
@@ -26,6 +27,7 @@ type Frontier struct {
 	Latest control.Frontier
 
 	leaseEnd time.Duration
+	moved    time.Duration // when Fresh last changed
 	heard    time.Duration // when the latest answer was asked for
 
 	sent, replied Ticket // requests, counted over all connections
@@ -54,10 +56,10 @@ func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 		return heartbeat
 	case f.wanted > f.sent && inFlight == 0:
 		return 0
-	case f.wanted > f.sent:
-		gap = overlapGap
 	case polling && inFlight == 0:
 		gap = pollGap
+	case polling, f.wanted > f.sent:
+		gap = overlapGap
 	}
 	return f.lastSent + gap - now
 }
@@ -82,7 +84,9 @@ func (f *Frontier) Answer(a *control.Frontier, epoch uint64) bool {
 		f.fresh[t%history] = a.Fresh
 	}
 	f.answered, f.heard = f.replied, f.sentAt[f.replied%maxInFlight]
-	f.leaseEnd = f.heard + a.Lease
+	if f.leaseEnd = f.heard + a.Lease; a.Fresh != f.Latest.Fresh {
+		f.moved = f.heard
+	}
 	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
 	f.Latest = *a
 	f.Latest.Replicas = replicas
@@ -102,6 +106,9 @@ func (f *Frontier) NewEpoch() {
 
 // Live reports whether no other epoch can have opened by now.
 func (f *Frontier) Live(now time.Duration) bool { return now < f.leaseEnd }
+
+// Quiet reports whether the next answer is likely to repeat the latest one.
+func (f *Frontier) Quiet() bool { return f.heard-f.moved >= quietAfter }
 
 // Heard returns when the primary was last known to be serving.
 func (f *Frontier) Heard() time.Duration { return f.heard }

@@ -43,3 +43,21 @@ func (s Sequences) Text(changed []uint32) string {
 	}
 	return string(text)
 }
+
+// Affected adds to list the values that change if the given sequences advance,
+// with Lastval first. As in effects, OID 0 stands for any sequence.
+func (s Sequences) Affected(list, advancing []uint32) []uint32 {
+	add := func(oid uint32) {
+		if !slices.Contains(list, oid) {
+			list = append(list, oid)
+		}
+	}
+	for _, oid := range advancing {
+		add(Lastval)
+		add(oid)
+		for i := 0; oid == 0 && i < len(s); i++ {
+			add(s[i].oid)
+		}
+	}
+	return list
+}
