@@ -15,20 +15,27 @@ import (
 	"holdfast/test/pgtest"
 )
 
+func pgbench(t testing.TB, args ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), filepath.Join(testkit.PGBin(t, 15), "pgbench"), args...)
+}
+
+func runPgbench(t testing.TB, args ...string) string {
+	output, err := pgbench(t, args...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("pgbench: %v\n%s", err, output)
+	}
+	return string(output)
+}
+
 func TestPgbenchAcrossTheDeathOfThePrimaryAndItsAgent(t *testing.T) {
 	t.Parallel()
 	c := testkit.StartCluster(t, local.Options{Engine: "builtin"})
-	pgbench := func(args ...string) *exec.Cmd {
-		return exec.CommandContext(t.Context(), filepath.Join(testkit.PGBin(t, 18), "pgbench"), append(args, c.DSN(0))...)
-	}
-	if output, err := pgbench("-i").CombinedOutput(); err != nil {
-		t.Fatalf("pgbench -i: %v\n%s", err, output)
-	}
+	runPgbench(t, "-i", c.DSN(0))
 	c.Healthy(t)
 
 	const clients, each = 8, 300
 	var output bytes.Buffer
-	run := pgbench("-M", "prepared", "-c", fmt.Sprint(clients), "-t", fmt.Sprint(each), "--max-tries", "10")
+	run := pgbench(t, "-M", "prepared", "-c", fmt.Sprint(clients), "-t", fmt.Sprint(each), "--max-tries", "10", c.DSN(0))
 	run.Stdout, run.Stderr = &output, &output
 	testkit.Must(t, run.Start())
 	watcher := testkit.Connect(t, c.DSN(1))
@@ -40,7 +47,7 @@ func TestPgbenchAcrossTheDeathOfThePrimaryAndItsAgent(t *testing.T) {
 		return errors.New("no history yet")
 	})
 	first := c.PrimaryNode(t).Name
-	c.Kill(first)
+	testkit.Must(t, c.Kill(first))
 	if err := run.Wait(); err != nil || written == clients*each {
 		t.Fatalf("pgbench, with %d transactions done before the kill: %v\n%s", written, err, &output)
 	}
