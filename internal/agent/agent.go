@@ -50,6 +50,7 @@ type Agent struct {
 	cancelOp context.CancelFunc
 	opDone   chan struct{}
 
+	etcdDown  atomic.Bool
 	probing   atomic.Bool
 	switching sync.Mutex
 	published published
@@ -99,7 +100,7 @@ func (a *Agent) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	a.published.init(a.saved.Record)
+	a.published.init(a.rules.Self, a.saved.Record)
 	a.control = control.NewServer(control.ServerConfig{
 		Node: a.cfg.Name, Host: a, Database: a.database, Backends: a.cfg.Backends, Logger: a.log,
 	})
@@ -155,6 +156,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	go a.followRecord(life, fail)
 	go a.pollStatus(ctx)
 
+	a.log.Info("the agent has started", "node", a.cfg.Name, "engine", a.cfg.Engine, "data_dir", a.cfg.DataDir)
 	a.loop(ctx)
 
 	cause := context.Cause(ctx)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"sync"
@@ -13,8 +14,8 @@ import (
 
 // published is the loop's state as other goroutines may read it.
 type published struct {
-	latest   atomic.Pointer[cluster.Snapshot]
-	etcdDown atomic.Bool
+	latest atomic.Pointer[cluster.Snapshot]
+	self   cluster.Member
 
 	mu       sync.Mutex
 	draining uint64 // the epoch that a switchover is ending
@@ -22,8 +23,8 @@ type published struct {
 	changed  chan struct{}
 }
 
-func (p *published) init(record cluster.Record) {
-	p.changed = make(chan struct{})
+func (p *published) init(self cluster.Member, record cluster.Record) {
+	p.self, p.changed = self, make(chan struct{})
 	p.set(cluster.Snapshot{Record: record})
 }
 
@@ -46,6 +47,9 @@ func (p *published) drain(epoch uint64) {
 
 func (p *published) refresh() {
 	s := p.snapshot()
+	if listed, ok := s.Record.Member(p.self.Name); ok && listed.AgentAddr != p.self.AgentAddr {
+		return // the cluster has moved, and the record would send proxies to its old addresses
+	}
 	state := control.State{
 		Epoch: s.Record.Epoch, Primary: s.Record.Primary,
 		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need,
@@ -82,9 +86,7 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 		report, heard := s.Reports[m.Name]
 		switch {
 		case m.Name == a.cfg.Name:
-			if report = s.Self; report.Problem == "" && a.published.etcdDown.Load() {
-				report.Problem = "etcd does not answer, so no failover is possible"
-			}
+			report = s.Self
 		case !s.Serving:
 			report.Role = "unknown"
 		case !heard:
@@ -96,7 +98,7 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 			report.Role = "joining"
 		}
 		status.Nodes = append(status.Nodes, control.NodeStatus{
-			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Role: report.Role, Detail: report.Problem,
+			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Role: report.Role, Detail: cmp.Or(report.Problem, report.Warning),
 		})
 	}
 	for _, f := range s.Record.Failovers {

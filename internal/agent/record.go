@@ -73,6 +73,7 @@ func (a *Agent) followRecord(ctx context.Context, fail func(error)) {
 		a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Learn(now, r) })
 	}
 	a.store.Watch(ctx, learn)
+	go a.watchEtcd(ctx)
 	const tolerated = 3 // failures in a row; fewer are an election or a start
 	for failures := 0; engine.Sleep(ctx, rereadInterval) == nil; {
 		record, err := a.store.Read(ctx)
@@ -90,6 +91,22 @@ func (a *Agent) followRecord(ctx context.Context, fail func(error)) {
 				a.log.Warn("etcd does not answer; traffic goes on, but no failover is possible", "error", err)
 			}
 		}
-		a.published.etcdDown.Store(failures >= tolerated)
+		a.etcdDown.Store(failures >= tolerated)
+	}
+}
+
+// watchEtcd tells operators when the next failure might not be survived.
+func (a *Agent) watchEtcd(ctx context.Context) {
+	for shown := ""; ctx.Err() == nil; _ = engine.Sleep(ctx, a.rules.HeartbeatInterval()) {
+		warning := ""
+		if a.etcdDown.Load() {
+			warning = "etcd does not answer, so no failover is possible"
+		} else if a.embedded != nil && !a.embedded.Works() {
+			warning = "its etcd member is out of touch"
+		}
+		if warning != shown {
+			shown = warning
+			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Warn(now, warning) })
+		}
 	}
 }

@@ -75,7 +75,7 @@ func (a *Agent) checkSuccessor(epoch uint64, to string) error {
 		return fmt.Errorf("the cluster has no member %q", to)
 	case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)):
 		return fmt.Errorf("%s has not caught up with the primary", to)
-	case !s.CanHandOver():
+	case !s.CanHandOver:
 		return errors.New("too few standbys are up to elect another primary")
 	}
 	return nil

@@ -54,6 +54,7 @@ type Ack struct {
 type Report struct {
 	Role       string // a word for operators
 	Problem    string `json:",omitempty"`
+	Warning    string `json:",omitempty"` // from the driver; the rules ignore it
 	Following  uint64 // the epoch whose primary the server was told to follow
 	Run        uint64 // differs whenever the server's log may have changed under it
 	Trusted    bool

@@ -76,6 +76,8 @@ type Node struct {
 	informed bool
 	released uint64 // see Message.Released
 
+	warning string
+
 	updating uint64    // the Update in flight
 	updateAt time.Time // the earliest time for the next
 

@@ -13,8 +13,10 @@ type Snapshot struct {
 	Serving  bool
 	LeaseEnd time.Time // no later epoch opens before it
 	Quorum   Quorum
-	Admitted []string          // standbys that may serve reads
-	Reports  map[string]Report // from the members that are in touch
+	Admitted []string // standbys that may serve reads
+	// CanHandOver says that the standbys could elect a successor by themselves.
+	CanHandOver bool
+	Reports     map[string]Report // from the members that are in touch
 }
 
 // Snapshot describes the node as of its last event.
@@ -43,19 +45,19 @@ func (n *Node) Snapshot() Snapshot {
 			s.Admitted = append(s.Admitted, member.Name)
 		}
 	}
+	present := func(name string) bool { return n.admits(name) && n.since(n.reign.standby(name).heard) < n.cfg.Lease }
+	s.CanHandOver = n.record.Next == nil && count(s.Quorum.Standbys, present) >= blocking(n.record.Voters)
 	return s
 }
 
-// CanHandOver reports whether the standbys could elect a successor by themselves.
-func (s Snapshot) CanHandOver() bool {
-	admitted := func(name string) bool { return s.Reports[name].Trusted && s.Reports[name].Streaming }
-	voters := s.Record.Voters
-	return s.Serving && s.Record.Next == nil && len(voters) > 1 && count(voters, admitted) >= blocking(voters)
+// Warn sets the text that the node passes on to operators. Empty clears it.
+func (n *Node) Warn(now time.Time, warning string) Output {
+	return n.step(now, func() { n.warning = warning })
 }
 
 func (n *Node) report() Report {
 	s := &n.server
-	r := Report{Role: n.role(), Problem: s.problem, Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r := Report{Role: n.role(), Problem: s.problem, Warning: n.warning, Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
 	r.Rebuilding = s.doing(OpRebuild)
 	if beat := n.upstream(); beat != nil && s.state == settled && !s.foreign {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -47,6 +48,11 @@ func New(opts engine.Options) (*Server, error) {
 	if err := CheckSettings(opts.Settings); err != nil {
 		return nil, err
 	}
+	settings := map[string]string{}
+	for name, value := range opts.Settings {
+		settings[strings.ToLower(name)] = value
+	}
+	opts.Settings = settings
 	tools, err := findTools(opts)
 	if err != nil {
 		return nil, err

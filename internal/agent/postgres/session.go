@@ -44,10 +44,10 @@ func (s *Server) connConfig(addr string) (*pgx.ConnConfig, error) {
 	return config, nil
 }
 
+func (s *Server) hasTLS() bool { return s.opts.CertFile != "" && !isOff(s.opts.Settings["ssl"]) }
+
 // encrypts reports whether connections to that other server use TLS.
-func (s *Server) encrypts(addr string) bool {
-	return !isLoopback(addr) && s.opts.CertFile != "" && !isOff(s.opts.Settings["ssl"])
-}
+func (s *Server) encrypts(addr string) bool { return s.hasTLS() && !isLoopback(addr) }
 
 func isLoopback(addr string) bool {
 	host, _, _ := net.SplitHostPort(addr) // checked with the configuration

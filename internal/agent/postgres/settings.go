@@ -110,10 +110,6 @@ func (s *Server) defaults() map[string]string {
 	}
 	d["shared_buffers"], d["wal_keep_size"], d["max_wal_size"] = megabytes(buffers), megabytes(keep), megabytes(checkpoint)
 	d["wal_buffers"] = "16MB" // PostgreSQL's own choice is at most one segment
-	if s.opts.CertFile != "" {
-		d["ssl"], d["ssl_key_file"] = "on", s.serverPath("server.key")
-		d["ssl_cert_file"], d["ssl_ca_file"] = s.serverPath("server.crt"), s.serverPath("server.crt")
-	}
 	return d
 }
 
@@ -140,9 +136,12 @@ func (s *Server) configure(ctx context.Context, r role) error {
 		return err
 	}
 	user := map[string]string{}
-	for name, value := range s.opts.Settings {
-		user[strings.ToLower(name)] = value
+	if s.hasTLS() {
+		// Proxies expect the cluster's certificate, whatever an adopted file says.
+		user["ssl"], user["ssl_key_file"] = "on", s.serverPath("server.key")
+		user["ssl_cert_file"], user["ssl_ca_file"] = s.serverPath("server.crt"), s.serverPath("server.crt")
 	}
+	maps.Copy(user, s.opts.Settings)
 	least := map[string]uint64{"max_connections": uint64(s.opts.MaxConnections + spareConnections), "max_wal_senders": 40}
 	for name, label := range sizes {
 		asked, _ := strconv.ParseUint(user[name], 10, 64) // zero if not given
@@ -153,7 +152,7 @@ func (s *Server) configure(ctx context.Context, r role) error {
 			"include_if_exists " + quote(s.dataPath("postgresql.conf")) + "\n" + formatSettings(user) + "include 'role.conf'\n",
 		"pg_hba.conf": s.hba(),
 	}
-	if s.opts.CertFile != "" {
+	if s.hasTLS() {
 		for name, source := range map[string]string{"server.crt": s.opts.CertFile, "server.key": s.opts.KeyFile} {
 			text, err := os.ReadFile(source)
 			if err != nil {
@@ -179,8 +178,9 @@ func (s *Server) hba() string {
 		"host all,replication " + engine.AgentRole + " all scram-sha-256",
 	}
 	lines = append(lines, s.opts.HBA...)
-	if s.opts.CertFile != "" && !isOff(s.opts.Settings["ssl"]) {
+	if _, otherAuthority := s.opts.Settings["ssl_ca_file"]; s.hasTLS() && !otherAuthority {
 		// Roles that log in to a proxy by certificate have no password to pass on.
+		// The rule trusts the cluster's certificate, and must trust no other.
 		lines = append(lines, "hostssl all +holdfast_certificate all trust clientcert=verify-ca")
 	}
 	// md5 means SCRAM for every role that has a SCRAM verifier.
@@ -267,7 +267,7 @@ func (s *Server) reservedOverrides() (names []string, rest []byte) {
 	text, _ := os.ReadFile(s.dataPath(autoConf)) // it need not exist
 	for line := range strings.Lines(string(text)) {
 		name, _, _ := strings.Cut(line, "=")
-		if name = strings.TrimSpace(name); isReserved(name) {
+		if name = strings.TrimSpace(name); isReserved(name) || name == "ssl_ca_file" /* see hba */ {
 			names = append(names, name)
 		} else {
 			rest = append(rest, line...)

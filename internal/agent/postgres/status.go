@@ -13,9 +13,11 @@ import (
 // choreInterval spaces the checks that cost more than a query.
 const choreInterval = 2 * time.Second
 
+// A receiver that has been sent nothing new says that it has flushed only the
+// start of the segment.
 const statusQuery = `
 select pg_is_in_recovery(),
-       coalesce(case when pg_is_in_recovery() then r.flushed_lsn else pg_current_wal_flush_lsn() end, '0/0')::text,
+       coalesce(case when pg_is_in_recovery() then greatest(r.flushed_lsn, pg_last_wal_replay_lsn()) else pg_current_wal_flush_lsn() end, '0/0')::text,
        coalesce(pg_last_wal_replay_lsn(), '0/0')::text,
        coalesce(r.received_tli, 0),
        r.status is not distinct from 'streaming',

@@ -34,7 +34,7 @@ const (
 	tendInterval = 100 * time.Millisecond
 	// leaderlessPatience is how long a member goes without a leader before it
 	// asks whether the others have lost their data.
-	leaderlessPatience = 3 * time.Second
+	leaderlessPatience = 2 * time.Second
 	// roomNeeded is free space without which etcd is not started: it treats a
 	// full disk as fatal.
 	roomNeeded = 16 << 20
@@ -288,10 +288,14 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 			e.Yield()
 			return nil
 		case <-server.StopNotify():
-			e.discard()
-			return errors.New("the other members no longer know this one")
+			return e.expelled()
 		case err := <-etcd.Err():
-			return err
+			select {
+			case <-server.StoppingNotify():
+				return e.expelled()
+			default:
+				return err
+			}
 		case <-ready:
 			ready = nil
 			if err := os.WriteFile(e.path(joinedMarker), nil, 0o600); err != nil {
@@ -313,6 +317,18 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 			}
 		}
 	}
+}
+
+// expelled explains an etcd that has stopped by itself, as one does whose identity has been replaced.
+func (e *Embedded) expelled() error {
+	e.discard()
+	return errors.New("the other members no longer know this one")
+}
+
+// Works reports whether this member is part of an etcd that has a leader.
+func (e *Embedded) Works() bool {
+	etcd := e.etcd.Load()
+	return etcd != nil && etcd.Server.Leader() != 0
 }
 
 // leaderChores drops the members that have left the cluster, and moves the
