@@ -5,6 +5,7 @@ package check
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"holdfast/internal/drill/history"
@@ -111,6 +112,12 @@ func (c *checker) blame(p Promise, op *history.Op, format string, args ...any) {
 	c.violate(p, "%s %d of truck %d, by session %d at address %d, sent at %.4f s (%s), %s at %.4f s: %s",
 		op.Kind, op.ID, op.Truck, op.Session, op.Address, op.Sent.Seconds(), c.Start.Add(op.Sent).UTC().Format("15:04:05.000"),
 		told, op.Done.Seconds(), fmt.Sprintf(format, args...))
+}
+
+// promised reports whether the client was told that the write committed. An
+// 08007 can say so too, when only the reply was lost.
+func (c *checker) promised(op *history.Op) bool {
+	return op.Outcome == history.Acknowledged || op.Outcome == history.Unknown && strings.Contains(c.Failures[op.ID].Message, "It did commit")
 }
 
 // checkReply finds what is wrong with a reply on its face.

@@ -109,6 +109,11 @@ func TestStories(t *testing.T) {
 			s.dispatch()
 			s.Ops[1].Replaced = history.Version{}
 		}},
+		{"an 08007 says that a write did commit, and it is gone", "P1", func(s *story) {
+			s.doubt(false)
+			s.Failures[1] = history.Failure{Code: "08007", Message: "It did commit, but its reply was lost."}
+			s.move()
+		}},
 		{"a read is one write behind", "P6", func(s *story) {
 			s.move()
 			s.add(history.Op{Kind: history.Lookup, Read: true}, "")

@@ -51,7 +51,7 @@ func (c *checker) author(id int64) (int, bool) {
 
 func (c *checker) checkFootprint(op *history.Op, left footprint) fate {
 	if left.loads+left.pings == 0 {
-		if op.Outcome == history.Acknowledged {
+		if c.promised(op) {
 			c.blame(P1, op, "its rows are gone")
 		}
 		return absent

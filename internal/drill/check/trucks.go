@@ -50,6 +50,7 @@ func (c *checker) checkTrucks() {
 				l.checkShown(op, op.Replaced)
 			}
 		}
+		l.checkUnnumbered(ops)
 		c.checkFreshness(ops)
 	}
 }
@@ -136,6 +137,20 @@ func (l *lineage) place(v history.Version) {
 		l.blame(P2, op, "it made move %d, though its client was left sure that it had not", v.Moves)
 	}
 	l.made[v.Op] = v.Moves
+}
+
+// checkUnnumbered requires a place in the lineage for each write that was said
+// to have committed without a reply that gave its version.
+func (l *lineage) checkUnnumbered(ops []int) {
+	holes := l.last.Moves - l.first.Moves - int64(len(l.made))
+	for _, i := range ops {
+		op := &l.Ops[i]
+		if _, placed := l.made[op.ID]; op.Kind == history.Move && !op.Advanced && !placed && l.promised(op) {
+			if holes--; holes < 0 {
+				l.blame(P1, op, "its move is gone")
+			}
+		}
+	}
 }
 
 // checkShown reports a version that a client saw and that did not survive.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -255,11 +256,10 @@ func describe(err error) (failure history.Failure, dropped bool) {
 	switch {
 	case errors.As(err, &pgxErr):
 		failure.Code, dropped = pgxErr.Code, pgxErr.Severity != "ERROR"
-		if pgxErr.Detail != "" {
-			failure.Message += ": " + pgxErr.Detail
-		}
+		failure.Message = strings.TrimSpace(failure.Message + " " + pgxErr.Detail)
 	case errors.As(err, &pqErr):
 		failure.Code, dropped = string(pqErr.Code), pqErr.Fatal()
+		failure.Message = strings.TrimSpace(failure.Message + " " + pqErr.Detail)
 	case errors.Is(err, pgx.ErrTxCommitRollback), errors.Is(err, pq.ErrInFailedTransaction):
 		failure.Code = history.CodeRolledBack
 	case errors.Is(err, os.ErrDeadlineExceeded), pgconn.Timeout(err):
