@@ -216,6 +216,10 @@ func (s *server) execute(p bound) bool {
 		row(s.setting("app.tenant"))
 	case text == readClock:
 		row([]byte(s.world.now.String()))
+	case text == readCount && s.standby:
+		row(fmt.Append(nil, uint64(s.world.replayed)))
+	case text == readCount:
+		row(fmt.Append(nil, uint64(s.world.safe)))
 	case text == readMany:
 		for range 3 {
 			row(bytes.Repeat([]byte{'x'}, holdBack*2/3))
@@ -229,5 +233,6 @@ func (s *server) execute(p bound) bool {
 const (
 	readTenant = "select current_setting('app.tenant')"
 	readClock  = "select clock_timestamp()" // which no replay can match
+	readCount  = "select count(*) from t"
 	readMany   = "select * from t"
 )

@@ -3,12 +3,14 @@ package relay
 import (
 	"flag"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/control"
 	"holdfast/internal/wire"
 )
 
@@ -20,12 +22,13 @@ type application struct {
 	session *Session
 	link    *pipe
 
-	plan      []string // the statements left of its transaction
-	statement string   // that awaits an answer
-	since     time.Duration
-	problem   string // the SQLSTATE in the answer so far
-	tag, row  string
-	size      int
+	plan         []string // the statements left of its transaction
+	statement    string   // that awaits an answer
+	since        time.Duration
+	problem      string // the SQLSTATE in the answer so far
+	tag, row     string
+	size         int
+	acknowledged control.LSN // when the statement was sent
 
 	tenant, nextTenant string
 	inserted           []string
@@ -52,6 +55,8 @@ func (a *application) draw(told verdicts) []string {
 			row := fmt.Sprintf("insert into t values (%d)", len(told))
 			told[row] = "not sent"
 			return row
+		case 5, 6, 7:
+			return readCount
 		case 4:
 			return []string{readClock, readMany, "select 1/0"}[random.IntN(3)]
 		}
@@ -68,6 +73,7 @@ func (a *application) draw(told verdicts) []string {
 
 func (a *application) send(text string) {
 	a.statement, a.since, a.problem, a.tag, a.row, a.size = text, a.w.now, "", "", "", 0
+	a.acknowledged = a.w.safe
 	var request []byte
 	switch how := a.w.random.IntN(3); {
 	case how == 0:
@@ -128,6 +134,10 @@ func (a *application) answered(status byte, told verdicts) {
 		a.nextTenant = strings.TrimPrefix(text, "set app.tenant = ")
 	case (text == readTenant || text == "prepare") && a.row != a.nextTenant:
 		t.Fatalf("read the tenant %q in place of %q", a.row, a.nextTenant)
+	case text == readCount:
+		if n, _ := strconv.ParseUint(a.row, 10, 64); control.LSN(n) < a.acknowledged || control.LSN(n) > a.w.safe {
+			t.Fatalf("read %d commits; %d were acknowledged before, and %d are safe", n, a.acknowledged, a.w.safe)
+		}
 	case text == readMany && a.size != holdBack*2/3*3:
 		t.Fatalf("got %d bytes of a result", a.size)
 	}
@@ -208,7 +218,7 @@ func (w *simulation) disturb(apps []*application) {
 	}
 }
 
-// TestPromisesHoldInEverySchedule checks P1 to P5 on the rules alone, while
+// TestPromisesHoldInEverySchedule checks P1 to P7 on the rules alone, while
 // connections break at any byte and primaries die at any step.
 func TestPromisesHoldInEverySchedule(t *testing.T) {
 	var total Counters
@@ -216,6 +226,7 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 	for seed := range uint64(*schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, told := newSimulation(t, seed, 1+int(seed%6)), verdicts{}
+			w.writeRate = []float64{0.001, 0.004, 0.1}[w.random.IntN(3)]
 			apps := make([]*application, 8)
 			for i := range apps {
 				apps[i] = &application{w: w}

@@ -31,6 +31,11 @@ type simulation struct {
 	asked   *pipe
 	opened  uint32
 
+	// Other clients' commits, counted: written by the primary, held by the
+	// quorum and so acknowledged, and shown by the standby.
+	flushed, safe, replayed control.LSN
+	writeRate               float64
+
 	rows    map[string]int // how often each was committed
 	markers map[string]bool
 }
@@ -39,7 +44,7 @@ var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, nil)
 
 func newSimulation(t testing.TB, seed uint64, share int) *simulation {
 	w := &simulation{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, rows: map[string]int{}, markers: map[string]bool{},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, flushed: 1, safe: 1, replayed: 1, rows: map[string]int{}, markers: map[string]bool{},
 		view: control.View{Epoch: 1, Primary: "a", Share: share, Nodes: []control.Node{{Name: "a"}, {Name: "b"}}},
 	}
 	w.relay = New(Config{
@@ -140,15 +145,31 @@ func (w *simulation) crash() {
 
 func (w *simulation) promote() {
 	w.down, w.view.Epoch, w.view.Primary = false, w.view.Epoch+1, w.standby()
+	w.flushed, w.replayed = w.safe, w.safe
 	w.relay.SetView(w.view)
 }
 
 func (w *simulation) standby() string { return map[string]string{"a": "b", "b": "a"}[w.view.Primary] }
 
+func (w *simulation) replicate() {
+	if w.down {
+		return
+	}
+	if w.random.Float64() < w.writeRate {
+		w.flushed++
+	}
+	for _, position := range []*control.LSN{&w.safe, &w.replayed} {
+		if w.random.IntN(8) == 0 {
+			*position = w.flushed
+		}
+	}
+}
+
 // turn lets each thing that could happen do so with the given probability.
 func (w *simulation) turn(chance float64) {
 	happens := func() bool { return w.random.Float64() < chance }
 	w.now += 200 * time.Microsecond
+	w.replicate()
 	tasks := w.tasks
 	w.tasks = nil
 	for _, task := range tasks {
@@ -176,8 +197,8 @@ func (w *simulation) turn(chance float64) {
 	if size := len(control.AppendFrontierRequest(nil, 0)); w.asked != nil && !w.asked.eof && len(w.asked.out) >= size && !w.down && happens() {
 		w.asked.out = w.asked.out[size:]
 		w.feed.Receive(control.AppendFrontier(nil, &control.Frontier{
-			Epoch: w.view.Epoch, Fresh: 1, Safe: 1, Lease: 500 * time.Millisecond, Catalog: 1,
-			Replicas: []control.Replica{{Name: w.standby(), Replayed: 1}},
+			Epoch: w.view.Epoch, Fresh: w.flushed, Safe: w.safe, Lease: 500 * time.Millisecond, Catalog: 1,
+			Replicas: []control.Replica{{Name: w.standby(), Replayed: w.replayed}},
 		}))
 	}
 	w.relay.Turn()
