@@ -61,8 +61,8 @@ func (t *term) resolve(ctx context.Context, d Doubt) (Verdict, error) {
 	switch {
 	case b.Epoch > t.epoch || d.From.Epoch > t.epoch:
 		return Verdict{}, errNotServing
-	case d.Token != "" && d.From.LSN == 0:
-		return Verdict{}, fmt.Errorf("no position was noted before the commit: %w", ErrNoEvidence)
+	case d.Token != "" && (d.From.LSN == 0 || d.From.Epoch < b.Epoch):
+		return Verdict{}, fmt.Errorf("no position of its epoch was noted before the commit: %w", ErrNoEvidence)
 	case d.Token != "" && !local && b.Epoch == t.epoch:
 		return Verdict{}, fmt.Errorf("%s was not the primary of epoch %d: %w", b.Node, b.Epoch, ErrNoEvidence)
 	}
@@ -78,11 +78,16 @@ func (t *term) resolve(ctx context.Context, d Doubt) (Verdict, error) {
 	if err != nil || d.Token == "" {
 		return Verdict{Epoch: t.epoch}, err
 	}
-	if first := LSN(t.evidence.first.Load()); !local && d.From.LSN < first {
-		end = first
+	if !local {
+		end = LSN(t.evidence.first.Load())
 	}
 	if d.From.LSN >= end {
-		return Verdict{}, fmt.Errorf("the noted position is beyond this history: %w", ErrNoEvidence)
+		// A safe position can lie inside a record that was never completed, and so
+		// beyond the fork. The marker came later still.
+		if b.Epoch < t.epoch {
+			return Verdict{Epoch: t.epoch}, nil
+		}
+		return Verdict{}, fmt.Errorf("the noted position is beyond this epoch's log: %w", ErrNoEvidence)
 	}
 	committed, err := t.evidence.find(ctx, search{d.Token, d.From.LSN, end})
 	if err != nil {

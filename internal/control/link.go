@@ -81,7 +81,7 @@ func (l *link) converse(ctx context.Context) (heard bool, err error) {
 
 	for in := json.NewDecoder(conn); ; heard = true {
 		var u update
-		conn.SetReadDeadline(time.Now().Add(silenceLimit))
+		_ = conn.SetReadDeadline(time.Now().Add(silenceLimit)) // a closed connection fails the read
 		if err := in.Decode(&u); err != nil {
 			return heard, err
 		}

@@ -46,9 +46,9 @@ const (
 	// silenceLimit is how long either end of a link waits to hear from the other.
 	silenceLimit = 3 * time.Second
 	// redialLimit replaces it once a link has closed, as it does when a proxy dies.
-	redialLimit = time.Second
+	redialLimit = 500 * time.Millisecond
 	// sweepMargin is the time that other agents get to end a lost proxy's backends.
-	sweepMargin = 500 * time.Millisecond
+	sweepMargin = 250 * time.Millisecond
 )
 
 // report goes from a proxy to every agent.

@@ -237,6 +237,33 @@ func TestLostLogGivesNoVerdictAndSpoilsNoOther(t *testing.T) {
 	})
 }
 
+// What a standby has flushed need not be the end of a record.
+func TestASearchMayStartAtAnyByte(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10, "wal_keep_size=1GB")
+		p, b := startStandIn(t, h.cfg, "p"), h.backend(t)
+		frontier := p.dialFrontier(t)
+		b.run(t, "create table t (token text); select pg_switch_wal()")
+		start := frontier.ask(t).Safe
+		b.run(t, "select pg_logical_emit_message(true, 'other', repeat('x', 200000)), pg_switch_wal()")
+		end := frontier.ask(t)
+		testkit.Must(t, b.commitMarked(t.Context(), "x"))
+
+		const page = 8192
+		for _, from := range []control.LSN{start, start + 3, start + page, start + 5*page + 8, end.Safe - 20*page, end.Safe - 8, end.Safe} {
+			d := b.doubt("x", end)
+			if d.From.LSN = from; !resolveAll(t, p, []control.Doubt{d})[0].Committed {
+				t.Errorf("a search from %s missed the commit", from)
+			}
+		}
+		// A record that an earlier primary had only begun to send.
+		torn := control.Doubt{Backend: control.Backend{Node: "dead", Epoch: epoch - 1}, Token: "y", From: control.Position{Epoch: epoch - 1, LSN: end.Safe + 100*page}}
+		if resolveAll(t, p, []control.Doubt{torn})[0].Committed {
+			t.Error("a commit beyond the fork was found")
+		}
+	})
+}
+
 func TestCancel(t *testing.T) {
 	t.Parallel()
 	h := startSolo(t, 15, 10)

@@ -55,6 +55,20 @@ where resource_manager = 'LogicalMessage' and starts_with(description, $3)`
 
 // Committed implements control.Database.
 func (s *Services) Committed(ctx context.Context, from, to control.LSN, tokens []string) ([]bool, error) {
+	committed, err := s.scan(ctx, from, to, tokens)
+	if sqlState(err) != internalError {
+		return committed, err
+	}
+	// A standby's position can lie in the zeros that follow a switch of segments,
+	// where no scan can start. The start of a segment always will do.
+	var segment uint64
+	if err := s.general.QueryRow(ctx, `select pg_size_bytes(current_setting('wal_segment_size'))`).Scan(&segment); err != nil {
+		return nil, err
+	}
+	return s.scan(ctx, from-from%control.LSN(segment), to, tokens)
+}
+
+func (s *Services) scan(ctx context.Context, from, to control.LSN, tokens []string) ([]bool, error) {
 	tx, err := s.general.Begin(ctx)
 	if err != nil {
 		return nil, err
@@ -115,7 +129,6 @@ func findMarkers(ctx context.Context, tx pgx.Tx, from, to control.LSN, tokens []
 		xids[token] = &xid
 		return nil
 	})
-	const undefinedFile = "58P01"
 	switch {
 	case sqlState(err) == undefinedFile:
 		return nil, fmt.Errorf("%w: %w", control.ErrNoEvidence, err)

@@ -30,6 +30,14 @@ const (
 	MaxConnections = 1 + generalConnections + visitConnections + watchConnections
 )
 
+// The SQLSTATEs that the services act on.
+const (
+	noSuchDatabase = "3D000"
+	closedDatabase = "55000"
+	undefinedFile  = "58P01"
+	internalError  = "XX000"
+)
+
 // sessionSettings outrank whatever the owner of a database has made its defaults.
 var sessionSettings = map[string]string{
 	"application_name":                    ApplicationName,
@@ -105,10 +113,6 @@ func (s *Services) Close() {
 
 // connect opens a connection to one of the application's databases.
 func (s *Services) connect(ctx context.Context, database string) (*pgx.Conn, error) {
-	const (
-		noSuchDatabase = "3D000"
-		closedDatabase = "55000"
-	)
 	cfg := s.admin.Copy()
 	cfg.Database = database
 	conn, err := pgx.ConnectConfig(ctx, cfg)
