@@ -38,7 +38,10 @@ func appendKey(key []byte, s *scanner) ([]byte, bool) {
 	}
 	key = append(key, mode)
 	copied := 0
-	for {
+	for notable := -1; ; {
+		if s.pos > notable {
+			notable = s.skipNames()
+		}
 		t := s.next()
 		var mark byte
 		switch t.kind {

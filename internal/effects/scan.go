@@ -1,6 +1,9 @@
 package effects
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
 type tokenKind uint8
 
@@ -128,6 +131,53 @@ func (s *scanner) code() token {
 			return t
 		}
 	}
+}
+
+// How skipNames treats a byte.
+const (
+	byteNotable  = iota // it may start a constant or a comment, or hide another byte
+	byteInToken         // a token can go on after it
+	byteBoundary        // no token does
+)
+
+var skipping = func() (table [256]uint8) {
+	for c, class := range classes {
+		if class == classLetter || class == classOperator && c != '-' && c != '/' || c == '.' || c == ':' {
+			table[c] = byteInToken
+		} else if class == classSpace || strings.IndexByte("(),;[]", byte(c)) >= 0 {
+			table[c] = byteBoundary
+		}
+	}
+	return table
+}()
+
+// skipNames moves over tokens that are surely not constants or comments, faster
+// than next can. It returns the place of the byte that stopped it, which the
+// next token, or one soon after, holds.
+func (s *scanner) skipNames() int {
+	text, boundary := s.text, s.pos
+	i := s.pos
+	for ; i < len(text); i++ {
+		class := skipping[text[i]]
+		if class == byteBoundary {
+			boundary = i + 1
+		}
+		if class != byteNotable {
+			continue
+		}
+		if text[i] != '"' || i > 0 && text[i-1] == '&' {
+			break
+		}
+		// A doubled quote is taken for two names, which skips the same bytes.
+		length := bytes.IndexByte(text[i+1:], '"')
+		if length < 0 {
+			break
+		}
+		i += length + 1
+		boundary = i + 1
+	}
+	s.pos = boundary
+	return i
 }
 
 func (s *scanner) next() token {

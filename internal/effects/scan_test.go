@@ -122,6 +122,7 @@ func FuzzAnalyze(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text, constant string, choice uint8) {
 		lexing := Lexing{BackslashEscapes: choice&1 != 0, Encoding: []string{"UTF8", "LATIN1", "SJIS", "GBK"}[choice>>1%4]}
 		RewriteSequenceCalls([]byte(text), lexing)
+		checkKey(t, scanner{text: []byte(text), dialect: lexing.dialect()})
 		a.Analyze([]byte(text), lexing)
 		if places := simpleString.FindAllStringIndex(text, -1); len(places) > 0 {
 			place := places[int(choice>>3)%len(places)]
@@ -138,4 +139,23 @@ func FuzzAnalyze(f *testing.F) {
 			t.Fatalf("%d spans for %d statements", len(spans), len(cached))
 		}
 	})
+}
+
+// checkKey compares a key, which skips most tokens, with one made from all of them.
+func checkKey(t *testing.T, s scanner) {
+	got, ok := appendKey(nil, new(s))
+	want, copied := []byte{got[0]}, 0
+	token := s.next()
+	for ; token.kind != tokenEnd && token.kind != tokenBad; token = s.next() {
+		mark := map[tokenKind]string{tokenComment: " ", tokenNumber: "\x00n", tokenBits: "\x00b", tokenString: "\x00s"}[token.kind]
+		if token.kind == tokenString && s.mayMeanNow(token) {
+			mark = "\x00t"
+		}
+		if mark != "" {
+			want, copied = append(append(want, s.text[copied:token.start]...), mark...), token.end
+		}
+	}
+	if want = append(want, s.text[copied:]...); ok != (token.kind == tokenEnd) || ok && string(got) != string(want) {
+		t.Fatalf("%q has the key %q (%t), want %q", s.text, got, ok, want)
+	}
 }
