@@ -1,8 +1,9 @@
 package effects
 
 // maxDepth bounds the height of a parse tree, in tokens. The parser's C code
-// recurses over the tree without a check, and would overrun its stack.
-const maxDepth = 3000
+// recurses over the tree without a check, and would overrun its stack. This
+// height fits a thread's stack of 1 MiB; Linux gives 8 MiB, or 2 if unlimited.
+const maxDepth = 1000
 
 // bracketDepth is what a pair of brackets counts for: it can add a few nodes.
 const bracketDepth = 6

@@ -3,6 +3,8 @@ package effects
 import (
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -35,15 +37,22 @@ var nestings = map[string]func(n int) string{
 func TestDeepStatementsDoNotCrashOrPin(t *testing.T) {
 	a := SmallAnalyzer(t)
 	for name, nest := range nestings {
-		for _, n := range []int{100, 300, 490, 990, 1490, 2990, 9000, 100_000} {
+		for _, n := range []int{50, 120, 160, 240, 330, 490, 990, 9000, 100_000} {
 			text := nest(n)
 			if flags := a.Analyze([]byte(text), Lexing{}).Statements[0].Flags; flags&Writes == 0 || flags&Opaque != 0 {
 				t.Errorf("%s, %d deep: flags %b", name, n, flags)
 			}
-			if _, err := Parse(text); n == 100 && err != nil || n == 100_000 && !errors.Is(err, ErrTooDeep) {
+			if _, err := Parse(text); n == 50 && err != nil || n == 100_000 && !errors.Is(err, ErrTooDeep) {
 				t.Errorf("%s, %d deep: Parse gave %v", name, n, err)
 			}
 		}
+	}
+}
+
+func TestDeepStatementsFitASmallStack(t *testing.T) {
+	script := `ulimit -s 1024 && exec "$0" -test.run TestDeepStatementsDoNotCrashOrPin`
+	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, os.Args[0]).CombinedOutput(); err != nil {
+		t.Errorf("%v\n%.500s", err, output)
 	}
 }
 

@@ -1,0 +1,92 @@
+# Knowing what a statement does
+
+## The problem
+
+Routing, replay and session state all ask one question of a statement: what can it do? A wrong "nothing" runs a write
+twice or leaks a setting. A wrong "anything" pins a backend for the session's life, and with 40,000 sessions on 400
+backends a few of those are an outage. The answer is needed for every statement, on the event loop, and its catalog is
+read on the failover path.
+
+Times below are from a 32-core AMD EPYC under other load, best of several runs. Use them as ratios.
+[`experiments/parser-tools`](../experiments/parser-tools) has the tools that lost.
+
+## The cache key: our own scanner
+
+| Key for a point query | Time |
+|---|---|
+| Parse and analyse each time | 41 µs |
+| The parser's fingerprint | 4.7 µs |
+| The parser's normaliser | 2.9 µs |
+| Our scanner, every token, with the lookup | 114 ns (1.8 µs for an 860-byte ORM query) |
+| Our scanner, skipping plain names | 91 ns (1.1 µs) |
+
+The parser's tools also drop constants that matter: `nextval('a')` and `nextval('b')` share a fingerprint. A list of the
+places where constants matter would have to be kept in step with the analysis, so there is none. The parser is given a
+text with every constant replaced by a reference, and the analysis can get a value only by asking. The cache files the
+answer under the shape and then under each constant that was asked for, in order. So `set_config('app.tenant', '42',
+false)` is one entry for all tenants, and no rule says so. The same rewriting takes care of client encodings and
+backslash escapes, which the parser never sees, and of huge statements: repeated rows and list elements are dropped, so
+a 300,000-row INSERT is parsed as three.
+
+Keys are compared in full. With a hash alone, one user could make a write collide with another user's read.
+
+## The parser's stack
+
+The parser's C code recurses without a check. Length is the wrong guard, since flat texts of many megabytes are ordinary,
+so the scanner bounds the tree's height. Two guesses were wrong. Counting tokens missed `+-+-+-...`, which is one run of
+operator characters and thousands of nodes. And a bound of 3,000 passed on the usual 8 MiB stack and at 2 MiB, but
+crashed at 1 MiB; 1,000 passes at 512 KiB. Past the bound a statement is judged by its words, so it still does not pin.
+
+## PL/pgSQL: cut, not parsed
+
+The parser has a PL/pgSQL mode, but it has no catalog, so it refuses assignments to fields of composite variables: 16 of
+the 245 functions of PostGIS and pg_partman. Each refusal would pin. An upper bound does not need control flow, only the
+pieces of SQL, so we cut the body at the words where PL/pgSQL cuts it and give each piece to the real grammar. Every
+piece of those 245 functions parses.
+
+Dynamic SQL is followed as a skeleton, with a hole for each computed part. Taking a hole for anything at all would be the
+strict bound, and would pin every partition-routing trigger. We take it for a name, a constant or a clause, and never call
+the result a read. A name with a hole stands for every relation that starts alike.
+
+## The catalog: node trees, not SQL
+
+`pg_get_viewdef` and `pg_get_expr` wait for a lock on the table, so one migration would stall a failover. They also lose
+the OIDs. The stored node trees need no lock, and the dozen fields that we read are the same in 15 and 18. The agent turns
+them into a graph and drops each node from which no effect can be reached. Function bodies stay text until a statement
+reaches them.
+
+| Tables, beside nine extensions | Snapshot | Load | Open in a proxy | Fingerprint |
+|---|---|---|---|---|
+| 100 | 104 KB | 13 ms (44 ms on a new connection) | 2 ms | 4 ms |
+| 10,000 | 3.1 MB | 370 ms | 130 ms | 97 ms |
+
+We found no exact sign of a schema change that costs less than a scan of the catalog. The statistics counters lag by
+seconds, and an event trigger would put our objects in users' databases. So the agent polls less often when a poll is slow.
+
+The fingerprint first hashed the content of `pg_class`, so that TRUNCATE would not change it. That is unsafe: switch row
+security off and on again while a snapshot is being read, and the fingerprint is back to its old value with the wrong
+snapshot filed under it. It now hashes row versions. A TRUNCATE costs one load, which gives the same bytes, so no proxy
+drops its cache.
+
+## What real code showed
+
+We ran the scripts of PostgreSQL 18's regression suite statement by statement, and compared each answer with what the
+server did. 41,170 statements succeeded, and 25,038 of them were checked in a transaction of their own. None of the 12,006
+said not to write took an xid, no sequence or setting moved unreported, and no snapshot changed under an unchanged
+fingerprint. The faults were all on the side of pinning:
+
+| Found | Change | Before | After |
+|---|---|---|---|
+| Functions that run their argument, and by extension `set_context('user', x)` | Analyse such a function at each call, with the constants given | 463 statements pinned | 11 |
+| `NOT NULL NO INHERIT`, which only 18 accepts | One more rewrite to older syntax | 9 unparsed | 0 |
+| With `postgis_topology`, one implicit cast made the type `geometry` opaque, and through `&&` nearly everything | A cast belongs to its source type | 392 PostGIS names pinned | 43 |
+| Columns written as `layer_id(row)`, and calls into extensions that are absent | In stored code a missing function is like a missing table | 43 | 0 |
+
+Those counts leave out statements that ran against a snapshot known to be stale, of which 68 still pin. Following
+arguments was exponential on pg_partman (24 s for all its functions and PostGIS's), so it has a budget now (2 s).
+
+## What is left
+
+- Overloads are not told apart, which needs types. With the topology or raster extension, 53 PostGIS names are not reads.
+- pg_partman's maintenance functions pin, because one of them runs a statement that is wholly computed.
+- The grammar is PostgreSQL 17's. What 18 added is rewritten to older syntax by a short table; newer syntax will need more.
