@@ -36,6 +36,9 @@ const Set = `select pg_catalog.set_config($1, pg_catalog.convert_from($2, pg_cat
 // Get reads the setting named by the text $1, in the form that Set takes.
 const Get = `select pg_catalog.convert_to(pg_catalog.current_setting($1, true), pg_catalog.getdatabaseencoding())`
 
+// Copy gives the setting named by the text $1, until the end of the transaction, the value of that named by $2.
+const Copy = `select pg_catalog.set_config($1, pg_catalog.current_setting($2), true)`
+
 // Currval reads the session's value of the sequence whose regclass is $1.
 const Currval = `select pg_catalog.currval($1)`
 

@@ -199,12 +199,23 @@ func (b *Backend) take(p []byte) int {
 	case n <= len(p):
 		b.message(p[:n])
 		return n
-	case n >= streamFrom && (p[0] == wire.DataRow || p[0] == wire.CopyData) && b.queue.len() > 0 && b.queue.front().role == client:
+	case n >= streamFrom && (p[0] == wire.DataRow || p[0] == wire.CopyData) && b.mayStream():
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
 	}
 	return 0
+}
+
+// mayStream reports whether part of a row may be passed on. If the rest never
+// comes, all that can be done is to drop the client, and some drivers then run
+// the statement again. So it must be certain that nothing has taken effect.
+func (b *Backend) mayStream() bool {
+	if b.queue.len() == 0 || b.queue.front().role != client {
+		return false
+	}
+	s := b.queue.front().s
+	return s == nil || !s.partlyDone && !s.w.unjudged && s.w.token == 0
 }
 
 func (b *Backend) stream(p []byte, midMessage bool) {
@@ -340,8 +351,11 @@ func (b *Backend) failed(msg []byte) {
 	s.failedOn(&e, msg)
 }
 
-// forget takes back the assumption that a message prepared a statement.
+// forget takes back the assumption that a message prepared a statement or cleared sequence values.
 func (b *Backend) forget(e *expect) {
+	if e.reads == sequencesCleared {
+		b.seqOwner = nil
+	}
 	if e.st == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"strconv"
 	"time"
 
 	"holdfast/internal/control"
@@ -26,6 +27,7 @@ type class struct {
 	backends int
 	emptyAt  time.Duration // when its last session left
 
+	outdated        bool // a later login has found other defaults
 	snapshotDefault bool
 	greetings       map[uint64]greeting
 }
@@ -34,7 +36,15 @@ type class struct {
 func (r *Relay) join(who Identity) *class {
 	key := classKey{who.User, who.Database, who.Profile}
 	c := r.classes[key]
+	if c != nil && c.outdated {
+		// The defaults have changed and changed back, and it may have backends from in between.
+		r.serial++
+		r.classes[classKey{profile: strconv.FormatUint(r.serial, 10)}], c = c, nil
+	}
 	if c == nil {
+		for _, other := range r.classes {
+			other.outdated = other.outdated || other.User == who.User && other.Database == who.Database
+		}
 		db := r.databases[who.Database]
 		if db == nil {
 			db = &database{name: who.Database, generation: noGeneration}

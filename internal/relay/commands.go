@@ -93,13 +93,14 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 		if !w.rebegun {
 			if s.enter(nil, nil, nil) {
 				w.rebegun, w.snapshot = true, w.snapshot || st.Isolation == effects.Snapshot
+				if w.block {
+					s.warn(warnInBlock)
+				}
 				s.run(begin, support)
 			}
 			return false
 		}
-		if w.rebegun = false; w.block {
-			s.warn(warnInBlock)
-		}
+		w.rebegun = false
 	}
 	if !w.block {
 		w.begin, w.beginFx = begin, st

@@ -59,7 +59,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 	w := s.w
 	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
 	marked := commits && !w.ownCommit && (w.block && !w.read || w.flags&markable != 0)
-	if commits && !w.read && !s.verified() || marked && !s.admitted() {
+	if commits && !w.read && !s.verified() || marked && (!s.admitted() || s.backend.rest > 0 && !s.caughtUp()) {
 		return false
 	}
 	if s.backend.cancels > 0 {
@@ -208,6 +208,9 @@ func (s *Session) stayInBlock() {
 // finish ends an attempt whose backend is idle again.
 func (s *Session) finish() {
 	r, w, b := s.r, s.w, s.backend
+	if w.aborted && w.ownCommit {
+		s.keepOnlyReadBack()
+	}
 	if !w.aborted || w.ownCommit {
 		s.keepChanges(&b.settings)
 	}
@@ -330,16 +333,25 @@ func (s *Session) setPin(pin string) {
 
 // noteParameters arranges to tell the client of reported values that have changed.
 func (s *Session) noteParameters() {
+	w, b := s.w, s.backend
+	if w.params = nil; s.told == nil || s.told.Hash != b.reportedHash {
+		w.params = b.parameters()
+	}
+	for _, st := range w.toRevise {
+		st.Parsed = s.reported()
+	}
+	w.unreported, w.toRevise = false, nil
+}
+
+// parameters returns what the backend has reported, as a value that sessions share.
+func (b *Backend) parameters() *session.Parameters {
 	const maxShared = 4096
-	r, w, b := s.r, s.w, s.backend
-	if w.params = nil; s.told != nil && s.told.Hash == b.reportedHash {
-		return
-	}
-	if w.params = r.reported[b.reportedHash]; w.params == nil {
-		if len(r.reported) >= maxShared {
-			clear(r.reported)
+	shared := b.r.reported
+	if shared[b.reportedHash] == nil {
+		if len(shared) >= maxShared {
+			clear(shared)
 		}
-		w.params = session.NewParameters(&b.reported)
-		r.reported[b.reportedHash] = w.params
+		shared[b.reportedHash] = session.NewParameters(&b.reported)
 	}
+	return shared[b.reportedHash]
 }

@@ -48,7 +48,8 @@ func (s *Session) wellFormed(body *wire.Reader, name []byte) bool {
 func (s *Session) parse(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	name, text := body.String(), body.String()
-	if !s.wellFormed(&body, name) || len(name) > 0 && !s.mayDefine(string(name)) {
+	taken := len(name) > 0 && s.statements.Get(name) != nil
+	if !s.wellFormed(&body, name) || len(name) > 0 && !taken && !s.mayDefine() {
 		return
 	}
 	q := s.analyze(text)
@@ -57,7 +58,14 @@ func (s *Session) parse(msg []byte) {
 	}
 	draft := session.Statement{Text: text, Types: body.Rest}
 	local := s.locally(&draft, q)
+	if !local && len(name) == 0 && w.dead() {
+		s.statements.Put("", nil)
+	}
 	if !local && (!s.enter(q, q.Statements, notYetBound) || !s.supply(q.Statements)) {
+		return
+	}
+	if taken {
+		s.refuseDuplicate(name, &draft, local)
 		return
 	}
 	st := s.newStatement(&draft, q, len(name) > 0)
@@ -72,21 +80,30 @@ func (s *Session) parse(msg []byte) {
 	}
 	s.prepare(st, client)
 	s.statements.Put(string(name), st)
+	if len(q.Statements) == 1 && q.Statements[0].Flags&effects.Opaque != 0 {
+		s.caughtUp() // it is most likely a mistake, which must not count as having run
+	}
 }
 
-// mayDefine refuses a name that is taken, or one statement too many.
-func (s *Session) mayDefine(name string) bool {
-	switch {
-	case s.statements.Get([]byte(name)) != nil && s.w.status == wire.Failed:
-		s.refuse(errFailedBlock)
-	case s.statements.Get([]byte(name)) != nil:
-		s.refuse(errDuplicateStatement(name))
-	case s.statements.Len() >= s.r.cfg.MaxStatements:
-		s.refuse(errLimit("the number of prepared statements", s.r.cfg.MaxStatements))
-	default:
-		return true
+// refuseDuplicate fails a Parse whose name is taken. The server looks at the text first.
+func (s *Session) refuseDuplicate(name []byte, draft *session.Statement, local bool) {
+	e := errDuplicateStatement(string(name))
+	if local {
+		s.refuse(e)
+		return
 	}
-	return false
+	s.backend.unnamed = nil
+	s.send(draft.AppendParse(nil, ""), support)
+	s.sendRefusal(e)
+}
+
+// mayDefine refuses one statement too many.
+func (s *Session) mayDefine() bool {
+	full := s.statements.Len() >= s.r.cfg.MaxStatements
+	if full {
+		s.refuse(errLimit("the number of prepared statements", s.r.cfg.MaxStatements))
+	}
+	return !full
 }
 
 // lookup returns a statement that a message names, and what it does. It

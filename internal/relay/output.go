@@ -181,7 +181,7 @@ func (s *Session) skipRequest(simple bool) {
 // earlier messages, and with the transaction aborted.
 func (s *Session) refuse(e *wire.Error) {
 	switch w := s.w; {
-	case w.dead():
+	case w.failure != nil:
 		s.raiseFailure()
 	case !w.started:
 		if s.pin == "" {
@@ -189,10 +189,15 @@ func (s *Session) refuse(e *wire.Error) {
 		}
 		s.raise(e)
 	case s.caughtUp():
-		w.refusal = e
-		s.sendFailing()
-		s.endSegment()
+		s.sendRefusal(e)
 	}
+}
+
+// sendRefusal aborts the backend's transaction with e, unless something already sent fails first.
+func (s *Session) sendRefusal(e *wire.Error) {
+	s.w.refusal = e
+	s.send(s.r.named(wire.Describe, 'S', noStatement), support).reads = refusal
+	s.endSegment()
 }
 
 func (s *Session) wakeToRefuse(e *wire.Error) {
@@ -265,6 +270,8 @@ func (s *Session) note(stmts []effects.Statement, bind []byte) {
 		switch {
 		case st.Kind == effects.Prepare:
 			continue // its body does not run yet
+		case w.status == wire.Failed && flags&effects.Unparsed == 0:
+			continue // it is refused, or it is ROLLBACK TO
 		case st.Kind == effects.DiscardAll:
 			flags = flags&^(effects.OwnTransaction|effects.Writes) | effects.Holds
 		case w.distrust:

@@ -99,6 +99,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	w.erred, w.aborted, w.tag = true, true, ""
 	s.statements.Undo(int(e.undo))
+	w.changes = w.changes[:min(len(w.changes), int(e.changes))] // the rest were skipped
 	if e.role == closing {
 		// The marker's error is the commit's, and a failed commit has no tag.
 		if w.mustRoll = true; w.wrapped && w.tagAt > 0 {
@@ -110,13 +111,13 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		w.risks, w.barred = w.before, w.barredBefore // a mistake in the text: none of it ran
 	}
 	switch {
-	case w.refusal != nil:
+	case e.reads == refusal:
 		s.r.count(w.refusal)
-		msg, w.refusal = w.refusal.Append(nil), nil
+		msg = w.refusal.Append(nil)
 	case placed && e.sent == wire.Query && w.shift > 0:
 		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
 	}
-	w.held, w.tagAt = append(w.held, msg...), 0
+	w.held, w.tagAt, w.refusal, w.rebegun = append(w.held, msg...), 0, nil, false
 	s.skipRequest(e.simple)
 }
 

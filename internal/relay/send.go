@@ -24,6 +24,7 @@ const (
 // The proxy's own statements.
 var (
 	sqlBegin            = session.Own("BEGIN")
+	sqlNothing          = session.Own("")
 	sqlBeginPrelude     = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
 	sqlCommit           = session.Own("COMMIT")
 	sqlRollback         = session.Own("ROLLBACK")
@@ -33,6 +34,7 @@ var (
 	sqlBarrier          = session.Own(probe.Barrier)
 	sqlSet              = session.Own(probe.Set, oidText, oidBytea, oidBool)
 	sqlGet              = session.Own(probe.Get, oidText)
+	sqlCopy             = session.Own(probe.Copy, oidText, oidText)
 	sqlCurrval          = session.Own(probe.Currval, oidRegclass)
 	sqlLastval          = session.Own(probe.Lastval)
 	sqlHoldings         = session.Own(probe.Holdings)
@@ -61,6 +63,8 @@ const (
 	settingValue
 	sequenceValue
 	holdings
+	sequencesCleared
+	refusal // its error stands for the attempt's refusal
 	barrierDone
 	statementShape
 	commitDone // on the message whose ReadyForQuery follows a commit
@@ -134,9 +138,6 @@ func (r *Relay) named(message, kind byte, name string) []byte {
 	r.scratch = wire.End(wire.AppendString(append(wire.Begin(r.scratch[:0], message), kind), name), 0)
 	return r.scratch
 }
-
-// sendFailing aborts the backend's transaction.
-func (s *Session) sendFailing() { s.send(s.r.named(wire.Describe, 'S', noStatement), support) }
 
 // run executes a statement of the proxy's own. Arguments and results are
 // binary. It returns the entry for the rows.

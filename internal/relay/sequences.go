@@ -19,7 +19,7 @@ import (
 func (s *Session) claimSequences(stmts []effects.Statement, role role) {
 	if b := s.backend; s.needsSequences(stmts) {
 		if b.seqUsed {
-			s.run(sqlDiscardSequences, role)
+			s.run(sqlDiscardSequences, role).reads = sequencesCleared
 		}
 		b.seqOwner, b.seqUsed, s.seqHome = s, true, b
 	}
@@ -28,11 +28,14 @@ func (s *Session) claimSequences(stmts []effects.Statement, role role) {
 func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
 		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 {
-			return s.backend.seqOwner != s || s.seqHome != s.backend
+			return !s.ownsSequences()
 		}
 	}
 	return false
 }
+
+// ownsSequences reports whether the backend's values are all the session's, and its latest.
+func (s *Session) ownsSequences() bool { return s.backend.seqOwner == s && s.seqHome == s.backend }
 
 func readsSequence(stmts []effects.Statement) bool {
 	for i := range stmts {
@@ -77,10 +80,12 @@ func (s *Session) noteSequences(st *effects.Statement) {
 }
 
 // readSequences asks for the values that the transaction may have changed. One
-// that it did not is an error, so each but the first gets a Sync of its own.
+// that it did not is an error, which skips the rest, so each gets a Sync of its
+// own. But lastval can follow a lone sequence, without which it has not changed.
 func (s *Session) readSequences() {
-	for i, oid := range s.w.advanced {
-		if i > 1 {
+	advanced := s.w.advanced
+	for i, oid := range slices.Backward(advanced) {
+		if i < len(advanced)-1 && len(advanced) > 2 {
 			s.send(syncMessage, optional)
 		}
 		var e *expect
@@ -97,7 +102,7 @@ func (s *Session) readSequences() {
 }
 
 func (s *Session) gotSequence(oid uint32, value []byte) {
-	if len(value) == 8 {
+	if len(value) == 8 && s.ownsSequences() {
 		s.sequences.Set(oid, strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10))
 	}
 	w := s.w

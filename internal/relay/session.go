@@ -46,6 +46,7 @@ type Session struct {
 	hub     *hub        // set if it is the proxy's own, which listens for others
 
 	w      *work
+	toDrop int    // bytes still to come of a message that was too large
 	serial uint32 // of its current wait
 	paused bool
 	closed bool
@@ -90,6 +91,10 @@ func (s *Session) Receive(p []byte) {
 	}
 	s.r.now = s.r.world.Now()
 	s.r.counters.BytesIn += uint64(len(p))
+	dropped := min(len(p), s.toDrop)
+	if p, s.toDrop = p[dropped:], s.toDrop-dropped; len(p) == 0 {
+		return
+	}
 	if s.w == nil {
 		s.activate()
 	}
@@ -226,7 +231,7 @@ func (s *Session) peek() []byte {
 	case n < 0:
 		s.end(newError(codeProtocol, "invalid message length"))
 	case n > s.r.cfg.MaxMessage:
-		s.end(errLimit("the size of the message in bytes", s.r.cfg.MaxMessage))
+		return s.skipOversized(n)
 	case n > 0 && n <= len(rest):
 		return rest[:n:n]
 	case s.w.digests.Verifying() && !s.w.copying:
@@ -260,6 +265,11 @@ func (s *Session) dispatch(msg []byte) {
 		s.startQuery(msg)
 	case wire.FunctionCall:
 		s.startCall(msg)
+	case oversizedSimple:
+		s.w.script = script{active: true, msg: msg, malformed: s.r.errOversized()}
+		s.w.pos += len(msg)
+	case oversizedExtended:
+		s.refuse(s.r.errOversized())
 	case wire.Parse:
 		s.parse(msg)
 	case wire.Bind:
@@ -372,7 +382,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.park(forRoom)
 		return false
 	}
-	if !s.mayRun(stmts) {
+	if !s.mayRun(stmts) || !s.roomForSettings(stmts, bind) {
 		return false
 	}
 	if !w.digests.Verifying() {

@@ -145,7 +145,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 		w.changes = append(w.changes, change{savepoint, st.Name})
 	}
 	if st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
-		w.changes = append(w.changes, change{kind: resetAll})
+		w.changes, w.unreported = append(w.changes, change{kind: resetAll}), true
 	}
 	for _, set := range st.Sets {
 		name, known := settingName(set, bind)
@@ -160,6 +160,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			w.needBarrier = w.needBarrier || st.Flags&effects.Writes != 0
 			fallthrough
 		case name != "" && session.Lasting(name):
+			w.unreported = w.unreported || slices.ContainsFunc(session.ParseTime, func(other string) bool { return strings.EqualFold(name, other) })
 			kind := assigned
 			if set.Local {
 				kind = localized
@@ -197,6 +198,9 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 		st := &stmts[i]
 		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || s.w.flags&effects.Schema != 0 {
 			return true
+		}
+		if st.Flags&effects.NeedsBlock != 0 && len(st.Gets) == 0 && len(st.Sets) == 1 && st.Sets[0].Local && st.Sets[0].Param == 0 {
+			continue // SET LOCAL replaces the value, and a loan would take the snapshot
 		}
 		for _, list := range [...][]effects.Setting{st.Gets, st.Sets} {
 			for _, set := range list {
@@ -410,6 +414,19 @@ func (s *Session) keepChanges(held *session.Settings) {
 	if s.settings.Len() > s.r.cfg.MaxSettings {
 		s.doom = errLimit("the number of settings", s.r.cfg.MaxSettings)
 	}
+}
+
+// keepOnlyReadBack is for a transaction that failed, but may have committed in
+// part. Only values that have been read back are known to stand.
+func (s *Session) keepOnlyReadBack() {
+	w := s.w
+	all := slices.Clone(w.changes)
+	w.changes = slices.DeleteFunc(w.changes, func(c change) bool {
+		if c.kind == lent || c.kind == resetAll {
+			s.backend.tainted = true
+		}
+		return c.kind != assigned || slices.Contains(all, change{lent, c.name})
+	})
 }
 
 func (s *Session) keepSetting(name string, value *string, held *session.Settings) {

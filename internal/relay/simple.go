@@ -124,7 +124,10 @@ func (s *Session) runPiece() {
 	joined := w.implicit && !w.block && !w.wrapped
 	s.send(msg, client).fx = stmts
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
-		s.send(syncMessage, support) // from PostgreSQL 18, nothing else ends that transaction
+		// From PostgreSQL 18 only a Sync ends that transaction, and one that
+		// comes straight after the Query leaves it half ended.
+		s.run(sqlNothing, support)
+		s.send(syncMessage, support)
 	}
 	s.afterExecute(stmts)
 	switch {

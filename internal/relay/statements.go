@@ -32,19 +32,36 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 	both := slices.Concat(text, draft.Types)
 	st := &session.Statement{
 		Text: both[:len(text):len(text)], Types: both[len(text):],
-		Parsed: s.told, Query: q, Analyzer: s.class.db.analyzer,
+		Parsed: s.reported(), Query: q, Analyzer: s.class.db.analyzer,
 	}
+	s.reviseLater(st)
 	if !named {
 		return st
 	}
 	st.Types = bytes.Clone(st.Types)
-	context := s.told.ParseHash + s.eagerSettings().context
+	context := st.Parsed.ParseHash + s.eagerSettings().context
 	if len(s.w.changes) > 0 && s.changedParsing() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute {
 		s.r.serial++
 		context += s.r.serial // what it means cannot be told from here, so it is not shared
 	}
 	st.Share(context)
 	return st
+}
+
+// reported returns the session's parameters as of the backend's last ReadyForQuery.
+func (s *Session) reported() *session.Parameters {
+	if s.w.params != nil {
+		return s.w.params
+	}
+	return s.told
+}
+
+// reviseLater has a new statement's Parsed corrected, if it is parsed under a
+// change that the backend has yet to report.
+func (s *Session) reviseLater(st *session.Statement) {
+	if w := s.w; w.unreported {
+		w.toRevise = append(w.toRevise, st)
+	}
 }
 
 // prepare has the backend parse a statement, replacing any under its alias.
@@ -65,10 +82,11 @@ func (s *Session) prepare(st *session.Statement, role role) {
 
 // parseAs sends a Parse under the settings that the statement was first parsed under.
 func (s *Session) parseAs(name string, st *session.Statement, role role) {
-	swap := st.Parsed != nil && st.Parsed.ParseHash != s.told.ParseHash && s.w.status != wire.Failed &&
-		(len(st.Query.Statements) != 1 || st.Query.Statements[0].Flags&effects.OwnTransaction == 0)
-	if swap {
-		s.parseUnder(st.Parsed, s.told)
+	swapped := s.parseSettingsOf(st, role)
+	for _, name := range swapped {
+		value := st.Parsed.Get(name)
+		s.run(sqlCopy, support, []byte(keptPrefix+name), []byte(name))
+		s.set(name, &value, true, support)
 	}
 	var e *expect
 	if st.SQL {
@@ -79,17 +97,34 @@ func (s *Session) parseAs(name string, st *session.Statement, role role) {
 		s.r.scratch = small(m)
 	}
 	e.st, e.name = st, name
-	if swap {
-		s.parseUnder(s.told, st.Parsed)
+	for _, name := range swapped {
+		s.run(sqlCopy, support, []byte(name), []byte(keptPrefix+name))
 	}
 }
 
-func (s *Session) parseUnder(want, have *session.Parameters) {
-	for _, name := range session.ParseTime {
-		if value := want.Get(name); value != have.Get(name) {
-			s.set(name, &value, true, support)
+// keptPrefix starts the names of the settings that hold others' values during a Parse.
+const keptPrefix = session.ReservedPrefix + "kept_"
+
+// parseSettingsOf lists the settings that may differ from when st was first parsed.
+func (s *Session) parseSettingsOf(st *session.Statement, role role) (names []string) {
+	w, now := s.w, s.reported()
+	if role == client || st.Parsed == nil || w.status == wire.Failed || st.Parsed.ParseHash == now.ParseHash && !w.unreported ||
+		slices.Contains(w.toRevise, st) {
+		return nil
+	}
+	for i := range st.Query.Statements {
+		// No query may come before these, and they have no literal that a setting could change.
+		if fx := &st.Query.Statements[i]; fx.Flags&effects.OwnTransaction != 0 || fx.Isolation != effects.DefaultIsolation ||
+			fx.Kind != effects.Plain && fx.Kind != effects.Prepare && fx.Kind != effects.Execute {
+			return nil
 		}
 	}
+	for _, name := range session.ParseTime {
+		if w.unreported || st.Parsed.Get(name) != now.Get(name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // makeRoom closes whatever the backend has under a name, and the statement
@@ -201,7 +236,7 @@ func (s *Session) supply(stmts []effects.Statement) bool {
 	case reserved([]byte(st.Name)):
 		s.refuse(errReserved(st.Name))
 		return false
-	case st.Kind == effects.Prepare && target == nil && !s.mayDefine(st.Name):
+	case st.Kind == effects.Prepare && target == nil && !s.mayDefine():
 		return false
 	case st.Kind == effects.Execute && target != nil:
 		if s.effectsOf(target) == nil || !s.enter(nil, s.executes(st), nil) {
@@ -254,7 +289,8 @@ func (s *Session) definedBySQL(name string) {
 	if s.statements.Get([]byte(name)) != nil {
 		return // it is about to fail
 	}
-	st := &session.Statement{SQL: true, Parsed: s.told}
+	st := &session.Statement{SQL: true, Parsed: s.reported()}
+	s.reviseLater(st)
 	if c := &w.script; c.active {
 		text := s.pieceText(c.next-1, c.next)
 		if st.Text = s.rewriteSequenceCalls(text, c.query.Statements[c.next-1:c.next]); st.Text == nil {

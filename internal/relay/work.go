@@ -115,8 +115,10 @@ type attempt struct {
 	snapshot     bool // it is repeatable read or serializable
 	opaque       bool // a statement that is not understood has succeeded
 	changes      []change
-	values       map[string]*string // of changed settings; nil for one that is not defined
-	advanced     []uint32           // sequences
+	values       map[string]*string   // of changed settings; nil for one that is not defined
+	unreported   bool                 // it may have changed a setting that affects parsing since the last ReadyForQuery
+	toRevise     []*session.Statement // parsed since then
+	advanced     []uint32             // sequences
 
 	ending
 	tagAt int // where held has the last CommandComplete, plus one

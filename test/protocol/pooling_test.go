@@ -177,38 +177,52 @@ func TestWorkOnAnotherServerIsNeverRepeated(t *testing.T) {
 	})
 }
 
+// The read waits on a standby, for a lock that the primary has handed down, while it holds one on t.
 func TestReadOnlyTransactionOutlivesItsStandbyBackend(t *testing.T) {
-	const open = "from pg_stat_activity where state = 'idle in transaction' and application_name = 'reader'"
+	const waiting = "select pid from pg_stat_activity where wait_event_type = 'Lock' and application_name = 'reader'"
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, _, dsn := startSmall(t, version, 20)
-		pgtest.Exec(t, dsn, "create table t as select 1 as id")
-		faults := map[string]func(standby string){
-			"termination": func(standby string) { pgtest.Exec(t, standby, "select pg_terminate_backend(pid) "+open) },
-			// The standby must take this lock too, and the reader is in its way.
-			"recovery conflict": func(string) { pgtest.Exec(t, dsn, "alter table t add extra int") },
+		primary := cluster.PrimaryNode(t).DSN
+		pgtest.Exec(t, dsn, "create table t as select 1 as id; create table gate as select 1 as open")
+		faults := map[string]func(standby, pid string){
+			"termination":       func(standby, pid string) { pgtest.Exec(t, standby, "select pg_terminate_backend("+pid+")") },
+			"recovery conflict": func(string, string) { pgtest.Exec(t, primary, "alter table t add extra int") },
 		}
 		for name, fault := range faults {
-			client := pgtest.Connect(t, dsn)
-			var standby string
-			var pids []string
-			testkit.Eventually(t, "a read-only transaction to run on a standby", func() error {
-				client.Exec(t, "rollback; set application_name = reader", "begin read only", "select id from t")
-				for _, node := range cluster.Standbys(t) {
-					if standby, pids = node.DSN, pgtest.Exec(t, node.DSN, "select pid "+open); pids != nil {
-						return nil
+			client, gate := pgtest.Connect(t, dsn), pgtest.Connect(t, primary)
+			var standby, pid string
+			testkit.Eventually(t, "the read to run on a standby", func() error {
+				gate.Exec(t, "begin; lock table gate")
+				pgtest.Exec(t, dsn, "update t set id = 1") // which flushes the lock's record too
+				client.Exec(t, "set application_name = reader", "begin read only", "select id from t")
+				_, err := client.Do("Query select id from t, gate | until nothing")
+				testkit.Must(t, err)
+				testkit.Eventually(t, "the read to wait", func() error {
+					for _, node := range cluster.Info().Nodes {
+						if pids := pgtest.Exec(t, node.DSN, waiting); pids != nil {
+							standby, pid = node.DSN, pids[0]
+							return nil
+						}
 					}
+					return errors.New("it is not there yet")
+				})
+				if standby != primary {
+					return nil
 				}
+				gate.Exec(t, "rollback")
+				wantRows(t, client, "Query commit | until 2 ReadyForQuery", "1")
 				return errors.New("it ran on the primary")
 			})
-			fault(standby)
-			testkit.Eventually(t, "the "+name+" to end the backend", func() error {
-				if pgtest.Exec(t, standby, "select 1 from pg_stat_activity where pid = "+pids[0]) != nil {
-					return errors.New("it is still there")
+			fault(standby, pid)
+			testkit.Eventually(t, "the "+name+" to end the read", func() error {
+				if slices.Contains(pgtest.Exec(t, standby, waiting), pid) {
+					return errors.New("it still waits")
 				}
 				return nil
 			})
-			wantRows(t, client, "Query select id from t | Query commit", "1")
+			gate.Exec(t, "rollback")
+			wantRows(t, client, "Query commit | until 2 ReadyForQuery", "1")
 		}
 	})
 }

@@ -109,7 +109,10 @@ func newProgram(seed uint64, with features, length int) []string {
 	return append(steps, "Query commit", "Query "+observeSQL, "Query select * from r@ order by id")
 }
 
-var choice = regexp.MustCompile(`\{[^{}]*\}|#`)
+var (
+	choice     = regexp.MustCompile(`\{[^{}]*\}|#`)
+	preparable = regexp.MustCompile(`^(sel|insert|update|delete)`)
+)
 
 func (g generator) fill(pattern string) string {
 	for choice.MatchString(pattern) {
@@ -157,14 +160,18 @@ func (g generator) request() string {
 }
 
 func (g generator) extended() string {
-	name := g.fill("{s|q|-}")
+	name, sql := g.fill("{s|q|w|-}"), g.sql()
+	// SQL's EXECUTE can name s and q, and is meant only for what PREPARE accepts.
+	for (name == "s" || name == "q") && !preparable.MatchString(sql) {
+		sql = g.sql()
+	}
 	switch g.IntN(12) {
 	case 0, 1, 2:
 		return "Run " + g.sql()
 	case 3, 4:
-		return fmt.Sprintf("Close S %s | Parse %[1]s %s", name, g.sql())
+		return fmt.Sprintf("Close S %s | Parse %[1]s %s", name, sql)
 	case 5:
-		return fmt.Sprintf("Parse %s %s | Flush", name, g.sql())
+		return fmt.Sprintf("Parse %s %s | Flush", name, sql)
 	case 6:
 		return g.fill("Run select set_config($1, $2, $3) <- {app.a|app.b|application_name} b# {t|f}")
 	case 7:

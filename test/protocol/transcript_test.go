@@ -243,8 +243,12 @@ func TestTranscriptsWithACutConnection(t *testing.T) {
 				random := rand.New(rand.NewPCG(*seed, uint64(i)))
 				for range *effort {
 					stage, after := newStage(t, m.proxies[0]), random.IntN(messages+1)
-					t.Logf("cutting after %d of %d messages", after, messages)
 					func() {
+						defer func() {
+							if t.Failed() {
+								t.Logf("the cut came after %d of %d messages", after, messages)
+							}
+						}()
 						defer severWhenFired(m.tap.CutAny(after))()
 						endings[m.playWithFault(t, c, stage, func(int) {})]++
 					}()

@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// The types of the empty messages that stand in the journal for one that was too large.
+const (
+	oversizedSimple   = 0xfe
+	oversizedExtended = 0xff
+)
+
+// skipOversized replaces the next message, of n bytes, with one that will be
+// refused, and returns that. If no request can be failed for it, it ends the session.
+func (s *Session) skipOversized(n int) []byte {
+	w := s.w
+	rest := w.in[w.pos:]
+	var standIn []byte
+	switch kind := rest[0]; {
+	case !w.copying && (kind == wire.Query || kind == wire.FunctionCall):
+		standIn = wire.Begin(nil, oversizedSimple)
+	case !w.copying && (kind == wire.Parse || kind == wire.Bind):
+		standIn = wire.Begin(nil, oversizedExtended)
+	default:
+		s.end(s.r.errOversized())
+		return nil
+	}
+	arrived := min(n, len(rest))
+	s.toDrop = n - arrived
+	w.in = slices.Concat(w.in[:w.pos], standIn, rest[arrived:])
+	return standIn
+}
+
+func (r *Relay) errOversized() *wire.Error {
+	return errLimit("the size of the message in bytes", r.cfg.MaxMessage)
+}
+
+// roomForSettings refuses statements that could take the session past its limit.
+func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
+	limit, most := s.r.cfg.MaxSettings, s.settings.Len()+len(s.w.changes)
+	for i := range stmts {
+		most += len(stmts[i].Sets)
+	}
+	if most <= limit {
+		return true
+	}
+	added := map[string]bool{}
+	add := func(name string) {
+		if _, has := s.settings.Get(name); !has && name != "" && session.Lasting(name) {
+			added[name] = true
+		}
+	}
+	for i := range stmts {
+		for _, set := range stmts[i].Sets {
+			if name, _ := settingName(set, bind); !set.Local {
+				add(name)
+			}
+		}
+	}
+	if len(added) == 0 {
+		return true
+	}
+	for _, c := range s.w.changes {
+		if c.kind == assigned {
+			add(c.name)
+		}
+	}
+	room := s.settings.Len()+len(added) <= limit
+	if !room {
+		s.refuse(errLimit("the number of settings", limit))
+	}
+	return room
+}
