@@ -61,6 +61,8 @@ func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
 		"select current_user, current_database(), pg_is_in_recovery(), txid_current_if_assigned()", "select pg_advisory_unlock(1)",
 		"select pg_advisory_lock(1), pg_try_advisory_lock_shared(1, 2)", oneLine(probe.Holdings), "discard all", oneLine(probe.Holdings),
 		"begin; lock g; vacuum", "rollback", "vacuum analyze g", "lock g", "set time zone 'Asia/Kolkata'; show timezone", "set work_mem = 2048; show work_mem",
+		"select pg_advisory_unlock_all(); close all; unlisten *; reset all", "close nothing", "select inet_server_port() = current_setting('port')::int",
+		"select t.oid, typarray, nspname from pg_type t join pg_namespace ns on typnamespace = ns.oid where typname in ('int4', 'hstore')",
 		"drop table g; select to_regclass('g_id_seq')",
 	}
 	steps := []string{
@@ -73,7 +75,7 @@ func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
 	}
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		pair := twins{pgtest.Connect(t, testkit.StartPostgres(t, version).DSN), connect(t, startStandalone(t))}
+		pair := twins{pgtest.Connect(t, testkit.StartPostgres(t, version, "timezone=UTC").DSN), connect(t, startStandalone(t))}
 		for _, sql := range queries {
 			pair.compare(t, "Query "+sql)
 		}

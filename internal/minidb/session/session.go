@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -66,9 +67,10 @@ func New(client *login.Client, key control.CancelKey, db *store.Store, host quer
 		Key: key, Started: time.Now(), client: client, in: bufio.NewReaderSize(client.Conn, 2*bufferSize),
 		statements: map[string]*statement{}, portals: map[string]*portal{}, parsed: map[string][]*pg.RawStmt{}, reported: map[string]string{},
 	}
-	txn := db.Attach(key.PID)
+	_, port, _ := net.SplitHostPort(client.Conn.LocalAddr().String())
+	txn, given := db.Attach(key.PID), map[string]string{"session_authorization": client.User, "port": port}
 	s.sql = &query.Context{
-		Host: host, Store: db, Txn: txn, Settings: settings.New(db, txn, client.User, func() bool { return len(s.savepoints) > 0 }),
+		Host: host, Store: db, Txn: txn, Settings: settings.New(db, txn, given, func() bool { return len(s.savepoints) > 0 }),
 		User: client.User, Database: client.Database, Notify: s.notify,
 	}
 	s.application.Store(new(""))

@@ -45,6 +45,14 @@ func (s *Session) utility(node *pg.Node, emit func([]value.Value)) string {
 		return s.discard(n.DiscardStmt.Target)
 	case *pg.Node_UnlistenStmt: // no session can be listening
 		return "UNLISTEN"
+	case *pg.Node_ClosePortalStmt:
+		if name := n.ClosePortalStmt.Portalname; name != "" {
+			s.portal(name)
+			delete(s.portals, name)
+			return "CLOSE CURSOR"
+		}
+		clear(s.portals)
+		return "CLOSE CURSOR ALL"
 	case *pg.Node_LockStmt:
 		s.lock(n.LockStmt)
 		return "LOCK TABLE"

@@ -74,6 +74,7 @@ var definitions = func() map[string]*definition {
 		{name: "is_superuser", initial: "on"},
 		{name: "max_identifier_length", initial: "63"},
 		{name: "in_hot_standby"},
+		{name: "port"},
 	} {
 		byName[strings.ToLower(d.name)] = &d
 	}

@@ -3,6 +3,7 @@
 package settings
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -57,14 +58,12 @@ type saved struct {
 	state state
 }
 
-// New returns the settings of a session that user has just opened. nested tells whether a savepoint is open.
-func New(db *store.Store, txn *store.Txn, user string, nested func() bool) *Values {
+// New returns the settings of a new session. given holds the initial values that
+// depend on the connection, and nested tells whether a savepoint is open.
+func New(db *store.Store, txn *store.Txn, given map[string]string, nested func() bool) *Values {
 	v := &Values{store: db, txn: txn, nested: nested, entries: map[string]*entry{}}
 	for name, d := range definitions {
-		e := &entry{reset: d.initial, definition: d}
-		if name == "session_authorization" {
-			e.reset = user
-		}
+		e := &entry{reset: cmp.Or(given[name], d.initial), definition: d}
 		v.entries[name] = e
 		v.assign(e, state{e.reset, e.reset})
 	}

@@ -1,6 +1,10 @@
 package value
 
-import "fmt"
+import (
+	"fmt"
+	"iter"
+	"maps"
+)
 
 // Type is a type's OID, the same as in PostgreSQL.
 type Type uint32
@@ -97,6 +101,9 @@ var typesByName, elementTypes = func() (map[string]Type, map[Type]Type) {
 
 // Named finds a type by its name in pg_type. It returns 0 if there is none.
 func Named(name string) Type { return typesByName[name] }
+
+// Names maps the name of each type that is not an array to the type.
+func Names() iter.Seq2[string, Type] { return maps.All(typesByName) }
 
 func (t Type) info() *typeInfo {
 	if info := types[t]; info != nil {
