@@ -4,6 +4,11 @@
 // privilege and qualifies every name.
 package probe
 
+import (
+	"fmt"
+	"strings"
+)
+
 // MarkerPrefix is the prefix of every WAL message that Holdfast writes. A
 // marker's content is its token, a space and the xid. A barrier has none.
 const MarkerPrefix = "holdfast"
@@ -29,9 +34,16 @@ const Marker = ForcedMarker + ` where pg_catalog.pg_current_xact_id_if_assigned(
 // Barrier commits only once the quorum has everything written before it.
 const Barrier = guard + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', '')`
 
-// Set changes the setting named by the text $1. $2 is its value as bytea in the
-// database's encoding, or NULL to reset it. The boolean $3 makes the change local.
-const Set = `select pg_catalog.set_config($1, pg_catalog.convert_from($2, pg_catalog.getdatabaseencoding()), $3)`
+// Set returns the statement that changes n settings, in order. $1 is a boolean
+// that makes the changes local. Each setting has two more parameters: its name
+// as text, and its value as bytea in the database's encoding, or NULL to reset it.
+func Set(n int) string {
+	calls := make([]string, n)
+	for i := range calls {
+		calls[i] = fmt.Sprintf("pg_catalog.set_config($%d, pg_catalog.convert_from($%d, pg_catalog.getdatabaseencoding()), $1)", 2*i+2, 2*i+3)
+	}
+	return "select " + strings.Join(calls, ", ")
+}
 
 // Get reads the setting named by the text $1, in the form that Set takes.
 const Get = `select pg_catalog.convert_to(pg_catalog.current_setting($1, true), pg_catalog.getdatabaseencoding())`

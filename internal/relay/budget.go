@@ -19,6 +19,7 @@ const (
 	// unusedLimit is how long a class without sessions keeps its backends. DROP
 	// DATABASE waits five seconds for them.
 	unusedLimit = 2 * time.Second
+	shiftEvery  = 25 * time.Millisecond // between moves of a backend that is in use
 	stealEvery  = time.Millisecond
 	reportEvery = 10 * time.Millisecond
 
@@ -46,13 +47,33 @@ func (r *Relay) deficit(p *pool) int {
 	return min(want, maxOpening) - p.opening
 }
 
-// grow opens backends, always for the wanting pool that has the fewest, and
+// needier reports whether p should get a backend before q. Users and databases
+// are owed equal numbers. One user's pools are owed equal waits: a write keeps
+// its backend many times as long as a read.
+func (r *Relay) needier(p, q *pool) bool {
+	switch {
+	case p.count == 0 || q.count == 0:
+		return p.count < q.count
+	case p.class != q.class:
+		return p.class.backends < q.class.backends
+	}
+	return r.delay(p) > r.delay(q)
+}
+
+func (r *Relay) delay(p *pool) time.Duration {
+	if lane := r.next(p); lane != nil {
+		return max(p.delay, r.now-lane.front().s.w.since)
+	}
+	return p.delay
+}
+
+// grow opens backends, always for the neediest pool, and
 // when the share is used up takes them from pools that need them less.
 func (r *Relay) grow() {
 	for {
 		var poorest *pool
 		for _, p := range r.hungry {
-			if r.deficit(p) > 0 && (poorest == nil || p.count < poorest.count) {
+			if r.deficit(p) > 0 && (poorest == nil || r.needier(p, poorest)) {
 				poorest = p
 			}
 		}
@@ -82,8 +103,8 @@ func (r *Relay) stealFor(p *pool) {
 		if b.state == idle && (spare == nil || b.since < spare.since) {
 			spare = b
 		}
-		if richest == nil || b.pool.count > richest.count {
-			richest = b.pool
+		if q := b.pool; r.owes(q, p) && (richest == nil || q.count > richest.count) {
+			richest = q
 		}
 	}
 	lane := r.next(p)
@@ -98,9 +119,20 @@ func (r *Relay) stealFor(p *pool) {
 	switch {
 	case spare != nil && (p.count == 0 || r.now-spare.since > 10*time.Millisecond || waited > 5*time.Millisecond):
 		spare.retire()
-	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || richest.count > p.count+1):
-		richest.yield = true
+	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || r.now >= r.nextShift):
+		richest.yield, r.nextShift = true, r.now+shiftEvery
 	}
+}
+
+// owes reports whether q should give one of its busy backends to p.
+func (r *Relay) owes(q, p *pool) bool {
+	switch {
+	case p.count == 0:
+		return true
+	case q.class != p.class:
+		return q.class.backends > p.class.backends+1
+	}
+	return q.count > max(1, r.view.Share/16) && r.delay(p) > 2*r.delay(q)
 }
 
 func (r *Relay) dial(p *pool) {

@@ -30,6 +30,7 @@ type pool struct {
 	yield   bool // the next backend to come free is given up for another pool
 	retryAt time.Duration
 	served  time.Duration // when it last handed out a backend
+	delay   time.Duration // how long sessions have lately waited in it
 	typical time.Duration // how long a short read takes
 }
 
@@ -48,6 +49,7 @@ type pools struct {
 	fastAt        time.Duration // when work outside the slow lane was last served
 	lastClass     *class        // the latest to be served
 	otherClassAt  time.Duration // when a different one was
+	nextShift     time.Duration
 	nextSteal     time.Duration
 	usage         usage
 }
@@ -192,6 +194,7 @@ func (r *Relay) takeNext(p *pool, stacking bool) *Session {
 			r.lastClass = p.class
 		}
 		r.counters.Waited += r.now - s.w.since
+		p.delay += (r.now - s.w.since - p.delay) / 8
 		return s
 	}
 }

@@ -118,8 +118,9 @@ type Relay struct {
 	nextSweep time.Duration
 
 	tokenPrefix string
-	serial      uint64   // for marker tokens, and for statements that are not shared
-	scratch     []byte   // for one outgoing message
+	serial      uint64 // for marker tokens, and for statements that are not shared
+	scratch     []byte // for one outgoing message
+	sets        setBatch
 	names       []string // for one prelude
 
 	counters Counters

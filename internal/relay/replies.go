@@ -28,7 +28,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 		s.executed(e)
 	case wire.CopyInResponse:
 		if s.deliver() {
-			w.copying, w.drain = true, true
+			w.copying, w.drain, w.bulk = true, true, nil
 			s.wake()
 		}
 	}

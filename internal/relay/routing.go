@@ -168,7 +168,6 @@ func (v *surveyor) prepared(name []byte) bool {
 		return false
 	}
 	v.add(q)
-	v.short = v.short && (st.Shape == 0 || st.Checked == v.s.class.db.version)
 	return true
 }
 

@@ -32,7 +32,6 @@ var (
 	sqlMarker           = session.Own(probe.Marker, oidText)
 	sqlForcedMarker     = session.Own(probe.ForcedMarker, oidText)
 	sqlBarrier          = session.Own(probe.Barrier)
-	sqlSet              = session.Own(probe.Set, oidText, oidBytea, oidBool)
 	sqlGet              = session.Own(probe.Get, oidText)
 	sqlCopy             = session.Own(probe.Copy, oidText, oidText)
 	sqlCurrval          = session.Own(probe.Currval, oidRegclass)
@@ -143,7 +142,11 @@ func (r *Relay) named(message, kind byte, name string) []byte {
 // binary. It returns the entry for the rows.
 func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect {
 	s.ensure(st, role)
-	m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), ownPortal), st.Alias)
+	portal := ownPortal
+	if role == prelude {
+		portal = "" // the client has none yet, and this one needs no Close
+	}
+	m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portal), st.Alias)
 	m = binary.BigEndian.AppendUint16(append(m, 0, 1, 0, 1), uint16(len(args)))
 	for _, arg := range args {
 		length := uint32(len(arg))
@@ -154,6 +157,9 @@ func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect 
 	}
 	s.r.scratch = wire.End(append(m, 0, 1, 0, 1), 0)
 	s.send(s.r.scratch, role)
+	if portal == "" {
+		return s.send(executeUnnamed, role)
+	}
 	s.send(executeOwnPortal, role)
 	s.send(closeOwnPortal, role)
 	return s.backend.queue.at(s.backend.queue.len() - 2)
@@ -161,6 +167,7 @@ func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect 
 
 var (
 	executeOwnPortal = wire.End(append(wire.AppendString(wire.Begin(nil, wire.Execute), ownPortal), 0, 0, 0, 0), 0)
+	executeUnnamed   = wire.End(append(wire.Begin(nil, wire.Execute), 0, 0, 0, 0, 0), 0)
 	closeOwnPortal   = wire.AppendText(nil, wire.Close, "P"+ownPortal)
 )
 

@@ -208,8 +208,10 @@ func (s *server) execute(p bound) bool {
 		s.changed[name] = value
 	case text == string(sqlMarker.Text), text == string(sqlForcedMarker.Text):
 		s.token = string(p.args[0])
-	case text == string(sqlSet.Text):
-		s.changed[string(p.args[0])] = string(p.args[1])
+	case strings.HasPrefix(text, string(sqlSet[1].Text)):
+		for i := 1; i < len(p.args); i += 2 {
+			s.changed[string(p.args[i])] = string(p.args[i+1])
+		}
 	case text == string(sqlGet.Text):
 		row(s.setting(string(p.args[0])))
 	case text == readTenant:

@@ -99,12 +99,7 @@ func (s *Session) Receive(p []byte) {
 		s.activate()
 	}
 	w := s.w
-	if len(w.in) == 0 && !w.script.active && !w.started && !w.digests.Verifying() && len(p) <= keptBuffer {
-		w.store = append(w.store[:0], p...)
-		w.in = w.store
-	} else {
-		w.in = append(w.in, p...)
-	}
+	w.receive(p)
 	if w.wait == forInput {
 		s.wake()
 	} else {

@@ -172,25 +172,6 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 	}
 }
 
-var (
-	binaryFalse = []byte{0}
-	binaryTrue  = []byte{1}
-)
-
-// set changes a setting on the backend, or with nil resets it.
-func (s *Session) set(name string, value *string, local bool, role role) {
-	var arg []byte
-	if value != nil {
-		arg = append([]byte{}, *value...)
-	}
-	scope := binaryFalse
-	if local {
-		scope = binaryTrue
-	}
-	s.r.counters.SettingsApplied++
-	s.run(sqlSet, role, []byte(name), arg, scope)
-}
-
 // wanted calls want for each of the session's settings that the statements can
 // read, or can change without replacing. It stops and returns true if that is all of them.
 func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name string)) (all bool) {
@@ -254,7 +235,8 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
 // applySettings gives the backend the session's values of names[:needed], and
 // clears the other names, whose values are someone else's.
 func (s *Session) applySettings(names []string, needed int) {
-	b := s.backend
+	b, batch := s.backend, s.batch(false, prelude)
+	defer batch.send()
 	slices.Sort(names[:needed])
 	apply := func(name string) {
 		value, has := s.settings.Get(name)
@@ -264,18 +246,18 @@ func (s *Session) applySettings(names []string, needed int) {
 			return
 		}
 		if held && (!has || name == "datestyle") { // a DateStyle may be partial, and keep the rest
-			s.set(name, nil, false, prelude)
+			batch.add(name, nil)
 			b.settings.Delete(name)
 		}
 		if has {
-			s.set(name, &value, false, prelude)
+			batch.add(name, &value)
 			b.settings.Set(name, value)
 		}
 	}
 	// Another role may lack the right to make the changes, so it goes first and comes last.
 	for _, name := range [...]string{"session_authorization", "role"} {
 		if _, held := b.settings.Get(name); held {
-			s.set(name, nil, false, prelude)
+			batch.add(name, nil)
 			b.settings.Delete(name)
 		}
 	}

@@ -238,7 +238,8 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 						a.act(told, turn < turns)
 					}
 				}
-				if w.crashAtCommit = 0; turn < turns {
+				// Some schedules are left calm for long enough that reads go ahead of the frontier.
+				if w.crashAtCommit = 0; turn < turns && seed%5 != 4 {
 					w.crashAtCommit = 0.05
 					w.disturb(apps)
 				} else if w.down {

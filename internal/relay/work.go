@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"holdfast/internal/control"
@@ -97,12 +98,13 @@ type txn struct {
 // attempt is what holds for one run of a transaction on one backend.
 type attempt struct {
 	routing
-	started       bool // the backend has been sent something of it
-	pending       int  // messages that the backend has yet to answer
-	asked         int  // of those, the client's own
-	open          bool // extended messages have been sent since the last ReadyForQuery
-	implicit      bool // and among them an Execute, whose transaction a Query may not end
-	drain         bool // nothing more is sent until pending is zero
+	started       bool   // the backend has been sent something of it
+	pending       int    // messages that the backend has yet to answer
+	asked         int    // of those, the client's own
+	open          bool   // extended messages have been sent since the last ReadyForQuery
+	implicit      bool   // and among them an Execute, whose transaction a Query may not end
+	drain         bool   // nothing more is sent until pending is zero
+	bulk          []byte // the input of the COPY in progress
 	copying       bool
 	wrapped       bool // it is in a block of the proxy's making
 	backendStatus byte
@@ -168,6 +170,23 @@ func (w *work) portal(name []byte) *portal {
 
 // dead reports whether the client is in a failed block that no backend has.
 func (w *work) dead() bool { return w.status == wire.Failed && !w.started }
+
+// receive adds to the client's input.
+func (w *work) receive(p []byte) {
+	switch unread := w.in[w.pos:]; {
+	case len(w.in) == 0 && !w.script.active && !w.started && !w.digests.Verifying() && len(p) <= keptBuffer:
+		w.store = append(w.store[:0], p...)
+		w.in = w.store
+	case w.copying && w.overflow && len(unread) < len(p):
+		// Nothing is kept of this COPY, so one buffer will do for all of it.
+		w.bulk = append(append(w.bulk[:0], unread...), p...)
+		w.in, w.pos = w.bulk, 0
+	case len(w.in)+len(p) > cap(w.in):
+		w.in = append(slices.Grow(w.in, len(w.in)+len(p)), p...) // append alone grows too slowly
+	default:
+		w.in = append(w.in, p...)
+	}
+}
 
 // activate gives the session work.
 func (s *Session) activate() {

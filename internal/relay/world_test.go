@@ -34,6 +34,7 @@ type simulation struct {
 	// Other clients' commits, counted: written by the primary, held by the
 	// quorum and so acknowledged, and shown by the standby.
 	flushed, safe, replayed control.LSN
+	delays                  [2]int // in turns, of safe and of replayed
 	writeRate               float64
 
 	rows    map[string]int // how often each was committed
@@ -44,7 +45,7 @@ var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, nil)
 
 func newSimulation(t testing.TB, seed uint64, share int) *simulation {
 	w := &simulation{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, flushed: 1, safe: 1, replayed: 1, rows: map[string]int{}, markers: map[string]bool{},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, delays: [2]int{8, []int{8, 200}[seed/6%2]}, flushed: 1, safe: 1, replayed: 1, rows: map[string]int{}, markers: map[string]bool{},
 		view: control.View{Epoch: 1, Primary: "a", Share: share, Nodes: []control.Node{{Name: "a"}, {Name: "b"}}},
 	}
 	w.relay = New(Config{
@@ -158,8 +159,8 @@ func (w *simulation) replicate() {
 	if w.random.Float64() < w.writeRate {
 		w.flushed++
 	}
-	for _, position := range []*control.LSN{&w.safe, &w.replayed} {
-		if w.random.IntN(8) == 0 {
+	for i, position := range []*control.LSN{&w.safe, &w.replayed} {
+		if w.random.IntN(w.delays[i]) == 0 {
 			*position = w.flushed
 		}
 	}
