@@ -99,7 +99,8 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		"[[node]]\nname = 'x'\nsql = '127.0.0.1:1'":  `node[2].sql: "127.0.0.1:1" is also node[1].sql`,
 		"[[node]]\nname = 'x'\nsql = '127.0.0.1:9'":  `:2: node[1].agent: is missing`,
 		"version = 2\nsomething_new = true":          ":2: version: format 2 needs a newer holdfast",
-		"[proxy]\nlisten = \u201c127.0.0.1:1\u201d ": ":3: ",
+		"[proxy]\nlisten = \u201c127.0.0.1:1\u201d ": ":3: this line has a no-break space or a curly quote",
+		"backends\u00a0= 4":                          ":2: this line has a no-break space",
 	} {
 		if _, err := load(t, head+text+oneNode); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q\n got %v\nwant %s", text, err, want)

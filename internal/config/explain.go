@@ -70,6 +70,9 @@ func (s *source) lines() map[string]int {
 	return lines
 }
 
+// typography looks like TOML's spaces and quotes, but is not.
+const typography = "\u00a0\u2018\u2019\u201c\u201d"
+
 // explain rewords the decoder's error. It never uses the decoder's excerpt of
 // the file, which may show a secret.
 func (s *source) explain(err error) error {
@@ -85,6 +88,9 @@ func (s *source) explain(err error) error {
 	if e, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := e.Position()
 		text := strings.TrimPrefix(e.Error(), "toml: ")
+		if lines := strings.Split(string(s.text), "\n"); line <= len(lines) && strings.ContainsAny(lines[line-1], typography) {
+			text = "this line has a no-break space or a curly quote, as text from a web page often does; type it again"
+		}
 		if name := strings.Join(e.Key(), "."); name != "" {
 			if want := expected(name); want != "" && strings.HasPrefix(text, "cannot ") {
 				text = "the value must be " + want
