@@ -22,7 +22,7 @@ import (
 // Offsets from --port. The shared cluster takes the first local.PortSpan.
 const (
 	poolerPort   = local.PortSpan
-	failoverPort = local.PortSpan + 10
+	failoverPort = local.PortSpan + 2*fleetSize
 )
 
 // bench holds what the comparisons share.
@@ -39,14 +39,15 @@ type bench struct {
 
 func command(ctx context.Context, argv ...string) error {
 	if output, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w\n%s", strings.Join(argv, " "), err, output)
+		return fmt.Errorf("%s: %w\n%s", argv[0], err, output)
 	}
 	return nil
 }
 
 func (b *bench) path(name string) string { return filepath.Join(b.dir, name) }
 
-// prepare finds or makes the binary and a certificate, and sets a core aside.
+// prepare finds or makes the binary and a certificate, and sets a core aside
+// for a lone pooler.
 func (b *bench) prepare(ctx context.Context) (err error) {
 	if err := os.Chmod(b.dir, 0o755); err != nil {
 		return err
@@ -67,7 +68,7 @@ func (b *bench) prepare(ctx context.Context) (err error) {
 	}
 	err = command(ctx, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
 		"-subj", "/CN=localhost", "-out", b.path("cert.pem"), "-keyout", b.path("key.pem"))
-	if err != nil {
+	if err != nil || b.fleet {
 		return err
 	}
 
@@ -85,11 +86,11 @@ func (b *bench) prepare(ctx context.Context) (err error) {
 	return command(ctx, "taskset", "-apc", strings.Join(cpus[:max(1, len(cpus)-1)], ","), strconv.Itoa(os.Getpid()))
 }
 
-// startLocal starts a primary and two standbys on this machine.
+// startLocal starts a primary and its standbys on this machine.
 func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int) (*local.Cluster, error) {
 	return local.Start(ctx, local.Options{
 		Dir: dir, Engine: "postgres", PGBin: b.pgBin, Binary: b.holdfast,
-		Proxies: proxies, Replicas: 2, Backends: b.backends, Port: port,
+		Proxies: proxies, Replicas: b.replicas, Backends: b.backends, Port: port,
 		Configure: func(_ string, f *config.File) { f.Agent.Settings = serverSettings },
 	})
 }
@@ -128,10 +129,15 @@ func (b *bench) needCluster(ctx context.Context) (err error) {
 			b.standbys = append(b.standbys, at(b.primary, node.SQL))
 		}
 	}
-	if err := traffic.CreateTables(ctx, b.dsn, int(b.rows), 40); err != nil {
+	if err := traffic.CreateTables(ctx, b.dsn, int(b.rows), b.rowBytes); err != nil {
 		return err
 	}
-	return execute(ctx, b.primary, fmt.Sprintf(schema, b.rows-1), "vacuum analyze", "checkpoint")
+	if !b.fleet {
+		if err := execute(ctx, b.primary, fmt.Sprintf(schema, b.rows-1)); err != nil {
+			return err
+		}
+	}
+	return execute(ctx, b.primary, "vacuum analyze", "checkpoint")
 }
 
 func primaryOf(ctx context.Context, c *local.Cluster) (local.NodeInfo, error) {

@@ -25,18 +25,20 @@ type fault struct {
 
 var (
 	crash  = fault{func(dataDir string, _ int) { local.KillServer(dataDir) }, 15 * time.Second}
-	freeze = fault{func(dataDir string, manager int) {
-		for _, pid := range append(local.ServerPIDs(dataDir), manager) {
-			_ = syscall.Kill(pid, syscall.SIGSTOP) // it may have just ended
-		}
-	}, 35 * time.Second}
+	freeze = fault{func(dataDir string, manager int) { signalHost(dataDir, manager, syscall.SIGSTOP) }, 35 * time.Second}
 )
+
+func signalHost(dataDir string, manager int, sig syscall.Signal) {
+	for _, pid := range append([]int{manager}, local.ServerPIDs(dataDir)...) {
+		_ = syscall.Kill(pid, sig) // it may have just ended
+	}
+}
 
 // failover puts the same traffic and fault on a fresh cluster of each kind.
 func (b *bench) failover(name, about string, f fault) comparison {
 	return comparison{
 		name: "failover/" + name, about: about + ", under the mix", ownCluster: true,
-		columns: []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations of P1 to P6"},
+		columns: failureColumns,
 		sides: []side{
 			{"Patroni, HAProxy, PgBouncer", func(ctx context.Context) ([]float64, error) { return b.failPatroni(ctx, f) }},
 			{"Holdfast", func(ctx context.Context) ([]float64, error) { return b.failOurs(ctx, f) }},
@@ -48,7 +50,7 @@ func (b *bench) failPatroni(ctx context.Context, f fault) ([]float64, error) {
 	dir := b.path("failover")
 	defer os.RemoveAll(dir)
 	c, err := peers.Patroni{
-		Program: b.patroni, PGBin: b.pgBin, Dir: dir, Port: b.port + failoverPort, Members: 3, Parameters: serverSettings,
+		Program: b.patroni, PGBin: b.pgBin, Dir: dir, Port: b.port + failoverPort, Members: 1 + b.replicas, Parameters: serverSettings,
 		// Before Patroni 4, which has quorum commit, this means one named standby.
 		Dynamic: peers.Object{"synchronous_mode": "quorum"},
 	}.Start(ctx)
@@ -64,7 +66,7 @@ func (b *bench) failPatroni(ctx context.Context, f fault) ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := b.startPgBouncer(ctx, balancer)
+	t, err := b.startPgBouncer(ctx, balancer, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +99,7 @@ func (b *bench) failOurs(ctx context.Context, f fault) ([]float64, error) {
 // suffer runs the mix across the fault and reports what clients experienced.
 func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inject func()) ([]float64, error) {
 	const lead = 5 * time.Second
-	if err := traffic.CreateTables(ctx, t.dsn("disable"), int(b.rows), 40); err != nil {
+	if err := traffic.CreateTables(ctx, t.dsn("disable"), int(b.rows), b.rowBytes); err != nil {
 		return nil, err
 	}
 	l := b.load(t, "mixed", steadyRate)
@@ -109,13 +111,22 @@ func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inj
 	if err != nil {
 		return nil, err
 	}
-	r := report.Build(record)
-	violations := 0
-	for _, v := range r.Verdicts[:check.P6] { // P7 would count each wait over 10 s
-		violations += v.Violations
+	return failureRow(report.Build(record)), nil
+}
+
+var failureColumns = []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations of P1 to P6"}
+
+// violations leaves out P7, which overload or a slow failover breaks with every wait over 10 s.
+func violations(r *report.Report) (n int) {
+	for _, v := range r.Verdicts[:check.P6] {
+		n += v.Violations
 	}
+	return n
+}
+
+func failureRow(r *report.Report) []float64 {
 	return []float64{
 		float64(r.LongestWait), float64(r.LongestWriteGap), float64(r.P99NormalAfter),
-		errorCount(r), float64(r.Dropped), float64(violations),
-	}, nil
+		errorCount(r), float64(r.Dropped), float64(violations(r)),
+	}
 }

@@ -29,6 +29,9 @@ type options struct {
 	proxyTOML, profiles                 string
 	only, sides                         *regexp.Regexp
 	runs, backends, port                int
+	replicas, rowBytes                  int
+	fleet                               bool
+	fleetRate                           float64
 	rows                                int64
 	warmup, window, p99Limit            time.Duration
 }
@@ -61,20 +64,30 @@ func main() {
 	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "unmeasured start of each run")
 	flag.DurationVar(&o.window, "for", 4*time.Second, "measured part of each run")
 	flag.DurationVar(&o.p99Limit, "p99", 50*time.Millisecond, "limit on the p99 in the capacity comparisons")
+	flag.IntVar(&o.replicas, "replicas", 2, "standbys of a local cluster")
+	flag.IntVar(&o.rowBytes, "row-bytes", 40, "padding in each row of the drill's table")
+	flag.BoolVar(&o.fleet, "fleet", false, "compare 12 poolers with 40,000 sessions, in place of one pooler")
+	flag.Float64Var(&o.fleetRate, "rate", 60_000, "transactions a second offered to the fleet")
 	list := flag.Bool("list", false, "list the comparisons")
 	flag.Parse()
 
 	b := &bench{options: o}
-	chosen := slices.DeleteFunc(b.comparisons(), func(c comparison) bool { return !o.only.MatchString(c.name) })
+	all := b.comparisons()
+	if o.fleet {
+		all = b.fleetComparisons()
+	}
+	chosen := slices.DeleteFunc(all, func(c comparison) bool { return !o.only.MatchString(c.name) })
 	switch {
 	case flag.NArg() > 0:
 		log.Fatalf("bench: unexpected argument %q", flag.Arg(0))
 	case len(chosen) == 0:
 		log.Fatal("bench: --only matches nothing; see --list")
-	case o.runs < 1 || o.rows < 1000 || o.window <= 0:
-		log.Fatal("bench: --runs and --for must be positive, and --rows at least 1000")
+	case o.runs < 1 || o.rows < 1000 || o.window <= 0 || o.replicas < 1:
+		log.Fatal("bench: --runs, --replicas and --for must be positive, and --rows at least 1000")
 	case (o.config == "") != (o.dsn == ""):
 		log.Fatal("bench: --config and --dsn go together")
+	case o.fleet && o.config != "":
+		log.Fatal("bench: --fleet needs a cluster of its own; across machines use 'holdfast drill load'")
 	case *list:
 		for _, c := range chosen {
 			fmt.Printf("%-20s %s\n", c.name, c.about)

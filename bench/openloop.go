@@ -32,10 +32,15 @@ func play(ctx context.Context, l drill.Load) (*report.Report, error) {
 	}
 	r := report.Build(record)
 	if !r.Passed() {
-		var text strings.Builder
-		return nil, errors.Join(r.WriteText(&text), errors.New(text.String()))
+		return nil, broken(r)
 	}
 	return r, nil
+}
+
+// broken returns a report that did not pass as an error.
+func broken(r *report.Report) error {
+	var text strings.Builder
+	return errors.Join(r.WriteText(&text), errors.New(text.String()))
 }
 
 func errorCount(r *report.Report) (n float64) {

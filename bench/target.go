@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -54,36 +53,35 @@ func (t *target) usage() (usage, error) {
 	}, errors.Join(errStat, errStatus)
 }
 
-// A contender knows how to start a target.
+// A contender knows how to start a target. n tells those of a fleet apart.
 type contender struct {
 	name  string
-	start func(ctx context.Context) (*target, error)
+	start func(ctx context.Context, n int) (*target, error)
 }
 
 func (b *bench) direct() contender {
-	return contender{"Direct", func(context.Context) (*target, error) { return &target{url: b.primary}, nil }}
+	return contender{"Direct", func(context.Context, int) (*target, error) { return &target{url: b.primary}, nil }}
 }
 
 func (b *bench) peer() contender {
-	return contender{"PgBouncer", func(ctx context.Context) (*target, error) { return b.startPgBouncer(ctx, b.primary) }}
+	return contender{"PgBouncer", func(ctx context.Context, n int) (*target, error) { return b.startPgBouncer(ctx, b.primary, n) }}
 }
 
-func (b *bench) startPgBouncer(ctx context.Context, server *url.URL) (*target, error) {
+func (b *bench) startPgBouncer(ctx context.Context, server *url.URL, n int) (*target, error) {
 	cert, errCert := os.ReadFile(b.path("cert.pem"))
 	key, errKey := os.ReadFile(b.path("key.pem"))
 	if err := errors.Join(errCert, errKey); err != nil {
 		return nil, err
 	}
 	p := peers.PgBouncer{
-		Program: b.pgbouncer, Dir: b.path("pgbouncer"), Port: b.port + poolerPort,
+		Program: b.pgbouncer, Dir: b.path(fmt.Sprint("pgbouncer", n)), Port: b.port + poolerPort + n,
 		Server: server, Backends: b.backends, Cert: string(cert), Key: string(key),
+	}
+	if b.fleet {
+		p.Backends /= fleetSize
 	}
 	process, err := p.Start(ctx)
 	if err != nil {
-		return nil, err
-	}
-	if err := command(ctx, "taskset", "-apc", b.poolerCPU, strconv.Itoa(process.PID())); err != nil {
-		process.Kill()
 		return nil, err
 	}
 	return &target{url: p.URL(), process: process}, nil
@@ -97,14 +95,14 @@ func (b *bench) oursOnPrimary() contender {
 
 // oursWith is a proxy with some TOML laid over its configuration.
 func (b *bench) oursWith(name, overlay string) contender {
-	return contender{name, func(ctx context.Context) (*target, error) {
+	return contender{name, func(_ context.Context, n int) (*target, error) {
 		f, err := config.Load(b.config)
 		if err != nil {
 			return nil, err
 		}
-		f.Proxy.Name, f.Proxy.TLS = "bench", config.ClientTLS{Cert: b.path("cert.pem"), Key: b.path("key.pem")}
-		f.Proxy.Listen = fmt.Sprint("127.0.0.1:", b.port+poolerPort)
-		f.Proxy.HTTP = fmt.Sprint("127.0.0.1:", b.port+poolerPort+1)
+		f.Proxy.Name, f.Proxy.TLS = fmt.Sprint("bench", n), config.ClientTLS{Cert: b.path("cert.pem"), Key: b.path("key.pem")}
+		f.Proxy.Listen = fmt.Sprint("127.0.0.1:", b.port+poolerPort+n)
+		f.Proxy.HTTP = fmt.Sprint("127.0.0.1:", b.port+poolerPort+fleetSize+n)
 		f.Proxy.BackendTLS.Mode = "disable" // as for PgBouncer
 		for _, text := range []string{b.proxyTOML, overlay} {
 			if err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(f); err != nil {
@@ -115,10 +113,11 @@ func (b *bench) oursWith(name, overlay string) contender {
 		if err != nil {
 			return nil, err
 		}
-		if err := os.WriteFile(b.path("proxy.toml"), text, 0o600); err != nil {
+		path := b.path(f.Proxy.Name)
+		if err := os.WriteFile(path+".toml", text, 0o600); err != nil {
 			return nil, err
 		}
-		process, err := peers.Start(b.path("proxy.log"), "taskset", "-c", b.poolerCPU, b.holdfast, "proxy", "--config", b.path("proxy.toml"))
+		process, err := peers.Start(path+".log", b.holdfast, "proxy", "--config", path+".toml")
 		if err != nil {
 			return nil, err
 		}
@@ -126,20 +125,38 @@ func (b *bench) oursWith(name, overlay string) contender {
 	}}
 }
 
+// ready starts a target and waits until it answers.
+func (b *bench) ready(ctx context.Context, c contender, n int) (*target, error) {
+	t, err := c.start(ctx, n)
+	if err != nil || t.process == nil {
+		return t, err
+	}
+	err = t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "select 1") })
+	if err == nil && b.poolerCPU != "" {
+		// Go's runtime notices within a second, which the warm-up covers.
+		err = command(ctx, "taskset", "-apc", b.poolerCPU, fmt.Sprint(t.process.PID()))
+	}
+	if err != nil {
+		t.stop()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *target) stop() {
+	if t.process != nil {
+		t.process.Stop()
+	}
+}
+
 // side returns the row in which measure runs on a fresh target of the contender.
 func (b *bench) side(c contender, measure func(context.Context, *target) ([]float64, error)) side {
 	return side{c.name, func(ctx context.Context) (row []float64, err error) {
-		t, err := c.start(ctx)
+		t, err := b.ready(ctx, c, 0)
 		if err != nil {
 			return nil, err
 		}
-		if t.process == nil {
-			return measure(ctx, t)
-		}
-		defer t.process.Stop()
-		if err := t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "select 1") }); err != nil {
-			return nil, err
-		}
+		defer t.stop()
 		if b.profiles != "" && t.http != "" {
 			profiled := make(chan error, 1)
 			go func() { profiled <- b.profile(ctx, t) }()
