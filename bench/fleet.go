@@ -95,7 +95,7 @@ func (b *bench) runFleet(ctx context.Context, run fleetRun) (*report.Report, err
 	}
 
 	// This leaves time for each shard to scan the table and open its sessions.
-	opening := 4*time.Second + time.Duration(b.rows)*time.Microsecond/2 + time.Duration(run.sessions*(256+run.settings))*time.Microsecond
+	opening := 6*time.Second + time.Duration(b.rows)*time.Microsecond/2 + time.Duration(run.sessions*(64+run.settings))*5*time.Microsecond
 	start := time.Now().Add(opening).Truncate(time.Second)
 	if run.fault != nil {
 		timer := time.AfterFunc(time.Until(start)+b.warmup+b.window/3, func() { run.fault.inject(primary.DataDir, primary.AgentPID) })
