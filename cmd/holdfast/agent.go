@@ -79,7 +79,7 @@ func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, path
 	for ; received == syscall.SIGUSR2; received = <-signals {
 		f, err := config.Load(path)
 		if err == nil {
-			err = agentConfig(f).Validate()
+			err = agentConfig(f).Check()
 		}
 		if err == nil {
 			return agent.ErrRestart

@@ -117,7 +117,7 @@ func (c *checklist) agent(f *config.File) {
 	case "postgres":
 		c.fail(postgres.CheckSettings(cfg.Settings))
 		if f.IsNode() {
-			c.fail(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs))
+			c.fail(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings))
 		}
 	}
 	if len(f.Nodes) < 3 {

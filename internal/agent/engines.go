@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 
 	"holdfast/internal/agent/builtin"
@@ -28,4 +29,12 @@ func newEngine(name string, opts engine.Options) (engine.Engine, control.Databas
 	default:
 		return nil, nil, fmt.Errorf("this build has no engine %q", name)
 	}
+}
+
+// Check is Validate, and also whether this host could run the server.
+func (c Config) Check() error {
+	if err := c.Validate(); err != nil || c.WithDefaults().Engine != EnginePostgres {
+		return err
+	}
+	return errors.Join(postgres.CheckSettings(c.Settings), postgres.CheckPrograms(c.PGBin, c.WithDefaults().RunAs, c.Settings))
 }

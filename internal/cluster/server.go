@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"time"
 )
 
@@ -30,6 +31,10 @@ type Op struct {
 	Quorum   Quorum
 	Upstream Upstream
 }
+
+// ErrNotTheData marks a failed start that a new copy of the database would not
+// cure, such as a full disk or a port in use.
+var ErrNotTheData = errors.New("the database is kept")
 
 // Result is the outcome of an Op.
 type Result struct {
@@ -96,6 +101,7 @@ type server struct {
 	retryAt  time.Time
 	failures int // in a row
 	problem  string
+	keepData bool // the last start failed for a reason other than the data
 }
 
 func (s *server) runs() bool { return s.state >= loose }
@@ -111,6 +117,9 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 		}
 		kind := s.op.Kind
 		s.op, s.changed, s.answered = nil, now, now
+		if kind == OpStart {
+			s.keepData = errors.Is(result.Err, ErrNotTheData)
+		}
 		if result.Err == nil {
 			s.instance = result.Instance
 			s.done(result)
@@ -121,12 +130,15 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 		case n.reign != nil:
 			n.resign(n.name() + " could not " + string(kind))
 		case kind != OpInspect && kind != OpStop:
+			// Only a start can show that the data is to blame.
+			s.keepData = s.keepData || kind != OpStart
 			n.stopServer()
 		}
 	})
 }
 
-// Exited reports that the server has ended by itself.
+// Exited reports that the server has ended by itself. If an op was starting it
+// and succeeds all the same, the next one finds it gone.
 func (n *Node) Exited(now time.Time) Output {
 	return n.step(now, func() {
 		switch {
@@ -135,8 +147,6 @@ func (n *Node) Exited(now time.Time) Output {
 		case n.server.runs() && !n.server.doing(OpRebuild):
 			n.note("the server has ended")
 			n.stopServer()
-		case n.server.doing(OpStart), n.server.doing(OpRebuild), n.server.doing(OpInspect):
-			// If that op succeeds all the same, the next finds the server gone.
 		}
 	})
 }
@@ -147,6 +157,9 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 	return n.step(now, func() {
 		s := &n.server
 		s.answered = now
+		if status == nil {
+			s.streamed = now // it cannot be told
+		}
 		if status == nil || !asked.After(s.changed) {
 			return
 		}
@@ -283,7 +296,7 @@ func (n *Node) revive() {
 	case s.state == stopping:
 		n.stopServer()
 	case n.removed() || n.now.Before(s.startAt):
-	case beat != nil && (s.state == blank || s.state == damaged && beat.Open):
+	case beat != nil && (s.state == blank || s.state == damaged && beat.Open && !s.keepData):
 		n.rebuild(beat, "there is no usable database here")
 	case s.state != blank:
 		n.begin(Op{Kind: OpStart}, func(Result) { s.state, s.run = loose, n.newID() })

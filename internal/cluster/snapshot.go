@@ -1,6 +1,12 @@
 package cluster
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
+
+// largeBacklog is about a second of replay.
+const largeBacklog = 256 << 20
 
 // Snapshot is a node's state as its driver publishes it.
 type Snapshot struct {
@@ -59,6 +65,9 @@ func (n *Node) report() Report {
 	s := &n.server
 	r := Report{Role: n.role(), Problem: s.problem, Warning: n.warning, Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
+	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
+		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)
+	}
 	r.Rebuilding = s.doing(OpRebuild)
 	if beat := n.upstream(); beat != nil && s.state == settled && !s.foreign {
 		r.Diverged = !beat.Upstream.History.Contains(s.settled.Position)

@@ -23,14 +23,10 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	}
 	s.settled = nil
 	s.setRole(epoch, 0)
-	if err := errors.Join(s.writeHistories(nil, epoch-1), s.applyQuorum(ctx, quorum)); err != nil {
+	if err := s.writeHistories(nil, epoch-1); err != nil {
 		return nil, err
 	}
-	// Waiting inside pg_promote would poll only ten times a second.
-	if err := s.ops.exec(ctx, "select pg_promote(false)"); err != nil {
-		return nil, err
-	}
-	if err := s.ops.await(ctx, "select not pg_is_in_recovery()"); err != nil {
+	if err := s.endRecovery(ctx, role{quorum: &quorum, epoch: epoch}); err != nil {
 		return nil, err
 	}
 	history, err := s.readHistory(epoch)
@@ -43,10 +39,24 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	return history, nil
 }
 
-func (s *Server) applyQuorum(ctx context.Context, quorum cluster.Quorum) error {
-	s.mu.Lock()
-	r := role{quorum: &quorum, epoch: s.epoch}
-	s.mu.Unlock()
+func (s *Server) endRecovery(ctx context.Context, r role) error {
+	if s.isClosed() {
+		if err := s.promoteClosed(ctx, r); err != nil {
+			return err
+		}
+		return s.applyRole(ctx, r)
+	}
+	if err := s.applyRole(ctx, r); err != nil {
+		return err
+	}
+	// Waiting inside pg_promote would poll only ten times a second.
+	if err := s.ops.exec(ctx, "select pg_promote(false)"); err != nil {
+		return err
+	}
+	return s.ops.await(ctx, "select not pg_is_in_recovery()")
+}
+
+func (s *Server) applyRole(ctx context.Context, r role) error {
 	if err := errors.Join(s.dropReservedOverrides(), s.writeRole(r), s.reload()); err != nil {
 		return err
 	}
@@ -59,7 +69,10 @@ func (s *Server) SetQuorum(ctx context.Context, quorum cluster.Quorum) error {
 	if err := s.ops.row(ctx, "select current_setting('synchronous_standby_names')", &before); err != nil {
 		return err
 	}
-	if err := errors.Join(s.applyQuorum(ctx, quorum), engine.Sleep(ctx, reloadMargin)); err != nil {
+	s.mu.Lock()
+	r := role{quorum: &quorum, epoch: s.epoch}
+	s.mu.Unlock()
+	if err := errors.Join(s.applyRole(ctx, r), engine.Sleep(ctx, reloadMargin)); err != nil {
 		return err
 	}
 	if before == "" && quorum.Need > 0 {

@@ -11,12 +11,15 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
@@ -33,6 +36,8 @@ type Server struct {
 	ops, status session
 
 	settled *cluster.Position // while the server is detached at that position
+
+	closed bool // see isClosed
 
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary
@@ -55,6 +60,9 @@ func New(opts engine.Options) (*Server, error) {
 	opts.Settings = settings
 	tools, err := findTools(opts)
 	if err != nil {
+		return nil, err
+	}
+	if err := tools.checkValues(settings); err != nil {
 		return nil, err
 	}
 	s := &Server{opts: opts, tools: tools, process: engine.NewProcess(opts.Dir, opts.Exited)}
@@ -91,8 +99,9 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 	}
 	found := cluster.Found{HasData: hasData, Instance: s.Instance()}
 	if found.Instance == "" {
-		return found, nil
+		return found, s.strayServer()
 	}
+	s.closed = !s.takesConnections()
 	if found.Primary = !exists(s.dataPath(standbySignal)); found.Primary {
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
@@ -114,23 +123,38 @@ func (s *Server) Instance() string { return s.process.Instance() }
 
 // Start implements engine.Engine.
 func (s *Server) Start(ctx context.Context) error {
-	if err := s.dropUnreachedTimelines(ctx); err != nil {
-		return err
+	err := s.dropUnreachedTimelines(ctx)
+	if err == nil {
+		err = s.launch(ctx, role{})
 	}
-	return s.launch(ctx, role{})
+	if err != nil && !errors.Is(err, errBadData) {
+		return fmt.Errorf("%w (%w)", err, cluster.ErrNotTheData)
+	}
+	return err
 }
 
-// A standby logs this each time that it has run out of log. If it does so
-// again and again before it takes connections, it never will.
+// errBadData is the only kind of failed start that a new copy of the database can cure.
+var errBadData = errors.New("the database is damaged")
+
+// badDataMessage matches the last words of a server that could not read or replay its data.
+var badDataMessage = regexp.MustCompile(`startup process|control file|pg_control|not a valid data directory|could not open directory "(pg_|base|global)`)
+
+// notDataMessage matches the causes that end replay although the data is sound.
+var notDataMessage = regexp.MustCompile(`No space left|quota exceeded|Read-only file system|out of memory|Too many open files|insufficient parameter|signal 9`)
+
+// A standby logs starvedMessage each time that it has run out of log. If it does
+// so again and again before it takes connections, it never will by itself.
 const (
-	starvedMessage = "waiting for WAL to become available"
-	starvedLimit   = 30
+	starvedMessage    = "waiting for WAL to become available"
+	consistentMessage = "consistent recovery state reached"
+	closedLimit       = 5
+	starvedLimit      = 30
 )
 
 // launch starts the server as a standby and waits until it answers.
 func (s *Server) launch(ctx context.Context, r role) error {
 	s.setRole(0, 0)
-	s.settled = nil
+	s.settled, s.closed = nil, false
 	if err := s.configure(ctx, r); err != nil {
 		return err
 	}
@@ -146,20 +170,56 @@ func (s *Server) launch(ctx context.Context, r role) error {
 	if err := s.process.Start(s.tools.command(context.Background(), "postgres", s.serverArgs()...)); err != nil {
 		return err
 	}
+	return s.awaitStart(ctx, offset, func() (bool, error) {
+		if s.takesConnections() {
+			return true, s.tryLogin(ctx)
+		}
+		log := s.process.LogSince(offset)
+		_, sinceConsistent, consistent := bytes.Cut(log, []byte(consistentMessage))
+		if !consistent && bytes.Count(log, []byte(starvedMessage)) > starvedLimit {
+			return false, fmt.Errorf("%w: its log ends too early", errBadData)
+		}
+		s.closed = r.conninfo == "" && bytes.Count(sinceConsistent, []byte(starvedMessage)) > closedLimit
+		return s.closed, nil
+	})
+}
+
+func (s *Server) tryLogin(ctx context.Context) error {
+	const undefinedFile, dataCorrupted, indexCorrupted = "58P01", "XX001", "XX002"
+	err := s.ops.exec(ctx, "select")
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{undefinedFile, dataCorrupted, indexCorrupted}, refusal.Code) {
+		return fmt.Errorf("%w: %w", errBadData, err)
+	}
+	return err
+}
+
+// awaitStart polls until the server is ready or has ended.
+func (s *Server) awaitStart(ctx context.Context, offset int64, ready func() (bool, error)) error {
 	for pause := 5 * time.Millisecond; ; pause = min(pause+time.Millisecond, 100*time.Millisecond) {
 		if err := engine.Sleep(ctx, pause); err != nil {
 			return err
 		}
 		if s.Instance() == "" {
+			if log := s.process.LogSince(offset); badDataMessage.Match(log) && !notDataMessage.Match(log) {
+				return fmt.Errorf("%w: %w", errBadData, s.process.Ended(offset))
+			}
 			return s.process.Ended(offset)
 		}
-		if s.takesConnections() {
-			return s.ops.exec(ctx, "select")
-		}
-		if bytes.Count(s.process.LogSince(offset), []byte(starvedMessage)) > starvedLimit {
-			return errors.New("its log ends before the database is consistent")
+		if done, err := ready(); done || err != nil {
+			return err
 		}
 	}
+}
+
+// strayServer finds a server on the data directory that no agent has started.
+func (s *Server) strayServer() error {
+	text, _ := os.ReadFile(s.dataPath("postmaster.pid")) // absent after a clean stop
+	pid, _, _ := strings.Cut(string(text), "\n")
+	data, dataErr := os.Stat(s.opts.DataDir)
+	if cwd, err := os.Stat("/proc/" + pid + "/cwd"); err == nil && dataErr == nil && os.SameFile(cwd, data) {
+		return fmt.Errorf("a server that this agent did not start (process %s) is using %s; stop it", pid, s.opts.DataDir)
+	}
+	return nil
 }
 
 // takesConnections reads the status line of the postmaster's file, as pg_ctl does.

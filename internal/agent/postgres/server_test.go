@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -151,4 +153,75 @@ func TestCheckSettings(t *testing.T) {
 			t.Errorf("%q is written as %q", setting, postgres.FormatSettings(settings))
 		}
 	}
+}
+
+// After a power loss, an open transaction with many subtransactions keeps every node from taking connections.
+func TestClosedStandbysStillElectAndFollow(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b, c, _ := newTrio(t, version)
+		_, err := a.connect().Exec(a.ctx, "begin;"+strings.Repeat("savepoint s; insert into t values (0);", 100))
+		testkit.Must(t, err)
+		a.exec("checkpoint", "insert into t values (1)")
+		a.awaitReplay(b, c)
+		b.exec("checkpoint")
+		c.exec("checkpoint")
+		a.exec("checkpoint", "insert into t values (2)")
+		a.awaitReplay(b, c)
+		open := b.settle()
+		c.settle()
+		a.wantStuck("insert into t values (3)")
+		for _, n := range []*node{a, b, c} {
+			testkit.Must(t, errors.Join(n.Stop(n.ctx), n.Start(n.ctx)))
+			if _, err := n.Status(n.ctx); err == nil {
+				t.Fatalf("%s takes connections, so the test shows nothing", n.opts.Name)
+			}
+		}
+		if closed := b.settle(); closed != open {
+			t.Fatalf("the log ends at %s, and ended at %s before the restart", closed, open)
+		}
+		up := b.promote(3, "a", "c")
+		done := b.wantStuck("insert into t values (4)")
+		for _, n := range []*node{a, c} {
+			if up.History.Contains(n.settle()) {
+				testkit.Must(t, n.Follow(n.ctx, up))
+			} else {
+				n.rebuild(up)
+			}
+		}
+		testkit.Must(t, <-done)
+		b.exec("checkpoint")
+		for _, n := range []*node{a, c} {
+			testkit.Eventually(t, n.opts.Name+" has opened", func() error {
+				_, err := n.Status(n.ctx)
+				return err
+			})
+			b.awaitReplay(n)
+			n.want(ids, "1,2,4")
+		}
+		if strings.Contains(a.log.String(), "rewind failed") {
+			t.Error("the old primary was copied, not rewound")
+		}
+	})
+}
+
+func TestFailedStartBlamesTheDataOnlyWhenItIsToBlame(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, a.Init(a.ctx))
+		squatter, err := net.Listen("tcp", a.opts.Listen)
+		testkit.Must(t, err)
+		if err := a.Start(a.ctx); !errors.Is(err, cluster.ErrNotTheData) {
+			t.Errorf("with its port taken: %v", err)
+		}
+		testkit.Must(t, errors.Join(squatter.Close(), a.Stop(a.ctx), os.RemoveAll(a.DataPath("pg_xact"))))
+		if err := a.Start(a.ctx); err == nil || errors.Is(err, cluster.ErrNotTheData) {
+			t.Errorf("without pg_xact: %v", err)
+		}
+		for name, value := range map[string]string{"work_mem": "lots", "wrok_mem": "4MB"} {
+			a.opts.Settings = map[string]string{name: value}
+			if _, err := postgres.New(*a.opts); err == nil || !strings.Contains(err.Error(), name) {
+				t.Errorf("with %s = %s: %v", name, value, err)
+			}
+		}
+	})
 }

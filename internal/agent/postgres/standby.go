@@ -16,6 +16,9 @@ import (
 
 // Settle implements engine.Engine.
 func (s *Server) Settle(ctx context.Context) (cluster.Settled, error) {
+	if s.isClosed() {
+		return s.settleClosed(ctx)
+	}
 	settled, err := s.settle(ctx)
 	if err != nil || !exists(s.historyPath(settled.Position.Epoch+1)) {
 		return settled, err
@@ -26,7 +29,7 @@ func (s *Server) Settle(ctx context.Context) (cluster.Settled, error) {
 	if err := errors.Join(s.Stop(ctx), s.Start(ctx)); err != nil {
 		return cluster.Settled{}, err
 	}
-	again, err := s.settle(ctx)
+	again, err := s.Settle(ctx)
 	if err == nil && again.Position.Compare(settled.Position) < 0 {
 		err = fmt.Errorf("the log ended at %s before a restart and at %s after it", settled.Position, again.Position)
 	}

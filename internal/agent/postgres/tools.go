@@ -136,6 +136,9 @@ type controlData map[string]string
 
 func (s *Server) controlData(ctx context.Context) (controlData, error) {
 	output, err := engine.Output(s.tools.command(ctx, "pg_controldata", "-D", s.opts.DataDir))
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 1 {
+		return nil, fmt.Errorf("%w: %w", errBadData, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +157,21 @@ func (c controlData) number(label string) uint64 {
 }
 
 // CheckPrograms fails unless this host has a PostgreSQL that an agent can run.
-func CheckPrograms(binDir, runAs string) error {
-	_, err := findTools(engine.Options{BinDir: binDir, RunAs: runAs})
+func CheckPrograms(binDir, runAs string, settings map[string]string) error {
+	t, err := findTools(engine.Options{BinDir: binDir, RunAs: runAs})
+	if err != nil {
+		return err
+	}
+	return t.checkValues(settings)
+}
+
+// checkValues lets PostgreSQL judge the user's settings, so that a mistake stops
+// the agent at its start and not the server at its next.
+func (t tools) checkValues(settings map[string]string) error {
+	args := []string{"-C", "port", "-D", "/", "-c", "config_file=" + os.DevNull}
+	for name, value := range settings {
+		args = append(args, "-c", name+"="+value)
+	}
+	_, err := engine.Output(t.command(context.Background(), "postgres", args...))
 	return err
 }

@@ -1,0 +1,73 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"holdfast/internal/cluster"
+)
+
+// A restarted standby takes no connections until it knows which transactions
+// were running. If one with more than 64 subtransactions was open at the last
+// checkpoint and never ended, only further log can tell it, and a detached
+// standby gets none. Such a server is called closed here. It is sound, and after
+// a power loss every node may be one, so it must settle and be promoted without SQL.
+
+// isClosed reports whether the server started closed and has not opened since.
+func (s *Server) isClosed() bool {
+	s.closed = s.closed && !s.takesConnections()
+	return s.closed
+}
+
+// settleClosed stops the server cleanly, which records where replay has ended,
+// and starts it again. A stop that makes a restartpoint may record less, but the
+// next one then has none to make.
+func (s *Server) settleClosed(ctx context.Context) (cluster.Settled, error) {
+	for {
+		if err := errors.Join(s.Stop(ctx), s.Start(ctx)); err != nil {
+			return cluster.Settled{}, err
+		}
+		if !s.isClosed() {
+			return s.settle(ctx)
+		}
+		before, beforeErr := s.controlData(ctx)
+		stopErr := s.process.Shutdown(ctx, syscall.SIGINT, shutdownPatience)
+		after, afterErr := s.controlData(ctx)
+		if err := errors.Join(beforeErr, stopErr, afterErr); err != nil {
+			return cluster.Settled{}, err
+		}
+		if state := after["Database cluster state"]; state != "shut down in recovery" {
+			return cluster.Settled{}, fmt.Errorf("a clean stop left the server %s", state)
+		}
+		if before["Latest checkpoint location"] != after["Latest checkpoint location"] {
+			continue
+		}
+		end, err := cluster.ParseLSN(after["Minimum recovery ending location"])
+		if err != nil {
+			return cluster.Settled{}, err
+		}
+		at := cluster.Position{Epoch: after.number("Min recovery ending loc's timeline"), LSN: end}
+		if _, err := s.capTornRecord(at, after.number("Bytes per WAL segment")); err != nil {
+			return cluster.Settled{}, err
+		}
+		if err := s.Start(ctx); err != nil {
+			return cluster.Settled{}, err
+		}
+		s.settled = &at
+		return cluster.Settled{Position: at, System: after["Database system identifier"]}, nil
+	}
+}
+
+// promoteClosed does what pg_ctl does.
+func (s *Server) promoteClosed(ctx context.Context, r role) error {
+	if err := errors.Join(s.writeRole(r), s.reload(), s.tools.writeQuickly(s.dataPath("promote"), "")); err != nil {
+		return err
+	}
+	offset := s.process.LogSize()
+	if err := s.process.Signal(syscall.SIGUSR1); err != nil {
+		return err
+	}
+	return s.awaitStart(ctx, offset, func() (bool, error) { return !s.isClosed(), nil })
+}
