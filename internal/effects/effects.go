@@ -125,6 +125,9 @@ type Query struct {
 
 	// Cost belongs to the caller, which notes here how the shape has behaved.
 	Cost int32
+	// Confirmed belongs to the caller too: it has seen that the snapshot was
+	// still current after this shape first appeared.
+	Confirmed bool
 }
 
 // Lexing is the session state that decides how text is cut into tokens.

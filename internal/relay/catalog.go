@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"holdfast/internal/effects"
@@ -16,34 +17,36 @@ const (
 
 // database is what the relay knows of one database's catalog.
 type database struct {
-	name       string
-	classes    int
-	analyzer   *effects.Analyzer
-	version    uint64 // of the analyzer's snapshot
-	generation uint64 // the Frontier.Catalog under which it was fetched
-	loading    bool
-	retryAt    time.Duration
+	name         string
+	classes      int
+	analyzer     *effects.Analyzer
+	version      uint64 // of the analyzer's snapshot
+	generation   uint64 // the Frontier.Catalog under which it was fetched
+	begun, ended uint64 // fetches; one runs at a time
+	nextConfirm  time.Duration
+	retryAt      time.Duration
 }
 
-// catalogCurrent reports whether statements in db may be judged now. If not,
-// it starts a fetch, whose end opens the gate.
-func (r *Relay) catalogCurrent(db *database) bool {
+// catalogCurrent reports whether statements in db may be judged now, by that
+// fetch or a later one. If not, it starts a fetch, whose end opens the gate.
+func (r *Relay) catalogCurrent(db *database, fetch uint64) bool {
 	epoch, generation := r.view.Epoch, r.frontier.Latest.Catalog
-	if db.generation == generation {
+	if db.generation == generation && db.ended >= fetch {
 		return true
 	}
-	if db.loading || r.now < db.retryAt {
+	if db.begun > db.ended || r.now < db.retryAt {
 		return false
 	}
-	db.loading = true
+	db.begun++
 	r.world.Catalog(db.name, db.version, func(a *effects.Analyzer, version uint64, err error) {
-		r.now, db.loading = r.world.Now(), false
+		r.now = r.world.Now()
 		if err != nil {
+			db.begun--
 			r.log.Warn("cannot load the catalog", "database", db.name, "error", err)
 			db.retryAt = r.now + catalogRetry
 			return
 		}
-		if a != nil {
+		if db.ended++; a != nil {
 			db.analyzer, db.version = a, version
 		}
 		if epoch == r.view.Epoch {
@@ -52,6 +55,28 @@ func (r *Relay) catalogCurrent(db *database) bool {
 		r.openGate()
 	})
 	return false
+}
+
+// confirm has the session's next statement wait for a look at the live catalog,
+// if its shape is new or not understood. Agents notice a schema change that came
+// through no proxy only by polling, and what follows one is usually a new shape.
+func (s *Session) confirm(q *effects.Query) {
+	const perSecond = 100 // shapes that never repeat must not each cost a round trip
+	r, w, db := s.r, s.w, s.class.db
+	if q.Confirmed || w.fetch != 0 || s.pin == pinOpaque || w.flags&effects.Schema != 0 {
+		return
+	}
+	if !notUnderstood(q) {
+		if db.nextConfirm = max(db.nextConfirm, r.now-time.Second); db.nextConfirm > r.now {
+			return
+		}
+		db.nextConfirm += time.Second / perSecond
+	}
+	w.fetch = db.begun + 1
+}
+
+func notUnderstood(q *effects.Query) bool {
+	return slices.ContainsFunc(q.Statements, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 })
 }
 
 // analyze returns what text does, by the catalog that is at hand; enter makes

@@ -128,7 +128,7 @@ func (s *Session) lookup(name []byte) (*session.Statement, *effects.Query) {
 func bodyOf(q *effects.Query) *effects.Query {
 	body := q.Statements[0]
 	body.Kind, body.Name = effects.Plain, ""
-	return &effects.Query{Shape: q.Shape, Statements: []effects.Statement{body}}
+	return &effects.Query{Confirmed: true, Shape: q.Shape, Statements: []effects.Statement{body}}
 }
 
 func (s *Session) bind(msg []byte) {

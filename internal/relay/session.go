@@ -363,11 +363,12 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.fail(s.doom)
 		return false
 	}
-	if !s.admitted() {
-		return false
-	}
 	if q != nil {
 		w.query = q
+		s.confirm(q)
+	}
+	if !s.admitted() {
+		return false
 	}
 	if s.backend == nil {
 		s.route()
@@ -382,6 +383,9 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	}
 	if !w.digests.Verifying() {
 		w.due = 0
+	}
+	if w.fetch != 0 && q != nil {
+		w.fetch, q.Confirmed = 0, !notUnderstood(q)
 	}
 	if !w.started {
 		w.started, w.sentAt = true, r.now
@@ -401,7 +405,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 // admitted reports whether the session may use the server now, and else parks it.
 func (s *Session) admitted() bool {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db)) && r.catalogCurrent(db) {
+	if r.serving() && (w.started || w.recovered || !r.holding(db)) && r.catalogCurrent(db, w.fetch) {
 		return true
 	}
 	if !w.started && s.pin == "" {

@@ -34,8 +34,8 @@ func (s *Session) startQuery(msg []byte) {
 }
 
 var (
-	largeObjectCall = &effects.Query{Shape: "large object call", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly}}}
-	unknownCall     = &effects.Query{Shape: "function call", Statements: []effects.Statement{{Flags: effects.Unknown &^ effects.OwnTransaction}}}
+	largeObjectCall = &effects.Query{Confirmed: true, Shape: "large object call", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly}}}
+	unknownCall     = &effects.Query{Confirmed: true, Shape: "function call", Statements: []effects.Statement{{Flags: effects.Unknown &^ effects.OwnTransaction}}}
 
 	// largeObjectFunctions are what drivers use FunctionCall for.
 	largeObjectFunctions = []int{715, 952, 953, 954, 955, 956, 957, 958, 964, 1004, 3170, 3171, 3172, 3457, 3458, 3459, 3460}

@@ -112,6 +112,7 @@ type attempt struct {
 	risks
 	before       risks // as they were before the latest Query
 	barredBefore string
+	fetch        uint64 // of the catalog, which the next statement waits for
 	query        *effects.Query
 	executed     bool // a statement has been bound
 	snapshot     bool // it is repeatable read or serializable
@@ -154,6 +155,7 @@ type routing struct {
 type portal struct {
 	name  string
 	st    *session.Statement
+	fetch uint64 // of the catalog, which the next statement waits for
 	query *effects.Query
 	done  bool // a command that the proxy runs has been executed
 	local bool // the backend does not know it
