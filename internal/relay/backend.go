@@ -37,16 +37,17 @@ type Backend struct {
 
 	cancelDial func()
 
-	users    []*Session // in the order of their messages; several only if all are reading
-	queue    ring[expect]
-	progress time.Duration // when it was last given work while idle, or finished some
-	in       []byte        // the start of a message
-	rest     int           // bytes still to come of a message that is being streamed
-	types    []byte        // of the statement being described
-	status   byte
-	paused   bool
-	cancels  int  // on their way to it; until they land it gets nothing new
-	tainted  bool // it may hold state that nobody can name
+	users      []*Session // in the order of their messages; several only if all are reading
+	queue      ring[expect]
+	progress   time.Duration // when it was last given work while idle, or finished some
+	in         []byte        // the start of a message
+	rest       int           // bytes still to come of a message that is being streamed
+	types      []byte        // of the statement being described
+	status     byte
+	paused     bool
+	cancels    int  // on their way to it; until they land it gets nothing new
+	portalLeft bool // the proxy's own portal may still be open
+	tainted    bool // it may hold state that nobody can name
 
 	settings        session.Settings // where they differ from a new connection's
 	reported        session.Settings
@@ -351,10 +352,13 @@ func (b *Backend) failed(msg []byte) {
 	s.failedOn(&e, msg)
 }
 
-// forget takes back the assumption that a message prepared a statement or cleared sequence values.
+// forget takes back the assumption that a message has had its effect.
 func (b *Backend) forget(e *expect) {
-	if e.reads == sequencesCleared {
+	switch e.reads {
+	case sequencesCleared:
 		b.seqOwner = nil
+	case portalClosed:
+		b.portalLeft = true
 	}
 	if e.st == nil {
 		return

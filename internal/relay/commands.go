@@ -8,6 +8,8 @@ import (
 	"holdfast/internal/wire"
 )
 
+var plainBegin = &effects.Statement{Kind: effects.Begin}
+
 func opensBlock(st *effects.Statement) bool {
 	return st.Kind == effects.Begin || st.Kind == effects.StartTransaction
 }
@@ -128,6 +130,14 @@ func (s *Session) openBlock() {
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
 }
 
+// failBlock makes the backend's new block a failed one, as the client's is. The
+// server then decides which error each further request deserves.
+func (s *Session) failBlock() {
+	s.send(s.r.named(wire.Describe, 'S', noStatement), optional)
+	s.w.aborted = true
+	s.endSegment()
+}
+
 // defaultsToSnapshot reports whether the session's transactions are repeatable
 // read or serializable unless they say otherwise, given whether the server's are.
 func (s *Session) defaultsToSnapshot(server bool) bool {
@@ -155,12 +165,17 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 			w.warned = w.started
 		}
 	}
+	if st.Chain && w.status == wire.Failed && !w.inherited && !w.hasSavepoint() {
+		w.begin, w.beginFx = sqlBegin, plainBegin // the error has undone the options of BEGIN
+	}
 	if w.started {
 		return s.commit(st)
 	}
-	commits, failure := st.Kind == effects.Commit, w.failure
+	commits, failure := st.Kind == effects.Commit, w.lost
+	if !w.untold {
+		failure = nil
+	}
 	tag := commandTag(commits && w.status != wire.Failed)
-	w.failure = nil
 	s.leaveBlock(st.Chain && (failure == nil || !commits))
 	if commits && failure != nil {
 		s.raise(failure) // the client must not take a quiet ROLLBACK for success
@@ -180,7 +195,7 @@ func commandTag(commits bool) string {
 // leaveBlock ends the client's block, and with chain starts another like it.
 func (s *Session) leaveBlock(chain bool) {
 	w := s.w
-	w.portals, w.queried = w.portals[:0], false
+	w.portals, w.queried, w.lost, w.untold, w.inherited = w.portals[:0], false, nil, false, chain
 	if w.block, w.status = chain, wire.InBlock; !chain {
 		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
 	}

@@ -196,7 +196,7 @@ func (s *Session) stayInBlock() {
 	w.drain, w.committing, w.confirmed, w.token, w.tag, w.epilogue = false, false, false, 0, "", notSent
 	if !w.wrapped {
 		if w.status, w.block = w.backendStatus, true; w.begin == nil {
-			w.begin, w.beginFx = sqlBegin, &effects.Statement{Kind: effects.Begin} // opened by text that was not parsed
+			w.begin, w.beginFx = sqlBegin, plainBegin // opened by text that was not parsed
 		}
 	}
 	s.noteParameters()

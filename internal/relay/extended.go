@@ -142,7 +142,7 @@ func (s *Session) bind(msg []byte) {
 		return
 	}
 	values := parameters(msg)
-	local := s.locally(st, q) && values.Uint16() == 0 && !values.Short
+	local := s.locally(st, q) && len(portalName) == 0 && values.Uint16() == 0 && !values.Short
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {

@@ -40,7 +40,7 @@ func (s *Session) greet() {
 	}
 	s.release()
 	s.endJournal()
-	s.told, w.params, w.due = w.params, nil, 0
+	s.told, s.greeted, w.params, w.due = w.params, w.params, nil, 0
 	m := s.told.AppendChanges(r.scratch[:0], nil)
 	start := len(m)
 	m = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(wire.Begin(m, wire.BackendKeyData), s.key.PID), s.key.Secret)

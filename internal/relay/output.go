@@ -158,12 +158,15 @@ func (s *Session) raise(e *wire.Error) {
 	}
 }
 
-// raiseFailure refuses a statement in a failed block that no backend has.
-func (s *Session) raiseFailure() {
-	e := s.w.failure
-	if s.w.failure = nil; e == nil {
-		e = errFailedBlock
+// raiseFailure refuses statements in a block that went with its backend. The
+// savepoints went too, so ROLLBACK TO gets the cause again: the application's
+// handler must see that, and not a later error, to know that it may retry.
+func (s *Session) raiseFailure(stmts []effects.Statement) {
+	w, e := s.w, errFailedBlock
+	if w.untold || len(stmts) == 1 && stmts[0].Kind == effects.RollbackTo {
+		e = w.lost
 	}
+	w.untold = false
 	s.raise(e)
 }
 
@@ -181,8 +184,8 @@ func (s *Session) skipRequest(simple bool) {
 // earlier messages, and with the transaction aborted.
 func (s *Session) refuse(e *wire.Error) {
 	switch w := s.w; {
-	case w.failure != nil:
-		s.raiseFailure()
+	case w.untold:
+		s.raiseFailure(nil)
 	case !w.started:
 		if s.pin == "" {
 			s.release()

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/control"
@@ -174,7 +175,9 @@ func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
 	if s.doom = killed; killed == nil && lost != "" {
 		s.doom = errStateLost(lost)
 	}
-	if commit == replay.Committed {
+	if w.params = w.initial; commit == replay.Committed {
+		w.confirmed = true
+		s.inferParameters()
 		s.loseSequences()
 		s.keepChanges(&session.Settings{})
 	}
@@ -200,6 +203,20 @@ func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
 		s.r.counters.Replays++
 		s.rewind()
 	}
+}
+
+// inferParameters works out what the backend would have reported after its commit.
+func (s *Session) inferParameters() {
+	w := s.w
+	if slices.Contains(w.changes, change{kind: resetAll}) {
+		w.params = s.greeted
+	}
+	w.params = w.params.With(func(name string) *string {
+		if w.changed(assigned, name) {
+			return w.values[name]
+		}
+		return nil
+	})
 }
 
 // lostState names session state that has gone with the backend, if any has.
@@ -234,7 +251,7 @@ func (s *Session) overAnyway() bool {
 		return false
 	case w.tag == commandTag(false):
 		s.conclude()
-	case w.status == wire.Failed && !w.owed && !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == savepoint }):
+	case w.status == wire.Failed && !w.owed && !w.hasSavepoint():
 		s.endJournal()
 		s.wake()
 	default:
@@ -248,6 +265,7 @@ func (s *Session) rewind() {
 	w := s.w
 	w.ran = w.ran || w.executed && w.attempts > 0
 	w.cursor, w.attempt, w.held, w.recovered = w.checkpoint, attempt{}, w.held[:0], true
+	w.params = cmp.Or(w.initial, w.params)
 	w.digests.Rewind()
 	s.statements.Undo(0)
 	s.wake()
@@ -303,16 +321,21 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.statements.Redo(w.known)
 	}
 	owed := w.owed
-	w.cursor, w.held, w.portals, w.params, w.due = w.live, w.held[:0], slices.DeleteFunc(w.portals, func(p portal) bool { return !p.local }), nil, 0
+	if !w.confirmed {
+		w.params = cmp.Or(w.initial, w.params)
+	}
+	w.cursor, w.held, w.due = w.live, w.held[:0], 0
+	w.portals = slices.DeleteFunc(w.portals, func(p portal) bool { return !p.local })
 	s.endJournal()
 	s.settleListening()
 	if !w.block {
 		s.leaveBlock(false)
 	}
+	if w.block {
+		w.status, w.lost, w.untold = wire.Failed, e, !owed
+	}
 	if owed || !w.block {
 		s.raise(e)
-	} else {
-		w.status, w.failure = wire.Failed, e
 	}
 	s.wake()
 }

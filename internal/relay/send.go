@@ -63,6 +63,7 @@ const (
 	sequenceValue
 	holdings
 	sequencesCleared
+	portalClosed
 	refusal // its error stands for the attempt's refusal
 	barrierDone
 	statementShape
@@ -141,6 +142,10 @@ func (r *Relay) named(message, kind byte, name string) []byte {
 // run executes a statement of the proxy's own. Arguments and results are
 // binary. It returns the entry for the rows.
 func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect {
+	if b := s.backend; b.portalLeft {
+		b.portalLeft = false
+		s.send(closeOwnPortal, role).reads = portalClosed
+	}
 	s.ensure(st, role)
 	portal := ownPortal
 	if role == prelude {
@@ -161,7 +166,7 @@ func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect 
 		return s.send(executeUnnamed, role)
 	}
 	s.send(executeOwnPortal, role)
-	s.send(closeOwnPortal, role)
+	s.send(closeOwnPortal, role).reads = portalClosed
 	return s.backend.queue.at(s.backend.queue.len() - 2)
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"time"
@@ -34,6 +35,7 @@ type Session struct {
 	settings   session.Settings // as of the last transaction's end
 	eager      eagerSettings
 	told       *session.Parameters // nil until the client has been greeted
+	greeted    *session.Parameters // what it was told then
 	statements session.Statements
 	sequences  session.Sequences
 	seqHome    *Backend // where it last used a sequence
@@ -355,9 +357,12 @@ func (s *Session) copyIn() {
 // parked or the request has failed.
 func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte) bool {
 	r, w := s.r, s.w
-	if w.dead() {
-		s.raiseFailure()
+	if w.lost != nil {
+		s.raiseFailure(stmts)
 		return false
+	}
+	if w.dead() {
+		w.surveyed, w.read, w.stackable = true, false, false
 	}
 	if s.doom != nil {
 		s.fail(s.doom)
@@ -388,9 +393,12 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		w.fetch, q.Confirmed = 0, !notUnderstood(q)
 	}
 	if !w.started {
-		w.started, w.sentAt = true, r.now
+		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
 		s.prelude(stmts, bind)
-		s.openBlock()
+		if s.openBlock(); w.status == wire.Failed {
+			s.failBlock()
+			return false
+		}
 		if w.ran && w.snapshot && !w.read {
 			s.fail(errNotReplayed(barredSnapshot)) // the server's default has changed
 			return false

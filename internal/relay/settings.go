@@ -76,6 +76,10 @@ func (w *work) changed(kind changeKind, name string) bool {
 	return false
 }
 
+func (w *work) hasSavepoint() bool {
+	return slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == savepoint && c.name != "" })
+}
+
 func (w *work) addChange(kind changeKind, name string) {
 	if !w.changed(kind, name) {
 		w.changes = append(w.changes, change{kind, name})

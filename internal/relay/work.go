@@ -52,7 +52,8 @@ type work struct {
 	attempt
 
 	portals  []portal
-	failure  *wire.Error         // why the block failed, until the client has been told
+	lost     *wire.Error         // why the client's block is gone from the server, if it is
+	untold   bool                // and the client has yet to hear of it
 	params   *session.Parameters // to report with the next ReadyForQuery
 	analyzed analysis
 	digests  replay.Digests
@@ -67,13 +68,15 @@ type cursor struct {
 	block  bool // the client is in a block, if everything sent so far succeeds
 
 	// begin opened the block. The backend gets it with the first statement.
-	begin   *session.Statement
-	beginFx *effects.Statement
-	queried bool // the block has had reads, which ran outside it
+	begin     *session.Statement
+	beginFx   *effects.Statement
+	inherited bool // its options came by AND CHAIN
+	queried   bool // the block has had reads, which ran outside it
 }
 
 // txn is what holds for a transaction across all attempts to run it.
 type txn struct {
+	initial  *session.Parameters // as they stood when it began
 	attempts int
 	barred   string // why it may not be replayed
 	charged  int    // bytes counted against the caps on journals

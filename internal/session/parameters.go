@@ -2,6 +2,7 @@ package session
 
 import (
 	"hash/maphash"
+	"strings"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/wire"
@@ -36,6 +37,18 @@ func NewParameters(reported *Settings) *Parameters {
 		Encoding:         p.Get("client_encoding"),
 	}
 	return p
+}
+
+// With returns a copy in which each parameter has the value that lookup gives
+// for its name in lower case, if it gives one.
+func (p *Parameters) With(lookup func(name string) *string) *Parameters {
+	values := p.values.Clone()
+	for name := range p.values.All() {
+		if value := lookup(strings.ToLower(name)); value != nil {
+			values.Set(name, *value)
+		}
+	}
+	return NewParameters(&values)
 }
 
 // Get returns a value, by the name that the server reports it under.

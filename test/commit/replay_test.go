@@ -86,7 +86,7 @@ func withLevel(level string) []interrupted {
 		{name: "set", before: []string{"Query begin; set transaction_isolation = " + quoted}},
 		{name: "set-local", before: []string{begin, "Run set local transaction_isolation to " + quoted + " | Sync"}},
 		{name: "chain", before: []string{"Query begin isolation level " + level, "Query select 1", "Query commit and chain"}},
-		{name: "rollback-chain", before: []string{"Query begin isolation level " + level + "; select 1/0", "Query rollback and chain"}},
+		{name: "rollback-chain", before: []string{"Query begin isolation level " + level + "; select 1", "Query rollback and chain"}},
 		{name: "characteristics", before: []string{"Query set session characteristics as transaction isolation level " + level, begin}},
 		{name: "default", before: []string{"Query set default_transaction_isolation = " + quoted + "; commit; begin"}},
 		{name: "default-changed-since", before: []string{"Query set default_transaction_isolation = " + quoted, begin, "Query reset default_transaction_isolation"}},

@@ -175,7 +175,9 @@ func (g generator) extended() string {
 	case 6:
 		return g.fill("Run select set_config($1, $2, $3) <- {app.a|app.b|application_name} b# {t|f}")
 	case 7:
-		return g.fill("{Describe S " + name + "|Close S " + name + "|Close P p|Bind p " + name + "|Execute p {0|1}}")
+		return g.fill("{Close S " + name + "|Close P p|Bind p " + name + "|Execute p {0|1}}")
+	case 8: // the first statement keeps it out of a failed block, where it is a known difference
+		return "Close S d | Parse d select 1 | Describe S " + name
 	}
 	return "Call " + name
 }

@@ -79,7 +79,7 @@ func (p trial) run(t *testing.T) (ending, problem string) {
 			return "", fmt.Sprintf("step %d, %s", i+1, difference(step, got, want))
 		}
 		if !slices.Contains(p.allowed, stateLost) {
-			checkUsable(t, proxied)
+			checkUsable(t, proxied, failure)
 		}
 		return failure, ""
 	}

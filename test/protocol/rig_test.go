@@ -75,14 +75,17 @@ func faultError(got, want pgtest.Replies, allowed ...string) (string, bool) {
 	return "", false
 }
 
-// checkUsable fails unless the session can carry on after a fault's ERROR.
-func checkUsable(t *testing.T, client *pgtest.Client) {
+// checkUsable fails unless the session can carry on after a fault's ERROR. Where
+// the outcome is unknown, so may its settings be, and then it is ended.
+func checkUsable(t *testing.T, client *pgtest.Client, failure string) {
 	t.Helper()
-	if _, err := client.Do("CopyFail over | Sync | Query rollback"); err != nil {
-		t.Fatal(err)
+	replies, err := client.Do("CopyFail over | Sync | Query rollback | Query select 1")
+	testkit.Must(t, err)
+	if failure == inDoubt && client.Ended {
+		return
 	}
-	if replies, err := client.Must("Query select 1"); err != nil || client.Status != 'I' {
-		t.Fatalf("the session is unusable after the error: %v\n%s", err, replies)
+	if !slices.Equal(replies.Of("DataRow"), []string{"1"}) || client.Status != 'I' {
+		t.Fatalf("the session is unusable after %s:\n%s", failure, replies)
 	}
 }
 
@@ -171,7 +174,7 @@ func (n *neighbours) hold(t *testing.T) string {
 	}
 	client := n.spare[0]
 	n.spare, n.holding = n.spare[1:], append(n.holding, client)
-	replies, err := client.Must("Call s | Sync | Query begin; execute q | Run select pg_backend_pid(), nextval('ids') | Call s | Sync")
+	replies, err := client.Must("Call s | Sync | Query begin; execute q | Run select pg_backend_pid(), nextval('ids') | Call s | Close P - | Sync")
 	testkit.Must(t, err)
 	rows := replies.Of("DataRow")
 	if len(rows) != 4 || rows[0] != neighbourRow || rows[1] != "theirs" || rows[3] != neighbourRow {

@@ -184,9 +184,8 @@ func (m *comparison) playWithFault(t *testing.T, c *pgtest.Case, stage *pgtest.S
 			continue
 		}
 		if failure, ok := faultError(got, want, allowed...); ok {
-			// After an unknown outcome, a session that lost state is closed.
 			if !c.Has(pinsTag) && !strings.Contains(step.Text, "until") {
-				checkUsable(t, stage.Client(step.Client))
+				checkUsable(t, stage.Client(step.Client), failure)
 			}
 			return failure
 		}
