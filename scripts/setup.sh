@@ -70,7 +70,7 @@ need_drivers() {
 
 need_browser() { have chromium || need_debian chromium; }
 
-need_patroni() { need_debian patroni python3-etcd etcd-server; }
+need_patroni() { need_debian patroni python3-etcd etcd-server etcd-client; }
 
 # need_linter leaves the linter's path in $linter.
 need_linter() {

@@ -24,7 +24,8 @@ func init() {
 		usage:   "--config FILE",
 		help: `
 The agent creates or copies the database, runs the server, and with the other
-agents replaces a primary that fails.
+agents replaces a primary that fails. If the nodes have a patroni address, it only
+observes, and no signal touches the server.
 
 Signals:
   SIGTERM  hand the primary's role to a standby if need be, then stop the server
@@ -51,6 +52,9 @@ func runAgent(ctx context.Context, path string) error {
 	}
 	if _, err := f.Self(); err != nil {
 		return err
+	}
+	if f.UnderPatroni() {
+		return runObserver(ctx, f, path, signals)
 	}
 	cfg, logger := agentConfig(f), f.Logger()
 	a, err := agent.New(cfg, logger)

@@ -102,6 +102,10 @@ func (c *checklist) agent(f *config.File) {
 	if len(f.Nodes) == 0 {
 		return
 	}
+	if f.UnderPatroni() {
+		c.observer(f)
+		return
+	}
 	cfg := agentConfig(f)
 	if f.IsNode() {
 		_, err := f.Self()
@@ -149,6 +153,11 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 	}
 	if !status.Serving {
 		c.fail(errors.New("no primary is serving"))
+		for _, n := range status.Nodes {
+			if n.Detail != "" {
+				c.warn("%s: %s", n.Name, n.Detail)
+			}
+		}
 	}
 	if status.Budget != f.Backends {
 		c.warn("the file says backends = %d, but the primary's agent has %d; reload every agent", f.Backends, status.Budget)

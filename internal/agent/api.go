@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -54,11 +53,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	handle(mux, readmitPath, func(ctx context.Context, r request) (cluster.Record, error) {
 		return a.store.Update(ctx, func(record *cluster.Record) bool { return record.Readmit(r.Member) })
 	})
-	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelDebug),
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1000}, // all of a proxy's doubts at once
-	}
+	server := control.NewHTTPServer(ctx, mux, a.log)
 	go server.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
 	return func() { server.Close() }, nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/url"
 	"reflect"
 	"regexp"
 	"slices"
@@ -74,6 +75,9 @@ func (f *File) check() []problem {
 	c.proxy(&f.Proxy)
 	c.agent(f)
 	c.nodes(f.Nodes)
+	if f.UnderPatroni() {
+		c.patroni(f)
+	}
 	return c.problems
 }
 
@@ -107,6 +111,21 @@ func (c *checker) agent(f *File) {
 			c.require(false, "agent.settings."+name, "must be a string, a number or a boolean; put a name that has a dot in quotes")
 		}
 	}
+}
+
+func (c *checker) patroni(f *File) {
+	for i, n := range f.Nodes {
+		key := fmt.Sprintf("node[%d].patroni", i+1)
+		api, err := url.Parse(n.Patroni)
+		c.require(err == nil && (api.Scheme == "http" || api.Scheme == "https") && api.Host != "" && api.User == nil,
+			key, `every node needs one, such as "http://192.0.2.1:8008", with no password in it`)
+		c.require(n.EtcdPeer == "", key, "excludes etcd_peer and etcd_client: under Patroni the agents need no etcd")
+	}
+	mode := f.Proxy.BackendTLS.Mode
+	c.require(mode != "auto" && mode != "cluster", "proxy.backend_tls.mode",
+		`must be "verify-full", "require" or "disable" under Patroni, whose servers lack the cluster's certificate`)
+	c.require(len(f.Agent.Settings) == 0, "agent.settings", "has no effect under Patroni; use patronictl edit-config")
+	c.require(len(f.Agent.HBA) == 0, "agent.hba", "has no effect under Patroni; use patronictl edit-config")
 }
 
 func (c *checker) nodes(nodes []Node) {

@@ -5,6 +5,7 @@ package config
 import (
 	_ "embed"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -51,6 +52,8 @@ type Node struct {
 	// EtcdPeer and EtcdClient are set on the nodes that embed etcd.
 	EtcdPeer   string `toml:"etcd_peer,omitempty"`
 	EtcdClient string `toml:"etcd_client,omitempty"`
+	// Patroni is the URL of the node's REST API, if Patroni manages the cluster.
+	Patroni string `toml:"patroni,omitempty"`
 }
 
 // Agent configures the agent beside a database server.
@@ -78,6 +81,10 @@ type Agent struct {
 	FailureTimeout Duration `toml:"failure_timeout"`
 	// Lease is derived from FailureTimeout when it is zero.
 	Lease Duration `toml:"lease,omitempty"`
+	// PatroniUser is the superuser, with SuperuserPassword, as whom an agent watches a server of Patroni's.
+	PatroniUser string `toml:"patroni_user"`
+	// PatroniCA holds the authorities of Patroni's REST API.
+	PatroniCA string `toml:"patroni_ca_file,omitempty"`
 }
 
 // Etcd names the user's own etcd. Without Endpoints, the nodes embed one.
@@ -177,10 +184,16 @@ func Default() *File {
 			Engine:         "postgres",
 			FailureTimeout: Duration{time.Second},
 			Dir:            "/var/lib/holdfast",
+			PatroniUser:    "postgres",
 			RunAs:          "postgres",
 		},
 		Etcd: Etcd{Cluster: "holdfast"},
 	}
+}
+
+// UnderPatroni tells whether Patroni manages the servers, so that agents only observe.
+func (f *File) UnderPatroni() bool {
+	return slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Patroni != "" })
 }
 
 // AgentAddrs lists every agent that the file names.

@@ -97,6 +97,17 @@ func (t BackendTLS) Load() (cfg *tls.Config, err error) {
 	return cfg, nil
 }
 
+// PatroniAuthorities reads agent.patroni_ca_file. Without one it returns nil, for the system's.
+func (a Agent) PatroniAuthorities() (pool *x509.CertPool, err error) {
+	if a.PatroniCA == "" {
+		return nil, nil
+	}
+	if pool, err = readAuthorities(a.PatroniCA); err != nil {
+		return nil, fmt.Errorf("agent.patroni_ca_file: %w", err)
+	}
+	return pool, nil
+}
+
 func readAuthorities(path string) (*x509.CertPool, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {

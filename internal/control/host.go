@@ -85,6 +85,7 @@ var (
 type Positions struct {
 	Flushed  LSN
 	Standbys []Standby // those that are streaming, each name once
+	Rule     string    // PostgreSQL's synchronous_standby_names at the time
 }
 
 // Standby is what a standby last told the primary.

@@ -86,7 +86,7 @@ func TestProgress(t *testing.T) {
 		now := time.Now()
 		for i, want := range steps {
 			now = now.Add(want.after)
-			got := p.observe(now, State{Quorum: 2, Admitted: []string{"a", "b", "c"}}, Positions{want.flushed, want.standbys}, 0)
+			got := p.observe(now, State{Quorum: 2, Admitted: []string{"a", "b", "c"}}, Positions{Flushed: want.flushed, Standbys: want.standbys}, 0)
 			if got.safe != want.safe || len(got.replicas) != want.replicas || got.quorumLost != want.quorumLost || got.needsBarrier != want.barrier {
 				t.Errorf("%s: step %d gave %+v", name, i, got)
 			}

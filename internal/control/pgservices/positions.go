@@ -15,7 +15,7 @@ import (
 // positionsQuery avoids pg_stat_replication, which copies the status of every
 // backend to find the standbys' names. A sender that is not yet streaming does
 // not acknowledge commits.
-const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, replay_lsn, sync_priority > 0
+const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, replay_lsn, sync_priority > 0, current_setting('synchronous_standby_names')
 from (select) one left join pg_stat_get_wal_senders()
   on state = 'streaming' and flush_lsn is not null and replay_lsn is not null`
 
@@ -46,7 +46,10 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (p control.Positions, er
 	rows := conn.PgConn().ExecPrepared(ctx, "positions", nil, nil, allBinary)
 	for rows.NextRow() {
 		v := rows.Values()
-		if p.Flushed = binaryLSN(v[0]); v[1] != nil {
+		if p.Flushed == 0 {
+			p.Flushed, p.Rule = binaryLSN(v[0]), string(v[5])
+		}
+		if v[1] != nil {
 			pids = append(pids, binary.BigEndian.Uint32(v[1]))
 			senders = append(senders, control.Standby{Flushed: binaryLSN(v[2]), Replayed: binaryLSN(v[3]), Counts: v[4][0] != 0})
 		}

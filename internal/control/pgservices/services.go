@@ -72,8 +72,7 @@ var _ control.Database = (*Services)(nil)
 // database. They outlive restarts of the server. They connect ahead of need,
 // also to a standby, so that a failover waits for no login.
 func New(admin *pgx.ConnConfig) *Services {
-	admin = admin.Copy()
-	maps.Copy(admin.RuntimeParams, sessionSettings)
+	admin = Harden(admin)
 	admin.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 	admin.OnNotice = noteWarning
 
@@ -88,6 +87,13 @@ func New(admin *pgx.ConnConfig) *Services {
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}
+}
+
+// Harden returns a copy of admin whose sessions ignore the defaults of the database and the role.
+func Harden(admin *pgx.ConnConfig) *pgx.ConnConfig {
+	admin = admin.Copy()
+	maps.Copy(admin.RuntimeParams, sessionSettings)
+	return admin
 }
 
 func newPool(conn *pgx.ConnConfig, least, most int32) *pgxpool.Pool {

@@ -1,0 +1,206 @@
+package observe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"holdfast/internal/control"
+)
+
+const (
+	renewInterval = leaseTerm / 10
+	retryInterval = 100 * time.Millisecond
+	keptFailovers = 50
+)
+
+var errNoWait = errors.New("synchronous_standby_names is empty, so commits wait for no standby")
+
+// reign is one attempt to serve, on one life of the local server.
+type reign struct {
+	*Agent
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	server *sighting // as it began
+
+	// The rest is guarded by Agent.mu.
+	epoch   uint64 // zero until it has opened
+	quorum  int
+	granted map[string]time.Time // when each grantor was last asked with success
+}
+
+// lead serves for as long as Patroni keeps the local server a primary that is safe to use.
+func (a *Agent) lead(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, lookInterval) {
+		seen := a.server.latest.Load()
+		if !seen.Primary || a.obstacle(seen) != "" {
+			continue
+		}
+		r := &reign{Agent: a, server: seen, quorum: seen.quorum, granted: map[string]time.Time{}}
+		r.ctx, r.end = context.WithCancelCause(seen.life)
+		stop := context.AfterFunc(ctx, func() { r.end(ctx.Err()) })
+		a.update(func() { a.reign = r })
+		r.end(r.run())
+		stop()
+		cause := context.Cause(r.ctx)
+		a.update(func() { a.reign, a.lastFailure = nil, cause.Error() })
+		sleep(ctx, retryInterval)
+	}
+}
+
+func (r *reign) run() error {
+	began := time.Now()
+	// A deposed primary has lost its standbys, and gets no further than this.
+	if err := r.barrier(); err != nil {
+		return err
+	}
+	epoch, last, err := r.claim()
+	if err != nil {
+		return err
+	}
+	// Only a barrier after the claim shows that no other node has taken over meanwhile.
+	if err := r.barrier(); err != nil {
+		return err
+	}
+	opened := record{Epoch: epoch, Primary: r.self.Name, Timeline: r.server.Timeline, Failovers: last.Failovers}
+	if last.Epoch > 0 {
+		f := control.Failover{Epoch: epoch, From: last.Primary, To: r.self.Name, Reason: "Patroni promoted it", At: time.Now().UTC(), Took: time.Since(began)}
+		if last.Timeline == opened.Timeline {
+			f.Reason = "the same primary, after an interruption"
+		}
+		opened.Failovers = append(last.Failovers[max(0, len(last.Failovers)+1-keptFailovers):], f)
+	}
+	r.update(func() { r.epoch, r.lastFailure = epoch, "" })
+	r.log.Info("epoch opened", "epoch", epoch, "timeline", opened.Timeline, "took", time.Since(began))
+	var renewals sync.WaitGroup
+	for _, n := range r.cfg.Nodes {
+		renewals.Go(func() { r.renew(n, request{epoch, opened.Timeline, &opened}) })
+	}
+	renewals.Wait()
+	r.log.Warn("epoch ended", "epoch", epoch, "reason", context.Cause(r.ctx))
+	return nil
+}
+
+// barrier puts all that the server has committed on its synchronous standbys.
+// That includes what a restart made visible without them.
+func (r *reign) barrier() error {
+	_, err := r.db.Barrier(r.ctx)
+	return err
+}
+
+// claim gets a new epoch from a majority, and waits out the leases that they know of.
+func (r *reign) claim() (epoch uint64, last record, err error) {
+	// Asking for epoch zero changes nothing, and tells what has been promised.
+	// Without a majority there is no point in raising that.
+	for range 2 {
+		var grants []grant
+		if grants, err = r.askMajority(request{Epoch: epoch, Timeline: r.server.Timeline}); err != nil {
+			return 0, last, err
+		}
+		var wait time.Duration
+		var promised uint64
+		for _, g := range grants {
+			if wait, promised = max(wait, g.Wait), max(promised, g.Promised); g.Record.Epoch > last.Epoch {
+				last = g.Record
+			}
+		}
+		if last.Timeline > r.server.Timeline {
+			return 0, last, fmt.Errorf("this server is on timeline %d, but %s has served on timeline %d", r.server.Timeline, last.Primary, last.Timeline)
+		}
+		if epoch == 0 {
+			epoch = promised + 1
+		} else {
+			sleep(r.ctx, wait)
+		}
+	}
+	return epoch, last, r.ctx.Err()
+}
+
+// askMajority returns as soon as a majority has agreed.
+func (r *reign) askMajority(req request) ([]grant, error) {
+	answers := make(chan *grant, len(r.cfg.Nodes))
+	for _, n := range r.cfg.Nodes {
+		go func() {
+			if reply, err := r.ask(r.ctx, n, req); err == nil && (reply.Granted || req.Epoch == 0) {
+				answers <- &reply.grant
+			} else {
+				answers <- nil
+			}
+		}()
+	}
+	var grants []grant
+	for range r.cfg.Nodes {
+		if g := <-answers; g != nil {
+			if grants = append(grants, *g); len(grants) == r.majority() {
+				return grants, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("only %d of %d agents agree to a new epoch", len(grants), len(r.cfg.Nodes))
+}
+
+func (r *reign) renew(n Node, req request) {
+	for ; r.ctx.Err() == nil; sleep(r.ctx, renewInterval) {
+		asked := time.Now()
+		switch reply, err := r.ask(r.ctx, n, req); {
+		case err != nil:
+		case reply.Granted:
+			r.update(func() { r.granted[n.Name] = asked })
+		default:
+			r.end(fmt.Errorf("%s has promised epoch %d", n.Name, reply.Promised))
+		}
+	}
+}
+
+// lease needs Agent.mu.
+func (r *reign) lease() time.Duration {
+	if r.ctx.Err() != nil || len(r.granted) < r.majority() {
+		return 0
+	}
+	left := make([]time.Duration, 0, 8)
+	for _, asked := range r.granted {
+		left = append(left, leaseTerm-time.Since(asked))
+	}
+	slices.Sort(left)
+	return max(0, left[len(left)-r.majority()])
+}
+
+// database is the local server as the proxies' services see it.
+type database struct {
+	services
+	agent *Agent
+}
+
+type services interface {
+	control.Database
+	control.Auditor
+}
+
+// Positions takes the quorum from the same reading, since Patroni changes it unannounced.
+func (d database) Positions(ctx context.Context) (control.Positions, error) {
+	a := d.agent
+	p, err := d.services.Positions(ctx)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := a.reign
+	if err != nil || r == nil {
+		return p, err
+	}
+	if quorum := quorumOf(p.Rule); quorum == 0 {
+		r.end(errNoWait)
+	} else if quorum != r.quorum {
+		r.quorum = quorum
+		a.publish()
+	}
+	return p, nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,120 @@
+package observe
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// lookLimit is long, since giving up on the connection costs an epoch.
+const lookLimit = 5 * time.Second
+
+// lookQuery names a server's history by its cluster, its timeline and that
+// timeline's ancestry, since two promotions can choose the same number. A
+// standby has one only while it streams. $1 asks about the checkpointer.
+const lookQuery = `with t as (
+  select pg_is_in_recovery() as standby, case when pg_is_in_recovery()
+    then (select received_tli from pg_stat_wal_receiver where status = 'streaming')
+    else ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int end as timeline)
+select not standby, coalesce(timeline, 0),
+  coalesce((select system_identifier from pg_control_system()) || '/' || timeline || '/' ||
+    md5(coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '')), ''),
+  current_setting('synchronous_standby_names'),
+  case when $1 then exists (select from pg_stat_activity where wait_event in ('CheckpointerMain', 'CheckpointWriteDelay')) else false end,
+  case when current_setting('fsync') = 'off' then 'fsync is off, so a power loss can destroy acknowledged commits'
+    when current_setting('full_page_writes') = 'off' then 'full_page_writes is off, so a power loss can corrupt the database'
+    when current_setting('server_version_num')::int < 150000 then 'the server is older than PostgreSQL 15'
+    when not current_setting('is_superuser')::bool then 'agent.patroni_user is not a superuser'
+    else '' end
+from t`
+
+// sighting is what one look at the local server found.
+type sighting struct {
+	Up, Primary bool
+	Timeline    uint32
+	History     string
+	Unsafe      string // a setting that breaks a promise
+	Detail      string // why it is not Up
+
+	quorum int
+	// waits says that commits are known to wait for standbys. They do so only once
+	// the checkpointer has taken up the setting, which it has when it next sleeps.
+	waits bool
+	// life ends when the connection does, so it never spans a restart of the server.
+	life context.Context
+}
+
+// server watches the local PostgreSQL over one lasting connection.
+type server struct {
+	config *pgx.ConnConfig
+	latest atomic.Pointer[sighting]
+
+	mu   sync.Mutex
+	conn *pgx.Conn
+	life context.Context
+	end  context.CancelCauseFunc
+}
+
+// look reads the server's state. When it returns, the life of any server that
+// has been replaced has ended.
+func (s *server) look() *sighting {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), lookLimit)
+	defer cancel()
+	seen, err := s.query(ctx)
+	if err != nil {
+		s.disconnect(err)
+		seen = &sighting{Detail: err.Error()}
+	}
+	s.latest.Store(seen)
+	return seen
+}
+
+func (s *server) query(ctx context.Context) (_ *sighting, err error) {
+	if s.conn == nil {
+		if s.conn, err = pgx.ConnectConfig(ctx, s.config); err != nil {
+			return nil, err
+		}
+		s.life, s.end = context.WithCancelCause(context.Background())
+	}
+	before, seen := s.latest.Load(), &sighting{Up: true, life: s.life}
+	var rule string
+	var slept bool
+	err = s.conn.QueryRow(ctx, lookQuery, before.quorum > 0 && !before.waits).
+		Scan(&seen.Primary, &seen.Timeline, &seen.History, &rule, &slept, &seen.Unsafe)
+	seen.quorum = quorumOf(rule)
+	seen.waits = seen.quorum > 0 && (before.waits || slept)
+	return seen, err
+}
+
+func (s *server) disconnect(cause error) {
+	if s.conn != nil {
+		s.end(cause)
+		s.conn.PgConn().Conn().Close()
+		s.conn = nil
+	}
+}
+
+func (s *server) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.disconnect(errors.New("the agent is stopping"))
+}
+
+var ruleCount = regexp.MustCompile(`(?i)^\s*(?:first|any)?\s*(\d+)\s*\(`)
+
+// quorumOf returns the number of standbys that a value of synchronous_standby_names waits for.
+func quorumOf(rule string) int {
+	if m := ruleCount.FindStringSubmatch(rule); m != nil {
+		n, _ := strconv.Atoi(m[1]) // the server has parsed it
+		return n
+	}
+	return min(len(rule), 1)
+}
