@@ -65,6 +65,8 @@ func (s *Session) notice(e *expect, msg []byte) {
 		}
 	case code == codeAdminShutdown, code == codeCrashShutdown:
 		// The connection is about to end, and that is no part of the reply.
+	case e.role == closing && string(wire.Field(msg, 'R')) == "AtCleanup_Portals":
+		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
 	case e.role == closing && code != codeNoBlock && w.wrapped && w.tagAt > 0:
 		w.held = slices.Insert(w.held, w.tagAt-1, msg...)
 		w.tagAt += len(msg)
