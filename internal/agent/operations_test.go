@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -224,7 +225,22 @@ func TestTrafficOutlastsTheUsersOwnEtcd(t *testing.T) {
 	r.audit()
 }
 
-func TestAdoptedPrimaryKeepsItsDataAndGainsStandbys(t *testing.T) {
+// runAgent runs an agent in this process, until stop is called or the test ends.
+func runAgent(t *testing.T, cfg agent.Config) (stop func()) {
+	a, err := agent.New(cfg, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	testkit.Must(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- a.Run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		testkit.Must(t, <-done)
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestAdoptedPrimaryGainsAStandbyFromWhichTheClusterIsFoundedAgain(t *testing.T) {
 	old := testkit.StartPostgres(t, 15)
 	conn := testkit.Connect(t, old.DSN)
 	_, err := conn.Exec(testkit.Context(t), "create table t (id bigint primary key); insert into t values (-1)")
@@ -245,28 +261,38 @@ func TestAdoptedPrimaryKeepsItsDataAndGainsStandbys(t *testing.T) {
 		members = append(members, agent.Member{Name: name, SQLAddr: testkit.Addr(port + 2*i), AgentAddr: testkit.Addr(port + 2*i + 1)})
 	}
 	members[0].EtcdPeerAddr, members[0].EtcdClientAddr = testkit.Addr(port+4), testkit.Addr(port+5)
-	for _, m := range members {
-		cfg := agent.Config{Secret: "0123456789abcdef", Name: m.Name, Members: members, Dir: testkit.Dir(t), PGBin: old.Bin}
-		if m.Name == "adopter" {
-			cfg.DataDir, cfg.Adopt = old.DataDir, true
-		}
-		a, err := agent.New(cfg, slog.New(slog.NewTextHandler(t.Output(), nil)))
-		testkit.Must(t, err)
-		ctx, stop := context.WithCancel(context.Background())
-		done := make(chan error)
-		go func() { done <- a.Run(ctx) }()
-		t.Cleanup(func() {
-			stop()
-			testkit.Must(t, <-done)
+	standby := agent.Config{Secret: "0123456789abcdef", Name: "empty", Members: members, Dir: testkit.Dir(t), PGBin: old.Bin}
+	adopter := standby
+	adopter.Name, adopter.Dir, adopter.DataDir, adopter.Adopt = "adopter", testkit.Dir(t), old.DataDir, true
+	stopStandby, stopAdopter := runAgent(t, standby), runAgent(t, adopter)
+	await := func(what, sql string) {
+		testkit.Eventually(t, what, func() error {
+			conn, err := pgx.Connect(t.Context(), strings.Replace(old.DSN, old.Addr, members[0].SQLAddr, 1))
+			if err != nil {
+				return err
+			}
+			defer conn.Close(t.Context())
+			return conn.QueryRow(t.Context(), sql).Scan(nil)
 		})
 	}
-	testkit.Eventually(t, "the standby has the adopted row", func() error {
-		conn, err := pgx.Connect(t.Context(), strings.Replace(old.DSN, old.Addr, members[0].SQLAddr, 1))
-		if err != nil {
-			return err
-		}
-		defer conn.Close(t.Context())
-		var id int
-		return conn.QueryRow(t.Context(), "select id from t where pg_is_in_recovery()").Scan(&id)
-	})
+	await("the standby has the adopted row, and acknowledges", "select id from t, pg_stat_wal_receiver where conninfo like '%empty@%'")
+
+	// The way out when most of the cluster is lost for good.
+	stopStandby()
+	stopAdopter()
+	testkit.Must(t, errors.Join(os.RemoveAll(filepath.Join(standby.Dir, "etcd")), os.Remove(filepath.Join(standby.Dir, "agent.json"))))
+	standby.Members = members[:1]
+	runAgent(t, standby)
+	await("the survivor takes writes", "insert into t select -id from t where id < 0 returning id")
+}
+
+func TestStateOfALaterVersionIsRefused(t *testing.T) {
+	cfg := agent.Config{
+		Secret: "0123456789abcdef", Name: "db1", Dir: testkit.Dir(t), Engine: agent.EngineBuiltin,
+		Members: []agent.Member{{Name: "db1", SQLAddr: ":1", AgentAddr: ":2", EtcdPeerAddr: ":3", EtcdClientAddr: ":4"}},
+	}
+	testkit.Must(t, os.WriteFile(filepath.Join(cfg.Dir, "agent.json"), []byte(`{"Format": 2, "Promised": {}}`), 0o600))
+	if _, err := agent.New(cfg, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "newer holdfast") {
+		t.Errorf("got %v", err)
+	}
 }

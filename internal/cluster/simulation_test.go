@@ -190,7 +190,7 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 
 func TestSimulationIsRepeatable(t *testing.T) {
 	for seed := range uint64(16) {
-		if simulate(seed, flaws{}).story() != simulate(seed, flaws{}).story() {
+		if first := simulate(seed, flaws{}).story(); first != simulate(seed, flaws{}).story() {
 			t.Errorf("seed %d ran in two different ways", seed)
 		}
 	}

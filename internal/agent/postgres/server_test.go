@@ -217,7 +217,7 @@ func TestFailedStartBlamesTheDataOnlyWhenItIsToBlame(t *testing.T) {
 		if err := a.Start(a.ctx); err == nil || errors.Is(err, cluster.ErrNotTheData) {
 			t.Errorf("without pg_xact: %v", err)
 		}
-		for name, value := range map[string]string{"work_mem": "lots", "wrok_mem": "4MB"} {
+		for name, value := range map[string]string{"work_mem": "lots", "no_such_setting": "4MB"} {
 			a.opts.Settings = map[string]string{name: value}
 			if _, err := postgres.New(*a.opts); err == nil || !strings.Contains(err.Error(), name) {
 				t.Errorf("with %s = %s: %v", name, value, err)

@@ -1,0 +1,163 @@
+package cluster_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdfast/internal/cluster"
+)
+
+// calm returns a healthy cluster on a good network, and its primary and standbys.
+func calm(t *testing.T, size int) (w *world, primary *host, standbys []*host) {
+	t.Helper()
+	w = newWorld(1, size, flaws{})
+	t.Cleanup(func() {
+		if w.violation != nil {
+			t.Error(w.violation)
+		}
+		if t.Failed() {
+			t.Log(w.story())
+		}
+	})
+	if !w.runUntil(10*time.Second, w.healthy) {
+		t.Fatal("the cluster does not open")
+	}
+	w.run(time.Second)
+	for _, h := range w.hosts {
+		if h != w.primary() {
+			standbys = append(standbys, h)
+		}
+	}
+	return w, w.primary(), standbys
+}
+
+// opensWithin reports whether a later epoch opens that soon, on the simulated clock.
+func (w *world) opensWithin(limit time.Duration) bool {
+	epoch := w.record.Epoch
+	return w.runUntil(limit, func() bool { return w.record.Epoch > epoch })
+}
+
+func TestFailoverWaitsNoLongerThanItsEvidenceDemands(t *testing.T) {
+	const work = 200 * ms // the model's engine and store, at their slowest
+	for name, c := range map[string]struct {
+		fault       func(*host)
+		least, most time.Duration
+	}{
+		"the agent sees its server gone": {(*host).killServer, 0, work},
+		"both ports refuse":              {(*host).powerOff, lease * 3 / 4, lease + work/2},
+		"silence":                        {func(h *host) { h.frozen = true }, failureTimeout * 9 / 10, failureTimeout + work},
+		"only the agent is gone":         {(*host).killAgent, failureTimeout * 9 / 10, failureTimeout + work},
+	} {
+		for _, size := range []int{3, 7} {
+			t.Run(name, func(t *testing.T) {
+				w, primary, _ := calm(t, size)
+				c.fault(primary)
+				if w.opensWithin(c.least) || !w.opensWithin(c.most-c.least) {
+					t.Errorf("with %d members, the next epoch does not open between %s and %s", size, c.least, c.most)
+				}
+			})
+		}
+	}
+}
+
+func TestNoNeedlessFailover(t *testing.T) {
+	for name, fault := range map[string]func(w *world, primary *host, standbys []*host){
+		"one standby cannot hear the primary": func(w *world, p *host, s []*host) { w.cut[[2]*host{p, s[0]}] = true },
+		"the store is down":                   func(w *world, _ *host, _ []*host) { w.noStore = true },
+		"the primary's agent restarts without the store": func(w *world, p *host, _ []*host) {
+			w.noStore = true
+			p.killAgent()
+			w.after(200*ms, p.startAgent)
+		},
+		"the primary pauses for longer than its lease": func(w *world, p *host, _ []*host) {
+			p.frozen = true
+			w.after(2*lease, p.thaw)
+		},
+		"every host pauses at once": func(w *world, _ *host, _ []*host) {
+			for _, h := range w.hosts {
+				h.frozen = true
+				w.after(3*failureTimeout+w.upTo(100*ms), h.thaw)
+			}
+		},
+		"both standbys go away and come back": func(w *world, _ *host, standbys []*host) {
+			for _, h := range standbys {
+				h.powerOff()
+				w.after(3*failureTimeout, h.startAgent)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, primary, standbys := calm(t, 3)
+			epoch := w.record.Epoch
+			fault(w, primary, standbys)
+			w.run(8 * time.Second)
+			before := len(w.acknowledged)
+			if w.run(time.Second); w.record.Claimed != epoch || w.primary() != primary || len(w.acknowledged) == before {
+				t.Errorf("epoch %d does not carry on: %+v", epoch, w.record)
+			}
+		})
+	}
+}
+
+func TestPrimaryThatCannotHearItsStandbysIsReplaced(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	for _, h := range standbys {
+		w.cut[[2]*host{h, primary}] = true
+	}
+	if !w.opensWithin(3 * failureTimeout) {
+		t.Error("its heartbeats keep it in office")
+	}
+}
+
+func TestPrimaryWithNoStandbyServerGivesNoLease(t *testing.T) {
+	w, _, standbys := calm(t, 3)
+	for _, h := range standbys {
+		h.server.frozen = true
+	}
+	if w.run(3 * failureTimeout); w.primary() != nil {
+		t.Error("proxies would go on sending commits that cannot finish")
+	}
+}
+
+func TestRestartedVoterIsNotEnoughForAPromotion(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	standbys[0].powerOff()
+	primary.powerOff()
+	standbys[0].startAgent()
+	if w.opensWithin(5*time.Second) || w.record.Claimed != w.record.Epoch {
+		t.Fatal("an epoch was begun on the word of a disk that may be old")
+	}
+	if primary.startAgent(); !w.opensWithin(2 * time.Second) {
+		t.Error("all three together do not open one")
+	}
+}
+
+func TestSecondFailureDuringTheOldPrimarysRebuild(t *testing.T) {
+	w, primary, _ := calm(t, 3)
+	primary.append(w.record.Epoch)
+	primary.killServer()
+	if !w.runUntil(5*time.Second, func() bool { return strings.Contains(w.story(), "off the surviving history") }) {
+		t.Fatal("the old primary has not diverged")
+	}
+	w.run(50 * ms)
+	if w.primary().powerOff(); !w.opensWithin(3 * time.Second) {
+		t.Error("the node without a log holds the promotion up, although no commit rested on it")
+	}
+}
+
+func TestHistoryContains(t *testing.T) {
+	history := cluster.History{{Epoch: 1}, {Epoch: 2, Start: 100}, {Epoch: 5, Start: 200}}
+	for at, want := range map[cluster.Position]bool{
+		{Epoch: 1, LSN: 100}: true,
+		{Epoch: 1, LSN: 101}: false, // ahead of the fork
+		{Epoch: 2, LSN: 200}: true,
+		{Epoch: 3, LSN: 150}: false, // an epoch that was passed by
+		{Epoch: 5, LSN: 999}: true,
+		{Epoch: 6, LSN: 201}: false,
+	} {
+		if history.Contains(at) != want {
+			t.Errorf("%s: want %t", at, want)
+		}
+	}
+}
