@@ -57,6 +57,11 @@ func setupUp(flags *flag.FlagSet) func(context.Context, []string) error {
 			return err
 		}
 		defer cluster.Stop()
+		flags.Visit(func(f *flag.Flag) {
+			if replicas := len(cluster.Info().Nodes) - 1; f.Name == "replicas" && replicas != o.Replicas {
+				fmt.Printf("--replicas applies only to a new cluster. This one keeps its %d.\n", replicas)
+			}
+		})
 		printWelcome(cluster, o.Dir)
 		<-ctx.Done()
 		fmt.Println("Stopping.")

@@ -72,11 +72,25 @@ func openRecord(o Options) (record, error) {
 		return r, fmt.Errorf("%s is damaged: %w", path, err)
 	case r.Version < 1 || len(r.Nodes) == 0 || r.Secret == "":
 		return r, fmt.Errorf("%s was not written by holdfast up", path)
+	case !r.hasData(o.Dir):
+		return newRecord(o) // the first start failed early, perhaps over these very choices
 	case o.Engine != "" && o.Engine != r.Engine:
 		return r, fmt.Errorf("%s holds a cluster of the %s engine, not %s", o.Dir, r.Engine, o.Engine)
 	}
 	r.PGBin, r.Port = cmp.Or(o.PGBin, r.PGBin), o.Port
 	return r, nil
+}
+
+// hasData tells whether any node has got as far as storing its etcd's data or a database.
+func (r record) hasData(dir string) bool {
+	for _, n := range r.Nodes {
+		for _, sub := range []string{"data", "etcd"} {
+			if entries, err := os.ReadDir(filepath.Join(dir, nodeName(n), sub)); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func newRecord(o Options) (record, error) {
@@ -89,10 +103,10 @@ func newRecord(o Options) (record, error) {
 		if n == 3 || n == 5 {
 			r.Etcd = n
 		}
-		// Data without its record has passwords that we no longer know.
-		if _, err := os.Stat(filepath.Join(o.Dir, nodeName(n), "data")); err == nil {
-			return r, fmt.Errorf("%s has data in %s but no %s; restore that file or choose another folder", o.Dir, nodeName(n), recordFile)
-		}
+	}
+	// Data without its record has passwords that we no longer know.
+	if r.hasData(o.Dir) {
+		return r, fmt.Errorf("%s has nodes' data but no %s; restore that file or choose another folder", o.Dir, recordFile)
 	}
 	return r, nil
 }

@@ -75,7 +75,7 @@ func (c *Cluster) planNode(n int) (*member, error) {
 	if node.EtcdPeer != "" {
 		m.listens = append(m.listens, node.EtcdPeer, node.EtcdClient)
 	}
-	return m, c.writeConfig(m.name, func(f *config.File) {
+	_, err := c.writeConfig(m.name, func(f *config.File) {
 		a := &f.Agent
 		a.Name, a.Engine, a.PGBin = m.name, c.record.Engine, c.record.PGBin
 		a.SuperuserPassword = config.Secret(c.record.Password)
@@ -84,6 +84,7 @@ func (c *Cluster) planNode(n int) (*member, error) {
 			a.Dir = filepath.Join(inheritedDir, m.name)
 		}
 	})
+	return m, err
 }
 
 // planProxy writes the configuration of proxy n.
@@ -91,15 +92,19 @@ func (c *Cluster) planProxy(n int) (*member, error) {
 	name := proxyName(n)
 	listen, http := c.addr(name, n-1), c.addr(name, maxProxies+n-1)
 	m := &member{name: name, command: "proxy", dsn: c.dsn(listen), http: "http://" + http, listens: []string{listen, http}}
-	return m, c.writeConfig(name, func(f *config.File) {
+	f, err := c.writeConfig(name, func(f *config.File) {
 		f.Proxy.Name, f.Proxy.Listen, f.Proxy.HTTP = name, listen, http
 	})
+	if err == nil && f.Proxy.TLS.Cert == "" {
+		m.dsn += "?sslmode=disable" // some drivers insist on TLS unless told
+	}
+	return m, err
 }
 
-func (c *Cluster) writeConfig(member string, fill func(*config.File)) error {
+func (c *Cluster) writeConfig(member string, fill func(*config.File)) (*config.File, error) {
 	f, err := c.sharedConfig()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fill(f)
 	if c.opts.Configure != nil {
@@ -107,15 +112,14 @@ func (c *Cluster) writeConfig(member string, fill func(*config.File)) error {
 	}
 	text, err := f.Marshal()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	text = append([]byte("# Written by 'holdfast up' at every start. Its --config flag adds settings.\n"), text...)
 	path := c.ConfigPath(member)
 	if err := renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
+		return nil, err
 	}
-	_, err = config.Load(path)
-	return err
+	return config.Load(path)
 }
 
 // checkPorts fails if another program has one of the member's ports.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -11,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	_ "github.com/lib/pq"
 
 	"holdfast/internal/control"
 	"holdfast/internal/local"
@@ -152,6 +156,21 @@ func TestASingleNodeServes(t *testing.T) {
 			t.Fatalf("%d of 3 rows are there", n)
 		}
 	})
+}
+
+func TestAFailedFirstStartSaysWhyAndBindsNothing(t *testing.T) {
+	t.Parallel()
+	dir, port := testkit.Dir(t), testkit.Ports(t, local.PortSpan)
+	base := filepath.Join(t.TempDir(), "base.toml")
+	testkit.Must(t, os.WriteFile(base, []byte("[agent.settings]\nfsync = false\n"), 0o600))
+	expect(t, 1, "fsync is Holdfast's to choose", "up", "--dir", dir, "--port", strconv.Itoa(port), "--engine", "postgres", "--config", base)
+
+	_, info := up(t, dir, port, "--engine", "builtin")
+	for _, dsn := range []string{info.Proxies[0].DSN, info.Nodes[0].DSN} {
+		db, err := sql.Open("postgres", dsn) // lib/pq wants TLS unless the URL says otherwise
+		testkit.Must(t, err)
+		testkit.Must(t, errors.Join(db.Ping(), db.Close()))
+	}
 }
 
 func TestATakenPortIsNamed(t *testing.T) {

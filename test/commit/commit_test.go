@@ -128,7 +128,7 @@ func (a *attempt) String() string {
 // connect also runs the shape once, so that the messages do not depend on what the backend has seen.
 func (a *attempt) connect(t *testing.T, r *rig, slot int) (hangUp func()) {
 	if dsn := r.slotDSN(t, slot); a.libpq != nil {
-		db, err := sql.Open("postgres", dsn+"?sslmode=disable")
+		db, err := sql.Open("postgres", dsn)
 		testkit.Must(t, err)
 		a.commit = func(tag string) (pgtest.Replies, error) { return asReplies(a.libpq(db, tag)) }
 		hangUp = func() { testkit.Must(t, db.Close()) }
