@@ -232,22 +232,25 @@ func (s *Session) afterExecute(stmts []effects.Statement) {
 	}
 }
 
-// executed acts on the success of statements.
+// executed acts on the success of the next of a message's statements.
 func (s *Session) executed(e *expect) {
-	w := s.w
-	for i := range e.fx {
-		st := &e.fx[i]
-		if s.flagsOf(st)&effects.Opaque != 0 {
-			w.opaque = true
-		}
-		switch st.Kind {
-		case effects.Savepoint, effects.Release, effects.RollbackTo:
-			s.followSavepoint(st, int(e.changes))
-		case effects.DiscardAll:
-			s.discardAll()
-		case effects.DiscardSequences:
-			s.sequences, w.advanced = nil, nil
-		}
+	if len(e.fx) == 0 {
+		return
+	}
+	w, st := s.w, &e.fx[0]
+	if len(e.fx) > 1 {
+		e.fx = e.fx[1:]
+	}
+	if s.flagsOf(st)&effects.Opaque != 0 {
+		w.opaque = true
+	}
+	switch st.Kind {
+	case effects.Savepoint, effects.Release, effects.RollbackTo:
+		s.followSavepoint(st, int(e.changes))
+	case effects.DiscardAll:
+		s.discardAll()
+	case effects.DiscardSequences:
+		s.sequences, w.advanced = nil, nil
 	}
 }
 
