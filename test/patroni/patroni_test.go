@@ -1,6 +1,7 @@
 package patroni
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/drill/history"
 	"holdfast/internal/drill/report"
@@ -88,7 +91,7 @@ func TestDrill(t *testing.T) {
 			time.Sleep(time.Second)
 			f := history.Fault{Name: fault.name, Start: time.Since(began)}
 			fault.strike(r, primary, epoch)
-			r.healthy()
+			f.Failovers = int(r.healthy().Epoch - epoch)
 			f.End = time.Since(began)
 			struck = append(struck, f)
 		}
@@ -121,11 +124,30 @@ func TestDeposedPrimaryAnswersNobody(t *testing.T) {
 		t.Fatal(got)
 	}
 
+	// Nothing but the lease may give it away, so it must go on seeing idle
+	// standbys that have all of its log.
+	direct := testkit.Connect(t, old.URL.String())
+	freeze := func(backendTypes ...string) {
+		rows, _ := direct.Query(ctx, "select pid from pg_stat_activity where backend_type = any($1)", backendTypes)
+		pids, err := pgx.CollectRows(rows, pgx.RowTo[int])
+		testkit.Must(t, err)
+		for _, pid := range pids {
+			testkit.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
+		}
+	}
+	freeze("background writer", "autovacuum launcher")
+	testkit.Eventually(t, "the standbys to have everything", func() error {
+		if answer(ctx, direct, "select bool_and(replay_lsn = pg_current_wal_lsn())::text from pg_stat_replication") != "true" {
+			return errors.New("they are behind")
+		}
+		return nil
+	})
+	freeze("walsender")
 	r.links.cut(old.Name, "proxy1")
 	r.depose(old)
 	r.awaitEpochAfter(epoch)
 	r.run(other, "update note set text = 'new'")
-	if got := answer(ctx, testkit.Connect(t, old.URL.String()), read); got != "old" {
+	if got := answer(ctx, direct, read); got != "old" {
 		t.Fatalf("the old primary should still answer by itself, and says %s", got)
 	}
 	if got := answer(ctx, cutOff, read); got != "57P03" {
@@ -187,7 +209,7 @@ func TestUnsafeSetUpIsRefused(t *testing.T) {
 		testkit.Eventually(t, "holdfast check to say that "+c.reason, func() error {
 			output, err := exec.Command(r.binary, "check", "--config", r.path(primary.Name, ".toml")).CombinedOutput()
 			if err == nil || !strings.Contains(string(output), "no primary is serving") || !strings.Contains(string(output), c.reason) {
-				return fmt.Errorf("%v: %s", err, output)
+				return errors.Join(err, errors.New(string(output)))
 			}
 			return nil
 		})
@@ -204,14 +226,16 @@ func TestUnsafeSetUpIsRefused(t *testing.T) {
 		}
 
 		testkit.Must(t, r.rest(primary, http.MethodPatch, "/config", c.safe))
-		direct := testkit.Connect(t, primary.URL.String())
-		testkit.Eventually(t, "fsync to be on", func() error {
-			if got := answer(ctx, direct, "show fsync"); got != "on" {
-				return errors.New(got)
-			}
-			return nil
+		// Patroni takes a moment to apply it, so retry as a service manager would.
+		testkit.Eventually(t, "the agent to start", func() error {
+			r.launch(primary.Name)
+			return r.processes[primary.Name].Await(testkit.Context(t), func(ctx context.Context) error {
+				if status, err := r.agents.Status(ctx); err != nil || !status.Serving {
+					return errors.New("no primary serves")
+				}
+				return nil
+			})
 		})
-		r.launch(primary.Name)
 		r.healthy()
 		r.run(app, "select 1")
 	}
