@@ -74,7 +74,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		w.held = append(w.held, msg...)
 	case e.role == client:
 		b := s.backend
-		if s.pass(msg, false); s.backend == b && !w.read && !(w.committing && w.asked == 0) {
+		if s.pass(msg, false); s.backend == b && !w.read && (!w.committing || w.asked > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress
 		}
 	}

@@ -158,7 +158,6 @@ type routing struct {
 type portal struct {
 	name  string
 	st    *session.Statement
-	fetch uint64 // of the catalog, which the next statement waits for
 	query *effects.Query
 	done  bool // a command that the proxy runs has been executed
 	local bool // the backend does not know it
