@@ -30,6 +30,22 @@ a 300,000-row INSERT is parsed as three.
 
 Keys are compared in full. With a hash alone, one user could make a write collide with another user's read.
 
+## Shapes that never repeat
+
+With a new alias in every query, the proxy ran at 0.54x PgBouncer on one core, and analysis took half of the loop. Most of
+that is not the grammar but the protobuf between C and Go: for a point query and an ORM query the parser's JSON output took
+6 and 32 µs, and its protobuf 41 and 267 µs. We thought of three ways out.
+
+- Read the JSON. That helps every statement, but by four times at most once it is decoded, and needs a decoder of our own.
+- Leave aliases and columns out of the key. That would fix this one workload, and not a query builder that varies its filters.
+- Read plain SELECTs from their tokens. All that matters in one is which names are relations and which are called.
+
+We built the last. A miss on a plain SELECT costs about a tenth of what it did, and 76% of the 17,599 SELECTs of the
+regression suite qualify, each with the same flags as from the parser. It is a second reading of the grammar, so a test
+mutates queries and compares the two. That found three holes at once: `by(x)` and `over(x)` can be calls, and in
+`select a::is distinct from t` the FROM is real. After those, 3 million mutants, of which 280,000 could be compared, found
+none. Other statements still go to the parser, on the event loop for at most a tenth of its time, and beyond that on other cores.
+
 ## The parser's stack
 
 The parser's C code recurses without a check. Length is the wrong guard, since flat texts of many megabytes are ordinary,

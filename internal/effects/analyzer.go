@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // Analyzer answers for one snapshot of one database's catalog. It is safe for
@@ -13,6 +15,9 @@ import (
 type Analyzer struct {
 	catalog *catalog
 	cache   cache
+
+	created    time.Time
+	restsUntil atomic.Int64 // Quick does not parse before this long after created
 }
 
 // NewAnalyzer takes a snapshot from LoadCatalog or BuildCatalog.
@@ -21,7 +26,7 @@ func NewAnalyzer(snapshot []byte) (*Analyzer, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Analyzer{catalog: c}
+	a := &Analyzer{catalog: c, created: time.Now()}
 	a.cache.seed = maphash.MakeSeed()
 	return a, nil
 }
@@ -57,12 +62,19 @@ func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
 	return a.analyze(text, lexing, false)
 }
 
-// maxQuickText is the longest text that Quick parses.
-const maxQuickText = 1 << 10
+const (
+	// maxQuickText and maxQuickParse are the longest texts that Quick reads and parses.
+	maxQuickText  = 16 << 10
+	maxQuickParse = 1 << 10
+	// Quick parses for at most one part in quickShare of the time, averaged over quickWindow.
+	quickShare  = 10
+	quickWindow = 10 * time.Millisecond
+)
 
 // Quick is Analyze for an event loop. It returns nil rather than wait for
 // another goroutine, parse a long text, or read a function's body or other
-// nested SQL. So a miss takes about a millisecond at most.
+// nested SQL. So a miss takes about a millisecond at most. It also returns nil
+// when it has parsed a lot lately and there are other processors to do that.
 func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query {
 	if query := a.Lookup(text, lexing); query != nil || len(text) > maxQuickText {
 		return query
@@ -70,10 +82,22 @@ func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query {
 	return a.analyze(text, lexing, true)
 }
 
+// parseQuickly is the part of Quick that needs the parser.
+func (a *Analyzer) parseQuickly(shared *analysis, s scanner, reads *[]int) []Statement {
+	start, restsUntil := time.Since(a.created), time.Duration(a.restsUntil.Load())
+	if len(s.text) > maxQuickParse || start < restsUntil && cap(parserSlots) > 1 {
+		shared.gaveUp = true
+		return nil
+	}
+	statements := shared.statements(s, reads)
+	a.restsUntil.Store(int64(max(restsUntil, start-quickWindow) + quickShare*(time.Since(a.created)-start)))
+	return statements
+}
+
 func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 	d := lexing.dialect()
 	cacheable := len(text) <= maxLookupText
-	key, ok := appendKey(nil, &scanner{text: text[:min(len(text), maxLookupText)], dialect: d})
+	key, ok := appendKey(make([]byte, 0, min(len(text), maxLookupText)+32), &scanner{text: text[:min(len(text), maxLookupText)], dialect: d})
 	query := &Query{Shape: shapeOf(key)}
 	if bytes.IndexByte(text, 0) >= 0 {
 		query.Statements = unparsed()
@@ -82,13 +106,21 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 	var reads []int
 	shared := newAnalysis(a.catalog)
 	shared.hurried = hurried
-	if query.Statements = shared.statements(scanner{text: text, dialect: d}, &reads); shared.gaveUp {
+	s := scanner{text: text, dialect: d}
+	switch query.Statements = shared.plainSelect(s); {
+	case query.Statements != nil:
+	case hurried:
+		query.Statements = a.parseQuickly(shared, s, &reads)
+	default:
+		query.Statements = shared.statements(s, &reads)
+	}
+	if shared.gaveUp {
 		return nil
 	}
 	if !ok || !cacheable {
 		return query
 	}
-	return a.cache.store(key, text, d, ordinalsOf(reads, scanner{text: text, dialect: d}), query)
+	return a.cache.store(key, text, d, ordinalsOf(reads, s), query)
 }
 
 func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn}} }

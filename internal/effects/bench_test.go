@@ -6,14 +6,15 @@ import (
 	"testing"
 )
 
-const pointQuery = "SELECT abalance FROM pgbench_accounts WHERE aid = 4711;"
+const pointQuery = "SELECT some_column FROM pgbench_accounts WHERE aid = 4711;"
 
 var benchTexts = []struct{ name, text string }{
 	{"point", pointQuery},
-	{"set_config", "select set_config('app.tenant', '4711', false)"},
+	{"set_config", "select set_config('app.tenant', '4711', false) as some_column"},
+	{"update", "UPDATE pgbench_accounts SET some_column = abalance + -17 WHERE aid = 4711;"},
 	{"orm", `SELECT ` + strings.Repeat(`"plain"."some_column", `, 30) + `"serials"."id" FROM "plain" INNER JOIN "serials" ` +
 		`ON ("plain"."id" = "serials"."id") WHERE ("plain"."v" = 'someone@example.com' AND "serials"."id" IN (1, 2, 3)) LIMIT 21`},
-	{"insert_1000_rows", "insert into plain values " + strings.Repeat("(4711, 'some text', null), ", 999) + "(1, 'a', null)"},
+	{"insert_1000_rows", "insert into plain (some_column, b, c) values " + strings.Repeat("(4711, 'some text', null), ", 999) + "(1, 'a', null)"},
 }
 
 func BenchmarkLookup(b *testing.B) {
@@ -32,14 +33,15 @@ func BenchmarkLookup(b *testing.B) {
 	}
 }
 
-// Each text has a shape of its own, so it is parsed and evicts another.
+// Each text has a shape of its own, so it is analysed and evicts another.
 func BenchmarkNeverRepeated(b *testing.B) {
 	for _, c := range benchTexts {
 		b.Run(c.name, func(b *testing.B) {
 			a := SmallAnalyzer(b)
+			before, after, _ := strings.Cut(c.text, "some_column")
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
-				a.Analyze(fmt.Appendf(nil, "with n%d as (select) %s", i, c.text), Lexing{})
+				a.Analyze(fmt.Appendf(nil, "%sn%d%s", before, i, after), Lexing{})
 			}
 		})
 	}

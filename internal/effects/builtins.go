@@ -7,7 +7,7 @@ import (
 
 // builtinFlags lists PostgreSQL's own functions that have effects, and every
 // volatile one. Those in argumentsMatter get more from their arguments.
-var builtinFlags = flagsByName(map[Flags]string{
+var builtinFlags = byName(map[Flags]string{
 	0: `amvalidate array_sample array_shuffle bernoulli clock_timestamp gen_random_uuid pg_is_in_recovery
 		pg_partition_ancestors pg_partition_tree pg_sleep pg_sleep_for pg_sleep_until random random_normal
 		system timeofday uuidv4 uuidv7 lo_get suppress_redundant_updates_trigger tsvector_update_trigger
@@ -75,14 +75,15 @@ var builtinFlags = flagsByName(map[Flags]string{
 	opaque: `setseed`,
 })
 
-func flagsByName(lists map[Flags]string) map[string]Flags {
-	byName := map[string]Flags{}
-	for flags, names := range lists {
+// byName inverts lists of names.
+func byName[T comparable](lists map[T]string) map[string]T {
+	inverse := map[string]T{}
+	for value, names := range lists {
 		for name := range strings.FieldsSeq(names) {
-			byName[name] = flags
+			inverse[name] = value
 		}
 	}
-	return byName
+	return inverse
 }
 
 // builtinEffects gives the effects of one of PostgreSQL's own functions. A
@@ -108,7 +109,7 @@ var replicatedViews = setOf(`pg_group pg_indexes pg_matviews pg_policies pg_publ
 	pg_seclabels pg_shadow pg_tables pg_timezone_abbrevs pg_timezone_names pg_user pg_user_mappings pg_views`)
 
 // libraryFlags gives the effects of the C functions in well-known libraries.
-var libraryFlags = flagsByName(map[Flags]string{
+var libraryFlags = byName(map[Flags]string{
 	0: `_int address_standardizer bloom btree_gin btree_gist citext cube dict_int dict_snowball dict_xsyn
 		earthdistance fuzzystrmatch hll hstore insert_username ip4r isn ltree moddatetime pg_bigm pg_trgm pg_uuidv7
 		pgcrypto pgxml plpgsql postgis postgis_raster postgis_sfcgal rum seg semver tablefunc tsm_system_rows
@@ -124,7 +125,7 @@ var libraryFlags = flagsByName(map[Flags]string{
 
 // symbolFlags lists the functions of those libraries that do more than the rest,
 // by their C names.
-var symbolFlags = flagsByName(map[Flags]string{
+var symbolFlags = byName(map[Flags]string{
 	outside | Opaque: `dblink_connect dblink_disconnect`,
 	outside: `pg_stat_statements_reset pg_stat_statements_reset_1_7 pg_stat_statements_reset_1_11
 		pg_truncate_visibility_map pg_buffercache_evict pg_buffercache_evict_all pg_buffercache_evict_relation`,

@@ -76,7 +76,7 @@ func appendStepKey(key []byte, step *entry, constant []byte) []byte {
 
 // shapeOf makes Query.Shape from a key.
 func shapeOf(key []byte) string {
-	var shape []byte
+	shape := make([]byte, 0, shapeLength)
 	for i := 1; i < len(key) && len(shape) < shapeLength; i++ {
 		switch c := key[i]; {
 		case c == 0:

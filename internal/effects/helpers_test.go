@@ -126,3 +126,21 @@ func ReadCases(t testing.TB) []Case {
 	}
 	return cases
 }
+
+// Uncached is Analyze without its cache.
+func Uncached(a *Analyzer, text string, lexing Lexing) []Statement {
+	s := scanner{text: []byte(text), dialect: lexing.dialect()}
+	if plain := newAnalysis(a.catalog).plainSelect(s); plain != nil {
+		return plain
+	}
+	return newAnalysis(a.catalog).statements(s, nil)
+}
+
+// BothWays analyses text without the parser, if it can, and with it.
+func BothWays(a *Analyzer, text string) (plain, parsed []Statement) {
+	s := scanner{text: []byte(text)}
+	if plain = newAnalysis(a.catalog).plainSelect(s); plain == nil {
+		return nil, nil
+	}
+	return plain, newAnalysis(a.catalog).statements(s, nil)
+}

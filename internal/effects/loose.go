@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 )
@@ -42,7 +43,7 @@ func (w *walker) loosely(s scanner) bool {
 	seen := map[mention]bool{}
 	for previous, t := first, s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
 		if t.kind == tokenOperator {
-			inner.looseOperator(string(s.bytes(t)))
+			inner.looseOperator(s.bytes(t))
 		}
 		if !t.isName() {
 			continue
@@ -105,11 +106,11 @@ func (w *walker) looseActions(s scanner, t token) []action {
 }
 
 // looseOperator notes the operators that a run of operator characters may hold.
-func (w *walker) looseOperator(run string) {
-	w.useAll(w.catalog.operators[run])
-	if trimmed := strings.TrimRight(run, "+-"); trimmed != run {
-		for _, name := range []string{trimmed, "+", "-"} {
-			w.useAll(w.catalog.operators[name])
-		}
+func (w *walker) looseOperator(run []byte) {
+	w.useAll(w.catalog.operators[string(run)])
+	if trimmed := bytes.TrimRight(run, "+-"); len(trimmed) < len(run) {
+		w.useAll(w.catalog.operators[string(trimmed)])
+		w.useAll(w.catalog.operators["+"])
+		w.useAll(w.catalog.operators["-"])
 	}
 }

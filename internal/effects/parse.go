@@ -61,6 +61,9 @@ func (a *analysis) parse(src *source) *pg.Node {
 		}
 	}
 	if a.treeBytes += len(text); len(a.trees) < maxTrees && a.treeBytes < maxCanonical {
+		if a.trees == nil {
+			a.trees = map[string]*pg.Node{}
+		}
 		a.trees[text] = tree
 	}
 	return tree

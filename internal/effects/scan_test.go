@@ -132,7 +132,7 @@ func FuzzAnalyze(f *testing.F) {
 			return
 		}
 		cached := a.Analyze([]byte(text), lexing).Statements
-		if fresh := newAnalysis(a.catalog).statements(scanner{text: []byte(text), dialect: lexing.dialect()}, nil); !reflect.DeepEqual(cached, fresh) {
+		if fresh := Uncached(a, text, lexing); !reflect.DeepEqual(cached, fresh) {
 			t.Fatalf("%q\ncached: %+v\n fresh: %+v", text, cached, fresh)
 		}
 		if spans := Split([]byte(text), lexing, nil); len(spans) != len(cached) && cached[0].Flags&Unparsed == 0 {

@@ -152,6 +152,9 @@ func (s *snapshot) encode() []byte {
 // catalog is a snapshot with indexes.
 type catalog struct {
 	snapshot
+	typeHasEffects  map[string]bool // an array's count as its element's
+	castsToBuiltins bool            // one of keywordTypes has effects
+
 	relations      index[*relation]
 	functions      index[object]
 	types          index[object]
@@ -195,6 +198,13 @@ func openCatalog(data []byte) (*catalog, error) {
 	}
 	for _, prefix := range c.ModulePrefixes {
 		c.modulePrefixes[prefix] = true
+	}
+	c.typeHasEffects = map[string]bool{}
+	for _, t := range c.Types {
+		if name := strings.TrimPrefix(t.Name, "_"); t.Node != 0 {
+			c.typeHasEffects[t.Name], c.typeHasEffects[name] = true, true
+			c.castsToBuiltins = c.castsToBuiltins || keywordTypes[name]
+		}
 	}
 	c.telling = map[string]bool{}
 	for name := range argumentsMatter {

@@ -47,9 +47,9 @@ func TestQuickAgreesWithAnalyzeOrDeclines(t *testing.T) {
 	for text, answers := range map[string]bool{
 		"select * from plain where id = 1": true, "insert into serials (v) values (1)": true, "select set_config('a.b', '', true)": true,
 		"select reads()": false, "update audited set id = 1": false, "do 'begin end'": false, "select run('select 1')": false,
-		"select " + strings.Repeat("1, ", 1000) + "1": false,
+		"select " + strings.Repeat("1, ", 1000) + "1": true, "values (" + strings.Repeat("1, ", 1000) + "1)": false,
 	} {
-		if got := a.Quick([]byte(text), Lexing{}); (got != nil) != answers {
+		if got := AnalyzerOf(t, f.snapshot).Quick([]byte(text), Lexing{}); (got != nil) != answers {
 			t.Errorf("%.50s: got %v", text, got)
 		}
 	}

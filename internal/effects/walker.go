@@ -53,7 +53,7 @@ type routine struct {
 }
 
 func newAnalysis(c *catalog) *analysis {
-	return &analysis{catalog: c, trees: map[string]*pg.Node{}}
+	return &analysis{catalog: c}
 }
 
 // mayTakeTime comes before each step that can be slow, which is skipped if it says no.

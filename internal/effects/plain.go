@@ -1,0 +1,197 @@
+package effects
+
+import "bytes"
+
+// Applications that build their queries can send endless shapes, and nearly all
+// are a SELECT over tables and joins. All that matters in one is which names are
+// relations and which are called, and its tokens tell that about ten times
+// faster than the parser. Anything more than that is left to the parser. A syntax
+// error may pass, which does no harm in a statement that stands alone.
+
+// A cue is what a keyword means to plainReader.
+type cue uint8
+
+const (
+	cueNone   cue = iota
+	cueSelect     // starts a query
+	cueFrom
+	cueJoin
+	cueClause // ends FROM
+	cueOpens  // may stand before a parenthesis, and names no function
+	cueBy
+	cueAfterCall
+	cueTime    // CURRENT_DATE and the like
+	cueUnusual // needs the parser
+)
+
+var cues = byName(map[cue]string{
+	cueSelect: "select",
+	cueFrom:   "from",
+	cueJoin:   "join",
+	cueClause: "where group having window order limit offset fetch union intersect except",
+	cueOpens: `all and any array between case cast coalesce distinct else exists greatest in
+		least not nullif on or row some then using when`,
+	cueBy:        "by",
+	cueAfterCall: "filter over",
+	cueTime:      "current_date current_time current_timestamp localtime localtimestamp",
+	cueUnusual: `into for with table values lateral only tablesample operator default
+		insert update delete merge`,
+})
+
+// keywordTypes can be written without their names, as INTEGER is for int4.
+var keywordTypes = setOf(`int2 int4 int8 float4 float8 numeric bool bit varbit bpchar varchar timestamptz timetz`)
+
+// Where a pair of parentheses stands in its query.
+const (
+	inExpression = iota
+	inCall
+	inSelectList
+	inFrom
+)
+
+// plainReader reads a plain SELECT without the parser.
+type plainReader struct {
+	walker
+	scanner
+	places               []uint8 // one for each open bracket, and one for the statement
+	before, token, ahead token
+	calling              bool // the last name was a call's, or its FILTER or OVER
+	closedCall           bool // the last bracket that closed was of such a name
+	wantsRelation        bool
+	lowerCaseSpace       [maxNameLength]byte
+}
+
+// plainSelect analyses text if it is one plain SELECT, and otherwise returns nil.
+func (a *analysis) plainSelect(s scanner) []Statement {
+	first := s.code()
+	if !s.is(first, "select") || a.catalog.castsToBuiltins {
+		return nil
+	}
+	r := plainReader{walker: walker{analysis: a, top: &Statement{}, src: &source{scanner: s}}, scanner: s, ahead: first}
+	r.places = append(make([]uint8, 0, 8), inSelectList)
+	r.use(a.catalog.Always)
+	for r.advance(); r.token.kind != tokenEnd; r.advance() {
+		if !r.read() {
+			return nil
+		}
+	}
+	if r.wantsRelation || len(r.places) != 1 {
+		return nil
+	}
+	return []Statement{r.finish()}
+}
+
+func (r *plainReader) advance() {
+	r.before, r.token, r.ahead = r.token, r.ahead, r.scanner.code()
+}
+
+// read takes the current token, and tells whether the statement is still plain.
+func (r *plainReader) read() bool {
+	place := &r.places[len(r.places)-1]
+	t := r.token
+	switch c := r.text[t.start]; {
+	case t.isName():
+		return r.readName(place)
+	case (c == '(' || c == '[') && r.wantsRelation && !r.is(r.ahead, "select"):
+		r.places = append(r.places, inFrom)
+		return !r.is(r.before, "join") // which can be a function's name
+	case c == '(' && r.calling:
+		r.places, r.calling = append(r.places, inCall), false
+	case c == '(' || c == '[':
+		r.places, r.wantsRelation = append(r.places, inExpression), false
+	case r.wantsRelation, t.kind == tokenBad:
+		return false
+	case c == ')' || c == ']':
+		r.places, r.closedCall = r.places[:len(r.places)-1], *place == inCall
+		return len(r.places) > 0
+	case c == ',':
+		r.wantsRelation = *place == inFrom
+	case c == ';':
+		return r.ahead.kind == tokenEnd
+	case c == '.' && t.kind == tokenPunct:
+		return r.before.isName() // otherwise it may call a function on a scalar
+	case t.kind == tokenOperator:
+		r.looseOperator(r.bytes(t))
+	case t.kind == tokenString && r.mayMeanNow(t):
+		r.Flags |= TransactionTime
+	}
+	return true
+}
+
+// plainName returns the current token's name until the next call, or nil if it
+// is too unusual.
+func (r *plainReader) plainName() []byte {
+	text := r.bytes(r.token)
+	if len(text) > maxNameLength || !isASCII(text) || !r.token.isName() {
+		return nil
+	}
+	if r.token.kind == tokenWord {
+		return r.appendLower(r.lowerCaseSpace[:0], text)
+	}
+	if name := text[1 : len(text)-1]; text[0] == '"' && !bytes.Contains(name, text[:1]) {
+		return name
+	}
+	return nil
+}
+
+func (r *plainReader) readName(place *uint8) bool {
+	name := r.plainName()
+	// Any name may be a type's, in a cast or before a literal.
+	if len(name) == 0 || r.catalog.typeHasEffects[string(name)] {
+		return false
+	}
+	meaning, qualified, called := cueNone, r.is(r.before, "."), r.is(r.ahead, "(")
+	if r.token.kind == tokenWord && !qualified {
+		meaning = cues[string(name)]
+	}
+	switch {
+	case meaning == cueUnusual, meaning != cueNone && (r.wantsRelation || r.is(r.before, "as")):
+		return false
+	case r.wantsRelation:
+		return r.readRelation(string(name))
+	case meaning == cueSelect:
+		*place = inSelectList
+	case meaning == cueFrom && *place == inSelectList:
+		*place, r.wantsRelation = inFrom, true
+		return !r.is(r.before, "distinct") // IS DISTINCT FROM, or a label
+	case meaning == cueJoin:
+		r.wantsRelation = true
+		return *place == inFrom
+	case meaning == cueClause && *place == inFrom:
+		*place = inExpression
+	case meaning == cueTime:
+		r.Flags |= TransactionTime
+	case meaning == cueBy && r.is(r.before, "order", "group", "partition"):
+	case meaning == cueAfterCall && r.closedCall && r.is(r.before, ")"):
+		r.calling = called
+	case called && meaning != cueOpens && meaning != cueClause && meaning != cueFrom:
+		r.calling = true
+		return !qualified && r.readCall(string(name))
+	case qualified && len(r.catalog.functions[string(name)]) > 0:
+		r.field(string(name), true)
+	}
+	return true
+}
+
+func (r *plainReader) readRelation(name string) bool {
+	schema := ""
+	if r.is(r.ahead, ".") {
+		r.advance()
+		r.advance()
+		if schema, name = name, string(r.plainName()); name == "" {
+			return false
+		}
+	}
+	r.wantsRelation = false
+	r.act(schema, name, actRead)
+	return !r.is(r.ahead, ".", "(")
+}
+
+func (r *plainReader) readCall(name string) bool {
+	_, builtin := r.catalog.builtins[name]
+	if r.catalog.telling[name] || !builtin && len(r.catalog.functions[name]) == 0 && r.catalog.Builtins != "" {
+		return false
+	}
+	r.function("", name, nil)
+	return true
+}
