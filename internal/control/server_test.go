@@ -50,7 +50,7 @@ func startSolo(t testing.TB, version, backends int, settings ...string) *soloHos
 	services := pgservices.New(admin)
 	quiet := slog.DiscardHandler
 	h.Server = control.NewServer(control.ServerConfig{Node: node, Host: h, Database: services, Backends: backends, Logger: slog.New(quiet)})
-	server := &http.Server{Handler: h.Server, ErrorLog: slog.NewLogLogger(quiet, slog.LevelError), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000}}
+	server := control.NewHTTPServer(t.Context(), h.Server, slog.New(quiet))
 	var running sync.WaitGroup
 	running.Go(func() { h.Run(t.Context()) })
 	running.Go(func() { _ = server.Serve(listener) })
