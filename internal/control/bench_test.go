@@ -139,8 +139,8 @@ func BenchmarkRole(b *testing.B) {
 	}
 }
 
-// BenchmarkCatalog times a proxy's look at an unchanged catalog, and what follows
-// a schema change: the announcement, and the new snapshot's way to an analyzer.
+// BenchmarkCatalog times a proxy's look at an unchanged catalog, without and with
+// writes, and what follows a schema change: the announcement, and the new snapshot's way to an analyzer.
 func BenchmarkCatalog(b *testing.B) {
 	h := startSolo(b, 18, 400, "max_locks_per_transaction=1000")
 	p, conn := startStandIn(b, h.cfg, "p"), h.backend(b)
@@ -164,8 +164,14 @@ func BenchmarkCatalog(b *testing.B) {
 		}
 		conn.run(b, "analyze")
 		fetch(b)
+		b.Run(fmt.Sprintf("tables=%d/idle", goal), func(b *testing.B) {
+			for b.Loop() {
+				fetch(b)
+			}
+		})
 		b.Run(fmt.Sprintf("tables=%d/unchanged", goal), func(b *testing.B) {
 			for b.Loop() {
+				conn.run(b, "select pg_current_xact_id()")
 				fetch(b)
 			}
 		})

@@ -405,6 +405,15 @@ func TestASchemaChangeThroughNoProxyIsNoticed(t *testing.T) {
 			t.Fatal("the change is not in the snapshot")
 		}
 
+		// One that was under way, behind a later transaction, at the last look.
+		admin.run(t, "begin; create unlogged table v (a int)")
+		h.backend(t).run(t, "select pg_current_xact_id()")
+		catalog(second)
+		admin.run(t, "commit")
+		if snapshot, second = catalog(second); snapshot == nil {
+			t.Fatal("the second change is not in the snapshot")
+		}
+
 		h.change(func() { h.state.Epoch++ })
 		p.await(t, "the epoch changes", func(v control.View) bool { return v.Epoch > epoch })
 		if snapshot, same := catalog(second); snapshot != nil || same != second {

@@ -33,10 +33,31 @@ type watcher struct {
 	retired bool
 }
 
-// Fingerprint implements control.Database.
+// momentQuery gives the same text for as long as no writing transaction ends
+// and the settings are not reloaded, and so for as long as no catalog can change.
+const momentQuery = `select concat(pg_current_snapshot(), pg_conf_load_time())`
+
+// lastFingerprint is the key of a connection's fingerprintAt.
+const lastFingerprint = "last fingerprint"
+
+type fingerprintAt struct{ moment, fingerprint string }
+
+// Fingerprint implements control.Database. On a server that nobody writes to,
+// it does not read the catalog again.
 func (s *Services) Fingerprint(ctx context.Context, database string) (fingerprint string, err error) {
 	err = s.inDatabase(ctx, database, func(conn *pgconn.PgConn) error {
-		fingerprint, err = effects.Fingerprint(ctx, conn)
+		now := conn.ExecParams(ctx, momentQuery, nil, nil, nil, nil).Read()
+		if now.Err != nil {
+			return now.Err
+		}
+		moment := string(now.Rows[0][0])
+		if last, _ := conn.CustomData()[lastFingerprint].(fingerprintAt); last.moment == moment {
+			fingerprint = last.fingerprint
+			return nil
+		}
+		if fingerprint, err = effects.Fingerprint(ctx, conn); err == nil {
+			conn.CustomData()[lastFingerprint] = fingerprintAt{moment, fingerprint}
+		}
 		return err
 	})
 	return fingerprint, err
