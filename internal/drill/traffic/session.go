@@ -13,8 +13,12 @@ import (
 
 const (
 	// followShare of lookups ask for the truck whose write was acknowledged last,
-	// on whichever session. A stale replica is most likely to show there.
-	followShare = 0.2
+	// on whichever session, and as many for the one whose write was sent last.
+	// A stale answer is most likely to show at the first, and a doomed one at the second.
+	followShare = 0.15
+	// One session in readerEvery never writes. During an outage every other soon
+	// waits on a write, and then only these can catch a read that is answered wrongly.
+	readerEvery = 4
 	retuneShare = 0.005 // of the operations that do not write
 	redialPause = 50 * time.Millisecond
 )
@@ -112,7 +116,7 @@ func (s *session) run(ctx context.Context) {
 func (s *session) pick() (history.Kind, int32) {
 	cfg := &s.traffic.cfg
 	truck := int32(int(s.zipf.Uint64())*cfg.Shards + cfg.Shard)
-	writes, explicit, roll := s.random.Float64() < cfg.Writes, s.random.Float64() < cfg.Explicit, s.random.Float64()
+	writes, explicit, roll := s.random.Float64() < s.writeShare(), s.random.Float64() < cfg.Explicit, s.random.Float64()
 	switch {
 	case !writes && s.random.Float64() < cfg.Slow:
 		return history.Tally, truck
@@ -120,6 +124,8 @@ func (s *session) pick() (history.Kind, int32) {
 		return history.Retune, truck
 	case !writes && roll > 1-followShare && cfg.Writes > 0:
 		return history.Lookup, s.traffic.lastMoved.Load()
+	case !writes && roll > 1-2*followShare && cfg.Writes > 0:
+		return history.Lookup, s.traffic.moving.Load()
 	case !writes:
 		return history.Lookup, truck
 	case !explicit && roll < 0.5:
@@ -132,6 +138,22 @@ func (s *session) pick() (history.Kind, int32) {
 		return history.Booking, truck
 	default:
 		return history.Survey, truck
+	}
+}
+
+// writeShare is the share of this session's operations that write, such that
+// all sessions together make the mix.
+func (s *session) writeShare() float64 {
+	cfg := &s.traffic.cfg
+	writers := cfg.Sessions - cfg.Sessions/readerEvery
+	share := cfg.Writes * float64(cfg.Sessions) / float64(writers)
+	switch {
+	case share > 1 || cfg.Rate == 0: // without a schedule, readers would run ahead and change the mix
+		return cfg.Writes
+	case s.index%readerEvery == readerEvery-1:
+		return 0
+	default:
+		return share
 	}
 }
 
@@ -274,6 +296,7 @@ func (s *session) wrongSetting(setting int, got string) {
 func (s *session) move() error {
 	op := &s.op
 	var moves int64
+	s.traffic.moving.Store(op.Truck)
 	if err := s.conn.query(moveSQL, op.Truck, op.ID).Scan(&moves, &op.Replaced.Op); err != nil {
 		return err
 	}

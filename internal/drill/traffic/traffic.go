@@ -30,7 +30,8 @@ type Traffic struct {
 	end        atomic.Int64 // the time after which nothing is due
 	firstID    int64        // this run's operations have the ids above it
 	lastID     atomic.Int64
-	lastMoved  atomic.Int32
+	lastMoved  atomic.Int32 // the truck of the last write acknowledged
+	moving     atomic.Int32 // and of the last one sent
 	cancelling atomic.Bool
 
 	reads, writes, failed, dropped, longest atomic.Int64
@@ -55,6 +56,7 @@ func Open(ctx context.Context, cfg Config) (*Traffic, error) {
 	}
 	t.lastID.Store(t.firstID)
 	t.lastMoved.Store(int32(cfg.Shard))
+	t.moving.Store(int32(cfg.Shard))
 	t.end.Store(math.MaxInt64)
 	if err := t.readStart(ctx); err != nil {
 		return nil, err
