@@ -35,6 +35,7 @@ func (n *Node) shiftVoters() {
 	case n.server.op != nil:
 	case !slices.Equal(r.voters, goal):
 		n.begin(Op{Kind: OpSetQuorum, Quorum: quorum}, func(Result) {
+			n.note("commits wait for %d of [%s]", quorum.Need, strings.Join(quorum.Standbys, ", "))
 			r.voters, r.shift = goal, &shift{since: n.now, drain: mark{after: n.now}}
 		})
 	case n.record.Next == nil:
@@ -68,11 +69,8 @@ func (n *Node) proposeVoters() {
 		}
 	}
 	changed := !slices.Equal(next, n.record.Voters) && commitQuorum(next, n.name()).met(n.admits)
-	if !changed && gone == nil || n.updating != 0 {
+	if !changed && gone == nil {
 		return
-	}
-	if changed {
-		n.note("changing the voters to %s", strings.Join(next, ", "))
 	}
 	version := n.record.Version
 	n.update(func(rec *Record) bool {

@@ -127,7 +127,7 @@ func (n *Node) Updated(now time.Time, id uint64, r Record, err error) Output {
 
 func (n *Node) inform() {
 	if !n.informed {
-		n.informed, n.server.counted = true, n.promised
+		n.informed, n.server.counted, n.watch.heard = true, n.promised, n.now // it has been deaf so far
 	}
 }
 

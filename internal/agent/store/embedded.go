@@ -31,6 +31,8 @@ const (
 	tickMs     = 25
 	electionMs = 250
 
+	maxLearners = 8 // members that can be joining at once
+
 	tendInterval = 100 * time.Millisecond
 	// leaderlessPatience is how long a member goes without a leader before it
 	// asks whether the others have lost their data.
@@ -266,12 +268,15 @@ func (e *Embedded) reenter(ctx context.Context, members []*etcdserverpb.Member, 
 	if err != nil {
 		return nil, err
 	}
+	// A newcomer gets its vote once it has caught up: it may not be reachable at all.
+	add := client.MemberAddAsLearner
 	if old >= 0 {
+		add = client.MemberAdd
 		if _, err := client.MemberRemove(ctx, members[old].ID); err != nil {
 			return nil, err
 		}
 	}
-	added, err := client.MemberAdd(ctx, []string{address(e.cfg.Self.PeerAddr)})
+	added, err := add(ctx, []string{address(e.cfg.Self.PeerAddr)})
 	if err != nil {
 		return nil, err
 	}
@@ -328,7 +333,11 @@ func (e *Embedded) expelled() error {
 // Works reports whether this member is part of an etcd that has a leader.
 func (e *Embedded) Works() bool {
 	etcd := e.etcd.Load()
-	return etcd != nil && etcd.Server.Leader() != 0
+	if etcd == nil {
+		return false
+	}
+	self := etcd.Server.Cluster().Member(etcd.Server.MemberID())
+	return etcd.Server.Leader() != 0 && self != nil && !self.IsLearner
 }
 
 // leaderChores drops the members that have left the cluster, and moves the
@@ -341,6 +350,8 @@ func (e *Embedded) leaderChores(ctx context.Context, etcd *embed.Etcd, turn int)
 	for _, m := range server.Cluster().Members() {
 		if slices.Contains(removed, m.Name) {
 			_, _ = server.RemoveMember(ctx, uint64(m.ID)) // tried again at the next turn
+		} else if m.IsLearner {
+			_, _ = server.PromoteMember(ctx, uint64(m.ID)) // refused until it has caught up
 		} else if slices.Contains(wanted, m.Name) && len(m.ClientURLs) > 0 {
 			heirs = append(heirs, uint64(m.ID))
 		}
@@ -378,6 +389,7 @@ func (e *Embedded) config() *embed.Config {
 	c.ListenClientUrls, c.AdvertiseClientUrls = urls(e.cfg.Listen.ClientAddr), urls(e.cfg.Self.ClientAddr)
 	c.PeerTLSInfo, c.ClientTLSInfo, c.EnableGRPCGateway = tls, tls, false
 	c.TickMs, c.ElectionMs = tickMs, electionMs
+	c.MaxLearners = maxLearners
 	c.StrictReconfigCheck = false // it would keep a member with a lost disk out for seconds
 	c.AutoCompactionMode, c.AutoCompactionRetention = "revision", "1000"
 	c.SnapshotCount, c.SnapshotCatchUpEntries = 1000, 500
