@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -97,7 +96,7 @@ func TestTheBudgetHoldsInPgStatActivity(t *testing.T) {
 	c := testkit.StartCluster(t, local.Options{Backends: budget})
 	execute(t, c.DSN(0), "create role worker login password 'x'; create table t (a int); grant all on t to worker")
 	info := c.Info()
-	address := func(i int) string { return strings.TrimSuffix(strings.SplitN(info.Proxies[i].DSN, "@", 2)[1], "/app?sslmode=disable") }
+	address := func(i int) string { return testkit.Addr(c.Options.Port + i) }
 
 	var count census
 	var counting sync.WaitGroup

@@ -1,0 +1,181 @@
+package control_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/testkit"
+)
+
+func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		p := startStandIn(t, h.cfg, "p")
+		observer := h.backend(t)
+		observer.run(t, "create table t (token text)")
+		from := p.dialFrontier(t).ask(t)
+
+		committed, unmarked, marked := h.backend(t), h.backend(t), h.backend(t)
+		committed.mark(t, "committed")
+		committed.run(t, "commit")
+		unmarked.run(t, "begin; insert into t values ('unmarked')")
+		successor := observer.doubt("", from)
+		successor.Backend.Started -= time.Hour.Microseconds()
+		verdicts := resolveAll(t, p, []control.Doubt{committed.doubt("committed", from), unmarked.doubt("unmarked", from), successor})
+		if fmt.Sprint(verdicts) != "[{true 7} {false 7} {false 7}]" {
+			t.Errorf("the verdicts are %v", verdicts)
+		}
+		if unmarked.commitMarked(t.Context(), "late") == nil {
+			t.Error("a backend could still commit after its verdict")
+		}
+
+		// One that holds its guard, and whose COMMIT is held up on the way.
+		marked.mark(t, "marked")
+		if v := resolveAll(t, p, []control.Doubt{marked.doubt("marked", from)})[0]; v.Committed {
+			t.Error("a marker without a commit was taken for one")
+		}
+		if _, err := marked.Exec(t.Context(), "commit"); err == nil {
+			t.Error("a COMMIT that came after its verdict succeeded")
+		}
+
+		for _, database := range []string{"app", "postgres"} {
+			if count(t, testkit.Connect(t, h.pg.URL(database)), "select count(*) from pg_proc where proname ~ 'pg_get_wal_rec.*info'") != 0 {
+				t.Errorf("pg_walinspect was left in %s", database)
+			}
+		}
+		observer.run(t, "select") // it only had the PID of an earlier process
+	})
+}
+
+func TestLostLogGivesNoVerdictAndSpoilsNoOther(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		p := startStandIn(t, h.cfg, "p")
+		frontier, old, recent := p.dialFrontier(t), h.backend(t), h.backend(t)
+		// The user's own copy of the extension must do as well.
+		_, err := testkit.Connect(t, h.pg.URL("postgres")).Exec(t.Context(), `create schema "Odd ""name"; create extension pg_walinspect schema "Odd ""name"`)
+		testkit.Must(t, err)
+		old.run(t, "create table t (token text)")
+		lost := old.doubt("old", frontier.ask(t))
+		testkit.Must(t, old.commitMarked(t.Context(), "old"))
+		for range 3 {
+			old.run(t, "select pg_switch_wal(); checkpoint")
+		}
+		kept := recent.doubt("recent", frontier.ask(t))
+		testkit.Must(t, recent.commitMarked(t.Context(), "recent"))
+
+		var calls sync.WaitGroup
+		for range 8 {
+			calls.Go(func() {
+				if v, err := p.Resolve(t.Context(), lost); !errors.Is(err, control.ErrNoEvidence) {
+					t.Errorf("without its log, a commit got %+v, %v", v, err)
+				}
+			})
+			calls.Go(func() {
+				if v, err := p.Resolve(t.Context(), kept); err != nil || !v.Committed {
+					t.Errorf("with its log, a commit got %+v, %v", v, err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
+
+// What a standby has flushed need not be the end of a record.
+func TestASearchMayStartAtAnyByte(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10, "wal_keep_size=1GB")
+		p, b := startStandIn(t, h.cfg, "p"), h.backend(t)
+		frontier := p.dialFrontier(t)
+		b.run(t, "create table t (token text); select pg_switch_wal()")
+		start := frontier.ask(t).Safe
+		b.run(t, "select pg_logical_emit_message(true, 'other', repeat('x', 200000)), pg_switch_wal()")
+		end := frontier.ask(t)
+		testkit.Must(t, b.commitMarked(t.Context(), "x"))
+
+		const page = 8192
+		for _, from := range []control.LSN{start, start + 3, start + page, start + 5*page + 8, end.Safe - 20*page, end.Safe - 8, end.Safe} {
+			d := b.doubt("x", end)
+			if d.From.LSN = from; !resolveAll(t, p, []control.Doubt{d})[0].Committed {
+				t.Errorf("a search from %s missed the commit", from)
+			}
+		}
+		// A record that an earlier primary had only begun to send.
+		torn := control.Doubt{Backend: control.Backend{Node: "dead", Epoch: epoch - 1}, Token: "y", From: control.Position{Epoch: epoch - 1, LSN: end.Safe + 100*page}}
+		if resolveAll(t, p, []control.Doubt{torn})[0].Committed {
+			t.Error("a commit beyond the fork was found")
+		}
+	})
+}
+
+func TestCancel(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 15, 10)
+	p, other := startStandIn(t, h.cfg, "p"), startStandIn(t, h.cfg, "other")
+	key := control.CancelKey{PID: 1, Secret: 2}
+	testkit.Must(t, p.BroadcastCancel(t.Context(), key))
+	if a, b := <-p.cancels, <-other.cancels; a != key || b != key {
+		t.Errorf("the proxies got %v and %v", a, b)
+	}
+
+	sleeper, observer := h.backend(t), h.backend(t)
+	ended := make(chan error)
+	go func() { ended <- sleeper.PgConn().Exec(t.Context(), "select pg_sleep(600)").Close() }()
+	testkit.Eventually(t, "the statement runs", func() error {
+		return observer.QueryRow(t.Context(), "select from pg_stat_activity where wait_event = 'PgSleep'").Scan()
+	})
+	testkit.Must(t, p.Cancel(t.Context(), sleeper.id))
+	if err := <-ended; err == nil || sleeper.IsClosed() {
+		t.Errorf("the statement ended with %v", err)
+	}
+}
+
+func TestACommitThatWaitsForALockCanBeCancelled(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		p, first, second, observer := startStandIn(t, h.cfg, "p"), h.backend(t), h.backend(t), h.backend(t)
+		first.run(t, "create table t (token text unique deferrable initially deferred)")
+		first.run(t, "begin; insert into t values ('x')")
+		second.mark(t, "x")
+		ended := make(chan error)
+		go func() { ended <- second.PgConn().Exec(t.Context(), "commit").Close() }()
+		testkit.Eventually(t, "the commit waits", func() error {
+			return observer.QueryRow(t.Context(), "select from pg_stat_activity where wait_event_type = 'Lock'").Scan()
+		})
+		testkit.Must(t, p.Cancel(t.Context(), second.id))
+		if err := <-ended; err == nil || second.IsClosed() {
+			t.Errorf("the commit ended with %v", err)
+		}
+	})
+}
+
+// The COMMIT is sent at about the time of the fence, so that each wins sometimes.
+func TestAFenceThatRacesTheCommitGivesTheRightVerdict(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 18, 10)
+	p, observer := startStandIn(t, h.cfg, "p"), h.backend(t)
+	observer.run(t, "create table t (token text)")
+	from := p.dialFrontier(t).ask(t)
+	delay := 10 * time.Millisecond
+	for i := range 60 {
+		b, token := h.backend(t), fmt.Sprint("race", i)
+		b.mark(t, token)
+		var commit sync.WaitGroup
+		commit.Go(func() {
+			time.Sleep(delay)
+			_, _ = b.Exec(t.Context(), "commit") // the table tells
+		})
+		v := resolveAll(t, p, []control.Doubt{b.doubt(token, from)})[0]
+		commit.Wait()
+		if rows := count(t, observer.Conn, "select count(*) from t where token = $1", token); v.Committed != (rows == 1) {
+			t.Fatalf("%s has %d rows, but the verdict is %+v", token, rows, v)
+		}
+		if delay -= delay / 8; v.Committed {
+			delay += delay / 3
+		}
+	}
+}
