@@ -305,6 +305,12 @@ var networkFaults = []Fault{
 		s.partition(append(s.replicas(s.quorum()-1), s.primary(), s.proxy())...)
 		s.awaitFailover()
 	}},
+	{Name: "strand-unattended-primary", About: "cut off the primary with a proxy, and freeze its agent: only the lease stops stale reads", strike: func(s *Stage) {
+		s.freeze(s.process(s.primary()))
+		s.partition(s.primary(), s.proxy())
+		s.awaitFailover()
+		s.sleep(500 * ms)
+	}},
 	{Name: "split-with-replica", About: "cut off the primary with a proxy and one replica, majority or not", strike: func(s *Stage) {
 		s.partition(s.primary(), s.proxy(), s.replica())
 		s.pause(2*time.Second, 3*time.Second)
