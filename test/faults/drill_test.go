@@ -93,20 +93,23 @@ func checkImpact(t *testing.T, f report.Fault) {
 // quorum or another engine are played there too.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	const core = "crash-primary,kill-primary-host,freeze-primary-host,crash-winner,lose-tail,cancel-commits,strand-minority,old-witness-disk"
+	const core = "crash-primary,kill-primary-host,freeze-primary-host,crash-winner,lose-tail,cancel-commits,strand-minority,strand-unattended-primary,old-witness-disk"
 	var played []string
 	for _, c := range []struct {
 		name              string
 		version, replicas int
-		faults            string
+		// With fewer backends than sessions, clients queue. With more, readers
+		// still get through while writers are stuck, and can be answered wrongly.
+		backends int
+		faults   string
 	}{
-		{"network", 15, 2, "network"},
-		{"double", 18, 2, "double,planned"},
-		{"disk", 15, 2, "disk"},
-		{"primary", 18, 2, "primary,etcd"},
-		{"others", 15, 2, "replica,proxy"},
-		{"wide", 18, 6, core},
-		{"builtin", builtin, 2, core + ",lag-replica,empty-replica-disk,switchover"},
+		{"network", 15, 2, 300, "network"},
+		{"double", 18, 2, 50, "double,planned"},
+		{"disk", 15, 2, 100, "disk"},
+		{"primary", 18, 2, 100, "primary,etcd"},
+		{"others", 15, 2, 50, "replica,proxy"},
+		{"wide", 18, 6, 300, core},
+		{"builtin", builtin, 2, 300, core + ",lag-replica,empty-replica-disk,switchover"},
 	} {
 		if c.version != builtin && c.replicas == 2 {
 			played = append(played, c.faults)
@@ -114,7 +117,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			r := runDrill(t, c.version, "--faults", c.faults, "--replicas", fmt.Sprint(c.replicas), "--duration", "1s", "--calm", "300ms",
-				"--mix", "busy", fmt.Sprint("--varied=", c.version != builtin), "--think", "3ms", "--sessions", "150", "--rate", sized(800))
+				"--mix", "busy", fmt.Sprint("--varied=", c.version != builtin), "--think", "3ms", "--sessions", "150", "--backends", fmt.Sprint(c.backends), "--rate", sized(800))
 			for _, f := range r.Faults {
 				checkImpact(t, f)
 			}
