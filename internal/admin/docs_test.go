@@ -17,7 +17,7 @@ func read(t *testing.T, path string) string {
 }
 
 func metricNames() map[string]bool {
-	names := map[string]bool{metricPrefix + "build_info": true, metricPrefix + "login_failures_total": true}
+	names := map[string]bool{latencyName: true, metricPrefix + "build_info": true, metricPrefix + "login_failures_total": true}
 	for _, m := range proxyMetrics {
 		names[metricPrefix+m.name] = true
 	}

@@ -97,7 +97,7 @@ var proxyMetrics = []metric[snapshot]{
 	single("replays_total", "Replays begun.", func(s *snapshot) uint64 { return s.Counters.Replays }),
 	single("replays_diverged_total", "Replays that gave different results, and so 40001.", func(s *snapshot) uint64 { return s.Counters.Diverged }),
 	single("transactions_rescued_total", "Transactions that a replay carried to their end.", func(s *snapshot) uint64 { return s.Counters.Rescued }),
-	single("transactions_unreplayable_total", "Transactions that could not have been replayed, had they been interrupted.", func(s *snapshot) (n uint64) {
+	single("transactions_unreplayable_total", "Transactions that a replay could not, or probably would not, have carried over.", func(s *snapshot) (n uint64) {
 		for _, u := range s.Unreplayable {
 			n += u.Count
 		}
@@ -166,9 +166,25 @@ func (a collector) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	send(out, proxyMetrics, &s)
+	out <- latency(&s.Counters.Latency)
 	if status, known := a.cluster.get(); known {
 		send(out, clusterMetrics, &status)
 	}
+}
+
+const latencyName = metricPrefix + "request_duration_seconds"
+
+var latencyDesc = prometheus.NewDesc(latencyName, "From a request's first message to its ReadyForQuery, waits included.", nil, nil)
+
+func latency(h *relay.Histogram) prometheus.Metric {
+	var count uint64
+	buckets := map[float64]uint64{}
+	for i, n := range h.Buckets {
+		if count += n; i < len(h.Buckets)-1 {
+			buckets[(relay.FirstBucket << i).Seconds()] = count
+		}
+	}
+	return prometheus.MustNewConstHistogram(latencyDesc, count, h.Sum.Seconds(), buckets)
 }
 
 func send[T any](out chan<- prometheus.Metric, metrics []metric[T], source *T) {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"math/bits"
 	"time"
 
 	"holdfast/internal/control"
@@ -28,7 +29,22 @@ type Counters struct {
 
 	InDoubt, DoubtCommitted, DoubtAborted, DoubtUnknown uint64
 
-	Errors map[string]uint64 // of the proxy's own, by SQLSTATE
+	Errors  map[string]uint64 // of the proxy's own, by SQLSTATE
+	Latency Histogram         // of requests
+}
+
+// FirstBucket is the upper bound of a Histogram's first bucket.
+const FirstBucket = 125 * time.Microsecond
+
+// Histogram counts durations. Each bucket's bound is twice the one before, and the last has none.
+type Histogram struct {
+	Buckets [19]uint64
+	Sum     time.Duration
+}
+
+func (h *Histogram) add(d time.Duration) {
+	h.Buckets[min(bits.Len64(uint64(max(d-1, 0)/FirstBucket)), len(h.Buckets)-1)]++
+	h.Sum += d
 }
 
 func (r *Relay) count(e *wire.Error) {
@@ -67,6 +83,29 @@ func (r *Relay) noteBarred(q *effects.Query, why string) {
 		key.shape = "(others)"
 	}
 	r.barred[key]++
+}
+
+// noteShown is told of each statement that has returned rows. A replay is still
+// tried after one that drew on a sequence or the clock, but will hardly match.
+func (s *Session) noteShown(stmts []effects.Statement) {
+	w := s.w
+	if !w.block || w.listed {
+		return
+	}
+	const stamps = effects.Writes | effects.TransactionTime
+	for i := range stmts {
+		if len(stmts[i].Sequences) > 0 || stmts[i].Flags&stamps == stamps {
+			s.listUnreplayable("it returned rows after drawing on a sequence or the clock, so its replay would probably differ")
+		}
+	}
+}
+
+// listUnreplayable counts a transaction once, under the first reason.
+func (s *Session) listUnreplayable(why string) {
+	if w := s.w; !w.listed {
+		w.listed = true
+		s.r.noteBarred(w.query, why)
+	}
 }
 
 // Snapshot is the relay's state at one moment.

@@ -114,6 +114,10 @@ func (s *Session) ready() {
 	if !w.digests.Verifying() {
 		w.due = 0
 		s.r.counters.Requests++
+		if w.began > 0 {
+			s.r.counters.Latency.add(s.r.now - w.began)
+			w.began = 0
+		}
 	}
 }
 
@@ -259,7 +263,7 @@ func (s *Session) endJournal() {
 func (s *Session) bar(why string) {
 	if w := s.w; w.barred == "" {
 		w.barred = why
-		s.r.noteBarred(w.query, why)
+		s.listUnreplayable(why)
 	}
 }
 

@@ -291,7 +291,7 @@ func (s *Session) rerunAlone() {
 
 func (s *Session) diverged() {
 	s.r.counters.Diverged++
-	s.r.noteBarred(s.w.query, "its replay gave other results")
+	s.listUnreplayable("its replay gave other results")
 	s.fail(errNotReplayed("its replay gave other results than the client had seen"))
 }
 

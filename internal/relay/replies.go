@@ -20,7 +20,13 @@ func (s *Session) reply(e *expect, msg []byte) {
 		return // a replay has diverged
 	}
 	switch msg[0] {
+	case wire.DataRow:
+		w.sawRow = true
 	case wire.CommandComplete:
+		if w.sawRow {
+			w.sawRow = false
+			s.noteShown(e.fx)
+		}
 		w.tagAt = len(w.held) - len(msg) + 1
 		w.before, w.barredBefore = w.risks, w.barred
 		s.executed(e)

@@ -251,7 +251,9 @@ func (s *Session) handle(msg []byte) {
 	case w.pending == 0 && s.link.Buffered() > highWater:
 		s.park(forRoom)
 	default:
-		s.midRequest = true
+		if s.midRequest = true; w.began == 0 && !w.digests.Verifying() {
+			w.began = s.r.now
+		}
 		s.dispatch(msg)
 	}
 }

@@ -38,6 +38,8 @@ type work struct {
 	wait    wait
 	pumping bool
 	since   time.Duration // when the wait began
+	began   time.Duration // when the request did; zero between requests
+	sawRow  bool          // since the last CommandComplete
 	due     time.Duration // when to stop waiting for a primary; zero if not waiting
 
 	// in is the client's input. What lies before the cursor is the journal.
@@ -79,6 +81,7 @@ type txn struct {
 	initial  *session.Parameters // as they stood when it began
 	attempts int
 	barred   string // why it may not be replayed
+	listed   bool   // it has been counted as unreplayable
 	charged  int    // bytes counted against the caps on journals
 	overflow bool   // the journal has been dropped
 	torn     bool   // the client has been given part of a message

@@ -64,7 +64,19 @@ func TestConsole(t *testing.T) {
 		shows(t, admin, "show proxies", "name=proxy1")
 		shows(t, admin, "show config", "key=proxy.console.admins", "value=[oncall]")
 		run(t, app, "begin isolation level serializable", "insert into loads values (41)", "commit")
-		shows(t, admin, "show unreplayable", "transactions=1")
+		shows(t, admin, "show unreplayable", "transactions=1", "reason=it is repeatable read or serializable")
+		const generate = "insert into tickets default values returning id"
+		run(t, app, "create table tickets (id serial)", generate, "begin", "insert into tickets default values", "commit")
+		run(t, app, "begin", generate, generate, "commit", "begin", generate, "commit")
+		shows(t, admin, "show unreplayable", "transactions=2", "statement="+generate)
+		shows(t, admin, "show unreplayable", "transactions=1", "statement=create database other")
+		shows(t, admin, "show stats", "name=transactions_unreplayable", "value=4")
+
+		slow := func() int { return sample(t, c, `_count`) - sample(t, c, `_bucket{le="0.256"}`) }
+		before := slow()
+		if run(t, app, "select pg_sleep(0.3)"); slow() <= before {
+			t.Error("a slow request is missing from the histogram")
+		}
 		serves(t, c, "/metrics", http.StatusOK, `holdfast_clients{database="app",user="clerk"} 1`)
 		serves(t, c, "/metrics", http.StatusOK, fmt.Sprintf(`holdfast_node_primary{node=%q} 1`, primary))
 	})
@@ -100,6 +112,16 @@ func TestConsole(t *testing.T) {
 		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "", "other")), "create table doomed ()")
 		run(t, app, "select 1")
 	})
+}
+
+// sample reads one series of the latency histogram.
+func sample(t *testing.T, c *testkit.Cluster, series string) (n int) {
+	_, body, err := get(c, "/metrics")
+	testkit.Must(t, err)
+	_, rest, _ := strings.Cut(body, "\nholdfast_request_duration_seconds"+series+" ")
+	_, err = fmt.Sscan(rest, &n)
+	testkit.Must(t, err)
+	return n
 }
 
 func inBackground(f func() error) <-chan error {
