@@ -5,7 +5,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
@@ -179,53 +181,71 @@ func (c interrupted) finish(t *testing.T, client *pgtest.Client) {
 	client.Exec(t, "select 1")
 }
 
-// Each result is far longer than a buffer, so the client has its first half when the connection stops.
+// The client has the first rows of each result, and the connection has stopped halfway.
 func TestResultIsCutInTheMiddle(t *testing.T) {
 	const (
 		rows   = 20_000
 		steady = "select g, repeat('x', 90), 'TAG' = '' from generate_series(1, 20000) g"
 		random = "select g, repeat('x', 90), 'TAG' = '' or random() < 0.5 from generate_series(1, 20000) g"
 		write  = "insert into ledger values ('TAG')"
+		begin  = "Query begin; " + write
+		first  = " | until 100 DataRow"
 	)
-	cases := []shape{
-		{name: "read", steps: []string{"Query " + steady}},
-		{name: "in-a-block", steps: []string{"Query begin; " + write, "Query " + steady, "Query commit"}},
-		{name: "extended", steps: []string{"Run begin | Run " + write + " | Run " + steady + " | Sync", "Query commit"}},
-		{name: "copy-out", steps: []string{"Query begin; " + write, "Query copy (" + steady + ") to stdout", "Query commit"}},
-		{name: "second-of-a-string", steps: []string{"Query begin", "Query " + write + "; " + steady + "; select 1", "Query commit"}},
-		{name: "diverging-read", steps: []string{"Query " + random}, mayFail: notReplayed},
-		{name: "diverging", steps: []string{"Query begin; " + write, "Query " + random, "Query commit"}, mayFail: notReplayed},
-		{name: "repeatable-read", steps: []string{"Query begin isolation level repeatable read; " + write, "Query " + steady, "Query commit"}, mayFail: notReplayed},
+	cases := []struct {
+		name    string
+		steps   []string
+		written int
+		failure string
+	}{
+		{"read", []string{"Query " + steady + first}, 0, ""},
+		{"in a block", []string{begin, "Query " + steady + first}, 1, ""},
+		{"extended", []string{"Run begin | Run " + write + " | Run " + steady + " | Sync" + first}, 1, ""},
+		{"copy out", []string{begin, "Query copy (" + steady + ") to stdout | until 100 CopyData"}, 1, ""},
+		{"second of a string", []string{"Query begin", "Query " + write + "; " + steady + "; select 1" + first}, 1, ""},
+		{"diverging read", []string{"Query " + random + first}, 0, notReplayed},
+		{"diverging", []string{begin, "Query " + random + first}, 0, notReplayed},
+		{"repeatable read", []string{"Query begin isolation level repeatable read; " + write, "Query " + steady + first}, 0, notReplayed},
 	}
+	rest := []string{"until ReadyForQuery", "Query commit"}
 	eachFault(t, func(t *testing.T, r *rig, kill bool) {
-		var attempts []*attempt
-		for slot, s := range cases {
-			a := &attempt{shape: s, direction: pgtest.ToProxy, after: rows / 2}
-			t.Cleanup(a.connect(t, r, slot))
-			attempts = append(attempts, a)
+		run := func(client *pgtest.Client, steps []string, tag string) pgtest.Replies {
+			replies, err := runSteps(client, steps, tag)
+			testkit.Must(t, err)
+			return replies
 		}
-		for _, a := range attempts {
-			if !a.start() {
-				t.Fatalf("%s: the cut did not fire", a)
+		var cuts []*pgtest.Cut
+		var checks []func()
+		for slot, c := range cases {
+			client := pgtest.Connect(t, r.slotDSN(t, slot))
+			usual := run(client, slices.Concat(c.steps, rest), "warm")
+			cut := r.tap.CutTagged(pgtest.ToProxy, rows/2)
+			got := run(client, c.steps, cut.Tag)
+			cuts, checks = append(cuts, cut), append(checks, func() {
+				got = append(got, run(client, rest, cut.Tag)...)
+				written := r.rows(t)[cut.Tag]
+				if got.Failure() != c.failure || written != c.written || c.failure == "" && !slices.Equal(got, usual) {
+					t.Errorf("%s: %d rows written\n%s", c.name, written, got)
+				}
+			})
+		}
+		// Back-pressure may keep a result from reaching its cut until its client reads on.
+		var reading sync.WaitGroup
+		for _, check := range checks {
+			reading.Go(check)
+		}
+		for _, cut := range cuts {
+			select {
+			case <-cut.Fired:
+			case <-time.After(pgtest.Patience):
+				t.Fatal("a cut did not fire")
 			}
 		}
 		if kill {
 			r.KillPrimary(t)
 		}
-		inParallel(attempts, func(a *attempt) {
-			a.cut.Sever() // a read may be on a standby, which the kill leaves alone
-			<-a.done
-		})
-		counts := r.rows(t)
-		for _, a := range attempts {
-			wantRows := 0
-			if a.mayFail == "" && a.name != "read" {
-				wantRows = 1
-			}
-			if a.err != nil || a.replies.Failure() != a.mayFail || counts[a.cut.Tag] != wantRows ||
-				a.mayFail == "" && !slices.Equal(a.replies, a.usual) {
-				t.Errorf("%s: %v, %d rows\n%s", a.name, a.err, counts[a.cut.Tag], a.replies)
-			}
+		for _, cut := range cuts {
+			cut.Sever() // a read may be on a standby, which the kill leaves alone
 		}
+		reading.Wait()
 	})
 }
