@@ -61,10 +61,12 @@ func (a arguments) param(i int) int {
 }
 
 // isTrue tells whether the argument is certainly true.
-func (a arguments) isTrue(i int) bool {
-	return !slices.ContainsFunc(a.texts(i), func(text string) bool {
-		return !slices.Contains([]string{"true", "t", "on", "yes", "1"}, strings.ToLower(text))
-	})
+func (a arguments) isTrue(i int) bool { return a.isAmong(i, "true", "t", "on", "yes", "1") }
+
+func (a arguments) isFalse(i int) bool { return a.isAmong(i, "false", "f", "off", "no", "0") }
+
+func (a arguments) isAmong(i int, spellings ...string) bool {
+	return !slices.ContainsFunc(a.texts(i), func(text string) bool { return !slices.Contains(spellings, strings.ToLower(text)) })
 }
 
 func constantArguments(texts []string) arguments {
@@ -186,6 +188,13 @@ func (w *walker) callWith(name string, args arguments) {
 
 func (w *walker) setConfig(args arguments) {
 	local := args.isTrue(2)
+	if !local && !args.isFalse(2) {
+		defer func(first int) {
+			for i := range w.Sets[first:] {
+				w.Sets[first+i].MayBeLocal = true
+			}
+		}(len(w.Sets))
+	}
 	if param := args.param(0); param > 0 {
 		w.Flags |= PrimaryOnly
 		w.Sets = append(w.Sets, Setting{Param: param, Local: local})

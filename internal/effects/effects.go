@@ -98,10 +98,11 @@ const (
 
 // Setting names a setting that a statement reads or changes.
 type Setting struct {
-	Name  string // in lower case; empty if Param is set
-	Param int    // the name is the value of this bound parameter, from 1
-	Local bool   // the change certainly ends with the transaction
-	Reset bool   // RESET, or SET TO DEFAULT
+	Name       string // in lower case; empty if Param is set
+	Param      int    // the name is the value of this bound parameter, from 1
+	Local      bool   // the change certainly ends with the transaction
+	MayBeLocal bool   // whether it does is decided when the statement runs
+	Reset      bool   // RESET, or SET TO DEFAULT
 }
 
 // Statement is what one statement can do. It is immutable.

@@ -226,7 +226,10 @@ func (s *Session) keepJournal() {
 		w.in, w.pos = w.in[w.pos:], 0
 	}
 	if between {
-		w.checkpoint, w.told = w.cursor, 0
+		w.checkpoint, w.told, w.startPortal = w.cursor, 0, portal{}
+		if p := w.portal(nil); p != nil && p.local {
+			w.startPortal = *p
+		}
 		s.statements.Forget()
 	}
 }

@@ -266,6 +266,9 @@ func (s *Session) rewind() {
 	w.ran = w.ran || w.executed && w.attempts > 0
 	w.cursor, w.attempt, w.held, w.recovered = w.checkpoint, attempt{}, w.held[:0], true
 	w.params = cmp.Or(w.initial, w.params)
+	if w.portals = w.portals[:0]; w.startPortal.local {
+		w.portals = append(w.portals, w.startPortal)
+	}
 	w.digests.Rewind()
 	s.statements.Undo(0)
 	s.wake()

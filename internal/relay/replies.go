@@ -122,6 +122,9 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	case e.reads == refusal:
 		s.r.count(w.refusal)
 		msg = w.refusal.Append(nil)
+	case string(code) == codeFailedBlock:
+		// It names the server's routine, which depends on what the backend has prepared.
+		msg = errFailedBlock.Append(nil)
 	case placed && e.sent == wire.Query && w.shift > 0:
 		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
 	}

@@ -69,7 +69,7 @@ func (s *Session) freshness() (control.LSN, bool) {
 func (s *Session) survey() bool {
 	w := s.w
 	w.first, w.read, w.stackable = w.query, false, false
-	v := surveyor{s: s, read: s.told != nil && s.hub == nil && !w.distrust, short: true}
+	v := surveyor{s: s, read: s.told != nil && s.hub == nil && !w.distrust && !w.misjudged, short: true}
 	if w.block {
 		// Under read committed each statement has its own snapshot anyway, so a
 		// block that promises not to write can be a series of separate reads.
@@ -114,6 +114,9 @@ func (v *surveyor) batch() bool {
 	const maxBatch, maxStackedBatch = 64 << 10, 4 << 10
 	s, w := v.s, v.s.w
 	parsed := make([][]byte, 0, 8)
+	isParsed := func(name []byte) bool {
+		return slices.ContainsFunc(parsed, func(p []byte) bool { return string(p) == string(name) })
+	}
 	unfinished := 0 // portals bound and not run to their end
 	for at := w.pos; v.read; {
 		n := wire.Size(w.in[at:])
@@ -140,7 +143,7 @@ func (v *surveyor) batch() bool {
 			body.String()
 			name := body.String()
 			unfinished++
-			if !slices.ContainsFunc(parsed, func(p []byte) bool { return string(p) == string(name) }) && !v.prepared(name) {
+			if !isParsed(name) && !v.prepared(name) {
 				return false
 			}
 		case wire.Execute:
@@ -149,7 +152,12 @@ func (v *surveyor) batch() bool {
 				unfinished--
 			}
 			v.read = v.read && len(w.portals) == 0
-		case wire.Describe, wire.Close:
+		case wire.Describe:
+			kind, name := body.Byte(), body.String()
+			if kind == 'S' && !isParsed(name) && !v.prepared(name) {
+				return false
+			}
+		case wire.Close:
 		default:
 			v.read = false
 		}

@@ -435,6 +435,7 @@ func (s *Session) mayRun(stmts []effects.Statement) bool {
 		st := &stmts[i]
 		switch {
 		case w.read && !provenRead(st):
+			w.misjudged = true
 			s.rerunAlone() // the catalog has changed since the survey
 			return false
 		case w.unmarked && st.Flags&effects.Writes != 0, w.digests.Verifying() && st.Flags&effects.Outside != 0:

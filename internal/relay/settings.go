@@ -52,6 +52,7 @@ const (
 	lentAll                     // the same, for every setting
 	assigned                    // the client may have changed it
 	localized                   // the same, until the end of the transaction
+	unsure                      // an assigned change may have been a localized one
 	resetAll
 	savepoint
 	listened
@@ -168,6 +169,9 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			kind := assigned
 			if set.Local {
 				kind = localized
+			}
+			if set.MayBeLocal {
+				w.addChange(unsure, name)
 			}
 			if w.addChange(kind, name); name == "session_authorization" {
 				w.addChange(kind, "role")
@@ -372,7 +376,8 @@ func (w *work) gotSetting(name string, value []byte) {
 // commit, and cannot be told from what was read before it.
 func (w *work) unreadSetting() string {
 	for _, c := range w.changes {
-		if _, read := w.values[c.name]; c.kind == assigned && (!read || slices.Contains(w.changes, change{localized, c.name})) {
+		masked := slices.Contains(w.changes, change{localized, c.name}) || slices.Contains(w.changes, change{unsure, c.name})
+		if _, read := w.values[c.name]; c.kind == assigned && (!read || masked) {
 			return c.name
 		}
 	}

@@ -49,7 +49,8 @@ type work struct {
 	held  []byte // output that the client has not been given
 
 	cursor
-	checkpoint cursor // where the transaction began
+	startPortal portal // the one that the proxy had bound by itself when the transaction began, if any
+	checkpoint  cursor // where the transaction began
 	txn
 	attempt
 
@@ -91,6 +92,7 @@ type txn struct {
 	misfits   int  // backends that have refused the session's settings
 	unstacked bool
 	solo      bool // it must run on the primary, alone
+	misjudged bool // the survey took it for a read, and was wrong
 	distrust  bool // a standby refused it, so it counts as a write
 	unmarked  bool // an attempt on the primary could commit without a marker
 

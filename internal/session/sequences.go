@@ -10,7 +10,7 @@ const Lastval = 0
 
 // Lost is the value of a sequence that a failure kept the proxy from reading.
 // It is no number, so asking for it is an error and never an older value.
-const Lost = "lost"
+const Lost = "lost with the server connection"
 
 // Sequences is what currval and lastval answer in a session.
 type Sequences []sequenceValue

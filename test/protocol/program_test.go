@@ -88,6 +88,9 @@ type generator struct {
 	patterns []string
 }
 
+// ifFailed starts a step that runs only in a failed block, where little else could happen.
+const ifFailed = "if failed: "
+
 // newProgram returns steps that still hold @. One seed always gives the same steps.
 func newProgram(seed uint64, with features, length int) []string {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
@@ -104,7 +107,9 @@ func newProgram(seed uint64, with features, length int) []string {
 	}
 	var steps []string
 	for range length {
-		steps = append(steps, g.step())
+		if steps = append(steps, g.step()); g.IntN(3) > 0 {
+			steps = append(steps, ifFailed+g.fill("Query {rollback|rollback|rollback to x|commit}"))
+		}
 	}
 	return append(steps, "Query commit", "Query "+observeSQL, "Query select * from r@ order by id")
 }
@@ -175,7 +180,7 @@ func (g generator) extended() string {
 	case 6:
 		return g.fill("Run select set_config($1, $2, $3) <- {app.a|app.b|application_name} b# {t|f}")
 	case 7:
-		return g.fill("{Close S " + name + "|Close P p|Bind p " + name + "|Execute p {0|1}}")
+		return g.fill("{Close S " + name + "|Close P p|Bind p {s|q}|Execute p {0|1}}")
 	case 8: // the first statement keeps it out of a failed block, where it is a known difference
 		return "Close S d | Parse d select 1 | Describe S " + name
 	}

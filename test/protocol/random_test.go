@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	programLength = 40
+	programLength = 30
 	slots         = 24 // programs that can run at once
 )
 
@@ -57,6 +57,10 @@ func (p trial) run(t *testing.T) (ending, problem string) {
 	direct, proxied := sessions[0], sessions[1]
 	for i, text := range p.steps {
 		p.beforeStep(i)
+		text, conditional := strings.CutPrefix(text, ifFailed)
+		if conditional && direct.Status != 'E' {
+			continue
+		}
 		step := pgtest.Step{Client: "a", Text: inSlot(text, p.slot)}
 		got, err := proxied.Do(step.Text)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"holdfast/internal/local"
+	"holdfast/internal/session"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -70,6 +71,11 @@ func faultError(got, want pgtest.Replies, allowed ...string) (string, bool) {
 		if i < len(want) && reply == want[i] {
 			continue
 		}
+		// A commit whose reply was cut off can take with it a value that only the backend knew.
+		if reply.Brief == stateLost && strings.Contains(reply.Detail, "lost: the setting ") ||
+			strings.Contains(reply.Detail, session.Lost) {
+			return stateLost, true
+		}
 		return reply.Brief, reply.Type == "ErrorResponse" && slices.Contains(allowed, reply.Brief)
 	}
 	return "", false
@@ -79,6 +85,9 @@ func faultError(got, want pgtest.Replies, allowed ...string) (string, bool) {
 // the outcome is unknown, so may its settings be, and then it is ended.
 func checkUsable(t *testing.T, client *pgtest.Client, failure string) {
 	t.Helper()
+	if failure == stateLost {
+		return
+	}
 	replies, err := client.Do("CopyFail over | Sync | Query rollback | Query select 1")
 	testkit.Must(t, err)
 	if failure == inDoubt && client.Ended {
