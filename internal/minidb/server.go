@@ -152,8 +152,15 @@ func (s *server) listen() error {
 	}
 }
 
+// position gives the end of a record with the epoch in which that record was written.
 func (s *server) position(at uint64) cluster.Position {
-	return cluster.Position{Epoch: s.store.Epoch(), LSN: cluster.LSN(at)}
+	p := cluster.Position{LSN: cluster.LSN(at)}
+	for _, epoch := range s.store.History() {
+		if epoch.Start < at {
+			p.Epoch = epoch.Number
+		}
+	}
+	return p
 }
 
 func (s *server) role(l control.Login) control.Role {

@@ -129,12 +129,12 @@ func raise(counter *atomic.Uint64, to uint64) { counter.Store(max(counter.Load()
 
 // Receive appends a record of the primary's log to a standby's.
 func (s *Store) Receive(record []byte) {
-	s.Log.Append(record)
-	if record[0] == opEpoch {
+	if record[0] == opEpoch { // before it can be flushed, so that no position is given under the wrong epoch
 		for op := range operations(record) {
 			s.noteEpoch(op)
 		}
 	}
+	s.Log.Append(record)
 }
 
 // Replay applies a standby's log as it becomes durable, until ctx ends. Before

@@ -54,9 +54,9 @@ type Store struct {
 	replayed map[uint64]*Relation // by OID, for replay only
 
 	// logging makes appending a commit and stamping its versions one step, as far
-	// as Publish can tell. It also guards history.
+	// as Publish can tell.
 	logging sync.Mutex
-	history []Epoch
+	history atomic.Pointer[[]Epoch] // replaced whole, so that a status never waits for a commit
 
 	checkpointing  sync.Mutex
 	checkpointed   wal.LSN
@@ -70,6 +70,7 @@ type Store struct {
 func Open(ctx context.Context, dir string, options Options) (s *Store, err error) {
 	s = &Store{ctx: ctx, dir: dir, options: options, replayed: map[uint64]*Relation{}}
 	s.locks.locks = map[Key]*lock{}
+	s.history.Store(new([]Epoch))
 	unfinished, _ := filepath.Glob(filepath.Join(dir, "."+checkpointFile+"*"))
 	for _, path := range unfinished {
 		os.Remove(path)
@@ -145,11 +146,9 @@ type Epoch struct {
 
 func (e Epoch) operation() operation { return operation{code: opEpoch, id: e.Number, slot: e.Start} }
 
-// History lists the epochs that have records in the log, oldest first.
+// History lists the epochs that have records in the log, oldest first. The list must not be changed.
 func (s *Store) History() []Epoch {
-	s.logging.Lock()
-	defer s.logging.Unlock()
-	return slices.Clone(s.history)
+	return *s.history.Load()
 }
 
 // Epoch is the number of the last epoch in the log, or 0.
@@ -162,9 +161,7 @@ func (s *Store) Epoch() uint64 {
 
 func (s *Store) noteEpoch(op operation) {
 	if op.id > s.Epoch() {
-		s.logging.Lock()
-		defer s.logging.Unlock()
-		s.history = append(s.history, Epoch{op.id, op.slot})
+		s.history.Store(new(append(slices.Clip(s.History()), Epoch{op.id, op.slot})))
 	}
 }
 

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,6 +133,14 @@ func (t *Txn) XID(assign bool) uint64 {
 // record adds an operation to the commit record.
 func (t *Txn) record(op operation) {
 	t.XID(true)
+	if len(t.redo) > wal.Large && cap(t.redo)-len(t.redo) < wal.Large { // grow it in steps that can be preempted
+		grown := make([]byte, 0, 2*cap(t.redo))
+		for part := range slices.Chunk(t.redo, wal.Large) {
+			grown = append(grown, part...)
+			runtime.Gosched()
+		}
+		t.redo = grown
+	}
 	if t.redo = op.append(t.redo); len(t.redo) > maxTransaction {
 		sqlerr.Raise("54000", "a transaction of the built-in database can write at most %d MB", maxTransaction>>20)
 	}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 )
@@ -31,12 +32,14 @@ type Log struct {
 
 	dir     string
 	wake    chan struct{}
+	oldest  atomic.Uint64
 	current *os.File // the last segment, which only Run writes
 
 	mu       sync.Mutex
 	end      LSN
-	pending  []byte // records that Run has not taken yet
-	segments []LSN  // where each file starts, in order
+	pending  []byte   // records that Run has not taken yet
+	earlier  [][]byte // what goes before pending, if there have been Large payloads
+	segments []LSN    // where each file starts, in order
 }
 
 // Open passes every record after from to replay, cuts off a torn tail, and
@@ -61,6 +64,7 @@ func Open(dir string, from LSN, replay func(end LSN, payload []byte) error) (*Lo
 		return nil, errors.Join(err, l.current.Close())
 	}
 	l.Flushed.Raise(l.end)
+	l.oldest.Store(l.segments[0])
 	return l, nil
 }
 
@@ -171,10 +175,15 @@ func SyncDir(dir string) error {
 }
 
 // Append adds a record and returns its end, which Flushed will reach.
+// The log keeps a Large payload, so the caller must not change it.
 func (l *Log) Append(payload []byte) LSN {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pending = AppendRecord(l.pending, l.end, payload)
+	if len(payload) > Large {
+		l.earlier, l.pending = append(l.earlier, appendFrame(l.pending, l.end, payload), payload), nil
+	} else {
+		l.pending = AppendRecord(l.pending, l.end, payload)
+	}
 	l.end += frameSize + LSN(len(payload))
 	select {
 	case l.wake <- struct{}{}:
@@ -207,13 +216,16 @@ func (l *Log) Run(ctx context.Context) error {
 		}
 		l.mu.Lock()
 		group, l.pending = l.pending, group[:0]
-		end := l.end
+		parts, end := append(l.earlier, group), l.end
+		l.earlier = nil
 		l.mu.Unlock()
-		if len(group) == 0 {
+		if end == l.Flushed.Load() {
 			continue
 		}
-		if _, err := l.current.Write(group); err != nil {
-			return err
+		for _, part := range parts {
+			if _, err := l.current.Write(part); err != nil {
+				return err
+			}
 		}
 		if err := l.current.Sync(); err != nil {
 			return err
@@ -233,6 +245,7 @@ func (l *Log) Trim(keep LSN) error {
 	for len(l.segments) > 1 && l.segments[1] <= keep {
 		old, l.segments = append(old, l.segments[0]), l.segments[1:]
 	}
+	l.oldest.Store(l.segments[0])
 	l.mu.Unlock()
 	for _, start := range old {
 		if err := os.Remove(l.path(start)); err != nil {
@@ -285,9 +298,7 @@ func (t *tail) Read(p []byte) (int, error) {
 
 func (t *tail) Close() error { return t.file.Close() }
 
-// Oldest is the earliest position from which Tail can read.
+// Oldest is the earliest position from which Tail can read. It never waits.
 func (l *Log) Oldest() LSN {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.segments[0]
+	return l.oldest.Load()
 }

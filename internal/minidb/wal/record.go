@@ -5,12 +5,12 @@ package wal
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // LSN counts the bytes of records ever written. A record's LSN is that of its end.
@@ -18,6 +18,11 @@ type LSN = uint64
 
 // MaxRecord is the longest payload.
 const MaxRecord = 1 << 30
+
+// Large is the size past which a payload is handed over rather than copied.
+// A copy into fresh memory can take a second, under the log's lock and without
+// preemption, which is long enough for the agent to take the server for dead.
+const Large = 1 << 20
 
 // frameSize is the length word and the checksum in front of each payload.
 const frameSize = 8
@@ -29,23 +34,29 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // checksum depends on the record's place too, so a record is valid nowhere else.
 func checksum(start LSN, payload []byte) uint32 {
-	return crc32.Update(uint32(start), castagnoli, payload)
+	sum := uint32(start)
+	for part := range slices.Chunk(payload, Large) {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	return sum
 }
 
 // AppendRecord frames a payload, which must not be empty, as the record that starts at start.
 func AppendRecord(dst []byte, start LSN, payload []byte) []byte {
-	dst = binary.BigEndian.AppendUint32(dst, uint32(len(payload)))
-	dst = binary.BigEndian.AppendUint32(dst, checksum(start, payload))
-	return append(dst, payload...)
+	return append(appendFrame(dst, start, payload), payload...)
+}
+
+func appendFrame(dst []byte, start LSN, payload []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, uint32(len(payload))), checksum(start, payload))
 }
 
 // Scanner reads records from a stream.
 type Scanner struct {
 	End LSN // of the last record read
 
-	source  *bufio.Reader
-	frame   [frameSize]byte
-	payload bytes.Buffer
+	source *bufio.Reader
+	frame  [frameSize]byte
+	buffer []byte
 }
 
 // NewScanner reads the records in r, of which the first starts at from.
@@ -53,8 +64,8 @@ func NewScanner(r io.Reader, from LSN) *Scanner {
 	return &Scanner{End: from, source: bufio.NewReaderSize(r, 64<<10)}
 }
 
-// Next returns the next payload, which is lent until the following call. It
-// returns io.EOF only if the stream ends between two records.
+// Next returns the next payload, which is lent until the following call unless it
+// is Large. It returns io.EOF only if the stream ends between two records.
 func (s *Scanner) Next() ([]byte, error) {
 	if _, err := io.ReadFull(s.source, s.frame[:]); errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, ErrTorn
@@ -65,19 +76,23 @@ func (s *Scanner) Next() ([]byte, error) {
 	if size == 0 || size > MaxRecord {
 		return nil, ErrTorn
 	}
-	if s.payload.Reset(); s.payload.Cap() > segmentSize {
-		s.payload = bytes.Buffer{}
+	var payload []byte
+	if size > Large {
+		payload = make([]byte, size)
+	} else {
+		s.buffer = slices.Grow(s.buffer, int(size))
+		payload = s.buffer[:size]
 	}
-	if _, err := io.CopyN(&s.payload, s.source, int64(size)); errors.Is(err, io.EOF) {
+	if _, err := io.ReadFull(s.source, payload); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, ErrTorn
 	} else if err != nil {
 		return nil, err
 	}
-	if checksum(s.End, s.payload.Bytes()) != binary.BigEndian.Uint32(s.frame[4:]) {
+	if checksum(s.End, payload) != binary.BigEndian.Uint32(s.frame[4:]) {
 		return nil, ErrTorn
 	}
 	s.End += frameSize + LSN(size)
-	return s.payload.Bytes(), nil
+	return payload, nil
 }
 
 // Each passes every record to visit, until the stream ends or either fails.
