@@ -195,3 +195,15 @@ func TestPeersVerifyTheClustersCertificate(t *testing.T) {
 	pgtest.Exec(t, a.dsn, "create table t ()")
 	await(t, b, "select count(*) from t", "0")
 }
+
+func TestLargeTransactionsReachStandbysAmongSmallOnes(t *testing.T) {
+	a, b, _ := startTrio(t, 2)
+	writers := []*pgtest.Client{connect(t, a), connect(t, a), connect(t, a)}
+	for i, rows := range []int{50_000, 1, 50_000} {
+		send(t, writers[i], fmt.Sprintf("insert into t (v) select repeat(md5(g::text), 3) from generate_series(1, %d) g", rows))
+	}
+	for _, writer := range writers {
+		expectStep(t, writer, collect, "")
+	}
+	await(t, b, "select count(*), count(distinct v) from t", "100001 50000")
+}

@@ -130,11 +130,8 @@ func (s *Store) Writable() bool { return s.writable.Load() }
 
 // Publish makes a primary's commits visible up to a durable position.
 func (s *Store) Publish(at wal.LSN) {
-	if at <= s.Visible.Load() {
-		return
-	}
 	s.logging.Lock()
-	s.logging.Unlock() //nolint:staticcheck // only waits until every commit up to there is stamped
+	defer s.logging.Unlock()
 	s.Visible.Raise(at)
 }
 
