@@ -130,8 +130,11 @@ func (s *Store) Writable() bool { return s.writable.Load() }
 
 // Publish makes a primary's commits visible up to a durable position.
 func (s *Store) Publish(at wal.LSN) {
+	if at <= s.Visible.Load() {
+		return
+	}
 	s.logging.Lock()
-	defer s.logging.Unlock()
+	s.logging.Unlock() //nolint:staticcheck // only waits until every commit up to there is stamped
 	s.Visible.Raise(at)
 }
 

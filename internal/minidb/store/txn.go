@@ -1,12 +1,9 @@
 package store
 
 import (
-<<<<<<< HEAD
 	"context"
 	"runtime"
 	"slices"
-=======
->>>>>>> parent of 57d7c22 (Wake only the commits whose quorum has come)
 	"sync/atomic"
 	"time"
 
@@ -25,6 +22,8 @@ type Txn struct {
 	Repeatable bool
 
 	store        *Store
+	open         context.Context // ends with the store; one a session, so that waiting commits share no channel
+	detach       context.CancelFunc
 	view         view          // its position is 0 until the first snapshot
 	pinned       atomic.Uint64 // no later than the view's position, while that is in use
 	xid          uint64
@@ -48,6 +47,7 @@ type change struct {
 // Attach starts a session's use of the store, which Detach ends.
 func (s *Store) Attach(session uint32) *Txn {
 	t := &Txn{Session: session, DeadlockTimeout: time.Second, store: s, interrupted: make(chan struct{}, 1)}
+	t.open, t.detach = context.WithCancel(s.ctx)
 	s.sessions.Store(t, nil)
 	return t
 }
@@ -57,6 +57,7 @@ func (t *Txn) Detach() {
 	t.Rollback()
 	t.UnlockAll()
 	t.store.sessions.Delete(t)
+	t.detach()
 }
 
 // Interrupt makes the running statement fail with err, unless it is committing.
@@ -210,7 +211,7 @@ func (t *Txn) Commit() {
 	if crash == AfterFlush {
 		s.crashIf(s.Log.Flushed.Wait(s.ctx, end) == nil)
 	}
-	if s.Visible.Wait(s.ctx, end) != nil {
+	if s.Visible.Wait(t.open, end) != nil {
 		panic(&wire.Error{Severity: wire.SeverityFatal, Code: "57P01", Message: "the server stopped while the commit waited"})
 	}
 	s.crashIf(crash == AfterQuorum)
