@@ -68,7 +68,7 @@ Random SQL, sent to both PostgreSQL and this database, found what reading had no
 | 23505 for 40001 | Repeatable read can see two rows with one key, and the index gave the newer first. |
 | The isolation level changed inside a savepoint | A missing check. |
 
-The last four showed only when two sessions took turns. A 5 ms `lock_timeout` turns "would wait" into an error
+The last four came from programs in which two sessions take turns. A 5 ms `lock_timeout` turns "would wait" into an error
 that can be compared, so those programs need no threads and repeat exactly.
 
 After the fixes, 100 new seeds (200,000 statements on each of 15 and 18) gave no difference. Errors are compared
