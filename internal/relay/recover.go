@@ -212,7 +212,7 @@ func (s *Session) inferParameters() {
 		w.params = s.greeted
 	}
 	w.params = w.params.With(func(name string) *string {
-		if w.changed(assigned, name) {
+		if w.changed(assigned, name) && !w.masked(name) {
 			return w.values[name]
 		}
 		return nil

@@ -376,12 +376,16 @@ func (w *work) gotSetting(name string, value []byte) {
 // commit, and cannot be told from what was read before it.
 func (w *work) unreadSetting() string {
 	for _, c := range w.changes {
-		masked := slices.Contains(w.changes, change{localized, c.name}) || slices.Contains(w.changes, change{unsure, c.name})
-		if _, read := w.values[c.name]; c.kind == assigned && (!read || masked) {
+		if _, read := w.values[c.name]; c.kind == assigned && (!read || w.masked(c.name)) {
 			return c.name
 		}
 	}
 	return ""
+}
+
+// masked reports whether a local value may hide the session's until the commit.
+func (w *work) masked(name string) bool {
+	return slices.Contains(w.changes, change{localized, name}) || slices.Contains(w.changes, change{unsure, name})
 }
 
 // keepChanges makes a committed transaction's changes the session's. held is

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
@@ -74,10 +75,18 @@ func (s *Session) prepare(st *session.Statement, role role) {
 		b.statements[st.Alias] = &prepared{shape: st.Shape, used: b.uses}
 	}
 	s.parseAs(st.Alias, st, role)
-	if st.Alias != "" && st.Parsed != nil {
+	if st.Alias != "" && st.Parsed != nil && hasOwnResult(st.Query) {
 		e := s.send(s.r.named(wire.Describe, 'S', st.Alias), support)
 		e.reads, e.st, e.name = statementShape, st, st.Alias
 	}
+}
+
+// hasOwnResult is false for FETCH and EXECUTE, whose columns are those of
+// whatever they name at the moment. The server lets them change.
+func hasOwnResult(q *effects.Query) bool {
+	const fetch = "fetch"
+	return !strings.EqualFold(q.Shape[:min(len(q.Shape), len(fetch))], fetch) &&
+		(len(q.Statements) != 1 || q.Statements[0].Kind != effects.Execute)
 }
 
 // parseAs sends a Parse under the settings that the statement was first parsed under.

@@ -108,7 +108,7 @@ func runPgxSuite(t *testing.T, tests map[string][]string, dsn string) map[string
 	var running sync.WaitGroup
 	reports := map[string]*bytes.Buffer{}
 	for dir, names := range tests {
-		cmd := exec.CommandContext(t.Context(), "go", "test", "-json", "-count=1", "-parallel=4", "-timeout=8m",
+		cmd := exec.CommandContext(t.Context(), "go", "test", "-json", "-count=1", "-parallel=4", "-timeout=100s",
 			"-run=^("+strings.Join(names, "|")+")$")
 		reports[dir] = &bytes.Buffer{}
 		cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = dir, env, reports[dir], os.Stderr

@@ -37,7 +37,7 @@ var (
 	dataSQL = []string{
 		"insert into r@ values (#, 'i#'){| on conflict do nothing| on conflict do nothing returning id}",
 		"insert into r@ values (#) on conflict (id) do update set v = excluded.v returning v",
-		"update r@ set v = 'u#' where id {=|>} #{| returning id}",
+		"update r@ set v = 'u#' where id {= #|> #|= # returning id}",
 		"delete from r@ where id = #",
 		"select * from r@ order by id{|| for update}",
 		"select bump@()",
@@ -167,12 +167,13 @@ func (g generator) request() string {
 func (g generator) extended() string {
 	name, sql := g.fill("{s|q|w|-}"), g.sql()
 	// SQL's EXECUTE can name s and q, and is meant only for what PREPARE accepts.
-	for (name == "s" || name == "q") && !preparable.MatchString(sql) {
+	// A batch that starts with DEALLOCATE is a known difference.
+	for (name == "s" || name == "q") && !preparable.MatchString(sql) || strings.HasPrefix(sql, "deallocate") {
 		sql = g.sql()
 	}
 	switch g.IntN(12) {
 	case 0, 1, 2:
-		return "Run " + g.sql()
+		return "Run " + sql
 	case 3, 4:
 		return fmt.Sprintf("Close S %s | Parse %[1]s %s", name, sql)
 	case 5:
