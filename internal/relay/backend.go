@@ -47,6 +47,7 @@ type Backend struct {
 	paused     bool
 	cancels    int  // on their way to it; until they land it gets nothing new
 	portalLeft bool // the proxy's own portal may still be open
+	private    bool // the same, but its last user may have it again
 	tainted    bool // it may hold state that nobody can name
 
 	settings        session.Settings // where they differ from a new connection's
@@ -56,7 +57,7 @@ type Backend struct {
 	statements      map[string]*prepared
 	uses            uint64
 	unnamed         *session.Statement
-	lastUser        uint32
+	lastUser        *Session
 	seqOwner        *Session
 	seqUsed         bool
 }

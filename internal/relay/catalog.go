@@ -63,7 +63,7 @@ func (r *Relay) catalogCurrent(db *database, fetch uint64) bool {
 func (s *Session) confirm(q *effects.Query) {
 	const perSecond = 100 // shapes that never repeat must not each cost a round trip
 	r, w, db := s.r, s.w, s.class.db
-	if q.Confirmed || w.fetch != 0 || s.pin == pinOpaque || w.flags&effects.Schema != 0 {
+	if q.Confirmed || w.stale || w.fetch != 0 || s.pin == pinOpaque || w.flags&effects.Schema != 0 {
 		return
 	}
 	if !notUnderstood(q) {
@@ -73,6 +73,15 @@ func (s *Session) confirm(q *effects.Query) {
 		db.nextConfirm += time.Second / perSecond
 	}
 	w.fetch = db.begun + 1
+}
+
+// onlySchema reports whether statements are all DDL that is understood. In a run
+// of those, each would otherwise wait for the whole catalog to be loaded again.
+// They are then treated like statements that follow DDL in one transaction.
+func onlySchema(stmts []effects.Statement) bool {
+	return len(stmts) > 0 && !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		return st.Flags&(effects.Schema|effects.Opaque) != effects.Schema
+	})
 }
 
 func notUnderstood(q *effects.Query) bool {

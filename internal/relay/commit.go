@@ -26,6 +26,7 @@ type ending struct {
 	token      uint64 // of its marker; zero if it has none
 	from       control.Position
 	tag        string // owed to the client's COMMIT or ROLLBACK
+	announced  bool   // its change of the schema, to the fleet
 	chain      bool
 	confirmed  bool // the backend has said that the transaction is over
 	aborted    bool
@@ -59,7 +60,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 	w := s.w
 	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
 	marked := commits && !w.ownCommit && (w.block && !w.read || w.flags&markable != 0)
-	if commits && !w.read && !s.verified() || marked && (!s.admitted() || s.backend.rest > 0 && !s.caughtUp()) {
+	if commits && !w.read && !s.verified() || marked && (!s.admitted(false) || s.backend.rest > 0 && !s.caughtUp()) {
 		return false
 	}
 	if s.backend.cancels > 0 {
@@ -243,9 +244,10 @@ func (s *Session) conclude() {
 	if w.tag != "" {
 		w.held = wire.AppendText(w.held, wire.CommandComplete, w.tag)
 	}
+	s.migrating = w.flags&effects.Schema != 0 || w.announced || s.migrating && !w.executed
 	if w.flags&effects.Schema != 0 && (!w.aborted || w.ownCommit) {
 		// No proxy may judge this client's next statement by the old catalog.
-		w.flags &^= effects.Schema
+		w.flags, w.announced = w.flags&^effects.Schema, true
 		w.tag = ""
 		waiting := s.park(forTask)
 		r.world.CatalogChanged(func() {

@@ -287,8 +287,8 @@ func (s *Session) note(stmts []effects.Statement, bind []byte) {
 		case w.distrust:
 			flags |= effects.Writes
 		}
-		if w.flags&effects.Schema != 0 {
-			s.backend.tainted = true // the catalog does not show this transaction's own changes
+		if w.flags&effects.Schema != 0 || w.stale {
+			s.backend.private = true // the catalog does not show what it may have left there
 		}
 		if w.flags |= flags; flags&effects.Opaque != 0 {
 			s.backend.doubtStatements()

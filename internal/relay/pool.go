@@ -151,11 +151,17 @@ func (r *Relay) serve(p *pool) {
 			return
 		}
 		b := p.pick(s)
+		if b.private && b.lastUser != s {
+			b.retire()
+			s.leaveLane()
+			*p.lanes[replayLane].push() = waiter{s, s.serial} // its turn has come
+			continue
+		}
 		b.enter(busy)
 		b.progress, p.served = r.now, r.now
 		r.attach(s, b)
 		// Short reads that are waiting anyway go out in one write and come back in few.
-		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable && s.w.drain && !s.w.open && b.cancels == 0 {
+		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable && s.w.drain && !s.w.open && b.cancels == 0 && !b.private {
 			next := r.takeNext(p, true)
 			if next == nil {
 				break
@@ -203,8 +209,8 @@ func (r *Relay) takeNext(p *pool, stacking bool) *Session {
 // one that it used last needs no change at all, if nobody has had it since.
 func (p *pool) pick(s *Session) *Backend {
 	const lookBack = 8
-	for i := len(p.idle) - 1; i >= max(0, len(p.idle)-lookBack) && s.settings.Len() > 0; i-- {
-		if p.idle[i].lastUser == s.key.PID {
+	for i := len(p.idle) - 1; i >= max(0, len(p.idle)-lookBack) && (s.settings.Len() > 0 || s.migrating); i-- {
+		if p.idle[i].lastUser == s {
 			return p.idle[i]
 		}
 	}
@@ -212,7 +218,7 @@ func (p *pool) pick(s *Session) *Backend {
 }
 
 func (r *Relay) attach(s *Session, b *Backend) {
-	b.users, b.lastUser = append(b.users, s), s.key.PID
+	b.users, b.lastUser = append(b.users, s), s
 	s.backend, s.w.replica = b, b.replica
 	s.wake()
 }

@@ -54,6 +54,7 @@ type Session struct {
 	closed bool
 
 	midRequest bool // the client has yet to be sent a ReadyForQuery
+	migrating  bool // its last transaction changed the schema
 	partlyDone bool // the current request has committed something
 }
 
@@ -371,10 +372,10 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	if q != nil {
-		w.query = q
+		w.query, w.stale = q, s.migrating && onlySchema(stmts)
 		s.confirm(q)
 	}
-	if !s.admitted() {
+	if !s.admitted(!w.stale) {
 		return false
 	}
 	if s.backend == nil {
@@ -413,9 +414,9 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 }
 
 // admitted reports whether the session may use the server now, and else parks it.
-func (s *Session) admitted() bool {
+func (s *Session) admitted(needsCatalog bool) bool {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db)) && r.catalogCurrent(db, w.fetch) {
+	if r.serving() && (w.started || w.recovered || !r.holding(db)) && (!needsCatalog || r.catalogCurrent(db, w.fetch)) {
 		return true
 	}
 	if !w.started && s.pin == "" {

@@ -185,7 +185,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name string)) (all bool) {
 	for i := range stmts {
 		st := &stmts[i]
-		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || s.w.flags&effects.Schema != 0 {
+		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || s.w.flags&effects.Schema != 0 || s.w.stale {
 			return true
 		}
 		if st.Flags&effects.NeedsBlock != 0 && len(st.Gets) == 0 && len(st.Sets) == 1 && st.Sets[0].Local && st.Sets[0].Param == 0 {

@@ -120,6 +120,7 @@ type attempt struct {
 	risks
 	before       risks // as they were before the latest Query
 	barredBefore string
+	stale        bool   // the next statement goes by whatever catalog is at hand
 	fetch        uint64 // of the catalog, which the next statement waits for
 	query        *effects.Query
 	executed     bool // a statement has been bound
