@@ -125,6 +125,15 @@ func TestRewriteSequenceCalls(t *testing.T) {
 				t.Errorf("%s: got %s, want %s", c.text, got, c.want)
 			}
 		}
+		for _, text := range []string{`select 'é', currval('missing')`, `select lastval(), 'é', currval('s'), oops`, `select oops, lastval()`, `select lastval() +`} {
+			var direct, rewritten *pgconn.PgError
+			if !errors.As(run(text).Err, &direct) || !errors.As(run(string(RewriteSequenceCalls([]byte(text), Lexing{}))).Err, &rewritten) {
+				t.Fatalf("%s did not fail", text)
+			}
+			if got := PositionBeforeRewrite([]byte(text), Lexing{}, int(rewritten.Position)); got != int(direct.Position) {
+				t.Errorf("%s: the error is at %d, want %d", text, got, direct.Position)
+			}
+		}
 		execute(t, conn, "set holdfast.sequences = ',0=lost,'")
 		if err := run(string(RewriteSequenceCalls([]byte("select lastval()"), Lexing{}))).Err; err == nil || !strings.Contains(err.Error(), "lost") {
 			t.Errorf("a lost value gave %v", err)
