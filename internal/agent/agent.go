@@ -168,7 +168,11 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	stopping, cancel := context.WithTimeout(life, stopPatience)
 	defer cancel()
-	err = a.engine.Stop(stopping)
+	if quitter, ok := a.engine.(engine.Quitter); ok {
+		err = quitter.Quit(stopping)
+	} else {
+		err = a.engine.Stop(stopping)
+	}
 	end()
 	waitFor(&background, stopPatience)
 	if errors.Is(cause, store.ErrNewerFormat) {

@@ -28,6 +28,8 @@ const (
 // ErrNotPrimary is Switchover's answer on any other node.
 var ErrNotPrimary = errors.New("this agent's server is not the primary")
 
+var errNoCommit = errors.New("commits do not reach the standbys")
+
 // Switchover lets running transactions finish, ends this node's epoch and
 // returns once the next has opened. If they have not finished within the
 // timeout, or no standby is fit to take over, nothing changes.
@@ -47,11 +49,15 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	preparing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer a.published.drain(0)
+	a.log.Info("beginning a switchover")
 	for window := drainWindow; ; window = min(2*window, maxDrainWindow) {
 		if err := a.checkSuccessor(epoch, to); err != nil {
 			return cluster.Failover{}, err
 		}
 		successor, err := a.quiesce(preparing, epoch, to, window)
+		if errors.Is(err, errNoCommit) {
+			return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
+		}
 		if err == nil {
 			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Resign(now, "switchover", successor) })
 			return a.awaitEpochAfter(ctx, epoch)
@@ -83,6 +89,12 @@ func (a *Agent) checkSuccessor(epoch uint64, to string) error {
 
 // quiesce stops the traffic and returns a standby that has the whole log.
 func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window time.Duration) (string, error) {
+	// Transactions cannot finish while commits hang.
+	probing, stop := context.WithTimeout(ctx, a.cfg.FailureTimeout)
+	defer stop()
+	if _, err := a.database.Barrier(probing); err != nil && ctx.Err() == nil {
+		return "", errNoCommit
+	}
 	// A standby that is far behind catches up while the traffic still flows.
 	if _, err := a.awaitSuccessor(ctx, to, nearEnough); err != nil {
 		return "", err

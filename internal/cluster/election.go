@@ -80,6 +80,9 @@ func (n *Node) elect() {
 		ballots[name] = vote.Ballot
 	}
 	if !e.record.canPromote(ballots) {
+		if n.complains(e.began) {
+			n.note("epoch %d lacks votes: %s", n.promised, ballots)
+		}
 		n.abandonIfHopeless(ballots)
 		return
 	}

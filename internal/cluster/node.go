@@ -76,7 +76,8 @@ type Node struct {
 	informed bool
 	released uint64 // see Message.Released
 
-	warning string
+	warning    string
+	complainAt time.Time
 
 	updating uint64    // the Update in flight
 	updateAt time.Time // the earliest time for the next
@@ -281,6 +282,12 @@ func (n *Node) due(next *time.Time, interval time.Duration) bool {
 	}
 	*next = n.now.Add(interval)
 	return true
+}
+
+// complains reports whether it is time to log why what began then is not done.
+func (n *Node) complains(began time.Time) bool {
+	waited := n.since(began)
+	return waited > 2*n.cfg.FailureTimeout && n.due(&n.complainAt, min(waited, time.Minute))
 }
 
 func (n *Node) stamp() Stamp { return Stamp{Boot: n.cfg.Boot, At: n.now.Sub(n.born)} }

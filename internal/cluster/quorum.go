@@ -1,6 +1,10 @@
 package cluster
 
-import "slices"
+import (
+	"maps"
+	"slices"
+	"strings"
+)
 
 // Standing is how far a node's log can be relied on in a promotion.
 type Standing int
@@ -29,6 +33,15 @@ type Ballot struct {
 
 // tally has the ballots of the voters that have answered.
 type tally map[string]Ballot
+
+func (t tally) String() string {
+	words := [...]string{Absent: "not ready", Blank: "empty", Damaged: "damaged", Restarted: "restarted", Trusted: "ready"}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		parts = append(parts, name+" is "+words[t[name].Standing])
+	}
+	return strings.Join(parts, ", ")
+}
 
 func (t tally) best() (epoch uint64) {
 	for _, b := range t {

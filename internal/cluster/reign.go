@@ -210,6 +210,15 @@ func (n *Node) system() string {
 // lease to the record, after which it may serve.
 func (n *Node) open() {
 	r, a := n.reign, n.reign.appointed
+	if n.complains(r.appointedAt) {
+		var streaming []string
+		for _, name := range r.voters {
+			if report := r.standby(name).report; report.Streaming && report.Flushed.Epoch == n.promised {
+				streaming = append(streaming, name)
+			}
+		}
+		n.note("epoch %d has not opened yet: promoted %t, barrier committed %t, streaming %v", n.promised, r.history != nil, r.barrier, streaming)
+	}
 	switch {
 	case n.record.Epoch == n.promised:
 		n.note("opened epoch %d, %s after the decision", n.promised, (a.Elapsed + n.since(r.appointedAt)).Round(time.Millisecond))

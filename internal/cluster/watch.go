@@ -149,7 +149,11 @@ func (n *Node) claim() {
 		count(voters, func(name string) bool { return ballots[name].Standing == Blank }) == len(voters) {
 		n.createDatabase()
 	}
-	if !n.record.canPromote(ballots) {
+	possible := n.record.canPromote(ballots)
+	if n.complains(w.since) {
+		n.note("no epoch is claimed yet: enough members agree %t: %s", possible, ballots)
+	}
+	if !possible {
 		return
 	}
 	if !n.bid.since.Equal(w.since) || n.bid.ticket == 0 {

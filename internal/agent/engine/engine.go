@@ -39,6 +39,12 @@ type Options struct {
 	Exited func()
 }
 
+// Quitter is an Engine with a tidier way to stop, for when the agent ends and
+// no failover waits. It must make no waiting commit visible either.
+type Quitter interface {
+	Quit(ctx context.Context) error
+}
+
 // Engine runs one database server. The agent calls one method at a time, and
 // cancels the context when it has changed its mind. Only Status and Barrier
 // may be called while another call runs.
@@ -63,8 +69,8 @@ type Engine interface {
 	Instance() string
 
 	// Stop ends the server as a crash would, so that no commit that waits for
-	// standbys becomes visible. It returns once all its processes are gone, and
-	// succeeds if there are none.
+	// standbys becomes visible. It returns once none of its processes can run
+	// again, and succeeds if there are none.
 	Stop(ctx context.Context) error
 
 	// Settle detaches a standby, so that it acknowledges nothing more, ends

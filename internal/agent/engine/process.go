@@ -36,6 +36,9 @@ type Process struct {
 	mu       sync.Mutex
 	main     *os.Process // nil unless a server runs and is meant to
 	instance string
+	lastPID  int // of the latest main process
+
+	killed bool // Kill has succeeded, and nothing was started since; only ops use it
 }
 
 // NewProcess keeps its files in dir, and calls exited when the main process
@@ -47,7 +50,7 @@ func NewProcess(dir string, exited func()) *Process {
 // Attach takes charge of a server that an earlier agent started. If there is
 // none, it ends whatever that agent or its server left behind.
 func (p *Process) Attach(ctx context.Context) error {
-	if p.Instance() != "" {
+	if p.Instance() != "" || p.killed {
 		return nil
 	}
 	text, _ := os.ReadFile(p.lockPath) // absent on a new disk
@@ -118,6 +121,7 @@ func lastLines(output []byte) string {
 
 // lock returns the emptied lock file, unless an earlier process still holds it.
 func (p *Process) lock() (*os.File, error) {
+	p.killed = false
 	lock, err := os.OpenFile(p.lockPath, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
@@ -150,7 +154,7 @@ func (p *Process) allGone() (bool, error) {
 
 func (p *Process) watch(main *os.Process, instance string) {
 	p.mu.Lock()
-	p.main, p.instance = main, instance
+	p.main, p.instance, p.lastPID = main, instance, main.Pid
 	p.mu.Unlock()
 	go func() {
 		if _, err := main.Wait(); err != nil { // an earlier agent's child
@@ -197,6 +201,45 @@ func (p *Process) Signal(signal syscall.Signal) error {
 	return p.main.Signal(signal)
 }
 
+// Started reports whether that process is, or lately was, this server's main one.
+func (p *Process) Started(pid int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return pid == p.lastPID
+}
+
+// release returns the main process, whose end is expected from now on.
+func (p *Process) release() *os.Process {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	main := p.main
+	p.main, p.instance = nil, ""
+	return main
+}
+
+// Kill returns once every process has been sent SIGKILL, so that none will run
+// again. The kernel can take tenths of a second more to dismantle a hundred
+// backends; Stop waits for that too.
+func (p *Process) Kill(ctx context.Context) error {
+	if main := p.release(); main != nil {
+		_ = main.Kill() // it may be gone already
+	}
+	// One that was being forked during a pass is found by the next.
+	for doomed := map[int]bool{}; ; {
+		if gone, err := p.allGone(); gone || err != nil {
+			p.killed = gone
+			return err
+		}
+		known := len(doomed)
+		if err := p.killAll(doomed); err != nil || len(doomed) == 0 {
+			return p.Stop(ctx) // only the lock can tell, then
+		}
+		if p.killed = len(doomed) == known; p.killed {
+			return nil
+		}
+	}
+}
+
 // Stop sends SIGQUIT, then SIGKILL, and returns once every process is gone.
 func (p *Process) Stop(ctx context.Context) error {
 	return p.Shutdown(ctx, syscall.SIGQUIT, quitPatience)
@@ -204,11 +247,7 @@ func (p *Process) Stop(ctx context.Context) error {
 
 // Shutdown is Stop with another first signal, and more patience.
 func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience time.Duration) error {
-	p.mu.Lock()
-	main := p.main
-	p.main, p.instance = nil, ""
-	p.mu.Unlock()
-	killAt := time.Now()
+	main, killAt := p.release(), time.Now()
 	if main != nil && main.Signal(signal) == nil && State(main.Pid) != 'T' {
 		killAt = killAt.Add(patience)
 	}
@@ -220,7 +259,7 @@ func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience 
 			if main != nil {
 				_ = main.Kill() // it may be gone already
 			}
-			p.killAll()
+			_ = p.killAll(map[int]bool{}) // what cannot be killed must end by itself
 			killAt = time.Now().Add(quitPatience)
 		}
 		if err := Sleep(ctx, time.Millisecond); err != nil {
@@ -229,17 +268,24 @@ func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience 
 	}
 }
 
-func (p *Process) killAll() {
-	entries, _ := os.ReadDir("/proc") // elsewhere than on Linux, orphans must end by themselves
-	lock, err := os.Stat(p.lockPath)
-	if err != nil {
-		return
+// killAll sends SIGKILL to each of the server's processes that is not yet in
+// doomed, and adds it there.
+func (p *Process) killAll(doomed map[int]bool) error {
+	lock, lockErr := os.Stat(p.lockPath)
+	entries, listErr := os.ReadDir("/proc")
+	if err := errors.Join(lockErr, listErr); err != nil {
+		return err
 	}
+	var failure error
 	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && readsFrom(pid, lock) {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // it may be gone already
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && !doomed[pid] && readsFrom(pid, lock) {
+			doomed[pid] = true
+			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && !errors.Is(err, syscall.ESRCH) {
+				failure = err
+			}
 		}
 	}
+	return failure
 }
 
 func (p *Process) owns(pid int) bool {

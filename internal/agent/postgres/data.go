@@ -86,7 +86,7 @@ func (s *Server) Init(ctx context.Context) error {
 	if exists(s.dataPath("PG_VERSION")) && !exists(s.unfinishedPath()) {
 		return fmt.Errorf("%s already holds a database", s.opts.DataDir)
 	}
-	if err := s.clearData(); err != nil {
+	if err := s.clearData(ctx); err != nil {
 		return err
 	}
 	// Promotion copies a segment and every standby streams it again, so small ones halve a failover.
@@ -135,8 +135,8 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 
 // clearData empties the data directory, which may be a mount point. It refuses
 // to delete anything that it cannot tell to be Holdfast's own.
-func (s *Server) clearData() error {
-	if err := s.prepareDirs(); err != nil {
+func (s *Server) clearData(ctx context.Context) error {
+	if err := errors.Join(s.Stop(ctx), s.process.Stop(ctx), s.prepareDirs()); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(s.opts.DataDir)

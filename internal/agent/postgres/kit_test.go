@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
 	"holdfast/internal/cluster"
+	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
 
@@ -66,7 +68,7 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		if t.Failed() {
 			t.Logf("%s:\n%s%s", name, n.log.String(), n.Process().LogSince(n.Process().LogSize()-1200))
 		}
-		testkit.Must(t, n.Stop(context.Background()))
+		testkit.Must(t, n.Quit(context.Background()))
 		n.Close()
 	})
 	return n
@@ -206,4 +208,14 @@ func (n *node) wantStuck(sql string) <-chan error {
 	case <-time.After(300 * time.Millisecond): // several attempts of a standby to connect
 	}
 	return done
+}
+
+func (n *node) awaitGone() {
+	n.t.Helper()
+	testkit.Eventually(n.t, "every process is gone", func() error {
+		if left := local.ServerPIDs(n.opts.DataDir); len(left) > 0 {
+			return fmt.Errorf("%v are left", left)
+		}
+		return nil
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/local"
@@ -24,7 +25,9 @@ func TestTimelineIsTheEpochAndCommitsWaitFromTheStart(t *testing.T) {
 		for _, pid := range local.ServerPIDs(a.opts.DataDir) {
 			testkit.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
 		}
-		if _, err := a.Status(a.ctx); err == nil {
+		brief, cancel := context.WithTimeout(a.ctx, time.Second)
+		defer cancel()
+		if _, err := a.Status(brief); err == nil {
 			t.Error("a frozen server reports its status")
 		}
 		winner, other := b, c
@@ -42,9 +45,7 @@ func TestTimelineIsTheEpochAndCommitsWaitFromTheStart(t *testing.T) {
 			t.Errorf("the follower is at %s, want epoch 7", at)
 		}
 		testkit.Must(t, a.Stop(a.ctx))
-		if left := local.ServerPIDs(a.opts.DataDir); len(left) > 0 {
-			t.Errorf("frozen processes %v survive Stop", left)
-		}
+		a.awaitGone()
 	})
 }
 

@@ -36,10 +36,7 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 		}
 		s.opts.Log.Warn("the rewind failed, so the database is copied afresh", "error", err)
 	}
-	if err := s.Stop(ctx); err != nil {
-		return err
-	}
-	if err := s.clearData(); err != nil {
+	if err := s.clearData(ctx); err != nil {
 		return err
 	}
 	if _, err := s.process.Run(s.tools.command(ctx, "pg_basebackup", "-D", s.opts.DataDir, "-d", s.conninfo(upstream.SQLAddr, rebuildName),

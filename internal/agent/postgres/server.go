@@ -13,6 +13,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -123,7 +124,10 @@ func (s *Server) Instance() string { return s.process.Instance() }
 
 // Start implements engine.Engine.
 func (s *Server) Start(ctx context.Context) error {
-	err := s.dropUnreachedTimelines(ctx)
+	err := s.process.Stop(ctx) // waits out what Stop has killed
+	if err == nil {
+		err = s.dropUnreachedTimelines(ctx)
+	}
 	if err == nil {
 		err = s.launch(ctx, role{})
 	}
@@ -215,6 +219,9 @@ func (s *Server) awaitStart(ctx context.Context, offset int64, ready func() (boo
 func (s *Server) strayServer() error {
 	text, _ := os.ReadFile(s.dataPath("postmaster.pid")) // absent after a clean stop
 	pid, _, _ := strings.Cut(string(text), "\n")
+	if number, err := strconv.Atoi(pid); err != nil || s.process.Started(number) {
+		return nil
+	}
 	data, dataErr := os.Stat(s.opts.DataDir)
 	if cwd, err := os.Stat("/proc/" + pid + "/cwd"); err == nil && dataErr == nil && os.SameFile(cwd, data) {
 		return fmt.Errorf("a server that this agent did not start (process %s) is using %s; stop it", pid, s.opts.DataDir)
@@ -234,7 +241,13 @@ func (s *Server) takesConnections() bool {
 func (s *Server) Stop(ctx context.Context) error {
 	s.ops.close()
 	s.settled = nil
-	return s.process.Stop(ctx)
+	return s.process.Kill(ctx)
+}
+
+// Quit implements engine.Quitter. The postmaster gives its shared memory back,
+// which after a SIGKILL only its successor can do.
+func (s *Server) Quit(ctx context.Context) error {
+	return s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
 }
 
 // Close implements engine.Engine.

@@ -43,8 +43,9 @@ func TestServerOutlivesItsAgentAndNoProcessOutlivesStop(t *testing.T) {
 			t.Fatal("the test has made no orphan")
 		}
 		testkit.Must(t, next.Stop(a.ctx))
-		if left := local.ServerPIDs(a.opts.DataDir); len(left) > 0 || <-orphan == nil {
-			t.Fatalf("processes %v survive Stop", left)
+		a.awaitGone()
+		if <-orphan == nil {
+			t.Fatal("the orphan's statement succeeded")
 		}
 
 		// PostgreSQL would restart by itself after a backend's crash, as a primary and on the same timeline.
