@@ -16,6 +16,10 @@ import (
 // highWater is how much may wait for one socket before its source is paused.
 const highWater = 256 << 10
 
+// aboveRealPIDs is set in the PID of every cancel key, so that an application
+// that gives it to pg_terminate_backend can never hit another client's backend.
+const aboveRealPIDs = 1 << 30
+
 // Client is someone who has logged in.
 type Client struct {
 	Settings session.Settings // from the startup packet
@@ -72,7 +76,7 @@ func (s *Session) Start(link Link, who Identity) {
 	for s.key.PID == 0 || r.sessions[s.key.PID] != nil {
 		var key [8]byte
 		_, _ = rand.Read(key[:])
-		s.key = control.CancelKey{PID: binary.BigEndian.Uint32(key[:]) >> 1, Secret: binary.BigEndian.Uint32(key[4:])}
+		s.key = control.CancelKey{PID: binary.BigEndian.Uint32(key[:])>>2 | aboveRealPIDs, Secret: binary.BigEndian.Uint32(key[4:])}
 	}
 	r.sessions[s.key.PID] = s
 	r.counters.Logins++

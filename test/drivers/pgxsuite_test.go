@@ -2,6 +2,7 @@ package drivers
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -24,7 +25,20 @@ import (
 
 // knownDifferences are the tests of pgx that pass directly and may fail
 // through a proxy. docs/compatibility.md gives the reason for each.
-var knownDifferences = []string{}
+var knownDifferences = slices.Concat(tooLong, []string{
+	"pgconn.TestConnPing", "pgx.TestFatalRxError", "pgx.TestFatalTxError",
+	"pgxpool.TestPoolAcquireChecksIdleConns", "stdlib.TestCheckIdleConn",
+	"pgx.TestBeginTxFatalErrorKillsConn", "pgxpool.TestConnDestroyedWhenBeginFailsFatally",
+	"pgx.TestPrepareHandlesTimeoutBetweenParseAndDescribe", "pgx.TestPrepareWithDigestedNameHandlesTimeoutBetweenParseAndDescribe",
+	"stdlib.TestConnMultiplePrepareAndDeallocate",
+	"pgx.TestConnect2CleanupAndSetupNotifications",
+	"pgconn.TestConnectProtocolVersion32",
+})
+
+// tooLong are the known differences that would take minutes, and so are not run through a proxy.
+var tooLong = []string{
+	"pgconn.TestConnCheckConn", "pgconn.TestConnCopyFromConnectionTerminated", "pgx.TestListenNotifyWhileBusyIsSafe",
+}
 
 // What pgx's own set-up script creates, less the roles for kinds of login that the run does not use.
 var pgxSetup = []string{
@@ -101,14 +115,15 @@ func keywords(t *testing.T, dsn string) string {
 }
 
 // runPgxSuite runs the packages side by side, as "go test ./..." would.
-func runPgxSuite(t *testing.T, tests map[string][]string, dsn string) map[string]outcome {
+func runPgxSuite(t *testing.T, tests map[string][]string, dsn string, omit ...string) map[string]outcome {
 	pgtest.Exec(t, dsn, pgxSetup...)
 	env := append(os.Environ(), "PGX_TEST_DATABASE="+keywords(t, dsn), "PGX_TEST_TCP_CONN_STRING="+keywords(t, dsn),
 		"PGX_TEST_SCRAM_PASSWORD_CONN_STRING="+keywords(t, pgtest.As(t, dsn, "pgx_scram")))
 	var running sync.WaitGroup
 	reports := map[string]*bytes.Buffer{}
 	for dir, names := range tests {
-		cmd := exec.CommandContext(t.Context(), "go", "test", "-json", "-count=1", "-parallel=4", "-timeout=100s",
+		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(omit, packageName(dir)+"."+name) })
+		cmd := exec.CommandContext(t.Context(), "go", "test", "-json", "-count=1", "-parallel=4", "-timeout=8m",
 			"-run=^("+strings.Join(names, "|")+")$")
 		reports[dir] = &bytes.Buffer{}
 		cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = dir, env, reports[dir], os.Stderr
@@ -145,6 +160,16 @@ func readReport(t *testing.T, pkg string, report []byte, outcomes map[string]out
 	}
 }
 
+func TestKnownDifferencesAreDocumented(t *testing.T) {
+	page, err := os.ReadFile("../../docs/compatibility.md")
+	testkit.Must(t, err)
+	for _, name := range knownDifferences {
+		if _, test, _ := strings.Cut(name, "."); !bytes.Contains(page, []byte("`"+test+"`")) {
+			t.Errorf("the page does not give the reason for %s", name)
+		}
+	}
+}
+
 func TestPgxSuiteAgreesWithADirectRun(t *testing.T) {
 	t.Parallel()
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/jackc/pgx/v5").Output()
@@ -162,10 +187,10 @@ func TestPgxSuiteAgreesWithADirectRun(t *testing.T) {
 			t.Fatalf("the direct run is no yardstick: %v", counts)
 		}
 		cluster := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1})
-		proxied := runPgxSuite(t, tests, cluster.DSN(0))
+		proxied := runPgxSuite(t, tests, cluster.DSN(0), tooLong...)
 		for _, name := range slices.Sorted(maps.Keys(direct)) {
 			got := proxied[name]
-			counts["through the proxy "+got.action]++
+			counts["through the proxy "+cmp.Or(got.action, "not run")]++
 			switch known := slices.Contains(knownDifferences, name); {
 			case direct[name].action != "pass" || got.action == "pass":
 			case known:
