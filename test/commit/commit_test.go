@@ -342,6 +342,9 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 			t.Cleanup(a.connect(t, r, slot))
 			attempts = append(attempts, a)
 		}
+		for _, standby := range r.Standbys(t) { // or it would tire of the silence, and connect again
+			pgtest.Exec(t, standby.DSN, "alter system set wal_receiver_timeout = 0", "select pg_reload_conf()")
+		}
 		primary := pgtest.Connect(t, r.PrimaryNode(t).DSN)
 		for _, sender := range primary.Exec(t, "select pid from pg_stat_replication") {
 			pid, err := strconv.Atoi(sender)
