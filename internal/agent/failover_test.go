@@ -208,3 +208,19 @@ func TestSmallClustersRestartTheirPrimary(t *testing.T) {
 		})
 	}
 }
+
+// Members that join etcd together can hold each other up, unseen until the first failure finds no quorum.
+func TestEveryEtcdMemberRunsByTheTimeANewClusterOpens(t *testing.T) {
+	r := newRig(t, 15, local.Options{Replicas: 4})
+	status, err := r.Control().Status(r.ctx())
+	testkit.Must(t, err)
+	for _, n := range status.Nodes {
+		if n.Detail != "" {
+			t.Errorf("%s: %s", n.Name, n.Detail)
+		}
+	}
+	r.underLoad(func() {
+		r.powerOff(status.Primary, r.Standbys(t)[0].Name)
+		r.awaitEpochAfter(status.Epoch)
+	})
+}

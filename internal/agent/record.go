@@ -41,7 +41,6 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 			config.TLS = a.identity.ClientTLS()
 		}
 	}
-	slices.SortFunc(members, func(a, b store.Peer) int { return strings.Compare(a.Name, b.Name) })
 	a.store = store.New(ctx, config)
 	a.store.Remember(a.saved.Record)
 	a.peers.setMembers(a.saved.Record.Members)

@@ -286,8 +286,11 @@ func (n *Node) due(next *time.Time, interval time.Duration) bool {
 
 // complains reports whether it is time to log why what began then is not done.
 func (n *Node) complains(began time.Time) bool {
-	waited := n.since(began)
-	return waited > 2*n.cfg.FailureTimeout && n.due(&n.complainAt, min(waited, time.Minute))
+	waited, patience := n.since(began), 2*n.cfg.FailureTimeout
+	if n.record.Epoch == 0 {
+		patience *= 10 // a database has to be created and copied
+	}
+	return waited > patience && n.due(&n.complainAt, min(waited, time.Minute))
 }
 
 func (n *Node) stamp() Stamp { return Stamp{Boot: n.cfg.Boot, At: n.now.Sub(n.born)} }

@@ -106,7 +106,14 @@ func (p *Process) Run(cmd *exec.Cmd) ([]byte, error) {
 
 // Output runs cmd, and puts the end of what it printed into any error.
 func Output(cmd *exec.Cmd) ([]byte, error) {
-	cmd.WaitDelay = quitPatience
+	if cmd.SysProcAttr == nil {
+		cmd.SysProcAttr = &syscall.SysProcAttr{}
+	}
+	if cmd.Cancel != nil { // its children would keep the output open
+		cmd.SysProcAttr.Setpgid = true
+		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	}
+	cmd.WaitDelay = 10 * time.Second
 	output, err := cmd.CombinedOutput()
 	if err != nil {
 		return output, fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, lastLines(output))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -56,6 +57,8 @@ type Holding struct {
 	Data   bool // it has data that it can start from
 	Joined bool // and with that it has been part of a working cluster
 	Record cluster.Record
+	// Entering means that it is starting without data; see Embedded.takeTurn.
+	Entering bool
 }
 
 // EmbeddedConfig describes this agent's member.
@@ -78,10 +81,11 @@ type EmbeddedConfig struct {
 // member that forgets, so one whose disk is old, empty or broken leaves the
 // cluster and joins it anew.
 type Embedded struct {
-	cfg    EmbeddedConfig
-	store  *Store
-	broken chan string
-	etcd   atomic.Pointer[embed.Etcd]
+	cfg      EmbeddedConfig
+	store    *Store
+	broken   chan string
+	etcd     atomic.Pointer[embed.Etcd]
+	entering atomic.Bool
 }
 
 // NewEmbedded starts nothing. The store must have every member's endpoint.
@@ -101,7 +105,7 @@ const (
 // Holding describes this member's disk.
 func (e *Embedded) Holding() Holding {
 	addr, _ := os.ReadFile(e.path(usableMarker)) // absent on an empty disk
-	h := Holding{Record: e.store.Remember(cluster.Record{})}
+	h := Holding{Record: e.store.Remember(cluster.Record{}), Entering: e.entering.Load()}
 	h.Data = string(addr) == e.cfg.Self.PeerAddr && wal.Exist(filepath.Join(e.cfg.Dir, "member", "wal"))
 	_, err := os.Stat(e.path(joinedMarker))
 	h.Joined = h.Data && err == nil
@@ -116,7 +120,7 @@ func (e *Embedded) Run(ctx context.Context) error {
 	go func() { // it never returns if etcd breaks under it
 		defer close(done)
 		var reported string
-		for pause := time.Duration(0); sleep(ctx, pause); pause = tendInterval {
+		for pause := time.Duration(0); sleep(ctx, pause); pause = rand.N(tendInterval) {
 			if err := e.runOnce(ctx); err != nil && ctx.Err() == nil && err.Error() != reported {
 				reported = err.Error()
 				e.cfg.Log.Info("the embedded etcd is not running", "reason", err)
@@ -145,12 +149,14 @@ func (e *Embedded) runOnce(ctx context.Context) error {
 		return err
 	}
 	config := e.config()
+	defer e.entering.Store(false)
 	if !e.Holding().Data {
 		if err := e.enter(ctx, config); err != nil {
 			return err
 		}
 	}
 	etcd, err := embed.StartEtcd(config)
+	e.entering.Store(false)
 	if err != nil {
 		if !strings.Contains(err.Error(), "listen tcp") {
 			e.discard()
@@ -212,14 +218,15 @@ func (e *Embedded) survey(ctx context.Context) (c census) {
 // enter gives a member without data its place: in a new cluster if every member
 // says that it has none, and otherwise in the existing one, under a new identity.
 func (e *Embedded) enter(ctx context.Context, config *embed.Config) error {
-	switch c := e.survey(ctx); {
-	case c.joined != nil:
-		return e.join(ctx, config)
-	case c.silent != nil:
+	c := e.survey(ctx)
+	if c.joined == nil && c.silent != nil {
 		return fmt.Errorf("waiting for %s", strings.Join(c.silent, ", "))
-	case len(c.data) < slices.Index(e.cfg.Peers, e.cfg.Self):
-		// Members that start together wait a second for each other's answer.
+	}
+	if !e.takeTurn(ctx, c.silent) {
 		return errors.New("waiting for its turn to start")
+	}
+	if c.joined != nil {
+		return e.join(ctx, config)
 	}
 	var initial []string
 	for _, peer := range e.cfg.Peers {
@@ -227,6 +234,22 @@ func (e *Embedded) enter(ctx context.Context, config *embed.Config) error {
 	}
 	config.InitialCluster = strings.Join(initial, ",")
 	return nil
+}
+
+// takeTurn lets one member enter at a time. While etcd starts without data it
+// questions the others, and takes connections that it does not answer yet. Two
+// that do so together wait for each other, for fifteen seconds or more.
+func (e *Embedded) takeTurn(ctx context.Context, silent []string) bool {
+	e.entering.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return !slices.ContainsFunc(e.cfg.Peers, func(peer Peer) bool {
+		if peer == e.cfg.Self || slices.Contains(silent, peer.Name) {
+			return false
+		}
+		holding, _ := e.cfg.Ask(ctx, peer.Name) // one that does not answer is not entering
+		return holding.Entering
+	})
 }
 
 func (e *Embedded) join(ctx context.Context, config *embed.Config) error {

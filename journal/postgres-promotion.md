@@ -1,0 +1,66 @@
+# Making stock PostgreSQL keep the rules
+
+The rules need four things of a server: it stops acknowledging when told, it says exactly where its log ends, it can be promoted
+into a given epoch, and it follows without a gap. Each took more than the manual suggests. Every case here has a test on 15 and 18
+in `internal/agent/postgres`.
+
+## A torn record at the end of a segment
+
+A test of a half-sent 3 MB record hung at the barrier. The follower had the record's head up to the end of a segment, and was waiting
+for the next. After the promotion it asked the new timeline for that next segment, megabytes past the fork, and was refused ten times a
+second. Worse, once the new primary had written that far, the request would succeed and the standby would acknowledge commits that it had
+never received. Our 1 MB segments make this sixteen times as likely as the default.
+
+| Way out | Cost |
+|---|---|
+| Restart the follower | None at all: it reads the same head and waits again |
+| Zero the head on disk, and restart | Replay from the last restartpoint, on the failover path |
+| Switch segments on the new primary until it is past the tear | Opens the very gap described above |
+| Write the next segment with a header that continues no record | A file write; chosen |
+
+Only the last was built. The reader then reports a broken record and goes back to its start, as it does for a tear inside a segment. It is the one place where
+the agent writes PostgreSQL's own format. It copies the header from the segment before, so it knows no version's magic number.
+
+## When is a standby settled?
+
+The startup process sleeping in `RecoveryRetrieveRetryInterval`, with an empty `primary_conninfo`, looked like proof. Reading its loop
+showed two holes. Our backend can see the new setting before the startup process does. And after stopping the receiver it goes to sleep
+without a look at what that flushed last, which the primary may have counted. We did not reproduce either; both windows are
+microseconds. The agent now wakes the process and wants it asleep again at the same position. The whole step takes 12 to 25 ms.
+
+The epoch held comes from `IDENTIFY_SYSTEM`, the only thing that reports the timeline replayed. A follower that has a new history file but
+has not reached the fork cannot forget it, would refuse any epoch that passed that one by, and if promoted would name it as its parent.
+That one is restarted without the file.
+
+## A sound standby that takes no connections
+
+If a transaction with more than 64 subtransactions is open at a checkpoint and never ends, a restarted standby stays closed until more log
+arrives, and a detached one gets none. We first took a start that never opens for damage. That would have copied an old primary afresh
+for nothing, and after a power loss would have marked every node as damaged for ever. Such a server is now settled through a clean stop and
+`pg_controldata`, and promoted by signal. It is slow, seconds in all, but it is only ever a node that has just restarted.
+
+The same mistake had a second form: three failed starts meant a new copy, so a mistyped setting on every host would have emptied every
+standby. Now only a failure that names the data does, and PostgreSQL judges the settings before the agent starts.
+
+## Seeing every process gone
+
+Backends call `setsid`, so there is no group to kill, and one that computes does not notice its postmaster's death. Looking for processes
+by working directory fails once the directory is replaced. So every server process inherits a locked file as its standard input. The lock
+says when the last is gone, and `/proc` says who holds it.
+
+We first sent SIGQUIT and waited for the lock. With 100 backends that took 137 to 254 ms (22 stops, on a busy machine), although
+all had been signalled within the first 60. That was on the path of every crash and switchover. A process that has been sent SIGKILL runs no
+further instruction, so the lease is now given up when a second pass over `/proc` finds nobody new. Only a restart waits for the lock.
+
+## Smaller ones
+
+- An idle clone never caught up: a receiver that is sent nothing new reports the segment's start as flushed. We take the replay position too.
+- pgx sends a cancel request after any failed read. On a barrier that would have made it pass without the standbys, so the agent's connections cannot dial twice.
+- libpq cannot bind a SCRAM login to an Ed25519 certificate, so the cluster's identity is ECDSA.
+- No replication slots: a missing one costs a failed connect on the failover path, and a forgotten one fills the disk. The price is that a standby away for longer than `wal_keep_size` is copied afresh.
+
+## Not done
+
+Replay lag is bounded against queries (`max_standby_streaming_delay` of 1 s), but not against a primary that outruns its standbys. Holding
+back the lease would stop reads too, and would let one paused standby stop the cluster. Stopping the receiver by signal leaves it stopped if
+the agent dies. For now `holdfast status` warns at 256 MB.
