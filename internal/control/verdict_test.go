@@ -42,8 +42,14 @@ func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
 			t.Error("a COMMIT that came after its verdict succeeded")
 		}
 
+		// Once the scanner is known, a scan does not wait for whoever holds the extension's name.
+		holder := testkit.Connect(t, h.pg.URL("postgres"))
+		_, err := holder.Exec(t.Context(), "begin; create extension pg_walinspect")
+		testkit.Must(t, err)
+		resolveAll(t, p, []control.Doubt{committed.doubt("committed", from)})
+
 		for _, database := range []string{"app", "postgres"} {
-			if count(t, testkit.Connect(t, h.pg.URL(database)), "select count(*) from pg_proc where proname ~ 'pg_get_wal_rec.*info'") != 0 {
+			if count(t, testkit.Connect(t, h.pg.URL(database)), "select count(*) from pg_proc where proname ~ 'wal_records'") != 0 {
 				t.Errorf("pg_walinspect was left in %s", database)
 			}
 		}

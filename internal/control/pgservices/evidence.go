@@ -34,13 +34,40 @@ func (s *Services) Barrier(ctx context.Context) (position control.LSN, err error
 	return position, err
 }
 
-// The extension exists only within a transaction that is rolled back, so no
-// other session ever sees it. The replica role keeps event triggers quiet.
-const borrowExtension = `set local session_replication_role = replica;
-set local work_mem = '64MB';
-create extension if not exists pg_walinspect schema pg_catalog`
+// scanSettings keep event triggers quiet, and a scan's rows in memory.
+const scanSettings = `set local session_replication_role = replica; set local work_mem = '64MB';`
 
-const extensionSchemaQuery = `select extnamespace::regnamespace::text from pg_extension where extname = 'pg_walinspect'`
+// borrowScanner learns how this server's pg_walinspect declares its scanner,
+// as a statement that declares it for one session. The extension is then rolled
+// back: nobody else ever sees it, and another scan need not wait for its name.
+const borrowScanner = `savepoint borrow;
+create extension if not exists pg_walinspect schema pg_catalog;
+select format('create function pg_temp.wal_records(%s) returns setof record language c strict as %L, %L',
+  pg_get_function_arguments(p.oid), probin, prosrc)
+from pg_proc p join pg_depend d on d.classid = 'pg_proc'::regclass and d.objid = p.oid
+  join pg_extension e on d.refclassid = 'pg_extension'::regclass and d.refobjid = e.oid
+where extname = 'pg_walinspect' and proname = 'pg_get_wal_records_info' and deptype = 'e';
+rollback to borrow`
+
+// declareScanner gives the transaction the function pg_temp.wal_records.
+func (s *Services) declareScanner(ctx context.Context, tx pgx.Tx) error {
+	conn := tx.Conn().PgConn()
+	release := conn.ParameterStatus("server_version")
+	declaration, known := s.scanners.Load(release)
+	if !known {
+		results, err := conn.Exec(ctx, scanSettings+borrowScanner).ReadAll()
+		if err != nil {
+			return err
+		}
+		found := results[len(results)-2].Rows
+		if len(found) != 1 {
+			return errors.New("it has no single function pg_get_wal_records_info")
+		}
+		declaration = string(found[0][0])
+		s.scanners.Store(release, declaration)
+	}
+	return conn.Exec(ctx, scanSettings+declaration.(string)).Close()
+}
 
 // markerDescription is how pg_walinspect begins to describe a marker. The
 // payload's length and its bytes in hex follow.
@@ -50,7 +77,7 @@ const markerDescription = `transactional, prefix "` + probe.MarkerPrefix + `"; p
 // scan got there. That record is a barrier, which shows that descriptions still
 // have the form that we expect.
 const markersQuery = `select description, end_lsn >= $2::text::pg_lsn
-from %s.pg_get_wal_records_info($1::text::pg_lsn, $2::text::pg_lsn)
+from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)
 where resource_manager = 'LogicalMessage' and starts_with(description, $3)`
 
 // Committed implements control.Database.
@@ -75,6 +102,9 @@ func (s *Services) scan(ctx context.Context, from, to control.LSN, tokens []stri
 	}
 	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
 
+	if err := s.declareScanner(ctx, tx); err != nil {
+		return nil, fmt.Errorf("load pg_walinspect: %w", err)
+	}
 	xids, err := findMarkers(ctx, tx, from, to, tokens)
 	if err != nil {
 		return nil, err
@@ -102,20 +132,13 @@ func (s *Services) scan(ctx context.Context, from, to control.LSN, tokens []stri
 
 // findMarkers maps each token to the xid in its marker, or to nil if it has none.
 func findMarkers(ctx context.Context, tx pgx.Tx, from, to control.LSN, tokens []string) (map[string]*string, error) {
-	if _, err := tx.Exec(ctx, borrowExtension); err != nil {
-		return nil, fmt.Errorf("load pg_walinspect: %w", err)
-	}
-	var schema string
-	if err := tx.QueryRow(ctx, extensionSchemaQuery).Scan(&schema); err != nil {
-		return nil, err
-	}
 	xids := make(map[string]*string, len(tokens))
 	for _, token := range tokens {
 		xids[token] = nil
 	}
 	var description string
 	var last, complete bool
-	rows, _ := tx.Query(ctx, fmt.Sprintf(markersQuery, schema), pgx.QueryExecModeExec, from.String(), to.String(), markerDescription)
+	rows, _ := tx.Query(ctx, markersQuery, pgx.QueryExecModeExec, from.String(), to.String(), markerDescription)
 	_, err := pgx.ForEachRow(rows, []any{&description, &last}, func() error {
 		complete = complete || last
 		token, xid, err := parseMarker(description)

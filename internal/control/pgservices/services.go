@@ -61,6 +61,7 @@ type Services struct {
 	positions *pgxpool.Pool // one connection, so that the frontier waits for nothing else
 	general   *pgxpool.Pool
 	visits    chan struct{}
+	scanners  sync.Map // by server_version; see declareScanner
 
 	mu       sync.Mutex
 	watchers map[string]*watcher
