@@ -164,15 +164,15 @@ func (c *Client) announce(u *update) {
 	defer c.announcing.Unlock()
 
 	c.mu.Lock()
-	old := c.view
+	old, oldDrain := c.view, c.share.drain
 	if u != nil {
 		c.apply(u)
 	}
 	c.view.Share = c.share.current(time.Since(c.origin))
-	changed := c.view.Epoch != old.Epoch || c.view.Draining != old.Draining || c.view.Share != old.Share || !slices.Equal(c.view.Nodes, old.Nodes)
+	changed := c.view.Epoch != old.Epoch || c.share.drain != oldDrain || c.view.Share != old.Share || !slices.Equal(c.view.Nodes, old.Nodes)
 	if changed {
 		c.view.Grant++
-		c.share.shown(c.view, old)
+		c.share.shown(c.view, c.share.drain != oldDrain)
 	}
 	view := c.view
 	c.wakeUrgent()
@@ -206,7 +206,10 @@ func (c *Client) apply(u *update) {
 		nodes[i].SQLAddr, nodes[i].AgentAddr = c.route(n.SQLAddr), c.route(n.AgentAddr)
 	}
 	c.view.Epoch, c.view.Primary, c.view.Nodes = u.Epoch, u.Primary, nodes
-	c.view.Draining = fromPrimary && u.Draining
+	if c.share.drain = 0; fromPrimary {
+		c.share.drain = u.Drain
+	}
+	c.view.Draining = c.share.drain != 0
 	if newer {
 		c.share.seq = 0
 		c.renewReach()

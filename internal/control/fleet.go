@@ -33,7 +33,8 @@ type fleet struct {
 	state     State
 	budget    int
 	members   map[string]*member
-	sawShare  bool // some proxy has claimed one
+	drain     uint64 // numbers the present drain, so that a late answer to an earlier one does not count
+	sawShare  bool   // some proxy has claimed one
 	closed    bool
 	keeper    *budget.Keeper // nil unless this node is the primary
 	keptSince time.Time
@@ -151,6 +152,11 @@ func (f *fleet) setState(state State) {
 		for _, m := range f.members {
 			m.joined, m.grant = false, budget.Grant{}
 		}
+	}
+	if !state.Draining {
+		f.drain = 0
+	} else if f.drain == 0 {
+		f.drain = uint64(time.Now().UnixNano())
 	}
 	f.state = state
 	for _, m := range f.members {
@@ -277,7 +283,7 @@ func (f *fleet) sendUpdates(ctx context.Context, m *member, conn net.Conn, wake 
 		}
 		f.mu.Lock()
 		u := update{
-			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Draining: f.state.Draining,
+			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Drain: f.drain,
 			Echo: m.last.Clock, Cancels: m.cancels, Catalog: m.catalog, Seq: m.grant.Seq, Share: m.grant.Share,
 		}
 		m.cancels, m.catalog, m.updated = nil, false, time.Now()
@@ -316,11 +322,11 @@ func (f *fleet) drained() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, m := range f.members {
-		if m.conn != nil && m.last.Drained != f.state.Epoch {
+		if m.conn != nil && m.last.Drained != f.drain {
 			return false
 		}
 	}
-	return true
+	return f.drain != 0
 }
 
 func (f *fleet) describe() (total int, proxies []ProxyStatus) {

@@ -64,7 +64,7 @@ type report struct {
 
 	Seq                      uint64
 	Held, Wanted, Peak, Busy int
-	Drained                  uint64
+	Drained                  uint64 // the Drain under which it has nothing busy
 }
 
 // update goes from an agent to a proxy.
@@ -79,9 +79,9 @@ type update struct {
 
 	// The rest comes only from the keeper, whose Seq is never zero.
 
-	Seq      uint64
-	Share    int
-	Draining bool
+	Seq   uint64
+	Share int
+	Drain uint64 // numbers the present drain; zero if there is none
 }
 
 type catalogRequest struct {

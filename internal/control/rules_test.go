@@ -99,8 +99,8 @@ func TestProgress(t *testing.T) {
 func TestALoweredShareIsBoundedByTheOldOneUntilItIsQuoted(t *testing.T) {
 	var s share
 	high, low := View{Grant: 1, Share: 50}, View{Grant: 2, Share: 10}
-	s.shown(high, View{})
-	s.shown(low, high)
+	s.shown(high, false)
+	s.shown(low, false)
 	for _, step := range []struct {
 		usage Usage
 		bound int

@@ -13,8 +13,8 @@ type share struct {
 	until time.Duration // when it lapses, on the client's clock
 	// highest is the greatest share that the proxy may still be acting on.
 	highest int
-	// drainGrant is the view that began the present drain.
-	drainGrant uint64
+	// drain is the keeper's number for the present drain, and drainGrant the view that began it.
+	drain, drainGrant uint64
 
 	usage           Usage
 	peak            int    // of usage.Wanted since the last report to the keeper
@@ -31,9 +31,9 @@ func (s *share) current(now time.Duration) int {
 }
 
 // shown notes a view that is about to reach the proxy.
-func (s *share) shown(v, previous View) {
+func (s *share) shown(v View, newDrain bool) {
 	s.highest = max(s.highest, v.Share)
-	if v.Draining && !previous.Draining {
+	if newDrain {
 		s.drainGrant = v.Grant
 	}
 }
@@ -57,8 +57,8 @@ func (s *share) report(v View, toKeeper bool) report {
 	r := report{Epoch: v.Epoch, Claim: s.claim, Bound: max(s.highest, u.Held)}
 	if toKeeper {
 		r.Seq, r.Held, r.Wanted, r.Peak, r.Busy = s.seq, u.Held, u.Wanted, s.peak, u.Busy
-		if v.Draining && u.Grant >= s.drainGrant {
-			r.Drained = u.Drained
+		if u.Drained == v.Epoch && u.Grant >= s.drainGrant {
+			r.Drained = s.drain
 		}
 	}
 	return r
