@@ -133,8 +133,8 @@ func (c *checklist) agent(f *config.File) {
 			etcds++
 		}
 	}
-	if len(f.Nodes) >= 3 && etcds > 0 && etcds < 3 {
-		c.warn("etcd is embedded in only %d of the nodes, so there is no failover while one of those is down; give 3 or 5 nodes etcd addresses", etcds)
+	if want := config.EtcdMembers(len(f.Nodes)); etcds > 0 && etcds < want {
+		c.warn("etcd is embedded in only %d of the nodes, so it survives fewer losses than the database, and no failover is possible without it; give %d nodes etcd addresses", etcds, want)
 	}
 }
 

@@ -27,7 +27,7 @@ type Member struct {
 	SQLAddr   string // host:port of the database server
 	AgentAddr string // host:port of the agent, for proxies and other agents
 	// EtcdPeerAddr and EtcdClientAddr are set on the members that embed etcd:
-	// one, three or five of them, or none if Config.Etcd names endpoints.
+	// an odd number of them, or none if Config.Etcd names endpoints.
 	EtcdPeerAddr   string
 	EtcdClientAddr string
 }

@@ -196,6 +196,10 @@ func (f *File) UnderPatroni() bool {
 	return slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Patroni != "" })
 }
 
+// EtcdMembers is how many of that many nodes should embed etcd, so that it
+// survives every loss that the database does. Past seven, etcd grows slow.
+func EtcdMembers(nodes int) int { return min(nodes-1+nodes%2, 7) }
+
 // AgentAddrs lists every agent that the file names.
 func (f *File) AgentAddrs() []string {
 	addrs := append([]string(nil), f.Proxy.Agents...)

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+
+	"holdfast/internal/config"
 )
 
 const (
@@ -96,13 +98,10 @@ func (r record) hasData(dir string) bool {
 func newRecord(o Options) (record, error) {
 	r := record{
 		Version: recordVersion, Engine: cmp.Or(o.Engine, DefaultEngine), PGBin: o.PGBin, Port: o.Port,
-		Etcd: 1, Secret: rand.Text(), Password: rand.Text(),
+		Etcd: config.EtcdMembers(o.Replicas + 1), Secret: rand.Text(), Password: rand.Text(),
 	}
 	for n := 1; n <= o.Replicas+1; n++ {
 		r.Nodes = append(r.Nodes, n)
-		if n == 3 || n == 5 {
-			r.Etcd = n
-		}
 	}
 	// Data without its record has passwords that we no longer know.
 	if r.hasData(o.Dir) {

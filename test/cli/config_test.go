@@ -42,6 +42,7 @@ func TestTheExamplePassesItsCheck(t *testing.T) {
 	check(1, "agent.superuser_password: open "+dir, `#name = "db1"`, `name = "db1"`)
 	check(1, "fsync is Holdfast's to choose", "#settings = {", "settings = { fsync = false,")
 	check(1, "proxy.hba_file: open", "#hba_file", "hba_file")
+	check(0, "give 3 nodes etcd addresses", `etcd_peer = "192.0.2.3:7380"`, "", `etcd_client = "192.0.2.3:7379"`, "")
 	check(1, "but not both", "#endpoints", "endpoints")
 }
 

@@ -1,0 +1,42 @@
+# Serving the frontier
+
+**Decision.** Each proxy has one binary connection to the primary's agent. The agent answers all waiting requests from
+one query that began after they arrived, and never from a cache.
+
+## The problem
+
+Every replica read waits for a flush position that was read after the read arrived, so this round trip is in its
+latency, and a proxy under load asks back to back. The same answer carries the lease, without which a proxy sends nothing.
+
+| Option | Why not |
+|---|---|
+| The agent pushes positions on a timer | A pushed position may be older than a commit that was acknowledged before the read came |
+| Each proxy queries PostgreSQL | It needs a password and a connection of the budget, twelve queries for one, and cannot know the lease |
+| JSON calls, like the rest | The proxy's event loop would need a goroutine and allocations for each |
+| **Fixed frames on a connection that the loop owns** | Chosen. Parsing a reply allocates nothing |
+
+## The query
+
+`pg_stat_replication` looks up the standbys' names in a copy of every backend's status, so its cost grows with the
+budget. `pg_stat_get_wal_senders()` has the positions but no names; the agent looks a name up once for each new process id.
+
+FRONTIER_TABLE
+
+## Rules that turned out to be needed
+
+- **Safe is a running maximum.** When a standby acknowledges and dies, the quorum's position in the view drops.
+- **A standby counts once.** After a reconnect it can have two senders, which would pass for two of the quorum.
+- **A stall inside a record gets one barrier**, after 1 ms, if the flush position is on a page boundary and no replica
+  has replayed it. Otherwise reads would wait for the background writer's next record, up to 15 s away.
+- **A barrier has no timeout, and only one runs.** Each one given up would leave a backend waiting for the quorum.
+- **Frozen is not idle.** A standby leaves the list after 1 s *behind and unmoving*. Counting from its last progress
+  would drop every standby at the first write after a quiet spell.
+- **No quorum, no lease.** After the same second, the lease is withheld, so that statements get 57P03 in place of
+  hanging in their commits.
+
+These are a pure function of the readings and the time, in `progress.go`, and are tested as a table.
+
+## New epochs
+
+A proxy keeps a second connection to *every* agent and takes the highest epoch that any announces. With one connection
+to the primary it would have to time out on a frozen host first. EPOCH_FIGURE
