@@ -24,8 +24,8 @@ number only if the snapshot's *content* differs, so that `GRANT` or `TRUNCATE` f
 
 ## Across a failover
 
-The number changes with the epoch, so every proxy asks again, on the failover path. Loading a snapshot there would make
-the wait grow with the schema. The fingerprint is made of row versions, which are the same on a physical copy, so a
+The number changes with the epoch, so every proxy asks again, on the failover path. Loading a snapshot there would cost
+eight times a fingerprint. The fingerprint is made of row versions, which are the same on a physical copy, so a
 proxy sends the fingerprint that it has, and a new primary that finds the same one loads nothing.
 
 ## Staying out of the way
@@ -37,11 +37,19 @@ databases keep a connection, and all polls together come to 40 a second at most.
 
 ## What it costs
 
-CATALOG_TABLE
+`BenchmarkCatalog`, on PostgreSQL 18. Milliseconds, medians of three runs on a machine loaded four to six times past its
+32 cores, so read them as upper bounds.
+
+| Tables | Snapshot | A look, server idle | A look, under writes | A change, until a proxy has the new catalog |
+|---|---|---|---|---|
+| 100 | 85 KB | 1.1 | 4.7 | 39 |
+| 3,000 | 822 KB | 1.8 | 45 | 363 |
 
 The look while idle compares `pg_current_snapshot()` with the last one and skips the fingerprint. Before that, an idle
 cluster with 3,400 tables spent 3% of a core on polling.
 
 The last column is the weak point. Each schema change reloads the whole snapshot, and that database's statements wait
-for it on every proxy. A restore of thousands of tables, one statement at a time, is therefore quadratic. Within one
-transaction it is a single reload. Loading only what changed is the way out, and has not been built.
+for it on every proxy. That made a restore quadratic: 30 `CREATE TABLE`s beside 3,400 tables took 23 s. So a session that
+has just changed the schema now runs its next schema change without waiting for the reload, and 2,400 of them take 30 s
+through a proxy against 13 s directly. Other sessions still wait. Loading only what changed would end that, and has not
+been built. The look under writes also grows with the number of tables, and it is on the failover path.

@@ -19,24 +19,36 @@ that xid, so `pg_xact_status` is true for it. That spares parsing commit records
 |---|---|
 | The extension, installed in `postgres` | That may be the application's database; it shows in dumps |
 | A database of our own | It shows in `pg_dumpall`, and an adopted cluster would need it created |
-| A `pg_temp` function bound to the library | It would break silently if a release changed the C function's columns |
+| A `pg_temp` function with a declaration of our own | It would break silently if a release changed the C function's columns |
 | Reading WAL files in Go | Faster, but a second WAL reader to keep right for every release, on the path where wrong is worst |
 | **`CREATE EXTENSION`, scan, `ROLLBACK`** | Chosen. No other session ever sees it |
 
-Only the last was built.
+Only the last was built, and at first it had a fault: a second scan waited on the extension's name until the first had
+rolled back, so a long scan delayed every short one. Now the extension is borrowed once, only to read how it declares
+its scanner, and each scan declares that as a `pg_temp` function in a transaction that it rolls back.
 
 ## What it costs
 
-RESOLVE_TABLE
+`BenchmarkResolve`: milliseconds until the last verdict, barrier included, on PostgreSQL 15 without standbys. Medians of
+three runs on a machine loaded four to six times past its 32 cores, so read them as upper bounds.
+
+| Marked commits in the range | Log | 1 doubt | 400 doubts at once |
+|---|---|---|---|
+| 400 | 0.14 MB | 9 | 58 |
+| 3,000 | 1.1 MB | 27 | 76 |
+| 60,000 | 21 MB | 376 | 1,077 |
+
+A burst costs two or three scans, because the first doubt goes alone and the rest wait for it. Keeping a scan's markers
+for later doubts would save that, but the proof of completeness would then span scans, so it was left out.
 
 A proxy notes a safe position at most some 25 ms before it sends a commit, and a scan for an earlier epoch ends at the
 new epoch's first barrier, so the usual scan is the middle row or less, whatever the database's size and however busy
 the new primary. A statement that ran for a second at 60,000 commits a second is the last row. Scans above 32 MB take
 their own lane, so that they delay nobody else.
 
-The first version made one HTTP/1.1 call a doubt, and 400 doubts spent most of their time in 400 TLS handshakes. Calls
-now share an HTTP/2 connection that is opened to every agent ahead of need, and the agents keep their SQL connections
-open on standbys for the same reason.
+The first version made one HTTP/1.1 call a doubt, each with its own TLS handshake. On PostgreSQL 18, 400 doubts in the
+first row took 559 ms that way, and 69 ms over one HTTP/2 connection. That connection is opened to every agent ahead of
+need, and the agents keep their SQL connections open on standbys for the same reason.
 
 ## Never a verdict without proof
 
