@@ -37,8 +37,23 @@ coordination between proxies anyway, so threads inside one would be a second way
 
 **The loop starves other goroutines on one core.** The prototype had none, but logins, dials and calls to the agent
 run beside the real loop. Pinned to one core, Go picks `GOMAXPROCS=1`, and the loop keeps that P through its short
-system calls. A round trip to an ordinary goroutine then took 2,852 µs on average. With a second P on the same core
+system calls. A round trip to an ordinary goroutine then took 3,351 µs on average. With a second P on the same core
 it took 200 µs, and the loop was no slower (`experiments/event-loop`). So `Run` raises `GOMAXPROCS` to 2.
+Doing that once, at the start, was not enough: the runtime lowers the count again when a running process is pinned,
+which is just how the benchmarks do it. The loop now checks as it goes.
+
+**The runtime's monitor thread competes with the loop.** One client alone saw 1.38 times PgBouncer's added latency, with
+the same two reads and two writes. `strace -c` showed the difference: thousands of `nanosleep` calls. To the runtime, a
+loop that sleeps in `epoll_wait` is a goroutine that never yields. So it takes the P away every 10 ms, and after each
+time its monitor thread polls at 20 µs for a while. While traffic flows the loop now waits in a raw system call, which
+keeps the P; the garbage collector can still interrupt it by a signal. The machine was too busy to time this, so we counted
+context switches for each request, where 2 is the floor (`pgbench -S -M prepared -c 1`, one core, four runs):
+
+| Loop | Switches a request |
+|---|---|
+| One P | 2.62 to 3.27 |
+| Two Ps | 2.29 to 2.52 |
+| Two Ps and a raw wait | 2.07 to 2.22 |
 
 **Short sleeps.** Waiting for a replica needs timers under a millisecond, and `epoll_wait` counts in milliseconds.
 `epoll_pwait2` needs Linux 5.11. The loop uses a timerfd, and sets it only when the new deadline is earlier than the

@@ -27,6 +27,25 @@ it, and a password change ends that.
 It is also cheap. Neither side of the proxy runs PBKDF2, so a login is a few hashes. `BenchmarkLogin`, which
 counts both ends and the TCP connection, took 0.45 ms without TLS and 1.9 ms with it (ECDSA P-256, a busy machine).
 
+## Storms
+
+Logins run in goroutines, so the guess was that they could not hurt the event loop. They did. With 3,000 at once on
+one core, every handshake was runnable together, and the loop queued behind them: a session that was already connected
+waited seconds, long enough for the proxy's lease to lapse. Now a login must hold one of a few slots while it computes,
+and gives it up whenever it touches the socket. A plain cap on logins in progress was the other option, and lets a few
+silent clients block everyone.
+
+| 3,000 logins at once, one core | Longest wait of a connected session: before | With slots | PgBouncer 1.25 |
+|---|---|---|---|
+| SCRAM | 184 to 363 ms | 161 to 240 ms | 65 to 199 ms |
+| TLS, ECDSA | 587 to 1,558 ms | 152 to 252 ms | 1,317 to 1,609 ms |
+| TLS, RSA 2048 | 953 to 4,810 ms | 151 to 302 ms | 2,449 to 2,584 ms |
+
+These are two to four runs each of `experiments/login-storm` on a busy machine. CPU for a login was about 220 µs against
+PgBouncer's 95 without TLS, 560 against 780 with ECDSA, and 2,000 against 1,300 with RSA. So for each core we lose without
+TLS. The profile is flat: half is system calls, and the rest is goroutine hand-offs and the lookup of the role, which
+PgBouncer with a password file does not make. Logins do spread over all of a host's cores, and we left it there.
+
 ## Certificates
 
 A client with a certificate reveals nothing that the proxy can reuse. `pg_hba.conf` takes the first matching line

@@ -29,7 +29,7 @@ import (
 	"holdfast/internal/netloop"
 )
 
-var modes = []string{"bare", "bare-timeout", "netloop-1p", "netloop", "goroutine"}
+var modes = []string{"bare", "bare-timeout", "netloop", "goroutine"}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -140,12 +140,9 @@ func serve(mode string) {
 	switch mode {
 	case "goroutine":
 		copyBack(main)
-	case "netloop", "netloop-1p":
+	case "netloop":
 		loop, e := must(netloop.New()), &echo{}
 		e.Conn = must(loop.Adopt(must(main.Accept()), e))
-		if mode == "netloop-1p" {
-			loop.Post(func() { runtime.GOMAXPROCS(1) })
-		}
 		must(0, loop.Run(context.Background(), func() time.Duration { return 500 * time.Microsecond }))
 	default:
 		bare(descriptor(must(main.Accept())), mode == "bare-timeout")

@@ -197,8 +197,9 @@ func (c *Conn) flush() {
 		c.send()
 	}
 	if c.out == nil && c.writeClosed && !c.writeEnded {
-		c.writeEnded = true
-		c.link.closeWrite()
+		if c.writeEnded = true; !c.readEnded { // else the close that follows will do
+			c.link.closeWrite()
+		}
 	}
 	if c.state == closing {
 		c.finishClose()

@@ -27,6 +27,7 @@ type epoll struct {
 	generation int32
 	events     []unix.EpollEvent
 	input      []byte
+	busy       bool // the last turn served a socket
 
 	started time.Time
 	alarm   time.Duration // when timerFD fires, since started; zero if it has
@@ -113,7 +114,8 @@ func (e *epoll) wait(d time.Duration) error {
 			return err
 		}
 	}
-	n, err := unix.EpollWait(e.fd, e.events, timeout)
+	n, err := e.poll(timeout)
+	e.busy = false
 	if errors.Is(err, unix.EINTR) {
 		return nil
 	} else if err != nil {
@@ -124,10 +126,25 @@ func (e *epoll) wait(d time.Duration) error {
 		if fd == e.timerFD {
 			e.alarm = 0
 		} else if fd < len(e.links) && e.links[fd] != nil && e.links[fd].generation == event.Pad {
+			e.busy = true
 			e.links[fd].ready(event.Events)
 		}
 	}
 	return nil
+}
+
+// poll keeps its processor while traffic flows. Otherwise the runtime takes it
+// away every 10 ms, and its monitor thread then wakes some fifty times in a row,
+// competing with the loop. The runtime can still interrupt the wait by a signal.
+func (e *epoll) poll(timeout int) (int, error) {
+	if !e.busy {
+		return unix.EpollWait(e.fd, e.events, timeout)
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(&e.events[0])), uintptr(len(e.events)), uintptr(timeout), 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // setAlarm leaves an earlier alarm alone: one needless turn costs less than

@@ -87,15 +87,13 @@ func newLoop(newDriver func(*Loop) (driver, error)) (*Loop, error) {
 // calls turn, and writes once to every connection that has output. turn returns
 // the longest the loop may then sleep; zero or less means not at all.
 func (l *Loop) Run(ctx context.Context, turn func() time.Duration) error {
-	// With one P, the loop keeps it through its short system calls, and other
-	// goroutines wait milliseconds for the runtime to take it away.
-	if runtime.GOMAXPROCS(0) < 2 {
-		runtime.GOMAXPROCS(2)
-	}
 	defer l.stop()
 	done := false
 	defer context.AfterFunc(ctx, func() { l.Post(func() { done = true }) })()
-	for sleep := time.Duration(0); !done; {
+	for sleep, turns := time.Duration(0), 0; !done; turns++ {
+		if turns%256 == 0 {
+			keepSecondProcessor()
+		}
 		if err := l.wait(sleep); err != nil {
 			return err
 		}
@@ -105,6 +103,15 @@ func (l *Loop) Run(ctx context.Context, turn func() time.Duration) error {
 		l.flush()
 	}
 	return nil
+}
+
+// keepSecondProcessor matters on one core. With one P, the loop keeps it through
+// its short system calls, and other goroutines wait milliseconds for the runtime
+// to take it away. The runtime lowers the count whenever the process is pinned.
+func keepSecondProcessor() {
+	if runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
+	}
 }
 
 // Post has the loop call f, after those posted earlier. It never blocks. Once

@@ -63,16 +63,17 @@ func (p *Proxy) adopt(c *login.Client, address string) {
 		client.Settings.Set(setting.Name, setting.Value)
 	}
 	who := relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Credentials: c.Credentials}
-	onLoop(p, func() bool {
+	p.arriving.Add(1) // until the relay counts it
+	p.loop.Post(func() {
+		defer p.arriving.Add(-1)
 		s := p.relay.NewSession(&client)
 		link, err := p.loop.Adopt(c.Conn, s)
 		if err != nil {
 			p.log.Error("cannot take over a client's connection", "address", address, "error", err)
-			return false
+			return
 		}
 		p.sessions.Add(1)
 		s.Start(link, who)
-		return true
 	})
 }
 
