@@ -52,6 +52,11 @@ We first sent SIGQUIT and waited for the lock. With 100 backends that took 137 t
 all had been signalled within the first 60. That was on the path of every crash and switchover. A process that has been sent SIGKILL runs no
 further instruction, so the lease is now given up when a second pass over `/proc` finds nobody new. Only a restart waits for the lock.
 
+The first form of that killed the postmaster first, and was wrong: a backend that sees its postmaster die gives up its wait for the
+standbys, and the others can then read a commit that the failover will lose. A test with a reader in a tight loop shows it. The
+postmaster is now halted first and killed last. Someone who sends SIGKILL to the postmaster alone opens the same window, until the agent has
+killed the rest; we know no way to close that one from outside the server.
+
 ## Smaller ones
 
 - An idle clone never caught up: a receiver that is sent nothing new reports the segment's start as flushed. We take the replay position too.

@@ -225,26 +225,16 @@ func (p *Process) release() *os.Process {
 }
 
 // Kill returns once every process has been sent SIGKILL, so that none will run
-// again. The kernel can take tenths of a second more to dismantle a hundred
-// backends; Stop waits for that too.
+// again. They can take tenths of a second more to be gone; Stop waits for that too.
 func (p *Process) Kill(ctx context.Context) error {
-	if main := p.release(); main != nil {
-		_ = main.Kill() // it may be gone already
+	main := p.release()
+	if gone, err := p.allGone(); gone || err != nil {
+		return err
 	}
-	// One that was being forked during a pass is found by the next.
-	for doomed := map[int]bool{}; ; {
-		if gone, err := p.allGone(); gone || err != nil {
-			p.killed = gone
-			return err
-		}
-		known := len(doomed)
-		if err := p.killAll(doomed); err != nil || len(doomed) == 0 {
-			return p.Stop(ctx) // only the lock can tell, then
-		}
-		if p.killed = len(doomed) == known; p.killed {
-			return nil
-		}
+	if p.killed = p.killAll(main); p.killed {
+		return nil
 	}
+	return p.Stop(ctx) // only the lock can tell, then
 }
 
 // Stop sends SIGQUIT, then SIGKILL, and returns once every process is gone.
@@ -263,10 +253,7 @@ func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience 
 			return err
 		}
 		if time.Now().After(killAt) {
-			if main != nil {
-				_ = main.Kill() // it may be gone already
-			}
-			_ = p.killAll(map[int]bool{}) // what cannot be killed must end by itself
+			p.killAll(main)
 			killAt = time.Now().Add(quitPatience)
 		}
 		if err := Sleep(ctx, time.Millisecond); err != nil {
@@ -275,24 +262,33 @@ func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience 
 	}
 }
 
-// killAll sends SIGKILL to each of the server's processes that is not yet in
-// doomed, and adds it there.
-func (p *Process) killAll(doomed map[int]bool) error {
-	lock, lockErr := os.Stat(p.lockPath)
-	entries, listErr := os.ReadDir("/proc")
-	if err := errors.Join(lockErr, listErr); err != nil {
-		return err
+// killAll reports whether it has found processes, and killed every one.
+//
+// The main one, if any, is halted first and killed last: a PostgreSQL backend that
+// sees its postmaster die stops waiting for the standbys, and its commit becomes
+// visible to the backends that are still running.
+func (p *Process) killAll(main *os.Process) bool {
+	doomed := map[int]bool{}
+	if main != nil && main.Signal(syscall.SIGSTOP) == nil {
+		doomed[main.Pid] = true
+		defer main.Kill() //nolint:errcheck // it took the first signal, so it can only be gone already
 	}
-	var failure error
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && !doomed[pid] && readsFrom(pid, lock) {
-			doomed[pid] = true
-			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && !errors.Is(err, syscall.ESRCH) {
-				failure = err
+	lock, err := os.Stat(p.lockPath)
+	// A process that was being forked during one pass is found by the next.
+	for pass, known := 0, 0; err == nil && (pass < 2 || len(doomed) > known); pass++ {
+		var entries []os.DirEntry
+		known = len(doomed)
+		entries, err = os.ReadDir("/proc")
+		for _, entry := range entries {
+			if pid, notPID := strconv.Atoi(entry.Name()); notPID == nil && !doomed[pid] && readsFrom(pid, lock) {
+				doomed[pid] = true
+				if errors.Is(syscall.Kill(pid, syscall.SIGKILL), syscall.EPERM) {
+					err = syscall.EPERM
+				}
 			}
 		}
 	}
-	return failure
+	return err == nil && len(doomed) > 0
 }
 
 func (p *Process) owns(pid int) bool {

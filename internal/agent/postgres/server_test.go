@@ -226,3 +226,24 @@ func TestFailedStartBlamesTheDataOnlyWhenItIsToBlame(t *testing.T) {
 		}
 	})
 }
+
+// A backend that outlives its postmaster stops waiting for the standbys, and shows its commit to the others.
+func TestStopShowsNobodyAWaitingCommit(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		a.exec("create table t (id int)")
+		testkit.Must(t, a.SetQuorum(a.ctx, cluster.Quorum{Standbys: []string{"b"}, Need: 1}))
+		for range 30 { // to be killed first, which gives the two below time to act
+			a.connect()
+		}
+		a.wantStuck("insert into t values (1)")
+		watcher := a.begin("do $$ begin while not exists (select from t) loop end loop; end $$")
+		a.await("exists (select from pg_stat_activity where state = 'active' and query like 'do %')")
+		testkit.Must(t, a.Stop(a.ctx))
+		if <-watcher == nil {
+			t.Fatal("a client saw a commit that no standby has")
+		}
+	})
+}
