@@ -49,6 +49,7 @@ type pools struct {
 	fastAt        time.Duration // when work outside the slow lane was last served
 	lastClass     *class        // the latest to be served
 	otherClassAt  time.Duration // when a different one was
+	primaryDelay  time.Duration // the delay of the primary's pool that was last served
 	nextShift     time.Duration
 	nextSteal     time.Duration
 	usage         usage
@@ -200,7 +201,9 @@ func (r *Relay) takeNext(p *pool, stacking bool) *Session {
 			r.lastClass = p.class
 		}
 		r.counters.Waited += r.now - s.w.since
-		p.delay += (r.now - s.w.since - p.delay) / 8
+		if p.delay += (r.now - s.w.since - p.delay) / 8; p.node == r.view.Primary {
+			r.primaryDelay = p.delay
+		}
 		return s
 	}
 }

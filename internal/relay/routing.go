@@ -179,6 +179,12 @@ func (v *surveyor) prepared(name []byte) bool {
 	return true
 }
 
+// replicaWait is how long a read may wait for a replica. The primary is no way
+// out while its own queue is longer, and would only be loaded further.
+func (r *Relay) replicaWait() time.Duration {
+	return max(r.cfg.ReplicaWait, min(r.primaryDelay, time.Second))
+}
+
 // replicasKeepUp reports whether waiting for a replica is worth trying.
 func (r *Relay) replicasKeepUp() bool {
 	for i := range r.frontier.Latest.Replicas {
@@ -186,7 +192,7 @@ func (r *Relay) replicasKeepUp() bool {
 			return true
 		}
 	}
-	return false
+	return len(r.frontier.Latest.Replicas) > 0 && r.primaryDelay > r.cfg.ReplicaWait
 }
 
 // choice is the latest answer of pickReplica. Reads that come together go to
@@ -270,7 +276,7 @@ func (r *Relay) routeStale(news bool) {
 			continue
 		}
 		s := waiting.s
-		late := r.now-s.w.since >= r.cfg.ReplicaWait || r.view.Share < 2
+		late := r.now-s.w.since >= r.replicaWait() || r.view.Share < 2
 		if !news && !late && len(kept) == i {
 			return // the rest are younger
 		}
