@@ -86,7 +86,8 @@ Both were the first runs on a new virtual machine, where touching fresh memory i
 The first guess was the garbage collector waiting for a long copy that cannot be preempted. Its trace on a warm
 machine showed no pause over 9 ms, so that is unproven. The plainer cause was that the status call took two
 mutexes which the commit held while it copied the record into the log's buffer. Both are gone: status takes no
-lock, and a large record is handed to the log without a copy.
+lock, and a large record is handed to the log without a copy. On another new machine, six set-ups of six then loaded
+without a failover. Only the first of those met fresh memory, so that is support rather than proof.
 
 ## Throughput
 
