@@ -54,8 +54,10 @@ further instruction, so the lease is now given up when a second pass over `/proc
 
 The first form of that killed the postmaster first, and was wrong: a backend that sees its postmaster die gives up its wait for the
 standbys, and the others can then read a commit that the failover will lose. A test with a reader in a tight loop shows it. The
-postmaster is now halted first and killed last. Someone who sends SIGKILL to the postmaster alone opens the same window, until the agent has
-killed the rest; we know no way to close that one from outside the server.
+postmaster is now halted first and killed last. `kill -9` of the postmaster alone, the usual way to try a failover, opens the same window.
+Backends learn of the death when a pipe closes, so the agent opens that pipe through `/proc` and is a second writer until it has killed them. If
+the agent and the postmaster are killed together and the backends are not, the window remains. A helper process could hold the pipe then too,
+but the orphans would run on until an agent came back, and we chose against that.
 
 ## Smaller ones
 

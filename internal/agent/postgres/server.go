@@ -38,7 +38,8 @@ type Server struct {
 
 	settled *cluster.Position // while the server is detached at that position
 
-	closed bool // see isClosed
+	lifeline *os.File // see holdLifeline
+	closed   bool     // see isClosed
 
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary
@@ -103,6 +104,7 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 		return found, s.strayServer()
 	}
 	s.closed = !s.takesConnections()
+	s.holdLifeline()
 	if found.Primary = !exists(s.dataPath(standbySignal)); found.Primary {
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
@@ -241,6 +243,7 @@ func (s *Server) takesConnections() bool {
 func (s *Server) Stop(ctx context.Context) error {
 	s.ops.close()
 	s.settled = nil
+	defer s.dropLifeline()
 	return s.process.Kill(ctx)
 }
 
@@ -254,6 +257,7 @@ func (s *Server) Quit(ctx context.Context) error {
 func (s *Server) Close() {
 	s.ops.close()
 	s.status.close()
+	s.dropLifeline()
 }
 
 func (s *Server) reload() error { return s.process.Signal(syscall.SIGHUP) }

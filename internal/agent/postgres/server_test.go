@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
@@ -229,6 +230,18 @@ func TestFailedStartBlamesTheDataOnlyWhenItIsToBlame(t *testing.T) {
 
 // A backend that outlives its postmaster stops waiting for the standbys, and shows its commit to the others.
 func TestStopShowsNobodyAWaitingCommit(t *testing.T) {
+	testNobodySeesAWaitingCommit(t, func(a *node) { a.Close() }) // which lets go of the lifeline
+}
+
+func TestKilledPostmasterShowsNobodyAWaitingCommit(t *testing.T) {
+	testNobodySeesAWaitingCommit(t, func(a *node) {
+		testkit.Must(a.t, a.Process().Signal(syscall.SIGKILL))
+		<-a.exited
+		time.Sleep(300 * time.Millisecond) // a slow agent
+	})
+}
+
+func testNobodySeesAWaitingCommit(t *testing.T, beforeStop func(*node)) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a := newNode(t, version, "a")
 		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
@@ -241,6 +254,7 @@ func TestStopShowsNobodyAWaitingCommit(t *testing.T) {
 		a.wantStuck("insert into t values (1)")
 		watcher := a.begin("do $$ begin while not exists (select from t) loop end loop; end $$")
 		a.await("exists (select from pg_stat_activity where state = 'active' and query like 'do %')")
+		beforeStop(a)
 		testkit.Must(t, a.Stop(a.ctx))
 		if <-watcher == nil {
 			t.Fatal("a client saw a commit that no standby has")
