@@ -48,6 +48,7 @@ type Backend struct {
 	cancels    int  // on their way to it; until they land it gets nothing new
 	portalLeft bool // the proxy's own portal may still be open
 	private    bool // the same, but its last user may have it again
+	usedTemp   bool // it may have had a temporary table
 	tainted    bool // it may hold state that nobody can name
 
 	settings        session.Settings // where they differ from a new connection's

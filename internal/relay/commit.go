@@ -217,6 +217,7 @@ func (s *Session) finish() {
 	}
 	s.noteParameters()
 	s.repin()
+	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0
 	s.observeCost()
 	if w.flags&effects.Opaque != 0 && s.pin == "" {
 		b.tainted = true // it failed, but may have got far enough

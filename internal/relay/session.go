@@ -386,6 +386,11 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.route()
 		return false
 	}
+	if !w.started && s.pin == "" && s.needsUnusedBackend(stmts) {
+		s.backend.tainted = true
+		s.release()
+		return false
+	}
 	if s.backend.link.Buffered() > highWater || s.backend.cancels > 0 {
 		s.park(forRoom)
 		return false

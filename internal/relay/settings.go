@@ -204,6 +204,20 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 	return false
 }
 
+// needsUnusedBackend reports whether the backend would refuse the session's
+// temp_buffers, which is fixed once a temporary table has been used.
+func (s *Session) needsUnusedBackend(stmts []effects.Statement) bool {
+	const name = "temp_buffers"
+	if !s.backend.usedTemp {
+		return false
+	}
+	want, wanted := s.settings.Get(name)
+	have, _ := s.backend.settings.Get(name)
+	return wanted && want != have || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		return slices.Contains(st.Sets, effects.Setting{Name: name})
+	})
+}
+
 // prelude brings the backend to the session's state, ahead of a transaction.
 // It is a transaction of its own, so that the client's rollback cannot undo it,
 // and it has no Sync, so that the client's request is skipped if it fails.

@@ -176,7 +176,7 @@ func (s *Session) ensure(st *session.Statement, role role) bool {
 // statements, and returns the name to use there.
 func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, bind []byte) (string, bool) {
 	w := s.w
-	if w.changedShape == st {
+	if st = s.asRunNow(st); w.changedShape == st {
 		if s.refuse(errResultChanged); w.refusal != nil {
 			w.changedShape = nil
 		}
@@ -195,6 +195,21 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 		return "", s.caughtUp()
 	}
 	return st.Alias, true
+}
+
+// asRunNow keeps a statement apart once the session has changed a setting that
+// it was parsed under. The server parses a statement again after any change to
+// the schema, under the settings of whoever runs it next, and the sessions that
+// still have the first settings must not get that result.
+func (s *Session) asRunNow(st *session.Statement) *session.Statement {
+	w, now := s.w, s.reported().ParseHash
+	switch {
+	case st.Alias == "", now == st.Parsed.ParseHash && !w.unreported, slices.Contains(w.toRevise, st):
+		return st
+	case w.unreported:
+		now = 0
+	}
+	return st.Variant(now + s.r.frontier.Latest.Catalog)
 }
 
 // described takes a backend's description of a statement that it has just prepared.

@@ -40,7 +40,21 @@ type Statement struct {
 	Query    *effects.Query
 	Analyzer *effects.Analyzer
 
-	interned [2]unique.Handle[string]
+	interned       [2]unique.Handle[string]
+	variant        *Statement
+	variantContext uint64
+}
+
+// Variant returns a copy of a named statement under an Alias of its own, which
+// it shares only with equal statements that are given the same context.
+func (st *Statement) Variant(context uint64) *Statement {
+	if st.variant == nil || st.variantContext != context {
+		variant := *st
+		variant.variant = nil
+		variant.Share(context + xxh3.HashString(st.Alias))
+		st.variant, st.variantContext = &variant, context
+	}
+	return st.variant
 }
 
 // Share makes st a named statement. Statements get the same Alias, and the same
