@@ -70,5 +70,7 @@ deleted by hand, in place of 20 s of `ttl`.
 
 No violation and no dropped session, there or in the same drill on Patroni 4.1.4 in quorum mode with PostgreSQL 18.
 The two waits of 1.15 s are our own lease, which a restart in place has to sit out.
+When a host is lost and `ttl` really runs out, the promises hold but the outage is plain: in one run, 22.4 s without a
+write, 196 refusals with 57P03 and two commits of unknown outcome. That is the reason to let Holdfast do the failover.
 
 Not built: detecting a forced failover that lost commits, and a switchover that drains first.

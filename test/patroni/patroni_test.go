@@ -57,6 +57,13 @@ var faults = []struct {
 		time.Sleep(time.Second) // as a second primary
 		m.Process.Signal(syscall.SIGCONT)
 	}},
+	{"lose its host for longer than the hold", func(r *rig, m *peers.PatroniMember, epoch uint64) {
+		r.processes[m.Name].Kill()
+		m.Kill()
+		r.awaitEpochAfter(epoch) // Patroni's ttl
+		testkit.Must(r, m.Start())
+		r.launch(m.Name)
+	}},
 	{"kill the synchronous standby", func(r *rig, _ *peers.PatroniMember, _ uint64) {
 		standby, err := r.synchronous()
 		testkit.Must(r, err)
@@ -200,6 +207,10 @@ func TestRestartedPrimaryShowsNothingUnreplicated(t *testing.T) {
 func TestUnsafeSetUpIsRefused(t *testing.T) {
 	r, ctx := start(t), t.Context()
 	primary, app := r.primary(), testkit.Connect(t, r.dsns[0])
+	output, err := exec.Command(r.binary, "switchover", "--config", r.path("db1", ".toml")).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "use patronictl") {
+		t.Errorf("holdfast switchover: %v\n%s", err, output)
+	}
 	for i, c := range []struct{ unsafe, safe, reason string }{
 		{`{"synchronous_mode_strict": false}`, `{"synchronous_mode_strict": true}`, "synchronous_mode_strict is off"},
 		{`{"synchronous_mode": false}`, fmt.Sprintf(`{"synchronous_mode": %q}`, *mode), "synchronous_mode is off"},
