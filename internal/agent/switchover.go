@@ -39,11 +39,15 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	}
 	defer a.switching.Unlock()
 	epoch := a.published.snapshot().Record.Epoch
-	if err := a.checkSuccessor(epoch, to); err != nil {
+	if err := a.checkSuccessor(ctx, epoch, to); err != nil {
 		return cluster.Failover{}, err
 	}
-	// Without etcd, nobody could claim the next epoch.
-	if _, err := a.store.Read(ctx); err != nil {
+	// Without etcd, nobody could claim the next epoch. It may be choosing a leader just now.
+	_, err := a.store.Read(ctx)
+	if err != nil {
+		_, err = a.store.Read(ctx)
+	}
+	if err != nil {
 		return cluster.Failover{}, fmt.Errorf("nothing was changed: %w", err)
 	}
 	preparing, cancel := context.WithTimeout(ctx, timeout)
@@ -51,7 +55,7 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	defer a.published.drain(0)
 	a.log.Info("beginning a switchover")
 	for window := drainWindow; ; window = min(2*window, maxDrainWindow) {
-		if err := a.checkSuccessor(epoch, to); err != nil {
+		if err := a.checkSuccessor(ctx, epoch, to); err != nil {
 			return cluster.Failover{}, err
 		}
 		successor, err := a.quiesce(preparing, epoch, to, window)
@@ -69,22 +73,32 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	}
 }
 
-func (a *Agent) checkSuccessor(epoch uint64, to string) error {
-	s := a.published.snapshot()
-	_, isMember := s.Record.Member(to)
-	switch {
-	case !s.Serving || s.Record.Epoch != epoch:
-		return ErrNotPrimary
-	case to == a.cfg.Name:
-		return fmt.Errorf("%s is the primary already", to)
-	case to != "" && !isMember:
-		return fmt.Errorf("the cluster has no member %q", to)
-	case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)):
-		return fmt.Errorf("%s has not caught up with the primary", to)
-	case !s.CanHandOver:
-		return errors.New("too few standbys are up to elect another primary")
+// checkSuccessor gives standbys that are a few heartbeats late the time to be heard.
+func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) error {
+	ctx, cancel := context.WithTimeout(ctx, a.cfg.FailureTimeout)
+	defer cancel()
+	for {
+		s := a.published.snapshot()
+		_, isMember := s.Record.Member(to)
+		var unfit error
+		switch {
+		case !s.Serving || s.Record.Epoch != epoch:
+			return ErrNotPrimary
+		case to == a.cfg.Name:
+			return fmt.Errorf("%s is the primary already", to)
+		case to != "" && !isMember:
+			return fmt.Errorf("the cluster has no member %q", to)
+		case len(s.Record.Members) == 1:
+			return errors.New("the cluster has no standby")
+		case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)):
+			unfit = fmt.Errorf("%s has not caught up with the primary", to)
+		case !s.CanHandOver:
+			unfit = errors.New("too few standbys are up to elect another primary")
+		}
+		if unfit == nil || engine.Sleep(ctx, cluster.TickInterval) != nil {
+			return unfit
+		}
 	}
-	return nil
 }
 
 // quiesce stops the traffic and returns a standby that has the whole log.

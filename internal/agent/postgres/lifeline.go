@@ -16,20 +16,23 @@ const lifelineSearch = 128
 // for the standbys, and so shows its unreplicated commit to the rest.
 //
 // They notice by the closing of a pipe whose only writer is the postmaster, so
-// the agent becomes a second. That takes Linux's /proc.
+// the agent becomes a second writer of each of its pipes. That takes Linux's /proc.
 func (s *Server) holdLifeline() {
 	s.dropLifeline()
-	for fd := 3; fd < lifelineSearch && s.lifeline == nil; fd++ {
+	for fd := 3; fd < lifelineSearch; fd++ {
 		path := fmt.Sprintf("/proc/%d/fd/%d", s.process.PID(), fd)
-		if target, _ := os.Readlink(path); strings.HasPrefix(target, "pipe:") {
-			s.lifeline, _ = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0) // the server may have just ended
+		if target, _ := os.Readlink(path); !strings.HasPrefix(target, "pipe:") {
+			continue
+		}
+		if pipe, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil { // the server may have just ended
+			s.lifeline = append(s.lifeline, pipe)
 		}
 	}
 }
 
 func (s *Server) dropLifeline() {
-	if s.lifeline != nil {
-		s.lifeline.Close()
-		s.lifeline = nil
+	for _, pipe := range s.lifeline {
+		pipe.Close()
 	}
+	s.lifeline = nil
 }

@@ -38,8 +38,8 @@ type Server struct {
 
 	settled *cluster.Position // while the server is detached at that position
 
-	lifeline *os.File // see holdLifeline
-	closed   bool     // see isClosed
+	lifeline []*os.File // see holdLifeline
+	closed   bool       // see isClosed
 
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary
@@ -104,8 +104,8 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 		return found, s.strayServer()
 	}
 	s.closed = !s.takesConnections()
-	s.holdLifeline()
 	if found.Primary = !exists(s.dataPath(standbySignal)); found.Primary {
+		s.holdLifeline()
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
 			return found, err
@@ -250,6 +250,10 @@ func (s *Server) Stop(ctx context.Context) error {
 // Quit implements engine.Quitter. The postmaster gives its shared memory back,
 // which after a SIGKILL only its successor can do.
 func (s *Server) Quit(ctx context.Context) error {
+	if s.Instance() == "" { // orphans may be left
+		return errors.Join(s.Stop(ctx), s.process.Stop(ctx))
+	}
+	s.dropLifeline()
 	return s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
 }
 
