@@ -90,8 +90,15 @@ func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, path
 		}
 		logger.Error("restart refused; this agent carries on", "error", err)
 	}
-	signal.Reset(syscall.SIGTERM, syscall.SIGINT)
+	// Further signals stay caught, since to die now would leave the server running.
+	// A parent's death, for one, is signalled once for each of its threads.
 	if received == syscall.SIGTERM {
+		ctx, hurry := context.WithCancel(ctx)
+		defer hurry()
+		go func() {
+			<-signals
+			hurry()
+		}()
 		if _, err := a.Switchover(ctx, "", handOverTimeout); err != nil && !errors.Is(err, agent.ErrNotPrimary) {
 			logger.Warn("stopping without a switchover", "reason", err)
 		}
