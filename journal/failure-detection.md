@@ -1,0 +1,58 @@
+# Two timers: a short lease and a longer patience
+
+## The problem
+
+Promotion takes about a tenth of a second, so the wait after a failure is mostly the time to be sure of it. Being sure has two
+meanings. To *begin*, we need only believe that the primary is gone; a wrong guess costs a needless failover. To *open*, we must know
+that it can no longer answer a read; a wrong guess is a stale answer.
+
+The first design had one timer for both. That misses the commonest test of all, which kills the agent and its server together: nobody is
+left to give the lease up, so clients wait out the whole timer although both ports refuse connections at once.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Take refused connections as the end of the lease | Unsafe. A backend outlives its postmaster and goes on answering, and a firewall refuses connections to a host that is well |
+| One short timer | Needless failovers; see below |
+| One long timer | Safe, and slow for a crash of both |
+| A short lease, and a long timeout that refused connections cut short | Chosen |
+
+With two timers, a primary that is late for longer than its lease only makes its proxies pause.
+
+Milliseconds from the fault to the opening, median and range of seven ([`experiments/failure-timers`](../experiments/failure-timers)).
+The two columns ran side by side on a machine with a load average of 150 to 350 on 32 cores, so they compare with each other and with
+nothing else. [performance.md](../docs/performance.md) has the waits on a quiet one.
+
+| Fault | Lease 300 ms, timeout 1 s | Both 1 s |
+|---|---|---|
+| The server is killed | 281 (190 to 367) | 268 (192 to 449) |
+| The agent and the server are killed | 353 (318 to 466) | 778 (627 to 896) |
+| The host is frozen | 1,156 (1,099 to 1,688) | 1,063 (980 to 1,677) |
+
+The 778 flatters the single timer: the agent was restarted by `holdfast up`, found its server gone, and gave the lease up early. The first
+row still includes the wait for processes to exit that [we later removed](postgres-promotion.md#seeing-every-process-gone).
+
+## How short may the timeout be?
+
+Four clusters ran side by side for ten minutes at 200 transactions a second, with a load average of 63 to 301 (median 127) on 32 cores.
+
+| `failure_timeout` | Needless failovers | Failed transactions |
+|---|---|---|
+| 100 ms | 10 | 0 of 119,393 |
+| 200 ms | 0 | 0 of 120,621 |
+| 400 ms | 0 | 0 of 120,348 |
+| 1 s | 0 | 0 of 120,368 |
+
+We expected 200 ms to fail too. Linux runs a process that mostly sleeps promptly even when every core is taken. The default stays at 1 s
+all the same, since it meets the 1.5 s that we aim at, and a busy CPU is the mildest cause of silence: one lost TCP segment costs 200 ms,
+and a virtual machine that migrates costs more.
+
+## Guards against needless failovers
+
+- An agent that finds that it has itself not run for half the timeout starts counting again. Otherwise a pause of the whole machine makes everyone suspect everyone.
+- A quorum must agree before an epoch is claimed, so one standby with a bad link changes nothing.
+- An error from the primary's server, such as "too many clients", counts as an answer. Only silence does not.
+
+One guard works the other way. A primary that can send but not hear would keep its standbys content with heartbeats while it serves nobody. So
+a heartbeat says whether its sender has had a lease lately, and one that has not does not count.
