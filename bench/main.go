@@ -123,7 +123,10 @@ func (b *bench) run(ctx context.Context, chosen []comparison) (err error) {
 			return ctx.Err()
 		}
 	}
-	return errors.Join(failures...)
+	if errors.Join(failures...) != nil {
+		return errors.New("some sides failed")
+	}
+	return nil
 }
 
 // A comparison is one table: a row for each side.
@@ -154,6 +157,7 @@ func (b *bench) compare(ctx context.Context, c comparison) error {
 			row, err := s.measure(ctx)
 			if err != nil {
 				failures[i] = fmt.Errorf("%s: %w", b.running, err)
+				log.Print(failures[i])
 			}
 			figures[i] = append(figures[i], row)
 		}
