@@ -223,7 +223,9 @@ func (s *Session) keepJournal() {
 	}
 	between := !w.started && !w.digests.Verifying()
 	if between || w.overflow {
-		w.in, w.pos = w.in[w.pos:], 0
+		if w.in, w.pos = w.in[w.pos:], 0; len(w.in) == 0 {
+			w.in = nil // an empty slice would keep all of its array
+		}
 	}
 	if between {
 		w.checkpoint, w.told, w.startPortal = w.cursor, 0, portal{}
@@ -239,11 +241,13 @@ func (s *Session) charge() {
 	const statementCost = 128
 	r, w := s.r, s.w
 	size := w.pos + w.digests.Size() + s.statements.Mark()*statementCost + len(w.checkpoint.script.msg)
-	if size <= w.charged {
+	memory := size + max(0, cap(w.in)-len(w.in)-keptBuffer) // room to grow counts against the total
+	if memory <= w.charged && size <= r.cfg.MaxJournal {
 		return
 	}
-	r.journals += size - w.charged
-	w.charged = size
+	memory = max(memory, w.charged)
+	r.journals += memory - w.charged
+	w.charged = memory
 	if w.digests.Verifying() || size <= r.cfg.MaxJournal && r.journals <= r.cfg.MaxJournals {
 		return
 	}

@@ -125,7 +125,10 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	case string(code) == codeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
 		msg = errFailedBlock.Append(nil)
-	case placed && e.sent == wire.Query && w.shift > 0:
+	case placed && e.sent == wire.Query && (w.shift > 0 || w.unrewritten != nil):
+		if w.unrewritten != nil {
+			position = effects.PositionBeforeRewrite(w.unrewritten, s.told.Lexing, position)
+		}
 		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
 	}
 	w.held, w.tagAt, w.refusal, w.rebegun = append(w.held, msg...), 0, nil, false

@@ -175,7 +175,7 @@ func (s *Session) wrap() {
 func (s *Session) pieceMessage(start, end int) []byte {
 	w := s.w
 	c := &w.script
-	w.shift = 0
+	w.shift, w.unrewritten = 0, nil
 	if c.msg[0] != wire.Query {
 		return c.msg
 	}
@@ -184,7 +184,7 @@ func (s *Session) pieceMessage(start, end int) []byte {
 		w.shift = utf8.RuneCount(c.text()[:c.spans[start].Start])
 	}
 	if rewritten := s.rewriteSequenceCalls(text, stmts); rewritten != nil {
-		text = rewritten
+		text, w.unrewritten = rewritten, text
 	} else if len(text) == len(c.text()) {
 		return c.msg
 	}

@@ -133,8 +133,9 @@ type attempt struct {
 	advanced     []uint32             // sequences
 
 	ending
-	tagAt int // where held has the last CommandComplete, plus one
-	shift int // characters of the client's Query that precede the piece being run
+	tagAt       int    // where held has the last CommandComplete, plus one
+	unrewritten []byte // the piece being run, if the backend was given it with calls rewritten
+	shift       int    // characters of the client's Query that precede the piece being run
 }
 
 // risks is what the statements of an attempt can do.

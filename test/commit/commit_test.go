@@ -375,3 +375,24 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 		}
 	})
 }
+
+// Half a row could only be followed by a closed connection, on which lib/pq runs the statement again.
+func TestCutInsideAReturnedRowDoesNotDoubleTheWrite(t *testing.T) {
+	wide := shape{name: "libpq-wide-row", mayFail: inDoubt, libpq: func(db *sql.DB, tag string) error {
+		_, err := db.Exec("insert into ledger values ('" + tag + "') returning repeat('x', 4000000)")
+		return err
+	}}
+	eachRig(t, func(t *testing.T, r *rig) {
+		for after := range 8 {
+			a := &attempt{shape: wide, direction: pgtest.ToProxy, after: after}
+			hangUp := a.connect(t, r, 0)
+			if a.cut.Midway = true; !a.start() {
+				t.Fatalf("%s: the cut did not fire", a)
+			}
+			a.cut.Sever()
+			<-a.done
+			a.judge(t, r.rows(t))
+			hangUp()
+		}
+	})
+}

@@ -133,7 +133,7 @@ func TestThousandTransactionsPastTheJournalCap(t *testing.T) {
 	}
 	value := [][]byte{make([]byte, piece)}
 	turns := make(chan struct{}, 16) // so that the test does not starve the cluster of CPU
-	for range int(limits.Journal.Bytes)/piece + 2 {
+	for range limits.Journal.Bytes/piece + 2 {
 		var round sync.WaitGroup
 		for _, conn := range conns {
 			turns <- struct{}{}
@@ -151,7 +151,7 @@ func TestThousandTransactionsPastTheJournalCap(t *testing.T) {
 	for _, conn := range conns[1:] {
 		testkit.Must(t, conn.Exec(ctx, "commit").Close())
 	}
-	checkPeak(t, proxy.PID, streamingMemory+3*int(limits.Journals.Bytes))
+	checkPeak(t, proxy.PID, streamingMemory+3*limits.Journals.Bytes)
 
 	cluster.KillPrimary(t)
 	if err := conns[0].Exec(ctx, "commit").Close(); err == nil || !strings.Contains(err.Error(), "40001") {

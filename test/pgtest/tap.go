@@ -40,6 +40,8 @@ type Cut struct {
 	Tag string
 	// Fired is closed when the connection has stopped.
 	Fired chan struct{}
+	// Midway lets half of the next message through as well. Set it before the tag is sent.
+	Midway bool
 
 	tap       *Tap
 	direction Direction
@@ -259,7 +261,9 @@ func (t *Tap) admit(l *link, direction Direction, messages []byte) int {
 	for passing < len(messages) && l.stopped != direction {
 		if l.loggedIn && cut.counts(direction) {
 			if cut.passed == cut.after {
-				l.stopped = direction
+				if l.stopped = direction; cut.Midway {
+					passing += wire.Size(messages[passing:]) / 2
+				}
 				break
 			}
 			cut.passed++
