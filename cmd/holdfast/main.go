@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // version is set by the release build, with -ldflags "-X main.version=...".
@@ -26,8 +27,8 @@ type command struct {
 	help    string // paragraphs, for the command's --help
 
 	// setup declares the flags and returns the function to run once they are
-	// parsed. Its context ends at the first SIGINT or SIGTERM; a second signal
-	// kills the process. args is empty unless takesArgs is set.
+	// parsed. Its context ends at the first SIGINT or SIGTERM; another, a
+	// second later, kills the process. args is empty unless takesArgs is set.
 	setup     func(flags *flag.FlagSet) func(ctx context.Context, args []string) error
 	takesArgs bool
 }
@@ -43,7 +44,8 @@ func (e usageError) Error() string { return string(e) }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	// One request to stop often arrives twice, as from a wrapper and from its process group.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	os.Exit(dispatch(ctx, os.Args[1:]))
 }
 
