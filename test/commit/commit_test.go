@@ -376,8 +376,8 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 	})
 }
 
-// Half a row could only be followed by a closed connection, on which lib/pq runs the statement again.
-func TestCutInsideAReturnedRowDoesNotDoubleTheWrite(t *testing.T) {
+// Half a row could only be followed by a closed connection, which hides the outcome and invites a retry.
+func TestCutInsideAReturnedRowKeepsTheSession(t *testing.T) {
 	wide := shape{name: "libpq-wide-row", mayFail: inDoubt, libpq: func(db *sql.DB, tag string) error {
 		_, err := db.Exec("insert into ledger values ('" + tag + "') returning repeat('x', 4000000)")
 		return err

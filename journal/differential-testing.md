@@ -1,0 +1,102 @@
+# Testing against a direct connection
+
+## The problem
+
+The proxy runs BEGIN, COMMIT, DEALLOCATE and LISTEN itself, puts its own statements between the client's, and moves
+sessions among backends. Each of those is a guess about what PostgreSQL would have done. A test with expected values
+written by the proxy's author holds the same guesses, so the expected values had to come from PostgreSQL.
+
+## What was built, and what each part found
+
+| Method | Size | Found |
+|---|---|---|
+| Transcripts written from the design's list of traps, before the proxy existed | about 200 cases | 15 differences on the first run, most of them small |
+| Seeded random sessions, run in step on both sides | 30 steps each, from about 40 patterns | most of the serious faults |
+| The same with one connection cut at a random message | | the faults in replay |
+| A cut at every message of 13 kinds of commit | 302 cuts a run | one crash; no write doubled or lost |
+| The same, with the withheld requests delivered late | 142 cuts | 08007 where a verdict was possible |
+| Ten drivers across a failover | | nothing: all passed at once |
+| pgx's suite | 641 tests | one fault |
+
+The drivers passing at once, on a build that leaked `lastval` between sessions, is the lesson. Drivers use the protocol
+in the few ways that any proxy's author thinks of. The faults were where two features meet, nearly always just after
+an error, and only the random sessions went there.
+
+## The faults, by kind
+
+**An assumption that was not taken back.** Messages are forwarded on the assumption that they succeed, and after an error
+PostgreSQL skips the rest. Each piece of bookkeeping needs its undo, and three had none.
+
+- The proxy counted a backend's sequence values as cleared when `DISCARD SEQUENCES` had been skipped, or never sent
+  because the block had failed. It then read `lastval` back, and gave the session another client's value.
+- When one of the proxy's own statements failed, the Close of its portal was skipped. Every later ROLLBACK needed that
+  portal's name and got 42P03, so the session could never leave its transaction.
+- A syntax error counts as "may have committed on its own", so a `RESET ALL` earlier in the batch was kept.
+
+**A version's quirk.** On PostgreSQL 18 a Query that follows an Execute does not end the implicit transaction. That was
+known. It was not known that a Sync straight after that Query leaves the transaction half ended, so that the next
+message, from any client, gets `XX000 unexpected state STARTED`. Running an empty statement before the Sync ends it properly.
+
+**A shared statement is not a value.** Equal statements share one name on a backend, with the parse-time settings in the
+key. But the server parses a cached statement again after a schema change, under the settings of whoever runs it next.
+One session that had since changed its time zone could thus change the meaning of a literal for the others. Such a session
+now gets a copy under another name. The first fix keyed the copy by the catalog's content, and the test still failed:
+dropping and recreating a table gives the same content. It is keyed by the catalog's generation.
+
+**A value read too early.** Settings are read just before the commit, so that they are known if its reply is cut off. With
+`set_config($1, $2, $3)` the value read may be a local one, and it became the session's. Such a session is now ended
+with 08006 instead.
+
+**Replays that differed for no good reason.** An error carries the name of the server routine that raised it. In a failed
+block, 25P02 comes from Bind on a backend that has the statement and from Parse on one that does not, so the digests
+differed and the client got 40001. A second BEGIN also left its portal marked as spent.
+
+**A loop.** A batch of reads that also described a prepared write was sent to a replica, found not to be a read, and
+surveyed again, for ever.
+
+pgx's suite found that a prepared FETCH may change its columns, which the check for changed result types refused.
+Reading the code, not a test, found that half of a wide row could be passed on while its commit was under way. We expected
+lib/pq to double the write when the connection then dropped. With the fix taken out it reported the reset and did not
+retry, so the harm shown is a dropped session with an unknown outcome.
+
+## Choices
+
+**Errors in a failed block: imitate, or ask?** A block can fail before any backend has it. The proxy first answered
+everything there with 25P02, but PostgreSQL gives 26000, 34000, 42601, 42P05 or 3B001, by rules that differ for each
+message. Imitating them would have meant a case for each. The proxy now opens a block on a backend, fails it, and
+forwards the request. That costs a round trip, on a path that a correct application hardly takes.
+
+**Making backends change hands.** A budget of one backend would give a dirty backend but never a different one, and cases
+with two clients would block. Other sessions therefore hold every backend but one, and between two steps they take that
+one and give up another, full of their own settings and statements under the same names. The test checks that the PID does change.
+
+**A failover for each case, or shared?** A failover takes seconds to heal. Cuts are cheap, so every case gets one. Eight
+sampled transcripts get a failover each, and 24 random sessions or 80 stopped commits share one.
+
+**How strict under faults?** Allowing 40001 anywhere would pass a proxy that never replays. A random session has its own
+table, so at read committed its replay must match, and 40001 is a failure. That rule found both false divergences.
+
+## Memory
+
+A thousand open transactions, each sending more than its journal may hold, first took the proxy to between 1.2 and 1.6 GiB,
+with a `journal_total` of 256 MiB.
+
+| Change | Peak |
+|---|---|
+| Let go of a dropped journal, whose array an empty slice still held | 1,055 MiB |
+| Count a buffer's spare room, as it doubles, against the total | 731 MiB |
+
+What is left is about twice the live heap, which is how Go's collector runs by default.
+
+## Tests that were wrong
+
+- `ROLLBACK AND CHAIN` in a failed block does not keep the level given in BEGIN, because the error has already undone it.
+  A replay test assumed that it does, and so did the proxy. A random session showed both.
+- A result cut halfway does not mean that the client has seen any of it. The test now reads rows before the fault.
+- Stopping the WAL senders does not keep commits from the standbys for long: they connect again.
+- The random sessions spent most of their steps inside failed blocks, until a step that rolls back only there was added.
+
+## Not done
+
+The random sessions have one client each. Locks, deadlocks and cancels between clients are covered only by transcripts,
+without faults. The remaining differences are in `docs/compatibility.md`; most have a transcript that fails if one goes away.
