@@ -2,8 +2,12 @@ package fault
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -32,7 +36,23 @@ func (s *Stage) process(member string) []int {
 // server returns the processes of a node's database server, the main one first.
 func (s *Stage) server(node string) []int { return local.ServerPIDs(s.node(node).DataDir) }
 
-func (s *Stage) host(member string) []int { return append(s.process(member), s.server(member)...) }
+// host returns a member's process, its server's, and any tool that it is
+// running, such as pg_rewind.
+func (s *Stage) host(member string) []int {
+	pids := append(s.process(member), s.server(member)...)
+	for i := 0; i < len(pids); i++ {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i])) // the pattern is valid
+		for _, list := range lists {
+			children, _ := os.ReadFile(list) // the thread may have just ended
+			for word := range strings.FieldsSeq(string(children)) {
+				if child, err := strconv.Atoi(word); err == nil && !slices.Contains(pids, child) {
+					pids = append(pids, child)
+				}
+			}
+		}
+	}
+	return pids
+}
 
 func first(pids []int) []int { return pids[:min(1, len(pids))] }
 
@@ -71,6 +91,8 @@ func (s *Stage) kill(members ...string) {
 		s.hold(member)
 		pids = append(pids, s.host(member)...)
 	}
+	// When a host dies, none of its processes lives to see another's death.
+	s.signal(syscall.SIGSTOP, pids)
 	s.signal(syscall.SIGKILL, pids)
 	var gone sync.WaitGroup
 	for _, member := range members {
