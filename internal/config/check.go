@@ -41,7 +41,8 @@ func (c *checker) listenAddr(key, addr string) (host string, ok bool) {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
 	c.require(err == nil, key, `%q is not an address such as "192.0.2.1:5432"`, addr)
-	return host, err == nil
+	c.require(host != "*", key, `"*" is not a host; %q listens on every interface`, "0.0.0.0:"+port)
+	return host, err == nil && host != "*"
 }
 
 // dialAddr checks a host:port that others connect to.
@@ -62,7 +63,7 @@ func (f *File) check() []problem {
 		c.require(k.value.Kind() != reflect.Int || k.name == "backends" || k.value.Int() >= 0, k.name, "must not be negative")
 		// Other poolers read a limit of zero as none. A journal of zero only forgoes replay.
 		if strings.HasPrefix(k.name, "proxy.limits.") && !strings.Contains(k.name, "journal") {
-			c.require(!k.value.IsZero(), k.name, `must be above zero; no value means "unlimited"`)
+			c.require(!k.value.IsZero(), k.name, "must be above zero; a limit cannot be turned off")
 		}
 	}
 	for _, from := range slices.Sorted(maps.Keys(f.Routes)) {

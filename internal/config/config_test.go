@@ -86,6 +86,7 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		"[proxy]\nreplica_reads = off":               ":3: ",
 		"[proxy]\nlisten = 6432":                     ":3: proxy.listen: the value must be a string in quotes",
 		"[proxy]\nlisten = '6432'":                   `:3: proxy.listen: "6432" is not an address`,
+		"[proxy]\nlisten = '*:6432'":                 `:3: proxy.listen: "*" is not a host; "0.0.0.0:6432" listens`,
 		"[proxy]\nconsistency = 'eventual'":          `:3: proxy.consistency: "eventual" is not one of global, session`,
 		"[proxy]\nreplica_wait = 10":                 `:3: proxy.replica_wait: "10" is not a duration`,
 		"[proxy.limits]\nclients = 0":                ":3: proxy.limits.clients: must be above zero",
