@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 )
@@ -36,6 +37,9 @@ Both carry on in the cluster if the command is interrupted.`,
 					change, outcome = client.Add, "counts towards the quorum"
 				}
 				if err := change(ctx, name); err != nil {
+					if ctx.Err() != nil {
+						return errors.New("stopped waiting; a change that the cluster has accepted carries on, and 'holdfast status' shows it")
+					}
 					return err
 				}
 				fmt.Printf("%s %s.\n", name, outcome)
