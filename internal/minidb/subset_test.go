@@ -63,6 +63,7 @@ func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
 		"begin; lock g; vacuum", "rollback", "vacuum analyze g", "lock g", "set time zone 'Asia/Kolkata'; show timezone", "set work_mem = 2048; show work_mem",
 		"select pg_advisory_unlock_all(); close all; unlisten *; reset all", "close nothing", "select inet_server_port() = current_setting('port')::int",
 		"select t.oid, typarray, nspname from pg_type t join pg_namespace ns on typnamespace = ns.oid where typname in ('int4', 'hstore')",
+		"select pg_table_is_visible(oid), pg_table_is_visible(0) from pg_class where relname = 'g'",
 		"drop table g; select to_regclass('g_id_seq')",
 	}
 	steps := []string{

@@ -55,6 +55,15 @@ func defineSessionFunctions() {
 		}
 		return value.Null
 	})
+	// The only schema is always on the search path. ORMs ask this before they create a table.
+	define("pg_table_is_visible(oid) bool", withStatement, 0, func(c *Context, a arguments) value.Value {
+		for _, r := range c.Txn.Relations() {
+			if int64(r.OID) == a[0].N {
+				return value.Boolean(true)
+			}
+		}
+		return value.Null
+	})
 	for name, t := range map[string]string{"pg_current_xact_id": "xid8", "txid_current": "int8"} {
 		inquiry(name+"() "+t, always, func(c *Context) value.Value { return value.Int(int64(c.Txn.XID(true))) })
 		inquiry(name+"_if_assigned() "+t, always, func(c *Context) value.Value {
