@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"time"
 
 	"holdfast/internal/control"
-	"holdfast/internal/effects"
 	"holdfast/internal/route"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -356,140 +354,4 @@ func (s *Session) copyIn() {
 		return
 	}
 	w.pos += len(msg)
-}
-
-// enter does all that must precede sending statements to the backend: it waits
-// for a primary, gets a backend, and gives it the session's state. bind is the
-// Bind message, if they come with one. If it returns false, the session is
-// parked or the request has failed.
-func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte) bool {
-	r, w := s.r, s.w
-	if w.lost != nil {
-		s.raiseFailure(stmts)
-		return false
-	}
-	if w.dead() {
-		w.surveyed, w.read, w.stackable = true, false, false
-	}
-	if s.doom != nil {
-		s.fail(s.doom)
-		return false
-	}
-	if q != nil {
-		w.query, w.stale = q, s.migrating && onlySchema(stmts)
-		s.confirm(q)
-	}
-	if !s.admitted(!w.stale) {
-		return false
-	}
-	if s.backend == nil {
-		s.route()
-		return false
-	}
-	if !w.started && s.pin == "" && s.needsUnusedBackend(stmts) {
-		s.backend.tainted = true
-		s.release()
-		return false
-	}
-	if s.backend.link.Buffered() > highWater || s.backend.cancels > 0 {
-		s.park(forRoom)
-		return false
-	}
-	if !s.mayRun(stmts) || !s.roomForSettings(stmts, bind) {
-		return false
-	}
-	if !w.digests.Verifying() {
-		w.due = 0
-	}
-	if w.fetch != 0 && q != nil {
-		w.fetch, q.Confirmed = 0, !notUnderstood(q)
-	}
-	if !w.started {
-		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
-		s.prelude(stmts, bind)
-		if s.openBlock(); w.status == wire.Failed {
-			s.failBlock()
-			return false
-		}
-		if w.ran && w.snapshot && !w.read {
-			s.fail(errNotReplayed(barredSnapshot)) // the server's default has changed
-			return false
-		}
-	}
-	if w.status != wire.Failed {
-		s.lend(stmts, bind)
-	}
-	return true
-}
-
-// admitted reports whether the session may use the server now, and else parks it.
-func (s *Session) admitted(needsCatalog bool) bool {
-	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db)) && (!needsCatalog || r.catalogCurrent(db, w.fetch)) {
-		return true
-	}
-	if !w.started && s.pin == "" {
-		s.release()
-	}
-	if w.due == 0 {
-		w.due = r.now + r.holdLimit()
-	}
-	r.gated = append(r.gated, s.park(forPrimary))
-	return false
-}
-
-// mayRun holds statements to the terms on which the attempt was started.
-func (s *Session) mayRun(stmts []effects.Statement) bool {
-	w := s.w
-	for i := range stmts {
-		st := &stmts[i]
-		switch {
-		case w.read && !provenRead(st):
-			w.misjudged = true
-			s.rerunAlone() // the catalog has changed since the survey
-			return false
-		case w.unmarked && st.Flags&effects.Writes != 0, w.digests.Verifying() && st.Flags&effects.Outside != 0:
-			s.fail(errEffectUnknown) // the live catalog shows that the first run was no mere read
-			return false
-		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
-			s.park(forPin)
-			return false
-		}
-	}
-	return true
-}
-
-// checkDeadline refuses the session's request if it has waited too long.
-func (s *Session) checkDeadline() {
-	r, w := s.r, s.w
-	switch w.wait {
-	case forPrimary, forFresh, forBackend, forSafe:
-		switch {
-		case r.isPaused(s.class.db) && r.serving():
-			w.due = r.now + r.holdLimit()
-		case w.due == 0 && !r.serving():
-			w.due = max(w.since, r.frontier.Heard()) + r.holdLimit()
-		case w.due == 0 && w.wait == forSafe:
-			w.due = w.since + r.holdLimit()
-		case w.due != 0 && r.now >= w.due:
-			s.timedOut()
-		case w.wait == forBackend && r.now-w.since >= r.cfg.QueueTimeout:
-			s.fail(errNoBackend)
-		}
-	case forPin:
-		if r.pinWaiters++; s.mayPin() {
-			s.wake()
-		} else if r.now-w.since >= r.cfg.QueueTimeout {
-			s.wakeToRefuse(errTooManyPins)
-		}
-	}
-}
-
-func (s *Session) timedOut() {
-	w := s.w
-	if idle := w.digests.Verifying() && !w.owed && !w.live.script.active && w.live.pos == len(w.in); idle {
-		s.fail(errNotReplayed("no primary was available in time"))
-	} else {
-		s.fail(errNoPrimary)
-	}
 }
