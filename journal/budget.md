@@ -66,9 +66,9 @@ goals that summed to more than was left, and a newcomer got 11 where 20 was fair
 With fewer connections than busy proxies, they take turns of 50 ms. An idle proxy's share can be zero, so that one
 proxy can use all of a small budget.
 
-On real sockets (`BenchmarkShareMove`), one proxy of twelve went from wanting nothing to having 300 connections in 14 to
-47 ms, on a machine loaded four to six times past its 32 cores; the path is two round trips to the agent. The
-simulation, with 1 ms links, needs under 8 ms. `TestTheBudgetHoldsInPgStatActivity` counts real backends on all nodes
+On loopback sockets (`BenchmarkShareMove`, a busy 32-core machine), one proxy of twelve goes from wanting nothing to
+a share of 300 in 2.3 ms; the path is two round trips to the agent. The simulation, with 1 ms links, needs under 8 ms.
+`TestTheBudgetHoldsInPgStatActivity` counts real backends on all nodes
 while proxies join, die, freeze and thaw, and across a failover.
 
 ## What is not covered

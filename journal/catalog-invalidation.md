@@ -37,19 +37,19 @@ databases keep a connection, and all polls together come to 40 a second at most.
 
 ## What it costs
 
-`BenchmarkCatalog`, on PostgreSQL 18. Milliseconds, medians of three runs on a machine loaded four to six times past its
-32 cores, so read them as upper bounds.
+`BenchmarkCatalog`, on PostgreSQL 18. Milliseconds, medians of three runs
+on an otherwise idle 32-core AMD EPYC virtual machine.
 
 | Tables | Snapshot | A look, server idle | A look, under writes | A change, until a proxy has the new catalog |
 |---|---|---|---|---|
-| 100 | 85 KB | 1.1 | 4.7 | 39 |
-| 3,000 | 822 KB | 1.8 | 45 | 363 |
+| 100 | 85 KB | 1.0 | 3.0 | 28 |
+| 3,000 | 822 KB | 0.9 | 30 | 235 |
 
 The look while idle compares `pg_current_snapshot()` with the last one and skips the fingerprint. Before that, an idle
 cluster with 3,400 tables spent 3% of a core on polling.
 
 The last column is the weak point. Each schema change reloads the whole snapshot, and that database's statements wait
-for it on every proxy. That made a restore quadratic: 30 `CREATE TABLE`s beside 3,400 tables took 23 s. So a session that
+for it on every proxy. That made a restore quadratic: 30 `CREATE TABLE`s beside 3,400 tables took 23 s on a busy machine. So a session that
 has just changed the schema now runs its next schema change without waiting for the reload, and 2,400 of them take 30 s
 through a proxy against 13 s directly. Other sessions still wait. Loading only what changed would end that, and has not
 been built. The look under writes also grows with the number of tables, and it is on the failover path.

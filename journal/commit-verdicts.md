@@ -29,14 +29,14 @@ its scanner, and each scan declares that as a `pg_temp` function in a transactio
 
 ## What it costs
 
-`BenchmarkResolve`: milliseconds until the last verdict, barrier included, on PostgreSQL 15 without standbys. Medians of
-three runs on a machine loaded four to six times past its 32 cores, so read them as upper bounds.
+`BenchmarkResolve`: milliseconds until the last verdict, barrier included, on PostgreSQL 18 without standbys or
+fsync. Medians of three runs on an otherwise idle 32-core AMD EPYC virtual machine.
 
 | Marked commits in the range | Log | 1 doubt | 400 doubts at once |
 |---|---|---|---|
-| 400 | 0.14 MB | 9 | 58 |
-| 3,000 | 1.1 MB | 27 | 76 |
-| 60,000 | 21 MB | 376 | 1,077 |
+| 400 | 0.14 MB | 7.6 | 49 |
+| 3,000 | 1.1 MB | 22 | 70 |
+| 60,000 | 21 MB | 367 | 806 |
 
 A burst costs two or three scans, because the first doubt goes alone and the rest wait for it. Keeping a scan's markers
 for later doubts would save that, but the proof of completeness would then span scans, so it was left out.
@@ -46,8 +46,8 @@ new epoch's first barrier, so the usual scan is the middle row or less, whatever
 the new primary. A statement that ran for a second at 60,000 commits a second is the last row. Scans above 32 MB take
 their own lane, so that they delay nobody else.
 
-The first version made one HTTP/1.1 call a doubt, each with its own TLS handshake. On PostgreSQL 18, 400 doubts in the
-first row took 559 ms that way, and 69 ms over one HTTP/2 connection. That connection is opened to every agent ahead of
+The first version made one HTTP/1.1 call a doubt, each with its own TLS handshake. 400 doubts in the first row took
+109 ms that way, against 49 ms over one HTTP/2 connection (on an overloaded machine, 559 against 69). That connection is opened to every agent ahead of
 need, and the agents keep their SQL connections open on standbys for the same reason.
 
 ## Never a verdict without proof

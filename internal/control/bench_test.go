@@ -98,6 +98,9 @@ func BenchmarkShareMove(b *testing.B) {
 	for range 12 {
 		proxies = append(proxies, startStandIn(b, h.cfg, "p"))
 	}
+	for _, p := range proxies {
+		p.await(b, "the budget is dealt", func(v control.View) bool { return v.Share >= 33 })
+	}
 	for i := 0; b.Loop(); i++ {
 		p := proxies[i%len(proxies)]
 		p.update(func(u *control.Usage) { u.Wanted = 300 })
