@@ -32,7 +32,7 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	case effects.Commit, effects.Rollback:
 		return true, s.endBlock(st)
 	case effects.Deallocate, effects.DeallocateAll:
-		return true, s.deallocate(st)
+		return true, s.deallocate(q, st, more)
 	case effects.Listen, effects.Unlisten:
 		return s.hub == nil, s.hub == nil && s.listen(q, st, more)
 	case effects.Savepoint, effects.Release, effects.RollbackTo:
@@ -124,7 +124,7 @@ func (s *Session) openBlock() {
 		s.run(w.begin, support)
 		level = w.beginFx.Isolation
 		if w.queried {
-			s.run(sqlGet, support, []byte("role")) // it is too late for SET TRANSACTION
+			s.takeSnapshot()
 		}
 	}
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
@@ -201,22 +201,45 @@ func (s *Session) leaveBlock(chain bool) {
 	}
 }
 
-func (s *Session) deallocate(st *effects.Statement) bool {
-	switch {
-	case !s.usable():
+func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {
+	w, all := s.w, st.Kind == effects.DeallocateAll
+	if !s.usable() {
 		return false
-	case st.Kind == effects.DeallocateAll:
-		s.statements.DropNamed()
-		s.complete("DEALLOCATE ALL")
-	case s.statements.Get([]byte(st.Name)) == nil:
+	}
+	if !all && s.statements.Get([]byte(st.Name)) == nil {
 		s.refuse(errNoStatement(st.Name))
 		return false
-	default:
+	}
+	if w.block || more || !w.script.active { // the transaction may go on
+		if !s.join(q, more) {
+			return false
+		}
+		s.takeSnapshot()
+	}
+	if all {
+		s.statements.DropNamed()
+		s.complete("DEALLOCATE ALL")
+	} else {
 		s.statements.Put(st.Name, nil)
 		s.complete("DEALLOCATE")
 	}
 	return true
 }
+
+// join starts the backend's transaction for a command that the proxy runs
+// itself. more says that a Query goes on after it.
+func (s *Session) join(q *effects.Query, more bool) bool {
+	if !s.enter(q, nil, nil) {
+		return false
+	}
+	if w := s.w; more && !w.block && !w.wrapped {
+		s.wrap()
+	}
+	return true
+}
+
+// takeSnapshot stands in for a statement after which it is too late for SET TRANSACTION.
+func (s *Session) takeSnapshot() { s.run(sqlGet, support, []byte("role")) }
 
 // afterExecute follows statements that have just been sent.
 func (s *Session) afterExecute(stmts []effects.Statement) {

@@ -49,11 +49,8 @@ func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) boo
 	if st.Kind == effects.Listen {
 		kind, tag = listened, "LISTEN"
 	}
-	if !s.usable() || kind == listened && !s.subscribe(st.Name) || !s.enter(q, nil, nil) {
+	if !s.usable() || kind == listened && !s.subscribe(st.Name) || !s.join(q, more) {
 		return false
-	}
-	if more && !w.block && !w.wrapped {
-		s.wrap()
 	}
 	s.sendClose('S', noStatement, support) // so that the backend has a transaction to end
 	w.changes = append(w.changes, change{kind, st.Name})

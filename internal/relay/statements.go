@@ -121,9 +121,13 @@ func (s *Session) parseSettingsOf(st *session.Statement, role role) (names []str
 		slices.Contains(w.toRevise, st) {
 		return nil
 	}
+	alone := effects.OwnTransaction
+	if !w.block {
+		alone |= effects.NeedsBlock // from PostgreSQL 18, an earlier statement in the batch makes a block
+	}
 	for i := range st.Query.Statements {
-		// No query may come before these, and they have no literal that a setting could change.
-		if fx := &st.Query.Statements[i]; fx.Flags&effects.OwnTransaction != 0 || fx.Isolation != effects.DefaultIsolation ||
+		// No query may come before these.
+		if fx := &st.Query.Statements[i]; fx.Flags&alone != 0 || fx.Isolation != effects.DefaultIsolation ||
 			fx.Kind != effects.Plain && fx.Kind != effects.Prepare && fx.Kind != effects.Execute {
 			return nil
 		}

@@ -167,8 +167,7 @@ func (g generator) request() string {
 func (g generator) extended() string {
 	name, sql := g.fill("{s|q|w|-}"), g.sql()
 	// SQL's EXECUTE can name s and q, and is meant only for what PREPARE accepts.
-	// A batch that starts with DEALLOCATE is a known difference.
-	for (name == "s" || name == "q") && !preparable.MatchString(sql) || strings.HasPrefix(sql, "deallocate") {
+	for (name == "s" || name == "q") && !preparable.MatchString(sql) {
 		sql = g.sql()
 	}
 	switch g.IntN(12) {

@@ -264,7 +264,7 @@ func TestTranscriptsWithAFailover(t *testing.T) {
 		random, cases := rand.New(rand.NewPCG(*seed, 0)), m.casesForFaults()
 		for range 8 * *effort {
 			c := cases[random.IntN(len(cases))]
-			at := random.IntN(len(c.Steps))
+			at := min(1+random.IntN(len(c.Steps)), len(c.Steps)-1) // before the first, there is no session
 			t.Run(c.Name, func(t *testing.T) {
 				m.cluster.Healthy(t)
 				ending := m.playWithFault(t, c, newStage(t, m.proxies[0]), func(i int) {
