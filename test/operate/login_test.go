@@ -192,3 +192,20 @@ func TestSocketsThatNeverLogInCannotStopAFailover(t *testing.T) {
 	c.KillPrimary(t)
 	run(t, app, "create table survived ()")
 }
+
+func TestFailoverAfterAPasswordChange(t *testing.T) {
+	t.Parallel()
+	c := testkit.StartCluster(t, local.Options{Proxies: 1})
+	owner := testkit.Connect(t, c.DSN(0))
+	run(t, owner, "create user renewed password 'secret'", "create user stale password 'secret'")
+	renewed, stale := testkit.Connect(t, dsn(t, c.DSN(0), "renewed", "")), testkit.Connect(t, dsn(t, c.DSN(0), "stale", ""))
+	run(t, owner, "alter user renewed password 'next'", "alter user stale password 'next'")
+	testkit.Connect(t, dsn(t, c.DSN(0), "renewed", "", "password=next"))
+
+	c.KillPrimary(t)
+	const write = "select pg_current_xact_id()"
+	run(t, renewed, write)
+	if _, err := stale.Exec(testkit.Context(t), write); sqlState(err) != "08006" {
+		t.Errorf("a session whose user has not logged in again got %v", err)
+	}
+}
