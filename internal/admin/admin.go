@@ -94,6 +94,14 @@ func (a *Admin) Role(ctx context.Context, user, database string) (control.Role, 
 	return role, err
 }
 
+// Denied explains a refusal that no GRANT would cure.
+func Denied(database string) string {
+	if !IsConsole(database) {
+		return ""
+	}
+	return "This is the admin console, for superusers and the roles in proxy.console.admins."
+}
+
 // LoginFailed counts a refusal by the Acceptor.
 func (a *Admin) LoginFailed(err error) {
 	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,9 +38,7 @@ func (a *Admin) commands(log *slog.Logger) []console.Command {
 		}),
 		action("PAUSE", "[database]", "Hold new transactions, and wait for those that are running", a.pause),
 		action("RESUME", "[database]", "Undo PAUSE", a.resume),
-		action("KILL", "database", "End the database's sessions", func(ctx context.Context, database string) error {
-			return a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Kill(database) })
-		}),
+		action("KILL", "database", "End the database's sessions", a.kill),
 		action("RELOAD", "", "Read the configuration, the rules and the certificates again", func(context.Context, string) error {
 			return a.proxy.Reload()
 		}),
@@ -56,7 +55,32 @@ func (a *Admin) shutdown(patient bool) func(context.Context, string) error {
 	}
 }
 
+// checkDatabase catches a misspelt name. One that cannot be looked up passes,
+// since these commands must work without a primary.
+func (a *Admin) checkDatabase(ctx context.Context, database string) error {
+	s, err := a.snapshot(ctx)
+	if err != nil || database == "" || slices.ContainsFunc(s.Pools, func(p relay.PoolInfo) bool { return p.Database == database }) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	defer cancel()
+	if role, err := a.proxy.Role(ctx, "", database); err == nil && !role.DatabaseExists {
+		return console.Errorf("3D000", `database "%s" does not exist`, database)
+	}
+	return nil
+}
+
+func (a *Admin) kill(ctx context.Context, database string) error {
+	if err := a.checkDatabase(ctx, database); err != nil {
+		return err
+	}
+	return a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Kill(database) })
+}
+
 func (a *Admin) pause(ctx context.Context, database string) error {
+	if err := a.checkDatabase(ctx, database); err != nil {
+		return err
+	}
 	if err := a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Pause(database) }); err != nil {
 		return err
 	}

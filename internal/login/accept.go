@@ -53,6 +53,8 @@ type Config struct {
 	// Roles looks a user up, waiting until ctx ends if it must. A *wire.Error
 	// goes to the client as it is, and any other error as 57P03.
 	Roles func(ctx context.Context, user, database string) (control.Role, error)
+	// Denied, if set, may say why a role cannot connect to a database, in place of PostgreSQL's reason.
+	Denied func(database string) string
 	// Timeout bounds a whole login. Zero is one minute.
 	Timeout time.Duration
 	// Secret seeds the salts made up for unknown users. Proxies that share it
@@ -235,6 +237,9 @@ func (l *attempt) authorize() error {
 	case !c.Role.CanConnect:
 		refusal := fatal(codeNoPrivilege, `permission denied for database "%s"`, c.Database)
 		refusal.Detail = "User does not have CONNECT privilege."
+		if l.Denied != nil {
+			refusal.Detail = cmp.Or(l.Denied(c.Database), refusal.Detail)
+		}
 		return refusal
 	}
 	return nil

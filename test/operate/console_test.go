@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/config"
 	"holdfast/internal/local"
@@ -29,9 +32,13 @@ func TestConsole(t *testing.T) {
 		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "oncall", "pgbouncer")), "show version")
 		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "holdfast_console", "holdfast")), "show version")
 		refused(t, dsn(t, c.DSN(0), "clerk", "holdfast"), "42501")
+		_, err := pgconn.Connect(t.Context(), dsn(t, c.DSN(0), "clerk", "pgbouncer"))
+		if e, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(e.Detail, "proxy.console.admins") {
+			t.Errorf("the refusal does not name the key: %v", err)
+		}
 		refused(t, dsn(t, c.DSN(0), "holdfast_console", "app"), "28P01")
 		refused(t, dsn(t, c.DSN(0), "holdfast_console", "holdfast", "password=wrong"), "28P01")
-		serves(t, c, "/metrics", http.StatusOK, `holdfast_login_failures_total{sqlstate="42501"} 1`)
+		serves(t, c, "/metrics", http.StatusOK, `holdfast_login_failures_total{sqlstate="42501"} 2`)
 	})
 
 	t.Run("psql runs every view, and sees no secret", func(t *testing.T) {
@@ -100,6 +107,15 @@ func TestConsole(t *testing.T) {
 		}
 		run(t, admin, "resume app")
 		testkit.Must(t, <-held)
+	})
+
+	t.Run("a misspelt database is an error, and an unused one is not", func(t *testing.T) {
+		for _, command := range []string{"pause nope", "kill nope"} {
+			if _, err := admin.Exec(testkit.Context(t), command); sqlState(err) != "3D000" {
+				t.Errorf("%s: %v", command, err)
+			}
+		}
+		run(t, admin, "pause postgres", "resume postgres")
 	})
 
 	t.Run("kill ends one database's sessions", func(t *testing.T) {
