@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -121,7 +122,7 @@ func (c *checklist) agent(f *config.File) {
 	case "postgres":
 		c.fail(postgres.CheckSettings(cfg.Settings))
 		if f.IsNode() {
-			c.fail(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings))
+			c.fail(cmp.Or(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings), postgres.CheckData(cfg.PGBin, cfg.RunAs, cfg.DataDir)))
 		}
 	}
 	if len(f.Nodes) < 3 {

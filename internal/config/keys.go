@@ -56,5 +56,12 @@ func (k key) String() string {
 		// A server setting may hold a password, as archive_command does.
 		return fmt.Sprintf("(%d settings)", len(settings))
 	}
+	if nodes, ok := k.value.Interface().([]Node); ok {
+		var names []string
+		for _, n := range nodes {
+			names = append(names, n.Name+" at "+n.SQL)
+		}
+		return strings.Join(names, ", ")
+	}
 	return fmt.Sprint(k.value.Interface())
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,6 +14,7 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
+	slowStart    = 20 * time.Second
 	pollTimeout  = 5 * time.Second
 	// standbyPatience is how long a start waits for standbys that commits do not need.
 	standbyPatience = 30 * time.Second
@@ -50,6 +52,9 @@ func (c *Cluster) WaitHealthy(ctx context.Context) error {
 
 // waitOpen is WaitHealthy, except that it gives up on standbys after a while.
 func (c *Cluster) waitOpen(ctx context.Context) error {
+	defer time.AfterFunc(slowStart, func() {
+		c.opts.Logger.Warn("the cluster has not opened yet; its members' logs say why", "logs", filepath.Dir(c.LogPath("")))
+	}).Stop()
 	if _, _, err := c.Primary(ctx); err != nil {
 		return err
 	}

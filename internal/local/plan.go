@@ -10,6 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/config"
 )
 
@@ -75,7 +76,7 @@ func (c *Cluster) planNode(n int) (*member, error) {
 	if node.EtcdPeer != "" {
 		m.listens = append(m.listens, node.EtcdPeer, node.EtcdClient)
 	}
-	_, err := c.writeConfig(m.name, func(f *config.File) {
+	f, err := c.writeConfig(m.name, func(f *config.File) {
 		a := &f.Agent
 		a.Name, a.Engine, a.PGBin = m.name, c.record.Engine, c.record.PGBin
 		a.SuperuserPassword = config.Secret(c.record.Password)
@@ -84,6 +85,9 @@ func (c *Cluster) planNode(n int) (*member, error) {
 			a.Dir = filepath.Join(inheritedDir, m.name)
 		}
 	})
+	if err == nil && c.record.Engine == "postgres" {
+		err = postgres.CheckData(f.Agent.PGBin, f.Agent.RunAs, c.dataDir(m.name))
+	}
 	return m, err
 }
 

@@ -105,7 +105,11 @@ func TestUpRestartsStopsAndReopens(t *testing.T) {
 			t.Error("the password is in a log")
 		}
 
-		// The folder remembers its engine. This time the parent is killed outright.
+		if len(flags) > 0 {
+			expect(t, 1, "was made by PostgreSQL 18", "up", "--dir", dir, "--port", strconv.Itoa(port), "--pg-bin", testkit.PGBin(t, 15))
+		}
+
+		// The folder remembers its engine and its programs. This time the parent is killed outright.
 		p, reopened := up(t, dir, port)
 		if n := number(t, info.Proxies[0].DSN, "select count(*) from t"); n != 2 {
 			t.Fatalf("%d of 2 rows are left", n)

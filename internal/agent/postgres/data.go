@@ -53,8 +53,8 @@ func (s *Server) inspectData(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if made, err := strconv.Atoi(strings.TrimSpace(string(version))); err == nil && made != s.tools.version {
-		return false, fmt.Errorf("%s was made by PostgreSQL %d, but %s has %d", s.opts.DataDir, made, s.tools.bin, s.tools.version)
+	if err := s.tools.checkRelease(s.opts.DataDir, version); err != nil {
+		return false, err
 	}
 	text, err := os.ReadFile(s.dataPath(formatFile))
 	if errors.Is(err, os.ErrNotExist) {
@@ -164,4 +164,25 @@ func (s *Server) clearData(ctx context.Context) error {
 
 func (s *Server) finishData() error {
 	return errors.Join(os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())))
+}
+
+// checkRelease compares the programs with the content of a data directory's PG_VERSION.
+func (t tools) checkRelease(dataDir string, version []byte) error {
+	if made, err := strconv.Atoi(strings.TrimSpace(string(version))); err == nil && made != t.version {
+		return fmt.Errorf("%s was made by PostgreSQL %d, but %s has %d", dataDir, made, t.bin, t.version)
+	}
+	return nil
+}
+
+// CheckData fails if dataDir holds a database that those programs cannot run.
+func CheckData(binDir, runAs, dataDir string) error {
+	version, err := os.ReadFile(filepath.Join(dataDir, "PG_VERSION"))
+	if err != nil {
+		return nil // there is none, or the agent will say what is wrong with it
+	}
+	t, err := findTools(engine.Options{BinDir: binDir, RunAs: runAs})
+	if err != nil {
+		return err
+	}
+	return t.checkRelease(dataDir, version)
 }
