@@ -114,10 +114,7 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 
 		healthyPort := number(t, healthy, "SELECT inet_server_port()")
 		writes, byHealthy := 0, 0
-		for start := time.Now(); time.Since(start) < 3*time.Second || byHealthy < 50; writes++ {
-			if time.Since(start) > testkit.Patience {
-				t.Fatalf("the healthy replica served only %d of %d reads", byHealthy, writes)
-			}
+		for start := time.Now(); time.Since(start) < 3*time.Second; writes++ {
 			execute(t, conns[writes%proxies], "UPDATE counter SET n = n + 1")
 			var seen, port int
 			testkit.Must(t, conns[(writes+1)%proxies].QueryRow(t.Context(), "SELECT n, inet_server_port() FROM counter").Scan(&seen, &port))
@@ -131,7 +128,9 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 		if shown := number(t, late, "SELECT n FROM counter"); shown == writes {
 			t.Error("the late replica was not behind")
 		}
-		t.Logf("the healthy replica served %d of %d reads", byHealthy, writes)
+		if t.Logf("the healthy replica served %d of %d reads", byHealthy, writes); byHealthy < writes/4 {
+			t.Error("that is too few")
+		}
 	})
 }
 

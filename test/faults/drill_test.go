@@ -130,15 +130,16 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+// This one has a limit on the wait, so it runs with no other test of the package.
 func TestTwoThousandSessionsRideThroughACrash(t *testing.T) {
-	t.Parallel()
-	testkit.EachVersion(t, func(t *testing.T, version int) {
+	for _, version := range testkit.Versions {
 		r := runDrill(t, version, "--faults", "crash-primary", "--calm", "3s", "--duration", "8s",
 			"--sessions", "2000", "--rate", sized(4000), "--drivers", "pgx-prepared,pgx-describe,pq")
-		for _, f := range r.Faults {
-			checkImpact(t, f)
+		checkImpact(t, r.Faults[0])
+		if r.LongestWait >= 2000 {
+			t.Errorf("on PostgreSQL %d a client waited %v", version, r.LongestWait)
 		}
-	})
+	}
 }
 
 func TestDemoPassesAndCleansUp(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/control"
 	"holdfast/internal/drill/history"
 	"holdfast/internal/local"
 )
@@ -102,6 +103,7 @@ func (s *Stage) heal() {
 	s.sleep(300 * ms)
 	if s.err == nil {
 		s.check("the cluster did not stay healed", s.cluster.WaitHealthy(ctx))
+		s.check("a node did not heal", s.awaitNoWarning(ctx))
 		s.look()
 	}
 	// Clients must work off this fault's backlog, or the next would be charged with it.
@@ -111,6 +113,23 @@ func (s *Stage) heal() {
 	if backlog := s.clients.Backlog(); ctx.Err() != nil && s.err == nil {
 		s.err = fmt.Errorf("clients are still %v behind their schedule: %w", backlog.Round(ms), ctx.Err())
 	}
+}
+
+// awaitNoWarning waits until no node has anything to report. One can serve reads
+// while its etcd member is still out.
+func (s *Stage) awaitNoWarning(ctx context.Context) (err error) {
+	for ; ctx.Err() == nil; s.sleep(50 * ms) {
+		status, failed := s.cluster.Control().Status(ctx)
+		if failed != nil {
+			continue
+		}
+		i := slices.IndexFunc(status.Nodes, func(n control.NodeStatus) bool { return n.Detail != "" })
+		if i < 0 {
+			return nil
+		}
+		err = fmt.Errorf("%s: %s", status.Nodes[i].Name, status.Nodes[i].Detail)
+	}
+	return errors.Join(err, ctx.Err())
 }
 
 // look notes who the primary is, and counts a failover if its epoch is new.
