@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -143,11 +144,14 @@ func (r *Report) measureGaps(record *history.Record) {
 	for i := 1; i < len(acks); i++ {
 		g := gap{acks[i-1], acks[i]}
 		for _, impact := range r.impacts(record, g.to) {
-			impact.LongestWriteGap = max(impact.LongestWriteGap, millis(g.to-g.from))
+			impact.LongestWriteGap = max(impact.LongestWriteGap, millis(g.length()))
 		}
-		if g.to-g.from >= long && (!record.Watched || g.spansFailover(record)) {
+		if g.length() >= long {
 			outages = append(outages, g)
 		}
+	}
+	if record.Watched {
+		outages = failoverGaps(outages, record.Faults)
 	}
 	for i := range record.Ops {
 		if op := &record.Ops[i]; op.First > 0 && slices.ContainsFunc(outages, func(g gap) bool { return g.interrupts(op) }) && !record.LostProxy(op) {
@@ -156,10 +160,17 @@ func (r *Report) measureGaps(record *history.Record) {
 	}
 }
 
-func (g gap) spansFailover(record *history.Record) bool {
-	return slices.ContainsFunc(record.Faults, func(f history.Fault) bool {
-		return f.Failovers > 0 && g.to > f.Start && g.from < f.End
-	})
+func (g gap) length() time.Duration { return g.to - g.from }
+
+// failoverGaps keeps the longest gap for each failover. The others are stalls of
+// a busy machine, which interrupt nothing and would all count as rescues.
+func failoverGaps(gaps []gap, faults []history.Fault) (kept []gap) {
+	for _, f := range faults {
+		during := slices.DeleteFunc(slices.Clone(gaps), func(g gap) bool { return g.to <= f.Start || g.from >= f.End })
+		slices.SortFunc(during, func(a, b gap) int { return cmp.Compare(b.length(), a.length()) })
+		kept = append(kept, during[:min(len(during), f.Failovers)]...)
+	}
+	return kept
 }
 
 // interrupts reports whether the transaction had done work before the outage

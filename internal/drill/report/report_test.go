@@ -56,6 +56,20 @@ func TestFiguresOfAnOutage(t *testing.T) {
 	}
 }
 
+func TestAStallIsNoRescue(t *testing.T) {
+	record := outage()
+	for i := range record.Ops {
+		if op := &record.Ops[i]; op.Due >= 2000*ms && op.Due < 2100*ms {
+			op.Done = 2100 * ms
+		}
+	}
+	record.Ops = append(record.Ops, history.Op{ID: 9100, Kind: history.Booking, Due: 1990 * ms, First: 1995 * ms, Done: 2105 * ms})
+	record.Watched, record.Faults = true, []history.Fault{{Start: time.Second, End: 3 * time.Second, Failovers: 1}}
+	if got := Build(record).Generated; got != (Rescue{Interrupted: 1}) {
+		t.Errorf("rescued %v", got)
+	}
+}
+
 func TestClientsOfALostProxyAreCountedApart(t *testing.T) {
 	record := outage()
 	record.Faults = []history.Fault{{Name: "kill-proxy", Start: 2 * time.Second, End: 3 * time.Second, Addresses: []uint16{1}}}
