@@ -19,7 +19,10 @@ const (
 	// unusedLimit is how long a class without sessions keeps its backends. DROP
 	// DATABASE waits five seconds for them.
 	unusedLimit = 2 * time.Second
-	shiftEvery  = 25 * time.Millisecond // between moves of a backend that is in use
+	shiftEvery  = 200 * time.Millisecond // between moves of a backend that is in use
+	// spareAfter is how long a backend must be idle before another pool may have
+	// it. One on a replica idles between stacks of reads, however much it is needed.
+	spareAfter  = 100 * time.Millisecond
 	stealEvery  = time.Millisecond
 	reportEvery = 10 * time.Millisecond
 
@@ -117,9 +120,9 @@ func (r *Relay) stealFor(p *pool) {
 	}
 	waited := r.now - lane.front().s.w.since
 	switch {
-	case spare != nil && (p.count == 0 || r.now-spare.since > 10*time.Millisecond || waited > 5*time.Millisecond):
+	case spare != nil && (p.count == 0 || r.now-spare.since > spareAfter):
 		spare.retire()
-	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || r.now >= r.nextShift):
+	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
 		richest.yield, r.nextShift = true, r.now+shiftEvery
 	}
 }
