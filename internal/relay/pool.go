@@ -251,7 +251,7 @@ func (b *Backend) offer() {
 	r, p := b.r, b.pool
 	switch {
 	case b.state != busy || len(b.users) > 0 || b.queue.len() > 0 || b.cancels > 0:
-	case b.tainted || b.status != 'I' || p.yield || r.overShare():
+	case b.tainted || b.status != 'I' || p.yield || r.overShare() && (p.count > 1 || !b.replica):
 		p.yield = false
 		b.retire()
 	default:

@@ -18,6 +18,8 @@ const (
 	maxCost         = 64
 
 	slowHold = 50 * time.Millisecond
+	// slowestFrontier is the most that a slow frontier adds to the wait for a replica.
+	slowestFrontier = 100 * time.Millisecond
 )
 
 // route finds the session a backend, or parks it until there is one.
@@ -269,6 +271,9 @@ func (s *Session) fits(p *pool) bool {
 // routeStale looks again at the reads that wait for a replica. Without news of
 // the frontier it only sends those that have waited too long to the primary.
 func (r *Relay) routeStale(news bool) {
+	// A replica is late only by what the frontier has had time to show. Otherwise
+	// a busy primary, which answers slowly, would be sent all the reads as well.
+	known := max(r.frontier.Heard(), r.now-slowestFrontier)
 	kept := r.stale[:0]
 	for i := 0; i < len(r.stale); i++ { // a refused session can add itself again
 		waiting := r.stale[i]
@@ -276,7 +281,7 @@ func (r *Relay) routeStale(news bool) {
 			continue
 		}
 		s := waiting.s
-		late := r.now-s.w.since >= r.replicaWait() || r.view.Share < 2
+		late := known-s.w.since >= r.replicaWait() || r.view.Share < 2
 		if !news && !late && len(kept) == i {
 			return // the rest are younger
 		}
