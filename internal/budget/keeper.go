@@ -16,7 +16,10 @@ import (
 
 const (
 	// Two peaks of each proxy's demand are kept, which fade at these rates.
-	recentHalfLife = 30 * time.Millisecond
+	// The recent one fades quickly only while the proxy wants nothing: the lulls
+	// in a busy proxy's demand are shorter than a move takes to pay for itself.
+	idleHalfLife   = 30 * time.Millisecond
+	recentHalfLife = time.Second
 	habitHalfLife  = 5 * time.Second
 	// calmInterval spaces the moves that are small, or that nobody is waiting for.
 	calmInterval = time.Second
@@ -164,8 +167,11 @@ func (k *Keeper) free() int {
 
 func (k *Keeper) age(now time.Duration) {
 	fade := func(halfLife time.Duration) float64 { return math.Exp2(-float64(now-k.now) / float64(halfLife)) }
-	recentFade, habitFade := fade(recentHalfLife), fade(habitHalfLife)
+	idleFade, recentFade, habitFade := fade(idleHalfLife), fade(recentHalfLife), fade(habitHalfLife)
 	for _, p := range k.proxies {
+		if p.wanted == 0 {
+			p.recent *= idleFade
+		}
 		p.recent, p.habit = max(p.recent*recentFade, float64(p.wanted)), max(p.habit*habitFade, float64(p.wanted))
 		if p.bound <= p.goal {
 			p.overSince = now
