@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -27,7 +28,7 @@ const (
 func Plan(out io.Writer) (*drill.Local, error) {
 	crash, err := fault.Select("crash-primary")
 	load := traffic.Defaults()
-	load.Sessions, load.Rate = 300, 1500
+	load.Sessions, load.Rate = 300, float64(min(1500, 200*runtime.NumCPU())) // nine processes share the machine
 	// Enough slow transactions that the crash is sure to catch some open.
 	load.Writes, load.Think, load.Plateau = 0.6, 4*time.Millisecond, 500
 	return &drill.Local{
