@@ -23,6 +23,7 @@ const (
 	// spareAfter is how long a backend must be idle before another pool may have
 	// it. One on a replica idles between stacks of reads, however much it is needed.
 	spareAfter  = 100 * time.Millisecond
+	refillFor   = 2 * time.Second // after a failover, moves to the primary are not paced
 	stealEvery  = time.Millisecond
 	reportEvery = 10 * time.Millisecond
 
@@ -119,10 +120,12 @@ func (r *Relay) stealFor(p *pool) {
 		return
 	}
 	waited := r.now - lane.front().s.w.since
+	// A new primary's pool starts empty, while the replicas' keep what they had.
+	urgent := p.count == 0 || p.node == r.view.Primary && r.now-r.servingSince < refillFor && waited > 10*time.Millisecond
 	switch {
-	case spare != nil && (p.count == 0 || r.now-spare.since > spareAfter):
+	case spare != nil && (p.count == 0 || urgent && spare.pool.count > 1 || r.now-spare.since > spareAfter):
 		spare.retire()
-	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
+	case richest != nil && waited > 10*time.Millisecond && (urgent || p.opening == 0 && r.now >= r.nextShift):
 		richest.yield, r.nextShift = true, r.now+shiftEvery
 	}
 }
