@@ -1,5 +1,6 @@
 // Package probe holds all the SQL that the proxy runs on a client's backend,
-// beside BEGIN, COMMIT, ROLLBACK, SHOW, LISTEN, UNLISTEN and DISCARD SEQUENCES.
+// beside BEGIN, COMMIT, ROLLBACK, SHOW, LISTEN, UNLISTEN, DISCARD SEQUENCES
+// and SET CONSTRAINTS.
 // It runs as the client's role and under its search path, so it needs no
 // privilege and qualifies every name.
 package probe

@@ -98,6 +98,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 // first, so that they are known if the commit is the last the backend does.
 func (s *Session) mark() {
 	r, w := s.r, s.w
+	if w.triggersMaySet {
+		s.run(sqlFireDeferred, closing) // or the values read next would not be the last
+	}
 	if w.asked > 0 || slices.ContainsFunc(w.changes, isAssigned) {
 		s.readSettings(closing)
 		s.flush()

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"holdfast/internal/effects"
@@ -251,17 +253,25 @@ func (h *hub) read() {
 // fail deals with the listeners of a hub whose session has ended.
 func (h *hub) fail() {
 	var waiting []waiter
-	for _, c := range h.channels {
-		waiting = append(waiting, c.waiting...)
-		for s := range c.listeners {
-			if c.live {
-				s.missNotifications()
-			}
+	var missing []*Session
+	for _, c := range h.channels { // which a session changes when it stops listening
+		if waiting = append(waiting, c.waiting...); c.live {
+			missing = slices.AppendSeq(missing, maps.Keys(c.listeners))
 		}
 	}
+	for _, s := range missing {
+		s.missNotifications()
+	}
 	for _, w := range waiting {
-		if w.valid() {
-			w.s.stopListening()
+		if !w.valid() {
+			continue
+		}
+		switch w.s.stopListening(); {
+		case w.s.doom != nil:
+			w.s.fail(w.s.doom)
+		case h.session.told != nil:
+			w.wake() // it has missed nothing, and starts another hub
+		default:
 			w.s.wakeToRefuse(errNoPrimary)
 		}
 	}

@@ -28,6 +28,7 @@ var (
 	sqlBeginPrelude     = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
 	sqlCommit           = session.Own("COMMIT")
 	sqlRollback         = session.Own("ROLLBACK")
+	sqlFireDeferred     = session.Own("SET CONSTRAINTS ALL IMMEDIATE")
 	sqlDiscardSequences = session.Own("DISCARD SEQUENCES")
 	sqlMarker           = session.Own(probe.Marker, oidText)
 	sqlForcedMarker     = session.Own(probe.ForcedMarker, oidText)

@@ -170,6 +170,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			if set.Local {
 				kind = localized
 			}
+			w.triggersMaySet = w.triggersMaySet || !set.Local && st.Flags&effects.Writes != 0
 			if set.MayBeLocal {
 				w.addChange(unsure, name)
 			}

@@ -118,19 +118,20 @@ type attempt struct {
 	backendStatus byte
 
 	risks
-	before       risks // as they were before the latest Query
-	barredBefore string
-	stale        bool   // the next statement goes by whatever catalog is at hand
-	fetch        uint64 // of the catalog, which the next statement waits for
-	query        *effects.Query
-	executed     bool // a statement has been bound
-	snapshot     bool // it is repeatable read or serializable
-	opaque       bool // a statement that is not understood has succeeded
-	changes      []change
-	values       map[string]*string   // of changed settings; nil for one that is not defined
-	unreported   bool                 // it may have changed a setting that affects parsing since the last ReadyForQuery
-	toRevise     []*session.Statement // parsed since then
-	advanced     []uint32             // sequences
+	before         risks // as they were before the latest Query
+	barredBefore   string
+	stale          bool   // the next statement goes by whatever catalog is at hand
+	fetch          uint64 // of the catalog, which the next statement waits for
+	query          *effects.Query
+	executed       bool // a statement has been bound
+	snapshot       bool // it is repeatable read or serializable
+	opaque         bool // a statement that is not understood has succeeded
+	changes        []change
+	values         map[string]*string   // of changed settings; nil for one that is not defined
+	triggersMaySet bool                 // a write of its may change a setting, perhaps only at the commit
+	unreported     bool                 // it may have changed a setting that affects parsing since the last ReadyForQuery
+	toRevise       []*session.Statement // parsed since then
+	advanced       []uint32             // sequences
 
 	ending
 	tagAt       int    // where held has the last CommandComplete, plus one

@@ -396,3 +396,24 @@ func TestCutInsideAReturnedRowKeepsTheSession(t *testing.T) {
 		}
 	})
 }
+
+func TestSettingFromADeferredTriggerSurvivesACutCommit(t *testing.T) {
+	noted := shape{name: "deferred-setting", steps: []string{"Query begin", insertText, "Query commit", "Query select current_setting('app.last') = 'TAG'"}}
+	eachRig(t, func(t *testing.T, r *rig) {
+		pgtest.Exec(t, r.DSN(0), `create function note() returns trigger language plpgsql as $$ begin perform set_config('app.last', new.tag, false); return null; end $$;
+			create constraint trigger note after insert on ledger deferrable initially deferred for each row execute function note()`)
+		for after, fired := 0, true; fired; after++ {
+			a := &attempt{shape: noted, direction: pgtest.ToProxy, after: after}
+			hangUp := a.connect(t, r, 0)
+			if fired = a.start(); fired {
+				a.cut.Sever()
+			}
+			<-a.done
+			// Only if the value is cut off, and the commit is not, may the session end. It must never see the older value.
+			if !slices.Equal(a.replies, a.usual) && !strings.Contains(a.replies.String(), "lost: the setting app.last") {
+				t.Errorf("%s: %v\n%s", a, a.err, a.replies)
+			}
+			hangUp()
+		}
+	})
+}

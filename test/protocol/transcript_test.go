@@ -22,6 +22,7 @@ const (
 var freshSchema = []string{
 	"drop schema if exists public, other cascade; create schema public authorization alice; grant usage on schema public to public",
 	"select lo_unlink(oid) from pg_largeobject_metadata",
+	"alter role bob reset all; alter role bob in database second reset all; alter database second reset all; revoke clerk from bob",
 	"set role alice; create table t (id int primary key, v text); grant select on t to clerk",
 }
 

@@ -53,6 +53,8 @@ func (s *Session) utility(node *pg.Node, emit func([]value.Value)) string {
 		}
 		clear(s.portals)
 		return "CLOSE CURSOR ALL"
+	case *pg.Node_ConstraintsSetStmt:
+		return "SET CONSTRAINTS" // no constraint here can be deferred
 	case *pg.Node_LockStmt:
 		s.lock(n.LockStmt)
 		return "LOCK TABLE"
