@@ -10,7 +10,7 @@ written by the proxy's author holds the same guesses, so the expected values had
 
 | Method | Size | Found |
 |---|---|---|
-| Transcripts written from the design's list of traps, before the proxy existed | about 200 cases | 15 differences on the first run, most of them small |
+| Transcripts written from the design's list of traps, before the proxy existed | about 200 cases | 15 differences on the first run, most of them small; with a cut at a random message, the shared statement and the LISTEN below |
 | Seeded random sessions, run in step on both sides | 30 steps each, from about 40 patterns | most of the serious faults |
 | The same with one connection cut at a random message | | the faults in replay |
 | A cut at every message of 13 kinds of commit | 302 cuts a run | one crash; no write doubled or lost |
@@ -45,14 +45,14 @@ dropping and recreating a table gives the same content. It is keyed by the catal
 
 **A value read too early.** Settings are read just before the commit, so that they are known if its reply is cut off. With
 `set_config($1, $2, $3)` the value read may be a local one, and it became the session's. Such a session is now ended
-with 08006 instead.
+with 08006 instead. A deferred trigger could likewise change a setting after it was read, so they are now fired first.
 
 **Replays that differed for no good reason.** An error carries the name of the server routine that raised it. In a failed
 block, 25P02 comes from Bind on a backend that has the statement and from Parse on one that does not, so the digests
 differed and the client got 40001. A second BEGIN also left its portal marked as spent.
 
-**A loop.** A batch of reads that also described a prepared write was sent to a replica, found not to be a read, and
-surveyed again, for ever.
+**Waits without an end.** A batch of reads that also described a prepared write was sent to a replica, found not to be a read, and
+surveyed again, for ever. And a LISTEN waited for ever, if the shared connection broke while its session listened on another channel.
 
 pgx's suite found that a prepared FETCH may change its columns, which the check for changed result types refused.
 Reading the code, not a test, found that half of a wide row could be passed on while its commit was under way. We expected
@@ -94,6 +94,8 @@ What is left is about twice the live heap, which is how Go's collector runs by d
   A replay test assumed that it does, and so did the proxy. A random session showed both.
 - A result cut halfway does not mean that the client has seen any of it. The test now reads rows before the fault.
 - Stopping the WAL senders does not keep commits from the standbys for long: they connect again.
+- The random sessions prepared a literal whose meaning depends on `DateStyle`. The direct side then disagreed with itself,
+  as the server may parse a statement again whenever another session changes the catalog. Transcripts cover that literal now.
 - The random sessions spent most of their steps inside failed blocks, until a step that rolls back only there was added.
 
 ## Not done

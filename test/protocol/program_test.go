@@ -45,7 +45,8 @@ var (
 	}
 	otherSQL = []string{
 		observeSQL, observeSQL, observeSQL,
-		"select '01/02/2020'::date, '2020-01-01 00:00'::timestamptz",
+		// Only their output depends on settings. The server may parse a prepared statement again at any time.
+		"select '2020-01-02'::date, '2020-01-01 00:00+00'::timestamptz",
 		"{select 1/0|select missing|selec|lock table r@|discard all|deallocate all}",
 		"prepare {s|q} as {select #|select count(*) from r@|update r@ set v = 'p#'|select recall()}",
 		"{execute|execute|deallocate} {s|q}",
