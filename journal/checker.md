@@ -78,9 +78,16 @@ were three causes.
 3. Stuck writers held all of the stranded proxy's backends, so its readers queued. The lease mutant
    passed with 100 backends for 150 sessions, and failed with 300. The tests now run both ways.
 
-The checker had two faults of its own. It excused every session dropped by a frozen proxy, as it must for
-a dead one; that hid 4 of 28 drops in one run. And it charged a long outage's backlog to the next fault,
-which showed as a 12 s wait for a 2 s fault. The drill now lets clients catch up first.
+The drill had faults of its own.
+
+- It excused every session dropped by a frozen proxy, as it must for a dead one. That hid 4 of 28 drops in one run.
+- It charged a long outage's backlog to the next fault, which showed as a 12 s wait for a short fault.
+  It now lets clients catch up first.
+- It took every stall of a busy machine for an outage, and so reported 85% of the transactions that had
+  seen a generated id as rescued. With one outage a failover, the same record gives 4%.
+- Killing a host spared a tool that its agent was running, which then wrote to a disk being wiped. That
+  ended one campaign at 56 failovers. It also killed the postmaster a moment before the backends, which
+  no real crash does; all are now stopped first.
 
 ## What it found
 
@@ -92,9 +99,15 @@ which showed as a 12 s wait for a 2 s fault. The drill now lets clients catch up
 | P2: 37 sessions dropped, 9 with a write in doubt | `split-with-replica` | The agent had fenced the cut-off proxy's backends. When the network healed, their FATAL 57P01 was passed on to clients. |
 | Reads waited 2.1 s after a cut-off, though the new epoch opened at 1.2 s | `mute-primary` | They were queued behind a dial to the old primary, until its timeout. |
 | No failover for as long as the primary stayed down, in 2 of 3 new 1 + 6 clusters | `kill-primary-host`, as the first fault | Two etcd members started at the same instant and each waited on the other. etcd ran on three of five while every node looked well. |
+| 1 + 6 did not survive every loss of three nodes | `strand-minority`, `lose-tail` | etcd was embedded in five of the seven. In 10 of the 35 triples the data kept its majority and etcd did not. It is now in all seven. |
+| A switchover made clients wait 0.24 to 0.47 s, against a target of 0.25 s | `switchover` | The lease was given up only once the old server's processes had exited. Now 0.15 to 0.23 s. |
 
-The last one appeared only on a quiet machine. Under CPU contention the drill's own set-up took long
-enough for etcd to finish starting, and over 200 failovers of the same kinds showed nothing. Shortening
-the set-up with the built-in engine brought it back in 1 start of 4.
+The stalled etcd appeared only on a quiet machine. Under CPU contention the drill's own set-up probably took long
+enough for etcd to finish starting, and 240 failovers of the same kinds showed nothing, though only five
+of those were a cluster's first. Fresh starts on the built-in engine brought it back in 1 of 4.
+
+One limit was missed and not fixed: with the machine at a load average of 125 on 32 cores, 2,000 sessions
+at 4,000 a second waited 2.42 s across a crash, against a limit of 2 s. The median wait in that run was
+already 42 ms. On a quiet machine the longest is about 0.2 s. The test keeps the limit, and runs by itself.
 
 No run of the unmodified system showed a lost write, a doubled write or a wrong read.
