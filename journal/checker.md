@@ -106,8 +106,31 @@ The stalled etcd appeared only on a quiet machine. Under CPU contention the dril
 enough for etcd to finish starting, and 240 failovers of the same kinds showed nothing, though only five
 of those were a cluster's first. Fresh starts on the built-in engine brought it back in 1 of 4.
 
+## On separate machines
+
+A 1 + 2 cluster (PostgreSQL 15) and a 1 + 6 cluster (18) shared seven virtual machines of 2 cores, with two
+more for proxies and one for clients, on a tunnelled network. The faults were real partitions, one-way
+ones included; power loss that drops unsynced writes, on one node, two, and all; paused hosts; and clocks
+moved by an hour or a day. Over two runs the clusters went through 24 and 27 changes of epoch. P1 to P6
+held throughout, and every node healed.
+
+The first run, at 600 operations a second a cluster, was more than those machines could carry: the median
+wait was 1 to 3.5 s. It failed P7, with 144 statements over 10.5 s. Most belonged to the 150 sessions of
+a proxy whose host lost power; they waited 15 s for TCP to notice, and no promise covers them. But at
+least one did not: a read through a proxy that had been cut off for 5 s was answered after 10.58 s. Its
+cause was not found, and the run kept no record of single operations.
+
+The second run, at 150 a second and without the proxy's power loss, had no violation, a 13 s partition
+included. Its waits missed the targets: 2.0 to 3.9 s for a lost, frozen or cut-off primary, and 0.6 to
+1.9 s for the slower switchovers. The new epoch opened about 1.2 to 1.5 s after the fault was ordered, so the rest
+was spent after it. The likely cause is up to 400 backends logging in at once, with TLS, to two new
+primaries on one 2-core host. That was not confirmed.
+
+## Other misses
+
 One limit was missed and not fixed: with the machine at a load average of 125 on 32 cores, 2,000 sessions
 at 4,000 a second waited 2.42 s across a crash, against a limit of 2 s. The median wait in that run was
-already 42 ms. On a quiet machine the longest is about 0.2 s. The test keeps the limit, and runs by itself.
+already 42 ms. On a quiet machine the longest is about 0.2 s. It also missed, with 3.0 and 3.3 s, when
+pinned to two cores of that busy machine. The test keeps the limit, and runs by itself.
 
 No run of the unmodified system showed a lost write, a doubled write or a wrong read.
