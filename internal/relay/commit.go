@@ -318,7 +318,7 @@ func (s *Session) repin() {
 	switch {
 	case s.hub != nil && w.executed:
 		pin = pinListen
-	case w.opaque, pin == pinOpaque:
+	case w.opaque, w.blind, pin == pinOpaque:
 		pin = pinOpaque
 	case w.holdings == noHoldings:
 		pin = ""

@@ -117,7 +117,7 @@ func (s *Session) checkDeadline() {
 		case r.isPaused(s.class.db) && r.serving():
 			w.due = r.now + r.holdLimit()
 		case w.due == 0 && !r.serving():
-			w.due = max(w.since, r.frontier.Heard()) + r.holdLimit()
+			w.due = w.since + r.holdLimit() // time already spent in a queue counts
 		case w.due == 0 && w.wait == forSafe:
 			w.due = w.since + r.holdLimit()
 		case w.due != 0 && r.now >= w.due:

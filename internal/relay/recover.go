@@ -226,7 +226,7 @@ func (s *Session) lostState(commit replay.Commit) string {
 	switch {
 	case s.pin != "":
 		return s.pin
-	case w.opaque:
+	case w.opaque, w.blind && mayHaveCommitted:
 		return pinOpaque
 	case w.flags&effects.Acquires != 0 && w.flags&effects.Opaque == 0 && mayHaveCommitted && w.holdings != noHoldings:
 		return "its temporary tables, advisory locks or held cursors"

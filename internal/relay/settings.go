@@ -156,7 +156,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 		name, known := settingName(set, bind)
 		switch {
 		case !known:
-			w.flags, w.opaque = w.flags|effects.Opaque, true
+			w.flags, w.blind = w.flags|effects.Opaque, true
 		case name == "transaction_isolation":
 			w.snapshot = w.snapshot || st.Isolation != effects.ReadCommitted
 		case name == "seed":

@@ -125,6 +125,7 @@ type attempt struct {
 	query          *effects.Query
 	executed       bool // a statement has been bound
 	snapshot       bool // it is repeatable read or serializable
+	blind          bool // it may change a setting whose name is not known, which matters once it commits
 	opaque         bool // a statement that is not understood has succeeded
 	changes        []change
 	values         map[string]*string   // of changed settings; nil for one that is not defined
