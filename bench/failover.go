@@ -51,8 +51,7 @@ func (b *bench) failPatroni(ctx context.Context, f fault) ([]float64, error) {
 	defer os.RemoveAll(dir)
 	c, err := peers.Patroni{
 		Program: b.patroni, PGBin: b.pgBin, Dir: dir, Port: b.port + failoverPort, Members: 1 + b.replicas, Parameters: serverSettings,
-		// Before Patroni 4, which has quorum commit, this means one named standby.
-		Dynamic: peers.Object{"synchronous_mode": "quorum"},
+		Dynamic: peers.Object{"synchronous_node_count": (b.replicas + 1) / 2},
 	}.Start(ctx)
 	if err != nil {
 		return nil, err
