@@ -131,6 +131,10 @@ primaries on one 2-core host. That was not confirmed.
 One limit was missed and not fixed: with the machine at a load average of 125 on 32 cores, 2,000 sessions
 at 4,000 a second waited 2.42 s across a crash, against a limit of 2 s. The median wait in that run was
 already 42 ms. On a quiet machine the longest is about 0.2 s. It also missed, with 3.0 and 3.3 s, when
-pinned to two cores of that busy machine. The test keeps the limit, and runs by itself.
+pinned to two cores of that busy machine. On two idle 2-core virtual machines, at 500 a second, one
+passed (0.7 and 1.5 s) and the other did not (7.7 and 2.2 s). The test keeps the limit, and runs by itself.
+
+On those virtual machines the drill's sandbox did not work: its namespaces came up, and no member could
+reach another. The cause was not found. The faults that need it have run on one kind of machine only.
 
 No run of the unmodified system showed a lost write, a doubled write or a wrong read.
