@@ -220,6 +220,16 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 			usual := run(client, slices.Concat(c.steps, rest), "warm")
 			cut := r.tap.CutTagged(pgtest.ToProxy, rows/2)
 			got := run(client, c.steps, cut.Tag)
+			// A read that went ahead of the frontier is run again if a write beat it,
+			// before its client has any of it. The cut would hit the abandoned run.
+			for c.written == 0 && len(c.steps) == 1 && cut.Carriers() > 1 {
+				if _, fired := cut.Disarm(); fired {
+					cut.Sever()
+				}
+				run(client, rest, cut.Tag)
+				cut = r.tap.CutTagged(pgtest.ToProxy, rows/2)
+				got = run(client, c.steps, cut.Tag)
+			}
 			cuts, checks = append(cuts, cut), append(checks, func() {
 				got = append(got, run(client, rest, cut.Tag)...)
 				written := r.rows(t)[cut.Tag]
