@@ -97,14 +97,14 @@ func (b *bench) failOurs(ctx context.Context, f fault) ([]float64, error) {
 
 // suffer runs the mix across the fault and reports what clients experienced.
 func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inject func()) ([]float64, error) {
-	const lead = 5 * time.Second
+	const opening, lead = 15 * time.Second, 5 * time.Second
 	if err := traffic.CreateTables(ctx, t.dsn("disable"), int(b.rows), b.rowBytes); err != nil {
 		return nil, err
 	}
 	l := b.load(t, "mixed", steadyRate)
-	l.StartAt, l.Duration, l.Traffic.Patience = time.Now().Add(lead), lead+settle, time.Minute
+	l.StartAt, l.Duration, l.Traffic.Patience = time.Now().Add(opening), lead+settle, time.Minute
 	// The fault falls anywhere within Patroni's one-second loop.
-	timer := time.AfterFunc(lead+b.warmup+lead-rand.N(time.Second), inject)
+	timer := time.AfterFunc(opening+b.warmup+lead-rand.N(time.Second), inject)
 	defer timer.Stop()
 	record, err := l.Run(ctx)
 	if err != nil {
