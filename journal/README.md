@@ -13,6 +13,8 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [The journal is the client's input, and a replay is a rewind](journal-is-the-input.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
 - [Who waits for the standbys: PostgreSQL, or the proxy?](commit-wait.md)
+- [Stacking reads against head-of-line blocking](stacking.md)
+- [What the first run at full size found](fleet.md)
 
 ## Promotion
 

@@ -57,7 +57,7 @@ worst in overload; it is worst just below the limit, where peaks sum to more tha
 Now demand is the lesser of a slow peak (half-life 5 s) and twice a fast one (30 ms). Noise does not move it, a surge
 raises it at once, and a proxy that goes quiet gives way within tens of milliseconds. The cost is a tenth of a point
 more queueing at 310, and one point at 380. The losers are in `experiments/budget-policies`. Real queues are burstier
-than this model; the churn has not been counted under a real fleet's load.
+than this model, and [a real fleet](fleet.md) showed it: the fast peak now fades over a second while a proxy is busy.
 
 A second fault that the tests found: when one proxy could not let go (frozen, or in long transactions), the others kept
 goals that summed to more than was left, and a newcomer got 11 where 20 was fair. A proxy that is over its goal for
