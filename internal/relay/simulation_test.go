@@ -50,7 +50,7 @@ func (a *application) draw(told verdicts) []string {
 	statement := func() string {
 		switch n := random.IntN(12); n {
 		case 0:
-			return fmt.Sprintf("set app.tenant = %d", random.Uint32())
+			return fmt.Sprintf("set app.tenant = %d", random.Int32())
 		case 1, 2, 3:
 			row := fmt.Sprintf("insert into t values (%d)", len(told))
 			told[row] = "not sent"

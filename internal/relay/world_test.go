@@ -85,8 +85,10 @@ func (w *simulation) Dial(b *Backend, node control.Node, _ Identity) func() {
 
 func (w *simulation) DialFrontier(f *Feed, _ control.View) {
 	w.later(func() {
-		w.feed, w.asked = f, &pipe{}
-		f.Connected(w.asked)
+		link := &pipe{}
+		if f.Connected(link); !link.aborted { // a dial of an older epoch can finish last
+			w.feed, w.asked = f, link
+		}
 	})
 }
 
@@ -97,6 +99,13 @@ func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer,
 			return
 		}
 		a, err := effects.NewAnalyzer(testCatalog)
+		// Whether a miss is parsed at once depends on the real clock, and a seed must not.
+		for _, text := range []string{
+			readTenant, readClock, readCount, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
+			"begin", "begin read only", "commit", "rollback",
+		} {
+			a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
+		}
 		done(a, 1, err)
 	})
 }
