@@ -137,4 +137,11 @@ passed (0.7 and 1.5 s) and the other did not (7.7 and 2.2 s). The test keeps the
 On those virtual machines the drill's sandbox did not work: its namespaces came up, and no member could
 reach another. The cause was not found. The faults that need it have run on one kind of machine only.
 
-No run of the unmodified system showed a lost write, a doubled write or a wrong read.
+No drill of the unmodified system showed a lost write, a doubled write or a wrong read.
+
+At 3c083c2, four drills of all faults (PostgreSQL 15 and 18, 1 + 2 and 1 + 6, 50 failovers each, 661,000
+operations in all) held P1 to P6, and three held P7. In the fourth (15, 1 + 2, seed 1) one write waited 13.11 s
+after `isolate-proxy`, perhaps on a connection in TCP's retransmission backoff; the cause was not confirmed.
+Reading the same commit found a lost write that no drill reaches, and psql reproduced it: if the journal
+overflowed during a statement that then failed with a syntax error, the bar on replay was lifted, so a failover
+dropped the open transaction and its COMMIT was still acknowledged.
