@@ -27,8 +27,9 @@ No test holds these four changes yet. The relay's simulation would need a cost f
 
 ## What limits it now
 
-The primary's CPU. It gives 13,000 writes a second directly, through PgBouncer and through Holdfast. A string of 256 SETs also
-costs 256 round trips, so opening 40,000 such sessions took 92 s on one 32-core machine.
+The primary's CPU. It gives 13,000 writes a second directly, through PgBouncer and through Holdfast. Opening 40,000 sessions that each send
+a string of 256 SETs took 92 s on one 32-core machine. The first guess was one round trip for each SET. It is wrong: the string
+goes out in one piece, and takes 2 to 8 ms for one client. The cause is not known.
 
 ## Against the baseline
 
