@@ -74,7 +74,8 @@ it, and 29 KB once it has received a full-size record, since `crypto/tls` never 
 **`TCP_USER_TIMEOUT` is the wrong tool for a silent server.** It was the plan. But tcp(7) applies it to data held
 back by a zero window too, and a healthy backend stops reading whenever it waits for a lock. A large COPY behind an
 `ALTER TABLE` would be cut off. The driver instead reads `TCP_INFO` for its server sockets every two seconds, and ends
-one only if something it sent has gone unanswered and no ACK has come for 15 s. Tests cover both cases.
+one only if something it sent has gone unanswered and no ACK has come for 5 s. Tests cover both cases.
+The limit was 15 s at first. After a cut of 7 s a write then waited 13.11 s, which is when TCP's doubling timer next retransmits.
 
 **The last message must arrive.** Closing a socket with unread input sends a reset, and the client can lose the error
 that explains the close. So `Close` flushes, half-closes, and discards input for up to a second. The other way

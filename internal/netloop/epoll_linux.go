@@ -15,7 +15,7 @@ import (
 const (
 	maxEvents   = 1024 // per turn; the kernel serves the rest first next time
 	maxSleep    = time.Hour
-	silentLimit = 15 * time.Second
+	silentLimit = 5 * time.Second
 )
 
 // epoll is the Linux driver. Sockets are level-triggered, so one read per

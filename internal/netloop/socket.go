@@ -13,10 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A silent client is dropped after two minutes, and a silent server after 15 s.
+// A silent client is dropped after two minutes, and a silent server after 5 s.
+// TCP retransmits at about 6 s and then 13 s, so a connection that outlived a
+// longer cut could keep a statement waiting past the proxy's hold.
 var (
 	clientKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
-	serverKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}
+	serverKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
 )
 
 // socket is a blocking connection that a Loop can adopt. A tls.Conn cannot be
@@ -63,7 +65,7 @@ func (l listener) Accept() (net.Conn, error) {
 }
 
 // Dial opens a connection that a Loop can adopt. The loop ends it if the
-// server's host stops acknowledging for 15 seconds.
+// server's host stops acknowledging for 5 seconds.
 func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: serverKeepAlive}
 	c, err := dialer.DialContext(ctx, network, addr)

@@ -255,7 +255,7 @@ func (s *Session) charge() {
 	w.charged, w.overflow, w.checkpoint = 0, true, cursor{}
 	w.digests.Reset()
 	r.counters.JournalOverflows++
-	s.bar("its journal passed the size limit")
+	s.bar(barredOverflow)
 }
 
 // endJournal forgets a transaction that is over.
@@ -317,4 +317,7 @@ func (s *Session) note(stmts []effects.Statement, bind []byte) {
 	}
 }
 
-const barredSnapshot = "it is repeatable read or serializable"
+const (
+	barredSnapshot = "it is repeatable read or serializable"
+	barredOverflow = "its journal passed the size limit"
+)

@@ -260,9 +260,13 @@ func (s *Session) overAnyway() bool {
 	return true
 }
 
-// rewind runs the transaction again from its start.
+// rewind runs the transaction again from its start, if it still has that.
 func (s *Session) rewind() {
 	w := s.w
+	if w.overflow {
+		s.failFrozen(errNotReplayed(barredOverflow))
+		return
+	}
 	w.ran = w.ran || w.executed && w.attempts > 0
 	w.cursor, w.attempt, w.held, w.recovered = w.checkpoint, attempt{}, w.held[:0], true
 	w.params = cmp.Or(w.initial, w.params)
@@ -278,10 +282,6 @@ func (s *Session) rewind() {
 func (s *Session) rerun() {
 	s.freeze()
 	s.abandon()
-	if s.w.overflow {
-		s.failFrozen(errNotReplayed(s.w.barred))
-		return
-	}
 	s.rewind()
 }
 

@@ -190,6 +190,15 @@ func (s *server) execute(p bound) bool {
 	verb, _, _ := strings.Cut(strings.ToUpper(text), " ")
 	row := func(value []byte) { s.say(&pgproto3.DataRow{Values: [][]byte{value}}) }
 	switch {
+	case strings.HasPrefix(text, "rollback to"):
+		s.status = wire.InBlock
+	case text == noisyMistake:
+		for range 200 {
+			s.say(&pgproto3.NoticeResponse{Severity: "NOTICE", Code: "42622"})
+		}
+		s.say(&pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: "42601", Position: 1})
+		s.status = wire.Failed
+		return false
 	case verb == "COMMIT", verb == "ROLLBACK":
 		s.end(verb == "COMMIT" && s.status != wire.Failed)
 	case s.status == wire.Failed:
@@ -230,6 +239,9 @@ func (s *server) execute(p bound) bool {
 	s.say(&pgproto3.CommandComplete{CommandTag: []byte(verb)})
 	return true
 }
+
+// noisyMistake is a syntax error that follows many notices.
+const noisyMistake = "insrt"
 
 // The reads that the model answers.
 const (
