@@ -145,3 +145,10 @@ after `isolate-proxy`, perhaps on a connection in TCP's retransmission backoff; 
 Reading the same commit found a lost write that no drill reaches, and psql reproduced it: if the journal
 overflowed during a statement that then failed with a syntax error, the bar on replay was lifted, so a failover
 dropped the open transaction and its COMMIT was still acknowledged.
+
+a3ec3bd addresses both: every replay now checks for a dropped journal, and a silent server connection is given up
+after 5 s, not 15. The psql script now gets 40001 and leaves no row, and reading the recovery code found no other
+way to replay an incomplete journal. At 919b449 the same four drills (200 failovers, 703,000 operations) held P1 to
+P7, as did 22 rounds of `isolate-proxy` alone (15, 1 + 2, seed 5). So no statement took over the drill's limit of 10.5 s.
+The longest wait under that fault was 12.21 s, a figure that includes time queued behind the session's earlier
+operations. The miss was rare, so these 28 cuts support the backoff explanation without proving it.
