@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -112,6 +113,11 @@ func (e *Embedded) Holding() Holding {
 	return h
 }
 
+// mark writes a marker to disk. One that a power loss emptied would cost the member its data.
+func (e *Embedded) mark(name string, content []byte) error {
+	return renameio.WriteFile(e.path(name), content, 0o600, renameio.WithTempDir(e.cfg.Dir))
+}
+
 func (e *Embedded) discard() { _ = os.Remove(e.path(usableMarker)) } // it may be gone already
 
 // Run keeps the member going until ctx ends or it is broken.
@@ -169,7 +175,7 @@ func (e *Embedded) runOnce(ctx context.Context) error {
 		etcd.Server.HardStop() // Close would first wait for the watches of every client
 		etcd.Close()
 	}()
-	if err := os.WriteFile(e.path(usableMarker), []byte(e.cfg.Self.PeerAddr), 0o600); err != nil {
+	if err := e.mark(usableMarker, []byte(e.cfg.Self.PeerAddr)); err != nil {
 		return err
 	}
 	return e.tend(ctx, etcd)
@@ -326,7 +332,7 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 			}
 		case <-ready:
 			ready = nil
-			if err := os.WriteFile(e.path(joinedMarker), nil, 0o600); err != nil {
+			if err := e.mark(joinedMarker, nil); err != nil {
 				return err
 			}
 		case <-ticker.C:
