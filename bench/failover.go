@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"os"
@@ -97,15 +98,19 @@ func (b *bench) failOurs(ctx context.Context, f fault) ([]float64, error) {
 
 // suffer runs the mix across the fault and reports what clients experienced.
 func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inject func()) ([]float64, error) {
-	const opening, lead = 15 * time.Second, 5 * time.Second
+	const lead = 5 * time.Second
 	if err := traffic.CreateTables(ctx, t.dsn("disable"), int(b.rows), b.rowBytes); err != nil {
 		return nil, err
 	}
 	l := b.load(t, "mixed", steadyRate)
-	l.StartAt, l.Duration, l.Traffic.Patience = time.Now().Add(opening), lead+settle, time.Minute
-	// The fault falls anywhere within Patroni's one-second loop.
-	timer := time.AfterFunc(opening+b.warmup+lead-rand.N(time.Second), inject)
+	l.Duration, l.Traffic.Patience = lead+settle, time.Minute
+	timer := time.AfterFunc(math.MaxInt64, inject)
 	defer timer.Stop()
+	l.StartAt = func(context.Context) (time.Time, error) {
+		// The fault falls anywhere within Patroni's one-second loop.
+		timer.Reset(startNotice + b.warmup + lead - rand.N(time.Second))
+		return time.Now().Add(startNotice), nil
+	}
 	record, err := l.Run(ctx)
 	if err != nil {
 		return nil, err

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"os"
+	"os/exec"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -19,6 +22,8 @@ const (
 	fleetSessions = 40_000
 	// fleetShards load processes keep each under a limit of 20,000 open files.
 	fleetShards = 4
+	// startNotice is the time from when all sessions are open until their schedule starts.
+	startNotice = time.Second
 )
 
 // A fleetRun is the drill's traffic, spread unevenly over a fleet of one contender.
@@ -94,32 +99,86 @@ func (b *bench) runFleet(ctx context.Context, run fleetRun) (*report.Report, err
 		argv = append(argv, "--dsn", t.dsn("disable"))
 	}
 
-	// This leaves time for each shard to scan the table and open its sessions.
-	opening := 6*time.Second + time.Duration(b.rows)*time.Microsecond/2 + time.Duration(run.sessions*(64+run.settings))*5*time.Microsecond
-	start := time.Now().Add(opening).Truncate(time.Second)
+	shards := make([]*shard, fleetShards)
+	for i := range shards {
+		if shards[i], err = startShard(ctx, argv, i, b.path(fmt.Sprint("shard", i))); err != nil {
+			return nil, err
+		}
+		defer shards[i].stop()
+	}
+	for _, s := range shards {
+		if err := s.awaitSessions(); err != nil {
+			return nil, err
+		}
+	}
+	start := time.Now().Add(startNotice)
+	for _, s := range shards {
+		fmt.Fprintf(s.in, "%.3f\n", float64(start.UnixMilli())/1000) // a shard that has died leaves no report
+	}
 	if run.fault != nil {
 		timer := time.AfterFunc(time.Until(start)+b.warmup+b.window/3, func() { run.fault.inject(primary.DataDir, primary.AgentPID) })
 		defer timer.Stop()
 		defer signalHost(primary.DataDir, primary.AgentPID, syscall.SIGCONT)
 	}
-	shards, failures := make([]*report.Report, fleetShards), make([]error, fleetShards)
-	var running sync.WaitGroup
-	for i := range shards {
-		running.Go(func() {
-			path := b.path(fmt.Sprint("shard", i))
-			defer os.Remove(path)
-			// A shard that finds a violation fails too, but leaves its report.
-			failed := command(ctx, slices.Concat(argv, []string{
-				fmt.Sprintf("--shard=%d/%d", i, fleetShards), fmt.Sprint("--start-at=", start.Unix()), "--json", path,
-			})...)
-			if shards[i], failures[i] = report.Load(path); failures[i] != nil {
-				failures[i] = errors.Join(failed, failures[i])
-			}
-		})
+	reports := make([]*report.Report, fleetShards)
+	for i, s := range shards {
+		if reports[i], err = s.awaitReport(); err != nil {
+			return nil, err
+		}
 	}
-	running.Wait()
-	if err := errors.Join(failures...); err != nil {
+	return report.Merge(reports), nil
+}
+
+// A shard is one running 'holdfast drill load'.
+type shard struct {
+	cmd        *exec.Cmd
+	in         io.Writer
+	out        *bufio.Reader
+	complaints bytes.Buffer
+	report     string
+}
+
+func startShard(ctx context.Context, argv []string, index int, reportPath string) (*shard, error) {
+	args := slices.Concat(argv[1:], []string{fmt.Sprintf("--shard=%d/%d", index, fleetShards), "--start-at=-", "--json", reportPath})
+	s := &shard{cmd: exec.CommandContext(ctx, argv[0], args...), report: reportPath}
+	s.cmd.Stderr = &s.complaints
+	in, errIn := s.cmd.StdinPipe()
+	out, errOut := s.cmd.StdoutPipe()
+	if err := errors.Join(errIn, errOut); err != nil {
 		return nil, err
 	}
-	return report.Merge(shards), nil
+	s.in, s.out = in, bufio.NewReader(out)
+	return s, s.cmd.Start()
+}
+
+func (s *shard) awaitSessions() error {
+	if _, err := s.out.ReadString('\n'); err != nil {
+		return s.awaitExit()
+	}
+	return nil
+}
+
+func (s *shard) awaitReport() (*report.Report, error) {
+	// A shard that finds a violation fails too, but leaves its report.
+	failed := s.awaitExit()
+	r, err := report.Load(s.report)
+	if err != nil {
+		return nil, errors.Join(failed, err)
+	}
+	return r, nil
+}
+
+func (s *shard) awaitExit() error {
+	_, _ = io.Copy(io.Discard, s.out) // the same figures as its report has
+	if err := s.cmd.Wait(); err != nil {
+		return fmt.Errorf("drill load: %w\n%s", err, &s.complaints)
+	}
+	return nil
+}
+
+func (s *shard) stop() {
+	// Each fails harmlessly after a run that went well, or one that left no report.
+	_ = s.cmd.Process.Kill()
+	_ = s.cmd.Wait()
+	_ = os.Remove(s.report)
 }

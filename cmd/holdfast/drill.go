@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -66,9 +65,9 @@ func newDrillCommand(flags *flag.FlagSet) *drillCommand {
 	flags.DurationVar(&c.load.Duration, "duration", 10*time.Second, "how long to run after the warm-up; faults may take longer")
 	flags.Func("dsn", "`URL` of a proxy, pooler or server; repeat it to spread the sessions", appendTo(&c.load.Traffic.DSNs))
 	flags.Func("audit-dsn", "`URL` from which load reads the final tables, if not a --dsn; repeat it for alternatives", appendTo(&c.load.AuditDSNs))
-	flags.Func("start-at", "Unix `time` at which load starts its schedule, so that shards start together", func(text string) error {
-		seconds, err := strconv.ParseFloat(text, 64)
-		c.load.StartAt = time.UnixMilli(int64(seconds * 1000))
+	flags.Func("start-at", "Unix `time` at which load starts its schedule, so that shards start together; "+
+		"with -, it prints \"ready\" once its sessions are open and reads the time from standard input", func(text string) (err error) {
+		c.load.StartAt, err = drill.ParseStart(text, os.Stdin, os.Stdout)
 		return err
 	})
 	flags.Func("shard", "`I/N`: this load is process I of N on one database, counting from 0", func(text string) error {

@@ -22,7 +22,9 @@ const auditPatience = 30 * time.Second
 type Load struct {
 	Traffic  traffic.Config
 	Duration time.Duration // measured, after the warm-up
-	StartAt  time.Time     // common to all shards; zero starts once the sessions are open
+	// StartAt is called once the sessions are open, and gives the start that is
+	// common to all shards. Without it the schedule starts at once.
+	StartAt func(context.Context) (time.Time, error)
 	// AuditDSNs are tried in turn for the final tables. None means the traffic's own.
 	AuditDSNs []string
 }
@@ -33,12 +35,10 @@ func (l Load) Run(ctx context.Context) (*history.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	var delay time.Duration
-	if !l.StartAt.IsZero() {
-		if delay = time.Until(l.StartAt); delay < 0 {
-			t.Finish(ctx)
-			return nil, fmt.Errorf("the sessions were open only %v after the start time", -delay.Round(time.Millisecond))
-		}
+	delay, err := l.untilStart(ctx)
+	if err != nil {
+		t.Close()
+		return nil, err
 	}
 	t.Start(ctx, delay)
 	sleep(ctx, delay+l.Traffic.Warmup+l.Duration)
@@ -49,6 +49,21 @@ func (l Load) Run(ctx context.Context) (*history.Record, error) {
 	}
 	record.After, err = audit(ctx, t, dsns, nil)
 	return record, err
+}
+
+func (l Load) untilStart(ctx context.Context) (time.Duration, error) {
+	if l.StartAt == nil {
+		return 0, nil
+	}
+	start, err := l.StartAt(ctx)
+	if err != nil {
+		return 0, err
+	}
+	delay := time.Until(start)
+	if delay < 0 {
+		return 0, fmt.Errorf("the sessions were open only %v after the start time", -delay.Round(time.Millisecond))
+	}
+	return delay, nil
 }
 
 // audit reads the final tables from the first address that can give them.

@@ -74,12 +74,17 @@ func Open(ctx context.Context, cfg Config) (*Traffic, error) {
 		})
 	}
 	if err := logins.Wait(); err != nil {
-		for _, s := range t.sessions {
-			s.disconnect()
-		}
+		t.Close()
 		return nil, err
 	}
 	return t, nil
+}
+
+// Close disconnects sessions that will not be started.
+func (t *Traffic) Close() {
+	for _, s := range t.sessions {
+		s.disconnect()
+	}
 }
 
 // writeStatements lists the statements other than the lookup that the mix uses.
