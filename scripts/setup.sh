@@ -13,6 +13,18 @@ die() {
 
 have() { command -v "$1" >/dev/null; }
 
+# retry repeats a command that fetches something, since a registry may fail for
+# a moment, and a machine that has just started may be installing packages itself.
+retry() {
+	local pause
+	for pause in 2 10 30 60; do
+		"$@" && return
+		say "that failed; trying again in $pause s: $*"
+		sleep "$pause"
+	done
+	"$@"
+}
+
 as_root() {
 	if [ "$(id -u)" = 0 ]; then
 		"$@"
@@ -30,15 +42,29 @@ need_debian() {
 	done
 	[ ${#missing[@]} -gt 0 ] || return 0
 	say "installing Debian packages: ${missing[*]}"
-	as_root apt-get update -qq
+	retry install_debian "${missing[@]}"
+}
+
+install_debian() {
+	as_root apt-get update -qq || say "not every package list could be updated" # the install shows whether that matters
 	as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends \
-		-o DPkg::Lock::Timeout=300 "${missing[@]}" >/dev/null
+		-o DPkg::Lock::Timeout=300 "$@" >/dev/null
 }
 
 # The SQL parser is C, so the build needs a C compiler as well as Go.
 need_compilers() {
 	have go || die "Go 1.21 or newer must be on PATH (it fetches the version in go.mod itself); see go.dev/doc/install"
+	retry go version >/dev/null
 	have "$(go env CC)" || need_debian gcc libc6-dev
+}
+
+# need_modules fetches what the packages and tests of a Go module import: of this
+# one, or of those in the given folders.
+need_modules() {
+	local folder
+	for folder in "${@:-.}"; do
+		retry go -C "$folder" list -deps -test ./... >/dev/null
+	done
 }
 
 need_postgres15() { need_debian postgresql-15 postgresql-client-15; }
@@ -54,17 +80,19 @@ with its contrib modules, such as /usr/lib/postgresql/18."
 	if ! { mkdir -p "$parent" 2>/dev/null && [ -w "$parent" ]; }; then
 		as_root install -d -o "$(id -u)" "$HOLDFAST_PG18"
 	fi
-	micromamba create -y -q -p "$HOLDFAST_PG18" -c conda-forge 'postgresql=18'
+	retry micromamba create -y -q -p "$HOLDFAST_PG18" -c conda-forge 'postgresql=18'
 }
 
 need_drivers() {
 	need_debian libpostgresql-jdbc-java default-jdk-headless \
 		python3-psycopg2 python3-psycopg python3-asyncpg python3-sqlalchemy python3-django
+	need_modules
+	need_modules "$(go list -m -f '{{.Dir}}' github.com/jackc/pgx/v5)" # for its own tests
 	{ have node && have npm; } || need_debian nodejs npm
 	local project=test/drivers/testdata/node
 	if [ -f $project/package-lock.json ] && [ ! -d $project/node_modules ]; then
 		say "installing node-postgres from npm into $project"
-		npm ci --silent --prefix $project
+		retry npm ci --silent --prefix $project
 	fi
 }
 
@@ -78,7 +106,7 @@ need_linter() {
 	linter=$PWD/.tools/$version/golangci-lint
 	[ ! -x "$linter" ] || return 0
 	say "building golangci-lint $version into .tools"
-	GOBIN=$(dirname "$linter") go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$version"
+	GOBIN=$(dirname "$linter") retry go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$version"
 }
 
 build() {
