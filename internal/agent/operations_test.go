@@ -26,7 +26,7 @@ import (
 
 // command runs the binary as an operator would.
 func (r *rig) command(args ...string) (string, error) {
-	output, err := exec.Command(r.Options.Binary, append(args, "--config", r.ConfigPath("proxy1"))...).CombinedOutput()
+	output, err := testkit.Command(r.t, r.Options.Binary, append(args, "--config", r.ConfigPath("proxy1"))...).CombinedOutput()
 	return string(output), err
 }
 
@@ -234,7 +234,7 @@ func runAgent(t *testing.T, cfg agent.Config) (stop func()) {
 	go func() { done <- a.Run(ctx) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
-		testkit.Must(t, <-done)
+		testkit.Must(t, testkit.Receive(t, done))
 	})
 	t.Cleanup(stop)
 	return stop
@@ -267,12 +267,12 @@ func TestAdoptedPrimaryGainsAStandbyFromWhichTheClusterIsFoundedAgain(t *testing
 	stopStandby, stopAdopter := runAgent(t, standby), runAgent(t, adopter)
 	await := func(what, sql string) {
 		testkit.Eventually(t, what, func() error {
-			conn, err := pgx.Connect(t.Context(), strings.Replace(old.DSN, old.Addr, members[0].SQLAddr, 1))
+			conn, err := pgx.Connect(testkit.Context(t), strings.Replace(old.DSN, old.Addr, members[0].SQLAddr, 1))
 			if err != nil {
 				return err
 			}
-			defer conn.Close(t.Context())
-			return conn.QueryRow(t.Context(), sql).Scan(nil)
+			defer conn.Close(testkit.Context(t))
+			return conn.QueryRow(testkit.Context(t), sql).Scan(nil)
 		})
 	}
 	await("the standby has the adopted row, and acknowledges", "select id from t, pg_stat_wal_receiver where conninfo like '%empty@%'")

@@ -14,7 +14,7 @@ func TestASchemaChangeThroughNoProxyIsNoticed(t *testing.T) {
 		h := startSolo(t, version, 10)
 		p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
 		catalog := func(have uint64) ([]byte, uint64) {
-			snapshot, version, err := p.Catalog(t.Context(), "app", have)
+			snapshot, version, err := p.Catalog(testkit.Context(t), "app", have)
 			testkit.Must(t, err)
 			return snapshot, version
 		}
@@ -57,11 +57,11 @@ func TestAWatchedDatabaseCanBeCopiedRenamedAndDropped(t *testing.T) {
 	p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
 	admin.run(t, "create database a")
 	for _, step := range [][2]string{{"a", "create database b template a"}, {"b", "alter database b rename to c"}, {"c", "drop database c"}} {
-		_, _, err := p.Catalog(t.Context(), step[0], 0)
+		_, _, err := p.Catalog(testkit.Context(t), step[0], 0)
 		testkit.Must(t, err)
 		admin.run(t, step[1]) // it fails if a session stays for five seconds
 	}
-	if _, _, err := p.Catalog(t.Context(), "c", 0); !errors.Is(err, control.ErrNoDatabase) {
+	if _, _, err := p.Catalog(testkit.Context(t), "c", 0); !errors.Is(err, control.ErrNoDatabase) {
 		t.Errorf("a dropped database gave %v", err)
 	}
 }
@@ -86,5 +86,5 @@ func TestCatalogChangedWaitsForEveryLease(t *testing.T) {
 	}
 	frontier.quoted = told.Catalog
 	frontier.ask(t)
-	testkit.Must(t, <-done)
+	testkit.Must(t, testkit.Receive(t, done))
 }

@@ -92,7 +92,7 @@ func startWriters(t *testing.T, c *testkit.Cluster, p *standIn, prefix string, f
 			for n := 0; ; n++ {
 				token := fmt.Sprintf("%s-%d-%d", prefix, i, n)
 				last[i] = b.doubt(token, from)
-				if b.commitMarked(t.Context(), token) != nil {
+				if b.commitMarked(testkit.Context(t), token) != nil {
 					return
 				}
 				if n == warmUp {
@@ -139,7 +139,7 @@ func TestWithoutAQuorumThereIsNoVerdictAndNoLease(t *testing.T) {
 	signalAll(standbys, freeze)
 	defer signalAll(standbys, thaw)
 	b.mark(t, "x")
-	go b.Exec(t.Context(), "commit") //nolint:errcheck // its outcome is the doubt
+	go b.Exec(testkit.Context(t), "commit") //nolint:errcheck // its outcome is the doubt
 	observer := testkit.Connect(t, b.Config().ConnString())
 	testkit.Eventually(t, "the commit waits", func() error {
 		if count(t, observer, "select count(*) from pg_stat_activity where pid = $1 and wait_event = 'SyncRep'", b.id.PID) == 0 {
@@ -148,7 +148,7 @@ func TestWithoutAQuorumThereIsNoVerdictAndNoLease(t *testing.T) {
 		return nil
 	})
 
-	testkit.Must(t, p.Cancel(t.Context(), b.id))
+	testkit.Must(t, p.Cancel(testkit.Context(t), b.id))
 	brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	if v, err := p.Resolve(brief, b.doubt("x", from)); err == nil {

@@ -21,7 +21,7 @@ func TestALostProxysShareMovesOnlyOnceItsBackendsAreGone(t *testing.T) {
 	}
 	lost.update(func(u *control.Usage) { u.Held, u.Wanted, u.Backends = 3, 3, held })
 	testkit.Eventually(t, "the agent knows", func() error {
-		if status, err := lost.Status(t.Context()); err != nil || status.Proxies[0].Held != 3 {
+		if status, err := lost.Status(testkit.Context(t)); err != nil || status.Proxies[0].Held != 3 {
 			return fmt.Errorf("the status is %+v, %w", status, err)
 		}
 		return nil

@@ -99,7 +99,7 @@ func TestOnlyHoldersOfTheSecretAreServed(t *testing.T) {
 	h := startSolo(t, 15, 10)
 	stranger, err := control.NewClient(control.ClientConfig{Agents: h.cfg.Agents, Secret: "another secret of enough length"})
 	testkit.Must(t, err)
-	if _, err := stranger.Status(t.Context()); !errors.Is(err, control.ErrWrongSecret) {
+	if _, err := stranger.Status(testkit.Context(t)); !errors.Is(err, control.ErrWrongSecret) {
 		t.Errorf("a client with another secret got %v", err)
 	}
 	// A client that takes the agent on trust and shows no certificate of its own.
@@ -130,7 +130,7 @@ func TestNothingIsAnsweredWithoutALease(t *testing.T) {
 			t.Errorf("%s did not wait for a primary", name)
 		}
 	}
-	if status, err := p.Status(t.Context()); err != nil || status.Serving {
+	if status, err := p.Status(testkit.Context(t)); err != nil || status.Serving {
 		t.Errorf("the status is %+v, %v", status, err)
 	}
 }
@@ -167,7 +167,7 @@ func TestRolesAreLive(t *testing.T) {
 		h := startSolo(t, version, 10)
 		p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
 		role := func(user, database string) control.Role {
-			r, err := p.Role(t.Context(), user, database)
+			r, err := p.Role(testkit.Context(t), user, database)
 			testkit.Must(t, err)
 			return r
 		}
@@ -203,7 +203,7 @@ func TestRolesAreLive(t *testing.T) {
 		for i := range 600 {
 			storm.Go(func() {
 				user, database := []string{"postgres", "nobody", "\xff", "a\x00b", "staff"}[i%5], []string{"app", "", "\xfe"}[i%3]
-				r, err := p.Role(t.Context(), user, database)
+				r, err := p.Role(testkit.Context(t), user, database)
 				if err != nil || r.Superuser != (i%5 == 0) || r.Exists != (i%5 == 0 || i%5 == 4) || r.DatabaseExists != (i%3 == 0) {
 					t.Errorf("%q in %q is %+v, %v", user, database, r, err)
 				}

@@ -101,7 +101,7 @@ type frontierConn struct {
 
 func (p *standIn) dialFrontier(t testing.TB) *frontierConn {
 	t.Helper()
-	conn, err := p.DialFrontier(t.Context(), p.current(), (&net.Dialer{}).DialContext)
+	conn, err := p.DialFrontier(testkit.Context(t), p.current(), (&net.Dialer{}).DialContext)
 	testkit.Must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return &frontierConn{Conn: conn}
@@ -154,14 +154,14 @@ func openBackend(t testing.TB, dsn, node string, epoch uint64) backend {
 	conn := testkit.Connect(t, dsn)
 	var isolation string
 	var now time.Time
-	testkit.Must(t, conn.QueryRow(t.Context(), probe.Backend).Scan(&isolation, &now))
+	testkit.Must(t, conn.QueryRow(testkit.Context(t), probe.Backend).Scan(&isolation, &now))
 	started := now.Sub(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds()
 	return backend{conn, control.Backend{Node: node, Epoch: epoch, Database: conn.Config().Database, PID: conn.PgConn().PID(), Started: started}}
 }
 
 func (b backend) run(t testing.TB, sql string, args ...any) {
 	t.Helper()
-	_, err := b.Exec(t.Context(), sql, args...)
+	_, err := b.Exec(testkit.Context(t), sql, args...)
 	testkit.Must(t, err)
 }
 
@@ -171,7 +171,7 @@ func (b backend) mark(t testing.TB, token string) {
 	b.run(t, "begin")
 	b.run(t, "savepoint s") // the marker's own record then has another xid
 	b.run(t, "insert into t values ($1)", token)
-	result := b.PgConn().ExecParams(t.Context(), probe.Marker, [][]byte{[]byte(token)}, []uint32{pgtype.TextOID}, nil, nil).Read()
+	result := b.PgConn().ExecParams(testkit.Context(t), probe.Marker, [][]byte{[]byte(token)}, []uint32{pgtype.TextOID}, nil, nil).Read()
 	testkit.Must(t, result.Err)
 }
 
@@ -181,7 +181,7 @@ func (b backend) doubt(token string, f control.Frontier) control.Doubt {
 
 func count(t testing.TB, conn *pgx.Conn, sql string, args ...any) (n int) {
 	t.Helper()
-	testkit.Must(t, conn.QueryRow(t.Context(), sql, args...).Scan(&n))
+	testkit.Must(t, conn.QueryRow(testkit.Context(t), sql, args...).Scan(&n))
 	return n
 }
 

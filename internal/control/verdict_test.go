@@ -29,7 +29,7 @@ func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
 		if fmt.Sprint(verdicts) != "[{true 7} {false 7} {false 7}]" {
 			t.Errorf("the verdicts are %v", verdicts)
 		}
-		if unmarked.commitMarked(t.Context(), "late") == nil {
+		if unmarked.commitMarked(testkit.Context(t), "late") == nil {
 			t.Error("a backend could still commit after its verdict")
 		}
 
@@ -38,13 +38,13 @@ func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
 		if v := resolveAll(t, p, []control.Doubt{marked.doubt("marked", from)})[0]; v.Committed {
 			t.Error("a marker without a commit was taken for one")
 		}
-		if _, err := marked.Exec(t.Context(), "commit"); err == nil {
+		if _, err := marked.Exec(testkit.Context(t), "commit"); err == nil {
 			t.Error("a COMMIT that came after its verdict succeeded")
 		}
 
 		// Once the scanner is known, a scan does not wait for whoever holds the extension's name.
 		holder := testkit.Connect(t, h.pg.URL("postgres"))
-		_, err := holder.Exec(t.Context(), "begin; create extension pg_walinspect")
+		_, err := holder.Exec(testkit.Context(t), "begin; create extension pg_walinspect")
 		testkit.Must(t, err)
 		resolveAll(t, p, []control.Doubt{committed.doubt("committed", from)})
 
@@ -63,26 +63,26 @@ func TestLostLogGivesNoVerdictAndSpoilsNoOther(t *testing.T) {
 		p := startStandIn(t, h.cfg, "p")
 		frontier, old, recent := p.dialFrontier(t), h.backend(t), h.backend(t)
 		// The user's own copy of the extension must do as well.
-		_, err := testkit.Connect(t, h.pg.URL("postgres")).Exec(t.Context(), `create schema "Odd ""name"; create extension pg_walinspect schema "Odd ""name"`)
+		_, err := testkit.Connect(t, h.pg.URL("postgres")).Exec(testkit.Context(t), `create schema "Odd ""name"; create extension pg_walinspect schema "Odd ""name"`)
 		testkit.Must(t, err)
 		old.run(t, "create table t (token text)")
 		lost := old.doubt("old", frontier.ask(t))
-		testkit.Must(t, old.commitMarked(t.Context(), "old"))
+		testkit.Must(t, old.commitMarked(testkit.Context(t), "old"))
 		for range 3 {
 			old.run(t, "select pg_switch_wal(); checkpoint")
 		}
 		kept := recent.doubt("recent", frontier.ask(t))
-		testkit.Must(t, recent.commitMarked(t.Context(), "recent"))
+		testkit.Must(t, recent.commitMarked(testkit.Context(t), "recent"))
 
 		var calls sync.WaitGroup
 		for range 8 {
 			calls.Go(func() {
-				if v, err := p.Resolve(t.Context(), lost); !errors.Is(err, control.ErrNoEvidence) {
+				if v, err := p.Resolve(testkit.Context(t), lost); !errors.Is(err, control.ErrNoEvidence) {
 					t.Errorf("without its log, a commit got %+v, %v", v, err)
 				}
 			})
 			calls.Go(func() {
-				if v, err := p.Resolve(t.Context(), kept); err != nil || !v.Committed {
+				if v, err := p.Resolve(testkit.Context(t), kept); err != nil || !v.Committed {
 					t.Errorf("with its log, a commit got %+v, %v", v, err)
 				}
 			})
@@ -101,7 +101,7 @@ func TestASearchMayStartAtAnyByte(t *testing.T) {
 		start := frontier.ask(t).Safe
 		b.run(t, "select pg_logical_emit_message(true, 'other', repeat('x', 200000)), pg_switch_wal()")
 		end := frontier.ask(t)
-		testkit.Must(t, b.commitMarked(t.Context(), "x"))
+		testkit.Must(t, b.commitMarked(testkit.Context(t), "x"))
 
 		const page = 8192
 		for _, from := range []control.LSN{start, start + 3, start + page, start + 5*page + 8, end.Safe - 20*page, end.Safe - 8, end.Safe} {
@@ -123,19 +123,19 @@ func TestCancel(t *testing.T) {
 	h := startSolo(t, 15, 10)
 	p, other := startStandIn(t, h.cfg, "p"), startStandIn(t, h.cfg, "other")
 	key := control.CancelKey{PID: 1, Secret: 2}
-	testkit.Must(t, p.BroadcastCancel(t.Context(), key))
-	if a, b := <-p.cancels, <-other.cancels; a != key || b != key {
+	testkit.Must(t, p.BroadcastCancel(testkit.Context(t), key))
+	if a, b := testkit.Receive(t, p.cancels), testkit.Receive(t, other.cancels); a != key || b != key {
 		t.Errorf("the proxies got %v and %v", a, b)
 	}
 
 	sleeper, observer := h.backend(t), h.backend(t)
 	ended := make(chan error)
-	go func() { ended <- sleeper.PgConn().Exec(t.Context(), "select pg_sleep(600)").Close() }()
+	go func() { ended <- sleeper.PgConn().Exec(testkit.Context(t), "select pg_sleep(600)").Close() }()
 	testkit.Eventually(t, "the statement runs", func() error {
-		return observer.QueryRow(t.Context(), "select from pg_stat_activity where wait_event = 'PgSleep'").Scan()
+		return observer.QueryRow(testkit.Context(t), "select from pg_stat_activity where wait_event = 'PgSleep'").Scan()
 	})
-	testkit.Must(t, p.Cancel(t.Context(), sleeper.id))
-	if err := <-ended; err == nil || sleeper.IsClosed() {
+	testkit.Must(t, p.Cancel(testkit.Context(t), sleeper.id))
+	if err := testkit.Receive(t, ended); err == nil || sleeper.IsClosed() {
 		t.Errorf("the statement ended with %v", err)
 	}
 }
@@ -148,12 +148,12 @@ func TestACommitThatWaitsForALockCanBeCancelled(t *testing.T) {
 		first.run(t, "begin; insert into t values ('x')")
 		second.mark(t, "x")
 		ended := make(chan error)
-		go func() { ended <- second.PgConn().Exec(t.Context(), "commit").Close() }()
+		go func() { ended <- second.PgConn().Exec(testkit.Context(t), "commit").Close() }()
 		testkit.Eventually(t, "the commit waits", func() error {
-			return observer.QueryRow(t.Context(), "select from pg_stat_activity where wait_event_type = 'Lock'").Scan()
+			return observer.QueryRow(testkit.Context(t), "select from pg_stat_activity where wait_event_type = 'Lock'").Scan()
 		})
-		testkit.Must(t, p.Cancel(t.Context(), second.id))
-		if err := <-ended; err == nil || second.IsClosed() {
+		testkit.Must(t, p.Cancel(testkit.Context(t), second.id))
+		if err := testkit.Receive(t, ended); err == nil || second.IsClosed() {
 			t.Errorf("the commit ended with %v", err)
 		}
 	})
@@ -173,7 +173,7 @@ func TestAFenceThatRacesTheCommitGivesTheRightVerdict(t *testing.T) {
 		var commit sync.WaitGroup
 		commit.Go(func() {
 			time.Sleep(delay)
-			_, _ = b.Exec(t.Context(), "commit") // the table tells
+			_, _ = b.Exec(testkit.Context(t), "commit") // the table tells
 		})
 		v := resolveAll(t, p, []control.Doubt{b.doubt(token, from)})[0]
 		commit.Wait()

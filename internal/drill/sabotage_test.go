@@ -28,13 +28,13 @@ type misdeed func(query string, earlier []string) string
 // saboteur relays simple-protocol clients to a server, and commits the misdeed
 // on every third query that it would change.
 func saboteur(t *testing.T, server string, deed misdeed) string {
-	listener, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	listener, err := (&net.ListenConfig{}).Listen(testkit.Context(t), "tcp", "127.0.0.1:0")
 	testkit.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	var chances atomic.Int64
 	relay := func(client net.Conn) error {
 		defer client.Close()
-		upstream, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", server)
+		upstream, err := (&net.Dialer{}).DialContext(testkit.Context(t), "tcp", server)
 		if err != nil {
 			return err
 		}
@@ -106,7 +106,7 @@ func smallLoad(dsns ...string) drill.Load {
 
 func violated(t *testing.T, load drill.Load, watched bool) (promises []string, r *report.Report) {
 	t.Helper()
-	record, err := load.Run(t.Context())
+	record, err := load.Run(testkit.Context(t))
 	testkit.Must(t, err)
 	record.Watched = watched
 	r = report.Build(record)
@@ -153,12 +153,12 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		{"leaks an error of its own", on("SELECT moves", false, becomes("SELECT 1/0")), "P7", nil},
 	} {
 		database := fmt.Sprint("case", i)
-		_, err := admin.Exec(t.Context(), "CREATE DATABASE "+database)
+		_, err := admin.Exec(testkit.Context(t), "CREATE DATABASE "+database)
 		testkit.Must(t, err)
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			direct := pg.URL(database)
-			testkit.Must(t, traffic.CreateTables(t.Context(), direct, 200, 0))
+			testkit.Must(t, traffic.CreateTables(testkit.Context(t), direct, 200, 0))
 			load := smallLoad(strings.Replace(direct, pg.Addr, saboteur(t, pg.Addr, c.deed), 1))
 			load.Traffic.Drivers, load.AuditDSNs = []string{"pgx-simple"}, []string{direct}
 			got, r := violated(t, load, true)
@@ -173,7 +173,7 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 func TestStaleReplicaBreaksP6(t *testing.T) {
 	t.Parallel()
 	pg := testkit.StartPostgres(t, 15)
-	testkit.Must(t, traffic.CreateTables(t.Context(), pg.DSN, 200, 0))
+	testkit.Must(t, traffic.CreateTables(testkit.Context(t), pg.DSN, 200, 0))
 	standby := pg.StartStandby(t, "late", "recovery_min_apply_delay=1s")
 	load := smallLoad(pg.DSN, standby.DSN)
 	got, r := violated(t, load, false)
@@ -186,9 +186,9 @@ func TestStaleReplicaBreaksP6(t *testing.T) {
 func TestPromotingAnAsynchronousStandbyBreaksP1AndP7(t *testing.T) {
 	t.Parallel()
 	pg := testkit.StartPostgres(t, 15)
-	testkit.Must(t, traffic.CreateTables(t.Context(), pg.DSN, 200, 0))
+	testkit.Must(t, traffic.CreateTables(testkit.Context(t), pg.DSN, 200, 0))
 	standby := pg.StartStandby(t, "behind")
-	_, err := testkit.Connect(t, standby.DSN).Exec(t.Context(), "SELECT pg_promote()")
+	_, err := testkit.Connect(t, standby.DSN).Exec(testkit.Context(t), "SELECT pg_promote()")
 	testkit.Must(t, err)
 	load := smallLoad(pg.DSN)
 	load.AuditDSNs = []string{standby.DSN}
@@ -203,29 +203,29 @@ func TestPromotingAnAsynchronousStandbyBreaksP1AndP7(t *testing.T) {
 func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 	t.Parallel()
 	pg := testkit.StartPostgres(t, 18)
-	testkit.Must(t, traffic.CreateTables(t.Context(), pg.DSN, 10, 0))
+	testkit.Must(t, traffic.CreateTables(testkit.Context(t), pg.DSN, 10, 0))
 	admin := testkit.Connect(t, pg.DSN)
 	for run := range 2 {
 		var shards []*traffic.Traffic
 		for shard := range 2 {
 			cfg := smallLoad(pg.DSN).Traffic
 			cfg.Shard, cfg.Shards, cfg.Rate, cfg.Varied = shard, 2, 0, true
-			clients, err := traffic.Open(t.Context(), cfg)
+			clients, err := traffic.Open(testkit.Context(t), cfg)
 			testkit.Must(t, err)
-			clients.Start(t.Context(), 0)
+			clients.Start(testkit.Context(t), 0)
 			shards = append(shards, clients)
 		}
 		for range 100 {
 			time.Sleep(20 * time.Millisecond)
-			_, err := admin.Exec(t.Context(), `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+			_, err := admin.Exec(testkit.Context(t), `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 				WHERE query ~ '^(COMMIT|UPDATE|INSERT)' AND random() < 0.3`)
 			testkit.Must(t, err)
 		}
 		var reports []*report.Report
 		for _, clients := range shards {
-			record := clients.Finish(t.Context())
+			record := clients.Finish(testkit.Context(t))
 			var err error
-			record.After, err = clients.ReadTables(t.Context(), pg.DSN)
+			record.After, err = clients.ReadTables(testkit.Context(t), pg.DSN)
 			testkit.Must(t, err)
 			reports = append(reports, report.Build(record))
 		}

@@ -16,7 +16,7 @@ func TestFingerprintFollowsTheSnapshot(t *testing.T) {
 		execute(t, conn, ReadFile(t, "testdata/schema.sql"))
 		watcher := connect(t, dsn)
 		observe := func() (string, []byte) {
-			fingerprint, err := Fingerprint(t.Context(), watcher)
+			fingerprint, err := Fingerprint(testkit.Context(t), watcher)
 			testkit.Must(t, err)
 			return fingerprint, load(t, watcher)
 		}
@@ -76,7 +76,7 @@ func TestCatalogIsReadPastLocks(t *testing.T) {
 		reader := connect(t, dsn)
 		execute(t, reader, "set lock_timeout = 1000; set search_path = other")
 		load(t, reader)
-		_, err := Fingerprint(t.Context(), reader)
+		_, err := Fingerprint(testkit.Context(t), reader)
 		testkit.Must(t, err)
 		if path := string(execute(t, reader, "show search_path")[0][0]); path != "other" || reader.TxStatus() != 'I' {
 			t.Errorf("the connection has search path %s and status %c", path, reader.TxStatus())

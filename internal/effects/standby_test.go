@@ -57,12 +57,12 @@ func TestProvenReadsRunOnAStandby(t *testing.T) {
 				continue
 			}
 			execute(t, primary, "begin")
-			if err := primary.Exec(t.Context(), text).Close(); err == nil {
+			if err := primary.Exec(testkit.Context(t), text).Close(); err == nil {
 				checked++
 				if left := string(execute(t, primary, traces)[0][0]); left != clean {
 					t.Errorf("%s left %q on the primary, which had %q", text, left, clean)
 				}
-				if err := standby.Exec(t.Context(), text).Close(); err != nil {
+				if err := standby.Exec(testkit.Context(t), text).Close(); err != nil {
 					t.Errorf("%s failed on the standby: %v", text, err)
 				}
 			} else if i >= generated {
@@ -95,7 +95,7 @@ func TestRewriteSequenceCalls(t *testing.T) {
 		execute(t, conn, `create table t (id serial); create sequence s start 100; select nextval('t_id_seq'), nextval('s')`)
 		oid := execute(t, conn, `select 't_id_seq'::regclass::oid`)[0][0]
 		run := func(text string, params ...[]byte) *pgconn.Result {
-			return conn.ExecParams(t.Context(), text, params, nil, nil, nil).Read()
+			return conn.ExecParams(testkit.Context(t), text, params, nil, nil, nil).Read()
 		}
 		for _, c := range []struct{ text, want string }{
 			{`select lastval()`, "7"},
@@ -176,7 +176,7 @@ func TestSplitAgreesWithTheServer(t *testing.T) {
 			if c.Lexing.BackslashEscapes {
 				execute(t, conn, "set standard_conforming_strings = off")
 			}
-			if results, err := conn.Exec(t.Context(), c.Text).ReadAll(); err != nil || len(got) > 0 && len(results) != len(got) {
+			if results, err := conn.Exec(testkit.Context(t), c.Text).ReadAll(); err != nil || len(got) > 0 && len(results) != len(got) {
 				t.Errorf("%q: the server ran %d statements: %v", c.Text, len(results), err)
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -23,7 +22,7 @@ func TestPostgresToolsAreUnderstood(t *testing.T) {
 		execute(t, conn, ReadFile(t, "testdata/schema.sql"))
 		a := AnalyzerOf(t, load(t, conn))
 		run := func(tool string, args ...string) string {
-			command := exec.CommandContext(t.Context(), filepath.Join(server.Bin, tool), append(args, "-d", server.DSN)...)
+			command := testkit.Command(t, filepath.Join(server.Bin, tool), append(args, "-d", server.DSN)...)
 			command.Env = append(os.Environ(), "PGOPTIONS=-c log_statement=all")
 			output, err := command.Output()
 			testkit.Must(t, err)

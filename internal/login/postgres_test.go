@@ -73,7 +73,7 @@ func newWorld(t *testing.T, version int, rules string) *world {
 	w.Postgres = testkit.StartPostgres(t, version, "hba_file="+path, "ssl=on",
 		"ssl_cert_file="+w.server.CertFile, "ssl_key_file="+w.server.KeyFile, "ssl_ca_file="+w.authority.CertFile)
 	w.admin = testkit.Connect(t, w.DSN)
-	_, err := w.admin.Exec(t.Context(), fixture)
+	_, err := w.admin.Exec(testkit.Context(t), fixture)
 	testkit.Must(t, err)
 	return w
 }
@@ -101,11 +101,11 @@ func (w *world) front(t *testing.T) string {
 	acceptor := login.NewAcceptor(login.Config{Rules: rules, Roles: w.role, TLS: &tls.Config{Certificates: pair, ClientCAs: w.authority.Pool()}})
 	target := login.Target{Addr: w.Addr, TLS: &tls.Config{Certificates: pair, RootCAs: w.authority.Pool()}}
 	return serve(t, func(conn net.Conn) {
-		client, err := acceptor.Accept(t.Context(), conn)
+		client, err := acceptor.Accept(testkit.Context(t), conn)
 		if err != nil {
 			return
 		}
-		server, err := login.Dial(t.Context(), target, client.User, client.Database, client.Credentials, client.Settings)
+		server, err := login.Dial(testkit.Context(t), target, client.User, client.Database, client.Credentials, client.Settings)
 		if err != nil {
 			t.Errorf("%s got past the Acceptor but not the server: %v", client.User, err)
 			return
@@ -216,7 +216,7 @@ func TestDialReturnsTheServersRefusal(t *testing.T) {
 		{"scram", "app", login.Password("pw"), []login.Setting{{Name: "work_mem", Value: "plenty"}}, "22023"},
 		{"carded", "app", login.Credentials{}, nil, "28000"},
 	} {
-		_, err := login.Dial(t.Context(), login.Target{Addr: w.Addr}, c.user, c.database, c.credentials, c.params)
+		_, err := login.Dial(testkit.Context(t), login.Target{Addr: w.Addr}, c.user, c.database, c.credentials, c.params)
 		if codeOf(err) != c.code {
 			t.Errorf("%s in %s: %v, want %s", c.user, c.database, err, c.code)
 		}

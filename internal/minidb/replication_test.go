@@ -151,7 +151,7 @@ func TestMarkersTellWhatSurvivedAPromotion(t *testing.T) {
 		t.Errorf("verdicts for %q: %v", search.Tokens, got)
 	}
 	search.From = 1
-	if _, err := minidb.Call[[]bool](t.Context(), b.admin, "Committed", search); !errors.Is(err, control.ErrNoEvidence) {
+	if _, err := minidb.Call[[]bool](testkit.Context(t), b.admin, "Committed", search); !errors.Is(err, control.ErrNoEvidence) {
 		t.Errorf("a search from before the log gave %v", err)
 	}
 }
@@ -161,8 +161,8 @@ func TestFenceSparesASessionThatOnlyReusesThePID(t *testing.T) {
 	n := startStandalone(t)
 	conn := testkit.Connect(t, n.dsn)
 	var at time.Time
-	testkit.Must(t, conn.QueryRow(t.Context(), "select clock_timestamp()").Scan(&at))
-	_, err := conn.Exec(t.Context(), "begin; select pg_advisory_xact_lock(1)")
+	testkit.Must(t, conn.QueryRow(testkit.Context(t), "select clock_timestamp()").Scan(&at))
+	_, err := conn.Exec(testkit.Context(t), "begin; select pg_advisory_xact_lock(1)")
 	testkit.Must(t, err)
 	backend, other := control.Backend{PID: conn.PgConn().PID(), Started: value.Instant(at.Add(-time.Hour)).N}, connect(t, n)
 	call[minidb.None](t, n, "Fence", backend)
@@ -188,7 +188,7 @@ func TestPeersVerifyTheClustersCertificate(t *testing.T) {
 	a.tls, err = minidb.ServerTLS(a.admin.Peer.CertFile, a.admin.Peer.KeyFile)
 	testkit.Must(t, err)
 	a.start(t).promote(t, 2, 1, "b")
-	if err := minidb.Clone(t.Context(), b.dir, peerOf(a, "other")); err == nil || !strings.Contains(err.Error(), "certificate") {
+	if err := minidb.Clone(testkit.Context(t), b.dir, peerOf(a, "other")); err == nil || !strings.Contains(err.Error(), "certificate") {
 		t.Errorf("cloning with another cluster's certificate gave %v", err)
 	}
 	b.cloneOf(t, a).follow(t, a, 2)

@@ -156,9 +156,9 @@ func FuzzStatement(f *testing.F) {
 			text = "" // one would wait for data, and the other can crash the server on purpose
 		}
 		for format := range int16(2) {
-			run(t, conn.Exec(t.Context(), "rollback; begin").Close())
+			run(t, conn.Exec(testkit.Context(t), "rollback; begin").Close())
 			args := slices.Repeat([][]byte{argument}, min(strings.Count(text, "$1"), 1))
-			run(t, conn.ExecParams(t.Context(), text, args, nil, []int16{format}, []int16{1 - format}).Read().Err)
+			run(t, conn.ExecParams(testkit.Context(t), text, args, nil, []int16{format}, []int16{1 - format}).Read().Err)
 		}
 	})
 }

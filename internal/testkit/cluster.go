@@ -33,11 +33,7 @@ func StartCluster(t T, o local.Options) *Cluster {
 	if o.Port == 0 {
 		o.Port = Ports(t, local.PortSpan)
 	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("%s", local.LogTails(o.Dir, 25))
-		}
-	})
+	LogOnFailure(t, func() string { return local.LogTails(o.Dir, 25) })
 	cluster, err := local.Start(Context(t), o)
 	if err != nil {
 		t.Fatalf("start a cluster: %v", err)

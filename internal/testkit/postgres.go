@@ -85,8 +85,8 @@ func serverUser(t T) *syscall.Credential {
 	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 }
 
-func (p *Postgres) command(t T, program string, args ...string) *exec.Cmd {
-	cmd := exec.Command(filepath.Join(p.Bin, program), args...)
+// asServer makes cmd run as the server's user.
+func asServer(t T, cmd *exec.Cmd) *exec.Cmd {
 	cmd.Dir, cmd.SysProcAttr = "/", local.ChildAttributes(syscall.SIGQUIT)
 	cmd.SysProcAttr.Credential = serverUser(t)
 	return cmd
@@ -94,7 +94,7 @@ func (p *Postgres) command(t T, program string, args ...string) *exec.Cmd {
 
 func (p *Postgres) run(t T, program string, args ...string) {
 	t.Helper()
-	if output, err := p.command(t, program, args...).CombinedOutput(); err != nil {
+	if output, err := asServer(t, Command(t, filepath.Join(p.Bin, program), args...)).CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", program, err, output)
 	}
 }
@@ -108,7 +108,7 @@ func (p *Postgres) start(t T, settings []string) {
 	log, err := os.Create(filepath.Join(filepath.Dir(p.DataDir), "server.log"))
 	Must(t, err)
 	defer log.Close()
-	cmd := p.command(t, "postgres", args...)
+	cmd := asServer(t, exec.Command(filepath.Join(p.Bin, "postgres"), args...))
 	cmd.Stdout, cmd.Stderr = log, log
 	Must(t, cmd.Start())
 	exited := make(chan struct{})

@@ -4,7 +4,6 @@ package testkit
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -16,7 +15,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -30,31 +28,6 @@ type T interface {
 	Logf(format string, args ...any)
 	Failed() bool
 	Cleanup(func())
-}
-
-// Patience is how long the kit waits for anything. It is generous, since it
-// only decides how soon a broken test fails.
-const Patience = 90 * time.Second
-
-// Context returns a context that ends after Patience, or with the test.
-func Context(t T) context.Context {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-// Eventually repeats check until it returns nil. It fails the test after Patience.
-func Eventually(t T, what string, check func() error) {
-	t.Helper()
-	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Since(start) > Patience {
-			t.Fatalf("gave up waiting until %s: %v", what, err)
-		}
-	}
 }
 
 // Must fails the test if err is not nil.

@@ -9,11 +9,11 @@ func TestAStandbyFollowsItsPrimary(t *testing.T) {
 	EachVersion(t, func(t *testing.T, version int) {
 		primary := StartPostgres(t, version)
 		standby := Connect(t, primary.StartStandby(t, "s1").DSN)
-		_, err := Connect(t, primary.DSN).Exec(t.Context(), "create table t as select current_setting('server_version_num')::int / 10000 v")
+		_, err := Connect(t, primary.DSN).Exec(Context(t), "create table t as select current_setting('server_version_num')::int / 10000 v")
 		Must(t, err)
 		Eventually(t, "the row arrives", func() error {
 			var got int
-			if err := standby.QueryRow(t.Context(), "select v from t").Scan(&got); err != nil || got == version {
+			if err := standby.QueryRow(Context(t), "select v from t").Scan(&got); err != nil || got == version {
 				return err
 			}
 			return fmt.Errorf("the server is of release %d", got)

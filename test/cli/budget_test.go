@@ -113,7 +113,7 @@ func TestTheBudgetHoldsInPgStatActivity(t *testing.T) {
 	awaitAll := func(proxy string) {
 		t.Helper()
 		testkit.Eventually(t, proxy+" holds the whole budget", func() error {
-			s, err := c.Control().Status(t.Context())
+			s, err := c.Control().Status(testkit.Context(t))
 			for _, p := range s.Proxies {
 				if p.Name == proxy && p.Held == budget {
 					return nil

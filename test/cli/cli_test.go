@@ -100,7 +100,7 @@ func awaitInfo(t *testing.T, dir, what string, ok func(local.Info) bool) (info l
 func execute(t *testing.T, dsn, sql string) {
 	t.Helper()
 	conn := testkit.Connect(t, dsn)
-	defer conn.Close(t.Context())
+	defer conn.Close(testkit.Context(t))
 	_, err := conn.Exec(testkit.Context(t), sql)
 	testkit.Must(t, err)
 }
@@ -108,7 +108,7 @@ func execute(t *testing.T, dsn, sql string) {
 func number(t *testing.T, dsn, sql string) (n int64) {
 	t.Helper()
 	conn := testkit.Connect(t, dsn)
-	defer conn.Close(t.Context())
+	defer conn.Close(testkit.Context(t))
 	testkit.Must(t, conn.QueryRow(testkit.Context(t), sql).Scan(&n))
 	return n
 }

@@ -95,14 +95,14 @@ func TestReloadKeepsClients(t *testing.T) {
 	testkit.Must(t, err)
 	testkit.Must(t, os.WriteFile(path, append([]byte("bakends = 3\n"), good...), 0o600))
 	reload("the nearest is backends")
-	_, err = session.Exec(t.Context(), longQuery)
+	_, err = session.Exec(testkit.Context(t), longQuery)
 	testkit.Must(t, err)
 
 	testkit.Must(t, os.WriteFile(path, good, 0o600))
 	reload("configuration reloaded")
-	_, err = session.Exec(t.Context(), "select 1")
+	_, err = session.Exec(testkit.Context(t), "select 1")
 	testkit.Must(t, err)
-	if _, err := session.Exec(t.Context(), longQuery); err == nil || !strings.Contains(err.Error(), "54000") {
+	if _, err := session.Exec(testkit.Context(t), longQuery); err == nil || !strings.Contains(err.Error(), "54000") {
 		t.Errorf("under the new limit, a long statement got %v", err)
 	}
 

@@ -182,7 +182,7 @@ func runAcrossFailover(t *testing.T, cluster *testkit.Cluster, dsn string, all m
 func TestClientsWorkAcrossAFailover(t *testing.T) {
 	t.Parallel()
 	if _, err := os.Stat("testdata/node/node_modules"); err != nil {
-		if output, err := exec.Command("npm", "ci", "--prefix", "testdata/node").CombinedOutput(); err != nil {
+		if output, err := testkit.Command(t, "npm", "ci", "--prefix", "testdata/node").CombinedOutput(); err != nil {
 			t.Fatalf("npm ci: %v\n%s", err, output)
 		}
 	}
@@ -262,7 +262,7 @@ func TestDumpAndRestoreAcrossAFailover(t *testing.T) {
 
 		archive := filepath.Join(t.TempDir(), "archive")
 		// Its workers share a snapshot, so they must all be on one server.
-		testkit.Must(t, program(filepath.Join(bin, "pg_dump"), "--format=directory", "--jobs=3", "--file", archive)(t.Context(), dsn))
+		testkit.Must(t, program(filepath.Join(bin, "pg_dump"), "--format=directory", "--jobs=3", "--file", archive)(testkit.Context(t), dsn))
 		pgtest.Exec(t, dsn, "drop table stops, legs, ledger cascade; drop function gate; select lo_unlink(oid) from pg_largeobject_metadata")
 		cluster.Healthy(t)
 		restore := program(filepath.Join(bin, "pg_restore"), "--exit-on-error", "--dbname=app", archive)

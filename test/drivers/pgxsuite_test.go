@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -123,7 +122,7 @@ func runPgxSuite(t *testing.T, tests map[string][]string, dsn string, omit ...st
 	reports := map[string]*bytes.Buffer{}
 	for dir, names := range tests {
 		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(omit, packageName(dir)+"."+name) })
-		cmd := exec.CommandContext(t.Context(), "go", "test", "-json", "-count=1", "-parallel=4", "-timeout=8m",
+		cmd := testkit.Command(t, "go", "test", "-json", "-count=1", "-parallel=4", "-timeout=8m",
 			"-run=^("+strings.Join(names, "|")+")$")
 		reports[dir] = &bytes.Buffer{}
 		cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = dir, env, reports[dir], os.Stderr
@@ -172,7 +171,7 @@ func TestKnownDifferencesAreDocumented(t *testing.T) {
 
 func TestPgxSuiteAgreesWithADirectRun(t *testing.T) {
 	t.Parallel()
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/jackc/pgx/v5").Output()
+	root, err := testkit.Command(t, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/jackc/pgx/v5").Output()
 	testkit.Must(t, err)
 	tests := databaseTests(t, strings.TrimSpace(string(root)))
 	testkit.EachVersion(t, func(t *testing.T, version int) {

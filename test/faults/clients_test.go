@@ -108,7 +108,7 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 		standbys := cluster.Standbys(t)
 		late, healthy := testkit.Connect(t, standbys[0].DSN), testkit.Connect(t, standbys[1].DSN)
 		testkit.Eventually(t, "the table reaches the late replica", func() error {
-			return late.QueryRow(t.Context(), "SELECT n FROM counter").Scan(new(int))
+			return late.QueryRow(testkit.Context(t), "SELECT n FROM counter").Scan(new(int))
 		})
 		execute(t, late, "ALTER SYSTEM SET recovery_min_apply_delay = '2s'", "SELECT pg_reload_conf()")
 
@@ -117,7 +117,7 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 		for start := time.Now(); time.Since(start) < 3*time.Second; writes++ {
 			execute(t, conns[writes%proxies], "UPDATE counter SET n = n + 1")
 			var seen, port int
-			testkit.Must(t, conns[(writes+1)%proxies].QueryRow(t.Context(), "SELECT n, inet_server_port() FROM counter").Scan(&seen, &port))
+			testkit.Must(t, conns[(writes+1)%proxies].QueryRow(testkit.Context(t), "SELECT n, inet_server_port() FROM counter").Scan(&seen, &port))
 			if seen != writes+1 {
 				t.Fatalf("the server on port %d showed %d after write %d was acknowledged", port, seen, writes+1)
 			}

@@ -6,7 +6,6 @@ package faults_test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -40,7 +39,7 @@ func runDrill(t *testing.T, version int, args ...string) *report.Report {
 	dir := testkit.Dir(t)
 	cluster, result := filepath.Join(dir, "cluster"), filepath.Join(dir, "report.json")
 	args = slices.Concat([]string{"drill", "--dir", cluster, "--json", result}, engineFlags(t, version), args)
-	output, err := exec.CommandContext(t.Context(), testkit.Binary(t), args...).CombinedOutput()
+	output, err := testkit.Command(t, testkit.Binary(t), args...).CombinedOutput()
 	t.Logf("holdfast %s\n%s", strings.Join(args, " "), output)
 	if err != nil {
 		t.Fatalf("%v\n%s", err, local.LogTails(cluster, 40))
@@ -148,7 +147,7 @@ func TestDemoPassesAndCleansUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			temporary, record := testkit.Dir(t), filepath.Join(t.TempDir(), "record")
-			demo := exec.CommandContext(t.Context(), testkit.Binary(t), append([]string{"demo", "--record", record}, engineFlags(t, version)...)...)
+			demo := testkit.Command(t, testkit.Binary(t), append([]string{"demo", "--record", record}, engineFlags(t, version)...)...)
 			demo.Env = append(os.Environ(), "TMPDIR="+temporary)
 			output, err := demo.CombinedOutput()
 			if err != nil || !strings.Contains(string(output), "PASSED: no violation across 1 failover") {
@@ -167,7 +166,7 @@ func checkThatALostRowFails(t *testing.T, path string) {
 	testkit.Must(t, err)
 	record.After.Pings = record.After.Pings[1:]
 	testkit.Must(t, record.Save(path))
-	check := exec.CommandContext(t.Context(), testkit.Binary(t), "drill", "check", path)
+	check := testkit.Command(t, testkit.Binary(t), "drill", "check", path)
 	if output, _ := check.CombinedOutput(); check.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "VIOLATED") {
 		t.Errorf("with a row taken out of the record: %v\n%s", check.ProcessState, output)
 	}
@@ -191,7 +190,7 @@ func TestDrillRefusesBadArguments(t *testing.T) {
 		"--dir " + used:            "is not empty",
 		"check " + used + "/none ": "no such file",
 	} {
-		output, err := exec.CommandContext(t.Context(), testkit.Binary(t), strings.Fields("drill "+args)...).CombinedOutput()
+		output, err := testkit.Command(t, testkit.Binary(t), strings.Fields("drill "+args)...).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), want) {
 			t.Errorf("drill %s: %v: %s", args, err, output)
 		}

@@ -1,7 +1,6 @@
 package limits
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -54,7 +53,7 @@ func TestGigabyteResultToASlowReader(t *testing.T) {
 	t.Parallel()
 	proxy := start(t, 10, defaults).Info().Proxies[0]
 	for name, sql := range queries {
-		results, total := connect(t, proxy.DSN).Exec(t.Context(), sql), 0
+		results, total := connect(t, proxy.DSN).Exec(testkit.LongContext(t), sql), 0
 		time.Sleep(stall)
 		for results.NextResult() {
 			for result := results.ResultReader(); result.NextRow(); {
@@ -104,11 +103,11 @@ func TestGigabyteCopy(t *testing.T) {
 		create trigger stall before insert on sink execute function stall()`, stall.Seconds()))
 	conn := connect(t, proxy.DSN)
 	data := io.MultiReader(io.LimitReader(&lines{}, gibibyte), strings.NewReader("last\n"))
-	if tag, err := conn.CopyFrom(t.Context(), data, "copy sink from stdin where length(v) <> 1023"); err != nil || tag.RowsAffected() != 1 {
+	if tag, err := conn.CopyFrom(testkit.LongContext(t), data, "copy sink from stdin where length(v) <> 1023"); err != nil || tag.RowsAffected() != 1 {
 		t.Fatalf("COPY in: %s, %v", tag, err)
 	}
 	var out stallingWriter
-	if _, err := conn.CopyTo(t.Context(), &out, "copy (select repeat('x', 1023) from generate_series(1, 1 << 20)) to stdout"); err != nil || out.total != gibibyte {
+	if _, err := conn.CopyTo(testkit.LongContext(t), &out, "copy (select repeat('x', 1023) from generate_series(1, 1 << 20)) to stdout"); err != nil || out.total != gibibyte {
 		t.Fatalf("COPY out: %d bytes, %v", out.total, err)
 	}
 	checkPeak(t, proxy.PID, streamingMemory)
@@ -123,8 +122,7 @@ func TestThousandTransactionsPastTheJournalCap(t *testing.T) {
 	cluster := start(t, transactions+20, func(l *config.Limits) { l.QueueTimeout.Duration = testkit.Patience })
 	proxy := cluster.Info().Proxies[0]
 	pgtest.Exec(t, proxy.DSN, "create table t (n int)")
-	ctx, cancel := context.WithTimeout(t.Context(), 4*testkit.Patience)
-	defer cancel()
+	ctx := testkit.LongContext(t)
 	var conns []*pgconn.PgConn
 	for range transactions {
 		conn := connect(t, proxy.DSN)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -32,7 +31,7 @@ func TestConsole(t *testing.T) {
 		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "oncall", "pgbouncer")), "show version")
 		run(t, testkit.Connect(t, dsn(t, c.DSN(0), "holdfast_console", "holdfast")), "show version")
 		refused(t, dsn(t, c.DSN(0), "clerk", "holdfast"), "42501")
-		_, err := pgconn.Connect(t.Context(), dsn(t, c.DSN(0), "clerk", "pgbouncer"))
+		_, err := pgconn.Connect(testkit.Context(t), dsn(t, c.DSN(0), "clerk", "pgbouncer"))
 		if e, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(e.Detail, "proxy.console.admins") {
 			t.Errorf("the refusal does not name the key: %v", err)
 		}
@@ -43,7 +42,7 @@ func TestConsole(t *testing.T) {
 
 	t.Run("psql runs every view, and sees no secret", func(t *testing.T) {
 		psql := func(command string) string {
-			output, err := exec.Command(filepath.Join(testkit.PGBin(t, 18), "psql"), "-XAt", "-c", command, dsn(t, c.DSN(0), "", "holdfast")).CombinedOutput()
+			output, err := testkit.Command(t, filepath.Join(testkit.PGBin(t, 18), "psql"), "-XAt", "-c", command, dsn(t, c.DSN(0), "", "holdfast")).CombinedOutput()
 			if err != nil {
 				t.Fatalf("%s: %v\n%s", command, err, output)
 			}
@@ -101,12 +100,12 @@ func TestConsole(t *testing.T) {
 			t.Fatalf("PAUSE returned during a transaction: %v", <-paused)
 		}
 		run(t, app, "commit")
-		testkit.Must(t, <-paused)
+		testkit.Must(t, testkit.Receive(t, paused))
 		if len(held) > 0 {
 			t.Fatalf("a statement ran during the pause: %v", <-held)
 		}
 		run(t, admin, "resume app")
-		testkit.Must(t, <-held)
+		testkit.Must(t, testkit.Receive(t, held))
 	})
 
 	t.Run("a misspelt database is an error, and an unused one is not", func(t *testing.T) {

@@ -98,7 +98,7 @@ func refused(t *testing.T, dsn, code string) {
 	t.Helper()
 	conn, err := pgconn.Connect(testkit.Context(t), dsn)
 	if err == nil {
-		conn.Close(t.Context())
+		conn.Close(testkit.Context(t))
 	}
 	if sqlState(err) != code {
 		t.Errorf("%s: %v, want %s", dsn, err, code)

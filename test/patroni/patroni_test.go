@@ -80,7 +80,7 @@ func (r *rig) crash(m *peers.PatroniMember) {
 }
 
 func TestDrill(t *testing.T) {
-	r, ctx := start(t), t.Context()
+	r, ctx := start(t), testkit.LongContext(t)
 	testkit.Must(t, traffic.CreateTables(ctx, r.dsns[0], 2000, 40))
 	cfg := traffic.Defaults()
 	cfg.DSNs, cfg.Sessions, cfg.Rate, cfg.Varied = r.dsns, 100, 400, true
@@ -114,7 +114,7 @@ func TestDrill(t *testing.T) {
 	if !result.Passed() || result.ReplicaReads == 0 {
 		t.Errorf("passed: %v, replica reads: %d", result.Passed(), result.ReplicaReads)
 	}
-	if output, err := exec.Command(r.binary, "check", "--config", r.path("db1", ".toml")).CombinedOutput(); err != nil {
+	if output, err := testkit.Command(t, r.binary, "check", "--config", r.path("db1", ".toml")).CombinedOutput(); err != nil {
 		t.Errorf("holdfast check: %v\n%s", err, output)
 	}
 }
@@ -122,7 +122,7 @@ func TestDrill(t *testing.T) {
 // Patroni promotes another node while the old primary runs on, with its agent
 // and a proxy that hear nothing of it.
 func TestDeposedPrimaryAnswersNobody(t *testing.T) {
-	r, ctx := start(t), t.Context()
+	r, ctx := start(t), testkit.LongContext(t)
 	old, epoch := r.primary(), r.healthy().Epoch
 	cutOff, other := testkit.Connect(t, r.dsns[0]), testkit.Connect(t, r.dsns[1])
 	r.run(other, "create table note as select 'old' as text")
@@ -169,7 +169,7 @@ func TestDeposedPrimaryAnswersNobody(t *testing.T) {
 
 // A crash restart shows commits that were still waiting for a standby.
 func TestRestartedPrimaryShowsNothingUnreplicated(t *testing.T) {
-	r, ctx := start(t), t.Context()
+	r, ctx := start(t), testkit.LongContext(t)
 	primary, reader := r.primary(), testkit.Connect(t, r.dsns[0])
 	r.run(reader, "create table note (text text)")
 	const read = "select count(*)::text from note"
@@ -205,9 +205,9 @@ func TestRestartedPrimaryShowsNothingUnreplicated(t *testing.T) {
 }
 
 func TestUnsafeSetUpIsRefused(t *testing.T) {
-	r, ctx := start(t), t.Context()
+	r, ctx := start(t), testkit.LongContext(t)
 	primary, app := r.primary(), testkit.Connect(t, r.dsns[0])
-	output, err := exec.Command(r.binary, "switchover", "--config", r.path("db1", ".toml")).CombinedOutput()
+	output, err := testkit.Command(t, r.binary, "switchover", "--config", r.path("db1", ".toml")).CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "use patronictl") {
 		t.Errorf("holdfast switchover: %v\n%s", err, output)
 	}
@@ -218,7 +218,7 @@ func TestUnsafeSetUpIsRefused(t *testing.T) {
 	} {
 		testkit.Must(t, r.rest(primary, http.MethodPatch, "/config", c.unsafe))
 		testkit.Eventually(t, "holdfast check to say that "+c.reason, func() error {
-			output, err := exec.Command(r.binary, "check", "--config", r.path(primary.Name, ".toml")).CombinedOutput()
+			output, err := testkit.Command(t, r.binary, "check", "--config", r.path(primary.Name, ".toml")).CombinedOutput()
 			if err == nil || !strings.Contains(string(output), "no primary is serving") || !strings.Contains(string(output), c.reason) {
 				return errors.Join(err, errors.New(string(output)))
 			}

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -187,7 +186,7 @@ func (r *rig) depose(m *peers.PatroniMember) {
 }
 
 func (r *rig) expireLock() {
-	output, err := exec.Command("etcdctl", "--endpoints", r.patroni.Etcd, "del", "/service/peers/leader").CombinedOutput()
+	output, err := testkit.Command(r, "etcdctl", "--endpoints", r.patroni.Etcd, "del", "/service/peers/leader").CombinedOutput()
 	if err != nil {
 		r.Fatalf("etcdctl: %v\n%s", err, output)
 	}

@@ -38,7 +38,7 @@ func TestTimelineIsTheEpochAndCommitsWaitFromTheStart(t *testing.T) {
 		winner.want("left(pg_walfile_name(pg_current_wal_lsn()), 8)", "00000007")
 		done := winner.wantStuck("insert into t values (2)")
 		other.follow(up)
-		testkit.Must(t, <-done)
+		testkit.Must(t, testkit.Receive(t, done))
 		winner.awaitReplay(other)
 		other.want(ids, "1,2")
 		if at := other.settle(); at.Epoch != 7 {
@@ -81,7 +81,7 @@ func TestSettleOvercomesWhatHoldsReplayBack(t *testing.T) {
 			}
 			done := a.wantStuck("insert into t values (100)")
 			b.follow(up)
-			testkit.Must(t, <-done)
+			testkit.Must(t, testkit.Receive(t, done))
 		}
 		testkit.Eventually(t, "the user's delay is back", func() error {
 			if _, err := b.Status(b.ctx); err != nil || b.text("current_setting('recovery_min_apply_delay')") != "1h" {
@@ -141,7 +141,7 @@ func TestOldPrimaryComesBackAsAStandbyAndIsRewound(t *testing.T) {
 		done := a.wantStuck("insert into t values (2)")
 		a.want(ids, "1")
 		testkit.Must(t, a.Stop(a.ctx))
-		if err := <-done; err == nil {
+		if err := testkit.Receive(t, done); err == nil {
 			t.Fatal("stopping the server acknowledged a commit that no standby has")
 		}
 		before, err := os.Stat(untouched)
@@ -157,7 +157,7 @@ func TestOldPrimaryComesBackAsAStandbyAndIsRewound(t *testing.T) {
 		testkit.Must(t, a.Rebuild(a.ctx, up))
 		b.want(commitWaiting, "true") // nothing is acknowledged during a rebuild
 		a.follow(up)
-		testkit.Must(t, <-done)
+		testkit.Must(t, testkit.Receive(t, done))
 		b.awaitReplay(a)
 		a.want(ids, "1,3")
 		a.want("current_setting('work_mem')", "7MB")
@@ -242,13 +242,13 @@ func TestBarrierNeverPassesWithoutTheQuorum(t *testing.T) {
 		go func() { done <- a.Barrier(ctx) }()
 		a.await(commitWaiting)
 		cancel()
-		if err := <-done; !errors.Is(err, context.Canceled) {
+		if err := testkit.Receive(t, done); !errors.Is(err, context.Canceled) {
 			t.Fatalf("an abandoned barrier returns %v", err)
 		}
 		go func() { done <- a.Barrier(a.ctx) }()
 		a.await("(select count(*) from pg_stat_activity where wait_event = 'SyncRep') = 2") // the first was not signalled
 		a.exec("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'")
-		if err := <-done; err == nil {
+		if err := testkit.Receive(t, done); err == nil {
 			t.Fatal("a barrier that somebody cancelled counts as passed")
 		}
 	})
@@ -272,12 +272,12 @@ func TestOperatorCannotWeakenTheQuorumOrPromoteByHand(t *testing.T) {
 		if _, err := b.Status(b.ctx); err == nil {
 			t.Fatal("a standby that was promoted by hand reports as usual")
 		}
-		<-b.exited
+		testkit.Receive(t, b.exited)
 		if found, err := b.Inspect(b.ctx); err != nil || found != (cluster.Found{}) {
 			t.Fatalf("its data passes for a database: %+v, %v", found, err)
 		}
 		b.rebuild(up)
-		testkit.Must(t, <-done)
+		testkit.Must(t, testkit.Receive(t, done))
 		a.awaitReplay(b)
 		b.want(ids, "1")
 	})

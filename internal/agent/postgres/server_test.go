@@ -38,14 +38,14 @@ func TestServerOutlivesItsAgentAndNoProcessOutlivesStop(t *testing.T) {
 		orphan := a.begin("do $$ begin loop end loop; end $$")
 		a.await("exists (select from pg_stat_activity where state = 'active' and query like 'do %')")
 		testkit.Must(t, a.Process().Signal(syscall.SIGKILL))
-		<-a.exited
-		<-a.exited
+		testkit.Receive(t, a.exited)
+		testkit.Receive(t, a.exited)
 		if len(local.ServerPIDs(a.opts.DataDir)) == 0 {
 			t.Fatal("the test has made no orphan")
 		}
 		testkit.Must(t, next.Stop(a.ctx))
 		a.awaitGone()
-		if <-orphan == nil {
+		if testkit.Receive(t, orphan) == nil {
 			t.Fatal("the orphan's statement succeeded")
 		}
 
@@ -54,7 +54,7 @@ func TestServerOutlivesItsAgentAndNoProcessOutlivesStop(t *testing.T) {
 		a.want("pg_is_in_recovery()", "true")
 		a.promote(3)
 		testkit.Must(t, syscall.Kill(int(a.connect().PgConn().PID()), syscall.SIGKILL))
-		<-a.exited
+		testkit.Receive(t, a.exited)
 	})
 }
 
@@ -70,7 +70,7 @@ func TestStandbyTakesOnThePrimarysLargerLimits(t *testing.T) {
 		c.await("pg_is_wal_replay_paused()")
 		_, err := c.Status(c.ctx)
 		testkit.Must(t, err)
-		<-c.exited
+		testkit.Receive(t, c.exited)
 		testkit.Must(t, errors.Join(c.Stop(c.ctx), c.Start(c.ctx)))
 		c.follow(up)
 		a.awaitReplay(c)
@@ -190,7 +190,7 @@ func TestClosedStandbysStillElectAndFollow(t *testing.T) {
 				n.rebuild(up)
 			}
 		}
-		testkit.Must(t, <-done)
+		testkit.Must(t, testkit.Receive(t, done))
 		b.exec("checkpoint")
 		for _, n := range []*node{a, c} {
 			testkit.Eventually(t, n.opts.Name+" has opened", func() error {
@@ -236,7 +236,7 @@ func TestStopShowsNobodyAWaitingCommit(t *testing.T) {
 func TestKilledPostmasterShowsNobodyAWaitingCommit(t *testing.T) {
 	testNobodySeesAWaitingCommit(t, func(a *node) {
 		testkit.Must(a.t, a.Process().Signal(syscall.SIGKILL))
-		<-a.exited
+		testkit.Receive(t, a.exited)
 		time.Sleep(300 * time.Millisecond) // a slow agent
 	})
 }
@@ -256,7 +256,7 @@ func testNobodySeesAWaitingCommit(t *testing.T, beforeStop func(*node)) {
 		a.await("exists (select from pg_stat_activity where state = 'active' and query like 'do %')")
 		beforeStop(a)
 		testkit.Must(t, a.Stop(a.ctx))
-		if <-watcher == nil {
+		if testkit.Receive(t, watcher) == nil {
 			t.Fatal("a client saw a commit that no standby has")
 		}
 	})
