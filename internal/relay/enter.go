@@ -31,6 +31,10 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.admitted(!w.stale) {
 		return false
 	}
+	if s.yieldsToReplays(stmts) {
+		s.waitAtGate()
+		return false
+	}
 	if s.backend == nil {
 		s.route()
 		return false
@@ -77,6 +81,12 @@ func (s *Session) admitted(needsCatalog bool) bool {
 	if r.serving() && (w.started || w.recovered || !r.holding(db)) && (!needsCatalog || r.catalogCurrent(db, w.fetch)) {
 		return true
 	}
+	s.waitAtGate()
+	return false
+}
+
+func (s *Session) waitAtGate() {
+	r, w := s.r, s.w
 	if !w.started && s.pin == "" {
 		s.release()
 	}
@@ -84,7 +94,6 @@ func (s *Session) admitted(needsCatalog bool) bool {
 		w.due = r.now + r.holdLimit()
 	}
 	r.gated = append(r.gated, s.park(forPrimary))
-	return false
 }
 
 // mayRun holds statements to the terms on which the attempt was started.
@@ -125,6 +134,15 @@ func (s *Session) checkDeadline() {
 		case w.wait == forBackend && r.now-w.since >= r.cfg.QueueTimeout:
 			s.fail(errNoBackend)
 		}
+	case forReplies, forRoom:
+		// A replay may meet a lock that its first run did not, and its client cannot know.
+		switch {
+		case w.due == 0 || !w.digests.Verifying():
+		case w.clientIdle() || s.link.Buffered() > 0:
+			w.due = r.now + r.holdLimit()
+		case r.now >= w.due:
+			s.fail(errNotReplayed("its replay did not finish in time"))
+		}
 	case forPin:
 		if r.pinWaiters++; s.mayPin() {
 			s.wake()
@@ -134,9 +152,12 @@ func (s *Session) checkDeadline() {
 	}
 }
 
+// clientIdle reports whether the client of a replay is waiting for nothing.
+func (w *work) clientIdle() bool { return !w.owed && !w.live.script.active && w.live.pos == len(w.in) }
+
 func (s *Session) timedOut() {
 	switch w := s.w; {
-	case w.digests.Verifying() && !w.owed && !w.live.script.active && w.live.pos == len(w.in): // the client is idle
+	case w.digests.Verifying() && w.clientIdle():
 		s.fail(errNotReplayed("no primary was available in time"))
 	case w.wait == forBackend && s.r.serving():
 		s.fail(errNoBackend) // a primary came in time, but its queue was too long

@@ -255,7 +255,7 @@ func (s *Session) charge() {
 	w.charged, w.overflow, w.checkpoint = 0, true, cursor{}
 	w.digests.Reset()
 	r.counters.JournalOverflows++
-	s.bar(barredOverflow)
+	s.listUnreplayable(barredOverflow)
 }
 
 // endJournal forgets a transaction that is over.
@@ -264,14 +264,6 @@ func (s *Session) endJournal() {
 	s.r.journals -= w.charged
 	w.digests.Reset()
 	w.txn, w.attempt = txn{}, attempt{}
-}
-
-// bar notes a reason why the transaction cannot be replayed.
-func (s *Session) bar(why string) {
-	if w := s.w; w.barred == "" {
-		w.barred = why
-		s.listUnreplayable(why)
-	}
 }
 
 // note adds what statements that are being sent can do to the attempt.
@@ -306,18 +298,7 @@ func (s *Session) note(stmts []effects.Statement, bind []byte) {
 		s.noteSettings(st, bind)
 		s.noteSequences(st)
 	}
-	switch {
-	case w.read:
-	case w.unjudged:
-		s.bar("it commits on its own or acts outside the transaction")
-	case w.snapshot:
-		s.bar(barredSnapshot)
-	case w.flags&effects.Unlogged != 0:
-		s.bar("it used an unlogged table")
+	if why := w.barred(); why != "" {
+		s.listUnreplayable(why)
 	}
 }
-
-const (
-	barredSnapshot = "it is repeatable read or serializable"
-	barredOverflow = "its journal passed the size limit"
-)

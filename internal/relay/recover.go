@@ -53,7 +53,7 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 		case w.misfits == maxMisfits || w.confirmed:
 			s.end(errStateLost("the server refuses one of its settings: " + err.Message))
 		default:
-			w.misfits, w.barred, w.unmarked, w.unstacked = w.misfits+1, "", false, true
+			w.misfits, w.unmarked, w.unstacked = w.misfits+1, false, true
 			s.rerun()
 		}
 	}
@@ -166,10 +166,7 @@ func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
 	lost := s.lostState(commit)
 	facts := replay.Facts{
 		Commit: commit, ReplyKnown: w.asked == 0, Unjudged: w.unjudged,
-		StateLost: lost != "" || killed != nil, Barred: w.barred, Attempts: w.attempts,
-	}
-	if w.snapshot && w.executed && !w.digests.Empty() {
-		facts.Barred = barredSnapshot
+		StateLost: lost != "" || killed != nil, Barred: w.barred(), Attempts: w.attempts,
 	}
 	s.setPin("")
 	if s.doom = killed; killed == nil && lost != "" {
@@ -203,6 +200,27 @@ func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
 		s.r.counters.Replays++
 		s.rewind()
 	}
+}
+
+const (
+	barredSnapshot = "it is repeatable read or serializable"
+	barredOverflow = "its journal passed the size limit"
+)
+
+// barred says why the transaction may not be replayed, or nothing if it may.
+func (w *work) barred() string {
+	switch {
+	case w.overflow:
+		return barredOverflow
+	case w.snapshot && w.executed && (!w.read || !w.digests.Empty()):
+		return barredSnapshot
+	case w.read:
+	case w.unjudged:
+		return "it commits on its own or acts outside the transaction"
+	case w.flags&effects.Unlogged != 0:
+		return "it used an unlogged table"
+	}
+	return ""
 }
 
 // inferParameters works out what the backend would have reported after its commit.

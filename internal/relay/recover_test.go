@@ -2,38 +2,112 @@ package relay
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/wire"
 )
 
+// simpleClient sends one Query at a time.
+type simpleClient struct {
+	w    *simulation
+	s    *Session
+	link *pipe
+}
+
+const noAnswer = "no answer"
+
+func (w *simulation) newClient() simpleClient {
+	s, link := w.connect()
+	c := simpleClient{w, s, link}
+	c.answer()
+	return c
+}
+
+func (c simpleClient) query(text string) (code string) {
+	c.s.Receive(encode(&pgproto3.Query{String: text}))
+	return c.answer()
+}
+
+// answer lets 20 ms pass, and returns the SQLSTATE of the answer, if it has one.
+func (c simpleClient) answer() (code string) {
+	for range 100 {
+		c.w.turn(1)
+	}
+	for msg := c.link.next(); msg != nil; msg = c.link.next() {
+		switch msg[0] {
+		case wire.ErrorResponse:
+			code = string(wire.Field(msg, 'C'))
+		case wire.ReadyForQuery:
+			return code
+		}
+	}
+	return noAnswer
+}
+
 // A syntax error takes back what its text was feared to do. That must not make
 // a journal that overflowed meanwhile look whole.
 func TestDroppedJournalIsNeverReplayed(t *testing.T) {
 	w := newSimulation(t, 1, 2)
-	s, link := w.connect()
-	query := func(text string) (code string) {
-		s.Receive(encode(&pgproto3.Query{String: text}))
-		for range 100 {
-			w.turn(1)
-		}
-		for msg := link.next(); msg != nil; msg = link.next() {
-			if msg[0] == wire.ErrorResponse {
-				code = string(wire.Field(msg, 'C'))
-			}
-		}
-		return code
-	}
+	c := w.newClient()
 	for _, text := range []string{"begin", "insert into t values (1)", "savepoint a", noisyMistake, "rollback to a"} {
-		query(text)
+		c.query(text)
 	}
 	if w.relay.counters.JournalOverflows != 1 {
 		t.Fatal("the journal did not overflow")
 	}
 	w.crash()
 	w.promote()
-	if code := query("commit"); code != codeSerialization || len(w.rows) > 0 {
+	if code := c.query("commit"); code != codeSerialization || len(w.rows) > 0 {
+		t.Errorf("COMMIT got %q, and the table has %v", code, w.rows)
+	}
+}
+
+// contend leaves one client holding the row, after other work, and one waiting for it.
+func contend(t *testing.T, w *simulation) (holder, waiter simpleClient) {
+	holder, waiter = w.newClient(), w.newClient()
+	for _, text := range []string{"begin", "insert into t values (1)", readTenant, readTenant, lockRow} {
+		holder.query(text)
+	}
+	if waiter.query("begin"); waiter.query(lockRow) != noAnswer {
+		t.Fatal("the row was not locked")
+	}
+	return holder, waiter
+}
+
+// One thread may drive both connections, and turn to the waiter only once the holder has committed.
+func TestAReplayGetsItsLocksBackBeforeThoseWhoWaitedForThem(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	holder, waiter := contend(t, w)
+	w.crash()
+	w.promote()
+	if code := holder.query("commit"); code != "" || len(w.rows) != 1 {
+		t.Fatalf("the holder's COMMIT got %q, and the table has %v", code, w.rows)
+	}
+	if code := waiter.answer(); code != "" {
+		t.Errorf("the waiter got %q", code)
+	}
+}
+
+func TestAReplayThatIsBlockedIsRefusedInTime(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	holder, _ := contend(t, w)
+	w.crash()
+	w.promote()
+	w.rowHolder = &server{} // of another proxy's client
+	wait := func(d time.Duration) (code string) {
+		code = noAnswer
+		for end := w.now + d; w.now < end && code == noAnswer; w.now += 100 * time.Millisecond {
+			code = holder.answer()
+		}
+		return code
+	}
+	if wait(15 * time.Second); w.relay.counters.Replays == 0 || !holder.s.w.digests.Verifying() {
+		t.Fatal("the replay was given up while its client waited for nothing")
+	}
+	holder.query("commit")
+	if code := wait(w.relay.cfg.Hold - 100*time.Millisecond); code != codeSerialization || len(w.rows) > 0 {
 		t.Errorf("COMMIT got %q, and the table has %v", code, w.rows)
 	}
 }

@@ -16,6 +16,7 @@ package relay
 import (
 	"crypto/rand"
 	"log/slog"
+	"slices"
 	"time"
 
 	"holdfast/internal/control"
@@ -104,6 +105,7 @@ type Relay struct {
 	gated        []waiter // for a primary, a catalog or the end of a pause
 	stale        []waiter // for a replica to catch up
 	unsafe       []heldReply
+	replays      []*Session  // interrupted, and yet to get back to where their clients are
 	laggedAt     control.LSN // a position that no replica reached in time
 	choice       choice
 	listed       []string // the replicas, as last acted on
@@ -184,6 +186,7 @@ func (r *Relay) enterEpoch() {
 			s.fencedByEpoch()
 		}
 	}
+	r.replays = slices.DeleteFunc(snapshot(r.active), func(s *Session) bool { return !s.behindClient() })
 }
 
 // snapshot copies a list that the caller's loop will change.
@@ -219,6 +222,7 @@ func (r *Relay) Turn() time.Duration {
 		r.sweep()
 	}
 	r.tendHubs()
+	r.tendReplays()
 	r.routeStale(false)
 	r.unblockStacks()
 	r.dispatch()

@@ -28,7 +28,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 			s.noteShown(e.fx)
 		}
 		w.tagAt = len(w.held) - len(msg) + 1
-		w.before, w.barredBefore = w.risks, w.barred
+		w.before = w.risks
 		s.executed(e)
 	case wire.PortalSuspended, functionCallResponse:
 		s.executed(e)
@@ -116,7 +116,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	position, placed := errorPosition(msg)
 	if placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 && e.fx[0].Flags&effects.Opaque != 0 {
-		w.risks, w.barred = w.before, w.barredBefore // a mistake in the text: none of it ran
+		w.risks = w.before // a mistake in the text: none of it ran
 	}
 	switch {
 	case e.reads == refusal:

@@ -78,6 +78,9 @@ func (s *server) flush() {
 
 // step handles one message, and reports whether there was one.
 func (s *server) step() bool {
+	if s.waitsForRow() {
+		return false
+	}
 	msg := s.next()
 	if msg == nil || s.dead {
 		s.dead = s.dead || s.eof
@@ -104,6 +107,13 @@ func (s *server) step() bool {
 		s.skipping = !s.extended(kind, &body)
 	}
 	return true
+}
+
+// waitsForRow reports whether the next message is a Query for the one row that
+// can be locked, while another backend has it.
+func (s *server) waitsForRow() bool {
+	holder := s.world.rowHolder
+	return holder != nil && holder != s && !holder.dead && !s.eof && bytes.HasPrefix(s.out, encode(&pgproto3.Query{String: lockRow}))
 }
 
 func (s *server) extended(kind byte, body *wire.Reader) bool {
@@ -167,6 +177,9 @@ func (s *server) end(commit bool) {
 			s.world.crash()
 		}
 	}
+	if s.world.rowHolder == s {
+		s.world.rowHolder = nil
+	}
 	s.rows, s.token, s.changed, s.status = nil, "", map[string]string{}, wire.Idle
 }
 
@@ -211,6 +224,8 @@ func (s *server) execute(p bound) bool {
 		s.world.t.Errorf("a standby was sent %q", text)
 	case verb == "INSERT":
 		s.rows = append(s.rows, text)
+	case text == lockRow:
+		s.world.rowHolder = s
 	case verb == "SET":
 		var name, value string
 		_, _ = fmt.Sscanf(text, "set %s = %s", &name, &value)
@@ -239,6 +254,9 @@ func (s *server) execute(p bound) bool {
 	s.say(&pgproto3.CommandComplete{CommandTag: []byte(verb)})
 	return true
 }
+
+// lockRow keeps other backends' lockRow waiting until its transaction ends.
+const lockRow = "update t set n = 1"
 
 // noisyMistake is a syntax error that follows many notices.
 const noisyMistake = "insrt"

@@ -119,7 +119,7 @@ func (s *Session) runPiece() {
 		s.wrap()
 	}
 	msg := s.pieceMessage(c.next, end)
-	w.before, w.barredBefore, c.next = w.risks, w.barred, end
+	w.before, c.next = w.risks, end
 	s.noteAll(stmts, nil)
 	joined := w.implicit && !w.block && !w.wrapped
 	s.send(msg, client).fx = stmts

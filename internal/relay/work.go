@@ -81,12 +81,11 @@ type cursor struct {
 type txn struct {
 	initial  *session.Parameters // as they stood when it began
 	attempts int
-	barred   string // why it may not be replayed
-	listed   bool   // it has been counted as unreplayable
-	charged  int    // bytes counted against the caps on journals
-	overflow bool   // the journal has been dropped
-	torn     bool   // the client has been given part of a message
-	told     int    // the mark in the session's statements that the client knows of
+	listed   bool // it has been counted as unreplayable
+	charged  int  // bytes counted against the caps on journals
+	overflow bool // the journal has been dropped
+	torn     bool // the client has been given part of a message
+	told     int  // the mark in the session's statements that the client knows of
 
 	ran       bool // an earlier attempt has executed statements
 	misfits   int  // backends that have refused the session's settings
@@ -118,8 +117,7 @@ type attempt struct {
 	backendStatus byte
 
 	risks
-	before         risks // as they were before the latest Query
-	barredBefore   string
+	before         risks  // as they were before the latest Query
 	stale          bool   // the next statement goes by whatever catalog is at hand
 	fetch          uint64 // of the catalog, which the next statement waits for
 	query          *effects.Query

@@ -37,8 +37,9 @@ type simulation struct {
 	delays                  [2]int // in turns, of safe and of replayed
 	writeRate               float64
 
-	rows    map[string]int // how often each was committed
-	markers map[string]bool
+	rows      map[string]int // how often each was committed
+	markers   map[string]bool
+	rowHolder *server
 }
 
 var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, nil)
@@ -102,7 +103,7 @@ func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer,
 		// Whether a miss is parsed at once depends on the real clock, and a seed must not.
 		for _, text := range []string{
 			readTenant, readClock, readCount, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
-			"begin", "begin read only", "commit", "rollback",
+			lockRow, "begin", "begin read only", "commit", "rollback",
 		} {
 			a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
 		}
