@@ -23,6 +23,8 @@ func (b *bench) comparisons() []comparison {
 		b.alone(),
 		b.writes(),
 		b.settings(),
+		b.tenants(),
+		b.sets(),
 		b.idle(),
 		b.throughput("logins/plain", "64 clients that log in with SCRAM, read and leave", logins(64, false)),
 		b.throughput("logins/tls", "the same over TLS", logins(64, true)),
@@ -34,6 +36,7 @@ func (b *bench) comparisons() []comparison {
 		b.throughput("pipelines/short", "10 point reads with one Sync, 64 clients", pipelines(64, 10)),
 		b.throughput("pipelines/long", "1,000 point reads with one Sync, 8 clients", pipelines(8, 1000)),
 		b.throughput("novel", "point reads whose text and shape never repeat, 200 clients", novelTexts(200)),
+		b.throughput("literals", "point reads whose constants never repeat, 200 clients", novelLiterals(200)),
 		b.stacking(),
 		b.lag(),
 		b.capacity("mixed"),
@@ -108,26 +111,10 @@ func (b *bench) alone() comparison {
 	}
 }
 
-func (b *bench) settings() comparison {
-	with := func(name string, total, own int, reads bool) side {
-		return b.side(b.oursWith("Holdfast, "+name, ""), b.measureLoop(withSettings(manyClients, total, own, reads)))
-	}
-	return comparison{
-		name: "settings", about: "prepared point reads by 1,000 sessions whose settings all differ", columns: throughputColumns,
-		sides: []side{
-			with("no settings", 0, 0, false),
-			with("256 custom", 256, 0, false),
-			with("256 custom, one read by each statement", 256, 0, true),
-			with("255 custom and application_name", 256, 1, false),
-			with("248 custom and 8 of PostgreSQL's", 256, len(ownSettings), false),
-		},
-	}
-}
-
 // idle measures how a pooler's resident memory grows with sessions that have run one query.
 func (b *bench) idle() comparison {
 	grow := func(settings int) func(context.Context, *target) ([]float64, error) {
-		w := withSettings(idleSessions/10, settings, 0, false)
+		w := withSettings(pointReads("prepared", idleSessions/10), settings, nil)
 		setup := w.setup
 		w.setup = func(ctx context.Context, c *client) error {
 			if err := setup(ctx, c); err != nil {

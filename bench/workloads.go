@@ -109,6 +109,15 @@ func novelTexts(clients int) workload {
 	}}
 }
 
+// novelLiterals repeats one shape, with a comment and constants that never repeat.
+func novelLiterals(clients int) workload {
+	return workload{clients: clients, op: func(ctx context.Context, c *client) error {
+		id := c.key()
+		sql := fmt.Sprintf("%s%d and note <> 'n%d_%d' /* trace %[3]d.%[4]d */", pointSQL, id, c.id, c.sent)
+		return expectEach(c.Exec(ctx, sql), text(code(id)))
+	}}
+}
+
 // pipelines sends depth point reads with one Sync.
 func pipelines(clients, depth int) workload {
 	return workload{clients: clients, setup: prepare(pointSQL + "$1"), op: func(ctx context.Context, c *client) error {
@@ -195,47 +204,4 @@ func logins(clients int, tls bool) workload {
 		visitor.PgConn = conn
 		return read(ctx, &visitor)
 	}}
-}
-
-// ownSettings are PostgreSQL's own settings that applications commonly change,
-// each with a value that differs in every session.
-var ownSettings = []string{
-	"application_name = 'client %d'",
-	"statement_timeout = '10%05d'",
-	"lock_timeout = '10%05d'",
-	"idle_in_transaction_session_timeout = '10%05d'",
-	"work_mem = '1%05d'",
-	"random_page_cost = '1.%05d'",
-	"effective_cache_size = '5%05d'",
-	"search_path = public, tenant%d",
-}
-
-// withSettings is prepared point reads in sessions that each hold total settings
-// with values of their own. The first own are PostgreSQL's and the rest are
-// custom. If reads is set, each statement also reads a custom one.
-func withSettings(clients, total, own int, reads bool) workload {
-	w := pointReads("prepared", clients)
-	prepareRead := w.setup
-	if reads {
-		prepareRead = prepare("select code, current_setting('app.s255') from bench_item where id = $1")
-		w.op = func(ctx context.Context, c *client) error {
-			id := c.key()
-			return expect(c.ExecPrepared(ctx, "s", [][]byte{text(id)}, nil, nil), text(code(id)), text(int64(c.id)))
-		}
-	}
-	w.setup = func(ctx context.Context, c *client) error {
-		var sets []byte
-		for i := range total {
-			if i < own {
-				sets = fmt.Appendf(sets, "set "+ownSettings[i]+";", c.id)
-			} else {
-				sets = fmt.Appendf(sets, "set app.s%d = '%d';", i, c.id)
-			}
-		}
-		if err := c.Exec(ctx, string(sets)).Close(); err != nil {
-			return err
-		}
-		return prepareRead(ctx, c)
-	}
-	return w
 }

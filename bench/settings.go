@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+const manySettings = 256
+
+// Settings of PostgreSQL's own that applications commonly change. %d stands for
+// the session's number, so that each value differs in every session.
+var (
+	tunedSettings = []string{
+		"application_name = 'client %d'",
+		"statement_timeout = '10%05d'",
+		"lock_timeout = '10%05d'",
+		"idle_in_transaction_session_timeout = '10%05d'",
+		"work_mem = '1%05d'",
+		"random_page_cost = '1.%05d'",
+		"effective_cache_size = '5%05d'",
+		"search_path = public, tenant%d",
+	}
+	zones      = []string{"UTC", "Europe/Paris", "America/New_York", "Asia/Tokyo", "Asia/Kolkata", "America/Sao_Paulo", "Australia/Sydney"}
+	dateStyles = []string{"ISO, MDY", "ISO, DMY", "ISO, YMD"}
+)
+
+// ownSettings gives a session's settings other than custom ones, each as "name = value".
+type ownSettings func(session int) []string
+
+func tuned(count int) ownSettings {
+	return func(session int) (sets []string) {
+		for _, format := range tunedSettings[:count] {
+			sets = append(sets, fmt.Sprintf(format, session))
+		}
+		return sets
+	}
+}
+
+// regional is for the sessions of users in several countries.
+func regional(session int) []string {
+	return append(tuned(2)(session),
+		fmt.Sprintf("timezone = '%s'", zones[session%len(zones)]),
+		fmt.Sprintf("datestyle = '%s'", dateStyles[session%len(dateStyles)]))
+}
+
+// setCommands returns total commands, of which those beyond own set custom settings to value.
+func setCommands(total int, own []string, value int) []string {
+	commands := make([]string, total)
+	for i := range commands {
+		if i < len(own) {
+			commands[i] = "set " + own[i]
+		} else {
+			commands[i] = fmt.Sprintf("set app.s%d = '%d'", i, value)
+		}
+	}
+	return commands
+}
+
+func (own ownSettings) of(session int) []string {
+	if own == nil {
+		return nil
+	}
+	return own(session)
+}
+
+// withSettings has each session of w first take total settings, with values of its own.
+func withSettings(w workload, total int, own ownSettings) workload {
+	setup := w.setup
+	w.setup = func(ctx context.Context, c *client) error {
+		err := c.Exec(ctx, strings.Join(setCommands(total, own.of(c.id), c.id), ";")).Close()
+		if err != nil || setup == nil {
+			return err
+		}
+		return setup(ctx, c)
+	}
+	return w
+}
+
+// readsOfSetting is prepared point reads that also return the last custom setting.
+func readsOfSetting(clients int) workload {
+	return workload{
+		clients: clients,
+		setup:   prepare("select code, current_setting('app.s255') from bench_item where id = $1"),
+		op: func(ctx context.Context, c *client) error {
+			id := c.key()
+			return expect(c.ExecPrepared(ctx, "s", [][]byte{text(id)}, nil, nil), text(code(id)), text(int64(c.id)))
+		},
+	}
+}
+
+func (b *bench) settingsSide(name string, w workload, total int, own ownSettings) side {
+	return b.side(b.oursWith("Holdfast, "+name, ""), b.measureLoop(withSettings(w, total, own)))
+}
+
+func (b *bench) settings() comparison {
+	prepared, simple := pointReads("prepared", manyClients), pointReads("simple", manyClients)
+	return comparison{
+		name: "settings", about: "prepared point reads by 1,000 sessions whose settings all differ", columns: throughputColumns,
+		sides: []side{
+			b.settingsSide("no settings", prepared, 0, nil),
+			b.settingsSide("256 custom", prepared, manySettings, nil),
+			b.settingsSide("256 custom, one read by each statement", readsOfSetting(manyClients), manySettings, nil),
+			b.settingsSide("255 custom and application_name", prepared, manySettings, tuned(1)),
+			b.settingsSide("252 custom and 4 regional", prepared, manySettings, regional),
+			b.settingsSide("248 custom and 8 of PostgreSQL's", prepared, manySettings, tuned(len(tunedSettings))),
+			b.settingsSide("simple queries, no settings", simple, 0, nil),
+			b.settingsSide("simple queries, 248 custom and 8 of PostgreSQL's", simple, manySettings, tuned(len(tunedSettings))),
+		},
+	}
+}
+
+// tenantSchemas gives each of %d tenants a role, and a schema with a table whose codes are the tenant's own.
+const tenantSchemas = `do $$ begin for n in 0 .. %d - 1 loop
+	if to_regrole('bench_tenant' || n) is null then execute format('create role bench_tenant%%s', n); end if;
+	if to_regnamespace('bench_tenant' || n) is null then execute format('
+		create schema bench_tenant%%1$s authorization bench_tenant%%1$s;
+		create table bench_tenant%%1$s.bench_own as select g::bigint id, g * 31 + 7 + %%1$s code from generate_series(0, %d - 1) g;
+		alter table bench_tenant%%1$s.bench_own add primary key (id), owner to bench_tenant%%1$s;
+		analyze bench_tenant%%1$s.bench_own', n);
+	commit; end if;
+end loop; end $$`
+
+// tenants has each session read its tenant's table, which it finds by its search path.
+func (b *bench) tenants() comparison {
+	const rows = 500
+	among := func(tenants int, withRole bool) side {
+		w := workload{clients: manyClients, setup: prepare("select code from bench_own where id = $1")}
+		w.op = func(ctx context.Context, c *client) error {
+			id := c.key() % rows
+			return expect(c.ExecPrepared(ctx, "s", [][]byte{text(id)}, nil, nil), text(code(id)+int64(c.id%tenants)))
+		}
+		name := fmt.Sprint("Holdfast, ", tenants, " schemas")
+		if withRole {
+			name += " and roles"
+		}
+		loop := b.measureLoop(withSettings(w, manySettings, func(session int) []string {
+			sets := []string{fmt.Sprintf("search_path = bench_tenant%d, public", session%tenants)}
+			if withRole {
+				sets = append(sets, fmt.Sprint("role = bench_tenant", session%tenants))
+			}
+			return sets
+		}))
+		row := b.side(b.oursWith(name, ""), loop)
+		return side{name, func(ctx context.Context) ([]float64, error) {
+			if err := execute(ctx, b.primary, fmt.Sprintf(tenantSchemas, tenants, rows)); err != nil {
+				return nil, err
+			}
+			return row.measure(ctx)
+		}}
+	}
+	return comparison{
+		name: "tenants", about: "prepared point reads by 1,000 sessions, each in its tenant's schema", columns: throughputColumns,
+		sides: []side{among(1, false), among(20, false), among(20, true), among(manyClients, false)},
+	}
+}
+
+// sets measures what a new session does first. An operation gives 256 settings new values, and checks one.
+func (b *bench) sets() comparison {
+	with := func(name string, own ownSettings, asOne bool) side {
+		w := workload{clients: 64, op: func(ctx context.Context, c *client) error {
+			value := (c.id*1000 + int(c.sent)) % 100_000
+			commands := setCommands(manySettings, own.of(value), value)
+			if asOne {
+				commands = []string{strings.Join(commands, ";")}
+			}
+			for _, command := range commands {
+				if err := c.Exec(ctx, command).Close(); err != nil {
+					return err
+				}
+			}
+			return expectEach(c.Exec(ctx, "show app.s255"), text(int64(value)))
+		}}
+		return b.side(b.oursWith("Holdfast, "+name, ""), b.measureLoop(w))
+	}
+	own := tuned(len(tunedSettings))
+	return comparison{
+		name: "sets", about: "rounds of 256 SETs, 64 clients", columns: throughputColumns,
+		sides: []side{
+			with("one string, all custom", nil, true),
+			with("one string, 8 of PostgreSQL's", own, true),
+			with("one at a time, all custom", nil, false),
+			with("one at a time, 8 of PostgreSQL's", own, false),
+		},
+	}
+}
