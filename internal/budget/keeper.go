@@ -98,6 +98,9 @@ func (k *Keeper) Join(id string, claim int, r Report) Grant {
 	k.Release(max(claim, r.Bound))
 	share := max(0, min(claim, k.free()))
 	p := &proxy{id: id, goal: share, bound: r.Bound, overSince: k.now, turnSince: k.now}
+	// Its claim is all that is known of its habit. What it wants just after a
+	// failover is no guide, and each move would close a warm connection.
+	p.recent, p.habit = float64(share), float64(share)
 	k.proxies, k.reaim = append(k.proxies, p), true
 	grant := k.grant(p, share)
 	k.Report(id, r)

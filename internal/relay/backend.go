@@ -17,7 +17,7 @@ type backendState uint8
 
 const (
 	dialing     backendState = iota
-	unconfirmed              // logged in, but not yet known to belong to the epoch
+	unconfirmed              // logged in, but not yet known to belong to this epoch
 	idle
 	busy
 	retiring // it has been hung up on, and counts until the server has too
@@ -30,7 +30,9 @@ type Backend struct {
 	pool    *pool
 	link    Link
 	id      control.Backend
-	replica bool
+	addr    string
+	replica bool // what the view makes of its node
+	standby bool // what the server last said of itself
 	state   backendState
 	since   time.Duration // in this state
 	ticket  route.Ticket  // whose answer confirms it
@@ -79,10 +81,10 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	for name, value := range g.Parameters {
 		b.report(name, value)
 	}
-	switch standby := g.Parameters["in_hot_standby"] == "on"; {
+	switch {
 	case b.state != dialing:
 		link.Close()
-	case standby != b.replica:
+	case b.standby != b.replica:
 		b.pool.retryAt = r.now + dialRetry
 		b.retire()
 	default:
@@ -108,7 +110,7 @@ func (r *Relay) confirmBackends() {
 // report notes a ParameterStatus. Clients talk to a primary, whoever answers.
 func (b *Backend) report(name, value string) {
 	if name == "in_hot_standby" {
-		value = "off"
+		b.standby, value = value == "on", "off"
 	}
 	if old, had := b.reported.Get(name); had {
 		b.reportedHash -= session.HashPair(name, old)

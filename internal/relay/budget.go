@@ -12,7 +12,7 @@ import (
 
 const (
 	dialRetry   = 20 * time.Millisecond
-	maxOpening  = 32 // in one pool at once
+	maxWanted   = 32 // further backends that one pool asks for
 	retireLimit = 2 * time.Second
 	lingerLimit = 2 * time.Second
 	idleLimit   = 10 * time.Minute
@@ -23,7 +23,6 @@ const (
 	// spareAfter is how long a backend must be idle before another pool may have
 	// it. One on a replica idles between stacks of reads, however much it is needed.
 	spareAfter  = 100 * time.Millisecond
-	refillFor   = 2 * time.Second // after a failover, moves to the primary are not paced
 	stealEvery  = time.Millisecond
 	reportEvery = 10 * time.Millisecond
 
@@ -48,8 +47,13 @@ func (r *Relay) deficit(p *pool) int {
 	} else if p.warm = p.warm && p.count == 0; p.warm {
 		want = 1
 	}
-	return min(want, maxOpening) - p.opening
+	return min(want, maxWanted) - p.opening
 }
+
+// pace is how many backends one pool may be opening. A login costs the server
+// as much as hundreds of statements, and logins that start together end
+// together, so the fleet has only an eighth of its budget under way on a node.
+func (r *Relay) pace() int { return max(4, r.view.Share/8) }
 
 // needier reports whether p should get a backend before q. Users and databases
 // are owed equal numbers. One user's pools are owed equal waits: a write keeps
@@ -75,9 +79,19 @@ func (r *Relay) delay(p *pool) time.Duration {
 // when the share is used up takes them from pools that need them less.
 func (r *Relay) grow() {
 	for {
+		// The room that a primary is filling, as fast as it may, is not for
+		// replicas that can serve already. After a failover they would take it all.
+		room := r.view.Share - len(r.backends)
+		for _, p := range r.hungry {
+			if p.node == r.view.Primary && p.opening > 0 {
+				room -= max(0, r.deficit(p))
+			}
+		}
+		spokenFor := room <= 0 && len(r.backends) < r.view.Share
 		var poorest *pool
 		for _, p := range r.hungry {
-			if r.deficit(p) > 0 && (poorest == nil || r.needier(p, poorest)) {
+			mayOpen := p.opening < r.pace() && (!spokenFor || p.count == 0 || p.node == r.view.Primary)
+			if mayOpen && r.deficit(p) > 0 && (poorest == nil || r.needier(p, poorest)) {
 				poorest = p
 			}
 		}
@@ -101,10 +115,11 @@ func (r *Relay) stealFor(p *pool) {
 	var spare *Backend
 	var richest *pool
 	for _, b := range r.backends {
-		if b.pool == p || b.state != idle && b.state != busy {
+		unused := b.state == idle || b.isCarried()
+		if b.pool == p || !unused && b.state != busy {
 			continue
 		}
-		if b.state == idle && (spare == nil || b.since < spare.since) {
+		if unused && (spare == nil || b.since < spare.since) {
 			spare = b
 		}
 		if q := b.pool; r.owes(q, p) && (richest == nil || q.count > richest.count) {
@@ -120,12 +135,10 @@ func (r *Relay) stealFor(p *pool) {
 		return
 	}
 	waited := r.now - lane.front().s.w.since
-	// A new primary's pool starts empty, while the replicas' keep what they had.
-	urgent := p.count == 0 || p.node == r.view.Primary && r.now-r.servingSince < refillFor && waited > 10*time.Millisecond
 	switch {
-	case spare != nil && (p.count == 0 || urgent && spare.pool.count > 1 || r.now-spare.since > spareAfter):
+	case spare != nil && (p.count == 0 || r.now-spare.since > spareAfter):
 		spare.retire()
-	case richest != nil && waited > 10*time.Millisecond && (urgent || p.opening == 0 && r.now >= r.nextShift):
+	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
 		richest.yield, r.nextShift = true, r.now+shiftEvery
 	}
 }
@@ -149,7 +162,7 @@ func (r *Relay) dial(p *pool) {
 		return
 	}
 	b := &Backend{
-		r: r, pool: p, replica: p.node != r.view.Primary, since: r.now, status: wire.Idle,
+		r: r, pool: p, addr: node.SQLAddr, replica: p.node != r.view.Primary, since: r.now, status: wire.Idle,
 		id:         control.Backend{Node: p.node, Epoch: r.view.Epoch, Database: p.class.Database},
 		statements: map[string]*prepared{},
 	}
@@ -219,6 +232,8 @@ func (r *Relay) tendPools() {
 		switch {
 		case b.state == retiring && age > retireLimit:
 			b.abort()
+		case b.isCarried() && (r.overShare() || age > carryLimit):
+			b.retire()
 		case b.state == idle && (r.overShare() || age > idleLimit || c.sessions == 0 && r.now-c.emptyAt > unusedLimit || r.isPaused(c.db)):
 			b.retire()
 		}

@@ -100,11 +100,12 @@ func (r *Relay) frontierMoved(resumed, newCatalog bool) {
 		r.frontier.Ticket() // the agent waits to hear the new value quoted
 	}
 	r.dropUnlistedReplicas()
+	r.claimCarried()
 	r.confirmBackends()
 	r.releaseSafe()
+	r.recallDiverted()
 	r.routeStale(true)
 	if resumed {
-		r.servingSince = r.now
-		r.openGate()
+		r.resume()
 	}
 }

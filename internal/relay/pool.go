@@ -38,6 +38,8 @@ type pool struct {
 type pools struct {
 	backends    []*Backend // all that count against the share
 	unconfirmed []*Backend
+	carried     []*Backend   // from the last epoch, until their nodes have a place in this one
+	diverted    ring[waiter] // reads that wait for the primary, and could use a replica
 	hungry      []*pool
 	stacks      []*Backend // that have had several users
 	lingering   []lingering
@@ -251,7 +253,7 @@ func (b *Backend) offer() {
 	r, p := b.r, b.pool
 	switch {
 	case b.state != busy || len(b.users) > 0 || b.queue.len() > 0 || b.cancels > 0:
-	case b.tainted || b.status != 'I' || p.yield || r.overShare() && (p.count > 1 || !b.replica):
+	case b.tainted || b.status != 'I' || b.standby != b.replica || p.yield || r.overShare() && (p.count > 1 || !b.replica):
 		p.yield = false
 		b.retire()
 	default:

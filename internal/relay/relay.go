@@ -170,22 +170,7 @@ func (r *Relay) enterEpoch() {
 	for _, db := range r.databases {
 		db.generation = noGeneration
 	}
-	for _, b := range snapshot(r.backends) {
-		b.lose(nil)
-	}
-	for _, s := range snapshot(r.active) {
-		if s.w == nil {
-			continue
-		}
-		switch s.w.wait {
-		case forSafe:
-			s.rerun()
-		case forBackend, forFresh:
-			s.wake()
-		case forVerdict:
-			s.fencedByEpoch()
-		}
-	}
+	r.changeOver()
 	r.replays = slices.DeleteFunc(snapshot(r.active), func(s *Session) bool { return !s.behindClient() })
 }
 

@@ -28,7 +28,11 @@ func (s *Session) route() {
 	if !w.surveyed && !s.survey() {
 		return
 	}
-	if w.read && !w.solo && r.cfg.ReplicaReads && r.replicasKeepUp() && !s.defaultsToSnapshot(s.class.snapshotDefault) {
+	if w.read && !w.solo && r.cfg.ReplicaReads && !s.defaultsToSnapshot(s.class.snapshotDefault) {
+		if !r.replicasKeepUp() {
+			s.divert()
+			return
+		}
 		if w.fresh == 0 {
 			s.askFresh()
 		}
@@ -292,7 +296,7 @@ func (r *Relay) routeStale(news bool) {
 				r.laggedAt = max(r.laggedAt, fresh)
 			}
 			s.w.solo = true
-			s.enqueue(s.class.pool(r.view.Primary))
+			s.divert()
 		default:
 			kept = append(kept, waiting)
 		}
@@ -312,7 +316,7 @@ func (r *Relay) dropUnlistedReplicas() {
 		r.listed = append(r.listed, replica.Name)
 	}
 	for _, b := range snapshot(r.backends) {
-		if b.replica && !slices.Contains(r.listed, b.id.Node) {
+		if b.replica && !b.isCarried() && !slices.Contains(r.listed, b.id.Node) {
 			b.lose(nil)
 			b.abort()
 		}
