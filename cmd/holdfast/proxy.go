@@ -14,8 +14,13 @@ func init() {
 		summary: "Run a proxy, which applications connect to",
 		usage:   "--config FILE",
 		help: `A proxy stores nothing, and any number can run behind a TCP balancer or a
-multi-host connection string. SIGHUP reloads the file. SIGTERM stops taking
-connections, lets running transactions finish, and then exits.`,
+multi-host connection string.
+
+Signals:
+  SIGTERM  take no more connections, let running transactions finish, and exit
+  SIGHUP   read the file again
+  SIGUSR2  start the installed binary and move the clients to it, still connected;
+           this process stays, and passes signals on`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			path := configFlag(flags)
 			return func(ctx context.Context, _ []string) error { return runProxy(ctx, *path) }

@@ -30,6 +30,7 @@ const (
 var page embed.FS
 
 // ServeHTTPOn serves the status page, the metrics and the health checks until ctx ends.
+// If l is closed first, the requests that have begun are still answered.
 func (a *Admin) ServeHTTPOn(ctx context.Context, l net.Listener) error {
 	files, err := fs.Sub(page, "page")
 	if err != nil {
@@ -54,10 +55,12 @@ func (a *Admin) ServeHTTPOn(ctx context.Context, l net.Listener) error {
 	}
 	go a.keepHistory(ctx)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	err = server.Serve(l)
+	server.SetKeepAlivesEnabled(false)
+	if errors.Is(err, http.ErrServerClosed) || errors.Is(err, net.ErrClosed) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func (a *Admin) withSnapshot(serve func(http.ResponseWriter, *snapshot)) http.HandlerFunc {

@@ -114,6 +114,8 @@ type Proxy struct {
 	StackDepth int `toml:"stack_depth"`
 	// DrainTimeout is how long a stopping proxy lets transactions finish.
 	DrainTimeout Duration `toml:"drain_timeout"`
+	// UpgradeTimeout is how long an upgraded proxy's old process keeps the sessions that cannot move.
+	UpgradeTimeout Duration `toml:"upgrade_timeout"`
 	// ReusePort lets several proxies listen on one address.
 	ReusePort bool `toml:"reuse_port"`
 	// HBA is the path of a file in the form of pg_hba.conf.
@@ -173,7 +175,7 @@ func Default() *File {
 			BackendTLS:   BackendTLS{Mode: "auto"},
 			ReplicaWait:  Duration{10 * time.Millisecond},
 			StackDepth:   16,
-			DrainTimeout: Duration{30 * time.Second},
+			DrainTimeout: Duration{30 * time.Second}, UpgradeTimeout: Duration{24 * time.Hour},
 			Limits: Limits{
 				Clients: 100_000, LoginTimeout: Duration{time.Minute}, QueueTimeout: Duration{10 * time.Second},
 				Message: Size{256 << 20}, Settings: 4096, Statements: 16384, BackendStatements: 500,

@@ -51,7 +51,7 @@ func (p *Proxy) admit(conn net.Conn) {
 		p.cancel(*c.Cancel)
 		c.Conn.Close()
 	case admin.IsConsole(c.Database):
-		go p.admin.ServeConsole(p.life, c.Conn, c.User)
+		go p.admin.ServeConsole(p.front, c.Conn, c.User)
 	default:
 		p.adopt(c, address)
 	}

@@ -46,6 +46,7 @@ func (o operator) Draining() bool        { return o.p.draining.Load() }
 func (p *Proxy) drain(patient bool) {
 	defer p.stop()
 	p.draining.Store(true)
+	p.closeDoor(errStopping)
 	p.listener.Close()
 	p.log.Info("draining", "wait_for_clients", patient)
 	if !patient {
@@ -55,7 +56,8 @@ func (p *Proxy) drain(patient bool) {
 	for start := time.Now(); ; {
 		time.Sleep(drainPoll)
 		waited := time.Since(start)
-		if (p.arriving.Load() == 0 || waited > loginGrace) && p.sessions.Load() == 0 {
+		expected := p.arriving.Load() > 0 && waited <= loginGrace || patient && p.receiving.Load()
+		if !expected && p.sessions.Load()+p.spliced.Load() == 0 {
 			break
 		}
 		if !patient && waited > limit {

@@ -9,13 +9,16 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"holdfast/internal/admin"
 	"holdfast/internal/config"
 	"holdfast/internal/control"
+	"holdfast/internal/handover"
 	"holdfast/internal/login"
 	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
@@ -24,6 +27,7 @@ import (
 // Proxy is one proxy process.
 type Proxy struct {
 	path      string // of the configuration
+	version   string
 	log       *slog.Logger
 	loop      *netloop.Loop
 	relay     *relay.Relay // only on the loop
@@ -43,13 +47,34 @@ type Proxy struct {
 	// life ends when the proxy has stopped, which is after it has drained.
 	life context.Context
 	stop context.CancelFunc
+	// front ends once this is not the process that operators are to steer.
+	front      context.Context
+	leaveFront context.CancelFunc
+	// open ends with front, or when a drain begins.
+	open      context.Context
+	closeDoor context.CancelCauseFunc
+
+	// The rest is for upgrades.
+	process     *handover.Process
+	listeners   map[string]syscall.Conn
+	accepted    chan struct{} // closed after the last connection has been accepted
+	receiving   atomic.Bool   // the predecessor may send more sessions
+	spliced     atomic.Int64  // TLS connections whose sessions have moved on
+	departures  *departures   // only on the loop
+	quit        bool          // the relay has; only on the loop
+	leaveAgents context.CancelFunc
 }
 
 // New listens as f says, which was read from path. It serves nobody until Run.
 func New(f *config.File, path, version string, log *slog.Logger) (*Proxy, error) {
-	p := &Proxy{path: path, log: log, started: time.Now()}
+	p := &Proxy{path: path, version: version, log: log, started: time.Now(), listeners: map[string]syscall.Conn{}, accepted: make(chan struct{})}
 	p.life, p.stop = context.WithCancel(context.Background())
+	p.front, p.leaveFront = context.WithCancel(p.life)
+	p.open, p.closeDoor = context.WithCancelCause(p.front)
 	var err error
+	if p.process, err = handover.Join(); err != nil {
+		return nil, err
+	}
 	if p.identity, err = control.NewIdentity(f.Secret.Reveal()); err != nil {
 		return nil, err
 	}
@@ -79,17 +104,13 @@ func New(f *config.File, path, version string, log *slog.Logger) (*Proxy, error)
 }
 
 func (p *Proxy) listen(c *config.Proxy) (err error) {
-	var options []netloop.ListenOption
-	if c.ReusePort {
-		options = append(options, netloop.ReusePort)
-	}
-	if p.listener, err = netloop.Listen(c.Listen, options...); err != nil {
+	if p.listener, err = p.listenOn(c.Listen, c.ReusePort); err != nil {
 		return fmt.Errorf("proxy.listen: %w", err)
 	}
 	if c.HTTP == "" {
 		return nil
 	}
-	if p.http, err = netloop.Listen(c.HTTP, options...); err != nil {
+	if p.http, err = p.listenOn(c.HTTP, c.ReusePort); err != nil {
 		p.listener.Close()
 		return fmt.Errorf(`proxy.http: %w; give each proxy on a host its own address, or "" for none`, err)
 	}
@@ -97,26 +118,68 @@ func (p *Proxy) listen(c *config.Proxy) (err error) {
 }
 
 // Run serves until ctx ends or the console asks for a shutdown, and then until
-// running transactions have finished. SIGHUP reloads the configuration.
+// running transactions have finished. SIGHUP reloads the configuration, and
+// SIGUSR2 hands the clients over to a new process.
 func (p *Proxy) Run(ctx context.Context) error {
 	defer p.stop()
-	config.ReloadOnHangup(p.life, p.path, p.log, p.reload)
-	go p.agents.Run(p.life, control.Events{
-		View:    func(v control.View) { p.loop.Post(func() { p.relay.SetView(v) }) },
+	config.ReloadOnHangup(p.front, p.path, p.log, p.reload)
+	var linked context.Context
+	linked, p.leaveAgents = context.WithCancel(p.life)
+	go p.agents.Run(linked, control.Events{
+		View:    func(v control.View) { p.loop.Post(func() { p.setView(v) }) },
 		Cancel:  func(key control.CancelKey) { p.loop.Post(func() { p.relay.Cancel(key) }) },
 		Catalog: func() { p.loop.Post(p.relay.AskFrontier) },
 	})
-	go p.accept()
+	defer context.AfterFunc(ctx, func() { p.drain(false) })()
+	served := make(chan error, 1)
+	go func() { served <- p.serve(ctx) }()
+	if err := p.loop.Run(p.life, p.turn); err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // the first process may stay for long
+	err := <-served
+	p.process.Finish()
+	return err
+}
+
+// serve takes connections until a drain or an upgrade. In the first process it
+// then stays for as long as there are later ones.
+func (p *Proxy) serve(ctx context.Context) error {
+	if p.process.Predecessor != nil {
+		if err := p.takeOver(); err != nil {
+			p.stop()
+			return err
+		}
+	}
+	go func() {
+		defer close(p.accepted)
+		p.accept()
+	}()
 	if p.http != nil {
 		go p.serveHTTP()
 	}
-	defer context.AfterFunc(ctx, func() { p.drain(false) })()
-	p.log.Info("proxy listening", "address", p.listener.Addr().String(), "http", p.current.Load().file.Proxy.HTTP)
-	return p.loop.Run(p.life, p.turn)
+	p.log.Info("proxy listening", "address", p.listener.Addr().String(), "http", p.current.Load().file.Proxy.HTTP, "version", p.version)
+	if !p.awaitUpgrade() {
+		return nil
+	}
+	return p.process.Supervise(ctx, func() {
+		if !p.draining.Load() {
+			go p.drain(false)
+		}
+	})
+}
+
+func (p *Proxy) setView(v control.View) {
+	if !p.quit {
+		p.relay.SetView(v)
+	}
 }
 
 func (p *Proxy) turn() time.Duration {
 	sleep := p.relay.Turn()
+	if p.departures != nil {
+		p.departures.turn()
+	}
 	p.sessions.Store(int64(p.relay.Clients()))
 	return sleep
 }

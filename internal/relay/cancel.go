@@ -1,16 +1,12 @@
 package relay
 
-import (
-	"crypto/subtle"
-
-	"holdfast/internal/control"
-)
+import "holdfast/internal/control"
 
 // Cancel interrupts the statement of the session that has this key, and
 // reports whether this relay has such a session.
 func (r *Relay) Cancel(key control.CancelKey) bool {
-	s := r.sessions[key.PID]
-	if s == nil || subtle.ConstantTimeEq(int32(s.key.Secret), int32(key.Secret)) == 0 {
+	s := r.sessions[key] // by a seeded hash of all of it, so timing gives no part away
+	if s == nil {
 		return false
 	}
 	r.now = r.world.Now()

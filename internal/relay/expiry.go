@@ -24,6 +24,9 @@ type expiry struct {
 func (s *Session) becameIdle() {
 	r := s.r
 	s.notify()
+	if r.movable != nil {
+		r.movable[s] = struct{}{}
+	}
 	switch {
 	case s.midRequest || s.hub != nil:
 	case r.closing:

@@ -92,10 +92,11 @@ type Relay struct {
 	feed     *Feed
 	redial   time.Duration // when the feed may be dialled again
 
-	sessions  map[uint32]*Session // by the PID in their cancel key
+	sessions  map[control.CancelKey]*Session
 	classes   map[classKey]*class
 	databases map[string]*database
 	expiring  map[*Session]expiry
+	movable   map[*Session]struct{} // nil until BeginMoving
 	hubs      map[hubKey]*hub
 	reported  map[uint64]*session.Parameters // shared among sessions, by hash
 	controls  map[string]*session.Statement  // texts of BEGIN
@@ -133,7 +134,7 @@ type Relay struct {
 func New(cfg Config, world World, log *slog.Logger) *Relay {
 	return &Relay{
 		cfg: cfg, world: world, log: log,
-		sessions:    map[uint32]*Session{},
+		sessions:    map[control.CancelKey]*Session{},
 		classes:     map[classKey]*class{},
 		databases:   map[string]*database{},
 		expiring:    map[*Session]expiry{},

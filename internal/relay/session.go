@@ -71,12 +71,12 @@ func (s *Session) Start(link Link, who Identity) {
 	r := s.r
 	r.now = r.world.Now()
 	s.link, s.since, s.class, s.floor = link, r.now, r.join(who), r.frontier.LazyTicket()
-	for s.key.PID == 0 || r.sessions[s.key.PID] != nil {
+	for s.key.PID == 0 || r.sessions[s.key] != nil {
 		var key [8]byte
 		_, _ = rand.Read(key[:])
 		s.key = control.CancelKey{PID: binary.BigEndian.Uint32(key[:])>>2 | aboveRealPIDs, Secret: binary.BigEndian.Uint32(key[4:])}
 	}
-	r.sessions[s.key.PID] = s
+	r.sessions[s.key] = s
 	r.counters.Logins++
 	switch {
 	case s.hub == nil && r.Clients() > r.cfg.MaxClients:
@@ -160,7 +160,7 @@ func (s *Session) close() {
 	if s.w != nil && !s.w.pumping {
 		s.deactivate()
 	}
-	delete(s.r.sessions, s.key.PID)
+	delete(s.r.sessions, s.key)
 	delete(s.r.expiring, s)
 	s.class.leave(s.r.now)
 }

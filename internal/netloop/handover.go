@@ -1,0 +1,126 @@
+package netloop
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"os"
+	"syscall"
+)
+
+// spliceLimit is how much may wait for one side of a splice before the other is paused.
+const spliceLimit = 256 << 10
+
+// ErrBound says that a connection cannot leave this process. The state of TLS
+// cannot be taken out of crypto/tls, nor a socket from the portable driver's reader.
+var ErrBound = errors.New("the connection is bound to this process")
+
+// detachable is a link whose socket another process could take.
+type detachable interface {
+	duplicate() (*os.File, error)
+}
+
+// Detach takes the socket out of the loop, with the output that it has yet to
+// take. The handler gets no more calls, not even Closed. On failure nothing has changed.
+func (c *Conn) Detach() (socket *os.File, unsent []byte, err error) {
+	if c.state != open || c.writeClosed {
+		return nil, nil, net.ErrClosed
+	}
+	link, ok := c.link.(detachable)
+	if !ok || c.tls != nil {
+		return nil, nil, ErrBound
+	}
+	if socket, err = link.duplicate(); err != nil {
+		return nil, nil, err
+	}
+	if c.out != nil {
+		unsent = bytes.Clone(c.out.Bytes())
+	}
+	c.handler = nil
+	c.release(false)
+	return socket, unsent, nil
+}
+
+// Splice has the loop copy bytes both ways between c and a socket, until either
+// ends. It then closes the other, and calls done once both are closed. c's handler
+// gets no more calls. Splice closes the file; on failure nothing else has changed.
+func (c *Conn) Splice(file *os.File, done func()) error {
+	nc, err := FileConn(file)
+	if err != nil {
+		return err
+	}
+	remaining := 2
+	closed := func() {
+		if remaining--; remaining == 0 {
+			done()
+		}
+	}
+	inner := &spliced{other: c, closed: closed}
+	if inner.own, err = c.loop.Adopt(nc, inner); err != nil {
+		return err
+	}
+	c.handler = &spliced{own: c, other: inner.own, closed: closed}
+	return nil
+}
+
+// spliced is the handler of one side of a splice.
+type spliced struct {
+	own, other *Conn
+	closed     func()
+}
+
+func (s *spliced) Receive(p []byte) {
+	if s.other.Write(p); s.other.Buffered() > spliceLimit {
+		s.own.Pause()
+	}
+}
+
+func (s *spliced) Drained() { s.other.Resume() }
+
+func (s *spliced) Closed() {
+	s.other.Close()
+	s.closed()
+}
+
+// FileConn turns a connected socket into a connection that a Loop can adopt. It closes the file.
+func FileConn(file *os.File) (net.Conn, error) {
+	defer file.Close()
+	c, err := net.FileConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return asClient(c), nil
+}
+
+// FileListener is Listen for a socket that listens already. It closes the file.
+func FileListener(file *os.File) (net.Listener, error) {
+	defer file.Close()
+	l, err := net.FileListener(file)
+	if err != nil {
+		return nil, err
+	}
+	return inheritedListener{listener{l}}, nil
+}
+
+type inheritedListener struct{ listener }
+
+func (l inheritedListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return asClient(c), nil
+}
+
+// asClient restores the keepalive that package net replaces on what it makes of a file.
+func asClient(c net.Conn) net.Conn {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(clientKeepAlive) // a broken socket fails its first read too
+	}
+	return &socket{Conn: c}
+}
+
+// SyscallConn lets a listener be passed to another process.
+func (l listener) SyscallConn() (syscall.RawConn, error) {
+	return l.Listener.(syscall.Conn).SyscallConn()
+}

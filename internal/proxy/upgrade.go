@@ -1,0 +1,147 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"holdfast/internal/netloop"
+)
+
+const (
+	// successorPatience is how long a new process may take to be ready.
+	successorPatience = hold + 5*time.Second
+	leavePoll         = 50 * time.Millisecond
+)
+
+var errStopping = errors.New("the proxy is stopping")
+
+// listenOn takes the predecessor's socket if it was made from the same settings.
+func (p *Proxy) listenOn(address string, reusePort bool) (l net.Listener, err error) {
+	name := fmt.Sprint(address, " ", reusePort)
+	switch inherited := p.process.Listener(name); {
+	case inherited != nil:
+		l, err = netloop.FileListener(inherited)
+	case reusePort:
+		l, err = netloop.Listen(address, netloop.ReusePort)
+	default:
+		l, err = netloop.Listen(address)
+	}
+	if err == nil {
+		p.listeners[name] = l.(syscall.Conn)
+	}
+	return l, err
+}
+
+// takeOver makes a successor the process that serves, once it has reached the primary.
+func (p *Proxy) takeOver() error {
+	for start := time.Now(); !onLoop(p, p.relay.Serving); time.Sleep(time.Millisecond) {
+		if p.open.Err() != nil || time.Since(start) > hold {
+			return errors.New("cannot take over: no primary could be reached")
+		}
+	}
+	arrivals, err := newArrivals(p)
+	if err != nil {
+		return err
+	}
+	if err := p.process.Ready(p.version); err != nil {
+		return err
+	}
+	p.receiving.Store(true)
+	go func() {
+		defer p.receiving.Store(false)
+		arrivals.receive()
+	}()
+	return nil
+}
+
+// awaitUpgrade tries an upgrade at each signal. It reports whether one has
+// succeeded, and returns false once the proxy is stopping.
+func (p *Proxy) awaitUpgrade() bool {
+	for {
+		select {
+		case <-p.open.Done():
+			return false
+		case <-p.process.Requests:
+		}
+		p.log.Info("upgrading", "binary", os.Args[0])
+		err := p.upgrade()
+		if err == nil {
+			return true
+		}
+		p.log.Error("upgrade refused; this proxy carries on", "error", err)
+	}
+}
+
+func (p *Proxy) upgrade() error {
+	if len(onLoop(p, p.relay.Snapshot).Paused) > 0 {
+		return errors.New("a database is paused, and the new process would not be; RESUME first")
+	}
+	ctx, cancel := context.WithTimeoutCause(p.open, successorPatience, fmt.Errorf("the new process was not ready within %v", successorPatience))
+	defer cancel()
+	successor, err := p.process.Upgrade(ctx, p.listeners)
+	if err != nil {
+		return err
+	}
+	p.listener.Close()
+	if p.http != nil {
+		p.http.Close()
+	}
+	<-p.accepted
+	p.leaveFront()
+	p.log.Info("a new process has taken over", "pid", successor.PID, "version", successor.Version, "sessions", p.sessions.Load())
+	go p.leave(startDepartures(p, successor))
+	return nil
+}
+
+// leave stops a process that has a successor, one part after another as each
+// has nothing left to do.
+func (p *Proxy) leave(d *departures) {
+	started := time.Now()
+	settings := &p.current.Load().file.Proxy
+	gone := func() bool {
+		// In the order in which a session passes through them.
+		return !p.receiving.Load() && p.arriving.Load() == 0 && onLoop(p, p.relay.Clients) == 0
+	}
+	if !p.await(gone, settings.UpgradeTimeout.Duration) {
+		p.log.Warn("proxy.upgrade_timeout has passed; ending the sessions that could not move", "sessions", p.sessions.Load())
+		p.loop.Post(p.relay.Drain)
+		for !p.await(gone, max(settings.DrainTimeout.Duration, leavePoll)) {
+			p.loop.Post(func() { p.relay.Kill("") })
+		}
+	}
+	moved := d.finish()
+	p.leaveCluster()
+	p.log.Info("no session is left in the old process", "moved", moved, "took", time.Since(started).Round(time.Millisecond), "tls_relayed", p.spliced.Load())
+	time.Sleep(5 * drainPoll) // for the last messages to be read
+	debug.FreeOSMemory()
+	for p.spliced.Load() > 0 && p.life.Err() == nil {
+		time.Sleep(leavePoll)
+	}
+	p.stop()
+}
+
+// await reports whether the condition came true, or the proxy stopped, within the limit.
+func (p *Proxy) await(condition func() bool, limit time.Duration) bool {
+	for start := time.Now(); !condition() && p.life.Err() == nil; time.Sleep(leavePoll) {
+		if time.Since(start) > limit {
+			return false
+		}
+	}
+	return true
+}
+
+// leaveCluster gives up the backends and then the share of the budget.
+func (p *Proxy) leaveCluster() {
+	p.loop.Post(func() {
+		p.quit = true
+		p.relay.Quit()
+	})
+	p.await(func() bool { return len(onLoop(p, p.relay.Snapshot).Backends) == 0 }, callTimeout)
+	p.leaveAgents()
+}

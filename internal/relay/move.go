@@ -1,0 +1,101 @@
+package relay
+
+import (
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+)
+
+// A session that is between transactions, and has neither a backend nor a hub,
+// is only a value, and can move to another process's relay. Its commit position
+// need not go with it: the ticket that it takes there is later than any of its commits.
+
+// Moving is a session on its way to another relay.
+type Moving struct {
+	Who             Identity
+	Key             control.CancelKey
+	Address         string
+	Age             time.Duration
+	SnapshotDefault bool // of its class
+	State           *session.State
+}
+
+// BeginMoving has the relay note its sessions as they become able to move.
+func (r *Relay) BeginMoving() {
+	r.movable = make(map[*Session]struct{}, len(r.sessions))
+	for _, s := range r.sessions {
+		r.movable[s] = struct{}{}
+	}
+}
+
+// Move offers at most n sessions to take. Call it between turns. If take returns
+// true the link is its own, and must not call the session again. A session that
+// it refuses is offered again after its next request.
+func (r *Relay) Move(n int, take func(Link, Moving) bool) {
+	for s := range r.movable {
+		if n == 0 {
+			return
+		}
+		if delete(r.movable, s); !s.mayMove() {
+			continue
+		}
+		n--
+		state := &session.State{
+			Startup: s.startup, Settings: s.settings, Greeted: s.greeted, Told: s.told, Statements: s.statements, Sequences: s.sequences,
+		}
+		if take(s.link, Moving{s.class.Identity, s.key, s.address, r.now - s.since, s.class.snapshotDefault, state}) {
+			s.close()
+		}
+	}
+}
+
+func (s *Session) mayMove() bool {
+	return !s.closed && s.w == nil && !s.midRequest && s.toDrop == 0 && s.told != nil &&
+		s.backend == nil && s.pin == "" && s.listening == nil && s.hub == nil && s.doom == nil
+}
+
+// Arrive takes in a session from another relay, whatever the limits on clients are.
+// attach gives it its connection. outdated is any analyzer: it stands in for the
+// database's until that is fetched, which happens before any statement is sent.
+func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Session) (Link, error)) error {
+	r.now = r.world.Now()
+	state := m.State
+	s := &Session{
+		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, floor: r.frontier.LazyTicket(),
+		startup: state.Startup, settings: state.Settings, greeted: state.Greeted, told: state.Told,
+		statements: state.Statements, sequences: state.Sequences,
+	}
+	var err error
+	if s.link, err = attach(s); err != nil {
+		return err
+	}
+	// A class that is here already knows of a later password or later defaults, if anything.
+	if s.class = r.classes[classKey{m.Who.User, m.Who.Database, m.Who.Profile}]; s.class != nil {
+		s.class.sessions++
+	} else {
+		s.class = r.join(m.Who)
+	}
+	c := s.class
+	if c.snapshotDefault = c.snapshotDefault || m.SnapshotDefault; c.db.analyzer == nil {
+		c.db.analyzer = outdated
+	}
+	r.sessions[s.key] = s
+	s.becameIdle()
+	return nil
+}
+
+// Quit closes the backends and the feed of a relay that has no session left,
+// and will be given no more sessions or views.
+func (r *Relay) Quit() {
+	r.now = r.world.Now()
+	for _, b := range snapshot(r.backends) {
+		b.retire()
+	}
+	r.view = control.View{}
+	r.dropFeed()
+}
+
+// Serving reports whether the relay knows a primary whose lease is live.
+func (r *Relay) Serving() bool { return r.serving() }
