@@ -9,13 +9,13 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/store"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/dirlock"
 )
 
 // ErrRestart, as the cause of Run's context or as its result, means that the
@@ -73,7 +73,7 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 	if a.identity, err = control.NewIdentity(cfg.Secret); err != nil {
 		return nil, err
 	}
-	if a.lock, err = lockDir(cfg.Dir); err != nil {
+	if a.lock, err = dirlock.Take(cfg.Dir, 0o711, "another agent is using"); err != nil {
 		return nil, err
 	}
 	if err := a.prepare(); err != nil {
@@ -105,21 +105,6 @@ func (a *Agent) prepare() (err error) {
 		Node: a.cfg.Name, Host: a, Database: a.database, Backends: a.cfg.Backends, Logger: a.log,
 	})
 	return nil
-}
-
-func lockDir(path string) (*os.File, error) {
-	if err := os.MkdirAll(path, 0o711); err != nil {
-		return nil, err
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		dir.Close()
-		return nil, fmt.Errorf("another agent is using %s: %w", path, err)
-	}
-	return dir, nil
 }
 
 // SetBackends changes the fleet's connection budget, as far as the server has room.

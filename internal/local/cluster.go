@@ -13,6 +13,7 @@ import (
 
 	"holdfast/internal/agent"
 	"holdfast/internal/control"
+	"holdfast/internal/dirlock"
 )
 
 const (
@@ -72,7 +73,7 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	if err := opts.complete(); err != nil {
 		return nil, err
 	}
-	lock, err := lockFolder(opts.Dir)
+	lock, err := dirlock.Take(opts.Dir, 0o755, "a cluster is already running in")
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -33,26 +32,6 @@ type record struct {
 	LastNode int    `json:"last_node,omitempty"` // so that the number of a removed node is not used again
 	Secret   string `json:"secret"`
 	Password string `json:"password"`
-}
-
-// lockFolder makes the folder if need be, and keeps other clusters out of it
-// until the file is closed.
-func lockFolder(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
-	lock, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		lock.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("a cluster is already running in %s", dir)
-		}
-		return nil, fmt.Errorf("lock %s: %w", dir, err)
-	}
-	return lock, nil
 }
 
 // openRecord reads the folder's record, or makes one that is not yet saved.
