@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -11,28 +12,45 @@ import (
 // first that the postmaster opens, after its listening sockets.
 const lifelineSearch = 128
 
-// holdLifeline keeps the backends from noticing that their postmaster has been
-// killed, until the agent has killed them too. One that notices stops waiting
-// for the standbys, and so shows its unreplicated commit to the rest.
+// lifeline keeps backends from ever noticing that their postmaster has died. One
+// that notices stops waiting for the standbys, and so shows its unreplicated
+// commit to the rest. They run on instead, until an agent kills them all.
 //
-// They notice by the closing of a pipe whose only writer is the postmaster, so
-// the agent becomes a second writer of each of its pipes. That takes Linux's /proc.
-func (s *Server) holdLifeline() {
-	s.dropLifeline()
-	for fd := 3; fd < lifelineSearch; fd++ {
-		path := fmt.Sprintf("/proc/%d/fd/%d", s.process.PID(), fd)
-		if target, _ := os.Readlink(path); !strings.HasPrefix(target, "pipe:") {
-			continue
-		}
-		if pipe, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil { // the server may have just ended
-			s.lifeline = append(s.lifeline, pipe)
-		}
-	}
+// They would notice by the closing of a pipe whose only writer is the postmaster.
+// A lifeline is a pair of sockets that every process of the server inherits. A
+// second writing end of that pipe is sent into it and never read, so the pipe
+// stays open for as long as any of them lives, with or without an agent.
+type lifeline [2]int
+
+// newLifeline returns one that the programs started before close inherit.
+func newLifeline() (lifeline, error) {
+	return syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_DGRAM, 0)
 }
 
-func (s *Server) dropLifeline() {
-	for _, pipe := range s.lifeline {
-		pipe.Close()
+// tie must follow the postmaster's start, and takes Linux's /proc. It leaves out
+// the logging collector's pipe, which the postmaster writes as its standard error.
+func (l lifeline) tie(postmaster int) error {
+	var pipes []int
+	for fd := 3; fd < lifelineSearch; fd++ {
+		path := fmt.Sprintf("/proc/%d/fd/%d", postmaster, fd)
+		target, _ := os.Readlink(path) // most are not open
+		// The link's own mode tells how the descriptor was opened.
+		if link, err := os.Lstat(path); err != nil || link.Mode()&0o200 == 0 || !strings.HasPrefix(target, "pipe:") {
+			continue
+		}
+		if pipe, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0); err == nil {
+			defer syscall.Close(pipe)
+			pipes = append(pipes, pipe)
+		}
 	}
-	s.lifeline = nil
+	if pipes == nil {
+		return errors.New("its pipes cannot be opened through /proc")
+	}
+	return syscall.Sendmsg(l[0], []byte{0}, syscall.UnixRights(pipes...), nil, 0)
+}
+
+// close lets go of the agent's own share.
+func (l lifeline) close() {
+	syscall.Close(l[0])
+	syscall.Close(l[1])
 }

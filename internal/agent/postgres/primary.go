@@ -23,7 +23,6 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	}
 	s.settled = nil
 	s.setRole(epoch, 0)
-	s.holdLifeline()
 	if err := s.writeHistories(nil, epoch-1); err != nil {
 		return nil, err
 	}

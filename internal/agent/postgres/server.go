@@ -37,9 +37,7 @@ type Server struct {
 	ops, status session
 
 	settled *cluster.Position // while the server is detached at that position
-
-	lifeline []*os.File // see holdLifeline
-	closed   bool       // see isClosed
+	closed  bool              // see isClosed
 
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary
@@ -105,7 +103,6 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 	}
 	s.closed = !s.takesConnections()
 	if found.Primary = !exists(s.dataPath(standbySignal)); found.Primary {
-		s.holdLifeline()
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
 			return found, err
@@ -172,10 +169,26 @@ func (s *Server) launch(ctx context.Context, r role) error {
 	if err := s.tools.write(s.dataPath(standbySignal), nil); err != nil {
 		return err
 	}
+	line, err := newLifeline()
+	if err != nil {
+		return err
+	}
+	defer line.close()
 	offset := s.process.LogSize()
 	if err := s.process.Start(s.tools.command(context.Background(), "postgres", s.serverArgs()...)); err != nil {
 		return err
 	}
+	if err := s.awaitStandby(ctx, offset, r); err != nil {
+		return err
+	}
+	if err := line.tie(s.process.PID()); err != nil {
+		s.opts.Log.Warn("if this postmaster alone is killed, its backends may briefly show a commit that no standby has", "reason", err)
+	}
+	return nil
+}
+
+// awaitStandby returns once a standby that has just been started answers, or has turned out closed.
+func (s *Server) awaitStandby(ctx context.Context, offset int64, r role) error {
 	return s.awaitStart(ctx, offset, func() (bool, error) {
 		if s.takesConnections() {
 			return true, s.tryLogin(ctx)
@@ -243,7 +256,6 @@ func (s *Server) takesConnections() bool {
 func (s *Server) Stop(ctx context.Context) error {
 	s.ops.close()
 	s.settled = nil
-	defer s.dropLifeline()
 	return s.process.Kill(ctx)
 }
 
@@ -253,7 +265,6 @@ func (s *Server) Quit(ctx context.Context) error {
 	if s.Instance() == "" { // orphans may be left
 		return errors.Join(s.Stop(ctx), s.process.Stop(ctx))
 	}
-	s.dropLifeline()
 	return s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
 }
 
@@ -261,7 +272,6 @@ func (s *Server) Quit(ctx context.Context) error {
 func (s *Server) Close() {
 	s.ops.close()
 	s.status.close()
-	s.dropLifeline()
 }
 
 func (s *Server) reload() error { return s.process.Signal(syscall.SIGHUP) }

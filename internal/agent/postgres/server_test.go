@@ -228,16 +228,27 @@ func TestFailedStartBlamesTheDataOnlyWhenItIsToBlame(t *testing.T) {
 	})
 }
 
-// A backend that outlives its postmaster stops waiting for the standbys, and shows its commit to the others.
 func TestStopShowsNobodyAWaitingCommit(t *testing.T) {
-	testNobodySeesAWaitingCommit(t, func(a *node) { a.Close() }) // which lets go of the lifeline
+	testNobodySeesAWaitingCommit(t, func(*node) {})
 }
 
-func TestKilledPostmasterShowsNobodyAWaitingCommit(t *testing.T) {
+// A backend that sees its postmaster die stops waiting for the standbys, and shows its commit to the others.
+func TestKilledAgentAndPostmasterShowNobodyAWaitingCommit(t *testing.T) {
 	testNobodySeesAWaitingCommit(t, func(a *node) {
+		a.Close() // as the agent's death would
 		testkit.Must(a.t, a.Process().Signal(syscall.SIGKILL))
-		testkit.Receive(t, a.exited)
-		time.Sleep(300 * time.Millisecond) // a slow agent
+		<-a.exited
+		time.Sleep(300 * time.Millisecond) // until the next agent comes
+	})
+}
+
+// The logging collector ends when its own pipe closes, so that one must not be held open.
+func TestServerWithALoggingCollectorEndsByItself(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a", func(o *engine.Options) { o.Settings["logging_collector"] = "on" })
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		testkit.Must(t, a.Process().Signal(syscall.SIGQUIT))
+		a.awaitGone()
 	})
 }
 

@@ -72,6 +72,10 @@ var primaryFaults = []Fault{
 		s.signal(syscall.SIGKILL, first(s.server(s.primary())))
 		s.awaitFailover()
 	}},
+	{Name: "kill-agent-and-postmaster", About: "SIGKILL its main process and its agent, leaving the backends", strike: func(s *Stage) {
+		s.killAgentAndPostmaster(s.primary())
+		s.awaitFailover()
+	}},
 	{Name: "crash-backend", About: "SIGKILL the newest process of the primary's server", strike: func(s *Stage) {
 		if pids := s.server(s.primary()); len(pids) > 0 {
 			s.signal(syscall.SIGKILL, pids[len(pids)-1:])
@@ -350,6 +354,13 @@ var networkFaults = []Fault{
 		s.pause(100*ms, 200*ms)
 		s.signal(syscall.SIGKILL, s.server(primary))
 		s.awaitPromotion()
+	}},
+	{Name: "orphan-unreplicated-commits", About: "SIGKILL the primary's agent and main process while commits wait for standbys", strike: func(s *Stage) {
+		primary := s.primary()
+		s.cutReplication(s.replicas(s.standbyCount()))
+		s.pause(50*ms, 150*ms)
+		s.killAgentAndPostmaster(primary)
+		s.awaitFailover()
 	}},
 	{Name: "stop-unreplicated-primary", About: "SIGTERM the primary's agent while commits wait for standbys", strike: func(s *Stage) {
 		primary := s.primary()

@@ -101,6 +101,12 @@ func (s *Stage) kill(members ...string) {
 	gone.Wait()
 }
 
+// killAgentAndPostmaster leaves a server's other processes with nobody to end them.
+func (s *Stage) killAgentAndPostmaster(node string) {
+	s.hold(node)
+	s.signal(syscall.SIGKILL, append(s.process(node), first(s.server(node))...))
+}
+
 // restart asks a member to stop, and returns once it has.
 func (s *Stage) restart(member string) {
 	s.hold(member)
