@@ -48,6 +48,7 @@ type server struct {
 	world   *simulation
 	backend *Backend
 	id      control.Backend
+	node    string
 	standby bool
 	dead    bool // it runs nothing more
 	closed  bool // the relay has been told
@@ -202,6 +203,9 @@ func (s *server) execute(p bound) bool {
 	text := strings.TrimSpace(p.text)
 	verb, _, _ := strings.Cut(strings.ToUpper(text), " ")
 	row := func(value []byte) { s.say(&pgproto3.DataRow{Values: [][]byte{value}}) }
+	if s.world.ahead[s.node] && !s.eof && !s.closed { // what was sent before the epoch is never read
+		s.world.t.Errorf("a standby that is ahead of the fork was sent %q", text)
+	}
 	switch {
 	case strings.HasPrefix(text, "rollback to"):
 		s.status = wire.InBlock

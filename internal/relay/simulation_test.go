@@ -227,6 +227,9 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, told := newSimulation(t, seed, 1+int(seed%6)), verdicts{}
 			w.writeRate = []float64{0.001, 0.004, 0.1}[w.random.IntN(3)]
+			if seed%7 < 3 {
+				w.addFollowers(1 + int(seed%2))
+			}
 			apps := make([]*application, 8)
 			for i := range apps {
 				apps[i] = &application{w: w}

@@ -25,6 +25,8 @@ type simulation struct {
 	longOutage    time.Duration // until when there can be none
 	crashAtCommit float64       // how likely the primary is to die between a commit and its reply
 
+	topology
+
 	tasks   []func() bool // each returns false while it has to wait
 	servers []*server
 	feed    *Feed
@@ -64,7 +66,7 @@ func (w *simulation) Now() time.Duration { return w.now }
 func (w *simulation) Report(control.Usage) {}
 
 func (w *simulation) Dial(b *Backend, node control.Node, _ Identity) func() {
-	w.later(func() {
+	w.logIn(node.Name, func() {
 		standby := node.Name != w.view.Primary
 		if w.down && !standby {
 			b.DialFailed(errors.New("refused"))
@@ -72,7 +74,7 @@ func (w *simulation) Dial(b *Backend, node control.Node, _ Identity) func() {
 		}
 		w.opened++
 		s := &server{
-			world: w, backend: b, standby: standby, status: wire.Idle, id: control.Backend{PID: w.opened},
+			world: w, backend: b, node: node.Name, standby: standby, status: wire.Idle, id: control.Backend{PID: w.opened},
 			statements: map[string]string{}, portals: map[string]bound{}, settings: map[string]string{}, changed: map[string]string{},
 		}
 		w.servers = append(w.servers, s)
@@ -155,12 +157,10 @@ func (w *simulation) crash() {
 }
 
 func (w *simulation) promote() {
-	w.down, w.view.Epoch, w.view.Primary = false, w.view.Epoch+1, w.standby()
+	w.down, w.view.Epoch, w.view.Primary = false, w.view.Epoch+1, w.elect()
 	w.flushed, w.replayed = w.safe, w.safe
 	w.relay.SetView(w.view)
 }
-
-func (w *simulation) standby() string { return map[string]string{"a": "b", "b": "a"}[w.view.Primary] }
 
 func (w *simulation) replicate() {
 	if w.down {
@@ -181,6 +181,7 @@ func (w *simulation) turn(chance float64) {
 	happens := func() bool { return w.random.Float64() < chance }
 	w.now += 200 * time.Microsecond
 	w.replicate()
+	w.rejoin()
 	tasks := w.tasks
 	w.tasks = nil
 	for _, task := range tasks {
@@ -209,7 +210,7 @@ func (w *simulation) turn(chance float64) {
 		w.asked.out = w.asked.out[size:]
 		w.feed.Receive(control.AppendFrontier(nil, &control.Frontier{
 			Epoch: w.view.Epoch, Fresh: w.flushed, Safe: w.safe, Lease: 500 * time.Millisecond, Catalog: 1,
-			Replicas: []control.Replica{{Name: w.standby(), Replayed: w.replayed}},
+			Replicas: w.replicas(),
 		}))
 	}
 	w.relay.Turn()
