@@ -29,7 +29,9 @@ type browser struct {
 
 // openBrowser fails the test on any script error, or breach of the page's security policy.
 func openBrowser(t *testing.T, url string) browser {
-	ctx, cancel := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox)...)
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WSURLReadTimeout(testkit.Patience),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // it does not start as root with one
+	ctx, cancel := chromedp.NewExecAllocator(testkit.LongContext(t), options...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx, chromedp.WithListener(func(event any) {
 		if e, ok := event.(*runtime.EventExceptionThrown); ok {
