@@ -56,6 +56,8 @@ const (
 	// SessionLock goes with Acquires for a session advisory lock, which a
 	// rollback does not release and so a replay cannot stand for.
 	SessionLock
+	// Deferred means that it may leave a constraint or trigger for the commit to run.
+	Deferred
 )
 
 // Unknown is the effects of a statement that is not understood.

@@ -25,7 +25,7 @@ select concat_ws(' ', count(*), sum(hash), hashtext(` + sessionLibraries + `)) f
  union all select hash_record_extended((oid, xmin), 7) from pg_constraint
   where contype in ('c', 'f') and connamespace not in (table temp_schemas)
  union all select hash_record_extended((oid, xmin), 8) from pg_trigger
-  where (not tgisinternal or tgfoid >= 16384) and tgrelid not in (table temp_tables)
+  where (not tgisinternal or tgfoid >= 16384 or tgdeferrable) and tgrelid not in (table temp_tables)
  union all select hash_record_extended((oid, xmin), 9) from pg_rewrite where oid >= 16384 and ev_class not in (table temp_tables)
  union all select hash_record_extended((oid, xmin), 10) from pg_policy where polrelid not in (table temp_tables)
  union all select hash_record_extended((indexrelid, indrelid), 11) from pg_index

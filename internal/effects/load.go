@@ -80,6 +80,8 @@ var steps = []step{
 		(*loader).child},
 	{`select tgrelid, tgtype, tgfoid, tgqual from pg_trigger where tgenabled <> 'D' and (not tgisinternal or tgfoid >= 16384) order by oid`,
 		(*loader).trigger},
+	{`select tgrelid, tgtype from pg_trigger where tgenabled <> 'D' and tgdeferrable order by oid`,
+		(*loader).deferrable},
 	{`select ev_class, ev_type, concat(ev_action, ' ', ev_qual) from pg_rewrite where oid >= 16384 and ev_enabled <> 'D' order by oid`,
 		(*loader).rule},
 	{`select polrelid, polcmd, concat(polqual, ' ', polwithcheck) from pg_policy p join pg_class c on c.oid = polrelid
@@ -283,6 +285,15 @@ func (l *loader) child(r row) {
 
 // triggerEvents are the bits of pg_trigger.tgtype.
 var triggerEvents = [actionCount]uint32{actInsert: 4, actDelete: 8, actUpdate: 16, actTruncate: 32}
+
+// deferrable takes a trigger that may wait for the commit. Deferrable foreign keys and unique constraints have them.
+func (l *loader) deferrable(r row) {
+	for a, bit := range triggerEvents {
+		if r.oid(1)&bit != 0 {
+			l.flag(l.action(r.oid(0), action(a)), Deferred)
+		}
+	}
+}
 
 func (l *loader) trigger(r row) {
 	for a, bit := range triggerEvents {

@@ -39,7 +39,7 @@ type Backend struct {
 
 	cancelDial func()
 
-	users      []*Session // in the order of their messages; several only if all are reading
+	users      []*Session // in the order of their messages; several only if all are reading, or one follows a commit
 	queue      ring[expect]
 	progress   time.Duration // when it was last given work while idle, or finished some
 	in         []byte        // the start of a message
@@ -335,7 +335,7 @@ func (b *Backend) failed(msg []byte) {
 	s := e.s
 	if e.role != client && (s == nil || s.w.shared) || e.role == prelude {
 		// What the server now skips, and what state it has, is in doubt for
-		// everyone on it. None of them has had any effect.
+		// everyone on it.
 		b.misfit(s, &e, wire.ParseError(msg))
 		return
 	}

@@ -19,12 +19,15 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
-	switch {
+	switch w.cancelOwed = 0; {
+	case w.followed:
 	case w.pending > 0 && b != nil && b.queue.front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
 	case w.read && w.wait != forVerdict, !w.started && w.wait != forInput:
 		s.fail(errCanceled)
+	case w.pending > 0 && b != nil:
+		w.cancelOwed = w.began // it is behind another session's commit
 	case w.wait == forPin:
 		s.wakeToRefuse(errCanceled)
 	}

@@ -40,6 +40,9 @@ type ending struct {
 	captured []uint32 // sequences
 	resync   bool     // the backend has lost the settings from the startup packet
 
+	followed       bool // another session has been given the backend
+	ownedSequences bool // the backend's values were this session's until then
+
 	// Marks that let a step run twice.
 	warned, rebegun, lentSequences bool
 	executing                      *session.Statement
@@ -172,6 +175,8 @@ func (s *Session) settle() {
 	}
 	w.erred = false
 	switch {
+	case s.crowded():
+		b.lose(nil)
 	case w.backendStatus == wire.Failed && (w.wrapped || w.mustRoll):
 		w.wrapped, w.mustRoll, w.committing, w.token = false, false, true, 0
 		s.run(sqlRollback, epilogue)
@@ -233,6 +238,7 @@ func (s *Session) finish() {
 	}
 	if s.pin == "" {
 		s.release()
+		b.dropIfDeserted()
 	}
 	if w.replica {
 		s.park(forSafe)

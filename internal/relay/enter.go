@@ -120,6 +120,10 @@ func (s *Session) mayRun(stmts []effects.Statement) bool {
 // checkDeadline refuses the session's request if it has waited too long.
 func (s *Session) checkDeadline() {
 	r, w := s.r, s.w
+	if w.cancelOwed != 0 && w.cancelOwed == w.began {
+		s.cancel()
+		return
+	}
 	switch w.wait {
 	case forPrimary, forFresh, forBackend, forSafe:
 		switch {

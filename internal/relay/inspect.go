@@ -18,6 +18,7 @@ type Counters struct {
 	PrimaryReads, ReplicaReads     uint64 // requests of proven reads only
 	Stacked                        uint64 // reads sent behind another session's
 	Evicted                        uint64 // of those, moved because the one ahead was slow
+	Followed                       uint64 // transactions sent behind another session's commit
 	Reruns                         uint64 // reads sent to the primary after a standby's error
 	SettingsApplied                uint64
 	Cancels, Notifications         uint64

@@ -42,9 +42,11 @@ func (b *Backend) evacuate() []*Session {
 func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 	const maxMisfits = 2 // the first may be the backend's own fault
 	for _, s := range b.evacuate() {
-		switch w := s.w; {
+		switch w, bystander := s.w, s != culprit || e.role != prelude; {
 		case s.closed:
-		case s != culprit || e.role != prelude:
+		case bystander && (w == nil || !w.read):
+			s.interrupted(b, nil) // its commit may be on its way
+		case bystander:
 			s.rerunAlone()
 		case s.told == nil && err.Code != codeCanceled:
 			s.end(err)
@@ -373,7 +375,7 @@ func (s *Session) abandon() {
 	switch {
 	case s.pin != "":
 		b.tainted = true
-	case !started:
+	case !started, w.followed && len(b.users) > 1:
 	case w.read:
 		s.endSegment()
 	case w.pending > 0 || w.flags&(effects.Holds|effects.Opaque) != 0:
@@ -384,7 +386,7 @@ func (s *Session) abandon() {
 	}
 	s.setPin("")
 	b.orphan(s)
-	if b.tainted {
+	if b.tainted && len(b.users) == 1 {
 		b.evacuate()
 		if running {
 			s.r.world.Cancel(b.id, func(error) {})

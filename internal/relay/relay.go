@@ -124,7 +124,8 @@ type Relay struct {
 	serial      uint64 // for marker tokens, and for statements that are not shared
 	scratch     []byte // for one outgoing message
 	sets        setBatch
-	names       []string // for one prelude
+	leaders     []*Backend // for one round of followCommits
+	names       []string   // for one prelude
 
 	counters Counters
 	barred   map[barredShape]uint64
@@ -213,6 +214,7 @@ func (r *Relay) Turn() time.Duration {
 	r.unblockStacks()
 	r.dispatch()
 	r.report()
+	r.followCommits() // after the report, which must show the writers as wanting backends
 	sleep := min(r.nextSweep-r.now, r.askFrontier())
 	if r.hubNews {
 		return 0

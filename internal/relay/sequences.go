@@ -102,7 +102,7 @@ func (s *Session) readSequences() {
 }
 
 func (s *Session) gotSequence(oid uint32, value []byte) {
-	if len(value) == 8 && s.ownsSequences() {
+	if len(value) == 8 && (s.w.ownedSequences || s.ownsSequences()) {
 		s.sequences.Set(oid, strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10))
 	}
 	w := s.w

@@ -174,6 +174,9 @@ func (s *server) end(commit bool) {
 			s.settings[name] = value
 		}
 		s.world.markers[s.token] = true
+		if s.token != "" && s.world.random.Float64() < s.world.commitTrouble {
+			s.say(&pgproto3.NoticeResponse{Severity: "WARNING", Code: codeWarning, Routine: "SyncRepWaitForLSN"})
+		}
 		if len(s.rows) > 0 && s.world.random.Float64() < s.world.crashAtCommit {
 			s.world.crash()
 		}
@@ -235,6 +238,9 @@ func (s *server) execute(p bound) bool {
 		_, _ = fmt.Sscanf(text, "set %s = %s", &name, &value)
 		s.changed[name] = value
 	case text == string(sqlMarker.Text), text == string(sqlForcedMarker.Text):
+		if s.world.random.Float64() < s.world.commitTrouble {
+			return s.fail(codeCanceled) // as statement_timeout may
+		}
 		s.token = string(p.args[0])
 	case strings.HasPrefix(text, string(sqlSet[1].Text)):
 		for i := 1; i < len(p.args); i += 2 {

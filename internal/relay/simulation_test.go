@@ -230,6 +230,7 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 			if seed%7 < 3 {
 				w.addFollowers(1 + int(seed%2))
 			}
+			w.commitTrouble = []float64{0, 0.1}[w.random.IntN(2)]
 			apps := make([]*application, 8)
 			for i := range apps {
 				apps[i] = &application{w: w}
@@ -265,12 +266,13 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 			}
 			c := w.relay.counters
 			total.Rescued, total.Diverged, total.Stacked = total.Rescued+c.Rescued, total.Diverged+c.Diverged, total.Stacked+c.Stacked
+			total.Followed += c.Followed
 			total.DoubtCommitted, total.DoubtAborted = total.DoubtCommitted+c.DoubtCommitted, total.DoubtAborted+c.DoubtAborted
 		})
 	}
-	t.Logf("verdicts: %v", seen)
+	t.Logf("verdicts: %v; %d commits were followed", seen, total.Followed)
 	if !t.Failed() && len(seen) > 0 && flag.Lookup("test.run").Value.String() == "" &&
-		min(total.Rescued, total.Diverged, total.Stacked, total.DoubtCommitted, total.DoubtAborted, uint64(seen[codeOutcomeUnknown]), uint64(seen[codeNoPrimary])) == 0 {
+		min(total.Rescued, total.Diverged, total.Stacked, total.Followed, total.DoubtCommitted, total.DoubtAborted, uint64(seen[codeOutcomeUnknown]), uint64(seen[codeNoPrimary])) == 0 {
 		t.Errorf("some ending was never reached: %+v", total)
 	}
 }

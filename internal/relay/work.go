@@ -34,13 +34,14 @@ const (
 
 // work is the state of a session that is not idle. Idle sessions have none.
 type work struct {
-	index   int // in Relay.active
-	wait    wait
-	pumping bool
-	since   time.Duration // when the wait began
-	began   time.Duration // when the request did; zero between requests
-	sawRow  bool          // since the last CommandComplete
-	due     time.Duration // when to stop waiting for a primary; zero if not waiting
+	index      int // in Relay.active
+	wait       wait
+	pumping    bool
+	since      time.Duration // when the wait began
+	began      time.Duration // when the request did; zero between requests
+	cancelOwed time.Duration // the value of began for a request whose cancel has to wait
+	sawRow     bool          // since the last CommandComplete
+	due        time.Duration // when to stop waiting for a primary; zero if not waiting
 
 	// in is the client's input. What lies before the cursor is the journal.
 	// It is never overwritten while there is work, so slices of it stay valid.

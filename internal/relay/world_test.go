@@ -23,6 +23,7 @@ type simulation struct {
 	down   bool // there is no primary
 
 	longOutage    time.Duration // until when there can be none
+	commitTrouble float64       // how likely a marker is to fail, or a wait for standbys to be cut short
 	crashAtCommit float64       // how likely the primary is to die between a commit and its reply
 
 	topology

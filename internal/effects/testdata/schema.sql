@@ -101,6 +101,10 @@ create table children (parent int references parents on delete cascade);
 create function announce() returns trigger language plpgsql as $$ begin notify gone; return null; end $$;
 create trigger announce after delete on children execute function announce();
 
+create table owners (id int primary key);
+create table pets (owner int references owners deferrable initially deferred);
+create table seats (n int unique deferrable);
+
 create table ruled (id int);
 create rule on_insert as on insert to ruled do also (insert into serials (v) values ('r'); notify ruled);
 create table checked (id int check (notifier() = 1), twice int generated always as (id * 2) stored);

@@ -1,0 +1,79 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// A commit spends most of its time waiting for the standbys, and its answer then
+// travels to the proxy while the backend has nothing to do. So when writers are
+// queued, the next one is sent behind a commit that is under way. It cannot be
+// taken back, so it follows only a commit that can wait for nothing but the
+// standbys, and that will leave the backend as it is.
+
+// leavesWork is the effects after which a commit may block, or may need more of its backend.
+const leavesWork = effects.Deferred | effects.Holds | effects.Opaque | effects.Schema | effects.Outside
+
+// followCommits hands committing backends to waiting writers, the oldest commit first.
+func (r *Relay) followCommits() {
+	if len(r.hungry) == 0 || r.cfg.StackDepth < 2 || !r.serving() || r.overShare() {
+		return
+	}
+	leaders := r.leaders[:0]
+	for _, b := range r.backends {
+		if b.pool.listed && b.mayBeFollowed() {
+			leaders = append(leaders, b)
+		}
+	}
+	slices.SortFunc(leaders, func(a, b *Backend) int { return cmp.Compare(a.users[0].w.token, b.users[0].w.token) })
+	for _, b := range leaders {
+		lane := r.next(b.pool)
+		if lane == nil || lane.front().s.w.read || lane.front().s.w.recovered {
+			continue
+		}
+		leader := b.users[0]
+		leader.w.followed, leader.w.ownedSequences = true, leader.ownsSequences()
+		b.pool.served = r.now
+		r.counters.Followed++
+		r.attach(r.takeNext(b.pool, false), b)
+	}
+	clear(leaders)
+	r.leaders = leaders
+}
+
+func (b *Backend) mayBeFollowed() bool {
+	if len(b.users) != 1 || b.cancels > 0 || b.tainted || b.private || b.pool.yield {
+		return false
+	}
+	s := b.users[0]
+	w := s.w
+	if w == nil || w.token == 0 || w.asked > 0 || w.pending == 0 || w.pending != b.queue.len() ||
+		w.erred || w.needBarrier || w.resync || w.flags&leavesWork != 0 || s.pin != "" || s.hub != nil {
+		return false
+	}
+	for i := range b.queue.len() {
+		// The follower would count on a statement whose Parse may yet be skipped.
+		if e := b.queue.at(i); e.st != nil || e.role != closing && e.role != optional {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind != localized && c.kind != savepoint })
+}
+
+// crowded reports whether the session's commit has gone wrong in a way that
+// takes more messages, when others have been sent behind it.
+func (s *Session) crowded() bool {
+	w, b := s.w, s.backend
+	return w.followed && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.needBarrier)
+}
+
+// dropIfDeserted hangs up on a backend whose follower left while it waited for its turn.
+func (b *Backend) dropIfDeserted() {
+	if b.state == busy && b.tainted && len(b.users) == 0 && b.queue.len() > 0 {
+		b.retire()
+		b.r.world.Cancel(b.id, func(error) {})
+	}
+}
