@@ -137,6 +137,8 @@ func (s *Session) checkDeadline() {
 			s.timedOut()
 		case w.wait == forBackend && r.now-w.since >= r.cfg.QueueTimeout:
 			s.fail(errNoBackend)
+		case w.wait == forBackend:
+			s.leaveStalledPool()
 		}
 	case forReplies, forRoom:
 		// A replay may meet a lock that its first run did not, and its client cannot know.

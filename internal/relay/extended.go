@@ -58,6 +58,9 @@ func (s *Session) parse(msg []byte) {
 	}
 	draft := session.Statement{Text: text, Types: body.Rest}
 	local := s.locally(&draft, q)
+	if !local && !w.started && s.mayParseLater(len(msg), q) {
+		local, w.routing = true, routing{}
+	}
 	if !local && len(name) == 0 && w.dead() {
 		s.statements.Put("", nil)
 	}

@@ -150,6 +150,7 @@ type risks struct {
 // routing is where an attempt may run, and does.
 type routing struct {
 	surveyed  bool
+	stalled   bool // it has waited in a pool that does not move
 	read      bool // it is one batch of proven reads
 	stackable bool
 	shared    bool // it was sent behind or ahead of other sessions' reads
