@@ -11,6 +11,7 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 
 - [Which kind of failover transparency to build](replay-family.md)
 - [The journal is the client's input, and a replay is a rewind](journal-is-the-input.md)
+- [Replays must get their locks back first](replay-order.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
 - [Who waits for the standbys: PostgreSQL, or the proxy?](commit-wait.md)
 - [Stacking reads against head-of-line blocking](stacking.md)

@@ -1,7 +1,6 @@
 package limits
 
 import (
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,7 +15,7 @@ func TestOneThreadPreparesOnMoreConnectionsThanThereAreBackends(t *testing.T) {
 	t.Parallel()
 	c := testkit.StartCluster(t, local.Options{Proxies: 1, Backends: 4})
 	for _, args := range []string{"-i", "-n -M prepared -c 30 -t 10"} {
-		pgbench := exec.CommandContext(testkit.Context(t), filepath.Join(c.Options.PGBin, "pgbench"), append(strings.Fields(args), c.DSN(0))...)
+		pgbench := testkit.Command(t, filepath.Join(c.Options.PGBin, "pgbench"), append(strings.Fields(args), c.DSN(0))...)
 		if output, err := pgbench.CombinedOutput(); err != nil || strings.Contains(string(output), "ERROR") {
 			t.Fatalf("pgbench %s: %v\n%s", args, err, output)
 		}
