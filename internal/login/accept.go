@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	defaultTimeout = time.Minute
 	lookupLimit    = 10 * time.Second
 	farewellLimit  = 250 * time.Millisecond
+	// roleLife is how long an exchange may take before the role is looked up again.
+	roleLife = 100 * time.Millisecond
 )
 
 // SQLSTATEs of refusals.
@@ -81,6 +84,7 @@ type Acceptor struct {
 	policy   atomic.Pointer[policy]
 	fallback string        // for Config.Secret
 	slots    chan struct{} // see transport
+	lookups  lookups
 }
 
 // policy is a Config made ready for use.
@@ -93,6 +97,7 @@ type policy struct {
 func NewAcceptor(c Config) *Acceptor {
 	// Half of the processors stay free for those who are already logged in.
 	a := &Acceptor{fallback: rand.Text(), slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	a.lookups.pending = map[question]*lookup{}
 	a.Reload(c)
 	return a
 }
@@ -118,17 +123,32 @@ func (a *Acceptor) Accept(ctx context.Context, conn net.Conn) (*Client, error) {
 	p := a.policy.Load()
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	t := &transport{Conn: conn, slots: a.slots}
-	l := &attempt{policy: p, ctx: ctx, transport: t, conn: t}
-	err := interruptibly(ctx, conn, l.run)
-	t.yield()
-	if t.slots = nil; err != nil {
+	l := a.begin(p, conn)
+	l.aside = func(f func()) { f() }
+	l.role = func(user, database string) (control.Role, error) { return p.lookUp(ctx, user, database) }
+	return l.end(interruptibly(ctx, conn, l.run))
+}
+
+func (a *Acceptor) begin(p *policy, conn net.Conn) *attempt {
+	t := &transport{Conn: conn}
+	return &attempt{policy: p, slots: a.slots, transport: t, conn: t}
+}
+
+// end turns the outcome of run into the result of Accept.
+func (l *attempt) end(err error) (*Client, error) {
+	if err != nil {
 		return nil, l.refuse(err)
 	}
-	if l.client.Conn = conn; l.secure != nil {
+	if l.client.Conn = l.transport.Conn; l.secure != nil {
 		l.client.Conn = l.secure
 	}
 	return &l.client, nil
+}
+
+func (p *policy) lookUp(ctx context.Context, user, database string) (control.Role, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupLimit)
+	defer cancel()
+	return p.Roles(ctx, user, database)
 }
 
 // interruptibly runs f, and makes its calls on conn fail once ctx ends.
@@ -151,15 +171,18 @@ func interruptibly(ctx context.Context, conn net.Conn, f func() error) error {
 // attempt is one login in progress.
 type attempt struct {
 	*policy
-	ctx       context.Context
+	slots chan struct{}
+	aside func(func()) // runs what takes long
+	role  func(user, database string) (control.Role, error)
+
 	transport *transport
 	secure    *tls.Conn // over transport, once TLS has begun
 	conn      net.Conn  // one of those two
 	out       []byte    // sent before the next read
 	client    Client
 
-	options  string // the start-up parameter of that name
-	lookedUp bool   // client.Role is filled in
+	options  string    // the start-up parameter of that name
+	lookedUp time.Time // when client.Role was filled in
 	protocol uint32
 }
 
@@ -172,6 +195,9 @@ func (l *attempt) run() error {
 		return err
 	}
 	if err := l.authenticate(rule); err != nil {
+		return err
+	}
+	if err := l.refresh(); err != nil {
 		return err
 	}
 	// As in PostgreSQL, what follows is revealed only to the authenticated.
@@ -212,20 +238,39 @@ func (l *attempt) chooseRule() (*Rule, error) {
 }
 
 func (l *attempt) lookUp() error {
-	if l.lookedUp {
+	if !l.lookedUp.IsZero() {
 		return nil
 	}
-	l.transport.yield()
-	ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
-	defer cancel()
-	role, err := l.Roles(ctx, l.client.User, l.client.Database)
+	role, err := l.role(l.client.User, l.client.Database)
 	if refusal := (*wire.Error)(nil); err != nil && !errors.As(err, &refusal) {
 		refusal = fatal(codeCannotConnectNow, "the database system is not accepting connections")
 		refusal.Detail = "No primary could be reached to check the login."
 		return fmt.Errorf("%w: %w", refusal, err)
 	}
-	l.client.Role, l.lookedUp = role, true
+	l.client.Role, l.lookedUp = role, time.Now()
 	return err
+}
+
+// refresh looks the role up again after a slow exchange. PostgreSQL checks the
+// right to log in once the password is proven, so stalling must not preserve it.
+func (l *attempt) refresh() error {
+	if time.Since(l.lookedUp) < roleLife {
+		return nil
+	}
+	proven, signature := l.client.Role, l.out
+	l.lookedUp, l.out = time.Time{}, nil
+	if err := l.lookUp(); err != nil {
+		return err
+	}
+	now := &l.client.Role
+	demoted := slices.ContainsFunc(proven.MemberOf, func(group string) bool { return !slices.Contains(now.MemberOf, group) })
+	if !now.Exists || now.Password != proven.Password || demoted {
+		refusal := fatal(codeInvalidAuthorization, `role "%s" was changed during authentication`, l.client.User)
+		refusal.Hint = "Connect again."
+		return refusal
+	}
+	l.out = signature
+	return nil
 }
 
 func (l *attempt) authorize() error {
@@ -253,7 +298,7 @@ func (l *attempt) refuse(err error) error {
 	case l.secure != nil && !l.secure.ConnectionState().HandshakeComplete:
 		return err
 	case errors.As(err, &refusal):
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):
 		refusal = fatal(codeCanceled, "canceling authentication due to timeout")
 		err = refusal
 	case errors.Is(err, context.Canceled):

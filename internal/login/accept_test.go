@@ -47,17 +47,33 @@ func serve(t testing.TB, handle func(net.Conn)) string {
 	return l.Addr().String()
 }
 
+// admit runs logins on an event loop, as the proxy does, and then welcome off the loop.
+func admit(t testing.TB, a *login.Acceptor, welcome func(*login.Client)) string {
+	l, err := netloop.Listen("127.0.0.1:0")
+	testkit.Must(t, err)
+	loop, err := netloop.New()
+	testkit.Must(t, err)
+	ctx := t.Context()
+	go func() { _ = loop.Run(ctx, func() time.Duration { return time.Hour }) }()
+	go func() {
+		_ = loop.Serve(l, netloop.Service{Failed: func(err error) { t.Error(err) }, Script: func(d *netloop.Dialogue) {
+			if client, err := a.AcceptShared(ctx, d); err == nil {
+				d.Aside(func() { welcome(client) })
+			}
+		}})
+	}()
+	return l.Addr().String()
+}
+
 // greet serves logins, and sends each Client to the channel if there is room.
 func greet(t testing.TB, a *login.Acceptor) (string, <-chan *login.Client) {
 	clients := make(chan *login.Client, 1)
-	return serve(t, func(conn net.Conn) {
-		if client, err := a.Accept(context.Background(), conn); err == nil {
-			select {
-			case clients <- client:
-			default:
-			}
-			_, _ = client.Conn.Write(wire.AppendReady(nil, wire.Idle))
+	return admit(t, a, func(client *login.Client) {
+		select {
+		case clients <- client:
+		default:
 		}
+		_, _ = client.Conn.Write(wire.AppendReady(nil, wire.Idle))
 	}), clients
 }
 

@@ -108,7 +108,7 @@ func (l *attempt) askPassword() (bool, error) {
 		return hmac.Equal([]byte(md5Hash(password, l.client.User)), []byte(stored)), nil
 	}
 	v := l.verifier()
-	l.client.Credentials = deriveKeys(password, v.salt, v.iterations)
+	l.compute(func() { l.client.Credentials = deriveKeys(password, v.salt, v.iterations) })
 	return v.accepts(l.client.Credentials.clientKey), nil
 }
 

@@ -93,18 +93,14 @@ func (w *world) role(ctx context.Context, user, database string) (r control.Role
 	return r, err
 }
 
-// front starts the smallest possible proxy: it accepts, dials as the client, and copies.
+// front starts the smallest possible proxy: it accepts, dials as the client, and passes queries on.
 func (w *world) front(t *testing.T) string {
 	rules, err := login.ParseRules(hba)
 	testkit.Must(t, err)
 	pair := []tls.Certificate{w.server.Certificate}
 	acceptor := login.NewAcceptor(login.Config{Rules: rules, Roles: w.role, TLS: &tls.Config{Certificates: pair, ClientCAs: w.authority.Pool()}})
 	target := login.Target{Addr: w.Addr, TLS: &tls.Config{Certificates: pair, RootCAs: w.authority.Pool()}}
-	return serve(t, func(conn net.Conn) {
-		client, err := acceptor.Accept(testkit.Context(t), conn)
-		if err != nil {
-			return
-		}
+	return admit(t, acceptor, func(client *login.Client) {
 		server, err := login.Dial(testkit.Context(t), target, client.User, client.Database, client.Credentials, client.Settings)
 		if err != nil {
 			t.Errorf("%s got past the Acceptor but not the server: %v", client.User, err)
@@ -117,8 +113,22 @@ func (w *world) front(t *testing.T) string {
 		}
 		greeting, _ = (&pgproto3.BackendKeyData{ProcessID: server.PID, SecretKey: make([]byte, 4)}).Encode(greeting)
 		_, _ = client.Conn.Write(wire.AppendReady(greeting, wire.Idle))
-		go func() { _, _ = io.Copy(client.Conn, server.Conn) }()
-		_, _ = io.Copy(server.Conn, client.Conn)
+		for requests := pgproto3.NewBackend(client.Conn, nil); ; {
+			request, _ := requests.Receive()
+			query, ok := request.(*pgproto3.Query)
+			if !ok {
+				return
+			}
+			_, _ = server.Conn.Write(wire.AppendText(nil, wire.Query, query.String))
+			replies := pgproto3.NewFrontend(io.TeeReader(server.Conn, client.Conn), nil)
+			for ready := false; !ready; {
+				reply, err := replies.Receive()
+				if err != nil {
+					return
+				}
+				_, ready = reply.(*pgproto3.ReadyForQuery)
+			}
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 )
 
 const (
@@ -64,7 +65,11 @@ func (l *attempt) answerSSLRequest() error {
 	if _, err := l.conn.Write([]byte{'S'}); err != nil {
 		return err
 	}
-	return l.handshake(nil)
+	var start [1]byte // there is nothing to compute before it comes
+	if _, err := io.ReadFull(l.conn, start[:]); err != nil {
+		return fmt.Errorf("TLS handshake: %v", err) //nolint:errorlint // a client that expects TLS can be told nothing
+	}
+	return l.handshake(start[:])
 }
 
 // directTLS serves a client that began with a handshake, of which start has been read.
@@ -85,7 +90,8 @@ func (l *attempt) handshake(unread []byte) error {
 	l.transport.unread = unread
 	l.secure = tls.Server(l.transport, l.TLS)
 	l.conn = l.secure
-	if err := l.secure.Handshake(); err != nil {
+	var err error
+	if l.compute(func() { err = l.secure.Handshake() }); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	return nil

@@ -21,9 +21,11 @@ const (
 // epoll is the Linux driver. Sockets are level-triggered, so one read per
 // event is enough and a busy peer cannot starve the others.
 type epoll struct {
+	loop                *Loop
 	fd, wakeFD, timerFD int
 
-	links      []*epollLink // by descriptor
+	listeners  map[int]*epollListener // by descriptor
+	links      []*epollLink           // by descriptor
 	generation int32
 	events     []unix.EpollEvent
 	input      []byte
@@ -37,8 +39,9 @@ type epoll struct {
 	nextSweep   time.Duration
 }
 
-func newNativeDriver(*Loop) (driver, error) {
+func newNativeDriver(l *Loop) (driver, error) {
 	e := &epoll{
+		loop: l, listeners: map[int]*epollListener{},
 		events: make([]unix.EpollEvent, maxEvents), input: make([]byte, readSize),
 		started: time.Now(), dialled: map[*epollLink]struct{}{}, silentLimit: silentLimit,
 	}
@@ -76,25 +79,35 @@ func (e *epoll) attach(c *Conn, s *socket) (link, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.generation++
-	k := &epollLink{epoll: e, conn: c, generation: e.generation}
+	var own int
 	var dupErr error
-	err = raw.Control(func(fd uintptr) { k.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	err = raw.Control(func(fd uintptr) { own, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err = errors.Join(err, dupErr); err != nil {
 		return nil, fmt.Errorf("adopt a socket: %w", err)
 	}
-	k.watching = k.wanted()
-	if err := k.control(unix.EPOLL_CTL_ADD); err != nil {
-		_ = unix.Close(k.fd)
-		return nil, os.NewSyscallError("epoll_ctl", err)
+	k, err := e.watch(c, own)
+	if err != nil {
+		return nil, err
 	}
-	if missing := k.fd + 1 - len(e.links); missing > 0 {
-		e.links = append(e.links, make([]*epollLink, missing)...)
-	}
-	e.links[k.fd] = k
 	if s.dialled {
 		e.dialled[k] = struct{}{}
 	}
+	return k, nil
+}
+
+// watch makes fd the socket of c, and closes it on failure.
+func (e *epoll) watch(c *Conn, fd int) (*epollLink, error) {
+	e.generation++
+	k := &epollLink{epoll: e, conn: c, fd: fd, generation: e.generation}
+	k.watching = k.wanted()
+	if err := k.control(unix.EPOLL_CTL_ADD); err != nil {
+		_ = unix.Close(fd)
+		return nil, os.NewSyscallError("epoll_ctl", err)
+	}
+	if missing := fd + 1 - len(e.links); missing > 0 {
+		e.links = append(e.links, make([]*epollLink, missing)...)
+	}
+	e.links[fd] = k
 	return k, nil
 }
 
@@ -128,6 +141,9 @@ func (e *epoll) wait(d time.Duration) error {
 		} else if fd < len(e.links) && e.links[fd] != nil && e.links[fd].generation == event.Pad {
 			e.busy = true
 			e.links[fd].ready(event.Events)
+		} else if k := e.listeners[fd]; k != nil {
+			e.busy = true
+			k.accept()
 		}
 	}
 	return nil
@@ -192,7 +208,10 @@ func (k *epollLink) ready(events uint32) {
 	}
 	hungUp := events&(unix.EPOLLRDHUP|broken) != 0
 	if !k.ended && (hungUp || !k.paused && events&unix.EPOLLIN != 0) {
-		k.receive()
+		// A goodbye often comes with the end of the input, which spares the lingering.
+		if k.receive(); hungUp && !k.ended && k.conn.state == closing {
+			k.receive()
+		}
 	} else if k.paused && events&unix.EPOLLIN != 0 {
 		k.update()
 	}
@@ -279,7 +298,11 @@ func (k *epollLink) control(op int) error {
 	return unix.EpollCtl(k.epoll.fd, op, k.fd, &unix.EpollEvent{Events: k.watching, Fd: int32(k.fd), Pad: k.generation})
 }
 
-func (k *epollLink) closeWrite() { _ = unix.Shutdown(k.fd, unix.SHUT_WR) }
+// closeWrite makes a raw call, as close does: the scheduler would take the
+// loop's processor away while the kernel delivers the FIN.
+func (k *epollLink) closeWrite() {
+	_, _, _ = unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(k.fd), unix.SHUT_WR, 0)
+}
 
 func (k *epollLink) close(reset bool) {
 	// Closing alone would leave it registered while a forked child holds a copy.
@@ -288,7 +311,7 @@ func (k *epollLink) close(reset bool) {
 	if reset || k.failed {
 		_ = unix.SetsockoptLinger(k.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}
-	_ = unix.Close(k.fd)
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(k.fd), 0, 0)
 	k.epoll.links[k.fd] = nil
 	delete(k.epoll.dialled, k)
 }

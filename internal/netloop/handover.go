@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"syscall"
 )
 
 // spliceLimit is how much may wait for one side of a splice before the other is paused.
@@ -99,28 +98,13 @@ func FileListener(file *os.File) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return inheritedListener{listener{l}}, nil
+	return newListener(l), nil
 }
 
-type inheritedListener struct{ listener }
-
-func (l inheritedListener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return asClient(c), nil
-}
-
-// asClient restores the keepalive that package net replaces on what it makes of a file.
+// asClient gives a connection the keepalive of clients, in place of package net's.
 func asClient(c net.Conn) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAliveConfig(clientKeepAlive) // a broken socket fails its first read too
 	}
 	return &socket{Conn: c}
-}
-
-// SyscallConn lets a listener be passed to another process.
-func (l listener) SyscallConn() (syscall.RawConn, error) {
-	return l.Listener.(syscall.Conn).SyscallConn()
 }

@@ -1,6 +1,6 @@
 // Package netloop drives many connections from one goroutine, so that the code
-// above it needs no locks. Handshakes run elsewhere, on the blocking
-// connections of Listen and Dial, which the loop then adopts.
+// above it needs no locks. A client's handshake runs on the loop as a Dialogue.
+// A server's runs elsewhere, on a blocking connection from Dial, which the loop then adopts.
 //
 // On Linux the driver is epoll, and an idle connection holds no buffer and no
 // goroutine. Other systems get the same behaviour from goroutines.
@@ -29,6 +29,8 @@ var ErrStopped = errors.New("the event loop has stopped")
 type driver interface {
 	// attach takes over s, and closes it on failure.
 	attach(c *Conn, s *socket) (link, error)
+	// listen starts a dialogue on each connection of ln, until stop, which follows ln.Close.
+	listen(ln *listener, service Service) (stop func(), err error)
 	// wait sleeps at most d, then calls received, ended and writable on the
 	// connections that are ready. It may return early.
 	wait(d time.Duration) error
@@ -49,12 +51,16 @@ type link interface {
 	close(reset bool)
 }
 
-// Loop owns a set of connections. Only Post may be called from other goroutines.
+// Loop owns a set of connections. Only Post and Serve may be called from other goroutines.
 type Loop struct {
 	driver driver
 	conns  map[*Conn]struct{}
 	dirty  []*Conn // have output to try, or a close to finish
 	owed   []*Conn // are owed a call to their handler
+
+	listeners  map[*listener]func() // each with the driver's way to stop
+	coroutines []*coroutine         // spare ones
+	ended      chan struct{}        // closed when Run returns
 
 	spare      []*bytes.Buffer
 	spareTotal int
@@ -73,7 +79,10 @@ type Loop struct {
 func New() (*Loop, error) { return newLoop(newNativeDriver) }
 
 func newLoop(newDriver func(*Loop) (driver, error)) (*Loop, error) {
-	l := &Loop{conns: map[*Conn]struct{}{}, flushLimit: 5 * time.Second, lingerLimit: time.Second}
+	l := &Loop{
+		conns: map[*Conn]struct{}{}, listeners: map[*listener]func(){}, ended: make(chan struct{}),
+		flushLimit: 5 * time.Second, lingerLimit: time.Second,
+	}
 	var err error
 	if l.driver, err = newDriver(l); err != nil {
 		return nil, err
@@ -147,8 +156,7 @@ func (l *Loop) Adopt(nc net.Conn, h Handler) (*Conn, error) {
 	}
 	l.conns[c] = struct{}{}
 	if secure != nil {
-		c.tls = adoptTLS(c, s, secure)
-		c.owe(&c.owedInput)
+		c.secureWith(s, secure)
 	}
 	return c, nil
 }
@@ -197,12 +205,19 @@ func (l *Loop) stop() {
 	l.stopped = true
 	l.mu.Unlock()
 	l.runPosted()
+	for ln := range l.listeners {
+		l.stopListening(ln)
+	}
 	l.flush()
 	for c := range l.conns {
 		c.release(false)
 	}
 	l.notify()
+	for _, co := range l.coroutines {
+		co.stop()
+	}
 	l.driver.close()
+	close(l.ended)
 }
 
 // fill appends p to *b, which it takes from the spare buffers if nil.

@@ -2,6 +2,7 @@ package netloop
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"time"
 )
@@ -53,6 +54,30 @@ func (d *portable) attach(c *Conn, s *socket) (link, error) {
 	k := &portableLink{conn: c, socket: s.Conn, more: make(chan struct{}, 1)}
 	go k.read()
 	return k, nil
+}
+
+func (d *portable) listen(ln *listener, service Service) (stop func(), err error) {
+	go func() {
+		for {
+			nc, err := ln.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			} else if err != nil {
+				d.loop.Post(func() { service.Failed(err) })
+				time.Sleep(acceptPause)
+				continue
+			}
+			d.loop.Post(func() {
+				c := &Conn{loop: d.loop}
+				if c.link, err = d.attach(c, nc.(*socket)); err != nil {
+					service.Failed(err)
+					return
+				}
+				c.converse(nc.RemoteAddr(), service.Script)
+			})
+		}
+	}()
+	return func() {}, nil
 }
 
 // portableLink belongs to the loop, except that its goroutines use socket and more.

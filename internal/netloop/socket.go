@@ -3,14 +3,9 @@ package netloop
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A silent client is dropped after two minutes, and a silent server after 5 s.
@@ -26,42 +21,6 @@ var (
 type socket struct {
 	net.Conn
 	dialled bool
-}
-
-// ListenOption tunes a listener.
-type ListenOption int
-
-// ReusePort lets several processes listen on one port and share its clients.
-const ReusePort ListenOption = 1
-
-type listener struct{ net.Listener }
-
-// Listen listens on a TCP address for connections that a Loop can adopt.
-func Listen(addr string, options ...ListenOption) (net.Listener, error) {
-	config := net.ListenConfig{KeepAliveConfig: clientKeepAlive}
-	config.SetMultipathTCP(false)
-	if slices.Contains(options, ReusePort) {
-		config.Control = func(_, _ string, raw syscall.RawConn) error {
-			var err error
-			controlErr := raw.Control(func(fd uintptr) {
-				err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
-			})
-			return errors.Join(controlErr, err)
-		}
-	}
-	l, err := config.Listen(context.Background(), "tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	return listener{l}, nil
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &socket{Conn: c}, nil
 }
 
 // Dial opens a connection that a Loop can adopt. The loop ends it if the

@@ -15,7 +15,7 @@ const maxRecord = 16 << 10
 // a tls.Conn: reads come from the bytes at hand, and writes go to the output
 // buffer.
 type tlsStream struct {
-	net.Conn // the socket as it was; only its addresses are used
+	net.Conn // nil: crypto/tls calls only the methods below
 	conn     *Conn
 	secure   *tls.Conn
 	input    []byte        // ciphertext, during open
@@ -24,7 +24,7 @@ type tlsStream struct {
 }
 
 func adoptTLS(c *Conn, s *socket, secure *tls.Conn) *tlsStream {
-	t := &tlsStream{Conn: s.Conn, conn: c, secure: secure}
+	t := &tlsStream{conn: c, secure: secure}
 	s.Conn = t
 	return t
 }

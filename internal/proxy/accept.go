@@ -4,77 +4,78 @@ import (
 	"context"
 	"errors"
 	"net"
-	"time"
 
 	"holdfast/internal/admin"
 	"holdfast/internal/control"
 	"holdfast/internal/login"
+	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
 	"holdfast/internal/wire"
 )
 
 var errNoRoom = &wire.Error{Severity: wire.SeverityFatal, Code: "53300", Message: "sorry, too many clients already"}
 
+// accept serves the listener until it is closed.
 func (p *Proxy) accept() {
-	for {
-		conn, err := p.listener.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
-			return
-		case err != nil:
-			p.log.Error("cannot accept a connection", "error", err)
-			time.Sleep(100 * time.Millisecond)
-		case p.sessions.Load()+p.arriving.Load() >= int64(p.current.Load().sockets):
-			_, _ = conn.Write(errNoRoom.Append(nil)) // a new socket has room for it
-			conn.Close()
-			p.admin.LoginFailed(errNoRoom)
-		default:
-			p.arriving.Add(1)
-			go p.admit(conn)
-		}
+	failed := func(err error) { p.log.Error("cannot accept a connection", "error", err) }
+	if err := p.loop.Serve(p.listener, netloop.Service{Script: p.admit, Failed: failed}); err != nil {
+		failed(err)
+		p.stop()
 	}
 }
 
-// admit logs a client in and hands it to the relay or the console.
-func (p *Proxy) admit(conn net.Conn) {
+// admit logs a client in and hands it to the relay or the console. It runs on the loop.
+func (p *Proxy) admit(d *netloop.Dialogue) {
+	if p.sessions.Load()+p.arriving.Load() >= int64(p.current.Load().sockets) {
+		_, _ = d.Write(errNoRoom.Append(nil)) // the first write never waits
+		p.admin.LoginFailed(errNoRoom)
+		return
+	}
+	p.arriving.Add(1)
+	c, err := p.acceptor.AcceptShared(p.life, d)
+	if err == nil && c.Cancel == nil && admin.IsConsole(c.Database) {
+		p.arriving.Add(-1)
+		d.Aside(func() { p.admin.ServeConsole(p.front, consoleConn{c.Conn, d}, c.User) })
+		c.Conn.Close()
+		return
+	}
 	defer p.arriving.Add(-1)
-	address := conn.RemoteAddr().String()
-	c, err := p.acceptor.Accept(p.life, conn)
 	_, refused := errors.AsType[*wire.Error](err)
-	switch {
+	switch address := d.RemoteAddr().String(); {
 	case refused:
-		p.log.Info("login refused", "address", address, "error", err)
 		p.admin.LoginFailed(err)
+		d.Aside(func() { p.log.Info("login refused", "address", address, "error", err) }) // the log may block
 	case err != nil:
 		p.log.Debug("login abandoned", "address", address, "error", err)
 	case c.Cancel != nil:
-		p.cancel(*c.Cancel)
+		d.Aside(func() { p.cancel(*c.Cancel) })
 		c.Conn.Close()
-	case admin.IsConsole(c.Database):
-		go p.admin.ServeConsole(p.front, c.Conn, c.User)
 	default:
-		p.adopt(c, address)
+		p.adopt(d, c, address)
 	}
 }
 
-func (p *Proxy) adopt(c *login.Client, address string) {
+// consoleConn can be closed from any goroutine, which TLS over a Dialogue cannot.
+type consoleConn struct {
+	net.Conn
+	dialogue *netloop.Dialogue
+}
+
+func (c consoleConn) Close() error { return c.dialogue.Close() }
+
+func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 	client := relay.Client{Address: address}
 	for _, setting := range c.Settings {
 		client.Settings.Set(setting.Name, setting.Value)
 	}
-	who := relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Credentials: c.Credentials}
-	p.arriving.Add(1) // until the relay counts it
-	p.loop.Post(func() {
-		defer p.arriving.Add(-1)
-		s := p.relay.NewSession(&client)
-		link, err := p.loop.Adopt(c.Conn, s)
-		if err != nil {
-			p.log.Error("cannot take over a client's connection", "address", address, "error", err)
-			return
-		}
-		p.sessions.Add(1)
-		s.Start(link, who)
-	})
+	s := p.relay.NewSession(&client)
+	link, err := d.HandOn(c.Conn, s)
+	if err != nil {
+		p.log.Debug("login abandoned", "address", address, "error", err)
+		return
+	}
+	p.sessions.Add(1)
+	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Credentials: c.Credentials})
 }
 
 // cancel acts on a CancelRequest, whichever proxy has the session.

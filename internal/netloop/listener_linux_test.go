@@ -1,0 +1,28 @@
+package netloop
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"holdfast/internal/testkit"
+)
+
+func TestAcceptedSocketsInheritTheirOptions(t *testing.T) {
+	r, got := newRig(t, newNativeDriver, false), make(chan [5]int, 1)
+	l, _ := r.serve(func(d *Dialogue, _ net.Conn) {
+		get := func(level, option int) int {
+			value, _ := unix.GetsockoptInt(d.conn.link.(*epollLink).fd, level, option)
+			return value
+		}
+		got <- [5]int{
+			get(unix.IPPROTO_TCP, unix.TCP_NODELAY), get(unix.SOL_SOCKET, unix.SO_KEEPALIVE),
+			get(unix.IPPROTO_TCP, unix.TCP_KEEPIDLE), get(unix.IPPROTO_TCP, unix.TCP_KEEPINTVL), get(unix.IPPROTO_TCP, unix.TCP_KEEPCNT),
+		}
+	})
+	r.visit(l) // at once, so that it may be there before the loop has the listener
+	if options, want := testkit.Receive(t, got), [5]int{1, 1, 60, 15, 4}; options != want {
+		t.Errorf("no delay, keepalive, idle, interval and count are %v, want %v", options, want)
+	}
+}
