@@ -201,6 +201,7 @@ func (c *Cluster) Stop() {
 		c.stopMembers(nodes, agentStopPatience)
 		for _, m := range nodes {
 			KillServer(c.dataDir(m.name)) // it outlives an agent that was killed
+			FreeSegment(c.dataDir(m.name))
 		}
 		if c.client != nil {
 			c.client.Close()

@@ -121,6 +121,7 @@ func (p *Postgres) start(t T, settings []string) {
 		_ = cmd.Process.Signal(syscall.SIGQUIT)
 		_ = cmd.Process.Signal(syscall.SIGCONT)
 		<-exited
+		local.FreeSegment(p.DataDir) // if it was killed
 	})
 	ctx := Context(t)
 	Eventually(t, "PostgreSQL takes connections", func() error {

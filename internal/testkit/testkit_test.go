@@ -2,7 +2,12 @@ package testkit
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+
+	"holdfast/internal/local"
 )
 
 func TestAStandbyFollowsItsPrimary(t *testing.T) {
@@ -30,4 +35,33 @@ func TestPortsAreNotGivenTwice(t *testing.T) {
 		}
 		given[port] = true
 	}
+}
+
+// Each leftover counts against a limit for the whole machine.
+func TestAKilledServerLeavesNoSharedMemory(t *testing.T) {
+	var segment string
+	t.Run("cluster", func(t *testing.T) {
+		c := StartCluster(t, local.Options{Proxies: 1, Replicas: None, NoRestart: true})
+		node := c.PrimaryNode(t)
+		text, err := os.ReadFile(filepath.Join(node.DataDir, "postmaster.pid"))
+		Must(t, err)
+		if segment = strings.Fields(strings.Split(string(text), "\n")[6])[1]; !segmentExists(t, segment) {
+			t.Fatalf("the running server has no segment %s", segment)
+		}
+		Must(t, c.Kill(node.Name))
+	})
+	if segmentExists(t, segment) {
+		t.Error("its segment outlived the cluster")
+	}
+}
+
+func segmentExists(t *testing.T, id string) bool {
+	table, err := os.ReadFile("/proc/sysvipc/shm")
+	Must(t, err)
+	for line := range strings.Lines(string(table)) {
+		if strings.Fields(line)[1] == id {
+			return true
+		}
+	}
+	return false
 }
