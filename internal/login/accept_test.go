@@ -31,22 +31,6 @@ func roles(_ context.Context, user, _ string) (control.Role, error) {
 	return control.Role{Exists: true, CanLogin: true, DatabaseExists: true, CanConnect: true, Password: verifier}, nil
 }
 
-func serve(t testing.TB, handle func(net.Conn)) string {
-	l, err := netloop.Listen("127.0.0.1:0")
-	testkit.Must(t, err)
-	t.Cleanup(func() { l.Close() })
-	go func() {
-		for {
-			conn, err := l.Accept()
-			if err != nil {
-				return
-			}
-			go func() { defer conn.Close(); handle(conn) }()
-		}
-	}()
-	return l.Addr().String()
-}
-
 // admit runs logins on an event loop, as the proxy does, and then welcome off the loop.
 func admit(t testing.TB, a *login.Acceptor, welcome func(*login.Client)) string {
 	l, err := netloop.Listen("127.0.0.1:0")
