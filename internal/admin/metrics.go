@@ -86,6 +86,7 @@ var proxyMetrics = []metric[snapshot]{
 	single("reads_stacked_total", "Reads sent behind another session's on one server connection.", func(s *snapshot) uint64 { return s.Counters.Stacked }),
 	single("commits_followed_total", "Transactions sent behind another session's commit on one server connection.", func(s *snapshot) uint64 { return s.Counters.Followed }),
 	single("reads_moved_total", "Stacked reads moved because the one ahead was slow.", func(s *snapshot) uint64 { return s.Counters.Evicted }),
+	single("reads_too_early_total", "Reads run again because their replica had not yet replayed enough.", func(s *snapshot) uint64 { return s.Counters.TooEarly }),
 	single("reads_rerun_total", "Reads run again on the primary after a replica could not serve them.", func(s *snapshot) uint64 { return s.Counters.Reruns }),
 	single("wait_seconds_total", "Time that clients spent in the queue for a server connection.", func(s *snapshot) float64 { return s.Counters.Waited.Seconds() }),
 	single("received_bytes_total", "Bytes from clients.", func(s *snapshot) uint64 { return s.Counters.BytesIn }),

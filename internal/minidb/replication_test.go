@@ -128,6 +128,9 @@ func TestReplayDelayHoldsReadsButNotCommitsOrSettling(t *testing.T) {
 	reader.Exec(t, "alter system set recovery_min_apply_delay = '1h'", "select pg_reload_conf()")
 	pgtest.Exec(t, a.dsn, "insert into t (v) values ('x')")
 	expect(t, reader, "select count(*), pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn() from t", "0 t")
+	if row := reader.Exec(t, probe.Position)[0]; !strings.HasPrefix(row, "t ") {
+		t.Errorf("the standby's position reads %q", row)
+	}
 	b.settle(t)
 	expect(t, reader, "select count(*) from t", "1")
 }

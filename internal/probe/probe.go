@@ -71,6 +71,14 @@ const Holdings = `select
   and pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()),
  exists (select from pg_catalog.pg_cursors where is_holdable)`
 
+// Position reads how far a standby has come. Whatever it showed earlier is at or
+// below the greater of the two positions, provided that the first column is true:
+// a commit is visible before the replay position includes it, and only while the
+// WAL receiver runs does all that is replayed come through the receive position.
+// The columns must be read in this order.
+const Position = `select pg_catalog.pg_stat_get_wal_receiver() is distinct from null,
+ pg_catalog.pg_last_wal_receive_lsn(), pg_catalog.pg_last_wal_replay_lsn()`
+
 // Backend runs once on a new backend. It reads the default isolation level and
 // a time, in microseconds since 2000 as binary timestamptz gives it, that is
 // later than the backend's start and earlier than that of any successor with its PID.

@@ -38,6 +38,7 @@ type Backend struct {
 	ticket  route.Ticket  // whose answer confirms it
 
 	cancelDial func()
+	probes     probes
 
 	users      []*Session // in the order of their messages; several only if all are reading, or one follows a commit
 	queue      ring[expect]
@@ -269,6 +270,8 @@ func (b *Backend) reply(msg []byte) {
 	}
 	if s := e.s; s != nil {
 		s.reply(e, msg)
+	} else if e.reads == replicaPosition && kind == wire.DataRow {
+		b.gotPosition(e.oid, msg)
 	}
 	if b.state >= retiring {
 		return
@@ -325,7 +328,9 @@ func (b *Backend) readyForQuery(msg []byte) {
 		}
 	}
 	b.continueAfter(e.s)
-	b.progress = b.r.now
+	if e.reads != replicaPosition { // the read behind a probe is the one that bears the round trip
+		b.progress = b.r.now
+	}
 }
 
 // failed handles an ErrorResponse. After one in the extended protocol the
@@ -363,6 +368,8 @@ func (b *Backend) forget(e *expect) {
 		b.seqOwner = nil
 	case portalClosed:
 		b.portalLeft = true
+	case replicaPosition:
+		b.probeFailed(e.oid)
 	}
 	if e.st == nil {
 		return

@@ -151,7 +151,7 @@ func (s *Session) mayDefaultToTemp() bool {
 func (w *work) gotHoldings(row *wire.Reader) {
 	var held []string
 	for _, what := range [...]string{"temporary tables", "advisory locks", "held cursors"} {
-		if value := row.Value(); len(value) == 1 && value[0] != 0 {
+		if isTrue(row.Value()) {
 			held = append(held, what)
 		}
 	}
@@ -241,8 +241,7 @@ func (s *Session) finish() {
 		b.dropIfDeserted()
 	}
 	if w.replica {
-		s.park(forSafe)
-		s.awaitSafe()
+		s.awaitProof(b)
 		return
 	}
 	s.conclude()

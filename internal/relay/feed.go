@@ -45,7 +45,7 @@ func (f *Feed) Receive(p []byte) {
 		}
 		f.in = f.in[:copy(f.in, f.in[n:])]
 		wasServing, catalog := r.serving(), r.frontier.Latest.Catalog
-		if r.frontier.Answer(&f.answer, r.view.Epoch) {
+		if r.frontier.Answer(r.now, &f.answer, r.view.Epoch) {
 			r.frontierMoved(!wasServing, catalog != f.answer.Catalog)
 		}
 	}
@@ -85,7 +85,7 @@ func (r *Relay) askFrontier() time.Duration {
 	if r.feed == nil || r.feed.link == nil {
 		return feedRetry
 	}
-	polling := len(r.stale)+len(r.unsafe)+len(r.unconfirmed) > 0
+	polling := len(r.stale)+len(r.unconfirmed) > 0 || r.awaitsSafe()
 	if r.frontier.Due(r.now, polling) <= 0 {
 		r.frontier.Sent(r.now)
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], r.frontier.Latest.Catalog)
@@ -97,7 +97,7 @@ func (r *Relay) askFrontier() time.Duration {
 // frontierMoved acts on a new answer.
 func (r *Relay) frontierMoved(resumed, newCatalog bool) {
 	if newCatalog {
-		r.frontier.Ticket() // the agent waits to hear the new value quoted
+		r.schemaTicket = r.frontier.Ticket() // the agent waits to hear the new value quoted
 	}
 	r.dropUnlistedReplicas()
 	r.claimCarried()

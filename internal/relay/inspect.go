@@ -19,6 +19,7 @@ type Counters struct {
 	Stacked                        uint64 // reads sent behind another session's
 	Evicted                        uint64 // of those, moved because the one ahead was slow
 	Followed                       uint64 // transactions sent behind another session's commit
+	TooEarly                       uint64 // reads run again because their replica may not have been fresh
 	Reruns                         uint64 // reads sent to the primary after a standby's error
 	SettingsApplied                uint64
 	Cancels, Notifications         uint64

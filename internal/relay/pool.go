@@ -29,6 +29,7 @@ type pool struct {
 	warm    bool // it should have a backend, though nobody waits for it
 	yield   bool // the next backend to come free is given up for another pool
 	retryAt time.Duration
+	probeAt time.Duration // before then, its backends are sent no probe
 	served  time.Duration // when it last handed out a backend
 	delay   time.Duration // how long sessions have lately waited in it
 	typical time.Duration // how long a short read takes
@@ -176,6 +177,9 @@ func (r *Relay) serve(p *pool) {
 			r.counters.Stacked++
 			r.attach(s, b)
 		}
+		if b.replica {
+			b.endStack(s)
+		}
 	}
 }
 
@@ -225,6 +229,9 @@ func (p *pool) pick(s *Session) *Backend {
 func (r *Relay) attach(s *Session, b *Backend) {
 	b.users, b.lastUser = append(b.users, s), s
 	s.backend, s.w.replica = b, b.replica
+	if b.replica {
+		s.startProof(b)
+	}
 	s.wake()
 }
 

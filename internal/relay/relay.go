@@ -106,8 +106,9 @@ type Relay struct {
 	gated        []waiter // for a primary, a catalog or the end of a pause
 	stale        []waiter // for a replica to catch up
 	unsafe       []heldReply
-	replays      []*Session  // interrupted, and yet to get back to where their clients are
-	laggedAt     control.LSN // a position that no replica reached in time
+	replays      []*Session   // interrupted, and yet to get back to where their clients are
+	laggedAt     control.LSN  // a position that no replica reached in time
+	schemaTicket route.Ticket // taken after the latest change of the catalog
 	choice       choice
 	listed       []string // the replicas, as last acted on
 	servingSince time.Duration
@@ -221,6 +222,9 @@ func (r *Relay) Turn() time.Duration {
 	}
 	if len(r.stacks)+len(r.stale)+len(r.hungry) > 0 {
 		sleep = min(sleep, watchEvery)
+	}
+	if len(r.stale) > 0 {
+		sleep = min(sleep, r.frontier.UntilRipe(r.now))
 	}
 	return sleep
 }

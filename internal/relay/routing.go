@@ -6,7 +6,6 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
-	"holdfast/internal/route"
 	"holdfast/internal/wire"
 )
 
@@ -42,32 +41,6 @@ func (s *Session) route() {
 		return
 	}
 	s.enqueue(s.class.pool(r.view.Primary))
-}
-
-// askFresh finds out which commits the session's read must see. While nothing
-// is being written the read goes ahead on the last known position, and the
-// answer that releases its reply also shows whether that was right.
-func (s *Session) askFresh() {
-	w, frontier := s.w, &s.r.frontier
-	if w.fresh = frontier.LazyTicket(); s.r.cfg.SessionConsistency {
-		w.fresh = s.floor
-	}
-	if _, answered := frontier.FreshAt(w.fresh); answered {
-		return
-	}
-	if frontier.Quiet() && !w.recovered {
-		w.assumed = frontier.Latest.Fresh
-	} else {
-		frontier.Ticket()
-	}
-}
-
-// freshness returns the position that a replica must have replayed, once it is known.
-func (s *Session) freshness() (control.LSN, bool) {
-	if fresh, answered := s.r.frontier.FreshAt(s.w.fresh); answered && s.w.assumed == 0 {
-		return fresh, true
-	}
-	return s.w.assumed, s.w.assumed != 0
 }
 
 // survey looks over the whole request, to see whether it is nothing but proven
@@ -214,8 +187,8 @@ type choice struct {
 // tryReplica queues the session for a replica that has caught up, if one has.
 func (s *Session) tryReplica(lastChance bool) bool {
 	r := s.r
-	fresh, answered := s.freshness()
-	if !answered {
+	fresh, known := s.needed()
+	if !known {
 		return false
 	}
 	c := &r.choice
@@ -268,13 +241,14 @@ func (s *Session) fits(p *pool) bool {
 		return true
 	}
 	replayed, listed := r.frontier.Replayed(p.node)
-	fresh, answered := s.freshness()
-	return w.read && w.fresh != 0 && listed && answered && replayed >= fresh
+	fresh, known := s.needed()
+	return w.read && w.fresh != 0 && listed && known && replayed >= fresh
 }
 
-// routeStale looks again at the reads that wait for a replica. Without news of
-// the frontier it only sends those that have waited too long to the primary.
+// routeStale looks again at the reads that wait for a replica. Unless the
+// frontier has news or a ticket has ripened, it only sends those that have waited too long to the primary.
 func (r *Relay) routeStale(news bool) {
+	news = r.frontier.Ripen(r.now) || news
 	// A replica is late only by what the frontier has had time to show. Otherwise
 	// a busy primary, which answers slowly, would be sent all the reads as well.
 	known := max(r.frontier.Heard(), r.now-slowestFrontier)
@@ -292,7 +266,7 @@ func (r *Relay) routeStale(news bool) {
 		switch {
 		case (news || late) && s.tryReplica(late):
 		case late:
-			if fresh, answered := s.freshness(); answered {
+			if fresh, answered := r.frontier.FreshAt(s.w.fresh); answered {
 				r.laggedAt = max(r.laggedAt, fresh)
 			}
 			s.w.solo = true
@@ -326,44 +300,6 @@ func (r *Relay) dropUnlistedReplicas() {
 			p.reroute()
 		}
 	}
-}
-
-// heldReply is a session that has rows from a replica.
-type heldReply struct {
-	s      *Session
-	ticket route.Ticket
-}
-
-// awaitSafe holds the session's output until the quorum has everything that
-// the replica could have shown: a standby shows a commit as soon as it has it.
-func (s *Session) awaitSafe() {
-	if ticket := s.r.frontier.Ticket(); ticket != s.w.safe {
-		s.w.safe = ticket
-		s.r.unsafe = append(s.r.unsafe, heldReply{s, ticket})
-	}
-}
-
-func (r *Relay) releaseSafe() {
-	n := 0
-	for ; n < len(r.unsafe); n++ {
-		s, ticket := r.unsafe[n].s, r.unsafe[n].ticket
-		if s.w == nil || s.w.safe != ticket {
-			continue
-		}
-		if !r.frontier.Safe(ticket) {
-			break
-		}
-		fresh, _ := r.frontier.FreshAt(s.w.fresh)
-		missed := s.w.assumed != 0 && fresh > s.w.assumed
-		if s.w.safe, s.w.assumed = 0, 0; missed {
-			s.rerun()
-		} else if s.w.wait == forSafe {
-			s.conclude()
-		} else if b := s.backend; b != nil && s.deliverPart(b.rest > 0) && s.link.Buffered() <= highWater {
-			b.resume()
-		}
-	}
-	r.unsafe = slices.Delete(r.unsafe, 0, n)
 }
 
 // unblockStacks moves reads from behind one that is slow, or has a slow reader.

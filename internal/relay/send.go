@@ -68,7 +68,8 @@ const (
 	refusal // its error stands for the attempt's refusal
 	barrierDone
 	statementShape
-	commitDone // on the message whose ReadyForQuery follows a commit
+	replicaPosition // on every message of a probe, whose number is in oid
+	commitDone      // on the message whose ReadyForQuery follows a commit
 )
 
 // expect is one message that a backend has yet to answer.

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/control"
+	"holdfast/internal/probe"
 	"holdfast/internal/wire"
 )
 
@@ -252,10 +253,16 @@ func (s *server) execute(p bound) bool {
 		row(s.setting("app.tenant"))
 	case text == readClock:
 		row([]byte(s.world.now.String()))
-	case text == readCount && s.standby:
-		row(fmt.Append(nil, uint64(s.world.replayed)))
+	case text == probe.Position && s.world.probesRefused:
+		return s.fail("42501")
+	case text == probe.Position:
+		s.say(s.world.position())
 	case text == readCount:
-		row(fmt.Append(nil, uint64(s.world.safe)))
+		row(fmt.Append(nil, s.commitsShown()))
+	case text == readCounts:
+		for range 3 {
+			row(fmt.Appendf(nil, "%0*d", holdBack*2/3, s.commitsShown()))
+		}
 	case text == readMany:
 		for range 3 {
 			row(bytes.Repeat([]byte{'x'}, holdBack*2/3))
@@ -276,5 +283,6 @@ const (
 	readTenant = "select current_setting('app.tenant')"
 	readClock  = "select clock_timestamp()" // which no replay can match
 	readCount  = "select count(*) from t"
+	readCounts = "select n from t" // readCount, in rows too large to hold
 	readMany   = "select * from t"
 )

@@ -81,7 +81,7 @@ func (w *simulation) rejoin() {
 func (w *simulation) replicas() (list []control.Replica) {
 	for _, n := range w.view.Nodes {
 		if n.Name != w.view.Primary && w.now >= w.listedFrom[n.Name] {
-			list = append(list, control.Replica{Name: n.Name, Replayed: w.replayed})
+			list = append(list, control.Replica{Name: n.Name, Replayed: w.reported})
 		}
 	}
 	return list

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
 	"holdfast/internal/route"
@@ -96,6 +95,8 @@ type txn struct {
 	distrust  bool // a standby refused it, so it counts as a write
 	unmarked  bool // an attempt on the primary could commit without a marker
 
+	missed route.Ticket // the proof's, of an attempt that ran on a replica too early
+
 	// What the client knew when the backend was lost.
 	live      cursor
 	known     []session.Change
@@ -106,6 +107,7 @@ type txn struct {
 // attempt is what holds for one run of a transaction on one backend.
 type attempt struct {
 	routing
+	proof
 	started       bool   // the backend has been sent something of it
 	pending       int    // messages that the backend has yet to answer
 	asked         int    // of those, the client's own
@@ -156,9 +158,6 @@ type routing struct {
 	shared    bool // it was sent behind or ahead of other sessions' reads
 	slow      bool // it is in the pool's slow lane
 	replica   bool
-	fresh     route.Ticket
-	assumed   control.LSN // to be what fresh will show; zero if it has waited for that
-	safe      route.Ticket
 	sentAt    time.Duration
 	first     *effects.Query
 }

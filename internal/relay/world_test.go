@@ -34,11 +34,7 @@ type simulation struct {
 	asked   *pipe
 	opened  uint32
 
-	// Other clients' commits, counted: written by the primary, held by the
-	// quorum and so acknowledged, and shown by the standby.
-	flushed, safe, replayed control.LSN
-	delays                  [2]int // in turns, of safe and of replayed
-	writeRate               float64
+	replication
 
 	rows      map[string]int // how often each was committed
 	markers   map[string]bool
@@ -49,7 +45,7 @@ var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, nil)
 
 func newSimulation(t testing.TB, seed uint64, share int) *simulation {
 	w := &simulation{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, delays: [2]int{8, []int{8, 200}[seed/6%2]}, flushed: 1, safe: 1, replayed: 1, rows: map[string]int{}, markers: map[string]bool{},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, replication: newReplication(seed), rows: map[string]int{}, markers: map[string]bool{},
 		view: control.View{Epoch: 1, Primary: "a", Share: share, Nodes: []control.Node{{Name: "a"}, {Name: "b"}}},
 	}
 	w.relay = New(Config{
@@ -91,7 +87,7 @@ func (w *simulation) DialFrontier(f *Feed, _ control.View) {
 	w.later(func() {
 		link := &pipe{}
 		if f.Connected(link); !link.aborted { // a dial of an older epoch can finish last
-			w.feed, w.asked = f, link
+			w.feed, w.asked, w.answers = f, link, nil
 		}
 	})
 }
@@ -105,7 +101,7 @@ func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer,
 		a, err := effects.NewAnalyzer(testCatalog)
 		// Whether a miss is parsed at once depends on the real clock, and a seed must not.
 		for _, text := range []string{
-			readTenant, readClock, readCount, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
+			readTenant, readClock, readCount, readCounts, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
 			lockRow, "begin", "begin read only", "commit", "rollback",
 		} {
 			a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
@@ -159,22 +155,8 @@ func (w *simulation) crash() {
 
 func (w *simulation) promote() {
 	w.down, w.view.Epoch, w.view.Primary = false, w.view.Epoch+1, w.elect()
-	w.flushed, w.replayed = w.safe, w.safe
+	w.forkAtSafe()
 	w.relay.SetView(w.view)
-}
-
-func (w *simulation) replicate() {
-	if w.down {
-		return
-	}
-	if w.random.Float64() < w.writeRate {
-		w.flushed++
-	}
-	for i, position := range []*control.LSN{&w.safe, &w.replayed} {
-		if w.random.IntN(w.delays[i]) == 0 {
-			*position = w.flushed
-		}
-	}
 }
 
 // turn lets each thing that could happen do so with the given probability.
@@ -207,13 +189,7 @@ func (w *simulation) turn(chance float64) {
 		}
 	}
 	w.servers = slices.DeleteFunc(w.servers, func(s *server) bool { return s.dead && s.closed })
-	if size := len(control.AppendFrontierRequest(nil, 0)); w.asked != nil && !w.asked.eof && len(w.asked.out) >= size && !w.down && happens() {
-		w.asked.out = w.asked.out[size:]
-		w.feed.Receive(control.AppendFrontier(nil, &control.Frontier{
-			Epoch: w.view.Epoch, Fresh: w.flushed, Safe: w.safe, Lease: 500 * time.Millisecond, Catalog: 1,
-			Replicas: w.replicas(),
-		}))
-	}
+	w.serveFrontier(happens)
 	w.relay.Turn()
 	if held := len(w.relay.backends); held > w.view.Share {
 		w.t.Fatalf("%d backends on a share of %d", held, w.view.Share)

@@ -12,10 +12,11 @@ import (
 const (
 	heartbeat   = 25 * time.Millisecond  // between requests when nobody waits
 	pollGap     = 250 * time.Microsecond // between requests for those who wait on a position
-	overlapGap  = 500 * time.Microsecond // before a request may follow an unanswered one
+	overlapGap  = 500 * time.Microsecond // the least before a request may follow an unanswered one
+	overlaps    = 3                      // requests in one round trip, where that is long
 	maxInFlight = 8
 	quietAfter  = 100 * time.Millisecond // without a write
-	history     = 1024                   // answers kept for FreshAt
+	history     = 1024                   // requests that are remembered
 )
 
 // Ticket stands for the first frontier request sent after it was taken. Its
@@ -33,9 +34,12 @@ type Frontier struct {
 	sent, replied Ticket // requests, counted over all connections
 	answered      Ticket // the latest request whose answer counts
 	wanted        Ticket
-	sentAt        [maxInFlight]time.Duration
-	lastSent      time.Duration
-	fresh         [history]control.LSN // by ticket
+	sentAt        [history]time.Duration // by ticket
+	fresh         [history]control.LSN   // by ticket
+
+	roundTrip time.Duration // of a request, smoothed
+	lag       time.Duration // from sending a request until its ticket is ripe
+	ripe      Ticket
 }
 
 // Ticket asks for an answer as soon as possible.
@@ -59,20 +63,21 @@ func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 	case polling && inFlight == 0:
 		gap = pollGap
 	case polling, f.wanted > f.sent:
-		gap = overlapGap
+		// Each request costs the primary's machine, and more would save little time.
+		gap = min(max(overlapGap, f.roundTrip/overlaps), heartbeat)
 	}
-	return f.lastSent + gap - now
+	return f.sentAt[f.sent%history] + gap - now
 }
 
 // Sent notes a request.
 func (f *Frontier) Sent(now time.Duration) {
 	f.sent++
-	f.sentAt[f.sent%maxInFlight], f.lastSent = now, now
+	f.sentAt[f.sent%history] = now
 }
 
 // Answer takes the reply to the oldest open request, and reports whether it
 // counts: it must be of this epoch and under a lease.
-func (f *Frontier) Answer(a *control.Frontier, epoch uint64) bool {
+func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) bool {
 	if f.replied == f.sent {
 		return false
 	}
@@ -83,7 +88,8 @@ func (f *Frontier) Answer(a *control.Frontier, epoch uint64) bool {
 	for t := max(f.answered+1, f.replied-min(f.replied, history-1)); t <= f.replied; t++ {
 		f.fresh[t%history] = a.Fresh
 	}
-	f.answered, f.heard = f.replied, f.sentAt[f.replied%maxInFlight]
+	f.answered, f.heard = f.replied, f.sentAt[f.replied%history]
+	f.roundTrip += (min(now-f.heard, 2*f.roundTrip+overlapGap) - f.roundTrip) / 16 // one stall says little
 	if f.leaseEnd = f.heard + a.Lease; a.Fresh != f.Latest.Fresh {
 		f.moved = f.heard
 	}

@@ -172,6 +172,13 @@ func (c *Context) requirePrimary() {
 
 func defineServerFunctions() {
 	inquiry("pg_is_in_recovery() bool", always, func(c *Context) value.Value { return value.Boolean(!c.Store.Writable()) })
+	// PostgreSQL gives a record, or NULL if replay is not fed by a receiver. A standby here has no other source.
+	inquiry("pg_stat_get_wal_receiver() bool", always, func(c *Context) value.Value {
+		if c.Store.Writable() {
+			return value.Null
+		}
+		return value.Boolean(true)
+	})
 	for name, read := range map[string]func(*store.Store) uint64{
 		"pg_current_wal_lsn":        func(s *store.Store) uint64 { return s.Log.Flushed.Load() },
 		"pg_current_wal_flush_lsn":  func(s *store.Store) uint64 { return s.Log.Flushed.Load() },

@@ -1,0 +1,5 @@
+module holdfast/experiments/slow-loopback
+
+go 1.26.8
+
+require golang.org/x/sys v0.51.0

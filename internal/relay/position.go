@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"encoding/binary"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/probe"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// probePause is how long a pool does without probes after one has failed, as
+// they will if its user may not call the functions.
+const probePause = 10 * time.Second
+
+const positionStatement = session.ReservedPrefix + "position"
+
+var (
+	preparePosition = session.Own(probe.Position).AppendParse(wire.AppendText(nil, wire.Close, "S"+positionStatement), positionStatement)
+	// It has no parameters, and its results are binary.
+	bindPosition = wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), ""), positionStatement), 0, 0, 0, 0, 0, 1, 0, 1), 0)
+)
+
+// probes is the state of a backend's readings of its replica's position. A probe
+// is a transaction of its own between the sessions' reads, and serves them all.
+type probes struct {
+	prepared       bool
+	sent, answered uint32
+	ahead          bool     // the stack that is being sent has one
+	behind         []waiter // reads that ended before the next one to be answered
+}
+
+// sendProbe reports whether it has sent one. No segment may be open.
+func (b *Backend) sendProbe() bool {
+	if b.r.now < b.pool.probeAt {
+		return false
+	}
+	b.probes.sent++
+	if !b.probes.prepared {
+		b.probes.prepared = true
+		b.sendUnowned(preparePosition)
+	}
+	b.sendUnowned(bindPosition)
+	b.sendUnowned(executeUnnamed)
+	b.sendUnowned(syncMessage)
+	return true
+}
+
+// sendUnowned sends messages of the latest probe. Like those of a client that
+// has left, they can fail without harm to what follows their Sync.
+func (b *Backend) sendUnowned(messages []byte) {
+	b.link.Write(messages)
+	for ; len(messages) > 0; messages = messages[wire.Size(messages):] {
+		*b.queue.push() = expect{sent: messages[0], role: client, reads: replicaPosition, oid: b.probes.sent}
+	}
+}
+
+// endStack follows the reads that a replica's backend has been sent together.
+// While nothing is written a probe saves only one trip to the primary, which is
+// worth its cost only if nobody is queued.
+func (b *Backend) endStack(last *Session) {
+	b.probes.ahead = false
+	if last.backend != b || b.state != busy {
+		return
+	}
+	if w := last.w; w.drain && !w.open && !w.wrapped && (len(b.users) == 1 || !b.r.frontier.Quiet()) {
+		b.sendProbe()
+	}
+}
+
+// gotPosition takes the row of a probe.
+func (b *Backend) gotPosition(number uint32, msg []byte) {
+	row := wire.Body(msg)
+	row.Uint16()
+	receiving, received, replayed := isTrue(row.Value()), asLSN(row.Value()), asLSN(row.Value())
+
+	// A read that runs again leaves the list, so go from the end.
+	for i := len(b.users) - 1; i >= 0; i-- {
+		if i < len(b.users) && b.users[i].w.probe == number {
+			s := b.users[i]
+			s.w.replayed = max(s.w.replayed, replayed)
+			s.checkFresh()
+		}
+	}
+	b.probes.answered = number
+	for _, waiting := range b.probes.behind {
+		if receiving && waiting.valid() {
+			waiting.s.w.shown = max(received, replayed)
+			waiting.s.releaseProven()
+		}
+	}
+	clear(b.probes.behind)
+	b.probes.behind = b.probes.behind[:0]
+}
+
+// probeFailed leaves the reads to the primary's reports.
+func (b *Backend) probeFailed(number uint32) {
+	b.probes.prepared, b.probes.answered, b.pool.probeAt = false, number, b.r.now+probePause
+}
+
+func isTrue(value []byte) bool { return len(value) == 1 && value[0] != 0 }
+
+// asLSN reads a pg_lsn in binary. NULL gives zero.
+func asLSN(value []byte) control.LSN {
+	if len(value) != 8 {
+		return 0
+	}
+	return control.LSN(binary.BigEndian.Uint64(value))
+}
