@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -156,6 +157,11 @@ func (c *drillCommand) runLocal(ctx context.Context) (err error) {
 		if c.local.Faults, err = fault.Select(c.faults); err != nil {
 			return usageError(err.Error())
 		}
+		if c.local.Cluster.Engine != "postgres" {
+			if c.local.Faults = slices.DeleteFunc(c.local.Faults, func(f fault.Fault) bool { return f.Postgres }); len(c.local.Faults) == 0 {
+				return usageError(c.faults + " needs --engine postgres")
+			}
+		}
 	}
 	if c.local.NeedsSandbox() && !fault.Inside() {
 		return fault.Reenter()
@@ -171,6 +177,8 @@ func listFaults() error {
 		needs := ""
 		if f.Sandboxed {
 			needs = "root"
+		} else if f.Postgres {
+			needs = "postgres"
 		}
 		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", f.Group, f.Name, needs, f.About)
 	}

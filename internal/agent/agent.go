@@ -52,6 +52,7 @@ type Agent struct {
 
 	etcdDown  atomic.Bool
 	probing   atomic.Bool
+	testing   atomic.Bool // the disk
 	switching sync.Mutex
 	published published
 }
@@ -234,6 +235,9 @@ func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 				a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Refused(now, member.Name) })
 			}
 		}()
+	}
+	if out.TestDisk && a.testing.CompareAndSwap(false, true) {
+		go a.testDisk()
 	}
 	for _, note := range out.Notes {
 		a.log.Info(note)

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -55,6 +56,10 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		r.History, r.Err = a.engine.Promote(ctx, op.Epoch, op.Quorum)
 	case cluster.OpSetQuorum:
 		r.Err = a.engine.SetQuorum(ctx, op.Quorum)
+	case cluster.OpBrake:
+		if braker, ok := a.engine.(engine.Braker); ok {
+			braker.Brake(op.Quorum, op.Delay)
+		}
 	case cluster.OpBarrier:
 		r.Err = a.engine.Barrier(ctx)
 	case cluster.OpFollow:
@@ -86,4 +91,21 @@ func (a *Agent) pollStatus(ctx context.Context) {
 		}
 		a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Observe(now, asked, answer) })
 	}
+}
+
+// testDisk tells the rules once a new file has reached the disk of the server's log.
+func (a *Agent) testDisk() {
+	defer a.testing.Store(false)
+	began := time.Now()
+	file, err := os.CreateTemp(a.engine.LogDir(), "holdfast-test-")
+	if err == nil {
+		removed := os.Remove(file.Name())
+		_, written := file.WriteString("test")
+		err = errors.Join(removed, written, file.Sync(), file.Close())
+	}
+	if err != nil {
+		a.log.Debug("the test of the disk failed", "error", err)
+		return
+	}
+	a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.DiskWorks(now, began) })
 }

@@ -98,4 +98,6 @@ type Status struct {
 	Replayed  LSN  // standby only
 	Streaming bool // a standby is connected to its upstream
 	Oldest    LSN  // primary only: a standby whose log ends before this cannot catch up
+	Flushing  bool // primary only: log beyond Flushed is waiting for the disk
+	Delayed   bool // standby only: it has been told to replay late
 }

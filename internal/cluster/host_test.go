@@ -20,17 +20,23 @@ type host struct {
 	backups []disk
 	forgot  bool // it has lost data, and has not been trusted since
 
-	server  *server
-	orphans bool // backends of a killed server may still answer
-	node    *cluster.Node
-	op      uint64 // the latest that the agent has asked for
-	frozen  bool
-	backlog []func()
+	server     *server
+	orphans    bool // backends of a killed server may still answer
+	node       *cluster.Node
+	op         uint64 // the latest that the agent has asked for
+	frozen     bool
+	stalled    bool // its disk takes no write
+	unheard    bool // its server's log reaches no standby, and they do not notice
+	backlog    []func()
+	replayRate float64 // entries a second; zero for no limit
 
 	// What a proxy may believe, on the world's clock.
 	leaseEpoch uint64
 	leaseEnd   time.Duration
 }
+
+// entrySize makes a log of a few entries long enough to be braked for.
+const entrySize = 1 << 20
 
 type disk struct {
 	saved cluster.Saved
@@ -49,12 +55,15 @@ type server struct {
 	upstream  *host
 	following uint64
 	streaming bool
+	backlog   float64 // entries that it holds and has not replayed
 
 	epoch     uint64 // zero on a standby
 	quorum    cluster.Quorum
 	acks      map[string]int
 	waiting   []commit
 	announced bool
+	brake     time.Duration
+	writeAt   time.Duration // the earliest time for the next commit
 }
 
 func (s *server) hasQuorum(length int) bool {
@@ -77,23 +86,33 @@ func (h *host) append(epoch uint64) commit {
 }
 
 func (h *host) position() cluster.Position {
-	return cluster.Position{Epoch: h.disk.log[len(h.disk.log)-1].epoch, LSN: cluster.LSN(len(h.disk.log))}
+	return cluster.Position{Epoch: h.disk.log[len(h.disk.log)-1].epoch, LSN: cluster.LSN(len(h.disk.log)) * entrySize}
 }
 
 // stream behaves as PostgreSQL does: it takes log from whatever runs at the
 // upstream's address, and a standby that has diverged acknowledges all the same.
 func (h *host) stream() {
 	s := h.server
-	if s == nil || s.upstream == nil {
+	if s == nil {
+		return
+	}
+	if s.backlog = max(0, s.backlog-h.replayRate*streamInterval.Seconds()); h.replayRate == 0 {
+		s.backlog = 0
+	}
+	if s.upstream == nil {
 		return
 	}
 	source, have := s.upstream, len(h.disk.log)
 	if s.streaming = h.w.connected(h, source); !s.streaming {
 		return
 	}
+	if source.unheard || h.stalled {
+		return
+	}
 	if have <= len(source.disk.log) && source.disk.log[have-1] == h.disk.log[have-1] && h.w.chance(0.7) {
 		upTo := min(len(source.disk.log), have+1+h.w.rng.IntN(40))
 		h.disk.log = source.disk.log[:upTo:upTo]
+		s.backlog += float64(upTo - have)
 	}
 	if source.server.epoch == s.following {
 		source.server.acks[h.member.Name] = len(h.disk.log)
@@ -134,7 +153,10 @@ func (h *host) observe(node *cluster.Node) {
 		return
 	}
 	asked := h.clock()
-	status := &cluster.Status{Flushed: h.position(), Replayed: h.position().LSN, Streaming: h.server.streaming}
+	status := &cluster.Status{
+		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
+		Streaming: h.server.streaming, Flushing: h.stalled && h.server.epoch != 0,
+	}
 	h.w.after(1+h.w.upTo(ms), func() {
 		h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Observe(now, asked, status) })
 	})
@@ -185,6 +207,11 @@ func (h *host) post(node *cluster.Node, event func(*cluster.Node, time.Time) clu
 		if out.Op != nil {
 			h.op = out.Op.ID
 			h.schedule(node, *out.Op, w.delay(30*ms))
+		}
+		if began := h.clock(); out.TestDisk && !h.stalled {
+			w.after(w.delay(5*ms), func() {
+				h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.DiskWorks(now, began) })
+			})
 		}
 		if out.Probe != nil {
 			// A firewall can refuse connections to a primary that is well.
@@ -243,6 +270,9 @@ func (h *host) schedule(node *cluster.Node, op cluster.Op, wait time.Duration) {
 }
 
 func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
+	if h.stalled && op.Kind != cluster.OpStop && op.Kind != cluster.OpInspect {
+		return cluster.Result{Err: errBusy}
+	}
 	switch op.Kind {
 	case cluster.OpStop, cluster.OpInspect:
 		if h.orphans = false; op.Kind == cluster.OpStop {
@@ -264,7 +294,7 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 	default:
 		if h.server == nil {
 			r.Err = errStopped
-		} else if h.server.frozen {
+		} else if h.server.frozen && op.Kind != cluster.OpBrake {
 			r.Err = errBusy
 		} else {
 			return h.command(op, begun)
@@ -298,6 +328,9 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 		if !h.w.flaws.settleStaysAttached {
 			s.upstream, s.streaming = nil, false
 		}
+		if s.backlog > 0 {
+			r.Err = errBusy
+		}
 		r.Settled = cluster.Settled{Position: h.position(), System: "system"}
 	case cluster.OpFollow:
 		s.upstream, s.following = h.w.host(op.Upstream.Name), op.Upstream.Epoch
@@ -307,11 +340,13 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 		h.append(op.Epoch)
 		for i, e := range h.disk.log {
 			if i == 0 || e.epoch != h.disk.log[i-1].epoch {
-				r.History = append(r.History, cluster.Fork{Epoch: e.epoch, Start: cluster.LSN(i)})
+				r.History = append(r.History, cluster.Fork{Epoch: e.epoch, Start: cluster.LSN(i) * entrySize})
 			}
 		}
 	case cluster.OpSetQuorum:
-		s.quorum = op.Quorum
+		s.quorum, s.brake = op.Quorum, 0
+	case cluster.OpBrake:
+		s.quorum, s.brake = op.Quorum, op.Delay
 	case cluster.OpBarrier:
 		if *begun == 0 {
 			*begun = h.append(s.epoch).index + 1

@@ -36,7 +36,7 @@ func (n *Node) shiftVoters() {
 	case !slices.Equal(r.voters, goal):
 		n.begin(Op{Kind: OpSetQuorum, Quorum: quorum}, func(Result) {
 			n.note("commits wait for %d of [%s]", quorum.Need, strings.Join(quorum.Standbys, ", "))
-			r.voters, r.shift = goal, &shift{since: n.now, drain: mark{after: n.now}}
+			r.voters, r.shift, r.brake = goal, &shift{since: n.now, drain: mark{after: n.now}}, brake{}
 		})
 	case n.record.Next == nil:
 		n.proposeVoters()

@@ -36,6 +36,10 @@ type Heartbeat struct {
 	// Starved says that the primary has had no lease for a while. Its standbys
 	// then replace it as if it were silent: it may be unable to hear them.
 	Starved bool
+	// Stall says why commits have stood still for a while, and asks the standbys
+	// whether they are Fit. With Replace, those that are should take over.
+	Stall   string `json:",omitempty"`
+	Replace bool   `json:",omitempty"`
 	// Discard lets a diverged standby throw its log away although the epoch has
 	// not opened, because it cannot open without that standby.
 	Discard bool
@@ -62,6 +66,9 @@ type Report struct {
 	Rebuilding bool
 	Streaming  bool
 	Flushed    Position // valid while Streaming
+	Replayed   LSN
+	Delayed    bool `json:",omitempty"` // see Status.Delayed
+	Fit        bool `json:",omitempty"` // it could take over from a stalled primary
 }
 
 // Poll asks whether the primary should be replaced. It binds nobody, and keeps

@@ -50,6 +50,7 @@ type Output struct {
 	Op       *Op     // cancel the one before, and start this once that has returned
 	Update   *Update // apply to the stored record, and report to Updated
 	Probe    *Member // call Refused if both of its ports refuse connections
+	TestDisk bool    // write to the disk of the server's log, and call DiskWorks once that is durable
 	Notes    []string
 }
 

@@ -22,6 +22,9 @@ type reign struct {
 	beatAt      time.Time
 	standbys    map[string]*standby
 	shift       *shift
+	flushed     progress
+	stall       string // see Heartbeat.Stall
+	brake       brake
 }
 
 // standby is what the primary knows of another member.
@@ -31,6 +34,10 @@ type standby struct {
 	leaseEnd time.Time
 	streamed time.Time // when it last said that its server streams
 	catchUp  mark      // what report.Run must reach to be trusted
+	received progress
+	fitSince time.Time // zero unless report.Fit
+
+	replayedBefore LSN // when the brake was last adjusted
 }
 
 // mark is the end of the primary's log at or after a given moment.
@@ -114,6 +121,7 @@ func (n *Node) onAck(from string, ack *Ack) {
 		s.catchUp = mark{after: n.now}
 	}
 	s.report, s.heard = ack.Report, sent
+	n.noteProgress(s)
 	if ack.Streaming {
 		s.streamed = n.now
 	}
@@ -150,6 +158,7 @@ func (n *Node) lead() {
 	if r.appointed == nil {
 		voterSets = n.record.voterSets()
 		n.shiftVoters()
+		n.adjustBrake()
 	}
 	if n.leaseEnd(voterSets...).After(n.now) {
 		r.leasedAt = n.now
@@ -157,7 +166,7 @@ func (n *Node) lead() {
 	if !n.due(&r.beatAt, n.cfg.HeartbeatInterval()) {
 		return
 	}
-	needed := n.neededDiverged()
+	needed, replace := n.neededDiverged(), n.judgeStall()
 	for _, member := range n.record.Members {
 		if member.Name == n.name() {
 			continue
@@ -168,6 +177,8 @@ func (n *Node) lead() {
 			System:   n.system(),
 			Open:     r.appointed == nil,
 			Starved:  n.since(r.leasedAt) > n.cfg.FailureTimeout/2,
+			Stall:    r.stall,
+			Replace:  replace,
 			Discard:  slices.Contains(needed, member.Name),
 			Oldest:   n.server.status.Oldest,
 		}

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +49,8 @@ func TestFailoverWaitsNoLongerThanItsEvidenceDemands(t *testing.T) {
 		"both ports refuse":              {(*host).powerOff, lease * 3 / 4, lease + work/2},
 		"silence":                        {func(h *host) { h.frozen = true }, failureTimeout * 9 / 10, failureTimeout + work},
 		"only the agent is gone":         {(*host).killAgent, failureTimeout * 9 / 10, failureTimeout + work},
+		"its disk stalls":                {func(h *host) { h.stalled = true }, stallTimeout * 9 / 10, stallTimeout + 2*work},
+		"its log reaches nobody":         {func(h *host) { h.unheard = true }, stallTimeout * 9 / 10, stallTimeout + 2*work},
 	} {
 		for _, size := range []int{3, 7} {
 			t.Run(name, func(t *testing.T) {
@@ -80,6 +83,34 @@ func TestNoNeedlessFailover(t *testing.T) {
 				w.after(3*failureTimeout+w.upTo(100*ms), h.thaw)
 			}
 		},
+		"the primary's disk stalls twice, with a moment of work between": func(w *world, p *host, _ []*host) {
+			p.stalled = true
+			w.after(stallTimeout*9/10-100*ms, func() { p.stalled = false })
+			w.after(stallTimeout*9/10, func() { p.stalled = true })
+			w.after(stallTimeout*18/10, func() { p.stalled = false })
+		},
+		"every disk stalls, and the primary's is the last to recover": func(w *world, p *host, standbys []*host) {
+			for i, h := range append(standbys, p) {
+				h.stalled = true
+				w.after(6*time.Second+time.Duration(i)*300*ms, func() { h.stalled = false })
+			}
+		},
+		"the standbys' disks stall": func(w *world, _ *host, standbys []*host) {
+			for _, h := range standbys {
+				h.stalled = true
+				w.after(7*time.Second, func() { h.stalled = false })
+			}
+		},
+		"the primary's disk stalls while a standby is away": func(w *world, p *host, standbys []*host) {
+			p.stalled = true
+			standbys[0].powerOff()
+			w.after(7*time.Second, func() { p.stalled = false })
+		},
+		"the primary's disk stalls while the store is down": func(w *world, p *host, _ []*host) {
+			p.stalled, w.noStore = true, true
+			w.after(6*time.Second, func() { p.stalled = false })
+			w.after(7*time.Second, func() { w.noStore = false })
+		},
 		"both standbys go away and come back": func(w *world, _ *host, standbys []*host) {
 			for _, h := range standbys {
 				h.powerOff()
@@ -107,6 +138,73 @@ func TestPrimaryThatCannotHearItsStandbysIsReplaced(t *testing.T) {
 	}
 	if !w.opensWithin(3 * failureTimeout) {
 		t.Error("its heartbeats keep it in office")
+	}
+}
+
+func TestWinnerWhoseDiskStallsInItsPromotionIsReplaced(t *testing.T) {
+	w, primary, _ := calm(t, 7)
+	primary.powerOff()
+	promoting := func(h *host) bool { return h.node != nil && h.node.Snapshot().Self.Role == "promoting" }
+	for !slices.ContainsFunc(w.hosts, promoting) && w.now < time.Minute {
+		w.run(ms / 10)
+	}
+	winner := w.hosts[slices.IndexFunc(w.hosts, promoting)]
+	if winner.stalled = true; winner.server.epoch != 0 || !w.opensWithin(stallTimeout+failureTimeout) {
+		t.Error("its heartbeats keep it in office")
+	}
+}
+
+// Clients write 40 entries a second. Unbraked, the failover would take a minute.
+func TestBrakeBoundsWhatAFailoverMustReplay(t *testing.T) {
+	for name, fault := range map[string]func(*host){
+		"crash":         (*host).killServer,
+		"frozen server": func(h *host) { h.server.frozen = true },
+	} {
+		for _, size := range []int{3, 7} {
+			t.Run(name, func(t *testing.T) {
+				w, primary, _ := calm(t, size)
+				w.setReplayRate(20)
+				before := len(w.acknowledged)
+				if w.run(time.Minute); len(w.acknowledged)-before < 60*20*9/10 {
+					t.Errorf("only %d commits in a minute, where replay allows 1200", len(w.acknowledged)-before)
+				}
+				if fault(primary); !w.opensWithin(3 * time.Second) {
+					t.Errorf("with %d members, the failover waits for replay", size)
+				}
+			})
+		}
+	}
+}
+
+func TestNoNeedlessBrake(t *testing.T) {
+	for name, c := range map[string]struct {
+		size int
+		lag  func(standbys []*host)
+	}{
+		"two of six standbys are slow": {7, func(s []*host) { s[0].replayRate, s[1].replayRate = 5, 5 }},
+		"replay is paused":             {3, func(s []*host) { s[0].replayRate = 1e-9 }},
+		"a standby is catching up":     {3, func(s []*host) { s[0].replayRate, s[0].server.backlog = 80, float64(len(s[0].disk.log)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, primary, standbys := calm(t, c.size)
+			w.run(10 * time.Second)
+			c.lag(standbys)
+			if w.runUntil(20*time.Second, func() bool { return primary.server.brake > 2*ms }) {
+				t.Error("commits are slowed")
+			}
+		})
+	}
+}
+
+func TestBrakeIsReleased(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	standbys[0].replayRate = 1
+	if w.run(20 * time.Second); primary.server.brake != 100*ms {
+		t.Fatalf("a standby that cannot keep up at all delays commits by %s", primary.server.brake)
+	}
+	standbys[0].replayRate = 0
+	if w.run(10 * time.Second); primary.server.brake != 0 {
+		t.Errorf("commits are still delayed by %s", primary.server.brake)
 	}
 }
 

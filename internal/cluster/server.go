@@ -18,6 +18,7 @@ const (
 	OpSettle    OpKind = "detach"
 	OpPromote   OpKind = "promote"
 	OpSetQuorum OpKind = "change the quorum"
+	OpBrake     OpKind = "slow commits"
 	OpBarrier   OpKind = "commit a barrier"
 	OpFollow    OpKind = "follow"
 	OpRebuild   OpKind = "rebuild"
@@ -30,6 +31,7 @@ type Op struct {
 	Epoch    uint64
 	Quorum   Quorum
 	Upstream Upstream
+	Delay    time.Duration
 }
 
 // ErrNotTheData marks a failed start that a new copy of the database would not
@@ -95,7 +97,11 @@ type server struct {
 
 	status   Status
 	answered time.Time
+	observed time.Time // when it last answered with a status
 	streamed time.Time // when it was last seen streaming, or told to
+	replayed progress
+
+	diskWorked time.Time // see DiskWorks
 
 	startAt  time.Time
 	retryAt  time.Time
@@ -116,7 +122,9 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 			return
 		}
 		kind := s.op.Kind
-		s.op, s.changed, s.answered = nil, now, now
+		if s.op, s.changed = nil, now; kind != OpBrake { // which needs no answer from the server
+			s.answered = now
+		}
 		if kind == OpStart {
 			s.keepData = errors.Is(result.Err, ErrNotTheData)
 		}
@@ -163,12 +171,14 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		if status == nil || !asked.After(s.changed) {
 			return
 		}
-		s.status = *status
+		s.status, s.observed = *status, now
+		s.replayed.observe(now, status.Replayed, true)
 		if status.Streaming {
 			s.streamed, s.failures, s.problem = now, 0, ""
 		}
 		if r := n.reign; r != nil && r.history != nil {
 			s.failures, s.problem = 0, ""
+			r.flushed.observe(now, status.Flushed.LSN, status.Flushing)
 			for _, standby := range r.standbys {
 				standby.catchUp.observe(asked, *status)
 			}
@@ -312,7 +322,7 @@ func (n *Node) createDatabase() {
 
 func (n *Node) settle() {
 	s := &n.server
-	s.state, s.following, s.status = loose, 0, Status{}
+	s.state, s.following, s.status, s.replayed = loose, 0, Status{}, progress{}
 	n.begin(Op{Kind: OpSettle}, func(r Result) { s.state, s.settled, s.run = settled, r.Settled, n.newID() })
 }
 

@@ -41,6 +41,18 @@ var faults = []fault{
 		}
 		return h.thaw
 	}},
+	{"stall the disk", func(w *world, h *host) func() {
+		h.stalled = true
+		return func() { w.after(w.upTo(8*time.Second), func() { h.stalled = false }) }
+	}},
+	{"cut replication", func(w *world, h *host) func() {
+		h.unheard = true
+		return func() { w.after(w.upTo(8*time.Second), func() { h.unheard = false }) }
+	}},
+	{"slow replay everywhere", func(w *world, _ *host) func() {
+		w.setReplayRate(5 + 20*w.rng.Float64())
+		return func() { w.after(w.upTo(5*time.Second), func() { w.setReplayRate(0) }) }
+	}},
 	{"isolate", func(_ *world, h *host) func() { h.isolate(true); return func() { h.isolate(false) } }},
 	{"cut random links, one way", func(w *world, _ *host) func() {
 		for _, from := range w.hosts {
@@ -97,6 +109,12 @@ var faults = []fault{
 		}
 		return nil
 	}},
+}
+
+func (w *world) setReplayRate(rate float64) {
+	for _, h := range w.hosts {
+		h.replayRate = rate
+	}
 }
 
 // victim favours whoever matters most just now.

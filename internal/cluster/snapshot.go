@@ -68,14 +68,22 @@ func (n *Node) report() Report {
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
 		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)
 	}
-	r.Rebuilding = s.doing(OpRebuild)
-	if beat := n.upstream(); beat != nil && s.state == settled && !s.foreign {
-		r.Diverged = !beat.Upstream.History.Contains(s.settled.Position)
+	r.Rebuilding, r.Diverged, r.Fit = s.doing(OpRebuild), n.diverged(), n.fit()
+	r.Replayed, r.Delayed = s.status.Replayed, s.status.Delayed
+	if n.isOpen() && n.reign.stall != "" {
+		r.Warning = "commits stand still: " + n.reign.stall
+	} else if n.isOpen() && n.reign.brake.delay > 0 {
+		r.Warning = "commits are slowed, since the standbys' replay does not keep up"
 	}
 	if r.Problem == "" && !n.informed {
 		r.Problem = "waiting for etcd"
 	}
 	return r
+}
+
+func (n *Node) diverged() bool {
+	s, beat := &n.server, n.upstream()
+	return beat != nil && s.state == settled && !s.foreign && !beat.Upstream.History.Contains(s.settled.Position)
 }
 
 func (n *Node) role() string {

@@ -69,9 +69,12 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 	w := &n.watch
 	ack := &Ack{Stamp: beat.Stamp}
 	if current {
-		if !beat.Starved || n.since(w.beatAt) > n.cfg.FailureTimeout/2 {
+		if beat.Replace && n.fit() {
+			n.suspect(beat.Stall)
+		} else if !beat.Starved || n.since(w.beatAt) > n.cfg.FailureTimeout/2 {
 			n.hear(from)
 		}
+		n.out.TestDisk = beat.Stall != "" && n.server.trusted
 		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
 		if beat.Open && n.server.counted < n.promised {
 			n.server.spared = n.promised

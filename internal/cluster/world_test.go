@@ -15,6 +15,8 @@ import (
 const (
 	ms             = time.Millisecond
 	failureTimeout = time.Second
+	stallTimeout   = 4 * failureTimeout
+	streamInterval = 10 * ms
 	lease          = 300 * ms
 )
 
@@ -79,7 +81,7 @@ func newWorld(seed uint64, size int, flaws flaws) *world {
 	for _, h := range w.hosts {
 		h.startAgent()
 	}
-	w.every(10*ms, w.replicate)
+	w.every(streamInterval, w.replicate)
 	return w
 }
 
@@ -224,8 +226,8 @@ func (w *world) replicate() {
 		for len(s.waiting) > 0 && s.hasQuorum(s.waiting[0].index+1) {
 			w.acknowledged, s.waiting = append(w.acknowledged, s.waiting[0]), s.waiting[1:]
 		}
-		if s.announced && w.chance(0.4) {
-			s.waiting = append(s.waiting, h.append(s.epoch))
+		if s.announced && !h.stalled && w.now >= s.writeAt && w.chance(0.4) {
+			s.waiting, s.writeAt = append(s.waiting, h.append(s.epoch)), w.now+s.brake
 		}
 	}
 	for _, h := range w.hosts {

@@ -45,6 +45,7 @@ func (a *Admin) Status(_ None, status *Status) error {
 	status.Flushed = s.position(s.store.Log.Flushed.Load())
 	if status.Primary = s.store.Writable(); status.Primary {
 		status.Oldest = cluster.LSN(s.store.Log.Oldest())
+		status.Flushing = cluster.LSN(s.store.Log.End()) > status.Flushed.LSN
 	} else {
 		status.Replayed, status.Streaming = cluster.LSN(s.store.Visible.Load()), s.standby.streaming.Load()
 	}

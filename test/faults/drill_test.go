@@ -67,6 +67,7 @@ var (
 		"crash-primary", "crash-postmaster", "crash-backend", "stop-primary-server", "kill-primary-host", "restart-primary",
 		"freeze-primary-host", "freeze-primary-server", "freeze-primary-agent", "isolate-primary", "mute-primary", "deafen-primary",
 		"depose-primary", "lose-tail", "crash-primary-while-lagging", "crash-primary-during-long-query", "switchover",
+		"kill-agent-and-postmaster", "orphan-unreplicated-commits", "stall-primary-disk", "cut-replication",
 	}
 )
 

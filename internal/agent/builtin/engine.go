@@ -164,5 +164,8 @@ func (s *Server) Status(ctx context.Context) (cluster.Status, error) {
 	return status.Status, err
 }
 
+// LogDir implements engine.Engine.
+func (s *Server) LogDir() string { return s.opts.DataDir }
+
 // Close implements engine.Engine.
 func (s *Server) Close() { s.admin.Close() }

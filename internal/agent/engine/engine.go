@@ -4,6 +4,7 @@ package engine
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"holdfast/internal/cluster"
 )
@@ -45,9 +46,16 @@ type Quitter interface {
 	Quit(ctx context.Context) error
 }
 
+// Braker is an Engine whose primary can write faster than its standbys replay.
+type Braker interface {
+	// Brake delays each flush of the primary's log by that much, until the next
+	// call or SetQuorum. The quorum is the one in force. It logs its own failure.
+	Brake(quorum cluster.Quorum, delay time.Duration)
+}
+
 // Engine runs one database server. The agent calls one method at a time, and
-// cancels the context when it has changed its mind. Only Status and Barrier
-// may be called while another call runs.
+// cancels the context when it has changed its mind. Only Status, Barrier and
+// LogDir may be called while another call runs.
 //
 // The server must outlive the agent, and must never become a primary, or
 // follow one, unless it is told to.
@@ -106,6 +114,9 @@ type Engine interface {
 	// primary whose Status gives no answer for the failure timeout is replaced;
 	// an error that wraps a *pgconn.PgError counts as an answer.
 	Status(ctx context.Context) (cluster.Status, error)
+
+	// LogDir is a directory on the disk that holds the write-ahead log.
+	LogDir() string
 
 	// Close releases the engine's connections and leaves the server running.
 	Close()

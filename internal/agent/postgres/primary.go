@@ -15,6 +15,9 @@ import (
 // reloadMargin is time for every sender of log to act on a signal that it has been sent.
 const reloadMargin = 100 * time.Millisecond
 
+// emptyCommit writes log, and needs no table.
+const emptyCommit = "select pg_logical_emit_message(true, 'holdfast', '')"
+
 // Promote implements engine.Engine.
 func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quorum) (cluster.History, error) {
 	settled := s.settled
@@ -82,12 +85,22 @@ func (s *Server) SetQuorum(ctx context.Context, quorum cluster.Quorum) error {
 	return nil
 }
 
+// Brake implements engine.Braker.
+func (s *Server) Brake(quorum cluster.Quorum, delay time.Duration) {
+	s.mu.Lock()
+	r := role{quorum: &quorum, epoch: s.epoch, brake: delay}
+	s.mu.Unlock()
+	if err := errors.Join(s.writeRole(r), s.reload()); err != nil {
+		s.opts.Log.Warn("cannot change the delay of commits", "error", err)
+	}
+}
+
 // Barrier implements engine.Engine.
 func (s *Server) Barrier(ctx context.Context) error {
 	config, warned := s.admin.Copy(), false
 	config.RuntimeParams["client_min_messages"] = "warning"
 	config.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { warned = true }
-	err := once(ctx, config, "select pg_logical_emit_message(true, 'holdfast', '')")
+	err := once(ctx, config, emptyCommit)
 	if err == nil && warned {
 		// A wait that somebody cancels ends in a warning and an apparent success.
 		return errors.New("the wait for the standbys was interrupted")

@@ -35,6 +35,7 @@ type Server struct {
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status session
+	flusher     flusher // belongs to Status
 
 	settled *cluster.Position // while the server is detached at that position
 	closed  bool              // see isClosed
@@ -267,6 +268,9 @@ func (s *Server) Quit(ctx context.Context) error {
 	}
 	return s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
 }
+
+// LogDir implements engine.Engine.
+func (s *Server) LogDir() string { return s.dataPath("pg_wal") }
 
 // Close implements engine.Engine.
 func (s *Server) Close() {

@@ -272,3 +272,32 @@ func testNobodySeesAWaitingCommit(t *testing.T, beforeStop func(*node)) {
 		}
 	})
 }
+
+// Nobody asks for the log of an open transaction to be flushed.
+func TestUnflushedLogIsNotTakenForAStalledDisk(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a", func(o *engine.Options) { o.Settings["autovacuum"] = "off" })
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		a.exec("create table t (id int)", "checkpoint")
+		// The server's own timers would flush it within 15 s.
+		timers := "from pg_stat_activity where backend_type in ('walwriter', 'background writer') and wait_event_type = 'Activity'"
+		a.await("(select count(*) " + timers + ") = 2")
+		for pid := range strings.FieldsSeq(a.text("select string_agg(pid::text, ' ') " + timers)) {
+			number, _ := strconv.Atoi(pid) // digits
+			testkit.Must(t, syscall.Kill(number, syscall.SIGSTOP))
+			defer syscall.Kill(number, syscall.SIGCONT) //nolint:errcheck // it took the first signal
+		}
+		_, err := a.connect().Exec(a.ctx, "begin; insert into t values (1)")
+		testkit.Must(t, err)
+		written, err := cluster.ParseLSN(a.text("pg_current_wal_insert_lsn()"))
+		testkit.Must(t, err)
+		testkit.Eventually(t, "the log to be flushed", func() error {
+			status, err := a.Status(a.ctx)
+			if err == nil && (status.Flushing || status.Flushed.LSN < written) {
+				err = errors.New("not yet")
+			}
+			return err
+		})
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
@@ -207,6 +208,7 @@ type role struct {
 	conninfo string          // of the server to follow
 	quorum   *cluster.Quorum // nil on a standby
 	epoch    uint64          // of the quorum
+	brake    time.Duration   // see engine.Braker
 }
 
 // standbyNames is never empty on a standby. The server learns that commits must
@@ -231,8 +233,11 @@ func (r role) standbyNames() string {
 func standbyName(node string, epoch uint64) string { return fmt.Sprintf("%s@%d", node, epoch) }
 
 func (s *Server) writeRole(r role) error {
-	return s.tools.writeQuickly(s.serverPath("role.conf"),
-		formatSettings(map[string]string{"primary_conninfo": r.conninfo, "synchronous_standby_names": r.standbyNames()}))
+	settings := map[string]string{"primary_conninfo": r.conninfo, "synchronous_standby_names": r.standbyNames()}
+	if r.brake > 0 {
+		settings["commit_delay"], settings["commit_siblings"] = strconv.FormatInt(r.brake.Microseconds(), 10), "0"
+	}
+	return s.tools.writeQuickly(s.serverPath("role.conf"), formatSettings(settings))
 }
 
 // conninfo is how PostgreSQL's programs reach another server. The password is

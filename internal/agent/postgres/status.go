@@ -21,7 +21,9 @@ select pg_is_in_recovery(),
        coalesce(pg_last_wal_replay_lsn(), '0/0')::text,
        coalesce(r.received_tli, 0),
        r.status is not distinct from 'streaming',
-       case when pg_is_in_recovery() then pg_is_wal_replay_paused() else false end
+       case when pg_is_in_recovery() then pg_is_wal_replay_paused() else false end,
+       current_setting('recovery_min_apply_delay') <> '0',
+       case when pg_is_in_recovery() then false else pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() end
   from (select) one left join pg_stat_wal_receiver r on true`
 
 // Status implements engine.Engine.
@@ -31,9 +33,10 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		return status, errors.New("the postmaster is stopped by a signal")
 	}
 	instance := s.Instance()
-	var standby, paused bool
+	var standby, paused, unflushed bool
 	var flushed, replayed string
-	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming, &paused); err != nil {
+	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
+		&paused, &status.Delayed, &unflushed); err != nil {
 		return status, err
 	}
 	if status.Flushed.LSN, err = cluster.ParseLSN(flushed); err != nil {
@@ -58,7 +61,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		return status, s.disown()
 	}
 	if !standby {
-		status.Flushed.Epoch = epoch
+		status.Flushed.Epoch, status.Flushing = epoch, s.awaitsFlush(status.Flushed.LSN, unflushed)
 	}
 	if chores {
 		go s.doChores(paused)

@@ -21,6 +21,8 @@ type Fault struct {
 	// Sandboxed says that it filters packets or mounts a disk, and so must run
 	// inside the sandbox.
 	Sandboxed bool
+	// Postgres says that it cannot be played on the built-in database.
+	Postgres bool
 	// strike does the damage, and returns when it should be mended.
 	strike func(*Stage)
 }
@@ -265,6 +267,10 @@ var diskFaults = []Fault{
 		s.release(witnesses[0])
 		s.sleep(3 * time.Second)
 	}},
+	{Name: "stall-primary-disk", About: "the primary's server answers, but its writes to the log never finish", Postgres: true, strike: func(s *Stage) {
+		s.stallLog(s.primary())
+		s.awaitFailover()
+	}},
 	{Name: "full-primary-disk", About: "the primary's disk is full for 3 s", Sandboxed: true, strike: func(s *Stage) {
 		s.fill(s.primary())
 		s.sleep(3 * time.Second)
@@ -303,6 +309,11 @@ var networkFaults = []Fault{
 	}},
 	{Name: "depose-primary", About: "cut it from the other nodes, while every proxy still reaches it", strike: func(s *Stage) {
 		s.cut([]string{s.primary()}, s.replicas(s.standbyCount()))
+		s.awaitFailover()
+	}},
+	{Name: "cut-replication", About: "keep the primary's log from every standby, while all agents hear each other", strike: func(s *Stage) {
+		s.primary()
+		s.cutReplication(s.replicas(s.standbyCount()))
 		s.awaitFailover()
 	}},
 	{Name: "strand-minority", About: "cut off the primary with a proxy and as many replicas as stay a minority", strike: func(s *Stage) {

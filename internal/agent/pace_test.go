@@ -1,0 +1,70 @@
+package agent_test
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+// value asks a node's server directly.
+func (r *rig) value(node local.NodeInfo, sql string) (text string) {
+	r.t.Helper()
+	conn := testkit.Connect(r.t, node.DSN)
+	defer conn.Close(r.ctx())
+	testkit.Must(r.t, conn.QueryRow(r.ctx(), "select ("+sql+")::text").Scan(&text))
+	return text
+}
+
+func (r *rig) awaitValue(node local.NodeInfo, sql, want string) {
+	r.t.Helper()
+	testkit.Eventually(r.t, sql+" to be "+want, func() error {
+		if got := r.value(node, sql); got != want {
+			return fmt.Errorf("it is %s", got)
+		}
+		return nil
+	})
+}
+
+func TestWritersAreSlowedWhileTheyOutrunReplay(t *testing.T) {
+	r := newRig(t, 18, local.Options{Configure: patient})
+	const braking = "current_setting('commit_delay') <> '0'"
+	primary, epoch := r.PrimaryNode(t), r.epoch()
+	r.exec("create table bulk (n int primary key)")
+
+	ctx, stop := context.WithCancel(r.ctx())
+	var busy sync.WaitGroup
+	defer busy.Wait()
+	defer stop()
+	// One standby replays for a millisecond at a time.
+	replayer, err := strconv.Atoi(r.value(r.Standbys(t)[0], "select pid from pg_stat_activity where backend_type = 'startup'"))
+	testkit.Must(t, err)
+	busy.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			_ = syscall.Kill(replayer, syscall.SIGSTOP) // if it has gone, the test fails below
+			time.Sleep(200 * time.Millisecond)
+			_ = syscall.Kill(replayer, syscall.SIGCONT)
+		}
+	})
+	conn := testkit.Connect(t, r.DSN(0))
+	busy.Go(func() {
+		for n := 0; ctx.Err() == nil; n += 1000 {
+			if _, err := conn.Exec(r.ctx(), "insert into bulk select generate_series($1::int, $1 + 999)", n); err != nil {
+				t.Errorf("a writer got an error: %v", err)
+				return
+			}
+		}
+	})
+	r.awaitValue(primary, braking, "true")
+	r.write()
+	stop()
+	r.awaitValue(primary, braking, "false")
+	r.wantEpoch(epoch)
+	r.audit()
+}
