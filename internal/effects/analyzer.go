@@ -105,7 +105,7 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 	}
 	var reads []int
 	shared := newAnalysis(a.catalog)
-	shared.hurried = hurried
+	shared.hurried, shared.cache = hurried, &a.cache
 	s := scanner{text: text, dialect: d}
 	switch query.Statements = shared.plainSelect(s); {
 	case query.Statements != nil:
@@ -129,17 +129,46 @@ func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 	var statements []Statement
 	var earlier Flags
 	for span, ok := s.statement(); ok; span, ok = s.statement() {
-		w := walker{analysis: a, top: &Statement{}}
-		if !w.run(newSource(s.over(span), a.catalog, reads)) {
+		statement, parsed := a.topStatement(s.over(span), reads, len(statements) > 0)
+		if !parsed {
 			return unparsed()
 		}
-		if earlier&Schema != 0 && w.top.Kind == Plain {
-			w.Flags |= notProven // the snapshot may not describe what it names
+		if earlier&Schema != 0 && statement.Kind == Plain {
+			statement.Flags |= notProven // the snapshot may not describe what it names
 		}
-		statement := w.finish()
 		statements, earlier = append(statements, statement), earlier|statement.Flags
 	}
 	return statements
+}
+
+// topStatement analyses one statement of a text. A session may begin with
+// hundreds of SETs in one text, and one name among them is enough to make that
+// text new. So a SET that follows other statements is also cached by itself.
+func (a *analysis) topStatement(s scanner, reads *[]int, follows bool) (_ Statement, parsed bool) {
+	if head := s; !follows || a.cache == nil || !head.is(head.code(), "set") {
+		return a.parsedStatement(s, reads)
+	}
+	key, ok := appendKey(a.key[:0], &scanner{text: s.text[s.pos:], dialect: s.dialect})
+	if a.key = key; !ok {
+		return Statement{}, false
+	}
+	if e := a.cache.get(key); e != nil && e.query != nil {
+		return e.query.Statements[0], true
+	}
+	before := len(*reads)
+	statement, parsed := a.parsedStatement(s, reads)
+	if parsed && len(*reads) == before && !a.gaveUp { // no constant mattered
+		a.cache.store(key, nil, s.dialect, nil, &Query{Shape: shapeOf(key), Statements: []Statement{statement}})
+	}
+	return statement, parsed
+}
+
+func (a *analysis) parsedStatement(s scanner, reads *[]int) (_ Statement, parsed bool) {
+	w := walker{analysis: a, top: &Statement{}}
+	if !w.run(newSource(s, a.catalog, reads)) {
+		return Statement{}, false
+	}
+	return w.finish(), true
 }
 
 // ordinalsOf turns the places of string constants into their ordinals, keeping
@@ -169,4 +198,21 @@ func ordinalsOf(starts []int, s scanner) []int {
 func (a *Analyzer) Inert(setting string) bool {
 	prefix, _, dotted := strings.Cut(setting, ".")
 	return dotted && !a.catalog.UnknownModule && !a.catalog.modulePrefixes[prefix]
+}
+
+// KnownSchemas returns a value of search_path without the names that lead to no
+// relation. Paths for which it gives the same most likely mean the same.
+func (a *Analyzer) KnownSchemas(path string) string {
+	var known []string
+	for entry := range strings.SplitSeq(path, ",") {
+		entry = strings.TrimSpace(entry)
+		name, quoted := strings.CutPrefix(entry, `"`)
+		if name = strings.TrimSuffix(name, `"`); !quoted {
+			name = strings.ToLower(name)
+		}
+		if a.catalog.schemas[name] || name == "$user" || name == "pg_temp" || !IsASCII(name) || strings.Count(entry, `"`)%2 != 0 {
+			known = append(known, name)
+		}
+	}
+	return strings.Join(known, ",")
 }

@@ -195,7 +195,7 @@ func (w *writer) write(t token) {
 
 func (w *writer) writeName(t token) {
 	start, text := len(w.canonical), w.bytes(t)
-	plain := isASCII(text) || w.charset == charsetUTF8 && utf8.Valid(text) && !bytes.Contains(text, []byte(hole))
+	plain := IsASCII(text) || w.charset == charsetUTF8 && utf8.Valid(text) && !bytes.Contains(text, []byte(hole))
 	switch {
 	case t.kind == tokenQuoted && text[0] != '"':
 		// The parser decodes U&"...", which must not spell a reference.
@@ -214,7 +214,8 @@ func (w *writer) writeName(t token) {
 	w.telling = w.telling || w.catalog.telling[string(bytes.Trim(w.canonical[start:], `"`))]
 }
 
-func isASCII[T string | []byte](text T) bool { return asciiPrefix(text) == len(text) }
+// IsASCII tells whether text means the same in every encoding.
+func IsASCII[T string | []byte](text T) bool { return asciiPrefix(text) == len(text) }
 
 func asciiPrefix[T string | []byte](text T) int {
 	for i := range len(text) {

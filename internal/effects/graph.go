@@ -85,7 +85,7 @@ func (l *loader) addTree(node nodeID, tree []byte) []uint32 {
 func (l *loader) addDefault(relation uint32, column string) nodeID {
 	node := l.newNode()
 	r := &l.Relations[l.tables[relation].index]
-	if !isASCII(column) && !l.UTF8 {
+	if !IsASCII(column) && !l.UTF8 {
 		column = ""
 	}
 	r.Defaults = append(r.Defaults, object{Name: column, Node: node})

@@ -122,7 +122,7 @@ func (r *plainReader) read() bool {
 // is too unusual.
 func (r *plainReader) plainName() []byte {
 	text := r.bytes(r.token)
-	if len(text) > maxNameLength || !isASCII(text) || !r.token.isName() {
+	if len(text) > maxNameLength || !IsASCII(text) || !r.token.isName() {
 		return nil
 	}
 	if r.token.kind == tokenWord {

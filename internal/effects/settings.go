@@ -37,7 +37,7 @@ func (w *walker) settingName(written string) (string, bool) {
 		return current, true
 	}
 	// Stored code is in the database's encoding, which the client may not share.
-	return name, !strings.Contains(name, hole) && (isASCII(name) || w.top != nil || w.catalog.UTF8)
+	return name, !strings.Contains(name, hole) && (IsASCII(name) || w.top != nil || w.catalog.UTF8)
 }
 
 // get notes that the statement reads a setting.
@@ -108,6 +108,9 @@ func (w *walker) setStatement(n *pg.VariableSetStmt) {
 	}
 	name := w.dottedName(n.Name)
 	w.set(name, n.IsLocal, n.Kind == pg.VariableSetKind_VAR_RESET || n.Kind == pg.VariableSetKind_VAR_SET_DEFAULT)
+	if w.top != nil && len(w.Sets) == 1 {
+		w.top.Assigns = n.Kind == pg.VariableSetKind_VAR_SET_VALUE && !w.Sets[0].Local
+	}
 	if strings.EqualFold(name, "transaction_isolation") {
 		level := ""
 		if len(n.Args) == 1 {

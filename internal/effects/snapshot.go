@@ -161,6 +161,7 @@ type catalog struct {
 	operators      index[object]
 	builtins       map[string]bool // true if volatile
 	modulePrefixes map[string]bool
+	schemas        map[string]bool // those that hold a relation
 	telling        map[string]bool // functions whose arguments may be read
 	states         []nodeState
 }
@@ -174,7 +175,7 @@ type nodeState struct {
 func (f *facts) hasCode() bool { return f.Calls != nil || f.SQL != "" || f.PLpgSQL != "" }
 
 func openCatalog(data []byte) (*catalog, error) {
-	c := &catalog{relations: index[*relation]{}, builtins: map[string]bool{}, modulePrefixes: map[string]bool{}}
+	c := &catalog{relations: index[*relation]{}, builtins: map[string]bool{}, modulePrefixes: map[string]bool{}, schemas: map[string]bool{}}
 	err := json.Unmarshal(data, &c.snapshot)
 	if c.Version > snapshotVersion {
 		return nil, fmt.Errorf("catalog snapshot has format %d, and this Holdfast reads format %d", c.Version, snapshotVersion)
@@ -187,7 +188,7 @@ func openCatalog(data []byte) (*catalog, error) {
 	}
 	for i := range c.Relations {
 		r := &c.Relations[i]
-		c.relations[r.Name] = append(c.relations[r.Name], r)
+		c.relations[r.Name], c.schemas[r.Schema] = append(c.relations[r.Name], r), true
 	}
 	c.functions, c.types, c.operators = indexOf(c.Functions), indexOf(c.Types), indexOf(c.Operators)
 	for name := range strings.FieldsSeq(c.Builtins) {
@@ -291,7 +292,7 @@ func (x index[T]) find(name string, comparable bool) []T {
 	}
 	var names []string
 	for candidate := range x {
-		if rest, ok := strings.CutPrefix(candidate, prefix); ok && (hasHole || rest != "" && !isASCII(rest[:1])) {
+		if rest, ok := strings.CutPrefix(candidate, prefix); ok && (hasHole || rest != "" && !IsASCII(rest[:1])) {
 			names = append(names, candidate)
 		}
 	}

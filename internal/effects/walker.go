@@ -33,6 +33,8 @@ const (
 // analysis is what the statements of one text share.
 type analysis struct {
 	catalog   *catalog
+	cache     *cache // nil for code in the catalog
+	key       []byte // space for one of its keys
 	trees     map[string]*pg.Node
 	treeBytes int
 	work      int // see maxWork
@@ -177,7 +179,7 @@ func (w *walker) relations(schema, name string) (found []*relation, complete boo
 		if r.Schema == "pg_catalog" && unsure {
 			continue
 		}
-		if schema == "" || r.Schema == "" || r.Schema == schema || !isASCII(schema) {
+		if schema == "" || r.Schema == "" || r.Schema == schema || !IsASCII(schema) {
 			found = append(found, r)
 		}
 	}

@@ -67,11 +67,11 @@ func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
 		"drop table g; select to_regclass('g_id_seq')",
 	}
 	steps := []string{
-		"Run " + probe.Set(1) + " <- f work_mem 0x" + hex.EncodeToString([]byte("8MB")) + " | Run " + probe.Get + " <- work_mem | Sync",
-		"Run " + probe.Set(2) + " <- t work_mem NULL app.other NULL | Run " + probe.Get + " <- app.nothing | Run " + probe.Get + " <- transaction_isolation | Sync",
+		"Run " + probe.Set(1, false) + " <- f work_mem 0x" + hex.EncodeToString([]byte("8MB")) + " | Run " + probe.Get(1) + " <- work_mem | Sync",
+		"Run " + probe.Set(2, true) + " <- t work_mem NULL app.other NULL | Run " + probe.Get(2) + " <- app.nothing transaction_isolation | Sync",
 		"Run select nextval('s') | Run " + probe.Currval + " <- s | Run " + probe.Lastval + " | Sync",
 		"Parse - (25) " + oneLine(probe.Marker) + " | Describe S - | Bind - - token | Execute - | Sync",
-		"Parse - " + probe.Backend + " | Describe S - | Parse - " + probe.Set(1) + " | Describe S - | Parse - " + probe.Currval + " | Describe S - | Sync",
+		"Parse - " + probe.Backend + " | Describe S - | Parse - " + probe.Set(1, false) + " | Describe S - | Parse - " + probe.Currval + " | Describe S - | Sync",
 		"Parse - select $1 + 1, $2 || 'a', $3::date, 1 = any($4), $5 in (1.5, 2), coalesce($6, now()) limit $7 | Describe S - | Sync",
 	}
 	t.Parallel()

@@ -1,6 +1,6 @@
 // Package probe holds all the SQL that the proxy runs on a client's backend,
-// beside BEGIN, COMMIT, ROLLBACK, SHOW, LISTEN, UNLISTEN, DISCARD SEQUENCES
-// and SET CONSTRAINTS.
+// beside BEGIN, COMMIT, ROLLBACK, SHOW, LISTEN, UNLISTEN, DISCARD SEQUENCES,
+// RESET and SET CONSTRAINTS.
 // It runs as the client's role and under its search path, so it needs no
 // privilege and qualifies every name.
 package probe
@@ -35,19 +35,32 @@ const Marker = ForcedMarker + ` where pg_catalog.pg_current_xact_id_if_assigned(
 // Barrier commits only once the quorum has everything written before it.
 const Barrier = guard + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', '')`
 
-// Set returns the statement that changes n settings, in order. $1 is a boolean
-// that makes the changes local. Each setting has two more parameters: its name
-// as text, and its value as bytea in the database's encoding, or NULL to reset it.
-func Set(n int) string {
+// Set returns the statement that changes n settings, in order, and gives no row.
+// $1 is a boolean that makes the changes local. Each setting has two more
+// parameters: its name as text, and its value, or NULL to reset it. Values are
+// text if all are ASCII, which no client encoding changes. Otherwise they are
+// bytea in the database's encoding, and cost the server twice as much.
+func Set(n int, ascii bool) string {
 	calls := make([]string, n)
 	for i := range calls {
-		calls[i] = fmt.Sprintf("pg_catalog.set_config($%d, pg_catalog.convert_from($%d, pg_catalog.getdatabaseencoding()), $1)", 2*i+2, 2*i+3)
+		value := fmt.Sprint("$", 2*i+3)
+		if !ascii {
+			value = "pg_catalog.convert_from(" + value + ", pg_catalog.getdatabaseencoding())"
+		}
+		calls[i] = fmt.Sprintf("pg_catalog.set_config($%d, %s, $1) is null", 2*i+2, value)
+	}
+	return "select where " + strings.Join(calls, " or ")
+}
+
+// Get returns the statement that reads the n settings that its text parameters
+// name, as bytea in the database's encoding.
+func Get(n int) string {
+	calls := make([]string, n)
+	for i := range calls {
+		calls[i] = fmt.Sprintf("pg_catalog.convert_to(pg_catalog.current_setting($%d, true), pg_catalog.getdatabaseencoding())", i+1)
 	}
 	return "select " + strings.Join(calls, ", ")
 }
-
-// Get reads the setting named by the text $1, in the form that Set takes.
-const Get = `select pg_catalog.convert_to(pg_catalog.current_setting($1, true), pg_catalog.getdatabaseencoding())`
 
 // Copy gives the setting named by the text $1, until the end of the transaction, the value of that named by $2.
 const Copy = `select pg_catalog.set_config($1, pg_catalog.current_setting($2), true)`

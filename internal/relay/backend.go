@@ -55,6 +55,7 @@ type Backend struct {
 	tainted    bool // it may hold state that nobody can name
 
 	settings        session.Settings // where they differ from a new connection's
+	schemas         uint32           // of the last session to change them; only a hint
 	reported        session.Settings
 	reportedHash    uint64
 	snapshotDefault bool
@@ -240,7 +241,7 @@ func (b *Backend) message(msg []byte) {
 	switch kind := msg[0]; {
 	case kind == wire.ParameterStatus:
 		body := wire.Body(msg)
-		b.report(string(body.String()), string(body.String()))
+		b.report(b.r.shareText(body.String()), b.r.shareText(body.String()))
 	case kind == wire.NotificationResponse:
 		if len(b.users) == 1 {
 			b.users[0].notified(msg)

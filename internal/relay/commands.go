@@ -71,15 +71,10 @@ func (s *Session) commandText() []byte {
 // control returns a BEGIN command as a statement of the proxy's own.
 func (r *Relay) control(text []byte) *session.Statement {
 	const maxControls = 256
-	st := r.controls[string(text)]
-	if st == nil {
-		if len(r.controls) >= maxControls {
-			clear(r.controls)
-		}
-		st = session.Own(string(text))
-		r.controls[string(text)] = st
+	if st := r.controls[string(text)]; st != nil {
+		return st
 	}
-	return st
+	return remember(r.controls, maxControls, string(text), session.Own(string(text)))
 }
 
 // beginBlock answers BEGIN without a backend if it can. A session that has
@@ -239,7 +234,7 @@ func (s *Session) join(q *effects.Query, more bool) bool {
 }
 
 // takeSnapshot stands in for a statement after which it is too late for SET TRANSACTION.
-func (s *Session) takeSnapshot() { s.run(sqlGet, support, []byte("role")) }
+func (s *Session) takeSnapshot() { s.run(sqlGet[1], support, []byte("role")) }
 
 // afterExecute follows statements that have just been sent.
 func (s *Session) afterExecute(stmts []effects.Statement) {

@@ -357,12 +357,8 @@ func (s *Session) noteParameters() {
 // parameters returns what the backend has reported, as a value that sessions share.
 func (b *Backend) parameters() *session.Parameters {
 	const maxShared = 4096
-	shared := b.r.reported
-	if shared[b.reportedHash] == nil {
-		if len(shared) >= maxShared {
-			clear(shared)
-		}
-		shared[b.reportedHash] = session.NewParameters(&b.reported)
+	if shared := b.r.reported[b.reportedHash]; shared != nil {
+		return shared
 	}
-	return shared[b.reportedHash]
+	return remember(b.r.reported, maxShared, b.reportedHash, session.NewParameters(&b.reported))
 }

@@ -27,10 +27,7 @@ func (s *Session) greet() {
 	if g := c.greetings[key]; w.params == nil && r.now < g.until {
 		w.params = g.params
 	} else if w.params != nil {
-		if len(c.greetings) >= maxGreetings {
-			clear(c.greetings)
-		}
-		c.greetings[key] = greeting{w.params, r.now + greetingLife}
+		remember(c.greetings, maxGreetings, key, greeting{w.params, r.now + greetingLife})
 	}
 	if w.params == nil {
 		if s.enter(nil, nil, nil) {

@@ -100,6 +100,7 @@ type Relay struct {
 	hubs      map[hubKey]*hub
 	reported  map[uint64]*session.Parameters // shared among sessions, by hash
 	controls  map[string]*session.Statement  // texts of BEGIN
+	texts     map[string]string              // names and values of settings
 
 	active       []*Session // those that have work
 	spare        []*work
@@ -125,8 +126,9 @@ type Relay struct {
 	serial      uint64 // for marker tokens, and for statements that are not shared
 	scratch     []byte // for one outgoing message
 	sets        setBatch
-	leaders     []*Backend // for one round of followCommits
-	names       []string   // for one prelude
+	names       []string         // for one prelude or one reading of settings
+	needed      session.Settings // for one prelude
+	leaders     []*Backend       // for one round of followCommits
 
 	counters Counters
 	barred   map[barredShape]uint64
@@ -142,6 +144,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		expiring:    map[*Session]expiry{},
 		hubs:        map[hubKey]*hub{},
 		reported:    map[uint64]*session.Parameters{},
+		texts:       map[string]string{},
 		controls:    map[string]*session.Statement{},
 		paused:      map[string]bool{},
 		barred:      map[barredShape]uint64{},

@@ -52,7 +52,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	}
 	switch row.Uint16(); e.reads {
 	case settingValue:
-		w.gotSetting(e.name, row.Value())
+		s.gotValues(e.name, &row)
 	case sequenceValue:
 		s.gotSequence(e.oid, row.Value())
 	case holdings:

@@ -33,7 +33,6 @@ var (
 	sqlMarker           = session.Own(probe.Marker, oidText)
 	sqlForcedMarker     = session.Own(probe.ForcedMarker, oidText)
 	sqlBarrier          = session.Own(probe.Barrier)
-	sqlGet              = session.Own(probe.Get, oidText)
 	sqlCopy             = session.Own(probe.Copy, oidText, oidText)
 	sqlCurrval          = session.Own(probe.Currval, oidRegclass)
 	sqlLastval          = session.Own(probe.Lastval)
@@ -84,7 +83,7 @@ type expect struct {
 	changes int32 // the length of the attempt's changes before it
 	oid     uint32
 
-	name string              // the statement that it prepares, or the setting that it reads
+	name string              // the statement that it prepares, or the settings that it reads
 	st   *session.Statement  // the statement that it prepares or describes
 	fx   []effects.Statement // what it executes
 }

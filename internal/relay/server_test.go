@@ -243,11 +243,11 @@ func (s *server) execute(p bound) bool {
 			return s.fail(codeCanceled) // as statement_timeout may
 		}
 		s.token = string(p.args[0])
-	case strings.HasPrefix(text, string(sqlSet[1].Text)):
+	case strings.HasPrefix(text, string(sqlSetASCII[1].Text)):
 		for i := 1; i < len(p.args); i += 2 {
 			s.changed[string(p.args[i])] = string(p.args[i+1])
 		}
-	case text == string(sqlGet.Text):
+	case text == string(sqlGet[1].Text):
 		row(s.setting(string(p.args[0])))
 	case text == readTenant:
 		row(s.setting("app.tenant"))

@@ -1,22 +1,27 @@
 package relay
 
 import (
+	"slices"
+	"strings"
+
+	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
-// setsAtOnce is the most settings that one statement changes. Executing a
+// atOnce is the most settings that one statement changes or reads. Executing a
 // statement costs the server several times what one more setting in it does.
-const setsAtOnce = 8
+const atOnce = 16
 
-// sqlSet has the statement for each number of settings.
-var sqlSet = func() (statements [setsAtOnce + 1]*session.Statement) {
-	types := []uint32{oidBool}
-	for n := 1; n <= setsAtOnce; n++ {
-		types = append(types, oidText, oidBytea)
-		statements[n] = session.Own(probe.Set(n), types...)
+// The statements for each number of settings.
+var sqlSetASCII, sqlSet, sqlGet = func() (setASCII, set, get [atOnce + 1]*session.Statement) {
+	for n := 1; n <= atOnce; n++ {
+		setASCII[n] = session.Own(probe.Set(n, true), append([]uint32{oidBool}, slices.Repeat([]uint32{oidText, oidText}, n)...)...)
+		set[n] = session.Own(probe.Set(n, false), append([]uint32{oidBool}, slices.Repeat([]uint32{oidText, oidBytea}, n)...)...)
+		get[n] = session.Own(probe.Get(n), slices.Repeat([]uint32{oidText}, n)...)
 	}
-	return statements
+	return setASCII, set, get
 }()
 
 // setBatch collects changes of settings for a backend. The relay has one, so
@@ -26,11 +31,12 @@ type setBatch struct {
 	role role
 	args [][]byte
 	text []byte // which args point into
+	sent int    // bytes of text that belong to earlier statements
 }
 
 func (s *Session) batch(local bool, role role) *setBatch {
 	b := &s.r.sets
-	b.s, b.role, b.text = s, role, append(small(b.text), 0)
+	b.s, b.role, b.text, b.sent = s, role, append(small(b.text), 0), 0
 	if local {
 		b.text[0] = 1
 	}
@@ -48,16 +54,20 @@ func (b *setBatch) add(name string, value *string) {
 		b.args[len(b.args)-1] = b.text[start:]
 	}
 	b.s.r.counters.SettingsApplied++
-	if len(b.args)/2 == setsAtOnce {
+	if len(b.args)/2 == atOnce {
 		b.send()
 	}
 }
 
 func (b *setBatch) send() {
-	if n := len(b.args) / 2; n > 0 {
+	switch n := len(b.args) / 2; {
+	case n == 0:
+	case effects.IsASCII(b.text[b.sent:]):
+		b.s.run(sqlSetASCII[n], b.role, b.args...)
+	default:
 		b.s.run(sqlSet[n], b.role, b.args...)
 	}
-	b.args = b.args[:1]
+	b.args, b.sent = b.args[:1], len(b.text)
 }
 
 // set changes one setting on the backend, or with nil resets it.
@@ -65,4 +75,34 @@ func (s *Session) set(name string, value *string, local bool, role role) {
 	b := s.batch(local, role)
 	b.add(name, value)
 	b.send()
+}
+
+// nameSeparator joins the names of the settings that one statement reads.
+const nameSeparator = "\x00"
+
+// readValues asks the backend for the values of settings.
+func (s *Session) readValues(names []string, role role) {
+	for some := range slices.Chunk(names, atOnce) {
+		args := make([][]byte, len(some))
+		for i, name := range some {
+			args[i] = []byte(name)
+		}
+		e := s.run(sqlGet[len(some)], role, args...)
+		e.reads, e.name = settingValue, strings.Join(some, nameSeparator)
+	}
+}
+
+// gotValues takes the row that answers one statement of readValues.
+func (s *Session) gotValues(names string, row *wire.Reader) {
+	w := s.w
+	if w.values == nil {
+		w.values = make(map[string]*string, len(w.changes))
+	}
+	for name := range strings.SplitSeq(names, nameSeparator) {
+		if value := row.Value(); value != nil {
+			w.values[name] = new(s.r.shareText(value))
+		} else {
+			w.values[name] = nil
+		}
+	}
 }

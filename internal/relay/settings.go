@@ -22,14 +22,22 @@ type eagerSettings struct {
 	analyzer    *effects.Analyzer // by whose word the others can wait
 	idleTimeout time.Duration
 	context     uint64 // identifies those that can affect how text is parsed
+	schemas     uint32 // identifies the search path, as far as it names schemas that exist
 }
 
 func (s *Session) eagerSettings() *eagerSettings {
 	if a := s.class.db.analyzer; s.eager.analyzer != a {
 		eager := s.settings.Only(func(name string) bool { return !strings.Contains(name, ".") || !a.Inert(name) })
-		parsing := eager.Only(affectsParsing)
+		// The server plans a statement again if the path leads to other schemas than
+		// last time. So sessions share statements when theirs lead to the same.
+		parsing, schemas := eager.Only(affectsParsing), uint64(0)
+		if path, has := parsing.Get("search_path"); has {
+			path = a.KnownSchemas(path)
+			parsing.Set("search_path", path)
+			schemas = session.HashPair("search_path", path)
+		}
 		timeout, _ := eager.Get("idle_session_timeout")
-		s.eager = eagerSettings{eager, a, parseTimeout(timeout), parsing.Hash()}
+		s.eager = eagerSettings{eager, a, parseTimeout(timeout), parsing.Hash(), uint32(schemas)}
 	}
 	return &s.eager
 }
@@ -189,6 +197,9 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || s.w.flags&effects.Schema != 0 || s.w.stale {
 			return true
 		}
+		if i == 0 && s.onlyReplaces(stmts) {
+			return false
+		}
 		if st.Flags&effects.NeedsBlock != 0 && len(st.Gets) == 0 && len(st.Sets) == 1 && st.Sets[0].Local && st.Sets[0].Param == 0 {
 			continue // SET LOCAL replaces the value, and a loan would take the snapshot
 		}
@@ -205,6 +216,13 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 	return false
 }
 
+// onlyReplaces reports whether the statements are SETs that make up a whole transaction.
+func (s *Session) onlyReplaces(stmts []effects.Statement) bool {
+	w := s.w
+	return stmts[0].Assigns && w.script.active && !w.block && !w.executed && len(stmts) == len(w.script.query.Statements) &&
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !st.Assigns })
+}
+
 // needsUnusedBackend reports whether the backend would refuse the session's
 // temp_buffers, which is fixed once a temporary table has been used.
 func (s *Session) needsUnusedBackend(stmts []effects.Statement) bool {
@@ -217,80 +235,6 @@ func (s *Session) needsUnusedBackend(stmts []effects.Statement) bool {
 	return wanted && want != have || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		return slices.Contains(st.Sets, effects.Setting{Name: name})
 	})
-}
-
-// prelude brings the backend to the session's state, ahead of a transaction.
-// It is a transaction of its own, so that the client's rollback cannot undo it,
-// and it has no Sync, so that the client's request is skipped if it fails.
-func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
-	b, names := s.backend, s.r.names[:0]
-	differs := func(name string) {
-		want, wanted := s.settings.Get(name)
-		if have, held := b.settings.Get(name); want != have || wanted != held {
-			names = append(names, name)
-		}
-	}
-	eager := s.eagerSettings()
-	for name := range eager.All() {
-		differs(name)
-	}
-	if s.wanted(stmts, bind, differs) {
-		for name := range s.settings.All() {
-			differs(name)
-		}
-	}
-	needed := len(names)
-	for name := range b.settings.All() {
-		differs(name)
-	}
-	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
-	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	if len(names) > 0 || first {
-		s.run(sqlBeginPrelude, prelude)
-		s.applySettings(names, needed)
-		s.claimSequences(stmts, prelude)
-		s.run(sqlCommit, prelude)
-		s.w.implicit = false
-	}
-	s.r.names = names[:0]
-}
-
-// applySettings gives the backend the session's values of names[:needed], and
-// clears the other names, whose values are someone else's.
-func (s *Session) applySettings(names []string, needed int) {
-	b, batch := s.backend, s.batch(false, prelude)
-	defer batch.send()
-	slices.Sort(names[:needed])
-	apply := func(name string) {
-		value, has := s.settings.Get(name)
-		_, isNeeded := slices.BinarySearch(names[:needed], name)
-		have, held := b.settings.Get(name)
-		if has = has && (isNeeded || session.Identity(name)); has && held && have == value {
-			return
-		}
-		if held && (!has || name == "datestyle") { // a DateStyle may be partial, and keep the rest
-			batch.add(name, nil)
-			b.settings.Delete(name)
-		}
-		if has {
-			batch.add(name, &value)
-			b.settings.Set(name, value)
-		}
-	}
-	// Another role may lack the right to make the changes, so it goes first and comes last.
-	for _, name := range [...]string{"session_authorization", "role"} {
-		if _, held := b.settings.Get(name); held {
-			batch.add(name, nil)
-			b.settings.Delete(name)
-		}
-	}
-	for _, name := range names {
-		if !session.Identity(name) {
-			apply(name)
-		}
-	}
-	apply("session_authorization")
-	apply("role")
 }
 
 // lend gives the backend, in the middle of a transaction, the custom settings
@@ -354,11 +298,14 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 
 // readSettings asks for the values of the settings that the client may have changed.
 func (s *Session) readSettings(role role) {
+	names := s.r.names[:0]
 	for _, c := range s.w.changes {
 		if c.kind == assigned && !privileged(c.name) {
-			s.readSetting(c.name, role)
+			names = append(names, c.name)
 		}
 	}
+	s.r.names = names
+	s.readValues(names, role)
 	for _, c := range s.w.changes {
 		if c.kind == assigned && privileged(c.name) && role == epilogue {
 			s.set("session_authorization", nil, true, role)
@@ -373,19 +320,7 @@ func privileged(name string) bool {
 	return name == "dynamic_library_path" || name == "extension_control_path" || name == "session_preload_libraries"
 }
 
-func (s *Session) readSetting(name string, role role) {
-	e := s.run(sqlGet, role, []byte(name))
-	e.reads, e.name = settingValue, name
-}
-
-func (w *work) gotSetting(name string, value []byte) {
-	if w.values == nil {
-		w.values = map[string]*string{}
-	}
-	if w.values[name] = nil; value != nil {
-		w.values[name] = new(string(value))
-	}
-}
+func (s *Session) readSetting(name string, role role) { s.readValues([]string{name}, role) }
 
 // unreadSetting names a changed setting whose value was not read after the
 // commit, and cannot be told from what was read before it.
@@ -443,7 +378,9 @@ func (s *Session) keepSetting(name string, value *string, held *session.Settings
 	if value == nil {
 		return // a conditional change that did not happen
 	}
-	s.eager = eagerSettings{}
+	if a := s.eager.analyzer; a != nil && !a.Inert(name) {
+		s.eager = eagerSettings{}
+	}
 	if held.Set(name, *value); session.Lasting(name) {
 		s.settings.Set(name, *value)
 	}

@@ -72,9 +72,35 @@ func (s *Session) runScript() {
 		}
 	case c.next >= len(c.query.Statements):
 		s.endScript()
-	default:
+	case !s.assignLocally():
 		s.runPiece()
 	}
+}
+
+// assignLocally runs a Query that only gives constants to inert settings, outside
+// a transaction. A backend would do no more than keep them, and gets them anyway
+// when a statement can read them. If it returns true, the Query has run or waits.
+func (s *Session) assignLocally() bool {
+	w := s.w
+	c := &w.script
+	stmts := c.query.Statements
+	if !stmts[0].Assigns || c.next > 0 || w.block || w.started || w.recovered || s.backend != nil || s.doom != nil ||
+		s.settings.Len()+len(stmts) > s.r.cfg.MaxSettings {
+		return false
+	}
+	values := c.analyzer.Values(c.query, c.text(), s.told.Lexing)
+	if values == nil {
+		return false
+	}
+	if !s.admitted(true) { // what is inert depends on the catalog
+		return true
+	}
+	for i, value := range values {
+		s.settings.Set(stmts[i].Sets[0].Name, s.r.shareText(value))
+		w.held = wire.AppendText(w.held, wire.CommandComplete, "SET")
+	}
+	c.next = len(stmts)
+	return true
 }
 
 func (s *Session) endScript() {

@@ -72,6 +72,7 @@ func (s *Session) prepare(st *session.Statement, role role) {
 		b.unnamed = st
 	} else {
 		s.makeRoom(st.Alias, role)
+		b.uses++
 		b.statements[st.Alias] = &prepared{shape: st.Shape, used: b.uses}
 	}
 	s.parseAs(st.Alias, st, role)
@@ -140,8 +141,8 @@ func (s *Session) parseSettingsOf(st *session.Statement, role role) (names []str
 	return names
 }
 
-// makeRoom closes whatever the backend has under a name, and the statement
-// that it has used least recently if it has too many.
+// makeRoom closes whatever the backend has under a name, and a statement
+// that it has not used lately if it has too many.
 func (s *Session) makeRoom(name string, role role) {
 	b := s.backend
 	if role == client {
@@ -151,10 +152,14 @@ func (s *Session) makeRoom(name string, role role) {
 	if b.statements[name] != nil || len(b.statements) < s.r.cfg.BackendStatements {
 		return
 	}
-	oldest, used := "", b.uses+1
+	const sample = 32 // enough to spare all that the current request has just used
+	oldest, used, seen := "", b.uses+1, 0
 	for other, p := range b.statements {
 		if p.used < used {
 			oldest, used = other, p.used
+		}
+		if seen++; seen == sample {
+			break
 		}
 	}
 	delete(b.statements, oldest)

@@ -10,43 +10,103 @@ import (
 	"unique"
 )
 
-// pair is interned, because thousands of sessions hold the same names and most
-// of the same values.
-type pair struct{ name, value unique.Handle[string] }
+// pair has an interned name, because thousands of sessions hold the same names.
+// Values can all differ, and interning one costs many times its size.
+type pair struct {
+	name  unique.Handle[string]
+	value string
+}
 
 // Settings maps lower-case names to values. The zero value is empty.
 type Settings struct {
 	pairs []pair // sorted by name
 }
 
-func (s *Settings) find(name string) (int, bool) {
-	return slices.BinarySearchFunc(s.pairs, name, func(p pair, name string) int {
+func search(pairs []pair, name string) (int, bool) {
+	return slices.BinarySearchFunc(pairs, name, func(p pair, name string) int {
 		return strings.Compare(p.name.Value(), name)
 	})
 }
 
+// seek is search for a name that is likely to be at the given place, and is not before it.
+func seek(pairs []pair, at int, name unique.Handle[string]) (int, bool) {
+	if at < len(pairs) && pairs[at].name == name {
+		return at, true
+	}
+	i, found := search(pairs[at:], name.Value())
+	return at + i, found
+}
+
 // Get returns the value of a setting, and whether it has one.
 func (s *Settings) Get(name string) (string, bool) {
-	if i, ok := s.find(name); ok {
-		return s.pairs[i].value.Value(), true
+	if i, ok := search(s.pairs, name); ok {
+		return s.pairs[i].value, true
 	}
 	return "", false
 }
 
-// Set gives a setting a value.
+// Has reports whether a setting has a value.
+func (s *Settings) Has(name string) bool {
+	_, ok := search(s.pairs, name)
+	return ok
+}
+
+// Set gives a setting a value, which it keeps without copying.
 func (s *Settings) Set(name, value string) {
-	if i, ok := s.find(name); ok {
-		s.pairs[i].value = unique.Make(value)
+	if i, ok := search(s.pairs, name); ok {
+		s.pairs[i].value = value
 	} else {
-		s.pairs = slices.Insert(s.pairs, i, pair{unique.Make(name), unique.Make(value)})
+		s.pairs = slices.Insert(s.pairs, i, pair{unique.Make(name), value})
 	}
 }
 
-// Delete removes a setting.
-func (s *Settings) Delete(name string) {
-	if i, ok := s.find(name); ok {
+// Unlike yields, in order of name, the settings of s that other lacks or has another value for.
+func (s *Settings) Unlike(other *Settings) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		at, found := 0, false
+		for _, p := range s.pairs {
+			at, found = seek(other.pairs, at, p.name)
+			if (!found || other.pairs[at].value != p.value) && !yield(p.name.Value(), p.value) {
+				return
+			}
+			if found {
+				at++
+			}
+		}
+	}
+}
+
+// Within reports whether other has every setting of s, with the same value.
+func (s *Settings) Within(other *Settings) bool {
+	for range s.Unlike(other) {
+		return false
+	}
+	return true
+}
+
+// Merge gives s all the values of other.
+func (s *Settings) Merge(other *Settings) {
+	at, found := 0, false
+	for _, p := range other.pairs {
+		if at, found = seek(s.pairs, at, p.name); found {
+			s.pairs[at] = p
+		} else {
+			s.pairs = slices.Insert(s.pairs, at, p)
+		}
+		at++
+	}
+}
+
+// Clear removes all settings, and keeps their memory.
+func (s *Settings) Clear() { s.pairs = s.pairs[:0] }
+
+// Delete removes a setting, and reports whether it had a value.
+func (s *Settings) Delete(name string) bool {
+	i, ok := search(s.pairs, name)
+	if ok {
 		s.pairs = slices.Delete(s.pairs, i, i+1)
 	}
+	return ok
 }
 
 // Len returns the number of settings.
@@ -56,7 +116,7 @@ func (s *Settings) Len() int { return len(s.pairs) }
 func (s *Settings) All() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
 		for _, p := range s.pairs {
-			if !yield(p.name.Value(), p.value.Value()) {
+			if !yield(p.name.Value(), p.value) {
 				return
 			}
 		}

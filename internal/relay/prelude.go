@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+)
+
+var (
+	sqlResetAll        = session.Own("RESET ALL")
+	sqlResetSearchPath = session.Own("RESET search_path")
+)
+
+// prelude brings the backend to the session's state, ahead of a transaction.
+// It is a transaction of its own, so that the client's rollback cannot undo it,
+// and it has no Sync, so that the client's request is skipped if it fails.
+func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
+	b, needed := s.backend, s.neededSettings(stmts, bind)
+	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
+	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
+	if first || !needed.Within(&b.settings) || b.settings.Len() > needed.Len() && !b.settings.Within(&s.settings) {
+		s.run(sqlBeginPrelude, prelude)
+		s.applySettings(needed)
+		s.claimSequences(stmts, prelude)
+		s.run(sqlCommit, prelude)
+		s.w.implicit = false
+	}
+}
+
+// neededSettings returns the session's settings that a backend must have for the
+// statements. The result is valid until the next call.
+func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *session.Settings {
+	eager, more := &s.eagerSettings().Settings, &s.r.needed
+	more.Clear()
+	all := s.wanted(stmts, bind, func(name string) {
+		if value, has := s.settings.Get(name); has {
+			more.Set(name, value)
+		}
+	})
+	switch {
+	case all:
+		return &s.settings
+	case more.Len() == 0:
+		return eager
+	}
+	more.Merge(eager)
+	return more
+}
+
+// identity is the settings that decide which others may be changed, in the order in which they are set.
+var identity = [...]string{"session_authorization", "role"}
+
+// applySettings gives the backend the needed values, and clears those that are someone else's.
+func (s *Session) applySettings(needed *session.Settings) {
+	b, batch := s.backend, s.batch(false, prelude)
+	defer batch.send()
+	s.resetAhead(needed)
+	// Another role may lack the right to make the changes, so it goes first and comes last.
+	for _, name := range identity {
+		if b.settings.Delete(name) {
+			batch.add(name, nil)
+		}
+	}
+	for name, value := range needed.Unlike(&b.settings) {
+		if name == "datestyle" && b.settings.Has(name) {
+			batch.add(name, nil) // a DateStyle may be partial, and keep the rest
+		}
+		if !session.Identity(name) {
+			batch.add(name, &value)
+		}
+	}
+	if b.settings.Merge(needed); b.settings.Len() > needed.Len() {
+		names := s.r.names[:0]
+		for name := range b.settings.Unlike(&s.settings) {
+			names = append(names, name)
+		}
+		for _, name := range names {
+			batch.add(name, nil)
+			b.settings.Delete(name)
+		}
+		s.r.names = names
+	}
+	for _, name := range identity {
+		if value, has := needed.Get(name); has {
+			batch.add(name, &value)
+		}
+	}
+}
+
+// resetAhead clears with one command what would be costly to change with set_config.
+func (s *Session) resetAhead(needed *session.Settings) {
+	b, schemas, foreign := s.backend, s.eagerSettings().schemas, 0
+	if b.settings.Len() > 2*needed.Len()+atOnce {
+		for range b.settings.Unlike(&s.settings) {
+			foreign++
+		}
+	}
+	switch {
+	case foreign > 2*needed.Len()+atOnce && !b.settings.Has("temp_buffers"):
+		s.run(sqlResetAll, prelude)
+		b.settings = b.settings.Only(session.Identity)
+	case b.schemas != schemas && b.holdsAnother("search_path", needed):
+		// Otherwise the server plans the proxy's statement again, under each tenant's path in turn.
+		s.run(sqlResetSearchPath, prelude)
+		b.settings.Delete("search_path")
+	}
+	b.schemas = schemas
+}
+
+// holdsAnother reports whether the backend has a value for a setting, and not the needed one.
+func (b *Backend) holdsAnother(name string, needed *session.Settings) bool {
+	have, held := b.settings.Get(name)
+	want, wanted := needed.Get(name)
+	return held && (!wanted || have != want)
+}
