@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,6 +48,7 @@ type Cut struct {
 	direction Direction
 	after     int
 	passed    int
+	trail     []string // the last messages that were counted
 	disarmed  bool
 	link      *link          // the one that stopped
 	carriers  map[*link]bool // those that have carried the tag
@@ -126,6 +128,19 @@ func (c *Cut) Disarm() (passed int, fired bool) {
 	defer c.tap.mu.Unlock()
 	c.disarmed = true
 	return c.passed, c.link != nil
+}
+
+// Trail shows where the cut fell: the last messages that passed, and then the first that did not.
+// A count alone does not say, since what a backend has seen before decides what is sent to it.
+func (c *Cut) Trail() string {
+	c.tap.mu.Lock()
+	defer c.tap.mu.Unlock()
+	return strings.Join(c.trail, "\n")
+}
+
+func (c *Cut) note(direction Direction, message []byte) {
+	const kept, header = 30, 5
+	c.trail = append(c.trail[max(0, len(c.trail)-kept):], fmt.Sprintf("%s %c %.100q", direction, message[0], message[header:]))
 }
 
 // Carriers counts the connections on which the tag was sent. A replay adds one.
@@ -260,6 +275,7 @@ func (t *Tap) admit(l *link, direction Direction, messages []byte) int {
 	passing := 0
 	for passing < len(messages) && l.stopped != direction {
 		if l.loggedIn && cut.counts(direction) {
+			cut.note(direction, messages[passing:][:wire.Size(messages[passing:])])
 			if cut.passed == cut.after {
 				if l.stopped = direction; cut.Midway {
 					passing += wire.Size(messages[passing:]) / 2

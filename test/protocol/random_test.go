@@ -154,17 +154,19 @@ func TestRandomProgramsWithACutConnection(t *testing.T) {
 			t.Run(fmt.Sprint("seed=", number), func(t *testing.T) {
 				p, random := r.faultTrial(number), rand.New(rand.NewPCG(number, 1))
 				at, after := random.IntN(len(p.steps)), random.IntN(30)
-				disarm := severWhenFired(r.tap.CutAny(math.MaxInt))
+				cut := r.tap.CutAny(math.MaxInt)
+				disarm := severWhenFired(cut)
 				defer func() { disarm() }()
 				p.beforeStep = func(i int) {
 					if i == at {
 						disarm()
-						disarm = severWhenFired(r.tap.CutAny(after))
+						cut = r.tap.CutAny(after)
+						disarm = severWhenFired(cut)
 					}
 				}
 				ending, problem := p.run(t)
 				if problem != "" {
-					t.Fatalf("cut %d messages after the start of step %d\n%s", after, at+1, p.describe(problem))
+					t.Fatalf("cut %d messages after the start of step %d\n%s\n%s", after, at+1, p.describe(problem), cut.Trail())
 				}
 				endings[ending]++
 			})

@@ -231,6 +231,18 @@ func severWhenFired(cut *pgtest.Cut) (disarm func()) {
 	}
 }
 
+func (m *comparison) playWithCut(t *testing.T, c *pgtest.Case, after int) (ending string) {
+	stage, cut := newStage(t, m.proxies[0]), m.tap.CutAny(after)
+	defer severWhenFired(cut)()
+	defer func() {
+		if t.Failed() {
+			t.Logf("the cut came after %d messages:\n%s", after, cut.Trail())
+		}
+	}()
+	return m.playWithFault(t, c, stage, func(int) {})
+}
+
+// With an effort of some hundreds, each case is cut at every message.
 func TestTranscriptsWithACutConnection(t *testing.T) {
 	eachComparison(t, func(t *testing.T, m *comparison) {
 		endings := map[string]int{}
@@ -240,18 +252,9 @@ func TestTranscriptsWithACutConnection(t *testing.T) {
 				counter := m.tap.CutAny(math.MaxInt)
 				m.play(t, c, stage, func() {})
 				messages, _ := counter.Disarm()
-				random := rand.New(rand.NewPCG(*seed, uint64(i)))
-				for range *effort {
-					stage, after := newStage(t, m.proxies[0]), random.IntN(messages+1)
-					func() {
-						defer func() {
-							if t.Failed() {
-								t.Logf("the cut came after %d of %d messages", after, messages)
-							}
-						}()
-						defer severWhenFired(m.tap.CutAny(after))()
-						endings[m.playWithFault(t, c, stage, func(int) {})]++
-					}()
+				places := rand.New(rand.NewPCG(*seed, uint64(i))).Perm(messages + 1)
+				for _, after := range places[:min(*effort, len(places))] {
+					endings[m.playWithCut(t, c, after)]++
 				}
 			})
 		}

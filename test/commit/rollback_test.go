@@ -1,0 +1,75 @@
+package commit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"holdfast/internal/session"
+	"holdfast/test/pgtest"
+)
+
+// A session lock and a sequence's value outlive a rollback, so a transaction
+// that was ending that way still has something to lose with its backend.
+func TestWhatOutlivesARollbackIsNotLostSilently(t *testing.T) {
+	const (
+		lock     = "select pg_advisory_lock(hashtext('TAG'))"
+		locked   = "Query select count(*) from pg_locks where locktype = 'advisory' and pid = pg_backend_pid() and objid = hashtext('TAG')::oid"
+		draw     = "insert into drawn (tag) values ('TAG')"
+		drawn    = "Query select currval('drawn_id_seq') = last_value from drawn_id_seq"
+		lockLost = "advisory locks"
+	)
+	cases := []struct {
+		name  string
+		steps []string
+		check string // returns row, or an error that holds loss
+		row   string
+		loss  string
+	}{
+		{"lock in a string", []string{"Query begin; " + lock + "; rollback"}, locked, "1", lockLost},
+		{"lock in a pipeline", []string{"Run begin | Run " + lock + " | Run rollback | Sync"}, locked, "1", lockLost},
+		{"lock", []string{"Query begin", "Query " + lock, "Query rollback"}, locked, "1", lockLost},
+		{"lock before an error", []string{"Query " + lock + "; select 1/0"}, locked, "1", lockLost},
+		{"sequence", []string{"Query begin", "Query " + draw, "Query rollback"}, drawn, "t", session.Lost},
+		{"sequence before an error", []string{"Query begin", "Query " + draw + "; select 1/0", "Query rollback"}, drawn, "t", session.Lost},
+		{"sequence at repeatable read", []string{"Query begin isolation level repeatable read", "Query " + draw, "Query select 1", "Query rollback"}, drawn, "t", session.Lost},
+	}
+	eachRig(t, func(t *testing.T, r *rig) {
+		pgtest.Exec(t, r.DSN(0), "create table drawn (id serial, tag text)")
+		for _, c := range cases {
+			for after, fired := 0, true; fired; after++ {
+				client := pgtest.Connect(t, r.DSN(0))
+				client.Exec(t, "select nextval('drawn_id_seq')") // an older value, which must not come back
+				a := &attempt{shape: shape{name: c.name}, direction: pgtest.ToProxy, after: after, done: make(chan struct{})}
+				a.cut = r.tap.CutTagged(a.direction, after)
+				a.commit = func(tag string) (pgtest.Replies, error) { return runAll(client, c.steps, tag) }
+				if fired = a.start(); fired {
+					a.cut.Sever()
+				}
+				<-a.done
+				// A transaction that was refused need not have taken its lock or its value.
+				ran := len(a.replies.Of("DataRow")) > 0 || slices.Contains(a.replies.Of("CommandComplete"), "INSERT 0 1")
+				checked, err := runAll(client, []string{c.check}, a.cut.Tag)
+				all := slices.Concat(a.replies, checked)
+				if a.err != nil || err != nil || ran && !slices.Equal(checked.Of("DataRow"), []string{c.row}) && !strings.Contains(all.String(), c.loss) {
+					t.Errorf("%s: %v, %v\n%s\n%s", a, a.err, err, all, a.cut.Trail())
+				}
+				client.Close()
+			}
+		}
+	})
+}
+
+// runAll goes on after an error, for as long as the session does.
+func runAll(client *pgtest.Client, steps []string, tag string) (all pgtest.Replies, err error) {
+	for _, step := range steps {
+		if client.Ended {
+			break
+		}
+		replies, err := client.Do(strings.ReplaceAll(step, "TAG", tag))
+		if all = append(all, replies...); err != nil {
+			return all, err
+		}
+	}
+	return all, nil
+}
