@@ -263,15 +263,18 @@ func (s *Session) lostState(commit replay.Commit) string {
 }
 
 // overAnyway finishes a transaction that had failed or was being rolled back,
-// and reports whether it was one. There is no point in replaying it.
+// and reports whether it was one. There is no point in replaying it, unless it
+// took a session lock, which a rollback leaves and the client will count on.
 func (s *Session) overAnyway() bool {
 	w := s.w
 	switch {
-	case w.digests.Verifying() || w.asked > 0:
+	case w.digests.Verifying() || w.asked > 0 || w.flags&effects.SessionLock != 0:
 		return false
 	case w.tag == commandTag(false):
+		s.loseSequences()
 		s.conclude()
 	case w.status == wire.Failed && !w.owed && !w.hasSavepoint():
+		s.loseSequences()
 		s.endJournal()
 		s.wake()
 	default:
@@ -336,6 +339,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if w.started && s.backend != nil && (s.pin != "" || w.opaque || w.flags&effects.SessionLock != 0) {
 		s.doom = errStateLost("what it held on its server connection")
 	}
+	s.loseSequences()
 	if w.started || s.pin == "" {
 		s.abandon()
 	}
