@@ -119,6 +119,7 @@ type Relay struct {
 	pools
 	paused    map[string]bool // by database; "" is all of them
 	closing   bool            // sessions end as they become idle
+	copyRooms int             // in use
 	journals  int             // bytes held for replay
 	nextSweep time.Duration
 

@@ -104,6 +104,9 @@ func (s *Session) Receive(p []byte) {
 		s.activate()
 	}
 	w := s.w
+	if w.copying {
+		s.borrowRoom(len(p))
+	}
 	w.receive(p)
 	if w.wait == forInput {
 		s.wake()
@@ -323,35 +326,4 @@ func (s *Session) caughtUp() bool {
 	s.flush()
 	s.w.drain = true
 	return false
-}
-
-// copyIn forwards the data of COPY FROM STDIN.
-func (s *Session) copyIn() {
-	w := s.w
-	s.keepJournal()
-	msg := s.peek()
-	if msg == nil {
-		return
-	}
-	b := s.backend
-	if b.link.Buffered() > highWater {
-		s.park(forRoom)
-		return
-	}
-	switch msg[0] {
-	case wire.Flush, wire.Sync:
-	case wire.Terminate:
-		s.terminate()
-		return
-	case wire.CopyData:
-		b.link.Write(msg)
-	case wire.CopyDone, wire.CopyFail:
-		b.link.Write(msg)
-		s.flush()
-		w.copying = false
-	default:
-		s.end(newError(codeProtocol, "unexpected message type 0x%02X during COPY from stdin", msg[0]))
-		return
-	}
-	w.pos += len(msg)
 }

@@ -45,8 +45,9 @@ type work struct {
 	// in is the client's input. What lies before the cursor is the journal.
 	// It is never overwritten while there is work, so slices of it stay valid.
 	in    []byte
-	store []byte // the memory that in starts from
-	held  []byte // output that the client has not been given
+	store []byte          // the memory that in starts from
+	room  *[copyRoom]byte // where it has moved for a large COPY
+	held  []byte          // output that the client has not been given
 
 	cursor
 	startPortal portal // the one that the proxy had bound by itself when the transaction began, if any
@@ -219,6 +220,7 @@ func (s *Session) deactivate() {
 	const maxSpare = 4096
 	r, w := s.r, s.w
 	s.endJournal()
+	s.returnRoom()
 	last := len(r.active) - 1
 	r.active[w.index] = r.active[last]
 	r.active[w.index].w.index = w.index

@@ -28,6 +28,7 @@ type interrupted struct {
 }
 
 const replaySchema = `
+create table bulk (v text);
 create table prices (item text primary key, price int);
 insert into prices select item, 1 from unnest('{same,changed,deleted}'::text[]) item;
 create unlogged table scratch (n int);
@@ -35,7 +36,7 @@ create sequence ids;
 create function careful(level text) returns void language plpgsql as $$ begin perform set_config('default_transaction_isolation', level, false); end $$;
 create function stamp() returns trigger language plpgsql as $$ begin new.price := 7; return new; end $$;
 create table stamped (price int); create trigger stamp before insert on stamped for each row execute function stamp();
-grant all on prices, scratch, ids, stamped to public`
+grant all on bulk, prices, scratch, ids, stamped to public`
 
 var replays = []interrupted{
 	{name: "reads", want: replayed, before: []string{"Query begin", "Query select price from prices where item = 'same'"}},
@@ -56,6 +57,9 @@ var replays = []interrupted{
 		next:   "Run fetch c | Execute p | Sync", wantRows: []string{"2", "6"}},
 	{name: "copy", want: replayed, before: []string{"Query begin; copy prices from stdin | CopyData copied<09>4<0a> | CopyDone"},
 		next: "Query select price from prices where item = 'copied'", wantRows: []string{"4"}},
+	{name: "large-copy", want: replayed,
+		before: []string{"Query begin; copy bulk from stdin | until CopyInResponse", "CopyData <20000*many<0a>> | CopyData <20000*more<0a>> | CopyDone | until ReadyForQuery"},
+		next:   "Query select count(*) from bulk group by v", wantRows: []string{"20000", "20000"}},
 	{name: "unseen-sequence-value", want: replayed, before: []string{"Query begin; insert into prices values ('drawn', nextval('ids'))"}},
 	{name: "read-committed-over-a-default", want: replayed,
 		before: []string{"Query set default_transaction_isolation = serializable", "Query begin isolation level read committed"}},
