@@ -64,7 +64,8 @@ type Loop struct {
 
 	spare      []*bytes.Buffer
 	spareTotal int
-	plain      []byte // decrypted input, lent to handlers
+	records    []bytes.Buffer // spare ones, for crypto/tls
+	plain      []byte         // decrypted input, lent to handlers
 
 	flushLimit, lingerLimit time.Duration
 

@@ -6,11 +6,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http/httptest"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -424,41 +422,6 @@ func BenchmarkRoundTrip(b *testing.B) {
 				_, err := io.ReadFull(far, p)
 				must(b, err)
 			}
-		})
-	}
-}
-
-// BenchmarkIdleConnection reports the heap that one holds after an exchange of the given size.
-func BenchmarkIdleConnection(b *testing.B) {
-	heap := func() float64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return float64(stats.HeapAlloc)
-	}
-	for _, way := range []struct {
-		secure bool
-		size   int
-	}{{false, readSize}, {true, 64}, {true, readSize}} {
-		b.Run(fmt.Sprintf("tls=%v/size=%d", way.secure, way.size), func(b *testing.B) {
-			const conns = 500
-			r, p := newRig(b, newNativeDriver, way.secure), random(way.size)
-			var handlers []*recorder
-			for range conns {
-				h, far := r.connect(echo)
-				r.send(far, p)
-				r.expect(far, p)
-				handlers = append(handlers, h)
-			}
-			held := heap()
-			r.do(func() {
-				for _, h := range handlers {
-					h.Abort()
-					h.Conn, h.onReceive = nil, nil
-				}
-			})
-			r.do(func() {})
-			b.ReportMetric((held-heap())/conns, "B/conn")
 		})
 	}
 }

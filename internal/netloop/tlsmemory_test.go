@@ -1,0 +1,102 @@
+package netloop
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// BenchmarkIdleConnection reports the heap that one holds after an exchange of the given size.
+func BenchmarkIdleConnection(b *testing.B) {
+	for _, way := range []struct {
+		secure bool
+		size   int
+	}{{false, readSize}, {true, 64}, {true, readSize}} {
+		b.Run(fmt.Sprintf("tls=%v/size=%d", way.secure, way.size), func(b *testing.B) {
+			b.ReportMetric(idleCost(b, way.secure, way.size), "B/conn")
+		})
+	}
+}
+
+// This fails if a release of Go changes the fields that tlsmemory.go reaches.
+func TestAnIdleTLSConnectionKeepsNoBuffers(t *testing.T) {
+	if cost := idleCost(t, true, readSize); cost > 4<<10 {
+		t.Errorf("it holds %.0f bytes", cost)
+	}
+}
+
+// idleCost returns the heap that a connection holds once it has echoed size bytes.
+func idleCost(t testing.TB, secure bool, size int) float64 {
+	heap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	const conns = 300
+	r, p := newRig(t, newNativeDriver, secure), random(size)
+	var handlers []*recorder
+	for range conns {
+		h, far := r.connect(echo)
+		r.send(far, p)
+		r.expect(far, p)
+		handlers = append(handlers, h)
+	}
+	r.do(func() {})
+	held := heap()
+	r.do(func() {
+		for _, h := range handlers {
+			h.Abort()
+			h.Conn, h.onReceive = nil, nil
+		}
+	})
+	r.do(func() {})
+	return (held - heap()) / conns
+}
+
+// Buffers move between connections while each is part of the way through a record.
+func TestRecordsThatArriveInPartsStayApart(t *testing.T) {
+	r := newRig(t, newNativeDriver, true)
+	var group sync.WaitGroup
+	for i := range 8 {
+		_, far := r.connect(echo)
+		s, _, _ := unwrap(far)
+		s.Conn = dribbler{s.Conn, 500 + 997*i}
+		group.Go(func() {
+			for size := 1; size < 3*maxRecord; size += size/3 + i + 1 {
+				p, got := random(size), make([]byte, size)
+				_, errWrite := far.Write(p)
+				_, errRead := io.ReadFull(far, got)
+				if err := errors.Join(errWrite, errRead); err != nil || !bytes.Equal(got, p) {
+					t.Errorf("%d bytes came back changed: %v", size, err)
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+// dribbler writes a piece at a time.
+type dribbler struct {
+	net.Conn
+	piece int
+}
+
+func (d dribbler) Write(p []byte) (int, error) {
+	for piece := range slices.Chunk(p, d.piece) {
+		if _, err := d.Conn.Write(piece); err != nil {
+			return 0, err
+		}
+		time.Sleep(50 * time.Microsecond)
+	}
+	return len(p), nil
+}
