@@ -130,9 +130,9 @@ func (b *bench) tenants() comparison {
 			id := c.key() % rows
 			return expect(c.ExecPrepared(ctx, "s", [][]byte{text(id)}, nil, nil), text(code(id)+int64(c.id%tenants)))
 		}
-		name := fmt.Sprint("Holdfast, ", tenants, " schemas")
+		name := fmt.Sprint("Holdfast, tenants: ", tenants)
 		if withRole {
-			name += " and roles"
+			name += ", each with a role"
 		}
 		loop := b.measureLoop(withSettings(w, manySettings, func(session int) []string {
 			sets := []string{fmt.Sprintf("search_path = bench_tenant%d, public", session%tenants)}

@@ -97,30 +97,34 @@ func (a *Analyzer) parseQuickly(shared *analysis, s scanner, reads *[]int) []Sta
 func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 	d := lexing.dialect()
 	cacheable := len(text) <= maxLookupText
-	key, ok := appendKey(make([]byte, 0, min(len(text), maxLookupText)+32), &scanner{text: text[:min(len(text), maxLookupText)], dialect: d})
+	buffer := keyBuffers.Get().(*[]byte)
+	defer keyBuffers.Put(buffer)
+	key, ok := appendKey((*buffer)[:0], &scanner{text: text[:min(len(text), maxLookupText)], dialect: d})
+	*buffer = key
+	s := scanner{text: text, dialect: d}
 	query := &Query{Shape: shapeOf(key)}
 	if bytes.IndexByte(text, 0) >= 0 {
 		query.Statements = unparsed()
 		return query
 	}
-	var reads []int
-	shared := newAnalysis(a.catalog)
-	shared.hurried, shared.cache = hurried, &a.cache
-	s := scanner{text: text, dialect: d}
-	switch query.Statements = shared.plainSelect(s); {
-	case query.Statements != nil:
-	case hurried:
-		query.Statements = a.parseQuickly(shared, s, &reads)
-	default:
-		query.Statements = shared.statements(s, &reads)
-	}
-	if shared.gaveUp {
-		return nil
+	var ordinals []int
+	if query.Statements = a.catalog.plainSelect(s, hurried); query.Statements == nil {
+		var reads []int
+		shared := newAnalysis(a.catalog)
+		if shared.hurried, shared.cache = hurried, &a.cache; hurried {
+			query.Statements = a.parseQuickly(shared, s, &reads)
+		} else {
+			query.Statements = shared.statements(s, &reads)
+		}
+		if shared.gaveUp {
+			return nil
+		}
+		ordinals = ordinalsOf(reads, s)
 	}
 	if !ok || !cacheable {
 		return query
 	}
-	return a.cache.store(key, text, d, ordinalsOf(reads, s), query)
+	return a.cache.store(key, text, d, ordinals, query)
 }
 
 func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn}} }

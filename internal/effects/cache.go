@@ -96,12 +96,10 @@ func shapeOf(key []byte) string {
 // key made from that constant.
 type entry struct {
 	key     string
-	hash    uint64
 	query   *Query
 	id      uint64 // of a step, never used again
 	ordinal int    // of a step's constant among the text's strings
 	size    int
-	used    atomic.Bool
 }
 
 // cache maps keys to entries. Readers take no lock, and keys are compared in
@@ -109,6 +107,9 @@ type entry struct {
 type cache struct {
 	seed  maphash.Seed
 	slots [cacheSets * cacheWays]atomic.Pointer[entry]
+	// tags has, for each slot, part of its entry's hash and whether it was asked for
+	// again. A miss then need not touch four entries, which are rarely in the CPU's cache.
+	tags [cacheSets * cacheWays]atomic.Uint32
 
 	mu     sync.Mutex // held by writers
 	bytes  int
@@ -116,22 +117,38 @@ type cache struct {
 	lastID uint64
 }
 
-func (c *cache) set(hash uint64) []atomic.Pointer[entry] {
-	return c.slots[hash%cacheSets*cacheWays:][:cacheWays]
+// The bits of a tag beside the hash. An empty slot's tag is zero.
+const (
+	tagUsed = 1 << iota
+	tagFull
+)
+
+// place returns the first slot of a key's set, and the tag of its entry while that is unused.
+func (c *cache) place(key []byte) (first int, tag uint32) {
+	hash := maphash.Bytes(c.seed, key)
+	return int(hash%cacheSets) * cacheWays, uint32(hash>>32)&^tagUsed | tagFull
+}
+
+// locate returns the slot that has key, and its entry, or nil.
+func (c *cache) locate(key []byte) (int, *entry) {
+	first, tag := c.place(key)
+	for slot := first; slot < first+cacheWays; slot++ {
+		if c.tags[slot].Load()&^tagUsed != tag {
+			continue
+		}
+		if e := c.slots[slot].Load(); e != nil && e.key == string(key) {
+			return slot, e
+		}
+	}
+	return 0, nil
 }
 
 func (c *cache) get(key []byte) *entry {
-	hash := maphash.Bytes(c.seed, key)
-	set := c.set(hash)
-	for i := range set {
-		if e := set[i].Load(); e != nil && e.hash == hash && e.key == string(key) {
-			if !e.used.Load() {
-				e.used.Store(true)
-			}
-			return e
-		}
+	slot, e := c.locate(key)
+	if tag := c.tags[slot].Load(); e != nil && tag&(tagUsed|tagFull) == tagFull {
+		c.tags[slot].CompareAndSwap(tag, tag|tagUsed)
 	}
-	return nil
+	return e
 }
 
 // find follows the steps from key, which it overwrites, to the answer for text.
@@ -169,49 +186,49 @@ func (c *cache) store(key, text []byte, d dialect, ordinals []int, query *Query)
 }
 
 func (c *cache) put(key []byte, e *entry) {
-	e.key, e.hash = string(key), maphash.Bytes(c.seed, key)
+	e.key = string(key)
 	e.size += entryOverhead + len(key)
 	if e.size > maxCacheBytes/4 {
 		return
 	}
 	for c.bytes+e.size > maxCacheBytes {
 		c.hand = (c.hand + 1) % len(c.slots)
-		if old := c.slots[c.hand].Load(); old != nil && !old.used.Swap(false) {
-			c.replace(&c.slots[c.hand], nil)
+		if c.tags[c.hand].And(^uint32(tagUsed))&tagUsed == 0 {
+			c.replace(c.hand, nil, 0)
 		}
 	}
-	c.replace(c.victim(e), e)
+	first, tag := c.place(key)
+	slot, old := c.locate(key)
+	if old == nil {
+		slot = c.victim(first, tag)
+	}
+	c.replace(slot, e, tag)
 }
 
-// victim picks e's slot: the one with its key, or an empty one, or one that was
-// never asked for again. So texts that come once displace only each other.
-func (c *cache) victim(e *entry) *atomic.Pointer[entry] {
-	set := c.set(e.hash)
-	var empty, unused *atomic.Pointer[entry]
-	for i := range set {
-		switch old := set[i].Load(); {
-		case old == nil:
-			empty = &set[i]
-		case old.key == e.key:
-			return &set[i]
-		case !old.used.Load():
-			unused = &set[i]
+// victim picks a slot in a set: an empty one, or one that was never asked for
+// again. So texts that come once displace only each other.
+func (c *cache) victim(first int, tag uint32) int {
+	unused := -1
+	for slot := first; slot < first+cacheWays; slot++ {
+		switch old := c.tags[slot].Load(); {
+		case old == 0:
+			return slot
+		case old&tagUsed == 0:
+			unused = slot
 		}
 	}
-	if empty != nil {
-		return empty
-	}
-	if unused != nil {
+	if unused >= 0 {
 		return unused
 	}
-	for i := range set {
-		set[i].Load().used.Store(false)
+	for slot := first; slot < first+cacheWays; slot++ {
+		c.tags[slot].And(^uint32(tagUsed))
 	}
-	return &set[e.hash>>32%cacheWays]
+	return first + int(tag>>8%cacheWays)
 }
 
-func (c *cache) replace(slot *atomic.Pointer[entry], e *entry) {
-	if old := slot.Swap(e); old != nil {
+func (c *cache) replace(slot int, e *entry, tag uint32) {
+	c.tags[slot].Store(tag)
+	if old := c.slots[slot].Swap(e); old != nil {
 		c.bytes -= old.size
 	}
 	if e != nil {

@@ -130,7 +130,7 @@ func ReadCases(t testing.TB) []Case {
 // Uncached is Analyze without its cache.
 func Uncached(a *Analyzer, text string, lexing Lexing) []Statement {
 	s := scanner{text: []byte(text), dialect: lexing.dialect()}
-	if plain := newAnalysis(a.catalog).plainSelect(s); plain != nil {
+	if plain := a.catalog.plainSelect(s, false); plain != nil {
 		return plain
 	}
 	return newAnalysis(a.catalog).statements(s, nil)
@@ -139,7 +139,7 @@ func Uncached(a *Analyzer, text string, lexing Lexing) []Statement {
 // BothWays analyses text without the parser, if it can, and with it.
 func BothWays(a *Analyzer, text string) (plain, parsed []Statement) {
 	s := scanner{text: []byte(text)}
-	if plain = newAnalysis(a.catalog).plainSelect(s); plain == nil {
+	if plain = a.catalog.plainSelect(s, false); plain == nil {
 		return nil, nil
 	}
 	return plain, newAnalysis(a.catalog).statements(s, nil)

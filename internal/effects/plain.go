@@ -1,6 +1,9 @@
 package effects
 
-import "bytes"
+import (
+	"bytes"
+	"sync"
+)
 
 // Applications that build their queries can send endless shapes, and nearly all
 // are a SELECT over tables and joins. All that matters in one is which names are
@@ -58,18 +61,36 @@ type plainReader struct {
 	calling              bool // the last name was a call's, or its FILTER or OVER
 	closedCall           bool // the last bracket that closed was of such a name
 	wantsRelation        bool
-	lowerCaseSpace       [maxNameLength]byte
+
+	// Space for what would otherwise be allocated for each text.
+	lowerCaseSpace [maxNameLength]byte
+	placeSpace     [8]uint8
+	ownAnalysis    analysis
+	ownStatement   Statement
+	ownSource      source
 }
 
+var plainReaders = sync.Pool{New: func() any { return new(plainReader) }}
+
+// noEffects is the answer for most plain SELECTs, which they share.
+var noEffects = []Statement{{}}
+
 // plainSelect analyses text if it is one plain SELECT, and otherwise returns nil.
-func (a *analysis) plainSelect(s scanner) []Statement {
+// If hurried, it also returns nil rather than read a function's body.
+func (c *catalog) plainSelect(s scanner, hurried bool) []Statement {
 	first := s.code()
-	if !s.is(first, "select") || a.catalog.castsToBuiltins {
+	if !s.is(first, "select") || c.castsToBuiltins {
 		return nil
 	}
-	r := plainReader{walker: walker{analysis: a, top: &Statement{}, src: &source{scanner: s}}, scanner: s, ahead: first}
-	r.places = append(make([]uint8, 0, 8), inSelectList)
-	r.use(a.catalog.Always)
+	r := plainReaders.Get().(*plainReader)
+	defer func() {
+		*r = plainReader{}
+		plainReaders.Put(r)
+	}()
+	r.analysis, r.top, r.src = &r.ownAnalysis, &r.ownStatement, &r.ownSource
+	r.catalog, r.hurried, r.scanner, r.ownSource.scanner, r.ahead = c, hurried, s, s, first
+	r.places = append(r.placeSpace[:0], inSelectList)
+	r.use(c.Always)
 	for r.advance(); r.token.kind != tokenEnd; r.advance() {
 		if !r.read() {
 			return nil
@@ -78,7 +99,14 @@ func (a *analysis) plainSelect(s scanner) []Statement {
 	if r.wantsRelation || len(r.places) != 1 {
 		return nil
 	}
-	return []Statement{r.finish()}
+	switch st := r.finish(); {
+	case r.gaveUp:
+		return nil
+	case st.Flags == 0 && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
+		return noEffects
+	default:
+		return []Statement{st}
+	}
 }
 
 func (r *plainReader) advance() {

@@ -24,6 +24,7 @@ type database struct {
 	generation   uint64 // the Frontier.Catalog under which it was fetched
 	begun, ended uint64 // fetches; one runs at a time
 	nextConfirm  time.Duration
+	unconfirmed  int // new shapes that have passed since the last confirmation
 	retryAt      time.Duration
 }
 
@@ -61,16 +62,20 @@ func (r *Relay) catalogCurrent(db *database, fetch uint64) bool {
 // if its shape is new or not understood. Agents notice a schema change that came
 // through no proxy only by polling, and what follows one is usually a new shape.
 func (s *Session) confirm(q *effects.Query) {
-	const perSecond = 100 // shapes that never repeat must not each cost a round trip
+	// A look costs the primary milliseconds, so shapes that never repeat cannot each have
+	// one. Beyond a thousand a second nearly all go without, and the looks become rarer.
+	const leastGap, mostGap, gapPerShape = 10 * time.Millisecond, 100 * time.Millisecond, time.Millisecond
 	r, w, db := s.r, s.w, s.class.db
 	if q.Confirmed || w.stale || w.fetch != 0 || s.pin == pinOpaque || w.flags&effects.Schema != 0 {
 		return
 	}
 	if !notUnderstood(q) {
 		if db.nextConfirm = max(db.nextConfirm, r.now-time.Second); db.nextConfirm > r.now {
+			db.unconfirmed++
 			return
 		}
-		db.nextConfirm += time.Second / perSecond
+		db.nextConfirm += min(max(time.Duration(db.unconfirmed)*gapPerShape, leastGap), mostGap)
+		db.unconfirmed = 0
 	}
 	w.fetch = db.begun + 1
 }
