@@ -29,7 +29,7 @@ type options struct {
 	proxyTOML, profiles                 string
 	only, sides                         *regexp.Regexp
 	runs, backends, port                int
-	replicas, rowBytes                  int
+	replicas, rowBytes, sessions        int
 	fleet                               bool
 	fleetRate                           float64
 	rows                                int64
@@ -66,7 +66,8 @@ func main() {
 	flag.DurationVar(&o.p99Limit, "p99", 50*time.Millisecond, "limit on the p99 in the capacity comparisons")
 	flag.IntVar(&o.replicas, "replicas", 2, "standbys of a local cluster")
 	flag.IntVar(&o.rowBytes, "row-bytes", 40, "padding in each row of the drill's table")
-	flag.BoolVar(&o.fleet, "fleet", false, "compare 12 poolers with 40,000 sessions, in place of one pooler")
+	flag.BoolVar(&o.fleet, "fleet", false, "compare fleets of 12 poolers, in place of one pooler")
+	flag.IntVar(&o.sessions, "sessions", 40_000, "sessions of the fleet")
 	flag.Float64Var(&o.fleetRate, "rate", 60_000, "transactions a second offered to the fleet")
 	list := flag.Bool("list", false, "list the comparisons")
 	flag.Parse()
@@ -86,6 +87,8 @@ func main() {
 		log.Fatal("bench: --runs, --replicas and --for must be positive, and --rows at least 1000")
 	case (o.config == "") != (o.dsn == ""):
 		log.Fatal("bench: --config and --dsn go together")
+	case o.fleet && (o.backends < fleetSize || o.sessions < 10*fleetShards):
+		log.Fatalf("bench: --fleet needs at least %d backends and %d sessions", fleetSize, 10*fleetShards)
 	case o.fleet && o.config != "":
 		log.Fatal("bench: --fleet needs a cluster of its own; across machines use 'holdfast drill load'")
 	case *list:

@@ -56,34 +56,44 @@ func openRow(r *report.Report) []float64 {
 	return []float64{r.TPS, float64(r.P50), float64(r.P99), 100 * r.ReplicaShare, errorCount(r)}
 }
 
-// capacity finds the highest open-loop rate at which the p99 is within the limit,
-// by bisection below what a closed loop reaches.
-func (b *bench) capacity(mix string) comparison {
+// A player runs some traffic at a rate. Zero is a closed loop.
+type player func(rate float64) (*report.Report, error)
+
+var capacityColumns = append([]string{"Closed loop"}, openColumns...)
+
+// highestRate finds the highest open-loop rate at which the p99 is within the
+// limit, by bisection below what a closed loop reaches.
+func (b *bench) highestRate(play player) ([]float64, error) {
 	const steps = 4
-	measure := func(ctx context.Context, t *target) ([]float64, error) {
-		closed, err := play(ctx, b.load(t, mix, 0))
-		if err != nil {
+	closed, err := play(0)
+	if err != nil {
+		return nil, err
+	}
+	best, low, high := new(report.Report), 0.3*closed.TPS, 1.1*closed.TPS
+	for range steps {
+		rate := (low + high) / 2
+		r, err := play(rate)
+		switch {
+		case err != nil:
 			return nil, err
+		case float64(r.P99) <= millis(b.p99Limit) && len(r.Errors) == 0:
+			best, low = r, rate
+		default:
+			high = rate
 		}
-		best, low, high := new(report.Report), 0.3*closed.TPS, 1.1*closed.TPS
-		for range steps {
-			rate := (low + high) / 2
-			r, err := play(ctx, b.load(t, mix, rate))
-			switch {
-			case err != nil:
-				return nil, err
-			case float64(r.P99) <= millis(b.p99Limit) && len(r.Errors) == 0:
-				best, low = r, rate
-			default:
-				high = rate
-			}
-		}
-		return append([]float64{closed.TPS}, openRow(best)...), nil
 	}
-	return comparison{
-		name: "capacity/" + mix, about: fmt.Sprintf("the highest open-loop rate with a p99 within %s", b.p99Limit),
-		columns: append([]string{"Closed loop"}, openColumns...), sides: b.each(measure, b.peer(), b.ours()),
+	return append([]float64{closed.TPS}, openRow(best)...), nil
+}
+
+func (b *bench) aboutCapacity() string {
+	return fmt.Sprintf("the highest open-loop rate with a p99 within %s", b.p99Limit)
+}
+
+func (b *bench) capacity(mix string) comparison {
+	measure := func(ctx context.Context, t *target) ([]float64, error) {
+		return b.highestRate(func(rate float64) (*report.Report, error) { return play(ctx, b.load(t, mix, rate)) })
 	}
+	return comparison{name: "capacity/" + mix, about: b.aboutCapacity(), columns: capacityColumns, sides: b.each(measure, b.peer(), b.ours())}
 }
 
 // stacking shows what reads pay for sharing a backend when a few of them are slow.
@@ -117,29 +127,33 @@ func (b *bench) stacking() comparison {
 // steadyRate is a load that every contender carries with room to spare.
 const steadyRate = 4000
 
-// lag runs half writes and half reads, the most that can show a stale read, with
-// and without one standby that replays 2 s late.
+// replicaLag is how late the lagging standby replays.
+const replicaLag = 2 * time.Second
+
+// lag runs half writes and half reads, the most that can show a stale read.
 func (b *bench) lag() comparison {
+	return b.lagComparison("lag", "half writes and half reads", b.side(b.ours(), func(ctx context.Context, t *target) ([]float64, error) {
+		l := b.load(t, "busy", steadyRate)
+		l.Traffic.Warmup += replicaLag
+		r, err := play(ctx, l)
+		if err != nil {
+			return nil, err
+		}
+		return openRow(r), nil
+	}))
+}
+
+// lagComparison runs a side with and without one standby that replays late.
+func (b *bench) lagComparison(name, about string, usual side) comparison {
 	delay := func(ctx context.Context, value string) error {
 		return execute(ctx, b.standbys[len(b.standbys)-1], "alter system set recovery_min_apply_delay = "+value, "select pg_reload_conf()")
 	}
-	with := func(name, value string) side {
-		return b.side(b.oursWith(name, ""), func(ctx context.Context, t *target) (row []float64, err error) {
-			if err := delay(ctx, value); err != nil {
-				return nil, err
-			}
-			defer func() { err = errors.Join(err, delay(context.WithoutCancel(ctx), "default")) }()
-			l := b.load(t, "busy", steadyRate)
-			l.Traffic.Warmup += 2 * time.Second
-			r, err := play(ctx, l)
-			if err != nil {
-				return nil, err
-			}
-			return openRow(r), nil
-		})
-	}
-	return comparison{
-		name: "lag", about: "half writes and half reads, open-loop; a stale read fails the run", columns: openColumns,
-		sides: []side{with("Holdfast", "0"), with("Holdfast, a replica 2 s behind", "'2s'")},
-	}
+	lagging := side{fmt.Sprintf("%s, a replica %s behind", usual.name, replicaLag), func(ctx context.Context) (row []float64, err error) {
+		if err := delay(ctx, fmt.Sprint(replicaLag.Milliseconds())); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, delay(context.WithoutCancel(ctx), "default")) }()
+		return usual.measure(ctx)
+	}}
+	return comparison{name: name, about: about + ", open-loop; a stale read fails the run", columns: openColumns, sides: []side{usual, lagging}}
 }
