@@ -230,6 +230,8 @@ func (s *Session) inferParameters() {
 	w := s.w
 	if slices.Contains(w.changes, change{kind: resetAll}) {
 		w.params = s.greeted
+	} else if w.unreadSetting() != "" {
+		w.params = cmp.Or(s.told, w.params) // the session is ending, and must not be told an older value
 	}
 	w.params = w.params.With(func(name string) *string {
 		if w.changed(assigned, name) && !w.masked(name) {
@@ -291,6 +293,7 @@ func (s *Session) rewind() {
 		return
 	}
 	w.ran = w.ran || w.executed && w.attempts > 0
+	w.drawn = append(w.drawn, w.advanced...)
 	w.cursor, w.attempt, w.held, w.recovered = w.checkpoint, attempt{}, w.held[:0], true
 	w.params = cmp.Or(w.initial, w.params)
 	if w.portals = w.portals[:0]; w.startPortal.local {

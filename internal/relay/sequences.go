@@ -111,7 +111,7 @@ func (s *Session) gotSequence(oid uint32, value []byte) {
 
 // loseSequences makes it an error to ask for values that went with the backend.
 func (s *Session) loseSequences() {
-	for _, oid := range s.w.advanced {
+	for _, oid := range slices.Concat(s.w.drawn, s.w.advanced) {
 		if !slices.Contains(s.w.captured, oid) {
 			s.sequences.Set(oid, session.Lost)
 		}

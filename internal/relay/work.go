@@ -101,8 +101,9 @@ type txn struct {
 	// What the client knew when the backend was lost.
 	live      cursor
 	known     []session.Change
-	owed      bool // it awaits a reply to something that was sent
-	recovered bool // it has outlived a backend
+	owed      bool     // it awaits a reply to something that was sent
+	recovered bool     // it has outlived a backend
+	drawn     []uint32 // sequences that earlier attempts advanced
 }
 
 // attempt is what holds for one run of a transaction on one backend.

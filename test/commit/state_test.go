@@ -37,16 +37,8 @@ func TestWhatOutlivesARollbackIsNotLostSilently(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		pgtest.Exec(t, r.DSN(0), "create table drawn (id serial, tag text)")
 		for _, c := range cases {
-			for after, fired := 0, true; fired; after++ {
-				client := pgtest.Connect(t, r.DSN(0))
-				client.Exec(t, "select nextval('drawn_id_seq')") // an older value, which must not come back
-				a := &attempt{shape: shape{name: c.name}, direction: pgtest.ToProxy, after: after, done: make(chan struct{})}
-				a.cut = r.tap.CutTagged(a.direction, after)
-				a.commit = func(tag string) (pgtest.Replies, error) { return runAll(client, c.steps, tag) }
-				if fired = a.start(); fired {
-					a.cut.Sever()
-				}
-				<-a.done
+			const older = "select nextval('drawn_id_seq')" // a value that must not come back
+			r.cutEachReply(t, older, shape{name: c.name, steps: c.steps}, func(a *attempt, client *pgtest.Client) {
 				// A transaction that was refused need not have taken its lock or its value.
 				ran := len(a.replies.Of("DataRow")) > 0 || slices.Contains(a.replies.Of("CommandComplete"), "INSERT 0 1")
 				checked, err := runAll(client, []string{c.check}, a.cut.Tag)
@@ -54,10 +46,37 @@ func TestWhatOutlivesARollbackIsNotLostSilently(t *testing.T) {
 				if a.err != nil || err != nil || ran && !slices.Equal(checked.Of("DataRow"), []string{c.row}) && !strings.Contains(all.String(), c.loss) {
 					t.Errorf("%s: %v, %v\n%s\n%s", a, a.err, err, all, a.cut.Trail())
 				}
-				client.Close()
-			}
+			})
 		}
 	})
+}
+
+func TestACutCommitReportsNoOlderSetting(t *testing.T) {
+	changing := shape{name: "reported-setting", steps: []string{"Query begin", "Query set datestyle = 'SQL, MDY'", insertText, "Query commit"}}
+	eachRig(t, func(t *testing.T, r *rig) {
+		r.cutEachReply(t, "set datestyle = 'German'", changing, func(a *attempt, _ *pgtest.Client) {
+			if a.err != nil || strings.Contains(a.replies.String(), "German") {
+				t.Errorf("%s: %v\n%s\n%s", a, a.err, a.replies, a.cut.Trail())
+			}
+		})
+	})
+}
+
+// cutEachReply runs a shape once for each of its replies, in a new session that starts with setup.
+func (r *rig) cutEachReply(t *testing.T, setup string, s shape, check func(*attempt, *pgtest.Client)) {
+	for after, fired := 0, true; fired; after++ {
+		client := pgtest.Connect(t, r.DSN(0))
+		client.Exec(t, setup)
+		a := &attempt{shape: s, direction: pgtest.ToProxy, after: after, done: make(chan struct{})}
+		a.cut = r.tap.CutTagged(a.direction, after)
+		a.commit = func(tag string) (pgtest.Replies, error) { return runAll(client, s.steps, tag) }
+		if fired = a.start(); fired {
+			a.cut.Sever()
+		}
+		<-a.done
+		check(a, client)
+		client.Close()
+	}
 }
 
 // runAll goes on after an error, for as long as the session does.
