@@ -100,7 +100,7 @@ type Relay struct {
 	hubs      map[hubKey]*hub
 	reported  map[uint64]*session.Parameters // shared among sessions, by hash
 	controls  map[string]*session.Statement  // texts of BEGIN
-	texts     map[string]string              // names and values of settings
+	texts     recentTexts                    // names and values of settings
 
 	active       []*Session // those that have work
 	spare        []*work
@@ -145,7 +145,6 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		expiring:    map[*Session]expiry{},
 		hubs:        map[hubKey]*hub{},
 		reported:    map[uint64]*session.Parameters{},
-		texts:       map[string]string{},
 		controls:    map[string]*session.Statement{},
 		paused:      map[string]bool{},
 		barred:      map[barredShape]uint64{},

@@ -182,7 +182,13 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			if set.MayBeLocal {
 				w.addChange(unsure, name)
 			}
-			if w.addChange(kind, name); name == "session_authorization" {
+			if st.Assigns && w.script.active && !w.block {
+				// Looking for a repeat would be quadratic, and the text bounds how many there are.
+				w.changes = append(w.changes, change{kind, name})
+			} else {
+				w.addChange(kind, name)
+			}
+			if name == "session_authorization" {
 				w.addChange(kind, "role")
 			}
 		}
