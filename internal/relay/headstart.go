@@ -39,11 +39,21 @@ func (r *Relay) tendReplays() {
 	if len(r.replays) == 0 {
 		return
 	}
-	r.replays = slices.DeleteFunc(r.replays, func(s *Session) bool {
-		return !s.behindClient() || r.serving() &&
-			(r.now-r.servingSince > headStartWindow || s.backend != nil && s.w.started && r.now-s.w.sentAt > headStart)
-	})
+	r.replays = slices.DeleteFunc(r.replays, func(s *Session) bool { return !s.behindClient() || r.serving() && s.hadItsStart() })
 	if len(r.replays) == 0 {
 		r.openGate()
 	}
+}
+
+func (s *Session) hadItsStart() bool {
+	r, w := s.r, s.w
+	switch {
+	case r.now-r.servingSince > headStartWindow:
+		return true
+	case w.wait == forBackend:
+		// Those who yield to it may be holding all the backends that there will be.
+		p := s.class.pool(r.view.Primary)
+		return p.opening == 0 && r.now-max(w.since, p.served) > sweepEvery
+	}
+	return s.backend != nil && w.started && r.now-w.sentAt > headStart
 }
