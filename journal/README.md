@@ -21,6 +21,8 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 
 - [Who decides on the primary, and what etcd is for](control-plane.md)
 - [Two timers: a short lease and a longer patience](failure-detection.md)
+- [A primary that is alive and commits nothing](stalled-primary.md)
+- [Bounding what a failover must replay](replay-brake.md)
 - [The lease is checked when a request is sent](lease-at-send.md)
 - [Whose vote counts after a restart](restart-rules.md)
 - [Making stock PostgreSQL keep the rules](postgres-promotion.md)

@@ -73,4 +73,34 @@ The two waits of 1.15 s are our own lease, which a restart in place has to sit o
 When a host is lost and `ttl` really runs out, the promises hold but the outage is plain: in one run, 22.4 s without a
 write, 196 refusals with 57P03 and two commits of unknown outcome. That is the reason to let Holdfast do the failover.
 
-Not built: detecting a forced failover that lost commits, and a switchover that drains first.
+## A forced failover
+
+At first a forced promotion of an asynchronous standby simply opened the next epoch, and clients read the old value of
+a row whose update had been acknowledged. Something that outlives the primary must know how far its log was safe.
+
+| Who knows | Verdict |
+|---|---|
+| The proxies | They hold safe positions, but a proxy that starts afterwards knows nothing, and they do not vote |
+| The synchronous standby's agent | Exact, but a failover is forced precisely when that node is gone too |
+| A majority of agents, told before each acknowledgement | Exact, and puts a second round trip on every commit |
+| **A majority of agents, told with each renewal** | Free, and up to 125 ms old. Chosen |
+
+We meant the position to be the whole test. It is not enough: an asynchronous standby is usually much less than 125 ms
+behind, so the commonest forced failover would pass while losing its last few commits. The *watermark* therefore also
+carries `synchronous_standby_names`, and a direct successor that was not in it is refused whatever its position. In
+Patroni's classic mode the two together are exact. In quorum mode every standby is listed, and the window remains.
+The list is not applied to a successor's successor, since Patroni may have changed it in a life that we never served.
+
+Two traps. A flush position can lie inside a record that never completes, and a sound promotion then forks *below* it; only
+a position on a page boundary can, so the standby's replay position stands in for those. And a primary restored from an old
+disk keeps its timeline, so our own barrier, retried ten times a second, would have written its way past the watermark.
+The test now comes before the first barrier, and the refusal lasts for that life of the server. Both were found by reasoning.
+
+Serving on with a loud log line was the other choice. The operator asked for the failover, after all. But the application
+has not been told, and would go on from rows that have gone back in time. So the agents refuse until `holdfast accept-loss`.
+The price is a false refusal when Patroni changed the synchronous standby behind a stopped agent.
+
+The watermark has a file of its own, written once a second in the background. In `epochs.json` it would have put an fsync
+into every renewal, and two slow disks would have stopped the cluster.
+
+Not built: a switchover that drains first.

@@ -55,9 +55,25 @@ further instruction, so the lease is now given up when a second pass over `/proc
 The first form of that killed the postmaster first, and was wrong: a backend that sees its postmaster die gives up its wait for the
 standbys, and the others can then read a commit that the failover will lose. A test with a reader in a tight loop shows it. The
 postmaster is now halted first and killed last. `kill -9` of the postmaster alone, the usual way to try a failover, opens the same window.
-Backends learn of the death when a pipe closes, so the agent opens that pipe through `/proc` and is a second writer until it has killed them. If
-the agent and the postmaster are killed together and the backends are not, the window remains. A helper process could hold the pipe then too,
-but the orphans would run on until an agent came back, and we chose against that.
+Backends learn of the death when a pipe closes, so somebody else must be a second writer of that pipe, opened through `/proc`.
+
+At first that was the agent, and killing it together with the postmaster showed the commit in 20 runs of 20, on 15 and 18 alike.
+
+| Who holds the pipe, or kills the backends first | Verdict |
+|---|---|
+| The agent | The window above |
+| A helper process | One more process to kill in the same breath, and to supervise |
+| Nobody: the postmaster is the first process of a PID namespace, so the kernel kills the rest | A dying process closes its files before its namespace is emptied. It also needs privilege |
+| Nobody: the pipe's closing sends SIGKILL, through `F_SETSIG` | It takes one process group, and each backend has its own |
+| **The backends themselves** | Chosen: 0 of 20 |
+
+Only the first and the last were built. A backend cannot be given a descriptor, but it inherits whatever the postmaster
+was started with. So the postmaster is started with a socket, and the agent sends the pipe's writing end into that socket,
+where nobody ever reads it. A descriptor in flight counts as open until the last holder of the socket is gone.
+
+We had turned the helper down because the orphans would run on until an agent came back. That was a poor reason. A whole
+server runs on without its agent by design, fenced by the lease and the quorum, and orphans are fenced by the same two.
+The logging collector's pipe must be left out, or that process would hold its own input open and never end.
 
 ## Smaller ones
 
@@ -68,6 +84,5 @@ but the orphans would run on until an agent came back, and we chose against that
 
 ## Not done
 
-Replay lag is bounded against queries (`max_standby_streaming_delay` of 1 s), but not against a primary that outruns its standbys. Holding
-back the lease would stop reads too, and would let one paused standby stop the cluster. Stopping the receiver by signal leaves it stopped if
-the agent dies. For now `holdfast status` warns at 256 MB.
+On PostgreSQL 15, `pg_rewind` takes a server's timeline from its last checkpoint. A primary that is deposed before its first one, minutes
+after its own promotion, fails to rewind and is copied afresh. That is slow, and safe. Replay lag has [its own entry](replay-brake.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	switchoverPath = "/agent/1/switchover"
 	removePath     = "/agent/1/remove"
 	readmitPath    = "/agent/1/readmit"
+	// AcceptLossPath is answered in earnest only by the agents of package observe.
+	AcceptLossPath = "/agent/1/accept-loss"
 )
 
 // request is the body of every call.
@@ -52,6 +55,9 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	handle(mux, removePath, func(ctx context.Context, r request) (cluster.Record, error) { return a.remove(ctx, r.Member) })
 	handle(mux, readmitPath, func(ctx context.Context, r request) (cluster.Record, error) {
 		return a.store.Update(ctx, func(record *cluster.Record) bool { return record.Readmit(r.Member) })
+	})
+	handle(mux, AcceptLossPath, func(context.Context, request) (any, error) {
+		return nil, errors.New("this is only for a cluster that Patroni manages; Holdfast's own failover cannot be forced")
 	})
 	server := control.NewHTTPServer(ctx, mux, a.log)
 	go server.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close

@@ -129,6 +129,12 @@ func (c *Client) Switchover(ctx context.Context, to string, timeout time.Duratio
 	return done, err
 }
 
+// AcceptLoss lets a primary that Patroni was forced to promote serve.
+func (c *Client) AcceptLoss(ctx context.Context) error {
+	_, err := c.callAny(ctx, AcceptLossPath, "")
+	return err
+}
+
 // Remove takes a standby out of the cluster, and waits until no quorum counts on it.
 func (c *Client) Remove(ctx context.Context, name string) error {
 	if _, err := c.callAny(ctx, removePath, name); err != nil {

@@ -6,6 +6,8 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"strconv"
+	"strings"
 )
 
 // LSN is a place in the write-ahead log. It means nothing without an epoch.
@@ -46,6 +48,27 @@ type Fork struct {
 // History lists the epochs that a log passes through, oldest first. The first
 // starts at zero. Epoch numbers rise, and may skip.
 type History []Fork
+
+// ParseHistory reads the text of PostgreSQL's history file for a timeline.
+func ParseHistory(text []byte, timeline uint64) (History, error) {
+	var history History
+	var start LSN
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		parent, err := strconv.ParseUint(fields[0], 10, 32)
+		if err != nil {
+			return nil, err
+		}
+		history = append(history, Fork{Epoch: parent, Start: start})
+		if start, err = ParseLSN(fields[1]); err != nil {
+			return nil, err
+		}
+	}
+	return append(history, Fork{Epoch: timeline, Start: start}), nil
+}
 
 // Contains reports whether a log that ends at p is a prefix of this history,
 // so that its owner can follow without being rewound.

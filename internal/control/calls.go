@@ -165,6 +165,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	c.mu.Unlock()
 
 	var best *Status
+	known := map[string]NodeStatus{} // with no primary, each agent knows only of its own node
 	var errs []error
 	for waiting > 0 {
 		a := <-answers
@@ -183,10 +184,18 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		}
 		for _, n := range a.Nodes {
 			ask(c.route(n.AgentAddr))
+			if n.Role != "unknown" {
+				known[n.Name] = n
+			}
 		}
 	}
 	if best == nil {
 		return Status{}, fmt.Errorf("no agent answers:\n%w", errors.Join(errs...))
+	}
+	for i, n := range best.Nodes {
+		if told, ok := known[n.Name]; ok && n.Role == "unknown" {
+			best.Nodes[i] = told
+		}
 	}
 	return *best, nil
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"holdfast/internal/agent"
 	"holdfast/internal/control"
 	"holdfast/internal/control/pgservices"
 )
@@ -64,6 +65,7 @@ type Agent struct {
 	log      *slog.Logger
 	identity *control.Identity
 	grantor  *grantor
+	witness  *witness
 	server   server
 	db       *pgservices.Services
 	control  *control.Server
@@ -71,6 +73,8 @@ type Agent struct {
 	peerClient, patroniClient *http.Client
 	dynamic                   atomic.Pointer[dynamicConfig] // nil until Patroni has answered
 	patroniErr                atomic.Pointer[string]
+
+	excused uint64 // the epoch whose lost commits an operator has accepted; it belongs to lead
 
 	mu          sync.Mutex
 	reign       *reign
@@ -80,10 +84,17 @@ type Agent struct {
 	changed     chan struct{}
 }
 
-// reply is a grant, with the state of the grantor's server.
+// question is a request, with the watermark of a primary that serves.
+type question struct {
+	request
+	Watermark watermark
+}
+
+// reply is a grant, with the state of the grantor's server and the newest watermark that it knows.
 type reply struct {
 	grant
-	Server sighting
+	Server    sighting
+	Watermark watermark
 }
 
 type report struct {
@@ -107,6 +118,9 @@ func New(cfg Config, log *slog.Logger) (*Agent, error) {
 		return nil, err
 	}
 	if a.grantor, err = loadGrantor(filepath.Join(cfg.Dir, "epochs.json"), time.Now()); err != nil {
+		return nil, err
+	}
+	if a.witness, err = loadWitness(filepath.Join(cfg.Dir, "watermark.json"), a.grantor.current().Record.Epoch); err != nil {
 		return nil, err
 	}
 	a.peerClient = &http.Client{Transport: &http.Transport{TLSClientConfig: a.identity.ClientTLS()}, Timeout: leaseTerm}
@@ -156,6 +170,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle(control.PathPrefix, a.control)
 	mux.HandleFunc("POST "+grantPath, a.serveGrant)
+	mux.HandleFunc("POST "+agent.AcceptLossPath, a.serveAcceptLoss)
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "Patroni manages this cluster; use patronictl", http.StatusNotImplemented)
 	})
@@ -167,6 +182,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { a.control.Run(ctx) })
 	group.Go(func() { a.lead(ctx) })
+	group.Go(func() { a.keepWatermark(ctx) })
 	group.Go(func() {
 		for ; ctx.Err() == nil; sleep(ctx, patroniInterval) {
 			a.askPatroni(ctx)
@@ -239,7 +255,7 @@ func (a *Agent) route(addr string) string {
 }
 
 // ask puts a request to a node's agent, which may be this one.
-func (a *Agent) ask(ctx context.Context, n Node, req request) (r reply, err error) {
+func (a *Agent) ask(ctx context.Context, n Node, req question) (r reply, err error) {
 	asked := time.Now()
 	if err := call(ctx, a.peerClient, http.MethodPost, "https://"+a.route(n.AgentAddr)+grantPath, req, &r); err != nil {
 		return r, err
@@ -249,11 +265,12 @@ func (a *Agent) ask(ctx context.Context, n Node, req request) (r reply, err erro
 }
 
 func (a *Agent) serveGrant(w http.ResponseWriter, r *http.Request) {
-	var req request
+	var req question
 	err := json.NewDecoder(r.Body).Decode(&req)
 	answer := reply{Server: *a.server.latest.Load()}
 	if err == nil {
-		answer.grant, err = a.grantor.answer(req, time.Now())
+		answer.grant, err = a.grantor.answer(req.request, time.Now())
+		answer.Watermark = a.witness.hear(req.Watermark)
 	}
 	if err != nil {
 		a.log.Error("cannot answer a request for an epoch", "error", err)

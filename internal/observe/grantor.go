@@ -69,19 +69,25 @@ type grantor struct {
 // loadGrantor assumes that its last life gave a lease just before it ended.
 func loadGrantor(path string, now time.Time) (*grantor, error) {
 	g := &grantor{path: path, promises: promises{Version: formatVersion}, leaseEnd: now.Add(grantTerm)}
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return g, nil
-	} else if err == nil {
-		err = json.Unmarshal(text, &g.promises)
-	}
-	if err == nil && g.promises.Version != formatVersion {
-		err = fmt.Errorf("its format is version %d, and this Holdfast reads only %d", g.promises.Version, formatVersion)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	if err := load(path, &g.promises, &g.promises.Version); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	return g, nil
+}
+
+// load reads a file into v, whose format is then at version.
+func load(path string, v any, version *int) error {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, v)
+	}
+	if err == nil && *version != formatVersion {
+		err = fmt.Errorf("its format is version %d, and this Holdfast reads only %d", *version, formatVersion)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
 }
 
 func (g *grantor) current() promises {
@@ -105,7 +111,7 @@ func (g *grantor) answer(r request, now time.Time) (grant, error) {
 		next.Record = *r.Opened
 	}
 	if !reflect.DeepEqual(next, g.promises) {
-		if err := g.store(next); err != nil {
+		if err := store(g.path, next); err != nil {
 			return grant{}, err
 		}
 		g.promises = next
@@ -117,17 +123,17 @@ func (g *grantor) answer(r request, now time.Time) (grant, error) {
 	return grant{granted, next.Promised, wait, next.Record}, nil
 }
 
-func (g *grantor) store(p promises) error {
-	text, err := json.Marshal(p)
+func store(path string, v any) error {
+	text, err := json.Marshal(v)
 	if err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(g.path))
+	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	if err := renameio.WriteFile(g.path, text, 0o600, renameio.WithTempDir(dir.Name())); err != nil {
+	if err := renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(dir.Name())); err != nil {
 		return err
 	}
 	return dir.Sync()

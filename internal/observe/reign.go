@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 )
 
@@ -22,14 +23,17 @@ var errNoWait = errors.New("synchronous_standby_names is empty, so commits wait 
 // reign is one attempt to serve, on one life of the local server.
 type reign struct {
 	*Agent
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	server *sighting // as it began
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	server  *sighting       // as it began
+	history cluster.History // of its timelines
 
 	// The rest is guarded by Agent.mu.
-	epoch   uint64 // zero until it has opened
-	quorum  int
-	granted map[string]time.Time // when each grantor was last asked with success
+	epoch      uint64 // zero until it has opened
+	quorum     int
+	granted    map[string]time.Time // when each grantor was last asked with success
+	watermark  watermark
+	acceptLoss func() // while it waits for an operator
 }
 
 // lead serves for as long as Patroni keeps the local server a primary that is safe to use.
@@ -51,34 +55,49 @@ func (a *Agent) lead(ctx context.Context) {
 	}
 }
 
-func (r *reign) run() error {
-	began := time.Now()
-	// A deposed primary has lost its standbys, and gets no further than this.
-	if err := r.barrier(); err != nil {
+func (r *reign) run() (err error) {
+	if r.history, err = cluster.ParseHistory(r.server.ancestry, uint64(r.server.Timeline)); err != nil {
 		return err
 	}
-	epoch, last, err := r.claim()
+	// Asking for epoch zero changes nothing. It comes before the barrier, whose log
+	// could make up for what a server on an old disk lacks.
+	if _, err := r.canvass(0); err != nil {
+		return err
+	}
+	began := time.Now()
+	// A deposed primary has lost its standbys, and gets no further than this.
+	if _, err := r.barrier(); err != nil {
+		return err
+	}
+	epoch, known, err := r.claim()
 	if err != nil {
 		return err
 	}
 	// Only a barrier after the claim shows that no other node has taken over meanwhile.
-	if err := r.barrier(); err != nil {
+	safe, err := r.barrier()
+	if err != nil {
 		return err
 	}
+	last := known.Record
 	opened := record{Epoch: epoch, Primary: r.self.Name, Timeline: r.server.Timeline, Failovers: last.Failovers}
 	if last.Epoch > 0 {
 		f := control.Failover{Epoch: epoch, From: last.Primary, To: r.self.Name, Reason: "Patroni promoted it", At: time.Now().UTC(), Took: time.Since(began)}
 		if last.Timeline == opened.Timeline {
 			f.Reason = "the same primary, after an interruption"
 		}
+		if r.excused == last.Epoch {
+			f.Reason = "forced; an operator accepted the loss of commits"
+		}
 		opened.Failovers = append(last.Failovers[max(0, len(last.Failovers)+1-keptFailovers):], f)
 	}
-	r.update(func() { r.epoch, r.lastFailure = epoch, "" })
+	first := watermark{Epoch: epoch, Primary: r.self.Name, Timeline: r.history[len(r.history)-1], Safe: safe, Rule: r.Agent.server.latest.Load().rule}
+	r.update(func() { r.epoch, r.lastFailure, r.watermark = epoch, "", first })
 	r.log.Info("epoch opened", "epoch", epoch, "timeline", opened.Timeline, "took", time.Since(began))
 	var renewals sync.WaitGroup
 	for _, n := range r.cfg.Nodes {
 		renewals.Go(func() { r.renew(n, request{epoch, opened.Timeline, &opened}) })
 	}
+	r.raiseWatermark()
 	renewals.Wait()
 	r.log.Warn("epoch ended", "epoch", epoch, "reason", context.Cause(r.ctx))
 	return nil
@@ -86,52 +105,57 @@ func (r *reign) run() error {
 
 // barrier puts all that the server has committed on its synchronous standbys.
 // That includes what a restart made visible without them.
-func (r *reign) barrier() error {
-	_, err := r.db.Barrier(r.ctx)
-	return err
+func (r *reign) barrier() (cluster.LSN, error) {
+	safe, err := r.db.Barrier(r.ctx)
+	return cluster.LSN(safe), err
 }
 
 // claim gets a new epoch from a majority, and waits out the leases that they know of.
-func (r *reign) claim() (epoch uint64, last record, err error) {
-	// Asking for epoch zero changes nothing, and tells what has been promised.
-	// Without a majority there is no point in raising that.
-	for range 2 {
-		var grants []grant
-		if grants, err = r.askMajority(request{Epoch: epoch, Timeline: r.server.Timeline}); err != nil {
-			return 0, last, err
-		}
-		var wait time.Duration
-		var promised uint64
-		for _, g := range grants {
-			if wait, promised = max(wait, g.Wait), max(promised, g.Promised); g.Record.Epoch > last.Epoch {
-				last = g.Record
-			}
-		}
-		if last.Timeline > r.server.Timeline {
-			return 0, last, fmt.Errorf("this server is on timeline %d, but %s has served on timeline %d", r.server.Timeline, last.Primary, last.Timeline)
-		}
-		if epoch == 0 {
-			epoch = promised + 1
-		} else {
-			sleep(r.ctx, wait)
+func (r *reign) claim() (epoch uint64, known reply, err error) {
+	// Without a majority there is no point in raising what has been promised.
+	if known, err = r.canvass(0); err != nil {
+		return 0, known, err
+	}
+	epoch = known.Promised + 1
+	if known, err = r.canvass(epoch); err != nil {
+		return 0, known, err
+	}
+	sleep(r.ctx, known.Wait)
+	return epoch, known, r.ctx.Err()
+}
+
+// canvass asks a majority for the epoch, returns the most that any of them knows,
+// and holds the server to that.
+func (r *reign) canvass(epoch uint64) (known reply, err error) {
+	replies, err := r.askMajority(request{Epoch: epoch, Timeline: r.server.Timeline})
+	if err != nil {
+		return known, err
+	}
+	for _, g := range replies {
+		known.Wait, known.Promised = max(known.Wait, g.Wait), max(known.Promised, g.Promised)
+		if known.Watermark = newer(known.Watermark, g.Watermark); g.Record.Epoch > known.Record.Epoch {
+			known.Record = g.Record
 		}
 	}
-	return epoch, last, r.ctx.Err()
+	if last := known.Record; last.Timeline > r.server.Timeline {
+		return known, fmt.Errorf("this server is on timeline %d, but %s has served on timeline %d", r.server.Timeline, last.Primary, last.Timeline)
+	}
+	return known, r.answerFor(known.Watermark)
 }
 
 // askMajority returns as soon as a majority has agreed.
-func (r *reign) askMajority(req request) ([]grant, error) {
-	answers := make(chan *grant, len(r.cfg.Nodes))
+func (r *reign) askMajority(req request) ([]reply, error) {
+	answers := make(chan *reply, len(r.cfg.Nodes))
 	for _, n := range r.cfg.Nodes {
 		go func() {
-			if reply, err := r.ask(r.ctx, n, req); err == nil && (reply.Granted || req.Epoch == 0) {
-				answers <- &reply.grant
+			if reply, err := r.ask(r.ctx, n, question{request: req}); err == nil && (reply.Granted || req.Epoch == 0) {
+				answers <- &reply
 			} else {
 				answers <- nil
 			}
 		}()
 	}
-	var grants []grant
+	var grants []reply
 	for range r.cfg.Nodes {
 		if g := <-answers; g != nil {
 			if grants = append(grants, *g); len(grants) == r.majority() {
@@ -144,8 +168,10 @@ func (r *reign) askMajority(req request) ([]grant, error) {
 
 func (r *reign) renew(n Node, req request) {
 	for ; r.ctx.Err() == nil; sleep(r.ctx, renewInterval) {
-		asked := time.Now()
-		switch reply, err := r.ask(r.ctx, n, req); {
+		r.mu.Lock()
+		asked, renewal := time.Now(), question{req, r.watermark}
+		r.mu.Unlock()
+		switch reply, err := r.ask(r.ctx, n, renewal); {
 		case err != nil:
 		case reply.Granted:
 			r.update(func() { r.granted[n.Name] = asked })

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/cluster"
 )
 
 // lookLimit is long, since giving up on the connection costs an epoch.
@@ -23,8 +25,8 @@ const lookQuery = `with t as (
     then (select received_tli from pg_stat_wal_receiver where status = 'streaming')
     else ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int end as timeline)
 select not standby, coalesce(timeline, 0),
-  coalesce((select system_identifier from pg_control_system()) || '/' || timeline || '/' ||
-    md5(coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '')), ''),
+  coalesce((select system_identifier from pg_control_system()) || '/' || timeline || '/' || md5(ancestry), ''),
+  ancestry, case when standby then '0/0' else pg_current_wal_flush_lsn() end::text,
   current_setting('synchronous_standby_names'),
   case when $1 then exists (select from pg_stat_activity where wait_event in ('CheckpointerMain', 'CheckpointWriteDelay')) else false end,
   case when current_setting('fsync') = 'off' then 'fsync is off, so a power loss can destroy acknowledged commits'
@@ -32,7 +34,7 @@ select not standby, coalesce(timeline, 0),
     when current_setting('server_version_num')::int < 150000 then 'the server is older than PostgreSQL 15'
     when not current_setting('is_superuser')::bool then 'agent.patroni_user is not a superuser'
     else '' end
-from t`
+from t, coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '') ancestry`
 
 // sighting is what one look at the local server found.
 type sighting struct {
@@ -42,7 +44,10 @@ type sighting struct {
 	Unsafe      string // a setting that breaks a promise
 	Detail      string // why it is not Up
 
-	quorum int
+	ancestry []byte      // the timeline's history file
+	flushed  cluster.LSN // of a primary
+	rule     string
+	quorum   int
 	// waits says that commits are known to wait for standbys. They do so only once
 	// the checkpointer has taken up the setting, which it has when it next sleeps.
 	waits bool
@@ -85,11 +90,14 @@ func (s *server) query(ctx context.Context) (_ *sighting, err error) {
 		s.life, s.end = context.WithCancelCause(context.Background())
 	}
 	before, seen := s.latest.Load(), &sighting{Up: true, life: s.life}
-	var rule string
+	var flushed string
 	var slept bool
 	err = s.conn.QueryRow(ctx, lookQuery, before.quorum > 0 && !before.waits).
-		Scan(&seen.Primary, &seen.Timeline, &seen.History, &rule, &slept, &seen.Unsafe)
-	seen.quorum = quorumOf(rule)
+		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &seen.rule, &slept, &seen.Unsafe)
+	if err == nil {
+		seen.flushed, err = cluster.ParseLSN(flushed)
+	}
+	seen.quorum = quorumOf(seen.rule)
 	seen.waits = seen.quorum > 0 && (before.waits || slept)
 	return seen, err
 }

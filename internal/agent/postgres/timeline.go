@@ -59,23 +59,11 @@ func (s *Server) readHistory(timeline uint64) (cluster.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	var history cluster.History
-	var start cluster.LSN
-	for line := range strings.Lines(string(text)) {
-		fields := strings.Fields(line)
-		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
-			continue
-		}
-		parent, err := strconv.ParseUint(fields[0], 10, 32)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", s.historyPath(timeline), err)
-		}
-		history = append(history, cluster.Fork{Epoch: parent, Start: start})
-		if start, err = cluster.ParseLSN(fields[1]); err != nil {
-			return nil, fmt.Errorf("%s: %w", s.historyPath(timeline), err)
-		}
+	history, err := cluster.ParseHistory(text, timeline)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.historyPath(timeline), err)
 	}
-	return append(history, cluster.Fork{Epoch: timeline, Start: start}), nil
+	return history, nil
 }
 
 // writeHistories supplies every missing history file up to last. It goes

@@ -1,0 +1,187 @@
+package observe
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+)
+
+// watermarkInterval spaces the writes of the watermark, which no lease waits for.
+const watermarkInterval = time.Second
+
+// watermark is what a primary requires of its successor. It travels with each
+// renewal of the lease, so every claim meets an agent that has a recent one.
+type watermark struct {
+	Epoch, Serial uint64 // order watermarks
+	Primary       string
+	Timeline      cluster.Fork
+	Safe          cluster.LSN // the end of a record that the synchronous standbys have
+	Rule          string      // synchronous_standby_names
+}
+
+func newer(a, b watermark) watermark {
+	if cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Serial, b.Serial)) > 0 {
+		return a
+	}
+	return b
+}
+
+// lossOn says how the node, with that history and a log up to end, fails the
+// watermark, or returns "". The position is a tenth of a second old, so it cannot
+// clear a successor that no commit had to wait for.
+func (w watermark) lossOn(node string, history cluster.History, end cluster.LSN) string {
+	i, last := slices.Index(history, w.Timeline), len(history)-1
+	if i >= 0 && i < last {
+		end = history[i+1].Start
+	}
+	switch {
+	case w.Epoch == 0:
+	case i < 0:
+		return fmt.Sprintf("acknowledged commits are lost: %s served on timeline %d, which is not in the history of %s", w.Primary, w.Timeline.Epoch, node)
+	case end < w.Safe:
+		return fmt.Sprintf("acknowledged commits may be lost: the log of %s was safe up to %s, and %s has it only up to %s", w.Primary, w.Safe, node, end)
+	case i == last-1 && node != w.Primary && !names(w.Rule, node):
+		return fmt.Sprintf("acknowledged commits may be lost: %s was promoted, but the commits of %s waited for %s", node, w.Primary, w.Rule)
+	}
+	return ""
+}
+
+var ruleWord = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()]+`)
+
+// names reports whether a value of synchronous_standby_names counts on the node.
+func names(rule, node string) bool {
+	return slices.ContainsFunc(ruleWord.FindAllString(ruleCount.ReplaceAllString(rule, ""), -1), func(word string) bool {
+		word = strings.ReplaceAll(strings.Trim(word, `"`), `""`, `"`)
+		return word == "*" || strings.EqualFold(word, node)
+	})
+}
+
+// safeRecord returns the end of a record that the quorum has, or zero. A flush
+// that ends with a page may end inside a record, which no promotion would keep.
+func safeRecord(p control.Positions) cluster.LSN {
+	const pageSize = 8192
+	var ends []control.LSN
+	for _, s := range p.Standbys {
+		if s.Flushed%pageSize == 0 {
+			s.Flushed = s.Replayed
+		}
+		if s.Counts && s.Flushed <= p.Flushed {
+			ends = append(ends, s.Flushed)
+		}
+	}
+	slices.Sort(ends)
+	if quorum := quorumOf(p.Rule); quorum > 0 && quorum <= len(ends) {
+		return cluster.LSN(ends[len(ends)-quorum])
+	}
+	return 0
+}
+
+// raiseWatermark keeps the reign's watermark current until the reign ends.
+func (r *reign) raiseWatermark() {
+	for ; r.ctx.Err() == nil; sleep(r.ctx, lookInterval) {
+		// A reading from a later life of the server has ended the reign.
+		if p, err := r.db.Positions(r.ctx); err == nil && r.ctx.Err() == nil {
+			r.mu.Lock()
+			if w, safe := &r.watermark, safeRecord(p); safe > w.Safe || p.Rule != w.Rule {
+				w.Serial, w.Safe, w.Rule = w.Serial+1, max(w.Safe, safe), p.Rule
+			}
+			r.mu.Unlock()
+		}
+	}
+}
+
+// answerFor returns once the server is known to meet the watermark, or an
+// operator has accepted that it does not.
+func (r *reign) answerFor(w watermark) error {
+	seen := r.Agent.server.look() // its log must be read after the watermark
+	if r.ctx.Err() != nil {
+		return r.ctx.Err()
+	}
+	reason := w.lossOn(r.self.Name, r.history, seen.flushed)
+	if reason == "" || r.excused == w.Epoch {
+		return nil
+	}
+	waiting, accept := context.WithCancel(r.ctx)
+	defer accept()
+	advice := reason + "; promote a server that has them, or run 'holdfast accept-loss'"
+	r.log.Error("refusing to serve", "reason", advice)
+	r.update(func() { r.acceptLoss, r.lastFailure = accept, advice })
+	if <-waiting.Done(); r.ctx.Err() != nil {
+		return r.ctx.Err()
+	}
+	r.log.Warn("an operator has accepted the loss", "reason", reason)
+	r.excused = w.Epoch
+	r.update(func() { r.acceptLoss, r.lastFailure = nil, "" })
+	return nil
+}
+
+func (a *Agent) serveAcceptLoss(w http.ResponseWriter, _ *http.Request) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.reign == nil || a.reign.acceptLoss == nil {
+		http.Error(w, "no primary is being refused for lost commits", http.StatusConflict)
+		return
+	}
+	a.reign.acceptLoss()
+	_ = json.NewEncoder(w).Encode(struct{}{}) // the caller has gone
+}
+
+// witness keeps the newest watermark that this agent has been told of.
+type witness struct {
+	path string
+
+	mu     sync.Mutex
+	latest watermark
+}
+
+type storedWatermark struct {
+	Version   int
+	Watermark watermark
+}
+
+// loadWitness drops a watermark from beyond the newest epoch known, which is left
+// when an operator has deleted the epochs.
+func loadWitness(path string, epoch uint64) (*witness, error) {
+	var stored storedWatermark
+	if err := load(path, &stored, &stored.Version); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if stored.Watermark.Epoch > epoch {
+		stored.Watermark = watermark{}
+	}
+	return &witness{path: path, latest: stored.Watermark}, nil
+}
+
+// hear takes note of a watermark, and returns the newest.
+func (w *witness) hear(told watermark) watermark {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.latest = newer(told, w.latest)
+	return w.latest
+}
+
+// keepWatermark writes it down now and then, and once more when ctx has ended.
+func (a *Agent) keepWatermark(ctx context.Context) {
+	var stored watermark
+	for ctx.Err() == nil {
+		sleep(ctx, watermarkInterval)
+		if latest := a.witness.hear(watermark{}); latest != stored {
+			if err := store(a.witness.path, storedWatermark{formatVersion, latest}); err != nil {
+				a.log.Warn("cannot save the watermark", "error", err)
+			}
+			stored = latest
+		}
+	}
+}
