@@ -14,6 +14,7 @@ import (
 
 const (
 	maxEvents   = 1024 // per turn; the kernel serves the rest first next time
+	shortSleep  = 50 * time.Millisecond
 	maxSleep    = time.Hour
 	silentLimit = 5 * time.Second
 )
@@ -29,7 +30,6 @@ type epoll struct {
 	generation int32
 	events     []unix.EpollEvent
 	input      []byte
-	busy       bool // the last turn served a socket
 
 	started time.Time
 	alarm   time.Duration // when timerFD fires, since started; zero if it has
@@ -127,8 +127,7 @@ func (e *epoll) wait(d time.Duration) error {
 			return err
 		}
 	}
-	n, err := e.poll(timeout)
-	e.busy = false
+	n, err := e.poll(timeout, d > shortSleep)
 	if errors.Is(err, unix.EINTR) {
 		return nil
 	} else if err != nil {
@@ -139,21 +138,19 @@ func (e *epoll) wait(d time.Duration) error {
 		if fd == e.timerFD {
 			e.alarm = 0
 		} else if fd < len(e.links) && e.links[fd] != nil && e.links[fd].generation == event.Pad {
-			e.busy = true
 			e.links[fd].ready(event.Events)
 		} else if k := e.listeners[fd]; k != nil {
-			e.busy = true
 			k.accept()
 		}
 	}
 	return nil
 }
 
-// poll keeps its processor while traffic flows. Otherwise the runtime takes it
-// away every 10 ms, and its monitor thread then wakes some fifty times in a row,
-// competing with the loop. The runtime can still interrupt the wait by a signal.
-func (e *epoll) poll(timeout int) (int, error) {
-	if !e.busy {
+// poll keeps its processor, unless the wait may be long. Each time that the loop
+// gives it up or has it taken, the runtime's monitor thread wakes some fifty times
+// in a row. The runtime can still interrupt the wait by a signal.
+func (e *epoll) poll(timeout int, long bool) (int, error) {
+	if long {
 		return unix.EpollWait(e.fd, e.events, timeout)
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(&e.events[0])), uintptr(len(e.events)), uintptr(timeout), 0, 0)

@@ -101,7 +101,7 @@ func (l *Loop) Run(ctx context.Context, turn func() time.Duration) error {
 	done := false
 	defer context.AfterFunc(ctx, func() { l.Post(func() { done = true }) })()
 	for sleep, turns := time.Duration(0), 0; !done; turns++ {
-		if turns%256 == 0 {
+		if turns%32 == 0 {
 			keepSecondProcessor()
 		}
 		if err := l.wait(sleep); err != nil {
