@@ -64,8 +64,7 @@ type Loop struct {
 
 	spare      []*bytes.Buffer
 	spareTotal int
-	records    []bytes.Buffer // spare ones, for crypto/tls
-	plain      []byte         // decrypted input, lent to handlers
+	plain      []byte // decrypted input, lent to handlers
 
 	flushLimit, lingerLimit time.Duration
 

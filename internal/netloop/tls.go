@@ -25,7 +25,7 @@ type tlsStream struct {
 
 func adoptTLS(c *Conn, s *socket, secure *tls.Conn) *tlsStream {
 	t := &tlsStream{conn: c, secure: secure}
-	s.Conn, *exporter(secure) = t, nil
+	s.Conn = t
 	return t
 }
 
@@ -34,17 +34,13 @@ func adoptTLS(c *Conn, s *socket, secure *tls.Conn) *tlsStream {
 func (t *tlsStream) open(p []byte) (plain []byte, intact bool) {
 	l := t.conn.loop
 	t.input, l.plain = p, l.plain[:0]
-	l.lendBuffer(t.secure)
 	for {
 		l.plain = slices.Grow(l.plain, maxRecord)
 		n, err := t.secure.Read(l.plain[len(l.plain):cap(l.plain)])
 		l.plain = l.plain[:len(l.plain)+n]
 		if err != nil {
 			t.input = nil
-			if intact = err == error(wouldBlock{}); intact { //nolint:errorlint // crypto/tls hands it back unwrapped
-				l.takeBuffers(t.secure)
-			}
-			return l.plain, intact
+			return l.plain, err == error(wouldBlock{}) //nolint:errorlint // crypto/tls hands it back unwrapped
 		}
 	}
 }

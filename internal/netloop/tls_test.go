@@ -25,13 +25,6 @@ func BenchmarkIdleConnection(b *testing.B) {
 	}
 }
 
-// This fails if a release of Go changes the fields that tlsmemory.go reaches.
-func TestAnIdleTLSConnectionKeepsNoBuffers(t *testing.T) {
-	if cost := idleCost(t, true, readSize); cost > 4<<10 {
-		t.Errorf("it holds %.0f bytes", cost)
-	}
-}
-
 // idleCost returns the heap that a connection holds once it has echoed size bytes.
 func idleCost(t testing.TB, secure bool, size int) float64 {
 	heap := func() float64 {
@@ -62,7 +55,7 @@ func idleCost(t testing.TB, secure bool, size int) float64 {
 	return (held - heap()) / conns
 }
 
-// Buffers move between connections while each is part of the way through a record.
+// Connections share the loop's buffers while each is part of the way through a record.
 func TestRecordsThatArriveInPartsStayApart(t *testing.T) {
 	r := newRig(t, newNativeDriver, true)
 	var group sync.WaitGroup
