@@ -24,18 +24,10 @@ type batch[Question, Result any] struct {
 
 // ask returns the result of a run, and the place of q among its questions.
 func (b *batcher[Question, Result]) ask(ctx context.Context, q Question) (result Result, index int, err error) {
-	b.mu.Lock()
-	if b.next == nil {
-		b.next = &batch[Question, Result]{done: make(chan struct{})}
-	}
-	mine := b.next
-	index, mine.questions = len(mine.questions), append(mine.questions, q)
-	if !b.running {
-		b.running = true
+	mine, index, first := b.join(q)
+	if first {
 		go b.drain()
 	}
-	b.mu.Unlock()
-
 	select {
 	case <-mine.done:
 		return mine.result, index, mine.err
@@ -44,17 +36,47 @@ func (b *batcher[Question, Result]) ask(ctx context.Context, q Question) (result
 	}
 }
 
+// await is ask for a caller that never gives up. If no run is under way it makes
+// its own, which saves waking two threads.
+func (b *batcher[Question, Result]) await(q Question) (Result, error) {
+	mine, _, first := b.join(q)
+	if first && b.runNext() {
+		go b.drain()
+	}
+	<-mine.done
+	return mine.result, mine.err
+}
+
+// join adds q to the next batch. If first is true, the caller must see that it runs.
+func (b *batcher[Question, Result]) join(q Question) (mine *batch[Question, Result], index int, first bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next == nil {
+		b.next = &batch[Question, Result]{done: make(chan struct{})}
+	}
+	b.next.questions = append(b.next.questions, q)
+	first, b.running = !b.running, true
+	return b.next, len(b.next.questions) - 1, first
+}
+
+// runNext runs the batch that is waiting, and reports whether another is by then.
+func (b *batcher[Question, Result]) runNext() bool {
+	b.mu.Lock()
+	current := b.next
+	b.next = nil
+	b.mu.Unlock()
+	current.result, current.err = b.run(current.questions)
+	close(current.done)
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.running = b.next != nil
+	return b.running
+}
+
 func (b *batcher[Question, Result]) drain() {
-	for {
-		b.mu.Lock()
-		current := b.next
-		b.next, b.running = nil, current != nil
-		b.mu.Unlock()
-		if current == nil {
-			return
-		}
-		current.result, current.err = b.run(current.questions)
-		close(current.done)
+	for more := true; more; {
+		more = b.runNext()
 	}
 }
 

@@ -118,7 +118,7 @@ const voidPause = 2 * time.Millisecond
 
 func (f *frontier) answer(r *reader, quoted uint64) Frontier {
 	t := f.term
-	s, _, err := f.samples.ask(t.ctx, struct{}{})
+	s, err := f.samples.await(struct{}{}) // a sample ends with the term
 	reply := Frontier{Epoch: t.epoch}
 	if err == nil && !s.quorumLost {
 		reply = Frontier{Epoch: t.epoch, Fresh: s.Flushed, Safe: s.safe, Replicas: s.replicas, Lease: t.lease()}

@@ -85,7 +85,7 @@ func (r *Relay) askFrontier() time.Duration {
 	if r.feed == nil || r.feed.link == nil {
 		return feedRetry
 	}
-	polling := len(r.stale)+len(r.unconfirmed) > 0 || r.awaitsSafe()
+	polling := len(r.stale)+len(r.unconfirmed) > 0 || r.frontier.Moving() && r.awaitsSafe()
 	if r.frontier.Due(r.now, polling) <= 0 {
 		r.frontier.Sent(r.now)
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], r.frontier.Latest.Catalog)

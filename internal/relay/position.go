@@ -84,9 +84,13 @@ func (b *Backend) gotPosition(number uint32, msg []byte) {
 		}
 	}
 	b.probes.answered = number
+	shown := max(received, replayed)
+	if len(b.probes.behind) > 0 && (!receiving || shown > b.r.frontier.Latest.Safe) {
+		b.r.frontier.Ticket()
+	}
 	for _, waiting := range b.probes.behind {
 		if receiving && waiting.valid() {
-			waiting.s.w.shown = max(received, replayed)
+			waiting.s.w.shown = shown
 			waiting.s.releaseProven()
 		}
 	}

@@ -116,6 +116,9 @@ func (f *Frontier) Live(now time.Duration) bool { return now < f.leaseEnd }
 // Quiet reports whether the next answer is likely to repeat the latest one.
 func (f *Frontier) Quiet() bool { return f.heard-f.moved >= quietAfter }
 
+// Moving reports whether the safe position may be about to advance.
+func (f *Frontier) Moving() bool { return !f.Quiet() || f.Latest.Safe < f.Latest.Fresh }
+
 // Heard returns when the primary was last known to be serving.
 func (f *Frontier) Heard() time.Duration { return f.heard }
 
