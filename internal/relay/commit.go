@@ -230,10 +230,7 @@ func (s *Session) finish() {
 	if w.flags&effects.Opaque != 0 && s.pin == "" {
 		b.tainted = true // it failed, but may have got far enough
 	}
-	switch {
-	case w.replica:
-		r.counters.ReplicaReads++
-	case w.read:
+	if w.read && !w.replica {
 		r.counters.PrimaryReads++
 	}
 	if s.pin == "" {

@@ -149,6 +149,7 @@ func (s *Session) releaseProven() {
 		return
 	}
 	if w.safe = 0; w.wait == forSafe {
+		s.r.counters.ReplicaReads++
 		s.conclude()
 	} else if b := s.backend; b != nil && s.deliverPart(b.rest > 0) && s.link.Buffered() <= highWater {
 		b.resume()

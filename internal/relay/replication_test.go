@@ -235,6 +235,9 @@ func TestReplicaReadTakesOneTripToThePrimary(t *testing.T) {
 		before := w.relay.counters
 		mean := l.run(4000, 1)
 		again, onPrimary := w.relay.counters.TooEarly-before.TooEarly, w.relay.counters.PrimaryReads-before.PrimaryReads
+		if counted := w.relay.counters.ReplicaReads - before.ReplicaReads + onPrimary; int(counted) != l.reads {
+			t.Errorf("%d reads were answered, and %d counted", l.reads, counted)
+		}
 		if mean > trip*7/4 || int(again+onPrimary) > l.reads/10 {
 			t.Errorf("%v writes a turn: %d reads took %v each; %d ran again and %d on the primary", writeRate, l.reads, mean, again, onPrimary)
 		}
