@@ -44,6 +44,7 @@ type Agent struct {
 
 	events chan event
 	done   chan struct{} // closed once events are no longer read
+	notes  chan slog.Record
 	saved  cluster.Saved
 
 	// These belong to the loop.
@@ -66,7 +67,7 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 		return nil, err
 	}
 	cfg = cfg.WithDefaults()
-	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{})}
+	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{}), notes: make(chan slog.Record, 1024)}
 	a.rules = cluster.Config{Self: cfg.self().listed(), Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
 	for _, m := range cfg.Members {
 		a.rules.Founders = append(a.rules.Founders, m.listed())
@@ -143,7 +144,11 @@ func (a *Agent) Run(ctx context.Context) error {
 	go a.pollStatus(ctx)
 
 	a.log.Info("the agent has started", "node", a.cfg.Name, "engine", a.cfg.Engine, "data_dir", a.cfg.DataDir)
+	var logging sync.WaitGroup
+	logging.Go(func() { a.logNotes(life) })
+	defer waitFor(&logging, stopPatience)
 	a.loop(ctx)
+	close(a.notes)
 
 	cause := context.Cause(ctx)
 	if errors.Is(cause, ErrRestart) {
@@ -240,6 +245,18 @@ func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 		go a.testDisk()
 	}
 	for _, note := range out.Notes {
-		a.log.Info(note)
+		select {
+		case a.notes <- slog.NewRecord(time.Now(), slog.LevelInfo, note, 0):
+		default: // the log has taken nothing for a long time
+		}
+	}
+}
+
+// logNotes keeps a log that stalls from holding up the loop, and with it the heartbeats.
+func (a *Agent) logNotes(ctx context.Context) {
+	for note := range a.notes {
+		if a.log.Enabled(ctx, note.Level) {
+			_ = a.log.Handler().Handle(ctx, note) // there is nowhere to report it
+		}
 	}
 }

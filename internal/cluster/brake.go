@@ -35,11 +35,13 @@ const (
 func (s *standby) trend(elapsed time.Duration, end, written LSN) replayTrend {
 	r, before := s.report, s.replayedBefore
 	s.replayedBefore = r.Replayed
-	if before == 0 || r.Replayed <= before || r.Delayed || r.Flushed.LSN < r.Replayed+smallBacklog || end < r.Replayed {
+	behind, replayed := end-min(end, r.Replayed), r.Replayed-min(r.Replayed, before)
+	if behind < smallBacklog || before != 0 && float64(behind)*elapsed.Seconds() <= float64(replayed)*replayLimit.Seconds() {
+		s.abreast = true
 		return keepsUp
 	}
-	switch replayed := r.Replayed - before; {
-	case float64(end-r.Replayed)/float64(replayed)*float64(elapsed) <= float64(replayLimit):
+	switch {
+	case before == 0, replayed == 0, r.Delayed, r.Flushed.LSN < r.Replayed+smallBacklog:
 		return keepsUp
 	case replayed > written+written/4:
 		return gaining
@@ -49,6 +51,9 @@ func (s *standby) trend(elapsed time.Duration, end, written LSN) replayTrend {
 
 // adjustBrake doubles the delay while a standby that a failover would need is
 // outrun, keeps it while that one gains, and then lets it fade.
+//
+// A standby that has restarted counts only once it has been abreast. It replays
+// slowly until its cache is warm, and its return must not cost more than its absence.
 func (n *Node) adjustBrake() {
 	r, b := n.reign, &n.reign.brake
 	if n.server.op != nil || n.since(b.at) < brakeInterval {
@@ -57,20 +62,21 @@ func (n *Node) adjustBrake() {
 	end := n.server.status.Flushed.LSN
 	var standbys [outrun + 1]int
 	for _, name := range without(r.voters, n.name()) {
-		if trend := r.standby(name).trend(n.since(b.at), end, end-min(end, b.flushed)); n.admits(name) {
+		s := r.standby(name)
+		if trend := s.trend(n.since(b.at), end, end-min(end, b.flushed)); s.abreast && n.admits(name) {
 			standbys[trend]++
 		}
 	}
 	b.at, b.flushed = n.now, end
 
-	delay, needed := b.delay, blocking(r.voters)
-	switch abreast := standbys[keepsUp] + standbys[gaining]; {
-	case standbys[keepsUp] >= needed, abreast+standbys[outrun] < needed: // or there could be no failover
-		if delay = delay * 3 / 4; delay < minBrake {
-			delay = 0
-		}
-	case abreast < needed:
+	delay, needed := b.delay, min(blocking(r.voters), standbys[keepsUp]+standbys[gaining]+standbys[outrun])
+	if standbys[keepsUp]+standbys[gaining] < needed {
 		delay = min(max(2*delay, minBrake), maxBrake)
+	} else if standbys[keepsUp] >= needed {
+		delay = delay * 3 / 4
+	}
+	if delay < minBrake {
+		delay = 0
 	}
 	if delay == b.delay {
 		return

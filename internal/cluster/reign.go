@@ -37,7 +37,8 @@ type standby struct {
 	received progress
 	fitSince time.Time // zero unless report.Fit
 
-	replayedBefore LSN // when the brake was last adjusted
+	abreast        bool // its replay has kept up at some time since it started
+	replayedBefore LSN  // when the brake was last adjusted
 }
 
 // mark is the end of the primary's log at or after a given moment.
@@ -118,7 +119,7 @@ func (n *Node) onAck(from string, ack *Ack) {
 		return
 	}
 	if ack.Run != s.report.Run {
-		s.catchUp = mark{after: n.now}
+		s.catchUp, s.abreast = mark{after: n.now}, ack.Trusted
 	}
 	s.report, s.heard = ack.Report, sent
 	n.noteProgress(s)

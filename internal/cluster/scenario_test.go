@@ -183,7 +183,12 @@ func TestNoNeedlessBrake(t *testing.T) {
 	}{
 		"two of six standbys are slow": {7, func(s []*host) { s[0].replayRate, s[1].replayRate = 5, 5 }},
 		"replay is paused":             {3, func(s []*host) { s[0].replayRate = 1e-9 }},
-		"a standby is catching up":     {3, func(s []*host) { s[0].replayRate, s[0].server.backlog = 80, float64(len(s[0].disk.log)) }},
+		"a standby comes back with a cold cache": {3, func(s []*host) {
+			s[0].powerOff()
+			s[0].replayRate = 10
+			s[0].w.after(3*time.Second, s[0].startAgent)
+		}},
+		"a standby is catching up": {3, func(s []*host) { s[0].replayRate, s[0].server.backlog = 80, float64(len(s[0].disk.log)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, primary, standbys := calm(t, c.size)
