@@ -6,16 +6,22 @@ import (
 	"flag"
 	"log/slog"
 	"os"
+	"os/exec"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
 	"holdfast/internal/agent"
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/config"
 )
 
-// handOverTimeout is how long a primary that is told to stop waits for running transactions.
-const handOverTimeout = 10 * time.Second
+const (
+	// handOverTimeout is how long a primary that is told to stop waits for running transactions.
+	handOverTimeout = 10 * time.Second
+	dryRunTimeout   = 15 * time.Second
+)
 
 func init() {
 	register(command{
@@ -34,7 +40,13 @@ Signals:
   SIGUSR2  start the installed binary in this process's place; the server keeps running`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			path := configFlag(flags)
-			return func(ctx context.Context, _ []string) error { return runAgent(ctx, *path) }
+			dryRun := flags.Bool("dry-run", false, "only check that an agent could start from the file")
+			return func(ctx context.Context, _ []string) error {
+				if *dryRun {
+					return checkAgent(*path)
+				}
+				return runAgent(ctx, *path)
+			}
 		},
 	})
 }
@@ -42,7 +54,7 @@ Signals:
 func runAgent(ctx context.Context, path string) error {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGUSR2)
-	binary, err := os.Executable() // now, before an upgrade replaces the file
+	binary, err := exec.LookPath(os.Args[0]) // by name, so that a link may be turned to a new release
 	if err != nil {
 		return err
 	}
@@ -67,7 +79,7 @@ func runAgent(ctx context.Context, path string) error {
 		a.SetBackends(f.Backends)
 		return nil
 	})
-	go func() { stop(awaitStop(ctx, signals, a, path, logger)) }()
+	go func() { stop(awaitStop(ctx, signals, a, binary, logger)) }()
 
 	err = a.Run(ctx)
 	if errors.Is(err, agent.ErrRestart) {
@@ -78,13 +90,10 @@ func runAgent(ctx context.Context, path string) error {
 }
 
 // awaitStop returns the cause with which the agent is to end.
-func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, path string, logger *slog.Logger) error {
+func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, binary string, logger *slog.Logger) error {
 	received := <-signals
 	for ; received == syscall.SIGUSR2; received = <-signals {
-		f, err := config.Load(path)
-		if err == nil {
-			err = agentConfig(f).Check()
-		}
+		err := tryBinary(ctx, binary)
 		if err == nil {
 			return agent.ErrRestart
 		}
@@ -104,6 +113,29 @@ func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, path
 		}
 	}
 	return context.Canceled
+}
+
+// tryBinary has the installed binary judge the file, since it is the one that must start from it.
+func tryBinary(ctx context.Context, binary string) error {
+	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
+	defer cancel()
+	_, err := engine.Output(exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], []string{"--dry-run"})...))
+	return err
+}
+
+func checkAgent(path string) error {
+	f, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	if f.UnderPatroni() {
+		_, err = observerConfig(f)
+		return err
+	}
+	if _, err := f.Self(); err != nil {
+		return err
+	}
+	return agentConfig(f).Check()
 }
 
 func agentConfig(f *config.File) agent.Config {

@@ -261,6 +261,7 @@ func TestFailedUpgradeLeavesTheProxyServing(t *testing.T) {
 		refused("upgrade refused.*exec format error")
 		in.install([]byte("#!/bin/sh\nexit 3\n"))
 		refused("upgrade refused.*exit status 3")
+		in.logs("db1", "restart refused.*exit status 3", func() { testkit.Must(t, syscall.Kill(in.Info().Nodes[0].AgentPID, syscall.SIGUSR2)) })
 		in.install([]byte("#!/bin/sh\nHOLDFAST_HANDOVER=999 exec '" + testkit.Binary(t) + "' \"$@\"\n"))
 		refused("hands over in format 999.*upgrade refused")
 
