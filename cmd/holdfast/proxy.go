@@ -23,15 +23,19 @@ Signals:
            this process stays, and passes signals on`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			path := configFlag(flags)
-			return func(ctx context.Context, _ []string) error { return runProxy(ctx, *path) }
+			dryRun := flags.Bool("dry-run", false, "only check that a proxy could start from the file")
+			return func(ctx context.Context, _ []string) error { return runProxy(ctx, *path, *dryRun) }
 		},
 	})
 }
 
-func runProxy(ctx context.Context, path string) error {
+func runProxy(ctx context.Context, path string, dryRun bool) error {
 	f, err := config.Load(path)
 	if err != nil {
 		return err
+	}
+	if dryRun {
+		return proxy.Check(f)
 	}
 	p, err := proxy.New(f, path, buildVersion(), f.Logger())
 	if err != nil {

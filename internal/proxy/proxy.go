@@ -67,14 +67,34 @@ type Proxy struct {
 
 // New listens as f says, which was read from path. It serves nobody until Run.
 func New(f *config.File, path, version string, log *slog.Logger) (*Proxy, error) {
+	p, err := configure(f, path, version, log)
+	if err != nil {
+		return nil, err
+	}
+	if p.process, err = handover.Join(); err != nil {
+		return nil, err
+	}
+	if err = p.listen(&f.Proxy); err != nil {
+		return nil, err
+	}
+	if p.loop, err = netloop.New(); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Check reports what New would refuse in f, and in the files that it names. It opens no socket.
+func Check(f *config.File) error {
+	_, err := configure(f, "", "", f.Logger())
+	return err
+}
+
+func configure(f *config.File, path, version string, log *slog.Logger) (*Proxy, error) {
 	p := &Proxy{path: path, version: version, log: log, started: time.Now(), listeners: map[string]syscall.Conn{}, accepted: make(chan struct{})}
 	p.life, p.stop = context.WithCancel(context.Background())
 	p.front, p.leaveFront = context.WithCancel(p.life)
 	p.open, p.closeDoor = context.WithCancelCause(p.front)
 	var err error
-	if p.process, err = handover.Join(); err != nil {
-		return nil, err
-	}
 	if p.identity, err = control.NewIdentity(f.Secret.Reveal()); err != nil {
 		return nil, err
 	}
@@ -94,12 +114,6 @@ func New(f *config.File, path, version string, log *slog.Logger) (*Proxy, error)
 	}
 	p.current.Store(s)
 	p.acceptor, p.relay = login.NewAcceptor(s.login), relay.New(s.relay, world{p}, log)
-	if err = p.listen(&f.Proxy); err != nil {
-		return nil, err
-	}
-	if p.loop, err = netloop.New(); err != nil {
-		return nil, err
-	}
 	return p, nil
 }
 
