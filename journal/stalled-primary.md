@@ -1,0 +1,63 @@
+# A primary that is alive and commits nothing
+
+## The problem
+
+Failure detection asked two questions: does the agent send heartbeats, and does the server answer a query? A server whose
+disk has stalled passes both, since the status query touches no file. So does one whose replication port alone is cut off.
+Commits hung, the proxies refused statements after 10 s, and the manual said to stop that agent by hand.
+
+Replacing such a primary is easy. The hard part is not to replace a good one. Commits also hang when the *standbys'* disks
+stall, when all nodes share one stalled volume, and when a standby is down. A failover then cures nothing, and costs every
+open transaction.
+
+## Seeing the stall
+
+| Signal | Verdict |
+|---|---|
+| Commits are slow | Fires under overload, which a failover makes worse |
+| A barrier every second that must finish | Sound, but an idle cluster would write for ever, and reads are cheaper while nothing is written |
+| A backend is in a `WALWrite` or `WALSync` wait | One that hangs in `open` shows no wait event, and the names differ between 15 and 18 |
+| The insert position is past the flush position | True for up to 15 s of any idle open transaction |
+| **The same, and a flush that the agent then asked for has not moved it** | Chosen |
+
+For replication, the signal is that too few standbys have received *any* byte while the primary had more. Neither looks at
+a rate: overload slows the log, but does not stop it.
+
+## Who decides
+
+The short way is for the primary to resign. But it would then be gone even when etcd is down or no successor can be
+elected, and a resignation writes the agent's state to the very disk that has stalled. So it only says "stalled" in its
+heartbeats, and standbys that are *fit* stop counting those. The ordinary poll and election follow, with all their conditions.
+
+Fit first meant alive and trusted. That is wrong for a shared volume: the primary sends only what it has flushed, so
+standbys on the same stalled disk have nothing to write and look perfectly well. They now prove it with an fsync of their
+own, only while a stall is reported. That leaves a race at the end of a shared stall, when their proof can arrive before the
+primary's progress does, so they must have been fit for a whole failure timeout. The simulation has both cases.
+
+A winner whose disk stalls inside its promotion has no log to watch yet. A time limit on promotion would never let a slow
+one finish, on any node. It tests its own disk in the same way.
+
+## How long
+
+Four failure timeouts, or 4 s. A burst of loss of 1.5 s silences a TCP connection for 3 s, through the doubling of its
+retries. From the other side, the failover must end well inside the 10 s for which a statement is held.
+
+| Fault, 1+2 on PostgreSQL 15 | Longest wait | Before |
+|---|---|---|
+| Replication cut (drill, three times) | 4.55 to 4.73 s | Never replaced |
+| The log's next segment cannot be opened (drill, three times) | 4.97 to 5.25 s | Never replaced |
+| The primary's ext4 frozen for 8 s (twice) | 4.96 and 5.08 s | Never replaced |
+| One ext4 under all nodes frozen for 8 s | 8.14 s, no failover | |
+
+The drill stalls the log with a file lease, which blocks `open` in the kernel and ends with the drill's process. A frozen
+file system would outlive a drill that was killed, so that is [an experiment](../experiments/failure-timers).
+
+The real freeze found what the model could not. With the agent's log on the frozen disk, the line that announced the stall
+blocked its loop, the heartbeats stopped, and both standbys suspected it. Only their own blocked logs prevented a failover.
+The loop now hands its lines to another goroutine.
+
+## What is left
+
+- A stalled volume that holds only tables, with the log on a healthy one, is not seen.
+- If replication is cut while nothing is written, the standbys take `wal_receiver_timeout` (10 s) to notice. The first write starts the clock sooner.
+- In 1+2 with a standby down, nobody can take over, as with any other failure.
