@@ -247,6 +247,11 @@ func (s *Session) needsUnusedBackend(stmts []effects.Statement) bool {
 // that the next statements need.
 func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	w, b := s.w, s.backend
+	if bind != nil && len(bind) == 0 {
+		// Nothing runs yet, and from PostgreSQL 18 a query of the proxy's would
+		// keep the rest of the batch from running outside a block.
+		return
+	}
 	one := func(name string) {
 		value, has := s.settings.Get(name)
 		if have, held := b.settings.Get(name); !has || held && have == value || w.hasOwn(name) {
