@@ -274,6 +274,40 @@ func TestAFailoverMovesNothing(t *testing.T) {
 	}
 }
 
+// While there is no primary a proxy can use nothing, whatever its load.
+func TestSharesOutlastTheLullOfAFailover(t *testing.T) {
+	w := newWorld(t, 1, 400, 4)
+	w.want(200, 100, 60, 40)
+	w.run(time.Second)
+	before := w.opened
+	w.want(1, 1, 1, 1)
+	w.failOver()
+	w.run(50 * time.Millisecond)
+	w.want(200, 100, 60, 40)
+	w.run(time.Second)
+	if w.opened != before {
+		t.Errorf("%d connections were closed and opened again", w.opened-before)
+	}
+}
+
+// A busy proxy's queue comes and goes within tenths of a second.
+func TestBurstyDemandMovesFewConnections(t *testing.T) {
+	w := newWorld(t, 1, 400, 12)
+	run := func(d time.Duration) {
+		for end := w.now + d; w.now < end; w.run(100 * time.Millisecond) {
+			for _, m := range w.proxies {
+				m.wanted = []int{8, 60}[w.rng.IntN(2)]
+			}
+		}
+	}
+	run(2 * time.Second)
+	before := w.opened
+	run(10 * time.Second)
+	if rate := (w.opened - before) / 10; rate > 20 {
+		t.Errorf("%d logins a second", rate)
+	}
+}
+
 func TestALowerBudgetIsMet(t *testing.T) {
 	w := newWorld(t, 1, 100, 2)
 	w.want(100, 100)

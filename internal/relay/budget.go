@@ -50,11 +50,6 @@ func (r *Relay) deficit(p *pool) int {
 	return min(want, maxWanted) - p.opening
 }
 
-// pace is how many backends one pool may be opening. A login costs the server
-// as much as hundreds of statements, and logins that start together end
-// together, so the fleet has only an eighth of its budget under way on a node.
-func (r *Relay) pace() int { return max(4, r.view.Share/8) }
-
 // needier reports whether p should get a backend before q. Users and databases
 // are owed equal numbers. One user's pools are owed equal waits: a write keeps
 // its backend many times as long as a read.
@@ -90,7 +85,7 @@ func (r *Relay) grow() {
 		spokenFor := room <= 0 && len(r.backends) < r.view.Share
 		var poorest *pool
 		for _, p := range r.hungry {
-			mayOpen := p.opening < r.pace() && (!spokenFor || p.count == 0 || p.node == r.view.Primary)
+			mayOpen := r.mayDial(p) && (!spokenFor || p.count == 0 || p.node == r.view.Primary)
 			if mayOpen && r.deficit(p) > 0 && (poorest == nil || r.needier(p, poorest)) {
 				poorest = p
 			}
@@ -114,12 +109,15 @@ func (r *Relay) grow() {
 func (r *Relay) stealFor(p *pool) {
 	var spare *Backend
 	var richest *pool
+	primary := p.class.pool(r.view.Primary)
+	jammed := p != primary && r.jammed(primary)
 	for _, b := range r.backends {
-		unused := b.state == idle || b.isCarried()
-		if b.pool == p || !unused && b.state != busy {
+		if b.pool == p || jammed && b.pool == primary || b.state != idle && b.state != busy && !b.isCarried() {
 			continue
 		}
-		if unused && (spare == nil || b.since < spare.since) {
+		// One that idles alone beside a queue is being kept for its user's other work.
+		kept := b.pool.listed && len(b.pool.idle) == 1 && (p.count > 0 || p.class == b.pool.class)
+		if b.state != busy && !kept && (spare == nil || b.since < spare.since) {
 			spare = b
 		}
 		if q := b.pool; r.owes(q, p) && (richest == nil || q.count > richest.count) {
@@ -140,6 +138,8 @@ func (r *Relay) stealFor(p *pool) {
 		spare.retire()
 	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
 		richest.yield, r.nextShift = true, r.now+shiftEvery
+	case jammed && p.count == 0: // the reads share what is left on the primary
+		p.drain(func(s *Session) { s.enqueue(primary) })
 	}
 }
 
@@ -167,6 +167,7 @@ func (r *Relay) dial(p *pool) {
 		statements: map[string]*prepared{},
 	}
 	b.count(+1)
+	p.pace.dialed(r.now)
 	r.backends = append(r.backends, b)
 	r.counters.BackendsOpened++
 	b.cancelDial = r.world.Dial(b, node, p.class.Identity)
@@ -226,6 +227,7 @@ func (p *pool) reroute() {
 
 // tendPools closes what is no longer wanted.
 func (r *Relay) tendPools() {
+	r.noteStuck()
 	for i := len(r.backends) - 1; i >= 0; i-- {
 		b := r.backends[i]
 		c, age := b.pool.class, r.now-b.since

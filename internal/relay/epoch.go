@@ -80,8 +80,8 @@ func (r *Relay) openAhead() {
 			continue
 		}
 		p := s.class.pool(r.view.Primary)
-		p.retryAt = 0
-		if waiting[p]++; waiting[p] > p.count && p.opening < r.pace() && len(r.backends) < r.view.Share {
+		p.retryAt, p.pace.extra = 0, 0
+		if waiting[p]++; waiting[p] > p.count && r.mayDial(p) && len(r.backends) < r.view.Share {
 			r.dial(p)
 		}
 	}

@@ -31,7 +31,8 @@ func (r *Relay) followCommits() {
 	slices.SortFunc(leaders, func(a, b *Backend) int { return cmp.Compare(a.users[0].w.token, b.users[0].w.token) })
 	for _, b := range leaders {
 		lane := r.next(b.pool)
-		if lane == nil || lane.front().s.w.read || lane.front().s.w.recovered {
+		if lane == nil || lane.front().s.w.read || lane.front().s.w.recovered ||
+			len(b.pool.idle) == 0 && r.mustLeaveOne(b.pool, lane.front().s) {
 			continue
 		}
 		leader := b.users[0]

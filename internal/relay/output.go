@@ -261,6 +261,7 @@ func (s *Session) charge() {
 // endJournal forgets a transaction that is over.
 func (s *Session) endJournal() {
 	w := s.w
+	s.leaveLane() // if it keeps its backend, that now counts as a pin
 	s.r.journals -= w.charged
 	w.digests.Reset()
 	w.txn, w.attempt = txn{}, attempt{}

@@ -22,12 +22,14 @@ type pool struct {
 	node  string
 	idle  []*Backend // the most recently used last
 	lanes [laneCount]ring[waiter]
+	flows [laneCount]flow
 
 	count   int  // backends, but for those that are retiring
 	opening int  // of those, not yet usable
 	listed  bool // in Relay.hungry
 	warm    bool // it should have a backend, though nobody waits for it
 	yield   bool // the next backend to come free is given up for another pool
+	pace    pace
 	retryAt time.Duration
 	probeAt time.Duration // before then, its backends are sent no probe
 	served  time.Duration // when it last handed out a backend
@@ -84,7 +86,14 @@ func (r *Relay) next(p *pool) *ring[waiter] {
 		return nil
 	}
 	urgent, normal, slow := &p.lanes[replayLane], &p.lanes[normalLane], &p.lanes[slowLane]
+	for normal.len() > 0 && normal.front().s.w.hasSlowShape() { // it has turned out so since it was queued
+		*slow.push() = normal.pop()
+		p.waiting()
+	}
 	slowMayRun := slow.len() > 0 && (r.now-r.fastAt > recently || r.slowCount < max(1, r.view.Share-reserve(r.view.Share)))
+	if slowMayRun && normal.len() > 0 && len(p.idle) <= 1 {
+		slowMayRun = !r.mustLeaveOne(p, slow.front().s)
+	}
 	switch {
 	case urgent.len() > 0:
 		return urgent
@@ -108,21 +117,18 @@ func (s *Session) mayPin() bool {
 // enqueue has the session wait for one of the pool's backends.
 func (s *Session) enqueue(p *pool) {
 	r, w := s.r, s.w
-	lane := &p.lanes[normalLane]
+	lane := normalLane
 	switch {
 	case w.recovered:
-		lane = &p.lanes[replayLane]
-	case w.first != nil && w.first.Cost >= slowCost:
-		lane = &p.lanes[slowLane]
+		lane = replayLane
+	case w.hasSlowShape():
+		lane = slowLane
 	}
-	// A queue that moves, and is still this long, is overload. Waiting in it
-	// would only make everyone late.
-	if p.waiting(); !w.recovered && lane.len() > 0 && r.now-p.served < time.Second && r.now-lane.front().s.w.since > r.cfg.QueueTimeout/2 &&
-		r.now-r.servingSince > r.cfg.QueueTimeout {
+	if !w.recovered && r.overloaded(p, lane) {
 		s.fail(errNoBackend)
 		return
 	}
-	*lane.push() = s.park(forBackend)
+	*p.lanes[lane].push() = s.park(forBackend)
 	r.list(p)
 }
 
@@ -150,6 +156,9 @@ func (r *Relay) dispatch() {
 
 func (r *Relay) serve(p *pool) {
 	for len(p.idle) > 0 {
+		if lane := r.next(p); lane == nil || len(p.idle) == 1 && r.mustLeaveOne(p, lane.front().s) {
+			return
+		}
 		s := r.takeNext(p, false)
 		if s == nil {
 			return
@@ -197,7 +206,9 @@ func (r *Relay) takeNext(p *pool, stacking bool) *Session {
 		}
 		if s.w.slow = lane == &p.lanes[slowLane]; s.w.slow {
 			r.slowCount++
+			p.flows[slowLane].served++
 		} else {
+			p.flows[normalLane].served++
 			r.fastAt = r.now
 		}
 		if p.class != r.lastClass {
@@ -260,7 +271,7 @@ func (b *Backend) offer() {
 	r, p := b.r, b.pool
 	switch {
 	case b.state != busy || len(b.users) > 0 || b.queue.len() > 0 || b.cancels > 0:
-	case b.tainted || b.status != 'I' || b.standby != b.replica || p.yield || r.overShare() && (p.count > 1 || !b.replica):
+	case b.tainted || b.status != 'I' || b.standby != b.replica || p.yield && !r.jammed(p) || r.overShare() && (p.count > 1 || !b.replica):
 		p.yield = false
 		b.retire()
 	default:
@@ -284,6 +295,8 @@ func (b *Backend) enter(state backendState) {
 		p.idle = slices.Delete(p.idle, i, i+1)
 	case state == idle:
 		p.idle = append(p.idle, b)
+	case b.state == dialing && state == unconfirmed:
+		p.pace.loggedIn(r.now - b.since)
 	}
 	b.state, b.since = state, r.now
 	b.count(+1)

@@ -12,8 +12,9 @@ import (
 // topology is the simulation's nodes. The first two take turns as the primary,
 // and any others follow.
 type topology struct {
-	loginCost time.Duration  // of a node's time, which its logins share
-	logins    map[string]int // under way, by node
+	loginCost  time.Duration  // of a node's time, which its logins share
+	loginDelay time.Duration  // the least that one takes
+	logins     map[string]int // under way, by node
 
 	// After a failover a follower goes unlisted for up to listingDelay. One that
 	// is ahead of the fork answers all that while, and is then restarted.
@@ -38,9 +39,9 @@ func (w *simulation) logIn(node string, done func()) {
 		w.logins = map[string]int{}
 	}
 	w.logins[node]++
-	left, last := w.loginCost, w.now
+	left, last, due := w.loginCost, w.now, w.now+w.loginDelay
 	w.tasks = append(w.tasks, func() bool {
-		if left, last = left-(w.now-last)/time.Duration(w.logins[node]), w.now; left > 0 {
+		if left, last = left-(w.now-last)/time.Duration(w.logins[node]), w.now; left > 0 || w.now < due {
 			return false
 		}
 		w.logins[node]--
@@ -58,6 +59,9 @@ func (w *simulation) elect() string {
 			s.standby = false
 			s.say(&pgproto3.ParameterStatus{Name: "in_hot_standby", Value: "off"})
 		}
+	}
+	if w.listedFrom != nil {
+		w.listedFrom[w.view.Primary], w.listedFrom[winner] = w.now+w.listingDelay, 0
 	}
 	for _, n := range w.view.Nodes[2:] {
 		w.listedFrom[n.Name] = w.now + w.listingDelay/2 + time.Duration(w.random.Float64()*float64(w.listingDelay/2))

@@ -1,0 +1,130 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+// All times in these tests are simulated.
+
+// A busy primary reports positions late. That must not send it the reads as well.
+func TestASlowFrontierDoesNotSendReadsToThePrimary(t *testing.T) {
+	w := newSimulation(t, 1, 8)
+	w.writeRate, w.answerDelay = 0.5, 3*w.relay.cfg.ReplicaWait
+	readers := w.newCrowd("u", readCount, 50)
+	readers.perTurn = 0.2
+	w.play(time.Second, readers)
+	if c := w.relay.counters; c.ReplicaReads < 500 || c.PrimaryReads > c.ReplicaReads/10 {
+		t.Errorf("the replica served %d reads and the primary %d", c.ReplicaReads, c.PrimaryReads)
+	}
+}
+
+func TestBusyBackendsMoveBetweenServersSlowly(t *testing.T) {
+	const share, lasting = 8, 2 * time.Second
+	w := newSimulation(t, 1, share)
+	w.loginCost = 5 * time.Millisecond
+	readers, writers := w.newCrowd("u", readCount, 200), w.newCrowd("u", insertRow, 200)
+	for i := range lasting / (40 * time.Millisecond) { // each has the longer queue in turn
+		readers.perTurn, writers.perTurn = 1, 0.1
+		if i%2 == 0 {
+			readers.perTurn, writers.perTurn = 200, 200
+		}
+		w.play(40*time.Millisecond, readers, writers)
+	}
+	if opened := w.relay.counters.BackendsOpened; opened > 6*share {
+		t.Errorf("%d backends were opened in %v on a share of %d", opened, lasting, share)
+	}
+}
+
+func TestUnderOverloadGoodputHoldsAndTheExcessIsRefusedAtOnce(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	w := newSimulation(t, 1, 2)
+	w.relay.cfg.QueueTimeout = timeout
+	writers := w.newCrowd("u", insertRow, 1000)
+	measure := func(perTurn float64) outcome {
+		writers.perTurn = perTurn
+		w.play(3*timeout, writers)
+		writers.outcome = outcome{}
+		w.play(time.Second, writers)
+		return writers.outcome
+	}
+	all := writers.members
+	writers.members = all[:20]
+	capacity := measure(20)
+	writers.members = all
+	const turnsPerSecond = 5000
+	got := measure(10 * float64(capacity.served) / turnsPerSecond)
+	if capacity.refused > 0 || got.served < capacity.served*9/10 || got.refused < capacity.served ||
+		got.longestRefused > time.Millisecond || got.longestServed > timeout*3/4 {
+		t.Errorf("at capacity %+v, and at ten times that %+v", capacity, got)
+	}
+}
+
+func TestOneRowCannotTakeEveryBackend(t *testing.T) {
+	for name, user := range map[string]string{"from its user's other work": "u", "from another user": "v"} {
+		t.Run(name, func(t *testing.T) {
+			w := newSimulation(t, 1, 16)
+			hot, writers, readers := w.newCrowd("u", lockRow, 100), w.newCrowd(user, insertRow, 5), w.newCrowd(user, readCount, 5)
+			hot.perTurn = 100
+			w.play(100*time.Millisecond, hot)
+			w.now += recently // the others are forgotten
+			w.play(200*time.Millisecond, hot)
+			w.rowHolder = &server{}
+			hot.outcome = outcome{}
+			w.play(100*time.Millisecond, hot)
+			writers.perTurn, readers.perTurn = 0.02, 0.02
+			w.play(time.Second, hot, writers, readers)
+			if hot.served > 32 || min(writers.served, readers.served) < 90 {
+				t.Errorf("while the row was locked: its writers %+v, other writers %+v, readers %+v", hot.outcome, writers.outcome, readers.outcome)
+			}
+			w.rowHolder, hot.outcome = nil, outcome{}
+			if w.play(time.Second, hot, writers, readers); hot.served < 1000 {
+				t.Errorf("afterwards its writers were served %d times", hot.served)
+			}
+			w.checkAtRest()
+		})
+	}
+}
+
+// The row is locked in the middle of mixed traffic, whose commits are being followed.
+func TestOtherWritesGoOnWhenARowBecomesHot(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newSimulation(t, seed, 16)
+		hot, writers := w.newCrowd("u", lockRow, 50), w.newCrowd("u", insertRow, 50)
+		hot.perTurn, writers.perTurn = 50, 50
+		w.play(100*time.Millisecond, hot, writers)
+		w.rowHolder = &server{}
+		w.play(200*time.Millisecond, hot, writers)
+		writers.outcome = outcome{}
+		if w.play(200*time.Millisecond, hot, writers); writers.served < 30 {
+			t.Errorf("seed %d: %d other writes were served", seed, writers.served)
+		}
+	}
+}
+
+func TestAFloodFromOneUserHardlyDelaysAnother(t *testing.T) {
+	w := newSimulation(t, 1, 16)
+	w.loginCost = 5 * time.Millisecond
+	flood, modest := w.newCrowd("u", insertRow, 400), w.newCrowd("v", insertRow, 40)
+	flood.perTurn = 400
+	w.play(300*time.Millisecond, flood)
+	modest.perTurn = 40
+	w.play(2*time.Second, flood, modest)
+	flood.outcome, modest.outcome = outcome{}, outcome{}
+	if w.play(300*time.Millisecond, flood, modest); modest.served == 0 || modest.longestServed > flood.longestServed/2 {
+		t.Errorf("the flood got %+v and the other user %+v", flood.outcome, modest.outcome)
+	}
+}
+
+// Otherwise each such statement would use up a place for good, until no slow one could run.
+func TestASlowStatementThatPinsGivesUpItsPlaceAmongTheSlow(t *testing.T) {
+	const pin = "do language plperl 'lock'"
+	w := newSimulation(t, 1, 8)
+	c := w.newClient()
+	c.query(readTenant)
+	c.s.class.db.analyzer.Analyze([]byte(pin), c.s.told.Lexing).Cost = maxCost
+	if code := c.query(pin); code != "" || w.relay.pinned != 1 {
+		t.Fatalf("got %q, and %d sessions are pinned", code, w.relay.pinned)
+	}
+	w.checkAtRest()
+}

@@ -1,0 +1,68 @@
+package relay
+
+import "slices"
+
+// Statements that wait for one row's lock keep their backends, and can come
+// faster than anything shows that they are stuck. So the last backend is kept
+// from a shape that has many already. The shape soon counts as slow, and its
+// queue then stands aside for other work.
+
+// minGuardedShare is the smallest share that can spare a backend for that.
+const minGuardedShare = 8
+
+// mustLeaveOne reports whether the session may take one of the pool's backends
+// only if another stays idle.
+func (r *Relay) mustLeaveOne(p *pool, s *Session) bool {
+	shape := s.w.first
+	if shape == nil || s.w.read || s.w.recovered || !r.guards(p) {
+		return false
+	}
+	many := r.view.Share / minGuardedShare
+	for _, b := range r.backends {
+		// The last user is the one that may be left waiting.
+		if n := len(b.users); n > 0 && b.users[n-1].w != nil && b.users[n-1].w.first == shape {
+			if many--; many == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// noteStuck counts as slow the writes that have brought their pool to a
+// standstill, without waiting for them to end.
+func (r *Relay) noteStuck() {
+	for _, b := range r.backends {
+		if len(b.users) == 0 || !b.pool.listed || r.now-b.pool.served < slowHold {
+			continue
+		}
+		if w := b.users[0].w; w != nil && w.started && !w.read && w.first != nil && r.now-w.sentAt >= slowHold {
+			if w.first.Cost = max(w.first.Cost, slowCost); !w.slow {
+				w.slow = true
+				r.slowCount++
+			}
+		}
+	}
+}
+
+// jammed reports whether a primary's pool has most of the share, and only one
+// backend that is not held by slow work.
+func (r *Relay) jammed(p *pool) bool {
+	if p.node != r.view.Primary || !r.guards(p) || r.slowCount < p.count-1 {
+		return false
+	}
+	free := p.count
+	for _, b := range r.backends {
+		if b.pool == p && slices.ContainsFunc(b.users, func(s *Session) bool { return s.w != nil && s.w.slow }) {
+			free--
+		}
+	}
+	return free == 1
+}
+
+// guards reports whether a pool has so much of the share that its last backend is kept back.
+func (r *Relay) guards(p *pool) bool {
+	return r.view.Share >= minGuardedShare && p.count > r.view.Share/2
+}
+
+func (w *work) hasSlowShape() bool { return w.first != nil && w.first.Cost >= slowCost }
