@@ -22,6 +22,10 @@ Idle proxies ask every 25 ms, so the agent also nudges them to ask at once.
 A change through no proxy is seen late: after 100 ms, or 20 times a poll's cost if that is more. The poll raises the
 number only if the snapshot's *content* differs, so that `GRANT` or `TRUNCATE` flushes nobody's cache.
 
+A statement of a new shape also waits for a look at the live catalog, at most 100 times a second for each proxy. Beyond
+1,000 new shapes a second, nine in ten already go without. There the looks slow to 10 a second, since under writes each costs
+the primary 3 ms or more.
+
 ## Across a failover
 
 The number changes with the epoch, so every proxy asks again, on the failover path. Loading a snapshot there would cost
