@@ -203,16 +203,22 @@ func (b *Backend) take(p []byte) int {
 		return 0
 	case n == 0:
 		return 0
+	case n <= len(p) && isRow(p) && b.queue.len() > 0 && b.queue.front().role == client && b.queue.front().s != nil:
+		rows := alike(p, n, keptBuffer)
+		b.reply(rows) // which looks only at their type
+		return len(rows)
 	case n <= len(p):
 		b.message(p[:n])
 		return n
-	case n >= streamFrom && (p[0] == wire.DataRow || p[0] == wire.CopyData) && b.mayStream():
+	case n >= streamFrom && isRow(p) && b.mayStream():
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
 	}
 	return 0
 }
+
+func isRow(msg []byte) bool { return msg[0] == wire.DataRow || msg[0] == wire.CopyData }
 
 // mayStream reports whether part of a row may be passed on. If the rest never
 // comes, all that can be done is to drop the client, and some drivers then run

@@ -59,7 +59,7 @@ func (s *Session) copyIn() {
 		s.terminate()
 		return
 	case wire.CopyData:
-		msg = s.copyData(len(msg))
+		msg = alike(w.in[w.pos:], len(msg), min(holdBack, s.r.cfg.MaxMessage))
 		b.link.Write(msg)
 	case wire.CopyDone, wire.CopyFail:
 		b.link.Write(msg)
@@ -74,18 +74,17 @@ func (s *Session) copyIn() {
 	w.pos += len(msg)
 }
 
-// copyData returns the next message, which is n bytes of CopyData, with those
-// of its kind that follow it. Many drivers send one for each row.
-func (s *Session) copyData(n int) []byte {
-	rest := s.w.in[s.w.pos:]
-	for n < min(len(rest), holdBack) && rest[n] == wire.CopyData {
-		next := wire.Size(rest[n:])
-		if next <= 0 || next > min(len(rest)-n, s.r.cfg.MaxMessage) {
+// alike returns the message of n bytes that starts p, with the whole ones of its
+// type that follow it, as far as they fit in limit. Rows are handled in such runs.
+func alike(p []byte, n, limit int) []byte {
+	for limit = min(limit, len(p)); n < limit && p[n] == p[0]; {
+		next := wire.Size(p[n:])
+		if next <= 0 || next > limit-n {
 			break
 		}
 		n += next
 	}
-	return rest[:n]
+	return p[:n]
 }
 
 // mayGoOnAfterCopy reports whether what follows the COPY, which is usually the

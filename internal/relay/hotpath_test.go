@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -107,4 +108,16 @@ func BenchmarkRequest(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*sessions), "ns/request")
 		})
 	}
+}
+
+// BenchmarkRows is the cost of the rules for each row of a result.
+func BenchmarkRows(b *testing.B) {
+	const sessions, rows = 64, 100
+	m := newTreadmill(b, sessions, hotRequests["prepared"])
+	row, _ := (&pgproto3.DataRow{Values: [][]byte{make([]byte, 8), make([]byte, 96)}}).Encode(nil)
+	m.replies[wire.Execute] = append(bytes.Repeat(row, rows), m.replies[wire.Execute]...)
+	for b.Loop() {
+		m.round()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*sessions*rows), "ns/row")
 }
