@@ -191,7 +191,7 @@ func (w *walker) setConfig(args arguments) {
 	if !local && !args.isFalse(2) {
 		defer func(first int) {
 			for i := range w.Sets[first:] {
-				w.Sets[first+i].MayBeLocal = true
+				w.Sets[first+i].MayBeLocal, w.Sets[first+i].LocalParam = true, args.param(2)
 			}
 		}(len(w.Sets))
 	}

@@ -104,6 +104,7 @@ type Setting struct {
 	Param      int    // the name is the value of this bound parameter, from 1
 	Local      bool   // the change certainly ends with the transaction
 	MayBeLocal bool   // whether it does is decided when the statement runs
+	LocalParam int    // and by this bound parameter, if it is not zero
 	Reset      bool   // RESET, or SET TO DEFAULT
 }
 

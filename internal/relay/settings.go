@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // The proxy never works out what a SET does. It notes which names a
@@ -141,14 +142,40 @@ func settingName(set effects.Setting, bind []byte) (name string, known bool) {
 	if len(bind) == 0 {
 		return "", bind != nil
 	}
+	value, _ := boundValue(bind, set.Param)
+	return strings.ToLower(string(value)), true
+}
+
+// boundValue returns a parameter, counted from 1, or nil if the Bind will fail for lack of it.
+func boundValue(bind []byte, param int) (value []byte, binary bool) {
 	values := parameters(bind)
-	if set.Param > values.Uint16() {
-		return "", true // the Bind will fail
+	if param > values.Uint16() {
+		return nil, false
 	}
-	for range set.Param - 1 {
+	for range param - 1 {
 		values.Value()
 	}
-	return strings.ToLower(string(values.Value())), true
+	formats := wire.Body(bind)
+	formats.String()
+	formats.String()
+	for range min(formats.Uint16(), param) {
+		binary = formats.Uint16() != 0
+	}
+	return values.Value(), binary
+}
+
+// withBoundScope settles whether a change is local, if a bound value plainly says.
+func withBoundScope(set effects.Setting, bind []byte) effects.Setting {
+	if set.Local || set.LocalParam == 0 || len(bind) == 0 {
+		return set
+	}
+	switch value, binary := boundValue(bind, set.LocalParam); {
+	case binary && len(value) == 1 && value[0] <= 1:
+		set.Local, set.MayBeLocal = value[0] == 1, false
+	case !binary && slices.Contains([]string{"t", "true", "f", "false"}, string(value)):
+		set.Local, set.MayBeLocal = value[0] == 't', false
+	}
+	return set
 }
 
 // noteSettings records the names that a statement may change.
@@ -175,7 +202,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 		case name != "" && session.Lasting(name):
 			w.unreported = w.unreported || slices.ContainsFunc(session.ParseTime, func(other string) bool { return strings.EqualFold(name, other) })
 			kind := assigned
-			if set.Local {
+			if set = withBoundScope(set, bind); set.Local {
 				kind = localized
 			}
 			w.triggersMaySet = w.triggersMaySet || !set.Local && st.Flags&effects.Writes != 0
