@@ -115,6 +115,7 @@ type Statement struct {
 	Name      string
 	Chain     bool      // AND CHAIN
 	Assigns   bool      // SET, not LOCAL, of Sets[0] to constants
+	Shows     bool      // SHOW, which looks its setting up when it is parsed
 	ReadOnly  bool      // BEGIN READ ONLY
 	Isolation Isolation // from BEGIN, SET TRANSACTION or a change of transaction_isolation
 	Sets      []Setting // SET NAMES, SET TIME ZONE and the like are given by their settings' names

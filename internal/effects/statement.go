@@ -24,6 +24,9 @@ func (w *walker) statement(tree *pg.Node) {
 		w.setStatement(n.VariableSetStmt)
 	case *pg.Node_VariableShowStmt:
 		w.get(w.dottedName(n.VariableShowStmt.Name))
+		if w.top != nil {
+			w.top.Shows = true
+		}
 	case *pg.Node_CopyStmt:
 		w.copy(n.CopyStmt)
 	case *pg.Node_DoStmt:

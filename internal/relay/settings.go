@@ -274,8 +274,9 @@ func (s *Session) needsUnusedBackend(stmts []effects.Statement) bool {
 // that the next statements need.
 func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	w, b := s.w, s.backend
-	if bind != nil && len(bind) == 0 {
-		// Nothing runs yet, and from PostgreSQL 18 a query of the proxy's would
+	shows := func(st effects.Statement) bool { return st.Shows || st.Flags&effects.Unparsed != 0 }
+	if bind != nil && len(bind) == 0 && !w.block && !w.implicit && !slices.ContainsFunc(stmts, shows) {
+		// Nothing has run yet, and from PostgreSQL 18 a query of the proxy's would
 		// keep the rest of the batch from running outside a block.
 		return
 	}
