@@ -8,9 +8,9 @@ import "time"
 //
 // Overload slows the log but does not stop it, so nothing here looks at rates.
 
-// stallTimeout is how long the log must stand still. A disk or a TCP connection
-// recovers from longer silences than a heartbeat does.
-func (c Config) stallTimeout() time.Duration { return 4 * c.FailureTimeout }
+// stallTimeout is how long the log must stand still. A busy disk pauses for
+// longer than a heartbeat does.
+func (c Config) stallTimeout() time.Duration { return 3 * c.FailureTimeout }
 
 // progress times a position that should move and does not.
 type progress struct {

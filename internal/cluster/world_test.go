@@ -15,7 +15,7 @@ import (
 const (
 	ms             = time.Millisecond
 	failureTimeout = time.Second
-	stallTimeout   = 4 * failureTimeout
+	stallTimeout   = 3 * failureTimeout
 	streamInterval = 10 * ms
 	lease          = 300 * ms
 )
