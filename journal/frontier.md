@@ -33,6 +33,17 @@ on an otherwise idle 32-core AMD EPYC virtual machine.
 The aim was 100 µs, which the bare query already takes on this machine. A profile has the agent's time mostly in system calls: a read and a write
 on each side. Twelve proxies cost a little over twice one, since a request waits for the query under way and then shares the next.
 
+## What it costs the primary
+
+A profile of the agent under one client showed it using 0.6 of a core for 2,000 reads a second, mostly to wake threads. A request that finds no
+sample under way now takes its own, which halved the futex calls. A proxy no longer polls for a safe position that cannot move.
+
+Requests overlap, so that no read waits for an answer that was asked for too soon. They were 500 µs apart, and are now a third of
+a round trip apart where that is longer. With 12 proxies and 3 ms round trips on four overloaded cores, the agent's writes fell from 5,700-8,700 a second
+to 2,100-3,700, and its samples from 740-1,170 to 290-650. Resting 300 µs between samples
+([`paced-samples.patch`](../experiments/replica-reads)) halved the samples again. That saved about 0.06 of a core, on a rig too
+noisy to show what it cost in latency, so it is not in the product.
+
 ## Rules that turned out to be needed
 
 - **Safe is a running maximum.** When a standby acknowledges and dies, the quorum's position in the view drops.

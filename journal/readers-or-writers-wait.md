@@ -46,3 +46,5 @@ We expected the readers' wait to cost one round trip. It costs between two and t
 to start after the read arrives, and word that a replica has replayed it comes a trip later. So **replica reads buy
 capacity and cost latency**. While the primary has CPU to spare, reading from it is faster, and `replica_reads = false`
 is the right setting for an application that cares for nothing else.
+
+The product has since cut that wait by [probing the replica](replica-reads.md), which this prototype did only for safety.
