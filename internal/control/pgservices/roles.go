@@ -11,6 +11,7 @@ import (
 // rolesQuery lists the columns in the order of control.Role's fields. MemberOf
 // has the role itself and every role above it, as "+role" in pg_hba.conf sees
 // them. A connection limit of -2 marks a database that is half dropped.
+// The xmin in Profile tells defaults that were changed and changed back from ones that never were.
 const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit <> 0 or r.rolsuper)) is true,  r.rolsuper is true,
   (r.rolvaliduntil < now()) is true, coalesce(r.rolpassword, ''),
   array(with recursive above(oid) as (
@@ -20,7 +21,7 @@ const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit
   (d.datallowconn and d.datconnlimit <> -2 and (d.datconnlimit <> 0 or r.rolsuper)
     and has_database_privilege(r.oid, d.oid, 'connect')) is true,
   concat_ws('/', r.oid, r.rolsuper, d.oid,
-    (select hashtextextended(string_agg(s::text, '' order by setdatabase, setrole), 0)
+    (select hashtextextended(string_agg(concat(s.xmin, s), '' order by setdatabase, setrole), 0)
      from pg_db_role_setting s where setrole in (0, r.oid) and setdatabase in (0, d.oid)))
 from unnest($1::text[], $2::text[]) with ordinality login(usename, datname, n)
   left join pg_authid r on r.rolname = login.usename::name
