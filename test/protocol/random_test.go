@@ -78,6 +78,9 @@ func (p trial) run(t *testing.T) (ending, problem string) {
 		if slices.Equal(got, want) {
 			continue
 		}
+		if len(p.allowed) > 0 && tookASetting(proxied, got, want) {
+			return stateLost, ""
+		}
 		failure, ok := faultError(got, want, p.allowed...)
 		if !ok {
 			return "", fmt.Sprintf("step %d, %s", i+1, difference(step, got, want))

@@ -81,6 +81,19 @@ func faultError(got, want pgtest.Replies, allowed ...string) (string, bool) {
 	return "", false
 }
 
+// tookASetting reports whether a commit was acknowledged without the report of a
+// setting, because the cut took its value. The session must then be ended at once.
+func tookASetting(client *pgtest.Client, got, want pgtest.Replies) bool {
+	reported := slices.DeleteFunc(slices.Clone(want), func(r pgtest.Reply) bool {
+		return r.Type == "ParameterStatus" && !slices.Contains(got, r)
+	})
+	if !slices.Equal(got, reported) {
+		return false
+	}
+	last, err := client.Do("until EOF")
+	return err == nil && last.Failure() == stateLost && strings.Contains(last[0].Detail, "lost: the setting ")
+}
+
 // checkUsable fails unless the session can carry on after a fault's ERROR. Where
 // the outcome is unknown, so may its settings be, and then it is ended.
 func checkUsable(t *testing.T, client *pgtest.Client, failure string) {

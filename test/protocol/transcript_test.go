@@ -184,6 +184,9 @@ func (m *comparison) playWithFault(t *testing.T, c *pgtest.Case, stage *pgtest.S
 		if slices.Equal(got, want) {
 			continue
 		}
+		if tookASetting(stage.Client(step.Client), got, want) {
+			return stateLost
+		}
 		if failure, ok := faultError(got, want, allowed...); ok {
 			if !c.Has(pinsTag) && !strings.Contains(step.Text, "until") {
 				checkUsable(t, stage.Client(step.Client), failure)
