@@ -84,6 +84,7 @@ const replayState = `
 select current_setting('primary_conninfo') = ''
          and array_agg(wait_event) is not distinct from '{RecoveryRetrieveRetryInterval}',
        max(pid) filter (where backend_type = 'startup'),
+       coalesce(max(pid) filter (where wait_event = 'WalReceiverWaitStart' and current_setting('primary_conninfo') = ''), 0),
        pg_last_wal_replay_lsn()::text,
        current_setting('recovery_min_apply_delay'),
        pg_wal_replay_resume()::text,
@@ -101,9 +102,9 @@ func (s *Server) awaitEndOfLog(ctx context.Context) (cluster.LSN, error) {
 	var wokenAt string
 	for pause := 500 * time.Microsecond; ; pause = min(pause+pause/8, 10*time.Millisecond) {
 		var asleep bool
-		var startup int
+		var startup, parked int
 		var replayed, delay string
-		if err := s.ops.row(ctx, replayState, &asleep, &startup, &replayed, &delay, nil, nil); err != nil {
+		if err := s.ops.row(ctx, replayState, &asleep, &startup, &parked, &replayed, &delay, nil, nil); err != nil {
 			return 0, err
 		}
 		var err error
@@ -112,6 +113,11 @@ func (s *Server) awaitEndOfLog(ctx context.Context) (cluster.LSN, error) {
 			return cluster.ParseLSN(replayed)
 		case asleep:
 			wokenAt, err = replayed, wake(ctx, startup)
+		case parked != 0:
+			// A receiver that was streamed to the end of a timeline waits to be told
+			// what to fetch next, and a detached server neither tells it nor ends it.
+			_ = syscall.Kill(parked, syscall.SIGTERM) // it may have ended
+			err = engine.Sleep(ctx, pause)
 		case delay != "0":
 			err = errors.Join(s.liftDelay(ctx, delay), engine.Sleep(ctx, pause))
 		default:
