@@ -241,7 +241,7 @@ func (r *Relay) tendPools() {
 		}
 	}
 	for key, c := range r.classes {
-		if c.sessions == 0 && c.backends == 0 && r.now-c.emptyAt > unusedLimit {
+		if r.noteUse(c); c.sessions == 0 && c.backends == 0 && r.now-c.emptyAt > unusedLimit {
 			r.forgetClass(key, c)
 		}
 	}

@@ -16,6 +16,9 @@ const carryLimit = time.Second
 // primary's history, and gets ready for the sessions that have been waiting.
 func (r *Relay) changeOver() {
 	r.carried = nil
+	for _, c := range r.classes {
+		c.inheritUse(r.view.Primary)
+	}
 	for _, b := range snapshot(r.backends) {
 		if !b.carry() {
 			b.lose(nil)
@@ -80,7 +83,6 @@ func (r *Relay) openAhead() {
 			continue
 		}
 		p := s.class.pool(r.view.Primary)
-		p.retryAt, p.pace.extra = 0, 0
 		if waiting[p]++; waiting[p] > p.count && r.mayDial(p) && len(r.backends) < r.view.Share {
 			r.dial(p)
 		}

@@ -136,3 +136,21 @@ func TestLoginsOverlapWhenOnlyTheNetworkIsSlow(t *testing.T) {
 		t.Errorf("%d backends are open after the time of seven logins", open)
 	}
 }
+
+func TestABacklogOpensOnlyWhatTheUsualLoadCallsFor(t *testing.T) {
+	for usual, want := range map[int][2]int{2: {8, 12}, 96: {24, 32}} {
+		w := newSimulation(t, 1, 32)
+		w.loginDelay = 5 * time.Millisecond
+		steady, backlog := w.newCrowd("u", insertRow, usual), w.newCrowd("u", insertRow, 100)
+		w.now += backlogFor
+		steady.perTurn = float64(usual)
+		w.play(2*usualOver, steady)
+		w.crash()
+		w.promote()
+		backlog.perTurn = 100
+		w.play(500*time.Millisecond, steady, backlog)
+		if open := len(w.openOn("b")); open < want[0] || open > want[1] {
+			t.Errorf("%d backends are open for what were %d writers", open, usual)
+		}
+	}
+}

@@ -2,8 +2,14 @@ package relay
 
 import "time"
 
-// loginPatience is how long logins that are under way hold further ones back.
-const loginPatience = 250 * time.Millisecond
+const (
+	// loginPatience is the longest that a pool's last login holds the next one back.
+	loginPatience = 250 * time.Millisecond
+	// backlogFor is how long after an outage a queue is taken for what that has left behind.
+	backlogFor = 3 * time.Second
+	// usualOver is the time over which the use of a primary's pool is averaged.
+	usualOver = 2 * time.Second
+)
 
 // pace limits the logins that a pool has under way. One costs its server as much
 // as hundreds of statements, and a busy server then serves the queue later than
@@ -13,12 +19,40 @@ type pace struct {
 	extra    int           // logins allowed beyond the least
 	fastest  time.Duration // of all that the pool has had
 	dialedAt time.Duration
+	freedAt  time.Duration // when a session last gave a backend back
+	usual    float64       // backends in use on the primary, whichever node that was
 }
 
 // mayDial reports whether the pool may start another login. The least that it
 // may have under way makes a thirty-second of the budget over the whole fleet.
 func (r *Relay) mayDial(p *pool) bool {
-	return p.opening < max(1, r.view.Share/32)+p.pace.extra || r.now-p.pace.dialedAt > loginPatience
+	return p.opening < max(1, r.view.Share/32)+p.pace.extra && !r.hasEnoughForBacklog(p) || r.now-p.pace.dialedAt > loginPatience
+}
+
+// hasEnoughForBacklog reports whether a primary's pool had better work off an
+// outage's queue with the backends that it has. That queue would have it open the
+// whole share, which the server pays for just when it has the least to spare.
+func (r *Relay) hasEnoughForBacklog(p *pool) bool {
+	return p.node == r.view.Primary && p.pace.usual > 0 && r.now-r.servingSince < backlogFor &&
+		r.now-p.pace.freedAt < slowHold && p.count >= max(r.view.Share/4, int(2*p.pace.usual)+1)
+}
+
+// noteUse samples a class's use of the primary, once a sweep, unless that has fallen silent.
+func (r *Relay) noteUse(c *class) {
+	if r.serving() && r.now-r.frontier.Heard() < slowHold && r.now-r.servingSince >= backlogFor {
+		p := c.pool(r.view.Primary)
+		p.pace.usual += (float64(p.count-p.opening-len(p.idle)) - p.pace.usual) * float64(sweepEvery) / float64(usualOver)
+	}
+}
+
+// inheritUse gives a new primary's pool what is known of the old one's.
+func (c *class) inheritUse(primary string) {
+	usual := 0.0
+	for _, p := range c.pools {
+		usual, p.pace.usual = max(usual, p.pace.usual), 0
+	}
+	p := c.pool(primary)
+	p.retryAt, p.pace.extra, p.pace.usual = 0, 0, usual
 }
 
 func (p *pace) dialed(now time.Duration) {

@@ -260,6 +260,7 @@ func (s *Session) release() {
 		return
 	}
 	s.leaveLane()
+	b.pool.pace.freedAt = s.r.now
 	i := slices.Index(b.users, s)
 	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)
 	b.resume()

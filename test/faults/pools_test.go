@@ -1,0 +1,161 @@
+package faults_test
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+// startWorker makes a table, and a role whose backends are all the proxy's.
+func startWorker(t *testing.T, o local.Options) (cluster *testkit.Cluster, dsn string) {
+	o.Proxies = 1
+	cluster = testkit.StartCluster(t, o)
+	cluster.Healthy(t)
+	execute(t, testkit.Connect(t, cluster.DSN(0)), "CREATE ROLE worker LOGIN PASSWORD 'x'", "CREATE TABLE t (n int)", "GRANT ALL ON t TO worker")
+	u, err := url.Parse(cluster.DSN(0))
+	testkit.Must(t, err)
+	u.User = url.UserPassword("worker", "x")
+	return cluster, u.String()
+}
+
+func pids(t *testing.T, node local.NodeInfo, query string) []int {
+	t.Helper()
+	conn := testkit.Connect(t, node.DSN)
+	defer conn.Close(testkit.Context(t))
+	rows, _ := conn.Query(testkit.Context(t), query) // the rows carry the error
+	list, err := pgx.CollectRows(rows, pgx.RowTo[int])
+	testkit.Must(t, err)
+	return list
+}
+
+// warmStandbys reads until the proxy has a backend on every standby, and returns their PIDs.
+func warmStandbys(t *testing.T, cluster *testkit.Cluster, conn *pgx.Conn) (all []int) {
+	for _, standby := range cluster.Standbys(t) {
+		testkit.Eventually(t, standby.Name+" has a backend", func() error {
+			number(t, conn, "SELECT count(*) FROM t")
+			found := pids(t, standby, "SELECT pid FROM pg_stat_activity WHERE usename = 'worker'")
+			if all = append(all, found...); len(found) == 0 {
+				return errors.New("it has none")
+			}
+			return nil
+		})
+	}
+	return all
+}
+
+func TestAStandbysBackendWritesOnceItIsPromoted(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, dsn := startWorker(t, local.Options{PGBin: testkit.PGBin(t, version)})
+		conn := testkit.Connect(t, dsn)
+		// On a starved machine a standby can drop out for a moment, and its backends with it.
+		const tries = 3
+		for range tries {
+			before := warmStandbys(t, cluster, conn)
+			cluster.KillPrimary(t)
+			cluster.PrimaryNode(t)
+			var pid int
+			var modes string
+			testkit.Must(t, conn.QueryRow(testkit.Context(t), `INSERT INTO t VALUES (1) RETURNING pg_backend_pid(), concat_ws(' ',
+				current_setting('transaction_read_only'), current_setting('in_hot_standby'), current_setting('synchronous_commit'))`).Scan(&pid, &modes))
+			if told := conn.PgConn().ParameterStatus("in_hot_standby"); modes != "off off on" || told != "off" {
+				t.Fatalf("read only, in hot standby and synchronous are %q, and the client was told %q of the second", modes, told)
+			}
+			if slices.Contains(before, pid) {
+				return
+			}
+			cluster.Healthy(t)
+		}
+		t.Errorf("the first write ran on a new backend after each of %d failovers", tries)
+	})
+}
+
+// One standby alone gets a commit, and misses the election. It stays up, shows
+// that commit, and has the proxy's connections from before.
+func TestAStandbyThatIsAheadOfTheForkIsNotReadThroughItsOldBackends(t *testing.T) {
+	t.Parallel()
+	cluster, dsn := startWorker(t, local.Options{PGBin: testkit.PGBin(t, 18), Replicas: 4})
+	conn, primary, ahead := testkit.Connect(t, dsn), cluster.PrimaryNode(t), cluster.Standbys(t)[0]
+	writer, witness := testkit.Connect(t, primary.DSN), testkit.Connect(t, ahead.DSN)
+	warmStandbys(t, cluster, conn)
+
+	for _, sender := range pids(t, primary, "SELECT pid FROM pg_stat_replication WHERE application_name NOT LIKE '"+ahead.Name+"@%'") {
+		testkit.Must(t, syscall.Kill(sender, syscall.SIGSTOP))
+	}
+	lost := writer.PgConn().Exec(testkit.Context(t), "INSERT INTO t VALUES (1)")
+	testkit.Eventually(t, "the standby shows the commit", func() error {
+		return witness.QueryRow(testkit.Context(t), "SELECT n FROM t").Scan(new(int))
+	})
+	testkit.Must(t, syscall.Kill(ahead.AgentPID, syscall.SIGSTOP))
+	thaw := sync.OnceFunc(func() { testkit.Must(t, syscall.Kill(ahead.AgentPID, syscall.SIGCONT)) })
+	defer thaw()
+	local.KillServer(primary.DataDir)
+	if lost.Close() == nil {
+		t.Fatal("the commit was acknowledged")
+	}
+
+	// Each read stands alone, so it goes to whichever standby the proxy trusts.
+	read := func() (port int) {
+		var rows int
+		testkit.Must(t, conn.QueryRow(testkit.Context(t), "SELECT count(*), inet_server_port() FROM t").Scan(&rows, &port))
+		if rows != 0 {
+			t.Fatalf("the server on port %d showed a commit that the failover had lost", port)
+		}
+		return port
+	}
+	cluster.PrimaryNode(t)
+	for start := time.Now(); time.Since(start) < 1500*time.Millisecond; {
+		read()
+	}
+	itsPort := number(t, witness, "SELECT inet_server_port() FROM t") // it still has the row
+	thaw()
+	testkit.Eventually(t, "the rewound standby serves reads", func() error {
+		for range 100 {
+			if read() == itsPort {
+				return nil
+			}
+		}
+		return errors.New("others do")
+	})
+}
+
+func TestOtherWorkGoesOnBesideARowThatEveryoneWaitsFor(t *testing.T) {
+	const backends = 16
+	t.Parallel()
+	cluster, dsn := startWorker(t, local.Options{Backends: backends})
+	other, holder := testkit.Connect(t, dsn), testkit.Connect(t, cluster.PrimaryNode(t).DSN)
+	execute(t, other, "INSERT INTO t VALUES (0)")
+	var crowd []*pgx.Conn
+	for range 3 * backends {
+		crowd = append(crowd, testkit.Connect(t, dsn))
+	}
+	execute(t, holder, "BEGIN", "UPDATE t SET n = 0")
+	var waiting sync.WaitGroup
+	for _, conn := range crowd {
+		waiting.Go(func() { _, _ = conn.Exec(testkit.Context(t), "UPDATE t SET n = n + 1 WHERE n < 1000") }) // its wait may run out
+	}
+	defer waiting.Wait()
+	defer execute(t, holder, "COMMIT")
+	testkit.Eventually(t, "most backends wait for the row", func() error {
+		if n := number(t, holder, "SELECT count(*) FROM pg_locks WHERE NOT granted"); n < backends*3/4 {
+			return fmt.Errorf("%d do", n)
+		}
+		return nil
+	})
+	for i := range 50 {
+		execute(t, other, "INSERT INTO t VALUES (1000)")
+		if rows := number(t, other, "SELECT count(*) FROM t"); rows != i+2 {
+			t.Fatalf("%d rows after %d inserts", rows, i+1)
+		}
+	}
+}
