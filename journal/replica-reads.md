@@ -63,6 +63,8 @@ from 131 to 255 ms. We take that for the closed loop: sessions that no longer wa
 - **That simple-protocol reads had a hot spot.** Three quarters of the proxy's time is in the kernel, at 1.04 sends and 1.4 receives a read,
   and no function of ours takes 2%. A 30 µs nap between polls cut the receives to 1.1 and the polls by three quarters, and
   *lost*: 41,900 reads a second (40,400-45,100) against 46,700 (46,600-50,000). The first version gave 46,700 (45,500-48,300).
+  The lead over PgBouncer depends on the machine. On four cores that other work kept busy it was 1.0x to 1.1x for simple reads, 1.3x for
+  extended and 1.6x for prepared, and the first version was no better there.
 
 ## Not built
 
