@@ -142,13 +142,15 @@ func TestABacklogOpensOnlyWhatTheUsualLoadCallsFor(t *testing.T) {
 		w := newSimulation(t, 1, 32)
 		w.loginDelay = 5 * time.Millisecond
 		steady, backlog := w.newCrowd("u", insertRow, usual), w.newCrowd("u", insertRow, 100)
-		w.now += backlogFor
+		w.play(backlogFor)
 		steady.perTurn = float64(usual)
-		w.play(2*usualOver, steady)
+		w.play(usualOver, steady)
+		steady.perTurn = 0
+		w.play(50*time.Millisecond, steady)
 		w.crash()
 		w.promote()
 		backlog.perTurn = 100
-		w.play(500*time.Millisecond, steady, backlog)
+		w.play(300*time.Millisecond, backlog)
 		if open := len(w.openOn("b")); open < want[0] || open > want[1] {
 			t.Errorf("%d backends are open for what were %d writers", open, usual)
 		}
