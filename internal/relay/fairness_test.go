@@ -10,7 +10,7 @@ import (
 // A busy primary reports positions late. That must not send it the reads as well.
 func TestASlowFrontierDoesNotSendReadsToThePrimary(t *testing.T) {
 	w := newSimulation(t, 1, 8)
-	w.writeRate, w.answerDelay = 0.5, 3*w.relay.cfg.ReplicaWait
+	w.writeRate, w.standbyDelay, w.answerDelay = 0.5, 20, 3*w.relay.cfg.ReplicaWait
 	readers := w.newCrowd("u", readCount, 50)
 	readers.perTurn = 0.2
 	w.play(time.Second, readers)
