@@ -28,6 +28,7 @@ type host struct {
 	stalled    bool // its disk takes no write
 	unheard    bool // its server's log reaches no standby, and they do not notice
 	backlog    []func()
+	delayed    bool    // its replay is slow on purpose
 	replayRate float64 // entries a second; zero for no limit
 
 	// What a proxy may believe, on the world's clock.
@@ -155,7 +156,7 @@ func (h *host) observe(node *cluster.Node) {
 	asked := h.clock()
 	status := &cluster.Status{
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
-		Streaming: h.server.streaming, Flushing: h.stalled && h.server.epoch != 0,
+		Streaming: h.server.streaming, Delayed: h.delayed, Flushing: h.stalled && h.server.epoch != 0,
 	}
 	h.w.after(1+h.w.upTo(ms), func() {
 		h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Observe(now, asked, status) })

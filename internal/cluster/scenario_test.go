@@ -182,6 +182,7 @@ func TestNoNeedlessBrake(t *testing.T) {
 		lag  func(standbys []*host)
 	}{
 		"two of six standbys are slow": {7, func(s []*host) { s[0].replayRate, s[1].replayRate = 5, 5 }},
+		"replay is delayed":            {3, func(s []*host) { s[0].replayRate, s[0].delayed = 20, true }},
 		"replay is paused":             {3, func(s []*host) { s[0].replayRate = 1e-9 }},
 		"a standby comes back with a cold cache": {3, func(s []*host) {
 			s[0].powerOff()
