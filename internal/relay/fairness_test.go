@@ -128,3 +128,25 @@ func TestASlowStatementThatPinsGivesUpItsPlaceAmongTheSlow(t *testing.T) {
 	}
 	w.checkAtRest()
 }
+
+func TestOpenTransactionsMayHoldAllButOneBackend(t *testing.T) {
+	const share = 16
+	w := newSimulation(t, 1, share)
+	w.loginDelay = 2 * slowHold
+	others := w.newCrowd("u", insertRow, 1)
+	for i := range share - 1 {
+		c := w.newClient()
+		c.query("begin")
+		code := c.query("insert into t (a) values (1)")
+		for deadline := w.now + time.Second; code == noAnswer && w.now < deadline; {
+			code = c.answer()
+		}
+		if code != "" {
+			t.Fatalf("transaction %d got %q", i+1, code)
+		}
+	}
+	others.perTurn = 1
+	if w.play(300*time.Millisecond, others); others.served == 0 {
+		t.Error("nothing else was served")
+	}
+}

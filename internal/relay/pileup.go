@@ -29,18 +29,33 @@ func (r *Relay) mustLeaveOne(p *pool, s *Session) bool {
 	return false
 }
 
-// noteStuck counts as slow the writes that have brought their pool to a
-// standstill, without waiting for them to end.
+// noteStuck counts as slow the writes that have brought a pool to a standstill,
+// without waiting for them to end.
 func (r *Relay) noteStuck() {
-	for _, b := range r.backends {
-		if len(b.users) == 0 || !b.pool.listed || r.now-b.pool.served < slowHold {
+	for _, p := range r.hungry {
+		if !r.standsStill(p) {
 			continue
 		}
-		if w := b.users[0].w; w != nil && w.started && !w.read && w.first != nil && r.now-w.sentAt >= slowHold {
-			if w.first.Cost = max(w.first.Cost, slowCost); !w.slow {
-				w.slow = true
-				r.slowCount++
+		for _, b := range r.backends {
+			if b.pool == p && len(b.users) > 0 {
+				b.users[0].countAsSlow()
 			}
+		}
+	}
+}
+
+// standsStill reports whether a pool's queue has not moved for long, and no login can help it.
+func (r *Relay) standsStill(p *pool) bool {
+	share, lane := r.view.Share, r.next(p)
+	return lane != nil && r.now-max(p.served, lane.front().s.w.since) >= slowHold &&
+		p.opening == 0 && len(r.backends) >= share-reserve(share)/2 && r.serving()
+}
+
+func (s *Session) countAsSlow() {
+	if r, w := s.r, s.w; w != nil && w.started && !w.read && w.first != nil && r.now-w.sentAt >= slowHold {
+		if w.first.Cost = max(w.first.Cost, slowCost); !w.slow {
+			w.slow = true
+			r.slowCount++
 		}
 	}
 }
