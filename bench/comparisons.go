@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"time"
 )
@@ -25,9 +26,11 @@ func (b *bench) comparisons() []comparison {
 		b.settings(),
 		b.tenants(),
 		b.sets(),
-		b.idle(),
-		b.throughput("logins/plain", "64 clients that log in with SCRAM, read and leave", logins(64, false)),
-		b.throughput("logins/tls", "the same over TLS", logins(64, true)),
+		b.idle("idle", nil),
+		b.idle("idle/tls", classic),
+		b.throughput("logins/plain", "64 clients that log in with SCRAM, read and leave", logins(64, nil)),
+		b.throughput("logins/tls", "the same over TLS, with X25519", logins(64, classic)),
+		b.throughput("logins/tls-hybrid", "the same, offering X25519MLKEM768 too", logins(64, hybrid)),
 		b.throughput("results/small", "results of 100 rows, 64 clients", ranges(64, 100)),
 		b.throughput("results/large", "results of a quarter of the table, 4 clients", ranges(4, b.rows/4)),
 		b.copies("copy/small", "COPY in of 100 rows, 16 clients", copiesIn(16, 100)),
@@ -114,9 +117,10 @@ func (b *bench) alone() comparison {
 }
 
 // idle measures how a pooler's resident memory grows with sessions that have run one query.
-func (b *bench) idle() comparison {
+func (b *bench) idle(name string, offer []tls.CurveID) comparison {
 	grow := func(settings int) func(context.Context, *target) ([]float64, error) {
 		w := withSettings(pointReads("prepared", idleSessions/10), settings, nil)
+		w.tls = offer
 		setup := w.setup
 		w.setup = func(ctx context.Context, c *client) error {
 			if err := setup(ctx, c); err != nil {
@@ -146,7 +150,7 @@ func (b *bench) idle() comparison {
 		}
 	}
 	return comparison{
-		name: "idle", about: "10,000 idle sessions, each with a prepared statement", columns: []string{"KiB a session"},
+		name: name, about: "10,000 idle sessions, each with a prepared statement", columns: []string{"KiB a session"},
 		sides: append(b.each(grow(0), b.peer(), b.ours()), b.side(b.oursWith("Holdfast, 256 settings", ""), grow(256))),
 	}
 }

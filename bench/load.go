@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -30,23 +31,34 @@ func (c *client) key() int64 { return int64(c.zipf.Uint64()) * 7919 % c.rows }
 // An operation is one unit of work. It fails if the answer is wrong.
 type operation func(ctx context.Context, c *client) error
 
+// What a client offers in a TLS handshake. With the first, as from libpq on OpenSSL 3.0,
+// both poolers do the same work. With the second, as from Go, Holdfast also does the
+// post-quantum exchange, and PgBouncer does so only on OpenSSL 3.5 or newer.
+var (
+	classic = []tls.CurveID{tls.X25519, tls.CurveP256}
+	hybrid  = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
+)
+
 // A workload is a closed loop: each client starts an operation when its last one ends.
 type workload struct {
 	clients int
-	tls     bool
-	setup   operation // may be nil
+	tls     []tls.CurveID // the key exchanges on offer; nil for no TLS
+	setup   operation     // may be nil
 	op      operation
 }
 
 // connect opens the workload's sessions and sets each up.
 func (b *bench) connect(ctx context.Context, t *target, w workload) ([]*client, error) {
 	mode := "disable"
-	if w.tls {
+	if w.tls != nil {
 		mode = "require"
 	}
 	config, err := pgconn.ParseConfig(t.dsn(mode))
 	if err != nil {
 		return nil, err
+	}
+	if w.tls != nil {
+		config.TLSConfig.CurvePreferences = w.tls
 	}
 	clients := make([]*client, w.clients)
 	group, ctx := errgroup.WithContext(ctx)

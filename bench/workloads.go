@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"strconv"
 
@@ -192,9 +193,9 @@ func copiesOut(clients int, rows int64) workload {
 }
 
 // logins connects with SCRAM, reads one item and disconnects.
-func logins(clients int, tls bool) workload {
+func logins(clients int, offer []tls.CurveID) workload {
 	read := pointReads("simple", 1).op
-	return workload{clients: clients, tls: tls, op: func(ctx context.Context, c *client) error {
+	return workload{clients: clients, tls: offer, op: func(ctx context.Context, c *client) error {
 		conn, err := pgconn.ConnectConfig(ctx, c.config)
 		if err != nil {
 			return err
