@@ -36,6 +36,7 @@ type Dialogue struct {
 	// The script's side, which the loop touches only while the script waits.
 	in, out  []byte
 	ended    bool // nothing will follow in
+	unheard  bool // output goes nowhere
 	backlog  int  // output that the socket has yet to take
 	deadline time.Time
 	alarm    *time.Timer
@@ -114,7 +115,7 @@ func (d *Dialogue) step() {
 		d.conn.Resume()
 	}
 	d.running, d.ended, d.backlog = true, d.hungUp && len(d.arrived) == 0, d.conn.Buffered()
-	if !d.aside {
+	if d.unheard = d.hungUp; !d.aside {
 		d.co.resume()
 		d.waited()
 		return
@@ -236,10 +237,13 @@ func (d *Dialogue) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Write waits only if the peer has left much of the earlier output unread.
+// Write waits only if the peer has left much of the earlier output unread, and fails if it has then gone.
 func (d *Dialogue) Write(p []byte) (int, error) {
-	if err := d.Await(func() bool { return d.backlog+len(d.out) < readSize }); err != nil {
+	hasRoom := func() bool { return d.backlog+len(d.out) < readSize }
+	if err := d.Await(func() bool { return hasRoom() || d.unheard }); err != nil {
 		return 0, err
+	} else if !hasRoom() {
+		return 0, io.ErrClosedPipe
 	}
 	d.out = append(d.out, p...)
 	return len(p), nil

@@ -142,3 +142,21 @@ func TestServeReturnsWhenTheListeningIsOver(t *testing.T) {
 		must(r, testkit.Receive(r, served))
 	})
 }
+
+func TestWritingToAPeerThatHasGoneFails(t *testing.T) {
+	everyWay(t, func(r *rig) {
+		failed := make(chan error, 1)
+		l, _ := r.serve(func(d *Dialogue, c net.Conn) {
+			_, _ = io.Copy(io.Discard, d)
+			var err error
+			for p := random(readSize); err == nil; {
+				_, err = c.Write(p)
+			}
+			failed <- err
+		})
+		must(r, r.visit(l).Close())
+		if err := testkit.Receive(r, failed); !errors.Is(err, io.ErrClosedPipe) {
+			r.Errorf("the write ended with %v", err)
+		}
+	})
+}

@@ -16,7 +16,7 @@ var (
 	serverKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
 )
 
-// socket is a blocking connection that a Loop can adopt. A tls.Conn cannot be
+// socket is a blocking connection that a Loop can adopt, or a Dialogue. A tls.Conn cannot be
 // given another transport, so it is built on this wrapper, whose Conn can change.
 type socket struct {
 	net.Conn
