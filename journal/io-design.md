@@ -1,7 +1,8 @@
 # How the proxy does its I/O
 
 **Decision.** One event loop a process, on raw level-triggered epoll, with one read for each ready socket and one
-write for each socket at the end of the turn. Handshakes run in goroutines, and the loop adopts the socket afterwards.
+write for each socket at the end of the turn. Clients [log in on the loop](login.md#logins-on-the-loop). Backends log in
+from goroutines, and the loop adopts the socket afterwards.
 
 ## The problem
 
@@ -55,6 +56,18 @@ context switches for each request, where 2 is the floor (`pgbench -S -M prepared
 | Two Ps | 2.29 to 2.52 |
 | Two Ps and a raw wait | 2.07 to 2.22 |
 
+Keeping the P only while traffic flowed was the worst of both. An idle proxy still hears from its agent 40 times a second, and
+each change between the two kinds of wait set the monitor thread polling again. We found it in a large COPY, which stayed at half
+of PgBouncer's rate by CPU after its profile had become clean: the missing time was the cost of being idle. Three runs, on a busy machine:
+
+| An idle proxy waits | CPU, % of a core | Context switches a second |
+|---|---|---|
+| In a raw call after traffic, else in an ordinary one | 7.8 to 9.6 | 2,417 to 2,612 |
+| In the runtime's poller, on the epoll descriptor | 3.1 to 3.4 | 693 to 734 |
+| **In a raw call, unless the wait may pass 50 ms** | 2.9 to 3.1 | 530 to 539 |
+
+The last is the simplest. What remains is the 10 ms sweep, the heartbeats and the runtime's preemption signal.
+
 **Short sleeps.** Waiting for a replica needs timers under a millisecond, and `epoll_wait` counts in milliseconds.
 `epoll_pwait2` needs Linux 5.11. The loop uses a timerfd, and sets it only when the new deadline is earlier than the
 pending one. The guess was that a timeout on every wait would be costly in a VM. It was not measurable (71.3 µs a
@@ -67,9 +80,7 @@ The shim works because a `tls.Conn` survives a read error that says it is tempor
 Two details: records that arrived with the end of the login are already inside the `tls.Conn`, where epoll cannot see
 them, so adoption drains it once; and a turn's output is encrypted together, so many small messages share a record.
 A plain round trip allocates nothing. One over TLS makes three small allocations, both ends counted.
-The price is memory (`BenchmarkIdleConnection`): an idle connection holds 144 bytes of heap without TLS, 7.1 KB with
-it, and 29 KB once it has received a full-size record, since `crypto/tls` never shrinks its input buffer. So the
-2 KiB target is missed for TLS sessions. Meeting it would take a record layer of our own, which is not worth the risk.
+The price is [memory](#the-memory-of-an-idle-tls-connection).
 
 **`TCP_USER_TIMEOUT` is the wrong tool for a silent server.** It was the plan. But tcp(7) applies it to data held
 back by a zero window too, and a healthy backend stops reading whenever it waits for a lock. A large COPY behind an
@@ -84,3 +95,34 @@ therefore never ends a connection by itself: input is read to its end first, eve
 
 **Pausing is lazy.** Most pauses end before more input comes. The socket is taken out of epoll only when input
 does arrive during one, so the usual pause costs no system call.
+
+## The memory of an idle TLS connection
+
+`crypto/tls` keeps its input buffers for life. `BenchmarkIdleConnection` gives the heap for one connection:
+
+| | After small messages | After a full record |
+|---|---|---|
+| No TLS | 144 B | 144 B |
+| **`crypto/tls` as it is** | 6.8 KB | 29 KB |
+| Its empty buffers taken away (`experiments/tls-buffers`) | 3.1 KB | 3.1 KB |
+
+The third row was in the product briefly. It needs `unsafe` writes to the library's private fields, passes buffers between
+clients, and still misses 2 KiB, since the `tls.Conn` and its two AES-GCM states remain. Only a record layer of our own, or the
+kernel's, could meet the target. The first is home-made cryptography. For the second `crypto/tls` has no interface, and not every kernel has it.
+So the target is missed for TLS. In one run with 10,000 sessions, each added 8.7 KiB of resident memory, and 15.9 KiB to PgBouncer.
+
+## COPY and rows
+
+The guess was that digests made COPY slow. They do not: only output is digested.
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| The journal of a large COPY grew by doubling to 4 MB, and was then dropped | Up to 8 buffers of full size are reused. With the cheaper idle wait, COPYs of 100,000 rows a second of CPU | 43 (23-44) | 85 (77-89) |
+| The commit waited for the COPY's reply | It is sent with CopyDone. COPYs of 100 rows a second of CPU | 7,532 (6,392-7,533) | 8,232 (7,556-8,553) |
+| Each row of a result went through the whole reply path | Rows go through in runs. `BenchmarkRows`, ns a row | 38-57 | 28-30 |
+
+Sending the commit early gives an autocommit COPY the window that other autocommit statements have: if the connection breaks with
+the reply on its way, the client gets 08007. Not keeping a journal for COPY would be cheaper still, and would turn every interrupted COPY into 40001.
+
+A small COPY stays at about three quarters of PgBouncer's rate by CPU. Both now make the same sends. We wake once more, for the reply that
+is flushed ahead of the commit, and the server runs BEGIN, the marker and COMMIT. Results of 100 rows are 75% system calls, so the gain in rows is lost in the noise there.
