@@ -14,6 +14,9 @@ const (
 	// subnet is reserved for documentation, and the sandbox has no route out of it.
 	subnet     = "192.0.2."
 	routerAddr = subnet + "254"
+	// linkEnd sets up either end of a link so that it needs no ARP. New namespaces
+	// inherit the machine's arp_ignore, under which these addresses would get no answer.
+	linkEnd = "address 02:00:00:00:00:01 arp off"
 	// diskSize is the most that a node's own disk holds. It takes memory only as it fills.
 	diskSize = "4g"
 )
@@ -61,9 +64,9 @@ func (b *Sandbox) Host(member string) string {
 	}
 	address := fmt.Sprint(subnet, len(b.hosts)+1)
 	b.hosts[member] = address
-	fill := strings.NewReplacer("NAME", member, "HOST", address, "ROUTER", routerAddr).Replace
+	fill := strings.NewReplacer("NAME", member, "HOST", address, "ROUTER", routerAddr, "END", linkEnd).Replace
 	b.err = errors.Join(b.err,
-		command(fill("netns add NAME\nlink add NAME type veth peer name eth0 netns NAME\n"+
+		command(fill("netns add NAME\nlink add NAME END type veth peer name eth0 END netns NAME\n"+
 			"address add ROUTER peer HOST dev NAME\nlink set NAME up\n"), "ip", "-batch", "-"),
 		command(fill("link set lo up\naddress add HOST peer ROUTER dev eth0\nlink set eth0 up\n"+
 			"route add "+subnet+"0/24 via ROUTER\n"), "ip", "-netns", member, "-batch", "-"),
