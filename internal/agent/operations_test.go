@@ -73,6 +73,20 @@ func TestSwitchover(t *testing.T) {
 	r.wantEpoch(epoch)
 }
 
+func TestStoppingPrimaryDoesNotWaitForStandbysThatHaveStoppedToo(t *testing.T) {
+	r := newRig(t, 18, local.Options{Configure: patient})
+	primary, standbys := r.PrimaryNode(t), r.Standbys(t)
+	for _, standby := range standbys { // so that the election cannot end
+		replayer := r.replayer(standby)
+		r.awaitValue(standby, "select wait_event = 'RecoveryWalStream' from pg_stat_activity where backend_type = 'startup'", "true")
+		testkit.Must(t, syscall.Kill(replayer, syscall.SIGSTOP))
+	}
+	testkit.Must(t, errors.Join(r.Hold(primary.Name), syscall.Kill(primary.AgentPID, syscall.SIGTERM)))
+	r.awaitLog(primary.Name, "no longer the primary: switchover", 1)
+	r.powerOff(standbys[0].Name, standbys[1].Name)
+	r.awaitLog(primary.Name, "too few agents are left", 1)
+}
+
 func TestRollingRestartFailsNoTransaction(t *testing.T) {
 	r := newRig(t, 15, local.Options{Configure: patient})
 	epoch := r.epoch()

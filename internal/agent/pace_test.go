@@ -32,6 +32,14 @@ func (r *rig) awaitValue(node local.NodeInfo, sql, want string) {
 	})
 }
 
+// replayer returns the process that replays a standby's log.
+func (r *rig) replayer(node local.NodeInfo) int {
+	r.t.Helper()
+	pid, err := strconv.Atoi(r.value(node, "select pid from pg_stat_activity where backend_type = 'startup'"))
+	testkit.Must(r.t, err)
+	return pid
+}
+
 func TestWritersAreSlowedWhileTheyOutrunReplay(t *testing.T) {
 	r := newRig(t, 18, local.Options{Configure: patient})
 	const braking = "current_setting('commit_delay') <> '0'"
@@ -43,8 +51,7 @@ func TestWritersAreSlowedWhileTheyOutrunReplay(t *testing.T) {
 	defer busy.Wait()
 	defer stop()
 	// One standby replays for a millisecond at a time.
-	replayer, err := strconv.Atoi(r.value(r.Standbys(t)[0], "select pid from pg_stat_activity where backend_type = 'startup'"))
-	testkit.Must(t, err)
+	replayer := r.replayer(r.Standbys(t)[0])
 	busy.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			_ = syscall.Kill(replayer, syscall.SIGSTOP) // if it has gone, the test fails below

@@ -157,8 +157,22 @@ func (a *Agent) awaitEpochAfter(ctx context.Context, epoch uint64) (cluster.Fail
 		}
 		select {
 		case <-changed:
+		case <-time.After(a.cfg.FailureTimeout):
+			if a.majorityHasStopped(ctx) {
+				return cluster.Failover{}, errors.New("the primary has stepped down, but too few agents are left to elect another")
+			}
 		case <-ctx.Done():
 			return cluster.Failover{}, errors.New("the primary has stepped down, but no successor has opened yet; see 'holdfast status'")
 		}
 	}
+}
+
+// majorityHasStopped is true when, for one, the whole cluster is being shut down.
+func (a *Agent) majorityHasStopped(ctx context.Context) bool {
+	record := a.published.snapshot().Record
+	running := slices.DeleteFunc(slices.Clone(record.Voters), func(name string) bool {
+		member, _ := record.Member(name)
+		return a.peers.refuses(ctx, member.AgentAddr)
+	})
+	return len(running) <= len(record.Voters)/2
 }
