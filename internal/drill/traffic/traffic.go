@@ -64,8 +64,11 @@ func Open(ctx context.Context, cfg Config) (*Traffic, error) {
 	logins, ctx := errgroup.WithContext(ctx)
 	logins.SetLimit(setupWorkers)
 	for index := range cfg.Sessions {
-		s := newSession(t, index)
-		t.sessions = append(t.sessions, s)
+		t.sessions = append(t.sessions, newSession(t, index))
+	}
+	// Neighbours share an address, so in order they would keep only one proxy busy.
+	for _, index := range rand.Perm(cfg.Sessions) {
+		s := t.sessions[index]
 		logins.Go(func() error {
 			if err := s.connect(ctx); err != nil {
 				return fmt.Errorf("open session %d with %s: %w", index, s.driver, err)
