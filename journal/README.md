@@ -25,6 +25,7 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Bounding what a failover must replay](replay-brake.md)
 - [The lease is checked when a request is sent](lease-at-send.md)
 - [Whose vote counts after a restart](restart-rules.md)
+- [Getting back to speed after a promotion](warm-pools.md)
 - [Making stock PostgreSQL keep the rules](postgres-promotion.md)
 - [Keeping the promises in front of Patroni](patroni.md)
 
@@ -42,6 +43,7 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Serving the frontier](frontier.md)
 - [How a replica read is proven fresh and safe, and how backends are shared out](replica-reads.md)
 - [One connection budget for the fleet](budget.md)
+- [A hot row, and overload](pile-ups.md)
 - [How the proxy does its I/O](io-design.md)
 
 ## Testing

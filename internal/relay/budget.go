@@ -12,7 +12,7 @@ import (
 
 const (
 	dialRetry   = 20 * time.Millisecond
-	maxWanted   = 32 // further backends that one pool asks for
+	maxWanted   = 32 // further backends that one pool asks for, one for each waiter
 	retireLimit = 2 * time.Second
 	lingerLimit = 2 * time.Second
 	idleLimit   = 10 * time.Minute
@@ -23,6 +23,7 @@ const (
 	// spareAfter is how long a backend must be idle before another pool may have
 	// it. One on a replica idles between stacks of reads, however much it is needed.
 	spareAfter  = 100 * time.Millisecond
+	unfairWait  = 10 * time.Millisecond // from which a queue may take a backend that is in use
 	stealEvery  = time.Millisecond
 	reportEvery = 10 * time.Millisecond
 
@@ -47,7 +48,9 @@ func (r *Relay) deficit(p *pool) int {
 	} else if p.warm = p.warm && p.count == 0; p.warm {
 		want = 1
 	}
-	return min(want, maxWanted) - p.opening
+	// A long queue must ask for more than a short one, or the proxies would get
+	// equal shares whatever their load. But much of it is only a burst.
+	return min(want, maxWanted+(want-maxWanted)/4) - p.opening
 }
 
 // needier reports whether p should get a backend before q. Users and databases
@@ -55,12 +58,21 @@ func (r *Relay) deficit(p *pool) int {
 // its backend many times as long as a read.
 func (r *Relay) needier(p, q *pool) bool {
 	switch {
+	case p.waiting() == 0 && r.starves(q):
+		return false
+	case q.waiting() == 0 && r.starves(p):
+		return true
 	case p.count == 0 || q.count == 0:
 		return p.count < q.count
 	case p.class != q.class:
 		return p.class.backends < q.class.backends
 	}
 	return r.delay(p) > r.delay(q)
+}
+
+// starves reports whether a pool is a primary's, and its queue matters more than warming another.
+func (r *Relay) starves(p *pool) bool {
+	return p.node == r.view.Primary && p.waiting() > 0 && r.delay(p) > unfairWait
 }
 
 func (r *Relay) delay(p *pool) time.Duration {
@@ -85,7 +97,7 @@ func (r *Relay) grow() {
 		spokenFor := room <= 0 && len(r.backends) < r.view.Share
 		var poorest *pool
 		for _, p := range r.hungry {
-			mayOpen := r.mayDial(p) && (!spokenFor || p.count == 0 || p.node == r.view.Primary)
+			mayOpen := r.mayDial(p) && (!spokenFor || p.count == 0 && p.waiting() > 0 || p.node == r.view.Primary)
 			if mayOpen && r.deficit(p) > 0 && (poorest == nil || r.needier(p, poorest)) {
 				poorest = p
 			}
@@ -136,7 +148,7 @@ func (r *Relay) stealFor(p *pool) {
 	switch {
 	case spare != nil && (p.count == 0 || r.now-spare.since > spareAfter):
 		spare.retire()
-	case richest != nil && waited > 10*time.Millisecond && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
+	case richest != nil && waited > unfairWait && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
 		richest.yield, r.nextShift = true, r.now+shiftEvery
 	case jammed && p.count == 0: // the reads share what is left on the primary
 		p.drain(func(s *Session) { s.enqueue(primary) })
@@ -151,7 +163,11 @@ func (r *Relay) owes(q, p *pool) bool {
 	case q.class != p.class:
 		return q.class.backends > p.class.backends+1
 	}
-	return q.count > max(1, r.view.Share/16) && r.delay(p) > 2*r.delay(q)
+	has := q.count
+	if p.node == r.view.Primary {
+		has = q.class.backends - p.count // one replica can do the work of the others
+	}
+	return has > max(1, r.view.Share/16) && r.delay(p) > 2*r.delay(q)
 }
 
 func (r *Relay) dial(p *pool) {

@@ -150,3 +150,56 @@ func TestOpenTransactionsMayHoldAllButOneBackend(t *testing.T) {
 		t.Error("nothing else was served")
 	}
 }
+
+// Each replica's one backend is never idle for long, and never has a queue.
+func TestReplicasGiveUpTheirLastBackendsToWritersWhoQueue(t *testing.T) {
+	const share = 8
+	w := newSimulation(t, 1, share)
+	w.addFollowers(5)
+	w.loginCost = 5 * time.Millisecond
+	readers, writers := w.newCrowd("u", readCount, 20), w.newCrowd("u", insertRow, 400)
+	readers.perTurn = 0.2
+	w.play(500*time.Millisecond, readers)
+	writers.perTurn = 400
+	w.play(1500*time.Millisecond, readers, writers)
+	before := w.relay.counters
+	w.play(500*time.Millisecond, readers, writers)
+	now := w.relay.counters
+	if open := len(w.openOn("a")); open < share-1 || now.BackendsOpened > before.BackendsOpened || now.PrimaryReads > before.PrimaryReads {
+		t.Errorf("the primary has %d backends; then %d were opened, and it served %d reads",
+			open, now.BackendsOpened-before.BackendsOpened, now.PrimaryReads-before.PrimaryReads)
+	}
+}
+
+// On a busy primary an ordinary write takes about as long as counts as slow.
+func TestAShapeThatIsSlowNowAndThenKeepsItsTurn(t *testing.T) {
+	w := newSimulation(t, 1, 8)
+	writers := w.newCrowd("u", insertRow, 300)
+	shape := writers.members[0].session.class.db.analyzer.Analyze([]byte(insertRow), writers.members[0].session.told.Lexing)
+	writers.perTurn = 300
+	w.play(200*time.Millisecond, writers)
+	writers.outcome = outcome{}
+	w.play(200*time.Millisecond, writers)
+	even := writers.outcome
+	writers.outcome = outcome{}
+	for range 40 {
+		shape.Cost = maxCost
+		w.play(5*time.Millisecond, writers)
+	}
+	if got := writers.outcome; got.served < even.served*3/4 || got.longestServed > even.longestServed*3/2 {
+		t.Errorf("%+v, and %+v while it was never slow", got, even)
+	}
+}
+
+func TestALongerQueueAsksForMoreOfTheBudget(t *testing.T) {
+	wanted := func(clients int) int {
+		w := newSimulation(t, 1, 16)
+		writers := w.newCrowd("u", insertRow, clients)
+		writers.perTurn = float64(clients)
+		w.play(100*time.Millisecond, writers)
+		return w.relay.usage.last.Wanted
+	}
+	if few, many := wanted(200), wanted(600); many < few*3/2 {
+		t.Errorf("it wants %d for 200 clients and %d for 600", few, many)
+	}
+}

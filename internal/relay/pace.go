@@ -7,6 +7,8 @@ const (
 	loginPatience = 250 * time.Millisecond
 	// backlogFor is how long after an outage a queue is taken for what that has left behind.
 	backlogFor = 3 * time.Second
+	// doubledAfter is when a pool may have twice the backends for that queue that it had at first.
+	doubledAfter = 750 * time.Millisecond
 	// usualOver is the time over which the use of a primary's pool is averaged.
 	usualOver = 2 * time.Second
 )
@@ -32,9 +34,14 @@ func (r *Relay) mayDial(p *pool) bool {
 // hasEnoughForBacklog reports whether a primary's pool had better work off an
 // outage's queue with the backends that it has. That queue would have it open the
 // whole share, which the server pays for just when it has the least to spare.
+// The longer the queue lasts, the more it may have.
 func (r *Relay) hasEnoughForBacklog(p *pool) bool {
-	return p.node == r.view.Primary && p.pace.usual > 0 && r.now-r.servingSince < backlogFor &&
-		r.now-p.pace.freedAt < slowHold && p.count >= max(r.view.Share/4, int(2*p.pace.usual)+1)
+	lasted := r.now - r.servingSince
+	if p.node != r.view.Primary || p.pace.usual == 0 || lasted >= backlogFor || r.now-p.pace.freedAt >= slowHold {
+		return false
+	}
+	atFirst := max(float64(r.view.Share/4), 2*p.pace.usual)
+	return float64(p.count) >= atFirst*(1+float64(lasted)/float64(doubledAfter))
 }
 
 // noteUse samples a class's use of the primary, once a sweep, unless that has fallen silent.

@@ -41,6 +41,21 @@ func (r *Relay) noteStuck() {
 				b.users[0].countAsSlow()
 			}
 		}
+		p.setSlowAside()
+	}
+}
+
+// setSlowAside moves to the slow lane those whose shape has turned out slow since they were queued.
+func (p *pool) setSlowAside() {
+	normal := &p.lanes[normalLane]
+	for range normal.len() {
+		switch w := normal.pop(); {
+		case !w.valid():
+		case w.s.w.hasSlowShape():
+			*p.lanes[slowLane].push() = w
+		default:
+			*normal.push() = w
+		}
 	}
 }
 
@@ -66,13 +81,23 @@ func (r *Relay) jammed(p *pool) bool {
 	if p.node != r.view.Primary || !r.guards(p) || r.slowCount < p.count-1 {
 		return false
 	}
-	free := p.count
+	return p.count-r.heldBySlow(p) == 1
+}
+
+// roomForSlow reports whether slow shapes have less of the share than they may.
+func (r *Relay) roomForSlow() bool {
+	most := max(1, r.view.Share-reserve(r.view.Share))
+	return r.slowCount < most || r.heldBySlow(nil) < most // two can be on one backend
+}
+
+// heldBySlow counts the backends that slow shapes have in a pool, or with nil in all.
+func (r *Relay) heldBySlow(p *pool) (n int) {
 	for _, b := range r.backends {
-		if b.pool == p && slices.ContainsFunc(b.users, func(s *Session) bool { return s.w != nil && s.w.slow }) {
-			free--
+		if (p == nil || b.pool == p) && slices.ContainsFunc(b.users, func(s *Session) bool { return s.w != nil && s.w.slow }) {
+			n++
 		}
 	}
-	return free == 1
+	return n
 }
 
 // guards reports whether a pool has so much of the share that its last backend is kept back.

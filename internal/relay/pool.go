@@ -86,13 +86,9 @@ func (r *Relay) next(p *pool) *ring[waiter] {
 		return nil
 	}
 	urgent, normal, slow := &p.lanes[replayLane], &p.lanes[normalLane], &p.lanes[slowLane]
-	for normal.len() > 0 && normal.front().s.w.hasSlowShape() { // it has turned out so since it was queued
-		*slow.push() = normal.pop()
-		p.waiting()
-	}
-	slowMayRun := slow.len() > 0 && (r.now-r.fastAt > recently || r.slowCount < max(1, r.view.Share-reserve(r.view.Share)))
+	slowMayRun := slow.len() > 0 && (r.now-r.fastAt > recently || !slow.front().s.w.hasSlowShape() || r.roomForSlow())
 	if slowMayRun && normal.len() > 0 && len(p.idle) <= 1 {
-		slowMayRun = !r.mustLeaveOne(p, slow.front().s)
+		slowMayRun = !r.mustLeaveOne(p, slow.front().s) || r.mustLeaveOne(p, normal.front().s)
 	}
 	switch {
 	case urgent.len() > 0:
@@ -204,11 +200,14 @@ func (r *Relay) takeNext(p *pool, stacking bool) *Session {
 			s.wake()
 			continue
 		}
-		if s.w.slow = lane == &p.lanes[slowLane]; s.w.slow {
-			r.slowCount++
+		if lane == &p.lanes[slowLane] {
 			p.flows[slowLane].served++
 		} else {
 			p.flows[normalLane].served++
+		}
+		if s.w.slow = lane == &p.lanes[slowLane] && s.w.hasSlowShape(); s.w.slow {
+			r.slowCount++
+		} else {
 			r.fastAt = r.now
 		}
 		if p.class != r.lastClass {

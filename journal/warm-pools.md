@@ -1,0 +1,1 @@
+# Getting back to speed after a promotion
