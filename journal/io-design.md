@@ -126,3 +126,6 @@ the reply on its way, the client gets 08007. Not keeping a journal for COPY woul
 
 A small COPY stays at about three quarters of PgBouncer's rate by CPU. Both now make the same sends. We wake once more, for the reply that
 is flushed ahead of the commit, and the server runs BEGIN, the marker and COMMIT. Results of 100 rows are 75% system calls, so the gain in rows is lost in the noise there.
+
+With psql, which nothing was tuned to, two million rows of one integer took 95 to 128 ms of CPU against PgBouncer's 330 to 429.
+A `\copy` of 4 MB took 13 to 14 ms (28 before) against 9 to 10. About half of ours is the cost of being idle while the server works.

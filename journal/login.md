@@ -99,6 +99,8 @@ that takes over 100 ms is followed by a second lookup.
 The comparison was unequal. Go's client offers X25519MLKEM768, which we took and PgBouncer on OpenSSL 3.0 could not. It adds about
 a fifth to a login. With X25519 on both sides, a login took 466 to 545 µs of CPU against 461 to 484. The benchmark now has both rows, and the
 post-quantum exchange stays on. Of a login with X25519, 21% is the exchange, 9% the ECDSA signature, 7% the collector and 24% system calls.
+Two inputs that nothing was tuned to, three runs each on a busy machine: with libpq (`pgbench -C`, about 100 logins a second) a login over TLS
+took 2.6 to 3.3 ms of CPU against PgBouncer's 5.0 to 5.2, and with an RSA 2048 key 1.8 to 2.4 ms against 0.9 to 1.2. Go's RSA is the slower.
 Session tickets stay off: a ticket would outlive a reload, and neither libpq nor pgx resumes by default.
 
 ## Certificates
