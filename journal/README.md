@@ -14,6 +14,7 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Replays must get their locks back first](replay-order.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
 - [Who waits for the standbys: PostgreSQL, or the proxy?](commit-wait.md)
+- [Sending a write behind a commit](following-a-commit.md)
 - [Stacking reads against head-of-line blocking](stacking.md)
 - [What the first run at full size found](fleet.md)
 

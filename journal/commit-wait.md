@@ -39,6 +39,6 @@ connect to the primary directly, which would be shown unsafe commits with nothin
 ## What it costs
 
 An application made only of single writes gets a third or a quarter of what the barrier would give it, and the gap is
-widest on a hot row, whose lock is held through the standbys' round trip. With PostgreSQL waiting, Holdfast cannot be
-faster than a plain pooler on such traffic; the most it can do is to be no slower. A cluster-wide mode for it is the
-largest known gain that we have left unbuilt.
+widest on a hot row, whose lock is held through the standbys' round trip. With PostgreSQL waiting, the most that Holdfast can
+gain on such traffic is the backend's idle round trip, which [following a commit](following-a-commit.md) does. A cluster-wide
+barrier mode is the largest known gain that we have left unbuilt.
