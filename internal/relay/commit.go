@@ -342,7 +342,11 @@ func (s *Session) setPin(pin string) {
 // noteParameters arranges to tell the client of reported values that have changed.
 func (s *Session) noteParameters() {
 	w, b := s.w, s.backend
-	if w.params = nil; s.told == nil || s.told.Hash != b.reportedHash {
+	switch w.params = nil; {
+	case s.told != nil && s.told.Hash == b.reportedHash:
+	case w.borrower != nil:
+		w.params = s.borrowedParameters()
+	default:
 		w.params = b.parameters()
 	}
 	for _, st := range w.toRevise {

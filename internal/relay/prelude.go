@@ -15,14 +15,23 @@ var (
 // and it has no Sync, so that the client's request is skipped if it fails.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
 	b, needed := s.backend, s.neededSettings(stmts, bind)
+	kept, borrows := needed, s.borrows(needed, stmts)
+	if borrows {
+		kept = &s.r.kept
+		kept.Keep(&s.eager.Settings, func(name string) bool { return !lendable(name) })
+	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	if first || !needed.Within(&b.settings) || b.settings.Len() > needed.Len() && !b.settings.Within(&s.settings) {
+	if first || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, prelude)
-		s.applySettings(needed)
+		s.applySettings(kept)
 		s.claimSequences(stmts, prelude)
 		s.run(sqlCommit, prelude)
 		s.w.implicit = false
+	}
+	if borrows {
+		s.w.borrower = &stmts[0]
+		s.borrow(needed)
 	}
 }
 

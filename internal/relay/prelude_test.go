@@ -55,3 +55,26 @@ func TestRememberKeepsToItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestSettingsThatKeepChangingAreSetOnlyForTheRead(t *testing.T) {
+	const sessions = 500
+	m := newTreadmill(t, sessions, hotRequests["prepared"])
+	holding := func(value func(session int) int) (backends int) {
+		for i, s := range m.sessions {
+			s.settings.Set("work_mem", fmt.Sprint(value(i)))
+			s.eager = eagerSettings{}
+		}
+		m.round()
+		m.round()
+		for _, b := range m.relay.backends {
+			backends += b.settings.Len()
+		}
+		return backends
+	}
+	if n := holding(func(session int) int { return session }); n != 0 {
+		t.Errorf("%d backends were left with a value, though each session has another", n)
+	}
+	if n := holding(func(int) int { return 1 }); n == 0 {
+		t.Error("no backend kept the value that all sessions have")
+	}
+}

@@ -123,13 +123,13 @@ type Relay struct {
 	journals  int             // bytes held for replay
 	nextSweep time.Duration
 
-	tokenPrefix string
-	serial      uint64 // for marker tokens, and for statements that are not shared
-	scratch     []byte // for one outgoing message
-	sets        setBatch
-	names       []string         // for one prelude or one reading of settings
-	needed      session.Settings // for one prelude
-	leaders     []*Backend       // for one round of followCommits
+	tokenPrefix  string
+	serial       uint64 // for marker tokens, and for statements that are not shared
+	scratch      []byte // for one outgoing message
+	sets         setBatch
+	names        []string         // for one prelude or one reading of settings
+	needed, kept session.Settings // for one prelude
+	leaders      []*Backend       // for one round of followCommits
 
 	counters Counters
 	barred   map[barredShape]uint64

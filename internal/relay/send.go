@@ -149,7 +149,7 @@ func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect 
 	}
 	s.ensure(st, role)
 	portal := ownPortal
-	if role == prelude {
+	if role == prelude && s.w.borrower == nil {
 		portal = "" // the client has none yet, and this one needs no Close
 	}
 	m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portal), st.Alias)

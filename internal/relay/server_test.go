@@ -63,6 +63,7 @@ type server struct {
 	token         string
 	settings      map[string]string
 	changed       map[string]string // by the open transaction
+	local         map[string]string // until its end
 }
 
 type bound struct {
@@ -186,6 +187,7 @@ func (s *server) end(commit bool) {
 		s.world.rowHolder = nil
 	}
 	s.rows, s.token, s.changed, s.status = nil, "", map[string]string{}, wire.Idle
+	clear(s.local)
 }
 
 func (s *server) ready() {
@@ -197,6 +199,9 @@ func (s *server) ready() {
 }
 
 func (s *server) setting(name string) []byte {
+	if value, ok := s.local[name]; ok {
+		return []byte(value)
+	}
 	if value, ok := s.changed[name]; ok {
 		return []byte(value)
 	}
@@ -245,7 +250,11 @@ func (s *server) execute(p bound) bool {
 		s.token = string(p.args[0])
 	case strings.HasPrefix(text, string(sqlSetASCII[1].Text)):
 		for i := 1; i < len(p.args); i += 2 {
-			s.changed[string(p.args[i])] = string(p.args[i+1])
+			into := s.changed
+			if p.args[0][0] != 0 {
+				into = s.local
+			}
+			into[string(p.args[i])] = string(p.args[i+1])
 		}
 	case text == string(sqlGet[1].Text):
 		row(s.setting(string(p.args[0])))

@@ -280,6 +280,13 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 		// keep the rest of the batch from running outside a block.
 		return
 	}
+	if w.borrower != nil {
+		// Those stacked behind it count on the backend's settings staying as they are.
+		if len(stmts) > 0 && &stmts[0] != w.borrower {
+			s.borrow(s.neededSettings(stmts, bind))
+		}
+		return
+	}
 	one := func(name string) {
 		value, has := s.settings.Get(name)
 		if have, held := b.settings.Get(name); !has || held && have == value || w.hasOwn(name) {

@@ -126,10 +126,11 @@ type attempt struct {
 	stale          bool   // the next statement goes by whatever catalog is at hand
 	fetch          uint64 // of the catalog, which the next statement waits for
 	query          *effects.Query
-	executed       bool // a statement has been bound
-	snapshot       bool // it is repeatable read or serializable
-	blind          bool // it may change a setting whose name is not known, which matters once it commits
-	opaque         bool // a statement that is not understood has succeeded
+	executed       bool               // a statement has been bound
+	snapshot       bool               // it is repeatable read or serializable
+	blind          bool               // it may change a setting whose name is not known, which matters once it commits
+	opaque         bool               // a statement that is not understood has succeeded
+	borrower       *effects.Statement // the read whose settings were set in its own transaction, if any
 	changes        []change
 	values         map[string]*string   // of changed settings; nil for one that is not defined
 	triggersMaySet bool                 // a write of its may change a setting, perhaps only at the commit

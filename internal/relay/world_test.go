@@ -72,7 +72,7 @@ func (w *simulation) Dial(b *Backend, node control.Node, _ Identity) func() {
 		w.opened++
 		s := &server{
 			world: w, backend: b, node: node.Name, standby: standby, status: wire.Idle, id: control.Backend{PID: w.opened},
-			statements: map[string]string{}, portals: map[string]bound{}, settings: map[string]string{}, changed: map[string]string{},
+			statements: map[string]string{}, portals: map[string]bound{}, settings: map[string]string{}, changed: map[string]string{}, local: map[string]string{},
 		}
 		w.servers = append(w.servers, s)
 		b.Connected(&s.pipe, Greeting{

@@ -51,6 +51,24 @@ func (p *Parameters) With(lookup func(name string) *string) *Parameters {
 	return NewParameters(&values)
 }
 
+// Updated returns a copy that has the values now reported for the names that
+// follows accepts, or nil if none of those has changed.
+func (p *Parameters) Updated(reported *Settings, follows func(name string) bool) *Parameters {
+	var values Settings
+	for name, value := range reported.Unlike(&p.values) {
+		if follows(name) {
+			if values.Len() == 0 {
+				values = p.values.Clone()
+			}
+			values.Set(name, value)
+		}
+	}
+	if values.Len() == 0 {
+		return nil
+	}
+	return NewParameters(&values)
+}
+
 // Get returns a value, by the name that the server reports it under.
 func (p *Parameters) Get(name string) string {
 	value, _ := p.values.Get(name)

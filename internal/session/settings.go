@@ -126,12 +126,18 @@ func (s *Settings) All() iter.Seq2[string, string] {
 // Only returns a copy that has the settings for which keep is true.
 func (s *Settings) Only(keep func(name string) bool) Settings {
 	var kept Settings
-	for _, p := range s.pairs {
+	kept.Keep(s, keep)
+	return kept
+}
+
+// Keep is Only into the memory of s.
+func (s *Settings) Keep(from *Settings, keep func(name string) bool) {
+	s.Clear()
+	for _, p := range from.pairs {
 		if keep(p.name.Value()) {
-			kept.pairs = append(kept.pairs, p)
+			s.pairs = append(s.pairs, p)
 		}
 	}
-	return kept
 }
 
 // Clone returns a copy.
