@@ -43,8 +43,13 @@ func Build(record *history.Record) *Report {
 	}
 	windows := timeline{}
 	for i := range record.Ops {
+		op := &record.Ops[i]
+		// Under overload, what ends after the warm-up was mostly due within it.
+		if op.Outcome == history.Acknowledged && op.Kind != history.Inspect && op.Done > record.Warmup && op.Done <= record.Length {
+			r.TPS += 1 / r.Seconds
+		}
 		// An inspection is no part of the traffic, but may be the first to find a session gone.
-		if op := &record.Ops[i]; op.Due >= record.Warmup && (op.Kind != history.Inspect || op.Outcome != history.Acknowledged) {
+		if op.Due >= record.Warmup && (op.Kind != history.Inspect || op.Outcome != history.Acknowledged) {
 			r.measure(record, op, windows)
 		}
 	}
@@ -90,9 +95,6 @@ func (r *Report) measure(record *history.Record, op *history.Op, windows timelin
 		done.Writes++
 	default:
 		done.Reads++
-	}
-	if op.Done <= record.Length {
-		r.TPS += 1 / r.Seconds
 	}
 	if op.Kind == history.Lookup {
 		r.Reads++

@@ -93,7 +93,7 @@ type Report struct {
 	Sessions   int     `json:"sessions"`
 	Seconds    float64 `json:"seconds"`
 	Operations int     `json:"operations"`
-	TPS        float64 `json:"tps"` // acknowledged before the schedule ended
+	TPS        float64 `json:"tps"` // acknowledged between the warm-up and the end of the schedule
 	P50        Millis  `json:"p50_ms"`
 	P99        Millis  `json:"p99_ms"`
 	Impact

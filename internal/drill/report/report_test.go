@@ -136,3 +136,12 @@ func TestPageStandsAloneAndKeepsTextAsText(t *testing.T) {
 		}
 	}
 }
+
+func TestThroughputCountsABacklogFromTheWarmUp(t *testing.T) {
+	record := outage()
+	record.Warmup, record.Length = 1400*ms, 2400*ms
+	// 400 pings and a transaction were due earlier, and answered in this second.
+	if r := Build(record); r.TPS < 1400.5 || r.TPS > 1401.5 {
+		t.Errorf("%v a second, want 1,401", r.TPS)
+	}
+}
