@@ -25,10 +25,19 @@ func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 		(w.stalled || s.poolStalled())
 }
 
+// poolStalled counts the slow lane too when it may not be served: the open
+// transactions that keep it back are waiting for the same thread.
 func (s *Session) poolStalled() bool {
 	r, p := s.r, s.class.pool(s.r.view.Primary)
-	lane := r.next(p)
-	return lane != nil && p.opening == 0 && r.serving() && r.now-max(lane.front().s.w.since, p.served, r.servingSince) > stalledAfter
+	if p.waiting() == 0 || p.opening > 0 || !r.serving() {
+		return false
+	}
+	for i := range p.lanes {
+		if lane := &p.lanes[i]; lane.len() > 0 && r.now-max(lane.front().s.w.since, p.served, r.servingSince) > stalledAfter {
+			return true
+		}
+	}
+	return false
 }
 
 // leaveStalledPool lets a session that waits for a backend go on, if it only prepares a statement.

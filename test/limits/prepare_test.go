@@ -2,9 +2,12 @@ package limits
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
@@ -23,4 +26,19 @@ func TestOneThreadPreparesOnMoreConnectionsThanThereAreBackends(t *testing.T) {
 	if rows := pgtest.Exec(t, c.DSN(0), "select count(*) from pgbench_history")[0]; rows != "300" {
 		t.Errorf("the history has %s rows for 300 transactions", rows)
 	}
+}
+
+// Slow shapes may not have the last backend while there is other work, so the pool is stalled with one idle.
+func TestPrepareIsAnsweredWhileSlowTransactionsHoldTheirPart(t *testing.T) {
+	const backends, slow = 4, "select pg_sleep(0.06) where txid_current() > 0"
+	t.Parallel()
+	dsn := start(t, backends, func(l *config.Limits) { l.QueueTimeout.Duration = 4 * time.Second }).DSN(0)
+	other, preparer := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	other.Exec(t, slices.Repeat([]string{slow}, 5)...)
+	for range backends - 1 {
+		pgtest.Connect(t, dsn).Exec(t, "begin", slow)
+	}
+	other.Exec(t, "select txid_current()")
+	_, err := preparer.Must("Parse s " + slow + " | Sync")
+	testkit.Must(t, err)
 }
