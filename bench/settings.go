@@ -111,11 +111,12 @@ func (b *bench) settings() comparison {
 }
 
 // tenantSchemas gives each of %d tenants a role, and a schema with a table whose codes are the tenant's own.
+// The note makes it long enough for the planner to use its index.
 const tenantSchemas = `do $$ begin for n in 0 .. %d - 1 loop
 	if to_regrole('bench_tenant' || n) is null then execute format('create role bench_tenant%%s', n); end if;
 	if to_regnamespace('bench_tenant' || n) is null then execute format('
 		create schema bench_tenant%%1$s authorization bench_tenant%%1$s;
-		create table bench_tenant%%1$s.bench_own as select g::bigint id, g * 31 + 7 + %%1$s code from generate_series(0, %d - 1) g;
+		create table bench_tenant%%1$s.bench_own as select g::bigint id, g * 31 + 7 + %%1$s code, repeat(''x'', 100) note from generate_series(0, %d - 1) g;
 		alter table bench_tenant%%1$s.bench_own add primary key (id), owner to bench_tenant%%1$s;
 		analyze bench_tenant%%1$s.bench_own', n);
 	commit; end if;
