@@ -30,12 +30,13 @@ func (r *Relay) followCommits() {
 	}
 	slices.SortFunc(leaders, func(a, b *Backend) int { return cmp.Compare(a.users[0].w.token, b.users[0].w.token) })
 	for _, b := range leaders {
+		leader := b.users[0]
+		leader.leaveLane() // its slow part is over
 		lane := r.next(b.pool)
 		if lane == nil || lane.front().s.w.read || lane.front().s.w.recovered ||
 			len(b.pool.idle) == 0 && r.mustLeaveOne(b.pool, lane.front().s) {
 			continue
 		}
-		leader := b.users[0]
 		leader.w.followed, leader.w.ownedSequences = true, leader.ownsSequences()
 		b.pool.served = r.now
 		r.counters.Followed++

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
@@ -84,6 +85,7 @@ func newPair(t *testing.T, c *testkit.Cluster, followerStep string) *pair {
 	p.resume = func() { signal(syscall.SIGCONT) }
 	p.led = begin(p.leader, "Query "+signedRow)
 	awaitEvent(t, primary, "SyncRep")
+	time.Sleep(60 * time.Millisecond) // so that the later cases find the statement known as a slow one
 	p.followed = begin(p.follower, followerStep)
 	return p
 }
