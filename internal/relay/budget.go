@@ -22,10 +22,12 @@ const (
 	shiftEvery  = 200 * time.Millisecond // between moves of a backend that is in use
 	// spareAfter is how long a backend must be idle before another pool may have
 	// it. One on a replica idles between stacks of reads, however much it is needed.
-	spareAfter  = 100 * time.Millisecond
-	unfairWait  = 10 * time.Millisecond // from which a queue may take a backend that is in use
-	stealEvery  = time.Millisecond
-	reportEvery = 10 * time.Millisecond
+	spareAfter = 100 * time.Millisecond
+	// forgottenAfter is the same for a queue so short that it may be gone before a login ends.
+	forgottenAfter = 2 * time.Second
+	unfairWait     = 10 * time.Millisecond // from which a queue may take a backend that is, or was lately, in use
+	stealEvery     = time.Millisecond
+	reportEvery    = 10 * time.Millisecond
 
 	pinning = effects.Acquires | effects.Opaque
 )
@@ -146,7 +148,7 @@ func (r *Relay) stealFor(p *pool) {
 	}
 	waited := r.now - lane.front().s.w.since
 	switch {
-	case spare != nil && (p.count == 0 || r.now-spare.since > spareAfter):
+	case spare != nil && (p.count == 0 || r.now-spare.since > forgottenAfter || r.now-spare.since > spareAfter && waited > unfairWait):
 		spare.retire()
 	case richest != nil && waited > unfairWait && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
 		richest.yield, r.nextShift = true, r.now+shiftEvery

@@ -156,3 +156,13 @@ func TestABacklogOpensOnlyWhatTheUsualLoadCallsFor(t *testing.T) {
 		}
 	}
 }
+
+func TestLoginsThatHangAreNotJoinedByMore(t *testing.T) {
+	w := newSimulation(t, 1, 32)
+	writers := w.newCrowd("u", insertRow, 100)
+	w.play(2 * loginPatience)
+	w.loginCost, writers.perTurn = time.Hour, 100
+	if w.play(6*loginPatience, writers); w.logins["a"] != 2 {
+		t.Errorf("%d logins are under way", w.logins["a"])
+	}
+}

@@ -203,3 +203,25 @@ func TestALongerQueueAsksForMoreOfTheBudget(t *testing.T) {
 		t.Errorf("it wants %d for 200 clients and %d for 600", few, many)
 	}
 }
+
+// Each burst is over before a login could help it.
+func TestShortBurstsMoveNoBackends(t *testing.T) {
+	const share = 8
+	w := newSimulation(t, 1, share)
+	w.loginDelay = 20 * time.Millisecond
+	crowds := []*crowd{w.newCrowd("u", readCount, 60), w.newCrowd("u", insertRow, 20)}
+	var settled uint64
+	for i := range 40 {
+		if i == 20 {
+			settled = w.relay.counters.BackendsOpened
+		}
+		c := crowds[i%2]
+		c.perTurn = float64(len(c.members))
+		w.play(time.Microsecond, c)
+		c.perTurn, c.owed = 0, 0
+		w.play(150*time.Millisecond, c)
+	}
+	if opened := w.relay.counters.BackendsOpened - settled; settled < share || opened > 4 {
+		t.Errorf("%d backends were opened in the first 20 bursts, and %d in the next", settled, opened)
+	}
+}

@@ -28,7 +28,11 @@ type pace struct {
 // mayDial reports whether the pool may start another login. The least that it
 // may have under way makes a thirty-second of the budget over the whole fleet.
 func (r *Relay) mayDial(p *pool) bool {
-	return p.opening < max(1, r.view.Share/32)+p.pace.extra && !r.hasEnoughForBacklog(p) || r.now-p.pace.dialedAt > loginPatience
+	most := max(1, r.view.Share/32) + p.pace.extra
+	if r.now-p.pace.dialedAt > loginPatience {
+		return p.opening <= most // one may have been lost, but more are a sign of a swamped server
+	}
+	return p.opening < most && !r.hasEnoughForBacklog(p)
 }
 
 // hasEnoughForBacklog reports whether a primary's pool had better work off an
