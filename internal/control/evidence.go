@@ -53,9 +53,25 @@ func (e *evidence) barrier(ctx context.Context) (LSN, error) {
 	return position, err
 }
 
-// resolve proves three things in order: that the backend can add nothing to
-// this history, that what it has added is on the quorum, and what that is.
 func (t *term) resolve(ctx context.Context, d Doubt) (Verdict, error) {
+	v, err := t.judge(ctx, d)
+	if err == nil && d.Terminated && d.Backend.Node == t.node {
+		v.Incidental = t.fleet.hasSwept(d.Backend) || !t.admitsConnections(ctx, d.Backend)
+	}
+	return v, err
+}
+
+// admitsConnections tells a server that carries on from one that is shutting
+// down. That one ends its backends one by one, and a barrier can pass before the
+// agent's turn comes. Cancelling a backend that is gone only takes a new connection.
+func (t *term) admitsConnections(ctx context.Context, gone Backend) bool {
+	err := t.db.Cancel(ctx, gone)
+	return err == nil || errors.Is(err, ErrNoDatabase)
+}
+
+// judge proves three things in order: that the backend can add nothing to
+// this history, that what it has added is on the quorum, and what that is.
+func (t *term) judge(ctx context.Context, d Doubt) (Verdict, error) {
 	b, began := d.Backend, time.Now()
 	local := b.Node == t.node
 	switch {

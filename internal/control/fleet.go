@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -33,8 +34,9 @@ type fleet struct {
 	state     State
 	budget    int
 	members   map[string]*member
-	drain     uint64 // numbers the present drain, so that a late answer to an earlier one does not count
-	sawShare  bool   // some proxy has claimed one
+	swept     map[process]time.Time // lost proxies' backends, and when they were ended
+	drain     uint64                // numbers the present drain, so that a late answer to an earlier one does not count
+	sawShare  bool                  // some proxy has claimed one
 	closed    bool
 	keeper    *budget.Keeper // nil unless this node is the primary
 	keptSince time.Time
@@ -59,7 +61,7 @@ type member struct {
 }
 
 func newFleet(s *Server, total int) *fleet {
-	return &fleet{server: s, origin: time.Now(), budget: total, members: map[string]*member{}}
+	return &fleet{server: s, origin: time.Now(), budget: total, members: map[string]*member{}, swept: map[process]time.Time{}}
 }
 
 func (f *fleet) run(ctx context.Context) {
@@ -91,10 +93,32 @@ func (f *fleet) tick(ctx context.Context, gap time.Duration) {
 		}
 		if m.present.Err() == nil && now.After(m.deadline) {
 			m.lose()
+			f.noteSwept(m.backends, now)
 			go f.sweep(ctx, m, m.backends)
 		}
 	}
 	f.plan()
+}
+
+// process identifies a backend on this node, whatever its epoch.
+type process struct {
+	pid     uint32
+	started int64
+}
+
+// noteSwept remembers the backends for longer than a proxy waits for a verdict. The caller holds f.mu.
+func (f *fleet) noteSwept(backends []Backend, now time.Time) {
+	maps.DeleteFunc(f.swept, func(_ process, at time.Time) bool { return now.Sub(at) > time.Minute })
+	for _, b := range backends {
+		f.swept[process{b.PID, b.Started}] = now
+	}
+}
+
+func (f *fleet) hasSwept(b Backend) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, swept := f.swept[process{b.PID, b.Started}]
+	return swept
 }
 
 // sweep ends a lost proxy's backends on this node, which frees their locks, and

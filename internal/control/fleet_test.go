@@ -1,10 +1,13 @@
 package control_test
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"holdfast/internal/control"
+	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
 
@@ -34,6 +37,29 @@ func TestALostProxysShareMovesOnlyOnceItsBackendsAreGone(t *testing.T) {
 	if n := count(t, observer.Conn, "select count(*) from pg_stat_activity where application_name = 'lost'"); n != 0 {
 		t.Errorf("the lost proxy still has %d backends", n)
 	}
+	// A proxy that was only out of touch must not pass these on to its clients.
+	if v := resolveAll(t, heir, []control.Doubt{{Backend: held[0], Terminated: true}})[0]; !v.Incidental {
+		t.Error("a swept backend was taken for one that an operator has ended")
+	}
+}
+
+func TestAShutdownIsToldFromAnOperatorsTerminate(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 15, 10)
+	p, victim, operator := startStandIn(t, h.cfg, "p"), h.backend(t), h.backend(t)
+	doubts := []control.Doubt{{Backend: victim.id, Terminated: true}}
+	operator.run(t, "select pg_terminate_backend($1)", victim.id.PID)
+	if resolveAll(t, p, doubts)[0].Incidental {
+		t.Error("an operator's terminate was taken for incidental")
+	}
+	// A smart shutdown stays as a fast one begins: the agent's connections still work.
+	testkit.Must(t, syscall.Kill(local.ServerPIDs(h.pg.DataDir)[0], syscall.SIGTERM))
+	testkit.Eventually(t, "the shutdown shows in the verdict", func() error {
+		if !resolveAll(t, p, doubts)[0].Incidental {
+			return errors.New("it does not")
+		}
+		return nil
+	})
 }
 
 func TestAShareLapsesWithoutAKeeperAndReturnsWithOne(t *testing.T) {

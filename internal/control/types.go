@@ -70,6 +70,8 @@ type Doubt struct {
 	Backend Backend
 	Token   string   // of its marker; empty if no commit was sent
 	From    Position // a safe position, noted before the marker was sent
+	// Terminated says that the server announced the backend's end, as after pg_terminate_backend.
+	Terminated bool
 }
 
 // Verdict answers a Doubt. The backend can no longer commit, and the answer
@@ -77,6 +79,9 @@ type Doubt struct {
 type Verdict struct {
 	Committed bool
 	Epoch     uint64 // in which it was given
+	// Incidental says that a Terminated backend was not singled out: its server
+	// is shutting down, or the agent took its proxy for lost.
+	Incidental bool
 }
 
 // Usage is what a proxy reports to the keeper of the connection budget.

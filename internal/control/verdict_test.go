@@ -26,7 +26,7 @@ func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
 		successor := observer.doubt("", from)
 		successor.Backend.Started -= time.Hour.Microseconds()
 		verdicts := resolveAll(t, p, []control.Doubt{committed.doubt("committed", from), unmarked.doubt("unmarked", from), successor})
-		if fmt.Sprint(verdicts) != "[{true 7} {false 7} {false 7}]" {
+		if fmt.Sprint(verdicts) != "[{true 7 false} {false 7 false} {false 7 false}]" {
 			t.Errorf("the verdicts are %v", verdicts)
 		}
 		if unmarked.commitMarked(testkit.Context(t), "late") == nil {

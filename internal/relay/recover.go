@@ -118,7 +118,7 @@ func aimedAtSession(code string) bool {
 // wasted on a server that is dying.
 func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 	r, w := s.r, s.w
-	doubt := control.Doubt{Backend: backend}
+	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown}
 	if w.token != 0 {
 		doubt.Token, doubt.From = string(r.appendToken(nil, w.token)), w.from
 		r.counters.InDoubt++
@@ -134,7 +134,7 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 			return
 		}
 		// A server that ends one connection and carries on has done so on purpose.
-		if err != nil || v.Epoch != backend.Epoch {
+		if err != nil || v.Epoch != backend.Epoch || v.Incidental {
 			cause = nil
 		}
 		s.decide(commit, cause)
