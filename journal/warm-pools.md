@@ -40,15 +40,16 @@ more for each that returns within twice its best time, and halves that after eac
 
 ## On the real fleet
 
-Single runs, 4,000 sessions with 256 settings each.
+1+6, 12 proxies, 4,000 sessions with 256 settings each.
 
 | | Crash | Frozen host | What the new primary did |
 |---|---|---|---|
 | Before | 1.9 s, 2.8 s | 3.6 s | |
 | Kept backends, oldest first, reads moved, 4 logins a pool | 0.79 s, 1.08 s | 2.35 s | 85-94% busy, and grew to 340 backends where about 50 are usually active. 3,200-4,800 writes a second until the logins stopped, then 6,500 |
-| Adaptive pace, and growth capped at twice the usual use | 0.54 s | 2.26 s | After the freeze 60-70% busy, with its 117-154 backends all in use: the cap was too hard |
+| Adaptive pace, and growth capped at twice the usual use | 0.54 s, 0.42 s, 0.49 s | 2.26 s, 1.95 s | After the freeze 60-70% busy, with its 117-154 backends all in use: the cap looked too hard |
+| The cap grows by its first value every 0.75 s (noisier hosts) | 0.88 s | 2.40 s, 2.01 s | 80% busy and 6,000 writes a second after 0.8 s, and the backlog gone no sooner |
 
-The cap now grows by its first value every 0.75 s. A frozen host leaves 3,300 writes behind, and a primary that can do 7,000 a second
+So a crash is at about the 0.5 s that we want, and a frozen host misses 1.5 s by the primary's capacity. A frozen host leaves 3,300 writes behind, and a primary that can do 7,000 a second
 while 3,000 arrive needs 0.8 s for them. A session that had several requests due sends them one by one, and each joins the back of the
 queue. Serving such sessions first might shorten the worst wait; it was not tried.
 
@@ -74,10 +75,11 @@ primary's address once it had been rewound, reached the end of its timeline, and
 
 ## Queues under saturation
 
-The same fleet runs showed three ways in which a queue got less than its due. Each now has a test in the simulation.
+The fleet runs also showed queues getting less than their due, and logins that helped nobody. Each has a test in the simulation.
 
-| Seen | Cause | Change |
-|---|---|---|
-| With 48 backends, 27 sat on replicas whose reads never queued, while writes waited 2.5 s | A replica's only backend was never taken | The floor applies to all replicas together |
-| All writes: some proxies' waits were many times the others' | A proxy asked for at most 32 more, so shares evened out whatever the load | It also asks for a quarter of the rest of its queue |
-| The same, as we suppose | Writes near 50 ms went in and out of the slow lane, and lost their turn | A shape that is fast again is not held back there |
+| Seen | Cause | Change | Afterwards, one run |
+|---|---|---|---|
+| The mix on 48 backends: 12,500 a second, p99 2.5 s, with 27 on replicas whose reads never queued | A replica's only backend was never taken | The floor applies to all replicas together | 16,900, with 36 on the primary |
+| All writes on 400: p50 60 ms, p99 1,119 ms | A proxy asked for at most 32 more, so shares evened out. Writes near 50 ms went in and out of the slow lane, and lost their turn | It also asks for a quarter of the rest of its queue. A shape that is fast again is not held back | 274 and 422 ms; we did not separate the two |
+| 36 proxies on a swamped new primary: 317 logins under way after 3 s | Each pool gave up waiting for its logins every 250 ms, and added one | At most one is added | Not run |
+| 140 logins a second at a steady 45,000 a second | In part, we suppose, a burst of a few milliseconds taking any backend that had idled for 100 ms | That now takes a wait of 10 ms, or a backend idle for 2 s | Not run |
