@@ -227,6 +227,26 @@ func TestUpgradeKeepsWhatCannotMove(t *testing.T) {
 	}
 }
 
+func TestFailoverInTheMiddleOfAnUpgrade(t *testing.T) {
+	t.Parallel()
+	in, ctx := startInstallation(t, local.Options{Proxies: 1}), testkit.Context(t)
+	open, moved := testkit.Connect(t, in.url(0, "require")), testkit.Connect(t, in.url(0, "require"))
+	run(t, open, "create table loads (id int)", "begin", "insert into loads values (1)")
+	_, err := moved.Prepare(ctx, "add", "insert into loads values ($1)")
+	testkit.Must(t, err)
+	in.upgrade(0)
+	shows(t, console(t, in.Cluster), "show clients", fmt.Sprint("id=", moved.PgConn().PID()))
+
+	// The old process must replay, and the new one has neither a catalog nor a backend yet.
+	in.KillPrimary(t)
+	_, err = moved.Exec(ctx, "add", 10)
+	testkit.Must(t, err)
+	in.logs("proxy1", emptied, func() { run(t, open, "insert into loads values (100)", "commit") })
+	if got := value(t, open, "select sum(id) from loads"); got != "111" {
+		t.Errorf("the sum is %s", got)
+	}
+}
+
 func TestUpgradeTimeoutEndsOnlyWhatCannotMove(t *testing.T) {
 	t.Parallel()
 	in := startInstallation(t, local.Options{Proxies: 1, Replicas: testkit.None, Configure: func(_ string, f *config.File) {
