@@ -22,6 +22,7 @@ url="${url%%\?*}?sslmode=$sslmode"
 first=$(grep -m1 '"pid"' c/cluster.json | tr -dc 0-9)
 pgbench -iq "$url" 2>/dev/null
 
+touch pgbench.log
 PGOPTIONS=$(for i in $(seq "$settings"); do echo -n "-c app.s$i=$i "; done) \
 	pgbench -n -S -M prepared -c "$clients" -T 3600 -P 1 -l "$@" "$url" >pgbench.log 2>&1 &
 load=$!
@@ -46,7 +47,7 @@ ps -o rss= -p "$first" | awk '{print "the first process keeps", int($1 / 1024), 
 kill -ALRM $load
 wait $load
 grep 'failed trans' pgbench.log
-grep -o 'moved=.*' c/logs/proxy1.log
+grep -o 'moved=.*' c/logs/proxy1.log || echo 'no session has left the old process'
 while read -r name from to used; do
 	awk -v from="$from" -v to="$to" '{at = $5 + $6 / 1e6} at >= from && at < to {print $3}' pgbench_log.* | sort -n |
 		awk -v name="$name" -v used="$used" '{v[NR] = $1} END {

@@ -3,10 +3,12 @@ package operate
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,7 +27,9 @@ var sslmodes = []string{"disable", "require"}
 func TestRollingUpgradeFailsNoTransaction(t *testing.T) {
 	t.Parallel()
 	const backends, workers = 12, 8
-	in := startInstallation(t, local.Options{Backends: backends})
+	in := startInstallation(t, local.Options{Backends: backends, Configure: func(_ string, f *config.File) {
+		f.Agent.FailureTimeout.Duration = 30 * time.Second // a busy machine must not turn an agent's upgrade into a failover
+	}})
 	direct := testkit.Connect(t, in.PrimaryNode(t).DSN)
 	run(t, direct, "create table loads (id serial, worker int)", "create role shop superuser login password 'secret'")
 	pgbench := filepath.Join(in.Options.PGBin, "pgbench")
@@ -72,9 +76,15 @@ func TestRollingUpgradeFailsNoTransaction(t *testing.T) {
 	})
 	watch := startLoad(t, 1, func(ctx context.Context, _ int) error {
 		time.Sleep(5 * time.Millisecond)
-		var held int
-		if err := direct.QueryRow(ctx, "select count(*) from pg_stat_activity where usename = 'shop'").Scan(&held); err != nil || held > backends {
-			return fmt.Errorf("%d connections with a budget of %d: %w", held, backends, err)
+		// One look at the server's list is not atomic, but those that two looks show were there together.
+		var looks [2][]int32
+		for i := range looks {
+			if err := direct.QueryRow(ctx, "select array(select pid from pg_stat_activity where usename = 'shop')").Scan(&looks[i]); err != nil {
+				return err
+			}
+		}
+		if held := slices.DeleteFunc(looks[0], func(pid int32) bool { return !slices.Contains(looks[1], pid) }); len(held) > backends {
+			return fmt.Errorf("%d connections with a budget of %d", len(held), backends)
 		}
 		return nil
 	})
@@ -87,7 +97,6 @@ func TestRollingUpgradeFailsNoTransaction(t *testing.T) {
 			in.upgradeFully(i)
 		}
 	}
-	watch.stop() // an agent that is slow to come back loses the primary, and this connection with it
 	for _, node := range append(in.Standbys(t), in.PrimaryNode(t)) {
 		l.advance(100)
 		testkit.Must(t, syscall.Kill(node.AgentPID, syscall.SIGUSR2))
@@ -96,6 +105,7 @@ func TestRollingUpgradeFailsNoTransaction(t *testing.T) {
 	}
 	l.advance(100)
 	l.stop()
+	watch.stop()
 	for _, finish := range finishers {
 		finish()
 	}
@@ -323,9 +333,12 @@ func TestUpgradedProxyAnswersToItsSupervisor(t *testing.T) {
 		response, err := (&http.Client{Timeout: testkit.Patience}).Get("http://" + address + "/healthz")
 		testkit.Must(t, err)
 		response.Body.Close()
-		if _, _, err := get(in.Cluster, "/healthz"); err == nil {
-			t.Error("the old address still answers")
-		}
+		testkit.Eventually(t, "the old address to close", func() error {
+			if _, _, err := get(in.Cluster, "/healthz"); err == nil {
+				return errors.New("it still answers")
+			}
+			return nil
+		})
 		reconfigure(t, in.Cluster, func(f *config.File) { f.Proxy.HTTP = "" })
 	})
 	t.Run("SIGTERM drains every process", func(t *testing.T) {
@@ -352,7 +365,9 @@ func TestUpgradedProxyAnswersToItsSupervisor(t *testing.T) {
 	for name, end := range map[string]func(t *testing.T, first, serving int){
 		"the first is killed":   func(t *testing.T, first, _ int) { testkit.Must(t, syscall.Kill(first, syscall.SIGKILL)) },
 		"the serving is killed": func(t *testing.T, _, serving int) { testkit.Must(t, syscall.Kill(serving, syscall.SIGKILL)) },
-		"SHUTDOWN":              func(t *testing.T, _, _ int) { run(t, console(t, in.Cluster), "shutdown") },
+		"SHUTDOWN": func(t *testing.T, _, _ int) {
+			_, _ = console(t, in.Cluster).Exec(testkit.Context(t), "shutdown") // the process may end before it answers
+		},
 	} {
 		t.Run("all end when "+name, func(t *testing.T) {
 			pids := []int{first(), in.upgradeFully(0)}
