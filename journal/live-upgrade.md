@@ -73,7 +73,8 @@ remove the hop, but that is cryptography of our own, to save 20 µs.
 - **Listeners** stay. Moving one without a lost or repeated notification needs both processes to agree on a place in the stream.
 
 To check the state, `churn.patch` moves every session after every request, and the protocol tests compare the replies with a direct connection's.
-CHURNRESULT
+They pass, on 15 and 18, with cut connections and failovers. The first run had two failures, and neither was the hand-over's: one also
+failed without the patch, and the other was the patch putting a used analyzer back, which no process does. Those two tests were run again after the fixes.
 
 ## What running the package showed
 
