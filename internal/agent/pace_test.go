@@ -44,7 +44,7 @@ func TestWritersAreSlowedWhileTheyOutrunReplay(t *testing.T) {
 	r := newRig(t, 18, local.Options{Configure: patient})
 	const braking = "current_setting('commit_delay') <> '0'"
 	primary, epoch := r.PrimaryNode(t), r.epoch()
-	r.exec("create table bulk (n int primary key)")
+	conn := testkit.Connect(t, r.DSN(0))
 
 	ctx, stop := context.WithCancel(r.ctx())
 	var busy sync.WaitGroup
@@ -52,6 +52,11 @@ func TestWritersAreSlowedWhileTheyOutrunReplay(t *testing.T) {
 	defer stop()
 	// One standby replays for a millisecond at a time.
 	replayer := r.replayer(r.Standbys(t)[0])
+	time.Sleep(time.Second) // the primary looks twice a second, and must have seen it keep up
+	testkit.Must(t, syscall.Kill(replayer, syscall.SIGSTOP))
+	defer syscall.Kill(replayer, syscall.SIGCONT) //nolint:errcheck // it took the first signal
+	// Rows are slow to replay and messages quick to write, so the writer wins on any machine.
+	r.exec("create table bulk (n int primary key); insert into bulk select generate_series(1, 150000)")
 	busy.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			_ = syscall.Kill(replayer, syscall.SIGSTOP) // if it has gone, the test fails below
@@ -59,10 +64,9 @@ func TestWritersAreSlowedWhileTheyOutrunReplay(t *testing.T) {
 			_ = syscall.Kill(replayer, syscall.SIGCONT)
 		}
 	})
-	conn := testkit.Connect(t, r.DSN(0))
 	busy.Go(func() {
-		for n := 0; ctx.Err() == nil; n += 1000 {
-			if _, err := conn.Exec(r.ctx(), "insert into bulk select generate_series($1::int, $1 + 999)", n); err != nil {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			if _, err := conn.Exec(r.ctx(), "select pg_logical_emit_message(true, 'test', repeat('x', 500000))"); err != nil {
 				t.Errorf("a writer got an error: %v", err)
 				return
 			}
