@@ -59,7 +59,8 @@ remove the hop, but that is cryptography of our own, to save 20 µs.
 - **When.** At the end of the turn in which it became idle. A closed-loop client is idle only while its ReadyForQuery is still in
   our buffer, so waiting for an empty buffer would never move the busiest clients. The unsent bytes go with the session.
 - **How many.** 16 at a time on each side, since nobody serves a session in transit. 5,000 sessions with 256 settings each, at
-  2,000 reads a second, moved in 2.0 s. p99 went from 4.6 to 14 ms, and the longest wait was 58 ms (one run).
+  2,000 reads a second, moved in 2.0 s. p99 went from 4.6 to 14 ms, and the longest wait was 58 ms. On TLS it was 1.9 s,
+  6.5 to 13 ms and 71 ms, and the first process kept 128 MB. Each was run once, and no transaction failed.
 - **The commit position** does not travel. It is a ticket of the old process's frontier, and a new ticket is later than every acknowledged commit.
 - **The format** is gob with a version. JSON would have replaced the bytes of a LATIN1 setting. gob drops a renamed field
   in silence, so a file in format 1 is kept as a test.
