@@ -157,7 +157,7 @@ func (a *analysis) topStatement(s scanner, reads *[]int, follows bool) (_ Statem
 		return Statement{}, false
 	}
 	if e := a.cache.get(key); e != nil && e.query != nil {
-		return e.query.Statements[0], true
+		return e.query.Statements[0], e.query.Statements[0].Flags&Unparsed == 0
 	}
 	before := len(*reads)
 	statement, parsed := a.parsedStatement(s, reads)

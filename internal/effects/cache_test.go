@@ -82,3 +82,13 @@ func TestCacheIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
 		t.Errorf("the cache holds %d bytes and counts %d", total, a.cache.bytes)
 	}
 }
+
+func TestAKnownMistakeSpoilsTheWholeText(t *testing.T) {
+	a := SmallAnalyzer(t)
+	a.Analyze([]byte("set app.x 5"), Lexing{})
+	for _, text := range []string{"commit; set app.x 5", "commit;set app.x 5"} {
+		if got := Describe(a.Analyze([]byte(text), Lexing{}), nil); got != "Unparsed" {
+			t.Errorf("%s: got %s", text, got)
+		}
+	}
+}

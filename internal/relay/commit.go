@@ -224,7 +224,7 @@ func (s *Session) finish() {
 		s.keepChanges(&b.settings)
 	}
 	s.noteParameters()
-	s.repin()
+	s.setPin(s.nextPin())
 	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0
 	s.observeCost()
 	if w.flags&effects.Opaque != 0 && s.pin == "" {
@@ -314,8 +314,8 @@ func (s *Session) rechain() {
 	}
 }
 
-// repin ties the session to its backend, or unties it, by what the transaction left there.
-func (s *Session) repin() {
+// nextPin says what will tie the session to its backend, by what the transaction is known to leave there.
+func (s *Session) nextPin() string {
 	w, pin := s.w, s.pin
 	switch {
 	case s.hub != nil && w.executed:
@@ -327,7 +327,7 @@ func (s *Session) repin() {
 	case w.holdings != "":
 		pin = w.holdings
 	}
-	s.setPin(pin)
+	return pin
 }
 
 func (s *Session) setPin(pin string) {

@@ -47,13 +47,13 @@ func (r *Relay) followCommits() {
 }
 
 func (b *Backend) mayBeFollowed() bool {
-	if len(b.users) != 1 || b.cancels > 0 || b.tainted || b.private || b.pool.yield {
+	if len(b.users) != 1 || b.cancels > 0 || b.paused || b.tainted || b.private || b.pool.yield {
 		return false
 	}
 	s := b.users[0]
 	w := s.w
 	if w == nil || w.token == 0 || w.asked > 0 || w.pending == 0 || w.pending != b.queue.len() ||
-		w.erred || w.needBarrier || w.resync || w.flags&leavesWork != 0 || s.pin != "" || s.hub != nil {
+		w.erred || w.needBarrier || w.resync || w.flags&leavesWork != 0 || s.nextPin() != "" {
 		return false
 	}
 	for i := range b.queue.len() {
@@ -65,11 +65,11 @@ func (b *Backend) mayBeFollowed() bool {
 	return !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind != localized && c.kind != savepoint })
 }
 
-// crowded reports whether the session's commit has gone wrong in a way that
-// takes more messages, when others have been sent behind it.
+// crowded reports whether the session needs its backend again after a commit
+// that others have been sent behind.
 func (s *Session) crowded() bool {
 	w, b := s.w, s.backend
-	return w.followed && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.needBarrier)
+	return w.followed && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.needBarrier || s.nextPin() != "")
 }
 
 // dropIfDeserted hangs up on a backend whose follower left while it waited for its turn.

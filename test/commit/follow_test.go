@@ -68,11 +68,8 @@ func writer(t *testing.T, c *testkit.Cluster, who string) *pgtest.Client {
 	return client
 }
 
-func newPair(t *testing.T, c *testkit.Cluster, followerStep string) *pair {
-	c.Healthy(t)
-	p := &pair{Cluster: c, leader: writer(t, c, "leader"), follower: writer(t, c, "follower")}
-	primary := pgtest.Connect(t, c.PrimaryNode(t).DSN)
-	primary.Exec(t, "truncate signed restart identity")
+// holdCommits stops the primary's senders of WAL until resume.
+func holdCommits(t *testing.T, primary *pgtest.Client) (resume func()) {
 	senders := primary.Exec(t, "select pid from pg_stat_replication")
 	signal := func(s syscall.Signal) {
 		for _, sender := range senders {
@@ -82,7 +79,15 @@ func newPair(t *testing.T, c *testkit.Cluster, followerStep string) *pair {
 		}
 	}
 	signal(syscall.SIGSTOP)
-	p.resume = func() { signal(syscall.SIGCONT) }
+	return func() { signal(syscall.SIGCONT) }
+}
+
+func newPair(t *testing.T, c *testkit.Cluster, followerStep string) *pair {
+	c.Healthy(t)
+	p := &pair{Cluster: c, leader: writer(t, c, "leader"), follower: writer(t, c, "follower")}
+	primary := pgtest.Connect(t, c.PrimaryNode(t).DSN)
+	primary.Exec(t, "truncate signed restart identity")
+	p.resume = holdCommits(t, primary)
 	p.led = begin(p.leader, "Query "+signedRow)
 	awaitEvent(t, primary, "SyncRep")
 	time.Sleep(60 * time.Millisecond) // so that the later cases find the statement known as a slow one
@@ -162,6 +167,21 @@ func TestAWriteFollowsACommitOnItsBackend(t *testing.T) {
 			awaitConsole(t, c, "pools", "writer 1 1 ")
 			locker.Exec(t, "rollback")
 			expect(t, led()+followed(), "okok")
+		})
+
+		t.Run("not one that pins its session", func(t *testing.T) {
+			leader, follower, primary := writer(t, c, "leader"), writer(t, c, "follower"), pgtest.Connect(t, c.PrimaryNode(t).DSN)
+			leader.Exec(t, "begin", signedRow)
+			expect(t, begin(leader, "Run select set_config($1, $2, true) <- seed 0.5 | Sync")(), "ok")
+			resume := holdCommits(t, primary)
+			led := begin(leader, "Query commit")
+			awaitEvent(t, primary, "SyncRep")
+			followed := begin(follower, insert)
+			awaitConsole(t, c, "pools", "writer 1 1 ")
+			resume()
+			expect(t, led(), "ok")
+			leader.Close()
+			expect(t, followed(), "ok")
 		})
 	})
 }
