@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -154,6 +155,19 @@ func TestOldPrimaryComesBackAsAStandbyAndIsRewound(t *testing.T) {
 			t.Fatalf("the old primary at %s passes for a prefix of %v", at, up.History)
 		}
 		done = b.wantStuck("insert into t values (3)")
+
+		// A rewind that cannot connect costs nothing. Only the tools read this file.
+		passwords := filepath.Join(a.opts.Dir, "server", "pgpass")
+		testkit.Must(t, os.Rename(passwords, passwords+".away"))
+		if err := a.Rebuild(a.ctx, up); err == nil {
+			t.Fatal("the rewind needs no password")
+		}
+		testkit.Must(t, errors.Join(os.Rename(passwords+".away", passwords), a.Stop(a.ctx)))
+		if found, err := a.Inspect(a.ctx); err != nil || !found.HasData {
+			t.Fatalf("a rewind that never began has cost the database: %+v, %v", found, err)
+		}
+		testkit.Must(t, a.Start(a.ctx))
+		a.settle()
 		testkit.Must(t, a.Rebuild(a.ctx, up))
 		b.want(commitWaiting, "true") // nothing is acknowledged during a rebuild
 		a.follow(up)

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 	own, _ := os.ReadFile(s.dataPath(autoConf))
 	if diverged {
 		err := s.rewind(ctx, upstream, own)
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, errNotBegun) {
 			return err
 		}
 		s.opts.Log.Warn("the rewind failed, so the database is copied afresh", "error", err)
@@ -75,6 +76,13 @@ func (s *Server) checkSource(ctx context.Context, upstream cluster.Upstream, div
 	return nil
 }
 
+// errNotBegun is a rewind that has changed nothing, and is worth trying again. A
+// primary that has just been promoted may be too busy to take the connection.
+var errNotBegun = errors.New("the rewind could not begin")
+
+// noConnectionMessage is how pg_rewind fails in its first step.
+const noConnectionMessage = "pg_rewind: error: connection to server"
+
 func (s *Server) rewind(ctx context.Context, upstream cluster.Upstream, own []byte) error {
 	// A standby has no commits in waiting, so it may stop cleanly, as pg_rewind needs.
 	s.ops.close()
@@ -84,8 +92,12 @@ func (s *Server) rewind(ctx context.Context, upstream cluster.Upstream, own []by
 	if err := s.tools.write(s.unfinishedPath(), nil); err != nil {
 		return err
 	}
-	if _, err := s.process.Run(s.tools.command(ctx, "pg_rewind", "-D", s.opts.DataDir, "--no-ensure-shutdown",
-		"--source-server", s.conninfo(upstream.SQLAddr, rebuildName))); err != nil {
+	output, err := s.process.Run(s.tools.command(ctx, "pg_rewind", "-D", s.opts.DataDir, "--no-ensure-shutdown",
+		"--source-server", s.conninfo(upstream.SQLAddr, rebuildName)))
+	if err != nil && bytes.HasPrefix(output, []byte(noConnectionMessage)) {
+		return errors.Join(fmt.Errorf("%w: %w", errNotBegun, err), removeIfExists(s.unfinishedPath()))
+	}
+	if err != nil {
 		return err
 	}
 	return s.finishRebuild(ctx, upstream, own)
