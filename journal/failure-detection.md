@@ -48,6 +48,20 @@ We expected 200 ms to fail too. Linux runs a process that mostly sleeps promptly
 all the same, since it meets the 1.5 s that we aim at, and a busy CPU is the mildest cause of silence: one lost TCP segment costs 200 ms,
 and a virtual machine that migrates costs more.
 
+## Saturated CPUs, at the default timers
+
+A 1+2 cluster, its proxy and 32 writers in a closed loop shared two cores with busy loops (`saturate.sh` in the same experiment).
+
+| Busy loops | Ran for | Failovers | Longest pause of an agent | Clients |
+|---|---|---|---|---|
+| 8 | 30 minutes | 0 | Under 0.5 s | 196,521 transactions, no error |
+| 8, and other tests on the same cores | 7 minutes | 0 | 0.99 s | Ended by 57P03 |
+| 60 | 150 s | 0 | 5.2 s | Could not log in |
+
+So starvation costs service before it costs a failover. We take the cause to be agents that run too seldom to keep a 300 ms
+lease alive. The third run's logs fit that; the second's were not kept. Running the agent at a higher priority than its server might
+help, and was not tried.
+
 ## Guards against needless failovers
 
 - An agent that finds that it has itself not run for half the timeout starts counting again. Otherwise a pause of the whole machine makes everyone suspect everyone.

@@ -80,6 +80,7 @@ The logging collector's pipe must be left out, or that process would hold its ow
 - An idle clone never caught up: a receiver that is sent nothing new reports the segment's start as flushed. We take the replay position too.
 - pgx sends a cancel request after any failed read. On a barrier that would have made it pass without the standbys, so the agent's connections cannot dial twice.
 - libpq cannot bind a SCRAM login to an Ed25519 certificate, so the cluster's identity is ECDSA.
+- A failed rewind meant a fresh copy. On 1+14 an overloaded new primary timed out `pg_rewind`'s connection, and a good data directory was deleted. One that cannot connect is now tried again.
 - No replication slots: a missing one costs a failed connect on the failover path, and a forgotten one fills the disk. The price is that a standby away for longer than `wal_keep_size` is copied afresh.
 
 ## Not done

@@ -37,7 +37,7 @@ holds while that standby gains, and then fades. We count time and not bytes, sin
 | 30 | No brake | 3,385 | 676 MB | 110 s |
 | | Brake | 826 | 2 MB | 1.15 s |
 
-The last row is the price: writers get what replay can take, and no more.
+These are of the first version, which differed only in which standbys count. The last row is the price: writers get what replay can take, and no more.
 
 A wrong guess on the way. The failovers all came to about 110 ms a megabyte, our segments are 1 MB, and
 `wal_retrieve_retry_interval` is 100 ms, so a detached standby seemed to sleep after each segment. With no busy loops, 64 MB

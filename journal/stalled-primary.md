@@ -39,15 +39,18 @@ one finish, on any node. It tests its own disk in the same way.
 
 ## How long
 
-Four failure timeouts, or 4 s. A burst of loss of 1.5 s silences a TCP connection for 3 s, through the doubling of its
-retries. From the other side, the failover must end well inside the 10 s for which a statement is held.
+Three failure timeouts, or 3 s. We began with four, because a 1.5 s burst of loss silences a TCP connection for 3 s. But such a
+burst silences the heartbeats too, and is a failover already. And on two starved cores, four made one client wait 8.95 s of the
+10 s for which a statement is held. A stalled disk takes half a second more to be seen.
 
-| Fault, 1+2 on PostgreSQL 15 | Longest wait | Before |
+Longest wait on 1+2 with PostgreSQL 15, where before there was no failover at all. The machine was much busier for the second column.
+
+| Fault | Four timeouts | Three |
 |---|---|---|
-| Replication cut (drill, three times) | 4.55 to 4.73 s | Never replaced |
-| The log's next segment cannot be opened (drill, three times) | 4.97 to 5.25 s | Never replaced |
-| The primary's ext4 frozen for 8 s (twice) | 4.96 and 5.08 s | Never replaced |
-| One ext4 under all nodes frozen for 8 s | 8.14 s, no failover | |
+| Replication cut (drill, three times) | 4.55 to 4.73 s | 3.96 to 4.22 s |
+| The log's next segment cannot be opened (drill, three times) | 4.97 to 5.25 s | 4.41 to 4.96 s |
+| The primary's ext4 frozen for 8 s | 4.96 and 5.08 s | 3.98 s |
+| One ext4 under all nodes frozen for 8 s: no failover | 8.14 s | 8.17 s |
 
 The drill stalls the log with a file lease, which blocks `open` in the kernel and ends with the drill's process. A frozen
 file system would outlive a drill that was killed, so that is [an experiment](../experiments/failure-timers).
