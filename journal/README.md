@@ -52,4 +52,5 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 
 - [The checker](checker.md)
 - [Testing against a direct connection](differential-testing.md)
+- [Rare failures of the tests](rare-failures.md)
 - [The built-in database](builtin-database.md)

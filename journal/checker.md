@@ -135,7 +135,7 @@ pinned to two cores of that busy machine. On two idle 2-core virtual machines, a
 passed (0.7 and 1.5 s) and the other did not (7.7 and 2.2 s). The test keeps the limit, and runs by itself.
 
 On those virtual machines the drill's sandbox did not work: its namespaces came up, and no member could
-reach another. The cause was not found. The faults that need it have run on one kind of machine only.
+reach another. The cause was an inherited `arp_ignore`; see [rare failures](rare-failures.md).
 
 No drill of the unmodified system showed a lost write, a doubled write or a wrong read.
 

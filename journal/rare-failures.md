@@ -1,0 +1,57 @@
+# Rare failures of the tests
+
+## The problem
+
+One test hung in about one run of 40, and held CI for an hour. The suite had passed a handful of times, which says
+little about anything that rare. So every package was run over and over while the code changed: on 1, 2, 4 and 8 cores,
+on idle virtual machines and on a 32-core machine at a load average of 50 to 170. Each failure was traced to its cause.
+Most were faults of the product, and a rerun would have hidden every one of those.
+
+## Making a failure cheap
+
+| Option | Why, or why not |
+|---|---|
+| A deadline on each call, program and channel wait (`testkit.Context`, `Command`, `Receive`) | Chosen. The test fails at the line that waited, and its cleanups print the members' logs |
+| A watchdog for each test | A parallel test's time includes its wait for a turn, so no one limit suits both 2 and 32 cores |
+| Only a shorter `go test -timeout` | Kept as the last resort, at 10 minutes. It skips cleanups, so the kit prints the logs 5 s before it |
+
+`scripts/test` ends with the failed tests and their first lines, because the logs push those out of sight.
+
+A cut "after 16 messages" could not be repeated: what a backend has already prepared decides how many messages come
+first, and the same fault was next seen after 28. The tap now prints the 30 messages before a cut, and `-effort` draws
+places without repeats, so that a large one tries them all. With that, each fault below was reproduced in seconds.
+
+## Faults of the product
+
+| Seen as | Cause | How often |
+|---|---|---|
+| Another session could take an advisory lock | A transaction that was rolling back was answered without a replay, though a session lock outlives a rollback. Reading that code showed that `currval` likewise kept an older value | 1 of 920 cuts |
+| `DateStyle` reported as it was before the transaction | A commit's reply was cut before the setting was read back, and the starting values were reported | 1 of 920 cuts, 1 of 500 random sessions |
+| A new session ran as the wrong role | Its defaults had been changed and changed back, and a backend was opened in between. The digest of the defaults was equal, so it now includes the row's `xmin` | once in over 10,000 cuts |
+| Sessions dropped with 57P01 in `stop-primary-server` | The barrier was taken to prove that a server carries on. A busy postmaster took over 30 ms to signal its children, and the barrier passed meanwhile. The proof is now a new connection | 1 of 3 runs on 8 cores |
+| The same in `strand-minority` | The agent ended the backends of a proxy that it took for lost, and that had its lease back already. The agent now says which backends it ended | the same run |
+| pgbench got 53300 | On a busy machine its transactions count as slow. The check for a stalled pool looked only at lanes that may be served, so each blocking prepare waited 5 s | once, on 2 busy cores |
+| No member could reach another in the drill's sandbox | New network namespaces inherit `arp_ignore`, and at 1 an address with a peer gets no answer. The links now use no ARP | always, on such a machine |
+
+The first guess at the wrong role was a standby that had not yet replayed the `ALTER ROLE`. That cannot be it: a new
+class's first backend is on the primary, and confirming it moves the frontier past the change. One order is still
+open: no defaults, then some, then none, leaves no row to tell by.
+
+## Faults of the tests and their set-up
+
+- The network faults need `nft`. It had been installed by hand, and `scripts/test` did not install it.
+- A killed PostgreSQL leaves a System V segment, and Linux allows 4,096. A few hours of tests had left 786.
+- A transcript compared `EXPLAIN ANALYZE`, which on PostgreSQL 18 shows buffers, and so what the backend had cached.
+- The cut tests wanted a ParameterStatus whose value the cut had taken. They now want the 08006 that follows it.
+- The kit's ports, 23000 to 32000, assume Linux's usual range for outgoing connections. On a machine whose range
+  overlaps, set `net.ipv4.ip_local_reserved_ports`.
+
+## Seen and left
+
+- On two cores shared with a load average of 170, the 1 + 6 drill had statements wait 10.7 to 11.1 s, against its limit
+  of 10.5 s, and a pipeline of 300 commits once took over 20 s. A held statement is let go by 9.5 s, which leaves it one
+  second to run. Neither limit was changed.
+- Other seeds of the random sessions found three small differences without any fault. Two are in
+  `docs/compatibility.md`. In the third (seed 12515), Describe of a prepared `EXECUTE s` gives the columns of the present
+  `s`, where PostgreSQL gives those of the one that it has replaced.
+- Seed 7932 crashes PostgreSQL 18 itself, with or without a proxy, when it describes a prepared `FETCH` whose cursor does not exist.
