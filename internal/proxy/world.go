@@ -46,6 +46,20 @@ func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) fun
 				return
 			}
 			b.Connected(link, greeting)
+			w.checkDefaults(b, who)
+		}
+	})
+}
+
+// checkDefaults tells a new backend if its user's defaults are no longer those
+// that its sessions logged in under. The backend does not wait for the answer.
+func (w world) checkDefaults(b *relay.Backend, who relay.Identity) {
+	w.call(hold, func(ctx context.Context) func() {
+		role, err := w.agents.Role(ctx, who.User, who.Database)
+		return func() {
+			if err == nil && role.Profile != who.Profile {
+				b.HasOtherDefaults()
+			}
 		}
 	})
 }

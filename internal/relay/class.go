@@ -27,7 +27,7 @@ type class struct {
 	backends int
 	emptyAt  time.Duration // when its last session left
 
-	outdated        bool // a later login has found other defaults
+	outdated        bool // a later login, a client's or a backend's, has found other defaults
 	snapshotDefault bool
 	greetings       map[uint64]greeting
 }
@@ -58,6 +58,10 @@ func (r *Relay) join(who Identity) *class {
 	c.sessions++
 	return c
 }
+
+// HasOtherDefaults says that the backend may have been given other defaults than its
+// class's. No new session may join that class, even if the defaults change back.
+func (b *Backend) HasOtherDefaults() { b.pool.class.outdated = true }
 
 func (c *class) leave(now time.Duration) {
 	c.sessions--
