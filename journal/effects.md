@@ -46,6 +46,19 @@ mutates queries and compares the two. That found three holes at once: `by(x)` an
 `select a::is distinct from t` the FROM is real. After those, 3 million mutants, of which 280,000 could be compared, found
 none. Other statements still go to the parser, on the event loop for at most a tenth of its time, and beyond that on other cores.
 
+Such reads then ran at 1.2x PgBouncer where repeated ones ran at 2x, and we took that for the cost of a miss. Most of it
+was the comparison: one had 200 clients and the other 1,000, and PgBouncer is faster with fewer. On one proxy core, medians
+of three (`go run ./bench --only 'novel|reads/simple'`):
+
+| Reads a second | One shape | Constants and a comment change | The shape changes |
+|---|---|---|---|
+| 200 clients | 38,886 | 38,481 | 35,176 |
+| 1,000 clients | 42,323 | | 38,124 |
+
+So constants cost nothing and a new shape costs a tenth. We still cut a miss from 15 allocations to 8, and gave the cache a tag
+for each slot so that a miss touches no entry: 2.8 µs became 2.0 to 2.3 µs. End to end that is within the noise. Not
+storing a shape until it comes again would save a quarter more, but would lose what the first run showed of its cost.
+
 ## The parser's stack
 
 The parser's C code recurses without a check. Length is the wrong guard, since flat texts of many megabytes are ordinary,
