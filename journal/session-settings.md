@@ -111,7 +111,8 @@ The benchmark had given all of a session's settings one value, which hid that.
 | 256 custom, after | 3.8 s | 159 MB |
 | `application_name` and 255 custom, after | 6.3 s | 191 MB |
 
-Values are now plain strings, shared through a small table of recent ones. Three more changes:
+Values are now plain strings, shared through a small table of recent ones. That has a price where values do repeat: an idle
+session whose 256 settings have one value takes 13.4 KiB, and took 10.8. Three more changes:
 
 - A Query outside a transaction that only gives plain constants to inert settings is answered by the proxy. This is the
   one place where it interprets SET, and it is safe because the server keeps such a value unchanged and cannot refuse it.
