@@ -30,8 +30,12 @@ func (r *Relay) mustLeaveOne(p *pool, s *Session) bool {
 }
 
 // noteStuck counts as slow the writes that have brought a pool to a standstill,
-// without waiting for them to end.
+// without waiting for them to end. A small share cannot spare a backend for that:
+// a few open transactions fill it, and a move from a replica looks like a standstill.
 func (r *Relay) noteStuck() {
+	if r.view.Share < minGuardedShare {
+		return
+	}
 	for _, p := range r.hungry {
 		if !r.standsStill(p) {
 			continue
