@@ -142,11 +142,10 @@ func TestTwoThousandSessionsRideThroughACrash(t *testing.T) {
 	}
 }
 
+// The demo sizes its load for a whole machine, so each runs with no other test of the package.
 func TestDemoPassesAndCleansUp(t *testing.T) {
-	t.Parallel()
 	for name, version := range map[string]int{"builtin": builtin, "postgres": 15} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			temporary, record := testkit.Dir(t), filepath.Join(t.TempDir(), "record")
 			demo := testkit.Command(t, testkit.Binary(t), append([]string{"demo", "--record", record}, engineFlags(t, version)...)...)
 			demo.Env = append(os.Environ(), "TMPDIR="+temporary)
