@@ -28,12 +28,13 @@ type ClientConfig struct {
 	Routes map[string]string
 }
 
-// Events receives what the agents announce. The functions are called one at a
+// Events receives what the agents announce. View and Catalog are called one at a
 // time and must not block. Any may be nil.
 type Events struct {
 	// View must be answered by a SetUsage that quotes its Grant.
-	View   func(View)
-	Cancel func(CancelKey) // also one that this client broadcast
+	View func(View)
+	// Cancel returns once it has acted. It also gets a key that this client broadcast.
+	Cancel func(CancelKey)
 	// Catalog says that Frontier.Catalog has changed and someone waits for this
 	// proxy to quote it: ask now, and again when the new value has come.
 	Catalog func()
@@ -186,11 +187,6 @@ func (c *Client) announce(u *update) {
 	}
 	if u.Catalog && c.events.Catalog != nil {
 		c.events.Catalog()
-	}
-	for _, key := range u.Cancels {
-		if c.events.Cancel != nil {
-			c.events.Cancel(key)
-		}
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	sweepTimeout = 10 * time.Second
 	// maxQueuedCancels bounds what a frozen proxy can make an agent keep.
 	maxQueuedCancels = 4096
+	// cancelPatience bounds how long a frozen proxy can delay the end of a cancel request.
+	cancelPatience = 500 * time.Millisecond
 )
 
 // fleet is the proxies that are linked to this agent. On the primary it also keeps the budget.
@@ -53,11 +55,12 @@ type member struct {
 	last           report
 	backends       []Backend
 
-	joined  bool // with the keeper
-	grant   budget.Grant
-	cancels []CancelKey
-	catalog bool
-	updated time.Time
+	joined    bool // with the keeper
+	grant     budget.Grant
+	cancels   []CancelKey
+	cancelled uint64 // see update.Cancelled
+	catalog   bool
+	updated   time.Time
 }
 
 func newFleet(s *Server, total int) *fleet {
@@ -308,7 +311,7 @@ func (f *fleet) sendUpdates(ctx context.Context, m *member, conn net.Conn, wake 
 		f.mu.Lock()
 		u := update{
 			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Drain: f.drain,
-			Echo: m.last.Clock, Cancels: m.cancels, Catalog: m.catalog, Seq: m.grant.Seq, Share: m.grant.Share,
+			Echo: m.last.Clock, Cancels: m.cancels, Cancelled: m.cancelled, Catalog: m.catalog, Seq: m.grant.Seq, Share: m.grant.Share,
 		}
 		m.cancels, m.catalog, m.updated = nil, false, time.Now()
 		f.mu.Unlock()
@@ -333,12 +336,23 @@ func (f *fleet) tell(change func(*member)) {
 
 func (f *fleet) announceCatalog() { f.tell(func(m *member) { m.catalog = true }) }
 
-func (f *fleet) broadcast(_ context.Context, key CancelKey) (struct{}, error) {
+// broadcast returns once every proxy has acted on the key. Drivers send their next
+// statement when the cancel request ends, and a late cancel would hit that one.
+func (f *fleet) broadcast(ctx context.Context, key CancelKey) (struct{}, error) {
+	owed := map[*member]uint64{}
 	f.tell(func(m *member) {
 		if len(m.cancels) < maxQueuedCancels {
-			m.cancels = append(m.cancels, key)
+			m.cancels, m.cancelled = append(m.cancels, key), m.cancelled+1
+			owed[m] = m.cancelled
 		}
 	})
+	ctx, stop := context.WithTimeout(ctx, cancelPatience)
+	defer stop()
+	for len(owed) > 0 && sleep(ctx, time.Millisecond) == nil {
+		f.mu.Lock()
+		maps.DeleteFunc(owed, func(m *member, n uint64) bool { return m.conn == nil || m.last.Cancelled >= n })
+		f.mu.Unlock()
+	}
 	return struct{}{}, nil
 }
 

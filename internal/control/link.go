@@ -29,6 +29,7 @@ type link struct {
 	node            string // the agent's name, once it has said
 	sent            report
 	sentAt          time.Time
+	cancelled       uint64 // see report.Cancelled
 	backendsVersion uint64 // that the agent has; one more than share's, so zero is none
 }
 
@@ -92,7 +93,25 @@ func (l *link) converse(ctx context.Context) (heard bool, err error) {
 			go c.call(ctx, l.addr, pathHello, struct{}{}, &struct{}{}) //nolint:errcheck // it only opens the connection for later calls
 		}
 		c.announce(&u)
+		l.passCancels(&u)
 	}
+}
+
+// passCancels acts on an update's cancels, and then tells the agent so.
+func (l *link) passCancels(u *update) {
+	c := l.client
+	if len(u.Cancels) == 0 {
+		return
+	}
+	for _, key := range u.Cancels {
+		if c.events.Cancel != nil {
+			c.events.Cancel(key)
+		}
+	}
+	c.mu.Lock()
+	l.cancelled = u.Cancelled
+	c.mu.Unlock()
+	nudge(l.wake)
 }
 
 func (l *link) broke() {
@@ -102,7 +121,7 @@ func (l *link) broke() {
 	if l.toKeeper() {
 		c.renewReach()
 	}
-	l.node, l.backendsVersion = "", 0
+	l.node, l.backendsVersion, l.cancelled = "", 0, 0
 }
 
 func (l *link) sendReports(ctx context.Context, conn net.Conn) {
@@ -125,7 +144,7 @@ func (l *link) nextReport() report {
 	if l.toKeeper() {
 		c.share.peak = r.Wanted
 	}
-	r.Clock = time.Since(c.origin)
+	r.Clock, r.Cancelled = time.Since(c.origin), l.cancelled
 	if l.lacksBackends() {
 		local := []Backend{}
 		for _, b := range c.share.usage.Backends {

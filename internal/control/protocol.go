@@ -57,6 +57,8 @@ type report struct {
 	Epoch uint64        // the newest that it knows
 	Claim int           // its latest share, even if that has lapsed
 	Bound int
+	// Cancelled is that of the latest update whose cancels it has acted on.
+	Cancelled uint64 `json:",omitempty"`
 	// Backends are those on the agent's own node. Nil means no change.
 	Backends *[]Backend `json:",omitempty"`
 
@@ -76,6 +78,8 @@ type update struct {
 	Echo    time.Duration // Clock of the latest report
 	Cancels []CancelKey   `json:",omitempty"`
 	Catalog bool          `json:",omitempty"` // see Events.Catalog
+	// Cancelled counts the cancels that the agent has had for this proxy.
+	Cancelled uint64 `json:",omitempty"`
 
 	// The rest comes only from the keeper, whose Seq is never zero.
 

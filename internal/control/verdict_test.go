@@ -123,7 +123,18 @@ func TestCancel(t *testing.T) {
 	h := startSolo(t, 15, 10)
 	p, other := startStandIn(t, h.cfg, "p"), startStandIn(t, h.cfg, "other")
 	key := control.CancelKey{PID: 1, Secret: 2}
-	testkit.Must(t, p.BroadcastCancel(testkit.Context(t), key))
+	for range cap(other.cancels) { // so that it cannot act on the next one yet
+		other.cancels <- control.CancelKey{}
+	}
+	broadcast := make(chan error, 1)
+	began := time.Now()
+	go func() { broadcast <- p.BroadcastCancel(testkit.Context(t), key) }()
+	if testkit.Must(t, testkit.Receive(t, broadcast)); time.Since(began) < 400*time.Millisecond {
+		t.Error("the request ended without waiting for a proxy to act on it")
+	}
+	for range cap(other.cancels) {
+		<-other.cancels
+	}
 	if a, b := testkit.Receive(t, p.cancels), testkit.Receive(t, other.cancels); a != key || b != key {
 		t.Errorf("the proxies got %v and %v", a, b)
 	}

@@ -141,7 +141,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 	linked, p.leaveAgents = context.WithCancel(p.life)
 	go p.agents.Run(linked, control.Events{
 		View:    func(v control.View) { p.loop.Post(func() { p.setView(v) }) },
-		Cancel:  func(key control.CancelKey) { p.loop.Post(func() { p.relay.Cancel(key) }) },
+		Cancel:  func(key control.CancelKey) { onLoop(p, func() bool { return p.relay.Cancel(key) }) },
 		Catalog: func() { p.loop.Post(p.relay.AskFrontier) },
 	})
 	defer context.AfterFunc(ctx, func() { p.drain(false) })()
