@@ -280,6 +280,8 @@ func (b *Backend) reply(msg []byte) {
 		s.reply(e, msg)
 	} else if e.reads == replicaPosition && kind == wire.DataRow {
 		b.gotPosition(e.oid, msg)
+	} else if e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
+		b.describedToNobody(e.name, msg)
 	}
 	if b.state >= retiring {
 		return

@@ -22,6 +22,7 @@ type database struct {
 	analyzer     *effects.Analyzer
 	version      uint64 // of the analyzer's snapshot
 	generation   uint64 // the Frontier.Catalog under which it was fetched
+	changes      uint64 // counts new snapshots and generations; a new column need not show in a snapshot
 	begun, ended uint64 // fetches; one runs at a time
 	nextConfirm  time.Duration
 	unconfirmed  int // new shapes that have passed since the last confirmation
@@ -46,6 +47,9 @@ func (r *Relay) catalogCurrent(db *database, fetch uint64) bool {
 			r.log.Warn("cannot load the catalog", "database", db.name, "error", err)
 			db.retryAt = r.now + catalogRetry
 			return
+		}
+		if a != nil || db.generation != generation {
+			db.changes++
 		}
 		if db.ended++; a != nil {
 			db.analyzer, db.version = a, version

@@ -198,9 +198,10 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 		s.mirror(string(name))
 		return string(name), true
 	}
-	if !s.ensure(st, support) && st.Shape != 0 && st.Checked != s.class.db.version {
+	if !s.ensure(st, support) && st.Shape != 0 && st.Checked != s.class.db.changes {
 		// The client's own backend would refuse to change the result type under it.
-		w.checking = st
+		// Until the description comes, nobody else may rely on this one either.
+		w.checking, s.backend.statements[st.Alias].shape = st, 0
 		return "", s.caughtUp()
 	}
 	return st.Alias, true
@@ -241,7 +242,20 @@ func (s *Session) described(e *expect, types, description []byte) {
 		s.backend.lose(nil)
 		return
 	}
-	st.Checked = s.class.db.version
+	st.Checked = s.class.db.changes
+}
+
+// describedToNobody is described for a session that has left. The statement stays,
+// and is taken to have the columns that the session knew until this says otherwise.
+func (b *Backend) describedToNobody(name string, description []byte) {
+	p := b.statements[name]
+	if p == nil {
+		return
+	}
+	assumed := p.shape
+	if p.shape = session.ShapeOf(b.types, description); assumed != 0 && assumed != p.shape && len(b.users) > 0 {
+		b.lose(nil) // they may have been sent on that assumption
+	}
 }
 
 // mirror makes the backend agree with the session on one name, for SQL that

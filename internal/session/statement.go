@@ -33,7 +33,7 @@ type Statement struct {
 	// Shape identifies the parameter and result types that the client was
 	// promised, or is zero if they are not known.
 	Shape uint64
-	// Checked is the version of the catalog under which Shape was last seen to hold.
+	// Checked is the count of changes to the catalog at which Shape was last seen to hold.
 	Checked uint64
 
 	// Query is what Analyzer found it to do.
