@@ -53,7 +53,7 @@ type pools struct {
 	pinned        int
 	fastAt        time.Duration // when work outside the slow lane was last served
 	lastClass     *class        // the latest to be served
-	otherClassAt  time.Duration // when a different one was
+	otherClassAt  time.Duration // when a different one was; zero if none has been
 	primaryDelay  time.Duration // the delay of the primary's pool that was last served
 	nextShift     time.Duration
 	nextSteal     time.Duration
