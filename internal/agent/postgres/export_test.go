@@ -28,3 +28,7 @@ func (s *Server) Command(ctx context.Context, program string, args ...string) *e
 }
 
 func (s *Server) Write(path string, content []byte) error { return s.tools.write(path, content) }
+
+func (s *Server) Reaches(ctx context.Context, timeline, segmentSize uint64) (bool, error) {
+	return s.reaches(ctx, timeline, segmentSize)
+}

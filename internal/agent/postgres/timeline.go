@@ -121,11 +121,16 @@ func (s *Server) reaches(ctx context.Context, timeline, segmentSize uint64) (boo
 		return false, err
 	}
 	fork := history[len(history)-1].Start
-	if !exists(s.segmentPath(timeline, fork, segmentSize)) {
+	// A segment is all zeros until the receiver first writes to it.
+	if _, written := s.readHeader(timeline, uint64(fork)-uint64(fork)%segmentSize, segmentSize); !written {
 		return false, nil
 	}
-	output, err := engine.Output(s.tools.command(ctx, "pg_waldump", "-p", s.dataPath("pg_wal"),
-		"-t", strconv.FormatUint(timeline, 10), "-s", fork.String(), "-n", "1"))
+	// Unless it is given a segment, pg_waldump takes their size from any one, and fails if that is empty.
+	args := []string{"-s", fork.String(), "-n", "1", s.segmentPath(timeline, fork, segmentSize)}
+	if next := s.segmentPath(timeline, fork+cluster.LSN(segmentSize), segmentSize); exists(next) {
+		args = append(args, next) // the record may end there
+	}
+	output, err := engine.Output(s.tools.command(ctx, "pg_waldump", args...))
 	if bytes.Contains(output, []byte("could not find a valid record")) {
 		return false, nil
 	}
