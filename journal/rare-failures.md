@@ -31,11 +31,14 @@ places without repeats, so that a large one tries them all. With that, each faul
 | Sessions dropped with 57P01 in `stop-primary-server` | The barrier was taken to prove that a server carries on. A busy postmaster took over 30 ms to signal its children, and the barrier passed meanwhile. The proof is now a new connection | 1 of 3 runs on 8 cores |
 | The same in `strand-minority` | The agent ended the backends of a proxy that it took for lost, and that had its lease back already. The agent now says which backends it ended | the same run |
 | pgbench got 53300 | On a busy machine its transactions count as slow. The check for a stalled pool looked only at lanes that may be served, so each blocking prepare waited 5 s | once, on 2 busy cores |
+| asyncpg got three columns where two were described | A read was run again between its backend's Parse and the description, so the backend's statement stayed marked with the old columns. A test of just that then failed within three rounds. Its first fix turned wrong rows into 40001: a new column need not change the catalog's snapshot, so the check before the Bind was skipped and each stacked read cost a backend | 1 of 5 runs, at a load average of 170 |
+| A killed standby never started again | It had made a segment and not yet written to it. `pg_waldump` takes the segment size from whichever file is listed first | 1 of some 20 runs of the drills |
+| 53300 with part of the budget unused | Backends are kept for other users who were served lately, and "never" was the time zero, which is recent in a proxy's first 5 s. So the test passed on every busy machine and failed on idle ones. We first blamed open transactions that were counted as slow, which only lengthened the wait. The test then passed, but took 1 to 2 s longer than it should, and that gave the cause away | 4 of 5 runs on idle machines |
 | No member could reach another in the drill's sandbox | New network namespaces inherit `arp_ignore`, and at 1 an address with a peer gets no answer. The links now use no ARP | always, on such a machine |
 
 The first guess at the wrong role was a standby that had not yet replayed the `ALTER ROLE`. That cannot be it: a new
-class's first backend is on the primary, and confirming it moves the frontier past the change. One order is still
-open: no defaults, then some, then none, leaves no row to tell by.
+class's first backend is on the primary, and confirming it moves the frontier past the change. The opposite order,
+no defaults, then some, then none, leaves no row to tell by, and needed a check of its own.
 
 ## Faults of the tests and their set-up
 
@@ -43,6 +46,7 @@ open: no defaults, then some, then none, leaves no row to tell by.
 - A killed PostgreSQL leaves a System V segment, and Linux allows 4,096. A few hours of tests had left 786.
 - A transcript compared `EXPLAIN ANALYZE`, which on PostgreSQL 18 shows buffers, and so what the backend had cached.
 - The cut tests wanted a ParameterStatus whose value the cut had taken. They now want the 08006 that follows it.
+- The demo offers the load that a whole machine can take, and two ran beside two drills. Each now runs alone.
 - The kit's ports, 23000 to 32000, assume Linux's usual range for outgoing connections. On a machine whose range
   overlaps, set `net.ipv4.ip_local_reserved_ports`.
 
@@ -50,7 +54,8 @@ open: no defaults, then some, then none, leaves no row to tell by.
 
 - On two cores shared with a load average of 170, the 1 + 6 drill had statements wait 10.7 to 11.1 s, against its limit
   of 10.5 s, and a pipeline of 300 commits once took over 20 s. A held statement is let go by 9.5 s, which leaves it one
-  second to run. Neither limit was changed.
+  second to run. At a like load, one statement waited 10.508 s after `isolate-proxy`, where the proxy took some 10 s to
+  serve again; the cause was not found. No limit was changed, and none of this was seen on an idle machine.
 - Other seeds of the random sessions found three small differences without any fault. Two are in
   `docs/compatibility.md`. In the third (seed 12515), Describe of a prepared `EXECUTE s` gives the columns of the present
   `s`, where PostgreSQL gives those of the one that it has replaced.
