@@ -34,6 +34,7 @@ places without repeats, so that a large one tries them all. With that, each faul
 | asyncpg got three columns where two were described | A read was run again between its backend's Parse and the description, so the backend's statement stayed marked with the old columns. A test of just that then failed within three rounds. Its first fix turned wrong rows into 40001: a new column need not change the catalog's snapshot, so the check before the Bind was skipped and each stacked read cost a backend | 1 of 5 runs, at a load average of 170 |
 | A killed standby never started again | It had made a segment and not yet written to it. `pg_waldump` takes the segment size from whichever file is listed first | 1 of some 20 runs of the drills |
 | 53300 with part of the budget unused | Backends are kept for other users who were served lately, and "never" was the time zero, which is recent in a proxy's first 5 s. So the test passed on every busy machine and failed on idle ones. We first blamed open transactions that were counted as slow, which only lengthened the wait. The test then passed, but took 1 to 2 s longer than it should, and that gave the cause away | 4 of 5 runs on idle machines |
+| A cancel was ignored | It ended the read, which then turned out to have reached its replica too early and was run again. We first suspected a recent change to how cancels travel; the standby's log showed the statement cancelled twice, 20 s apart | 3 of 6 runs on idle machines |
 | No member could reach another in the drill's sandbox | New network namespaces inherit `arp_ignore`, and at 1 an address with a peer gets no answer. The links now use no ARP | always, on such a machine |
 
 The first guess at the wrong role was a standby that had not yet replayed the `ALTER ROLE`. That cannot be it: a new

@@ -1,6 +1,9 @@
 package relay
 
-import "holdfast/internal/control"
+import (
+	"holdfast/internal/control"
+	"holdfast/internal/wire"
+)
 
 // Cancel interrupts the statement of the session that has this key, and
 // reports whether this relay has such a session.
@@ -24,6 +27,7 @@ func (s *Session) cancel() {
 	case w.pending > 0 && b != nil && b.queue.front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
+		w.cancelSent = w.began
 	case w.read && w.wait != forVerdict, !w.started && w.wait != forInput:
 		s.fail(errCanceled)
 	case w.pending > 0 && b != nil:
@@ -31,6 +35,20 @@ func (s *Session) cancel() {
 	case w.wait == forPin:
 		s.wakeToRefuse(errCanceled)
 	}
+}
+
+// onlyCancelled reports whether replies end in a cancel and show nothing of the data.
+func onlyCancelled(replies []byte) bool {
+	for n := wire.Size(replies); n > 0 && n <= len(replies); n = wire.Size(replies) {
+		switch replies[0] {
+		case wire.ErrorResponse:
+			return n == len(replies) && string(wire.Field(replies[:n], 'C')) == codeCanceled
+		case wire.DataRow, wire.CopyData, wire.CommandComplete, wire.NoticeResponse:
+			return false
+		}
+		replies = replies[n:]
+	}
+	return false
 }
 
 // signal cancels the backend's statement, unless that is a commit.

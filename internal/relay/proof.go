@@ -94,6 +94,9 @@ func (s *Session) checkFresh() bool {
 	if r.frontier.Learn(w.isFresh, r.cfg.ReplicaWait); w.isFresh {
 		return true
 	}
+	if w.isFresh = onlyCancelled(w.held); w.isFresh {
+		return true // a later snapshot would give the same
+	}
 	r.counters.TooEarly++
 	w.missed = w.fresh
 	s.rerun()

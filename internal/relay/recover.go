@@ -293,6 +293,9 @@ func (s *Session) rewind() {
 		return
 	}
 	w.ran = w.ran || w.executed && w.attempts > 0
+	if w.read && w.cancelSent == w.began {
+		w.cancelOwed = w.began // the cancel has hit only the attempt that is thrown away
+	}
 	w.drawn = append(w.drawn, w.advanced...)
 	w.cursor, w.attempt, w.held, w.recovered = w.checkpoint, attempt{}, w.held[:0], true
 	w.params = cmp.Or(w.initial, w.params)

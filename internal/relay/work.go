@@ -39,6 +39,7 @@ type work struct {
 	since      time.Duration // when the wait began
 	began      time.Duration // when the request did; zero between requests
 	cancelOwed time.Duration // the value of began for a request whose cancel has to wait
+	cancelSent time.Duration // the same, for one whose backend was signalled
 	sawRow     bool          // since the last CommandComplete
 	due        time.Duration // when to stop waiting for a primary; zero if not waiting
 

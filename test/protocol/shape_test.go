@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
@@ -17,22 +16,12 @@ func TestRowsNeverHaveOtherColumnsThanWereDescribed(t *testing.T) {
 	const readers, rounds = 12, 40
 	t.Parallel()
 	_, _, dsn := startSmall(t, 18, 30)
-	admin, writer := pgtest.Connect(t, dsn), testkit.Connect(t, dsn)
-	admin.Exec(t, "create table noise (n int)")
+	admin := pgtest.Connect(t, dsn)
 	var clients []*pgtest.Client
 	for range readers {
 		clients = append(clients, pgtest.Connect(t, dsn))
 	}
-	ctx, stop := context.WithCancel(testkit.LongContext(t))
-	var writing errgroup.Group
-	writing.Go(func() (err error) {
-		for err == nil && ctx.Err() == nil {
-			_, err = writer.Exec(testkit.Context(t), "insert into noise values (1)")
-		}
-		return err
-	})
-	defer func() { stop(); testkit.Must(t, writing.Wait()) }()
-
+	keepWriting(t, dsn)
 	for round := range rounds {
 		admin.Exec(t, inSlot("create table t@ as select 1 as a", round))
 		for _, client := range clients {
