@@ -16,7 +16,7 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Who waits for the standbys: PostgreSQL, or the proxy?](commit-wait.md)
 - [Sending a write behind a commit](following-a-commit.md)
 - [Stacking reads against head-of-line blocking](stacking.md)
-- [What the first run at full size found](fleet.md)
+- [What the runs at full size found](fleet.md)
 
 ## Promotion
 

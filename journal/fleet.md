@@ -1,4 +1,6 @@
-# What the first run at full size found
+# What the runs at full size found
+
+## The first run
 
 Every test passed, and one proxy was twice as fast as PgBouncer. Then we ran 12 proxies, 1+6 and 40,000 sessions on separate
 machines with 2 ms round trips, and **replicas served 0.2% of the reads**. All 400 backends sat on the primary, which was 91%
@@ -18,32 +20,102 @@ The last row also has huge pages on the servers, which make a fork cheaper, so i
 that run and the later ones had the slow fade without its exception for idle proxies. With all three, the first load gave
 52,000 a second with 95% of reads on replicas.
 
-Pacing the moves had a cost: after a failover the new primary's pool starts empty, and the longest wait was 3.3 s with p99
-normal after 5.5 s. Moves to a new primary are now unpaced for 2 s, and two runs gave 1.9 and 2.8 s, normal after 2.6 and 3.4 s.
-That is still far from the 0.5 s we want. Writes resume within 0.2 to 0.4 s, so the time goes after the promotion; we suspect
-the 300 logins and cold backends on the new primary, and have not shown it.
+Pacing the moves made recovery slow, with waits of 1.9 to 3.3 s after a crash. [Warm pools](warm-pools.md) continues from there.
+The relay's simulation now holds each of these changes, with a test that fails when it is undone.
 
-No test holds these four changes yet. The relay's simulation would need a cost for opening a backend to show them.
+## What limits the primary
 
-## What limits it now
+We first wrote that it was the CPU. It is not. With 400 direct connections writing 17,000 to 20,000 rows a second, the primary's 8 cores were 67% to 69% busy,
+and the standbys under 10%. The time goes in waiting for the quorum. The middle three rows were sampled at the same load through a pooler:
 
-The primary's CPU. It gives 13,000 writes a second directly, through PgBouncer and through Holdfast. Opening 40,000 sessions that each send
-a string of 256 SETs took 92 s on one 32-core machine. The first guess was one round trip for each SET. It is wrong: the string
-goes out in one piece, and takes 2 to 8 ms for one client. The cause is not known.
+| Sample | Seen |
+|---|---|
+| The 400 backends | 240 in `SyncRep`, 40 in `WALWrite`, 100 idle while their client was a round trip away, 2 running. So a commit waits about 13 ms for the standbys |
+| TCP's round trip to the primary | 5 to 8 ms, against 1 to 3 when idle. The machine's one tunnel thread was 70% busy |
+| The six WAL senders | 41% of samples waiting for `SyncRepLock`, which each takes in order to wake backends |
+| The standbys' WAL receivers | 85% idle |
+| CPU, in cores | Backends 3.5, the tunnel and its helpers 1.3, WAL senders 0.5, the agent 0.15 |
+
+Nothing that an agent could set helped much. Single runs, in this order:
+
+| Change | Writes a second |
+|---|---|
+| None | 18,593, and 17,208 under `perf` |
+| `commit_delay = 1000`, which cut the fsyncs from 1,400 a second to 550 | 18,774 |
+| `wal_compression = lz4`, which cut the log from 17 MB a second to 4 (the rows are mostly padding) | 18,976 |
+| None | 19,876 |
+| `commit_delay = 300` | 19,298 |
+| Nearly uniform keys, with twice the full-page images | 17,659 |
+| WAL senders at real-time priority; none; real-time again | 20,738; 18,287; 20,256 |
+
+The last looks like 10%, but it is barely outside the others' spread and needs a privilege that the agent lacks. We changed no default.
+Through a proxy, the marker raises the log records of a write from 2.2 to 3.3, and the rate is still PgBouncer's.
+
+On the mix, PgBouncer puts every read through that tunnel thread, which was then 99% busy. Holdfast's lead at 400 backends is
+therefore the lead of seven machines over one. It would be smaller on a faster network, until the primary's CPU took the thread's place.
+
+## Near saturation we lose to fixed pools
+
+In a closed loop Holdfast is level with PgBouncer or ahead. Within a p99 limit it is behind on writes at 400 backends, and on the mix at 48, where
+its closed loop is half as fast again. In the runs that missed the limit, the proxies were opening 10 to 40 backends a second, while those that met it mostly opened a few.
+We suppose that the keeper follows bursts that are over before a moved backend has logged in, and that a slot serves nobody meanwhile.
+The peer's pools match a load that never shifts, which is the best case for them. We have not run Holdfast with fixed shares to prove this. It is the next thing to try.
+
+## The hosts drift
+
+The same proxy code gave these 25 minutes apart, as the shared hosts grew busier. The proxies had also moved to other VMs:
+
+| 9dec043, the mix at 45,000 a second | p50 | p99 |
+|---|---|---|
+| Earlier, one run, 40,000 sessions | 25 ms | 93 ms |
+| Later, three runs, 4,000 sessions | 59 to 106 ms | 0.6 to 2.2 s |
+| c85cf6e, alternating with those | 73 to 140 ms | 1.6 to 2.2 s |
+
+So we took the second row for drift, and the figures in the manual are from the slower hours. In the quiet one, 60,000 a second gave 58,600 with p99 1.4 s, and a closed loop 66,000.
+Three crashes at 9dec043 cost 0.42 to 0.54 s then, against 0.7 to 1.1 s on e7fc14d later. To tell code from drift, we alternated the proxies of 9dec043 and 66fbabd through 11 crashes each
+on 2-core VMs: 685 ms (456-1,013) against 753 (526-1,111). That shows no regression, and does not exclude a small one.
+
+## 400,000 sessions
+
+The rows in the manual are from 9dec043 (the mix at 20,000, 50,000 and 400,000), cefd0ec (50,000 on busier hosts, and reads alone) and 5520da2
+(20,000 on busier hosts, and the crash). The sessions themselves were no trouble. What broke, in order:
+
+| Seen | Outcome |
+|---|---|
+| From 35,000 a second the primary is 85% busy, with up to 800 backends, 120 of them queued for hot rows. Proxies open 300 to 600 backends a second | Open. 1,200 backends are too many for 8 cores: 400 carry more |
+| When commits are slow, nearly every replica read is sent too early and runs twice: 99% at 50,000 a second, against 16% at 20,000 | Open |
+| Reads alone at 200,000 a second: p50 56 ms, yet some starve for 10 s, with standbys from 60% to 98% busy | Open, cause not found |
+| Far past capacity, refusals came after 10.6 to 11.6 s, which breaks the drill's limit. Proxies were up to 90% busy and the clients' machines 94%, so the delay may be on either side | Open. Two later runs of reads alone had none, and one of the mix had 83 |
+| A crash onto a 4-core standby at 20,000 a second: logins piled up without bound, and the longest wait was 9.6 s | Fixed; 2.0 s afterwards, but at half the load |
+| In that crash `pg_rewind` could not connect, and the agent threw a good data directory away | Fixed: it tries again |
+
+## Faults in our own instruments
+
+- The drill opened its sessions in order, and neighbours share a proxy, so all shards logged in to one proxy at a time. That, and
+  [the cost of SETs](session-settings.md), was why 40,000 sessions took 92 s to open. They now take about 15 s on the fleet.
+- The fleet comparison guessed that time, and its crash and freeze runs never finished. Shards now say when they are ready.
+- Throughput counted only what was due after the warm-up, so an overloaded PgBouncer that completed about 20,000 a second was shown as 2,207.
+- Each PgBouncer first had an equal pool although their loads differ threefold, which flattered us.
 
 ## Against the baseline
 
-The tag `baseline` already had the event loop and stacking, so one proxy has changed little. One 8-core VM, 200,000 rows, three
-alternating 2 s runs of `go run ./bench --sides Holdfast`:
+One 8-core VM, 200,000 rows, three alternating 3 s runs of each commit's own `go run ./bench --sides Holdfast`:
 
-| | `baseline` | 5526484 |
+| | `baseline` | 66fbabd |
 |---|---|---|
-| Prepared point reads a second | 29,802 (29,258-32,871) | 29,606 (28,235-31,183) |
-| Single UPDATEs | 4,663 (4,394-4,695) | 4,604 (4,128-4,754) |
-| Reads whose text never repeats | 27,035 (25,647-28,082) | 25,356 (24,150-28,841) |
-| Logins | 2,185 (2,075-2,637) | 2,696 (2,606-2,698) |
-| One client, primary only, p50 in µs | 355 (351-392) | 328 (309-332) |
-| One client, with replica reads | 980 (975-1,069) | 931 (826-966) |
+| Prepared point reads a second | 61,303 (56,441-72,321) | 78,966 (71,409-97,619) |
+| The same with 8 of PostgreSQL's settings differing | 36,504 (34,125-37,696) | 76,930 (67,157-81,666) |
+| Single UPDATEs | 10,125 (8,637-11,671) | 9,691 (8,671-9,825) |
+| Logins | 4,562 (4,048-5,374) | 5,474 (5,467-6,191) |
+| COPY in of 100 rows, a second of proxy CPU | 6,671 (5,657-8,193) | 10,600 (9,115-11,641) |
+| The same of 100,000 rows | 53 (49-68) | 113 (107-119) |
+| One client, primary only, p50 in µs | 162 (156-190) | 163 (157-182) |
+| One client, with replica reads | 407 (398-527) | 294 (271-317) |
 
-Only the last two lie wholly outside the baseline's range. The same VM gave 44,609 prepared reads a quarter of an hour earlier,
-with a million rows and 3 s runs; we take that for the host's drift, and did not run the peer beside this table to confirm it.
+The ranges of point reads overlap, and writes have not moved. The settings benchmark itself changed between the two commits.
+The baseline was not run on the fleet. e2b18c0, which has the first run's fixes and none of the later ones, was, between two runs of c85cf6e:
+
+| The mix, 4,000 sessions | e2b18c0 | c85cf6e |
+|---|---|---|
+| At 20,000 a second: p50, p99, reads on replicas | 41 ms, 123 ms, 72% | 20 and 22 ms, 54 and 64 ms, 100% |
+| Completed of 60,000 a second | 43,085 | 53,018 and 51,965 |
