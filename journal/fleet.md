@@ -57,9 +57,12 @@ therefore the lead of seven machines over one. It would be smaller on a faster n
 ## Near saturation we lose to fixed pools
 
 In a closed loop Holdfast is level with PgBouncer or ahead. Within a p99 limit it is behind on writes at 400 backends, and on the mix at 48, where
-its closed loop is half as fast again. In the runs that missed the limit, the proxies were opening 10 to 40 backends a second, while those that met it mostly opened a few.
+its closed loop is half as fast again. In the runs that missed the limit, the proxies were opening 10 to 40 backends a second, against 2 to 22 in those that met it.
 We suppose that the keeper follows bursts that are over before a moved backend has logged in, and that a slot serves nobody meanwhile.
 The peer's pools match a load that never shifts, which is the best case for them. We have not run Holdfast with fixed shares to prove this. It is the next thing to try.
+
+The limit of 100 ms was chosen after one trial at 50 ms, on hosts with up to 30% steal time. There PgBouncer carried 8,600 a second of the mix on 400 backends, and Holdfast
+missed the limit at 11,200, the lowest rate tried, with 60 to 73 ms. A limit that close to the unloaded p99 measures the network more than the capacity.
 
 ## The hosts drift
 
