@@ -45,3 +45,9 @@ Two sessions' fates now meet on one connection. Each case is in the simulation o
 - A cancel for the follower waits for its turn, and one for the leader is dropped, as it is for any commit.
 - A leader whose client leaves must not take the connection with it, which is what happened to an abandoned commit before.
 - `lastval` is read after the leader's commit, when the backend has already been promised to the follower. Who owns the values is noted at the hand-over.
+
+The simulation passed 3,000 schedules with 76,000 followed commits, and a reader who had not written the rule still found two holes.
+We had listed the effects that pin a session, but `set_config('seed', ...)` pins without any of them. The leader then stayed on the
+backend beside its follower, and its next statement committed the follower's open transaction. The rule now asks the function that
+decides on the pin, in place of a list of its own. And a leader whose client reads slowly has its backend paused, so the follower's
+answer waited for that client. The simulation has neither pins nor slow readers.
