@@ -61,3 +61,10 @@ no defaults, then some, then none, leaves no row to tell by, and needed a check 
   `docs/compatibility.md`. In the third (seed 12515), Describe of a prepared `EXECUTE s` gives the columns of the present
   `s`, where PostgreSQL gives those of the one that it has replaced.
 - Seed 7932 crashes PostgreSQL 18 itself, with or without a proxy, when it describes a prepared `FETCH` whose cursor does not exist.
+
+## One that was not reproduced
+
+The forced-failover test once waited 90 s for Patroni to make a restarted standby synchronous. Holdfast had refused the new primary, as
+it should, and the standby stayed at "the database system is starting up". Its log was ahead of the fork, so we suspect a rewind that
+Patroni skipped, but Patroni's log was not kept and 24 more runs passed. The test now has that standby cloned, which passed 48 runs, and
+prints Patroni's logs when it fails.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,6 +55,8 @@ func TestForcedFailoverServesNobodyUntilTheLossIsAccepted(t *testing.T) {
 		}
 		return r.rest(behind, http.MethodPost, "/failover", fmt.Sprintf(`{"candidate": %q}`, behind.Name))
 	})
+	// Its log is ahead of the fork. A clone keeps the test from depending on Patroni's rewind.
+	testkit.Must(t, os.RemoveAll(standby.DataDir))
 	testkit.Must(t, standby.Start())
 	testkit.Eventually(t, "it to have a synchronous standby", func() error {
 		_, err := r.synchronous()

@@ -114,9 +114,16 @@ func (r *rig) launch(name string) {
 func (r *rig) stop() {
 	for name, p := range r.processes {
 		p.Kill()
-		if text, _ := os.ReadFile(p.Log); r.Failed() {
-			r.Logf("--- %s\n%s", name, text[max(0, len(text)-3000):])
-		}
+		r.logIfFailed(name, p)
+	}
+	for _, m := range r.patroni.Members {
+		r.logIfFailed("the Patroni of "+m.Name, m.Process)
+	}
+}
+
+func (r *rig) logIfFailed(name string, p *peers.Process) {
+	if text, _ := os.ReadFile(p.Log); r.Failed() {
+		r.Logf("--- %s\n%s", name, text[max(0, len(text)-3000):])
 	}
 }
 
