@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -347,11 +345,7 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 			pgtest.Exec(t, standby.DSN, "alter system set wal_receiver_timeout = 0", "select pg_reload_conf()")
 		}
 		primary := pgtest.Connect(t, r.PrimaryNode(t).DSN)
-		for _, sender := range primary.Exec(t, "select pid from pg_stat_replication") {
-			pid, err := strconv.Atoi(sender)
-			testkit.Must(t, err)
-			testkit.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
-		}
+		holdCommits(t, primary)
 		for _, a := range attempts {
 			go a.start()
 		}
