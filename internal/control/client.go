@@ -26,6 +26,9 @@ type ClientConfig struct {
 	// Routes maps an address that the cluster advertises to the one to dial in
 	// its place. Views carry the mapped addresses.
 	Routes map[string]string
+	// Holds says that this proxy obeys Frontier.Hold. While one that does not is
+	// served, every commit waits for the standbys.
+	Holds bool
 }
 
 // Events receives what the agents announce. View and Catalog are called one at a
@@ -258,6 +261,9 @@ func (c *Client) DialFrontier(ctx context.Context, v View, dial func(ctx context
 		return nil, errNoPrimary
 	}
 	query := url.Values{"id": {c.id}, "epoch": {strconv.FormatUint(v.Epoch, 10)}}
+	if c.cfg.Holds {
+		query.Set("holds", "1")
+	}
 	conn, err := openStream(ctx, dial, c.tls, addr, pathFrontier+"?"+query.Encode())
 	if err != nil {
 		return nil, fmt.Errorf("frontier of %s: %w", v.Primary, err)

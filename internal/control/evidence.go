@@ -84,7 +84,7 @@ func (t *term) judge(ctx context.Context, d Doubt) (Verdict, error) {
 	}
 	// Another node's backend is fenced by the epoch. One of ours may have
 	// outlived its epoch, if the server was promoted again without a restart.
-	if local {
+	if local && !d.Finished {
 		if err := t.db.Fence(ctx, b); err != nil {
 			return Verdict{}, fmt.Errorf("fence: %w", err)
 		}

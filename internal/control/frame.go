@@ -8,7 +8,8 @@ import (
 
 // A frontier request is the catalog value that the proxy has acted on. A reply
 // is its own length, five numbers, and for each replica a position, the length
-// of its name and the name. Numbers are big-endian.
+// of its name and the name. Numbers are big-endian. With Hold, which only a proxy
+// that holds replies is sent, Written and AsyncBelow come first as nameless replicas.
 const (
 	requestSize      = 8
 	replyHeaderSize  = 4 + 5*8
@@ -31,6 +32,10 @@ func AppendFrontier(dst []byte, f *Frontier) []byte {
 	dst = append(dst, 0, 0, 0, 0)
 	for _, v := range [...]uint64{f.Epoch, uint64(f.Fresh), uint64(f.Safe), uint64(f.Lease), f.Catalog} {
 		dst = binary.BigEndian.AppendUint64(dst, v)
+	}
+	if f.Hold {
+		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.Written)), 0)
+		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.AsyncBelow)), 0)
 	}
 	for _, r := range f.Replicas {
 		dst = binary.BigEndian.AppendUint64(dst, uint64(r.Replayed))
@@ -58,9 +63,16 @@ func ParseFrontier(p []byte, f *Frontier) (n int, err error) {
 	f.Epoch, f.Fresh, f.Safe = number(0), LSN(number(1)), LSN(number(2))
 	f.Lease, f.Catalog = time.Duration(number(3)), number(4)
 
+	rest := p[replyHeaderSize:n]
+	f.Written, f.AsyncBelow = 0, 0
+	if f.Hold = len(rest) >= 2*replicaEntrySize && rest[8] == 0; f.Hold {
+		f.Written, f.AsyncBelow = LSN(binary.BigEndian.Uint64(rest)), LSN(binary.BigEndian.Uint64(rest[replicaEntrySize:]))
+		rest = rest[2*replicaEntrySize:]
+	}
+
 	previous := f.Replicas
 	f.Replicas = f.Replicas[:0]
-	for rest := p[replyHeaderSize:n]; len(rest) > 0; {
+	for len(rest) > 0 {
 		if len(rest) < replicaEntrySize || len(rest) < replicaEntrySize+int(rest[8]) {
 			return 0, errBadFrontier
 		}

@@ -48,6 +48,15 @@ type Frontier struct {
 	Catalog uint64
 	// Replicas lists the standbys that are on this history and may serve reads.
 	Replicas []Replica
+
+	// Hold says that the primary may show commits that the quorum lacks, before
+	// the lease is over. What it says must then be kept from clients until it is safe.
+	Hold bool
+	// Written comes with Hold. Every commit that the primary has shown is at or below it.
+	Written LSN
+	// AsyncBelow comes with Hold. A commit need not wait for the standbys if its
+	// marker ends below this position, which the server must check under the guard.
+	AsyncBelow LSN
 }
 
 // Replica is a standby that may serve reads.
@@ -72,6 +81,9 @@ type Doubt struct {
 	From    Position // a safe position, noted before the marker was sent
 	// Terminated says that the server announced the backend's end, as after pg_terminate_backend.
 	Terminated bool
+	// Finished says that the backend reported the commit as done, and may serve
+	// others by now. It is not fenced.
+	Finished bool `json:",omitempty"`
 }
 
 // Verdict answers a Doubt. The backend can no longer commit, and the answer
@@ -92,6 +104,16 @@ type Usage struct {
 	Busy     int       // transactions running on the primary
 	Drained  uint64    // the epoch in which it has seen Draining with nothing busy
 	Backends []Backend // so that they can be ended if the proxy falls silent
+	Traffic  Traffic
+}
+
+// Traffic counts a proxy's work on the primary since the proxy began, in every commit mode.
+type Traffic struct {
+	Commits uint64        // that need not wait for the standbys, given Frontier.AsyncBelow
+	Queued  time.Duration // the time that those waited for a backend, in all
+	Running time.Duration // and the time that they had it
+	Inside  uint64        // replies that left a transaction open
+	Reads   uint64        // other replies that Frontier.Hold delays
 }
 
 // CancelKey is what a client quotes in a CancelRequest.

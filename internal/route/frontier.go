@@ -36,6 +36,7 @@ type Frontier struct {
 	wanted        Ticket
 	sentAt        [history]time.Duration // by ticket
 	fresh         [history]control.LSN   // by ticket
+	written       [history]control.LSN   // by ticket
 
 	roundTrip time.Duration // of a request, smoothed
 	lag       time.Duration // from sending a request until its ticket is ripe
@@ -86,7 +87,7 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 		return false
 	}
 	for t := max(f.answered+1, f.replied-min(f.replied, history-1)); t <= f.replied; t++ {
-		f.fresh[t%history] = a.Fresh
+		f.fresh[t%history], f.written[t%history] = a.Fresh, max(a.Fresh, a.Written)
 	}
 	f.answered, f.heard = f.replied, f.sentAt[f.replied%history]
 	f.roundTrip += (min(now-f.heard, 2*f.roundTrip+overlapGap) - f.roundTrip) / 16 // one stall says little
@@ -117,7 +118,9 @@ func (f *Frontier) Live(now time.Duration) bool { return now < f.leaseEnd }
 func (f *Frontier) Quiet() bool { return f.heard-f.moved >= quietAfter }
 
 // Moving reports whether the safe position may be about to advance.
-func (f *Frontier) Moving() bool { return !f.Quiet() || f.Latest.Safe < f.Latest.Fresh }
+func (f *Frontier) Moving() bool {
+	return !f.Quiet() || f.Latest.Safe < max(f.Latest.Fresh, f.Latest.Written)
+}
 
 // Heard returns when the primary was last known to be serving.
 func (f *Frontier) Heard() time.Duration { return f.heard }
@@ -127,14 +130,23 @@ func (f *Frontier) FreshAt(t Ticket) (control.LSN, bool) {
 	if t > f.answered {
 		return 0, false
 	}
-	return f.fresh[max(t, f.answered-min(f.answered, history-1))%history], true
+	return f.fresh[f.slot(t)], true
 }
 
 // Safe reports whether the quorum has everything that any server could have
-// shown when the ticket was taken. A standby has only what the primary flushed.
+// shown when the ticket was taken. A standby has only what the primary flushed,
+// and the primary shows more only while replies are held.
 func (f *Frontier) Safe(t Ticket) bool {
-	fresh, ok := f.FreshAt(t)
-	return ok && fresh <= f.Latest.Safe
+	return t <= f.answered && f.written[f.slot(t)] <= f.Latest.Safe
+}
+
+// Holds reports whether what the primary has said by now may rest on a commit
+// that the quorum lacks. Leave to release it at once lasts only as long as the lease.
+func (f *Frontier) Holds(now time.Duration) bool { return f.Latest.Hold || !f.Live(now) }
+
+// slot is where an answered ticket is remembered, or the oldest that is.
+func (f *Frontier) slot(t Ticket) Ticket {
+	return max(t, f.answered-min(f.answered, history-1)) % history
 }
 
 // Replayed returns how far a replica has come, and whether it may serve reads.
