@@ -138,3 +138,23 @@ func (p *Postgres) start(t T, settings []string) {
 		return conn.Close(ctx)
 	})
 }
+
+// StopSenders stops the senders of WAL that match a condition on the
+// pg_stat_replication of the server at dsn, until resume.
+func StopSenders(t T, dsn, condition string) (resume func()) {
+	t.Helper()
+	conn := Connect(t, dsn)
+	defer conn.Close(Context(t))
+	var senders []int
+	Must(t, conn.QueryRow(Context(t), "select array_agg(pid) from pg_stat_replication where "+condition).Scan(&senders))
+	if len(senders) == 0 {
+		t.Fatalf("no sender of WAL has %s", condition)
+	}
+	signal := func(s syscall.Signal) {
+		for _, pid := range senders {
+			Must(t, syscall.Kill(pid, s))
+		}
+	}
+	signal(syscall.SIGSTOP)
+	return func() { signal(syscall.SIGCONT) }
+}

@@ -345,7 +345,7 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 			pgtest.Exec(t, standby.DSN, "alter system set wal_receiver_timeout = 0", "select pg_reload_conf()")
 		}
 		primary := pgtest.Connect(t, r.PrimaryNode(t).DSN)
-		holdCommits(t, primary)
+		testkit.StopSenders(t, r.PrimaryNode(t).DSN, "true")
 		for _, a := range attempts {
 			go a.start()
 		}

@@ -3,9 +3,7 @@ package commit
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -68,26 +66,12 @@ func writer(t *testing.T, c *testkit.Cluster, who string) *pgtest.Client {
 	return client
 }
 
-// holdCommits stops the primary's senders of WAL until resume.
-func holdCommits(t *testing.T, primary *pgtest.Client) (resume func()) {
-	senders := primary.Exec(t, "select pid from pg_stat_replication")
-	signal := func(s syscall.Signal) {
-		for _, sender := range senders {
-			pid, err := strconv.Atoi(sender)
-			testkit.Must(t, err)
-			testkit.Must(t, syscall.Kill(pid, s))
-		}
-	}
-	signal(syscall.SIGSTOP)
-	return func() { signal(syscall.SIGCONT) }
-}
-
 func newPair(t *testing.T, c *testkit.Cluster, followerStep string) *pair {
 	c.Healthy(t)
 	p := &pair{Cluster: c, leader: writer(t, c, "leader"), follower: writer(t, c, "follower")}
 	primary := pgtest.Connect(t, c.PrimaryNode(t).DSN)
 	primary.Exec(t, "truncate signed restart identity")
-	p.resume = holdCommits(t, primary)
+	p.resume = testkit.StopSenders(t, c.PrimaryNode(t).DSN, "true")
 	p.led = begin(p.leader, "Query "+signedRow)
 	awaitEvent(t, primary, "SyncRep")
 	time.Sleep(60 * time.Millisecond) // so that the later cases find the statement known as a slow one
@@ -173,7 +157,7 @@ func TestAWriteFollowsACommitOnItsBackend(t *testing.T) {
 			leader, follower, primary := writer(t, c, "leader"), writer(t, c, "follower"), pgtest.Connect(t, c.PrimaryNode(t).DSN)
 			leader.Exec(t, "begin", signedRow)
 			expect(t, begin(leader, "Run select set_config($1, $2, true) <- seed 0.5 | Sync")(), "ok")
-			resume := holdCommits(t, primary)
+			resume := testkit.StopSenders(t, c.PrimaryNode(t).DSN, "true")
 			led := begin(leader, "Query commit")
 			awaitEvent(t, primary, "SyncRep")
 			followed := begin(follower, insert)

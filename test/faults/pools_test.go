@@ -89,9 +89,7 @@ func TestAStandbyThatIsAheadOfTheForkIsNotReadThroughItsOldBackends(t *testing.T
 	writer, witness := testkit.Connect(t, primary.DSN), testkit.Connect(t, ahead.DSN)
 	warmStandbys(t, cluster, conn)
 
-	for _, sender := range pids(t, primary, "SELECT pid FROM pg_stat_replication WHERE application_name NOT LIKE '"+ahead.Name+"@%'") {
-		testkit.Must(t, syscall.Kill(sender, syscall.SIGSTOP))
-	}
+	testkit.StopSenders(t, primary.DSN, "application_name NOT LIKE '"+ahead.Name+"@%'")
 	lost := writer.PgConn().Exec(testkit.Context(t), "INSERT INTO t VALUES (1)")
 	testkit.Eventually(t, "the standby shows the commit", func() error {
 		return witness.QueryRow(testkit.Context(t), "SELECT n FROM t").Scan(new(int))

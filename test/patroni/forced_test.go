@@ -6,9 +6,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"holdfast/internal/peers"
@@ -41,10 +39,7 @@ func TestForcedFailoverServesNobodyUntilTheLossIsAccepted(t *testing.T) {
 		}
 		return nil
 	})
-	sender, err := strconv.Atoi(answer(testkit.Context(t), testkit.Connect(t, primary.URL.String()),
-		fmt.Sprintf("select pid::text from pg_stat_replication where application_name = '%s'", behind.Name)))
-	testkit.Must(t, err)
-	testkit.Must(t, syscall.Kill(sender, syscall.SIGSTOP))
+	testkit.StopSenders(t, primary.URL.String(), "application_name = '"+behind.Name+"'")
 	r.run(app, "update note set text = 'acknowledged'")
 	standby.Kill()
 	primary.Kill()
