@@ -129,8 +129,9 @@ type Query struct {
 	Statements []Statement // none for an empty text, one for an unparsed text
 	Shape      string      // the text without its constants, cut short for display
 
-	// Cost belongs to the caller, which notes here how the shape has behaved.
-	Cost int32
+	// Cost and Running belong to the caller, which notes here how the shape has
+	// behaved, and on how many connections it is now.
+	Cost, Running int32
 	// Confirmed belongs to the caller too: it has seen that the snapshot was
 	// still current after this shape first appeared.
 	Confirmed bool

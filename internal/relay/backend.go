@@ -41,6 +41,7 @@ type Backend struct {
 	probes     probes
 
 	users      []*Session // in the order of their messages; several only if all are reading, or one follows a commit
+	holder     holder
 	queue      ring[expect]
 	progress   time.Duration // when it was last given work while idle, or finished some
 	in         []byte        // the start of a message

@@ -38,8 +38,7 @@ func (r *Relay) overShare() bool { return len(r.backends)-r.retiringCount > r.vi
 
 // deficit returns how many more backends the pool could use now.
 func (r *Relay) deficit(p *pool) int {
-	share := r.view.Share
-	if r.now < p.retryAt || p.class.backends >= max(1, share-reserve(share)/2) && r.otherClassAt != 0 && r.now-r.otherClassAt < recently && p.count > 0 {
+	if r.now < p.retryAt || p.class.backends >= nearlyAll(r.view.Share) && r.otherClassAt != 0 && r.now-r.otherClassAt < recently && p.count > 0 {
 		return 0
 	}
 	want := 0

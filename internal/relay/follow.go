@@ -31,16 +31,14 @@ func (r *Relay) followCommits() {
 	slices.SortFunc(leaders, func(a, b *Backend) int { return cmp.Compare(a.users[0].w.token, b.users[0].w.token) })
 	for _, b := range leaders {
 		leader := b.users[0]
-		leader.leaveLane() // its slow part is over
-		lane := r.next(b.pool)
-		if lane == nil || lane.front().s.w.read || lane.front().s.w.recovered ||
-			len(b.pool.idle) == 0 && r.mustLeaveOne(b.pool, lane.front().s) {
+		b.setSlow(false) // that part is over
+		follower := r.takeNext(b.pool, behindCommit)
+		if follower == nil {
 			continue
 		}
 		leader.w.followed, leader.w.ownedSequences = true, leader.ownsSequences()
-		b.pool.served = r.now
 		r.counters.Followed++
-		r.attach(r.takeNext(b.pool, false), b)
+		r.attach(follower, b)
 	}
 	clear(leaders)
 	r.leaders = leaders

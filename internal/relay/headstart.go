@@ -52,8 +52,7 @@ func (s *Session) hadItsStart() bool {
 		return true
 	case w.wait == forBackend:
 		// Those who yield to it may be holding all the backends that there will be.
-		p := s.class.pool(r.view.Primary)
-		return p.opening == 0 && r.now-max(w.since, p.served) > sweepEvery
+		return r.stillFor(s.class.pool(r.view.Primary)) > sweepEvery
 	}
 	return s.backend != nil && w.started && r.now-w.sentAt > headStart
 }

@@ -14,7 +14,9 @@ import (
 // statement is answered here once the pool has stopped moving. The server sees
 // the text at its first use, and any error comes then.
 
-// stalledAfter is how long a pool must have served nobody who waits.
+// stalledAfter is how long a pool must have served nobody who waits. The slow
+// lane counts even when it may not be served: the open transactions that keep it
+// back are waiting for the same thread.
 const stalledAfter = 100 * time.Millisecond
 
 // mayParseLater reports whether the Parse at the cursor, of size n, need not wait for a backend.
@@ -22,22 +24,7 @@ func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	w := s.w
 	return s.backend == nil && w.status != wire.Failed && !w.digests.Verifying() && bytes.HasPrefix(w.in[w.pos+n:], syncMessage) &&
 		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 &&
-		(w.stalled || s.poolStalled())
-}
-
-// poolStalled counts the slow lane too when it may not be served: the open
-// transactions that keep it back are waiting for the same thread.
-func (s *Session) poolStalled() bool {
-	r, p := s.r, s.class.pool(s.r.view.Primary)
-	if p.waiting() == 0 || p.opening > 0 || !r.serving() {
-		return false
-	}
-	for i := range p.lanes {
-		if lane := &p.lanes[i]; lane.len() > 0 && r.now-max(lane.front().s.w.since, p.served, r.servingSince) > stalledAfter {
-			return true
-		}
-	}
-	return false
+		(w.stalled || s.r.stillFor(s.class.pool(s.r.view.Primary)) > stalledAfter)
 }
 
 // leaveStalledPool lets a session that waits for a backend go on, if it only prepares a statement.

@@ -1,6 +1,6 @@
 package relay
 
-import "slices"
+import "holdfast/internal/effects"
 
 // Statements that wait for one row's lock keep their backends, and can come
 // faster than anything shows that they are stuck. So the last backend is kept
@@ -10,34 +10,60 @@ import "slices"
 // minGuardedShare is the smallest share that can spare a backend for that.
 const minGuardedShare = 8
 
+// holder is the last session to be sent to a backend, which is the one that may be left waiting.
+type holder struct {
+	s     *Session
+	shape *effects.Query
+	slow  bool
+}
+
+// setHolder keeps the counts of backends by shape in step. s may be nil.
+func (b *Backend) setHolder(s *Session) {
+	b.setSlow(s != nil && s.w.countsAsSlow())
+	h := &b.holder
+	if h.shape != nil {
+		h.shape.Running--
+	}
+	if h.s, h.shape = s, nil; s != nil && s.w.first != nil {
+		h.shape = s.w.first
+		h.shape.Running++
+	}
+}
+
+func (b *Backend) setSlow(slow bool) {
+	if slow == b.holder.slow {
+		return
+	}
+	n := -1
+	if slow {
+		n = 1
+	}
+	b.holder.slow, b.pool.slow, b.r.slowCount = slow, b.pool.slow+n, b.r.slowCount+n
+}
+
+// leaveLane stops counting the session's backend against its shape.
+func (s *Session) leaveLane() {
+	if b := s.backend; b != nil && b.holder.s == s {
+		b.setHolder(nil)
+	}
+}
+
 // mustLeaveOne reports whether the session may take one of the pool's backends
 // only if another stays idle.
 func (r *Relay) mustLeaveOne(p *pool, s *Session) bool {
 	shape := s.w.first
-	if shape == nil || s.w.read || s.w.recovered || !r.guards(p) {
-		return false
-	}
-	many := r.view.Share / minGuardedShare
-	for _, b := range r.backends {
-		// The last user is the one that may be left waiting.
-		if n := len(b.users); n > 0 && b.users[n-1].w != nil && b.users[n-1].w.first == shape {
-			if many--; many == 0 {
-				return true
-			}
-		}
-	}
-	return false
+	return shape != nil && !s.w.read && !s.w.recovered && r.guards(p) && int(shape.Running) >= r.view.Share/minGuardedShare
 }
 
 // noteStuck counts as slow the writes that have brought a pool to a standstill,
 // without waiting for them to end. A small share cannot spare a backend for that:
 // a few open transactions fill it, and a move from a replica looks like a standstill.
 func (r *Relay) noteStuck() {
-	if r.view.Share < minGuardedShare {
+	if share := r.view.Share; share < minGuardedShare || len(r.backends) < nearlyAll(share) {
 		return
 	}
 	for _, p := range r.hungry {
-		if !r.standsStill(p) {
+		if r.next(p) == nil || r.stillFor(p) < slowHold {
 			continue
 		}
 		for _, b := range r.backends {
@@ -63,50 +89,30 @@ func (p *pool) setSlowAside() {
 	}
 }
 
-// standsStill reports whether a pool's queue has not moved for long, and no login can help it.
-func (r *Relay) standsStill(p *pool) bool {
-	share, lane := r.view.Share, r.next(p)
-	return lane != nil && r.now-max(p.served, lane.front().s.w.since) >= slowHold &&
-		p.opening == 0 && len(r.backends) >= share-reserve(share)/2 && r.serving()
-}
-
 func (s *Session) countAsSlow() {
-	if r, w := s.r, s.w; w != nil && w.started && !w.read && w.first != nil && r.now-w.sentAt >= slowHold {
-		if w.first.Cost = max(w.first.Cost, slowCost); !w.slow {
-			w.slow = true
-			r.slowCount++
-		}
+	if w := s.w; w != nil && w.started && !w.read && w.first != nil && s.r.now-w.sentAt >= slowHold {
+		w.first.Cost = max(w.first.Cost, slowCost)
+		s.backend.setSlow(true)
 	}
 }
 
 // jammed reports whether a primary's pool has most of the share, and only one
 // backend that is not held by slow work.
 func (r *Relay) jammed(p *pool) bool {
-	if p.node != r.view.Primary || !r.guards(p) || r.slowCount < p.count-1 {
-		return false
-	}
-	return p.count-r.heldBySlow(p) == 1
+	return p.node == r.view.Primary && r.guards(p) && p.count-p.slow == 1
 }
 
 // roomForSlow reports whether slow shapes have less of the share than they may.
 func (r *Relay) roomForSlow() bool {
-	most := max(1, r.view.Share-reserve(r.view.Share))
-	return r.slowCount < most || r.heldBySlow(nil) < most // two can be on one backend
-}
-
-// heldBySlow counts the backends that slow shapes have in a pool, or with nil in all.
-func (r *Relay) heldBySlow(p *pool) (n int) {
-	for _, b := range r.backends {
-		if (p == nil || b.pool == p) && slices.ContainsFunc(b.users, func(s *Session) bool { return s.w != nil && s.w.slow }) {
-			n++
-		}
-	}
-	return n
+	return r.slowCount < max(1, r.view.Share-reserve(r.view.Share))
 }
 
 // guards reports whether a pool has so much of the share that its last backend is kept back.
 func (r *Relay) guards(p *pool) bool {
 	return r.view.Share >= minGuardedShare && p.count > r.view.Share/2
 }
+
+// countsAsSlow leaves out replays, which go first whatever their shape.
+func (w *work) countsAsSlow() bool { return w.hasSlowShape() && !w.recovered }
 
 func (w *work) hasSlowShape() bool { return w.first != nil && w.first.Cost >= slowCost }

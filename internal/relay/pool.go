@@ -26,6 +26,7 @@ type pool struct {
 
 	count   int  // backends, but for those that are retiring
 	opening int  // of those, not yet usable
+	slow    int  // of those, held by slow shapes
 	listed  bool // in Relay.hungry
 	warm    bool // it should have a backend, though nobody waits for it
 	yield   bool // the next backend to come free is given up for another pool
@@ -49,7 +50,7 @@ type pools struct {
 
 	retiringCount int
 	busyCount     int
-	slowCount     int
+	slowCount     int // backends that slow shapes hold
 	pinned        int
 	fastAt        time.Duration // when work outside the slow lane was last served
 	lastClass     *class        // the latest to be served
@@ -104,6 +105,24 @@ func (r *Relay) next(p *pool) *ring[waiter] {
 // reserve is the part of a share that no one kind of work may take.
 func reserve(share int) int { return (share + 3) / 4 }
 
+// nearlyAll is as much of a share as one user or database may have beside others.
+func nearlyAll(share int) int { return max(1, share-reserve(share)/2) }
+
+// stillFor returns how long the pool has served nobody who waits. It is zero
+// while a login or a new primary may yet do so.
+func (r *Relay) stillFor(p *pool) time.Duration {
+	if p.waiting() == 0 || p.opening > 0 || !r.serving() {
+		return 0
+	}
+	oldest := r.now
+	for i := range p.lanes {
+		if lane := &p.lanes[i]; lane.len() > 0 {
+			oldest = min(oldest, lane.front().s.w.since)
+		}
+	}
+	return r.now - max(oldest, p.served, r.servingSince)
+}
+
 // mayPin reports whether the session may tie up its backend.
 func (s *Session) mayPin() bool {
 	r := s.r
@@ -152,26 +171,22 @@ func (r *Relay) dispatch() {
 
 func (r *Relay) serve(p *pool) {
 	for len(p.idle) > 0 {
-		if lane := r.next(p); lane == nil || len(p.idle) == 1 && r.mustLeaveOne(p, lane.front().s) {
-			return
-		}
-		s := r.takeNext(p, false)
+		s := r.takeNext(p, alone)
 		if s == nil {
 			return
 		}
 		b := p.pick(s)
 		if b.private && b.lastUser != s {
 			b.retire()
-			s.leaveLane()
 			*p.lanes[replayLane].push() = waiter{s, s.serial} // its turn has come
 			continue
 		}
 		b.enter(busy)
-		b.progress, p.served = r.now, r.now
+		b.progress = r.now
 		r.attach(s, b)
 		// Short reads that are waiting anyway go out in one write and come back in few.
 		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable && s.w.drain && !s.w.open && b.cancels == 0 && !b.private {
-			next := r.takeNext(p, true)
+			next := r.takeNext(p, behindReads)
 			if next == nil {
 				break
 			}
@@ -188,11 +203,31 @@ func (r *Relay) serve(p *pool) {
 	}
 }
 
-// takeNext takes the session whose turn it is out of the queue.
-func (r *Relay) takeNext(p *pool, stacking bool) *Session {
+// seat is a kind of place on a backend.
+type seat uint8
+
+const (
+	alone seat = iota
+	behindReads
+	behindCommit
+)
+
+// suits reports whether the session may take such a place in the pool.
+func (r *Relay) suits(p *pool, s *Session, at seat) bool {
+	switch at {
+	case behindReads:
+		return s.w.stackable
+	case behindCommit:
+		return !s.w.read && !s.w.recovered && (len(p.idle) > 0 || !r.mustLeaveOne(p, s))
+	}
+	return len(p.idle) > 1 || !r.mustLeaveOne(p, s)
+}
+
+// takeNext takes the session whose turn it is out of the queue, if the place suits it.
+func (r *Relay) takeNext(p *pool, at seat) *Session {
 	for {
 		lane := r.next(p)
-		if lane == nil || stacking && !lane.front().s.w.stackable {
+		if lane == nil || !r.suits(p, lane.front().s, at) {
 			return nil
 		}
 		s := lane.pop().s
@@ -205,9 +240,7 @@ func (r *Relay) takeNext(p *pool, stacking bool) *Session {
 		} else {
 			p.flows[normalLane].served++
 		}
-		if s.w.slow = lane == &p.lanes[slowLane] && s.w.hasSlowShape(); s.w.slow {
-			r.slowCount++
-		} else {
+		if p.served = r.now; !s.w.countsAsSlow() {
 			r.fastAt = r.now
 		}
 		if p.class != r.lastClass {
@@ -239,17 +272,11 @@ func (p *pool) pick(s *Session) *Backend {
 func (r *Relay) attach(s *Session, b *Backend) {
 	b.users, b.lastUser = append(b.users, s), s
 	s.backend, s.w.replica = b, b.replica
+	b.setHolder(s)
 	if b.replica {
 		s.startProof(b)
 	}
 	s.wake()
-}
-
-func (s *Session) leaveLane() {
-	if s.w != nil && s.w.slow {
-		s.w.slow = false
-		s.r.slowCount--
-	}
 }
 
 // release gives the session's backend back.
@@ -286,6 +313,7 @@ func (b *Backend) enter(state backendState) {
 		return
 	}
 	b.count(-1)
+	b.setHolder(nil)
 	switch {
 	case b.state == idle:
 		i := len(p.idle) - 1

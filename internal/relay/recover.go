@@ -30,7 +30,6 @@ func (b *Backend) evacuate() []*Session {
 	users := b.users
 	b.users = nil
 	for _, s := range users {
-		s.leaveLane()
 		s.backend = nil
 	}
 	b.retire()

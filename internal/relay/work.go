@@ -160,7 +160,6 @@ type routing struct {
 	read      bool // it is one batch of proven reads
 	stackable bool
 	shared    bool // it was sent behind or ahead of other sessions' reads
-	slow      bool // it is in the pool's slow lane
 	replica   bool
 	sentAt    time.Duration
 	first     *effects.Query
