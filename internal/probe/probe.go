@@ -18,22 +18,33 @@ const MarkerPrefix = "holdfast"
 // it commits. The second key is its PID. Signals are sent only under this lock.
 const GuardClass = "1752132708"
 
-// guard also restores the wait for standbys, and the warning that tells when
-// that wait was cut short, whatever the client has set.
-const guard = `select pg_catalog.pg_advisory_xact_lock(` + GuardClass + `, pg_catalog.pg_backend_pid()),
- pg_catalog.set_config('synchronous_commit', 'on', true),
+// guard also restores the warning that tells when the wait for standbys was cut
+// short, and waiting restores that wait, whatever the client has set.
+const (
+	guard = `select pg_catalog.pg_advisory_xact_lock(` + GuardClass + `, pg_catalog.pg_backend_pid()),
  pg_catalog.set_config('client_min_messages',
   pg_catalog.replace(pg_catalog.current_setting('client_min_messages'), 'error', 'warning'), true), `
+	waiting = guard + `pg_catalog.set_config('synchronous_commit', 'on', true), `
+
+	emitMarker = `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', pg_catalog.concat($1, ' ', pg_catalog.pg_current_xact_id()))`
+	ifWritten  = ` where pg_catalog.pg_current_xact_id_if_assigned() is not null`
+)
 
 // ForcedMarker leaves evidence of the transaction in the WAL. $1 is the token, as text.
-const ForcedMarker = guard + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix +
-	`', pg_catalog.concat($1, ' ', pg_catalog.pg_current_xact_id()))`
+const ForcedMarker = waiting + emitMarker
 
-// Marker is ForcedMarker for a transaction that has written; otherwise it does nothing.
-const Marker = ForcedMarker + ` where pg_catalog.pg_current_xact_id_if_assigned() is not null`
+// Marker is ForcedMarker for a transaction that has written; otherwise it does nothing, and gives no row.
+const Marker = ForcedMarker + ifWritten
+
+// ForcedAsyncMarker is ForcedMarker, but if it ends below the pg_lsn $2 the commit does not wait for the standbys.
+const ForcedAsyncMarker = guard + `pg_catalog.set_config('synchronous_commit',
+ case when ` + emitMarker + ` operator(pg_catalog.<) $2 then 'off' else 'on' end, true)`
+
+// AsyncMarker is to ForcedAsyncMarker as Marker is to ForcedMarker.
+const AsyncMarker = ForcedAsyncMarker + ifWritten
 
 // Barrier commits only once the quorum has everything written before it.
-const Barrier = guard + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', '')`
+const Barrier = waiting + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', '')`
 
 // Set returns the statement that changes n settings, in order, and gives no row.
 // $1 is a boolean that makes the changes local. Each setting has two more

@@ -37,8 +37,9 @@ type Backend struct {
 	since   time.Duration // in this state
 	ticket  route.Ticket  // whose answer confirms it
 
-	cancelDial func()
-	probes     probes
+	cancelDial    func()
+	probes        probes
+	notifications ring[heldNotification]
 
 	users      []*Session // in the order of their messages; several only if all are reading, or one follows a commit
 	holder     holder
@@ -251,9 +252,7 @@ func (b *Backend) message(msg []byte) {
 		body := wire.Body(msg)
 		b.report(b.r.shareText(body.String()), b.r.shareText(body.String()))
 	case kind == wire.NotificationResponse:
-		if len(b.users) == 1 {
-			b.users[0].notified(msg)
-		}
+		b.notified(msg)
 	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
 		b.lose(wire.ParseError(msg))
 	case kind == wire.NoticeResponse:
@@ -333,9 +332,9 @@ func (b *Backend) readyForQuery(msg []byte) {
 		switch {
 		case b.status != wire.Idle:
 		case e.reads == commitDone:
-			w.confirmed = true
+			s.committed()
 		case e.reads == barrierDone && w.epilogue == sent:
-			w.confirmed, w.needBarrier = true, false
+			w.confirmed, w.needBarrier, w.unproven, w.waited = true, false, 0, true
 		}
 	}
 	b.continueAfter(e.s)

@@ -289,7 +289,7 @@ func (r *Relay) report() {
 	if since := r.now - u.at; since < reportEvery && (!urgent || since < stealEvery) {
 		return
 	}
-	report := control.Usage{Grant: r.view.Grant, Held: len(r.backends), Wanted: u.peak, Busy: r.Busy("")}
+	report := control.Usage{Grant: r.view.Grant, Held: len(r.backends), Wanted: u.peak, Busy: r.Busy(""), Traffic: r.traffic}
 	if r.view.Draining && report.Busy == 0 {
 		report.Drained = r.view.Epoch
 	}

@@ -25,6 +25,10 @@ type ending struct {
 	committing bool   // the end of the transaction has been sent
 	token      uint64 // of its marker; zero if it has none
 	from       control.Position
+	logged     bool   // the marker found that it had written, and is in the log
+	eligible   bool   // it need not wait for the standbys, given a permit
+	async      bool   // it was given one
+	waited     bool   // the backend has waited for the standbys since its last reply
 	tag        string // owed to the client's COMMIT or ROLLBACK
 	announced  bool   // its change of the schema, to the fleet
 	chain      bool
@@ -37,8 +41,8 @@ type ending struct {
 	epilogue stage
 	retries  int
 	holdings string
-	captured []uint32 // sequences
-	resync   bool     // the backend has lost the settings from the startup packet
+	captured []capturedSequence
+	resync   bool // the backend has lost the settings from the startup packet
 
 	followed       bool // another session has been given the backend
 	ownedSequences bool // the backend's values were this session's until then
@@ -110,12 +114,8 @@ func (s *Session) mark() {
 	}
 	r.serial++
 	w.token, w.from = r.serial, control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}
-	marker := sqlMarker
-	if w.flags&(effects.ForceMarker|effects.Outside) != 0 {
-		marker = sqlForcedMarker
-	}
 	var token [32]byte
-	s.run(marker, closing, r.appendToken(token[:0], w.token))
+	s.sendMarker(r.appendToken(token[:0], w.token))
 }
 
 func isAssigned(c change) bool { return c.kind == assigned }
@@ -194,6 +194,8 @@ func (s *Session) settle() {
 		w.resync = false
 		s.prelude(nil, nil)
 		s.endSegment()
+	case w.unproven != 0 && !s.leavesNothing():
+		s.awaitQuorum()
 	default:
 		s.finish()
 	}
@@ -203,6 +205,9 @@ func (s *Session) settle() {
 func (s *Session) stayInBlock() {
 	w := s.w
 	w.drain, w.committing, w.confirmed, w.token, w.tag, w.epilogue = false, false, false, 0, "", notSent
+	if w.logged = false; len(w.held) > 0 && !w.replica {
+		s.r.traffic.Inside++
+	}
 	if !w.wrapped {
 		if w.status, w.block = w.backendStatus, true; w.begin == nil {
 			w.begin, w.beginFx = sqlBegin, plainBegin // opened by text that was not parsed
@@ -217,6 +222,9 @@ func (s *Session) stayInBlock() {
 // finish ends an attempt whose backend is idle again.
 func (s *Session) finish() {
 	r, w, b := s.r, s.w, s.backend
+	if !w.replica {
+		s.countTraffic()
+	}
 	if w.aborted && w.ownCommit {
 		s.keepOnlyReadBack()
 	}
@@ -236,18 +244,25 @@ func (s *Session) finish() {
 	if s.pin == "" {
 		s.release()
 		b.dropIfDeserted()
+	} else {
+		b.resume()
 	}
-	if w.replica {
+	switch {
+	case w.replica:
 		s.awaitProof(b)
-		return
+	case w.unproven != 0:
+		w.released = b
+		s.awaitQuorum()
+	default:
+		w.safe = 0
+		s.conclude()
 	}
-	s.conclude()
 }
 
 // conclude gives the client the result of a transaction that is over.
 func (s *Session) conclude() {
 	r, w := s.r, s.w
-	if w.tag != "" {
+	if s.keepSequences(); w.tag != "" {
 		w.held = wire.AppendText(w.held, wire.CommandComplete, w.tag)
 	}
 	s.migrating = w.flags&effects.Schema != 0 || w.announced || s.migrating && !w.executed

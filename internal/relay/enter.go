@@ -59,6 +59,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	}
 	if !w.started {
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
+		w.queued = r.now - w.since
 		s.prelude(stmts, bind)
 		if s.openBlock(); w.status == wire.Failed {
 			s.failBlock()
@@ -163,6 +164,8 @@ func (w *work) clientIdle() bool { return !w.owed && !w.live.script.active && w.
 
 func (s *Session) timedOut() {
 	switch w := s.w; {
+	case w.mayHaveActed():
+		s.giveUpProof()
 	case w.digests.Verifying() && w.clientIdle():
 		s.fail(errNotReplayed("no primary was available in time"))
 	case w.wait == forBackend && s.r.serving():

@@ -31,7 +31,7 @@ func (r *Relay) changeOver() {
 		s.w.solo = false // the replicas that were late for it were waiting for a dead primary
 		switch s.w.wait {
 		case forSafe:
-			s.rerun()
+			s.outlivedEpoch()
 		case forBackend, forFresh:
 			s.wake()
 		case forVerdict:

@@ -14,9 +14,6 @@ import (
 // taken back, so it follows only a commit that can wait for nothing but the
 // standbys, and that will leave the backend as it is.
 
-// leavesWork is the effects after which a commit may block, or may need more of its backend.
-const leavesWork = effects.Deferred | effects.Holds | effects.Opaque | effects.Schema | effects.Outside
-
 // followCommits hands committing backends to waiting writers, the oldest commit first.
 func (r *Relay) followCommits() {
 	if len(r.hungry) == 0 || r.cfg.StackDepth < 2 || !r.serving() || r.overShare() {
@@ -51,7 +48,7 @@ func (b *Backend) mayBeFollowed() bool {
 	s := b.users[0]
 	w := s.w
 	if w == nil || w.token == 0 || w.asked > 0 || w.pending == 0 || w.pending != b.queue.len() ||
-		w.erred || w.needBarrier || w.resync || w.flags&leavesWork != 0 || s.nextPin() != "" {
+		w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() {
 		return false
 	}
 	for i := range b.queue.len() {
@@ -60,7 +57,7 @@ func (b *Backend) mayBeFollowed() bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind != localized && c.kind != savepoint })
+	return !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == lent || c.kind == lentAll }) // the backend's settings are yet to be noted
 }
 
 // crowded reports whether the session needs its backend again after a commit

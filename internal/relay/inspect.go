@@ -19,6 +19,8 @@ type Counters struct {
 	Stacked                        uint64 // reads sent behind another session's
 	Evicted                        uint64 // of those, moved because the one ahead was slow
 	Followed                       uint64 // transactions sent behind another session's commit
+	AsyncCommits                   uint64 // that were given leave not to wait for the standbys
+	Held                           uint64 // waits of the primary's replies for the quorum
 	TooEarly                       uint64 // reads run again because their replica may not have been fresh
 	Reruns                         uint64 // reads sent to the primary after a standby's error
 	SettingsApplied                uint64

@@ -14,10 +14,12 @@ const holdBack = 64 << 10
 // be the one that says that a statement is complete.
 func (s *Session) pass(p []byte, midMessage bool) {
 	w := s.w
-	if len(w.held) >= holdBack && !w.replica && !s.deliverPart(midMessage) {
+	full := len(w.held) >= holdBack && !w.replica && (w.unproven == 0 || len(w.held) >= holdBackUnproven)
+	if full && !s.deliverPart(midMessage) {
 		return
 	}
 	w.held = append(w.held, p...)
+	s.heard()
 	if w.replica && len(w.held) >= holdBack {
 		s.backend.pause()
 		s.awaitSafe()
@@ -26,11 +28,8 @@ func (s *Session) pass(p []byte, midMessage bool) {
 
 // deliverPart is deliver while the backend is still sending.
 func (s *Session) deliverPart(midMessage bool) bool {
-	if !s.deliver() {
+	if !s.offer(midMessage) {
 		return false
-	}
-	if !s.w.digests.Verifying() {
-		s.w.torn = midMessage
 	}
 	if s.link.Buffered() > highWater {
 		s.backend.pause()
@@ -41,10 +40,31 @@ func (s *Session) deliverPart(midMessage bool) bool {
 // deliver gives the client its held output. In a replay it checks the output
 // instead, as far as the client has had it before; if that differs it fails
 // the transaction and returns false.
-func (s *Session) deliver() bool {
+func (s *Session) deliver() bool { return s.offer(false) }
+
+// portion is the front of a session's held output.
+type portion struct {
+	size int
+	told int  // the mark in the session's statements that it lets the client know of
+	torn bool // it ends inside a message
+}
+
+// offer gives all that is held now, or as soon as it is proven.
+func (s *Session) offer(midMessage bool) bool {
 	w := s.w
-	out := w.held
-	w.tagAt = 0
+	all := portion{len(w.held), s.confirmedStatements(), midMessage}
+	if w.tagAt = 0; w.unproven != 0 {
+		s.promise(all)
+		return true
+	}
+	return s.give(all)
+}
+
+// give is the only way by which a backend's replies reach a client.
+func (s *Session) give(p portion) bool {
+	w := s.w
+	out := w.held[:p.size]
+	w.promised = portion{}
 	if w.digests.Verifying() {
 		matched, ok := w.digests.Verify(out)
 		if !ok {
@@ -52,22 +72,26 @@ func (s *Session) deliver() bool {
 			return false
 		}
 		if out = out[matched:]; w.digests.Verifying() {
-			w.held = w.held[:copy(w.held, out)]
+			w.dropHeld(matched)
 			return true
 		}
 		w.due = 0
 	}
-	if len(out) > 0 {
+	if w.torn = p.torn || w.torn && len(out) == 0; len(out) > 0 {
 		if w.started && !w.overflow {
 			w.digests.Record(out)
 			s.charge()
 		}
-		w.torn = false
 		s.r.counters.BytesOut += uint64(len(out))
 		s.link.Write(out)
 	}
-	w.held, w.told = w.held[:0], s.confirmedStatements()
+	w.dropHeld(p.size)
+	w.told = p.told
 	return true
+}
+
+func (w *work) dropHeld(n int) {
+	w.held, w.tagAt = w.held[:copy(w.held, w.held[n:])], max(0, w.tagAt-n)
 }
 
 // confirmedStatements returns the mark up to which the backend has agreed to

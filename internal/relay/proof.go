@@ -134,6 +134,7 @@ func (s *Session) hold(ticket route.Ticket) {
 
 // releaseSafe gives the clients all the replies that are proven by now.
 func (r *Relay) releaseSafe() {
+	r.releaseNotifications()
 	for i := 0; i < len(r.unsafe); i++ {
 		if held := r.unsafe[i]; held.valid() {
 			held.s.releaseProven()
@@ -145,6 +146,10 @@ func (r *Relay) releaseSafe() {
 // releaseProven gives the client its held rows, if they are fresh and safe.
 func (s *Session) releaseProven() {
 	w, frontier := s.w, &s.r.frontier
+	if !w.replica {
+		s.releaseFromPrimary()
+		return
+	}
 	if !s.checkFresh() || !w.isFresh {
 		return
 	}
@@ -160,4 +165,6 @@ func (s *Session) releaseProven() {
 }
 
 // awaitsSafe reports whether any reply is held.
-func (r *Relay) awaitsSafe() bool { return slices.ContainsFunc(r.unsafe, heldReply.valid) }
+func (r *Relay) awaitsSafe() bool {
+	return len(r.notifying) > 0 || slices.ContainsFunc(r.unsafe, heldReply.valid)
+}

@@ -79,7 +79,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	}
 	s.freeze()
-	if w.owed && !r.serving() {
+	if w.safe = 0; w.owed && !r.serving() {
 		w.due = r.frontier.Heard() + r.holdLimit()
 	} else if w.due == 0 {
 		w.due = r.now + r.holdLimit()
@@ -91,7 +91,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	commit := replay.Uncommitted
 	switch {
-	case w.confirmed && !w.needBarrier && (w.token != 0 && !w.aborted || w.ownCommit):
+	case w.confirmed && !w.needBarrier && w.unproven == 0 && (w.token != 0 && !w.aborted || w.ownCommit):
 		commit = replay.Committed
 	case w.token != 0:
 		commit = replay.InDoubt
@@ -117,7 +117,7 @@ func aimedAtSession(code string) bool {
 // wasted on a server that is dying.
 func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 	r, w := s.r, s.w
-	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown}
+	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown, Finished: w.released != nil}
 	if w.token != 0 {
 		doubt.Token, doubt.From = string(r.appendToken(nil, w.token)), w.from
 		r.counters.InDoubt++
@@ -174,7 +174,7 @@ func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
 		s.doom = errStateLost(lost)
 	}
 	if w.params = w.initial; commit == replay.Committed {
-		w.confirmed = true
+		w.confirmed, w.unproven = true, 0 // all that it saw is earlier in the log
 		s.inferParameters()
 		s.loseSequences()
 		s.keepChanges(&session.Settings{})
@@ -269,7 +269,7 @@ func (s *Session) lostState(commit replay.Commit) string {
 func (s *Session) overAnyway() bool {
 	w := s.w
 	switch {
-	case w.digests.Verifying() || w.asked > 0 || w.flags&effects.SessionLock != 0:
+	case w.digests.Verifying() || w.asked > 0 || w.unproven != 0 || w.flags&effects.SessionLock != 0:
 		return false
 	case w.tag == commandTag(false):
 		s.loseSequences()
@@ -387,7 +387,7 @@ func (s *Session) abandon() {
 	case !started, w.followed && len(b.users) > 1:
 	case w.read:
 		s.endSegment()
-	case w.pending > 0 || w.flags&(effects.Holds|effects.Opaque) != 0:
+	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0:
 		b.tainted = true
 	default:
 		s.run(sqlRollback, support)

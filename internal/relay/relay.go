@@ -107,6 +107,7 @@ type Relay struct {
 	gated        []waiter // for a primary, a catalog or the end of a pause
 	stale        []waiter // for a replica to catch up
 	unsafe       []heldReply
+	notifying    []*Backend   // those that hold notifications
 	replays      []*Session   // interrupted, and yet to get back to where their clients are
 	laggedAt     control.LSN  // a position that no replica reached in time
 	schemaTicket route.Ticket // taken after the latest change of the catalog
@@ -132,6 +133,7 @@ type Relay struct {
 	leaders      []*Backend       // for one round of followCommits
 
 	counters Counters
+	traffic  control.Traffic
 	barred   map[barredShape]uint64
 }
 

@@ -55,6 +55,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotValues(e.name, &row)
 	case sequenceValue:
 		s.gotSequence(e.oid, row.Value())
+	case markerWritten:
+		w.logged = true
 	case holdings:
 		w.gotHoldings(&row)
 	}
@@ -76,8 +78,10 @@ func (s *Session) notice(e *expect, msg []byte) {
 	case e.role == closing && code != codeNoBlock && w.wrapped && w.tagAt > 0:
 		w.held = slices.Insert(w.held, w.tagAt-1, msg...)
 		w.tagAt += len(msg)
+		s.heard()
 	case e.role == closing && code != codeNoBlock:
 		w.held = append(w.held, msg...)
+		s.heard()
 	case e.role == client:
 		b := s.backend
 		if s.pass(msg, false); s.backend == b && !w.read && (!w.committing || w.asked > 0) {
@@ -132,6 +136,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
 	}
 	w.held, w.tagAt, w.refusal, w.rebegun = append(w.held, msg...), 0, nil, false
+	s.heard()
 	s.skipRequest(e.simple)
 }
 

@@ -14,6 +14,7 @@ const (
 	oidBytea    = 17
 	oidText     = 25
 	oidRegclass = 2205
+	oidLSN      = 3220
 
 	// ownPortal keeps the proxy's statements off the client's unnamed portal.
 	ownPortal = session.ReservedPrefix + "portal"
@@ -23,20 +24,22 @@ const (
 
 // The proxy's own statements.
 var (
-	sqlBegin            = session.Own("BEGIN")
-	sqlNothing          = session.Own("")
-	sqlBeginPrelude     = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
-	sqlCommit           = session.Own("COMMIT")
-	sqlRollback         = session.Own("ROLLBACK")
-	sqlFireDeferred     = session.Own("SET CONSTRAINTS ALL IMMEDIATE")
-	sqlDiscardSequences = session.Own("DISCARD SEQUENCES")
-	sqlMarker           = session.Own(probe.Marker, oidText)
-	sqlForcedMarker     = session.Own(probe.ForcedMarker, oidText)
-	sqlBarrier          = session.Own(probe.Barrier)
-	sqlCopy             = session.Own(probe.Copy, oidText, oidText)
-	sqlCurrval          = session.Own(probe.Currval, oidRegclass)
-	sqlLastval          = session.Own(probe.Lastval)
-	sqlHoldings         = session.Own(probe.Holdings)
+	sqlBegin             = session.Own("BEGIN")
+	sqlNothing           = session.Own("")
+	sqlBeginPrelude      = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
+	sqlCommit            = session.Own("COMMIT")
+	sqlRollback          = session.Own("ROLLBACK")
+	sqlFireDeferred      = session.Own("SET CONSTRAINTS ALL IMMEDIATE")
+	sqlDiscardSequences  = session.Own("DISCARD SEQUENCES")
+	sqlMarker            = session.Own(probe.Marker, oidText)
+	sqlForcedMarker      = session.Own(probe.ForcedMarker, oidText)
+	sqlAsyncMarker       = session.Own(probe.AsyncMarker, oidText, oidLSN)
+	sqlForcedAsyncMarker = session.Own(probe.ForcedAsyncMarker, oidText, oidLSN)
+	sqlBarrier           = session.Own(probe.Barrier)
+	sqlCopy              = session.Own(probe.Copy, oidText, oidText)
+	sqlCurrval           = session.Own(probe.Currval, oidRegclass)
+	sqlLastval           = session.Own(probe.Lastval)
+	sqlHoldings          = session.Own(probe.Holdings)
 
 	syncMessage  = wire.Begin(nil, wire.Sync)
 	flushMessage = wire.Begin(nil, wire.Flush)
@@ -65,6 +68,7 @@ const (
 	sequencesCleared
 	portalClosed
 	refusal // its error stands for the attempt's refusal
+	markerWritten
 	barrierDone
 	statementShape
 	replicaPosition // on every message of a probe, whose number is in oid

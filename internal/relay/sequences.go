@@ -101,18 +101,38 @@ func (s *Session) readSequences() {
 	}
 }
 
+// capturedSequence is a value that was read after the transaction. It is empty if it was not the session's.
+type capturedSequence struct {
+	oid   uint32
+	value string
+}
+
 func (s *Session) gotSequence(oid uint32, value []byte) {
-	if len(value) == 8 && (s.w.ownedSequences || s.ownsSequences()) {
-		s.sequences.Set(oid, strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10))
+	w, c := s.w, capturedSequence{oid: oid}
+	if len(value) == 8 && (w.ownedSequences || s.ownsSequences()) {
+		c.value = strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10)
 	}
-	w := s.w
-	w.captured = append(w.captured, oid)
+	w.captured = append(w.captured, c)
+}
+
+// keepSequences gives the session the captured values, once no failover can take them back.
+func (s *Session) keepSequences() {
+	for _, c := range s.w.captured {
+		if c.value != "" {
+			s.sequences.Set(c.oid, c.value)
+		}
+	}
 }
 
 // loseSequences makes it an error to ask for values that went with the backend.
 func (s *Session) loseSequences() {
-	for _, oid := range slices.Concat(s.w.drawn, s.w.advanced) {
-		if !slices.Contains(s.w.captured, oid) {
+	w := s.w
+	if w.unproven != 0 {
+		w.captured = nil
+	}
+	s.keepSequences()
+	for _, oid := range slices.Concat(w.drawn, w.advanced) {
+		if !slices.ContainsFunc(w.captured, func(c capturedSequence) bool { return c.oid == oid }) {
 			s.sequences.Set(oid, session.Lost)
 		}
 	}

@@ -216,6 +216,9 @@ func (s *Session) step() {
 	case w.drain:
 		s.settle()
 		return
+	case w.unproven != 0 && w.pending == 0:
+		s.awaitQuorum()
+		return
 	}
 	s.keepJournal()
 	if s.told == nil {

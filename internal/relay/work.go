@@ -26,7 +26,7 @@ const (
 	forFresh        // a replica to catch up
 	forBackend      // its turn in a pool
 	forPin          // room under the cap on pinned backends
-	forSafe         // the quorum to have what a replica showed
+	forSafe         // the quorum to have what its server showed
 	forVerdict      // the outcome of its commit
 	forTask         // an analysis, a subscription or a catalog announcement
 )
@@ -111,6 +111,7 @@ type txn struct {
 type attempt struct {
 	routing
 	proof
+	quarantine
 	started       bool   // the backend has been sent something of it
 	pending       int    // messages that the backend has yet to answer
 	asked         int    // of those, the client's own
@@ -162,6 +163,7 @@ type routing struct {
 	shared    bool // it was sent behind or ahead of other sessions' reads
 	replica   bool
 	sentAt    time.Duration
+	queued    time.Duration // for its backend
 	first     *effects.Query
 }
 

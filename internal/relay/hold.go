@@ -1,0 +1,147 @@
+package relay
+
+import (
+	"holdfast/internal/replay"
+	"holdfast/internal/route"
+)
+
+// While the frontier says Hold, the primary may show commits that a failover
+// would lose. Whatever it says is then unproven, and no client gets it until the
+// quorum has all that the primary had written when it arrived. A synchronous
+// commit that wrote to the log shows that for its own transaction, and the
+// frontier shows it for the rest. A transaction whose backend or epoch ends
+// first is recovered as if its unproven replies had never come.
+
+// holdBackUnproven is holdBack for output that costs a wait for the quorum each time some is given.
+const holdBackUnproven = 1 << 20
+
+// quarantine is what an attempt has had from the primary, and may not pass on yet.
+type quarantine struct {
+	unproven route.Ticket // taken when the latest of it came; zero if there is none
+	promised portion      // what the client gets as soon as that is proven
+	released *Backend     // on which it finished, if it has
+}
+
+// heard notes that output for the client has come from the session's backend.
+func (s *Session) heard() {
+	if r := s.r; !s.w.replica && r.frontier.Holds(r.now) {
+		s.w.unproven = r.frontier.LazyTicket()
+	}
+}
+
+// promise gives the client some output once it is proven. More would put that off.
+func (s *Session) promise(p portion) {
+	if s.w.promised = p; s.w.pending > 0 {
+		s.backend.pause()
+	}
+	s.awaitSafe()
+}
+
+// awaitQuorum stops a session that has had all its replies until they are proven.
+func (s *Session) awaitQuorum() {
+	s.r.counters.Held++
+	s.park(forSafe)
+	s.awaitSafe()
+}
+
+// releaseFromPrimary is releaseProven for the primary's replies.
+func (s *Session) releaseFromPrimary() {
+	w, b := s.w, s.backend
+	if !s.r.frontier.Safe(w.safe) {
+		return
+	}
+	if w.unproven <= w.safe {
+		w.unproven = 0
+	}
+	if w.safe = 0; w.released != nil {
+		s.conclude()
+		return
+	}
+	if w.promised.size > 0 && !s.give(w.promised) {
+		return
+	}
+	if w.pending == 0 || s.link.Buffered() <= highWater {
+		b.resume()
+	}
+	if w.wait == forSafe {
+		if !w.digests.Verifying() {
+			w.due = 0
+		}
+		s.wake()
+	}
+}
+
+// outlivedEpoch recovers a session whose held replies can no longer be proven.
+func (s *Session) outlivedEpoch() {
+	if b := s.w.released; b != nil {
+		s.interrupted(b, nil)
+	} else {
+		s.rerun()
+	}
+}
+
+// mayHaveActed reports whether a session that waits for the quorum may have done something that lasts.
+func (w *work) mayHaveActed() bool {
+	return w.unproven != 0 && (w.token != 0 && !w.aborted || w.unjudged)
+}
+
+// giveUpProof tells the client that its outcome is unknown.
+func (s *Session) giveUpProof() {
+	s.r.counters.InDoubt++
+	s.r.counters.DoubtUnknown++
+	s.freeze()
+	s.decide(replay.Unprovable, nil)
+}
+
+// maxHeldNotifications is how many may wait before their backend is paused.
+const maxHeldNotifications = 1024
+
+type heldNotification struct {
+	ticket route.Ticket
+	msg    []byte
+}
+
+// notified takes a notification, and keeps it until the commit that sent it is safe.
+func (b *Backend) notified(msg []byte) {
+	r, first := b.r, b.notifications.len() == 0
+	if len(b.users) != 1 {
+		return
+	}
+	switch s := b.users[0]; {
+	case first && !r.frontier.Holds(r.now):
+		s.notified(msg)
+	case first && s.hub == nil && s.w != nil && s.w.pending > 0:
+		s.heard() // it keeps its place among the replies
+		s.notified(msg)
+	default:
+		if first {
+			r.notifying = append(r.notifying, b)
+		}
+		*b.notifications.push() = heldNotification{r.frontier.Ticket(), snapshot(msg)}
+		if b.notifications.len() >= maxHeldNotifications {
+			b.pause()
+		}
+	}
+}
+
+// releaseNotifications passes on those that are safe by now. Those of a backend
+// that is lost go with it, and its listeners are told that they may have missed some.
+func (r *Relay) releaseNotifications() {
+	notifying := r.notifying
+	r.notifying = nil
+	for _, b := range notifying {
+		held := &b.notifications
+		full := held.len() >= maxHeldNotifications
+		for len(b.users) == 1 && held.len() > 0 && b.rest == 0 && r.frontier.Safe(held.front().ticket) {
+			b.users[0].notified(held.pop().msg)
+		}
+		if len(b.users) != 1 {
+			*held = ring[heldNotification]{}
+		} else if full && held.len() < maxHeldNotifications {
+			b.resume()
+		}
+		if held.len() > 0 {
+			r.notifying = append(r.notifying, b)
+		}
+	}
+}
