@@ -99,6 +99,7 @@ func configure(f *config.File, path, version string, log *slog.Logger) (*Proxy, 
 		return nil, err
 	}
 	link := f.Control(log)
+	link.Holds = true
 	if link.Name == "" {
 		host, _ := os.Hostname()
 		_, port, _ := net.SplitHostPort(f.Proxy.Listen)
