@@ -14,6 +14,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"holdfast/internal/commitmode"
 	"holdfast/internal/config"
 	"holdfast/internal/control"
 	"holdfast/internal/local"
@@ -95,6 +96,13 @@ func printStatus(out io.Writer, s control.Status) error {
 	switch {
 	case s.Serving:
 		fmt.Fprintf(w, "Epoch %d: %s is the primary, and commits wait for %d of %d standbys.\n", s.Epoch, s.Primary, s.Quorum, len(s.Nodes)-1)
+		if c := s.Commits; c.Mode == commitmode.Async {
+			fmt.Fprintln(w, "The commit mode is async: the proxies do that waiting, and the server does not.")
+		} else if c.Obstacle != "" {
+			fmt.Fprintf(w, "The commit mode is %s. Async would pay, but %s.\n", c.Mode, c.Obstacle)
+		} else if c.Mode != "" {
+			fmt.Fprintf(w, "The commit mode is %s.\n", c.Mode)
+		}
 	case s.Epoch > 0:
 		fmt.Fprintf(w, "No primary is serving. The last was %s, in epoch %d.\n", s.Primary, s.Epoch)
 	default:

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"holdfast/internal/commitmode"
 	"holdfast/internal/control"
 	"holdfast/internal/relay"
 )
@@ -133,6 +134,8 @@ func perNode(name, help string, read func(*control.Status, control.NodeStatus) f
 var clusterMetrics = []metric[control.Status]{
 	single("cluster_budget", "Server connections that the whole fleet may hold.", func(s *control.Status) int { return s.Budget }),
 	single("cluster_quorum", "Standbys that a commit waits for.", func(s *control.Status) int { return s.Quorum }),
+	single("cluster_async_commits", "1 while the proxies wait for the standbys in the server's place.", func(s *control.Status) int { return int(flag(s.Commits.Mode == commitmode.Async)) }),
+	single("cluster_async_switches_total", "Times that the primary's agent has turned that on, in this epoch.", func(s *control.Status) uint64 { return s.Commits.Switches }),
 	single("cluster_proxies", "Proxies that hold a share of the budget.", func(s *control.Status) int { return len(s.Proxies) }),
 	perNode("node_primary", "1 for the primary.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Name == s.Primary) }),
 	perNode("node_streaming", "1 for a standby that streams from the primary.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Streaming && n.Name != s.Primary) }),

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,6 +106,7 @@ func (a *Agent) prepare() (err error) {
 	a.published.init(a.rules.Self, a.saved.Record)
 	a.control = control.NewServer(control.ServerConfig{
 		Node: a.cfg.Name, Host: a, Database: a.database, Backends: a.cfg.Backends, Logger: a.log,
+		ModeFile: filepath.Join(a.cfg.Dir, "async-epoch"),
 	})
 	return nil
 }

@@ -52,7 +52,7 @@ func (p *published) refresh() {
 	}
 	state := control.State{
 		Epoch: s.Record.Epoch, Primary: s.Record.Primary,
-		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need,
+		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need, Braking: s.Braking,
 	}
 	for _, m := range s.Record.Members {
 		state.Nodes = append(state.Nodes, control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr})

@@ -22,6 +22,7 @@ type Snapshot struct {
 	Admitted []string // standbys that may serve reads
 	// CanHandOver says that the standbys could elect a successor by themselves.
 	CanHandOver bool
+	Braking     bool              // commits are being slowed
 	Reports     map[string]Report // from the members that are in touch
 }
 
@@ -53,6 +54,7 @@ func (n *Node) Snapshot() Snapshot {
 	}
 	present := func(name string) bool { return n.admits(name) && n.since(n.reign.standby(name).heard) < n.cfg.Lease }
 	s.CanHandOver = n.record.Next == nil && count(s.Quorum.Standbys, present) >= blocking(n.record.Voters)
+	s.Braking = n.reign.brake.delay > 0
 	return s
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ type evidence struct {
 	barriers batcher[struct{}, LSN]
 	first    atomic.Uint64 // this term's first barrier; earlier epochs end before it
 	proven   atomic.Uint64 // its latest
+	took     atomic.Int64  // the time that a barrier takes, smoothed
+	nudging  atomic.Bool
 
 	near, far batcher[search, []bool]
 }
@@ -35,7 +38,7 @@ func newEvidence(t *term) *evidence {
 
 // commitBarrier has no timeout: each one given up would leave a backend waiting for the quorum.
 func (e *evidence) commitBarrier([]struct{}) (LSN, error) {
-	t := e.term
+	t, began := e.term, time.Now()
 	position, err := t.db.Barrier(t.ctx)
 	if err != nil {
 		return 0, fmt.Errorf("barrier: %w", err)
@@ -45,12 +48,24 @@ func (e *evidence) commitBarrier([]struct{}) (LSN, error) {
 	}
 	e.first.CompareAndSwap(0, uint64(position))
 	e.proven.Store(uint64(position))
+	took, usual := int64(time.Since(began)), e.took.Load()
+	e.took.Store((min(cmp.Or(usual, took), 2*took) + took) / 2) // one stall says little
 	return position, nil
 }
 
 func (e *evidence) barrier(ctx context.Context) (LSN, error) {
 	position, _, err := e.barriers.ask(ctx, struct{}{})
 	return position, err
+}
+
+// barrierSoon commits a barrier for its side effects, unless it is still doing so.
+func (e *evidence) barrierSoon() {
+	if e.nudging.CompareAndSwap(false, true) {
+		go func() {
+			defer e.nudging.Store(false)
+			_, _ = e.barrier(e.term.ctx) // whoever needs another will ask again
+		}()
+	}
 }
 
 func (t *term) resolve(ctx context.Context, d Doubt) (Verdict, error) {

@@ -42,6 +42,9 @@ type fleet struct {
 	closed    bool
 	keeper    *budget.Keeper // nil unless this node is the primary
 	keptSince time.Time
+	// cancelsMoved wakes those who wait for proxies to act on a cancel.
+	cancelsMoved *sync.Cond
+	traffic      Traffic // that the proxies have reported since it was last taken
 }
 
 // member is one life of one proxy. Its fields are guarded by fleet.mu.
@@ -64,7 +67,9 @@ type member struct {
 }
 
 func newFleet(s *Server, total int) *fleet {
-	return &fleet{server: s, origin: time.Now(), budget: total, members: map[string]*member{}, swept: map[process]time.Time{}}
+	f := &fleet{server: s, origin: time.Now(), budget: total, members: map[string]*member{}, swept: map[process]time.Time{}}
+	f.cancelsMoved = sync.NewCond(&f.mu)
+	return f
 }
 
 func (f *fleet) run(ctx context.Context) {
@@ -269,6 +274,7 @@ func (f *fleet) detach(m *member, conn net.Conn) {
 		return
 	}
 	m.conn = nil
+	f.cancelsMoved.Broadcast()
 	if soon := time.Now().Add(redialLimit); soon.Before(m.deadline) {
 		m.deadline = soon
 	}
@@ -279,6 +285,12 @@ func (f *fleet) hear(m *member, conn net.Conn, r report) {
 	defer f.mu.Unlock()
 	if m.conn != conn || m.present.Err() != nil {
 		return
+	}
+	if m.last.Seq != 0 && r.Seq != 0 { // both were meant for a keeper
+		f.traffic.Add(m.last.Traffic, r.Traffic)
+	}
+	if r.Cancelled != m.last.Cancelled {
+		f.cancelsMoved.Broadcast()
 	}
 	m.last, m.deadline, f.sawShare = r, time.Now().Add(silenceLimit), f.sawShare || r.Claim > 0
 	if r.Backends != nil {
@@ -348,12 +360,41 @@ func (f *fleet) broadcast(ctx context.Context, key CancelKey) (struct{}, error) 
 	})
 	ctx, stop := context.WithTimeout(ctx, cancelPatience)
 	defer stop()
-	for len(owed) > 0 && sleep(ctx, time.Millisecond) == nil {
+	defer context.AfterFunc(ctx, func() {
 		f.mu.Lock()
-		maps.DeleteFunc(owed, func(m *member, n uint64) bool { return m.conn == nil || m.last.Cancelled >= n })
-		f.mu.Unlock()
+		defer f.mu.Unlock()
+		f.cancelsMoved.Broadcast()
+	})()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for m, n := range owed {
+		for m.conn != nil && m.last.Cancelled < n && ctx.Err() == nil {
+			f.cancelsMoved.Wait()
+		}
 	}
 	return struct{}{}, nil
+}
+
+func (f *fleet) takeTraffic() (t Traffic) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t, f.traffic = f.traffic, Traffic{}
+	return t
+}
+
+// strangers returns those of the server's clients that no proxy which holds replies has called its own.
+func (f *fleet) strangers(clients []Backend) []Backend {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	seen := map[uint32]int64{} // a time in the life of each
+	for _, m := range f.members {
+		for _, b := range m.backends {
+			if m.last.Holds {
+				seen[b.PID] = max(seen[b.PID], b.Started)
+			}
+		}
+	}
+	return slices.DeleteFunc(clients, func(b Backend) bool { return b.Started <= seen[b.PID] })
 }
 
 func (f *fleet) drained() bool {

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -18,7 +17,7 @@ type frontier struct {
 	term     *term
 	samples  batcher[struct{}, sample]
 	progress progress // used only within a run of samples
-	nudging  atomic.Bool
+	flush    chan struct{}
 
 	mu      sync.Mutex
 	catalog uint64
@@ -28,6 +27,7 @@ type frontier struct {
 // reader is one frontier connection, kept until its last lease has run out.
 // Its fields are guarded by frontier.mu.
 type reader struct {
+	holds  bool      // it obeys Frontier.Hold
 	told   uint64    // the catalog value of its last reply
 	quoted uint64    // the one that it has acted on
 	until  time.Time // when its last lease runs out
@@ -38,8 +38,31 @@ type reader struct {
 func newFrontier(t *term) *frontier {
 	// The catalog value starts above any that an earlier epoch or agent has given.
 	f := &frontier{term: t, catalog: t.epoch<<43 + uint64(time.Now().UnixMilli()), readers: map[*reader]struct{}{}}
-	f.samples.run = f.takeSample
+	f.samples.run, f.flush = f.takeSample, make(chan struct{}, 1)
+	go f.keepFlushing()
 	return f
+}
+
+// flushSpacing is the least time between two flushes for held replies. Each costs
+// the primary several packets for every standby.
+const flushSpacing = time.Millisecond
+
+// keepFlushing sends off the log that held replies wait for. It does not wait for
+// the standbys, so many flushes are on their way at once, and samples show them arrive.
+func (f *frontier) keepFlushing() {
+	t := f.term
+	for {
+		select {
+		case <-f.flush:
+		case <-t.ctx.Done():
+			return
+		}
+		began := time.Now()
+		if err := t.db.Flush(t.ctx, 0); err != nil {
+			t.log.Debug("cannot flush the log", "error", err) // the next answer asks again
+		}
+		time.Sleep(flushSpacing - time.Since(began))
+	}
 }
 
 func (f *frontier) takeSample([]struct{}) (sample, error) {
@@ -58,11 +81,8 @@ func (f *frontier) takeSample([]struct{}) (sample, error) {
 	}
 	state.Quorum = max(state.Quorum, before.Quorum)
 	s := f.progress.observe(time.Now(), state, reading, LSN(t.evidence.proven.Load()))
-	if s.needsBarrier && f.nudging.CompareAndSwap(false, true) {
-		go func() {
-			defer f.nudging.Store(false)
-			_, _ = t.evidence.barrier(t.ctx) // only its side effect is wanted
-		}()
+	if s.needsBarrier {
+		t.evidence.barrierSoon()
 	}
 	return s, nil
 }
@@ -81,11 +101,11 @@ func (s *Server) serveFrontier(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(t.ctx, func() { hangUp(conn) })()
 	// A proxy that has lost its share must not renew its lease before it learns that.
 	defer context.AfterFunc(s.fleet.presence(r.FormValue("id")), func() { hangUp(conn) })()
-	t.frontier.serve(conn)
+	t.frontier.serve(conn, r.FormValue("holds") != "")
 }
 
-func (f *frontier) serve(conn net.Conn) {
-	r := &reader{}
+func (f *frontier) serve(conn net.Conn, holds bool) {
+	r := &reader{holds: holds}
 	f.mu.Lock()
 	f.readers[r] = struct{}{}
 	f.mu.Unlock()
@@ -122,6 +142,12 @@ func (f *frontier) answer(r *reader, quoted uint64) Frontier {
 	reply := Frontier{Epoch: t.epoch}
 	if err == nil && !s.quorumLost {
 		reply = Frontier{Epoch: t.epoch, Fresh: s.Flushed, Safe: s.safe, Replicas: s.replicas, Lease: t.lease()}
+	}
+	if reply.Lease > 0 {
+		t.mode.stamp(&reply, r.holds, s.Inserted)
+	}
+	if reply.Written > reply.Fresh {
+		nudge(f.flush)
 	}
 	if reply.Lease == 0 {
 		time.Sleep(voidPause)

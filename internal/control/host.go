@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"holdfast/internal/commitmode"
 )
 
 // Host is the agent, as the Server that it hosts needs it. Its methods are
@@ -33,6 +35,7 @@ type State struct {
 	Draining bool     // a switchover asks that no new transaction start
 	Admitted []string // standbys that are on this history and may serve reads
 	Quorum   int      // how many standbys a commit waits for
+	Braking  bool     // commits are being slowed
 }
 
 // Database is the local server, as the Server needs it. Every method is safe
@@ -45,6 +48,13 @@ type Database interface {
 	// logged before the call. The position that it returns is that of a record's
 	// end, at or after all of that and itself on the quorum.
 	Barrier(ctx context.Context) (LSN, error)
+	// Flush makes everything that was logged before the call durable on this server,
+	// and so starts it on its way to the standbys. It also logs that many bytes of padding.
+	Flush(ctx context.Context, padding int) error
+	// Committing names the transactions that hold their guard. A name is not used again soon.
+	Committing(ctx context.Context) ([]string, error)
+	// Clients lists the PID and start of each client connection from before that time, other than the agent's own.
+	Clients(ctx context.Context, before time.Time) ([]Backend, error)
 	// Fence returns once the backend is gone. It may end it, but never while it commits.
 	Fence(ctx context.Context, b Backend) error
 	// Cancel interrupts the backend's statement, unless it is gone or commits.
@@ -84,6 +94,7 @@ var (
 // Positions is the state of the primary's log.
 type Positions struct {
 	Flushed  LSN
+	Inserted LSN       // the end of the log, durable or not
 	Standbys []Standby // those that are streaming, each name once
 	Rule     string    // PostgreSQL's synchronous_standby_names at the time
 }
@@ -106,9 +117,17 @@ type Status struct {
 	Serving   bool          `json:"serving"` // the primary itself answered, with a live lease
 	Quorum    int           `json:"quorum"`  // standbys that a commit waits for
 	Budget    int           `json:"budget"`  // backend connections for the whole fleet
+	Commits   CommitStatus  `json:"commits"`
 	Nodes     []NodeStatus  `json:"nodes"`
 	Proxies   []ProxyStatus `json:"proxies"`
 	Failovers []Failover    `json:"failovers"` // oldest first
+}
+
+// CommitStatus is the commit mode within a Status. It is empty unless the primary has answered.
+type CommitStatus struct {
+	Mode     commitmode.Mode `json:"mode"`
+	Switches uint64          `json:"switches"`           // to asynchronous commits, by this agent in this epoch
+	Obstacle string          `json:"obstacle,omitempty"` // what keeps them off although they would pay
 }
 
 // NodeStatus is one node within a Status.

@@ -144,7 +144,7 @@ func (l *link) nextReport() report {
 	if l.toKeeper() {
 		c.share.peak = r.Wanted
 	}
-	r.Clock, r.Cancelled = time.Since(c.origin), l.cancelled
+	r.Clock, r.Cancelled, r.Holds = time.Since(c.origin), l.cancelled, c.cfg.Holds
 	if l.lacksBackends() {
 		local := []Backend{}
 		for _, b := range c.share.usage.Backends {

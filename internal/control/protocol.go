@@ -59,6 +59,7 @@ type report struct {
 	Bound int
 	// Cancelled is that of the latest update whose cancels it has acted on.
 	Cancelled uint64 `json:",omitempty"`
+	Holds     bool   `json:",omitempty"` // see ClientConfig.Holds
 	// Backends are those on the agent's own node. Nil means no change.
 	Backends *[]Backend `json:",omitempty"`
 
@@ -66,7 +67,8 @@ type report struct {
 
 	Seq                      uint64
 	Held, Wanted, Peak, Busy int
-	Drained                  uint64 // the Drain under which it has nothing busy
+	Drained                  uint64  // the Drain under which it has nothing busy
+	Traffic                  Traffic `json:",omitzero"`
 }
 
 // update goes from an agent to a proxy.

@@ -28,18 +28,22 @@ type ServerConfig struct {
 	Database Database
 	Backends int // the fleet's connection budget
 	Logger   *slog.Logger
+	// ModeFile is where the commit mode is recorded. Without it the server always
+	// waits for the standbys. With it, a server must restart between two epochs as primary.
+	ModeFile string
 }
 
 // Server answers proxies. Every agent runs one for its whole life: each
 // announces new epochs and signals its own backends, and the primary's does the rest.
 type Server struct {
-	node  string
-	host  Host
-	db    Database
-	log   *slog.Logger
-	mux   *http.ServeMux
-	fleet *fleet
-	term  atomic.Pointer[term] // nil unless this node is the primary
+	node   string
+	host   Host
+	db     Database
+	log    *slog.Logger
+	mux    *http.ServeMux
+	fleet  *fleet
+	record *modeRecord
+	term   atomic.Pointer[term] // nil unless this node is the primary
 }
 
 // term is the time for which this node is the primary of one epoch.
@@ -51,6 +55,7 @@ type term struct {
 
 	frontier *frontier
 	evidence *evidence
+	mode     *modeKeeper
 	catalogs *catalogs
 	roles    batcher[[]Login, map[Login]Role]
 }
@@ -58,7 +63,7 @@ type term struct {
 // NewServer returns a Server that does nothing until Run.
 func NewServer(cfg ServerConfig) *Server {
 	s := &Server{node: cfg.Node, host: cfg.Host, db: cfg.Database, log: cmp.Or(cfg.Logger, slog.Default()), mux: http.NewServeMux()}
-	s.fleet = newFleet(s, cfg.Backends)
+	s.fleet, s.record = newFleet(s, cfg.Backends), openModeRecord(cfg.ModeFile)
 	s.mux.HandleFunc("GET "+PathPrefix+pathLink, s.fleet.serveLink)
 	s.mux.HandleFunc("GET "+PathPrefix+pathFrontier, s.serveFrontier)
 	handle(s, pathHello, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
@@ -114,6 +119,7 @@ func (s *Server) newTerm(ctx context.Context, epoch uint64) *term {
 	t := &term{Server: s, epoch: epoch}
 	t.ctx, t.end = context.WithCancel(ctx)
 	t.evidence, t.frontier, t.catalogs = newEvidence(t), newFrontier(t), newCatalogs(t)
+	t.mode = newModeKeeper(t)
 	t.roles.run = t.queryRoles
 	return t
 }
@@ -231,7 +237,7 @@ func (s *Server) status(ctx context.Context, _ struct{}) (Status, error) {
 		return status, nil // it says that nobody serves
 	}
 	status.Serving, status.Quorum = !latest.quorumLost && t.lease() > 0, state.Quorum
-	status.Nodes = slices.Clone(status.Nodes)
+	status.Commits, status.Nodes = t.mode.describe(), slices.Clone(status.Nodes)
 	for i := range status.Nodes {
 		n := &status.Nodes[i]
 		if n.Name == s.node {

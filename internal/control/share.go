@@ -57,6 +57,7 @@ func (s *share) report(v View, toKeeper bool) report {
 	r := report{Epoch: v.Epoch, Claim: s.claim, Bound: max(s.highest, u.Held)}
 	if toKeeper {
 		r.Seq, r.Held, r.Wanted, r.Peak, r.Busy = s.seq, u.Held, u.Wanted, s.peak, u.Busy
+		r.Traffic = u.Traffic
 		if u.Drained == v.Epoch && u.Grant >= s.drainGrant {
 			r.Drained = s.drain
 		}

@@ -4,6 +4,8 @@ package control
 import (
 	"fmt"
 	"time"
+
+	"holdfast/internal/commitmode"
 )
 
 // LSN is a position in the write-ahead log. It means nothing without an epoch.
@@ -107,14 +109,8 @@ type Usage struct {
 	Traffic  Traffic
 }
 
-// Traffic counts a proxy's work on the primary since the proxy began, in every commit mode.
-type Traffic struct {
-	Commits uint64        // that need not wait for the standbys, given Frontier.AsyncBelow
-	Queued  time.Duration // the time that those waited for a backend, in all
-	Running time.Duration // and the time that they had it
-	Inside  uint64        // replies that left a transaction open
-	Reads   uint64        // other replies that Frontier.Hold delays
-}
+// Traffic counts a proxy's work on the primary since the proxy began.
+type Traffic = commitmode.Traffic
 
 // CancelKey is what a client quotes in a CancelRequest.
 type CancelKey struct{ PID, Secret uint32 }

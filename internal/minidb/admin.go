@@ -2,7 +2,9 @@ package minidb
 
 import (
 	"errors"
+	"strconv"
 	"strings"
+	"time"
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
@@ -98,9 +100,36 @@ func (a *Admin) onPrimary(work func(*store.Txn)) error {
 func (a *Admin) Barrier(_ None, safe *control.LSN) error {
 	return a.onPrimary(func(t *store.Txn) {
 		t.Emit(probe.MarkerPrefix, "")
-		t.Commit()
-		*safe = control.LSN(a.s.store.Visible.Load())
+		t.Commit(false)
+		*safe = control.LSN(a.s.store.Confirmed.Load())
 	})
+}
+
+// Flush logs some padding. The log is always being flushed without being asked.
+func (a *Admin) Flush(padding int, _ *None) error {
+	if err := a.onPrimary(func(t *store.Txn) { t.Pad(padding) }); err != nil {
+		return err
+	}
+	return a.s.store.Log.Flushed.Wait(a.s.ctx, a.s.store.Log.End())
+}
+
+// Committing names the transactions that hold their guard.
+func (a *Admin) Committing(_ None, names *[]string) error {
+	class, err := strconv.ParseUint(probe.GuardClass, 10, 32)
+	*names = a.s.store.AdvisoryHolders(uint32(class))
+	return err
+}
+
+// Clients lists the sessions of at least that age.
+func (a *Admin) Clients(age time.Duration, clients *[]control.Backend) error {
+	a.s.mu.Lock()
+	defer a.s.mu.Unlock()
+	for pid, b := range a.s.sessions {
+		if time.Since(b.Started) >= age {
+			*clients = append(*clients, control.Backend{PID: pid, Started: value.Instant(b.Started).N})
+		}
+	}
+	return nil
 }
 
 // Positions reads the state of a primary's log.

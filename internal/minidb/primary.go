@@ -85,7 +85,7 @@ func (s *server) updateQuorum(change func()) {
 	}
 	// Only what the primary has flushed is sent, so its own position is the greatest.
 	if slices.Sort(held); len(held) > p.quorum.Need {
-		s.store.Publish(held[len(held)-1-p.quorum.Need])
+		s.store.Confirm(held[len(held)-1-p.quorum.Need])
 	}
 }
 
@@ -173,7 +173,7 @@ func (s *server) positions() control.Positions {
 	p := &s.primary
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	positions := control.Positions{Flushed: control.LSN(s.store.Log.Flushed.Load())}
+	positions := control.Positions{Flushed: control.LSN(s.store.Log.Flushed.Load()), Inserted: control.LSN(s.store.Log.End())}
 	for name, f := range p.followers {
 		positions.Standbys = append(positions.Standbys, control.Standby{
 			Name: name, Flushed: control.LSN(f.flushed), Replayed: control.LSN(f.replayed), Counts: slices.Contains(p.quorum.Standbys, name),

@@ -6,6 +6,7 @@ package route
 import (
 	"time"
 
+	"holdfast/internal/commitmode"
 	"holdfast/internal/control"
 )
 
@@ -142,7 +143,9 @@ func (f *Frontier) Safe(t Ticket) bool {
 
 // Holds reports whether what the primary has said by now may rest on a commit
 // that the quorum lacks. Leave to release it at once lasts only as long as the lease.
-func (f *Frontier) Holds(now time.Duration) bool { return f.Latest.Hold || !f.Live(now) }
+func (f *Frontier) Holds(now time.Duration) bool {
+	return f.Latest.Hold || now >= min(f.leaseEnd, f.heard+commitmode.LongestTrust)
+}
 
 // slot is where an answered ticket is remembered, or the oldest that is.
 func (f *Frontier) slot(t Ticket) Ticket {

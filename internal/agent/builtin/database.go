@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/minidb"
@@ -20,6 +21,19 @@ func (d database) Positions(ctx context.Context) (control.Positions, error) {
 
 func (d database) Barrier(ctx context.Context) (control.LSN, error) {
 	return minidb.Call[control.LSN](ctx, d.admin, "Barrier", minidb.None{})
+}
+
+func (d database) Flush(ctx context.Context, padding int) error {
+	_, err := minidb.Call[minidb.None](ctx, d.admin, "Flush", padding)
+	return err
+}
+
+func (d database) Committing(ctx context.Context) ([]string, error) {
+	return minidb.Call[[]string](ctx, d.admin, "Committing", minidb.None{})
+}
+
+func (d database) Clients(ctx context.Context, before time.Time) ([]control.Backend, error) {
+	return minidb.Call[[]control.Backend](ctx, d.admin, "Clients", time.Since(before))
 }
 
 func (d database) Fence(ctx context.Context, b control.Backend) error {

@@ -15,7 +15,8 @@ import (
 // positionsQuery avoids pg_stat_replication, which copies the status of every
 // backend to find the standbys' names. A sender that is not yet streaming does
 // not acknowledge commits.
-const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, replay_lsn, sync_priority > 0, current_setting('synchronous_standby_names')
+const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, replay_lsn, sync_priority > 0, current_setting('synchronous_standby_names'),
+  pg_current_wal_insert_lsn()
 from (select) one left join pg_stat_get_wal_senders()
   on state = 'streaming' and flush_lsn is not null and replay_lsn is not null`
 
@@ -47,7 +48,7 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (p control.Positions, er
 	for rows.NextRow() {
 		v := rows.Values()
 		if p.Flushed == 0 {
-			p.Flushed, p.Rule = binaryLSN(v[0]), string(v[5])
+			p.Flushed, p.Rule, p.Inserted = binaryLSN(v[0]), string(v[5]), binaryLSN(v[6])
 		}
 		if v[1] != nil {
 			pids = append(pids, binary.BigEndian.Uint32(v[1]))

@@ -27,7 +27,7 @@ const (
 	watchConnections   = 6 // lasting ones, to those databases
 
 	// MaxConnections is the most that the services hold at once.
-	MaxConnections = 1 + generalConnections + visitConnections + watchConnections
+	MaxConnections = 2 + generalConnections + visitConnections + watchConnections
 )
 
 // The SQLSTATEs that the services act on.
@@ -59,6 +59,7 @@ var sessionSettings = map[string]string{
 type Services struct {
 	admin     *pgx.ConnConfig
 	positions *pgxpool.Pool // one connection, so that the frontier waits for nothing else
+	flushes   *pgxpool.Pool // one too, whose commits do not wait for the standbys
 	general   *pgxpool.Pool
 	visits    chan struct{}
 	scanners  sync.Map // by server_version; see declareScanner
@@ -81,9 +82,12 @@ func New(admin *pgx.ConnConfig) *Services {
 	maintenance := admin.Copy()
 	maintenance.RuntimeParams["client_encoding"] = "SQL_ASCII"
 	maintenance.RuntimeParams["plan_cache_mode"] = "force_generic_plan" // planning costs more than our queries
+	local := maintenance.Copy()
+	local.RuntimeParams["synchronous_commit"] = "local"
 	return &Services{
 		admin:     admin,
 		positions: newPool(maintenance, 1, 1),
+		flushes:   newPool(local, 0, 1),
 		general:   newPool(maintenance, 2, generalConnections),
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
@@ -115,6 +119,7 @@ func newPool(conn *pgx.ConnConfig, least, most int32) *pgxpool.Pool {
 // Close ends all connections. The contexts of all calls must have ended.
 func (s *Services) Close() {
 	s.positions.Close()
+	s.flushes.Close()
 	s.general.Close()
 }
 

@@ -40,7 +40,7 @@ func (s *Session) begin() {
 // end commits or rolls back the transaction.
 func (s *Session) end(commit bool) {
 	if commit {
-		s.sql.Txn.Commit()
+		s.sql.Txn.Commit(s.sql.Settings.Get("synchronous_commit") == "off")
 		s.sql.Settings.Commit()
 	} else {
 		s.sql.Txn.Rollback()

@@ -41,6 +41,9 @@ func (s *Store) Dump(w io.Writer) (at wal.LSN, err error) {
 		}
 		t.Scan(r, func(tuple Tuple) bool { return add(rowOperation(r, tuple.row, tuple.Values)) })
 	}
+	if err == nil && s.Writable() {
+		err = s.Log.Flushed.Wait(s.ctx, t.view.at) // a commit that did not wait is visible sooner
+	}
 	add(operation{code: opCommit, id: s.lastXID.Load()})
 	add(operation{code: opEnd, id: t.view.at, slot: s.lastOID.Load()})
 	return t.view.at, err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -48,7 +49,10 @@ func (c claim) blocks(other claim) bool {
 }
 
 // lock grants claims in the order of their arrival, so that no one starves on a hot row.
-type lock struct{ holders, queue []claim }
+type lock struct {
+	holders, queue []claim
+	number         uint64 // tells it from an earlier one on the same key, which nobody wants any more
+}
 
 func (l *lock) grantable(c claim) bool { return !slices.ContainsFunc(l.holders, c.blocks) }
 
@@ -57,6 +61,7 @@ func (l *lock) grantable(c claim) bool { return !slices.ContainsFunc(l.holders, 
 type lockTable struct {
 	mu    sync.Mutex
 	locks map[Key]*lock
+	made  uint64
 }
 
 // Lock takes a lock. It returns false if the mode has NoWait and it would have to wait.
@@ -65,7 +70,8 @@ func (t *Txn) Lock(key Key, mode Mode) bool {
 	table.mu.Lock()
 	l := table.locks[key]
 	if l == nil {
-		l = &lock{}
+		table.made++
+		l = &lock{number: table.made}
 		table.locks[key] = l
 	}
 	place := len(l.queue)
@@ -209,6 +215,18 @@ func (t *Txn) Unlock(key Key, mode Mode) bool {
 func (t *Txn) UnlockAll() {
 	t.release(t.sessionLocks)
 	t.sessionLocks = nil
+}
+
+// AdvisoryHolders names the present holds of the advisory locks whose first integer is class.
+func (s *Store) AdvisoryHolders(class uint32) (names []string) {
+	s.locks.mu.Lock()
+	defer s.locks.mu.Unlock()
+	for key, l := range s.locks.locks {
+		if key.space == advisorySpace && key.object == 2 && uint32(key.id>>32) == class {
+			names = append(names, strconv.FormatUint(l.number, 10))
+		}
+	}
+	return names
 }
 
 // LockInfo describes a lock that is held or awaited.

@@ -39,6 +39,8 @@ type Store struct {
 	Log *wal.Log
 	// Visible is the position up to which new snapshots see commits.
 	Visible wal.Mark
+	// Confirmed is how far a primary's quorum has come. Only a commit that does not wait takes Visible past it.
+	Confirmed wal.Mark
 
 	ctx      context.Context
 	dir      string
@@ -54,7 +56,7 @@ type Store struct {
 	replayed map[uint64]*Relation // by OID, for replay only
 
 	// logging makes appending a commit and stamping its versions one step, as far
-	// as Publish can tell.
+	// as publish can tell.
 	logging sync.Mutex
 	history atomic.Pointer[[]Epoch] // replaced whole, so that a status never waits for a commit
 
@@ -128,8 +130,14 @@ func (s *Store) vacuum() {
 // Writable reports whether the store is a primary's.
 func (s *Store) Writable() bool { return s.writable.Load() }
 
-// Publish makes a primary's commits visible up to a durable position.
-func (s *Store) Publish(at wal.LSN) {
+// Confirm says that the quorum has a primary's log up to a position.
+func (s *Store) Confirm(at wal.LSN) {
+	s.publish(at)
+	s.Confirmed.Raise(at)
+}
+
+// publish makes a primary's commits visible up to a position.
+func (s *Store) publish(at wal.LSN) {
 	if at <= s.Visible.Load() {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ type Txn struct {
 	xid          uint64
 	undo         []change
 	redo         []byte
+	emitted      bool
 	sequences    []*Relation // whose counters go into the commit record
 	locks        []heldLock
 	sessionLocks []heldLock
@@ -151,7 +153,17 @@ const maxTransaction = wal.MaxRecord - 24<<20
 
 // Emit puts a message into the commit record.
 func (t *Txn) Emit(prefix, content string) {
+	t.emitted = true
 	t.record(operation{code: opMessage, values: []value.Value{value.String(prefix), value.String(content)}})
+}
+
+// Pad commits about that many bytes of no meaning, and neither waits nor shows anything.
+func (t *Txn) Pad(size int) {
+	if size > 0 {
+		t.Emit("", strings.Repeat(" ", size))
+		t.log()
+		t.reset()
+	}
 }
 
 // Savepoint is a state to which the transaction can return.
@@ -186,14 +198,16 @@ func (t *Txn) reset() {
 	if cap(t.redo) > keptBytes {
 		t.undo, t.redo, t.locks = nil, nil, nil
 	}
-	t.view, t.xid, t.Repeatable = view{}, 0, false
+	t.view, t.xid, t.Repeatable, t.emitted = view{}, 0, false, false
 	t.pinned.Store(0)
 }
 
 // Commit logs the transaction as one record and returns once it is visible.
 // Nothing ends that wait but the closing of the store, and the locks are held
 // throughout, so no one can act on a commit that the quorum does not have.
-func (t *Txn) Commit() {
+// The exception is an async commit that has emitted a message, as a proxy's does.
+// It shows itself, and all before it, at once.
+func (t *Txn) Commit(async bool) {
 	defer t.reset()
 	if len(t.redo) == 0 && len(t.sequences) == 0 {
 		return
@@ -211,7 +225,9 @@ func (t *Txn) Commit() {
 	if crash == AfterFlush {
 		s.crashIf(s.Log.Flushed.Wait(s.ctx, end) == nil)
 	}
-	if s.Visible.Wait(t.open, end) != nil {
+	if async && t.emitted && crash == NoCrash {
+		s.publish(end)
+	} else if s.Confirmed.Wait(t.open, end) != nil {
 		panic(&wire.Error{Severity: wire.SeverityFatal, Code: "57P01", Message: "the server stopped while the commit waited"})
 	}
 	s.crashIf(crash == AfterQuorum)

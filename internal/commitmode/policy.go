@@ -1,0 +1,153 @@
+package commitmode
+
+import (
+	"math"
+	"time"
+)
+
+// Interval is the time between two calls of Policy.Observe.
+const Interval = 100 * time.Millisecond
+
+const (
+	// The mode needs that many commits for each reply that it would delay, to
+	// begin and to go on. A reply inside a transaction keeps a backend for as long
+	// as a waiting commit would.
+	commitsToBegin, commitsToGoOn = 4, 2
+	leastRate                     = 50 // commits a second
+
+	beginAfter = 2 * Interval // for which the mode must look good
+	endAfter   = 2 * Interval // or bad
+
+	// leastGain is the rate, against the best without it, at which the mode has proven itself.
+	leastGain = 1.1
+	// A trial, and the rest after one that failed, double from the first to the last.
+	firstTrial, lastTrial = 2 * time.Second, 64 * time.Second
+	// rateHalfLife smooths the rate of commits, and bestHalfLife forgets the best.
+	rateHalfLife, bestHalfLife = 200 * time.Millisecond, 5 * time.Second
+	// roundTrip stands for a write's way to the server and its work there.
+	roundTrip = time.Millisecond
+
+	minWindow = 256 << 10
+)
+
+// Traffic counts work on the primary, in every mode.
+type Traffic struct {
+	Commits uint64        // that need not wait for the standbys, given a permit
+	Queued  time.Duration // the time that those waited for a backend, in all
+	Running time.Duration // and the time that they had it
+	Inside  uint64        // replies that left a transaction open
+	Reads   uint64        // other replies that holding delays
+}
+
+// Add adds what a counter has gained between two readings.
+func (t *Traffic) Add(before, after Traffic) {
+	t.Commits += after.Commits - before.Commits
+	t.Queued += after.Queued - before.Queued
+	t.Running += after.Running - before.Running
+	t.Inside += after.Inside - before.Inside
+	t.Reads += after.Reads - before.Reads
+}
+
+func (t Traffic) delayed() uint64 { return t.Inside + t.Reads }
+
+func (t Traffic) queues() bool { return t.Queued > t.Running/4 }
+
+// Observation is what the whole fleet has done since the last one.
+type Observation struct {
+	Traffic
+	Elapsed time.Duration
+	Logged  uint64        // bytes that have become safe
+	Barrier time.Duration // what a commit that needs no lock has lately taken; zero if unknown
+	Braking bool          // the primary slows commits, which it can do only to those that wait
+	Mode    Mode
+}
+
+// Policy tells whether asynchronous commits would pay. Its zero value is ready for use.
+type Policy struct {
+	wanted  bool
+	curious bool
+	streak  time.Duration // for which the traffic has spoken for a change
+	window  uint64
+
+	rate, best float64 // commits a second: lately, and at most while the server waited
+
+	now      time.Duration
+	unproven time.Duration // for how long the mode has shown no gain
+	trial    time.Duration // how long it may
+	rest     time.Duration // after the last trial, if that failed
+	endedAt  time.Duration // when the last trial ran out
+}
+
+// Observe takes the next observation.
+func (p *Policy) Observe(o Observation) {
+	fade := func(halfLife time.Duration) float64 { return math.Exp2(-float64(o.Elapsed) / float64(halfLife)) }
+	rate := float64(o.Commits) / o.Elapsed.Seconds()
+	p.now, p.rate = p.now+o.Elapsed, rate+(p.rate-rate)*fade(rateHalfLife)
+	p.window = max(2*o.Logged, p.window/2)
+	if o.Mode == Sync || o.Mode == Opening {
+		p.best = max(p.best*fade(bestHalfLife), min(rate, 2*p.rate))
+	}
+	fits := rate >= leastRate && o.Commits >= commitsToBegin*o.delayed() && !o.Braking
+	p.curious = fits && !p.wanted
+	if p.wanted {
+		p.review(o)
+		return
+	}
+	// Writers that wait for each other's rows take several times as long as a barrier.
+	contend := o.Barrier > 0 && o.Running > time.Duration(o.Commits)*2*(o.Barrier+roundTrip)
+	if p.persists(fits && (o.queues() || contend), o.Elapsed, beginAfter) && p.now >= p.endedAt+p.rest {
+		p.begin()
+	}
+}
+
+func (p *Policy) persists(holds bool, elapsed, limit time.Duration) bool {
+	if p.streak += min(elapsed, Interval); !holds {
+		p.streak = 0
+	}
+	return p.streak >= limit-Interval/2
+}
+
+func (p *Policy) begin() {
+	// A load just past what the server can wait for shows no gain, yet its queue is back at once.
+	if missed := p.rest == 0 && p.endedAt > 0 && p.now-p.endedAt < firstTrial; missed {
+		p.trial = min(2*p.trial, lastTrial)
+	} else {
+		p.trial = firstTrial
+	}
+	p.wanted, p.streak, p.unproven = true, 0, 0
+}
+
+// review ends the mode when the traffic has changed its kind, or when a trial
+// runs out. Whether writers would still queue without it cannot be seen, only tried.
+func (p *Policy) review(o Observation) {
+	switch {
+	case p.persists(o.Commits < commitsToGoOn*o.delayed(), o.Elapsed, endAfter) || o.Braking:
+		p.wanted, p.streak = false, 0
+	case o.Mode != Async:
+	case p.rate >= leastGain*p.best:
+		p.unproven = 0
+	default:
+		if p.unproven += o.Elapsed; p.unproven < p.trial && (p.unproven < firstTrial || p.rate >= p.best/2) {
+			return
+		}
+		// If the writers queue all the same, something other than the standbys limits them.
+		if !o.queues() {
+			p.rest = 0
+		} else if p.now-p.endedAt > 2*lastTrial {
+			p.rest = firstTrial
+		} else {
+			p.rest = min(max(2*p.rest, firstTrial), lastTrial)
+		}
+		p.wanted, p.streak, p.endedAt = false, 0, p.now
+	}
+}
+
+// Wanted reports whether the mode should be on.
+func (p *Policy) Wanted() bool { return p.wanted }
+
+// Curious reports whether the next observation should have a fresh Barrier.
+func (p *Policy) Curious() bool { return p.curious }
+
+// Window returns how far permits should lead the safe position. Commits beyond
+// it wait after all, and what is left of it at the end must be filled.
+func (p *Policy) Window() uint64 { return max(p.window, minWindow) }
