@@ -43,7 +43,7 @@ func (r *Relay) deficit(p *pool) int {
 	}
 	want := 0
 	if lane := r.next(p); lane != nil {
-		if want = p.waiting(); lane.front().s.w.stackable {
+		if want = p.waiting(); lane.front().s.w.stackable() {
 			want = (want + r.cfg.StackDepth - 1) / r.cfg.StackDepth
 		}
 	} else if p.warm = p.warm && p.count == 0; p.warm {

@@ -18,7 +18,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	if w.dead() {
-		w.surveyed, w.read, w.stackable = true, false, false
+		w.surveyed, w.read, w.short = true, false, false
 	}
 	if s.doom != nil {
 		s.fail(s.doom)
@@ -116,61 +116,4 @@ func (s *Session) mayRun(stmts []effects.Statement) bool {
 		}
 	}
 	return true
-}
-
-// checkDeadline refuses the session's request if it has waited too long.
-func (s *Session) checkDeadline() {
-	r, w := s.r, s.w
-	if w.cancelOwed != 0 && w.cancelOwed == w.began {
-		s.cancel()
-		return
-	}
-	switch w.wait {
-	case forPrimary, forFresh, forBackend, forSafe:
-		switch {
-		case r.isPaused(s.class.db) && r.serving():
-			w.due = r.now + r.holdLimit()
-		case w.due == 0 && !r.serving():
-			w.due = w.since + r.holdLimit() // time already spent in a queue counts
-		case w.due == 0 && w.wait == forSafe:
-			w.due = w.since + r.holdLimit()
-		case w.due != 0 && r.now >= w.due:
-			s.timedOut()
-		case w.wait == forBackend && r.now-w.since >= r.cfg.QueueTimeout:
-			s.fail(errNoBackend)
-		case w.wait == forBackend:
-			s.leaveStalledPool()
-		}
-	case forReplies, forRoom:
-		// A replay may meet a lock that its first run did not, and its client cannot know.
-		switch {
-		case w.due == 0 || !w.digests.Verifying():
-		case w.clientIdle() || s.link.Buffered() > 0:
-			w.due = r.now + r.holdLimit()
-		case r.now >= w.due:
-			s.fail(errNotReplayed("its replay did not finish in time"))
-		}
-	case forPin:
-		if r.pinWaiters++; s.mayPin() {
-			s.wake()
-		} else if r.now-w.since >= r.cfg.QueueTimeout {
-			s.wakeToRefuse(errTooManyPins)
-		}
-	}
-}
-
-// clientIdle reports whether the client of a replay is waiting for nothing.
-func (w *work) clientIdle() bool { return !w.owed && !w.live.script.active && w.live.pos == len(w.in) }
-
-func (s *Session) timedOut() {
-	switch w := s.w; {
-	case w.mayHaveActed():
-		s.giveUpProof()
-	case w.digests.Verifying() && w.clientIdle():
-		s.fail(errNotReplayed("no primary was available in time"))
-	case w.wait == forBackend && s.r.serving():
-		s.fail(errNoBackend) // a primary came in time, but its queue was too long
-	default:
-		s.fail(errNoPrimary)
-	}
 }

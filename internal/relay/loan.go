@@ -40,7 +40,7 @@ func (s *Session) borrows(needed *session.Settings, stmts []effects.Statement) b
 		return false
 	}
 	// A Query cannot share a transaction with the proxy's statement at no cost.
-	able := w.read && w.stackable && !w.script.active && s.pin == "" && len(stmts) == 1 && needed != &s.settings &&
+	able := w.read && w.stackable() && !w.script.active && s.pin == "" && len(stmts) == 1 && needed != &s.settings &&
 		!slices.ContainsFunc(stmts[0].Gets, func(get effects.Setting) bool { return get.Param != 0 })
 	if able && !needed.Within(&c.latest) {
 		c.score = min(c.score+1, most)

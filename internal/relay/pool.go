@@ -185,7 +185,7 @@ func (r *Relay) serve(p *pool) {
 		b.progress = r.now
 		r.attach(s, b)
 		// Short reads that are waiting anyway go out in one write and come back in few.
-		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable && s.w.drain && !s.w.open && b.cancels == 0 && !b.private {
+		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable() && s.w.drain && !s.w.open && b.cancels == 0 && !b.private {
 			next := r.takeNext(p, behindReads)
 			if next == nil {
 				break
@@ -216,7 +216,7 @@ const (
 func (r *Relay) suits(p *pool, s *Session, at seat) bool {
 	switch at {
 	case behindReads:
-		return s.w.stackable
+		return s.w.stackable()
 	case behindCommit:
 		return !s.w.read && !s.w.recovered && (len(p.idle) > 0 || !r.mustLeaveOne(p, s))
 	}
@@ -273,6 +273,7 @@ func (r *Relay) attach(s *Session, b *Backend) {
 	b.users, b.lastUser = append(b.users, s), s
 	s.backend, s.w.replica = b, b.replica
 	b.setHolder(s)
+	b.markStart(s)
 	if b.replica {
 		s.startProof(b)
 	}

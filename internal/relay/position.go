@@ -27,6 +27,7 @@ var (
 type probes struct {
 	prepared       bool
 	sent, answered uint32
+	cancelled      uint32   // the last that a cancel may have hit
 	ahead          bool     // the stack that is being sent has one
 	behind         []waiter // reads that ended before the next one to be answered
 }
@@ -100,7 +101,9 @@ func (b *Backend) gotPosition(number uint32, msg []byte) {
 
 // probeFailed leaves the reads to the primary's reports.
 func (b *Backend) probeFailed(number uint32) {
-	b.probes.prepared, b.probes.answered, b.pool.probeAt = false, number, b.r.now+probePause
+	if b.probes.prepared, b.probes.answered = false, number; number > b.probes.cancelled {
+		b.pool.probeAt = b.r.now + probePause
+	}
 }
 
 func isTrue(value []byte) bool { return len(value) == 1 && value[0] != 0 }

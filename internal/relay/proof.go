@@ -91,7 +91,7 @@ func (s *Session) checkFresh() bool {
 		return true
 	}
 	w.isFresh = w.replayed >= fresh
-	if r.frontier.Learn(w.isFresh, r.cfg.ReplicaWait); w.isFresh {
+	if r.frontier.Learn(w.isFresh, slowestFrontier+r.replicaWait()); w.isFresh {
 		return true
 	}
 	if w.isFresh = onlyCancelled(w.held); w.isFresh {

@@ -112,6 +112,7 @@ type Relay struct {
 	laggedAt     control.LSN  // a position that no replica reached in time
 	schemaTicket route.Ticket // taken after the latest change of the catalog
 	choice       choice
+	lone         lone
 	listed       []string // the replicas, as last acted on
 	servingSince time.Duration
 	pinWaiters   int // as of the last sweep
@@ -211,13 +212,15 @@ func (r *Relay) openGate() {
 func (r *Relay) Turn() time.Duration {
 	r.now = r.world.Now()
 	if r.now >= r.nextSweep {
+		elapsed := r.now - (r.nextSweep - sweepEvery)
 		r.nextSweep = r.now + sweepEvery
-		r.sweep()
+		r.sweep(elapsed)
 	}
 	r.tendHubs()
 	r.tendReplays()
 	r.routeStale(false)
 	r.unblockStacks()
+	r.rebalance()
 	r.dispatch()
 	r.report()
 	r.followCommits() // after the report, which must show the writers as wanting backends
@@ -235,19 +238,21 @@ func (r *Relay) Turn() time.Duration {
 }
 
 // sweep enforces the deadlines.
-func (r *Relay) sweep() {
+func (r *Relay) sweep(elapsed time.Duration) {
 	if !r.serving() && r.now > r.frontier.Heard()+r.holdLimit()-time.Second {
 		r.abandonSilentPrimary()
 	}
 	r.pinWaiters = 0
 	for i := len(r.active) - 1; i >= 0; i-- {
 		if i < len(r.active) {
-			r.active[i].checkDeadline()
+			r.active[i].checkDeadline(elapsed)
 		}
 	}
 	if r.serving() {
 		r.openGate()
 	}
+	r.shedOverload()
+	r.stopWastedReads()
 	r.tendPools()
 	r.expire()
 }

@@ -9,17 +9,8 @@ import (
 	"holdfast/internal/wire"
 )
 
-// Thresholds of a shape's Cost, which rises fast and falls slowly.
-const (
-	unstackableCost = 16
-	maxReadCost     = 32
-	slowCost        = 48
-	maxCost         = 64
-
-	slowHold = 50 * time.Millisecond
-	// slowestFrontier is the most that a slow frontier adds to the wait for a replica.
-	slowestFrontier = 100 * time.Millisecond
-)
+// slowestFrontier is the most that a slow frontier adds to the wait for a replica.
+const slowestFrontier = 100 * time.Millisecond
 
 // route finds the session a backend, or parks it until there is one.
 func (s *Session) route() {
@@ -27,7 +18,7 @@ func (s *Session) route() {
 	if !w.surveyed && !s.survey() {
 		return
 	}
-	if w.read && !w.solo && r.cfg.ReplicaReads && !s.defaultsToSnapshot(s.class.snapshotDefault) {
+	if w.read && !w.solo && r.cfg.ReplicaReads && !s.defaultsToSnapshot(s.class.snapshotDefault) && !s.readsAlone() {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return
@@ -47,7 +38,7 @@ func (s *Session) route() {
 // reads. It returns false if the session must wait first.
 func (s *Session) survey() bool {
 	w := s.w
-	w.first, w.read, w.stackable = w.query, false, false
+	w.first, w.read, w.short = w.query, false, false
 	v := surveyor{s: s, read: s.told != nil && s.hub == nil && !w.distrust && !w.misjudged, short: true}
 	if w.block {
 		// Under read committed each statement has its own snapshot anyway, so a
@@ -65,7 +56,7 @@ func (s *Session) survey() bool {
 		return false
 	}
 	w.surveyed, w.read = true, v.read && v.count > 0
-	w.stackable = w.read && v.short && !w.unstacked && s.r.cfg.StackDepth > 1
+	w.short = w.read && v.short && !w.unstacked && s.r.cfg.StackDepth > 1
 	return true
 }
 
@@ -78,7 +69,7 @@ type surveyor struct {
 }
 
 func (v *surveyor) add(q *effects.Query) {
-	v.short = v.short && q.Cost < unstackableCost
+	v.short = v.short && (q == v.s.w.first || q.Cost < unstackableCost)
 	for i := range q.Statements {
 		st := &q.Statements[i]
 		v.read = v.read && provenRead(st) && (!v.s.w.block || st.Flags&effects.TransactionTime == 0)
@@ -300,61 +291,4 @@ func (r *Relay) dropUnlistedReplicas() {
 			p.reroute()
 		}
 	}
-}
-
-// unblockStacks moves reads from behind one that is slow, or has a slow reader.
-func (r *Relay) unblockStacks() {
-	for i := 0; i < len(r.stacks); {
-		b := r.stacks[i]
-		if b.state == busy && b.queue.len() > 0 && len(b.users) > 0 {
-			if !b.paused && r.now-b.progress < b.pool.patience() {
-				i++
-				continue
-			}
-			b.evict()
-		}
-		r.stacks = slices.Delete(r.stacks, i, i+1)
-	}
-}
-
-// patience is how long a read may take before it counts as slow.
-func (p *pool) patience() time.Duration { return 2*time.Millisecond + 4*p.typical }
-
-// evict reruns elsewhere every read but the one that the backend is working on.
-func (b *Backend) evict() {
-	paused, running := b.paused, b.queue.front().s
-	for _, s := range snapshot(b.users) {
-		if s != running && s.backend == b {
-			b.r.counters.Evicted++
-			s.w.unstacked = true
-			s.rerun()
-		}
-	}
-	if paused && running != nil {
-		b.pause()
-	}
-}
-
-// observeCost notes how long the attempt kept its backend.
-func (s *Session) observeCost() {
-	w, b := s.w, s.backend
-	if w.first == nil {
-		return
-	}
-	took, cost := s.r.now-w.sentAt, w.first.Cost
-	if w.read {
-		first := b.progress <= w.sentAt // it bore the round trip
-		if took = s.r.now - max(w.sentAt, b.progress); first {
-			b.pool.typical += (min(took, b.pool.patience()) - b.pool.typical) / 16
-		}
-	}
-	switch {
-	case took > slowHold:
-		cost = min(maxCost, cost+unstackableCost)
-	case w.read && (took > b.pool.patience() || !w.digests.Empty()) && cost < maxReadCost:
-		cost = min(maxReadCost, cost+unstackableCost/2)
-	default:
-		cost = max(0, cost-1)
-	}
-	w.first.Cost = cost
 }

@@ -54,6 +54,8 @@ type server struct {
 	dead    bool // it runs nothing more
 	closed  bool // the relay has been told
 
+	effort
+
 	kept, flushed []byte // replies
 	status        byte
 	skipping      bool
@@ -81,7 +83,7 @@ func (s *server) flush() {
 
 // step handles one message, and reports whether there was one.
 func (s *server) step() bool {
-	if s.waitsForRow() {
+	if s.waitsForRow() || s.takesTime() {
 		return false
 	}
 	msg := s.next()

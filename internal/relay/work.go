@@ -97,7 +97,9 @@ type txn struct {
 	distrust  bool // a standby refused it, so it counts as a write
 	unmarked  bool // an attempt on the primary could commit without a marker
 
-	missed route.Ticket // the proof's, of an attempt that ran on a replica too early
+	missed  route.Ticket // the proof's, of an attempt that ran on a replica too early or was evicted
+	evicted bool         // from behind a slow read
+	waits   waits
 
 	// What the client knew when the backend was lost.
 	live      cursor
@@ -156,15 +158,15 @@ type risks struct {
 
 // routing is where an attempt may run, and does.
 type routing struct {
-	surveyed  bool
-	stalled   bool // it has waited in a pool that does not move
-	read      bool // it is one batch of proven reads
-	stackable bool
-	shared    bool // it was sent behind or ahead of other sessions' reads
-	replica   bool
-	sentAt    time.Duration
-	queued    time.Duration // for its backend
-	first     *effects.Query
+	surveyed bool
+	stalled  bool // it has waited in a pool that does not move
+	read     bool // it is one batch of proven reads
+	short    bool // it may be stacked, as far as the survey can tell
+	shared   bool // it was sent behind or ahead of other sessions' reads
+	replica  bool
+	sentAt   time.Duration
+	queued   time.Duration // for its backend
+	first    *effects.Query
 }
 
 // portal is one that the client has bound.

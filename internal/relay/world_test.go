@@ -35,6 +35,7 @@ type simulation struct {
 	opened  uint32
 
 	replication
+	slowness
 
 	rows      map[string]int // how often each was committed
 	markers   map[string]bool
@@ -102,7 +103,7 @@ func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer,
 		// Whether a miss is parsed at once depends on the real clock, and a seed must not.
 		for _, text := range []string{
 			readTenant, readClock, readCount, readCounts, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
-			lockRow, "begin", "begin read only", "commit", "rollback",
+			readLong, lockRow, "begin", "begin read only", "commit", "rollback",
 		} {
 			a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
 		}
@@ -134,7 +135,12 @@ func (w *simulation) Resolve(d control.Doubt, within time.Duration, done func(co
 	})
 }
 
-func (w *simulation) Cancel(_ control.Backend, done func(error)) { w.later(func() { done(nil) }) }
+func (w *simulation) Cancel(b control.Backend, done func(error)) {
+	w.later(func() {
+		w.interrupt(b.PID)
+		done(nil)
+	})
+}
 
 // cut breaks a connection. The server may still run what had reached it.
 func (w *simulation) cut(s *server) {

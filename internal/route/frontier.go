@@ -123,6 +123,9 @@ func (f *Frontier) Moving() bool {
 	return !f.Quiet() || f.Latest.Safe < max(f.Latest.Fresh, f.Latest.Written)
 }
 
+// RoundTrip returns how long a request usually takes.
+func (f *Frontier) RoundTrip() time.Duration { return f.roundTrip }
+
 // Heard returns when the primary was last known to be serving.
 func (f *Frontier) Heard() time.Duration { return f.heard }
 

@@ -1,0 +1,88 @@
+package relay
+
+import "time"
+
+// waits is how long the proxy has kept a transaction waiting in one request. A
+// read can pass through several queues, and the limits are on all of them together.
+type waits struct {
+	request time.Duration // the value of began
+	total   time.Duration
+}
+
+// noteWait counts the time since the last sweep as waited, and returns the total.
+func (s *Session) noteWait(elapsed time.Duration) time.Duration {
+	w, now := s.w, s.r.now
+	if w.began == 0 { // a replay that no client waits for
+		return now - w.since
+	}
+	if w.waits.request != w.began {
+		w.waits = waits{request: w.began}
+	}
+	w.waits.total = min(w.waits.total+elapsed, now-w.began)
+	return w.waits.total
+}
+
+// queueLimit is a little short of QueueTimeout, so that the refusal arrives within it.
+func (r *Relay) queueLimit() time.Duration { return r.cfg.QueueTimeout - r.cfg.QueueTimeout/20 }
+
+// checkDeadline refuses the session's request if it has waited too long.
+func (s *Session) checkDeadline(elapsed time.Duration) {
+	r, w := s.r, s.w
+	if w.cancelOwed != 0 && w.cancelOwed == w.began {
+		s.cancel()
+		return
+	}
+	switch w.wait {
+	case forPrimary, forFresh, forBackend, forSafe:
+		if r.isPaused(s.class.db) && r.serving() {
+			w.due = r.now + r.holdLimit()
+			return
+		}
+		waited := s.noteWait(elapsed)
+		switch due := r.now - waited + r.holdLimit(); {
+		case !r.serving() && (w.due == 0 || due < w.due):
+			w.due = due
+		case w.due == 0 && w.wait == forSafe:
+			w.due = max(due, w.since+r.cfg.Hold/40) // it has run, and most likely needs only a moment
+		}
+		switch {
+		case w.due != 0 && r.now >= w.due:
+			s.timedOut()
+		case w.wait == forBackend && waited >= r.queueLimit():
+			s.fail(errNoBackend)
+		case w.wait == forBackend:
+			s.leaveStalledPool()
+		}
+	case forReplies, forRoom:
+		// A replay may meet a lock that its first run did not, and its client cannot know.
+		switch {
+		case w.due == 0 || !w.digests.Verifying():
+		case w.clientIdle() || s.link.Buffered() > 0:
+			w.due = r.now + r.holdLimit()
+		case r.now >= w.due:
+			s.fail(errNotReplayed("its replay did not finish in time"))
+		}
+	case forPin:
+		if r.pinWaiters++; s.mayPin() {
+			s.wake()
+		} else if s.noteWait(elapsed) >= r.queueLimit() {
+			s.wakeToRefuse(errTooManyPins)
+		}
+	}
+}
+
+// clientIdle reports whether the client of a replay is waiting for nothing.
+func (w *work) clientIdle() bool { return !w.owed && !w.live.script.active && w.live.pos == len(w.in) }
+
+func (s *Session) timedOut() {
+	switch w := s.w; {
+	case w.mayHaveActed():
+		s.giveUpProof()
+	case w.digests.Verifying() && w.clientIdle():
+		s.fail(errNotReplayed("no primary was available in time"))
+	case w.wait == forBackend && s.r.serving():
+		s.fail(errNoBackend) // a primary came in time, but its queue was too long
+	default:
+		s.fail(errNoPrimary)
+	}
+}
