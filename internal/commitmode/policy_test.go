@@ -1,0 +1,120 @@
+package commitmode
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// load is a fleet's traffic, and what its primary can do. Rates are a second.
+type load struct {
+	writes, delayed float64
+	sync, async     float64 // the most writes in each mode
+	hotRow          bool    // what limits them is a row, and not the backends
+	braking         bool
+}
+
+const barrier = 5 * time.Millisecond
+
+// fleet plays loads to a policy, whose mode takes a lease to open.
+type fleet struct {
+	Policy
+	noise    *rand.Rand
+	opening  int
+	switches int
+}
+
+// play returns the part of the time in which the mode was on.
+func (f *fleet) play(l load, d time.Duration) float64 {
+	if f.noise == nil {
+		f.noise = rand.New(rand.NewPCG(1, 2))
+	}
+	on := 0
+	for range d / Interval {
+		o, most, hold := Observation{Elapsed: Interval, Barrier: barrier, Braking: l.braking, Mode: Sync}, l.sync, barrier+time.Millisecond
+		if f.opening++; !f.Wanted() {
+			f.opening = 0
+		} else if o.Mode = Opening; f.opening > 3 {
+			o.Mode, most, hold = Async, l.async, time.Millisecond
+			if on++; f.opening == 4 {
+				f.switches++
+			}
+		}
+		scale := Interval.Seconds() * (0.95 + 0.1*f.noise.Float64())
+		o.Commits, o.Inside = uint64(min(l.writes, most)*scale), uint64(l.delayed*scale)
+		o.Running = time.Duration(o.Commits) * hold
+		if l.writes > most && l.hotRow {
+			o.Running *= 10
+		} else if l.writes > most {
+			o.Queued = 3 * o.Running
+		}
+		f.Observe(o)
+	}
+	return float64(on) / float64(d/Interval)
+}
+
+var (
+	flood = load{writes: 60_000, sync: 20_000, async: 50_000}
+	mix   = load{writes: 4500, delayed: 14_000, sync: 3000, async: 2500}
+	calm  = load{writes: 1000, sync: 20_000, async: 50_000}
+)
+
+func TestTheModeIsOnOnlyWhereItPays(t *testing.T) {
+	for name, c := range map[string]struct {
+		load
+		least, most float64 // of ten minutes
+		switches    int
+	}{
+		"single writes queue":           {flood, 0.99, 1, 1},
+		"beside a few other statements": {load{writes: 3000, delayed: 300, sync: 2000, async: 4000}, 0.99, 1, 1},
+		"on a hot row":                  {load{writes: 2000, sync: 200, async: 3000, hotRow: true}, 0.99, 1, 1},
+		"they do not queue":             {calm, 0, 0, 0},
+		"the mix":                       {mix, 0, 0, 0},
+		"reads on the primary":          {load{writes: 30_000, delayed: 10_000, sync: 20_000, async: 50_000}, 0, 0, 0},
+		"the brake is on":               {load{writes: 60_000, sync: 20_000, async: 50_000, braking: true}, 0, 0, 0},
+		"just past what sync can do":    {load{writes: 20_500, sync: 20_000, async: 50_000}, 0.95, 1, 15},
+		"the processors are the limit":  {load{writes: 60_000, sync: 20_000, async: 19_000}, 0, 0.1, 15},
+	} {
+		var f fleet
+		if on := f.play(c.load, 10*time.Minute); on < c.least || on > c.most || f.switches > c.switches {
+			t.Errorf("%s: the mode is on for %.3f of the time, after %d switches", name, on, f.switches)
+		}
+	}
+}
+
+func TestTheModeFollowsTheTraffic(t *testing.T) {
+	var f fleet
+	for round := range 3 {
+		for _, c := range []struct {
+			what string
+			load
+			within time.Duration
+			wanted bool
+		}{
+			{"a flood", flood, 300 * time.Millisecond, true},
+			{"the mix", mix, 300 * time.Millisecond, false},
+			{"a flood", flood, 300 * time.Millisecond, true},
+			{"the brake", load{writes: 60_000, sync: 10_000, async: 50_000, braking: true}, Interval, false},
+			{"a flood", flood, 300 * time.Millisecond, true},
+			{"a calm", calm, 3 * time.Second, false},
+			{"a flood", flood, 300 * time.Millisecond, true},
+			{"silence", load{}, 3 * time.Second, false},
+		} {
+			if f.play(c.load, c.within); f.Wanted() != c.wanted {
+				t.Fatalf("round %d: after %s of %s, wanted is %v", round, c.within, c.what, !c.wanted)
+			}
+			if f.play(c.load, 5*time.Second); f.Wanted() != c.wanted {
+				t.Fatalf("round %d: it changed again under %s", round, c.what)
+			}
+		}
+	}
+}
+
+func TestAStallTurnsTheModeOnOnlyForATrial(t *testing.T) {
+	var f fleet
+	f.play(calm, 10*time.Second)
+	f.play(load{writes: 1000, sync: 300, async: 300}, 500*time.Millisecond)
+	if f.play(calm, 3*time.Second); f.switches != 1 || f.Wanted() {
+		t.Errorf("after %d switches, wanted is %v", f.switches, f.Wanted())
+	}
+}
