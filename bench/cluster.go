@@ -31,6 +31,7 @@ type bench struct {
 	dir       string
 	poolerCPU string // which nothing else that the bench starts may use
 	running   string // the comparison and side
+	verifier  string // the user's, while it is not the usual one
 
 	cluster  *local.Cluster // nil if the cluster is elsewhere
 	primary  *url.URL
@@ -66,9 +67,7 @@ func (b *bench) prepare(ctx context.Context) (err error) {
 			}
 		}
 	}
-	err = command(ctx, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-		"-subj", "/CN=localhost", "-out", b.path("cert.pem"), "-keyout", b.path("key.pem"))
-	if err != nil || b.fleet {
+	if err = b.certify(ctx, ecdsaKey); err != nil || b.fleet {
 		return err
 	}
 

@@ -75,7 +75,7 @@ func (b *bench) startPgBouncer(ctx context.Context, server *url.URL, n int) (*ta
 	}
 	p := peers.PgBouncer{
 		Program: b.pgbouncer, Dir: b.path(fmt.Sprint("pgbouncer", n)), Port: b.port + poolerPort + n,
-		Server: server, Backends: b.backends, Cert: string(cert), Key: string(key),
+		Server: server, Backends: b.backends, Cert: string(cert), Key: string(key), Secret: b.verifier,
 	}
 	if b.fleet {
 		p.Backends /= fleetSize

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -17,6 +18,8 @@ type PgBouncer struct {
 	Backends int
 	// Cert and Key, in PEM, let clients use TLS. They may be empty.
 	Cert, Key string
+	// Secret, if set, stands in the file of users in place of Server's password.
+	Secret string
 }
 
 // URL returns the address for clients.
@@ -54,7 +57,7 @@ log_disconnections = 0
 	password, _ := b.Server.User.Password()
 	return startServer(ctx, b.Port, b.Dir, map[string]string{
 		"pgbouncer.ini": ini,
-		"users":         fmt.Sprintf("%q %q\n", b.Server.User.Username(), password),
+		"users":         fmt.Sprintf("%q %q\n", b.Server.User.Username(), cmp.Or(b.Secret, password)),
 		"cert.pem":      b.Cert,
 		"key.pem":       b.Key,
 	}, b.Program, filepath.Join(b.Dir, "pgbouncer.ini"))
