@@ -19,9 +19,9 @@ import (
 // version, fields may be added but keep their meaning.
 const PathPrefix = "/control/1/"
 
-// Calls are POSTs of JSON. The two streams begin as HTTP/1.1 upgrades: a link
-// carries reports one way and updates the other, as lines of JSON, and a
-// frontier connection carries the frames of frame.go.
+// Calls are POSTs of JSON. The streams begin as HTTP/1.1 upgrades: a link
+// carries reports one way and updates the other, as lines of JSON, a role stream
+// carries logins and roles likewise, and a frontier connection carries the frames of frame.go.
 const (
 	pathLink           = "link"
 	pathFrontier       = "frontier"
@@ -30,6 +30,7 @@ const (
 	pathCancel         = "cancel"
 	pathBroadcast      = "broadcast"
 	pathRoles          = "roles"
+	pathRoleStream     = "role-stream"
 	pathCatalog        = "catalog"
 	pathCatalogChanged = "catalog-changed"
 	pathAudit          = "audit"

@@ -66,6 +66,7 @@ func NewServer(cfg ServerConfig) *Server {
 	s.fleet, s.record = newFleet(s, cfg.Backends), openModeRecord(cfg.ModeFile)
 	s.mux.HandleFunc("GET "+PathPrefix+pathLink, s.fleet.serveLink)
 	s.mux.HandleFunc("GET "+PathPrefix+pathFrontier, s.serveFrontier)
+	s.mux.HandleFunc("GET "+PathPrefix+pathRoleStream, s.serveRoles)
 	handle(s, pathHello, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
 	handle(s, pathAudit, s.audit)
 	handle(s, pathStatus, s.status)
@@ -167,10 +168,14 @@ func handle[Request, Reply any](s *Server, path string, answer func(context.Cont
 	})
 }
 
-// handleInTerm is handle for what only the primary may answer. The lease is
-// checked after the work too, so a deposed or dead server's word never leaves.
 func handleInTerm[Request, Reply any](s *Server, path string, answer func(*term, context.Context, Request) (Reply, error)) {
-	handle(s, path, func(ctx context.Context, request Request) (reply Reply, err error) {
+	handle(s, path, inTerm(s, answer))
+}
+
+// inTerm is for what only the primary may answer. The lease is checked after
+// the work too, so a deposed or dead server's word never leaves.
+func inTerm[Request, Reply any](s *Server, answer func(*term, context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (reply Reply, err error) {
 		t := s.term.Load()
 		if t == nil || t.lease() == 0 {
 			return reply, errNotServing
@@ -182,7 +187,7 @@ func handleInTerm[Request, Reply any](s *Server, path string, answer func(*term,
 			err = errNotServing
 		}
 		return reply, err
-	})
+	}
 }
 
 func (t *term) lease() time.Duration { return max(0, t.host.Lease(t.epoch)) }

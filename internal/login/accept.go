@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -29,6 +28,8 @@ const (
 	farewellLimit  = 250 * time.Millisecond
 	// roleLife is how long an exchange may take before the role is looked up again.
 	roleLife = 100 * time.Millisecond
+	// usualOutput holds the longest message of a SCRAM exchange.
+	usualOutput = 128
 )
 
 // SQLSTATEs of refusals.
@@ -56,6 +57,9 @@ type Config struct {
 	// Roles looks a user up, waiting until ctx ends if it must. A *wire.Error
 	// goes to the client as it is, and any other error as 57P03.
 	Roles func(ctx context.Context, user, database string) (control.Role, error)
+	// Ask, if set, is tried before Roles by AcceptShared, on the shared thread. It must
+	// not block, and calls answer once: with the role, or with nil to leave it to Roles.
+	Ask func(user, database string, answer func(*control.Role))
 	// Denied, if set, may say why a role cannot connect to a database, in place of PostgreSQL's reason.
 	Denied func(database string) string
 	// Timeout bounds a whole login. Zero is one minute.
@@ -84,7 +88,6 @@ type Acceptor struct {
 	policy   atomic.Pointer[policy]
 	fallback string        // for Config.Secret
 	slots    chan struct{} // see transport
-	lookups  lookups
 }
 
 // policy is a Config made ready for use.
@@ -97,7 +100,6 @@ type policy struct {
 func NewAcceptor(c Config) *Acceptor {
 	// Half of the processors stay free for those who are already logged in.
 	a := &Acceptor{fallback: rand.Text(), slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
-	a.lookups.pending = map[question]*lookup{}
 	a.Reload(c)
 	return a
 }
@@ -124,14 +126,13 @@ func (a *Acceptor) Accept(ctx context.Context, conn net.Conn) (*Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
 	l := a.begin(p, conn)
-	l.aside = func(f func()) { f() }
-	l.role = func(user, database string) (control.Role, error) { return p.lookUp(ctx, user, database) }
+	l.role = func(user, database string) (control.Role, error) { return p.lookUp(ctx, time.Now(), user, database) }
 	return l.end(interruptibly(ctx, conn, l.run))
 }
 
 func (a *Acceptor) begin(p *policy, conn net.Conn) *attempt {
 	t := &transport{Conn: conn}
-	return &attempt{policy: p, slots: a.slots, transport: t, conn: t}
+	return &attempt{policy: p, slots: a.slots, transport: t, conn: t, out: make([]byte, 0, usualOutput)}
 }
 
 // end turns the outcome of run into the result of Accept.
@@ -145,8 +146,8 @@ func (l *attempt) end(err error) (*Client, error) {
 	return &l.client, nil
 }
 
-func (p *policy) lookUp(ctx context.Context, user, database string) (control.Role, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupLimit)
+func (p *policy) lookUp(ctx context.Context, asked time.Time, user, database string) (control.Role, error) {
+	ctx, cancel := context.WithDeadline(ctx, asked.Add(lookupLimit))
 	defer cancel()
 	return p.Roles(ctx, user, database)
 }
@@ -172,7 +173,6 @@ func interruptibly(ctx context.Context, conn net.Conn, f func() error) error {
 type attempt struct {
 	*policy
 	slots chan struct{}
-	aside func(func()) // runs what takes long
 	role  func(user, database string) (control.Role, error)
 
 	transport *transport
@@ -215,10 +215,8 @@ func (l *attempt) run() error {
 
 func (l *attempt) chooseRule() (*Rule, error) {
 	who := applicant{user: l.client.User, database: l.client.Database, secure: l.secure != nil}
-	host := "[local]"
-	if peer, err := netip.ParseAddrPort(l.conn.RemoteAddr().String()); err == nil {
-		who.addr = peer.Addr().Unmap().WithZone("")
-		host = who.addr.String()
+	if peer, ok := l.conn.RemoteAddr().(*net.TCPAddr); ok {
+		who.addr = peer.AddrPort().Addr().Unmap().WithZone("")
 	}
 	rule, err := l.Rules.match(who, func() ([]string, error) {
 		err := l.lookUp()
@@ -227,7 +225,10 @@ func (l *attempt) chooseRule() (*Rule, error) {
 	if err != nil || rule != nil && rule.method != methodReject {
 		return rule, err
 	}
-	verdict, encryption := "no pg_hba.conf entry", "no encryption"
+	verdict, host, encryption := "no pg_hba.conf entry", "[local]", "no encryption"
+	if who.addr.IsValid() {
+		host = who.addr.String()
+	}
 	if rule != nil {
 		verdict = "pg_hba.conf rejects connection"
 	}
@@ -242,8 +243,8 @@ func (l *attempt) lookUp() error {
 		return nil
 	}
 	role, err := l.role(l.client.User, l.client.Database)
-	if refusal := (*wire.Error)(nil); err != nil && !errors.As(err, &refusal) {
-		refusal = fatal(codeCannotConnectNow, "the database system is not accepting connections")
+	if _, refused := errors.AsType[*wire.Error](err); err != nil && !refused {
+		refusal := fatal(codeCannotConnectNow, "the database system is not accepting connections")
 		refusal.Detail = "No primary could be reached to check the login."
 		return fmt.Errorf("%w: %w", refusal, err)
 	}

@@ -33,19 +33,22 @@ func roles(_ context.Context, user, _ string) (control.Role, error) {
 
 // admit runs logins on an event loop, as the proxy does, and then welcome off the loop.
 func admit(t testing.TB, a *login.Acceptor, welcome func(*login.Client)) string {
+	ctx := t.Context()
+	return listen(t, func(d *netloop.Dialogue) {
+		if client, err := a.AcceptShared(ctx, d); err == nil {
+			d.Aside(func() { welcome(client) })
+		}
+	})
+}
+
+func listen(t testing.TB, script func(*netloop.Dialogue)) string {
 	l, err := netloop.Listen("127.0.0.1:0")
 	testkit.Must(t, err)
 	loop, err := netloop.New()
 	testkit.Must(t, err)
 	ctx := t.Context()
 	go func() { _ = loop.Run(ctx, func() time.Duration { return time.Hour }) }()
-	go func() {
-		_ = loop.Serve(l, netloop.Service{Failed: func(err error) { t.Error(err) }, Script: func(d *netloop.Dialogue) {
-			if client, err := a.AcceptShared(ctx, d); err == nil {
-				d.Aside(func() { welcome(client) })
-			}
-		}})
-	}()
+	go func() { _ = loop.Serve(l, netloop.Service{Failed: func(err error) { t.Error(err) }, Script: script}) }()
 	return l.Addr().String()
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"holdfast/internal/wire"
@@ -135,7 +136,7 @@ func (l *attempt) askSCRAM() (bool, error) {
 		return false, malformedSCRAM("The first message must hold a user name and a printable nonce.")
 	}
 	v, nonce := l.verifier(), first[1]+newNonce()
-	serverFirst := fmt.Sprintf("r=%s,s=%s,i=%d", nonce, base64Text.EncodeToString(v.salt), v.iterations)
+	serverFirst := "r=" + nonce + ",s=" + base64Text.EncodeToString(v.salt) + ",i=" + strconv.Itoa(v.iterations)
 	r, err := l.ask(authSASLContinue, []byte(serverFirst))
 	if err != nil {
 		return false, err

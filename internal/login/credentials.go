@@ -58,7 +58,7 @@ func NewVerifier(password string) string {
 }
 
 func parseVerifier(text string) (v verifier, ok bool) {
-	fields := strings.FieldsFunc(text, func(r rune) bool { return r == '$' || r == ':' })
+	fields := strings.Split(strings.ReplaceAll(text, "$", ":"), ":")
 	if len(fields) != 5 || fields[0] != mechanismSCRAM {
 		return v, false
 	}

@@ -3,17 +3,11 @@ package login
 import (
 	"context"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"holdfast/internal/control"
 )
-
-// lookupSpacing is the least time between two rounds of lookups. A round costs
-// the proxy, the agent and the primary more than the rest of a login does, so
-// in a storm many logins share one. A login that comes alone does not wait.
-const lookupSpacing = 2 * time.Millisecond
 
 // Shared is a connection whose login shares a thread with other work, and so
 // may block only in the connection's own methods. A netloop.Dialogue is one.
@@ -21,6 +15,8 @@ type Shared interface {
 	Conn() net.Conn
 	// Aside runs f where it may block and compute.
 	Aside(f func())
+	// Rejoin says that f needs no more of that after its next wait.
+	Rejoin()
 	// Await waits until ready is true or the connection's deadline has passed.
 	Await(ready func() bool) error
 	// Wake has Await check again. Any goroutine may call it.
@@ -31,67 +27,42 @@ type Shared interface {
 func (a *Acceptor) AcceptShared(ctx context.Context, s Shared) (*Client, error) {
 	p, conn := a.policy.Load(), s.Conn()
 	l := a.begin(p, conn)
-	l.aside = s.Aside
-	l.role = func(user, database string) (control.Role, error) {
-		k := a.lookups.join(ctx, question{p, user, database}, s)
-		if err := s.Await(k.done.Load); err != nil {
-			return control.Role{}, err
-		}
-		return k.role, k.err
-	}
+	l.transport.shared = s
+	l.role = func(user, database string) (control.Role, error) { return p.await(ctx, s, user, database) }
 	_ = conn.SetDeadline(time.Now().Add(p.Timeout)) // a broken connection fails its first read
 	err := l.run()
 	_ = conn.SetDeadline(time.Time{})
+	l.transport.shared = nil // TLS keeps the transport for life
 	return l.end(err)
 }
 
-// lookups lets logins of one user share the lookup of the role. Each gets the
-// result of one that began after it asked, so nothing is ever cached.
-type lookups struct {
-	mu      sync.Mutex
-	pending map[question]*lookup // those that have not begun
-	round   time.Time            // when the latest round begins, or began
-}
-
-type question struct {
-	policy         *policy
-	user, database string
-}
-
-type lookup struct {
-	waiting []Shared
-	done    atomic.Bool // role and err are set
-	role    control.Role
-	err     error
-}
-
-// join returns a lookup that has yet to begin. It wakes s when that is done.
-func (q *lookups) join(ctx context.Context, who question, s Shared) *lookup {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	k := q.pending[who]
-	if k == nil {
-		if now := time.Now(); now.Sub(q.round) >= lookupSpacing {
-			q.round = now
-		} else if now.After(q.round) && len(q.pending) == 0 {
-			q.round = q.round.Add(lookupSpacing)
+// await looks a role up without blocking the shared thread.
+func (p *policy) await(ctx context.Context, s Shared, user, database string) (control.Role, error) {
+	var result struct {
+		role control.Role
+		err  error
+		done atomic.Bool
+	}
+	asked := time.Now()
+	answer := func(role *control.Role) {
+		finish := func(role control.Role, err error) {
+			result.role, result.err = role, err
+			result.done.Store(true)
+			s.Wake()
 		}
-		k = &lookup{}
-		q.pending[who] = k
-		go q.run(ctx, who, k, q.round)
+		if role != nil {
+			finish(*role, nil)
+		} else {
+			go func() { finish(p.lookUp(ctx, asked, user, database)) }()
+		}
 	}
-	k.waiting = append(k.waiting, s)
-	return k
-}
-
-func (q *lookups) run(ctx context.Context, who question, k *lookup, at time.Time) {
-	time.Sleep(time.Until(at))
-	q.mu.Lock()
-	delete(q.pending, who)
-	q.mu.Unlock()
-	k.role, k.err = who.policy.lookUp(ctx, who.user, who.database)
-	k.done.Store(true)
-	for _, s := range k.waiting {
-		s.Wake()
+	if p.Ask != nil {
+		p.Ask(user, database, answer)
+	} else {
+		answer(nil)
 	}
+	if err := s.Await(result.done.Load); err != nil {
+		return control.Role{}, err
+	}
+	return result.role, result.err
 }

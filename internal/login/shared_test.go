@@ -2,16 +2,19 @@ package login_test
 
 import (
 	"context"
-	"fmt"
+	"crypto"
+	"crypto/tls"
+	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/login"
+	"holdfast/internal/netloop"
 	"holdfast/internal/testkit"
+	"holdfast/internal/wire"
 )
 
 func dialAlice(t *testing.T, target login.Target, c login.Credentials) error {
@@ -22,39 +25,67 @@ func dialAlice(t *testing.T, target login.Target, c login.Credentials) error {
 	return err
 }
 
-// Each lookup carries its number in the Profile, so a login shows which one it was given.
-func TestLoginsShareOnlyLookupsThatBeganAfterThem(t *testing.T) {
-	const clients, each = 32, 20
-	var begun atomic.Int64
-	var mu sync.Mutex
-	addr := admit(t, login.NewAcceptor(login.Config{Roles: func(ctx context.Context, user, database string) (control.Role, error) {
-		role, err := roles(ctx, user, database)
-		role.Profile = fmt.Sprintf("%09d", begun.Add(1))
-		time.Sleep(time.Millisecond) // so that logins arrive while it runs
-		return role, err
-	}}), func(c *login.Client) {
-		mu.Lock()
-		defer mu.Unlock()
-		if before := c.Settings[0].Value; c.Role.Profile <= before {
-			t.Errorf("a login that began after lookup %s was given lookup %s", before, c.Role.Profile)
-		}
-		_, _ = c.Conn.Write([]byte("Z\x00\x00\x00\x05I"))
-	})
-	var group sync.WaitGroup
-	for range clients {
-		group.Go(func() {
-			for range each {
-				before := []login.Setting{{Name: "begun", Value: fmt.Sprintf("%09d", begun.Load())}}
-				server, err := login.Dial(testkit.Context(t), login.Target{Addr: addr}, "alice", "app", login.Password("pw"), before)
-				if err != nil {
-					t.Error(err)
-					return
-				}
-				server.Conn.Close()
+func TestRolesIsAskedOnlyWhenAskCannotTell(t *testing.T) {
+	var quick atomic.Pointer[control.Role]
+	addr, _ := greet(t, login.NewAcceptor(login.Config{Roles: roles, Ask: func(_, _ string, answer func(*control.Role)) { answer(quick.Load()) }}))
+	testkit.Must(t, dialAlice(t, login.Target{Addr: addr}, login.Password("pw")))
+	quick.Store(&control.Role{Exists: true, Password: verifier})
+	if err := dialAlice(t, login.Target{Addr: addr}, login.Password("pw")); codeOf(err) != "28000" {
+		t.Errorf("a role that may not log in got %v", err)
+	}
+}
+
+// watched is a dialogue that notes when a handshake returns to the loop.
+type watched struct {
+	*netloop.Dialogue
+	rejoined *atomic.Bool
+}
+
+func (w watched) Rejoin() {
+	w.rejoined.Store(true)
+	w.Dialogue.Rejoin()
+}
+
+func TestAHandshakeReturnsToTheLoopOnlyWithNoArithmeticLeft(t *testing.T) {
+	authority := testkit.NewAuthority(t)
+	pair := []tls.Certificate{authority.Issue(t, "proxy").Certificate}
+	for name, c := range map[string]struct {
+		server *tls.Config
+		want   bool
+	}{
+		"TLS 1.3":             {&tls.Config{Certificates: pair}, true},
+		"a second hello":      {&tls.Config{Certificates: pair, CurvePreferences: []tls.CurveID{tls.CurveP384}}, true},
+		"TLS 1.2":             {&tls.Config{Certificates: pair, MaxVersion: tls.VersionTLS12}, false},
+		"client certificates": {&tls.Config{Certificates: pair, ClientCAs: authority.Pool()}, false},
+	} {
+		var rejoined atomic.Bool
+		signer := pair[0].PrivateKey.(crypto.Signer)
+		c.server.Certificates = []tls.Certificate{{Certificate: pair[0].Certificate, PrivateKey: signerBefore{signer, t, &rejoined}}}
+		a := login.NewAcceptor(login.Config{Roles: roles, TLS: c.server})
+		addr := listen(t, func(d *netloop.Dialogue) {
+			if client, err := a.AcceptShared(t.Context(), watched{d, &rejoined}); err == nil {
+				_, _ = client.Conn.Write(wire.AppendReady(nil, wire.Idle))
 			}
 		})
+		err := dialAlice(t, login.Target{Addr: addr, TLS: &tls.Config{RootCAs: authority.Pool()}}, login.Password("pw"))
+		if err != nil || rejoined.Load() != c.want {
+			t.Errorf("%s: rejoined is %v: %v", name, rejoined.Load(), err)
+		}
 	}
-	group.Wait()
+}
+
+// signerBefore is a key that must not be used once the handshake is back on the loop.
+type signerBefore struct {
+	crypto.Signer
+	t        *testing.T
+	rejoined *atomic.Bool
+}
+
+func (s signerBefore) Sign(random io.Reader, digest []byte, opts crypto.SignerOpts) ([]byte, error) {
+	if s.rejoined.Load() {
+		s.t.Error("the loop made a signature")
+	}
+	return s.Signer.Sign(random, digest, opts)
 }
 
 // staller waits before its third write, which is the proof of SCRAM.

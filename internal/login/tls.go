@@ -87,7 +87,7 @@ func (l *attempt) directTLS(start []byte) error {
 }
 
 func (l *attempt) handshake(unread []byte) error {
-	l.transport.unread = unread
+	l.transport.unread, l.transport.anonymous = unread, l.TLS.ClientAuth == tls.NoClientCert
 	l.secure = tls.Server(l.transport, l.TLS)
 	l.conn = l.secure
 	var err error

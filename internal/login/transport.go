@@ -1,6 +1,9 @@
 package login
 
-import "net"
+import (
+	"encoding/binary"
+	"net"
+)
 
 // transport is a client's socket during its login. In compute it makes logins take turns:
 // one holds a slot from the moment its input arrives until it next touches the
@@ -12,6 +15,9 @@ type transport struct {
 	unread  []byte        // put back, to be read again
 	slots   chan struct{} // nil outside compute
 	holding bool
+	shared  Shared // nil if the login has a goroutine to itself
+	// anonymous says that a handshake is under way which asks for no certificate.
+	anonymous bool
 }
 
 func (t *transport) Read(p []byte) (n int, err error) {
@@ -36,19 +42,42 @@ func (t *transport) take() {
 // compute runs f, which does much arithmetic and may use the socket, where it delays no session.
 func (l *attempt) compute(f func()) {
 	t := l.transport
-	l.aside(func() {
+	run := func() {
 		if t.slots = l.slots; len(t.unread) == 0 { // else its first read takes one
 			t.take()
 		}
 		f()
 		t.yield()
-		t.slots = nil
-	})
+		t.slots, t.anonymous = nil, false
+	}
+	if t.shared != nil {
+		t.shared.Aside(run)
+	} else {
+		run()
+	}
 }
 
 func (t *transport) Write(p []byte) (int, error) {
 	t.yield()
-	return t.Conn.Write(p)
+	n, err := t.Conn.Write(p)
+	// In TLS 1.3, only the hash of the client's Finished is left to compute.
+	if t.anonymous && endsEncrypted(p) {
+		if t.slots, t.anonymous = nil, false; t.shared != nil {
+			t.shared.Rejoin()
+		}
+	}
+	return n, err
+}
+
+// endsEncrypted reports whether the last of some TLS records is of the type that TLS 1.3 uses once it has keys.
+func endsEncrypted(records []byte) bool {
+	const headerSize, applicationData = 5, 0x17
+	var last byte
+	for len(records) >= headerSize {
+		last = records[0]
+		records = records[min(len(records), headerSize+int(binary.BigEndian.Uint16(records[3:]))):]
+	}
+	return last == applicationData
 }
 
 // yield gives up the slot, if one is held.

@@ -11,8 +11,11 @@ import (
 	"time"
 )
 
-// maxSpareCoroutines are kept between dialogues, with the stacks that they have grown.
-const maxSpareCoroutines = 256
+const (
+	// maxSpareCoroutines are kept between dialogues, with the stacks that they have grown.
+	maxSpareCoroutines = 256
+	maxSpareOutput     = 4 << 10
+)
 
 // A Dialogue is the start of a connection, as seen by a script: straight-line
 // code that reads and writes as if the connection blocked. The script is a
@@ -40,7 +43,8 @@ type Dialogue struct {
 	backlog  int  // output that the socket has yet to take
 	deadline time.Time
 	alarm    *time.Timer
-	aside    bool
+	aside    bool // it is to be resumed off the loop
+	away     bool // it has been
 	moving   bool // it waits only to get on or off the loop
 	done     bool
 	handedOn bool
@@ -53,6 +57,7 @@ type coroutine struct {
 	yield    func(struct{}) bool
 	dialogue *Dialogue
 	script   func(*Dialogue)
+	out      []byte // for each dialogue in turn
 }
 
 func (l *Loop) takeCoroutine() *coroutine {
@@ -84,7 +89,7 @@ func (l *Loop) keepCoroutine(co *coroutine) {
 func (c *Conn) converse(remote net.Addr, script func(*Dialogue)) {
 	d := &Dialogue{conn: c, remote: remote, co: c.loop.takeCoroutine()}
 	d.socket = &socket{Conn: d}
-	d.co.dialogue, d.co.script = d, script
+	d.co.dialogue, d.co.script, d.out = d, script, d.co.out
 	c.handler, c.loop.conns[c] = dialogueHandler{d}, struct{}{}
 	d.step()
 }
@@ -115,7 +120,7 @@ func (d *Dialogue) step() {
 		d.conn.Resume()
 	}
 	d.running, d.ended, d.backlog = true, d.hungUp && len(d.arrived) == 0, d.conn.Buffered()
-	if d.unheard = d.hungUp; !d.aside {
+	if d.unheard, d.away = d.hungUp, d.aside; !d.aside {
 		d.co.resume()
 		d.waited()
 		return
@@ -145,6 +150,10 @@ func (d *Dialogue) send() {
 
 func (d *Dialogue) finish() {
 	c := d.conn
+	if cap(d.out) <= maxSpareOutput {
+		d.co.out = d.out
+	}
+	d.out = nil
 	c.loop.keepCoroutine(d.co)
 	if d.co = nil; d.alarm != nil {
 		d.alarm.Stop()
@@ -174,7 +183,7 @@ func (d *Dialogue) HandOn(nc net.Conn, h Handler) (*Conn, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case s != d.socket || d.aside:
+	case s != d.socket || d.away:
 		return nil, errors.New("a dialogue can hand on only its own connection, and only on the loop")
 	case c.state != open:
 		return nil, net.ErrClosed
@@ -192,8 +201,13 @@ func (d *Dialogue) HandOn(nc net.Conn, h Handler) (*Conn, error) {
 func (d *Dialogue) Aside(f func()) {
 	d.move(true)
 	f()
-	d.move(false)
+	if d.aside = false; d.away {
+		d.move(false)
+	}
 }
+
+// Rejoin has the rest of Aside's f run on the loop, from its next wait. That saves two changes of thread.
+func (d *Dialogue) Rejoin() { d.aside = false }
 
 func (d *Dialogue) move(aside bool) {
 	d.aside, d.moving = aside, true

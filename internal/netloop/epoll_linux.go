@@ -28,6 +28,7 @@ type epoll struct {
 	listeners  map[int]*epollListener // by descriptor
 	links      []*epollLink           // by descriptor
 	generation int32
+	polls      uint64
 	events     []unix.EpollEvent
 	input      []byte
 
@@ -133,6 +134,8 @@ func (e *epoll) wait(d time.Duration) error {
 	} else if err != nil {
 		return os.NewSyscallError("epoll_wait", err)
 	}
+	e.loop.awake()
+	e.polls++
 	for _, event := range e.events[:n] {
 		fd := int(event.Fd)
 		if fd == e.timerFD {
@@ -292,7 +295,11 @@ func (k *epollLink) update() {
 }
 
 func (k *epollLink) control(op int) error {
-	return unix.EpollCtl(k.epoll.fd, op, k.fd, &unix.EpollEvent{Events: k.watching, Fd: int32(k.fd), Pad: k.generation})
+	event := unix.EpollEvent{Events: k.watching, Fd: int32(k.fd), Pad: k.generation}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(k.epoll.fd), uintptr(op), uintptr(k.fd), uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // closeWrite makes a raw call, as close does: the scheduler would take the

@@ -1,12 +1,14 @@
 package netloop
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
-	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +21,7 @@ type epollListener struct {
 	epoll   *epoll
 	fd      int
 	service Service
+	poll    uint64 // the latest in which it was ready
 }
 
 // listen takes the socket out of the runtime's poller, whose thread would
@@ -64,10 +67,16 @@ func (k *epollListener) control(op int, events uint32) error {
 	return unix.EpollCtl(k.epoll.fd, op, k.fd, &unix.EpollEvent{Events: events, Fd: int32(k.fd)})
 }
 
+// accept takes one connection, unless the last turn left some waiting. An accept
+// that finds none costs nearly as much as one that does.
 func (k *epollListener) accept() {
-	for range maxAccepts {
-		// x/sys would make a second system call to read the address.
-		fd, peer, err := syscall.Accept4(k.fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	most := 1
+	if k.poll+1 == k.epoll.polls {
+		most = maxAccepts
+	}
+	k.poll = k.epoll.polls
+	for range most {
+		fd, peer, err := acceptRaw(k.fd)
 		switch {
 		case errors.Is(err, unix.EAGAIN):
 			return
@@ -82,7 +91,7 @@ func (k *epollListener) accept() {
 			k.fail(err)
 			return
 		}
-		c.converse(tcpAddr(peer), k.service.Script)
+		c.converse(net.TCPAddrFromAddrPort(peer), k.service.Script)
 	}
 }
 
@@ -99,10 +108,18 @@ func (k *epollListener) fail(err error) {
 	})
 }
 
-func tcpAddr(peer syscall.Sockaddr) *net.TCPAddr {
-	if v4, ok := peer.(*syscall.SockaddrInet4); ok {
-		return &net.TCPAddr{IP: v4.Addr[:], Port: v4.Port}
+// acceptRaw skips the scheduler's bookkeeping, which wakes the runtime's monitor thread.
+func acceptRaw(listener int) (fd int, peer netip.AddrPort, err error) {
+	var v6 unix.RawSockaddrInet6
+	size := uint32(unix.SizeofSockaddrInet6)
+	n, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(listener), uintptr(unsafe.Pointer(&v6)), uintptr(unsafe.Pointer(&size)),
+		unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	if errno != 0 {
+		return 0, peer, errno
 	}
-	v6 := peer.(*syscall.SockaddrInet6)
-	return &net.TCPAddr{IP: v6.Addr[:], Port: v6.Port}
+	addr := netip.AddrFrom16(v6.Addr)
+	if v6.Family == unix.AF_INET {
+		addr = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&v6)).Addr)
+	}
+	return int(n), netip.AddrPortFrom(addr, binary.BigEndian.Uint16(binary.NativeEndian.AppendUint16(nil, v6.Port))), nil
 }

@@ -171,6 +171,13 @@ func (l *Loop) wait(sleep time.Duration) error {
 	return l.driver.wait(sleep)
 }
 
+// awake spares those who post during the rest of the turn's input the waking of the loop.
+func (l *Loop) awake() {
+	l.mu.Lock()
+	l.sleeping = false
+	l.mu.Unlock()
+}
+
 func (l *Loop) runPosted() {
 	l.mu.Lock()
 	l.sleeping = false

@@ -31,6 +31,8 @@ type Proxy struct {
 	log       *slog.Logger
 	loop      *netloop.Loop
 	relay     *relay.Relay // only on the loop
+	roles     roleDesk     // only on the loop
+	epoch     uint64       // of the latest view; only on the loop
 	agents    *control.Client
 	identity  *control.Identity
 	acceptor  *login.Acceptor
@@ -185,13 +187,17 @@ func (p *Proxy) serve(ctx context.Context) error {
 }
 
 func (p *Proxy) setView(v control.View) {
+	if v.Epoch != p.epoch {
+		p.epoch = v.Epoch
+		p.roles.Drop() // the old primary may never answer
+	}
 	if !p.quit {
 		p.relay.SetView(v)
 	}
 }
 
 func (p *Proxy) turn() time.Duration {
-	sleep := p.relay.Turn()
+	sleep := min(p.relay.Turn(), p.roles.Turn(world{p}.Now()))
 	if p.departures != nil {
 		p.departures.turn()
 	}

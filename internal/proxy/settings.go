@@ -44,7 +44,10 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 			MaxSettings: limits.Settings, MaxStatements: limits.Statements, BackendStatements: limits.BackendStatements,
 			MaxJournal: limits.Journal.Bytes, MaxJournals: limits.Journals.Bytes,
 		},
-		login: login.Config{Roles: p.admin.Role, Denied: admin.Denied, Timeout: limits.LoginTimeout.Duration, Secret: p.identity.Password("salts")},
+		login: login.Config{
+			Roles: p.admin.Role, Ask: world{p}.askRole, Denied: admin.Denied,
+			Timeout: limits.LoginTimeout.Duration, Secret: p.identity.Password("salts"),
+		},
 	}
 	err := errors.Join(f.ProxySecrets(), s.fitFileLimit())
 	if err != nil {
