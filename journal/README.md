@@ -37,6 +37,7 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Settings: read back from the server, and sent only on demand](session-settings.md)
 - [`lastval` and `currval` without pinning](sequence-values.md)
 - [Logging in without a password list](login.md)
+- [Which defaults was a backend given?](role-defaults.md)
 - [Upgrading a proxy under its clients](live-upgrade.md)
 
 ## Reads, pools and speed

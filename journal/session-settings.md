@@ -137,5 +137,5 @@ session whose 256 settings have one value takes 13.4 KiB, and took 10.8. Three m
 - On PostgreSQL 18 a loan for a Describe made the batch a pipeline, so a VACUUM behind it was refused. We stopped lending
   before a Bind, and broke `SHOW`, which looks its name up when it is parsed. Both are transcripts now.
 - A role's default that is set and reset leaves nothing in the catalog, so a backend opened in between passed for current.
-  Each new backend now has its role looked up too. It does not wait for that, which leaves a window of one round trip.
+  Each new backend now has its role looked up too. That left a window, which [a later design](role-defaults.md) closed.
 - The first tenants' benchmark had tables so short that every read was a scan. That halved its control and hid the cost.

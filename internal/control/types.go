@@ -128,4 +128,10 @@ type Role struct {
 	// Profile changes when the defaults of the role or the database change, and
 	// when either is dropped and made again.
 	Profile string
+	Edits   Edits
 }
+
+// Edits identifies all that has been written to the catalog of defaults, for any
+// role, as read before a Profile and after it. If two lookups have one Profile,
+// and the second's After is the first's Before, the defaults never differed in between.
+type Edits struct{ Before, After int64 }

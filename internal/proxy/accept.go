@@ -75,7 +75,7 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 		return
 	}
 	p.sessions.Add(1)
-	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Credentials: c.Credentials})
+	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Edits: c.Role.Edits, Credentials: c.Credentials})
 }
 
 // cancel acts on a CancelRequest, whichever proxy has the session.

@@ -51,14 +51,14 @@ func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) fun
 	})
 }
 
-// checkDefaults tells a new backend if its user's defaults are no longer those
-// that its sessions logged in under. The backend does not wait for the answer.
+// checkDefaults tells a new backend what its user's defaults are, now that it has
+// been given its own. The backend does not wait for the answer.
 func (w world) checkDefaults(b *relay.Backend, who relay.Identity) {
 	w.call(hold, func(ctx context.Context) func() {
 		role, err := w.agents.Role(ctx, who.User, who.Database)
 		return func() {
-			if err == nil && role.Profile != who.Profile {
-				b.HasOtherDefaults()
+			if err == nil {
+				b.DefaultsAre(role.Profile, role.Edits)
 			}
 		}
 	})

@@ -59,6 +59,7 @@ type Backend struct {
 	settings        session.Settings // where they differ from a new connection's
 	schemas         uint32           // of the last session to change them; only a hint
 	churn           churn
+	defaults        backendDefaults
 	reported        session.Settings
 	reportedHash    uint64
 	snapshotDefault bool

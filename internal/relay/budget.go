@@ -173,7 +173,7 @@ func (r *Relay) owes(q, p *pool) bool {
 
 func (r *Relay) dial(p *pool) {
 	node, ok := r.node(p.node)
-	if !ok {
+	if !ok || !r.hasDefaults(p) {
 		p.retryAt = r.now + dialRetry
 		p.reroute()
 		return
@@ -181,7 +181,7 @@ func (r *Relay) dial(p *pool) {
 	b := &Backend{
 		r: r, pool: p, addr: node.SQLAddr, replica: p.node != r.view.Primary, since: r.now, status: wire.Idle,
 		id:         control.Backend{Node: p.node, Epoch: r.view.Epoch, Database: p.class.Database},
-		statements: map[string]*prepared{},
+		statements: map[string]*prepared{}, defaults: backendDefaults{edits: p.class.Edits.Before},
 	}
 	b.count(+1)
 	p.pace.dialed(r.now)

@@ -12,6 +12,7 @@ type Identity struct {
 	User, Database string
 	// Profile changes when the server's defaults for them do.
 	Profile string
+	Edits   control.Edits // as read with it
 	// Credentials are only handed back to the World.
 	Credentials any
 }
@@ -27,7 +28,7 @@ type class struct {
 	backends int
 	emptyAt  time.Duration // when its last session left
 
-	outdated        bool // a later login, a client's or a backend's, has found other defaults
+	defaults        classDefaults
 	snapshotDefault bool
 	greetings       map[uint64]greeting
 }
@@ -36,14 +37,14 @@ type class struct {
 func (r *Relay) join(who Identity) *class {
 	key := classKey{who.User, who.Database, who.Profile}
 	c := r.classes[key]
-	if c != nil && c.outdated {
+	if c != nil && c.defaults.outdated {
 		// The defaults have changed and changed back, and it may have backends from in between.
 		r.serial++
 		r.classes[classKey{profile: strconv.FormatUint(r.serial, 10)}], c = c, nil
 	}
 	if c == nil {
 		for _, other := range r.classes {
-			other.outdated = other.outdated || other.User == who.User && other.Database == who.Database
+			other.defaults.outdated = other.defaults.outdated || other.User == who.User && other.Database == who.Database
 		}
 		db := r.databases[who.Database]
 		if db == nil {
@@ -54,14 +55,12 @@ func (r *Relay) join(who Identity) *class {
 		c = &class{db: db, greetings: map[uint64]greeting{}}
 		r.classes[key] = c
 	}
+	r.noteEdits(c, who.Edits)
+	r.dropDoubtfulBackends(c)
 	c.Identity = who // the latest password is the one that works
 	c.sessions++
 	return c
 }
-
-// HasOtherDefaults says that the backend may have been given other defaults than its
-// class's. No new session may join that class, even if the defaults change back.
-func (b *Backend) HasOtherDefaults() { b.pool.class.outdated = true }
 
 func (c *class) leave(now time.Duration) {
 	c.sessions--

@@ -29,6 +29,9 @@ union all
 select true, 'the extension pg_walinspect is not installed, so every commit in doubt ends in error 08007; install the contrib package'
 where not exists (select from pg_available_extensions where name = 'pg_walinspect')
 union all
+select false, 'the extension pageinspect is not installed, so a default that is set and reset during one backend''s login can reach later sessions; install the contrib package'
+where not exists (select from pg_available_extensions where name = 'pageinspect')
+union all
 select false, format('%s is %s, which a failover to this server may have to wait out', name, current_setting(name))
 from n where name = 'recovery_min_apply_delay' and value > 0 or name = 'max_standby_streaming_delay' and value not between 0 and 5000
 union all

@@ -22,12 +22,12 @@ const ApplicationName = "holdfast control"
 
 // The services' connections, by use.
 const (
-	generalConnections = 5 // a barrier, two scans, roles and one to spare
+	generalConnections = 4 // a barrier, two scans and one to spare
 	visitConnections   = 4 // brief ones, to the databases of applications
 	watchConnections   = 6 // lasting ones, to those databases
 
 	// MaxConnections is the most that the services hold at once.
-	MaxConnections = 2 + generalConnections + visitConnections + watchConnections
+	MaxConnections = 3 + generalConnections + visitConnections + watchConnections
 )
 
 // The SQLSTATEs that the services act on.
@@ -60,6 +60,7 @@ type Services struct {
 	admin     *pgx.ConnConfig
 	positions *pgxpool.Pool // one connection, so that the frontier waits for nothing else
 	flushes   *pgxpool.Pool // one too, whose commits do not wait for the standbys
+	roles     *pgxpool.Pool // one connection, which keeps a temporary function
 	general   *pgxpool.Pool
 	visits    chan struct{}
 	scanners  sync.Map // by server_version; see declareScanner
@@ -88,6 +89,7 @@ func New(admin *pgx.ConnConfig) *Services {
 		admin:     admin,
 		positions: newPool(maintenance, 1, 1),
 		flushes:   newPool(local, 0, 1),
+		roles:     newPool(maintenance, 1, 1),
 		general:   newPool(maintenance, 2, generalConnections),
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
@@ -120,6 +122,7 @@ func newPool(conn *pgx.ConnConfig, least, most int32) *pgxpool.Pool {
 func (s *Services) Close() {
 	s.positions.Close()
 	s.flushes.Close()
+	s.roles.Close()
 	s.general.Close()
 }
 
