@@ -3,12 +3,15 @@ package control
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // batcher lets concurrent callers share one run of some work. A caller's result
 // always comes from a run that began after its call, and runs never overlap.
 type batcher[Question, Result any] struct {
 	run func([]Question) (Result, error)
+	// linger is how long ask lets a burst gather before the first run.
+	linger time.Duration
 
 	mu      sync.Mutex
 	running bool
@@ -26,11 +29,27 @@ type batch[Question, Result any] struct {
 func (b *batcher[Question, Result]) ask(ctx context.Context, q Question) (result Result, index int, err error) {
 	mine, index, first := b.join(q)
 	if first {
-		go b.drain()
+		go func() {
+			time.Sleep(b.linger)
+			b.drain()
+		}()
 	}
+	return mine.wait(ctx, index)
+}
+
+// askAtOnce is ask for work that may overlap, so that no run waits for another. A batcher takes only one of the two.
+func (b *batcher[Question, Result]) askAtOnce(ctx context.Context, q Question) (result Result, index int, err error) {
+	mine, index, _ := b.join(q)
+	if index == 0 {
+		time.AfterFunc(b.linger, func() { b.runNext() })
+	}
+	return mine.wait(ctx, index)
+}
+
+func (b *batch[Question, Result]) wait(ctx context.Context, index int) (result Result, _ int, err error) {
 	select {
-	case <-mine.done:
-		return mine.result, index, mine.err
+	case <-b.done:
+		return b.result, index, b.err
 	case <-ctx.Done():
 		return result, index, ctx.Err()
 	}

@@ -52,7 +52,7 @@ func BenchmarkFrontier(b *testing.B) {
 	}
 }
 
-// BenchmarkResolve times the verdicts on 400 doubts at once, from an earlier
+// BenchmarkResolve times the verdicts on many doubts at once, from an earlier
 // epoch, when the log to search holds that many marked commits.
 func BenchmarkResolve(b *testing.B) {
 	for _, version := range testkit.Versions {
@@ -67,13 +67,13 @@ func BenchmarkResolve(b *testing.B) {
 				insert into t (filler) values (repeat('x', 100));
 				perform pg_logical_emit_message(true, 'holdfast', concat('token-of-commit-', %d, '-', i, ' ', pg_current_xact_id()));
 				commit; end loop; end $$`, commits, commits))
-			doubts := make([]control.Doubt, 400)
+			doubts := make([]control.Doubt, 5000)
 			for i := range doubts {
 				doubts[i] = conn.doubt(fmt.Sprintf("token-of-commit-%d-%d", commits, commits-200+i), from)
 				doubts[i].Backend.Node = "dead"
 			}
 			written := p.dialFrontier(b).ask(b).Fresh - from.Safe
-			for _, n := range []int{1, 400} {
+			for _, n := range []int{1, 400, 5000} {
 				b.Run(fmt.Sprintf("pg%d/commits=%d/doubts=%d", version, commits, n), func(b *testing.B) {
 					for b.Loop() {
 						for i, v := range resolveAll(b, p, doubts[:n]) {

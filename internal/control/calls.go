@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -27,8 +28,44 @@ var errNoPrimary = errors.New("no primary is known")
 // has. It tries each primary in turn until ctx ends. An error is never a verdict;
 // ErrNoEvidence says that none will come.
 func (c *Client) Resolve(ctx context.Context, d Doubt) (v Verdict, err error) {
-	err = c.callPrimary(ctx, pathResolve, d, &v)
+	err = c.retry(ctx, func(ctx context.Context, addr string) error {
+		c.mu.Lock()
+		l := c.links[addr]
+		// A fence can take any time, and would keep the other verdicts waiting.
+		together := l != nil && l.resolvesAll && (d.Finished || d.Backend.Node != c.view.Primary)
+		c.mu.Unlock()
+		if !together {
+			return c.call(ctx, addr, pathResolve, d, &v)
+		}
+		outcomes, i, err := c.doubts.askAtOnce(ctx, d)
+		if err != nil {
+			return err
+		}
+		if o := outcomes[i]; o.Status != 0 {
+			return &remoteError{o.Error, finalErrors[o.Status]}
+		}
+		v = outcomes[i].Verdict
+		return nil
+	})
 	return v, err
+}
+
+func (c *Client) resolveAll(doubts []Doubt) (outcomes []outcome, err error) {
+	addr, reach := c.primary()
+	ctx, cancel := context.WithTimeout(reach, slowQueryTimeout)
+	defer cancel()
+	// A doubt takes a few hundred bytes of a request.
+	for some := range slices.Chunk(doubts, maxRequestSize>>10) {
+		var answers []outcome
+		if err := c.call(ctx, addr, pathResolveAll, some, &answers); err != nil {
+			return nil, err
+		}
+		outcomes = append(outcomes, answers...)
+	}
+	if len(outcomes) != len(doubts) {
+		return nil, errors.New("the agent answered for another number of doubts")
+	}
+	return outcomes, nil
 }
 
 // Cancel interrupts the backend's statement, unless it is committing. It tries

@@ -51,6 +51,7 @@ type Client struct {
 	origin time.Time
 	tls    *tls.Config
 	http   *http.Client
+	doubts batcher[Doubt, []outcome]
 	roles  batcher[Login, []Role]
 
 	// announcing is held from the change of the view to the end of its event, so
@@ -90,6 +91,7 @@ func NewClient(cfg ClientConfig) (*Client, error) {
 	}}
 	c.reach, c.endReach = context.WithCancel(context.Background())
 	c.roles.run = c.fetchRoles
+	c.doubts.run, c.doubts.linger = c.resolveAll, doubtLinger
 	return c, nil
 }
 

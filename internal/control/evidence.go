@@ -5,12 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// farScan is the length of log past which a doubt is kept from delaying the others.
-const farScan = 32 << 20
+const (
+	// farScan is the length of log past which a doubt is kept from delaying the others.
+	farScan = 32 << 20
+	// doubtLinger is spent on gathering doubts, which come in thousands. A scan takes many times as long.
+	doubtLinger = 500 * time.Microsecond
+)
 
 // evidence settles the commits in doubt of one term.
 type evidence struct {
@@ -33,6 +38,7 @@ type search struct {
 func newEvidence(t *term) *evidence {
 	e := &evidence{term: t}
 	e.barriers.run, e.near.run, e.far.run = e.commitBarrier, e.scan, e.scan
+	e.near.linger = doubtLinger
 	return e
 }
 
@@ -76,6 +82,22 @@ func (t *term) resolve(ctx context.Context, d Doubt) (Verdict, error) {
 	return v, err
 }
 
+// resolveAll is resolve for doubts that need no fence, of which none takes much longer than the rest.
+func (t *term) resolveAll(ctx context.Context, doubts []Doubt) ([]outcome, error) {
+	outcomes := make([]outcome, len(doubts))
+	var all sync.WaitGroup
+	for i, d := range doubts {
+		all.Go(func() {
+			v, err := t.resolve(ctx, d)
+			if outcomes[i].Verdict = v; err != nil {
+				outcomes[i].Error, outcomes[i].Status = err.Error(), statusOf(err)
+			}
+		})
+	}
+	all.Wait()
+	return outcomes, nil
+}
+
 // admitsConnections tells a server that carries on from one that is shutting
 // down. That one ends its backends one by one, and a barrier can pass before the
 // agent's turn comes. Cancelling a backend that is gone only takes a new connection.
@@ -104,8 +126,12 @@ func (t *term) judge(ctx context.Context, d Doubt) (Verdict, error) {
 			return Verdict{}, fmt.Errorf("fence: %w", err)
 		}
 	}
-	// Even without a token the barrier is needed, to show that this server is not dying.
-	end, err := t.evidence.barrier(ctx)
+	// Even without a token the barrier is needed, to show that this server is not
+	// dying. What an earlier epoch left on another node was settled by the first.
+	end, err := LSN(t.evidence.first.Load()), error(nil)
+	if local || end == 0 || b.Epoch == t.epoch {
+		end, err = t.evidence.barrier(ctx)
+	}
 	if err != nil || d.Token == "" {
 		return Verdict{Epoch: t.epoch}, err
 	}

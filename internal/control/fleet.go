@@ -322,7 +322,7 @@ func (f *fleet) sendUpdates(ctx context.Context, m *member, conn net.Conn, wake 
 		}
 		f.mu.Lock()
 		u := update{
-			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Drain: f.drain,
+			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Drain: f.drain, ResolvesAll: true,
 			Echo: m.last.Clock, Cancels: m.cancels, Cancelled: m.cancelled, Catalog: m.catalog, Seq: m.grant.Seq, Share: m.grant.Share,
 		}
 		m.cancels, m.catalog, m.updated = nil, false, time.Now()

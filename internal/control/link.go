@@ -27,6 +27,7 @@ type link struct {
 
 	// The rest is guarded by Client.mu.
 	node            string // the agent's name, once it has said
+	resolvesAll     bool   // as it last said
 	sent            report
 	sentAt          time.Time
 	cancelled       uint64 // see report.Cancelled
@@ -88,7 +89,7 @@ func (l *link) converse(ctx context.Context) (heard bool, err error) {
 		}
 		if !heard {
 			c.mu.Lock()
-			l.node = u.Node
+			l.node, l.resolvesAll = u.Node, u.ResolvesAll
 			c.mu.Unlock()
 			go c.call(ctx, l.addr, pathHello, struct{}{}, &struct{}{}) //nolint:errcheck // it only opens the connection for later calls
 		}

@@ -27,6 +27,7 @@ const (
 	pathFrontier       = "frontier"
 	pathHello          = "hello"
 	pathResolve        = "resolve"
+	pathResolveAll     = "resolve-all"
 	pathCancel         = "cancel"
 	pathBroadcast      = "broadcast"
 	pathRoles          = "roles"
@@ -74,13 +75,14 @@ type report struct {
 
 // update goes from an agent to a proxy.
 type update struct {
-	Node    string // the agent's own
-	Epoch   uint64
-	Primary string
-	Nodes   []Node
-	Echo    time.Duration // Clock of the latest report
-	Cancels []CancelKey   `json:",omitempty"`
-	Catalog bool          `json:",omitempty"` // see Events.Catalog
+	Node        string // the agent's own
+	Epoch       uint64
+	Primary     string
+	Nodes       []Node
+	Echo        time.Duration // Clock of the latest report
+	Cancels     []CancelKey   `json:",omitempty"`
+	Catalog     bool          `json:",omitempty"` // see Events.Catalog
+	ResolvesAll bool          `json:",omitempty"` // the agent serves pathResolveAll
 	// Cancelled counts the cancels that the agent has had for this proxy.
 	Cancelled uint64 `json:",omitempty"`
 
@@ -89,6 +91,13 @@ type update struct {
 	Seq   uint64
 	Share int
 	Drain uint64 // numbers the present drain; zero if there is none
+}
+
+// outcome is the answer to one of many doubts.
+type outcome struct {
+	Verdict
+	Error  string `json:",omitempty"`
+	Status int    `json:",omitempty"` // that the error would have had by itself
 }
 
 type catalogRequest struct {

@@ -73,6 +73,7 @@ func NewServer(cfg ServerConfig) *Server {
 	handle(s, pathCancel, func(ctx context.Context, b Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
 	handle(s, pathBroadcast, s.fleet.broadcast)
 	handleInTerm(s, pathResolve, (*term).resolve)
+	handleInTerm(s, pathResolveAll, (*term).resolveAll)
 	handleInTerm(s, pathRoles, (*term).lookUpRoles)
 	handleInTerm(s, pathCatalog, (*term).catalog)
 	handleInTerm(s, pathCatalogChanged, (*term).catalogChanged)

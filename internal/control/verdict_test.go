@@ -3,6 +3,7 @@ package control_test
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -57,6 +58,28 @@ func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
 	})
 }
 
+func TestThousandsOfDoubtsEachGetTheirOwnVerdict(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 15, 10)
+	p := startStandIn(t, h.cfg, "p")
+	b, from := h.backend(t), p.dialFrontier(t).ask(t)
+	const commits = 3000
+	b.run(t, fmt.Sprintf(`do $$ begin for i in 0..%d loop
+		perform pg_logical_emit_message(true, 'holdfast', concat(i, ' ', pg_current_xact_id()));
+		if i %% 3 = 0 then rollback; else commit; end if; end loop; end $$`, commits-1))
+	doubts := make([]control.Doubt, commits+1000)
+	for i := range doubts {
+		doubts[i] = b.doubt(strconv.Itoa(i), from)
+		doubts[i].Finished = true
+	}
+	for i, v := range resolveAll(t, p, doubts) {
+		if v.Committed != (i < commits && i%3 != 0) {
+			t.Fatalf("doubt %d got %+v", i, v)
+		}
+	}
+	b.run(t, "select 1") // it was not fenced
+}
+
 func TestLostLogGivesNoVerdictAndSpoilsNoOther(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		h := startSolo(t, version, 10)
@@ -75,7 +98,9 @@ func TestLostLogGivesNoVerdictAndSpoilsNoOther(t *testing.T) {
 		testkit.Must(t, recent.commitMarked(testkit.Context(t), "recent"))
 
 		var calls sync.WaitGroup
-		for range 8 {
+		for i := range 16 {
+			lost, kept := lost, kept
+			lost.Finished, kept.Finished = i >= 8, i >= 8 // those travel together
 			calls.Go(func() {
 				if v, err := p.Resolve(testkit.Context(t), lost); !errors.Is(err, control.ErrNoEvidence) {
 					t.Errorf("without its log, a commit got %+v, %v", v, err)
