@@ -155,3 +155,18 @@ func TestThePrimaryServesALoneClientOnlyWhileItIsAloneAndHurries(t *testing.T) {
 		}
 	}
 }
+
+// The log is slow to reach every standby here, as it is when the primary's network is busy.
+func TestASlowQuorumDoesNotSendReadsToThePrimary(t *testing.T) {
+	w := newSimulation(t, 1, 8)
+	w.writeRate, w.quorumDelay, w.standbyDelay, w.answerDelay = 1, 1<<30, 1<<30, time.Millisecond
+	readers := w.newCrowd("u", readCount, 50)
+	readers.perTurn = 0.1
+	for range 50 {
+		w.play(3*w.relay.cfg.ReplicaWait, readers)
+		w.safe, w.received, w.restoring = w.flushed, w.flushed, false
+	}
+	if c := w.relay.counters; c.ReplicaReads < 500 || c.PrimaryReads > c.ReplicaReads/10 {
+		t.Errorf("the replica served %d reads and the primary %d", c.ReplicaReads, c.PrimaryReads)
+	}
+}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/route"
@@ -27,6 +28,7 @@ type proof struct {
 	replayed control.LSN // by the replica before the read ran, at least
 	probe    uint32      // the number of the backend's last one ahead of the read
 	isFresh  bool
+	quorumAt time.Duration // when the quorum was first seen to have the position
 
 	safe  route.Ticket // taken after the latest rows came; zero if none are held
 	shown control.LSN  // the most that the whole read can have seen; zero if unknown

@@ -240,9 +240,6 @@ func (s *Session) fits(p *pool) bool {
 // frontier has news or a ticket has ripened, it only sends those that have waited too long to the primary.
 func (r *Relay) routeStale(news bool) {
 	news = r.frontier.Ripen(r.now) || news
-	// A replica is late only by what the frontier has had time to show. Otherwise
-	// a busy primary, which answers slowly, would be sent all the reads as well.
-	known := max(r.frontier.Heard(), r.now-slowestFrontier)
 	kept := r.stale[:0]
 	for i := 0; i < len(r.stale); i++ { // a refused session can add itself again
 		waiting := r.stale[i]
@@ -250,7 +247,7 @@ func (r *Relay) routeStale(news bool) {
 			continue
 		}
 		s := waiting.s
-		late := known-s.w.since >= r.replicaWait() || r.view.Share < 2
+		late := s.replicasAreLate() || r.view.Share < 2
 		if !news && !late && len(kept) == i {
 			return // the rest are younger
 		}
@@ -268,6 +265,18 @@ func (r *Relay) routeStale(news bool) {
 	}
 	clear(r.stale[len(kept):])
 	r.stale = kept
+}
+
+// replicasAreLate reports whether the read has waited long enough for one. The
+// wait counts from when the quorum was seen to have what the read must see, and
+// only as far as the frontier has had time to show. Otherwise a busy primary, which
+// is slow to send its log and to answer, would be sent all the reads as well.
+func (s *Session) replicasAreLate() bool {
+	r, w := s.r, s.w
+	if fresh, answered := r.frontier.FreshAt(w.fresh); w.quorumAt == 0 && answered && fresh <= r.frontier.Latest.Safe {
+		w.quorumAt = max(r.frontier.Heard(), w.since)
+	}
+	return w.quorumAt != 0 && r.frontier.Heard()-w.quorumAt >= r.replicaWait() || r.now-w.since >= slowestFrontier+r.replicaWait()
 }
 
 // dropUnlistedReplicas gives up connections to standbys that may no longer serve.
