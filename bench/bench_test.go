@@ -38,7 +38,7 @@ func TestWorkloadsNoticeWrongAnswers(t *testing.T) {
 		"simple": pointReads("simple", 1), "extended": pointReads("extended", 1), "prepared": pointReads("prepared", 1),
 		"novel": novelTexts(1), "pipeline": pipelines(1, 10), "range": ranges(1, 100), "login": logins(1, nil),
 		"copy in": copiesIn(1, 10), "copy out": copiesOut(1, 10), "literals": novelLiterals(1),
-		"settings": withSettings(readsOfSetting(1), manySettings, regional),
+		"transaction": transactions(1), "settings": withSettings(readsOfSetting(1), manySettings, regional),
 	}
 	for name, w := range workloads {
 		if err := once(w); err != nil {

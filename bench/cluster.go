@@ -30,6 +30,7 @@ type bench struct {
 	options
 	dir       string
 	poolerCPU string // which nothing else that the bench starts may use
+	proxy     string // the binary that the running side starts
 	running   string // the comparison and side
 	verifier  string // the user's, while it is not the usual one
 
@@ -60,7 +61,7 @@ func (b *bench) prepare(ctx context.Context) (err error) {
 		}
 	}
 	// Each program runs in a folder of its own.
-	for _, program := range []*string{&b.holdfast, &b.pgbouncer, &b.patroni} {
+	for _, program := range []*string{&b.holdfast, &b.before, &b.pgbouncer, &b.patroni} {
 		if strings.Contains(*program, "/") {
 			if *program, err = filepath.Abs(*program); err != nil {
 				return err

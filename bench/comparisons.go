@@ -24,6 +24,8 @@ func (b *bench) comparisons() []comparison {
 		b.alone(),
 		b.writes(),
 		b.settings(),
+		b.settingsOfWriters("settings/writes", "single UPDATEs", pointWrites(manyClients)),
+		b.settingsOfWriters("settings/transactions", "transactions of a read and an UPDATE", transactions(manyClients)),
 		b.tenants(),
 		b.sets(),
 		b.idle("idle", nil),
@@ -54,10 +56,11 @@ func (b *bench) comparisons() []comparison {
 	)
 }
 
-var throughputColumns = []string{"A second", "A second of pooler CPU", "p99, ms", "Peak memory, MB"}
+var throughputColumns = []string{"A second", "A second of pooler CPU", "Servers' CPU for each, µs", "p99, ms", "Peak memory, MB"}
 
 func (t tally) row() []float64 {
-	return []float64{t.perSecond(), t.perCPUSecond(), millis(t.percentile(99)), t.peakRSS / megabyte}
+	each := 1000 * millis(t.clusterCPU) / float64(len(t.waits))
+	return []float64{t.perSecond(), t.perCPUSecond(), each, millis(t.percentile(99)), t.peakRSS / megabyte}
 }
 
 func (b *bench) measureLoop(w workload) func(context.Context, *target) ([]float64, error) {
@@ -86,13 +89,14 @@ func (b *bench) copies(name, about string, w workload) comparison {
 	return comparison{name: name, about: about, columns: throughputColumns, sides: b.each(measure, b.peer(), b.ours())}
 }
 
-func (b *bench) writes() comparison {
-	measure := func(ctx context.Context, t *target) ([]float64, error) {
+// measureWrites is measureLoop for a workload whose every operation adds one to the stock.
+func (b *bench) measureWrites(w workload) func(context.Context, *target) ([]float64, error) {
+	return func(ctx context.Context, t *target) ([]float64, error) {
 		before, err := b.stock(ctx)
 		if err != nil {
 			return nil, err
 		}
-		result, err := b.loop(ctx, t, pointWrites(manyClients))
+		result, err := b.loop(ctx, t, w)
 		if err != nil {
 			return nil, err
 		}
@@ -102,6 +106,10 @@ func (b *bench) writes() comparison {
 		}
 		return result.row(), err
 	}
+}
+
+func (b *bench) writes() comparison {
+	measure := b.measureWrites(pointWrites(manyClients))
 	return comparison{name: "writes", about: "single UPDATEs by 1,000 clients", columns: throughputColumns, sides: b.each(measure, b.peer(), b.ours())}
 }
 

@@ -94,11 +94,12 @@ func disconnect(clients []*client) {
 
 // A tally is what one closed loop did.
 type tally struct {
-	waits   []time.Duration // of the operations that ended in the window, sorted
-	window  time.Duration
-	cpu     time.Duration // that the pooler used in the window
-	total   int64         // operations acknowledged, inside the window or not
-	peakRSS float64       // of the pooler, in bytes
+	waits      []time.Duration // of the operations that ended in the window, sorted
+	window     time.Duration
+	cpu        time.Duration // that the pooler used in the window
+	clusterCPU time.Duration // the same, of servers and agents
+	total      int64         // operations acknowledged, inside the window or not
+	peakRSS    float64       // of the pooler, in bytes
 }
 
 func (t tally) perSecond() float64    { return float64(len(t.waits)) / t.window.Seconds() }
@@ -144,6 +145,7 @@ func (b *bench) loop(ctx context.Context, t *target, w workload) (tally, error) 
 		})
 	}
 	sleep(ctx, b.warmup)
+	group.Go(func() error { return b.profile(t) })
 	before, errBefore := t.usage()
 	start := time.Now()
 	measuring.Store(true)
@@ -160,6 +162,7 @@ func (b *bench) loop(ctx context.Context, t *target, w workload) (tally, error) 
 	}
 	slices.Sort(result.waits)
 	result.window, result.cpu, result.peakRSS = window, after.cpu-before.cpu, after.peakRSS
+	result.clusterCPU = after.clusterCPU - before.clusterCPU
 	return result, nil
 }
 

@@ -25,6 +25,7 @@ import (
 
 type options struct {
 	holdfast, pgbouncer, patroni, pgBin string
+	before                              string
 	config, dsn                         string
 	proxyTOML, profiles                 string
 	only, sides                         *regexp.Regexp
@@ -48,13 +49,14 @@ func main() {
 	log.SetFlags(0)
 	var o options
 	flag.StringVar(&o.holdfast, "holdfast", "", "Holdfast's `binary` (default: build this checkout)")
+	flag.StringVar(&o.before, "before", "", "an earlier `binary`, whose proxy then takes turns with each of Holdfast's")
 	flag.StringVar(&o.pgbouncer, "pgbouncer", "pgbouncer", "`binary` of PgBouncer 1.21 or newer")
 	flag.StringVar(&o.patroni, "patroni", "patroni", "Patroni's `program`")
 	flag.StringVar(&o.pgBin, "pg-bin", "/usr/lib/postgresql/15/bin", "`folder` of PostgreSQL's programs")
 	flag.StringVar(&o.config, "config", "", "configuration `file` of a running cluster that has no proxy and no data of value")
 	flag.StringVar(&o.dsn, "dsn", "", "`URL` of a superuser on that cluster's primary; the bench_ and drill_ tables are replaced")
 	flag.StringVar(&o.proxyTOML, "set", "", "`TOML` laid over each proxy's configuration, such as 'proxy.replica_reads = false'")
-	flag.StringVar(&o.profiles, "profiles", "", "`folder` for a CPU profile of each proxy")
+	flag.StringVar(&o.profiles, "profiles", "", "`folder` for a CPU profile of each proxy in a closed loop")
 	regexpFlag(&o.only, "only", "run the comparisons whose names match this `regexp`")
 	regexpFlag(&o.sides, "sides", "run the sides whose names match this `regexp`")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each side")
@@ -93,7 +95,7 @@ func main() {
 		log.Fatal("bench: --fleet needs a cluster of its own; across machines use 'holdfast drill load'")
 	case *list:
 		for _, c := range chosen {
-			fmt.Printf("%-20s %s\n", c.name, c.about)
+			fmt.Printf("%-22s %s\n", c.name, c.about)
 		}
 		return
 	}
@@ -114,6 +116,7 @@ func (b *bench) run(ctx context.Context, chosen []comparison) (err error) {
 	if err := b.prepare(ctx); err != nil {
 		return err
 	}
+	b.proxy = b.holdfast
 	var failures []error
 	for _, c := range chosen {
 		if !c.ownCluster {
@@ -146,9 +149,25 @@ type side struct {
 	measure func(ctx context.Context) ([]float64, error)
 }
 
+// withBefore returns the comparison's sides, with a twin for each of Holdfast's that runs
+// the proxy of --before. Those that start their own cluster have none.
+func (b *bench) withBefore(c comparison) (sides []side) {
+	for _, s := range c.sides {
+		if b.before != "" && !c.ownCluster && strings.HasPrefix(s.name, "Holdfast") {
+			sides = append(sides, side{s.name + " (before)", func(ctx context.Context) ([]float64, error) {
+				b.proxy = b.before
+				defer func() { b.proxy = b.holdfast }()
+				return s.measure(ctx)
+			}})
+		}
+		sides = append(sides, s)
+	}
+	return sides
+}
+
 // compare runs the sides in turn and prints their table. A side that fails once has no figures.
 func (b *bench) compare(ctx context.Context, c comparison) error {
-	sides := slices.DeleteFunc(c.sides, func(s side) bool { return !b.sides.MatchString(s.name) })
+	sides := slices.DeleteFunc(b.withBefore(c), func(s side) bool { return !b.sides.MatchString(s.name) })
 	figures := make([][][]float64, len(sides))
 	failures := make([]error, len(sides))
 	for range b.runs {

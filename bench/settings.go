@@ -110,6 +110,20 @@ func (b *bench) settings() comparison {
 	}
 }
 
+func (b *bench) settingsOfWriters(name, about string, w workload) comparison {
+	with := func(name string, total int, own ownSettings) side {
+		return b.side(b.oursWith("Holdfast, "+name, ""), b.measureWrites(withSettings(w, total, own)))
+	}
+	return comparison{
+		name: name, about: about + " by 1,000 sessions whose settings all differ", columns: throughputColumns,
+		sides: []side{
+			with("no settings", 0, nil),
+			with("256 custom", manySettings, nil),
+			with("248 custom and 8 of PostgreSQL's", manySettings, tuned(len(tunedSettings))),
+		},
+	}
+}
+
 // tenantSchemas gives each of %d tenants a role, and a schema with a table whose codes are the tenant's own.
 // The note makes it long enough for the planner to use its index.
 const tenantSchemas = `do $$ begin for n in 0 .. %d - 1 loop

@@ -10,10 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
-	"github.com/prometheus/procfs"
 
 	"holdfast/internal/config"
 	"holdfast/internal/peers"
@@ -30,27 +28,6 @@ func (t *target) dsn(sslmode string) string {
 	u := *t.url
 	u.RawQuery = "sslmode=" + sslmode
 	return u.String()
-}
-
-type usage struct {
-	cpu          time.Duration
-	rss, peakRSS float64
-}
-
-func (t *target) usage() (usage, error) {
-	if t.process == nil {
-		return usage{}, nil
-	}
-	proc, err := procfs.NewProc(t.process.PID())
-	if err != nil {
-		return usage{}, err
-	}
-	stat, errStat := proc.Stat()
-	status, errStatus := proc.NewStatus()
-	return usage{
-		cpu: time.Duration(stat.CPUTime() * float64(time.Second)),
-		rss: float64(status.VmRSS), peakRSS: float64(status.VmHWM),
-	}, errors.Join(errStat, errStatus)
 }
 
 // A contender knows how to start a target. n tells those of a fleet apart.
@@ -117,7 +94,7 @@ func (b *bench) oursWith(name, overlay string) contender {
 		if err := os.WriteFile(path+".toml", text, 0o600); err != nil {
 			return nil, err
 		}
-		process, err := peers.Start(path+".log", b.holdfast, "proxy", "--config", path+".toml")
+		process, err := peers.Start(path+".log", b.proxy, "proxy", "--config", path+".toml")
 		if err != nil {
 			return nil, err
 		}
@@ -151,24 +128,21 @@ func (t *target) stop() {
 
 // side returns the row in which measure runs on a fresh target of the contender.
 func (b *bench) side(c contender, measure func(context.Context, *target) ([]float64, error)) side {
-	return side{c.name, func(ctx context.Context) (row []float64, err error) {
+	return side{c.name, func(ctx context.Context) ([]float64, error) {
 		t, err := b.ready(ctx, c, 0)
 		if err != nil {
 			return nil, err
 		}
 		defer t.stop()
-		if b.profiles != "" && t.http != "" {
-			profiled := make(chan error, 1)
-			go func() { profiled <- b.profile(ctx, t) }()
-			defer func() { err = errors.Join(err, <-profiled) }()
-		}
 		return measure(ctx, t)
 	}}
 }
 
-// profile saves a CPU profile of a proxy, taken after the warm-up.
-func (b *bench) profile(ctx context.Context, t *target) error {
-	sleep(ctx, b.warmup)
+// profile saves a CPU profile of a proxy over one window, if that was asked for.
+func (b *bench) profile(t *target) error {
+	if b.profiles == "" || t.http == "" {
+		return nil
+	}
 	response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", t.http, max(1, b.window.Seconds())))
 	if err != nil {
 		return err
@@ -178,7 +152,7 @@ func (b *bench) profile(ctx context.Context, t *target) error {
 	if err != nil {
 		return err
 	}
-	name := strings.NewReplacer("/", "-", " ", "-", ",", "", "'", "").Replace(b.running)
+	name := strings.NewReplacer("/", "-", " ", "-", ",", "", "'", "", "(", "", ")", "", ":", "").Replace(b.running)
 	return os.WriteFile(filepath.Join(b.profiles, name+".prof"), data, 0o644)
 }
 

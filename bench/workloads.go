@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -99,6 +101,21 @@ func pointWrites(clients int) workload {
 			return c.ExecPrepared(ctx, "s", [][]byte{text(c.key())}, nil, nil).Read().Err
 		},
 	}
+}
+
+// transactions reads one item and adds one to the stock of another, each statement in a round trip of its own.
+// The second is drawn evenly, since a hot row would be all that is measured.
+func transactions(clients int) workload {
+	read := pointReads("extended", clients).op
+	w := pointWrites(clients)
+	w.op = func(ctx context.Context, c *client) error {
+		return errors.Join(
+			c.Exec(ctx, "begin").Close(),
+			read(ctx, c),
+			c.ExecPrepared(ctx, "s", [][]byte{text(rand.Int64N(c.rows))}, nil, nil).Read().Err,
+			c.Exec(ctx, "commit").Close())
+	}
+	return w
 }
 
 // novelTexts never repeats a statement, nor its shape: each has an alias of its own.
