@@ -27,7 +27,7 @@ func keepWriting(t *testing.T, dsn string) {
 	t.Cleanup(func() { stop(); testkit.Must(t, writing.Wait()) })
 }
 
-// Whether a read was too early shows only when it ends, and a cancel ends it too.
+// That a read was too early may show only when it ends, and a cancel ends it too.
 func TestACancelledReadIsNotRunAgain(t *testing.T) {
 	const running = "select from pg_stat_activity where wait_event = 'PgSleep'"
 	t.Parallel()

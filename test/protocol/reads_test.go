@@ -3,6 +3,8 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -59,4 +61,57 @@ func TestReplicasServeFreshReadsWithAndWithoutProbes(t *testing.T) {
 		pgtest.Exec(t, dsn, "revoke execute on function pg_last_wal_replay_lsn from public")
 		readOwnWrites()
 	})
+}
+
+func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
+	const running = "select from pg_stat_activity where wait_event = 'PgSleep'"
+	t.Parallel()
+	cluster, _, dsn := startSmall(t, 18, 30)
+	keepWriting(t, dsn)
+	client := pgtest.Connect(t, dsn)
+	var nodes []*pgtest.Client
+	for _, node := range cluster.Info().Nodes {
+		nodes = append(nodes, pgtest.Connect(t, node.DSN))
+	}
+	copies := func(want int) func() error {
+		return func() error {
+			n := 0
+			for _, node := range nodes {
+				n += len(node.Exec(t, running))
+			}
+			if n != want {
+				return fmt.Errorf("it runs %d times", n)
+			}
+			return nil
+		}
+	}
+	for round := 0; tooEarly(t, cluster) < 3; round++ {
+		if round == 1000 {
+			t.Fatal("too few reads were too early")
+		}
+		// A new shape each time, since one that is known to be slow waits for proof.
+		_, err := client.Do("Query " + inSlot("select pg_sleep(600) as s@", round) + " | until nothing")
+		testkit.Must(t, err)
+		testkit.Eventually(t, "the read runs once", copies(1))
+		testkit.Must(t, pgtest.Cancel(dsn, client.CancelRequest()))
+		if replies, err := client.Do("until ReadyForQuery"); err != nil || replies.Failure() != "ERROR 57014" {
+			t.Fatalf("%v\n%s", err, replies)
+		}
+		testkit.Eventually(t, "nothing of it is left", copies(0))
+	}
+}
+
+// tooEarly returns how many reads the first proxy has sent too early.
+func tooEarly(t *testing.T, cluster *testkit.Cluster) (n int) {
+	request, err := http.NewRequestWithContext(testkit.Context(t), http.MethodGet, strings.TrimSuffix(cluster.Info().Proxies[0].HTTP, "/")+"/metrics", nil)
+	testkit.Must(t, err)
+	response, err := http.DefaultClient.Do(request)
+	testkit.Must(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	testkit.Must(t, err)
+	_, value, _ := strings.Cut(string(metrics), "\nholdfast_reads_too_early_total ")
+	_, err = fmt.Sscan(value, &n)
+	testkit.Must(t, err)
+	return n
 }
