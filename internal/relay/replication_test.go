@@ -96,7 +96,7 @@ func (s *server) commitsShown() uint64 {
 	if s.standby {
 		return uint64(s.world.shown)
 	}
-	return uint64(s.world.safe)
+	return uint64(max(s.world.safe, s.world.visible))
 }
 
 // serveFrontier is the primary's agent.
@@ -104,12 +104,12 @@ func (w *simulation) serveFrontier(happens func() bool) {
 	if w.asked == nil || w.asked.eof {
 		return
 	}
-	if size := len(control.AppendFrontierRequest(nil, 0)); len(w.asked.out) >= size && !w.down && happens() {
+	if size := len(control.AppendFrontierRequest(nil, 0)); len(w.asked.out) >= size && !w.down && w.now >= w.deafUntil && happens() {
 		w.asked.out = w.asked.out[size:]
-		w.answers = append(w.answers, answerInFlight{w.now + w.answerDelay, control.AppendFrontier(nil, &control.Frontier{
+		w.answers = append(w.answers, answerInFlight{w.now + w.answerDelay, control.AppendFrontier(nil, w.withMode(&control.Frontier{
 			Epoch: w.view.Epoch, Fresh: w.flushed, Safe: w.safe, Lease: 500 * time.Millisecond, Catalog: 1,
 			Replicas: w.replicas(),
-		})})
+		}))})
 	}
 	for len(w.answers) > 0 && w.answers[0].due <= w.now {
 		w.feed.Receive(w.answers[0].frame)

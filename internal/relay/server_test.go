@@ -17,9 +17,13 @@ type pipe struct {
 	out          []byte // written by the relay
 	paused       bool
 	eof, aborted bool
+	watch        func([]byte) // sees each write, if set
 }
 
 func (p *pipe) Write(b []byte) {
+	if p.watch != nil {
+		p.watch(b)
+	}
 	if !p.eof {
 		p.out = append(p.out, b...)
 	}
@@ -63,6 +67,7 @@ type server struct {
 	portals       map[string]bound
 	rows          []string // inserted by the open transaction
 	token         string
+	logged, async bool // by the open transaction's marker
 	settings      map[string]string
 	changed       map[string]string // by the open transaction
 	local         map[string]string // until its end
@@ -158,8 +163,10 @@ func (s *server) extended(kind byte, body *wire.Reader) bool {
 	return true
 }
 
-func (s *server) fail(code string) bool {
-	s.say(&pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: code, Message: "refused"})
+func (s *server) fail(code string) bool { return s.failWith(code, "refused") }
+
+func (s *server) failWith(code, message string) bool {
+	s.say(&pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: code, Message: message})
 	s.flush()
 	if s.status == wire.Idle {
 		s.end(false)
@@ -178,7 +185,8 @@ func (s *server) end(commit bool) {
 			s.settings[name] = value
 		}
 		s.world.markers[s.token] = true
-		if s.token != "" && s.world.random.Float64() < s.world.commitTrouble {
+		cutShort := s.token != "" && !s.async && s.world.random.Float64() < s.world.commitTrouble
+		if s.logCommit(cutShort); cutShort {
 			s.say(&pgproto3.NoticeResponse{Severity: "WARNING", Code: codeWarning, Routine: "SyncRepWaitForLSN"})
 		}
 		if len(s.rows) > 0 && s.world.random.Float64() < s.world.crashAtCommit {
@@ -189,6 +197,7 @@ func (s *server) end(commit bool) {
 		s.world.rowHolder = nil
 	}
 	s.rows, s.token, s.changed, s.status = nil, "", map[string]string{}, wire.Idle
+	s.logged, s.async = false, false
 	clear(s.local)
 }
 
@@ -245,11 +254,12 @@ func (s *server) execute(p bound) bool {
 		var name, value string
 		_, _ = fmt.Sscanf(text, "set %s = %s", &name, &value)
 		s.changed[name] = value
-	case text == string(sqlMarker.Text), text == string(sqlForcedMarker.Text):
-		if s.world.random.Float64() < s.world.commitTrouble {
+	case s.mark(p):
+		if len(p.args) > 0 && s.world.random.Float64() < s.world.commitTrouble {
 			return s.fail(codeCanceled) // as statement_timeout may
 		}
-		s.token = string(p.args[0])
+	case s.tell(text):
+		return text != tellByError
 	case strings.HasPrefix(text, string(sqlSetASCII[1].Text)):
 		for i := 1; i < len(p.args); i += 2 {
 			into := s.changed

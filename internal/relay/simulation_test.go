@@ -48,6 +48,9 @@ func encode(messages ...pgproto3.FrontendMessage) (p []byte) {
 func (a *application) draw(told verdicts) []string {
 	random := a.w.random
 	statement := func() string {
+		if a.w.lease != 0 && random.IntN(4) == 0 {
+			return tellers[random.IntN(len(tellers))]
+		}
 		switch n := random.IntN(12); n {
 		case 0:
 			return fmt.Sprintf("set app.tenant = %d", random.Int32())
@@ -215,13 +218,24 @@ func (w *simulation) disturb(apps []*application) {
 		a.session.Closed()
 	case n < 46:
 		w.now += 20 * time.Millisecond
+	case w.lease == 0:
+	case n < 50:
+		w.wantAsync = n != 46
+	case n < 52:
+		w.deafUntil = w.now + 2*w.lease
 	}
 }
 
 // TestPromisesHoldInEverySchedule checks P1 to P7 on the rules alone, while
 // connections break at any byte and primaries die at any step.
-func TestPromisesHoldInEverySchedule(t *testing.T) {
+func TestPromisesHoldInEverySchedule(t *testing.T) { simulate(t, false) }
+
+// The agent turns the mode on and off, leases lapse, and a primary that dies loses what the quorum lacks.
+func TestPromisesHoldWhileCommitsSkipTheStandbys(t *testing.T) { simulate(t, true) }
+
+func simulate(t *testing.T, async bool) {
 	var total Counters
+	undone := 0
 	seen := map[string]int{}
 	for seed := range uint64(*schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -231,6 +245,10 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 				w.addFollowers(1 + int(seed%2))
 			}
 			w.commitTrouble = []float64{0, 0.1}[w.random.IntN(2)]
+			if async {
+				w.wantAsync, w.lease, w.quorumDelay = seed%4 != 0, 40*time.Millisecond, []int{2, 8, 30}[w.random.IntN(3)]
+				w.window = []control.LSN{10, 100}[w.random.IntN(2)]
+			}
 			apps := make([]*application, 8)
 			for i := range apps {
 				apps[i] = &application{w: w}
@@ -266,11 +284,14 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 			}
 			c := w.relay.counters
 			total.Rescued, total.Diverged, total.Stacked = total.Rescued+c.Rescued, total.Diverged+c.Diverged, total.Stacked+c.Stacked
-			total.Followed += c.Followed
+			total.Followed, total.AsyncCommits, undone = total.Followed+c.Followed, total.AsyncCommits+c.AsyncCommits, undone+w.undone
 			total.DoubtCommitted, total.DoubtAborted = total.DoubtCommitted+c.DoubtCommitted, total.DoubtAborted+c.DoubtAborted
 		})
 	}
-	t.Logf("verdicts: %v; %d commits were followed", seen, total.Followed)
+	t.Logf("verdicts: %v; %d commits were followed, %d did not wait, and %d of those were undone", seen, total.Followed, total.AsyncCommits, undone)
+	if async && total.Followed > 100 && undone == 0 {
+		t.Error("no failover lost a commit")
+	}
 	if !t.Failed() && len(seen) > 0 && flag.Lookup("test.run").Value.String() == "" &&
 		min(total.Rescued, total.Diverged, total.Stacked, total.Followed, total.DoubtCommitted, total.DoubtAborted, uint64(seen[codeOutcomeUnknown]), uint64(seen[codeNoPrimary])) == 0 {
 		t.Errorf("some ending was never reached: %+v", total)

@@ -36,6 +36,7 @@ type simulation struct {
 
 	replication
 	slowness
+	commitMode
 
 	rows      map[string]int // how often each was committed
 	markers   map[string]bool
@@ -104,6 +105,7 @@ func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer,
 		for _, text := range []string{
 			readTenant, readClock, readCount, readCounts, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
 			readLong, lockRow, "begin", "begin read only", "commit", "rollback",
+			tellByRow, tellByError, tellByNotice, tellByTag, tellAtLength,
 		} {
 			a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
 		}
@@ -123,8 +125,9 @@ func (w *simulation) Resolve(d control.Doubt, within time.Duration, done func(co
 		switch {
 		case !w.down:
 			for _, s := range w.servers {
-				s.dead = s.dead || s.id.PID == d.Backend.PID
+				s.dead = s.dead || s.id.PID == d.Backend.PID && !d.Finished
 			}
+			w.barrier()
 			done(control.Verdict{Committed: d.Token != "" && w.markers[d.Token], Epoch: w.view.Epoch}, nil)
 		case w.now >= deadline:
 			done(control.Verdict{}, errors.New("no primary"))
@@ -161,6 +164,7 @@ func (w *simulation) crash() {
 
 func (w *simulation) promote() {
 	w.down, w.view.Epoch, w.view.Primary = false, w.view.Epoch+1, w.elect()
+	w.loseTail()
 	w.forkAtSafe()
 	w.relay.SetView(w.view)
 }
@@ -170,6 +174,7 @@ func (w *simulation) turn(chance float64) {
 	happens := func() bool { return w.random.Float64() < chance }
 	w.now += 200 * time.Microsecond
 	w.replicate()
+	w.steerMode()
 	w.rejoin()
 	tasks := w.tasks
 	w.tasks = nil
@@ -203,7 +208,7 @@ func (w *simulation) turn(chance float64) {
 }
 
 func (w *simulation) connect() (*Session, *pipe) {
-	s, link := w.relay.NewSession(&Client{}), &pipe{}
+	s, link := w.relay.NewSession(&Client{}), &pipe{watch: w.checkShown}
 	s.Start(link, Identity{User: "u", Database: "d"})
 	return s, link
 }
