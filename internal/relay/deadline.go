@@ -56,6 +56,8 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	case forReplies, forRoom:
 		// A replay may meet a lock that its first run did not, and its client cannot know.
 		switch {
+		case w.heldAt != 0 && r.now >= w.heldAt+r.holdLimit():
+			s.timedOut() // the front of its reply is held, and the rest waits behind that
 		case w.due == 0 || !w.digests.Verifying():
 		case w.clientIdle() || s.link.Buffered() > 0:
 			w.due = r.now + r.holdLimit()

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"holdfast/internal/replay"
 	"holdfast/internal/route"
 )
@@ -17,9 +19,10 @@ const holdBackUnproven = 1 << 20
 
 // quarantine is what an attempt has had from the primary, and may not pass on yet.
 type quarantine struct {
-	unproven route.Ticket // taken when the latest of it came; zero if there is none
-	promised portion      // what the client gets as soon as that is proven
-	released *Backend     // on which it finished, if it has
+	unproven route.Ticket  // taken when the latest of it came; zero if there is none
+	promised portion       // what the client gets as soon as that is proven
+	heldAt   time.Duration // since when the client has waited for the proof; zero if it does not
+	released *Backend      // on which it finished, if it has
 }
 
 // heard notes that output for the client has come from the session's backend.
@@ -34,13 +37,20 @@ func (s *Session) promise(p portion) {
 	if s.w.promised = p; s.w.pending > 0 {
 		s.backend.pause()
 	}
-	s.awaitSafe()
+	s.askQuorum()
 }
 
 // awaitQuorum stops a session that has had all its replies until they are proven.
 func (s *Session) awaitQuorum() {
-	s.r.counters.Held++
 	s.park(forSafe)
+	s.askQuorum()
+}
+
+func (s *Session) askQuorum() {
+	if s.w.heldAt == 0 {
+		s.w.heldAt = s.r.now
+		s.r.counters.Held++
+	}
 	s.awaitSafe()
 }
 
@@ -53,7 +63,7 @@ func (s *Session) releaseFromPrimary() {
 	if w.unproven <= w.safe {
 		w.unproven = 0
 	}
-	if w.safe = 0; w.released != nil {
+	if w.safe, w.heldAt = 0, 0; w.released != nil {
 		s.conclude()
 		return
 	}

@@ -49,16 +49,21 @@ func TestHeldCommitsShareABackendAndCountAsBusy(t *testing.T) {
 func TestHeldRepliesAreRefusedInTimeAndTruthfully(t *testing.T) {
 	for text, code := range map[string]string{
 		"insert into t values (1)": codeOutcomeUnknown, tellByRow: codeNoPrimary, tellByError: codeNoPrimary,
-		"begin; insert into t values (1)": codeNoPrimary,
+		"begin; insert into t values (1)": codeNoPrimary, "begin; " + tellByNotice: codeNoPrimary,
 	} {
-		w := newAsyncSimulation(t)
-		c := w.newClient()
-		c.query(tellByRow)
-		w.quorumDelay = never
-		w.wait(20 * time.Millisecond)
-		w.want(text, c.query(text), noAnswer)
-		w.wait(9900 * time.Millisecond)
-		w.want(text, c.answer(), code)
+		for _, dies := range []bool{false, true} {
+			w := newAsyncSimulation(t)
+			c := w.newClient()
+			c.query(tellByRow)
+			w.quorumDelay = never
+			w.wait(20 * time.Millisecond)
+			w.want(text, c.query(text), noAnswer)
+			if w.wait(3 * time.Second); dies {
+				w.crash()
+			}
+			w.wait(6900 * time.Millisecond)
+			w.want(text, c.answer(), code)
+		}
 	}
 }
 
@@ -130,6 +135,26 @@ func TestNotificationsWaitForTheQuorumInOrder(t *testing.T) {
 		w.wait(20 * time.Millisecond)
 		w.want(listen+", afterwards", c.link.answers(), strings.Repeat(string(wire.NotificationResponse), count))
 		w.want("its backend is paused", listener.backend.paused, false)
+	}
+}
+
+func TestAListenerWhoseCommitOutlivesItsHubIsEnded(t *testing.T) {
+	for _, async := range []bool{false, true} {
+		w := newSimulation(t, 1, 4)
+		w.wantAsync, w.window = async, 1<<20
+		c := w.newClient()
+		w.want("listen", c.query("listen a"), "")
+		w.quorumDelay = never
+		c.s.Receive(encode(&pgproto3.Query{String: "insert into t values (1)"}))
+		for w.crashAtCommit = 1; !w.down; {
+			w.turn(1)
+		}
+		w.wait(20 * time.Millisecond)
+		w.crashAtCommit, w.quorumDelay = 0, 1
+		w.promote()
+		c.answer()
+		c.query(tellByRow)
+		w.want("the session has ended", c.s.closed, true)
 	}
 }
 

@@ -84,6 +84,9 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	} else if w.due == 0 {
 		w.due = r.now + r.holdLimit()
 	}
+	if w.heldAt != 0 {
+		w.due = min(w.due, w.heldAt+r.holdLimit())
+	}
 	if b.replica {
 		w.solo = true
 		s.decide(replay.Uncommitted, nil)
@@ -170,7 +173,10 @@ func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
 		StateLost: lost != "" || killed != nil, Barred: w.barred(), Attempts: w.attempts,
 	}
 	s.setPin("")
-	if s.doom = killed; killed == nil && lost != "" {
+	switch { // a session that is doomed already stays so
+	case killed != nil:
+		s.doom = killed
+	case lost != "":
 		s.doom = errStateLost(lost)
 	}
 	if w.params = w.initial; commit == replay.Committed {
