@@ -95,7 +95,8 @@ func declareDrillCluster(flags *flag.FlagSet, opts *local.Options) {
 func declareTraffic(flags *flag.FlagSet, cfg *traffic.Config) {
 	flags.IntVar(&cfg.Sessions, "sessions", cfg.Sessions, "client connections")
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "operations a second, sent on schedule whatever the replies do; 0 sends as fast as replies come")
-	flags.Func("mix", "`name` of the workload: mixed (15% writes; the default), writes (all single statements), reads, or busy (50% writes)", cfg.SetMix)
+	flags.Func("mix", "`name` of the workload: mixed (15% writes; the default), writes (all single statements), reads, busy (50% writes), "+
+		"or tides (turns asynchronous commits on and off)", cfg.SetMix)
 	flags.Float64Var(&cfg.Slow, "slow", cfg.Slow, "share of reads that are slow, and left out of the waits")
 	flags.BoolVar(&cfg.Varied, "varied", cfg.Varied, "also write through COPY, pipelines, strings of statements, functions and DO; needs PostgreSQL")
 	flags.DurationVar(&cfg.Think, "think", cfg.Think, "pause between the statements of a transaction")

@@ -127,7 +127,9 @@ func (d *Local) exercise(ctx context.Context, cluster *local.Cluster, sandbox *f
 	clients.Start(ctx, 0)
 	d.Watcher.Started(cluster, clients)
 	sleep(ctx, cfg.Warmup)
-	faults, trouble := d.playFaults(ctx, fault.NewStage(cluster, d.Cluster.Dir, clients, sandbox, cfg.Seed), clients)
+	stage := fault.NewStage(cluster, d.Cluster.Dir, clients, sandbox, cfg.Seed)
+	stage.Tides = cfg.Tides
+	faults, trouble := d.playFaults(ctx, stage, clients)
 	sleep(ctx, max(d.Calm, cfg.Warmup+d.Duration-clients.Now()))
 	d.Watcher.Finishing()
 

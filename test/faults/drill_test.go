@@ -67,7 +67,7 @@ var (
 		"crash-primary", "crash-postmaster", "crash-backend", "stop-primary-server", "kill-primary-host", "restart-primary",
 		"freeze-primary-host", "freeze-primary-server", "freeze-primary-agent", "isolate-primary", "mute-primary", "deafen-primary",
 		"depose-primary", "lose-tail", "crash-primary-while-lagging", "crash-primary-during-long-query", "switchover",
-		"kill-agent-and-postmaster", "orphan-unreplicated-commits", "stall-primary-disk", "cut-replication",
+		"kill-agent-and-postmaster", "orphan-unreplicated-commits", "stall-primary-disk", "cut-replication", tailFaults,
 	}
 )
 
@@ -94,7 +94,7 @@ func checkImpact(t *testing.T, f report.Fault) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	const core = "crash-primary,kill-primary-host,freeze-primary-host,crash-winner,lose-tail,cancel-commits,strand-minority,strand-unattended-primary,old-witness-disk"
-	var played []string
+	played := []string{tailFaults}
 	for _, c := range []struct {
 		name              string
 		version, replicas int

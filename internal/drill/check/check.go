@@ -127,7 +127,7 @@ func (c *checker) checkReply(op *history.Op) {
 	c.checked(P2, writes)
 	c.checked(P3, writes)
 	c.checked(P4, writes && op.Kind != history.Ping && acknowledged)
-	c.checked(P5, c.ChecksState && (op.Read || acknowledged && (op.Kind.Pings() || op.Kind == history.Inspect)))
+	c.checked(P5, c.ChecksState && (op.Read && op.Kind != history.Peek || acknowledged && (op.Kind.Pings() || op.Kind == history.Inspect)))
 	c.checked(P6, op.Read)
 	c.checked(P7, true)
 

@@ -32,7 +32,7 @@ func Catalog() []Fault {
 	return slices.Concat(
 		group("primary", false, primaryFaults), group("replica", false, replicaFaults), group("proxy", false, proxyFaults),
 		group("etcd", false, etcdFaults), group("double", false, doubleFaults), group("disk", false, diskFaults),
-		group("planned", false, plannedFaults), group("network", true, networkFaults),
+		group("planned", false, plannedFaults), group("network", true, networkFaults), group("tail", true, tailFaults),
 	)
 }
 

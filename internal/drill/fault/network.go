@@ -35,6 +35,16 @@ func (s *Stage) cutReplication(standbys []string) {
 	}
 }
 
+// cutFromAgent keeps a proxy from the primary's agent, and leaves it the server.
+func (s *Stage) cutFromAgent(proxy string) {
+	for _, node := range s.layout().Nodes {
+		if node.Name == s.leader {
+			from, to := []string{proxy}, []string{s.leader}
+			s.filter(s.sandbox.between(from, to)+" tcp dport "+port(node.Agent), s.sandbox.between(to, from)+" tcp sport "+port(node.Agent))
+		}
+	}
+}
+
 // cutEtcd keeps etcd's members from hearing each other, and leaves the rest.
 func (s *Stage) cutEtcd() {
 	var matches []string

@@ -72,9 +72,10 @@ func (s *Stage) freeze(pids []int) {
 	s.later(func() { s.signal(syscall.SIGCONT, pids) })
 }
 
-func (s *Stage) freezeProxy() {
-	s.record.Thawed = true
-	s.freeze(s.process(s.loseProxy()))
+func (s *Stage) freezeProxy() (pids []int) {
+	s.record.Thawed, pids = true, s.process(s.loseProxy())
+	s.freeze(pids)
+	return pids
 }
 
 func (s *Stage) hold(member string) {

@@ -35,6 +35,9 @@ type Clients interface {
 // A fault reads as a script, so the steps return no errors: the stage keeps
 // them, and each step leaves behind what undoes it.
 type Stage struct {
+	// Tides says that the traffic makes commits asynchronous again and again.
+	Tides bool
+
 	cluster *local.Cluster
 	dir     string
 	clients Clients
@@ -71,6 +74,9 @@ func (s *Stage) Play(ctx context.Context, f Fault) (history.Fault, error) {
 	s.ctx, s.targets, s.err, s.epoch = ctx, nil, nil, 0
 	s.record = history.Fault{Name: f.Name}
 	s.look()
+	if s.noteCommitMode(); s.Tides {
+		s.aimAtAsync()
+	}
 	if s.record.Start = s.clients.Now(); s.err == nil {
 		f.strike(s)
 		s.heal()

@@ -25,10 +25,11 @@ const (
 	Booking              // as Dispatch, but sees the load's generated id, and adds a ping
 	Survey               // repeatable read: insert a load, read the truck, add a ping
 	Inspect              // after the traffic: read back every setting of the session
+	Peek                 // autocommit: read a truck on the primary
 )
 
 func (k Kind) String() string {
-	return [...]string{"lookup", "tally", "retune", "move", "ping", "dispatch", "booking", "survey", "inspect"}[k]
+	return [...]string{"lookup", "tally", "retune", "move", "ping", "dispatch", "booking", "survey", "inspect", "peek"}[k]
 }
 
 // Writes reports whether the operation changes the database.
@@ -141,6 +142,7 @@ type Fault struct {
 	Target     string
 	Start, End time.Duration // End is when the cluster was whole again
 	Failovers  int           // changes of epoch seen during it
+	Async      bool          // it struck while the primary could show commits that the quorum lacked
 	// Addresses lists the proxies that were themselves killed or frozen. Their
 	// clients' data is checked like any other's, but their waits are not.
 	Addresses []uint16

@@ -67,6 +67,7 @@ type Fault struct {
 	Start     int64  `json:"start_unix_ms"`
 	End       int64  `json:"end_unix_ms"`
 	Failovers int    `json:"failovers"`
+	Async     bool   `json:"async"` // it struck while commits were asynchronous
 	Impact
 }
 
@@ -116,6 +117,16 @@ type Report struct {
 // Passed reports whether every promise held and nothing else went wrong.
 func (r *Report) Passed() bool {
 	return len(r.Problems) == 0 && !slices.ContainsFunc(r.Verdicts, func(v check.Verdict) bool { return v.Violations > 0 })
+}
+
+// AsyncFaults counts the faults that struck while commits were asynchronous.
+func (r *Report) AsyncFaults() (n int) {
+	for _, f := range r.Faults {
+		if f.Async {
+			n++
+		}
+	}
+	return n
 }
 
 // Save writes the report as JSON.

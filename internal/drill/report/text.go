@@ -19,7 +19,7 @@ func (r *Report) figures() []figure {
 	if r.DroppedWithProxy > 0 {
 		dropped += fmt.Sprintf(", and %d with their own proxy", r.DroppedWithProxy)
 	}
-	return []figure{
+	figures := []figure{
 		{"Longest wait of any client", r.LongestWait.String()},
 		{"Errors", describeErrors(r.Errors)},
 		{"Dropped sessions", dropped},
@@ -29,6 +29,10 @@ func (r *Report) figures() []figure {
 		{"Reads served by replicas", fmt.Sprintf("%.1f%% of %d", 100*r.ReplicaShare, r.Reads)},
 		{"Open transactions rescued", fmt.Sprintf("%v; having seen a generated id, %v; repeatable read, %v", r.Ordinary, r.Generated, r.Repeatable)},
 	}
+	if n := r.AsyncFaults(); n > 0 {
+		figures = append(figures, figure{"Faults under asynchronous commits", fmt.Sprintf("%d of %d", n, len(r.Faults))})
+	}
+	return figures
 }
 
 func (r Rescue) String() string { return fmt.Sprintf("%d of %d", r.Rescued, r.Interrupted) }

@@ -26,7 +26,8 @@ type Config struct {
 	Writes   float64 // the share of operations that write
 	Explicit float64 // the share of writes that are explicit transactions
 	Slow     float64 // the share of reads that add up a hundred thousand trucks
-	// Varied sends autocommit inserts in many forms, some beyond the built-in engine.
+	Tides    bool    // floods of single writes alternate with ebbs; see tides.go
+	// Varied sends autocommit inserts and peeks in many forms, some beyond the built-in engine.
 	Varied   bool
 	Think    time.Duration // pause between the statements of a transaction
 	Warmup   time.Duration
@@ -55,6 +56,7 @@ func Defaults() Config {
 
 // SetMix sets the shares of writes and transactions to those of a named workload.
 func (c *Config) SetMix(name string) error {
+	c.Tides = name == "tides"
 	switch name {
 	case "mixed":
 		c.Writes, c.Explicit = 0.15, 0.5
@@ -64,8 +66,10 @@ func (c *Config) SetMix(name string) error {
 		c.Writes, c.Explicit = 0, 0
 	case "busy":
 		c.Writes, c.Explicit = 0.5, 0.5
+	case "tides":
+		c.Writes, c.Explicit = 1, 0.005
 	default:
-		return fmt.Errorf("unknown mix %q; choose mixed, writes, reads or busy", name)
+		return fmt.Errorf("unknown mix %q; choose mixed, writes, reads, busy or tides", name)
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func newSession(t *Traffic, index int) *session {
 	cfg := &t.cfg
 	random := rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<32|uint64(index)))
 	return &session{
-		traffic: t, index: index, driver: cfg.Drivers[index%len(cfg.Drivers)], address: cfg.home(index),
+		traffic: t, index: index, driver: cfg.driver(index), address: cfg.home(index),
 		state: newState(cfg, index), random: random, wake: make(chan struct{}),
 		zipf: rand.NewZipf(random, cfg.Skew, max(1, cfg.Plateau/float64(cfg.Shards)), uint64(t.trucks-1)),
 	}
@@ -91,12 +91,13 @@ func (s *session) reconnect(ctx context.Context) {
 func (s *session) run(ctx context.Context) {
 	t := s.traffic
 	timer := time.NewTimer(0)
-	for due := time.Duration(0); ; {
+	for at := time.Duration(0); ; {
 		if t.cfg.Rate > 0 {
-			due += time.Duration(s.random.ExpFloat64() * float64(s.traffic.cfg.Sessions) / t.cfg.Rate * float64(time.Second))
+			at += time.Duration(s.random.ExpFloat64() * float64(s.traffic.cfg.Sessions) / t.cfg.Rate * float64(time.Second))
 		} else {
-			due = max(0, t.Now())
+			at = max(0, t.Now())
 		}
+		due := s.withTide(at)
 		if early := due - t.Now(); early > 0 {
 			timer.Reset(early)
 			select {
@@ -114,9 +115,12 @@ func (s *session) run(ctx context.Context) {
 }
 
 func (s *session) pick() (history.Kind, int32) {
+	if s.peeks() {
+		return s.pickPeek()
+	}
 	cfg := &s.traffic.cfg
 	truck := int32(int(s.zipf.Uint64())*cfg.Shards + cfg.Shard)
-	writes, explicit, roll := s.random.Float64() < s.writeShare(), s.random.Float64() < cfg.Explicit, s.random.Float64()
+	writes, explicit, roll := s.random.Float64() < s.writeShare(), s.random.Float64() < s.explicitShare(), s.random.Float64()
 	switch {
 	case !writes && s.random.Float64() < cfg.Slow:
 		return history.Tally, truck
@@ -230,6 +234,8 @@ func (s *session) send() error {
 	switch kind := s.op.Kind; kind {
 	case history.Lookup:
 		return s.statement(s.lookup)
+	case history.Peek:
+		return s.statement(s.peek)
 	case history.Tally:
 		return s.statement(func() error { return s.conn.exec(tallySQL, 0) })
 	case history.Retune:
@@ -241,7 +247,7 @@ func (s *session) send() error {
 		return s.statement(s.move)
 	case history.Ping:
 		s.committing = true
-		if c, ok := s.conn.(*pgxConn); ok && s.traffic.cfg.Varied {
+		if c, ok := s.conn.(*pgxConn); ok && s.traffic.cfg.Varied && !s.traffic.cfg.plain(s.index) {
 			return s.statement(func() error { return s.pingInSomeForm(c) })
 		}
 		return s.statement(s.ping)
