@@ -52,6 +52,11 @@ func (t Traffic) delayed() uint64 { return t.Inside + t.Reads }
 
 func (t Traffic) queues() bool { return t.Queued > t.Running/4 }
 
+// wait is how long a commit took, short of the time for which its reply was held.
+func (t Traffic) wait() time.Duration {
+	return (t.Queued + t.Running) / time.Duration(max(t.Commits, 1))
+}
+
 // Observation is what the whole fleet has done since the last one.
 type Observation struct {
 	Traffic
@@ -72,6 +77,7 @@ type Policy struct {
 	rate, best float64 // commits a second: lately, and at most while the server waited
 
 	now      time.Duration
+	waited   time.Duration // the wait that began the last trial, or a longer one that ended it
 	unproven time.Duration // for how long the mode has shown no gain
 	trial    time.Duration // how long it may
 	rest     time.Duration // after the last trial, if that failed
@@ -95,8 +101,9 @@ func (p *Policy) Observe(o Observation) {
 	}
 	// Writers that wait for each other's rows take several times as long as a barrier.
 	contend := o.Barrier > 0 && o.Running > time.Duration(o.Commits)*2*(o.Barrier+roundTrip)
-	if p.persists(fits && (o.queues() || contend), o.Elapsed, beginAfter) && p.now >= p.endedAt+p.rest {
-		p.begin()
+	rested := p.now >= p.endedAt+p.rest || o.wait() > 2*p.waited // then the last trial says little
+	if p.persists(fits && (o.queues() || contend) && rested, o.Elapsed, beginAfter) {
+		p.begin(o.wait())
 	}
 }
 
@@ -107,14 +114,14 @@ func (p *Policy) persists(holds bool, elapsed, limit time.Duration) bool {
 	return p.streak >= limit-Interval/2
 }
 
-func (p *Policy) begin() {
+func (p *Policy) begin(wait time.Duration) {
 	// A load just past what the server can wait for shows no gain, yet its queue is back at once.
 	if missed := p.rest == 0 && p.endedAt > 0 && p.now-p.endedAt < firstTrial; missed {
 		p.trial = min(2*p.trial, lastTrial)
 	} else {
 		p.trial = firstTrial
 	}
-	p.wanted, p.streak, p.unproven = true, 0, 0
+	p.wanted, p.streak, p.unproven, p.waited = true, 0, 0, wait
 }
 
 // review ends the mode when the traffic has changed its kind, or when a trial
@@ -130,15 +137,15 @@ func (p *Policy) review(o Observation) {
 		if p.unproven += o.Elapsed; p.unproven < p.trial && (p.unproven < firstTrial || p.rate >= p.best/2) {
 			return
 		}
-		// If the writers queue all the same, something other than the standbys limits them.
-		if !o.queues() {
+		// If the writers wait all the same, it is not for the standbys.
+		if o.wait() < p.waited/2 {
 			p.rest = 0
 		} else if p.now-p.endedAt > 2*lastTrial {
 			p.rest = firstTrial
 		} else {
 			p.rest = min(max(2*p.rest, firstTrial), lastTrial)
 		}
-		p.wanted, p.streak, p.endedAt = false, 0, p.now
+		p.wanted, p.streak, p.endedAt, p.waited = false, 0, p.now, max(p.waited, o.wait())
 	}
 }
 

@@ -12,6 +12,7 @@ type load struct {
 	sync, async     float64 // the most writes in each mode
 	hotRow          bool    // what limits them is a row, and not the backends
 	braking         bool
+	work            time.Duration // that a write takes in any mode
 }
 
 const barrier = 5 * time.Millisecond
@@ -42,7 +43,7 @@ func (f *fleet) play(l load, d time.Duration) float64 {
 		}
 		scale := Interval.Seconds() * (0.95 + 0.1*f.noise.Float64())
 		o.Commits, o.Inside = uint64(min(l.writes, most)*scale), uint64(l.delayed*scale)
-		o.Running = time.Duration(o.Commits) * hold
+		o.Running = time.Duration(o.Commits) * (hold + l.work)
 		if l.writes > most && l.hotRow {
 			o.Running *= 10
 		} else if l.writes > most {
@@ -65,15 +66,16 @@ func TestTheModeIsOnOnlyWhereItPays(t *testing.T) {
 		least, most float64 // of ten minutes
 		switches    int
 	}{
-		"single writes queue":           {flood, 0.99, 1, 1},
-		"beside a few other statements": {load{writes: 3000, delayed: 300, sync: 2000, async: 4000}, 0.99, 1, 1},
-		"on a hot row":                  {load{writes: 2000, sync: 200, async: 3000, hotRow: true}, 0.99, 1, 1},
-		"they do not queue":             {calm, 0, 0, 0},
-		"the mix":                       {mix, 0, 0, 0},
-		"reads on the primary":          {load{writes: 30_000, delayed: 10_000, sync: 20_000, async: 50_000}, 0, 0, 0},
-		"the brake is on":               {load{writes: 60_000, sync: 20_000, async: 50_000, braking: true}, 0, 0, 0},
-		"just past what sync can do":    {load{writes: 20_500, sync: 20_000, async: 50_000}, 0.95, 1, 15},
-		"the processors are the limit":  {load{writes: 60_000, sync: 20_000, async: 19_000}, 0, 0.1, 15},
+		"single writes queue":               {flood, 0.99, 1, 1},
+		"beside a few other statements":     {load{writes: 3000, delayed: 300, sync: 2000, async: 4000}, 0.99, 1, 1},
+		"on a hot row":                      {load{writes: 2000, sync: 200, async: 3000, hotRow: true}, 0.99, 1, 1},
+		"they do not queue":                 {calm, 0, 0, 0},
+		"the mix":                           {mix, 0, 0, 0},
+		"reads on the primary":              {load{writes: 30_000, delayed: 10_000, sync: 20_000, async: 50_000}, 0, 0, 0},
+		"the brake is on":                   {load{writes: 60_000, sync: 20_000, async: 50_000, braking: true}, 0, 0, 0},
+		"just past what sync can do":        {load{writes: 20_500, sync: 20_000, async: 50_000}, 0.95, 1, 15},
+		"the writes are slow in themselves": {load{writes: 1000, sync: 20_000, async: 50_000, work: 20 * time.Millisecond}, 0, 0.1, 15},
+		"the processors are the limit":      {load{writes: 60_000, sync: 20_000, async: 19_000}, 0, 0.1, 15},
 	} {
 		var f fleet
 		if on := f.play(c.load, 10*time.Minute); on < c.least || on > c.most || f.switches > c.switches {
@@ -107,6 +109,19 @@ func TestTheModeFollowsTheTraffic(t *testing.T) {
 				t.Fatalf("round %d: it changed again under %s", round, c.what)
 			}
 		}
+	}
+}
+
+func TestAFloodEndsTheRestAfterAFailedTrial(t *testing.T) {
+	var f fleet
+	slow := calm
+	slow.work = 10 * time.Millisecond
+	for f.play(slow, 5*time.Minute); f.Wanted(); {
+		f.play(slow, time.Second)
+	}
+	slow.writes = 60_000
+	if f.play(slow, 300*time.Millisecond); !f.Wanted() {
+		t.Error("the mode stays off")
 	}
 }
 
