@@ -21,7 +21,14 @@ const (
 	idleHalfLife   = 30 * time.Millisecond
 	recentHalfLife = time.Second
 	habitHalfLife  = 5 * time.Second
-	// calmInterval spaces the moves that are small, or that nobody is waiting for.
+	// loadHalfLife is that of the average by which connections are divided when the peaks do not fit.
+	loadHalfLife = 500 * time.Millisecond
+	// queueWeight is what a waiting request counts for beside a busy connection.
+	// One more connection works off many of them in the time that a move takes to pay.
+	queueWeight = 1.0 / 6
+	// shiftInterval spaces the moves from one busy proxy to another.
+	shiftInterval = 200 * time.Millisecond
+	// calmInterval spaces the moves that nobody is waiting for.
 	calmInterval = time.Second
 	// stuckAfter is how long a proxy may hold more than its goal before the
 	// others divide the rest without it.
@@ -53,6 +60,7 @@ type proxy struct {
 	pending       bool // the latest grant is unanswered, and no other may follow it yet
 	wanted        int
 	recent, habit float64
+	load          float64 // the average of usage
 	stuck         bool
 	overSince     time.Duration // since when bound has been above goal; else the time of the last Plan
 	turnSince     time.Duration // when it last gained or lost its only connection, or began to wait
@@ -100,7 +108,7 @@ func (k *Keeper) Join(id string, claim int, r Report) Grant {
 	p := &proxy{id: id, goal: share, bound: r.Bound, overSince: k.now, turnSince: k.now}
 	// Its claim is all that is known of its habit. What it wants just after a
 	// failover is no guide, and each move would close a warm connection.
-	p.recent, p.habit = float64(share), float64(share)
+	p.recent, p.habit, p.load = float64(share), float64(share), float64(share)
 	k.proxies, k.reaim = append(k.proxies, p), true
 	grant := k.grant(p, share)
 	k.Report(id, r)
@@ -171,11 +179,13 @@ func (k *Keeper) free() int {
 func (k *Keeper) age(now time.Duration) {
 	fade := func(halfLife time.Duration) float64 { return math.Exp2(-float64(now-k.now) / float64(halfLife)) }
 	idleFade, recentFade, habitFade := fade(idleHalfLife), fade(recentHalfLife), fade(habitHalfLife)
+	loadFade := fade(loadHalfLife)
 	for _, p := range k.proxies {
 		if p.wanted == 0 {
 			p.recent *= idleFade
 		}
 		p.recent, p.habit = max(p.recent*recentFade, float64(p.wanted)), max(p.habit*habitFade, float64(p.wanted))
+		p.load += (p.usage(k.total/len(k.proxies)) - p.load) * (1 - loadFade)
 		if p.bound <= p.goal {
 			p.overSince = now
 		}
@@ -187,17 +197,19 @@ func (k *Keeper) age(now time.Duration) {
 }
 
 // worthMoving damps the noise of demand, since every move may close one
-// connection and open another.
+// connection and open another. When there are too few, none moves until a proxy's
+// average has outgrown its share.
 func (k *Keeper) worthMoving(targets map[*proxy]int) bool {
-	calm, needed := k.now-k.aimedAt >= calmInterval, 0
+	since, needed := k.now-k.aimedAt, 0
 	for _, p := range k.proxies {
-		needed += p.demand()
+		needed += min(p.demand(), k.total)
 	}
 	slack := needed <= k.total-k.unclaimed
 	for p, target := range targets {
 		waiting := p.goal < min(p.wanted, target)
 		farOff := p.goal < target-target/4-1
-		if waiting && (slack || farOff || calm || p.goal == 0) || calm && farOff {
+		starved := p.goal <= target/2 || p.load > float64(p.goal) && since >= shiftInterval
+		if waiting && (slack || starved) || slack && farOff && since >= calmInterval {
 			return true
 		}
 	}

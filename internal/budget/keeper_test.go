@@ -226,7 +226,9 @@ func TestWhatAStuckProxyHoldsDoesNotStarveANewcomer(t *testing.T) {
 		w.run(time.Second)
 		stick(w.proxies[0])
 		w.add().wanted = 40
-		w.run(500 * time.Millisecond)
+		w.run(100 * time.Millisecond)
+		w.expectShare(2, 5, 22)
+		w.run(1400 * time.Millisecond)
 		w.expectShare(1, 18, 22)
 		w.expectShare(2, 18, 22)
 	}

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// trifle keeps a sum of weights above zero.
+const trifle = 1e-9
+
 // targets says where the budget should be, given the demand.
 func (k *Keeper) targets() map[*proxy]int {
 	targets := make(map[*proxy]int, len(k.proxies))
@@ -31,11 +34,12 @@ func (k *Keeper) targets() map[*proxy]int {
 // divide sets the targets of proxies so that they sum to total.
 func (k *Keeper) divide(targets map[*proxy]int, proxies []*proxy, total int) {
 	var needed, needy int
-	var habit float64
+	habit, claims := 0.0, trifle
 	for _, p := range proxies {
 		needed += p.demand()
 		needy += min(p.demand(), 1)
 		habit += p.habit
+		claims += p.claim()
 	}
 	switch {
 	case needed <= total:
@@ -43,10 +47,12 @@ func (k *Keeper) divide(targets map[*proxy]int, proxies []*proxy, total int) {
 		even := 1 + habit/float64(len(proxies))
 		apportion(targets, proxies, total, (*proxy).demand, func(p *proxy) float64 { return p.habit + even })
 	case needy <= total:
-		// Shares in proportion to demand make the queues equally slow. A floor
-		// keeps one flooded proxy from taking everything.
+		// Peaks are chance, and shares that chased them would be spent on logins.
+		// A floor keeps one flooded proxy from taking everything.
 		floor := func(p *proxy) int { return min(p.demand(), max(1, total/(4*needy))) }
-		apportion(targets, proxies, total, floor, func(p *proxy) float64 { return float64(p.demand() - floor(p)) })
+		apportion(targets, proxies, total, floor, func(p *proxy) float64 {
+			return max(0, float64(total)*p.claim()/claims-float64(floor(p))) + trifle*float64(p.demand()-floor(p))
+		})
 	default:
 		k.takeTurns(targets, proxies, total)
 	}
@@ -55,6 +61,19 @@ func (k *Keeper) divide(targets map[*proxy]int, proxies []*proxy, total int) {
 // demand is the proxy's habit, which noise hardly moves, unless it has lately
 // wanted less than half of that.
 func (p *proxy) demand() int { return int(math.Round(min(p.habit, 2*p.recent))) }
+
+// usage is the connections that the proxy could keep busy for longer than a
+// burst. Its queue counts in full until it has an even part of the budget.
+func (p *proxy) usage(even int) float64 {
+	due := min(p.wanted, max(p.share, even))
+	return float64(due) + float64(p.wanted-due)*queueWeight
+}
+
+// claim is the proxy's load, and room for its chance swings, which grow as the square root.
+func (p *proxy) claim() float64 {
+	load := min(p.load, float64(p.demand()))
+	return load + math.Sqrt(load)
+}
 
 // apportion gives each proxy its base, and the rest of total by weight.
 func apportion(targets map[*proxy]int, proxies []*proxy, total int, base func(*proxy) int, weight func(*proxy) float64) {
