@@ -19,22 +19,12 @@ const (
 	// unusedLimit is how long a class without sessions keeps its backends. DROP
 	// DATABASE waits five seconds for them.
 	unusedLimit = 2 * time.Second
-	shiftEvery  = 200 * time.Millisecond // between moves of a backend that is in use
-	// spareAfter is how long a backend must be idle before another pool may have
-	// it. One on a replica idles between stacks of reads, however much it is needed.
-	spareAfter = 100 * time.Millisecond
-	// forgottenAfter is the same for a queue so short that it may be gone before a login ends.
-	forgottenAfter = 2 * time.Second
-	unfairWait     = 10 * time.Millisecond // from which a queue may take a backend that is, or was lately, in use
-	stealEvery     = time.Millisecond
-	reportEvery    = 10 * time.Millisecond
+	reportEvery = 10 * time.Millisecond
 
 	pinning = effects.Acquires | effects.Opaque
 )
 
 var terminateMessage = wire.Begin(nil, wire.Terminate)
-
-func (r *Relay) overShare() bool { return len(r.backends)-r.retiringCount > r.view.Share }
 
 // deficit returns how many more backends the pool could use now.
 func (r *Relay) deficit(p *pool) int {
@@ -52,35 +42,6 @@ func (r *Relay) deficit(p *pool) int {
 	// A long queue must ask for more than a short one, or the proxies would get
 	// equal shares whatever their load. But much of it is only a burst.
 	return min(want, maxWanted+(want-maxWanted)/4) - p.opening
-}
-
-// needier reports whether p should get a backend before q. Users and databases
-// are owed equal numbers. One user's pools are owed equal waits: a write keeps
-// its backend many times as long as a read.
-func (r *Relay) needier(p, q *pool) bool {
-	switch {
-	case p.waiting() == 0 && r.starves(q):
-		return false
-	case q.waiting() == 0 && r.starves(p):
-		return true
-	case p.count == 0 || q.count == 0:
-		return p.count < q.count
-	case p.class != q.class:
-		return p.class.backends < q.class.backends
-	}
-	return r.delay(p) > r.delay(q)
-}
-
-// starves reports whether a pool is a primary's, and its queue matters more than warming another.
-func (r *Relay) starves(p *pool) bool {
-	return p.node == r.view.Primary && p.waiting() > 0 && r.delay(p) > unfairWait
-}
-
-func (r *Relay) delay(p *pool) time.Duration {
-	if lane := r.next(p); lane != nil {
-		return max(p.delay, r.now-lane.front().s.w.since)
-	}
-	return p.delay
 }
 
 // grow opens backends, always for the neediest pool, and
@@ -115,60 +76,6 @@ func (r *Relay) grow() {
 		}
 		r.dial(poorest)
 	}
-}
-
-// stealFor frees room for p. Opening a backend costs milliseconds, so it moves
-// only what is plainly spare, or plainly unfair.
-func (r *Relay) stealFor(p *pool) {
-	var spare *Backend
-	var richest *pool
-	primary := p.class.pool(r.view.Primary)
-	jammed := p != primary && r.jammed(primary)
-	for _, b := range r.backends {
-		if b.pool == p || jammed && b.pool == primary || b.state != idle && b.state != busy && !b.isCarried() {
-			continue
-		}
-		// One that idles alone beside a queue is being kept for its user's other work.
-		kept := b.pool.listed && len(b.pool.idle) == 1 && (p.count > 0 || p.class == b.pool.class)
-		if b.state != busy && !kept && (spare == nil || b.since < spare.since) {
-			spare = b
-		}
-		if q := b.pool; r.owes(q, p) && (richest == nil || q.count > richest.count) {
-			richest = q
-		}
-	}
-	lane := r.next(p)
-	if lane == nil { // it is only being warmed
-		if p.warm = false; spare != nil && (r.now-spare.since > time.Second || spare.pool.count > 4) {
-			spare.retire()
-			p.warm = true
-		}
-		return
-	}
-	waited := r.now - lane.front().s.w.since
-	switch {
-	case spare != nil && (p.count == 0 || r.now-spare.since > forgottenAfter || r.now-spare.since > spareAfter && waited > unfairWait):
-		spare.retire()
-	case richest != nil && waited > unfairWait && (p.count == 0 || p.opening == 0 && r.now >= r.nextShift):
-		richest.yield, r.nextShift = true, r.now+shiftEvery
-	case jammed && p.count == 0: // the reads share what is left on the primary
-		p.drain(func(s *Session) { s.enqueue(primary) })
-	}
-}
-
-// owes reports whether q should give one of its busy backends to p.
-func (r *Relay) owes(q, p *pool) bool {
-	switch {
-	case p.count == 0:
-		return true
-	case q.class != p.class:
-		return q.class.backends > p.class.backends+1
-	}
-	has := q.count
-	if p.node == r.view.Primary {
-		has = q.class.backends - p.count // one replica can do the work of the others
-	}
-	return has > max(1, r.view.Share/16) && r.delay(p) > 2*r.delay(q)
 }
 
 func (r *Relay) dial(p *pool) {
@@ -245,6 +152,9 @@ func (p *pool) reroute() {
 // tendPools closes what is no longer wanted.
 func (r *Relay) tendPools() {
 	r.noteStuck()
+	if !r.overShare() {
+		r.withinShareAt = r.now
+	}
 	for i := len(r.backends) - 1; i >= 0; i-- {
 		b := r.backends[i]
 		c, age := b.pool.class, r.now-b.since
@@ -253,7 +163,7 @@ func (r *Relay) tendPools() {
 			b.abort()
 		case b.isCarried() && (r.overShare() || age > carryLimit):
 			b.retire()
-		case b.state == idle && (r.overShare() || age > idleLimit || c.sessions == 0 && r.now-c.emptyAt > unusedLimit || r.isPaused(c.db)):
+		case b.state == idle && (r.sheds(b.pool) || age > idleLimit || c.sessions == 0 && r.now-c.emptyAt > unusedLimit || r.isPaused(c.db)):
 			b.retire()
 		}
 	}

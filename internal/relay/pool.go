@@ -33,6 +33,7 @@ type pool struct {
 	pace    pace
 	retryAt time.Duration
 	probeAt time.Duration // before then, its backends are sent no probe
+	queued  time.Duration // since when its queue has not been empty
 	served  time.Duration // when it last handed out a backend
 	delay   time.Duration // how long sessions have lately waited in it
 	typical time.Duration // how long a short read takes
@@ -56,6 +57,7 @@ type pools struct {
 	lastClass     *class        // the latest to be served
 	otherClassAt  time.Duration // when a different one was; zero if none has been
 	primaryDelay  time.Duration // the delay of the primary's pool that was last served
+	withinShareAt time.Duration // when a sweep last found no more backends than the share
 	nextShift     time.Duration
 	nextSteal     time.Duration
 	usage         usage
@@ -142,6 +144,9 @@ func (s *Session) enqueue(p *pool) {
 	if !w.recovered && r.overloaded(p, lane) {
 		s.fail(errNoBackend)
 		return
+	}
+	if p.waiting() == 0 {
+		p.queued = r.now
 	}
 	*p.lanes[lane].push() = s.park(forBackend)
 	r.list(p)
@@ -299,7 +304,7 @@ func (b *Backend) offer() {
 	r, p := b.r, b.pool
 	switch {
 	case b.state != busy || len(b.users) > 0 || b.queue.len() > 0 || b.cancels > 0:
-	case b.tainted || b.status != 'I' || b.standby != b.replica || p.yield && !r.jammed(p) || r.overShare() && (p.count > 1 || !b.replica):
+	case b.tainted || b.status != 'I' || b.standby != b.replica || p.yield && !r.jammed(p) || r.sheds(p):
 		p.yield = false
 		b.retire()
 	default:

@@ -202,7 +202,7 @@ func (r *Relay) pickReplica(c *class, fresh control.LSN, lastChance bool) *pool 
 		replica := &replicas[(i+r.choice.turn)%len(replicas)]
 		p := c.pool(replica.Name)
 		usable := p.count - p.opening
-		anyOpen = anyOpen || usable > 0
+		anyOpen = anyOpen || p.count > 0
 		switch load := p.waiting()/r.cfg.StackDepth + 1 - min(1, len(p.idle)); {
 		case replica.Replayed < fresh || r.now < p.retryAt && usable == 0:
 		case usable == 0:
@@ -213,16 +213,7 @@ func (r *Relay) pickReplica(c *class, fresh control.LSN, lastChance bool) *pool 
 			best, bestLoad = p, load
 		}
 	}
-	room := len(r.backends) < r.view.Share
-	switch {
-	case cold == nil || r.view.Share < 2+r.pinned && best == nil:
-	case best == nil && (room || cold.opening > 0 || !anyOpen || lastChance):
-		return cold
-	case r.view.Share > len(replicas):
-		cold.warm = true
-		r.list(cold)
-	}
-	return best
+	return r.warmOrWaitFor(cold, best, anyOpen)
 }
 
 // fits reports whether the pool's node can serve the session now.

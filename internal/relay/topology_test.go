@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -22,11 +23,13 @@ type topology struct {
 	aheadChance  float64
 	listedFrom   map[string]time.Duration
 	ahead        map[string]bool
+
+	stuckAt map[string]control.LSN // what a standby is reported at while its replay stands still
 }
 
 func (w *simulation) addFollowers(n int) {
 	w.listingDelay, w.aheadChance = 20*time.Millisecond, 0.4
-	w.listedFrom, w.ahead = map[string]time.Duration{}, map[string]bool{}
+	w.listedFrom, w.ahead, w.stuckAt = map[string]time.Duration{}, map[string]bool{}, map[string]control.LSN{}
 	for i := range n {
 		w.view.Nodes = append(w.view.Nodes, control.Node{Name: fmt.Sprint("follower", i)})
 	}
@@ -85,7 +88,7 @@ func (w *simulation) rejoin() {
 func (w *simulation) replicas() (list []control.Replica) {
 	for _, n := range w.view.Nodes {
 		if n.Name != w.view.Primary && w.now >= w.listedFrom[n.Name] {
-			list = append(list, control.Replica{Name: n.Name, Replayed: w.reported})
+			list = append(list, control.Replica{Name: n.Name, Replayed: cmp.Or(w.stuckAt[n.Name], w.reported)})
 		}
 	}
 	return list

@@ -66,23 +66,27 @@ func (w *simulation) Report(control.Usage) {}
 
 func (w *simulation) Dial(b *Backend, node control.Node, _ Identity) func() {
 	w.logIn(node.Name, func() {
-		standby := node.Name != w.view.Primary
-		if w.down && !standby {
+		if w.down && node.Name == w.view.Primary {
 			b.DialFailed(errors.New("refused"))
 			return
 		}
-		w.opened++
-		s := &server{
-			world: w, backend: b, node: node.Name, standby: standby, status: wire.Idle, id: control.Backend{PID: w.opened},
-			statements: map[string]string{}, portals: map[string]bound{}, settings: map[string]string{}, changed: map[string]string{}, local: map[string]string{},
-		}
+		s, greeting := w.newServer(b, node.Name)
 		w.servers = append(w.servers, s)
-		b.Connected(&s.pipe, Greeting{
-			PID: s.id.PID, Isolation: "read committed",
-			Parameters: map[string]string{"in_hot_standby": map[bool]string{true: "on", false: "off"}[standby], "client_encoding": "UTF8"},
-		})
+		b.Connected(&s.pipe, greeting)
 	})
 	return func() {}
+}
+
+func (w *simulation) newServer(b *Backend, node string) (*server, Greeting) {
+	w.opened++
+	s := &server{
+		world: w, backend: b, node: node, standby: node != w.view.Primary, status: wire.Idle, id: control.Backend{PID: w.opened},
+		statements: map[string]string{}, portals: map[string]bound{}, settings: map[string]string{}, changed: map[string]string{}, local: map[string]string{},
+	}
+	return s, Greeting{
+		PID: s.id.PID, Isolation: "read committed",
+		Parameters: map[string]string{"in_hot_standby": map[bool]string{true: "on", false: "off"}[s.standby], "client_encoding": "UTF8"},
+	}
 }
 
 func (w *simulation) DialFrontier(f *Feed, _ control.View) {
