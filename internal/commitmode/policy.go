@@ -138,7 +138,7 @@ func (p *Policy) review(o Observation) {
 			return
 		}
 		// If the writers wait all the same, it is not for the standbys.
-		if o.wait() < p.waited/2 {
+		if !o.queues() && o.wait() < p.waited/2 {
 			p.rest = 0
 		} else if p.now-p.endedAt > 2*lastTrial {
 			p.rest = firstTrial
