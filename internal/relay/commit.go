@@ -205,9 +205,7 @@ func (s *Session) settle() {
 func (s *Session) stayInBlock() {
 	w := s.w
 	w.drain, w.committing, w.confirmed, w.token, w.tag, w.epilogue = false, false, false, 0, "", notSent
-	if w.logged = false; len(w.held) > 0 && !w.replica {
-		s.r.traffic.Inside++
-	}
+	w.logged = false
 	if !w.wrapped {
 		if w.status, w.block = w.backendStatus, true; w.begin == nil {
 			w.begin, w.beginFx = sqlBegin, plainBegin // opened by text that was not parsed

@@ -32,6 +32,10 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		s.cancel()
 		return
 	}
+	if w.heldAt != 0 && w.wait <= forRoom && r.now >= w.heldAt+r.holdLimit() {
+		s.timedOut() // what it has been promised is still held
+		return
+	}
 	switch w.wait {
 	case forPrimary, forFresh, forBackend, forSafe:
 		if r.isPaused(s.class.db) && r.serving() {
@@ -56,8 +60,6 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	case forReplies, forRoom:
 		// A replay may meet a lock that its first run did not, and its client cannot know.
 		switch {
-		case w.heldAt != 0 && r.now >= w.heldAt+r.holdLimit():
-			s.timedOut() // the front of its reply is held, and the rest waits behind that
 		case w.due == 0 || !w.digests.Verifying():
 		case w.clientIdle() || s.link.Buffered() > 0:
 			w.due = r.now + r.holdLimit()

@@ -40,6 +40,20 @@ func (s *Session) promise(p portion) {
 	s.askQuorum()
 }
 
+// mayAnswer reports whether a session that has had all its replies may give them
+// to its client. If not, the current step will run again when it may.
+func (s *Session) mayAnswer() bool {
+	w := s.w
+	if w.unproven != 0 {
+		s.awaitQuorum()
+		return false
+	}
+	if w.started && !w.replica {
+		s.r.traffic.Inside++
+	}
+	return true
+}
+
 // awaitQuorum stops a session that has had all its replies until they are proven.
 func (s *Session) awaitQuorum() {
 	s.park(forSafe)

@@ -111,7 +111,7 @@ func (s *Session) verified() bool {
 	if !w.digests.Verifying() {
 		return true
 	}
-	if s.caughtUp() && s.deliver() && w.digests.Verifying() {
+	if s.caughtUp() && s.mayAnswer() && s.deliver() && w.digests.Verifying() {
 		s.diverged()
 	}
 	return false

@@ -216,9 +216,6 @@ func (s *Session) step() {
 	case w.drain:
 		s.settle()
 		return
-	case w.unproven != 0 && w.pending == 0:
-		s.awaitQuorum()
-		return
 	}
 	s.keepJournal()
 	if s.told == nil {
@@ -289,7 +286,7 @@ func (s *Session) dispatch(msg []byte) {
 	case wire.Close:
 		s.closeObject(msg)
 	case wire.Flush:
-		if s.caughtUp() {
+		if s.caughtUp() && s.mayAnswer() {
 			s.w.pos += len(msg)
 			s.deliver()
 		}
@@ -313,7 +310,7 @@ func (s *Session) sync(msg []byte) {
 		s.commit(nil)
 	case w.open:
 		s.endSegment()
-	default:
+	case s.mayAnswer():
 		w.pos += len(msg)
 		w.skip = false
 		s.ready()

@@ -109,7 +109,7 @@ func (s *Session) endScript() {
 		s.commit(nil)
 	case w.open, w.pending > 0:
 		s.endSegment()
-	default:
+	case s.mayAnswer():
 		if w.script.msg[0] == wire.Query {
 			s.statements.Put("", nil)
 		}
