@@ -74,7 +74,8 @@ const slots = 80
 
 type rig struct {
 	*testkit.Cluster
-	tap *pgtest.Tap
+	tap   *pgtest.Tap
+	async bool // commits are meant to skip the standbys
 }
 
 func eachRig(t *testing.T, test func(*testing.T, *rig)) {
@@ -136,6 +137,7 @@ func (a *attempt) connect(t *testing.T, r *rig, slot int) (hangUp func()) {
 		a.commit = func(tag string) (pgtest.Replies, error) { return runSteps(client, a.steps, tag) }
 		hangUp = client.Close
 	}
+	r.awaitMode(t)
 	var err error
 	if a.usual, err = a.commit("warm"); err != nil || a.usual.Failure() != "" {
 		t.Fatalf("%s fails without a fault: %v\n%s", a.name, err, a.usual)
@@ -254,6 +256,7 @@ func (r *rig) runCuts(t *testing.T, attempts []*attempt, fault func(stopped []*a
 		for slot, a := range batch {
 			hangUps = append(hangUps, a.connect(t, r, slot))
 		}
+		r.awaitMode(t)
 		for _, a := range batch {
 			if a.start() {
 				stopped = append(stopped, a)
