@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"holdfast/internal/effects"
-	"holdfast/internal/session"
 )
 
 // While the frontier permits it, a commit need not wait for the standbys. Its
@@ -26,22 +25,19 @@ func (s *Session) leavesNothing() bool {
 		})
 }
 
-// sendMarker sends the marker that lets the commit go without the standbys, if it may, or else the usual one.
+// sendMarker sends the marker that suits the commit.
 func (s *Session) sendMarker(token []byte) {
-	r, w := s.r, s.w
-	var position [8]byte
 	waiting, async := sqlMarker, sqlAsyncMarker
-	if w.flags&(effects.ForceMarker|effects.Outside) != 0 {
+	if s.w.flags&(effects.ForceMarker|effects.Outside) != 0 {
 		waiting, async = sqlForcedMarker, sqlForcedAsyncMarker
 	}
-	run := func(st *session.Statement, args ...[]byte) { s.run(st, closing, args...).reads = markerWritten }
-	permit := r.frontier.Latest.AsyncBelow
-	w.eligible = s.leavesNothing()
-	if w.async = w.eligible && permit != 0; w.async {
-		run(async, token, binary.BigEndian.AppendUint64(position[:0], uint64(permit)))
-	} else {
-		run(waiting, token)
+	if !s.w.async {
+		s.run(waiting, closing, token).reads = markerWritten
+		return
 	}
+	var permit [8]byte
+	binary.BigEndian.PutUint64(permit[:], uint64(s.r.frontier.Latest.AsyncBelow))
+	s.run(async, closing, token, permit[:]).reads = markerWritten
 }
 
 // committed takes the backend's word that the transaction is over.

@@ -102,13 +102,16 @@ func (s *Session) commit(st *effects.Statement) bool {
 }
 
 // mark leaves evidence of the commit in the WAL. The replies so far are flushed
-// first, so that they are known if the commit is the last the backend does.
+// first, so that they are known if the commit is the last the backend does. One
+// that does not wait sends them well before a standby can have it.
 func (s *Session) mark() {
 	r, w := s.r, s.w
 	if w.triggersMaySet {
 		s.run(sqlFireDeferred, closing) // or the values read next would not be the last
 	}
-	if w.asked > 0 || slices.ContainsFunc(w.changes, isAssigned) {
+	w.eligible = s.leavesNothing()
+	w.async = w.eligible && r.frontier.Latest.AsyncBelow != 0
+	if !w.async && (w.asked > 0 || slices.ContainsFunc(w.changes, isAssigned)) {
 		s.readSettings(closing)
 		s.flush()
 	}
