@@ -64,3 +64,15 @@ func (b *Backend) signal() {
 		b.offer()
 	})
 }
+
+// desert hangs up on a backend that is working for nobody, and stops any client's statement there.
+func (b *Backend) desert() {
+	running := false
+	for i := range b.queue.len() {
+		e := b.queue.at(i)
+		running = running || e.role == client && e.reads != replicaPosition
+	}
+	if b.retire(); running {
+		b.r.world.Cancel(b.id, func(error) {})
+	}
+}

@@ -244,7 +244,6 @@ func (s *Session) finish() {
 	}
 	if s.pin == "" {
 		s.release()
-		b.dropIfDeserted()
 	} else {
 		b.resume()
 	}

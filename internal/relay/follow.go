@@ -66,11 +66,3 @@ func (s *Session) crowded() bool {
 	w, b := s.w, s.backend
 	return w.followed && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.needBarrier || s.nextPin() != "")
 }
-
-// dropIfDeserted hangs up on a backend whose follower left while it waited for its turn.
-func (b *Backend) dropIfDeserted() {
-	if b.state == busy && b.tainted && len(b.users) == 0 && b.queue.len() > 0 {
-		b.retire()
-		b.r.world.Cancel(b.id, func(error) {})
-	}
-}

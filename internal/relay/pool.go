@@ -303,7 +303,10 @@ func (s *Session) release() {
 func (b *Backend) offer() {
 	r, p := b.r, b.pool
 	switch {
-	case b.state != busy || len(b.users) > 0 || b.queue.len() > 0 || b.cancels > 0:
+	case b.state != busy || len(b.users) > 0:
+	case b.tainted && b.queue.len() > 0:
+		b.desert()
+	case b.queue.len() > 0 || b.cancels > 0:
 	case b.tainted || b.status != 'I' || b.standby != b.replica || p.yield && !r.jammed(p) || r.sheds(p):
 		p.yield = false
 		b.retire()

@@ -401,14 +401,7 @@ func (s *Session) abandon() {
 	}
 	s.setPin("")
 	b.orphan(s)
-	if b.tainted && len(b.users) == 1 {
-		b.evacuate()
-		if running {
-			s.r.world.Cancel(b.id, func(error) {})
-		}
-		return
-	}
-	if running && s.closed && len(b.users) == 1 {
+	if running && s.closed && len(b.users) == 1 && !b.tainted {
 		b.signal()
 	}
 	s.release()
