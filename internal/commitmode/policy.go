@@ -128,7 +128,8 @@ func (p *Policy) begin(wait time.Duration) {
 // runs out. Whether writers would still queue without it cannot be seen, only tried.
 func (p *Policy) review(o Observation) {
 	switch {
-	case p.persists(o.Commits < commitsToGoOn*o.delayed(), o.Elapsed, endAfter) || o.Braking:
+	case p.persists(o.Commits < commitsToGoOn*o.delayed(), o.Elapsed, endAfter), o.Braking,
+		o.delayed() > commitsToGoOn*o.Commits+leastRate: // no passing burst looks like that
 		p.wanted, p.streak = false, 0
 	case o.Mode != Async:
 	case p.rate >= leastGain*p.best:

@@ -94,7 +94,7 @@ func TestTheModeFollowsTheTraffic(t *testing.T) {
 			wanted bool
 		}{
 			{"a flood", flood, 300 * time.Millisecond, true},
-			{"the mix", mix, 300 * time.Millisecond, false},
+			{"the mix", mix, Interval, false},
 			{"a flood", flood, 300 * time.Millisecond, true},
 			{"the brake", load{writes: 60_000, sync: 10_000, async: 50_000, braking: true}, Interval, false},
 			{"a flood", flood, 300 * time.Millisecond, true},

@@ -27,18 +27,23 @@ type modeRig struct {
 	transactions atomic.Bool
 }
 
+func newModeRig(t *testing.T, cfg control.ClientConfig) *modeRig {
+	cfg.Holds = true
+	r := &modeRig{t: t, standIn: startStandIn(t, cfg, "proxy")}
+	r.frontier = r.dialFrontier(t)
+	go r.reportTraffic()
+	return r
+}
+
 func onEachEngine(t *testing.T, test func(*testing.T, *modeRig)) {
 	t.Parallel()
 	for _, engine := range []string{"postgres", "builtin"} {
 		t.Run(engine, func(t *testing.T) {
 			t.Parallel()
-			r := &modeRig{t: t, Cluster: testkit.StartCluster(t, local.Options{Engine: engine, Proxies: testkit.None})}
-			r.Healthy(t)
-			cfg := clientConfig(t, r.Cluster)
-			cfg.Holds = true
-			r.standIn = startStandIn(t, cfg, "proxy")
-			r.frontier = r.dialFrontier(t)
-			go r.reportTraffic()
+			c := testkit.StartCluster(t, local.Options{Engine: engine, Proxies: testkit.None})
+			c.Healthy(t)
+			r := newModeRig(t, clientConfig(t, c))
+			r.Cluster = c
 			test(t, r)
 		})
 	}

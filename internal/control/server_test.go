@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -48,7 +49,9 @@ func startSolo(t testing.TB, version, backends int, settings ...string) *soloHos
 	testkit.Must(t, err)
 	services := pgservices.New(admin)
 	quiet := slog.DiscardHandler
-	h.Server = control.NewServer(control.ServerConfig{Node: node, Host: h, Database: services, Backends: backends, Logger: slog.New(quiet)})
+	h.Server = control.NewServer(control.ServerConfig{
+		Node: node, Host: h, Database: services, Backends: backends, Logger: slog.New(quiet), ModeFile: filepath.Join(t.TempDir(), "mode"),
+	})
 	server := control.NewHTTPServer(t.Context(), h.Server, slog.New(quiet))
 	var running sync.WaitGroup
 	running.Go(func() { h.Run(t.Context()) })
