@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,6 +19,8 @@ import (
 const (
 	// quitPatience is how long a server gets to tidy up after SIGQUIT.
 	quitPatience = 50 * time.Millisecond
+	// exitPollInterval is how late the end of the main process may be noticed.
+	exitPollInterval = 10 * time.Millisecond
 	// maxLogSize is the size at which the server's log replaces the one before it.
 	maxLogSize = 64 << 20
 )
@@ -164,11 +165,7 @@ func (p *Process) watch(main *os.Process, instance string) {
 	p.main, p.instance, p.lastPID = main, instance, main.Pid
 	p.mu.Unlock()
 	go func() {
-		if _, err := main.Wait(); err != nil { // an earlier agent's child
-			for p.owns(main.Pid) {
-				time.Sleep(5 * time.Millisecond)
-			}
-		}
+		p.awaitEnd(main)
 		p.mu.Lock()
 		unexpected := p.main == main
 		if unexpected {
@@ -179,6 +176,28 @@ func (p *Process) watch(main *os.Process, instance string) {
 			p.exited()
 		}
 	}()
+}
+
+// awaitEnd returns once the process will run no further instruction. The kernel
+// reports that only when it has freed the memory, which takes a tenth of a second
+// when hundreds of backends die with it.
+func (p *Process) awaitEnd(main *os.Process) {
+	reaped := make(chan error, 1)
+	go func() {
+		_, err := main.Wait()
+		reaped <- err
+	}()
+	ticker := time.NewTicker(exitPollInterval)
+	defer ticker.Stop()
+	for adopted := false; !exiting(main.Pid) && (!adopted || p.owns(main.Pid)); {
+		select {
+		case err := <-reaped:
+			if adopted = err != nil; !adopted { // only a parent can wait
+				return
+			}
+		case <-ticker.C:
+		}
+	}
 }
 
 // Instance identifies the running server, and is empty if there is none.
@@ -299,16 +318,6 @@ func (p *Process) owns(pid int) bool {
 func readsFrom(pid int, file os.FileInfo) bool {
 	stdin, err := os.Stat("/proc/" + strconv.Itoa(pid) + "/fd/0")
 	return err == nil && os.SameFile(stdin, file)
-}
-
-// State is the kernel's letter for a process, such as 'S' for sleeping and 'T'
-// for stopped, or zero if it cannot be told.
-func State(pid int) byte {
-	stat, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
-	if i := bytes.LastIndexByte(stat, ')'); i >= 0 && i+2 < len(stat) {
-		return stat[i+2]
-	}
-	return 0
 }
 
 // LogSize is the offset at which the server's next output will be.

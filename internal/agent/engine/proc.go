@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"os"
+	"strconv"
+	"strings"
+)
+
+// stat returns the fields of /proc/PID/stat that follow the name, or none.
+func stat(pid int) []string {
+	text, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	return strings.Fields(string(text)[strings.LastIndexByte(string(text), ')')+1:])
+}
+
+// State is the kernel's letter for a process, such as 'S' for sleeping and 'T'
+// for stopped, or zero if it cannot be told.
+func State(pid int) byte {
+	if fields := stat(pid); len(fields) > 0 {
+		return fields[0][0]
+	}
+	return 0
+}
+
+// exiting reports whether the kernel has begun to take a process apart.
+func exiting(pid int) bool {
+	const flagsField, pfExiting = 6, 0x4
+	fields := stat(pid)
+	if len(fields) <= flagsField {
+		return false
+	}
+	flags, _ := strconv.ParseUint(fields[flagsField], 10, 64) // digits
+	return flags&pfExiting != 0
+}
