@@ -47,6 +47,8 @@ type Agent struct {
 	done   chan struct{} // closed once events are no longer read
 	notes  chan slog.Record
 	saved  cluster.Saved
+	// observe wakes pollStatus. It has no buffer: a reading that is under way will do.
+	observe chan struct{}
 
 	// These belong to the loop.
 	cancelOp context.CancelFunc
@@ -69,6 +71,7 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 	}
 	cfg = cfg.WithDefaults()
 	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{}), notes: make(chan slog.Record, 1024)}
+	a.observe = make(chan struct{})
 	a.rules = cluster.Config{Self: cfg.self().listed(), Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
 	for _, m := range cfg.Members {
 		a.rules.Founders = append(a.rules.Founders, m.listed())
@@ -242,6 +245,12 @@ func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 				a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Refused(now, member.Name) })
 			}
 		}()
+	}
+	if out.Observe {
+		select {
+		case a.observe <- struct{}{}:
+		default:
+		}
 	}
 	if out.TestDisk && a.testing.CompareAndSwap(false, true) {
 		go a.testDisk()

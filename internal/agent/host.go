@@ -54,6 +54,9 @@ func (p *published) refresh() {
 		Epoch: s.Record.Epoch, Primary: s.Record.Primary,
 		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need, Braking: s.Braking,
 	}
+	if s.Opening > state.Epoch {
+		state.Opening = s.Opening
+	}
 	for _, m := range s.Record.Members {
 		state.Nodes = append(state.Nodes, control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr})
 	}

@@ -73,7 +73,13 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 
 // pollStatus tells the rules how far the server has come, and that it answers.
 func (a *Agent) pollStatus(ctx context.Context) {
-	for engine.Sleep(ctx, a.rules.HeartbeatInterval()) == nil {
+	for {
+		select {
+		case <-time.After(a.rules.HeartbeatInterval()):
+		case <-a.observe:
+		case <-ctx.Done():
+			return
+		}
 		if !a.published.snapshot().Runs {
 			continue
 		}

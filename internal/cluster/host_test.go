@@ -196,6 +196,12 @@ func (h *host) post(node *cluster.Node, event func(*cluster.Node, time.Time) clu
 		if h.disk.saved.Leading != 0 {
 			h.publish(node.Snapshot())
 		}
+		if h.server != nil && h.server.epoch != 0 && !h.server.announced {
+			w.checkOpening(h, node.Snapshot().Opening)
+		}
+		if out.Observe {
+			h.observe(node)
+		}
 		for _, note := range out.Notes {
 			w.log("%s: %s", h.member.Name, note)
 		}

@@ -51,6 +51,7 @@ type Output struct {
 	Update   *Update // apply to the stored record, and report to Updated
 	Probe    *Member // call Refused if both of its ports refuse connections
 	TestDisk bool    // write to the disk of the server's log, and call DiskWorks once that is durable
+	Observe  bool    // read the server's Status now, ahead of its interval
 	Notes    []string
 }
 
@@ -100,7 +101,9 @@ func NewNode(now time.Time, cfg Config, saved Saved) *Node {
 }
 
 // Tick lets time pass.
-func (n *Node) Tick(now time.Time) Output { return n.step(now, func() {}) }
+func (n *Node) Tick(now time.Time) Output {
+	return n.step(now, func() { n.out.Observe = n.aboutToStream() })
+}
 
 // Receive handles a message from another node.
 func (n *Node) Receive(now time.Time, m Message) Output {

@@ -64,6 +64,22 @@ func TestFailoverWaitsNoLongerThanItsEvidenceDemands(t *testing.T) {
 	}
 }
 
+func TestStandbysServeReadsAsSoonAsTheyStream(t *testing.T) {
+	w, primary, standbys := calm(t, 7)
+	primary.killServer()
+	epoch := w.record.Epoch
+	streams := func(h *host) bool { return h == w.primary() || h.server.following > epoch && h.server.streaming }
+	if !w.runUntil(time.Second, func() bool {
+		return w.primary() != nil && w.record.Epoch > epoch && !slices.ContainsFunc(standbys, func(h *host) bool { return !streams(h) })
+	}) {
+		t.Fatal("the standbys do not follow a new primary")
+	}
+	w.run(3 * cluster.TickInterval)
+	if admitted := w.primary().node.Snapshot().Admitted; len(admitted) != len(standbys)-1 {
+		t.Errorf("only %v are admitted", admitted)
+	}
+}
+
 func TestNoNeedlessFailover(t *testing.T) {
 	for name, fault := range map[string]func(w *world, primary *host, standbys []*host){
 		"one standby cannot hear the primary": func(w *world, p *host, s []*host) { w.cut[[2]*host{p, s[0]}] = true },

@@ -171,7 +171,10 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		if status == nil || !asked.After(s.changed) {
 			return
 		}
-		s.status, s.observed = *status, now
+		news := status.Streaming && (!s.status.Streaming || status.Flushed.Epoch != s.status.Flushed.Epoch)
+		if s.status, s.observed = *status, now; news {
+			n.ackAgain()
+		}
 		s.replayed.observe(now, status.Replayed, true)
 		if status.Streaming {
 			s.streamed, s.failures, s.problem = now, 0, ""
@@ -187,6 +190,13 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 			}
 		}
 	})
+}
+
+// aboutToStream reports whether the server has just been told to follow. Until
+// the primary hears that it does, the primary gets this standby's share of the reads.
+func (n *Node) aboutToStream() bool {
+	s := &n.server
+	return s.state == following && n.since(s.changed) < n.cfg.Lease && (!s.status.Streaming || s.status.Flushed.Epoch != s.following)
 }
 
 func (n *Node) fail(problem string) {

@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"runtime"
@@ -172,7 +171,7 @@ func simulate(seed uint64, flaws flaws) *world {
 }
 
 // sweep simulates the seeds on all processors, and stops at the first violation.
-func sweep(first, count uint64, flaws flaws) (failovers int64, err error) {
+func sweep(first, count uint64) (failovers int64, err error) {
 	var next atomic.Uint64
 	var opened atomic.Int64
 	var failure atomic.Pointer[error]
@@ -180,7 +179,7 @@ func sweep(first, count uint64, flaws flaws) (failovers int64, err error) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count && failure.Load() == nil; i = next.Add(1) - 1 {
-				w := simulate(first+i, flaws)
+				w := simulate(first+i, flaws{})
 				opened.Add(int64(len(w.record.Failovers)))
 				if w.violation != nil {
 					failure.Store(new(fmt.Errorf("%s\nseed %d: %w", w.story(), first+i, w.violation)))
@@ -196,7 +195,7 @@ func sweep(first, count uint64, flaws flaws) (failovers int64, err error) {
 }
 
 func TestPromisesHoldInEverySchedule(t *testing.T) {
-	failovers, err := sweep(*firstSeed, *schedules, flaws{})
+	failovers, err := sweep(*firstSeed, *schedules)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -217,11 +216,17 @@ func TestSimulationIsRepeatable(t *testing.T) {
 func TestSimulationCatchesBrokenAssumptions(t *testing.T) {
 	for want, flaws := range map[string]flaws{
 		"without the acknowledged commit": {settleStaysAttached: true},
+		"after a later one was announced": {settleStaysAttached: true},
 		"lease":                           {drift: 0.8},
 	} {
-		_, err := sweep(0, 3000, flaws)
-		if err == nil || !strings.Contains(errors.Unwrap(err).Error(), want) {
-			t.Errorf("with %+v, want a violation that says %q, got %v", flaws, want, errors.Unwrap(err))
+		// A flaw breaks several checks, and each schedule stops at the first.
+		caught := false
+		for seed := uint64(0); seed < 3000 && !caught; seed++ {
+			err := simulate(seed, flaws).violation
+			caught = err != nil && strings.Contains(err.Error(), want)
+		}
+		if !caught {
+			t.Errorf("with %+v, no violation says %q", flaws, want)
 		}
 	}
 }

@@ -13,6 +13,9 @@ type Snapshot struct {
 	Record Record
 	Self   Report
 	Runs   bool // the server runs, and its Status is wanted
+	// Opening is the epoch for which the server has been promoted, until that has
+	// opened. No earlier one can commit again, so proxies may get ready for it.
+	Opening uint64
 
 	// The rest is set only on the primary of Record.Epoch.
 
@@ -30,6 +33,9 @@ type Snapshot struct {
 func (n *Node) Snapshot() Snapshot {
 	s := Snapshot{Record: n.record, Self: n.report(), Runs: n.server.runs()}
 	if !n.isOpen() {
+		if n.reign != nil && n.reign.history != nil {
+			s.Opening = n.promised
+		}
 		return s
 	}
 	s.Serving, s.LeaseEnd, s.Reports = true, n.leaseEnd(n.record.voterSets()...), map[string]Report{}

@@ -89,6 +89,14 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 	n.send(from, Message{Ack: ack})
 }
 
+// ackAgain gives the primary a new report ahead of its next heartbeat. It repeats
+// the last grant, which still counts from that heartbeat's stamp.
+func (n *Node) ackAgain() {
+	if beat := n.upstream(); beat != nil {
+		n.send(beat.Upstream.Name, Message{Ack: &Ack{Stamp: beat.Stamp, Grant: n.cfg.Lease, Report: n.report()}})
+	}
+}
+
 // upstream returns the heartbeat of a live primary that can be followed.
 func (n *Node) upstream() *Heartbeat {
 	if w := n.watch; w.beat != nil && w.reason == "" && w.beat.Upstream.History != nil && n.since(w.beatAt) < n.cfg.Lease {

@@ -36,6 +36,7 @@ type world struct {
 	record  cluster.Record
 	noStore bool
 
+	opening      map[uint64]announcement // by epoch
 	acknowledged []commit
 	mayStall     bool // more logs have been lost than the rules can do without
 	trace        []string
@@ -51,6 +52,12 @@ type flaws struct {
 type commit struct {
 	index int // in the log
 	entry entry
+}
+
+// announcement is the first word to proxies of an epoch that has yet to open.
+type announcement struct {
+	by     *host
+	serial int
 }
 
 type scheduled struct {
@@ -74,7 +81,7 @@ func (t *timeline) Pop() any {
 }
 
 func newWorld(seed uint64, size int, flaws flaws) *world {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]*host]bool{}, flaws: flaws}
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]*host]bool{}, opening: map[uint64]announcement{}, flaws: flaws}
 	for range size {
 		w.initial = append(w.initial, w.addHost().member)
 	}
@@ -224,6 +231,7 @@ func (w *world) replicate() {
 			continue
 		}
 		for len(s.waiting) > 0 && s.hasQuorum(s.waiting[0].index+1) {
+			w.checkAnnounced(s.waiting[0])
 			w.acknowledged, s.waiting = append(w.acknowledged, s.waiting[0]), s.waiting[1:]
 		}
 		if s.announced && !h.stalled && w.now >= s.writeAt && w.chance(0.4) {
@@ -246,6 +254,30 @@ func (w *world) checkLease(h *host) {
 	}
 	if h.server != nil && h.server.epoch != h.leaseEpoch {
 		w.violate("%s has restarted while its lease of epoch %d is live", h.member.Name, h.leaseEpoch)
+	}
+}
+
+// checkOpening is what lets proxies leave the old primary before the new epoch
+// opens. They never go back, and take the first node that they hear of for an epoch.
+func (w *world) checkOpening(h *host, epoch uint64) {
+	if epoch == 0 {
+		return
+	}
+	first, known := w.opening[epoch]
+	if !known {
+		w.opening[epoch] = announcement{h, w.unique()}
+	}
+	if known && first.by != h || epoch > w.record.Claimed {
+		w.violate("%s announces epoch %d, which is not its own", h.member.Name, epoch)
+	}
+}
+
+// checkAnnounced fails if a commit is made in an epoch that proxies may have left.
+func (w *world) checkAnnounced(c commit) {
+	for epoch, a := range w.opening {
+		if epoch > c.entry.epoch && c.entry.id > a.serial {
+			w.violate("epoch %d acknowledges a commit that began after a later one was announced", c.entry.epoch)
+		}
 	}
 }
 

@@ -88,7 +88,7 @@ func (f *frontier) takeSample([]struct{}) (sample, error) {
 }
 
 func (s *Server) serveFrontier(w http.ResponseWriter, r *http.Request) {
-	t := s.term.Load()
+	t := s.awaitTerm(r.Context())
 	if t == nil || r.FormValue("epoch") != strconv.FormatUint(t.epoch, 10) {
 		http.Error(w, errNotServing.Error(), statusOf(errNotServing))
 		return

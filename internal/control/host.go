@@ -29,6 +29,9 @@ type State struct {
 	Epoch   uint64
 	Primary string // the primary of that epoch
 	Nodes   []Node
+	// Opening is a later epoch, for which this node's server has been promoted. It
+	// may never open, but none before it can commit again. Zero if there is none.
+	Opening uint64
 
 	// The rest is read only on the primary.
 

@@ -36,14 +36,15 @@ type ServerConfig struct {
 // Server answers proxies. Every agent runs one for its whole life: each
 // announces new epochs and signals its own backends, and the primary's does the rest.
 type Server struct {
-	node   string
-	host   Host
-	db     Database
-	log    *slog.Logger
-	mux    *http.ServeMux
-	fleet  *fleet
-	record *modeRecord
-	term   atomic.Pointer[term] // nil unless this node is the primary
+	node     string
+	host     Host
+	db       Database
+	log      *slog.Logger
+	mux      *http.ServeMux
+	fleet    *fleet
+	record   *modeRecord
+	term     atomic.Pointer[term] // nil unless this node is the primary
+	prologue prologue
 }
 
 // term is the time for which this node is the primary of one epoch.
@@ -107,7 +108,7 @@ func (s *Server) Run(ctx context.Context) {
 			t = s.newTerm(ctx, state.Epoch)
 		}
 		s.term.Store(t)
-		s.fleet.setState(state)
+		s.fleet.setState(s.announce(ctx, state))
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -177,7 +178,7 @@ func handleInTerm[Request, Reply any](s *Server, path string, answer func(*term,
 // the work too, so a deposed or dead server's word never leaves.
 func inTerm[Request, Reply any](s *Server, answer func(*term, context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
 	return func(ctx context.Context, request Request) (reply Reply, err error) {
-		t := s.term.Load()
+		t := s.awaitTerm(ctx)
 		if t == nil || t.lease() == 0 {
 			return reply, errNotServing
 		}
