@@ -15,7 +15,9 @@ const carryLimit = time.Second
 // changeOver gives up the backends and the plans that came from the old
 // primary's history, and gets ready for the sessions that have been waiting.
 func (r *Relay) changeOver() {
-	r.carried = nil
+	if r.carried, r.opening = nil, true; r.servingSince != 0 {
+		r.answered = map[*Session]answered{}
+	}
 	for _, c := range r.classes {
 		c.inheritUse(r.view.Primary)
 	}
@@ -39,7 +41,7 @@ func (r *Relay) changeOver() {
 		}
 	}
 	r.claimCarried()
-	r.openAhead()
+	r.expectWaiting()
 }
 
 // carry keeps an idle backend of a standby for the new epoch, and reports
@@ -74,26 +76,11 @@ func (r *Relay) claimCarried() {
 	})
 }
 
-// openAhead starts the first logins on a new primary, which then overlap the
-// wait for its frontier and its catalog.
-func (r *Relay) openAhead() {
-	waiting := map[*pool]int{}
-	for _, s := range r.active {
-		if s.w.wait != forPrimary && s.w.wait != forVerdict || r.holding(s.class.db) {
-			continue
-		}
-		p := s.class.pool(r.view.Primary)
-		if waiting[p]++; waiting[p] > p.count && r.mayDial(p) && len(r.backends) < r.view.Share {
-			r.dial(p)
-		}
-	}
-}
-
 // resume lets in the sessions that have waited for a primary, oldest request
 // first. Those who came while the last lease was still live have waited the
 // longest, but were the last to reach the gate.
 func (r *Relay) resume() {
-	r.servingSince = r.now
+	r.servingSince, r.opening = r.now, false
 	r.gated = slices.DeleteFunc(r.gated, func(w waiter) bool { return !w.valid() })
 	slices.SortStableFunc(r.gated, func(a, b waiter) int { return cmp.Compare(a.s.w.began, b.s.w.began) })
 	r.openGate()

@@ -140,6 +140,7 @@ func (s *Session) ready() {
 		s.r.counters.Requests++
 		if w.began > 0 {
 			s.r.counters.Latency.add(s.r.now - w.began)
+			s.keepPlace()
 			w.began = 0
 		}
 	}

@@ -1,6 +1,9 @@
 package relay
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// loginPatience is the longest that a pool's last login holds the next one back.
@@ -8,7 +11,11 @@ const (
 	// backlogFor is how long after an outage a queue is taken for what that has left behind.
 	backlogFor = 3 * time.Second
 	// doubledAfter is when a pool may have twice the backends for that queue that it had at first.
-	doubledAfter = 750 * time.Millisecond
+	doubledAfter = 1500 * time.Millisecond
+	// backlogPercent of its usual use is what a new primary's pool has at first.
+	backlogPercent = 150
+	// loginRounds is in how many logins, one after another, a new primary's pool gets its backends.
+	loginRounds = 4
 	// usualOver is the time over which the use of a primary's pool is averaged.
 	usualOver = 2 * time.Second
 )
@@ -22,15 +29,66 @@ type pace struct {
 	fastest  time.Duration // of all that the pool has had
 	dialedAt time.Duration
 	freedAt  time.Duration // when a session last gave a backend back
+	expected int           // sessions that were waiting for this primary when it was announced
 	usual    float64       // backends in use on the primary, whichever node that was
 }
 
-// mayDial reports whether the pool may start another login. The least that it
-// may have under way makes a thirty-second of the budget over the whole fleet.
+// leastLogins is how many a pool may have under way however slowly they return.
+// Over the whole fleet that makes a thirty-second of the budget. A new primary's
+// pools go by the use that they have to regain: at one pace for all, the busiest
+// proxy's queue still grows when the others have backends to spare.
+func (r *Relay) leastLogins(p *pool) int {
+	least := max(1, r.view.Share/32)
+	if r.inBacklog() && p.node == r.view.Primary && float64(p.count) < r.backlogSize(p) {
+		return max(least, int(math.Round(r.backlogSize(p)/loginRounds)))
+	}
+	return least
+}
+
+// backlogSize is how many backends a primary's pool gets for a backlog at first.
+func (r *Relay) backlogSize(p *pool) float64 {
+	return max(float64(r.view.Share/4), backlogPercent*p.pace.usual/100)
+}
+
+// expectWaiting notes how many sessions each of a new primary's pools has coming.
+func (r *Relay) expectWaiting() {
+	for _, s := range r.active {
+		if s.w.wait == forPrimary || s.w.wait == forVerdict {
+			p := s.class.pool(r.view.Primary)
+			p.pace.expected++
+			r.list(p)
+		}
+	}
+	r.openAhead()
+}
+
+// openAhead logs in to a new primary while its epoch opens, when the server has
+// little else to do. Those backends wait for its first lease.
+func (r *Relay) openAhead() {
+	if !r.opening {
+		return
+	}
+	for _, p := range r.hungry {
+		if p.node != r.view.Primary || r.now < p.retryAt || r.holding(p.class.db) {
+			continue
+		}
+		room := r.leastLogins(p)
+		for _, b := range r.backends {
+			if b.pool == p && b.state == dialing {
+				room--
+			}
+		}
+		for ; room > 0 && p.count < min(p.pace.expected, max(1, int(r.backlogSize(p)))) && len(r.backends) < r.view.Share; room-- {
+			r.dial(p)
+		}
+	}
+}
+
+// mayDial reports whether the pool may start another login.
 func (r *Relay) mayDial(p *pool) bool {
-	most := max(1, r.view.Share/32) + p.pace.extra
+	most := r.leastLogins(p) + p.pace.extra
 	if r.now-p.pace.dialedAt > loginPatience {
-		return p.opening <= most // one may have been lost, but more are a sign of a swamped server
+		return p.opening <= most && !r.hasEnoughForBacklog(p) // one may have been lost, but more are a sign of a swamped server
 	}
 	return p.opening < most && !r.hasEnoughForBacklog(p)
 }
@@ -44,8 +102,7 @@ func (r *Relay) hasEnoughForBacklog(p *pool) bool {
 	if p.node != r.view.Primary || p.pace.usual == 0 || lasted >= backlogFor || r.now-p.pace.freedAt >= slowHold {
 		return false
 	}
-	atFirst := max(float64(r.view.Share/4), 2*p.pace.usual)
-	return float64(p.count) >= atFirst*(1+float64(lasted)/float64(doubledAfter))
+	return float64(p.count) >= r.backlogSize(p)*(1+float64(lasted)/float64(doubledAfter))
 }
 
 // noteUse samples a class's use of the primary, once a sweep, unless that has fallen silent.
@@ -63,7 +120,7 @@ func (c *class) inheritUse(primary string) {
 		usual, p.pace.usual = max(usual, p.pace.usual), 0
 	}
 	p := c.pool(primary)
-	p.retryAt, p.pace.extra, p.pace.usual = 0, 0, usual
+	p.retryAt, p.pace.extra, p.pace.expected, p.pace.usual = 0, 0, 0, usual
 }
 
 func (p *pace) dialed(now time.Duration) {

@@ -96,7 +96,7 @@ func (r *Relay) next(p *pool) *ring[waiter] {
 	switch {
 	case urgent.len() > 0:
 		return urgent
-	case slowMayRun && (normal.len() == 0 || slow.front().s.w.since < normal.front().s.w.since):
+	case slowMayRun && (normal.len() == 0 || slow.front().s.w.place < normal.front().s.w.place):
 		return slow
 	case normal.len() > 0:
 		return normal
@@ -148,7 +148,7 @@ func (s *Session) enqueue(p *pool) {
 	if p.waiting() == 0 {
 		p.queued = r.now
 	}
-	*p.lanes[lane].push() = s.park(forBackend)
+	s.queueUp(p, lane)
 	r.list(p)
 }
 

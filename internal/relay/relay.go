@@ -115,7 +115,9 @@ type Relay struct {
 	lone         lone
 	listed       []string // the replicas, as last acted on
 	servingSince time.Duration
-	pinWaiters   int // as of the last sweep
+	answered     map[*Session]answered // nil unless there is a backlog
+	opening      bool                  // the epoch has yet to serve
+	pinWaiters   int                   // as of the last sweep
 	hubNews      bool
 
 	pools
@@ -221,6 +223,7 @@ func (r *Relay) Turn() time.Duration {
 	r.routeStale(false)
 	r.unblockStacks()
 	r.rebalance()
+	r.openAhead()
 	r.dispatch()
 	r.report()
 	r.followCommits() // after the report, which must show the writers as wanting backends
@@ -253,6 +256,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	}
 	r.shedOverload()
 	r.stopWastedReads()
+	r.tendBacklog()
 	r.tendPools()
 	r.expire()
 }

@@ -204,7 +204,9 @@ func (w *simulation) disturb(apps []*application) {
 		w.promote()
 	case w.down && n < 48:
 		w.longOutage = w.now + 11*time.Second
-	case n < 4:
+	case w.down && !w.announced && n < 100:
+		w.announce()
+	case n < 4, w.announced && n < 56:
 		w.crash()
 	case n < 30 && len(w.servers) > 0:
 		if s := w.servers[w.random.IntN(len(w.servers))]; !s.closed {

@@ -13,6 +13,8 @@ import (
 // topology is the simulation's nodes. The first two take turns as the primary,
 // and any others follow.
 type topology struct {
+	announced bool // the view's epoch has not opened
+
 	loginCost  time.Duration  // of a node's time, which its logins share
 	loginDelay time.Duration  // the least that one takes
 	logins     map[string]int // under way, by node

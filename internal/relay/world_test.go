@@ -66,7 +66,7 @@ func (w *simulation) Report(control.Usage) {}
 
 func (w *simulation) Dial(b *Backend, node control.Node, _ Identity) func() {
 	w.logIn(node.Name, func() {
-		if w.down && node.Name == w.view.Primary {
+		if w.down && !w.announced && node.Name == w.view.Primary {
 			b.DialFailed(errors.New("refused"))
 			return
 		}
@@ -158,7 +158,7 @@ func (w *simulation) cut(s *server) {
 
 // crash ends the primary, losing what its connections had not delivered.
 func (w *simulation) crash() {
-	w.down = true
+	w.down, w.announced = true, false
 	for _, s := range w.servers {
 		if !s.standby {
 			s.dead, s.flushed = true, s.flushed[:w.random.IntN(len(s.flushed)+1)]
@@ -166,11 +166,20 @@ func (w *simulation) crash() {
 	}
 }
 
-func (w *simulation) promote() {
-	w.down, w.view.Epoch, w.view.Primary = false, w.view.Epoch+1, w.elect()
+// announce tells the relay of the next epoch, whose primary takes logins but has no lease yet.
+func (w *simulation) announce() {
+	w.announced, w.view.Epoch, w.view.Primary = true, w.view.Epoch+1, w.elect()
 	w.loseTail()
 	w.forkAtSafe()
 	w.relay.SetView(w.view)
+}
+
+// promote opens the next epoch.
+func (w *simulation) promote() {
+	if !w.announced {
+		w.announce()
+	}
+	w.down, w.announced = false, false
 }
 
 // turn lets each thing that could happen do so with the given probability.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -11,7 +12,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
+	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -78,6 +81,53 @@ func TestAStandbysBackendWritesOnceItIsPromoted(t *testing.T) {
 		}
 		t.Errorf("the first write ran on a new backend after each of %d failovers", tries)
 	})
+}
+
+// The old primary's lease, made long here, keeps the winner's epoch from opening.
+func TestProxiesLogInToTheWinnerButSendNothingUntilItsEpochOpens(t *testing.T) {
+	const lease, writers = 5 * time.Second, 20
+	t.Parallel()
+	bin := testkit.PGBin(t, 18)
+	cluster, dsn := startWorker(t, local.Options{PGBin: bin, NoRestart: true, Configure: func(_ string, f *config.File) {
+		f.Agent.FailureTimeout.Duration, f.Agent.Lease.Duration, f.Proxy.ReplicaReads = lease, lease, false
+	}})
+	var conns []*pgx.Conn
+	for range writers {
+		conns = append(conns, testkit.Connect(t, dsn))
+	}
+	primary, standbys := cluster.PrimaryNode(t), cluster.Standbys(t)
+	died := time.Now()
+	testkit.Must(t, syscall.Kill(primary.AgentPID, syscall.SIGKILL))
+	local.KillServer(primary.DataDir)
+	var writing errgroup.Group
+	for _, conn := range conns {
+		writing.Go(func() error {
+			_, err := conn.Exec(testkit.Context(t), "INSERT INTO t VALUES (1)")
+			if took := time.Since(died); err == nil && took < lease*9/10 {
+				return fmt.Errorf("a write was answered after %s", took)
+			}
+			return err
+		})
+	}
+	var winner local.NodeInfo
+	testkit.Eventually(t, "the proxy has logged in to the winner", func() error {
+		for _, winner = range standbys {
+			// Detaching ends any query on a standby, these too.
+			open, _ := testkit.Command(t, filepath.Join(bin, "psql"), winner.DSN, "-XAtc",
+				fmt.Sprintf("SELECT count(*) >= %d FROM pg_stat_activity WHERE usename = 'worker' AND NOT pg_is_in_recovery()", writers/2)).Output()
+			if string(open) == "t\n" {
+				return nil
+			}
+		}
+		return errors.New("it has too few backends there")
+	})
+	if rows := pids(t, winner, "SELECT n FROM t"); len(rows) > 0 {
+		t.Errorf("%d writes had run by then", len(rows))
+	}
+	testkit.Must(t, writing.Wait())
+	if rows := pids(t, winner, "SELECT n FROM t"); len(rows) != writers {
+		t.Errorf("%d writes left %d rows", writers, len(rows))
+	}
 }
 
 // One standby alone gets a commit, and misses the election. It stays up, shows
