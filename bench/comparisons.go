@@ -21,11 +21,11 @@ func (b *bench) comparisons() []comparison {
 		all = append(all, b.throughput("reads/"+mode, "point reads by 1,000 clients", pointReads(mode, manyClients)))
 	}
 	return append(all,
+		b.turns(),
 		b.alone(),
 		b.writes(),
 		b.settings(),
-		b.settingsOfWriters("settings/writes", "single UPDATEs", pointWrites(manyClients)),
-		b.settingsOfWriters("settings/transactions", "transactions of a read and an UPDATE", transactions(manyClients)),
+		b.settingsOfWriters(),
 		b.tenants(),
 		b.sets(),
 		b.idle("idle", nil),
@@ -59,8 +59,7 @@ func (b *bench) comparisons() []comparison {
 var throughputColumns = []string{"A second", "A second of pooler CPU", "Servers' CPU for each, µs", "p99, ms", "Peak memory, MB"}
 
 func (t tally) row() []float64 {
-	each := 1000 * millis(t.clusterCPU) / float64(len(t.waits))
-	return []float64{t.perSecond(), t.perCPUSecond(), each, millis(t.percentile(99)), t.peakRSS / megabyte}
+	return []float64{t.perSecond(), t.perCPUSecond(), t.each(t.clusterCPU), millis(t.percentile(99)), t.peakRSS / megabyte}
 }
 
 func (b *bench) measureLoop(w workload) func(context.Context, *target) ([]float64, error) {
@@ -89,27 +88,34 @@ func (b *bench) copies(name, about string, w workload) comparison {
 	return comparison{name: name, about: about, columns: throughputColumns, sides: b.each(measure, b.peer(), b.ours())}
 }
 
-// measureWrites is measureLoop for a workload whose every operation adds one to the stock.
-func (b *bench) measureWrites(w workload) func(context.Context, *target) ([]float64, error) {
-	return func(ctx context.Context, t *target) ([]float64, error) {
-		before, err := b.stock(ctx)
-		if err != nil {
-			return nil, err
-		}
-		result, err := b.loop(ctx, t, w)
-		if err != nil {
-			return nil, err
-		}
-		after, err := b.stock(ctx)
-		if err == nil && after-before != result.total {
-			err = fmt.Errorf("%d writes were acknowledged, and %d took effect", result.total, after-before)
-		}
-		return result.row(), err
+// checkStock fails unless the stock has grown by the number of writes that run says were acknowledged.
+func (b *bench) checkStock(ctx context.Context, run func() (writes int64, err error)) error {
+	before, err := b.stock(ctx)
+	if err != nil {
+		return err
 	}
+	writes, err := run()
+	if err != nil {
+		return err
+	}
+	after, err := b.stock(ctx)
+	if err == nil && after-before != writes {
+		err = fmt.Errorf("%d writes were acknowledged, and %d took effect", writes, after-before)
+	}
+	return err
 }
 
 func (b *bench) writes() comparison {
-	measure := b.measureWrites(pointWrites(manyClients))
+	measure := func(ctx context.Context, t *target) (row []float64, err error) {
+		err = b.checkStock(ctx, func() (int64, error) {
+			result, err := b.loop(ctx, t, pointWrites(manyClients))
+			if err == nil {
+				row = result.row()
+			}
+			return result.total, err
+		})
+		return row, err
+	}
 	return comparison{name: "writes", about: "single UPDATEs by 1,000 clients", columns: throughputColumns, sides: b.each(measure, b.peer(), b.ours())}
 }
 

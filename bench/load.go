@@ -45,6 +45,7 @@ type workload struct {
 	tls     []tls.CurveID // the key exchanges on offer; nil for no TLS
 	setup   operation     // may be nil
 	op      operation
+	writes  bool // each operation adds one to the stock
 }
 
 // connect opens the workload's sessions and sets each up.
@@ -105,6 +106,9 @@ type tally struct {
 func (t tally) perSecond() float64    { return float64(len(t.waits)) / t.window.Seconds() }
 func (t tally) perCPUSecond() float64 { return float64(len(t.waits)) / t.cpu.Seconds() }
 
+// each is a share of d for one operation, in microseconds.
+func (t tally) each(d time.Duration) float64 { return 1000 * millis(d) / float64(len(t.waits)) }
+
 func (t tally) percentile(p int) time.Duration { return t.waits[len(t.waits)*p/100] }
 
 // loop runs the workload for the warm-up and then for the measured window.
@@ -114,7 +118,11 @@ func (b *bench) loop(ctx context.Context, t *target, w workload) (tally, error) 
 		return tally{}, err
 	}
 	defer disconnect(clients)
+	return t.spin(ctx, clients, w.op, b.warmup, b.window, func() error { return b.profile(t) })
+}
 
+// spin has the clients repeat an operation, and calls beside as the window begins.
+func (t *target) spin(ctx context.Context, clients []*client, op operation, warmup, length time.Duration, beside func() error) (tally, error) {
 	var (
 		result             tally
 		mu                 sync.Mutex
@@ -130,7 +138,7 @@ func (b *bench) loop(ctx context.Context, t *target, w workload) (tally, error) 
 			for !stopped.Load() {
 				c.sent++
 				start := time.Now()
-				if err := w.op(context.Background(), c); err != nil {
+				if err := op(context.Background(), c); err != nil {
 					return err
 				}
 				if measuring.Load() {
@@ -144,12 +152,12 @@ func (b *bench) loop(ctx context.Context, t *target, w workload) (tally, error) 
 			return nil
 		})
 	}
-	sleep(ctx, b.warmup)
-	group.Go(func() error { return b.profile(t) })
-	before, errBefore := t.usage()
+	sleep(ctx, warmup)
+	group.Go(beside)
 	start := time.Now()
 	measuring.Store(true)
-	sleep(ctx, b.window)
+	before, errBefore := t.usage() // which takes milliseconds, here and at the end
+	sleep(ctx, length)
 	measuring.Store(false)
 	window := time.Since(start)
 	after, errAfter := t.usage()
@@ -158,7 +166,7 @@ func (b *bench) loop(ctx context.Context, t *target, w workload) (tally, error) 
 		return tally{}, err
 	}
 	if len(result.waits) == 0 {
-		return tally{}, fmt.Errorf("nothing finished in %s", b.window)
+		return tally{}, fmt.Errorf("nothing finished in %s", length)
 	}
 	slices.Sort(result.waits)
 	result.window, result.cpu, result.peakRSS = window, after.cpu-before.cpu, after.peakRSS

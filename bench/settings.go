@@ -89,37 +89,36 @@ func readsOfSetting(clients int) workload {
 	}
 }
 
-func (b *bench) settingsSide(name string, w workload, total int, own ownSettings) side {
-	return b.side(b.oursWith("Holdfast, "+name, ""), b.measureLoop(withSettings(w, total, own)))
+// besideNone has the same workload without settings as its control.
+func (b *bench) besideNone(name string, w workload, own ownSettings) side {
+	return b.beside(name, withSettings(w, manySettings, own), w)
 }
 
 func (b *bench) settings() comparison {
-	prepared, simple := pointReads("prepared", manyClients), pointReads("simple", manyClients)
+	prepared, eight := pointReads("prepared", manyClients), tuned(len(tunedSettings))
 	return comparison{
-		name: "settings", about: "prepared point reads by 1,000 sessions whose settings all differ", columns: throughputColumns,
+		name: "settings", about: "point reads by 1,000 sessions whose settings all differ; the control's have none", columns: pairedColumns,
 		sides: []side{
-			b.settingsSide("no settings", prepared, 0, nil),
-			b.settingsSide("256 custom", prepared, manySettings, nil),
-			b.settingsSide("256 custom, one read by each statement", readsOfSetting(manyClients), manySettings, nil),
-			b.settingsSide("255 custom and application_name", prepared, manySettings, tuned(1)),
-			b.settingsSide("252 custom and 4 regional", prepared, manySettings, regional),
-			b.settingsSide("248 custom and 8 of PostgreSQL's", prepared, manySettings, tuned(len(tunedSettings))),
-			b.settingsSide("simple queries, no settings", simple, 0, nil),
-			b.settingsSide("simple queries, 248 custom and 8 of PostgreSQL's", simple, manySettings, tuned(len(tunedSettings))),
+			b.besideNone("256 custom", prepared, nil),
+			b.beside("256 custom, one read by each statement", withSettings(readsOfSetting(manyClients), manySettings, nil), prepared),
+			b.besideNone("255 custom and application_name", prepared, tuned(1)),
+			b.besideNone("252 custom and 4 regional", prepared, regional),
+			b.besideNone("248 custom and 8 of PostgreSQL's", prepared, eight),
+			b.besideNone("the same 8, not prepared", pointReads("extended", manyClients), eight),
+			b.besideNone("the same 8, simple queries", pointReads("simple", manyClients), eight),
 		},
 	}
 }
 
-func (b *bench) settingsOfWriters(name, about string, w workload) comparison {
-	with := func(name string, total int, own ownSettings) side {
-		return b.side(b.oursWith("Holdfast, "+name, ""), b.measureWrites(withSettings(w, total, own)))
-	}
+func (b *bench) settingsOfWriters() comparison {
+	updates, blocks, eight := pointWrites(manyClients), transactions(manyClients), tuned(len(tunedSettings))
 	return comparison{
-		name: name, about: about + " by 1,000 sessions whose settings all differ", columns: throughputColumns,
+		name: "settings/writes", about: "the same with single UPDATEs, and transactions of a read and an UPDATE", columns: pairedColumns,
 		sides: []side{
-			with("no settings", 0, nil),
-			with("256 custom", manySettings, nil),
-			with("248 custom and 8 of PostgreSQL's", manySettings, tuned(len(tunedSettings))),
+			b.besideNone("UPDATEs, 256 custom", updates, nil),
+			b.besideNone("UPDATEs, 248 custom and 8 of PostgreSQL's", updates, eight),
+			b.besideNone("transactions, 256 custom", blocks, nil),
+			b.besideNone("transactions, 248 custom and 8 of PostgreSQL's", blocks, eight),
 		},
 	}
 }
@@ -139,25 +138,27 @@ end loop; end $$`
 // tenants has each session read its tenant's table, which it finds by its search path.
 func (b *bench) tenants() comparison {
 	const rows = 500
-	among := func(tenants int, withRole bool) side {
+	sessions := func(tenants int, withRole bool) workload {
 		w := workload{clients: manyClients, setup: prepare("select code from bench_own where id = $1")}
 		w.op = func(ctx context.Context, c *client) error {
 			id := c.key() % rows
 			return expect(c.ExecPrepared(ctx, "s", [][]byte{text(id)}, nil, nil), text(code(id)+int64(c.id%tenants)))
 		}
-		name := fmt.Sprint("Holdfast, tenants: ", tenants)
-		if withRole {
-			name += ", each with a role"
-		}
-		loop := b.measureLoop(withSettings(w, manySettings, func(session int) []string {
+		return withSettings(w, manySettings, func(session int) []string {
 			sets := []string{fmt.Sprintf("search_path = bench_tenant%d, public", session%tenants)}
 			if withRole {
 				sets = append(sets, fmt.Sprint("role = bench_tenant", session%tenants))
 			}
 			return sets
-		}))
-		row := b.side(b.oursWith(name, ""), loop)
-		return side{name, func(ctx context.Context) ([]float64, error) {
+		})
+	}
+	among := func(tenants int, withRole bool) side {
+		name := fmt.Sprint(tenants, " tenants")
+		if withRole {
+			name += ", each with a role"
+		}
+		row := b.beside(name, sessions(tenants, withRole), sessions(1, false))
+		return side{row.name, func(ctx context.Context) ([]float64, error) {
 			if err := execute(ctx, b.primary, fmt.Sprintf(tenantSchemas, tenants, rows)); err != nil {
 				return nil, err
 			}
@@ -165,8 +166,8 @@ func (b *bench) tenants() comparison {
 		}}
 	}
 	return comparison{
-		name: "tenants", about: "prepared point reads by 1,000 sessions, each in its tenant's schema", columns: throughputColumns,
-		sides: []side{among(1, false), among(20, false), among(20, true), among(manyClients, false)},
+		name: "tenants", about: "prepared point reads by 1,000 sessions, each in its tenant's schema; the control has one tenant", columns: pairedColumns,
+		sides: []side{among(20, false), among(20, true), among(manyClients, false)},
 	}
 }
 

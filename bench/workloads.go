@@ -95,8 +95,8 @@ func pointReads(mode string, clients int) workload {
 // pointWrites adds one to an item's stock. The comparison checks the sum.
 func pointWrites(clients int) workload {
 	return workload{
-		clients: clients,
-		setup:   prepare("update bench_item set stock = stock + 1 where id = $1"),
+		clients: clients, writes: true,
+		setup: prepare("update bench_item set stock = stock + 1 where id = $1"),
 		op: func(ctx context.Context, c *client) error {
 			return c.ExecPrepared(ctx, "s", [][]byte{text(c.key())}, nil, nil).Read().Err
 		},
