@@ -40,25 +40,28 @@ func (a *Analyzer) Lookup(text []byte, lexing Lexing) *Query {
 	if len(text) > maxLookupText {
 		return nil
 	}
-	s := scanner{text: text, dialect: lexing.dialect()}
 	buffer := keyBuffers.Get().(*[]byte)
-	// A key is at most twice its text, and a step's key adds nine bytes.
-	*buffer = slices.Grow((*buffer)[:0], 2*len(text)+16)
-	var query *Query
-	if key, ok := appendKey(*buffer, &s); ok {
-		query = a.cache.find(key, text, s.dialect)
-	}
+	query, _, _ := a.lookUp(buffer, text, lexing.dialect())
 	keyBuffers.Put(buffer)
 	return query
+}
+
+// lookUp also returns the key of the text's start, in buffer, and whether an answer may be stored under it.
+func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d dialect) (_ *Query, key []byte, cacheable bool) {
+	s := scanner{text: text[:min(len(text), maxLookupText)], dialect: d}
+	// A key is at most twice its text. A step's key follows it, and has a constant and nine bytes more.
+	*buffer = slices.Grow((*buffer)[:0], 3*len(s.text)+32)
+	key, ok := appendKey(*buffer, &s)
+	if !ok || len(text) > maxLookupText {
+		return nil, key, false
+	}
+	return a.cache.find(key, text, d), key, true
 }
 
 // Analyze returns what text can do, from the cache or else from the parser. It
 // takes any input, never returns nil and keeps no reference to text.
 // It can take a second or more, when text is huge or reaches many functions.
 func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
-	if query := a.Lookup(text, lexing); query != nil {
-		return query
-	}
 	return a.analyze(text, lexing, false)
 }
 
@@ -76,8 +79,8 @@ const (
 // nested SQL. So a miss takes about a millisecond at most. It also returns nil
 // when it has parsed a lot lately and there are other processors to do that.
 func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query {
-	if query := a.Lookup(text, lexing); query != nil || len(text) > maxQuickText {
-		return query
+	if len(text) > maxQuickText {
+		return a.Lookup(text, lexing)
 	}
 	return a.analyze(text, lexing, true)
 }
@@ -96,13 +99,14 @@ func (a *Analyzer) parseQuickly(shared *analysis, s scanner, reads *[]int) []Sta
 
 func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 	d := lexing.dialect()
-	cacheable := len(text) <= maxLookupText
 	buffer := keyBuffers.Get().(*[]byte)
 	defer keyBuffers.Put(buffer)
-	key, ok := appendKey((*buffer)[:0], &scanner{text: text[:min(len(text), maxLookupText)], dialect: d})
-	*buffer = key
+	query, key, cacheable := a.lookUp(buffer, text, d)
+	if query != nil {
+		return query
+	}
 	s := scanner{text: text, dialect: d}
-	query := &Query{Shape: shapeOf(key)}
+	query = &Query{Shape: shapeOf(key)}
 	if bytes.IndexByte(text, 0) >= 0 {
 		query.Statements = unparsed()
 		return query
@@ -121,13 +125,16 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 		}
 		ordinals = ordinalsOf(reads, s)
 	}
-	if !ok || !cacheable {
+	if !cacheable {
 		return query
 	}
 	return a.cache.store(key, text, d, ordinals, query)
 }
 
 func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn}} }
+
+// maxGuessedStatements bounds the room made for a text's semicolons, which may all be in its constants.
+const maxGuessedStatements = 512
 
 func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 	var statements []Statement
@@ -140,7 +147,13 @@ func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 		if earlier&Schema != 0 && statement.Kind == Plain {
 			statement.Flags |= notProven // the snapshot may not describe what it names
 		}
+		if len(statements) == 1 {
+			statements = slices.Grow(statements, min(bytes.Count(s.text[s.pos:], []byte{';'})+1, maxGuessedStatements))
+		}
 		statements, earlier = append(statements, statement), earlier|statement.Flags
+	}
+	if cap(statements) > 2*len(statements) {
+		return slices.Clone(statements) // the cache counts only those that there are
 	}
 	return statements
 }

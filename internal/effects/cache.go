@@ -151,14 +151,15 @@ func (c *cache) get(key []byte) *entry {
 	return e
 }
 
-// find follows the steps from key, which it overwrites, to the answer for text.
+// find follows the steps from key to the answer for text. It uses the room after key.
 func (c *cache) find(key, text []byte, d dialect) *Query {
 	constants := stringCursor{scanner: scanner{text: text, dialect: d}}
+	room := key[len(key):]
 	for e := c.get(key); e != nil; e = c.get(key) {
 		if e.query != nil {
 			return e.query
 		}
-		key = appendStepKey(key[:0], e, constants.seek(e.ordinal))
+		key = appendStepKey(room, e, constants.seek(e.ordinal))
 	}
 	return nil
 }
