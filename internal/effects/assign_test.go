@@ -2,6 +2,7 @@ package effects
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -9,13 +10,20 @@ import (
 
 func TestValuesAreOnlyThoseThatNoServerChanges(t *testing.T) {
 	a := SmallAnalyzer(t)
-	values := func(text string) [][]byte {
-		return a.Values(a.Analyze([]byte(text), Lexing{}), []byte(text), Lexing{})
+	values := func(text string) (values [][]byte) {
+		for _, set := range a.Assignments(a.Analyze([]byte(text), Lexing{}), []byte(text), Lexing{}) {
+			if set.Value == nil {
+				set.Value = fmt.Appendf(nil, "<%s>", set.Text)
+			}
+			values = append(values, set.Value)
+		}
+		return values
 	}
 	for text, want := range map[string]string{
-		"set app.a = 'x y'":                            "x y",
-		"; SET SESSION App.A TO 0; set a.b.c='';;":     "0|",
-		"set session.x = 123456789 -- and a comment\n": "123456789",
+		"set app.a = 'x y'":                                                             "x y",
+		"; SET SESSION App.A TO 0; set a.b.c='';;":                                      "0|",
+		"set session.x = 123456789 -- and a comment\n":                                  "123456789",
+		"set jit = off;; set app.a = 1; set app.b = -1.5; set search_path = \"A\", 'b'": `<set jit = off>|1|<set app.b = -1.5>|<set search_path = "A", 'b'>`,
 	} {
 		if got := values(text); got == nil || string(bytes.Join(got, []byte("|"))) != want {
 			t.Errorf("%s gave %q, want %q", text, got, want)
@@ -27,7 +35,8 @@ func TestValuesAreOnlyThoseThatNoServerChanges(t *testing.T) {
 		"set app.a = on", "set app.a = 'a', 'b'", "set app.a = 'a''b'", `set app.a = 'a\b'`, "set app.a = 'a'\n'b'", "set app.a = 'é'",
 		"set app.a = $$a$$", `set "app.a" = 1`, "set app.user = 1", "set app." + strings.Repeat("x", 64) + " = 1",
 		"set app.a = 1; select 1", "select set_config('app.a', '1', false)", "do 'begin set app.a = 1; end'",
-		"alter role r set app.a = 1",
+		"alter role r set app.a = 1", "set app.a = 1; set work_mem = 0x100", `set app.a = 1; set application_name = 'a\b'`,
+		"set app.a = 1; set role " + strings.Repeat("x", 64), "set app.a = 1; reset work_mem", "set app.a =\v1",
 	} {
 		if got := values(text); got != nil {
 			t.Errorf("%s gave %q, and needs a server", text, got)

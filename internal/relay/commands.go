@@ -136,8 +136,8 @@ func (s *Session) failBlock() {
 // defaultsToSnapshot reports whether the session's transactions are repeatable
 // read or serializable unless they say otherwise, given whether the server's are.
 func (s *Session) defaultsToSnapshot(server bool) bool {
-	if level, ok := s.eagerSettings().Get("default_transaction_isolation"); ok {
-		return isSnapshot(level)
+	if level := s.eagerSettings().isolation; level != effects.DefaultIsolation {
+		return level == effects.Snapshot
 	}
 	return server
 }
@@ -256,6 +256,7 @@ func (s *Session) executed(e *expect) {
 		return
 	}
 	w, st := s.w, &e.fx[0]
+	s.completeSetsBefore(len(e.fx) - 1)
 	if len(e.fx) > 1 {
 		e.fx = e.fx[1:]
 	}

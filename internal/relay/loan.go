@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -64,12 +65,20 @@ func (s *Session) borrow(needed *session.Settings) {
 
 // borrowedParameters is what the backend would have reported, had it kept what the read borrowed.
 func (s *Session) borrowedParameters() *session.Parameters {
-	return s.told.Updated(&s.backend.reported, func(reported string) bool {
-		for name := range s.eagerSettings().All() {
+	eager, both := s.eagerSettings(), s.told.Hash^bits.RotateLeft64(s.backend.reportedHash, 1)
+	if eager.agreed == both {
+		return nil
+	}
+	params := s.told.Updated(&s.backend.reported, func(reported string) bool {
+		for name := range eager.All() {
 			if strings.EqualFold(name, reported) || name == "role" && reported == "is_superuser" {
 				return false
 			}
 		}
 		return true
 	})
+	if params == nil {
+		eager.agreed = both
+	}
+	return params
 }

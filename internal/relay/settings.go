@@ -23,12 +23,15 @@ type eagerSettings struct {
 	analyzer    *effects.Analyzer // by whose word the others can wait
 	idleTimeout time.Duration
 	context     uint64 // identifies those that can affect how text is parsed
+	agreed      uint64 // identifies a backend's parameters and the client's that differed only by these
 	schemas     uint32 // identifies the search path, as far as it names schemas that exist
+	isolation   effects.Isolation
 }
 
 func (s *Session) eagerSettings() *eagerSettings {
 	if a := s.class.db.analyzer; s.eager.analyzer != a {
 		eager := s.settings.Only(func(name string) bool { return !strings.Contains(name, ".") || !a.Inert(name) })
+		eager.Pack()
 		// The server plans a statement again if the path leads to other schemas than
 		// last time. So sessions share statements when theirs lead to the same.
 		parsing, schemas := eager.Only(affectsParsing), uint64(0)
@@ -38,7 +41,12 @@ func (s *Session) eagerSettings() *eagerSettings {
 			schemas = session.HashPair("search_path", path)
 		}
 		timeout, _ := eager.Get("idle_session_timeout")
-		s.eager = eagerSettings{eager, a, parseTimeout(timeout), parsing.Hash(), uint32(schemas)}
+		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: parseTimeout(timeout), context: parsing.Hash(), schemas: uint32(schemas)}
+		if level, has := eager.Get("default_transaction_isolation"); has && isSnapshot(level) {
+			s.eager.isolation = effects.Snapshot
+		} else if has {
+			s.eager.isolation = effects.ReadCommitted
+		}
 	}
 	return &s.eager
 }
@@ -252,7 +260,8 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 // onlyReplaces reports whether the statements are SETs that make up a whole transaction.
 func (s *Session) onlyReplaces(stmts []effects.Statement) bool {
 	w := s.w
-	return stmts[0].Assigns && w.script.active && !w.block && !w.executed && len(stmts) == len(w.script.query.Statements) &&
+	return stmts[0].Assigns && w.script.active && !w.block && !w.executed &&
+		(w.script.sets != nil || len(stmts) == len(w.script.query.Statements)) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !st.Assigns })
 }
 
@@ -401,6 +410,9 @@ func (s *Session) keepChanges(held *session.Settings) {
 		case listened, unlistened:
 			s.keepListening(c)
 		}
+	}
+	if d := w.script.sets; d != nil {
+		s.keepConstants(d.all, d.list)
 	}
 	if s.settings.Len() > s.r.cfg.MaxSettings {
 		s.doom = errLimit("the number of settings", s.r.cfg.MaxSettings)

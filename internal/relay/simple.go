@@ -19,6 +19,7 @@ type script struct {
 	analyzer  *effects.Analyzer
 	spans     []effects.Span // only once a piece needs them
 	next      int
+	sets      *dividedSets // if the proxy does some of its SETs, and a backend the rest
 }
 
 func (c *script) stop()        { c.stopped = true }
@@ -58,7 +59,9 @@ func (s *Session) runScript() {
 		if c.query = s.analyze(c.text()); c.query == nil {
 			return
 		}
-		c.analyzer = a
+		if c.analyzer = a; c.next == 0 {
+			c.sets = nil
+		}
 	}
 	switch {
 	case c.stopped:
@@ -75,32 +78,6 @@ func (s *Session) runScript() {
 	case !s.assignLocally():
 		s.runPiece()
 	}
-}
-
-// assignLocally runs a Query that only gives constants to inert settings, outside
-// a transaction. A backend would do no more than keep them, and gets them anyway
-// when a statement can read them. If it returns true, the Query has run or waits.
-func (s *Session) assignLocally() bool {
-	w := s.w
-	c := &w.script
-	stmts := c.query.Statements
-	if !stmts[0].Assigns || c.next > 0 || w.block || w.started || w.recovered || s.backend != nil || s.doom != nil ||
-		s.settings.Len()+len(stmts) > s.r.cfg.MaxSettings {
-		return false
-	}
-	values := c.analyzer.Values(c.query, c.text(), s.told.Lexing)
-	if values == nil {
-		return false
-	}
-	if !s.admitted(true) { // what is inert depends on the catalog
-		return true
-	}
-	for i, value := range values {
-		s.settings.Set(stmts[i].Sets[0].Name, s.r.shareText(value))
-		w.held = wire.AppendText(w.held, wire.CommandComplete, "SET")
-	}
-	c.next = len(stmts)
-	return true
 }
 
 func (s *Session) endScript() {
@@ -128,10 +105,16 @@ func (s *Session) runPiece() {
 	w := s.w
 	c := &w.script
 	all, end := c.query.Statements, c.next+1
+	if c.sets != nil {
+		end = len(all)
+	}
 	for end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) {
 		end++
 	}
 	stmts, last := all[c.next:end], end == len(all)
+	if c.sets != nil {
+		stmts = c.sets.remote
+	}
 	if handled, done := s.command(c.query, stmts, !last); handled {
 		if done {
 			c.next = end
@@ -147,6 +130,7 @@ func (s *Session) runPiece() {
 	msg := s.pieceMessage(c.next, end)
 	w.before, c.next = w.risks, end
 	s.noteAll(stmts, nil)
+	s.completeSetsBefore(len(stmts))
 	joined := w.implicit && !w.block && !w.wrapped
 	s.send(msg, client).fx = stmts
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
@@ -204,6 +188,9 @@ func (s *Session) pieceMessage(start, end int) []byte {
 	w.shift, w.unrewritten = 0, nil
 	if c.msg[0] != wire.Query {
 		return c.msg
+	}
+	if c.sets != nil {
+		return c.sets.message
 	}
 	text, stmts := s.pieceText(start, end), c.query.Statements[start:end]
 	if start > 0 {

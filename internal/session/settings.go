@@ -143,6 +143,25 @@ func (s *Settings) Keep(from *Settings, keep func(name string) bool) {
 // Clone returns a copy.
 func (s *Settings) Clone() Settings { return Settings{slices.Clone(s.pairs)} }
 
+// Pack moves the values next to each other, for settings that are read at every
+// checkout. Among thousands of sessions, each would otherwise be a miss of the CPU's cache.
+func (s *Settings) Pack() {
+	const mostBytes = 1 << 10
+	size := 0
+	for _, p := range s.pairs {
+		size += len(p.value)
+	}
+	if len(s.pairs) < 2 || size > mostBytes {
+		return
+	}
+	var all strings.Builder
+	all.Grow(size)
+	for i, p := range s.pairs {
+		all.WriteString(p.value)
+		s.pairs[i].value = all.String()[all.Len()-len(p.value):]
+	}
+}
+
 // Hash identifies the content.
 func (s *Settings) Hash() uint64 {
 	var sum uint64
