@@ -83,6 +83,11 @@ func TestStories(t *testing.T) {
 			s.move()
 			s.move()
 		}},
+		{"the primary shows a commit that is lost, and replayed to the same version", "P7", func(s *story) {
+			s.move()
+			s.look()
+			s.Ops[0].Drawn, s.Ops[1].Drawn = 5, 6
+		}},
 		{"two readers fill one hole with different writes", "P7", func(s *story) {
 			before := s.truck
 			s.doubt(true)

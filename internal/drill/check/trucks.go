@@ -45,6 +45,7 @@ func (c *checker) checkTrucks() {
 			op := &c.Ops[i]
 			if op.Read {
 				l.checkShown(op, op.Saw)
+				c.checkDrawn(op)
 			}
 			if op.Advanced && !l.tookEffect(i) {
 				l.checkShown(op, op.Replaced)
@@ -171,6 +172,17 @@ func (l *lineage) checkShown(op *history.Op, v history.Version) {
 	}
 	if !survived {
 		l.blame(P7, op, "it was shown move %d by write %d, which did not survive (on a standby: %t)", v.Moves, v.Op, op.Replica)
+	}
+}
+
+// checkDrawn reports a read that saw another run of a write than the one acknowledged.
+func (c *checker) checkDrawn(read *history.Op) {
+	i, sent := c.index[read.Saw.Op]
+	if !sent || read.Drawn == 0 {
+		return
+	}
+	if write := &c.Ops[i]; write.Outcome == history.Acknowledged && write.Drawn != 0 && write.Drawn != read.Drawn {
+		c.blame(P7, read, "it was shown a run of write %d that did not survive", write.ID)
 	}
 }
 

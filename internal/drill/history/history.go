@@ -88,6 +88,7 @@ type Op struct {
 	Saw      Version // what its SELECT showed, if Read
 	Replaced Version // what its UPDATE replaced, if Advanced
 	LoadID   int64   // the generated id that it was shown; else zero
+	Drawn    int64   // the random number that it was shown with its truck; else zero
 
 	Session int32
 	Truck   int32

@@ -303,7 +303,11 @@ func (s *session) move() error {
 	op := &s.op
 	var moves int64
 	s.traffic.moving.Store(op.Truck)
-	if err := s.conn.query(moveSQL, op.Truck, op.ID).Scan(&moves, &op.Replaced.Op); err != nil {
+	sql, into := moveSQL, []any{&moves, &op.Replaced.Op}
+	if s.traffic.cfg.Tides && op.Kind == history.Move {
+		sql, into = drawingMoveSQL, append(into, &op.Drawn)
+	}
+	if err := s.conn.query(sql, op.Truck, op.ID).Scan(into...); err != nil {
 		return err
 	}
 	op.Replaced.Moves, op.Advanced = moves-1, true

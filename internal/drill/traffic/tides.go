@@ -55,10 +55,21 @@ func (s *session) explicitShare() float64 {
 	return s.traffic.cfg.Explicit
 }
 
-// pickPeek also asks replicas, which must not miss what the primary has released.
+// The ways in which a row can reach a client. A session keeps to one, or its
+// first held reply would keep it from finding a way that is not held.
+const (
+	byRow = iota
+	byViolation
+	byCopy
+	byReplica // which must not miss what the primary has released
+	ways
+)
+
+func (s *session) way() int { return s.index / crew % ways }
+
 func (s *session) pickPeek() (history.Kind, int32) {
 	kind, truck := history.Peek, &s.traffic.moving
-	if s.random.IntN(4) == 0 {
+	if s.way() == byReplica {
 		kind = history.Lookup
 	}
 	if s.random.IntN(3) == 0 {
@@ -67,48 +78,55 @@ func (s *session) pickPeek() (history.Kind, int32) {
 	return kind, truck.Load()
 }
 
-// peekSQL is kept on the primary by asking for something that only a server knows of itself.
-const peekSQL = "SELECT moves, last_op FROM drill_trucks WHERE id = $1 AND pg_backend_pid() > 0"
+// drawingMoveSQL leaves a random number in the row. A lost move is replayed, most
+// often to the same version, and only that number then shows which run a reader saw.
+const drawingMoveSQL = "UPDATE drill_trucks SET moves = moves + 1, prev_op = last_op, last_op = $2, " +
+	"notes = floor(1 + random() * 1000000000)::bigint::text WHERE id = $1 RETURNING moves, prev_op, notes::bigint"
 
-// peek reads a truck on the primary, by one of the messages that can show a row.
+// peekSQL is kept on the primary by asking for something that only a server knows of itself.
+const peekSQL = "SELECT concat(moves, ', ', last_op, ', ', notes) FROM drill_trucks WHERE id = $1 AND pg_backend_pid() > 0"
+
+// peek reads a truck on the primary.
 func (s *session) peek() (err error) {
-	op, way := &s.op, 0
-	if s.traffic.cfg.Varied {
-		way = s.random.IntN(3)
-	}
+	op, varied := &s.op, s.traffic.cfg.Varied
+	var row string
 	switch c, canCopy := s.conn.(*pgxConn); {
-	case way == 1:
-		err = s.peekByViolation()
-	case way == 2 && canCopy:
-		err = s.peekByCopy(c)
+	case varied && s.way() == byViolation:
+		row, err = s.peekByViolation()
+	case varied && s.way() == byCopy && canCopy:
+		row, err = s.peekByCopy(c)
 	default:
-		err = s.conn.query(peekSQL, op.Truck).Scan(&op.Saw.Moves, &op.Saw.Op)
+		err = s.conn.query(peekSQL, op.Truck).Scan(&row)
 	}
-	op.Read = err == nil
-	return err
+	if err != nil {
+		return err
+	}
+	// The notes of a truck that has not moved are no number.
+	if n, err := fmt.Sscanf(row, "%d, %d, %d", &op.Saw.Moves, &op.Saw.Op, &op.Drawn); n < 2 {
+		return fmt.Errorf("read the truck in %q: %w", row, err)
+	}
+	op.Read = true
+	return nil
 }
 
-var failingRow = regexp.MustCompile(`\(\d+, (\d+, \d+), \d+, null\)`)
+var failingRow = regexp.MustCompile(`\(\d+, (\d+, \d+), null(, .*)\)`)
 
 // peekByViolation sends a write that must fail, with an error that quotes the row.
-func (s *session) peekByViolation() error {
-	err := s.conn.exec("UPDATE drill_trucks SET notes = NULL WHERE id = $1", s.op.Truck)
+func (s *session) peekByViolation() (string, error) {
+	err := s.conn.exec("UPDATE drill_trucks SET prev_op = NULL WHERE id = $1", s.op.Truck)
 	if err == nil {
-		return fmt.Errorf("truck %d took a NULL", s.op.Truck)
+		return "", fmt.Errorf("truck %d took a NULL", s.op.Truck)
 	}
 	failure, _ := describe(err)
 	if row := failingRow.FindStringSubmatch(failure.Message); failure.Code == "23502" && row != nil {
-		_, err = fmt.Sscanf(row[1], "%d, %d", &s.op.Saw.Moves, &s.op.Saw.Op)
+		return row[1] + row[2], nil
 	}
-	return err
+	return "", err
 }
 
-func (s *session) peekByCopy(c *pgxConn) error {
+func (s *session) peekByCopy(c *pgxConn) (string, error) {
 	var row strings.Builder
 	query := strings.Replace(peekSQL, "$1", fmt.Sprint(s.op.Truck), 1)
 	_, err := c.db.PgConn().CopyTo(context.Background(), &row, "COPY ("+query+") TO STDOUT")
-	if err == nil {
-		_, err = fmt.Sscan(row.String(), &s.op.Saw.Moves, &s.op.Saw.Op)
-	}
-	return err
+	return row.String(), err
 }
