@@ -32,6 +32,13 @@ func (s *Session) heard() {
 	}
 }
 
+// proves reports whether the quorum has every commit that the primary showed when
+// the ticket was taken. It has them all by the time that an answer comes without Hold.
+func (r *Relay) proves(t route.Ticket) bool {
+	_, answered := r.frontier.FreshAt(t)
+	return answered && !r.frontier.Latest.Hold || r.frontier.Safe(t)
+}
+
 // promise gives the client some output once it is proven. More would put that off.
 func (s *Session) promise(p portion) {
 	if s.w.promised = p; s.w.pending > 0 {
@@ -71,7 +78,7 @@ func (s *Session) askQuorum() {
 // releaseFromPrimary is releaseProven for the primary's replies.
 func (s *Session) releaseFromPrimary() {
 	w, b := s.w, s.backend
-	if !s.r.frontier.Safe(w.safe) {
+	if !s.r.proves(w.safe) {
 		return
 	}
 	if w.unproven <= w.safe {
@@ -156,7 +163,7 @@ func (r *Relay) releaseNotifications() {
 	for _, b := range notifying {
 		held := &b.notifications
 		full := held.len() >= maxHeldNotifications
-		for len(b.users) == 1 && held.len() > 0 && b.rest == 0 && r.frontier.Safe(held.front().ticket) {
+		for len(b.users) == 1 && held.len() > 0 && b.rest == 0 && r.proves(held.front().ticket) {
 			b.users[0].notified(held.pop().msg)
 		}
 		if len(b.users) != 1 {

@@ -87,6 +87,21 @@ func TestALostCommitIsRunAgainAndASurvivingOneIsNot(t *testing.T) {
 	}
 }
 
+func TestHeldRowsOfARolledBackTransactionAreReadAgain(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	c.query(tellByRow)
+	w.quorumDelay = never
+	w.wait(20 * time.Millisecond)
+	w.want("the answer", c.query("begin; "+tellByRow+"; rollback"), noAnswer)
+	w.crash()
+	w.flushed = w.safe
+	w.promote()
+	w.quorumDelay = 1
+	w.want("the answer after the failover", c.answer(), "")
+	w.want("replays", w.relay.counters.Replays, uint64(1))
+}
+
 // The agent lets commits skip the standbys once the lease of a proxy that it cannot reach has run out.
 func TestAReplyThatOutlivesItsLeaseIsHeld(t *testing.T) {
 	w := newSimulation(t, 1, 1)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -138,16 +139,16 @@ const (
 	tellByRow    = "select seen from t"
 	tellByError  = "select 1/seen from t"
 	tellByNotice = "select seen, seen from t for update"
-	tellByTag    = "delete from t" // which finds nothing to delete
+	tellByTag    = "delete from t"      // which finds nothing to delete
+	tellAtCommit = "update t set n = 0" // whose deferred check fails
 	tellAtLength = "select repeat(seen, 9) from t for update"
 )
 
-var tellers = []string{tellByRow, tellByError, tellByNotice, tellByTag, tellAtLength}
+var tellers = []string{tellByRow, tellByError, tellByNotice, tellByTag, tellAtCommit, tellAtLength}
 
 // tell runs one of those, and reports whether the text is one.
 func (s *server) tell(text string) bool {
-	seen := fmt.Sprintf("seen %d.", s.commitsShown())
-	tag := "SELECT"
+	seen, tag := s.seen(), "SELECT"
 	switch text {
 	case tellByRow:
 		s.say(&pgproto3.DataRow{Values: [][]byte{[]byte(seen)}})
@@ -159,6 +160,8 @@ func (s *server) tell(text string) bool {
 		s.flush()
 	case tellByTag:
 		tag = seen
+	case tellAtCommit:
+		s.rows = append(s.rows, text)
 	case tellAtLength:
 		size := holdBack
 		if s.world.random.IntN(16) == 0 {
@@ -174,6 +177,18 @@ func (s *server) tell(text string) bool {
 	return true
 }
 
+func (s *server) seen() string { return fmt.Sprintf("seen %d.", s.commitsShown()) }
+
+// failsAtCommit ends a transaction that has run tellAtCommit, and reports whether it is one.
+func (s *server) failsAtCommit() bool {
+	fails := s.status != wire.Failed && slices.Contains(s.rows, tellAtCommit)
+	if fails {
+		s.status = wire.Idle
+		s.failWith("22012", s.seen())
+	}
+	return fails
+}
+
 var seenCommits = regexp.MustCompile(`seen (\d+)\.`)
 
 // checkShown fails if output for a client tells of a commit that a failover could lose.
@@ -187,8 +202,7 @@ func (w *simulation) checkShown(output []byte) {
 
 // notify has a backend pass on a notification from the latest commit.
 func (s *server) notify(channel string) {
-	payload := fmt.Sprintf("seen %d.", s.commitsShown())
-	s.say(&pgproto3.NotificationResponse{Channel: channel, Payload: payload})
+	s.say(&pgproto3.NotificationResponse{Channel: channel, Payload: s.seen()})
 	s.flush()
 }
 

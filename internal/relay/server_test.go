@@ -202,7 +202,7 @@ func (s *server) end(commit bool) {
 }
 
 func (s *server) ready() {
-	if s.status == wire.Idle {
+	if s.status == wire.Idle && !s.failsAtCommit() {
 		s.end(true)
 	}
 	s.say(&pgproto3.ReadyForQuery{TxStatus: s.status})
@@ -235,6 +235,8 @@ func (s *server) execute(p bound) bool {
 		}
 		s.say(&pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: "42601", Position: 1})
 		s.status = wire.Failed
+		return false
+	case verb == "COMMIT" && s.failsAtCommit():
 		return false
 	case verb == "COMMIT", verb == "ROLLBACK":
 		s.end(verb == "COMMIT" && s.status != wire.Failed)

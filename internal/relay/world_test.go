@@ -109,7 +109,7 @@ func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer,
 		for _, text := range []string{
 			readTenant, readClock, readCount, readCounts, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
 			readLong, lockRow, "begin", "begin read only", "commit", "rollback",
-			tellByRow, tellByError, tellByNotice, tellByTag, tellAtLength,
+			tellByRow, tellByError, tellByNotice, tellByTag, tellAtCommit, tellAtLength,
 		} {
 			a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
 		}
