@@ -11,8 +11,10 @@ import (
 // whole backlog again. So a client that comes straight back keeps most of its place.
 
 const (
-	// straightBack is how soon after an answer a request counts as having waited for it.
-	straightBack = 30 * time.Millisecond
+	// A request counts as having waited for the last one if it follows within
+	// straightBack, or within this part of that one's wait: after a long outage a
+	// client has thousands of answers to take in at once.
+	straightBack, straightBackPart = 30 * time.Millisecond, 10
 	// Each turn costs a client this part of its lead, so that one that never pauses cannot keep the front.
 	leadLostPerTurn = 5
 )
@@ -26,7 +28,7 @@ func (r *Relay) inBacklog() bool { return r.answered != nil }
 // place returns since when the session's client is taken to have been waiting.
 func (s *Session) place() time.Duration {
 	began := s.w.began
-	if last, ok := s.r.answered[s]; ok && began-last.at < straightBack {
+	if last, ok := s.r.answered[s]; ok && began-last.at < max(straightBack, (last.at-last.place)/straightBackPart) {
 		return last.place
 	}
 	return began

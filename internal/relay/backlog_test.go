@@ -42,7 +42,7 @@ func TestAClientThatPausesLosesItsPlace(t *testing.T) {
 	w, early, late := afterOutage(t, 1)
 	early.perTurn, early.owed = 0, 0
 	w.playUntil(func() bool { return early.served == 1 }, early, late)
-	w.now += straightBack
+	w.now += 3 * straightBack
 	early.perTurn = 1
 	w.playUntil(func() bool { return early.served == 2 }, early, late)
 	if late.served < len(late.members)*9/10 {

@@ -1,9 +1,6 @@
 package relay
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// loginPatience is the longest that a pool's last login holds the next one back.
@@ -14,8 +11,10 @@ const (
 	doubledAfter = 1500 * time.Millisecond
 	// backlogPercent of its usual use is what a new primary's pool has at first.
 	backlogPercent = 150
-	// loginRounds is in how many logins, one after another, a new primary's pool gets its backends.
-	loginRounds = 4
+	// A pool may have one login under way for this much of the share, however slowly they return.
+	sharePerLogin = 32
+	// shareInBacklog is the same for a new primary's. More would starve its agent and its senders of WAL.
+	shareInBacklog = 20
 	// usualOver is the time over which the use of a primary's pool is averaged.
 	usualOver = 2 * time.Second
 )
@@ -33,16 +32,13 @@ type pace struct {
 	usual    float64       // backends in use on the primary, whichever node that was
 }
 
-// leastLogins is how many a pool may have under way however slowly they return.
-// Over the whole fleet that makes a thirty-second of the budget. A new primary's
-// pools go by the use that they have to regain: at one pace for all, the busiest
-// proxy's queue still grows when the others have backends to spare.
+// leastLogins is how many a pool may have under way. With one for every pool, the
+// busiest proxy's backlog would still grow when the others have backends to spare.
 func (r *Relay) leastLogins(p *pool) int {
-	least := max(1, r.view.Share/32)
 	if r.inBacklog() && p.node == r.view.Primary && float64(p.count) < r.backlogSize(p) {
-		return max(least, int(math.Round(r.backlogSize(p)/loginRounds)))
+		return max(1, (r.view.Share+shareInBacklog/2)/shareInBacklog)
 	}
-	return least
+	return max(1, r.view.Share/sharePerLogin)
 }
 
 // backlogSize is how many backends a primary's pool gets for a backlog at first.
@@ -72,6 +68,7 @@ func (r *Relay) openAhead() {
 		if p.node != r.view.Primary || r.now < p.retryAt || r.holding(p.class.db) {
 			continue
 		}
+		p.pace.extra = 0 // that logins are quick now says nothing of a server with a backlog
 		room := r.leastLogins(p)
 		for _, b := range r.backends {
 			if b.pool == p && b.state == dialing {
@@ -99,7 +96,7 @@ func (r *Relay) mayDial(p *pool) bool {
 // The longer the queue lasts, the more it may have.
 func (r *Relay) hasEnoughForBacklog(p *pool) bool {
 	lasted := r.now - r.servingSince
-	if p.node != r.view.Primary || p.pace.usual == 0 || lasted >= backlogFor || r.now-p.pace.freedAt >= slowHold {
+	if p.node != r.view.Primary || p.pace.usual == 0 || lasted >= backlogFor || r.now-max(p.pace.freedAt, r.servingSince) >= slowHold {
 		return false
 	}
 	return float64(p.count) >= r.backlogSize(p)*(1+float64(lasted)/float64(doubledAfter))
