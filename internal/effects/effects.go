@@ -58,6 +58,8 @@ const (
 	SessionLock
 	// Deferred means that it may leave a constraint or trigger for the commit to run.
 	Deferred
+	// SeesTimeout means that it may read statement_timeout, or trap the error that ends it.
+	SeesTimeout
 )
 
 // Unknown is the effects of a statement that is not understood.

@@ -201,6 +201,9 @@ func (c *cutter) step(tokens []token) []token {
 	case c.is(first, "if", "elsif", "elseif", "when", "while", "case"):
 		stop := cmp.Or(map[string]string{"while": "loop", "case": "when"}[c.name(first)], "then")
 		condition, rest := c.until(tokens[1:], stop)
+		if slices.ContainsFunc(condition, c.namesCancel) {
+			c.flags |= SeesTimeout
+		}
 		c.expression(condition)
 		return rest
 	case c.is(first, "for", "foreach"):
@@ -219,6 +222,12 @@ func (c *cutter) step(tokens []token) []token {
 		c.simple(statement)
 	}
 	return drop(rest, 1)
+}
+
+// namesCancel reports whether t may be the condition of a handler that traps a cancel, which OTHERS does not.
+func (c *cutter) namesCancel(t token) bool {
+	text := strings.ToLower(string(c.bytes(t)))
+	return slices.ContainsFunc([]string{"query_canceled", "operator_intervention", "57014", "57000"}, func(name string) bool { return strings.Contains(text, name) })
 }
 
 // assignedValue splits at the := or = of an assignment. The scanner may have

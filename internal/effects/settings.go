@@ -49,6 +49,8 @@ func (w *walker) get(written string) {
 		w.Gets = append(w.Gets, Setting{Name: name})
 	case transactionModes[name]:
 		w.Flags |= PrimaryOnly | TransactionTime
+	case name == "statement_timeout":
+		w.Flags |= SeesTimeout
 	case !sameOnStandby[name]:
 		w.Flags |= PrimaryOnly
 	}

@@ -45,6 +45,7 @@ type Backend struct {
 	holder     holder
 	queue      ring[expect]
 	progress   time.Duration // when it was last given work while idle, or finished some
+	freedAt    time.Duration // when a session last left it
 	in         []byte        // the start of a message
 	rest       int           // bytes still to come of a message that is being streamed
 	types      []byte        // of the statement being described
@@ -349,7 +350,7 @@ func (b *Backend) readyForQuery(msg []byte) {
 func (b *Backend) failed(msg []byte) {
 	e := *b.queue.front()
 	s := e.s
-	if e.role != client && (s == nil || s.w.shared) || e.role == prelude {
+	if e.role != client && e.role != optional && (s == nil || s.w.shared) || e.role == prelude {
 		// What the server now skips, and what state it has, is in doubt for
 		// everyone on it.
 		b.misfit(s, &e, wire.ParseError(msg))
@@ -376,7 +377,12 @@ func (b *Backend) failed(msg []byte) {
 func (b *Backend) forget(e *expect) {
 	switch e.reads {
 	case sequencesCleared:
-		b.seqOwner = nil
+		if e.s != nil {
+			e.s.w.ownedSequences = false
+		}
+		if b.seqOwner == e.s || !slices.Contains(b.users, b.seqOwner) { // one that is behind it clears them again
+			b.seqOwner = nil
+		}
 	case portalClosed:
 		b.portalLeft = true
 	case replicaPosition:

@@ -23,6 +23,8 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	switch w.cancelOwed = 0; {
+	case w.limited && w.pending > 0:
+		w.cancelOwed = w.began // it ends in a moment, or runs again
 	case w.followed:
 	case w.pending > 0 && b != nil && b.queue.front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands

@@ -138,6 +138,6 @@ func (s *Session) effectsOf(st *session.Statement) *effects.Query {
 
 // provenRead reports whether a statement may run anywhere, any number of times.
 func provenRead(st *effects.Statement) bool {
-	const harmless = effects.ReadsAnySetting | effects.TransactionTime
+	const harmless = effects.ReadsAnySetting | effects.TransactionTime | effects.SeesTimeout
 	return st.Kind == effects.Plain && st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Isolation == effects.DefaultIsolation
 }

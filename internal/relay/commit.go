@@ -250,6 +250,8 @@ func (s *Session) finish() {
 	switch {
 	case w.replica:
 		s.awaitProof(b)
+	case w.overran && s.leavesNothing():
+		s.runAgainAlone()
 	case w.unproven != 0:
 		w.released = b
 		s.awaitQuorum()

@@ -61,6 +61,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
 		w.queued = r.now - w.since
 		s.prelude(stmts, bind)
+		s.limitTime(stmts)
 		if s.openBlock(); w.status == wire.Failed {
 			s.failBlock()
 			return false

@@ -33,7 +33,7 @@ func (r *Relay) followCommits() {
 		if follower == nil {
 			continue
 		}
-		leader.w.followed, leader.w.ownedSequences = true, leader.ownsSequences()
+		leader.lead()
 		r.counters.Followed++
 		r.attach(follower, b)
 	}
@@ -42,23 +42,40 @@ func (r *Relay) followCommits() {
 }
 
 func (b *Backend) mayBeFollowed() bool {
-	if len(b.users) != 1 || b.cancels > 0 || b.paused || b.tainted || b.private || b.pool.yield {
+	if len(b.users) != 1 {
 		return false
 	}
 	s := b.users[0]
-	w := s.w
-	if w == nil || w.token == 0 || w.asked > 0 || w.pending == 0 || w.pending != b.queue.len() ||
-		w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() {
+	if s.w == nil || s.w.asked > 0 || !b.needsNothingMore(s, 0) {
 		return false
 	}
 	for i := range b.queue.len() {
+		if e := b.queue.at(i); e.role != closing && e.role != optional {
+			return false
+		}
+	}
+	return true
+}
+
+// needsNothingMore reports whether the queue from one place on is all that the
+// session's commit needs of the backend, and will leave it fit for the next.
+func (b *Backend) needsNothingMore(s *Session, from int) bool {
+	w := s.w
+	if b.cancels > 0 || b.paused || b.tainted || b.private || b.pool.yield ||
+		w.token == 0 || w.pending == 0 || from+w.pending != b.queue.len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() {
+		return false
+	}
+	for i := from; i < b.queue.len(); i++ {
 		// The follower would count on a statement whose Parse may yet be skipped.
-		if e := b.queue.at(i); e.st != nil || e.role != closing && e.role != optional {
+		if e := b.queue.at(i); e.st != nil && e.name != "" {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == lent || c.kind == lentAll }) // the backend's settings are yet to be noted
 }
+
+// lead notes that another session is about to be given the backend.
+func (s *Session) lead() { s.w.followed, s.w.ownedSequences = true, s.ownsSequences() }
 
 // crowded reports whether the session needs its backend again after a commit
 // that others have been sent behind.

@@ -19,6 +19,8 @@ type Counters struct {
 	Stacked                        uint64 // reads sent behind another session's
 	Evicted                        uint64 // of those, moved because the one ahead was slow
 	Followed                       uint64 // transactions sent behind another session's commit
+	StackedWrites                  uint64 // sent behind another session's unanswered write
+	OverranWrites                  uint64 // run again alone, because they were slow with others behind them
 	AsyncCommits                   uint64 // that were given leave not to wait for the standbys
 	Held                           uint64 // waits of the primary's replies for the quorum
 	TooEarly                       uint64 // reads run again because their replica may not have been fresh

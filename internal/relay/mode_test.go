@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"regexp"
@@ -24,6 +25,9 @@ type commitMode struct {
 	lease      time.Duration
 	plainUntil time.Duration // the end of the last lease that came without Hold
 	deafUntil  time.Duration // before then, the proxy's requests do not reach the agent
+
+	overruns float64 // how likely an insert is to pass the time limit of a stack
+	flood    bool    // applications send mostly single inserts
 
 	written control.LSN
 	visible control.LSN // the latest commit that did not wait
@@ -193,6 +197,9 @@ var seenCommits = regexp.MustCompile(`seen (\d+)\.`)
 
 // checkShown fails if output for a client tells of a commit that a failover could lose.
 func (w *simulation) checkShown(output []byte) {
+	if bytes.Contains(output, []byte(overrun)) {
+		w.t.Fatal("a client is told of the proxy's own timeout")
+	}
 	for _, match := range seenCommits.FindAllSubmatch(output, -1) {
 		if n, _ := strconv.ParseUint(string(match[1]), 10, 64); control.LSN(n) > w.safe {
 			w.t.Fatalf("a client is shown %d commits, of which the quorum has %d", n, w.safe)

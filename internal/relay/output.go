@@ -14,7 +14,7 @@ const holdBack = 64 << 10
 // be the one that says that a statement is complete.
 func (s *Session) pass(p []byte, midMessage bool) {
 	w := s.w
-	full := len(w.held) >= holdBack && !w.replica && (w.unproven == 0 || len(w.held) >= holdBackUnproven)
+	full := len(w.held) >= holdBack && !w.replica && !w.limited && (w.unproven == 0 || len(w.held) >= holdBackUnproven)
 	if full && !s.deliverPart(midMessage) {
 		return
 	}
@@ -273,7 +273,7 @@ func (s *Session) charge() {
 	memory = max(memory, w.charged)
 	r.journals += memory - w.charged
 	w.charged = memory
-	if w.digests.Verifying() || size <= r.cfg.MaxJournal && r.journals <= r.cfg.MaxJournals {
+	if w.digests.Verifying() || w.limited || size <= r.cfg.MaxJournal && r.journals <= r.cfg.MaxJournals {
 		return
 	}
 	r.journals -= w.charged

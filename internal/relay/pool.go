@@ -187,7 +187,10 @@ func (r *Relay) serve(p *pool) {
 			continue
 		}
 		b.enter(busy)
-		b.progress = r.now
+		if b.progress = r.now; s.mayStackWrite() {
+			r.attachWrites(s, b)
+			continue
+		}
 		r.attach(s, b)
 		// Short reads that are waiting anyway go out in one write and come back in few.
 		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable() && s.w.drain && !s.w.open && b.cancels == 0 && !b.private {
@@ -215,6 +218,7 @@ const (
 	alone seat = iota
 	behindReads
 	behindCommit
+	behindWrites
 )
 
 // suits reports whether the session may take such a place in the pool.
@@ -222,6 +226,8 @@ func (r *Relay) suits(p *pool, s *Session, at seat) bool {
 	switch at {
 	case behindReads:
 		return s.w.stackable()
+	case behindWrites:
+		return s.mayStackWrite() && r.suits(p, s, behindCommit)
 	case behindCommit:
 		return !s.w.read && !s.w.recovered && (len(p.idle) > 0 || !r.mustLeaveOne(p, s))
 	}
@@ -292,7 +298,7 @@ func (s *Session) release() {
 		return
 	}
 	s.leaveLane()
-	b.pool.pace.freedAt = s.r.now
+	b.freedAt, b.pool.pace.freedAt = s.r.now, s.r.now
 	i := slices.Index(b.users, s)
 	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)
 	b.resume()

@@ -297,19 +297,26 @@ func (s *Session) rewind() {
 		s.failFrozen(errNotReplayed(barredOverflow))
 		return
 	}
+	s.reset()
+	w.recovered = true
+	s.wake()
+}
+
+// reset throws the attempt away, and goes back to where the transaction began.
+func (s *Session) reset() {
+	w := s.w
 	w.ran = w.ran || w.executed && w.attempts > 0
 	if w.read && w.cancelSent == w.began {
 		w.cancelOwed = w.began // the cancel has hit only the attempt that is thrown away
 	}
 	w.drawn = append(w.drawn, w.advanced...)
-	w.cursor, w.attempt, w.held, w.recovered = w.checkpoint, attempt{}, w.held[:0], true
+	w.cursor, w.attempt, w.held = w.checkpoint, attempt{}, w.held[:0]
 	w.params = cmp.Or(w.initial, w.params)
 	if w.portals = w.portals[:0]; w.startPortal.local {
 		w.portals = append(w.portals, w.startPortal)
 	}
 	w.digests.Rewind()
 	s.statements.Undo(0)
-	s.wake()
 }
 
 // rerun starts over with a transaction that has had no effect.

@@ -84,7 +84,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		s.heard()
 	case e.role == client:
 		b := s.backend
-		if s.pass(msg, false); s.backend == b && !w.read && (!w.committing || w.asked > 0) {
+		if s.pass(msg, false); s.backend == b && !w.read && !w.limited && (!w.committing || w.asked > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress
 		}
 	}
@@ -109,7 +109,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.rerunAlone()
 		return
 	}
-	w.erred, w.aborted, w.tag = true, true, ""
+	w.erred, w.aborted, w.tag, w.overran = true, true, "", w.limited && string(code) == codeCanceled
 	s.statements.Undo(int(e.undo))
 	w.changes = w.changes[:min(len(w.changes), int(e.changes))] // the rest were skipped
 	if e.role == closing {

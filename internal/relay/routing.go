@@ -56,6 +56,7 @@ func (s *Session) survey() bool {
 		return false
 	}
 	w.surveyed, w.read = true, v.read && v.count > 0
+	w.lone = !w.read && s.isLoneWrite()
 	w.short = w.read && v.short && !w.unstacked && s.r.cfg.StackDepth > 1
 	return true
 }

@@ -36,6 +36,7 @@ var (
 	sqlAsyncMarker       = session.Own(probe.AsyncMarker, oidText, oidLSN)
 	sqlForcedAsyncMarker = session.Own(probe.ForcedAsyncMarker, oidText, oidLSN)
 	sqlBarrier           = session.Own(probe.Barrier)
+	sqlLimitTime         = session.Own(probe.LimitTime)
 	sqlCopy              = session.Own(probe.Copy, oidText, oidText)
 	sqlCurrval           = session.Own(probe.Currval, oidRegclass)
 	sqlLastval           = session.Own(probe.Lastval)

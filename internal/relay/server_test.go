@@ -248,6 +248,10 @@ func (s *server) execute(p bound) bool {
 		return s.fail("22012")
 	case verb == "INSERT" && s.standby:
 		s.world.t.Errorf("a standby was sent %q", text)
+	case text == probe.LimitTime:
+		s.local["statement_timeout"] = "100"
+	case verb == "INSERT" && s.local["statement_timeout"] != "" && s.world.random.Float64() < s.world.overruns:
+		return s.failWith(codeCanceled, overrun)
 	case verb == "INSERT":
 		s.rows = append(s.rows, text)
 	case text == lockRow:
@@ -297,6 +301,9 @@ func (s *server) execute(p bound) bool {
 
 // lockRow keeps other backends' lockRow waiting until its transaction ends.
 const lockRow = "update t set n = 1"
+
+// overrun is an error that no client may see.
+const overrun = "past the time limit of a stack"
 
 // noisyMistake is a syntax error that follows many notices.
 const noisyMistake = "insrt"

@@ -47,6 +47,14 @@ func encode(messages ...pgproto3.FrontendMessage) (p []byte) {
 
 func (a *application) draw(told verdicts) []string {
 	random := a.w.random
+	insert := func() string {
+		row := fmt.Sprintf("insert into t values (%d)", len(told))
+		told[row] = "not sent"
+		return row
+	}
+	if a.w.flood && random.IntN(8) > 0 {
+		return []string{insert()}
+	}
 	statement := func() string {
 		if a.w.lease != 0 && random.IntN(4) == 0 {
 			return tellers[random.IntN(len(tellers))]
@@ -55,9 +63,7 @@ func (a *application) draw(told verdicts) []string {
 		case 0:
 			return fmt.Sprintf("set app.tenant = %d", random.Int32())
 		case 1, 2, 3:
-			row := fmt.Sprintf("insert into t values (%d)", len(told))
-			told[row] = "not sent"
-			return row
+			return insert()
 		case 5, 6, 7:
 			return readCount
 		case 4:
@@ -79,7 +85,7 @@ func (a *application) send(text string) {
 	a.acknowledged = a.w.safe
 	var request []byte
 	switch how := a.w.random.IntN(3); {
-	case how == 0:
+	case how == 0 && (!a.w.flood || a.w.random.IntN(4) == 0):
 		request = encode(&pgproto3.Query{String: text})
 	case how == 1 && text == readTenant && a.prepared:
 		request = encode(&pgproto3.Bind{PreparedStatement: "tenant"}, &pgproto3.Execute{}, &pgproto3.Sync{})
@@ -250,6 +256,9 @@ func simulate(t *testing.T, async bool) {
 			if async {
 				w.wantAsync, w.lease, w.quorumDelay = seed%4 != 0, 40*time.Millisecond, []int{2, 8, 30}[w.random.IntN(3)]
 				w.window = []control.LSN{10, 100}[w.random.IntN(2)]
+				if w.flood, w.overruns = w.random.IntN(2) == 0, 0.05; w.flood {
+					w.relay.cfg.BackendStatements = 32
+				}
 			}
 			apps := make([]*application, 8)
 			for i := range apps {
@@ -286,13 +295,14 @@ func simulate(t *testing.T, async bool) {
 			}
 			c := w.relay.counters
 			total.Rescued, total.Diverged, total.Stacked = total.Rescued+c.Rescued, total.Diverged+c.Diverged, total.Stacked+c.Stacked
+			total.StackedWrites, total.OverranWrites = total.StackedWrites+c.StackedWrites, total.OverranWrites+c.OverranWrites
 			total.Followed, total.AsyncCommits, undone = total.Followed+c.Followed, total.AsyncCommits+c.AsyncCommits, undone+w.undone
 			total.DoubtCommitted, total.DoubtAborted = total.DoubtCommitted+c.DoubtCommitted, total.DoubtAborted+c.DoubtAborted
 		})
 	}
 	t.Logf("verdicts: %v; %d commits were followed, %d did not wait, and %d of those were undone", seen, total.Followed, total.AsyncCommits, undone)
-	if async && total.Followed > 100 && undone == 0 {
-		t.Error("no failover lost a commit")
+	if t.Logf("%d writes were stacked, and %d overran", total.StackedWrites, total.OverranWrites); async && total.Followed > 1000 && min(uint64(undone), total.OverranWrites) == 0 {
+		t.Error("no failover lost a commit, or no write overran")
 	}
 	if !t.Failed() && len(seen) > 0 && flag.Lookup("test.run").Value.String() == "" &&
 		min(total.Rescued, total.Diverged, total.Stacked, total.Followed, total.DoubtCommitted, total.DoubtAborted, uint64(seen[codeOutcomeUnknown]), uint64(seen[codeNoPrimary])) == 0 {

@@ -43,7 +43,7 @@ func (p *pool) patience() time.Duration { return 2*time.Millisecond + 4*p.typica
 func (b *Backend) evict() {
 	paused, running := b.paused, b.queue.front().s
 	for _, s := range snapshot(b.users) {
-		if s != running && s.backend == b {
+		if s != running && s.backend == b && s.w.read {
 			b.r.counters.Evicted++
 			w := s.w
 			w.unstacked, w.evicted, w.missed = w.unstacked || w.evicted, true, w.fresh
@@ -94,7 +94,9 @@ func (s *Session) observeCost() {
 	}
 	took, cost := s.r.now-w.sentAt, w.first.Cost
 	ledStack := false // then it may only have waited for the server, and others will show if the shape is slow
-	if w.read {
+	if !w.read {
+		took = s.r.now - max(w.sentAt, b.freedAt) // it may have been behind others
+	} else {
 		p, first := b.pool, b.progress <= w.sentAt // it bore the round trip
 		switch {
 		case first:

@@ -115,6 +115,7 @@ type attempt struct {
 	routing
 	proof
 	quarantine
+	stacking
 	started       bool   // the backend has been sent something of it
 	pending       int    // messages that the backend has yet to answer
 	asked         int    // of those, the client's own

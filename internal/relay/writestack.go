@@ -1,0 +1,99 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// A write that does not wait for the standbys keeps its backend for little more
+// than the round trip. So those that are queued go out together, like short reads.
+// But a write cannot be taken back, and one ahead of it may wait for a lock for
+// ever. Each that has another behind it therefore runs under a short statement
+// timeout. One that overruns has had no effect, and runs again alone.
+
+// stacking is an attempt's place in a stack of writes.
+type stacking struct {
+	lone    bool // the request is one plain write and nothing else
+	leads   bool // it is being sent, and another is to go behind it
+	limited bool // it was sent under the timeout
+	overran bool // and that has ended it
+}
+
+// stackableWrite reports whether a statement has all its effects in its own
+// transaction, does them before its commit, and cannot tell that it has a timeout.
+func stackableWrite(st *effects.Statement) bool {
+	const harmless = effects.PrimaryOnly | effects.ForceMarker | effects.Unlogged | effects.TransactionTime
+	return st.Kind == effects.Plain && st.Flags&^harmless == effects.Writes && len(st.Sets) == 0 && st.Isolation == effects.DefaultIsolation &&
+		!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
+}
+
+// isLoneWrite reports whether the request at the cursor has all come, and runs one such statement to its end.
+func (s *Session) isLoneWrite() bool {
+	const maxRequest = 8 << 10
+	w := s.w
+	if w.block || w.script.active || len(w.portals) > 0 || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
+		return false
+	}
+	rest := w.in[w.pos:min(len(w.in), w.pos+maxRequest)]
+	take := func(kind byte) (body wire.Reader, found bool) {
+		if n := wire.Size(rest); n > 0 && n <= len(rest) && rest[0] == kind {
+			body, found, rest = wire.Body(rest[:n]), true, rest[n:]
+		}
+		return body, found
+	}
+	parse, parsed := take(wire.Parse)
+	bind, bound := take(wire.Bind)
+	describe, described := take(wire.Describe)
+	execute, executed := take(wire.Execute)
+	_, synced := take(wire.Sync)
+	return bound && executed && synced && bytes.Equal(bind.String(), execute.String()) && execute.Int32() == 0 &&
+		(!parsed || bytes.Equal(parse.String(), bind.String())) && (!described || describe.Byte() == 'P')
+}
+
+// mayStackWrite reports whether the request may share a backend with other writes.
+func (s *Session) mayStackWrite() bool {
+	w := s.w
+	return w.lone && !w.unstacked && !w.recovered && w.first.Cost < unstackableCost && s.r.frontier.Latest.AsyncBelow != 0
+}
+
+// attachWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
+func (r *Relay) attachWrites(s *Session, b *Backend) {
+	for p := b.pool; ; r.counters.StackedWrites++ {
+		lane := r.next(p)
+		s.w.leads = len(b.users)+1 < r.cfg.StackDepth && p.waiting() > len(p.idle) && lane != nil && r.suits(p, lane.front().s, behindWrites)
+		sent := b.queue.len()
+		if r.attach(s, b); s.w == nil {
+			return
+		}
+		if s.w.leads = false; s.backend != b || !s.w.limited || !s.w.async || !b.needsNothingMore(s, sent) {
+			return
+		}
+		next := r.takeNext(p, behindWrites)
+		if next == nil {
+			return
+		}
+		s.lead()
+		s = next
+	}
+}
+
+// limitTime comes ahead of the first message of a write that leads. No write may
+// follow a prelude: if that failed, it would run and commit with the wrong settings.
+func (s *Session) limitTime(stmts []effects.Statement) {
+	if w := s.w; w.leads && w.pending == 0 && len(stmts) == 1 && stackableWrite(&stmts[0]) {
+		w.limited = true
+		s.run(sqlLimitTime, support)
+	}
+}
+
+// runAgainAlone starts over with a write that has overrun and left its backend. It takes its turn like any other.
+func (s *Session) runAgainAlone() {
+	w := s.w
+	s.r.counters.OverranWrites++
+	w.first.Cost, w.unstacked = max(w.first.Cost, maxReadCost), true
+	s.reset()
+	s.wake()
+}
