@@ -1,0 +1,125 @@
+package commit
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// counter reads one of the proxy's metrics.
+func (r *rig) counter(t *testing.T, name string) float64 {
+	t.Helper()
+	request, err := http.NewRequestWithContext(testkit.Context(t), http.MethodGet, r.Info().Proxies[0].HTTP+"/metrics", nil)
+	testkit.Must(t, err)
+	response, err := http.DefaultClient.Do(request)
+	testkit.Must(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	testkit.Must(t, err)
+	found := regexp.MustCompile(`(?m)^holdfast_` + name + ` (\S+)$`).FindSubmatch(page)
+	if found == nil {
+		t.Fatalf("there is no metric %s", name)
+	}
+	n, err := strconv.ParseFloat(string(found[1]), 64)
+	testkit.Must(t, err)
+	return n
+}
+
+func entry(key string) string {
+	return "Run insert into entries (key) values ($1) returning id <- " + key + " | Sync"
+}
+
+// writeEntries inserts rows until stop, some of them twice, and checks all that its session is told.
+func writeEntries(t *testing.T, client *pgtest.Client, name string, stop *atomic.Bool, done *atomic.Int64) {
+	for i := 0; !stop.Load(); i++ {
+		step := entry(fmt.Sprint(name, "-", i))
+		replies, err := client.Must(step)
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		done.Add(1)
+		var want string
+		switch i % 64 {
+		case 7:
+			step, want = "Run select lastval() | Sync", "DataRow "+replies.Of("DataRow")[0]
+		case 31:
+			want = "ERROR 23505"
+		case 55:
+			step, want = "Run show statement_timeout | Sync", "DataRow 0"
+		default:
+			continue
+		}
+		if replies, err = client.Do(step); err != nil || !regexp.MustCompile(want+`\b`).MatchString(replies.String()) {
+			t.Errorf("%s: %v, want %q in\n%s", step, err, want, replies)
+			return
+		}
+	}
+}
+
+// An application may hold a lock until a write on another of its connections returns.
+func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
+	t.Parallel()
+	run := func(t *testing.T, options local.Options) {
+		options.Proxies, options.Backends = 1, 3
+		r := &rig{Cluster: testkit.StartCluster(t, options), async: true}
+		pgtest.Exec(t, r.DSN(0), "create table entries (id bigserial, key text primary key)")
+		var stop atomic.Bool
+		var writers sync.WaitGroup
+		dismiss := func() { stop.Store(true); writers.Wait() }
+		defer dismiss()
+		done := make([]atomic.Int64, 48)
+		for i := range done {
+			client := pgtest.Connect(t, r.DSN(0))
+			writers.Go(func() { writeEntries(t, client, fmt.Sprint(i), &stop, &done[i]) })
+		}
+		blocked, locker, rounds := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN), 0
+		testkit.Eventually(t, "a write overruns in a stack", func() error {
+			rounds++
+			r.awaitMode(t)
+			key := fmt.Sprint("locked", rounds)
+			locker.Exec(t, "begin", "insert into entries (key) values ('"+key+"')")
+			answer := begin(blocked, entry(key))
+			time.Sleep(150 * time.Millisecond)
+			for i := range done {
+				before := done[i].Load()
+				testkit.Eventually(t, "every other writer goes on", func() error {
+					if done[i].Load() == before {
+						return fmt.Errorf("writer %d waits", i)
+					}
+					return nil
+				})
+			}
+			if locker.Exec(t, "rollback"); answer() != "ok" {
+				t.Fatal("the write that waited has failed")
+			}
+			if r.counter(t, "writes_moved_total") == 0 {
+				return fmt.Errorf("none has, of %v that were stacked", r.counter(t, "writes_stacked_total"))
+			}
+			return nil
+		})
+		dismiss()
+		want := int64(rounds)
+		for i := range done {
+			want += done[i].Load()
+		}
+		if got := locker.Exec(t, "select count(*) from entries")[0]; got != fmt.Sprint(want) {
+			t.Errorf("the table has %s rows, after %d were acknowledged", got, want)
+		}
+		t.Logf("%d rounds; %v of %d writes were stacked", rounds, r.counter(t, "writes_stacked_total"), want)
+	}
+	t.Run("builtin", func(t *testing.T) { run(t, local.Options{Engine: "builtin"}) })
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		run(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version)})
+	})
+}
