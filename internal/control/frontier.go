@@ -16,8 +16,8 @@ import (
 type frontier struct {
 	term     *term
 	samples  batcher[struct{}, sample]
-	progress progress // used only within a run of samples
-	flush    chan struct{}
+	progress progress           // used only within a run of samples
+	flush    chan time.Duration // asks for one, and says how long it will be on its way
 
 	mu      sync.Mutex
 	catalog uint64
@@ -38,22 +38,23 @@ type reader struct {
 func newFrontier(t *term) *frontier {
 	// The catalog value starts above any that an earlier epoch or agent has given.
 	f := &frontier{term: t, catalog: t.epoch<<43 + uint64(time.Now().UnixMilli()), readers: map[*reader]struct{}{}}
-	f.samples.run, f.flush = f.takeSample, make(chan struct{}, 1)
+	f.samples.run, f.flush = f.takeSample, make(chan time.Duration, 1)
 	go f.keepFlushing()
 	return f
 }
 
-// flushSpacing is the least time between two flushes for held replies. Each costs
-// the primary several packets for every standby.
-const flushSpacing = time.Millisecond
+// Each flush costs the primary several packets for every standby, so only two are
+// on their way at a time, within these bounds on the time between them.
+const closestFlushes, furthestFlushes = 500 * time.Microsecond, 8 * time.Millisecond
 
 // keepFlushing sends off the log that held replies wait for. It does not wait for
-// the standbys, so many flushes are on their way at once, and samples show them arrive.
+// the standbys: samples show it arrive.
 func (f *frontier) keepFlushing() {
 	t := f.term
 	for {
+		var transit time.Duration
 		select {
-		case <-f.flush:
+		case transit = <-f.flush:
 		case <-t.ctx.Done():
 			return
 		}
@@ -61,7 +62,7 @@ func (f *frontier) keepFlushing() {
 		if err := t.db.Flush(t.ctx, 0); err != nil {
 			t.log.Debug("cannot flush the log", "error", err) // the next answer asks again
 		}
-		time.Sleep(flushSpacing - time.Since(began))
+		time.Sleep(min(max(closestFlushes, transit/2), furthestFlushes) - time.Since(began))
 	}
 }
 
@@ -147,7 +148,10 @@ func (f *frontier) answer(r *reader, quoted uint64) Frontier {
 		t.mode.stamp(&reply, r.holds, s.Inserted)
 	}
 	if reply.Written > reply.Fresh {
-		nudge(f.flush)
+		select {
+		case f.flush <- s.transit:
+		default:
+		}
 	}
 	if reply.Lease == 0 {
 		time.Sleep(voidPause)

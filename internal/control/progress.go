@@ -24,6 +24,7 @@ type sample struct {
 	replicas     []Replica
 	quorumLost   bool
 	needsBarrier bool
+	transit      time.Duration // from a flush to its being safe, lately
 }
 
 // progress holds the rules that turn readings of one epoch's log into samples.
@@ -33,7 +34,9 @@ type progress struct {
 	standbys   map[string]pace
 	fresh      LSN
 	freshSince time.Time
-	barrierAt  LSN // the last flush position that got a barrier
+	barrierAt  LSN  // the last flush position that got a barrier
+	timed      pace // a flush position on its way to the quorum
+	transit    time.Duration
 }
 
 // pace notices a position that should move and does not.
@@ -80,6 +83,7 @@ func (p *progress) observe(now time.Time, state State, reading Positions, proven
 	}
 	p.safe = max(p.safe, min(proven, reading.Flushed))
 	s.safe = p.safe
+	s.transit = p.time(now, reading.Flushed)
 	s.quorumLost = p.quorum.stalled(now, p.safe, !enough || p.safe < reading.Flushed)
 
 	if reading.Flushed != p.fresh {
@@ -91,4 +95,15 @@ func (p *progress) observe(now time.Time, state State, reading Positions, proven
 		p.barrierAt, s.needsBarrier = p.fresh, true
 	}
 	return s
+}
+
+// time follows one flush position after another to the quorum, and returns how long they take.
+func (p *progress) time(now time.Time, flushed LSN) time.Duration {
+	if t := &p.timed; !t.since.IsZero() && p.safe >= t.position {
+		p.transit, t.since = p.transit+(min(now.Sub(t.since), 2*p.transit+time.Millisecond)-p.transit)/8, time.Time{}
+	}
+	if p.timed.since.IsZero() && flushed > p.safe {
+		p.timed = pace{flushed, now}
+	}
+	return p.transit
 }

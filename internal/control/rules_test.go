@@ -110,3 +110,16 @@ func TestALoweredShareIsBoundedByTheOldOneUntilItIsQuoted(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWayToTheQuorumIsTimed(t *testing.T) {
+	var p progress
+	var s sample
+	const behind = 6 // readings, a millisecond apart
+	for i := range 1000 {
+		reading := Positions{Flushed: LSN(1 + behind + i), Standbys: []Standby{{Name: "a", Flushed: LSN(1 + i), Counts: true}}}
+		s = p.observe(time.Unix(1, int64(i)*1e6), State{Quorum: 1}, reading, 0)
+	}
+	if s.transit.Round(time.Millisecond) != behind*time.Millisecond {
+		t.Errorf("a flush is said to take %s", s.transit)
+	}
+}

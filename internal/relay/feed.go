@@ -87,6 +87,7 @@ func (r *Relay) askFrontier() time.Duration {
 	}
 	polling := len(r.stale)+len(r.unconfirmed) > 0 || r.frontier.Moving() && r.awaitsSafe()
 	polling = polling || len(r.carried) > 0 && r.diverted.len() > 0 // for a standby to be listed again
+	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0)
 	if r.frontier.Due(r.now, polling) <= 0 {
 		r.frontier.Sent(r.now)
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], r.frontier.Latest.Catalog)

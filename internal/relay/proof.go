@@ -114,7 +114,12 @@ type heldReply struct {
 func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.safe == h.ticket }
 
 // awaitSafe holds the session's output until it is proven.
-func (s *Session) awaitSafe() { s.hold(s.r.frontier.Ticket()) }
+func (s *Session) awaitSafe() {
+	if s.w.replica {
+		s.r.frontier.Ticket()
+	}
+	s.hold(s.r.frontier.LazyTicket())
+}
 
 // awaitProof is awaitSafe for a read that has had its last reply from b.
 func (s *Session) awaitProof(b *Backend) {
@@ -131,6 +136,7 @@ func (s *Session) hold(ticket route.Ticket) {
 	if ticket != s.w.safe {
 		s.w.safe = ticket
 		s.r.unsafe = append(s.r.unsafe, heldReply{s, ticket})
+		s.r.unsafeFrom.note(s)
 	}
 }
 
@@ -143,6 +149,10 @@ func (r *Relay) releaseSafe() {
 		}
 	}
 	r.unsafe = slices.DeleteFunc(r.unsafe, func(h heldReply) bool { return !h.valid() })
+	r.unsafeFrom = sources{}
+	for _, held := range r.unsafe {
+		r.unsafeFrom.note(held.s)
+	}
 }
 
 // releaseProven gives the client its held rows, if they are fresh and safe.
@@ -166,7 +176,14 @@ func (s *Session) releaseProven() {
 	}
 }
 
-// awaitsSafe reports whether any reply is held.
+// sources says where the replies came from that have been held since the last answer.
+type sources struct{ replica, primary bool }
+
+func (from *sources) note(s *Session) {
+	from.replica, from.primary = from.replica || s.w.replica, from.primary || !s.w.replica
+}
+
+// awaitsSafe reports whether any reply of a replica is held.
 func (r *Relay) awaitsSafe() bool {
-	return len(r.notifying) > 0 || slices.ContainsFunc(r.unsafe, heldReply.valid)
+	return r.unsafeFrom.replica && slices.ContainsFunc(r.unsafe, heldReply.valid)
 }

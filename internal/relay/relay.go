@@ -107,6 +107,7 @@ type Relay struct {
 	gated        []waiter // for a primary, a catalog or the end of a pause
 	stale        []waiter // for a replica to catch up
 	unsafe       []heldReply
+	unsafeFrom   sources
 	notifying    []*Backend   // those that hold notifications
 	replays      []*Session   // interrupted, and yet to get back to where their clients are
 	laggedAt     control.LSN  // a position that no replica reached in time

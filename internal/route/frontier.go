@@ -16,6 +16,7 @@ const (
 	overlapGap  = 500 * time.Microsecond // the least before a request may follow an unanswered one
 	overlaps    = 3                      // requests in one round trip, where that is long
 	maxInFlight = 8
+	longestPace = 8 * time.Millisecond   // between requests for replies that the primary gave
 	quietAfter  = 100 * time.Millisecond // without a write
 	history     = 1024                   // requests that are remembered
 )
@@ -35,6 +36,7 @@ type Frontier struct {
 	sent, replied Ticket // requests, counted over all connections
 	answered      Ticket // the latest request whose answer counts
 	wanted        Ticket
+	paced         bool
 	sentAt        [history]time.Duration // by ticket
 	fresh         [history]control.LSN   // by ticket
 	written       [history]control.LSN   // by ticket
@@ -53,6 +55,10 @@ func (f *Frontier) Ticket() Ticket {
 // LazyTicket is a Ticket that the next heartbeat will do for.
 func (f *Frontier) LazyTicket() Ticket { return f.sent + 1 }
 
+// Pace says whether replies of the primary are held. They get a request each
+// round trip, since more would cost the primary more than they save.
+func (f *Frontier) Pace(held bool) { f.paced = held }
+
 // Due returns how long from now the next request should be sent. Polling says
 // that someone waits for a position to advance.
 func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
@@ -67,6 +73,8 @@ func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 	case polling, f.wanted > f.sent:
 		// Each request costs the primary's machine, and more would save little time.
 		gap = min(max(overlapGap, f.roundTrip/overlaps), heartbeat)
+	case f.paced:
+		gap = min(max(overlapGap, f.roundTrip), longestPace)
 	}
 	return f.sentAt[f.sent%history] + gap - now
 }
