@@ -91,6 +91,7 @@ var proxyMetrics = []metric[snapshot]{
 	single("writes_moved_total", "Writes run again alone because they were slow with others behind them.", func(s *snapshot) uint64 { return s.Counters.OverranWrites }),
 	single("replies_held_total", "Replies of the primary that waited in the proxy for the standbys.", func(s *snapshot) uint64 { return s.Counters.Held }),
 	single("reads_moved_total", "Stacked reads moved because the one ahead was slow.", func(s *snapshot) uint64 { return s.Counters.Evicted }),
+	single("witness_requests_total", "Requests to standbys for their positions, made while the primary is slow to answer.", func(s *snapshot) uint64 { return s.Counters.Witnessed }),
 	single("reads_too_early_total", "Reads run again because their replica had not yet replayed enough.", func(s *snapshot) uint64 { return s.Counters.TooEarly }),
 	single("reads_rerun_total", "Reads run again on the primary after a replica could not serve them.", func(s *snapshot) uint64 { return s.Counters.Reruns }),
 	single("wait_seconds_total", "Time that clients spent in the queue for a server connection.", func(s *snapshot) float64 { return s.Counters.Waited.Seconds() }),

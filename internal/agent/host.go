@@ -57,6 +57,9 @@ func (p *published) refresh() {
 	if s.Opening > state.Epoch {
 		state.Opening = s.Opening
 	}
+	if s.Serving && s.Record.Next == nil {
+		state.Voters, state.Version = s.Quorum.Standbys, s.Record.Version
+	}
 	for _, m := range s.Record.Members {
 		state.Nodes = append(state.Nodes, control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr})
 	}

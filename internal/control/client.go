@@ -262,7 +262,7 @@ func (c *Client) DialFrontier(ctx context.Context, v View, dial func(ctx context
 	if addr == "" {
 		return nil, errNoPrimary
 	}
-	query := url.Values{"id": {c.id}, "epoch": {strconv.FormatUint(v.Epoch, 10)}}
+	query := url.Values{"id": {c.id}, "epoch": {strconv.FormatUint(v.Epoch, 10)}, "witnesses": {"1"}}
 	if c.cfg.Holds {
 		query.Set("holds", "1")
 	}

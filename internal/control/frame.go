@@ -10,6 +10,7 @@ import (
 // is its own length, five numbers, and for each replica a position, the length
 // of its name and the name. Numbers are big-endian. With Hold, which only a proxy
 // that holds replies is sent, Written and AsyncBelow come first as nameless replicas.
+// Settled is one more, for a proxy that has asked for it.
 const (
 	requestSize      = 8
 	replyHeaderSize  = 4 + 5*8
@@ -36,6 +37,9 @@ func AppendFrontier(dst []byte, f *Frontier) []byte {
 	if f.Hold {
 		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.Written)), 0)
 		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.AsyncBelow)), 0)
+	}
+	if f.Settled != 0 {
+		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.Settled)), 0)
 	}
 	for _, r := range f.Replicas {
 		dst = binary.BigEndian.AppendUint64(dst, uint64(r.Replayed))
@@ -64,10 +68,13 @@ func ParseFrontier(p []byte, f *Frontier) (n int, err error) {
 	f.Lease, f.Catalog = time.Duration(number(3)), number(4)
 
 	rest := p[replyHeaderSize:n]
-	f.Written, f.AsyncBelow = 0, 0
-	if f.Hold = len(rest) >= 2*replicaEntrySize && rest[8] == 0; f.Hold {
+	f.Written, f.AsyncBelow, f.Settled = 0, 0, 0
+	if f.Hold = len(rest) >= 2*replicaEntrySize && rest[8] == 0 && rest[replicaEntrySize+8] == 0; f.Hold {
 		f.Written, f.AsyncBelow = LSN(binary.BigEndian.Uint64(rest)), LSN(binary.BigEndian.Uint64(rest[replicaEntrySize:]))
 		rest = rest[2*replicaEntrySize:]
+	}
+	if len(rest) >= replicaEntrySize && rest[8] == 0 && binary.BigEndian.Uint64(rest) != 0 {
+		f.Settled, rest = LSN(binary.BigEndian.Uint64(rest)), rest[replicaEntrySize:]
 	}
 
 	previous := f.Replicas

@@ -14,10 +14,11 @@ import (
 
 // frontier answers one term's frontier connections.
 type frontier struct {
-	term     *term
-	samples  batcher[struct{}, sample]
-	progress progress           // used only within a run of samples
-	flush    chan time.Duration // asks for one, and says how long it will be on its way
+	term       *term
+	samples    batcher[struct{}, sample]
+	progress   progress           // used only within a run of samples
+	settlement settlement         // the same
+	flush      chan time.Duration // asks for one, and says how long it will be on its way
 
 	mu      sync.Mutex
 	catalog uint64
@@ -27,10 +28,11 @@ type frontier struct {
 // reader is one frontier connection, kept until its last lease has run out.
 // Its fields are guarded by frontier.mu.
 type reader struct {
-	holds  bool      // it obeys Frontier.Hold
-	told   uint64    // the catalog value of its last reply
-	quoted uint64    // the one that it has acted on
-	until  time.Time // when its last lease runs out
+	holds     bool      // it obeys Frontier.Hold
+	witnesses bool      // it understands Frontier.Settled
+	told      uint64    // the catalog value of its last reply
+	quoted    uint64    // the one that it has acted on
+	until     time.Time // when its last lease runs out
 	// stale is when the last lease that came with a value before told runs out.
 	stale time.Time
 }
@@ -82,6 +84,9 @@ func (f *frontier) takeSample([]struct{}) (sample, error) {
 	}
 	state.Quorum = max(state.Quorum, before.Quorum)
 	s := f.progress.observe(time.Now(), state, reading, LSN(t.evidence.proven.Load()))
+	if _, able := t.db.(Witness); able {
+		s.settled = f.settlement.observe(before, state, s)
+	}
 	if s.needsBarrier {
 		t.evidence.barrierSoon()
 	}
@@ -102,16 +107,19 @@ func (s *Server) serveFrontier(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(t.ctx, func() { hangUp(conn) })()
 	// A proxy that has lost its share must not renew its lease before it learns that.
 	defer context.AfterFunc(s.fleet.presence(r.FormValue("id")), func() { hangUp(conn) })()
-	t.frontier.serve(conn, r.FormValue("holds") != "")
+	t.frontier.serve(conn, &reader{holds: r.FormValue("holds") != "", witnesses: r.FormValue("witnesses") != ""})
 }
 
-func (f *frontier) serve(conn net.Conn, holds bool) {
-	r := &reader{holds: holds}
+func (f *frontier) serve(conn net.Conn, r *reader) {
 	f.mu.Lock()
 	f.readers[r] = struct{}{}
 	f.mu.Unlock()
 	defer f.retire(r)
+	answerRequests(conn, func(quoted uint64) (Frontier, bool) { return f.answer(r, quoted), true })
+}
 
+// answerRequests serves a connection until it breaks, or answer returns false.
+func answerRequests(conn net.Conn, answer func(quoted uint64) (Frontier, bool)) {
 	in := bufio.NewReader(conn)
 	var request [requestSize]byte
 	var out []byte
@@ -123,7 +131,10 @@ func (f *frontier) serve(conn net.Conn, holds bool) {
 				return
 			}
 		}
-		reply := f.answer(r, binary.BigEndian.Uint64(request[:]))
+		reply, ok := answer(binary.BigEndian.Uint64(request[:]))
+		if !ok {
+			return
+		}
 		out = out[:0]
 		for range requests {
 			out = AppendFrontier(out, &reply)
@@ -143,6 +154,9 @@ func (f *frontier) answer(r *reader, quoted uint64) Frontier {
 	reply := Frontier{Epoch: t.epoch}
 	if err == nil && !s.quorumLost {
 		reply = Frontier{Epoch: t.epoch, Fresh: s.Flushed, Safe: s.safe, Replicas: s.replicas, Lease: t.lease()}
+		if r.witnesses {
+			reply.Settled = s.settled
+		}
 	}
 	if reply.Lease > 0 {
 		t.mode.stamp(&reply, r.holds, s.Inserted)

@@ -38,7 +38,10 @@ type State struct {
 	Draining bool     // a switchover asks that no new transaction start
 	Admitted []string // standbys that are on this history and may serve reads
 	Quorum   int      // how many standbys a commit waits for
-	Braking  bool     // commits are being slowed
+	// Voters is the standbys that count towards the quorum, or nil while that may be changing.
+	Voters  []string
+	Version uint64 // differs whenever they may have changed
+	Braking bool   // commits are being slowed
 }
 
 // Database is the local server, as the Server needs it. Every method is safe

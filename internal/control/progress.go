@@ -21,6 +21,7 @@ const (
 type sample struct {
 	Positions
 	safe         LSN
+	settled      LSN
 	replicas     []Replica
 	quorumLost   bool
 	needsBarrier bool

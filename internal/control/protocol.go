@@ -24,6 +24,7 @@ const PathPrefix = "/control/1/"
 // carries logins and roles likewise, and a frontier connection carries the frames of frame.go.
 const (
 	pathLink           = "link"
+	pathWitness        = "witness"
 	pathFrontier       = "frontier"
 	pathHello          = "hello"
 	pathResolve        = "resolve"

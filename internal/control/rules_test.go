@@ -123,3 +123,49 @@ func TestTheWayToTheQuorumIsTimed(t *testing.T) {
 		t.Errorf("a flush is said to take %s", s.transit)
 	}
 }
+
+func TestSettledTravelsWithAndWithoutHold(t *testing.T) {
+	for _, hold := range []bool{false, true} {
+		want, got := exampleFrontier, Frontier{}
+		if want.Settled, want.Hold = 7, hold; hold {
+			want.Written, want.AsyncBelow = 95, 99
+		}
+		if _, err := ParseFrontier(AppendFrontier(nil, &want), &got); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%+v was read as %+v, %v", want, got, err)
+		}
+	}
+}
+
+func TestSettlement(t *testing.T) {
+	state := func(version uint64, voters ...string) State {
+		return State{Version: version, Voters: voters, Quorum: QuorumOf(len(voters))}
+	}
+	first, changing, second := state(1, "a", "b"), State{Quorum: 1}, state(3, "a", "b")
+	var settled settlement
+	for i, step := range []struct {
+		what          string
+		before, after State
+		rule          string
+		listed        []string
+		want          LSN
+	}{
+		{"the first reading", first, first, "", []string{"a", "b"}, 10},
+		{"no change", first, first, "", []string{"a", "b"}, 10},
+		{"a voter is not listed", first, first, "", []string{"a"}, 0},
+		{"another standby in its place", first, first, "", []string{"a", "c"}, 0},
+		{"it is back", first, first, "", []string{"a", "b"}, 10},
+		{"a change begins", first, changing, "", []string{"a", "b"}, 0},
+		{"it ends during the reading", changing, second, "", []string{"a", "b"}, 0},
+		{"the same voters after a change", second, second, "", []string{"a", "b"}, 80},
+		{"the server's rule is edited", second, second, "other", []string{"a", "b"}, 90},
+		{"a voter does not count", state(4, "a", "idle"), state(4, "a", "idle"), "", []string{"a", "idle"}, 0},
+	} {
+		s := sample{Positions: Positions{Flushed: LSN(10 * (i + 1)), Rule: step.rule}}
+		for _, name := range step.listed {
+			s.Standbys, s.replicas = append(s.Standbys, Standby{Name: name, Counts: name != "idle"}), append(s.replicas, Replica{Name: name})
+		}
+		if got := settled.observe(step.before, step.after, s); got != step.want {
+			t.Errorf("%s: %d, not %d", step.what, got, step.want)
+		}
+	}
+}

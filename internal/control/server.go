@@ -36,15 +36,16 @@ type ServerConfig struct {
 // Server answers proxies. Every agent runs one for its whole life: each
 // announces new epochs and signals its own backends, and the primary's does the rest.
 type Server struct {
-	node     string
-	host     Host
-	db       Database
-	log      *slog.Logger
-	mux      *http.ServeMux
-	fleet    *fleet
-	record   *modeRecord
-	term     atomic.Pointer[term] // nil unless this node is the primary
-	prologue prologue
+	node      string
+	host      Host
+	db        Database
+	log       *slog.Logger
+	receivers batcher[struct{}, Receiver]
+	mux       *http.ServeMux
+	fleet     *fleet
+	record    *modeRecord
+	term      atomic.Pointer[term] // nil unless this node is the primary
+	prologue  prologue
 }
 
 // term is the time for which this node is the primary of one epoch.
@@ -68,6 +69,7 @@ func NewServer(cfg ServerConfig) *Server {
 	s.mux.HandleFunc("GET "+PathPrefix+pathLink, s.fleet.serveLink)
 	s.mux.HandleFunc("GET "+PathPrefix+pathFrontier, s.serveFrontier)
 	s.mux.HandleFunc("GET "+PathPrefix+pathRoleStream, s.serveRoles)
+	s.offerWitness()
 	handle(s, pathHello, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
 	handle(s, pathAudit, s.audit)
 	handle(s, pathStatus, s.status)

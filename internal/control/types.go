@@ -50,6 +50,9 @@ type Frontier struct {
 	Catalog uint64
 	// Replicas lists the standbys that are on this history and may serve reads.
 	Replicas []Replica
+	// Settled is zero, or says that every commit above it waits for QuorumOf just
+	// those standbys, whose agents can be asked as witnesses.
+	Settled LSN
 
 	// Hold says that the primary may show commits that the quorum lacks, before
 	// the lease is over. What it says must then be kept from clients until it is safe.

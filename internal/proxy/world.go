@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"holdfast/internal/control"
@@ -65,8 +66,24 @@ func (w world) checkDefaults(b *relay.Backend, who relay.Identity) {
 }
 
 func (w world) DialFrontier(f *relay.Feed, v control.View) {
+	w.dialFeed(f, func(ctx context.Context) (net.Conn, error) { return w.agents.DialFrontier(ctx, v, netloop.Dial) })
+}
+
+func (w world) DialWitness(witness *relay.Witness, v control.View) {
+	w.dialFeed(witness, func(ctx context.Context) (net.Conn, error) {
+		return w.agents.DialWitness(ctx, v, witness.Name, netloop.Dial)
+	})
+}
+
+// feed is a connection to an agent that the relay drives.
+type feed interface {
+	netloop.Handler
+	Connected(relay.Link)
+}
+
+func (w world) dialFeed(f feed, dial func(context.Context) (net.Conn, error)) {
 	w.call(feedTimeout, func(ctx context.Context) func() {
-		conn, err := w.agents.DialFrontier(ctx, v, netloop.Dial)
+		conn, err := dial(ctx)
 		return func() {
 			var link *netloop.Conn
 			if err == nil {

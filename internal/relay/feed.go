@@ -92,6 +92,9 @@ func (r *Relay) askFrontier() time.Duration {
 		r.frontier.Sent(r.now)
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], r.frontier.Latest.Catalog)
 		r.feed.link.Write(r.scratch)
+		if r.frontier.WantsWitnesses() && (len(r.stale) > 0 || r.awaitsSafe()) {
+			r.askWitnesses(r.scratch)
+		}
 	}
 	return r.frontier.Due(r.now, polling)
 }

@@ -23,6 +23,7 @@ type Counters struct {
 	OverranWrites                  uint64 // run again alone, because they were slow with others behind them
 	AsyncCommits                   uint64 // that were given leave not to wait for the standbys
 	Held                           uint64 // waits of the primary's replies for the quorum
+	Witnessed                      uint64 // requests to standbys for their positions
 	TooEarly                       uint64 // reads run again because their replica may not have been fresh
 	Reruns                         uint64 // reads sent to the primary after a standby's error
 	SettingsApplied                uint64

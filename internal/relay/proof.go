@@ -61,7 +61,7 @@ func (s *Session) askFresh() {
 // there now, and false if it is too soon for any.
 func (s *Session) needed() (control.LSN, bool) {
 	w, frontier := s.w, &s.r.frontier
-	fresh, answered := frontier.FreshAt(w.fresh)
+	fresh, answered := frontier.MustSee(w.fresh)
 	if w.hopeful != 0 && (frontier.Quiet() || frontier.Ripe(w.fresh)) && (!answered || w.hopeful < fresh) {
 		return w.hopeful, true
 	}
@@ -73,7 +73,7 @@ func (s *Session) startProof(b *Backend) {
 	w, frontier := s.w, &s.r.frontier
 	w.replayed, _ = frontier.Replayed(b.id.Node)
 	w.isFresh = false // it may have been given another replica's backend first
-	fresh, answered := frontier.FreshAt(w.fresh)
+	fresh, answered := frontier.MustSee(w.fresh)
 	switch {
 	case answered && w.replayed >= fresh:
 		s.checkFresh()
@@ -88,7 +88,7 @@ func (s *Session) startProof(b *Backend) {
 // replica may have been behind it, the read starts over and the result is false.
 func (s *Session) checkFresh() bool {
 	r, w := s.r, s.w
-	fresh, answered := r.frontier.FreshAt(w.fresh)
+	fresh, answered := r.frontier.MustSee(w.fresh)
 	if w.isFresh || !answered {
 		return true
 	}

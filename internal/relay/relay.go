@@ -50,6 +50,8 @@ type World interface {
 	Dial(b *Backend, node control.Node, who Identity) (cancel func())
 	// DialFrontier connects to the view's primary, then calls the feed's Connected or Closed.
 	DialFrontier(f *Feed, v control.View)
+	// DialWitness does the same for the standby that the witness names.
+	DialWitness(w *Witness, v control.View)
 	// Catalog gives a nil analyzer if the database's catalog is still at version have.
 	Catalog(database string, have uint64, done func(a *effects.Analyzer, version uint64, err error))
 	// CatalogChanged returns once every proxy knows, or cannot be told.
@@ -87,10 +89,11 @@ type Relay struct {
 	log   *slog.Logger
 	now   time.Duration // never earlier than the arrival of any input seen so far
 
-	view     control.View
-	frontier route.Frontier
-	feed     *Feed
-	redial   time.Duration // when the feed may be dialled again
+	view      control.View
+	frontier  route.Frontier
+	feed      *Feed
+	witnesses map[string]*Witness // by node
+	redial    time.Duration       // when the feed may be dialled again
 
 	sessions  map[control.CancelKey]*Session
 	classes   map[classKey]*class
@@ -146,6 +149,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 	return &Relay{
 		cfg: cfg, world: world, log: log,
 		sessions:    map[control.CancelKey]*Session{},
+		witnesses:   map[string]*Witness{},
 		classes:     map[classKey]*class{},
 		databases:   map[string]*database{},
 		expiring:    map[*Session]expiry{},
@@ -179,6 +183,7 @@ func (r *Relay) enterEpoch() {
 	r.frontier.NewEpoch()
 	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
 	r.dropFeed()
+	r.dropWitnesses()
 	for _, db := range r.databases {
 		db.generation = noGeneration
 	}

@@ -108,7 +108,7 @@ func (w *simulation) serveFrontier(happens func() bool) {
 		w.asked.out = w.asked.out[size:]
 		w.answers = append(w.answers, answerInFlight{w.now + w.answerDelay, control.AppendFrontier(nil, w.withMode(&control.Frontier{
 			Epoch: w.view.Epoch, Fresh: w.flushed, Safe: w.safe, Lease: 500 * time.Millisecond, Catalog: 1,
-			Replicas: w.replicas(),
+			Replicas: w.replicas(), Settled: w.settledNow(),
 		}))})
 	}
 	for len(w.answers) > 0 && w.answers[0].due <= w.now {

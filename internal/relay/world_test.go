@@ -36,6 +36,7 @@ type simulation struct {
 
 	replication
 	slowness
+	voting
 	commitMode
 
 	rows      map[string]int // how often each was committed
@@ -187,6 +188,7 @@ func (w *simulation) turn(chance float64) {
 	happens := func() bool { return w.random.Float64() < chance }
 	w.now += 200 * time.Microsecond
 	w.replicate()
+	w.vote(happens)
 	w.steerMode()
 	w.rejoin()
 	tasks := w.tasks

@@ -44,6 +44,8 @@ type Frontier struct {
 	roundTrip time.Duration // of a request, smoothed
 	lag       time.Duration // from sending a request until its ticket is ripe
 	ripe      Ticket
+
+	witnesses witnesses
 }
 
 // Ticket asks for an answer as soon as possible.
@@ -105,7 +107,7 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 	}
 	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
 	f.Latest = *a
-	f.Latest.Replicas = replicas
+	f.Latest.Replicas, f.witnesses.memoFor = replicas, 0
 	return true
 }
 
@@ -117,7 +119,7 @@ func (f *Frontier) Disconnected() { f.replied = f.sent }
 func (f *Frontier) NewEpoch() {
 	f.Disconnected()
 	f.answered, f.leaseEnd = 0, 0
-	f.Latest = control.Frontier{}
+	f.Latest, f.witnesses = control.Frontier{}, witnesses{}
 }
 
 // Live reports whether no other epoch can have opened by now.
