@@ -102,6 +102,22 @@ func TestHeldRowsOfARolledBackTransactionAreReadAgain(t *testing.T) {
 	w.want("replays", w.relay.counters.Replays, uint64(1))
 }
 
+// Its reply would otherwise stay in the server for as long as it waits, and be lost in a crash.
+func TestAReplyIsFlushedAheadOfACommitThatMayHaveToWait(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		w := newAsyncSimulation(t)
+		c := w.newClient()
+		c.query("insert into t values (1)")
+		if behind {
+			w.quorumDelay, w.written = never, w.written+w.window*3/4
+		}
+		w.wait(50 * time.Millisecond)
+		c.s.Receive(encode(append(runOnce("insert into t values (2)", 0), &pgproto3.Sync{})...))
+		w.relay.Turn()
+		w.want("a Flush", strings.Contains(w.servers[0].answers(), string(wire.Flush)), behind)
+	}
+}
+
 // The agent lets commits skip the standbys once the lease of a proxy that it cannot reach has run out.
 func TestAReplyThatOutlivesItsLeaseIsHeld(t *testing.T) {
 	w := newSimulation(t, 1, 1)
