@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"strings"
 )
 
@@ -138,26 +140,39 @@ end loop; end $$`
 // tenants has each session read its tenant's table, which it finds by its search path.
 func (b *bench) tenants() comparison {
 	const rows = 500
-	sessions := func(tenants int, withRole bool) workload {
-		w := workload{clients: manyClients, setup: prepare("select code from bench_own where id = $1")}
+	type layout struct {
+		tenant     func(session int) int
+		statements int
+	}
+	evenly := func(tenants int) layout { return layout{func(session int) int { return session % tenants }, 1} }
+	// A tenant's share of the sessions falls with its rank. A tenth are the first one's.
+	skewed := layout{func(session int) int { return int(math.Pow(manyClients, float64(session)/manyClients)) - 1 }, 4}
+	sessions := func(l layout, withRole bool) workload {
+		names := []string{"a", "b", "c", "d"}[:l.statements]
+		w := workload{clients: manyClients}
+		w.setup = func(ctx context.Context, c *client) error {
+			for _, name := range names {
+				if _, err := c.Prepare(ctx, name, "select code as "+name+" from bench_own where id = $1", nil); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
 		w.op = func(ctx context.Context, c *client) error {
-			id := c.key() % rows
-			return expect(c.ExecPrepared(ctx, "s", [][]byte{text(id)}, nil, nil), text(code(id)+int64(c.id%tenants)))
+			id, name := c.key()%rows, names[rand.IntN(len(names))]
+			return expect(c.ExecPrepared(ctx, name, [][]byte{text(id)}, nil, nil), text(code(id)+int64(l.tenant(c.id))))
 		}
 		return withSettings(w, manySettings, func(session int) []string {
-			sets := []string{fmt.Sprintf("search_path = bench_tenant%d, public", session%tenants)}
+			sets := []string{fmt.Sprintf("search_path = bench_tenant%d, public", l.tenant(session))}
 			if withRole {
-				sets = append(sets, fmt.Sprint("role = bench_tenant", session%tenants))
+				sets = append(sets, fmt.Sprint("role = bench_tenant", l.tenant(session)))
 			}
 			return sets
 		})
 	}
-	among := func(tenants int, withRole bool) side {
-		name := fmt.Sprint(tenants, " tenants")
-		if withRole {
-			name += ", each with a role"
-		}
-		row := b.beside(name, sessions(tenants, withRole), sessions(1, false))
+	among := func(name string, tenants int, l layout, withRole bool) side {
+		one := layout{evenly(1).tenant, l.statements}
+		row := b.beside(name, sessions(l, withRole), sessions(one, false))
 		return side{row.name, func(ctx context.Context) ([]float64, error) {
 			if err := execute(ctx, b.primary, fmt.Sprintf(tenantSchemas, tenants, rows)); err != nil {
 				return nil, err
@@ -167,7 +182,11 @@ func (b *bench) tenants() comparison {
 	}
 	return comparison{
 		name: "tenants", about: "prepared point reads by 1,000 sessions, each in its tenant's schema; the control has one tenant", columns: pairedColumns,
-		sides: []side{among(20, false), among(20, true), among(manyClients, false)},
+		sides: []side{
+			among("20 tenants", 20, evenly(20), false), among("20 tenants, each with a role", 20, evenly(20), true),
+			among("1,000 tenants", manyClients, evenly(manyClients), false),
+			among("Zipf tenants, 4 statements", manyClients, skewed, false),
+		},
 	}
 }
 

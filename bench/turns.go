@@ -45,6 +45,7 @@ func (b *bench) inTurns(ctx context.Context, workloads ...turn) ([]tally, error)
 
 var pairedColumns = []string{
 	"A second", "The control's", "Ratio, %", "Pooler's CPU for each, µs", "The control's", "Servers' CPU for each, µs", "The control's",
+	"p99, ms", "The control's",
 }
 
 // pair runs a workload in turns with its control.
@@ -58,6 +59,7 @@ func (b *bench) pair(ctx context.Context, w, control turn) (row []float64, err e
 		row = []float64{
 			x.perSecond(), c.perSecond(), 100 * x.perSecond() / c.perSecond(),
 			x.each(x.cpu), c.each(c.cpu), x.each(x.clusterCPU), c.each(c.clusterCPU),
+			millis(x.percentile(99)), millis(c.percentile(99)),
 		}
 		if w.writes {
 			writes = x.total + c.total
