@@ -59,6 +59,8 @@ type Backend struct {
 
 	settings        session.Settings // where they differ from a new connection's
 	schemas         uint32           // of the last session to change them; only a hint
+	tenants         uint8            // the group of those that it serves, if grouped
+	grouped         bool
 	churn           churn
 	defaults        backendDefaults
 	reported        session.Settings

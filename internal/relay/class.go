@@ -30,6 +30,7 @@ type class struct {
 
 	defaults        classDefaults
 	snapshotDefault bool
+	manyTenants     bool // a backend has run out of room for the statements of sessions with search paths
 	greetings       map[uint64]greeting
 }
 

@@ -14,12 +14,13 @@ import (
 // against servers that allocate nothing.
 type treadmill struct {
 	*simulation
-	sessions []*Session
-	links    []*pipe
-	request  []byte
-	replies  [256][]byte // by the type of message that they answer
-	answer   control.Frontier
-	buffer   []byte
+	sessions  []*Session
+	links     []*pipe
+	request   []byte
+	replies   [256][]byte // by the type of message that they answer
+	answer    control.Frontier
+	buffer    []byte
+	afterTurn func() // may be nil
 }
 
 const pointRead = "select * from t where id = 7"
@@ -65,7 +66,9 @@ func (m *treadmill) round() {
 	}
 	for len(m.relay.active) > 0 {
 		m.now += 1000
-		m.relay.Turn()
+		if m.relay.Turn(); m.afterTurn != nil {
+			m.afterTurn()
+		}
 		for _, s := range m.servers {
 			m.buffer = m.buffer[:0]
 			for rest := s.out; len(rest) > 0; rest = rest[wire.Size(rest):] {

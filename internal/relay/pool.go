@@ -193,7 +193,7 @@ func (r *Relay) serve(p *pool) {
 		}
 		r.attach(s, b)
 		// Short reads that are waiting anyway go out in one write and come back in few.
-		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable() && s.w.drain && !s.w.open && b.cancels == 0 && !b.private {
+		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable() && s.w.drain && !s.w.open && b.cancels == 0 && !b.private && p.gatherFor(b) {
 			next := r.takeNext(p, behindReads)
 			if next == nil {
 				break
@@ -272,6 +272,9 @@ func (r *Relay) takeNext(p *pool, at seat) *Session {
 // one that it used last needs no change at all, if nobody has had it since.
 func (p *pool) pick(s *Session) *Backend {
 	const lookBack = 8
+	if b := p.pickInGroup(s); b != nil {
+		return b
+	}
 	for i := len(p.idle) - 1; i >= max(0, len(p.idle)-lookBack) && (s.settings.Len() > 0 || s.migrating); i-- {
 		if p.idle[i].lastUser == s {
 			return p.idle[i]

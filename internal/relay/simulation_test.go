@@ -236,12 +236,13 @@ func (w *simulation) disturb(apps []*application) {
 
 // TestPromisesHoldInEverySchedule checks P1 to P7 on the rules alone, while
 // connections break at any byte and primaries die at any step.
-func TestPromisesHoldInEverySchedule(t *testing.T) { simulate(t, false) }
+func TestPromisesHoldInEverySchedule(t *testing.T) { simulate(t, false, nil) }
 
 // The agent turns the mode on and off, leases lapse, and a primary that dies loses what the quorum lacks.
-func TestPromisesHoldWhileCommitsSkipTheStandbys(t *testing.T) { simulate(t, true) }
+func TestPromisesHoldWhileCommitsSkipTheStandbys(t *testing.T) { simulate(t, true, nil) }
 
-func simulate(t *testing.T, async bool) {
+// simulate calls eachTurn, if there is one, before the relay has its turn.
+func simulate(t *testing.T, async bool, eachTurn func([]*application)) {
 	var total Counters
 	undone := 0
 	seen := map[string]int{}
@@ -277,6 +278,9 @@ func simulate(t *testing.T, async bool) {
 					w.disturb(apps)
 				} else if w.down {
 					w.promote()
+				}
+				if eachTurn != nil {
+					eachTurn(apps)
 				}
 				w.turn(0.8)
 			}

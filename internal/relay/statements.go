@@ -152,6 +152,7 @@ func (s *Session) makeRoom(name string, role role) {
 	if b.statements[name] != nil || len(b.statements) < s.r.cfg.BackendStatements {
 		return
 	}
+	s.class.manyTenants = s.class.manyTenants || s.eager.schemas != 0
 	const sample = 32 // enough to spare all that the current request has just used
 	oldest, used, seen := "", b.uses+1, 0
 	for other, p := range b.statements {
