@@ -37,7 +37,7 @@ func (s *Session) place() time.Duration {
 // keepPlace notes the end of a request.
 func (s *Session) keepPlace() {
 	r, w := s.r, s.w
-	if !r.inBacklog() || !r.serving() {
+	if !r.inBacklog() {
 		return
 	}
 	place := s.place()

@@ -164,6 +164,7 @@ func (s *Session) close() {
 		s.deactivate()
 	}
 	delete(s.r.sessions, s.key)
+	delete(s.r.answered, s)
 	delete(s.r.expiring, s)
 	s.class.leave(s.r.now)
 }
