@@ -74,6 +74,23 @@ func (s *Session) copyIn() {
 	w.pos += len(msg)
 }
 
+// copiedAhead reports whether the client has sent all of a Query's COPY without waiting
+// to be asked, as pgx does. The CopyInResponse can then travel with the rest of the reply.
+func (s *Session) copiedAhead(e *expect) bool {
+	if e.sent != wire.Query || s.w.digests.Verifying() {
+		return false
+	}
+	for p := s.w.in[s.w.pos:]; ; {
+		size := wire.Size(p)
+		if size <= 0 || size > len(p) {
+			return false
+		} else if p[0] != wire.CopyData {
+			return p[0] == wire.CopyDone
+		}
+		p = p[size:]
+	}
+}
+
 // alike returns the message of n bytes that starts p, with the whole ones of its
 // type that follow it, as far as they fit in limit. Rows are handled in such runs.
 func alike(p []byte, n, limit int) []byte {

@@ -33,7 +33,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 	case wire.PortalSuspended, functionCallResponse:
 		s.executed(e)
 	case wire.CopyInResponse:
-		if s.deliver() {
+		if s.copiedAhead(e) || s.deliver() {
 			w.copying, w.drain, w.bulk = true, true, nil
 			s.wake()
 		}

@@ -54,6 +54,7 @@ var shapes = []shape{
 	{name: "autocommit-extended", steps: []string{insertBound + " | Sync"}, mayFail: inDoubt},
 	{name: "autocommit-flushed", steps: []string{insertBound + " | Flush | until CommandComplete", "Sync"}},
 	{name: "autocommit-copy", steps: []string{"Query copy ledger from stdin -- TAG | until CopyInResponse", "CopyData TAG<0a> | CopyDone | until ReadyForQuery"}, mayFail: inDoubt},
+	{name: "autocommit-copy-ahead", steps: []string{"Query copy ledger from stdin -- TAG | CopyData TAG<0a> | CopyDone | until ReadyForQuery"}, mayFail: inDoubt},
 	{name: "autocommit-copy-extended", steps: []string{"Run copy ledger from stdin -- TAG | Sync | until CopyInResponse", "CopyData TAG<0a> | CopyDone | Sync | until ReadyForQuery"}, mayFail: inDoubt},
 	{name: "repeatable-read", steps: []string{"Query begin isolation level repeatable read", insertText, "Query commit"}, mayFail: notReplayed},
 	{name: "diverging", steps: []string{"Query begin", insertText + " returning gen_random_uuid()", "Query commit"}, mayFail: notReplayed, varies: true},
