@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 
 	"holdfast/internal/wire"
@@ -108,19 +107,10 @@ func (l *attempt) askPassword() (bool, error) {
 		l.client.Credentials = Credentials{md5: stored}
 		return hmac.Equal([]byte(md5Hash(password, l.client.User)), []byte(stored)), nil
 	}
-	v := l.verifier()
+	v := l.checker()
+	defer checkers.Put(v)
 	l.compute(func() { l.client.Credentials = deriveKeys(password, v.salt, v.iterations) })
 	return v.accepts(l.client.Credentials.clientKey), nil
-}
-
-// verifier makes one up if the user has none, so that the exchange looks the
-// same. No key hashes to its zero storedKey.
-func (l *attempt) verifier() verifier {
-	salt := sign([]byte(l.Secret), "salt of "+l.client.User)
-	if v, ok := parseVerifier(l.client.Role.Password); ok {
-		return v
-	}
-	return verifier{iterations: scramIterations, salt: salt[:scramSaltSize]}
 }
 
 // askSCRAM is the server's side of RFC 5802. It costs a few hashes: the slow
@@ -135,8 +125,9 @@ func (l *attempt) askSCRAM() (bool, error) {
 	if !ok || strings.ContainsFunc(first[1], func(r rune) bool { return r < '!' || r > '~' }) {
 		return false, malformedSCRAM("The first message must hold a user name and a printable nonce.")
 	}
-	v, nonce := l.verifier(), first[1]+newNonce()
-	serverFirst := "r=" + nonce + ",s=" + base64Text.EncodeToString(v.salt) + ",i=" + strconv.Itoa(v.iterations)
+	v, nonce := l.checker(), first[1]+newNonce()
+	defer checkers.Put(v)
+	serverFirst := "r=" + nonce + v.challenge
 	r, err := l.ask(authSASLContinue, []byte(serverFirst))
 	if err != nil {
 		return false, err
@@ -153,9 +144,8 @@ func (l *attempt) askSCRAM() (bool, error) {
 	case final[1] != nonce:
 		return false, malformedSCRAM("Nonce does not match.")
 	}
-	transcript := clientFirst + "," + serverFirst + "," + clientFinal
-	l.client.Credentials = Credentials{clientKey: mask(proof, v.storedKey, transcript), serverKey: v.serverKey}
-	signature := sign(v.serverKey[:], transcript)
+	clientKey, signature := v.open(proof, clientFirst, serverFirst, clientFinal)
+	l.client.Credentials = Credentials{clientKey: clientKey, serverKey: v.serverKey}
 	l.out = appendAuth(l.out, authSASLFinal, base64Text.AppendEncode([]byte("v="), signature[:]))
 	return v.accepts(l.client.Credentials.clientKey), nil
 }

@@ -1,6 +1,7 @@
 package login_test
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/tls"
@@ -32,6 +33,26 @@ func TestRolesIsAskedOnlyWhenAskCannotTell(t *testing.T) {
 	quick.Store(&control.Role{Exists: true, Password: verifier})
 	if err := dialAlice(t, login.Target{Addr: addr}, login.Password("pw")); codeOf(err) != "28000" {
 		t.Errorf("a role that may not log in got %v", err)
+	}
+}
+
+func TestEachLoginIsCheckedAgainstThePasswordOfItsOwnLookup(t *testing.T) {
+	var stored atomic.Value
+	addr, _ := greet(t, login.NewAcceptor(login.Config{Roles: func(ctx context.Context, user, database string) (control.Role, error) {
+		role, err := roles(ctx, user, database)
+		role.Password = stored.Load().(string)
+		return role, err
+	}}))
+	last := "pw"
+	for _, password := range []string{"first", "second", "", "third"} {
+		if stored.Store(""); password != "" {
+			stored.Store(login.NewVerifier(password))
+			testkit.Must(t, dialAlice(t, login.Target{Addr: addr}, login.Password(password)))
+		}
+		if err := dialAlice(t, login.Target{Addr: addr}, login.Password(last)); codeOf(err) != "28P01" {
+			t.Errorf("the password %q, replaced by %q, got %v", last, password, err)
+		}
+		last = cmp.Or(password, last)
 	}
 }
 
