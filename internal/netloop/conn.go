@@ -47,6 +47,8 @@ type Conn struct {
 	writeClosed bool // no more output is accepted
 	writeEnded  bool // and none will be sent
 	readEnded   bool
+	receiving   bool // the handler is in Receive
+	dismissed   bool // it was closed in answer to its input, with nothing to send
 
 	owedInput, owedDrained, owedClosed bool
 }
@@ -102,13 +104,14 @@ func (c *Conn) CloseWrite() {
 }
 
 // Close drops further input and flushes the output, for five seconds at most.
-// Closed follows when that is over.
+// Closed follows when that is over. From its own Receive and with no output, it
+// is taken to answer a goodbye, and does not wait for the peer to close too.
 func (c *Conn) Close() {
 	if c.state != open {
 		return
 	}
 	c.link.pause(false)
-	c.state = closing
+	c.state, c.dismissed = closing, c.receiving && !c.writeClosed && c.Buffered() == 0
 	c.CloseWrite()
 }
 
@@ -126,7 +129,9 @@ func (c *Conn) received(p []byte) {
 		p, intact = c.tls.open(p)
 	}
 	if len(p) > 0 {
+		c.receiving = true
 		c.handler.Receive(p)
+		c.receiving = false
 	}
 	if !intact {
 		c.Close()
@@ -197,7 +202,7 @@ func (c *Conn) flush() {
 		c.send()
 	}
 	if c.out == nil && c.writeClosed && !c.writeEnded {
-		if c.writeEnded = true; !c.readEnded { // else the close that follows will do
+		if c.writeEnded = true; !c.readEnded && !c.dismissed { // else the close that follows will do
 			c.link.closeWrite()
 		}
 	}
@@ -228,7 +233,7 @@ func (c *Conn) send() {
 // socket that has unread input resets it, which can destroy our last message.
 func (c *Conn) finishClose() {
 	switch {
-	case c.writeEnded && c.readEnded:
+	case c.writeEnded && (c.readEnded || c.dismissed):
 		c.release(false)
 	case c.writeEnded && !c.owedClosed:
 		c.owe(&c.owedClosed)

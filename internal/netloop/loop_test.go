@@ -265,6 +265,29 @@ func TestInputLeftFromTheHandshake(t *testing.T) {
 	})
 }
 
+func TestOnlyASilentAnswerToInputClosesWithoutLingering(t *testing.T) {
+	for _, lastWords := range []string{"", "farewell"} {
+		everyWay(t, func(r *rig) {
+			r.do(func() { r.loop.lingerLimit = time.Hour })
+			h, far := r.connect(func(h *recorder) {
+				h.Write([]byte("hello"))
+				h.onReceive = func([]byte) { h.Write([]byte(lastWords)); h.Close() }
+			})
+			r.expect(far, []byte("hello"))
+			r.until("the output to be sent", func() bool { return h.Buffered() == 0 })
+			r.send(far, []byte("bye"))
+			r.expect(far, []byte(lastWords))
+			r.expectEOF(far)
+			r.until("the close", func() bool { return h.handler == nil })
+			r.do(func() {
+				if lingers := len(r.loop.conns) > 0; lingers != (lastWords != "") {
+					r.Errorf("after the words %q, lingering is %v", lastWords, lingers)
+				}
+			})
+		})
+	}
+}
+
 func TestCloseFlushesDespiteUnreadInput(t *testing.T) {
 	everyWay(t, func(r *rig) {
 		p := random(8 << 20)
