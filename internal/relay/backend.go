@@ -401,8 +401,12 @@ func (b *Backend) forget(e *expect) {
 // orphan drops the replies that are owed to a session.
 func (b *Backend) orphan(s *Session) {
 	for i := range b.queue.len() {
-		if e := b.queue.at(i); e.s == s {
-			e.s = nil
+		e := b.queue.at(i)
+		if e.s != s {
+			continue
+		}
+		if e.s = nil; e.role != client && s.w.limited && s.w.followed {
+			e.role = optional // whatever fails, it leaves the backend fit for the rest of the stack
 		}
 	}
 }

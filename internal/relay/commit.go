@@ -93,6 +93,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 		w.tag = commandTag(true)
 		fallthrough
 	case w.wrapped:
+		if w.limited {
+			s.surviveError()
+		}
 		s.run(sqlCommit, closing)
 	}
 	s.send(syncMessage, closing).reads = commitDone

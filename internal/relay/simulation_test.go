@@ -85,7 +85,7 @@ func (a *application) send(text string) {
 	a.acknowledged = a.w.safe
 	var request []byte
 	switch how := a.w.random.IntN(3); {
-	case how == 0 && (!a.w.flood || a.w.random.IntN(4) == 0):
+	case how == 0:
 		request = encode(&pgproto3.Query{String: text})
 	case how == 1 && text == readTenant && a.prepared:
 		request = encode(&pgproto3.Bind{PreparedStatement: "tenant"}, &pgproto3.Execute{}, &pgproto3.Sync{})

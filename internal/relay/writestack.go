@@ -34,8 +34,11 @@ func stackableWrite(st *effects.Statement) bool {
 func (s *Session) isLoneWrite() bool {
 	const maxRequest = 8 << 10
 	w := s.w
-	if w.block || w.script.active || len(w.portals) > 0 || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
+	if w.block || len(w.portals) > 0 || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
 		return false
+	}
+	if c := &w.script; c.active {
+		return c.msg[0] == wire.Query && len(c.msg) <= maxRequest
 	}
 	rest := w.in[w.pos:min(len(w.in), w.pos+maxRequest)]
 	take := func(kind byte) (body wire.Reader, found bool) {
@@ -87,6 +90,14 @@ func (s *Session) limitTime(stmts []effects.Statement) {
 		w.limited = true
 		s.run(sqlLimitTime, support)
 	}
+}
+
+// surviveError comes ahead of the COMMIT of a block that the proxy has put around
+// a write that leads. After an error that COMMIT is then not skipped, and rolls
+// back, so the next write never finds the block open.
+func (s *Session) surviveError() {
+	s.send(syncMessage, closing)
+	s.send(closeOwnPortal, closing)
 }
 
 // runAgainAlone starts over with a write that has overrun and left its backend. It takes its turn like any other.

@@ -23,7 +23,8 @@ func TestOnlyALoneWriteIsFollowedBeforeItsAnswer(t *testing.T) {
 		{"alone", "", whole, 1},
 		{"in a block", "begin", whole, 0},
 		{"behind a prelude", "set work_mem = 1", whole, 0},
-		{"as a Query", "", encode(&pgproto3.Query{String: insert}), 0},
+		{"as a Query", "", encode(&pgproto3.Query{String: insert}), 1},
+		{"in a Query of two", "", encode(&pgproto3.Query{String: insert + ";" + insert}), 0},
 		{"with no Sync", "", encode(runOnce(insert, 0)...), 0},
 		{"with a row limit", "", append(encode(runOnce(insert, 1)...), sync...), 0},
 		{"with another", "", append(encode(runOnce(insert, 0)...), whole...), 0},
@@ -61,4 +62,24 @@ func TestAWriteThatOverrunsInAStackRunsOnceMoreAlone(t *testing.T) {
 	}
 	w.want("writes that overran", w.relay.counters.OverranWrites, uint64(2))
 	w.want("backends opened", w.relay.counters.BackendsOpened, uint64(1))
+}
+
+func TestAWriteWhoseClientHasLeftFailsWithoutHarmToItsStack(t *testing.T) {
+	w := newAsyncSimulation(t)
+	leaver, follower := w.newClient(), w.newClient()
+	send := func(round int) {
+		leaver.s.Receive(encode(&pgproto3.Query{String: fmt.Sprintf("insert into t values (1%d)", round)}))
+		follower.s.Receive(encode(&pgproto3.Query{String: fmt.Sprintf("insert into t values (2%d)", round)}))
+		w.relay.Turn()
+	}
+	for round := range 2 {
+		send(round)
+		w.want("the answers", leaver.answer()+follower.answer(), "")
+	}
+	w.overruns = 1
+	send(2)
+	w.want("sessions on the backend", len(follower.s.backend.users), 2)
+	leaver.s.Closed()
+	w.want("the answer", follower.answer(), "")
+	w.want("commits in doubt", w.relay.counters.InDoubt, uint64(0))
 }

@@ -35,7 +35,11 @@ func (r *rig) counter(t *testing.T, name string) float64 {
 	return n
 }
 
+// entry inserts a row, in one protocol or the other.
 func entry(key string) string {
+	if key[len(key)-1]%2 == 0 {
+		return "Query insert into entries (key) values ('" + key + "') returning id"
+	}
 	return "Run insert into entries (key) values ($1) returning id <- " + key + " | Sync"
 }
 
@@ -50,10 +54,10 @@ func writeEntries(t *testing.T, client *pgtest.Client, name string, stop *atomic
 		}
 		done.Add(1)
 		var want string
-		switch i % 64 {
+		switch i % 63 {
 		case 7:
 			step, want = "Run select lastval() | Sync", "DataRow "+replies.Of("DataRow")[0]
-		case 31:
+		case 30, 31:
 			want = "ERROR 23505"
 		case 55:
 			step, want = "Run show statement_timeout | Sync", "DataRow 0"
@@ -84,7 +88,9 @@ func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 			writers.Go(func() { writeEntries(t, client, fmt.Sprint(i), &stop, &done[i]) })
 		}
 		blocked, locker, rounds := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN), 0
-		testkit.Eventually(t, "a write overruns in a stack", func() error {
+		var moved float64
+		var overran [2]bool
+		testkit.Eventually(t, "a write of each protocol overruns in a stack", func() error {
 			rounds++
 			r.awaitMode(t)
 			key := fmt.Sprint("locked", rounds)
@@ -103,8 +109,11 @@ func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 			if locker.Exec(t, "rollback"); answer() != "ok" {
 				t.Fatal("the write that waited has failed")
 			}
-			if r.counter(t, "writes_moved_total") == 0 {
-				return fmt.Errorf("none has, of %v that were stacked", r.counter(t, "writes_stacked_total"))
+			if n := r.counter(t, "writes_moved_total"); n > moved {
+				moved, overran[rounds%2] = n, true
+			}
+			if !overran[0] || !overran[1] {
+				return fmt.Errorf("%v have, of %v that were stacked", moved, r.counter(t, "writes_stacked_total"))
 			}
 			return nil
 		})
