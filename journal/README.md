@@ -45,6 +45,8 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Freshness: do readers wait, or writers?](readers-or-writers-wait.md)
 - [Serving the frontier](frontier.md)
 - [How a replica read is proven fresh and safe, and how backends are shared out](replica-reads.md)
+- [Where a replica read's time goes, and asking the standbys](witnesses.md)
+- [Refusals that came late, and reads that starved](late-refusals.md)
 - [One connection budget for the fleet](budget.md)
 - [A hot row, and overload](pile-ups.md)
 - [How the proxy does its I/O](io-design.md)
