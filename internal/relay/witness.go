@@ -45,7 +45,7 @@ func (w *Witness) Receive(p []byte) {
 			return
 		default:
 			w.in = w.in[:copy(w.in, w.in[n:])]
-			r.frontier.Witnessed(&w.Witness, w.tickets.pop(), w.answer.Fresh)
+			r.frontier.Witnessed(r.now, &w.Witness, w.tickets.pop(), w.answer.Fresh)
 		}
 	}
 }

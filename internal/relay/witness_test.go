@@ -150,3 +150,21 @@ func TestWitnessesSaveAReadTheWaitForUnacknowledgedLog(t *testing.T) {
 		t.Errorf("a read takes %v with witnesses and %v without", with, without)
 	}
 }
+
+// As on one busy machine, where asking them would only take its time.
+func TestWitnessesThatAreAsSlowAsThePrimaryAreRarelyAsked(t *testing.T) {
+	w := newSimulation(t, 1, 8)
+	w.addVoters(2)
+	w.writeRate, w.standbyDelay, w.answerDelay = 1, 4, 4*time.Millisecond
+	for _, v := range w.voters {
+		v.delay = 2
+	}
+	l := newReadLoad(w, 8)
+	l.run(2000, 1)
+	asked, requests := w.relay.counters.Witnessed, w.relay.frontier.Last()
+	l.run(8000, 1)
+	asked, requests = w.relay.counters.Witnessed-asked, w.relay.frontier.Last()-requests
+	if asked == 0 || asked > uint64(requests)/8 {
+		t.Errorf("they were asked %d times, beside %d requests to the primary", asked, requests)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	// Asking pays when the frontier's round trip is this long, and this long for each standby.
 	witnessFrom     = 3 * time.Millisecond
 	witnessFromEach = 600 * time.Microsecond
+	// Standbys that are no quicker than the primary are asked with only one request in so many.
+	witnessRarely = 32
 
 	unknown control.LSN = math.MaxUint64
 )
@@ -33,9 +35,10 @@ const witnessHistory = 64
 
 // witnesses is what the standbys have said in one epoch.
 type witnesses struct {
-	all    []*Witness
-	since  Ticket // taken after the latest of them first answered
-	sorted []control.LSN
+	all       []*Witness
+	since     Ticket        // taken after the latest of them first answered
+	roundTrip time.Duration // smoothed
+	sorted    []control.LSN
 
 	memoFor Ticket // of the latest call of MustSee; zero if there is news since
 	memo    control.LSN
@@ -43,14 +46,15 @@ type witnesses struct {
 
 // WantsWitnesses reports whether the standbys should be asked with the next request.
 func (f *Frontier) WantsWitnesses() bool {
-	return f.Latest.Settled != 0 && !f.Quiet() && f.roundTrip >= max(witnessFrom, witnessFromEach*time.Duration(len(f.Latest.Replicas)))
+	slow := f.roundTrip >= max(witnessFrom, witnessFromEach*time.Duration(len(f.Latest.Replicas)))
+	return f.Latest.Settled != 0 && !f.Quiet() && slow && (f.witnesses.roundTrip < f.roundTrip*3/4 || f.sent%witnessRarely == 0)
 }
 
 // Last returns the ticket of the latest request.
 func (f *Frontier) Last() Ticket { return f.sent }
 
 // Witnessed takes a standby's answer to a request that was sent with the ticket's.
-func (f *Frontier) Witnessed(w *Witness, t Ticket, acknowledged control.LSN) {
+func (f *Frontier) Witnessed(now time.Duration, w *Witness, t Ticket, acknowledged control.LSN) {
 	heard := &f.witnesses
 	if w.answered == 0 {
 		// What the standby's earlier receivers acknowledged, the primary has flushed by now.
@@ -60,6 +64,7 @@ func (f *Frontier) Witnessed(w *Witness, t Ticket, acknowledged control.LSN) {
 		w.answered++
 		w.acknowledged[w.answered%witnessHistory] = acknowledged
 	}
+	heard.roundTrip += (min(now-f.sentAt[t%history], 2*f.roundTrip) - heard.roundTrip) / 32
 	heard.memoFor = 0
 }
 
