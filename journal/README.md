@@ -27,6 +27,7 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [The lease is checked when a request is sent](lease-at-send.md)
 - [Whose vote counts after a restart](restart-rules.md)
 - [Getting back to speed after a promotion](warm-pools.md)
+- [Where the wait of a failover goes](failover-wait.md)
 - [Making stock PostgreSQL keep the rules](postgres-promotion.md)
 - [Keeping the promises in front of Patroni](patroni.md)
 

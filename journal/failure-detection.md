@@ -62,6 +62,22 @@ So starvation costs service before it costs a failover. We take the cause to be 
 lease alive. The third run's logs fit that; the second's were not kept. Running the agent at a higher priority than its server might
 help, and was not tried.
 
+## A shorter default, looked at again
+
+On separate machines a silent host costs more than 1.5 s, and a timeout of 750 ms would save 250 ms and a fifth of the backlog.
+The runs above could not judge it: they starve all agents alike, and an agent that has itself paused suspects nobody. So we starved
+only the primary, whose agent, server and 64 writers shared one core with busy loops (`starve-primary.sh`). One run each:
+
+| Busy loops | Timeout | Needless failover |
+|---|---|---|
+| 8 | 750 ms | After 17.5 minutes of 20. Until then its server's longest silence was 435 ms |
+| 24 | 750 ms | Within seconds |
+| 24 | 1 s | Within seconds |
+
+We did not run 8 loops at 1 s, so the default may fail there too. Either way 750 ms was not shown to be safe, and the default stays.
+On the 1+6 fleet, in half an hour of load and failovers with up to 53% steal time, the longest gap between heartbeats was 457 ms at
+one standby, and about 215 ms at a majority. Hosts like those could use 750 ms.
+
 ## Guards against needless failovers
 
 - An agent that finds that it has itself not run for half the timeout starts counting again. Otherwise a pause of the whole machine makes everyone suspect everyone.

@@ -51,7 +51,7 @@ more for each that returns within twice its best time, and halves that after eac
 
 So a crash is at about the 0.5 s that we want, and a frozen host misses 1.5 s by the primary's capacity. A frozen host leaves 3,300 writes behind, and a primary that can do 7,000 a second
 while 3,000 arrive needs 0.8 s for them. A session that had several requests due sends them one by one, and each joins the back of the
-queue. Serving such sessions first might shorten the worst wait; it was not tried.
+queue. [A later entry](failover-wait.md) deals with that, and builds the announcement after all.
 
 ## Why a kept backend is safe
 
