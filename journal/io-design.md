@@ -93,6 +93,8 @@ that explains the close. So `Close` flushes, half-closes, and discards input for
 round, a server's last words (a CommandComplete, a FATAL) may be unread when our write fails. A failed write
 therefore never ends a connection by itself: input is read to its end first, even from a paused connection.
 
+A close that answers the peer's own input with nothing to send, as after a Terminate, has no message to protect and does not linger.
+
 **Pausing is lazy.** Most pauses end before more input comes. The socket is taken out of epoll only when input
 does arrive during one, so the usual pause costs no system call.
 
@@ -109,6 +111,11 @@ does arrive during one, so the usual pause costs no system call.
 The third row was in the product briefly. It needs `unsafe` writes to the library's private fields, passes buffers between
 clients, and still misses 2 KiB, since the `tls.Conn` and its two AES-GCM states remain. Only a record layer of our own, or the
 kernel's, could meet the target. The first is home-made cryptography. For the second `crypto/tls` has no interface, and not every kernel has it.
+The question was put again when a moved session was found to cost twice the CPU, since a record layer would cure both. It would be small: the
+handshake could stay in `crypto/tls`, whose `KeyLogWriter` gives out the traffic secrets. The answer stayed no, and it was not built. One mistake with a sequence
+number repeats a GCM nonce, in front of production data. A heap profile of 11,000 sessions shows that the public interface leaves nothing to take:
+the two AES-GCM states are 1.8 KB of each, the `tls.Conn` 0.8 KB and its two buffers 0.8 KB, and a plain session already uses 1.8 KiB of the 2.
+
 So the target is missed for TLS. In one run with 10,000 sessions, each added 8.7 KiB of resident memory, and 15.9 KiB to PgBouncer.
 
 ## COPY and rows
@@ -124,7 +131,14 @@ The guess was that digests made COPY slow. They do not: only output is digested.
 Sending the commit early gives an autocommit COPY the window that other autocommit statements have: if the connection breaks with
 the reply on its way, the client gets 08007. Not keeping a journal for COPY would be cheaper still, and would turn every interrupted COPY into 40001.
 
-A small COPY stays at about three quarters of PgBouncer's rate by CPU. Both now make the same sends. We wake once more, for the reply that
+pgx sends its data without waiting for the CopyInResponse. When the CopyDone is already there, that message now travels with the result, which
+makes three sends of four. COPYs of 100 rows a second of CPU went from 6,151 to 6,556, medians of 14 runs with wide ranges (3,605-6,841 and 5,082-7,972). The guess was twice
+that gain. It is done only for a simple Query: in the extended protocol a client may wait for the message before it sends its Sync. libpq always waits, and gains nothing.
+
+In a large COPY up to 35% of our profile was the kernel clearing pages for the backend's socket. `TCP_NOTSENT_LOWAT` of 256 KiB was to keep
+that queue short and its pages warm. It changed nothing (44 COPYs a second of CPU with and without, five runs), and was dropped. Over 80% of either COPY is the kernel's.
+
+A small COPY stays at 0.8 of PgBouncer's rate by CPU, with the same rate by the clock. We wake once more, for the reply that
 is flushed ahead of the commit, and the server runs BEGIN, the marker and COMMIT. Results of 100 rows are 75% system calls, so the gain in rows is lost in the noise there.
 
 With psql, which nothing was tuned to, two million rows of one integer took 95 to 128 ms of CPU against PgBouncer's 330 to 429.

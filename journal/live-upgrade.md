@@ -54,6 +54,9 @@ The relay is 50 lines that know nothing of PostgreSQL. To the new process its so
 pass that on, and there is never more than one hop. Exporting the traffic keys to a record layer of our own would
 remove the hop, but that is cryptography of our own, to save 20 µs.
 
+One stream for all relayed sessions would also save most of that under load, by batching the extra sends and reads. It was not built. It needs flow control
+of its own, and a way to pass one session of the stream on at the next upgrade. An old process that lacks it could not use it either.
+
 ## Moving a session
 
 - **When.** At the end of the turn in which it became idle. A closed-loop client is idle only while its ReadyForQuery is still in

@@ -87,12 +87,72 @@ from 117-124 µs to 164-226 µs, and ours in the same runs was 198-268 µs. The 
 | **Share a lookup among logins that arrived before it began** | Chosen. Rounds are at least 2 ms apart, and a login that comes alone does not wait |
 
 With rounds 5 ms apart, 64 clients made 5,048 logins a second (4,424-5,197) against 5,129: the wait cost what the batching saved.
-Below about 500 logins a second nothing is shared, and a login takes over twice PgBouncer's CPU. A lookup is an HTTP/2 call that
-passes through three goroutines. Asking on the frontier's connection should make it one send and one read, and has not been tried.
+Below about 500 logins a second nothing is shared.
+
+At first a round was an HTTP/2 call, which passed through a timer and three goroutines. With the scheduler's part that was about
+a fifth of the proxy's profile in a storm. A round is now one line of JSON each way on a stream that the loop itself reads.
+
+| Option | Verdict |
+|---|---|
+| Ask on the frontier's connection | Saves one send in 2 ms, and every read would wait behind a query of the catalog. Not built |
+| A stream, with a goroutine that blocks on it | Keeps two changes of thread a round. Not built |
+| **A stream on the loop** | Chosen |
+
+The stream never retries. When it is down, refused, silent for a second or left behind by a new epoch, its logins make the old call, which
+waits for a primary. So a failover needs no second set of rules, and an agent of 0.1.0, which has no such stream, needs no code of its own.
+With the primary's host frozen under `pgbench -C`, no login failed and the longest took 1.28 s, in one run.
 
 Reading this code again showed a hole. PostgreSQL checks LOGIN and CONNECT after the password is proven, and we checked a role
 that was read before the exchange. A client could stall for a minute and get in after `ALTER ROLE ... NOLOGIN`. Now an exchange
 that takes over 100 ms is followed by a second lookup.
+
+## What is left in a login
+
+The usual comparison never fills a pooler's core: its clients spend their time in PBKDF2, on the cores that the servers need too.
+`logins/storm` gives the password one iteration, which changes nothing for either pooler. Five alternating runs on an 8-core VM:
+
+    go run ./bench --only logins --runs 5 --for 3s --warmup 1500ms --before HOLDFAST-0.1.0
+
+| Logins a second of pooler CPU | PgBouncer | 0.1.0 | With the changes below | Ratio, before and after |
+|---|---|---|---|---|
+| 256 clients, core full | 6,090 (5,802-6,477) | 4,935 (4,789-5,549) | 6,255 (6,208-6,660) | 0.81, 1.03 |
+| 64 clients that hash | 6,084 (5,719-6,248) | 3,524 (3,400-3,853) | 4,286 (4,065-4,787) | 0.58, 0.70 |
+| The same, `replica_reads = false` | 6,025 (5,999-6,591) | | 5,409 (5,176-5,598) | 0.90 |
+| TLS, X25519 | 1,218 (1,170-1,659) | 1,524 (1,412-2,014) | 1,640 (1,603-1,852) | 1.25, 1.35 |
+| TLS, X25519MLKEM768 offered | 1,244 (1,143-1,472) | 1,267 (1,167-1,272) | 1,387 (1,304-1,439) | 1.02, 1.11 |
+| TLS, RSA 2048 | 894 (774-944) | 485 (435-486) | 487 (456-501) | 0.54, 0.54 |
+
+So most of the gap that remains at 64 clients is not the login. It is the one read that follows, which asks the frontier and proves its replica.
+
+| Change | Measured |
+|---|---|
+| The stream. Also, a TLS 1.3 handshake returns to the loop once it has signed, and `accept` is a raw call, repeated only under a backlog | 14% at 64 clients and 8% over TLS. 2% with the core full, in three runs whose ranges overlap |
+| A prepared verifier is reused, and a Terminate is answered by a close without lingering | 7% with the core full and 1% at 64 clients, medians of 14 runs |
+| `GOGC=400`, not taken | 12% over TLS and 3% to 5% without, for 14 to 19 MB more. It would also raise the cost of each idle session |
+| `TCP_DEFER_ACCEPT`, not built | Would save one wake of about eight, and only while the core has time to spare |
+
+Three sides that ran the same binary by mistake differed by up to 10% in their medians of four runs. Read the small figures with that in mind.
+
+With the core full, a login costs both poolers about 160 µs. Of ours 66% is the kernel: four sends 31%, the close 16%, reads 7%, `accept` and epoll 10%.
+A proxy whose own code took no time would therefore reach about 1.55 times PgBouncer. On loopback a send includes the receiver's TCP work, so
+a real network may allow more.
+
+One figure got worse. With RSA the p99 of a login rose from 203 (197-234) ms to 265 (246-270) at the same rate; we did not isolate which change did that. The longest wait of a connected
+session during 3,000 logins was 245 to 624 ms against 197 to 414 with RSA, and 263 to 308 against 288 to 426 with ECDSA, in three runs each.
+
+## RSA
+
+Go's RSA 2048 signature took 1.26 ms and OpenSSL 3.0's 0.33 ms, on the same core. It is 80% of our profile. `crypto/tls` takes any
+`crypto.Signer`, so [a patch](../experiments/rsa-libcrypto) hands that one operation to libcrypto. Three alternating runs:
+
+| | Logins a second | p99, ms |
+|---|---|---|
+| PgBouncer | 814 (750-846) | 107 (100-164) |
+| **Go's RSA** | 507 (489-653) | 232 (190-242) |
+| libcrypto's | 938 (872-950) | 127 (120-131) |
+
+The faster lost. Every build would need OpenSSL's headers, and the archive would no longer run on any host with a C library. An ECDSA certificate gives
+more than the patch does, and costs nothing.
 
 ## TLS
 
