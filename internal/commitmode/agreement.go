@@ -25,7 +25,7 @@ const (
 	// LongestTrust caps the part of a lease for which a proxy leaves replies
 	// unheld. A new agent knows no more than that of its predecessor's leases.
 	LongestTrust = time.Second
-	// MaxWindow is the most log by which a permit leads the safe position. An agent
+	// MaxWindow is the most log by which a permit leads the end of the log. An agent
 	// relies on its predecessor's having kept to it, so it can never be raised.
 	MaxWindow = 4 << 20
 	// outsiderPatience is how long after its last request a proxy that cannot hold
@@ -83,8 +83,8 @@ func withDrift(d time.Duration) time.Duration { return d + d/32 }
 type Request struct {
 	Holds  bool // the proxy is able to
 	Lease  time.Duration
-	Safe   uint64
-	Window uint64 // how far past Safe it is worth permitting
+	End    uint64 // of the log
+	Window uint64 // how far past that it is worth permitting
 }
 
 // Answer is the mode's part of a frontier.
@@ -111,7 +111,7 @@ func (a *Agreement) Answer(now time.Duration, r Request) Answer {
 		a.trusted = max(a.trusted, now+withDrift(min(r.Lease, LongestTrust)))
 		return Answer{}
 	case Async:
-		a.limit = max(a.limit, r.Safe+min(r.Window, MaxWindow))
+		a.limit = max(a.limit, r.End+min(r.Window, MaxWindow))
 		return Answer{Hold: true, AsyncBelow: a.limit}
 	}
 	return Answer{Hold: true}

@@ -89,7 +89,7 @@ func (p *Policy) Observe(o Observation) {
 	fade := func(halfLife time.Duration) float64 { return math.Exp2(-float64(o.Elapsed) / float64(halfLife)) }
 	rate := float64(o.Commits) / o.Elapsed.Seconds()
 	p.now, p.rate = p.now+o.Elapsed, rate+(p.rate-rate)*fade(rateHalfLife)
-	p.window = max(2*o.Logged, p.window/2)
+	p.window = max(2*o.Logged, p.window*3/4)
 	if o.Mode == Sync || o.Mode == Opening {
 		p.best = max(p.best*fade(bestHalfLife), min(rate, 2*p.rate))
 	}
@@ -156,6 +156,6 @@ func (p *Policy) Wanted() bool { return p.wanted }
 // Curious reports whether the next observation should have a fresh Barrier.
 func (p *Policy) Curious() bool { return p.curious }
 
-// Window returns how far permits should lead the safe position. Commits beyond
-// it wait after all, and what is left of it at the end must be filled.
+// Window returns how far permits should lead the end of the log. Proxies keep the
+// quorum's lag to as much, and what is left of it at the end must be filled.
 func (p *Policy) Window() uint64 { return max(p.window, minWindow) }

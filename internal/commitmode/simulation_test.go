@@ -176,7 +176,7 @@ func (w *world) ask(p *proxy) {
 	}
 	p.frontier.Sent(w.clock(p))
 	feed := p.feed
-	r := commitmode.Request{Holds: !p.old || w.mutant == servesOld, Lease: w.lease, Safe: s.safe, Window: []uint64{50, 5000, 1 << 30}[w.IntN(3)]}
+	r := commitmode.Request{Holds: !p.old || w.mutant == servesOld, Lease: w.lease, End: s.end, Window: []uint64{50, 5000, 1 << 30}[w.IntN(3)]}
 	if w.mutant == shortLease {
 		r.Lease /= 2
 	}

@@ -49,7 +49,7 @@ func (k *modeKeeper) stamp(f *Frontier, holds bool, inserted LSN) {
 	defer k.mu.Unlock()
 	k.safe = max(k.safe, f.Safe)
 	before := k.agreement.Mode()
-	a := k.agreement.Answer(k.now(), commitmode.Request{Holds: holds, Lease: f.Lease, Safe: uint64(f.Safe), Window: k.policy.Window()})
+	a := k.agreement.Answer(k.now(), commitmode.Request{Holds: holds, Lease: f.Lease, End: uint64(inserted), Window: k.policy.Window()})
 	if a.Void {
 		*f = Frontier{Epoch: f.Epoch}
 	} else if a.Hold {

@@ -25,12 +25,6 @@ func (s *Session) leavesNothing() bool {
 		})
 }
 
-// permitRunsOut reports whether the log has used so much of the permit's lead that a commit may have to wait after all.
-func (r *Relay) permitRunsOut() bool {
-	f := &r.frontier.Latest
-	return f.Written > f.Safe/2+f.AsyncBelow/2
-}
-
 // sendMarker sends the marker that suits the commit.
 func (s *Session) sendMarker(token []byte) {
 	waiting, async := sqlMarker, sqlAsyncMarker

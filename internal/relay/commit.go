@@ -114,7 +114,7 @@ func (s *Session) mark() {
 	}
 	w.eligible = s.leavesNothing()
 	w.async = w.eligible && r.frontier.Latest.AsyncBelow != 0
-	if (!w.async || r.permitRunsOut()) && (w.asked > 0 || slices.ContainsFunc(w.changes, isAssigned)) {
+	if (!w.async || r.logFallsBehind()) && (w.asked > 0 || slices.ContainsFunc(w.changes, isAssigned)) {
 		s.readSettings(closing)
 		s.flush()
 	}

@@ -87,7 +87,7 @@ func (r *Relay) askFrontier() time.Duration {
 	}
 	polling := len(r.stale)+len(r.unconfirmed) > 0 || r.frontier.Moving() && r.awaitsSafe()
 	polling = polling || len(r.carried) > 0 && r.diverted.len() > 0 // for a standby to be listed again
-	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0)
+	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.writesAwait != 0)
 	if r.frontier.Due(r.now, polling) <= 0 {
 		r.frontier.Sent(r.now)
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], r.frontier.Latest.Catalog)
@@ -104,6 +104,7 @@ func (r *Relay) frontierMoved(resumed, newCatalog bool) {
 	if newCatalog {
 		r.schemaTicket = r.frontier.Ticket() // the agent waits to hear the new value quoted
 	}
+	r.noteLogLag()
 	r.dropUnlistedReplicas()
 	r.claimCarried()
 	r.confirmBackends()

@@ -109,7 +109,7 @@ func TestAReplyIsFlushedAheadOfACommitThatMayHaveToWait(t *testing.T) {
 		c := w.newClient()
 		c.query("insert into t values (1)")
 		if behind {
-			w.quorumDelay, w.written = never, w.written+w.window*3/4
+			w.quorumDelay, w.written = never, w.written+w.window*2/5
 		}
 		w.wait(50 * time.Millisecond)
 		c.s.Receive(encode(append(runOnce("insert into t values (2)", 0), &pgproto3.Sync{})...))

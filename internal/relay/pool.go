@@ -3,6 +3,8 @@ package relay
 import (
 	"slices"
 	"time"
+
+	"holdfast/internal/control"
 )
 
 // The lanes of a pool's queue.
@@ -58,6 +60,7 @@ type pools struct {
 	otherClassAt  time.Duration // when a different one was; zero if none has been
 	primaryDelay  time.Duration // the delay of the primary's pool that was last served
 	withinShareAt time.Duration // when a sweep last found no more backends than the share
+	writesAwait   control.LSN   // to be safe, before more of them start; zero if they may
 	nextShift     time.Duration
 	nextSteal     time.Duration
 	usage         usage
@@ -238,7 +241,7 @@ func (r *Relay) suits(p *pool, s *Session, at seat) bool {
 func (r *Relay) takeNext(p *pool, at seat) *Session {
 	for {
 		lane := r.next(p)
-		if lane == nil || !r.suits(p, lane.front().s, at) {
+		if lane == nil || !r.suits(p, lane.front().s, at) || r.awaitsLog(p, lane.front().s) {
 			return nil
 		}
 		s := lane.pop().s

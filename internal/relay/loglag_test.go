@@ -1,0 +1,23 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWritesWaitForALaggingLogBeforeTheyTakeLocks(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	w.want("the first answer", c.query("insert into t values (1)"), "")
+	w.quorumDelay, w.written = never, w.written+w.window*3/4
+	w.wait(50 * time.Millisecond)
+	w.want("the answer while the log lags", c.query("insert into t values (2)"), noAnswer)
+	w.want("rows on the primary", len(w.rows), 1)
+
+	// Some other writer keeps the log just as far ahead.
+	w.safe, w.flushed, w.written = w.written, w.written, w.written+w.window*3/4
+	w.wait(50 * time.Millisecond)
+	w.want("rows once a commit would have ended", len(w.rows), 2)
+	w.quorumDelay = 1
+	w.want("the answer", c.answer(), "")
+}
