@@ -14,7 +14,9 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Replays must get their locks back first](replay-order.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
 - [Who waits for the standbys: PostgreSQL, or the proxy?](commit-wait.md)
+- [Agreeing on who waits for the standbys](commit-mode.md)
 - [Sending a write behind a commit](following-a-commit.md)
+- [Stacking writes](stacking-writes.md)
 - [Stacking reads against head-of-line blocking](stacking.md)
 - [What the runs at full size found](fleet.md)
 

@@ -10,7 +10,7 @@ moment. [Letting the proxy wait for the standbys](commit-wait.md) had lost on th
 
 | Option | What became of it |
 |---|---|
-| Stack writes as reads are stacked | Not built. A read behind a slow one is run elsewhere, but a write that has been sent cannot be taken back. Behind a row lock it could wait for ever, for a transaction whose application is waiting for it |
+| Stack writes as reads are stacked | Not built. A read behind a slow one is run elsewhere, but a write that has been sent cannot be taken back. Behind a row lock it could wait for ever, for a transaction whose application is waiting for it. We [found a way](stacking-writes.md) later, for commits that do not wait |
 | Send the next write, and keep its commit back until its turn | Not built. It can be withdrawn, but its commit then pays the same idle round trip, with its row locks held |
 | Merge several clients' statements into one transaction | Not built. They would share `now()`, errors and deadlocks, which applications can see |
 | Follow only a commit that can no longer wait for a lock | Built |

@@ -1,0 +1,63 @@
+# Stacking writes
+
+**Decision.** While [commits do not wait](commit-wait.md), queued single writes go to a backend together. All but the last run under a
+`statement_timeout` of 100 ms, and one that overruns is run again alone.
+
+## The problem
+
+With the standbys out of the way, 48 backends gave only 1.7x PgBouncer. Each spent 5 ms on a round trip for 0.1 ms of work.
+[Following a commit](following-a-commit.md) cannot hide that. It waits for the statement's reply, as proof that no lock is awaited, and that reply
+now comes with the commit's.
+
+We had turned down stacking writes, because one cannot be taken back. Behind a write that waits for a lock it could wait for ever, if the lock's owner is
+waiting for it. So we first measured what it could give, with no safeguard and four to a backend. Closed loop on the fleet, one run each:
+
+| | Alone | Stacked | PgBouncer |
+|---|---|---|---|
+| 48 backends | 8,879 | 25,129 | 4,935 |
+| 400 backends | 15,668 | 23,998 | |
+
+## Options
+
+The one behind cannot be withdrawn, but the one ahead can be made to fail.
+
+| Option | What became of it |
+|---|---|
+| Hang up on a stalled stack, and recover as after a cut | Not built. Those that commit meanwhile lose their replies, and get 08007 with nothing broken |
+| Cancel the one ahead through the agent | Not built. It is free until needed, but costs the server a login, and hits whichever write is running when it lands |
+| `lock_timeout` | Not built. It does not bound a statement that is only slow |
+| **`statement_timeout`, set locally ahead of the write** | Built. It hits only its own transaction, and costs one small statement |
+| One Sync for the whole stack, to save the replies' packets | Not built. An error would skip the others, and a crash would lose replies to commits long since safe |
+
+A write must know when it is sent whether another will follow, so a stack is made at one moment, like one of reads. It takes only those for whom no idle backend is left.
+
+## What had to be true
+
+- **Nothing follows a prelude.** If the settings of the one ahead failed, the next would run on the assumption that they had not, and commit. A read is simply thrown away then.
+  So sessions whose settings all differ stack little.
+- **The timeout comes before the Parse,** which can wait for a table's lock.
+- **The statement must not notice.** A function that traps `query_canceled` would take our timeout for its own, so the catalog now marks those. A shorter timeout of the session's stays.
+- **A Query's wrapper must end even after an error.** One more Sync ahead of its COMMIT turns that into a rollback.
+- **Its backend is never paused,** since a timeout cannot end a blocked send. Its output is bounded by the 100 ms instead.
+- **A second run queues like any other.** In the replays' lane it would have passed the [guard against pile-ups](pile-ups.md).
+
+## With 400 backends
+
+Too many backends now hurt. Half of them were waiting for a few hot rows, the longest wait was 5 s against PgBouncer's 0.6 s, and a tenth were waiting for the standbys after all, with
+their locks, because the log had passed the permit. We suspected our rules for when to stack. Two runs each:
+
+| Stacks | Writes a second |
+|---|---|
+| Shapes that have been quick, when no backend is idle (kept) | 20,863, 12,915 |
+| Any shape | 19,957, 18,452 |
+| Any shape, even with backends idle | 23,283, 18,497 |
+| PgBouncer | 9,907, 10,817 |
+
+None shortened the longest wait, and the second lets a shape that is always slow run twice every time. What helped was to hold writes back in the proxy
+[before the log passes the permit](commit-mode.md).
+
+## What it costs
+
+- A write can wait 100 ms for each one ahead of it, and its cancel waits too.
+- An overrun wastes its work, leaves a gap in its sequences, and logs an error on the server.
+- A connection that breaks with the primary alive can give a whole stack 08007, where it gave one write.
