@@ -56,16 +56,16 @@ func (p *pool) pickInGroup(s *Session) *Backend {
 // the backend's group, or else of the group of the read that began the stack. It returns
 // false if there is neither, and the head is better off on another idle backend.
 func (p *pool) gatherFor(b *Backend) bool {
-	if !p.class.manyTenants {
+	if !p.class.manyTenants || b.r.next(p) != &p.lanes[normalLane] {
 		return true
 	}
 	last := len(b.users) - 1
 	ranOut := last > 0 && !b.users[last].inGroup(b.group(), p.groupMask())
-	return !ranOut && p.bringForward(b.group()) || p.bringForward(b.users[0].eager.schemas) || len(p.idle) == 0
+	return !ranOut && b.r.bringForward(p, b.group()) || b.r.bringForward(p, b.users[0].eager.schemas) || len(p.idle) == 0
 }
 
 // bringForward puts the first read of a group at the head of the queue, if there is one that need pass only other short reads.
-func (p *pool) bringForward(group uint32) bool {
+func (r *Relay) bringForward(p *pool, group uint32) bool {
 	lane, mask := &p.lanes[normalLane], p.groupMask()
 	for i := range min(lane.len(), maxPassed) {
 		switch found := *lane.at(i); {
@@ -73,6 +73,9 @@ func (p *pool) bringForward(group uint32) bool {
 		case !found.s.w.stackable():
 			return false
 		case found.s.inGroup(group, mask):
+			if !r.wouldBeNext(p, found) {
+				return false
+			}
 			for ; i > 0; i-- {
 				*lane.at(i) = *lane.at(i - 1)
 			}
@@ -81,4 +84,14 @@ func (p *pool) bringForward(group uint32) bool {
 		}
 	}
 	return false
+}
+
+// wouldBeNext reports whether a read at the head of the queue would go before the slow request that has waited longest.
+func (r *Relay) wouldBeNext(p *pool, read waiter) bool {
+	lane := &p.lanes[normalLane]
+	head := *lane.front()
+	*lane.front() = read
+	next := r.next(p)
+	*lane.front() = head
+	return next == lane
 }

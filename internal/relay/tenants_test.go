@@ -50,3 +50,32 @@ func TestOneBusyTenantFillsOtherGroupsBackends(t *testing.T) {
 		t.Errorf("%.0f%% of reads were stacked", 100*stacked)
 	}
 }
+
+// A read that is brought forward and then not taken would begin the next stack, again and again.
+func TestGroupingLeavesTheOldestReadAtTheHead(t *testing.T) {
+	m := newTreadmill(t, 300, hotRequests["prepared"])
+	m.relay.cfg.ReplicaReads = false
+	for i, s := range m.sessions {
+		s.class.manyTenants, s.eagerSettings().schemas = true, m.random.Uint32()
+		if m.now += 1000; i%5 == 4 {
+			s.effectsOf(s.statements.Get([]byte("w"))).Cost = maxCost
+			s.Receive(hotRequests["write"])
+		} else {
+			s.Receive(hotRequests["prepared"])
+		}
+	}
+	p := m.sessions[0].class.pool(m.view.Primary)
+	idle, lane := p.idle, &p.lanes[normalLane]
+	for _, b := range idle { // they come free one at a time
+		p.idle = []*Backend{b}
+		m.relay.serve(p)
+		for i := range lane.len() {
+			if lane.at(i).s.w.place < lane.front().s.w.place {
+				t.Fatalf("read %d of the queue is older than its head", i)
+			}
+		}
+	}
+	if p.slow == 0 {
+		t.Fatal("no slow request had its turn")
+	}
+}
