@@ -37,6 +37,15 @@ only the backends opened across it. A standby is not dialled until it has replay
 The pages must be read before the first lookup's snapshot and after the second's. One query can only do the latter, so the agent keeps each
 reading as the next lookup's "before".
 
+## What else a backend tells
+
+Dropping the backend was not enough. A class keeps two things that one of its backends said: the parameters with which new clients are greeted, and the default isolation
+level, by which a `READ ONLY` transaction may run as separate reads. With `read committed` as the default in between, a later session at repeatable read saw another's insert in the middle
+of its transaction. Both now name the backend that they came from, and a login that doubts it discards them. Until another backend tells, the level is taken to be repeatable read, which costs only the replicas' help.
+
+The same wrong answer had two more causes, both in 0.1.0. A reload changes the level of open backends, which are asked only once, so the primary's level is now part of the digest.
+And `ALTER SYSTEM` reaches one server, so a standby's backend no longer tells the class its level.
+
 ## What it costs
 
 A second contrib module. Without it the hash is constant, the old window is back, and `holdfast check` warns. The same holds behind an agent

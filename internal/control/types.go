@@ -128,8 +128,8 @@ type Role struct {
 	MemberOf       []string
 	DatabaseExists bool
 	CanConnect     bool
-	// Profile changes when the defaults of the role or the database change, and
-	// when either is dropped and made again.
+	// Profile changes when the defaults of the role or the database change, when
+	// either is dropped and made again, and with the server's default isolation level.
 	Profile string
 	Edits   Edits
 }

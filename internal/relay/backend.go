@@ -108,7 +108,7 @@ func (b *Backend) Connected(link Link, g Greeting) {
 func (r *Relay) confirmBackends() {
 	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(b *Backend) bool {
 		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.state == unconfirmed {
-			b.pool.class.snapshotDefault = b.snapshotDefault
+			b.shareIsolation()
 			b.enter(busy)
 			b.offer()
 		}

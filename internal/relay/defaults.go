@@ -15,6 +15,7 @@ type classDefaults struct {
 	outdated bool             // a later login, a client's or a backend's, has found others
 	known    route.Ticket     // taken after the class's Edits were read
 	at       control.Position // the answer to it
+	source   *Backend         // of the class's default isolation level; it may have been closed since
 }
 
 // backendDefaults is the evidence that a backend was given its class's defaults.
@@ -30,17 +31,33 @@ func (r *Relay) noteEdits(c *class, edits control.Edits) {
 	}
 }
 
-// dropDoubtfulBackends keeps a session that has just logged in from the
-// backends whose logins may have fallen between two changes.
-func (r *Relay) dropDoubtfulBackends(c *class) {
-	if c.backends == 0 {
-		return
+// isDoubtful reports whether the backend's login may have fallen between two changes.
+func (b *Backend) isDoubtful() bool {
+	return !b.defaults.proven && b.defaults.edits != b.pool.class.Edits.After
+}
+
+// shareIsolation makes the backend's default isolation level the one by which its class's requests are routed.
+// A standby's configuration may give another, which does not count.
+func (b *Backend) shareIsolation() {
+	if c := b.pool.class; !b.replica {
+		c.snapshotDefault, c.defaults.source = b.snapshotDefault, b
 	}
-	for i := len(r.backends) - 1; i >= 0; i-- {
-		if b := r.backends[i]; !b.defaults.proven && b.pool.class == c && b.defaults.edits != c.Edits.After {
+}
+
+// dropDoubtfulBackends keeps a session that has just logged in from them, and from their isolation level.
+func (r *Relay) dropDoubtfulBackends(c *class) {
+	if source := c.defaults.source; source != nil && source.isDoubtful() {
+		c.snapshotDefault, c.defaults.source = true, nil // which is safe until another backend tells
+	}
+	for i := len(r.backends) - 1; i >= 0 && c.backends > 0; i-- {
+		switch b := r.backends[i]; {
+		case b.pool.class != c:
+		case b.isDoubtful():
 			if b.tainted = true; b.state != busy {
 				b.retire()
 			}
+		case c.defaults.source == nil && b.link != nil:
+			b.shareIsolation()
 		}
 	}
 }

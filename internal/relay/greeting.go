@@ -17,6 +17,12 @@ const (
 type greeting struct {
 	params *session.Parameters
 	until  time.Duration
+	source *Backend
+}
+
+// holds reports whether a new session may be given the greeting.
+func (g greeting) holds(now time.Duration) bool {
+	return now < g.until && !g.source.isDoubtful()
 }
 
 // greet finishes the client's login. The first client with a given set of
@@ -24,10 +30,10 @@ type greeting struct {
 func (s *Session) greet() {
 	r, w, c := s.r, s.w, s.class
 	key := s.startup.Hash()
-	if g := c.greetings[key]; w.params == nil && r.now < g.until {
+	if g := c.greetings[key]; w.params == nil && g.holds(r.now) {
 		w.params = g.params
 	} else if w.params != nil {
-		remember(c.greetings, maxGreetings, key, greeting{w.params, r.now + greetingLife})
+		remember(c.greetings, maxGreetings, key, greeting{w.params, r.now + greetingLife, w.greeter})
 	}
 	if w.params == nil {
 		if s.enter(nil, nil, nil) {
@@ -47,5 +53,5 @@ func (s *Session) greet() {
 
 func (s *Session) checkStartup() {
 	s.send(syncMessage, prelude)
-	s.w.drain = true
+	s.w.drain, s.w.greeter = true, s.backend
 }

@@ -61,6 +61,7 @@ type work struct {
 	lost     *wire.Error         // why the client's block is gone from the server, if it is
 	untold   bool                // and the client has yet to hear of it
 	params   *session.Parameters // to report with the next ReadyForQuery
+	greeter  *Backend            // that has checked the startup packet
 	analyzed analysis
 	digests  replay.Digests
 }

@@ -2,8 +2,11 @@ package protocol
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
+	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -51,9 +54,11 @@ func TestDefaultsOfOneBackendsLoginReachNoLaterSession(t *testing.T) {
 		createRoles(t, dsn)
 		primary, bob := cluster.PrimaryNode(t).DSN, pgtest.As(t, dsn, "bob")
 		admin, holder := pgtest.Connect(t, primary), pgtest.Connect(t, primary)
+		admin.Exec(t, "create table items (id int)", "grant select on items to bob", "alter database app set default_transaction_isolation = 'repeatable read'")
 		first, second := pgtest.Connect(t, bob), pgtest.Connect(t, bob)
 		first.Exec(t, "begin", "select txid_current()") // so that the second needs a new backend
-		admin.Exec(t, waiting, "alter role bob set app.between = 'seen'", "alter role bob set default_text_search_config = 'simple'")
+		admin.Exec(t, waiting, "alter role bob set app.between = 'seen'", "alter role bob set default_text_search_config = 'simple'",
+			"alter role bob set default_transaction_isolation = 'read committed'")
 		holder.Exec(t, "begin", "lock pg_ts_config")
 		answered := make(chan error, 1)
 		go func() {
@@ -69,6 +74,51 @@ func TestDefaultsOfOneBackendsLoginReachNoLaterSession(t *testing.T) {
 		admin.Exec(t, "alter role bob reset all")
 		holder.Exec(t, "commit")
 		testkit.Must(t, testkit.Receive(t, answered))
-		wantRows(t, pgtest.Connect(t, bob), "Query select coalesce(current_setting('app.between', true), 'none') where txid_current() > 0", "none")
+		first.Exec(t, "commit") // so that no further backend is needed
+		later := pgtest.Connect(t, bob)
+		later.Exec(t, "begin read only", "select count(*) from items")
+		admin.Exec(t, "insert into items values (1)")
+		wantRows(t, later, "Query select count(*) from items | Query commit", "0") // its reads are repeatable
+		wantRows(t, later, "Query select coalesce(current_setting('app.between', true), 'none') where txid_current() > 0", "none")
+	})
+}
+
+// A reload changes the level of the backends that are open, and ALTER SYSTEM reaches only one server.
+func TestNewSessionsHaveTheIsolationLevelOfThePrimarysConfiguration(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 40)
+		admin := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
+		admin.Exec(t, "create table items (id int)")
+		pgtest.Connect(t, dsn).Exec(t, "select txid_current()")
+		admin.Exec(t, "alter system set default_transaction_isolation = 'repeatable read'", "select pg_reload_conf()")
+		testkit.Eventually(t, "the reload is done", func() error {
+			if level := pgtest.Exec(t, cluster.PrimaryNode(t).DSN, "show default_transaction_isolation")[0]; !strings.Contains(level, "repeatable") {
+				return errors.New(level)
+			}
+			return nil
+		})
+		client, eager := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+		eager.Exec(t, "set default_transaction_isolation = 'read committed'")
+		for _, when := range []string{"at first", "once a standby has served the same user"} {
+			before := client.Exec(t, "begin read only", "select count(*) from items")
+			admin.Exec(t, "insert into items values (1)")
+			after := client.Exec(t, "select count(*) from items")
+			if client.Exec(t, "commit"); !slices.Equal(before, after) {
+				t.Fatalf("%s, one transaction counted %s and then %s", when, before, after)
+			}
+			testkit.Eventually(t, "a standby serves a read", func() error {
+				if eager.Exec(t, "select count(*) from items"); !hasBackendOnAStandby(t, cluster) {
+					return errors.New("none has")
+				}
+				return nil
+			})
+		}
+	})
+}
+
+func hasBackendOnAStandby(t *testing.T, cluster *testkit.Cluster) bool {
+	return slices.ContainsFunc(cluster.Info().Nodes, func(node local.NodeInfo) bool {
+		return len(pgtest.Exec(t, node.DSN, "select pid from pg_stat_activity where pg_is_in_recovery() and datname = 'app' and pid <> pg_backend_pid() and query ~ 'items|lsn'")) > 0
 	})
 }

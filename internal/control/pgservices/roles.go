@@ -13,6 +13,7 @@ import (
 // has the role itself and every role above it, as "+role" in pg_hba.conf sees
 // them. A connection limit of -2 marks a database that is half dropped.
 // The xmin in Profile tells defaults that were changed and changed back from ones that never were.
+// The server's isolation level is in it because proxies ask a backend for that only once.
 // A default that is set and reset leaves no row, so the last column hashes the
 // LSNs of the catalog's pages. Vacuum may cut those off the table, but not off the index.
 const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit <> 0 or r.rolsuper)) is true,  r.rolsuper is true,
@@ -23,7 +24,7 @@ const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit
   d.oid is not null,
   (d.datallowconn and d.datconnlimit <> -2 and (d.datconnlimit <> 0 or r.rolsuper)
     and has_database_privilege(r.oid, d.oid, 'connect')) is true,
-  concat_ws('/', r.oid, r.rolsuper, d.oid,
+  concat_ws('/', r.oid, r.rolsuper, d.oid, nullif(current_setting('default_transaction_isolation'), 'read committed'),
     (select hashtextextended(string_agg(concat(s.xmin, s), '' order by setdatabase, setrole), 0)
      from pg_db_role_setting s where setrole in (0, r.oid) and setdatabase in (0, d.oid))),
   (select coalesce(hashtextextended(string_agg(encode(substr(pg_temp.raw_page(file, page), 1, 8), 'hex'), '' order by file, page), 0), 0)

@@ -85,11 +85,13 @@ func New(admin *pgx.ConnConfig) *Services {
 	maintenance.RuntimeParams["plan_cache_mode"] = "force_generic_plan" // planning costs more than our queries
 	local := maintenance.Copy()
 	local.RuntimeParams["synchronous_commit"] = "local"
+	roles := maintenance.Copy()
+	delete(roles.RuntimeParams, "default_transaction_isolation") // it reports the server's
 	return &Services{
 		admin:     admin,
 		positions: newPool(maintenance, 1, 1),
 		flushes:   newPool(local, 0, 1),
-		roles:     newPool(maintenance, 1, 1),
+		roles:     newPool(roles, 1, 1),
 		general:   newPool(maintenance, 2, generalConnections),
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
