@@ -75,6 +75,29 @@ We had turned the helper down because the orphans would run on until an agent ca
 server runs on without its agent by design, fenced by the lease and the quorum, and orphans are fenced by the same two.
 The logging collector's pipe must be left out, or that process would hold its own input open and never end.
 
+## One standby that counts as two
+
+`ANY 2 (a, b, c, d)` counts WAL senders that have a listed name, and two senders can have the same one. We knew that, and had set
+`wal_sender_timeout` to half of `wal_receiver_timeout`, so that a silent standby's sender is gone before it reconnects. That does nothing for a
+connection that is reset on the standby's side alone: the receiver is back in milliseconds, and confirms again what its old sender still shows.
+
+We found it while checking the [witnesses'](witnesses.md) count of the quorum. On 1+4 with PostgreSQL 15, a commit that one standby had was
+acknowledged 20 ms after that standby's receiver was ended. The primary and that standby were then killed, and the commit was gone. PostgreSQL 18 counts
+both senders too, but released the commit in only one of three runs. With a quorum of one there is nothing to gain from a second vote.
+
+| Way out | Verdict |
+|---|---|
+| The primary's agent ends the older sender | Too late. The commit is released by the new sender's first reply |
+| A connection limit of one on a role for each standby | The standbys log in as the agent's superuser, whom no limit binds |
+| A replication slot for each standby, which takes one sender at a time | Leaves no gap. But the slots must exist on every node before a failover, and one that is left behind holds back WAL and vacuum. Release 0.1.0 would never drop them |
+| **Take the receiver's password away once it has logged in** | Chosen |
+
+Only the last was built. libpq reads its password file at each login. The agent removes that file when it sees a receiver. When it sees none, it ends any sender of that name on the
+primary, and puts the file back once there is none. The name holds the epoch, so the first login of a new epoch asks nobody, and a failover is no slower.
+
+What is left: a receiver that logs in and is reset before its agent has seen it, which takes up to 50 ms unless the agent is stalled. And a
+standby cannot reconnect while its agent is down. `TestAStandbyThatReconnectsCountsOnce` holds the rule.
+
 ## Smaller ones
 
 - An idle clone never caught up: a receiver that is sent nothing new reports the segment's start as flushed. We take the replay position too.

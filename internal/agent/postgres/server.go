@@ -43,7 +43,8 @@ type Server struct {
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary
 	following   uint64
-	delay       string // the user's recovery_min_apply_delay, while it is lifted
+	admission   *admission // nil unless the running server has been told to follow
+	delay       string     // the user's recovery_min_apply_delay, while it is lifted
 	oldest      cluster.LSN
 	choresAt    time.Time
 	autoChanged time.Time // of postgresql.auto.conf, when it was last checked
@@ -103,6 +104,7 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 		return found, s.strayServer()
 	}
 	s.closed = !s.takesConnections()
+	s.resumeAdmission()
 	if found.Primary = !exists(s.dataPath(standbySignal)); found.Primary {
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
@@ -159,7 +161,7 @@ const (
 func (s *Server) launch(ctx context.Context, r role) error {
 	s.setRole(0, 0)
 	s.settled, s.closed = nil, false
-	if err := s.configure(ctx, r); err != nil {
+	if err := errors.Join(s.endAdmission(), s.configure(ctx, r)); err != nil {
 		return err
 	}
 	// Every process is known to be gone, but PostgreSQL would take a reused or

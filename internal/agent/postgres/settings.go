@@ -33,8 +33,7 @@ var fixed = map[string]string{
 	"track_activities":         "on",
 	// One failed connect costs a failover this long.
 	"wal_retrieve_retry_interval": "100ms",
-	// A standby's old connection must be gone before it gives up and makes a new
-	// one, or the two would count as two standbys.
+	// A silent standby's sender is gone before that gives up and needs a new one. See admission.
 	"wal_sender_timeout":   "5s",
 	"wal_receiver_timeout": "10s",
 }
@@ -242,7 +241,7 @@ func (s *Server) writeRole(r role) error {
 
 // conninfo is how PostgreSQL's programs reach another server. The password is
 // in a file, since the server logs this text.
-func (s *Server) conninfo(addr, name string) string {
+func (s *Server) conninfo(addr, name, passfile string) string {
 	host, port, _ := net.SplitHostPort(addr) // checked with the configuration
 	security := "sslmode=disable"
 	if s.encrypts(addr) {
@@ -250,7 +249,7 @@ func (s *Server) conninfo(addr, name string) string {
 	}
 	word := func(text string) string { return "'" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(text) + "'" }
 	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres passfile=%s application_name=%s connect_timeout=5 tcp_user_timeout=10000 %s",
-		word(host), port, engine.AgentRole, word(s.serverPath("pgpass")), word(name), security)
+		word(host), port, engine.AgentRole, word(s.serverPath(passfile)), word(name), security)
 }
 
 func formatSettings(settings map[string]string) string {

@@ -23,7 +23,8 @@ select pg_is_in_recovery(),
        r.status is not distinct from 'streaming',
        case when pg_is_in_recovery() then pg_is_wal_replay_paused() else false end,
        current_setting('recovery_min_apply_delay') <> '0',
-       case when pg_is_in_recovery() then false else pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() end
+       case when pg_is_in_recovery() then false else pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() end,
+       current_setting('primary_conninfo') <> '', r.pid is not null
   from (select) one left join pg_stat_wal_receiver r on true`
 
 // Status implements engine.Engine.
@@ -33,10 +34,13 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		return status, errors.New("the postmaster is stopped by a signal")
 	}
 	instance := s.Instance()
-	var standby, paused, unflushed bool
+	s.mu.Lock()
+	admission := s.admission
+	s.mu.Unlock()
+	var standby, paused, unflushed, attached, receiving bool
 	var flushed, replayed string
 	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
-		&paused, &status.Delayed, &unflushed); err != nil {
+		&paused, &status.Delayed, &unflushed, &attached, &receiving); err != nil {
 		return status, err
 	}
 	if status.Flushed.LSN, err = cluster.ParseLSN(flushed); err != nil {
@@ -66,8 +70,11 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	if chores {
 		go s.doChores(paused)
 	}
+	if standby && attached {
+		err = s.tendAdmission(admission, receiving)
+	}
 	if delay != "" {
-		err = errors.Join(s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
+		err = errors.Join(err, s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
 	}
 	return status, errors.Join(err, s.guardOverrides())
 }
