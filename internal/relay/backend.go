@@ -405,6 +405,7 @@ func (b *Backend) orphan(s *Session) {
 		if e.s != s {
 			continue
 		}
+		e.wasted = e.role == client && s.w.read
 		if e.s = nil; e.role != client && s.w.limited && s.w.followed {
 			e.role = optional // whatever fails, it leaves the backend fit for the rest of the stack
 		}

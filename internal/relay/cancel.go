@@ -56,6 +56,7 @@ func onlyCancelled(replies []byte) bool {
 // signal cancels the backend's statement, unless that is a commit.
 func (b *Backend) signal() {
 	b.cancels++
+	b.probes.cancelled = b.probes.sent
 	b.r.world.Cancel(b.id, func(err error) {
 		b.r.now = b.r.world.Now()
 		if b.cancels--; err != nil {

@@ -83,6 +83,7 @@ type expect struct {
 	role   role
 	reads  reading
 	simple bool // it is part of running a Query
+	wasted bool // it is a client's part of a read that nobody waits for any more
 
 	undo    int32 // the mark in the session's statements before it
 	changes int32 // the length of the attempt's changes before it

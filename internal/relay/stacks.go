@@ -65,23 +65,21 @@ func (b *Backend) markStart(s *Session) {
 	}
 }
 
-// stopWastedReads cancels long reads on replicas whose result nobody will get.
+// stopWastedReads cancels long reads whose result nobody will get. Only reads
+// are ever sent behind a read, so the cancel can hit nothing else.
 func (r *Relay) stopWastedReads() {
 	for i := 0; i < len(r.backends); i++ {
 		b := r.backends[i]
-		if !b.replica || b.state != busy || b.queue.len() == 0 || b.cancels > 0 || r.now-b.progress < max(slowHold, b.pool.patience()) {
+		if b.state != busy || b.queue.len() == 0 || b.cancels > 0 || r.now-b.progress < max(slowHold, b.pool.patience()) {
 			continue
 		}
-		if s := b.queue.front().s; s != nil && b.probes.answered >= s.w.probe {
+		if s := b.queue.front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
 			s.checkFresh() // no more evidence can come
 		}
-		if b.state != busy || b.queue.len() == 0 {
-			continue
-		}
-		if e := b.queue.front(); e.s == nil && e.role == client && e.reads != replicaPosition {
+		if b.state == busy && b.queue.len() > 0 && b.queue.front().wasted {
 			b.evict()
 			b.signal()
-			b.progress, b.probes.cancelled = r.now, b.probes.sent
+			b.progress = r.now
 		}
 	}
 }

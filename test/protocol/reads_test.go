@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
@@ -85,7 +86,7 @@ func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
 			return nil
 		}
 	}
-	for round := 0; tooEarly(t, cluster) < 3; round++ {
+	for round := 0; metric(t, cluster, "holdfast_reads_too_early_total") < 3; round++ {
 		if round == 1000 {
 			t.Fatal("too few reads were too early")
 		}
@@ -101,8 +102,39 @@ func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
 	}
 }
 
-// tooEarly returns how many reads the first proxy has sent too early.
-func tooEarly(t *testing.T, cluster *testkit.Cluster) (n int) {
+// Two reads that are queued together share a backend, and the second then has to wait behind the first.
+func TestALongReadThatNobodyWaitsForIsCancelledOnThePrimary(t *testing.T) {
+	t.Parallel()
+	cluster, _, dsn := startSmall(t, 18, 1)
+	server := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
+	holder, first, second := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	for round := 0; metric(t, cluster, "holdfast_reads_moved_total") == 0; round++ {
+		if round == 100 {
+			t.Fatal("the reads never shared the backend")
+		}
+		holder.Exec(t, "begin", "select txid_current()")
+		for i, client := range []*pgtest.Client{first, second} {
+			_, err := client.Do("Query " + inSlot([]string{"select pg_sleep(0.2) as s@", "select pg_sleep(600) as long@"}[i], round) + " | until nothing")
+			testkit.Must(t, err)
+			time.Sleep(150 * time.Millisecond) // until it has given up on the replicas, and is queued
+		}
+		holder.Exec(t, "commit")
+		if replies, err := first.Do("until ReadyForQuery"); err != nil || replies.Failure() != "" {
+			t.Fatalf("%v\n%s", err, replies)
+		}
+		testkit.Must(t, pgtest.Cancel(dsn, second.CancelRequest()))
+		if replies, err := second.Do("until ReadyForQuery"); err != nil || replies.Failure() != "ERROR 57014" {
+			t.Fatalf("%v\n%s", err, replies)
+		}
+		holder.Exec(t, "select txid_current()") // it needs the only backend
+		if rows := server.Exec(t, "select from pg_stat_activity where wait_event = 'PgSleep'"); len(rows) > 0 {
+			t.Fatal("the read still runs")
+		}
+	}
+}
+
+// metric returns a counter of the first proxy.
+func metric(t *testing.T, cluster *testkit.Cluster, name string) (n int) {
 	request, err := http.NewRequestWithContext(testkit.Context(t), http.MethodGet, strings.TrimSuffix(cluster.Info().Proxies[0].HTTP, "/")+"/metrics", nil)
 	testkit.Must(t, err)
 	response, err := http.DefaultClient.Do(request)
@@ -110,7 +142,7 @@ func tooEarly(t *testing.T, cluster *testkit.Cluster) (n int) {
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	testkit.Must(t, err)
-	_, value, _ := strings.Cut(string(metrics), "\nholdfast_reads_too_early_total ")
+	_, value, _ := strings.Cut(string(metrics), "\n"+name+" ")
 	_, err = fmt.Sscan(value, &n)
 	testkit.Must(t, err)
 	return n
