@@ -69,22 +69,13 @@ var tagPattern = regexp.MustCompile(`cut_\d+_`)
 
 // Listen returns a loopback address that leads to target.
 func (t *Tap) Listen(target string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := listen(func(conn net.Conn) { t.serve(conn, target) })
 	if err != nil {
 		return "", err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.listeners = append(t.listeners, listener)
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go t.serve(conn, target)
-		}
-	}()
 	return listener.Addr().String(), nil
 }
 
