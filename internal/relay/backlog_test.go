@@ -79,3 +79,20 @@ func TestLoginsOverlapTheOpeningOfAnEpoch(t *testing.T) {
 	w.promote()
 	w.playUntil(func() bool { return writers.served >= len(writers.members) }, writers)
 }
+
+func TestTheWaitForAPrimaryDoesNotCountAgainstAShortQueueTimeout(t *testing.T) {
+	w, _, writers := newFleetShare(t)
+	w.relay.cfg.QueueTimeout = time.Second
+	w.crash()
+	writers.perTurn = 1 // some come while the lease still runs
+	w.play(2*time.Second, writers)
+	writers.perTurn, writers.owed = 0, 0
+	for _, s := range w.openOn("b") {
+		w.cut(s)
+	}
+	w.loginCost = 3 * sweepEvery
+	w.promote()
+	if w.play(time.Second, writers); writers.refused > 0 || writers.served != len(writers.members) {
+		t.Errorf("%+v", writers.outcome)
+	}
+}

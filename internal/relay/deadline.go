@@ -7,6 +7,7 @@ import "time"
 type waits struct {
 	request time.Duration // the value of began
 	total   time.Duration
+	queued  time.Duration // of that, while there was a primary to serve it
 }
 
 // noteWait counts the time since the last sweep as waited, and returns the total.
@@ -18,12 +19,24 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 	if w.waits.request != w.began {
 		w.waits = waits{request: w.began}
 	}
+	if s.r.serving() && w.wait != forPrimary {
+		w.waits.queued = min(w.waits.queued+elapsed, now-w.began)
+	}
 	w.waits.total = min(w.waits.total+elapsed, now-w.began)
 	return w.waits.total
 }
 
-// queueLimit is a little short of QueueTimeout, so that the refusal arrives within it.
-func (r *Relay) queueLimit() time.Duration { return r.cfg.QueueTimeout - r.cfg.QueueTimeout/20 }
+// queuedTooLong takes the total of the waits. Those for a primary do not count
+// against QueueTimeout, or one that is shorter than a failover would fail every request.
+func (s *Session) queuedTooLong(total time.Duration) bool {
+	limit := justShortOf(s.r.cfg.QueueTimeout)
+	return s.w.waits.queued >= limit || total >= max(limit, s.r.holdLimit())
+}
+
+func (r *Relay) holdLimit() time.Duration { return justShortOf(r.cfg.Hold) }
+
+// justShortOf is when a refusal is sent, so that it arrives within the limit.
+func justShortOf(limit time.Duration) time.Duration { return limit - limit/20 }
 
 // checkDeadline refuses the session's request if it has waited too long.
 func (s *Session) checkDeadline(elapsed time.Duration) {
@@ -52,7 +65,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		switch {
 		case w.due != 0 && r.now >= w.due:
 			s.timedOut()
-		case w.wait == forBackend && waited >= r.queueLimit():
+		case w.wait == forBackend && s.queuedTooLong(waited):
 			s.fail(errNoBackend)
 		case w.wait == forBackend:
 			s.leaveStalledPool()
@@ -69,7 +82,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	case forPin:
 		if r.pinWaiters++; s.mayPin() {
 			s.wake()
-		} else if s.noteWait(elapsed) >= r.queueLimit() {
+		} else if s.queuedTooLong(s.noteWait(elapsed)) {
 			s.wakeToRefuse(errTooManyPins)
 		}
 	}

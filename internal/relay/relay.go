@@ -267,9 +267,6 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	r.expire()
 }
 
-// holdLimit is a little short of Hold, so that the refusal arrives within it.
-func (r *Relay) holdLimit() time.Duration { return r.cfg.Hold - r.cfg.Hold/20 }
-
 // abandonSilentPrimary stops waiting for replies from a primary that has had no
 // lease for most of the hold. Idle connections stay, in case it comes back.
 func (r *Relay) abandonSilentPrimary() {
