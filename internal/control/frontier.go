@@ -99,12 +99,11 @@ func (s *Server) serveFrontier(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, errNotServing.Error(), statusOf(errNotServing))
 		return
 	}
-	conn, err := acceptStream(w)
+	conn, end, err := acceptStreamUntil(t.ctx, w)
 	if err != nil {
 		return
 	}
-	defer hangUp(conn)
-	defer context.AfterFunc(t.ctx, func() { hangUp(conn) })()
+	defer end()
 	// A proxy that has lost its share must not renew its lease before it learns that.
 	defer context.AfterFunc(s.fleet.presence(r.FormValue("id")), func() { hangUp(conn) })()
 	t.frontier.serve(conn, &reader{holds: r.FormValue("holds") != "", witnesses: r.FormValue("witnesses") != ""})

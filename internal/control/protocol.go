@@ -214,3 +214,12 @@ func explainTLS(err error) error {
 	}
 	return err
 }
+
+// acceptStreamUntil is acceptStream for a connection that is hung up by end, or once ctx is over.
+func acceptStreamUntil(ctx context.Context, w http.ResponseWriter) (conn net.Conn, end func(), err error) {
+	if conn, err = acceptStream(w); err != nil {
+		return nil, nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { hangUp(conn) })
+	return conn, func() { stop(); hangUp(conn) }, nil
+}

@@ -19,12 +19,11 @@ const (
 
 // serveRoles answers each line of logins with a line of roles. It hangs up where a call would fail.
 func (s *Server) serveRoles(w http.ResponseWriter, r *http.Request) {
-	conn, err := acceptStream(w)
+	conn, end, err := acceptStreamUntil(r.Context(), w)
 	if err != nil {
 		return
 	}
-	defer hangUp(conn)
-	defer context.AfterFunc(r.Context(), func() { hangUp(conn) })()
+	defer end()
 	lookUp := inTerm(s, (*term).lookUpRoles)
 	for in, out := json.NewDecoder(conn), json.NewEncoder(conn); ; {
 		var logins []Login

@@ -29,7 +29,7 @@ type Node struct {
 
 // View is the cluster as a proxy needs to know it.
 type View struct {
-	Epoch    uint64 // the newest epoch that has opened; it never decreases
+	Epoch    uint64 // the newest that has opened or is opening; it never decreases
 	Primary  string // the primary of that epoch
 	Nodes    []Node
 	Draining bool   // a switchover asks that no new transaction start

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 )
 
@@ -55,12 +54,11 @@ func (s *Server) serveWitness(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, errNotServing.Error(), statusOf(errNotServing))
 		return
 	}
-	conn, err := acceptStream(w)
+	conn, end, err := acceptStreamUntil(r.Context(), w)
 	if err != nil {
 		return
 	}
-	defer hangUp(conn)
-	defer context.AfterFunc(r.Context(), func() { hangUp(conn) })()
+	defer end()
 	answerRequests(conn, func(uint64) (Frontier, bool) {
 		now, err := s.receivers.await(struct{}{})
 		return Frontier{Epoch: now.Epoch, Fresh: now.Acknowledged}, err == nil && now.Source == first.Source
@@ -72,35 +70,3 @@ func (c *Client) DialWitness(ctx context.Context, v View, node string, dial func
 	query := url.Values{"node": {node}, "epoch": {strconv.FormatUint(v.Epoch, 10)}}
 	return openStream(ctx, dial, c.tls, v.agentAddr(node), pathWitness+"?"+query.Encode())
 }
-
-// settlement finds Frontier.Settled.
-type settlement struct {
-	version uint64
-	rule    string
-	from    LSN
-}
-
-// observe takes a sample, and the state as it was before and after.
-func (t *settlement) observe(before, after State, s sample) LSN {
-	if after.Voters == nil || before.Version != after.Version {
-		return 0
-	}
-	if t.from == 0 || t.version != after.Version || t.rule != s.Rule {
-		*t = settlement{after.Version, s.Rule, s.Flushed}
-	}
-	counts := func(name string) bool {
-		return slices.ContainsFunc(s.Standbys, func(standby Standby) bool { return standby.Name == name && standby.Counts })
-	}
-	for _, r := range s.replicas {
-		if !slices.Contains(after.Voters, r.Name) || !counts(r.Name) {
-			return 0
-		}
-	}
-	if len(s.replicas) == 0 || len(s.replicas) != len(after.Voters) || after.Quorum != QuorumOf(len(s.replicas)) {
-		return 0
-	}
-	return t.from
-}
-
-// QuorumOf returns how many of the standbys make a majority with the primary.
-func QuorumOf(standbys int) int { return (standbys + 1) / 2 }

@@ -79,3 +79,22 @@ func (b *Backend) desert() {
 		b.r.world.Cancel(b.id, func(error) {})
 	}
 }
+
+// stopWastedReads cancels long reads whose result nobody will get. Only reads
+// are ever sent behind a read, so the cancel can hit nothing else.
+func (r *Relay) stopWastedReads() {
+	for i := 0; i < len(r.backends); i++ {
+		b := r.backends[i]
+		if b.state != busy || b.queue.len() == 0 || b.cancels > 0 || r.now-b.progress < max(slowHold, b.pool.patience()) {
+			continue
+		}
+		if s := b.queue.front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
+			s.checkFresh() // no more evidence can come
+		}
+		if b.state == busy && b.queue.len() > 0 && b.queue.front().wasted {
+			b.evict()
+			b.signal()
+			b.progress = r.now
+		}
+	}
+}

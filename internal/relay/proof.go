@@ -10,10 +10,10 @@ import (
 
 // A reply from a replica is held until two things are proven.
 //
-// It is fresh: before the read ran, the replica had replayed what the primary
-// had flushed after the read arrived. The primary's report of the replica shows
-// that, or a probe ahead of the read. The read may be sent before the proof is
-// complete, and runs again if it fails.
+// It is fresh: before the read ran, the replica had replayed every commit that was
+// acknowledged when the read arrived (see route.Frontier.MustSee). The primary's
+// report of the replica shows that, or a probe ahead of the read. The read may be
+// sent before the proof is complete, and runs again if it fails.
 //
 // It is safe: the quorum has everything that the replica could have shown, since
 // a standby shows a commit as soon as it has it. A probe behind the read bounds

@@ -71,9 +71,3 @@ func (r *Relay) pull(to *pool, lane int) {
 	from.served = r.now
 	r.list(to)
 }
-
-func (q *ring[T]) pushFront(item T) {
-	q.push()
-	q.head--
-	*q.front() = item
-}

@@ -19,6 +19,8 @@ const (
 	witnessFromEach = 600 * time.Microsecond
 	// Standbys that are no quicker than the primary are asked with only one request in so many.
 	witnessRarely = 32
+	// witnessHistory is how many of a witness's answers are kept. A later one will always do.
+	witnessHistory = 64
 
 	unknown control.LSN = math.MaxUint64
 )
@@ -30,8 +32,6 @@ type Witness struct {
 	answered     Ticket
 	acknowledged [witnessHistory]control.LSN // by ticket
 }
-
-const witnessHistory = 64
 
 // witnesses is what the standbys have said in one epoch.
 type witnesses struct {

@@ -65,22 +65,13 @@ func TestReplicasServeFreshReadsWithAndWithoutProbes(t *testing.T) {
 }
 
 func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
-	const running = "select from pg_stat_activity where wait_event = 'PgSleep'"
 	t.Parallel()
 	cluster, _, dsn := startSmall(t, 18, 30)
 	keepWriting(t, dsn)
-	client := pgtest.Connect(t, dsn)
-	var nodes []*pgtest.Client
-	for _, node := range cluster.Info().Nodes {
-		nodes = append(nodes, pgtest.Connect(t, node.DSN))
-	}
+	client, sleepers := pgtest.Connect(t, dsn), countSleepers(t, cluster)
 	copies := func(want int) func() error {
 		return func() error {
-			n := 0
-			for _, node := range nodes {
-				n += len(node.Exec(t, running))
-			}
-			if n != want {
+			if n := sleepers(); n != want {
 				return fmt.Errorf("it runs %d times", n)
 			}
 			return nil
@@ -94,10 +85,7 @@ func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
 		_, err := client.Do("Query " + inSlot("select pg_sleep(600) as s@", round) + " | until nothing")
 		testkit.Must(t, err)
 		testkit.Eventually(t, "the read runs once", copies(1))
-		testkit.Must(t, pgtest.Cancel(dsn, client.CancelRequest()))
-		if replies, err := client.Do("until ReadyForQuery"); err != nil || replies.Failure() != "ERROR 57014" {
-			t.Fatalf("%v\n%s", err, replies)
-		}
+		wantCancelled(t, dsn, client)
 		testkit.Eventually(t, "nothing of it is left", copies(0))
 	}
 }
@@ -106,7 +94,7 @@ func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
 func TestALongReadThatNobodyWaitsForIsCancelledOnThePrimary(t *testing.T) {
 	t.Parallel()
 	cluster, _, dsn := startSmall(t, 18, 1)
-	server := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
+	sleepers := countSleepers(t, cluster)
 	holder, first, second := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
 	for round := 0; metric(t, cluster, "holdfast_reads_moved_total") == 0; round++ {
 		if round == 100 {
@@ -122,12 +110,9 @@ func TestALongReadThatNobodyWaitsForIsCancelledOnThePrimary(t *testing.T) {
 		if replies, err := first.Do("until ReadyForQuery"); err != nil || replies.Failure() != "" {
 			t.Fatalf("%v\n%s", err, replies)
 		}
-		testkit.Must(t, pgtest.Cancel(dsn, second.CancelRequest()))
-		if replies, err := second.Do("until ReadyForQuery"); err != nil || replies.Failure() != "ERROR 57014" {
-			t.Fatalf("%v\n%s", err, replies)
-		}
+		wantCancelled(t, dsn, second)
 		holder.Exec(t, "select txid_current()") // it needs the only backend
-		if rows := server.Exec(t, "select from pg_stat_activity where wait_event = 'PgSleep'"); len(rows) > 0 {
+		if sleepers() > 0 {
 			t.Fatal("the read still runs")
 		}
 	}
