@@ -119,6 +119,7 @@ func (b *bench) settingsOfWriters() comparison {
 		sides: []side{
 			b.besideNone("UPDATEs, 256 custom", updates, nil),
 			b.besideNone("UPDATEs, 248 custom and 8 of PostgreSQL's", updates, eight),
+			b.besideNone("UPDATEs as simple queries, the same 8", simpleWrites(manyClients), eight),
 			b.besideNone("transactions, 256 custom", blocks, nil),
 			b.besideNone("transactions, 248 custom and 8 of PostgreSQL's", blocks, eight),
 		},

@@ -103,6 +103,13 @@ func pointWrites(clients int) workload {
 	}
 }
 
+// simpleWrites is pointWrites in the simple protocol.
+func simpleWrites(clients int) workload {
+	return workload{clients: clients, writes: true, op: func(ctx context.Context, c *client) error {
+		return c.Exec(ctx, "update bench_item set stock = stock + 1 where id = "+strconv.FormatInt(c.key(), 10)).Close()
+	}}
+}
+
 // transactions reads one item and adds one to the stock of another, each statement in a round trip of its own.
 // The second is drawn evenly, since a hot row would be all that is measured.
 func transactions(clients int) workload {

@@ -34,7 +34,7 @@ A write must know when it is sent whether another will follow, so a stack is mad
 ## What had to be true
 
 - **Nothing follows a prelude.** If the settings of the one ahead failed, the next would run on the assumption that they had not, and commit. A read is simply thrown away then.
-  So sessions whose settings all differ stack little.
+  So sessions whose settings all differ [borrow them](session-settings.md#writes-that-borrow).
 - **The timeout comes before the Parse,** which can wait for a table's lock.
 - **The statement must not notice.** A function that traps `query_canceled` would take our timeout for its own, so the catalog now marks those. A shorter timeout of the session's stays.
 - **A Query's wrapper must end even after an error.** One more Sync ahead of its COMMIT turns that into a rollback.

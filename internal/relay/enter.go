@@ -60,8 +60,9 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !w.started {
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
 		w.queued = r.now - w.since
-		s.prelude(stmts, bind)
-		s.limitTime(stmts)
+		if !s.prelude(stmts, bind) {
+			s.limitTime(stmts)
+		}
 		if s.openBlock(); w.status == wire.Failed {
 			s.failBlock()
 			return false
@@ -107,6 +108,10 @@ func (s *Session) mayRun(stmts []effects.Statement) bool {
 		case w.read && !provenRead(st):
 			w.misjudged = true
 			s.rerunAlone() // the catalog has changed since the survey
+			return false
+		case w.borrower != nil && !w.read && !stackableWrite(st):
+			w.unstacked = true
+			s.rerun() // the catalog has changed, and what it has borrowed may no longer do
 			return false
 		case w.unmarked && st.Flags&effects.Writes != 0, w.digests.Verifying() && st.Flags&effects.Outside != 0:
 			s.fail(errEffectUnknown) // the live catalog shows that the first run was no mere read

@@ -13,7 +13,8 @@ var (
 // prelude brings the backend to the session's state, ahead of a transaction.
 // It is a transaction of its own, so that the client's rollback cannot undo it,
 // and it has no Sync, so that the client's request is skipped if it fails.
-func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
+// It returns false if the backend needed no lasting change.
+func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
 	b, needed := s.backend, s.neededSettings(stmts, bind)
 	kept, borrows := needed, s.borrows(needed, stmts)
 	if borrows {
@@ -27,12 +28,13 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) {
 		s.applySettings(kept)
 		s.claimSequences(stmts, prelude)
 		s.run(sqlCommit, prelude)
-		s.w.implicit = false
+		s.w.implicit, changed = false, true
 	}
 	if borrows {
 		s.w.borrower = &stmts[0]
 		s.borrow(needed)
 	}
+	return changed
 }
 
 // neededSettings returns the session's settings that a backend must have for the

@@ -109,7 +109,10 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.rerunAlone()
 		return
 	}
-	w.erred, w.aborted, w.tag, w.overran = true, true, "", w.limited && string(code) == codeCanceled
+	w.erred, w.aborted, w.tag, w.overran = true, true, "", e.role == loan
+	if string(code) == codeCanceled {
+		w.overran = w.limited
+	}
 	s.statements.Undo(int(e.undo))
 	w.changes = w.changes[:min(len(w.changes), int(e.changes))] // the rest were skipped
 	if e.role == closing {

@@ -53,6 +53,7 @@ const (
 	client   role = iota // they go to the client
 	support              // they are dropped, but an error is the client's
 	prelude              // an error means that the backend lacks the session's state
+	loan                 // an error means that a write could not borrow its settings, and runs again alone
 	closing              // support for the end of a transaction; an error ends it too
 	epilogue             // it follows the transaction; an error is the proxy's trouble
 	optional             // an error is ignored

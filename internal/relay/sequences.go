@@ -88,6 +88,9 @@ func (s *Session) readSequences() {
 		if i < len(advanced)-1 && len(advanced) > 2 {
 			s.send(syncMessage, optional)
 		}
+		if !s.w.open {
+			s.borrowRoleAgain()
+		}
 		var e *expect
 		if oid == session.Lastval {
 			e = s.run(sqlLastval, optional)

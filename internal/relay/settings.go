@@ -292,8 +292,11 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	if w.borrower != nil {
 		// Those stacked behind it count on the backend's settings staying as they are.
 		if len(stmts) > 0 && &stmts[0] != w.borrower {
-			s.borrow(s.neededSettings(stmts, bind))
+			if s.borrow(s.neededSettings(stmts, bind)); w.limited {
+				s.run(sqlLimitTime, support)
+			}
 		}
+		s.claimSequences(stmts, support)
 		return
 	}
 	one := func(name string) {

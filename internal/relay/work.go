@@ -137,7 +137,7 @@ type attempt struct {
 	snapshot       bool               // it is repeatable read or serializable
 	blind          bool               // it may change a setting whose name is not known, which matters once it commits
 	opaque         bool               // a statement that is not understood has succeeded
-	borrower       *effects.Statement // the read whose settings were set in its own transaction, if any
+	borrower       *effects.Statement // the statement whose settings were set in its own transaction, if any
 	changes        []change
 	values         map[string]*string   // of changed settings; nil for one that is not defined
 	triggersMaySet bool                 // a write of its may change a setting, perhaps only at the commit

@@ -19,7 +19,7 @@ type stacking struct {
 	lone    bool // the request is one plain write and nothing else
 	leads   bool // it is being sent, and another is to go behind it
 	limited bool // it was sent under the timeout
-	overran bool // and that has ended it
+	overran bool // and that has ended it, or the server has refused its loan
 }
 
 // stackableWrite reports whether a statement has all its effects in its own
@@ -83,10 +83,10 @@ func (r *Relay) attachWrites(s *Session, b *Backend) {
 	}
 }
 
-// limitTime comes ahead of the first message of a write that leads. No write may
+// limitTime comes ahead of the first message of a write that leads, and after any loan. No write may
 // follow a prelude: if that failed, it would run and commit with the wrong settings.
 func (s *Session) limitTime(stmts []effects.Statement) {
-	if w := s.w; w.leads && w.pending == 0 && len(stmts) == 1 && stackableWrite(&stmts[0]) {
+	if w := s.w; w.leads && len(stmts) == 1 && stackableWrite(&stmts[0]) {
 		w.limited = true
 		s.run(sqlLimitTime, support)
 	}
