@@ -11,7 +11,7 @@ var builtinFlags = byName(map[Flags]string{
 	0: `amvalidate array_sample array_shuffle bernoulli clock_timestamp gen_random_uuid pg_is_in_recovery
 		pg_partition_ancestors pg_partition_tree pg_sleep pg_sleep_for pg_sleep_until random random_normal
 		system timeofday uuidv4 uuidv7 lo_get suppress_redundant_updates_trigger tsvector_update_trigger
-		tsvector_update_trigger_column unique_key_recheck set_config nextval setval pg_logical_emit_message
+		tsvector_update_trigger_column unique_key_recheck set_config nextval pg_logical_emit_message
 		query_to_xml query_to_xml_and_xmlschema query_to_xmlschema ts_rewrite ts_stat pg_get_wait_events
 		pg_get_wal_resource_managers`,
 
@@ -20,7 +20,11 @@ var builtinFlags = byName(map[Flags]string{
 	PrimaryOnly | ReadsSequence: `currval lastval`,
 
 	PrimaryOnly | TransactionTime: `pg_current_snapshot pg_current_xact_id_if_assigned pg_export_snapshot
-		txid_current_if_assigned txid_current_snapshot pg_show_all_settings`,
+		txid_current_if_assigned txid_current_snapshot`,
+
+	PrimaryOnly | TransactionTime | SeesTimeout: `pg_show_all_settings`,
+
+	SeesTimeout: `setval`,
 
 	PrimaryOnly: `current_query currtid2 inet_client_addr inet_client_port mxid_age pg_available_extension_versions
 		pg_available_extensions pg_available_wal_summaries pg_backend_pid pg_blocking_pids pg_collation_actual_version

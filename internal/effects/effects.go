@@ -58,7 +58,8 @@ const (
 	SessionLock
 	// Deferred means that it may leave a constraint or trigger for the commit to run.
 	Deferred
-	// SeesTimeout means that it may read statement_timeout, or trap the error that ends it.
+	// SeesTimeout means that a first run under a short statement_timeout could show: it may
+	// read the setting, trap the error, or call setval, which a rollback does not undo.
 	SeesTimeout
 )
 

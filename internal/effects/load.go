@@ -199,6 +199,7 @@ func (l *loader) systemRelation(rel relation, kind byte) {
 		l.flag(rel.Actions[actRead], PrimaryOnly|TransactionTime)
 	}
 	if rel.Name == "pg_settings" {
+		l.flag(rel.Actions[actRead], SeesTimeout)
 		l.flag(rel.Actions[actUpdate], Opaque) // a rule turns it into set_config
 	}
 	if kind != 'v' {
