@@ -90,6 +90,15 @@ Two older faults came to light because the waits made their windows wide:
 - A client that left between its `SET`'s commit and the proxy's noting it left the setting on the backend for the next session.
 - Recovery wiped the note that a session must end. A listener with a statement under way at a failover stayed connected, and deaf.
 
+## How long a reply may be held
+
+A held reply was first refused after 9.5 s, whatever the cause. So a quorum that lagged, but moved, gave 08007 where the server would simply have waited.
+It took less lag than that. The proxy remembers 1,024 answers of the frontier, half a second's worth on a fast network, and an older ticket took the oldest
+position that was left. While the lag was longer, that target moved as fast as the quorum did. In the simulation a lag of 2 s released nothing.
+
+The frontier now follows one ticket at a time until it is safe, which bounds the wait at twice the lag and needs no memory for each reply. The limit counts from
+the quorum's last progress. Holds that have ended no longer add up either: a cursor read with Execute and Flush is one request, and was refused once they came to 9.5 s.
+
 ## What it costs
 
 - In the mode, each read on the primary and each statement in a transaction takes about a commit longer, and a large result moves 1 MiB for each wait.

@@ -36,10 +36,28 @@ A write must know when it is sent whether another will follow, so a stack is mad
 - **Nothing follows a prelude.** If the settings of the one ahead failed, the next would run on the assumption that they had not, and commit. A read is simply thrown away then.
   So sessions whose settings all differ [borrow them](session-settings.md#writes-that-borrow).
 - **The timeout comes before the Parse,** which can wait for a table's lock.
-- **The statement must not notice.** A function that traps `query_canceled` would take our timeout for its own, so the catalog now marks those. A shorter timeout of the session's stays.
+- **The statement must not notice.** A function that traps `query_canceled` would take our timeout for its own, so the catalog now marks those, with those that read `pg_settings`
+  or call `setval`, which a second run could take back past values drawn meanwhile. A shorter timeout of the session's stays, and its error is the client's.
 - **A Query's wrapper must end even after an error.** One more Sync ahead of its COMMIT turns that into a rollback.
-- **Its backend is never paused,** since a timeout cannot end a blocked send. Its output is bounded by the 100 ms instead.
+- **Its backend is never paused,** since a timeout cannot end a blocked send. Its output is bounded by the 100 ms instead, and a shape with a large result leaves the stacks.
+- **A FATAL belongs to the write that is running.** At first it went to all of the stack: 12 calls of `pg_terminate_backend` ended 76 sessions.
 - **A second run queues like any other.** In the replays' lane it would have passed the [guard against pile-ups](pile-ups.md).
+
+## A timeout can come after the commit
+
+We had taken 57014 as proof that a write had not committed. But PostgreSQL's timer only sets a flag. If it fires between a COMMIT's last look at that flag and
+its stopping the timer, the commit goes through, and the error goes to the next message. The proxy then ran the write again.
+
+The window is too short for chance to find: 1.1 million writes with backends stopped at random for 105 ms, and 820,000 under a timeout of 1 ms, had no double.
+A debugger that held a backend for 150 ms in `EndTransactionBlock` gave five doubled rows in six stops. With the two changes below it gave none.
+
+| Option | What became of it |
+|---|---|
+| **Ignore an error that follows the COMMIT's tag** | Built, for every COMMIT: a session's own timeout could likewise have it told 57014 for a transaction that stood |
+| **Lift the limit ahead of a Query's COMMIT** | Built too. A COMMIT that times out leaves its block open, so the proxy must hang up on the stack. It costs one small statement, for stacked Queries only |
+| Lift it in the marker | Not built. Every commit would pay, and a marker with no xid runs nothing |
+
+An extended write needs neither, since its commit is a Sync, for which no timer runs.
 
 ## With 400 backends
 

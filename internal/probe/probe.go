@@ -46,10 +46,13 @@ const AsyncMarker = ForcedAsyncMarker + ifWritten
 // Barrier commits only once the quorum has everything written before it.
 const Barrier = waiting + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', '')`
 
-// LimitTime ends the transaction's later statements after 100 ms each, unless the session's limit is shorter.
+// LimitTime ends the transaction's later statements after 100 ms each. If the session's limit is shorter it does nothing, and gives no row.
 const LimitTime = `select pg_catalog.set_config('statement_timeout', '100', true)
  where pg_catalog.current_setting('statement_timeout') operator(pg_catalog.!~~) '_ms'
   and pg_catalog.current_setting('statement_timeout') operator(pg_catalog.!~~) '__ms'`
+
+// LiftLimit lets the rest of the transaction take any time.
+const LiftLimit = `set local statement_timeout = 0`
 
 // Set returns the statement that changes n settings, in order, and gives no row.
 // $1 is a boolean that makes the changes local. Each setting has two more

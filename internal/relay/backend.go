@@ -340,6 +340,9 @@ func (b *Backend) readyForQuery(msg []byte) {
 		case e.reads == barrierDone && w.epilogue == sent:
 			w.confirmed, w.needBarrier, w.unproven, w.waited = true, false, 0, true
 		}
+	} else if e.reads == commitDone && b.status != wire.Idle && len(b.users) > 0 {
+		b.lose(nil) // a client that has left has its block open, and others are behind it
+		return
 	}
 	b.continueAfter(e.s)
 	if e.reads != replicaPosition { // the read behind a probe is the one that bears the round trip

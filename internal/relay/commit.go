@@ -88,20 +88,28 @@ func (s *Session) commit(st *effects.Statement) bool {
 	switch {
 	case st != nil && !commits:
 		w.tag, w.aborted = commandTag(false), true
-		s.run(sqlRollback, closing)
+		s.closeBlock(sqlRollback)
 	case st != nil:
 		w.tag = commandTag(true)
 		fallthrough
 	case w.wrapped:
 		if w.limited {
-			s.surviveError()
+			s.secureCommit()
 		}
-		s.run(sqlCommit, closing)
+		s.closeBlock(sqlCommit)
 	}
 	s.send(syncMessage, closing).reads = commitDone
 	s.sendEpilogue()
 	w.drain = true
 	return true
+}
+
+// closeBlock runs COMMIT or ROLLBACK. A statement timeout that fires too late to stop
+// it fails the next message, which is the Close of its portal, and says nothing of the outcome.
+func (s *Session) closeBlock(st *session.Statement) {
+	s.run(st, closing)
+	queue := &s.backend.queue
+	queue.at(queue.len() - 1).role = optional
 }
 
 // mark leaves evidence of the commit in the WAL. The replies so far are flushed

@@ -26,6 +26,14 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 	return w.waits.total
 }
 
+// waitedSoFar is the total for the present request.
+func (w *work) waitedSoFar() time.Duration {
+	if w.waits.request != w.began {
+		return 0
+	}
+	return w.waits.total
+}
+
 // queuedTooLong takes the total of the waits. Those for a primary do not count
 // against QueueTimeout, or one that is shorter than a failover would fail every request.
 func (s *Session) queuedTooLong(total time.Duration) bool {
@@ -45,9 +53,14 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		s.cancel()
 		return
 	}
-	if w.heldAt != 0 && w.wait <= forRoom && r.now >= w.heldAt+r.holdLimit() {
-		s.timedOut() // what it has been promised is still held
-		return
+	if w.heldAt != 0 && (w.wait <= forRoom || w.wait == forSafe) {
+		if r.now >= s.proofDue() {
+			s.timedOut()
+			return
+		}
+		if w.wait == forSafe && !w.digests.Verifying() { // a replay has its own limit too
+			return
+		}
 	}
 	switch w.wait {
 	case forPrimary, forFresh, forBackend, forSafe:

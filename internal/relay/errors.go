@@ -16,6 +16,8 @@ const (
 	codeInBlock          = "25001"
 	codeNoBlock          = "25P01"
 	codeFailedBlock      = "25P02"
+	codeIdleInBlock      = "25P03"
+	codeBlockTimeout     = "25P04"
 	codeNoStatement      = "26000"
 	codeSerialization    = "40001"
 	codeReservedName     = "42939"

@@ -95,9 +95,6 @@ func (s *Session) releaseFromPrimary() {
 		b.resume()
 	}
 	if w.wait == forSafe {
-		if !w.digests.Verifying() {
-			w.due = 0
-		}
 		s.wake()
 	}
 }
@@ -111,9 +108,17 @@ func (s *Session) outlivedEpoch() {
 	}
 }
 
+// proofDue is when a client that waits for the quorum must be refused. Like a
+// commit on the server, it waits for as long as the quorum makes progress.
+func (s *Session) proofDue() time.Duration {
+	r := s.r
+	left := max(r.holdLimit()-s.w.waitedSoFar(), r.cfg.Hold/40) // it has run, and most likely needs only a moment
+	return max(s.w.heldAt, r.frontier.Advanced()) + left
+}
+
 // mayHaveActed reports whether a session that waits for the quorum may have done something that lasts.
 func (w *work) mayHaveActed() bool {
-	return w.unproven != 0 && (w.token != 0 && !w.aborted || w.unjudged)
+	return (w.unproven != 0 || w.heldAt != 0) && (w.token != 0 && !w.aborted || w.unjudged)
 }
 
 // giveUpProof tells the client that its outcome is unknown.

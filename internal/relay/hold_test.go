@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/control"
 	"holdfast/internal/wire"
 )
 
@@ -200,8 +201,7 @@ func TestAProvenNoticeDoesNotTakeTheTagWithIt(t *testing.T) {
 	for len(s.out) == 0 {
 		w.turn(1)
 	}
-	for !strings.Contains(string(s.flushed), "SELECT") && s.step() { //nolint:revive // the work is in the condition
-	}
+	s.runUntil(func() bool { return strings.Contains(string(s.flushed), "SELECT") })
 	s.out = nil // its commit never comes
 	w.quorumDelay = 1
 	w.wait(20 * time.Millisecond)
@@ -222,4 +222,101 @@ func TestAClientThatLeavesWhileHeldLeavesNoSetting(t *testing.T) {
 	for _, s := range w.servers {
 		w.want("the setting on a backend", s.settings["app.tenant"], "")
 	}
+}
+
+// lagBy keeps the quorum that far behind a log that grows, until done or for a minute.
+func (w *simulation) lagBy(lag time.Duration, done func() bool) {
+	const step = 500 * time.Microsecond
+	w.quorumDelay = never
+	w.written += control.LSN(lag / step)
+	for end := w.now + time.Minute; !done() && w.now < end; w.now += step - 200*time.Microsecond {
+		w.written++
+		w.safe = w.written - control.LSN(lag/step)
+		w.flushed = w.written
+		w.turn(1)
+	}
+}
+
+// A commit that waits on the server has no limit either, while the standbys make progress.
+func TestAHeldReplyIsReleasedHoweverFarTheQuorumLags(t *testing.T) {
+	for _, lag := range []time.Duration{2 * time.Second, 12 * time.Second} {
+		for _, text := range []string{"insert into t values (1)", "begin; " + tellByNotice} {
+			w := newAsyncSimulation(t)
+			c := w.newClient()
+			c.query(tellByRow)
+			began := w.now
+			c.s.Receive(encode(&pgproto3.Query{String: text}))
+			w.lagBy(lag, func() bool { return !c.s.midRequest && c.s.w == nil || c.s.w != nil && c.s.w.wait == forInput })
+			w.want(text, c.answer(), "")
+			w.want("it took at most twice the lag for each wait", w.now-began < 5*lag, true)
+		}
+	}
+}
+
+// A cursor that is read with Execute and Flush is one request, however long it lasts.
+func TestHoldsThatHaveEndedDoNotCountAgainstTheNext(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	c.query("begin")
+	for range 12 {
+		w.quorumDelay = never
+		w.wait(20 * time.Millisecond)
+		c.s.Receive(encode(append(runOnce(tellByRow, 0), &pgproto3.Flush{})...))
+		w.wait(time.Second)
+		w.quorumDelay = 1
+		w.wait(20 * time.Millisecond)
+		w.want("the replies", c.link.answers(), "12DC")
+	}
+}
+
+func TestLosingItsBackendGivesAHeldReplyNoMoreTime(t *testing.T) {
+	for text, code := range map[string]string{"insert into t values (2)": codeOutcomeUnknown, "begin; " + tellByRow: codeNoPrimary} {
+		w := newAsyncSimulation(t)
+		hog, c := w.newClient(), w.newClient()
+		hog.query("begin; insert into t values (1)")
+		w.want("the answer without a backend", c.query(text), noAnswer)
+		w.wait(4 * time.Second)
+		w.quorumDelay = never
+		w.wait(20 * time.Millisecond)
+		hog.s.Closed()
+		w.wait(time.Second)
+		w.want("it is held", c.s.w.heldAt != 0, true)
+		w.crash()
+		w.announce()
+		w.wait(4700 * time.Millisecond)
+		w.want(text, c.answer(), code)
+	}
+}
+
+func TestAHeldReplyIsNotTakenForAnIdleClient(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	c.query("begin; insert into t values (1)")
+	w.quorumDelay = never
+	w.wait(20 * time.Millisecond)
+	w.want("the answer", c.query("insert into t values (2)"), noAnswer)
+	s := w.servers[0]
+	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeIdleInBlock})
+	s.flush()
+	s.dead, w.quorumDelay = true, 1
+	w.want("the answer after the server's timeout", c.answer()+c.query("commit"), "")
+	w.want("rows", len(w.rows), 2)
+}
+
+// The notice has paused the backend, so what follows the commit is not read.
+func TestACommitBehindAHeldNoticeIsNeverCalledUndone(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	const text = tellByNotice + "; insert into t values (1); set work_mem = 1"
+	c.query(text)
+	clear(w.rows)
+	w.quorumDelay = never
+	w.wait(20 * time.Millisecond)
+	c.s.Receive(encode(&pgproto3.Query{String: text}))
+	s, safe := w.servers[0], w.safe
+	w.relay.Turn()
+	s.runUntil(func() bool { return len(w.rows) > 0 && s.out[0] != wire.Close && s.out[0] != wire.Sync })
+	s.out, w.safe = nil, safe
+	w.wait(9900 * time.Millisecond)
+	w.want("the answer", c.answer(), codeOutcomeUnknown)
 }

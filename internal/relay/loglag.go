@@ -20,13 +20,15 @@ func (r *Relay) logFallsBehind() bool {
 }
 
 // noteLogLag stops and restarts writes at an answer of the frontier. They stop
-// for no longer than a commit would wait, since the log may not be theirs.
+// for no longer than a commit would wait, since the log may not be theirs. Answers
+// can come together, so only one that was asked for after the restart stops them again.
 func (r *Relay) noteLogLag() {
 	f := &r.frontier.Latest
-	switch lag, lead := r.logLag(); {
-	case f.AsyncBelow == 0 || lag <= lead || r.writesAwait != 0 && r.writesAwait <= f.Safe:
-		r.writesAwait = 0
-	case r.writesAwait == 0:
+	lag, lead := r.logLag()
+	switch behind := f.AsyncBelow != 0 && lag > lead; {
+	case r.writesAwait != 0 && (!behind || r.writesAwait <= f.Safe):
+		r.writesAwait, r.writesResumed = 0, r.now
+	case r.writesAwait == 0 && behind && r.frontier.Heard() >= r.writesResumed:
 		r.writesAwait = f.Written
 	}
 }

@@ -21,3 +21,27 @@ func TestWritesWaitForALaggingLogBeforeTheyTakeLocks(t *testing.T) {
 	w.quorumDelay = 1
 	w.want("the answer", c.answer(), "")
 }
+
+// A busy agent answers several requests at once.
+func TestWritesThatTheLogLetsGoAreSentBeforeTheyAreStoppedAgain(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	w.want("the first answer", c.query("insert into t values (1)"), "")
+	w.quorumDelay, w.written = never, w.written+w.window*3/4
+	w.wait(50 * time.Millisecond)
+	w.want("the answer while the log lags", c.query("insert into t values (2)"), noAnswer)
+
+	w.answerDelay = time.Hour
+	for w.wait(5 * time.Millisecond); len(w.answers) > 0; w.answers = w.answers[1:] {
+		w.feed.Receive(w.answers[0].frame)
+	}
+	w.safe, w.flushed, w.written = w.written, w.written, w.written+w.window*3/4
+	w.wait(20 * time.Millisecond)
+	w.want("answers on their way", len(w.answers) > 1, true)
+	for _, a := range w.answers {
+		w.feed.Receive(a.frame)
+	}
+	w.answers, w.answerDelay = nil, 0
+	w.wait(20 * time.Millisecond)
+	w.want("rows", len(w.rows), 2)
+}

@@ -26,8 +26,12 @@ type commitMode struct {
 	plainUntil time.Duration // the end of the last lease that came without Hold
 	deafUntil  time.Duration // before then, the proxy's requests do not reach the agent
 
-	overruns float64 // how likely an insert is to pass the time limit of a stack
-	flood    bool    // applications send mostly single inserts
+	overruns     float64 // how likely an insert is to pass the time limit of a stack
+	stalls       float64 // the same, for a COMMIT
+	lateTimeouts bool    // a session's timeout fires too late to stop its COMMIT
+	ownTimeout   bool    // sessions have a timeout shorter than a stack's, which every insert passes
+	timeouts     int     // how many have
+	flood        bool    // applications send mostly single inserts
 
 	written control.LSN
 	visible control.LSN // the latest commit that did not wait

@@ -14,6 +14,9 @@ const holdBack = 64 << 10
 // be the one that says that a statement is complete.
 func (s *Session) pass(p []byte, midMessage bool) {
 	w := s.w
+	if w.lone && len(w.held) >= holdBack {
+		w.keepOutOfStacks() // there, nothing could slow it to its client's pace
+	}
 	full := len(w.held) >= holdBack && !w.replica && !w.limited && (w.unproven == 0 || len(w.held) >= holdBackUnproven)
 	if full && !s.deliverPart(midMessage) {
 		return

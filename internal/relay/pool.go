@@ -61,6 +61,7 @@ type pools struct {
 	primaryDelay  time.Duration // the delay of the primary's pool that was last served
 	withinShareAt time.Duration // when a sweep last found no more backends than the share
 	writesAwait   control.LSN   // to be safe, before more of them start; zero if they may
+	writesResumed time.Duration // when they last could again
 	nextShift     time.Duration
 	nextSteal     time.Duration
 	usage         usage

@@ -12,7 +12,7 @@ import (
 )
 
 // lose gives up a backend and has its sessions recover. cause is the FATAL
-// that the server sent, if any.
+// that the server sent, if any. It is nothing to those who were waiting their turn there.
 func (b *Backend) lose(cause *wire.Error) {
 	if b.state >= retiring {
 		return
@@ -20,9 +20,25 @@ func (b *Backend) lose(cause *wire.Error) {
 	if b.state != dialing {
 		b.r.counters.BackendsLost++
 	}
+	served := b.served()
 	for _, s := range b.evacuate() {
-		s.interrupted(b, cause)
+		if s == served {
+			s.interrupted(b, cause)
+		} else {
+			s.interrupted(b, nil)
+		}
 	}
+}
+
+// served returns the session that the backend is working or waiting for, if any.
+func (b *Backend) served() *Session {
+	switch {
+	case b.queue.len() > 0:
+		return b.queue.front().s
+	case len(b.users) > 0:
+		return b.users[0]
+	}
+	return nil
 }
 
 // evacuate retires a backend and returns the sessions that were on it.
@@ -85,7 +101,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		w.due = r.now + r.holdLimit()
 	}
 	if w.heldAt != 0 {
-		w.due = min(w.due, w.heldAt+r.holdLimit())
+		w.due = min(w.due, s.proofDue())
 	}
 	if b.replica {
 		w.solo = true
@@ -105,6 +121,8 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	if !r.serving() || r.servingSince > w.sentAt || cause != nil && !aimedAtSession(cause.Code) {
 		cause = nil // agents end the backends of a proxy that has been out of touch
+	} else if cause != nil && cause.Code == codeIdleInBlock && w.heldAt != 0 {
+		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)
 }
@@ -112,7 +130,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 // aimedAtSession reports whether a FATAL may be meant for the client: an
 // operator's terminate, one of its own timeouts, or its breach of the protocol.
 func aimedAtSession(code string) bool {
-	return code == codeAdminShutdown || code == codeProtocol || code == "25P03" || code == "25P04"
+	return code == codeAdminShutdown || code == codeProtocol || code == codeIdleInBlock || code == codeBlockTimeout
 }
 
 // resolve has the backend fenced, and its commit judged if it has one. Even

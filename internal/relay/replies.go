@@ -57,6 +57,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotSequence(e.oid, row.Value())
 	case markerWritten:
 		w.logged = true
+	case timeLimited:
+		w.timed = true
 	case holdings:
 		w.gotHoldings(&row)
 	}
@@ -111,7 +113,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	w.erred, w.aborted, w.tag, w.overran = true, true, "", e.role == loan
 	if string(code) == codeCanceled {
-		w.overran = w.limited
+		w.overran = w.timed
 	}
 	s.statements.Undo(int(e.undo))
 	w.changes = w.changes[:min(len(w.changes), int(e.changes))] // the rest were skipped

@@ -37,6 +37,7 @@ var (
 	sqlForcedAsyncMarker = session.Own(probe.ForcedAsyncMarker, oidText, oidLSN)
 	sqlBarrier           = session.Own(probe.Barrier)
 	sqlLimitTime         = session.Own(probe.LimitTime)
+	sqlLiftLimit         = session.Own(probe.LiftLimit)
 	sqlCopy              = session.Own(probe.Copy, oidText, oidText)
 	sqlCurrval           = session.Own(probe.Currval, oidRegclass)
 	sqlLastval           = session.Own(probe.Lastval)
@@ -71,6 +72,7 @@ const (
 	portalClosed
 	refusal // its error stands for the attempt's refusal
 	markerWritten
+	timeLimited
 	barrierDone
 	statementShape
 	replicaPosition // on every message of a probe, whose number is in oid

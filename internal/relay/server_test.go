@@ -63,6 +63,7 @@ type server struct {
 	kept, flushed []byte // replies
 	status        byte
 	skipping      bool
+	timedOut      bool // after its last look for interrupts, so that the next message fails
 	statements    map[string]string
 	portals       map[string]bound
 	rows          []string // inserted by the open transaction
@@ -104,6 +105,9 @@ func (s *server) step() bool {
 		s.skipping = false
 		s.ready()
 	case s.skipping:
+	case s.timedOut:
+		s.timedOut, s.skipping = false, true
+		s.fail(codeCanceled)
 	case kind == wire.Flush:
 		s.flush()
 	case kind == wire.Query, kind == wire.FunctionCall:
@@ -117,6 +121,15 @@ func (s *server) step() bool {
 		s.skipping = !s.extended(kind, &body)
 	}
 	return true
+}
+
+// runUntil handles messages ahead of the simulation, and stops at a chosen one.
+func (s *server) runUntil(there func() bool) {
+	for !there() {
+		if !s.step() {
+			s.world.t.Fatal("the backend has run out of messages")
+		}
+	}
 }
 
 // waitsForRow reports whether the next message is a Query for the one row that
@@ -238,7 +251,10 @@ func (s *server) execute(p bound) bool {
 		return false
 	case verb == "COMMIT" && s.failsAtCommit():
 		return false
+	case verb == "COMMIT" && s.overruns(s.world.stalls):
+		return s.failWith(codeCanceled, overrun)
 	case verb == "COMMIT", verb == "ROLLBACK":
+		s.timedOut = len(s.rows) > 0 && s.world.lateTimeouts
 		s.end(verb == "COMMIT" && s.status != wire.Failed)
 	case s.status == wire.Failed:
 		return s.fail("25P02")
@@ -248,10 +264,17 @@ func (s *server) execute(p bound) bool {
 		return s.fail("22012")
 	case verb == "INSERT" && s.standby:
 		s.world.t.Errorf("a standby was sent %q", text)
+	case text == probe.LimitTime && s.world.ownTimeout:
 	case text == probe.LimitTime:
 		s.local["statement_timeout"] = "100"
-	case verb == "INSERT" && s.local["statement_timeout"] != "" && s.world.random.Float64() < s.world.overruns:
+		row(nil)
+	case text == probe.LiftLimit:
+		delete(s.local, "statement_timeout")
+	case verb == "INSERT" && s.overruns(s.world.overruns):
 		return s.failWith(codeCanceled, overrun)
+	case verb == "INSERT" && s.world.ownTimeout:
+		s.world.timeouts++
+		return s.fail(codeCanceled)
 	case verb == "INSERT":
 		s.rows = append(s.rows, text)
 	case text == lockRow:
@@ -297,6 +320,11 @@ func (s *server) execute(p bound) bool {
 	}
 	s.say(&pgproto3.CommandComplete{CommandTag: []byte(verb)})
 	return true
+}
+
+// overruns reports, with that chance, that the statement passes the time limit of a stack, if it has one.
+func (s *server) overruns(chance float64) bool {
+	return s.local["statement_timeout"] != "" && s.world.random.Float64() < chance
 }
 
 // lockRow keeps other backends' lockRow waiting until its transaction ends.

@@ -253,11 +253,11 @@ func simulate(t *testing.T, async bool, eachTurn func([]*application)) {
 			if seed%7 < 3 {
 				w.addFollowers(1 + int(seed%2))
 			}
-			w.commitTrouble = []float64{0, 0.1}[w.random.IntN(2)]
+			w.commitTrouble, w.lateTimeouts = []float64{0, 0.1}[w.random.IntN(2)], seed%3 == 1
 			if async {
 				w.wantAsync, w.lease, w.quorumDelay = seed%4 != 0, 40*time.Millisecond, []int{2, 8, 30}[w.random.IntN(3)]
 				w.window = []control.LSN{10, 100}[w.random.IntN(2)]
-				if w.flood, w.overruns = w.random.IntN(2) == 0, 0.05; w.flood {
+				if w.flood, w.overruns, w.stalls = w.random.IntN(2) == 0, 0.05, 0.05; w.flood {
 					w.relay.cfg.BackendStatements = 32
 				}
 			}

@@ -18,7 +18,8 @@ import (
 type stacking struct {
 	lone    bool // the request is one plain write and nothing else
 	leads   bool // it is being sent, and another is to go behind it
-	limited bool // it was sent under the timeout
+	limited bool // it was sent under the timeout, or a shorter one of the session's
+	timed   bool // the server says that it is the former
 	overran bool // and that has ended it, or the server has refused its loan
 }
 
@@ -88,14 +89,15 @@ func (r *Relay) attachWrites(s *Session, b *Backend) {
 func (s *Session) limitTime(stmts []effects.Statement) {
 	if w := s.w; w.leads && len(stmts) == 1 && stackableWrite(&stmts[0]) {
 		w.limited = true
-		s.run(sqlLimitTime, support)
+		s.run(sqlLimitTime, support).reads = timeLimited
 	}
 }
 
-// surviveError comes ahead of the COMMIT of a block that the proxy has put around
-// a write that leads. After an error that COMMIT is then not skipped, and rolls
-// back, so the next write never finds the block open.
-func (s *Session) surviveError() {
+// secureCommit comes ahead of the COMMIT of a block that the proxy has put around
+// a write that leads, so that the next write does not find the block open. That
+// COMMIT then cannot time out. After an error it is not skipped, and rolls back.
+func (s *Session) secureCommit() {
+	s.run(sqlLiftLimit, closing)
 	s.send(syncMessage, closing)
 	s.send(closeOwnPortal, closing)
 }
@@ -104,7 +106,10 @@ func (s *Session) surviveError() {
 func (s *Session) runAgainAlone() {
 	w := s.w
 	s.r.counters.OverranWrites++
-	w.first.Cost, w.unstacked = max(w.first.Cost, maxReadCost), true
+	w.keepOutOfStacks()
 	s.reset()
 	s.wake()
 }
+
+// keepOutOfStacks has a lone write run alone, and for a while the others of its shape.
+func (w *work) keepOutOfStacks() { w.first.Cost, w.unstacked = max(w.first.Cost, maxReadCost), true }

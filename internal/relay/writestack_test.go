@@ -3,8 +3,12 @@ package relay
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 func runOnce(text string, rows uint32) []pgproto3.FrontendMessage {
@@ -36,8 +40,10 @@ func TestOnlyALoneWriteIsFollowedBeforeItsAnswer(t *testing.T) {
 		for range 3 { // so that the backend has the proxy's statements, and lacks the leader's settings
 			w.want("the answer", follower.query(insert), "")
 		}
-		w.servers[0].backend.statements[sqlLimitTime.Alias] = &prepared{}
-		w.servers[0].statements[sqlLimitTime.Alias] = string(sqlLimitTime.Text)
+		for _, st := range []*session.Statement{sqlLimitTime, sqlLiftLimit} {
+			w.servers[0].backend.statements[st.Alias] = &prepared{}
+			w.servers[0].statements[st.Alias] = string(st.Text)
+		}
 		leader.s.Receive(test.request)
 		follower.s.Receive(whole)
 		leader.answer()
@@ -82,4 +88,112 @@ func TestAWriteWhoseClientHasLeftFailsWithoutHarmToItsStack(t *testing.T) {
 	leaver.s.Closed()
 	w.want("the answer", follower.answer(), "")
 	w.want("commits in doubt", w.relay.counters.InDoubt, uint64(0))
+}
+
+// stack is clients whose inserts, sent as Queries, go to one backend together.
+type stack struct {
+	w       *simulation
+	clients []simpleClient
+	round   int
+}
+
+func newStack(t *testing.T) *stack {
+	w := newAsyncSimulation(t)
+	w.relay.cfg.BackendStatements = 32
+	k := &stack{w: w, clients: []simpleClient{w.newClient(), w.newClient(), w.newClient()}}
+	for range 2 { // so that the backend has the proxy's statements
+		k.send()
+		k.want("", "", "")
+	}
+	k.w.want("a stack", w.relay.counters.StackedWrites > 0, true)
+	return k
+}
+
+func (k *stack) text(i int) string { return fmt.Sprintf("insert into t values (%d%d)", k.round, i) }
+
+func (k *stack) send() {
+	k.round++
+	for i, c := range k.clients {
+		c.s.Receive(encode(&pgproto3.Query{String: k.text(i)}))
+	}
+	k.w.relay.Turn()
+}
+
+// want checks each client's answer, and that its row is there once if that was a success.
+func (k *stack) want(codes ...string) {
+	k.w.t.Helper()
+	for i, c := range k.clients {
+		k.w.want(fmt.Sprint("answer ", i), c.answer(), codes[i])
+		k.w.want(fmt.Sprint("rows ", i), k.w.rows[k.text(i)], map[bool]int{true: 1}[codes[i] == ""])
+	}
+}
+
+// PostgreSQL reports a timeout that it noticed too late as the next message's error.
+func TestATimeoutThatComesAfterTheCommitChangesNothing(t *testing.T) {
+	k := newStack(t)
+	k.w.lateTimeouts = true
+	k.send()
+	k.want("", "", "")
+
+	k.w.wantAsync = false
+	k.w.wait(time.Second)
+	k.w.want("a block", k.clients[0].query("begin; insert into t values (1); commit"), "")
+	k.w.want("its rows", k.w.rows["insert into t values (1)"], 1)
+}
+
+func TestTheCommitOfAStackedQueryHasNoTimeLimit(t *testing.T) {
+	k := newStack(t)
+	k.w.stalls = 1
+	k.send()
+	k.want("", "", "")
+	k.w.want("backends lost", k.w.relay.counters.BackendsLost, uint64(0))
+}
+
+func TestAWriteThatPassesItsOwnTimeoutRunsOnce(t *testing.T) {
+	k := newStack(t)
+	k.w.ownTimeout = true
+	k.send()
+	k.want(codeCanceled, codeCanceled, codeCanceled)
+	k.w.want("runs", k.w.timeouts, 3)
+}
+
+func TestATerminateEndsOnlyTheSessionThatWasRunning(t *testing.T) {
+	k := newStack(t)
+	k.send()
+	s := k.w.servers[0]
+	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeAdminShutdown})
+	s.flush()
+	s.dead = true
+	k.want(noAnswer, "", "")
+	k.w.want("the first session has ended", k.clients[0].s.closed, true)
+}
+
+// The session's own timeout can end even the COMMIT that would have rolled it back.
+func TestABlockThatALeaverLeftOpenDoesNotFailTheNextWrite(t *testing.T) {
+	k := newStack(t)
+	k.send()
+	k.clients[0].s.Closed()
+	s := k.w.servers[0]
+	s.runUntil(func() bool { return s.token != "" && s.out[0] == wire.Sync })
+	s.step()
+	s.timedOut = true
+	k.w.want("the next write's answer", k.clients[1].answer(), "")
+	k.w.want("its rows", k.w.rows[k.text(1)], 1)
+}
+
+// Nothing may pause the backend of a stack, so its results have no bound but the time limit.
+func TestAWriteWithALargeResultIsNotStackedAgain(t *testing.T) {
+	k := newStack(t)
+	k.clients[0].s.Receive(encode(&pgproto3.Parse{Query: tellAtLength}, &pgproto3.Sync{})) // a new shape waits for the catalog
+	k.clients[0].answer()
+	for round := range 2 {
+		before := k.w.relay.counters.StackedWrites
+		for _, c := range k.clients {
+			c.s.Receive(encode(&pgproto3.Query{String: tellAtLength}))
+		}
+		for _, c := range k.clients {
+			k.w.want("the answer", c.answer(), "")
+		}
+		k.w.want("stacked", k.w.relay.counters.StackedWrites > before, round == 0)
+	}
 }

@@ -32,6 +32,7 @@ type Frontier struct {
 	leaseEnd time.Duration
 	moved    time.Duration // when Fresh last changed
 	heard    time.Duration // when the latest answer was asked for
+	advanced time.Duration // when Safe last changed
 
 	sent, replied Ticket // requests, counted over all connections
 	answered      Ticket // the latest request whose answer counts
@@ -40,6 +41,10 @@ type Frontier struct {
 	sentAt        [history]time.Duration // by ticket
 	fresh         [history]control.LSN   // by ticket
 	written       [history]control.LSN   // by ticket
+
+	// The quorum may lag by more than the history, so one ticket at a time is followed until it is safe.
+	safe, followed Ticket
+	followedTo     control.LSN
 
 	roundTrip time.Duration // of a request, smoothed
 	lag       time.Duration // from sending a request until its ticket is ripe
@@ -105,6 +110,12 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 	if f.leaseEnd = f.heard + a.Lease; a.Fresh != f.Latest.Fresh {
 		f.moved = f.heard
 	}
+	if a.Safe != f.Latest.Safe {
+		f.advanced = f.heard
+	}
+	if f.followedTo <= a.Safe {
+		f.safe, f.followed, f.followedTo = f.followed, f.answered, f.written[f.answered%history]
+	}
 	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
 	f.Latest = *a
 	f.Latest.Replicas, f.witnesses.memoFor = replicas, 0
@@ -119,6 +130,7 @@ func (f *Frontier) Disconnected() { f.replied = f.sent }
 func (f *Frontier) NewEpoch() {
 	f.Disconnected()
 	f.answered, f.leaseEnd = 0, 0
+	f.safe, f.followed, f.followedTo = 0, 0, 0
 	f.Latest, f.witnesses = control.Frontier{}, witnesses{}
 }
 
@@ -139,6 +151,9 @@ func (f *Frontier) RoundTrip() time.Duration { return f.roundTrip }
 // Heard returns when the primary was last known to be serving.
 func (f *Frontier) Heard() time.Duration { return f.heard }
 
+// Advanced returns when the quorum was last known to be making progress.
+func (f *Frontier) Advanced() time.Duration { return f.advanced }
+
 // FreshAt returns a position no older than the ticket, once there is one.
 func (f *Frontier) FreshAt(t Ticket) (control.LSN, bool) {
 	if t > f.answered {
@@ -151,7 +166,7 @@ func (f *Frontier) FreshAt(t Ticket) (control.LSN, bool) {
 // shown when the ticket was taken. A standby has only what the primary flushed,
 // and the primary shows more only while replies are held.
 func (f *Frontier) Safe(t Ticket) bool {
-	return t <= f.answered && f.written[f.slot(t)] <= f.Latest.Safe
+	return t <= f.answered && (f.written[f.slot(t)] <= f.Latest.Safe || t <= f.safe)
 }
 
 // Holds reports whether what the primary has said by now may rest on a commit

@@ -1,7 +1,9 @@
 package commit
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -140,6 +142,32 @@ func TestVisibleCommitsAreAcknowledgedOnlyOnceTheyAreSafe(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The server has answered, and takes the wait for the quorum for the client's idleness.
+func TestAHeldReplyDoesNotEndItsSessionAsIdle(t *testing.T) {
+	eachAsyncRig(t, func(t *testing.T, r *rig) {
+		client, primary := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		const open = "select pid from pg_stat_activity where application_name = 'patient' and xact_start is not null"
+		client.Exec(t, "set application_name = patient", "begin", "insert into ledger values ('first')")
+		var answer func() string
+		resume := r.strand(t, 0, func() {
+			answer = begin(client, "Query insert into ledger values ('second'); set local idle_in_transaction_session_timeout = 300")
+		})
+		testkit.Eventually(t, "the server ends the backend", func() error {
+			if len(primary.Exec(t, open)) > 0 {
+				return errors.New("its transaction is open")
+			}
+			return nil
+		})
+		resume()
+		if got := answer(); got != "ok" {
+			t.Fatalf("the held statement got %q", got)
+		}
+		if client.Exec(t, "commit"); !maps.Equal(r.rows(t), map[string]int{"first": 1, "second": 1}) {
+			t.Errorf("the table has %v", r.rows(t))
+		}
+	})
 }
 
 // The lost transaction is repeatable read, so no replay brings its row back.

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -71,6 +72,27 @@ func writeEntries(t *testing.T, client *pgtest.Client, name string, stop *atomic
 	}
 }
 
+// terminateInStacks ends the backends of writes that wait for a lock. The writers behind them must not notice.
+func (r *rig) terminateInStacks(t *testing.T, locker *pgtest.Client) {
+	const terminate = "select pg_terminate_backend(pid) from pg_locks where not granted and locktype = 'transactionid'"
+	for round := range 4 {
+		r.awaitMode(t)
+		key, victim := fmt.Sprint("doomed", round), pgtest.Connect(t, r.DSN(0))
+		locker.Exec(t, "begin", "insert into entries (key) values ('"+key+"')")
+		answer := begin(victim, entry(key))
+		testkit.Eventually(t, "a write waits for the lock", func() error {
+			if len(locker.Exec(t, terminate)) == 0 {
+				return errors.New("none does")
+			}
+			return nil
+		})
+		locker.Exec(t, "rollback")
+		if got := answer(); got != "FATAL 57P01" {
+			t.Errorf("the terminated write got %q", got)
+		}
+	}
+}
+
 // An application may hold a lock until a write on another of its connections returns.
 func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 	t.Parallel()
@@ -117,6 +139,9 @@ func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 			}
 			return nil
 		})
+		if options.Engine == "postgres" {
+			r.terminateInStacks(t, locker)
+		}
 		dismiss()
 		want := int64(rounds)
 		for i := range done {
