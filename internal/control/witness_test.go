@@ -29,7 +29,16 @@ func TestAWitnessSpeaksForOneReceiverOfItsEpoch(t *testing.T) {
 		}
 
 		writer.run(t, "create table t (n int)")
-		for range 200 {
+		onStandbys := func(sql string) {
+			for _, standby := range standbys {
+				_, err := testkit.Connect(t, standby.DSN).Exec(testkit.Context(t), sql)
+				testkit.Must(t, err)
+			}
+		}
+		for i := range 200 {
+			if i == 100 { // a standby acknowledges what it has flushed, replayed or not
+				onStandbys("select pg_wal_replay_pause()")
+			}
 			before, most := feed.ask(t).Fresh, control.LSN(0)
 			writer.run(t, "insert into t values (1)")
 			for _, w := range witnesses {
@@ -42,6 +51,7 @@ func TestAWitnessSpeaksForOneReceiverOfItsEpoch(t *testing.T) {
 				t.Fatalf("a commit between %v and %v was acknowledged, and the witnesses know of %v", before, after, most)
 			}
 		}
+		onStandbys("select pg_wal_replay_resume()")
 
 		later := p.current()
 		later.Epoch++

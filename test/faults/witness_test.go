@@ -35,7 +35,7 @@ func TestReadsAreFreshByTheWordOfRealWitnesses(t *testing.T) {
 		rand.Shuffle(len(standbys), func(i, j int) { standbys[i], standbys[j] = standbys[j], standbys[i] })
 		network.Delay(cluster.PrimaryNode(t).Name, 20*time.Millisecond, 0)
 		for i, standby := range standbys {
-			network.Delay(standby.Name, 0, time.Duration(50+15*i)*time.Millisecond)
+			network.Delay(standby.Name, 0, time.Duration(50+45*i)*time.Millisecond)
 		}
 		return standbys[0]
 	}
@@ -50,6 +50,10 @@ func TestReadsAreFreshByTheWordOfRealWitnesses(t *testing.T) {
 	strike("the standby that acknowledges is heard later than the primary", func(quickest local.NodeInfo) {
 		network.Delay(quickest.Name, 45*time.Millisecond, 50*time.Millisecond)
 		time.Sleep(700 * time.Millisecond)
+	})
+	strike("it acknowledges without replaying", func(quickest local.NodeInfo) {
+		conn := testkit.Connect(t, quickest.DSN)
+		execute(t, conn, "SELECT pg_wal_replay_pause()", "SELECT pg_sleep(0.7)", "SELECT pg_wal_replay_resume()")
 	})
 	strike("its receiver is replaced", func(quickest local.NodeInfo) {
 		testkit.Must(t, syscall.Kill(pids(t, quickest, "SELECT pid FROM pg_stat_wal_receiver")[0], syscall.SIGTERM))
@@ -76,6 +80,11 @@ func TestReadsAreFreshByTheWordOfRealWitnesses(t *testing.T) {
 			return errors.New("it is not on")
 		})
 	})
+	strike("the primary crashes", func(local.NodeInfo) {
+		cluster.KillPrimary(t)
+		cluster.Healthy(t)
+	})
+	// These come last, since the network cannot slow a new node as the primary.
 	strike("a node joins, and the quorum grows", func(local.NodeInfo) {
 		_, err := cluster.AddNode(testkit.Context(t))
 		testkit.Must(t, err)
@@ -83,12 +92,8 @@ func TestReadsAreFreshByTheWordOfRealWitnesses(t *testing.T) {
 	strike("a node leaves, and the quorum shrinks", func(quickest local.NodeInfo) {
 		testkit.Must(t, cluster.RemoveNode(testkit.Context(t), quickest.Name))
 	})
-	strike("the primary crashes", func(local.NodeInfo) {
-		cluster.KillPrimary(t)
-		cluster.Healthy(t)
-	})
 	arrange()
-	l.awaitShortcuts(t, "once the old primary is a witness")
+	l.awaitShortcuts(t, "at the end")
 }
 
 // counting raises counters through one proxy, and reads them through both.
