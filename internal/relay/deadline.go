@@ -10,7 +10,7 @@ type waits struct {
 	queued  time.Duration // of that, while there was a primary to serve it
 }
 
-// noteWait counts the time since the last sweep as waited, and returns the total.
+// noteWait counts some time as waited, and returns the total.
 func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 	w, now := s.w, s.r.now
 	if w.began == 0 { // a replay that no client waits for
@@ -19,7 +19,7 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 	if w.waits.request != w.began {
 		w.waits = waits{request: w.began}
 	}
-	if s.r.serving() && w.wait != forPrimary {
+	if s.r.serving() && w.wait != forPrimary && w.wait != forVerdict {
 		w.waits.queued = min(w.waits.queued+elapsed, now-w.began)
 	}
 	w.waits.total = min(w.waits.total+elapsed, now-w.began)
@@ -42,6 +42,24 @@ func (s *Session) queuedTooLong(total time.Duration) bool {
 }
 
 func (r *Relay) holdLimit() time.Duration { return justShortOf(r.cfg.Hold) }
+
+// holdLeft is how much longer a request that has run may wait. It most likely needs only a moment, and always gets that.
+func (s *Session) holdLeft() time.Duration {
+	return max(s.r.holdLimit()-s.w.waitedSoFar(), s.r.cfg.Hold/40)
+}
+
+// limitRecovery sets the deadline of a session whose backend is gone.
+func (s *Session) limitRecovery() {
+	r, w := s.r, s.w
+	if w.owed && !r.serving() && w.began != 0 {
+		w.due = r.now + r.holdLimit() - s.noteWait(r.now-r.frontier.Heard())
+	} else if w.due == 0 {
+		w.due = r.now + s.holdLeft()
+	}
+	if w.heldAt != 0 {
+		w.due = min(w.due, s.proofDue())
+	}
+}
 
 // justShortOf is when a refusal is sent, so that it arrives within the limit.
 func justShortOf(limit time.Duration) time.Duration { return limit - limit/20 }
@@ -83,9 +101,15 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		case w.wait == forBackend:
 			s.leaveStalledPool()
 		}
+	case forVerdict: // which has its own limit
+		s.noteWait(elapsed)
+	case forHub:
+		s.checkSubscription(elapsed)
 	case forReplies, forRoom:
 		// A replay may meet a lock that its first run did not, and its client cannot know.
 		switch {
+		case s.backend != nil && w.pending > 0 && !r.serving() && r.now >= r.frontier.Heard()+max(s.holdLeft(), r.cfg.Hold/25):
+			s.backend.lose(nil) // it has queued for so long that it cannot wait for abandonSilentPrimary
 		case w.due == 0 || !w.digests.Verifying():
 		case w.clientIdle() || s.link.Buffered() > 0:
 			w.due = r.now + r.holdLimit()
@@ -98,6 +122,19 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		} else if s.queuedTooLong(s.noteWait(elapsed)) {
 			s.wakeToRefuse(errTooManyPins)
 		}
+	}
+}
+
+// checkSubscription refuses a LISTEN whose hub, with its own waits, takes too long.
+func (s *Session) checkSubscription(elapsed time.Duration) {
+	r := s.r
+	if r.isPaused(s.class.db) && r.serving() {
+		return
+	}
+	if waited := s.noteWait(elapsed); r.serving() && s.queuedTooLong(waited) {
+		s.refuseSubscription(errNoBackend)
+	} else if !r.serving() && waited >= r.holdLimit() {
+		s.refuseSubscription(errNoPrimary)
 	}
 }
 

@@ -111,9 +111,7 @@ func (s *Session) outlivedEpoch() {
 // proofDue is when a client that waits for the quorum must be refused. Like a
 // commit on the server, it waits for as long as the quorum makes progress.
 func (s *Session) proofDue() time.Duration {
-	r := s.r
-	left := max(r.holdLimit()-s.w.waitedSoFar(), r.cfg.Hold/40) // it has run, and most likely needs only a moment
-	return max(s.w.heldAt, r.frontier.Advanced()) + left
+	return max(s.w.heldAt, s.r.frontier.Advanced()) + s.holdLeft()
 }
 
 // mayHaveActed reports whether a session that waits for the quorum may have done something that lasts.

@@ -174,6 +174,7 @@ var (
 		running: "active", forInput: "idle in transaction", forReplies: "active", forRoom: "active",
 		forPrimary: "waiting for a primary", forFresh: "waiting for a replica", forBackend: "waiting for a backend",
 		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active",
+		forHub: "waiting for a backend",
 	}
 )
 

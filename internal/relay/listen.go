@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -78,15 +79,37 @@ func (s *Session) subscribe(name string) bool {
 	}
 	switch {
 	case c.failure != nil:
-		s.unsubscribe(name)
+		s.dropUnheard()
 		s.refuse(c.failure)
 	case !c.live:
 		if !s.w.started && s.pin == "" {
 			s.release()
 		}
-		c.waiting = append(c.waiting, s.park(forTask))
+		c.waiting = append(c.waiting, s.park(forHub))
 	}
 	return c.live
+}
+
+// refuseSubscription fails the LISTEN that is waiting for the hub.
+func (s *Session) refuseSubscription(e *wire.Error) {
+	s.dropUnheard()
+	s.wakeToRefuse(e)
+}
+
+// dropUnheard leaves the channel that the hub does not listen on, and the hub if there is no other.
+func (s *Session) dropUnheard() {
+	l := s.listening
+	if l == nil { // it has missed notifications meanwhile
+		return
+	}
+	for name := range l.channels {
+		if !l.hub.channels[name].live {
+			s.unsubscribe(name)
+		}
+	}
+	if len(l.channels) == 0 {
+		s.settleListening()
+	}
 }
 
 func (s *Session) unsubscribe(name string) {
@@ -272,7 +295,7 @@ func (h *hub) fail() {
 		case h.session.told != nil:
 			w.wake() // it has missed nothing, and starts another hub
 		default:
-			w.s.wakeToRefuse(errNoPrimary)
+			w.s.wakeToRefuse(cmp.Or(h.failure, errNoPrimary))
 		}
 	}
 }

@@ -95,15 +95,8 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	}
 	s.freeze()
-	if w.safe = 0; w.owed && !r.serving() {
-		w.due = r.frontier.Heard() + r.holdLimit()
-	} else if w.due == 0 {
-		w.due = r.now + r.holdLimit()
-	}
-	if w.heldAt != 0 {
-		w.due = min(w.due, s.proofDue())
-	}
-	if b.replica {
+	s.limitRecovery()
+	if w.safe = 0; b.replica {
 		w.solo = true
 		s.decide(replay.Uncommitted, nil)
 		return

@@ -28,7 +28,8 @@ const (
 	forPin          // room under the cap on pinned backends
 	forSafe         // the quorum to have what its server showed
 	forVerdict      // the outcome of its commit
-	forTask         // an analysis, a subscription or a catalog announcement
+	forTask         // an analysis or a catalog announcement
+	forHub          // its channel to be listened on
 )
 
 // work is the state of a session that is not idle. Idle sessions have none.

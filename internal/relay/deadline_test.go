@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+// All times in these tests are simulated.
+
+// await returns the SQLSTATE of the client's answer, and fails unless that comes within Hold of its request.
+func (c simpleClient) await(sent time.Duration) string {
+	c.w.t.Helper()
+	for c.w.now-sent < c.w.relay.cfg.Hold-20*time.Millisecond {
+		if code := c.answer(); code != noAnswer {
+			return code
+		}
+	}
+	c.w.t.Fatal("no answer came in time")
+	return ""
+}
+
+// blockQueue has one transaction take the only backend.
+func blockQueue(w *simulation) (holder simpleClient) {
+	holder = w.newClient()
+	w.want("begin", holder.query("begin")+holder.query(insertRow), "")
+	return holder
+}
+
+func TestTimeInAQueueCountsTowardsTheWaitForAPrimary(t *testing.T) {
+	for name, fail := range map[string]func(*simulation){
+		"it crashes": (*simulation).crash,
+		"it freezes": func(w *simulation) { w.down = true },
+		"its successor crashes too": func(w *simulation) {
+			w.crash()
+			w.play(time.Second)
+			w.promote()
+			w.play(50 * time.Millisecond)
+			w.crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSimulation(t, 1, 1)
+			c := w.newClient()
+			holder, sent := blockQueue(w), w.now
+			c.query(lockRow)
+			w.play(7 * time.Second)
+			w.rowHolder = &server{} // so that it is still running
+			holder.query("commit")
+			w.want("it has been sent", c.s.w.started, true)
+			fail(w)
+			if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary {
+				t.Errorf("it got %q", code)
+			}
+		})
+	}
+}
+
+func TestAListenIsRefusedInTimeAndCanBeRepeated(t *testing.T) {
+	for want, fail := range map[string]func(*simulation){
+		codeTooMany:   func(*simulation) {},
+		codeNoPrimary: (*simulation).crash,
+	} {
+		t.Run(want, func(t *testing.T) {
+			w := newSimulation(t, 1, 2)
+			c, next := w.newClient(), w.newClient()
+			holders, sent := []simpleClient{blockQueue(w), blockQueue(w), next}, w.now
+			c.query("listen a")
+			w.play(5 * time.Second)
+			next.query("begin")
+			next.query(insertRow)
+			holders[0].query("commit") // the hub is greeted, and must then queue behind next
+			fail(w)
+			w.want("the refusal", c.await(sent), want)
+			if w.down {
+				w.promote()
+			}
+			for _, holder := range holders {
+				holder.query("rollback")
+			}
+			w.play(time.Second)
+			sent = w.now
+			code := c.query("listen a")
+			if code == noAnswer {
+				code = c.await(sent)
+			}
+			w.want("the next attempt", code, "")
+			w.checkAtRest()
+		})
+	}
+}
