@@ -95,7 +95,8 @@ what that does. Once sending the log was the limit, the lag grew to the window, 
 and kept the lag there, so hot rows got a few writes a second: 23 statements waited over 10 s, and one for 17.
 
 Now the permit leads the end of the log, so that a commit seldom waits. The proxy keeps new writes in its queue, where the order is fair, while the lag is more than the window, and
-stops stacking them at half of it. It stops them for no longer than a commit would have waited, or a bulk load would shut them out.
+stops stacking them at half of it. It stops them for no longer than a commit would have waited, or a bulk load would shut them out. It then lets them run
+until an answer that it asked for afterwards. At first any answer could stop them again, and two that came together left no moment in between.
 
 | 400 backends, 4,000 sessions, runs of 15 s in this order | A second | p99 | Longest |
 |---|---|---|---|
@@ -141,5 +142,7 @@ brake. Each might be met, but we have proved none.
 - A direct client of the primary can see unsafe commits while the mode is on.
 - A held reply waits for the frontier's round trip before it even knows its position, so a write at rest takes one round trip more than with the server waiting.
   The server could return the position after the commit, for one more statement each time. Not built.
+- A trial compares rates, so standbys that suddenly slow down end the mode just when it helps most. It returns only if the server, waiting, still does 50 commits a second.
+  With 8 backends and the log delayed by 0.5 s and more, it did not.
 - Each epoch begins with the server waiting, and takes half a second to change.
 - An agent that is replaced by 0.1.0 while the mode is on knows nothing of the permits.

@@ -94,9 +94,10 @@ Two older faults came to light because the waits made their windows wide:
 
 A held reply was first refused after 9.5 s, whatever the cause. So a quorum that lagged, but moved, gave 08007 where the server would simply have waited.
 It took less lag than that. The proxy remembers 1,024 answers of the frontier, half a second's worth on a fast network, and an older ticket took the oldest
-position that was left. While the lag was longer, that target moved as fast as the quorum did. In the simulation a lag of 2 s released nothing.
+position that was left. While the lag was longer, that target moved as fast as the quorum did. On PostgreSQL, with the mode forced on, a log that
+grew steadily and 2 s of delay on its way, every write got 08007.
 
-The frontier now follows one ticket at a time until it is safe, which bounds the wait at twice the lag and needs no memory for each reply. The limit counts from
+The frontier now follows one ticket at a time until it is safe, which needs no memory for each reply and bounds the wait at twice the lag: 4.0 s in that run, with no error. The limit counts from
 the quorum's last progress. Holds that have ended no longer add up either: a cursor read with Execute and Flush is one request, and was refused once they came to 9.5 s.
 
 ## What it costs

@@ -110,7 +110,7 @@ type Proxy struct {
 	Consistency  string   `toml:"consistency"` // global or session
 	// ReplicaWait is how long a read waits for a replica to catch up before the primary serves it.
 	ReplicaWait Duration `toml:"replica_wait"`
-	// StackDepth is how many sessions' short reads may be in flight on one backend.
+	// StackDepth is how many sessions' short reads, or single writes, may be in flight on one backend.
 	StackDepth int `toml:"stack_depth"`
 	// DrainTimeout is how long a stopping proxy lets transactions finish.
 	DrainTimeout Duration `toml:"drain_timeout"`

@@ -41,7 +41,7 @@ type Backend struct {
 	probes        probes
 	notifications ring[heldNotification]
 
-	users      []*Session // in the order of their messages; several only if all are reading, or one follows a commit
+	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
 	holder     holder
 	queue      ring[expect]
 	progress   time.Duration // when it was last given work while idle, or finished some

@@ -3,7 +3,6 @@ package relay
 import (
 	"slices"
 	"strconv"
-	"strings"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
@@ -13,12 +12,6 @@ import (
 
 // markable is the effects that make a commit matter.
 const markable = effects.Writes | effects.ForceMarker | effects.Outside | effects.Schema
-
-// What can pin a session to its backend.
-const (
-	pinOpaque = "whatever a statement that is not understood left behind"
-	pinListen = "the channels that it listens on"
-)
 
 // ending is the state of an attempt's commit, and of what follows it.
 type ending struct {
@@ -114,7 +107,7 @@ func (s *Session) closeBlock(st *session.Statement) {
 
 // mark leaves evidence of the commit in the WAL. The replies so far are flushed
 // first, so that they are known if the commit is the last the backend does. One
-// that does not wait sends them well before a standby can have it.
+// that will not wait needs no Flush: they leave well before a standby can have it.
 func (s *Session) mark() {
 	r, w := s.r, s.w
 	if w.triggersMaySet {
@@ -155,25 +148,6 @@ func (s *Session) sendEpilogue() {
 	}
 	s.readSequences()
 }
-
-// mayDefaultToTemp reports whether plain DDL may create temporary objects.
-func (s *Session) mayDefaultToTemp() bool {
-	path, _ := s.settings.Get("search_path")
-	return strings.Contains(path, "pg_temp") || s.w.hasOwn("search_path")
-}
-
-func (w *work) gotHoldings(row *wire.Reader) {
-	var held []string
-	for _, what := range [...]string{"temporary tables", "advisory locks", "held cursors"} {
-		if isTrue(row.Value()) {
-			held = append(held, what)
-		}
-	}
-	w.holdings = "its " + strings.Join(held, ", ")
-}
-
-// noHoldings is what gotHoldings makes of an empty list.
-const noHoldings = "its "
 
 // settle runs when everything sent has been answered, and decides what follows.
 func (s *Session) settle() {
@@ -340,54 +314,4 @@ func (s *Session) rechain() {
 	if isSnapshot(*level) {
 		w.beginFx.Isolation = effects.Snapshot
 	}
-}
-
-// nextPin says what will tie the session to its backend, by what the transaction is known to leave there.
-func (s *Session) nextPin() string {
-	w, pin := s.w, s.pin
-	switch {
-	case s.hub != nil && w.executed:
-		pin = pinListen
-	case w.opaque, w.blind, pin == pinOpaque:
-		pin = pinOpaque
-	case w.holdings == noHoldings:
-		pin = ""
-	case w.holdings != "":
-		pin = w.holdings
-	}
-	return pin
-}
-
-func (s *Session) setPin(pin string) {
-	if s.pin == "" && pin != "" {
-		s.r.pinned++
-	} else if s.pin != "" && pin == "" {
-		s.r.pinned--
-	}
-	s.pin = pin
-}
-
-// noteParameters arranges to tell the client of reported values that have changed.
-func (s *Session) noteParameters() {
-	w, b := s.w, s.backend
-	switch w.params = nil; {
-	case s.told != nil && s.told.Hash == b.reportedHash:
-	case w.borrower != nil:
-		w.params = s.borrowedParameters()
-	default:
-		w.params = b.parameters()
-	}
-	for _, st := range w.toRevise {
-		st.Parsed = s.reported()
-	}
-	w.unreported, w.toRevise = false, nil
-}
-
-// parameters returns what the backend has reported, as a value that sessions share.
-func (b *Backend) parameters() *session.Parameters {
-	const maxShared = 4096
-	if shared := b.r.reported[b.reportedHash]; shared != nil {
-		return shared
-	}
-	return remember(b.r.reported, maxShared, b.reportedHash, session.NewParameters(&b.reported))
 }

@@ -74,7 +74,7 @@ func (b *Backend) needsNothingMore(s *Session, from int) bool {
 	return !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == lent || c.kind == lentAll }) // the backend's settings are yet to be noted
 }
 
-// lead notes that another session is about to be given the backend.
+// lead notes that another session is about to be given the backend, behind a commit or in a stack.
 func (s *Session) lead() { s.w.followed, s.w.ownedSequences = true, s.ownsSequences() }
 
 // crowded reports whether the session needs its backend again after a commit

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-func TestWritesWaitForALaggingLogBeforeTheyTakeLocks(t *testing.T) {
+// stoppedWriter returns a client whose second insert the log's lag keeps in the queue.
+func stoppedWriter(t *testing.T) (*simulation, simpleClient) {
 	w := newAsyncSimulation(t)
 	c := w.newClient()
 	w.want("the first answer", c.query("insert into t values (1)"), "")
@@ -13,6 +14,11 @@ func TestWritesWaitForALaggingLogBeforeTheyTakeLocks(t *testing.T) {
 	w.wait(50 * time.Millisecond)
 	w.want("the answer while the log lags", c.query("insert into t values (2)"), noAnswer)
 	w.want("rows on the primary", len(w.rows), 1)
+	return w, c
+}
+
+func TestWritesWaitForALaggingLogBeforeTheyTakeLocks(t *testing.T) {
+	w, c := stoppedWriter(t)
 
 	// Some other writer keeps the log just as far ahead.
 	w.safe, w.flushed, w.written = w.written, w.written, w.written+w.window*3/4
@@ -24,12 +30,7 @@ func TestWritesWaitForALaggingLogBeforeTheyTakeLocks(t *testing.T) {
 
 // A busy agent answers several requests at once.
 func TestWritesThatTheLogLetsGoAreSentBeforeTheyAreStoppedAgain(t *testing.T) {
-	w := newAsyncSimulation(t)
-	c := w.newClient()
-	w.want("the first answer", c.query("insert into t values (1)"), "")
-	w.quorumDelay, w.written = never, w.written+w.window*3/4
-	w.wait(50 * time.Millisecond)
-	w.want("the answer while the log lags", c.query("insert into t values (2)"), noAnswer)
+	w, _ := stoppedWriter(t)
 
 	w.answerDelay = time.Hour
 	for w.wait(5 * time.Millisecond); len(w.answers) > 0; w.answers = w.answers[1:] {

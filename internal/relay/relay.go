@@ -68,7 +68,7 @@ type Config struct {
 	ReplicaReads       bool
 	SessionConsistency bool          // a read need only see its own session's commits
 	ReplicaWait        time.Duration // for a replica to catch up, before the primary serves a read
-	StackDepth         int           // reads that may share a backend at once
+	StackDepth         int           // reads, or writes, that may share a backend at once
 
 	Hold         time.Duration // the longest wait for a primary
 	QueueTimeout time.Duration // the longest wait for a backend
