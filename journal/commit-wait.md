@@ -82,7 +82,7 @@ none. We forgot that the server may make it wait after all, when the log has pas
 
 The relay's simulation has a primary that loses what the quorum lacks, an agent that changes mode, and leases that lapse. Rows, tags, errors and notices
 carry the number of commits that their server showed, which is checked at the moment of writing to a client. In 3,000 schedules it found one fault: a reply
-waited for log that nobody would flush once the mode had ended. [22 mutants](../experiments/held-replies) show that it can find more. Three passed at first; two
+waited for log that nobody would flush once the mode had ended. [Mutants](../experiments/held-replies) show that it can find more. Three passed at first; two
 needed a new case, and the third is guarded twice.
 
 Two older faults came to light because the waits made their windows wide:
