@@ -35,6 +35,8 @@ func (r *Relay) deficit(p *pool) int {
 	if lane := r.next(p); lane != nil {
 		if want = p.waiting(); lane.front().s.w.stackable() {
 			want = (want + r.cfg.StackDepth - 1) / r.cfg.StackDepth
+		} else if lane.front().s.windowed() {
+			want = min(want, max(0, r.windowRoom(p)))
 		}
 	} else if p.warm = p.warm && p.count == 0; p.warm {
 		want = 1
