@@ -74,6 +74,35 @@ their locks, because the log had passed the permit. We suspected our rules for w
 None shortened the longest wait, and the second lets a shape that is always slow run twice every time. What helped was to hold writes back in the proxy
 [before the log passes the permit](commit-mode.md).
 
+## Fewer backends do more
+
+That was not the end of it. On quieter hosts, a closed loop gave 102,000 writes a second on 48 backends, 101,000 on 200 and **68,000 on 400**. Offered
+60,000, the 400 completed 42,000, with waits of 11 s. 165 of them were waiting for a row and 94 for the lock manager, although the hottest row gets
+only a few dozen writes a second. A backend that never waits for a standby is always ready to run, so with 400 on 8 cores each is off the processor for most of the time that
+it holds its locks. The half second in `sync` at the start leaves a backlog, the backlog fills every backend, and the cluster stays there.
+
+So a pool has a window of backends for single writes, and the rest of the queue forms stacks meanwhile. What should set its size?
+
+| Signal | What became of it |
+|---|---|
+| Nothing: always four | Built. As good as any on this fleet, but one proxy could then use only four cores of a large server |
+| A part of the share | Not built. The budget says nothing of the server's cores |
+| The time of a whole stack | Not built. It depends on how full the stack is |
+| The time of a stack's first answer, up to twice its best | Built. Every proxy gets the same window, and the idle ones spend theirs on stacks of one, which cost the server most. The busiest proxy starves |
+| **The same, but only 1.25 times unless a backlog is queued** | Chosen |
+
+Three alternating runs of each on 400 backends, all values shown. Checkpoints came every 90 s, and the worst runs of the last two rows began just after one, when nearly
+every write logs a whole page and the network is the limit.
+
+| | Closed loop, thousands a second | Completed of 60,000 | p99 at that, s |
+|---|---|---|---|
+| No window | 48, 52, 53 | 43, 51, 60 | 2.3, 3.5, 7.9 |
+| Four | 51, 69, 73 | 59, 60, 60 | 0.24, 0.58, 2.3 |
+| Twice the best | | 36, 56, 60 | 0.39, 2.3, 7.7 |
+| **Chosen** | 59, 67, 73 | 20, 60, 60 | 0.19, 1.1, 11 |
+
+The runs cannot tell the fixed window from the chosen one. We kept the one that does not depend on this fleet's shape.
+
 ## What it costs
 
 - A write can wait 100 ms for each one ahead of it, and its cancel waits too.
