@@ -37,6 +37,7 @@ by then holds five timeouts' worth, and most of those wait in vain. It empties, 
 
 The second row gives the test's bounds. The first wave of an overload can still time out. We chose not to act sooner: a
 queue of a second or two is more often a stall than overload, and an old application bears a wait better than an error.
+[A later rule](late-refusals.md) cuts that wave too.
 
 ## A leak
 

@@ -82,7 +82,7 @@ The logging collector's pipe must be left out, or that process would hold its ow
 connection that is reset on the standby's side alone: the receiver is back in milliseconds, and confirms again what its old sender still shows.
 
 We found it while checking the [witnesses'](witnesses.md) count of the quorum. On 1+4 with PostgreSQL 15, a commit that one standby had was
-acknowledged 20 ms after that standby's receiver was ended. The primary and that standby were then killed, and the commit was gone. PostgreSQL 18 counts
+acknowledged about 20 ms after that standby's receiver was ended. The primary and that standby were then killed, and the commit was gone. PostgreSQL 18 counts
 both senders too, but released the commit in only one of three runs. With a quorum of one there is nothing to gain from a second vote.
 
 | Way out | Verdict |

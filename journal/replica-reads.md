@@ -45,7 +45,7 @@ not shown to be the best value.
 One client alone on loopback, with no writes, went from 661 µs (640-669) to 546 (477-555), where a read on the primary takes 290. The
 query and the fetch of Fresh now overlap, and what is left is that fetch: four wake-ups, through the agent to PostgreSQL and back.
 Sending a lone read to the primary would be faster, but then a lightly loaded cluster would never use its replicas, and nobody
-would find out that they cannot carry the load until they had to.
+would find out that they cannot carry the load until they had to. [It now is, after a second](witnesses.md#the-lone-client).
 
 **What it cost.** Under writes a stack takes up to two more statements on its replica. The mix in a closed loop of 500
 sessions on four busy cores ran at 5,800 to 9,400 a second against 5,800 to 9,000. Its p50 fell from 72 to 52 ms, and its p99 *rose*
@@ -70,7 +70,7 @@ from 131 to 255 ms. We take that for the closed loop: sessions that no longer wa
 
 - **A smaller Fresh.** What the quorum has flushed is a round trip older than the primary's position, and would let a read go at once.
   But it drops when a standby acknowledges and dies. A sound bound must account for every sender that came and went between two samples, and for changes
-  of the quorum. It would save half a round trip and the replica's flush, and put P6 at the mercy of that accounting.
+  of the quorum. It would save half a round trip and the replica's flush, and put P6 at the mercy of that accounting. [A later entry](witnesses.md) does that accounting.
 - **Pushing Safe.** Under load a proxy asks for Fresh all the time anyway, and each answer carries Safe. A push would save a sixth of a round trip on average.
 
 ## How we know that it is right
