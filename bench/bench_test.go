@@ -5,7 +5,9 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
+	"holdfast/internal/drill/report"
 	"holdfast/internal/testkit"
 )
 
@@ -18,6 +20,21 @@ func TestSummaryGivesMedianAndRange(t *testing.T) {
 	} {
 		if got := summary(runs, 0); got != want {
 			t.Errorf("%v gave %q, want %q", runs, got, want)
+		}
+	}
+}
+
+func TestHighestRateIsFoundFarBelowTheClosedLoop(t *testing.T) {
+	b := &bench{options: options{p99Limit: 50 * time.Millisecond}}
+	for _, limit := range []float64{900, 400, 100} {
+		row, err := b.highestRate(func(rate float64) (*report.Report, error) {
+			if rate == 0 || rate > limit {
+				return &report.Report{TPS: 1000, P99: 500}, nil
+			}
+			return &report.Report{TPS: rate, P99: 5}, nil
+		})
+		if testkit.Must(t, err); row[1] > limit || row[1] < 0.8*limit {
+			t.Errorf("found %v, where the limit is %v", row[1], limit)
 		}
 	}
 }

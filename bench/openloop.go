@@ -62,7 +62,7 @@ type player func(rate float64) (*report.Report, error)
 var capacityColumns = append([]string{"Closed loop"}, openColumns...)
 
 // highestRate finds the highest open-loop rate at which the p99 is within the
-// limit, by bisection below what a closed loop reaches.
+// limit, by bisection below what a closed loop reaches. Zeros mean that it found none.
 func (b *bench) highestRate(play player) ([]float64, error) {
 	const steps = 4
 	closed, err := play(0)
@@ -70,7 +70,10 @@ func (b *bench) highestRate(play player) ([]float64, error) {
 		return nil, err
 	}
 	best, low, high := new(report.Report), 0.3*closed.TPS, 1.1*closed.TPS
-	for range steps {
+	for step := 0; step < steps || best.TPS == 0 && step < 2*steps; step++ {
+		if step == steps {
+			low = 0 // no rate has met the limit yet
+		}
 		rate := (low + high) / 2
 		r, err := play(rate)
 		switch {
