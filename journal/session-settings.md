@@ -95,8 +95,7 @@ Not built:
 
 - **Leaving out settings that cannot matter.** Of the eight, only `idle_in_transaction_session_timeout` provably cannot. Planner
   settings can change the order of rows, and the name is in the server's log.
-- **Ordering waiters by nearness.** It gains nothing when all sessions differ. Sending a tenant to the same few backends is
-  the likely way to help a thousand tenants.
+- **Ordering waiters by nearness.** It gains nothing when all sessions differ. [Groups](#a-thousand-tenants) help where tenants repeat.
 
 ## Opening sessions that send 256 SETs
 
@@ -125,6 +124,74 @@ session whose 256 settings have one value takes 13.4 KiB, and took 10.8. Three m
 | One string, eight of PostgreSQL's | 210 | 1,276 (1,046-1,344) |
 | One at a time, all custom | 83 | 329 (298-343) |
 | One at a time, eight of PostgreSQL's | 64 | 299 (274-320) |
+
+## How the next three were measured
+
+The machine's speed drifts by more than the 20% at stake. So a workload and its control now take turns of 150 ms on one proxy, and the ratio is taken within each run. Each table has
+the median and range of three alternating runs, with PostgreSQL 18 as 1+2, 32 backends and 100,000 rows. The proxy had one core, and the servers and clients shared five, on a busy machine.
+
+    go run ./bench --only '^(settings|tenants|sets)' --rows 100000 --for 1500ms --warmup 1s --before OLD
+
+Taken this way, 0.1.0 does better with eight of PostgreSQL's settings than the 72% that separate runs had given it. Since then a checkout touches less of a session's
+memory: the values lie together, and the isolation level and the comparison of reported parameters are kept. The ranges overlap, so no gain is shown.
+
+| Reads with eight of PostgreSQL's, against none | 0.1.0 | Now |
+|---|---|---|
+| Prepared | 84% (78-91) | 88% (81-94) |
+| Simple queries | 75% (73-85) | **78%** (76-83) |
+
+## Splitting a string of SETs
+
+One of PostgreSQL's own settings among 256 sent all of them to a backend, to be read back and then cleared for the next session. Now the proxy keeps the constants for custom settings,
+sends the rest as one Query, and puts its own `SET` tags between the server's. The constants take effect only if the rest commits. So an error in the middle gives the same tags
+as on a direct connection, and undoes all of it.
+
+The string goes whole if it is in a block, if both sides would set one name, or if a server's parser might say something about it, as about a long name or a backslash.
+
+| Rounds of 256 SETs in one string | 0.1.0 | Split |
+|---|---|---|
+| Eight of PostgreSQL's, a second | 1,965 (1,837-2,073) | 3,301 (2,965-3,480) |
+| The servers' CPU for each, µs | 961 (837-1,004) | 304 (261-345) |
+| All custom, a second | 9,720 (9,182-10,810) | 9,235 (8,054-9,529) |
+
+The price is that the server's log lacks the custom ones. 300 random programs of such strings, run while backends changed hands and again with connections cut, matched a direct connection.
+Earlier forms of that test met two differences inside blocks, where nothing is split. Both are in `docs/compatibility.md`.
+
+## A thousand tenants
+
+With a schema for each, every backend kept preparing statements that it had just closed. Once a backend overflows, the class's tenants and backends are each put in up to eight groups.
+A session takes an idle backend of its group, and a stack of reads takes its group's from among the first 128 in the queue. Nobody waits for a group, so one busy tenant can still use every backend.
+
+| Against one tenant | | 0.1.0 | Grouped |
+|---|---|---|---|
+| 1,000 tenants | Speed | 55% (51-55) | **68%** (65-83) |
+| | The servers' CPU for a read, µs; 22 or 23 for one tenant | 101 (91-102) | 67 (67-70) |
+| | p99, ms | 67 (56-70) | 51 (47-55) |
+| Zipf tenants, four statements | Speed | 66% (58-76) | **73%** (68-78) |
+| | The servers' CPU, µs | 69 (56-70) | 54 (45-57) |
+
+That is short of 80%. A warm-up of 6 s gave 71% and 75% for the first, and 70% and 82% for the second. Room for 5,000 statements, with which nothing overflows and so nothing
+is grouped, gave 58% and 77% for the first. Most of what remains is the servers' time, and the proxy's profile has no peak.
+
+A stack begins with the oldest read, which bounds how often one is passed. At first that did not hold. A read that had been brought forward could lose its turn to a slow request, and
+then stayed at the head. It is now moved only if it will be taken.
+
+## Writes that borrow
+
+[Nothing may follow a prelude](stacking-writes.md), so writers whose settings differed were hardly stacked. They now get them as reads do, locally in the write's own transaction. A Query
+can too, since a write is wrapped in a block anyway. These runs lasted 2 s, against the commit before:
+
+| With eight of PostgreSQL's, against none | Prelude | Borrowed | An earlier set of three runs |
+|---|---|---|---|
+| Prepared UPDATEs | 73% (71-75) | 86% (84-87) | 77% (69-80) and 90% (85-90) |
+| UPDATEs as simple queries | 75% (74-78) | 90% (89-91) | 82% (77-83) and 88% (86-91) |
+| Transactions, which do not borrow | 88% (86-90) | 89% (88-90) | |
+
+These are on loopback, where a round trip that stacking saves is short. The first version had two faults, which `TestStackedWritesRunUnderTheirOwnSettings` showed on real servers:
+
+- **A refused loan gave up the backend,** as it does for reads. The writes behind it had committed, and got 08007 because of another session's setting. Now only that write fails, and runs again alone.
+- **A borrowed role ends with the commit,** and sequence values are read after it. A login role without the right to them got an error, which is taken to mean no change, so `lastval()` gave an older value.
+  The role is now lent to that reading too.
 
 ## Things that went wrong
 
