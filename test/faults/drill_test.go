@@ -66,7 +66,7 @@ var (
 	decided = []string{
 		"crash-primary", "crash-postmaster", "crash-backend", "stop-primary-server", "kill-primary-host", "restart-primary",
 		"freeze-primary-host", "freeze-primary-server", "freeze-primary-agent", "isolate-primary", "mute-primary", "deafen-primary",
-		"depose-primary", "lose-tail", "crash-primary-while-lagging", "crash-primary-during-long-query", "switchover",
+		"depose-primary", "lose-tail", "lose-tail-after-reconnect", "crash-primary-while-lagging", "crash-primary-during-long-query", "switchover",
 		"kill-agent-and-postmaster", "orphan-unreplicated-commits", "stall-primary-disk", "cut-replication", tailFaults,
 	}
 )
@@ -108,7 +108,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		{"disk", 15, 2, 100, "disk"},
 		{"primary", 18, 2, 100, "primary,etcd"},
 		{"others", 15, 2, 50, "replica,proxy"},
-		{"wide", 18, 6, 300, core},
+		{"wide", 18, 6, 300, core + ",lose-tail-after-reconnect"},
 		{"builtin", builtin, 2, 300, core + ",lag-replica,empty-replica-disk,switchover"},
 	} {
 		if c.version != builtin && c.replicas == 2 {

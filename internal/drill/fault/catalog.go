@@ -350,11 +350,10 @@ var networkFaults = []Fault{
 		}
 	}},
 	{Name: "lose-tail", About: "let commits reach too few standbys, then kill every host that has them", strike: func(s *Stage) {
-		primary, standbys := s.primary(), s.replicas(s.standbyCount())
-		s.cutReplication(standbys[s.quorum()-1:])
-		s.pause(50*ms, 300*ms)
-		s.kill(append(standbys[:s.quorum()-1], primary)...)
-		s.awaitPromotion()
+		s.loseMinority(func([]string) {})
+	}},
+	{Name: "lose-tail-after-reconnect", About: "the same, but first those standbys reconnect, and the primary does not hear them hang up", Postgres: true, strike: func(s *Stage) {
+		s.loseMinority(s.reconnectUnheard)
 	}},
 	{Name: "cancel-commits", About: "clients cancel while their commits wait for standbys; then the primary crashes", strike: func(s *Stage) {
 		primary := s.primary()

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -53,6 +54,39 @@ func (s *Stage) loseTail(meanwhile func()) {
 	s.pause(100*ms, 300*ms)
 	s.signal(syscall.SIGKILL, s.server(primary))
 	s.awaitPromotion()
+}
+
+// loseMinority lets commits reach one standby too few, and then kills the hosts that have them.
+func (s *Stage) loseMinority(meanwhile func(reached []string)) {
+	primary, standbys := s.primary(), s.replicas(s.standbyCount())
+	reached := standbys[:s.quorum()-1]
+	s.cutReplication(standbys[len(reached):])
+	s.pause(50*ms, 300*ms)
+	meanwhile(reached)
+	s.kill(append(reached, primary)...)
+	s.awaitPromotion()
+}
+
+// reconnectUnheard ends the standbys' receivers, and leaves their senders on the
+// primary. If the new senders count beside those, a quorum is too easily had.
+func (s *Stage) reconnectUnheard(standbys []string) {
+	ctx, cancel := context.WithTimeout(s.ctx, healPatience)
+	defer cancel()
+	for _, name := range standbys {
+		ports, err := direct(ctx, s.node(s.leader).DSN,
+			"SELECT string_agg(client_port::text, ', ') FROM pg_stat_replication WHERE client_addr = '"+s.sandbox.Host(name)+"'")
+		if s.check("find the sender for "+name, err); ports == "" {
+			continue
+		}
+		from, to := []string{name}, []string{s.leader}
+		s.filter(s.sandbox.between(from, to)+" tcp sport { "+ports+" }", s.sandbox.between(to, from)+" tcp dport { "+ports+" }")
+		receiver, err := direct(ctx, s.node(name).DSN, "SELECT pid FROM pg_stat_wal_receiver")
+		s.check("find the receiver of "+name, err)
+		if pid, _ := strconv.Atoi(receiver); pid > 0 { // it may have none just now
+			s.signal(syscall.SIGTERM, []int{pid})
+		}
+	}
+	s.pause(500*ms, 800*ms)
 }
 
 // noteCommitMode records whether the primary may now show commits that the quorum lacks.
