@@ -103,6 +103,11 @@ every write logs a whole page and the network is the limit.
 
 The runs cannot tell the fixed window from the chosen one. We kept the one that does not depend on this fleet's shape.
 
+Our first window counted a backend until it had been silent for 50 ms. That is wrong for writes that wait without using a core. On one machine, with one proxy, 100 backends and
+600 clients, and every tenth insert sleeping 20 ms, 7 s gave 55,000 writes against 123,000 and 157,000 with no window. A backend now gives up its place after four
+times the best answer, and delays under a millisecond count for nothing: 151,000 and 155,000. When every insert sleeps, the window costs 1% over 15 s, but a
+third over the first 7 s after quick traffic, while it learns the new best time.
+
 ## What it costs
 
 - A write can wait 100 ms for each one ahead of it, and its cancel waits too.

@@ -14,6 +14,8 @@ const (
 	leastWindow = 4
 	// leastRound is the fewest answers by which the window is judged.
 	leastRound = 16
+	// jitter is a delay that says nothing of a server, however near it is.
+	jitter = time.Millisecond
 	// doublingTime is the least in which the window doubles. Slow writes have few rounds, and so take long steps.
 	doublingTime = 16 * time.Millisecond
 )
@@ -34,10 +36,11 @@ func (s *Session) windowed() bool {
 }
 
 // windowRoom returns how many more backends may take single writes. One that has
-// stopped answering is waiting for a lock, and gives up its place.
+// stopped answering waits for a lock or a disk, needs no core, and gives up its place.
 func (r *Relay) windowRoom(p *pool) int {
 	w := &p.window
-	w.running = slices.DeleteFunc(w.running, func(b *Backend) bool { return r.now-b.progress >= slowHold })
+	patience := min(4*max(w.prompt, jitter), slowHold)
+	w.running = slices.DeleteFunc(w.running, func(b *Backend) bool { return r.now-b.progress >= patience })
 	return w.size() - len(w.running)
 }
 
@@ -78,8 +81,8 @@ func (w *writeWindow) answered(took time.Duration, backlog bool) {
 	case w.extra == 0:
 		w.prompt += (median - w.prompt) / 8 // it is not this pool that slows the server
 	}
-	switch {
-	case median > 2*w.prompt, !backlog && median > w.prompt+w.prompt/4:
+	switch delay, unit := median-w.prompt, max(w.prompt, jitter); {
+	case delay > unit, !backlog && delay > unit/4:
 		w.extra = max(0, w.extra-(size+3)/4)
 	case w.pressed:
 		w.extra += 1 + int(time.Duration(size)*min(w.prompt, doublingTime)/doublingTime)

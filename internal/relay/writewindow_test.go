@@ -38,8 +38,8 @@ func TestWritesGatherIntoStacksUnlessThoseAheadAreStuck(t *testing.T) {
 
 	w.wakeDelay = map[string]time.Duration{"a": time.Second}
 	writers.perTurn = 1000
-	w.play(slowHold/2, writers)
+	w.play(2*jitter, writers)
 	w.want("busy backends", w.relay.busyCount, leastWindow)
-	w.play(slowHold, writers)
+	w.play(4*jitter, writers)
 	w.want("busy backends once those are stuck", w.relay.busyCount, 2*leastWindow)
 }
