@@ -23,6 +23,15 @@ takes long to leave, and every read waits for that journey.
 In the relay's simulation, with 1+2, a frontier round trip of about 4 ms and 8 ms for the log to reach the standbys, a read takes 8.1 ms on average with
 witnesses and 16.2 ms without. That is the case that they are made for, and one seed.
 
+On the fleet, with 1+6 on separate machines and the mix on 400 backends, they lower the median and do nothing for the tail. Three alternating runs:
+
+| A second | | p50, ms | p99, ms | The busiest standby's CPU |
+|---|---|---|---|---|
+| 20,000 | With | 11-12 | 40-42 | 40-43% |
+| | Without | 15-17 | 38-59 | 19-20% |
+| 50,000, near capacity | With | 29-45 | 123-882 | 32-36% |
+| | Without | 37-40 | 137-230 | 21-23% |
+
 They cost each standby a query for each frontier request. So they are asked only while the frontier's round trip is over 3 ms, and over 0.6 ms for each standby. On one busy machine they are as slow
 as the primary, so unless they answer in three quarters of its time, only one request in 32 goes to them.
 
