@@ -78,35 +78,44 @@ None shortened the longest wait, and the second lets a shape that is always slow
 
 That was not the end of it. On quieter hosts, a closed loop gave 102,000 writes a second on 48 backends, 101,000 on 200 and **68,000 on 400**. Offered
 60,000, the 400 completed 42,000, with waits of 11 s. 165 of them were waiting for a row and 94 for the lock manager, although the hottest row gets
-only a few dozen writes a second. A backend that never waits for a standby is always ready to run, so with 400 on 8 cores each is off the processor for most of the time that
+only about 170 writes a second. A backend that never waits for a standby is always ready to run, so with 400 on 8 cores each is off the processor for most of the time that
 it holds its locks. The half second in `sync` at the start leaves a backlog, the backlog fills every backend, and the cluster stays there.
 
-So a pool has a window of backends for single writes, and the rest of the queue forms stacks meanwhile. What should set its size?
+So a proxy has a window of backends for single writes, and the rest of the queue forms stacks meanwhile. What should set its size?
 
 | Signal | What became of it |
 |---|---|
-| Nothing: always four | Built. As good as any on this fleet, but one proxy could then use only four cores of a large server |
-| A part of the share | Not built. The budget says nothing of the server's cores |
+| Nothing: always four | Built. Good on this fleet, but one proxy could then use only four cores of a large server |
 | The time of a whole stack | Not built. It depends on how full the stack is |
-| The time of a stack's first answer, up to twice its best | Built. Every proxy gets the same window, and the idle ones spend theirs on stacks of one, which cost the server most. The busiest proxy starves |
-| **The same, but only 1.25 times unless a backlog is queued** | Chosen |
+| The time of a stack's first answer, up to twice its best | Built. Every proxy gets the same window, and the idle ones spend theirs on stacks of one, which cost the server most |
+| The same, but only 1.25 times unless a backlog is queued | Built, and [lost](../experiments/write-window) |
+| **The frontier's round trip, up to twice its best** | Chosen |
 
 Three alternating runs of each on 400 backends, all values shown. Checkpoints came every 90 s, and the worst runs of the last two rows began just after one, when nearly
-every write logs a whole page and the network is the limit.
+every write logs a whole page.
 
 | | Closed loop, thousands a second | Completed of 60,000 | p99 at that, s |
 |---|---|---|---|
 | No window | 48, 52, 53 | 43, 51, 60 | 2.3, 3.5, 7.9 |
 | Four | 51, 69, 73 | 59, 60, 60 | 0.24, 0.58, 2.3 |
-| Twice the best | | 36, 56, 60 | 0.39, 2.3, 7.7 |
-| **Chosen** | 59, 67, 73 | 20, 60, 60 | 0.19, 1.1, 11 |
+| The first answer | | 36, 56, 60 | 0.39, 2.3, 7.7 |
+| The first answer, in two tiers | 59, 67, 73 | 20, 60, 60 | 0.19, 1.1, 11 |
 
-The runs cannot tell the fixed window from the chosen one. We kept the one that does not depend on this fleet's shape.
+We blamed the checkpoint for those worst runs, and kept the last row. It had two faults, both because a write's time is part its own and part the server's.
 
-Our first window counted a backend until it had been silent for 50 ms. That is wrong for writes that wait without using a core. On one machine, with one proxy, 100 backends and
-600 clients, and every tenth insert sleeping 20 ms, 7 s gave 55,000 writes against 123,000 and 157,000 with no window. A backend now gives up its place after four
-times the best answer, and delays under a millisecond count for nothing: 151,000 and 155,000. When every insert sleeps, the window costs 1% over 15 s, but a
-third over the first 7 s after quick traffic, while it learns the new best time.
+- **Writes that wait without using a core looked like a swamped server.** On one machine, with 100 backends, 600 clients and every tenth insert sleeping 20 ms, 7 s gave 55,000 writes against 123,000 and 157,000 with no window.
+  Letting a silent backend give up its place sooner cured that, and let the lock queues back in. Offered 60,000, the fleet completed 38,000 and a statement took 10.9 s.
+- **The best time had to be learnt again,** in case the writes had become slower. Under lasting overload each proxy learns it from the delay that the others make, so nothing bounds it.
+
+The frontier's request does the same work every time, so its best time holds for the whole epoch, and there is less code. The sleeping inserts gave 128,000 and 164,000 against 138,000 and 141,000 with no window.
+On the fleet, with the hosts slow enough to make 60,000 the limit:
+
+| | Closed loop, thousands a second | p50 at 60,000, ms | p99, s | Writes a second that overran in a stack |
+|---|---|---|---|---|
+| The first answer, in two tiers | 57, 57, 60 | 225, 524, 791 | 1.9, 3.1, 3.2 | 8, 15, 34 |
+| **The frontier** | 59, 62, 69 | 43, 52, 305 | 0.58, 1.2, 3.0 | None |
+
+A primary that other work keeps busy holds the window at its least. Writes that wait for a disk then lose, until the trial of the mode ends.
 
 ## What it costs
 

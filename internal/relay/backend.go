@@ -45,7 +45,6 @@ type Backend struct {
 	holder     holder
 	queue      ring[expect]
 	progress   time.Duration // when it was last given work while idle, or finished some
-	timed      bool          // its next answer goes to the pool's writeWindow
 	freedAt    time.Duration // when a session last left it
 	in         []byte        // the start of a message
 	rest       int           // bytes still to come of a message that is being streamed

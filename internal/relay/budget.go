@@ -36,7 +36,7 @@ func (r *Relay) deficit(p *pool) int {
 		if want = p.waiting(); lane.front().s.w.stackable() {
 			want = (want + r.cfg.StackDepth - 1) / r.cfg.StackDepth
 		} else if lane.front().s.windowed() {
-			want = min(want, max(0, r.windowRoom(p)))
+			want = min(want, r.windowRoom())
 		}
 	} else if p.warm = p.warm && p.count == 0; p.warm {
 		want = 1

@@ -18,6 +18,7 @@ func (r *Relay) changeOver() {
 	if r.carried, r.opening = nil, true; r.servingSince != 0 {
 		r.answered = map[*Session]answered{}
 	}
+	r.window = writeWindow{}
 	for _, c := range r.classes {
 		c.inheritUse(r.view.Primary)
 	}

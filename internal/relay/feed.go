@@ -105,6 +105,7 @@ func (r *Relay) frontierMoved(resumed, newCatalog bool) {
 		r.schemaTicket = r.frontier.Ticket() // the agent waits to hear the new value quoted
 	}
 	r.noteLogLag()
+	r.resizeWindow(r.now - r.frontier.Heard())
 	r.dropUnlistedReplicas()
 	r.claimCarried()
 	r.confirmBackends()

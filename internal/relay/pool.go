@@ -33,7 +33,6 @@ type pool struct {
 	warm    bool // it should have a backend, though nobody waits for it
 	yield   bool // the next backend to come free is given up for another pool
 	pace    pace
-	window  writeWindow
 	retryAt time.Duration
 	probeAt time.Duration // before then, its backends are sent no probe
 	queued  time.Duration // since when its queue has not been empty
@@ -66,6 +65,7 @@ type pools struct {
 	nextShift     time.Duration
 	nextSteal     time.Duration
 	usage         usage
+	window        writeWindow
 }
 
 // lingering is a client connection that has been sent its last message.
@@ -193,7 +193,7 @@ func (r *Relay) serve(p *pool) {
 		}
 		b.enter(busy)
 		if b.progress = r.now; s.windowed() {
-			p.window.enter(b)
+			r.window.running = append(r.window.running, b)
 		}
 		if s.mayStackWrite() {
 			r.attachWrites(s, b)
@@ -239,7 +239,7 @@ func (r *Relay) suits(p *pool, s *Session, at seat) bool {
 	case behindCommit:
 		return !s.w.read && !s.w.recovered && (len(p.idle) > 0 || !r.mustLeaveOne(p, s))
 	}
-	return (len(p.idle) > 1 || !r.mustLeaveOne(p, s)) && !r.awaitsWindow(p, s)
+	return (len(p.idle) > 1 || !r.mustLeaveOne(p, s)) && !r.awaitsWindow(s)
 }
 
 // takeNext takes the session whose turn it is out of the queue, if the place suits it.
@@ -309,10 +309,6 @@ func (s *Session) release() {
 		return
 	}
 	s.leaveLane()
-	if b.timed {
-		b.timed = false
-		b.pool.window.answered(s.r.now-b.since, b.pool.waiting() >= 2*s.r.cfg.StackDepth)
-	}
 	b.freedAt, b.pool.pace.freedAt = s.r.now, s.r.now
 	i := slices.Index(b.users, s)
 	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)

@@ -26,7 +26,7 @@ func (b *Backend) enter(state backendState) {
 	}
 	b.count(-1)
 	b.setHolder(nil)
-	p.window.leave(b)
+	r.window.leave(b)
 	switch {
 	case b.state == idle:
 		i := len(p.idle) - 1

@@ -67,7 +67,7 @@ func (s *Session) mayStackWrite() bool {
 func (r *Relay) attachWrites(s *Session, b *Backend) {
 	for p := b.pool; ; r.counters.StackedWrites++ {
 		lane := r.next(p)
-		s.w.leads = len(b.users)+1 < r.cfg.StackDepth && p.waiting() > min(len(p.idle), r.windowRoom(p)) && lane != nil && r.suits(p, lane.front().s, behindWrites)
+		s.w.leads = len(b.users)+1 < r.cfg.StackDepth && p.waiting() > min(len(p.idle), r.windowRoom()) && lane != nil && r.suits(p, lane.front().s, behindWrites)
 		sent := b.queue.len()
 		if r.attach(s, b); s.w == nil {
 			return

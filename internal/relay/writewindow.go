@@ -7,26 +7,26 @@ import (
 
 // A backend whose commits do not wait is always ready to run. Hundreds of those
 // on a few cores are each off the processor while they hold their locks, and do
-// less than a few dozen would. So single writes get only as many backends at once
-// as the server answers promptly, and the rest gather into stacks meanwhile.
+// less than a few dozen would. So single writes get many backends at once only
+// while the server has time to spare, and otherwise gather into stacks. The
+// frontier's round trip tells which, whatever the writes themselves take.
 
 const (
-	leastWindow = 4
-	// leastRound is the fewest answers by which the window is judged.
-	leastRound = 16
+	// The window is never less than leastWindow, nor than one for each sharePerPlace of the share.
+	leastWindow, sharePerPlace = 4, 8
+	// windowRound is by how many answers of the frontier the server is judged.
+	windowRound = 5
 	// jitter is a delay that says nothing of a server, however near it is.
 	jitter = time.Millisecond
-	// doublingTime is the least in which the window doubles. Slow writes have few rounds, and so take long steps.
-	doublingTime = 16 * time.Millisecond
 )
 
-// writeWindow limits the backends that a pool has running single writes in the asynchronous mode.
+// writeWindow limits the backends that run single writes in the asynchronous mode.
 type writeWindow struct {
-	extra   int             // beyond leastWindow
+	extra   int             // beyond the least
 	running []*Backend      // that count against it
 	pressed bool            // in this round, it has kept a write from an idle backend
-	round   []time.Duration // how long the first write of each stack took
-	prompt  time.Duration   // how long that takes a server that has no queue
+	round   []time.Duration // round trips of the frontier
+	prompt  time.Duration   // the round trip to this primary when it is not busy
 }
 
 // windowed reports whether the request needs a place in the window.
@@ -35,57 +35,50 @@ func (s *Session) windowed() bool {
 	return w.lone && !w.recovered && !w.hasSlowShape() && s.r.frontier.Latest.AsyncBelow != 0
 }
 
+func (r *Relay) windowSize() int {
+	return max(leastWindow, r.view.Share/sharePerPlace) + r.window.extra
+}
+
 // windowRoom returns how many more backends may take single writes. One that has
-// stopped answering waits for a lock or a disk, needs no core, and gives up its place.
-func (r *Relay) windowRoom(p *pool) int {
-	w := &p.window
-	patience := min(4*max(w.prompt, jitter), slowHold)
-	w.running = slices.DeleteFunc(w.running, func(b *Backend) bool { return r.now-b.progress >= patience })
-	return w.size() - len(w.running)
+// stopped answering is waiting for a lock, and gives up its place.
+func (r *Relay) windowRoom() int {
+	w := &r.window
+	w.running = slices.DeleteFunc(w.running, func(b *Backend) bool { return r.now-b.progress >= slowHold })
+	return max(0, r.windowSize()-len(w.running))
 }
 
 // awaitsWindow reports whether the session must stay in the queue although a backend may be free.
-func (r *Relay) awaitsWindow(p *pool, s *Session) bool {
-	if !s.windowed() || r.windowRoom(p) > 0 {
+func (r *Relay) awaitsWindow(s *Session) bool {
+	if !s.windowed() || r.windowRoom() > 0 {
 		return false
 	}
-	p.window.pressed = true
+	r.window.pressed = true
 	return true
 }
-
-func (w *writeWindow) size() int { return leastWindow + w.extra }
-
-func (w *writeWindow) enter(b *Backend) { w.running, b.timed = append(w.running, b), true }
 
 func (w *writeWindow) leave(b *Backend) {
 	if i := slices.Index(w.running, b); i >= 0 {
 		w.running = slices.Delete(w.running, i, i+1)
 	}
-	b.timed = false
 }
 
-// answered takes the time of the first write on a backend. The window widens while
-// writes wait for it, and narrows once that time has doubled. Without a backlog it
-// narrows sooner: small stacks cost the server most, and would crowd out the
-// proxies that fill theirs.
-func (w *writeWindow) answered(took time.Duration, backlog bool) {
-	size := w.size()
-	if w.round = append(w.round, took); len(w.round) < max(leastRound, size) {
+// resizeWindow takes a round trip of the frontier. The window widens while writes
+// wait for it, and narrows once that time has doubled.
+func (r *Relay) resizeWindow(took time.Duration) {
+	w := &r.window
+	if w.round = append(w.round, took); len(w.round) < windowRound {
 		return
 	}
 	slices.Sort(w.round)
-	median := w.round[len(w.round)/2]
-	switch {
-	case w.prompt == 0 || median < w.prompt:
+	median, step := w.round[windowRound/2], (r.windowSize()+3)/4
+	if w.prompt == 0 || median < w.prompt {
 		w.prompt = median
-	case w.extra == 0:
-		w.prompt += (median - w.prompt) / 8 // it is not this pool that slows the server
 	}
-	switch delay, unit := median-w.prompt, max(w.prompt, jitter); {
-	case delay > unit, !backlog && delay > unit/4:
-		w.extra = max(0, w.extra-(size+3)/4)
+	switch {
+	case median > w.prompt+max(w.prompt, jitter):
+		w.extra = max(0, w.extra-step)
 	case w.pressed:
-		w.extra += 1 + int(time.Duration(size)*min(w.prompt, doublingTime)/doublingTime)
+		w.extra += step
 	}
 	w.round, w.pressed = w.round[:0], false
 }

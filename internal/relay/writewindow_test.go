@@ -6,22 +6,26 @@ import (
 )
 
 func TestTheWriteWindowFollowsWhatTheServerCanRun(t *testing.T) {
-	var w writeWindow
-	for _, server := range []struct {
-		cores int
-		alone time.Duration // what a write takes with a core to itself
-	}{{8, time.Millisecond}, {64, time.Millisecond}, {4, time.Millisecond}, {32, 10 * time.Millisecond}} {
+	r := newSimulation(t, 1, 16).relay
+	for _, cores := range []int{8, 64, 4} {
 		least, most := 1000, 0
-		for i := range 6000 {
-			w.pressed = true
-			w.answered(server.alone*time.Duration(max(w.size(), server.cores))/time.Duration(server.cores), true)
-			if i > 4000 {
-				least, most = min(least, w.size()), max(most, w.size())
+		for i := range 2000 {
+			r.window.pressed = true
+			r.resizeWindow(time.Millisecond * time.Duration(max(r.windowSize(), cores)) / time.Duration(cores))
+			if i > 1000 {
+				least, most = min(least, r.windowSize()), max(most, r.windowSize())
 			}
 		}
-		if least < server.cores*3/4 || most > 3*server.cores {
-			t.Errorf("with %d cores, the window was %d to %d", server.cores, least, most)
+		if least < cores || most > 3*cores {
+			t.Errorf("with %d cores, the window was %d to %d", cores, least, most)
 		}
+	}
+	for range 2000 {
+		r.resizeWindow(20 * time.Millisecond)
+		r.window.pressed = true
+	}
+	if size := r.windowSize(); size != leastWindow {
+		t.Errorf("a server that stays swamped has a window of %d", size)
 	}
 }
 
@@ -37,9 +41,9 @@ func TestWritesGatherIntoStacksUnlessThoseAheadAreStuck(t *testing.T) {
 	w.want("backends", len(w.relay.backends), share)
 
 	w.wakeDelay = map[string]time.Duration{"a": time.Second}
-	writers.perTurn = 1000
-	w.play(2*jitter, writers)
+	writers.perTurn, w.relay.window = 1000, writeWindow{prompt: -time.Hour} // every round trip is a swamped server's
+	w.play(slowHold/2, writers)
 	w.want("busy backends", w.relay.busyCount, leastWindow)
-	w.play(4*jitter, writers)
+	w.play(slowHold, writers)
 	w.want("busy backends once those are stuck", w.relay.busyCount, 2*leastWindow)
 }
