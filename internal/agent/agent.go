@@ -101,7 +101,7 @@ func (a *Agent) prepare() (err error) {
 		AgentPassword: a.identity.Password(engine.AgentRole), SuperuserPassword: a.cfg.SuperuserPassword,
 		MaxConnections: a.cfg.Backends, Settings: a.cfg.Settings, BinDir: a.cfg.PGBin, RunAs: a.cfg.RunAs,
 		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
-		Exited: func() { go a.post((*cluster.Node).Exited) },
+		Members: a.published.members, Exited: func() { go a.post((*cluster.Node).Exited) },
 	})
 	if err != nil {
 		return err

@@ -30,6 +30,13 @@ func (p *published) init(self cluster.Member, record cluster.Record) {
 
 func (p *published) snapshot() *cluster.Snapshot { return p.latest.Load() }
 
+func (p *published) members() (names []string) {
+	for _, m := range p.snapshot().Record.Members {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
 func (p *published) set(s cluster.Snapshot) {
 	p.latest.Store(&s)
 	p.mu.Lock()

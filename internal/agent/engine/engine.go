@@ -35,6 +35,8 @@ type Options struct {
 	CertFile, KeyFile string            // the cluster's identity, for the server's TLS
 
 	Log *slog.Logger
+	// Members names the cluster's nodes, or none while they are not known. Only Status calls it.
+	Members func() []string
 	// Exited is called, from any goroutine, when the server ends other than by
 	// the engine's own doing. It does not block. The agent then calls Stop.
 	Exited func()

@@ -38,10 +38,10 @@ func (s *Server) prepareDirs() error {
 		}
 	}
 	passfile := "*:*:*:" + engine.AgentRole + ":" + s.opts.AgentPassword + "\n"
-	if old, _ := os.ReadFile(s.serverPath(toolsPassfile)); string(old) == passfile {
+	if old, _ := os.ReadFile(s.serverPath("pgpass")); string(old) == passfile {
 		return nil // so that an agent can start on a full disk
 	}
-	return s.tools.write(s.serverPath(toolsPassfile), []byte(passfile))
+	return s.tools.write(s.serverPath("pgpass"), []byte(passfile))
 }
 
 // inspectData reports whether there is a database, and adopts one if told to.

@@ -55,7 +55,8 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		Name: name, Dir: dir, DataDir: filepath.Join(dir, "data"), Listen: testkit.Addr(testkit.Ports(t, 1)),
 		AgentPassword: "agent-password", SuperuserPassword: "it's a \\ pass\nword", MaxConnections: 10,
 		Settings: map[string]string{"shared_buffers": "16MB"}, BinDir: testkit.PGBin(t, version), RunAs: "postgres",
-		Log: slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
+		Members: func() []string { return []string{"a", "b", "c"} },
+		Log:     slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
 	}
 	for _, f := range change {
 		f(&opts)
@@ -106,6 +107,7 @@ func (n *node) promote(epoch uint64, standbys ...string) cluster.Upstream {
 	n.settle()
 	history, err := n.Promote(n.ctx, epoch, cluster.Quorum{Standbys: standbys, Need: min(1, len(standbys))})
 	testkit.Must(n.t, err)
+	n.tendUntil(slotCount + " >= 2")
 	return cluster.Upstream{Name: n.opts.Name, SQLAddr: n.opts.Listen, Epoch: epoch, History: history}
 }
 
@@ -164,13 +166,29 @@ func (n *node) await(condition string) {
 	n.t.Helper()
 	conn := n.connect()
 	defer conn.Close(n.ctx)
+	testkit.Eventually(n.t, n.opts.Name+": "+condition, func() error { return holds(n.ctx, conn, condition) })
+}
+
+// tendUntil is await, with the agent's calls of Status meanwhile.
+func (n *node) tendUntil(condition string) {
+	n.t.Helper()
+	conn, err := postgres.Connect(n.ctx, n.Admin())
+	testkit.Must(n.t, err)
+	defer conn.Close(n.ctx)
 	testkit.Eventually(n.t, n.opts.Name+": "+condition, func() error {
-		var met bool
-		if err := conn.QueryRow(n.ctx, "select coalesce(("+condition+"), false)").Scan(&met); err != nil || met {
+		if _, err := n.Status(n.ctx); err != nil {
 			return err
 		}
-		return errors.New("it is false")
+		return holds(n.ctx, conn, condition)
 	})
+}
+
+func holds(ctx context.Context, conn *pgx.Conn, condition string) error {
+	var met bool
+	if err := conn.QueryRow(ctx, "select coalesce(("+condition+"), false)").Scan(&met); err != nil || met {
+		return err
+	}
+	return errors.New("it is false")
 }
 
 func (n *node) awaitReplay(standbys ...*node) {
@@ -184,6 +202,7 @@ func (n *node) awaitReplay(standbys ...*node) {
 
 const (
 	ids           = "select string_agg(id::text, ',' order by id) from t"
+	slotCount     = "(select count(*) from pg_replication_slots)"
 	commitWaiting = "exists (select from pg_stat_activity where wait_event = 'SyncRep')"
 )
 

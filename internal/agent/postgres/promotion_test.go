@@ -157,7 +157,7 @@ func TestOldPrimaryComesBackAsAStandbyAndIsRewound(t *testing.T) {
 		done = b.wantStuck("insert into t values (3)")
 
 		// A rewind that cannot connect costs nothing. Only the tools read this file.
-		passwords := filepath.Join(a.opts.Dir, "server", "pgpass-tools")
+		passwords := filepath.Join(a.opts.Dir, "server", "pgpass")
 		testkit.Must(t, os.Rename(passwords, passwords+".away"))
 		if err := a.Rebuild(a.ctx, up); err == nil {
 			t.Fatal("the rewind needs no password")

@@ -40,7 +40,7 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 	if err := s.clearData(ctx); err != nil {
 		return err
 	}
-	if _, err := s.process.Run(s.tools.command(ctx, "pg_basebackup", "-D", s.opts.DataDir, "-d", s.conninfo(upstream.SQLAddr, rebuildName, toolsPassfile),
+	if _, err := s.process.Run(s.tools.command(ctx, "pg_basebackup", "-D", s.opts.DataDir, "-d", s.conninfo(upstream.SQLAddr, rebuildName),
 		"--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password")); err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (s *Server) rewind(ctx context.Context, upstream cluster.Upstream, own []by
 		return err
 	}
 	output, err := s.process.Run(s.tools.command(ctx, "pg_rewind", "-D", s.opts.DataDir, "--no-ensure-shutdown",
-		"--source-server", s.conninfo(upstream.SQLAddr, rebuildName, toolsPassfile)))
+		"--source-server", s.conninfo(upstream.SQLAddr, rebuildName)))
 	if err != nil && bytes.HasPrefix(output, []byte(noConnectionMessage)) {
 		return errors.Join(fmt.Errorf("%w: %w", errNotBegun, err), removeIfExists(s.unfinishedPath()))
 	}
@@ -112,7 +112,7 @@ func (s *Server) finishRebuild(ctx context.Context, upstream cluster.Upstream, o
 		}
 	}
 	if err := errors.Join(s.writeHistories(upstream.History, upstream.Epoch),
-		s.launch(ctx, role{conninfo: s.conninfo(upstream.SQLAddr, rebuildName, toolsPassfile)})); err != nil {
+		s.launch(ctx, role{conninfo: s.conninfo(upstream.SQLAddr, rebuildName)})); err != nil {
 		return err
 	}
 	settled, err := s.settle(ctx)

@@ -35,7 +35,10 @@ type Server struct {
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status session
-	flusher     flusher // belongs to Status
+	flusher     flusher    // belongs to Status
+	slots       slotKeeper // likewise
+
+	roleMu sync.Mutex // orders the writes of role.conf
 
 	settled *cluster.Position // while the server is detached at that position
 	closed  bool              // see isClosed
@@ -43,8 +46,7 @@ type Server struct {
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary
 	following   uint64
-	admission   *admission // nil unless the running server has been told to follow
-	delay       string     // the user's recovery_min_apply_delay, while it is lifted
+	delay       string // the user's recovery_min_apply_delay, while it is lifted
 	oldest      cluster.LSN
 	choresAt    time.Time
 	autoChanged time.Time // of postgresql.auto.conf, when it was last checked
@@ -104,7 +106,6 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 		return found, s.strayServer()
 	}
 	s.closed = !s.takesConnections()
-	s.resumeAdmission()
 	if found.Primary = !exists(s.dataPath(standbySignal)); found.Primary {
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
@@ -161,7 +162,7 @@ const (
 func (s *Server) launch(ctx context.Context, r role) error {
 	s.setRole(0, 0)
 	s.settled, s.closed = nil, false
-	if err := errors.Join(s.endAdmission(), s.configure(ctx, r)); err != nil {
+	if err := s.configure(ctx, r); err != nil {
 		return err
 	}
 	// Every process is known to be gone, but PostgreSQL would take a reused or
@@ -172,13 +173,17 @@ func (s *Server) launch(ctx context.Context, r role) error {
 	if err := s.tools.write(s.dataPath(standbySignal), nil); err != nil {
 		return err
 	}
+	args, err := s.makeRoomForSlots(ctx, s.serverArgs())
+	if err != nil {
+		return err
+	}
 	line, err := newLifeline()
 	if err != nil {
 		return err
 	}
 	defer line.close()
 	offset := s.process.LogSize()
-	if err := s.process.Start(s.tools.command(context.Background(), "postgres", s.serverArgs()...)); err != nil {
+	if err := s.process.Start(s.tools.command(context.Background(), "postgres", args...)); err != nil {
 		return err
 	}
 	if err := s.awaitStandby(ctx, offset, r); err != nil {
@@ -268,7 +273,10 @@ func (s *Server) Quit(ctx context.Context) error {
 	if s.Instance() == "" { // orphans may be left
 		return errors.Join(s.Stop(ctx), s.process.Stop(ctx))
 	}
-	return s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
+	if err := s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second); err != nil {
+		return err
+	}
+	return s.removeSlots()
 }
 
 // LogDir implements engine.Engine.

@@ -29,18 +29,17 @@ var fixed = map[string]string{
 	"restart_after_crash":      "off", // a crash restart would fork history within one timeline
 	"recovery_target_timeline": "latest",
 	"restore_command":          "", // a detached standby must have no other source of log
-	"primary_slot_name":        "",
 	"track_activities":         "on",
 	// One failed connect costs a failover this long.
 	"wal_retrieve_retry_interval": "100ms",
-	// A silent standby's sender is gone before that gives up and needs a new one. See admission.
+	// A silent standby's sender has let go of its slot before that standby gives up and needs it again.
 	"wal_sender_timeout":   "5s",
 	"wal_receiver_timeout": "10s",
 }
 
 // managed is what the agent changes while the server runs, or derives from the node's addresses.
 var managed = []string{
-	"primary_conninfo", "synchronous_standby_names",
+	"primary_conninfo", "primary_slot_name", "synchronous_standby_names",
 	"listen_addresses", "port", "data_directory", "config_file", "hba_file",
 }
 
@@ -205,6 +204,7 @@ func (s *Server) serverArgs() []string {
 // role is the part of the settings that changes while the server runs.
 type role struct {
 	conninfo string          // of the server to follow
+	slot     string          // to stream through there
 	quorum   *cluster.Quorum // nil on a standby
 	epoch    uint64          // of the quorum
 	brake    time.Duration   // see engine.Braker
@@ -231,17 +231,34 @@ func (r role) standbyNames() string {
 // new fork: under a listed name it would acknowledge commits that it lacks.
 func standbyName(node string, epoch uint64) string { return fmt.Sprintf("%s@%d", node, epoch) }
 
-func (s *Server) writeRole(r role) error {
-	settings := map[string]string{"primary_conninfo": r.conninfo, "synchronous_standby_names": r.standbyNames()}
+func (r role) text() string {
+	settings := map[string]string{"primary_conninfo": r.conninfo, "primary_slot_name": r.slot, "synchronous_standby_names": r.standbyNames()}
 	if r.brake > 0 {
 		settings["commit_delay"], settings["commit_siblings"] = strconv.FormatInt(r.brake.Microseconds(), 10), "0"
 	}
-	return s.tools.writeQuickly(s.serverPath("role.conf"), formatSettings(settings))
+	return formatSettings(settings)
+}
+
+func (s *Server) writeRole(r role) error {
+	s.roleMu.Lock()
+	defer s.roleMu.Unlock()
+	return s.tools.writeQuickly(s.serverPath("role.conf"), r.text())
+}
+
+// swapRole is for a change beside the ops, which must not attach a server that one has detached meanwhile.
+func (s *Server) swapRole(from, to role) (swapped bool, err error) {
+	s.roleMu.Lock()
+	defer s.roleMu.Unlock()
+	if text, err := os.ReadFile(s.serverPath("role.conf")); err != nil || string(text) != from.text() {
+		return false, err
+	}
+	err = s.tools.writeQuickly(s.serverPath("role.conf"), to.text())
+	return err == nil, err
 }
 
 // conninfo is how PostgreSQL's programs reach another server. The password is
 // in a file, since the server logs this text.
-func (s *Server) conninfo(addr, name, passfile string) string {
+func (s *Server) conninfo(addr, name string) string {
 	host, port, _ := net.SplitHostPort(addr) // checked with the configuration
 	security := "sslmode=disable"
 	if s.encrypts(addr) {
@@ -249,7 +266,7 @@ func (s *Server) conninfo(addr, name, passfile string) string {
 	}
 	word := func(text string) string { return "'" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(text) + "'" }
 	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres passfile=%s application_name=%s connect_timeout=5 tcp_user_timeout=10000 %s",
-		word(host), port, engine.AgentRole, word(s.serverPath(passfile)), word(name), security)
+		word(host), port, engine.AgentRole, word(s.serverPath("pgpass")), word(name), security)
 }
 
 func formatSettings(settings map[string]string) string {

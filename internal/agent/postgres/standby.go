@@ -159,6 +159,6 @@ func (s *Server) Follow(_ context.Context, upstream cluster.Upstream) error {
 	if err := s.writeHistories(upstream.History, upstream.Epoch); err != nil {
 		return err
 	}
-	name := standbyName(s.opts.Name, upstream.Epoch)
-	return errors.Join(s.admit(upstream.SQLAddr, name), s.writeRole(role{conninfo: s.conninfo(upstream.SQLAddr, name, receiverPassfile)}), s.reload())
+	conninfo := s.conninfo(upstream.SQLAddr, standbyName(s.opts.Name, upstream.Epoch))
+	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slotName(s.opts.Name)}), s.reload())
 }

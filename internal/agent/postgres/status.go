@@ -24,7 +24,7 @@ select pg_is_in_recovery(),
        case when pg_is_in_recovery() then pg_is_wal_replay_paused() else false end,
        current_setting('recovery_min_apply_delay') <> '0',
        case when pg_is_in_recovery() then false else pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() end,
-       current_setting('primary_conninfo') <> '', r.pid is not null
+       case when r.status is distinct from 'streaming' and current_setting('primary_slot_name') <> '' then current_setting('primary_conninfo') else '' end
   from (select) one left join pg_stat_wal_receiver r on true`
 
 // Status implements engine.Engine.
@@ -34,13 +34,10 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		return status, errors.New("the postmaster is stopped by a signal")
 	}
 	instance := s.Instance()
-	s.mu.Lock()
-	admission := s.admission
-	s.mu.Unlock()
-	var standby, paused, unflushed, attached, receiving bool
-	var flushed, replayed string
+	var standby, paused, unflushed bool
+	var flushed, replayed, refusing string
 	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
-		&paused, &status.Delayed, &unflushed, &attached, &receiving); err != nil {
+		&paused, &status.Delayed, &unflushed, &refusing); err != nil {
 		return status, err
 	}
 	if status.Flushed.LSN, err = cluster.ParseLSN(flushed); err != nil {
@@ -70,11 +67,10 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	if chores {
 		go s.doChores(paused)
 	}
-	if standby && attached {
-		err = s.tendAdmission(admission, receiving)
-	}
+	s.tendSlots(ctx, instance)
+	s.tendReceiver(refusing)
 	if delay != "" {
-		err = errors.Join(err, s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
+		err = errors.Join(s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
 	}
 	return status, errors.Join(err, s.guardOverrides())
 }

@@ -37,6 +37,11 @@ from n where name = 'recovery_min_apply_delay' and value > 0 or name = 'max_stan
 union all
 select false, format('the new value of %s waits for a restart', name) from s where pending_restart
 union all
+select false, format('the standby %s streams through no replication slot, so it can count twice when it reconnects; '
+  'restart the servers that release 0.1.0 started, or turn on Patroni''s use_slots', application_name)
+from pg_stat_replication r where sync_priority > 0 and not exists (select from pg_replication_slots where active_pid = r.pid)
+  and substring(current_setting('synchronous_standby_names') from '(\d+)\s*\(')::int > 1
+union all
 select false, format('the logical replication slot %s sees commit markers, and a failover does not carry it over', slot_name)
 from pg_replication_slots where slot_type = 'logical'`
 

@@ -1,0 +1,207 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// PostgreSQL's quorum counts senders, not standbys. A receiver whose connection is
+// reset makes a new one at once, and if the primary has not heard of the reset, the
+// old sender and the new one would confirm a commit twice. So each standby streams
+// through a replication slot, which takes one sender at a time.
+//
+// Every server has a slot for every other member, so that a promotion need make
+// none. They are locks and no more: one that keeps anything for a standby that is
+// away or far behind is replaced by a new one, which keeps nothing until it is used.
+
+const (
+	slotPrefix   = "holdfast_standby_"
+	slotInterval = time.Second
+	// slotPatience is how long a standby may fail to stream before it asks whether there are slots.
+	slotPatience = 200 * time.Millisecond
+	dropPatience = 5 * time.Second
+)
+
+// slotName allows for a slot's name being shorter than a node's, and having no hyphen.
+func slotName(node string) string {
+	return fmt.Sprintf("%s%.36s_%08x", slotPrefix, strings.ReplaceAll(node, "-", "_"), crc32.ChecksumIEEE([]byte(node)))
+}
+
+// slotless is true on a server that release 0.1.0 started. It has no room for the
+// slots, and perhaps no agent that would look after them.
+const slotless = `(select source = 'command line' from pg_settings where name = 'primary_slot_name')`
+
+// slotsQuery lists the slots: all, those with no sender, those of them that have had one, and those
+// whose sender is further behind than the server could have kept its log without them.
+const slotsQuery = `
+select ` + slotless + `, array_agg(slot_name::text),
+       array_agg(slot_name::text) filter (where not active),
+       array_agg(slot_name::text) filter (where not active and num_nonnulls(wal_status, xmin, catalog_xmin) > 0),
+       array_agg(slot_name::text) filter (where active and
+         case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn
+           > pg_size_bytes(current_setting('wal_keep_size')) + pg_size_bytes(current_setting('max_wal_size')))
+  from pg_replication_slots where starts_with(slot_name, '` + slotPrefix + `')`
+
+// slotKeeper is the state of the work on slots that Status starts.
+type slotKeeper struct {
+	checkedAt  time.Time
+	checkedFor []string  // the server's instance, and the members
+	refused    time.Time // since when the standby has not streamed
+	changing   atomic.Bool
+	asking     atomic.Bool
+}
+
+// tendSlots makes its changes beside Status, since they wait for the disk.
+func (s *Server) tendSlots(ctx context.Context, instance string) {
+	k, members := &s.slots, s.opts.Members()
+	subject := append([]string{instance}, members...)
+	if len(members) == 0 || k.changing.Load() || time.Since(k.checkedAt) < slotInterval && slices.Equal(subject, k.checkedFor) {
+		return
+	}
+	k.checkedAt, k.checkedFor = time.Now(), subject
+	var none bool
+	var all, idle, used, behind, wanted []string
+	if err := s.status.row(ctx, slotsQuery, &none, &all, &idle, &used, &behind); err != nil {
+		s.opts.Log.Debug("cannot list the replication slots", "error", err)
+		return
+	}
+	for _, member := range members {
+		if member != s.opts.Name && !none {
+			wanted = append(wanted, slotName(member))
+		}
+	}
+	drop := slices.DeleteFunc(idle, func(slot string) bool { return slices.Contains(wanted, slot) && !slices.Contains(used, slot) })
+	create := slices.DeleteFunc(wanted, func(slot string) bool {
+		return slices.Contains(all, slot) && !slices.Contains(drop, slot) && !slices.Contains(behind, slot)
+	})
+	if len(drop)+len(behind)+len(create) == 0 {
+		return
+	}
+	k.changing.Store(true)
+	go func() {
+		defer k.changing.Store(false)
+		if err := s.changeSlots(drop, behind, create); err != nil && instance == s.Instance() {
+			s.opts.Log.Warn("cannot renew the standbys' replication slots", "error", err)
+		}
+	}()
+}
+
+// changeSlots ends with the server at the latest. It goes on after a failure, so that one slot does not hold up the rest.
+func (s *Server) changeSlots(drop, behind, create []string) (err error) {
+	ctx, conn := context.Background(), session{config: s.admin}
+	defer conn.close()
+	for _, slot := range drop {
+		err = errors.Join(err, conn.exec(ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where not active and slot_name = "+literal(slot)))
+	}
+	for _, slot := range behind {
+		s.opts.Log.Warn("a standby is too far behind for its log to be kept", "slot", slot)
+		attempt, cancel := context.WithTimeout(ctx, dropPatience)
+		err = errors.Join(err, conn.await(attempt, `select count(case when active then pg_terminate_backend(active_pid)::text
+			else pg_drop_replication_slot(slot_name)::text end) = 0 from pg_replication_slots where slot_name = `+literal(slot)))
+		cancel()
+	}
+	makeSlots := func(late bool) {
+		for _, slot := range create {
+			if slices.Contains(behind, slot) == late {
+				err = errors.Join(err, conn.exec(ctx, "select pg_create_physical_replication_slot("+literal(slot)+
+					") where not exists (select from pg_replication_slots where slot_name = "+literal(slot)+")"))
+			}
+		}
+	}
+	makeSlots(false)
+	if len(behind) > 0 {
+		// The log must go first, or the standby would come back and hold it again.
+		err = errors.Join(err, conn.exec(ctx, "checkpoint"))
+		makeSlots(true)
+	}
+	return err
+}
+
+// makeRoomForSlots adds a slot for every sender to the number that the user has asked
+// for, wherever that was. Only the command line would outrank ALTER SYSTEM.
+func (s *Server) makeRoomForSlots(ctx context.Context, args []string) ([]string, error) {
+	room := 0
+	for _, name := range []string{"max_replication_slots", "max_wal_senders"} {
+		output, err := s.tools.command(ctx, "postgres", append([]string{"-C", name}, args...)...).Output()
+		if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.Exited() {
+			return args, nil // the start fails likewise, with the reason in its log
+		}
+		n, notNumber := strconv.Atoi(strings.TrimSpace(string(output)))
+		if err := cmp.Or(err, notNumber); err != nil {
+			return nil, fmt.Errorf("read %s: %w", name, err)
+		}
+		room += n
+	}
+	return append(args, "-c", "max_replication_slots="+strconv.Itoa(room)), nil
+}
+
+// removeSlots is for a server that has stopped. Whatever starts it next may have no room for them, or never drop them.
+func (s *Server) removeSlots() (err error) {
+	slots, _ := filepath.Glob(s.dataPath("pg_replslot", slotPrefix+"*")) // fails only on a bad pattern
+	for _, path := range slots {
+		// The server deletes a half-removed slot under this name, and would not start with one under its own.
+		doomed := strings.TrimSuffix(path, ".tmp") + ".tmp"
+		if path != doomed {
+			err = errors.Join(err, os.RemoveAll(doomed), os.Rename(path, doomed), syncDir(filepath.Dir(path)))
+		}
+		err = errors.Join(err, os.RemoveAll(doomed))
+	}
+	return err
+}
+
+// upstreamPattern finds the address in a conninfo.
+var upstreamPattern = regexp.MustCompile(`^host='(.*?)' port=(\d+) `)
+
+// tendReceiver lets a standby do without its slot, for one epoch, if that epoch's primary has none.
+// The conninfo is empty unless the standby asks for a slot there, and does not stream.
+func (s *Server) tendReceiver(conninfo string) {
+	k, upstream := &s.slots, upstreamPattern.FindStringSubmatch(conninfo)
+	if upstream == nil {
+		k.refused = time.Time{}
+		return
+	}
+	if k.refused.IsZero() {
+		k.refused = time.Now()
+	}
+	if time.Since(k.refused) < slotPatience || !k.asking.CompareAndSwap(false, true) {
+		return
+	}
+	k.refused = time.Now()
+	go func() {
+		defer k.asking.Store(false)
+		if err := s.forgoSlot(net.JoinHostPort(upstream[1], upstream[2]), conninfo); err != nil {
+			s.opts.Log.Debug("cannot tell whether the primary has replication slots", "error", err)
+		}
+	}()
+}
+
+func (s *Server) forgoSlot(addr, conninfo string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), choreInterval)
+	defer cancel()
+	primary, err := s.connConfig(addr)
+	if err != nil {
+		return err
+	}
+	var none bool
+	if err := once(ctx, primary, "select "+slotless, &none); err != nil || !none {
+		return err
+	}
+	if changed, err := s.swapRole(role{conninfo: conninfo, slot: slotName(s.opts.Name)}, role{conninfo: conninfo}); !changed {
+		return err
+	}
+	s.opts.Log.Info("following without a replication slot, since release 0.1.0 started the primary's server")
+	return s.reload()
+}
