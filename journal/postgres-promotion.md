@@ -88,15 +88,26 @@ both senders too, but released the commit in only one of three runs. With a quor
 | Way out | Verdict |
 |---|---|
 | The primary's agent ends the older sender | Too late. The commit is released by the new sender's first reply |
-| A connection limit of one on a role for each standby | The standbys log in as the agent's superuser, whom no limit binds |
-| A replication slot for each standby, which takes one sender at a time | Leaves no gap. But the slots must exist on every node before a failover, and one that is left behind holds back WAL and vacuum. Release 0.1.0 would never drop them |
-| **Take the receiver's password away once it has logged in** | Chosen |
+| A connection limit of one on a role for each standby | PostgreSQL applies a role's limit to ordinary backends only |
+| A `restore_command` that waits until the old sender is gone, since the server runs it before each new receiver | It would also run on the path of a failover, and hold up a detach |
+| The standby's agent takes the receiver's password away once it has logged in | [Built, and lost](../experiments/standby-counts-twice). With the agent paused across the login and the reset, the commit was released again. A standby could not reconnect without its agent |
+| **A replication slot for each standby, which takes one sender at a time** | Chosen. No agent takes part in a reconnection |
 
-Only the last was built. libpq reads its password file at each login. The agent removes that file when it sees a receiver. When it sees none, it ends any sender of that name on the
-primary, and puts the file back once there is none. The name holds the epoch, so the first login of a new epoch asks nobody, and a failover is no slower.
+We had done without slots because a missing one costs a failed connect on the failover path, and a forgotten one fills the disk. Slots are not
+replicated, but a standby can make its own, they outlast its promotion, and one that was never used holds nothing. So every server has them all in advance.
+`pg_rewind` and `pg_basebackup` leave them out, and the agent makes them again. MEASURED
 
-What is left: a receiver that logs in and is reset before its agent has seen it, which takes up to 50 ms unless the agent is stalled. And a
-standby cannot reconnect while its agent is down. `TestAStandbyThatReconnectsCountsOnce` holds the rule.
+A used slot keeps its position and its standby's `xmin` after the sender has gone, and on a demoted primary that `xmin` is fed back to the new one. PostgreSQL 18 also
+refuses a slot that it has invalidated. Dropping and making again cures all three, and is safe, since a slot with a sender cannot be dropped. A lower `max_slot_wal_keep_size` would have
+bounded a connected standby's lag with no code, but it binds the user's slots too. So the agent cuts that standby off itself, and runs a checkpoint before the slot returns.
+
+Release 0.1.0 put an empty `primary_slot_name` on the command line, so its servers need a restart. That also tells them apart: a standby that cannot
+stream for 0.2 s asks its primary where that setting came from, and does without its slot only if 0.1.0 started the server. A slot that is merely missing is waited for.
+
+What is left, from the source of 15.18 and 18.6. A sender takes its slot before it can count. But on its way out it frees the slot first, in `ReplicationSlotShmemExit`,
+and stops counting a little later, in `WalSndKill`. Likewise the count reads the senders one after another, so a process that is held up in that loop could read the old one and then the new.
+Neither waits for a disk, the network or an agent. Each needs one process of the primary to stand still at that spot while a standby reconnects, which a pause of
+the whole node does not give. Only a count by name would close them. `TestAStandbyThatReconnectsCountsOnce` holds the rule.
 
 ## Smaller ones
 
@@ -104,7 +115,7 @@ standby cannot reconnect while its agent is down. `TestAStandbyThatReconnectsCou
 - pgx sends a cancel request after any failed read. On a barrier that would have made it pass without the standbys, so the agent's connections cannot dial twice.
 - libpq cannot bind a SCRAM login to an Ed25519 certificate, so the cluster's identity is ECDSA.
 - A failed rewind meant a fresh copy. On 1+14 an overloaded new primary timed out `pg_rewind`'s connection, and a good data directory was deleted. One that cannot connect is now tried again.
-- No replication slots: a missing one costs a failed connect on the failover path, and a forgotten one fills the disk. The price is that a standby away for longer than `wal_keep_size` is copied afresh.
+- The slots keep no log for a standby that is away, since that would fill the disk. The price is that one which is away for longer than `wal_keep_size` is copied afresh.
 
 ## Not done
 

@@ -270,10 +270,13 @@ func (s *Server) Stop(ctx context.Context) error {
 // Quit implements engine.Quitter. The postmaster gives its shared memory back,
 // which after a SIGKILL only its successor can do.
 func (s *Server) Quit(ctx context.Context) error {
+	var err error
 	if s.Instance() == "" { // orphans may be left
-		return errors.Join(s.Stop(ctx), s.process.Stop(ctx))
+		err = errors.Join(s.Stop(ctx), s.process.Stop(ctx))
+	} else {
+		err = s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
 	}
-	if err := s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second); err != nil {
+	if err != nil || s.strayServer() != nil {
 		return err
 	}
 	return s.removeSlots()

@@ -116,7 +116,10 @@ func TestSlotsKeepNothingForAStandbyThatIsAwayOrFarBehind(t *testing.T) {
 		a.want("select count(*) from pg_replication_slots where active or slot_name = 'mine'", "2")
 
 		a.exec("alter system set max_replication_slots = 1")
-		testkit.Must(t, a.Quit(a.ctx))
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Quit(a.ctx), b.Quit(b.ctx))) // a as after a switchover
+		if left, err := os.ReadDir(b.DataPath("pg_replslot")); err != nil || len(left) != 0 {
+			t.Fatalf("a standby that has quit has the slots %v (error: %v)", left, err)
+		}
 		if left, err := os.ReadDir(a.DataPath("pg_replslot")); err != nil || len(left) != 1 || left[0].Name() != "mine" {
 			t.Fatalf("a server that has quit has the slots %v (error: %v), want only the user's", left, err)
 		}
