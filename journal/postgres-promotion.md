@@ -95,7 +95,9 @@ both senders too, but released the commit in only one of three runs. With a quor
 
 We had done without slots because a missing one costs a failed connect on the failover path, and a forgotten one fills the disk. Slots are not
 replicated, but a standby can make its own, they outlast its promotion, and one that was never used holds nothing. So every server has them all in advance.
-`pg_rewind` and `pg_basebackup` leave them out, and the agent makes them again. MEASURED
+`pg_rewind` and `pg_basebackup` leave them out, and the agent makes them again.
+A failover takes as long as before. In `holdfast drill --engine postgres --replicas 6 --faults crash-primary`, on 12 cores of a shared machine and in alternating runs,
+the longest wait of 30 failovers each had a median of 130 ms (86 to 169) with the password and 129 ms (95 to 167) with slots.
 
 A used slot keeps its position and its standby's `xmin` after the sender has gone, and on a demoted primary that `xmin` is fed back to the new one. PostgreSQL 18 also
 refuses a slot that it has invalidated. Dropping and making again cures all three, and is safe, since a slot with a sender cannot be dropped. A lower `max_slot_wal_keep_size` would have
