@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"holdfast/internal/wire"
+)
 
 // waits is how long the proxy has kept a transaction waiting in one request. A
 // read can pass through several queues, and the limits are on all of them together.
@@ -8,6 +12,15 @@ type waits struct {
 	request time.Duration // the value of began
 	total   time.Duration
 	queued  time.Duration // of that, while there was a primary to serve it
+}
+
+// refusal is for a wait that ends with no primary. A lease that lapses for a moment,
+// as a starved proxy's does, must not make overload look like an outage.
+func (w waits) refusal() *wire.Error {
+	if w.total-w.queued < w.total/10 {
+		return errNoBackend
+	}
+	return errNoPrimary
 }
 
 // noteWait counts some time as waited, and returns the total.
@@ -134,7 +147,7 @@ func (s *Session) checkSubscription(elapsed time.Duration) {
 	if waited := s.noteWait(elapsed); r.serving() && s.queuedTooLong(waited) {
 		s.refuseSubscription(errNoBackend)
 	} else if !r.serving() && waited >= r.holdLimit() {
-		s.refuseSubscription(errNoPrimary)
+		s.refuseSubscription(s.w.waits.refusal())
 	}
 }
 
@@ -149,6 +162,8 @@ func (s *Session) timedOut() {
 		s.fail(errNotReplayed("no primary was available in time"))
 	case w.wait == forBackend && s.r.serving():
 		s.fail(errNoBackend) // a primary came in time, but its queue was too long
+	case !w.started && !w.recovered:
+		s.fail(w.waits.refusal())
 	default:
 		s.fail(errNoPrimary)
 	}

@@ -55,6 +55,19 @@ func TestTimeInAQueueCountsTowardsTheWaitForAPrimary(t *testing.T) {
 	}
 }
 
+func TestAMomentWithoutALeaseDoesNotMakeAQueueAnOutage(t *testing.T) {
+	for queued, want := range map[time.Duration]string{7 * time.Second: codeNoPrimary, 9 * time.Second: codeTooMany} {
+		w := newSimulation(t, 1, 1)
+		c := w.newClient()
+		blockQueue(w)
+		sent := w.now
+		c.query(insertRow)
+		w.play(queued)
+		w.down = true
+		w.want("the answer after "+queued.String()+" in the queue", c.await(sent), want)
+	}
+}
+
 func TestAListenIsRefusedInTimeAndCanBeRepeated(t *testing.T) {
 	for want, fail := range map[string]func(*simulation){
 		codeTooMany:   func(*simulation) {},
