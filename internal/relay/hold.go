@@ -22,6 +22,7 @@ type quarantine struct {
 	unproven route.Ticket  // taken when the latest of it came; zero if there is none
 	promised portion       // what the client gets as soon as that is proven
 	heldAt   time.Duration // since when the client has waited for the proof; zero if it does not
+	holdFor  time.Duration // what was left of its limit then
 	released *Backend      // on which it finished, if it has
 }
 
@@ -69,7 +70,7 @@ func (s *Session) awaitQuorum() {
 
 func (s *Session) askQuorum() {
 	if s.w.heldAt == 0 {
-		s.w.heldAt = s.r.now
+		s.w.heldAt, s.w.holdFor = s.r.now, s.holdLeft()
 		s.r.counters.Held++
 	}
 	s.awaitSafe()
@@ -111,7 +112,7 @@ func (s *Session) outlivedEpoch() {
 // proofDue is when a client that waits for the quorum must be refused. Like a
 // commit on the server, it waits for as long as the quorum makes progress.
 func (s *Session) proofDue() time.Duration {
-	return max(s.w.heldAt, s.r.frontier.Advanced()) + s.holdLeft()
+	return max(s.w.heldAt, s.r.frontier.Advanced()) + s.w.holdFor
 }
 
 // mayHaveActed reports whether a session that waits for the quorum may have done something that lasts.

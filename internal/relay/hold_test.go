@@ -88,6 +88,23 @@ func TestALostCommitIsRunAgainAndASurvivingOneIsNot(t *testing.T) {
 	}
 }
 
+func TestAHeldCommitGetsItsVerdictAfterALongOutage(t *testing.T) {
+	for _, announced := range []time.Duration{time.Second, 4 * time.Second, 7 * time.Second} {
+		w := newAsyncSimulation(t)
+		c := w.newClient()
+		w.quorumDelay = never
+		w.want("the answer", c.query(insertRow), noAnswer)
+		w.crash()
+		w.wait(announced)
+		w.announce()
+		w.wait(8*time.Second - announced)
+		w.promote()
+		w.quorumDelay = 1
+		w.want("the answer, with the epoch announced after "+announced.String(), c.answer(), "")
+		w.want("rows", w.rows[insertRow], 1)
+	}
+}
+
 func TestHeldRowsOfARolledBackTransactionAreReadAgain(t *testing.T) {
 	w := newAsyncSimulation(t)
 	c := w.newClient()
