@@ -59,7 +59,7 @@ therefore the lead of seven machines over one. It would be smaller on a faster n
 In a closed loop Holdfast is level with PgBouncer or ahead. Within a p99 limit it is behind on writes at 400 backends, and on the mix at 48, where
 its closed loop is half as fast again. In the runs that missed the limit, the proxies were opening 10 to 40 backends a second, against 2 to 22 in those that met it.
 We suppose that the keeper follows bursts that are over before a moved backend has logged in, and that a slot serves nobody meanwhile.
-The peer's pools match a load that never shifts, which is the best case for them. We have not run Holdfast with fixed shares to prove this. It is the next thing to try.
+The peer's pools match a load that never shifts, which is the best case for them. [A simulation later showed](budget.md#near-saturation) that this guess was mostly wrong.
 
 The limit of 100 ms was chosen after one trial at 50 ms, on hosts with up to 30% steal time. There PgBouncer carried 8,600 a second of the mix on 400 backends, and Holdfast
 missed the limit at 11,200, the lowest rate tried, with 60 to 73 ms. A limit that close to the unloaded p99 measures the network more than the capacity.
@@ -78,17 +78,23 @@ So we took the second row for drift, and the figures in the manual are from the 
 Three crashes at 9dec043 cost 0.42 to 0.54 s then, against 0.7 to 1.1 s on e7fc14d later. To tell code from drift, we alternated the proxies of 9dec043 and 66fbabd through 11 crashes each
 on 2-core VMs: 685 ms (456-1,013) against 753 (526-1,111). That shows no regression, and does not exclude a small one.
 
+A later day showed how far that goes. In its first minutes direct clients wrote 33,600 rows a second, and 80 minutes later 16,600, on the same VMs with no steal time
+reported. In the fast minutes, in single runs on 4d77ca4 with 4,000 sessions, the mix at 60,000 had a p99 of 55 ms, and its closed loop reached 100,000 against PgBouncer's 40,000. A crash at
+60,000 cost 1.1 and 1.2 s, and 2.6 s with 40,000 sessions. No checkpoint had begun in the first of those runs, which is part of the difference. The manual has the slow hour.
+
+That day's disks also filled on all seven nodes at once. They claim 252 GB and hold 32, so the agents kept too much log. Once old segments had been deleted by hand, the cluster opened by itself.
+
 ## 400,000 sessions
 
-The rows in the manual are from 9dec043 (the mix at 20,000, 50,000 and 400,000), cefd0ec (50,000 on busier hosts, and reads alone) and 5520da2
+The first runs were on 9dec043 (the mix at 20,000, 50,000 and 400,000), cefd0ec (50,000 on busier hosts, and reads alone) and 5520da2
 (20,000 on busier hosts, and the crash). The sessions themselves were no trouble. What broke, in order:
 
 | Seen | Outcome |
 |---|---|
 | From 35,000 a second the primary is 85% busy, with up to 800 backends, 120 of them queued for hot rows. Proxies open 300 to 600 backends a second | Open. 1,200 backends are too many for 8 cores: 400 carry more |
-| When commits are slow, nearly every replica read is sent too early and runs twice: 99% at 50,000 a second, against 16% at 20,000 | Open |
-| Reads alone at 200,000 a second: p50 56 ms, yet some starve for 10 s, with standbys from 60% to 98% busy | Open, cause not found |
-| Far past capacity, refusals came after 10.6 to 11.6 s, which breaks the drill's limit. Proxies were up to 90% busy and the clients' machines 94%, so the delay may be on either side | Open. Two later runs of reads alone had none, and one of the mix had 83 |
+| When commits are slow, nearly every replica read is sent too early and runs twice: 99% at 50,000 a second, against 16% at 20,000 | [Fixed](late-refusals.md): 5% |
+| Reads alone at 200,000 a second: p50 56 ms, yet some starve for 10 s, with standbys from 60% to 98% busy | [Fixed](late-refusals.md): the longest wait is 0.9 s |
+| Far past capacity, refusals came after 10.6 to 11.6 s, which breaks the drill's limit. Proxies were up to 90% busy and the clients' machines 94%, so the delay may be on either side | [Mostly fixed](late-refusals.md). The latest six runs had one statement over the limit |
 | A crash onto a 4-core standby at 20,000 a second: logins piled up without bound, and the longest wait was 9.6 s | Fixed; 2.0 s afterwards, but at half the load |
 | In that crash `pg_rewind` could not connect, and the agent threw a good data directory away | Fixed: it tries again |
 
@@ -122,3 +128,39 @@ The baseline was not run on the fleet. e2b18c0, which has the first run's fixes 
 |---|---|---|
 | At 20,000 a second: p50, p99, reads on replicas | 41 ms, 123 ms, 72% | 20 and 22 ms, 54 and 64 ms, 100% |
 | Completed of 60,000 a second | 43,085 | 53,018 and 51,965 |
+
+### After the commit mode
+
+The same method, with `baseline` against 98941f2:
+
+| | `baseline` | 98941f2 |
+|---|---|---|
+| Prepared point reads a second | 51,768 (42,300-52,468) | 61,390 (38,217-64,706) |
+| Single UPDATEs | 8,539 (7,771-8,919) | 38,328 (29,791-42,456) |
+| Their peak memory, MB | 49 | 62 |
+| Logins | 3,775 (3,668-3,797) | 4,595 (3,849-4,768) |
+| COPY in of 100 rows, a second of proxy CPU | 4,653 (4,567-5,336) | 8,331 (6,792-9,591) |
+| The same of 100,000 rows | 40 (39-44) | 67 (47-77) |
+| One client, primary only, p50 in µs | 199 (175-226) | 233 (185-239) |
+| One client, with replica reads | 511 (477-634) | 206 (202-239) |
+| The mix within a p99 of 50 ms | 15,170 (14,319-18,913) | 17,899 (15,394-19,452) |
+
+On the fleet, in closed loops, the proxies of release 0.1.0 alternated with those of 99924a8, under the same agents:
+
+| | 0.1.0 | 99924a8 |
+|---|---|---|
+| Writes on 400 backends | 13,658 (13,522-14,456) | 59,794 (58,383-59,820) |
+| The mix on 400 | 54,598 (53,759-55,813) | 57,549 (49,340-60,327) |
+| The mix on 48 | 16,215 (15,307-16,316) | 15,594 (14,385-15,899) |
+
+**Point reads paid for it.** In five alternating runs on one VM, simple reads fell from 39,425 (37,424-43,908) on 0.1.0 to 36,841 (33,804-40,831), and extended ones from 34,717
+(33,842-39,299) to 32,802 (30,806-35,342). The profile shows no single cause. The rest of the fall from the 2.1x and 2.6x that 0.1.0 had shown is the machine: beside PgBouncer on this one, 0.1.0 has 1.9x and 1.7x.
+
+The manual's rates of writes within 100 ms are from a second search. The first began at 26,200 a second for Holdfast, and found nothing in two of three runs on 400 backends and one of three on 48. The others
+gave 31,100, and 28,500 twice, against PgBouncer's 10,900 to 13,000 and up to 5,700. Holdfast's p99 climbs slowly through 100 ms, so the hosts' noise moves that figure by a third.
+
+## A power loss found what two fixes had made together
+
+One change took a held reply's earlier waits off its limit, and another counted the time without a primary as waited. Together they took the outage off twice, but only if the next epoch
+was announced late and opened later still. No test had such an outage. When all five nodes lost power under asynchronous commits, all 300 clients got 08007 after 5 s, and a primary opened
+at 7 s. That breaks no promise, so the drill passed; we saw it because the longest wait was shorter than the gap between writes. The simulation now has the case.
