@@ -78,7 +78,7 @@ So we took the second row for drift, and the figures in the manual are from the 
 Three crashes at 9dec043 cost 0.42 to 0.54 s then, against 0.7 to 1.1 s on e7fc14d later. To tell code from drift, we alternated the proxies of 9dec043 and 66fbabd through 11 crashes each
 on 2-core VMs: 685 ms (456-1,013) against 753 (526-1,111). That shows no regression, and does not exclude a small one.
 
-A later day showed how far that goes. In its first minutes direct clients wrote 33,600 rows a second, and 80 minutes later 16,600, on the same VMs with no steal time
+A later day showed how far that goes. In its first minutes direct clients wrote 33,600 rows a second, and 80 minutes later 16,600, on the same VMs with almost no steal time
 reported. In the fast minutes, in single runs on 4d77ca4 with 4,000 sessions, the mix at 60,000 had a p99 of 55 ms, and its closed loop reached 100,000 against PgBouncer's 40,000. A crash at
 60,000 cost 1.1 and 1.2 s, and 2.6 s with 40,000 sessions. No checkpoint had begun in the first of those runs, which is part of the difference. The manual has the slow hour.
 
