@@ -29,7 +29,9 @@ import (
 
 const (
 	slotPrefix   = "holdfast_standby_"
-	slotInterval = time.Second
+	slotInterval = 100 * time.Millisecond
+	// slotRetry is the pause after a change that failed.
+	slotRetry = time.Second
 	// slotPatience is how long a standby may fail to stream before it asks whether there are slots.
 	slotPatience = 200 * time.Millisecond
 	dropPatience = 5 * time.Second
@@ -95,6 +97,7 @@ func (s *Server) tendSlots(ctx context.Context, instance string) {
 		defer k.changing.Store(false)
 		if err := s.changeSlots(drop, behind, create); err != nil && instance == s.Instance() {
 			s.opts.Log.Warn("cannot renew the standbys' replication slots", "error", err)
+			time.Sleep(slotRetry)
 		}
 	}()
 }
