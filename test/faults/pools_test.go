@@ -152,8 +152,14 @@ func TestAStandbyThatIsAheadOfTheForkIsNotReadThroughItsOldBackends(t *testing.T
 		t.Fatal("the commit was acknowledged")
 	}
 
-	// Each read stands alone, so it goes to whichever standby the proxy trusts.
+	// Each read stands alone, so it goes to whichever standby the proxy trusts. The
+	// pauses keep it there: the primary would serve a lone client that made none.
+	paused := time.Now()
 	read := func() (port int) {
+		if time.Since(paused) > 500*time.Millisecond {
+			time.Sleep(60 * time.Millisecond)
+			paused = time.Now()
+		}
 		var rows int
 		testkit.Must(t, conn.QueryRow(testkit.Context(t), "SELECT count(*), inet_server_port() FROM t").Scan(&rows, &port))
 		if rows != 0 {
