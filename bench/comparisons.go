@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"time"
+
+	"holdfast/internal/wait"
 )
 
 const (
@@ -156,7 +158,7 @@ func (b *bench) idle(name string, offer []tls.CurveID) comparison {
 					return nil, err
 				}
 				defer disconnect(clients)
-				sleep(ctx, b.warmup)
+				wait.Sleep(ctx, b.warmup)
 				used, err := t.usage()
 				if err != nil {
 					return nil, err

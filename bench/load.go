@@ -13,6 +13,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
+
+	"holdfast/internal/wait"
 )
 
 // A client is one session of a closed loop.
@@ -152,12 +154,12 @@ func (t *target) spin(ctx context.Context, clients []*client, op operation, warm
 			return nil
 		})
 	}
-	sleep(ctx, warmup)
+	wait.Sleep(ctx, warmup)
 	group.Go(beside)
 	start := time.Now()
 	measuring.Store(true)
 	before, errBefore := t.usage() // which takes milliseconds, here and at the end
-	sleep(ctx, length)
+	wait.Sleep(ctx, length)
 	measuring.Store(false)
 	window := time.Since(start)
 	after, errAfter := t.usage()
@@ -172,11 +174,4 @@ func (t *target) spin(ctx context.Context, clients []*client, op operation, warm
 	result.window, result.cpu, result.peakRSS = window, after.cpu-before.cpu, after.peakRSS
 	result.clusterCPU = after.clusterCPU - before.clusterCPU
 	return result, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -86,6 +86,15 @@ func (b *bench) oursWith(name, overlay string) contender {
 				return nil, fmt.Errorf("%s: %w", text, err)
 			}
 		}
+		// In a file of its own, since an earlier release that is measured knows no key for it.
+		credential, err := f.IssueCredential()
+		if err != nil {
+			return nil, err
+		}
+		if err := os.WriteFile(b.path(config.CredentialFile), []byte(credential.Reveal()), 0o600); err != nil {
+			return nil, err
+		}
+		f.Proxy.Credential = ""
 		text, err := f.Marshal()
 		if err != nil {
 			return nil, err

@@ -11,14 +11,22 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 
 - [Which kind of failover transparency to build](replay-family.md)
 - [The journal is the client's input, and a replay is a rewind](journal-is-the-input.md)
+- [The relay's shape, counted and read](relay-shape.md)
+- [One phase for a commit, and one way to a client](commit-phases.md)
+- [An error that cannot be missed](swallowed-errors.md)
 - [Replays must get their locks back first](replay-order.md)
+- [The same reply is not the same write](write-footing.md)
+- [A new primary must not issue a value that a client has seen](sequence-seal.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
+- [A client can cut short the wait for the standbys](cut-waits.md)
 - [Who waits for the standbys: PostgreSQL, or the proxy?](commit-wait.md)
 - [Agreeing on who waits for the standbys](commit-mode.md)
 - [Sending a write behind a commit](following-a-commit.md)
 - [Stacking writes](stacking-writes.md)
 - [Stacking reads against head-of-line blocking](stacking.md)
+- [Whole transactions beside PgBouncer](transactions-speed.md)
 - [What the runs at full size found](fleet.md)
+- [Traffic worth tuning on](application-traffic.md)
 
 ## Promotion
 
@@ -28,35 +36,60 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 - [Bounding what a failover must replay](replay-brake.md)
 - [The lease is checked when a request is sent](lease-at-send.md)
 - [Whose vote counts after a restart](restart-rules.md)
+- [Less to warm](less-to-warm.md)
 - [Getting back to speed after a promotion](warm-pools.md)
 - [Where the wait of a failover goes](failover-wait.md)
+- [A warm successor](successor.md)
+- [From the primary's death to the first write](write-gap.md)
 - [Making stock PostgreSQL keep the rules](postgres-promotion.md)
+- [A promotion that no setting can stop, and rehearsing it](promotion-obstacles.md)
+- [A rebuild that is interrupted](resumed-rebuilds.md)
+- [A rewind of our own](rewind.md)
+- [An archive with no hole](archive.md)
+- [Subscriptions that outlive a failover](subscriptions.md)
+- [Settings that differ between servers, and standbys that are delayed](server-settings.md)
 - [Keeping the promises in front of Patroni](patroni.md)
 
 ## Sessions
 
 - [Knowing what a statement does](effects.md)
+- [A parser of one version, and servers of others](other-versions.md)
 - [Keeping every proxy's catalog current](catalog-invalidation.md)
+- [DDL that comes through no proxy](direct-changes.md)
 - [Settings: read back from the server, and sent only on demand](session-settings.md)
+- [Keeping one session's state from another](clean-backends.md)
 - [`lastval` and `currval` without pinning](sequence-values.md)
+- [One PID for a session](session-pids.md)
+- [What a session sees of itself, and PostgreSQL's regression suite](introspection.md)
 - [Logging in without a password list](login.md)
+- [A credential for proxies](proxy-credential.md)
 - [Which defaults was a backend given?](role-defaults.md)
+- [A backend's login is not its client's](backend-logins.md)
 - [Upgrading a proxy under its clients](live-upgrade.md)
 
 ## Reads, pools and speed
 
 - [Freshness: do readers wait, or writers?](readers-or-writers-wait.md)
+- [A replica shows a commit before the primary does](visible-commits.md)
 - [Serving the frontier](frontier.md)
 - [How a replica read is proven fresh and safe, and how backends are shared out](replica-reads.md)
 - [Where a replica read's time goes, and asking the standbys](witnesses.md)
 - [Refusals that came late, and reads that starved](late-refusals.md)
+- [One scheduler in place of the pooling heuristics](scheduler.md)
 - [One connection budget for the fleet](budget.md)
 - [A hot row, and overload](pile-ups.md)
+- [One client must not take a proxy down](memory-bound.md)
 - [How the proxy does its I/O](io-design.md)
+
+## The code
+
+- [Splitting `control`, and what is written once](written-once.md)
 
 ## Testing
 
 - [The checker](checker.md)
 - [Testing against a direct connection](differential-testing.md)
+- [Simulating the relay from the clients' side](simulation.md)
 - [Rare failures of the tests](rare-failures.md)
+- [The race detector and the fuzzers in CI](races-and-fuzzing.md)
 - [The built-in database](builtin-database.md)

@@ -1,5 +1,7 @@
 # One connection budget for the fleet
 
+*The rules inside a proxy have given way to [the scheduler's targets](scheduler.md). The keeper is as described.*
+
 **Decision.** The primary's agent keeps the budget in memory. A connection moves between proxies in two steps, lower
 and then raise, and shares follow each proxy's habit, not its latest peak. When the habits do not fit, they follow average use.
 Inside a proxy, a backend that is in use moves only to a queue that stands. Nothing is stored in etcd.

@@ -91,7 +91,7 @@ without a failover. Only the first of those met fresh memory, so that is support
 
 ## Throughput
 
-The figures are in [docs/performance.md](../docs/performance.md). With all nodes on one 32-core machine and one
+The figures come from `go test ./internal/agent/builtin -run '^$' -bench Engines -benchtime 1x`. With all nodes on one 32-core machine and one
 disk, it did about twice PostgreSQL's single-row updates on 1+2, and matched it on TPC-B, where both wait for
 syncs while they hold a hot row. **1+6 did not carry 60,000 writes a second there**: 42,000 straight to the
 primary, and 36,000 through six proxies. With 384 clients that is 9 ms a commit, while seven logs share the

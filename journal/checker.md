@@ -152,3 +152,146 @@ way to replay an incomplete journal. At 919b449 the same four drills (200 failov
 P7, as did 22 rounds of `isolate-proxy` alone (15, 1 + 2, seed 5). So no statement took over the drill's limit of 10.5 s.
 The longest wait under that fault was 12.21 s, a figure that includes time queued behind the session's earlier
 operations. The miss was rare, so these 28 cuts support the backoff explanation without proving it.
+
+## Hazards
+
+Hundreds of clean failovers had said nothing about four kinds of wrong answer that staged cases and real applications then
+found in 3599dc4. The checker could have judged most of them. The traffic never did what it takes: its clients looked at every
+reply, its locks were on rows whose versions gave a late replay away, and nothing read on the primary while a wait was cut short.
+
+The checks were written from the promises, and run against 3599dc4 before the fixes existed.
+
+### Design
+
+**Sessions of their own.** A share of the ordinary sessions' operations was considered and not built. At the 100 operations a second
+that two cores get, a crash would seldom find a given kind of transaction open. A hazard's session keeps no schedule and is nearly
+always inside one. The cost is about a dozen backends, so hazards are on by default only with their faults.
+
+**Lock order comes from a sequence.** Comparing the clients' intervals (told it has the lock, sends COMMIT) is not enough: a client
+sends its COMMIT into a frozen proxy, so its interval has ended before the other gets in. Instead each holder draws a load id under the lock.
+The ids give the order of the runs that committed, and whoever came earlier must have sent its commit before the later one was told that it had
+the lock. An `UPDATE` by predicate is one more kind of lock under that rule, so the client need not know which row it hit. No reply shows an
+earlier holder, or a replay would diverge and hide the fault.
+
+**Cut waits come in bursts.** Run steadily, one hazard could keep the cluster holding replies, and so protect the others and the ordinary
+traffic from being tested (argued, not measured). Each runs for 0.2 s about every 15 s, and the fault starts them 50 ms apart, in a random order, once replication is cut.
+
+**Replica reads come from the proxies' counters,** since `pg_is_in_recovery()` now goes to the primary. Left in the lookup, it would have
+moved every read there, and P6 would have passed untested. The fault tests now fail if no read went to a replica.
+
+### Counts
+
+`--faults hazard,freeze-proxy-across-failover --mix busy --think 3ms --sessions 100 --backends 300 --rate 400`, on 1 + 2 nodes: six rounds
+(24 failovers) on PostgreSQL 18, and four (12) on the built-in database. The machine was shared, at a load average of 30 to 100 on 32 cores.
+The figures are violations; one lost commit counts once for each read that saw it.
+
+| Check | Promise | 3599dc4, PostgreSQL | 3599dc4, built-in | db9f6ca, both |
+|---|---|---|---|---|
+| An order is acknowledged after a swallowed error | P1 | 32 | 16 | 0 |
+| An advisory lock was another's in between | P4 | 3 | 2 | 0 |
+| A row lock was | P4 | 2 | 7 | 0 |
+| An `UPDATE` by predicate came after another's change | P4 | 0 | 3 | 0 |
+| Repeatable read is replayed | P4 | 1 | 0 | 0 |
+| `setval` runs twice, and values repeat | P3 | 17 | 15 | 0 |
+| A block of ids is issued again | P3 | 2 | 4 | 0 |
+| A load's id is | P3 | 24 | 20 | 0 |
+| A procedure's commit under a timeout is seen, and lost | P7 | 56 | not run | 0 |
+| The same with `synchronous_commit` off | P7 | 67 | not run | 0 |
+| The same, turned off by a deferred trigger | P7 | 38 | not run | 0 |
+| A plain COMMIT under a timeout of 1 to 3 ms | P2, P7 | **0** | **0** | 0 |
+| A cancelled COMMIT or procedure | P2, P7 | **0** | **0** | 0 |
+| A session's next read sees less | P6 | 138 | 0 | 0 |
+
+Two rows catch nothing on the old code, so their passing shows little. Each probably needs a signal to land in a very short window, on the one
+commit that its session makes after replication is cut. Staged tests must cover those. The built-in database has no backends to pause.
+
+With every fault and every hazard, the new code passed 51 failovers on PostgreSQL 15 under `--production` (183,000 operations). On 18 with 1 + 4 nodes and 50 backends, it passed
+43, without the groups `disk`, `etcd` and `replica`. The same run on 15 just before the fixes for locks, sequences and waits had 24 violations by locks (5 of them by predicate), 98 by sequences and `setval`,
+12 by procedures and 8 by rereading, and none of any other kind. That and a run of all hazards on plain PostgreSQL are the evidence against false alarms.
+
+**One thing is excused.** A proxy that is frozen or cut off cannot tell the new primary which values its open transactions saw, and neither can one
+whose transaction has already ended. With that excuse removed, the four records above of the new code have one transaction whose ids were issued again. It was on the built-in database, behind a frozen proxy, and got 40001.
+
+### Ten seconds
+
+The limit was 10.5 s, and no fault froze all standbys under a live primary. With `freeze-standbys` and a limit of 10 s, 3599dc4 has 133 late
+statements in three rounds, up to 10.51 s; the old limit would have shown 3. The first fix left 8 in five rounds, at 10.47 to 10.52 s. All were reads that
+waited a second for a frozen replica, and then got a whole new wait for the primary. After the second, five rounds had none.
+
+### The mutants again
+
+At 643c900 on PostgreSQL 18, all seven are caught: `always` by 27 violations of P1, `never` by 1 of P3, `digest` by 11 of P4, `snapshot` by 6 of P4, `fresh` by 28 of P6,
+`lease` by 58 of P6 and `safe` by 5 of P7. Three needed more than a new patch.
+
+- `snapshot` passed until a second guard was removed too.
+- `fresh` needs the new fault `stall-replay`, since a standby with a delay no longer serves reads.
+- `lease` passed, and that was a new blind spot. A session that has read on a replica now waits for the agent's word before it uses the primary, which
+  stopped every reader of the stranded proxy whether it had a lease or not. Three sessions of `reread` now read only on the primary.
+
+### Mutants that do not rot
+
+Patches inside the relay stopped applying whenever it changed. Each now replaces one or two lines in a package that the relay calls, and `test/mutants` builds them all.
+On PostgreSQL 18, at load averages of 100 to 500, `always` gave 29 violations of P1, `digest` 12 and `snapshot` 11 of P4, `fresh` 6 of P6 and `safe` 5 of P7.
+Two depend on luck, and were missed with their old flags. `never` needs a commit that survives without its reply, which five crashes did not give; with `reset-connections` too it gave 1 of P3.
+**`lease` is not caught reliably.** It passed twice, gave 9 of P6 once with four rounds, and passed again at 9e28d19 on a quieter machine, so load, our first guess, does not explain it. The cause is not known.
+
+### Production settings
+
+`--production` found a fault of the drill's own: it took a German `FEHLER` for a severity that ends the session, and reported 3 false violations of P2.
+The server does not inherit `LOCPATH` from its agent, so the locale must be installed, and cannot be built in the cluster's folder.
+
+## On separate machines, after the hazards' fixes
+
+2a12341 was installed from its package by [the guide](../docs/deploy.md) on six virtual machines of 2 cores: three database hosts (PostgreSQL 18), two proxies that had only
+their credential, and one for 58 clients. The machines had no systemd, so a loop ran the units' commands as the units' users; their sandboxing was not tried. The network was
+tunnelled and the processors may differ twofold, so the times are rough. Power loss dropped unsynced writes.
+
+The client shares no code with the drill. Four runs had 18 faults and 12 switchovers, 955,000 requests and 269,000 acknowledged transactions. One run, with 33 clients, kept the
+cluster in the `async` commit mode. **No promise was broken.** Every acknowledged write was stored once, and no refused one. The counters under `FOR UPDATE` added up, none of 716,000
+sequence values was shown twice, and none of 151,000 reads was stale. Every error was a documented one, and all three nodes ended with the same ledger.
+
+| Fault | Times | Longest wait |
+|---|---|---|
+| The primary loses power, and its host refuses connections | 1 | 1.2 s |
+| It loses power in silence, or is paused for 6 s | 2 | 1.7 s |
+| It is cut off from everything, or from its standbys | 2 | 1.8 s |
+| One way: nobody hears it, its standbys do not, or it does not hear them | 3 | 1.3 to 2.0 s |
+| It is cut off with one proxy | 4 | A failover within 1.8 s. That proxy's clients waited out a cut of 6 s, and in longer ones got 57P03 or 08007 after at most 9.8 s |
+| One way: neither proxy hears it for 13 s, but its standbys do | 1 | 9.6 s, then 57P03 or 08007. No failover begins |
+| Its machine is replaced by an empty one | 1 | 1.9 s. The new node caught up 8 s after its start |
+| Its clock goes back a minute, or a standby is paused | 2 | Under 0.5 s. One of the cuts with a proxy came while the clock was behind |
+| All three database hosts lose power, for 2 and 11 s | 2 | 5.7 s, and 9.5 s with 57P03 or 08007. The cluster opened about 3 s after the agents started |
+
+A deposed primary took 3 to 11 s to rewind. Switchovers made clients wait up to 2.9 s, since three clients kept transactions open for 2 s each.
+The guide's pgbench run lost a second to a silent power loss, with no failure or retry.
+
+A trial before these runs raised 509 false alarms. The client took a row for replayed if its server timestamp was later than the reply, and one host's clock was about 7 ms ahead.
+All 507 supposed replays of repeatable read began and ended under one primary, and the two supposed overlaps of locks came from the same inference. The four runs allowed
+100 ms for the clocks. While the clock was a minute behind, that one check could not see a replay on its host.
+
+## On separate machines, after the faster promotion
+
+Promotion and rejoining were made faster by removing waits for the disk: agents do not sync their state, the winner renames spare segments, standbys detach during the claim, and a crashed primary is rewound
+without recovery or a sync. Only a real power loss can show that one of those was needed. So the same client, with the same limits, ran against two clusters at once: 1 + 2 on PostgreSQL 18 and 1 + 4 on 15.
+They shared five virtual machines of 2 or 4 cores, with two more for proxies and one for clients, and pgbench ran beside it. The first of four runs was of a8ddce1, and the others of 9b6e827.
+
+To make the power fail at a chosen point, a script stopped a host's processes when its agent logged a given line, and the power was cut a few seconds later.
+
+| Aimed power loss | Times |
+|---|---|
+| The winner, 0.3 to 0.4 s after it opened its epoch, with the old primary down or cut off | 4 |
+| A standby, 60 ms after it named the winner | 1 |
+| An old primary, 0.4 to 0.6 s into its rewind | 2 |
+| The same, 20 to 30 ms after the rewind ended, once straight after an interrupted one | 3 |
+| The same, 0.5 s after it caught up, with both other nodes of the smaller cluster | 1 |
+
+The other faults were power loss of the primary, of a standby and of every node; partitions, also one way and with a proxy; pauses of 0.5 to 2 s, around the new limit for a frozen host; and 22 faults drawn at random about 4 s apart.
+The clusters opened 48 and 45 epochs, 16 and 19 of them for a switchover, and each made 22 rewinds. A node that lost power during or just after a rewind was rewound again, and none needed a full copy.
+
+**No promise was broken** in 1.7 million requests, 398,000 acknowledged transactions and 256,000 reads. The longest wait was 9.56 s, with every node down. After each run, every node of a cluster
+gave the same dump, `pg_amcheck --heapallindexed` found nothing on any, and pgbench's balances added up.
+
+The client says PASS only if it has met every kind of event, and did so in the random run. The first run had no outage long enough for 57P03, and the other two have no locks or sequences; it gave those no verdict, and no violation.
+Those two aim at the `async` commit mode, which came and went and was on for only some of their faults. These machines never tear a 4 KiB block, and any fsync saves all renames, so a missing sync of a directory would not show.
+
+Once, after all nodes had lost power, the winner warned seven times in 0.3 s that it could not move a sequence in a read-only transaction. The agent retries that, and no value was shown twice.

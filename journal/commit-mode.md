@@ -144,5 +144,5 @@ brake. Each might be met, but we have proved none.
   The server could return the position after the commit, for one more statement each time. Not built.
 - A trial compares rates, so standbys that suddenly slow down end the mode just when it helps most. It returns only if the server, waiting, still does 50 commits a second.
   With 8 backends and the log delayed by 0.5 s and more, it did not.
-- Each epoch begins with the server waiting, and takes half a second to change.
+- Each epoch began with the server waiting, and took half a second to change. [It now keeps the mode](write-gap.md#the-commit-mode).
 - An agent that is replaced by 0.1.0 while the mode is on knows nothing of the permits.

@@ -83,5 +83,10 @@ This needs the agent to see the server's processes and be allowed to signal them
 A test races the COMMIT against the fence 60 times, steering the delay so that each side wins, and compares every
 verdict with the table.
 
+The SIGCONT was at first only deferred, so an agent killed in between left the backend frozen with its locks. Now the kernel sends it: the backend is made
+the owner of a pipe that only the agent holds, with `F_SETSIG` set to SIGCONT, and the pipe's closing is the signal. That is nine system calls, on a path that takes a login.
+A test kills the holder on 15 and 18. The others were only argued. A sweep by the next agent needs there to be one. `ptrace` also lets go at death, but most distributions allow it only on one's own children.
+A timer would cover an agent that is frozen too, but that agent could then wake and signal a backend that has gone on to commit. A frozen agent loses its lease, so its server is deposed anyway.
+
 A statement that commits by itself takes no guard. It is not signalled while it is seen waiting for standbys, but for
 it the gap between the look and the signal remains.

@@ -98,6 +98,33 @@ What is left is about twice the live heap, which is how Go's collector runs by d
   as the server may parse a statement again whenever another session changes the catalog. Transcripts cover that literal now.
 - The random sessions spent most of their steps inside failed blocks, until a step that rolls back only there was added.
 
+## A second look at the safeguards
+
+The rules for [clean backends](clean-backends.md), [replay order](replay-order.md) and [the seal](sequence-seal.md) were each written against a few cases. We read them for what they
+assume, and ran about 105 short SQL scenarios directly and through a proxy, with a new session looking at the freed backend after each step. Others ran across failovers.
+
+| Found | Fix |
+|---|---|
+| A local `set_config` with a computed name was overwritten by the session's own value, which the proxy lent too late. A tenant read the wrong rows | Such a statement is given all the session's settings first |
+| A function that is labelled `IMMUTABLE` and reads a custom setting left one tenant's value in a cached plan, and the next tenant got it | After a statement that reaches one, the scrub also discards the plans. No other statement pays |
+| After `SET LOCAL`, a session-level `set_config` that was skipped wiped the session's value | The value is lent beneath the local one first |
+| A cursor or deferred trigger that set something after a `RESET` lost it, and the cursor left it for strangers | Such names count as changed again |
+| `FETCH` from a cursor over `nextval` showed a value that the next primary issued again | A `FETCH` claims what the transaction's cursors may draw |
+| A trigger or default added directly on the server left a role on a backend for good | A change of the catalog has each backend scrubbed |
+| A `set_config` in a statement that failed, or the `SET` clause of a role or function, left `''` for strangers | They count as making the name |
+| A skipped `set_config` made its name. After computed names, a flag that nobody had set read `''`, and its cast failed | Such names are read back after the transaction |
+| A tenant's `INSERT` waited for another tenant's migration: the proxy read the sequences of every table of that name, which locks them | Sequences that share a name are not read in a block, and the reply waits for the quorum. `currval` after a commit waits 50 ms at most |
+| With a connection for each request, `BEGIN; SET LOCAL ...; INSERT` in one string, or a lookup ahead of the `SET`, opened 51 backends in 50 requests | 1 and 2: a transaction is not moved for a name that it makes, or that its like have made |
+| 40001 or 0A000 for reading an unset name after a write or a pin | The name is learnt from any read, and a session that pins starts on a backend that lacks what it lacks |
+
+Nothing was found in 54 ways to go on after a lost transaction, 33 ways to take a lock or do what no rollback undoes, or 21 ways to cut a commit's wait short.
+
+The limit on `currval` costs the server about 1 µs a call (1.9 to 2.0 against 0.8 to 1.3, in a loop of 300,000 on a machine with three times as much load as cores). A block that is shown
+an id from sequences that share a name now pays what `id-unreadable` does in [that table](clean-backends.md#what-it-costs), as those of more than eight tenants already did. The other fixes were not timed.
+Asking `pg_locks` which sequences the backend has locked would avoid that wait, but it reads the whole lock table; this was only argued.
+
+Left as they are: the moment until a direct change is found, a guess of "made" on a backend that knew the name, and a backend for each connection that reads a name and then makes it, which a direct connection costs too.
+
 ## Not done
 
 The random sessions have one client each. Locks, deadlocks and cancels between clients are covered only by transcripts,

@@ -1,7 +1,7 @@
 # Where the wait of a failover goes
 
 **Decision.** Notice a death sooner, overlap the proxies' logins with the opening of the epoch, and let a client keep its place in the backlog.
-Keep no spare backends on a likely successor.
+Keep no spare backends on a likely successor; [a later entry](successor.md) does.
 
 ## The problem
 
@@ -15,7 +15,7 @@ After [warm pools](warm-pools.md), writes on the fleet resumed 250 ms after a cr
 | Every longest wait was a session's second transaction. It was due during the outage, could be sent only after the first, and queued for the whole backlog again | A client that comes straight back keeps four fifths of its lead |
 | A primary that died overloaded left each pool a large usual use. 100 logins at once then kept the winner's agent from answering for 260 ms | A new primary gets one login at a time for each 20 of the budget |
 
-These were not measured one by one. [The manual](../docs/performance.md#when-the-primary-fails) has the result of all four.
+These were not measured one by one. The manual of 3599dc4 has the result of all four; [a later entry](application-traffic.md) has newer figures.
 
 ## What is left
 

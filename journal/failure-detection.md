@@ -22,7 +22,7 @@ With two timers, a primary that is late for longer than its lease only makes its
 
 Milliseconds from the fault to the opening, median and range of seven ([`experiments/failure-timers`](../experiments/failure-timers)).
 The two columns ran side by side on a machine with a load average of 150 to 350 on 32 cores, so they compare with each other and with
-nothing else. [performance.md](../docs/performance.md) has the waits on a quiet one.
+nothing else.
 
 | Fault | Lease 300 ms, timeout 1 s | Both 1 s |
 |---|---|---|
@@ -77,6 +77,7 @@ only the primary, whose agent, server and 64 writers shared one core with busy l
 We did not run 8 loops at 1 s, so the default may fail there too. Either way 750 ms was not shown to be safe, and the default stays.
 On the 1+6 fleet, in half an hour of load and failovers with up to 53% steal time, the longest gap between heartbeats was 457 ms at
 one standby, and about 215 ms at a majority. Hosts like those could use 750 ms.
+[Later](write-gap.md#a-frozen-host) we kept the timeout, and let a host that gives no sign of life at all go sooner.
 
 ## Guards against needless failovers
 

@@ -1,5 +1,7 @@
 # Refusals that came late, and reads that starved
 
+*Replicas no longer have queues of their own to even out: [the scheduler](scheduler.md) has one for all of them.*
+
 **Decision.** All the waits of a request share one deadline. A queue that moves steadily and still takes half of `queue_timeout` is cut. Replicas' queues act as one.
 
 ## The problem
@@ -50,3 +52,17 @@ A review and a drill under overload found four faults in it, on real servers. Ea
 
 We did not make the limit one for a whole request of several transactions. A long script would then be refused part of the way through for waits that were each short, and that is
 08007 where it could have finished.
+
+## The 10 s were still missed
+
+With the standbys frozen, one client with no load got its 08007 after 10.5 s. The primary goes on serving for a second after its commits have stopped, and we counted from its last answer. Nothing had caught it, since the
+simulation allowed 25 s and the drill 10.5. With that mended and the simulation at 10 s, 11 of 900 schedules failed, for three more reasons, and the drill found a fourth:
+
+| Time that was not counted | Wait |
+|---|---|
+| On a server, while the outage had already begun | Over 10.4 s |
+| Past a verdict's deadline, which only the call enforced | Over 10.2 s |
+| In a login, which had no start | Over 10 s |
+| On a replica that had frozen, before the read moved to the primary | 10.5 s |
+
+An outage now counts from when commits last went through, wherever the request was then. A request that arrives behind its own replay counts from its arrival.

@@ -1,7 +1,8 @@
 # Logging in without a password list
 
 **Decision.** The proxy checks a client against the verifier that PostgreSQL stores, fetched from the primary's agent
-after the login has begun. It opens backends as that same user, with what the login revealed.
+after the login has begun. It opens backends as that same user, with what the login revealed. [A later entry](proxy-credential.md) keeps the verifier
+from the proxy until a client has answered, and changes what is said here of certificates and of a changed password.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A hot row, and overload
 
+*[The scheduler](scheduler.md) keeps the guard and the cut. The slow lane and the sweep for stuck statements are gone: others pass a shape that has given nothing back for 50 ms.*
+
 We had claimed that one hot row cannot take every backend, and that overload is refused quickly. Neither had a test.
 When the relay's simulation got them (`internal/relay/fairness_test.go`), both claims failed.
 

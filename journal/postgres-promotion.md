@@ -122,4 +122,4 @@ the whole node does not give. Only a count by name would close them. `TestAStand
 ## Not done
 
 On PostgreSQL 15, `pg_rewind` takes a server's timeline from its last checkpoint. A primary that is deposed before its first one, minutes
-after its own promotion, fails to rewind and is copied afresh. That is slow, and safe. Replay lag has [its own entry](replay-brake.md).
+after its own promotion, failed to rewind and had [every file compared](resumed-rebuilds.md), until the agent got [a rewind of its own](rewind.md). Replay lag has [its own entry](replay-brake.md).

@@ -62,9 +62,34 @@ no defaults, then some, then none, leaves no row to tell by, and needed a check 
   `s`, where PostgreSQL gives those of the one that it has replaced.
 - Seed 7932 crashes PostgreSQL 18 itself, with or without a proxy, when it describes a prepared `FETCH` whose cursor does not exist.
 
-## One that was not reproduced
+## A rewind that Patroni skips
 
-The forced-failover test once waited 90 s for Patroni to make a restarted standby synchronous. Holdfast had refused the new primary, as
-it should, and the standby stayed at "the database system is starting up". Its log was ahead of the fork, so we suspect a rewind that
-Patroni skipped, but Patroni's log was not kept and 24 more runs passed. The test now has that standby cloned, which passed 48 runs, and
-prints Patroni's logs when it fails.
+The forced-failover test once waited 90 s for Patroni to make a restarted, diverged standby synchronous. Patroni's log was not kept, and 24 more
+runs passed. The cause is a race in Patroni 3.0.2, found by reading `rewind.py` and then [forcing each order](../experiments/patroni-rewind).
+
+Patroni compares a node's position with the fork once. For a stopped standby it takes the minimum recovery point from `pg_control`, and after a kill that is far
+short of the end of the log: 0/20001D8, with the fork at 0/4026F40 and the log's end at 0/4027008. So it decides against a rewind, and starts the server, which replays past the fork
+and can then never follow. Patroni does not look again, and reports "no action ... following a leader".
+
+The test usually passed by luck. The comparison is put off until the new leader has published its role in etcd, which takes up to one turn of its loop.
+The standby's Patroni was usually quicker than that, so it compared only once the server ran, and then used the true position.
+
+| The standby's Patroni starts | Position compared | Rejoined |
+|---|---|---|
+| At once, as in the test | the replayed one | 6 of 6 |
+| After the leader's role is in etcd | `pg_control`'s, before the fork | **0 of 6** |
+| The same, but a `CHECKPOINT` on the standby had moved `pg_control` past the fork | `pg_control`'s | 6 of 6 |
+
+"The database system is starting up" had misled us: it is the last line that the standby's agent logs, and it was so in each forced run, while the server had long been accepting connections.
+The stuck standby shows a row that the cluster has lost. Holdfast never listed it as readable, and none of 3,828 reads through a proxy had that row.
+The test keeps its clone, which leaves Patroni nothing to compare.
+
+## Sleeps that missed their scenario
+
+Three tests slept where they should have waited. When we looked at what had happened by the end of the sleep, two had not reached their scenario.
+
+| Test | After the sleep | Now |
+|---|---|---|
+| `TestOldAndEmptyDisksHeal`: no promotion on an old disk's word | The old disk's etcd member had been replaced, so etcd had no majority and nobody voted. The rule was not tried at all | First with the present etcd, until an agent logs that it has both ballots and they are too few; then with the old one |
+| `TestNobodyLearnsOfACommitThatIsThenLost` | On a busy machine the `COPY` was still running, even after 2 s | Waits until each reply is held, or its backend can get no further. The `COPY` has as many bytes in fewer rows, since the standbys depose the primary after 3 s |
+| `TestAWriteFollowsACommitOnItsBackend` | Later cases relied on the earlier ones' 60 ms to make a statement count as slow | A case of its own, whose statement always takes 200 ms. It failed at once on the new scheduler, which counted a committing backend as slow still |

@@ -1,5 +1,7 @@
 # How a replica read is proven fresh and safe, and how backends are shared out
 
+*The last section's equal waits have given way to [the scheduler's targets](scheduler.md), and no replica is chosen before a read is queued.*
+
 ## The problem
 
 The first version never asked a replica anything. A read waited until the primary reported a replica at the fresh position.

@@ -27,7 +27,7 @@ values are gone. They are then marked lost, and asking for one is an error. Endi
 have punished the many that never ask.
 
 A call inside a function body cannot be rewritten. It works in the transaction that called `nextval`, and
-otherwise raises 55000. It never gives another session's value.
+otherwise may raise 55000. It never gives another session's value. [Later work](introspection.md) kept code from trapping that error unnoticed.
 
 The first version took "may advance an unknown sequence" to affect only `lastval`. After `nextval($1)` it
 then gave an older `currval`. An unknown sequence now invalidates all of the session's values.

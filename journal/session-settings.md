@@ -159,6 +159,8 @@ Earlier forms of that test met two differences inside blocks, where nothing is s
 
 ## A thousand tenants
 
+*The groups are gone. [The scheduler](scheduler.md) prefers a backend that has the statement, which does as well.*
+
 With a schema for each, every backend kept preparing statements that it had just closed. Once a backend overflows, the class's tenants and backends are each put in up to eight groups.
 A session takes an idle backend of its group, and a stack of reads takes its group's from among the first 128 in the queue. Nobody waits for a group, so one busy tenant can still use every backend.
 

@@ -1,5 +1,7 @@
 # Getting back to speed after a promotion
 
+*The pace of logins and the cap on growth are now two of [the scheduler's rules](scheduler.md), and "usual use" is its target.*
+
 **Decision.** Keep the standbys' idle backends across the epoch, and open as few new ones as will do, a few at a time.
 
 ## The problem

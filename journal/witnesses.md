@@ -1,5 +1,7 @@
 # Where a replica read's time goes, and asking the standbys
 
+**The witnesses have been removed.** [The last section](#why-they-were-removed) says why; commit d05d809 still has them. The rule for a lone client stands.
+
 **Decision.** While the primary is slow to answer, a proxy also asks the standbys' agents how far their servers have flushed, and a read waits only
 for what a quorum may have. A client that reads alone and back to back is served by the primary.
 
@@ -88,3 +90,20 @@ Real processes: 1+2 on PostgreSQL 18, loopback, `pgbench -S -M prepared` with on
 | **On the primary** | 174 (149-178) | 77 (61-86) |
 
 The rule is off with `session` consistency, which needs no request, and while the primary's replies are held.
+
+## Why they were removed
+
+They were a second proof of P6, with seven guards of its own, for 4 ms at the median and nothing in the tail, at twice the standbys' CPU. What could have paid for that is
+serving reads while the primary is gone. We worked that through, and did not build it.
+
+The argument exists. Let Q be the k-th highest position that the standbys have flushed. No acknowledged commit is above Q, and every promotion keeps Q. So a standby that has replayed Q and
+received no more may answer, provided that enough standbys say that they have nothing of a later epoch. But:
+
+| | |
+|---|---|
+| In a crash | The WAL receivers exit within milliseconds, and a witness speaks for one receiver. So these witnesses are silent for the whole gap. Detaching then ends the standbys' queries |
+| Only standbys at exactly Q qualify | One that is ahead shows what a promotion may lose, and one that is behind is stale. Under load that can be a single standby, or none if Q is inside a record, for all of the fleet's reads |
+| A read rests on more than positions | Its analysis must be of the current catalog, and its standby's settings must be the primary's. The primary's agent vouches for both |
+| The longest wait is a write's | It would not change |
+
+A frozen host is the case that could gain: its standbys stay attached for a second, and reads wait all that time. That is still open. It needs a proof of the third row, and the seven guards again.

@@ -38,6 +38,21 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not stream from the primary."
 
+      - alert: HoldfastStandbyNotPromotable
+        expr: max by (job, node, reason) (holdfast_node_promotion_obstacle{role="standby"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} could not be promoted: {{ $labels.reason }}."
+
+      - alert: HoldfastNoPromotableStandby
+        expr: max by (job) (holdfast_node_promotable) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A failover would not finish.
+          action: Run holdfast status, which gives each node's reason.
+
       - alert: HoldfastStandbyLagging
         expr: max by (job, node) (holdfast_node_lag_bytes) > 64 * 1024 * 1024
         for: 5m

@@ -33,7 +33,7 @@ inTest && /^ / {
 }
 
 { endTest() }
-/^(panic: |fatal error: |# )/ { following = 8 }
+/^(panic: |fatal error: |WARNING: DATA RACE|# )/ { following = 8 }
 following-- > 0 || /^FAIL\t/ { show($0) }
 
 END { endTest() }

@@ -85,7 +85,8 @@ with its contrib modules, such as /usr/lib/postgresql/18."
 
 need_drivers() {
 	need_debian libpostgresql-jdbc-java default-jdk-headless \
-		python3-psycopg2 python3-psycopg python3-asyncpg python3-sqlalchemy python3-django
+		python3-psycopg2 python3-psycopg python3-asyncpg python3-sqlalchemy python3-django \
+		php-cli php-pgsql libdbd-pg-perl ruby-pg ruby-activerecord
 	need_modules
 	need_modules "$(go list -m -f '{{.Dir}}' github.com/jackc/pgx/v5)" # for its own tests
 	{ have node && have npm; } || need_debian nodejs npm
@@ -94,6 +95,14 @@ need_drivers() {
 		say "installing node-postgres from npm into $project"
 		retry npm ci --silent --prefix $project
 	fi
+}
+
+# need_locale is for the drill's --production.
+need_locale() {
+	[ "$(env LC_ALL=de_DE.UTF-8 locale charmap 2>/dev/null)" != UTF-8 ] || return 0
+	need_debian locales
+	say "adding the locale de_DE.UTF-8"
+	as_root localedef -i de_DE -f UTF-8 de_DE.UTF-8
 }
 
 need_browser() { have chromium || need_debian chromium; }

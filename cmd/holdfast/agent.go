@@ -150,6 +150,9 @@ func agentConfig(f *config.File) agent.Config {
 		SuperuserPassword: a.SuperuserPassword.Reveal(), Backends: f.Backends, Settings: a.ServerSettings(),
 		HBA: a.HBA, Adopt: a.Adopt, FailureTimeout: a.FailureTimeout.Duration, Lease: a.Lease.Duration,
 	}
+	if f.Proxy.TLS.ClientCA != "" {
+		cfg.ClientAuthorities = f.Proxy.TLS.Authorities
+	}
 	if self, err := f.Self(); err == nil {
 		cfg.Name = self.Name
 	}

@@ -12,7 +12,7 @@ import (
 
 	"holdfast/internal/agent/postgres"
 	"holdfast/internal/config"
-	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/login"
 )
 
@@ -67,6 +67,7 @@ func check(ctx context.Context, path string, offline bool) error {
 	var c checklist
 	f, err := config.Load(path)
 	if c.fail(err); err == nil {
+		c.credential(f)
 		c.proxy(f)
 		c.agent(f)
 		if !offline {
@@ -100,7 +101,7 @@ func (c *checklist) proxy(f *config.File) {
 
 // agent checks what the agents read, and on a database host what they need there.
 func (c *checklist) agent(f *config.File) {
-	if len(f.Nodes) == 0 {
+	if len(f.Nodes) == 0 || f.Secret == "" {
 		return
 	}
 	if f.UnderPatroni() {
@@ -141,13 +142,13 @@ func (c *checklist) agent(f *config.File) {
 
 // cluster asks the running agents.
 func (c *checklist) cluster(ctx context.Context, f *config.File) {
-	client, err := control.NewClient(f.Control(slog.New(slog.DiscardHandler)))
+	agents, err := client.New(f.Control(slog.New(slog.DiscardHandler)))
 	if err != nil {
 		c.fail(err)
 		return
 	}
-	defer client.Close()
-	status, err := client.Status(ctx)
+	defer agents.Close()
+	status, err := agents.Status(ctx)
 	if err != nil {
 		c.fail(fmt.Errorf("%s; --offline checks only the file", strings.ReplaceAll(err.Error(), "\n", " ")))
 		return
@@ -163,12 +164,20 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 	if status.Budget != f.Backends {
 		c.warn("the file says backends = %d, but the primary's agent has %d; reload every agent", f.Backends, status.Budget)
 	}
+	if f.Secret == "" {
+		fmt.Println("note:    only a database host can check the servers' settings")
+		return
+	}
 	for _, n := range status.Nodes {
-		findings, err := client.Audit(ctx, n.AgentAddr, max(f.Backends, status.Budget))
+		findings, err := agents.Audit(ctx, n.AgentAddr, max(f.Backends, status.Budget))
 		if err != nil {
 			c.fail(fmt.Errorf("%s cannot be checked: %w", n.Name, err))
-		} else if status.Serving && n.Name != status.Primary && !n.Readable {
+		} else if n.Role == "delayed" && n.Streaming {
+			fmt.Printf("note:    %s: %s\n", n.Name, n.Detail)
+		} else if status.Serving && n.Name != status.Primary && !n.Streaming {
 			c.warn("%s is not following the primary: %s", n.Name, strings.TrimSpace(n.Role+" "+n.Detail))
+		} else if status.Serving && n.Name != status.Primary && !n.Readable {
+			c.warn("%s serves no reads: %s", n.Name, cmp.Or(n.Detail, n.Role))
 		}
 		for _, finding := range findings {
 			if finding.Severe {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -32,7 +34,8 @@ each promise. It exits with status 1 if one was broken.
 
   drill                    start a cluster of its own, and break it as --faults says
   drill faults             list the faults
-  drill init --dsn URL     replace the tables drill_trucks, drill_loads and drill_pings
+  drill init --dsn URL     replace the tables drill_trucks, drill_loads and drill_pings,
+                           or with --mix app the schemas drill_shared and drill_tenant_*
   drill load --dsn URL...  run the traffic against any servers or poolers; the faults are yours
   drill merge REPORT...    join the --json reports of shards that ran together
   drill check RECORD       judge a --record file again`,
@@ -45,6 +48,8 @@ type drillCommand struct {
 	load    drill.Load
 	local   drill.Local
 	faults  string
+	hazards string
+	writes  *float64 // overrides the mix, wherever the flag stands
 	outputs drillOutputs
 }
 
@@ -52,14 +57,22 @@ func newDrillCommand(flags *flag.FlagSet) *drillCommand {
 	c := &drillCommand{load: drill.Load{Traffic: traffic.Defaults()}}
 	c.outputs.declare(flags)
 	declareTraffic(flags, &c.load.Traffic)
-	flags.IntVar(&c.local.Trucks, "trucks", 10_000, "rows in drill_trucks")
-	flags.IntVar(&c.local.RowBytes, "row-bytes", 40, "padding in each of them")
+	flags.Func("writes", "`share` of operations that write, in place of the mix's own", func(text string) error {
+		share, err := strconv.ParseFloat(text, 64)
+		c.writes = &share
+		return err
+	})
+	flags.IntVar(&c.local.Trucks, "trucks", 10_000, "rows in drill_trucks, or in all of the app mix's main tables")
+	flags.IntVar(&c.local.RowBytes, "row-bytes", 40, "padding in each of them, or in each of their three lines")
 	declareDrillCluster(flags, &c.local.Cluster)
 	flags.IntVar(&c.local.Cluster.Proxies, "proxies", 3, "proxies in the drill's own cluster")
 	flags.IntVar(&c.local.Cluster.Replicas, "replicas", 2, "standbys in it")
 	flags.IntVar(&c.local.Cluster.Backends, "backends", local.DefaultBackends, "its connection budget")
 	flags.StringVar(&c.local.Cluster.Base, "config", "", "configuration `file` that each of its members starts from")
+	flags.BoolVar(&c.local.Production, "production", false, "give its servers typical production settings: logging collector, archiving, extensions, timeouts and a German locale")
 	flags.StringVar(&c.faults, "faults", "primary", "comma-separated `list` of faults and groups, or all, or none; -NAME takes one out")
+	flags.StringVar(&c.hazards, "hazards", "", fmt.Sprintf("comma-separated `list` of risky habits that extra sessions play: all, none, or from %v; "+
+		"-NAME takes one out (default all with a fault of the group hazard, or else none)", history.Hazards()))
 	flags.IntVar(&c.local.Rounds, "rounds", 1, "play each fault at least this many times")
 	flags.IntVar(&c.local.Failovers, "failovers", 0, "go on until there have been this many failovers")
 	flags.DurationVar(&c.local.Calm, "calm", time.Second, "plain traffic before each fault")
@@ -96,7 +109,7 @@ func declareTraffic(flags *flag.FlagSet, cfg *traffic.Config) {
 	flags.IntVar(&cfg.Sessions, "sessions", cfg.Sessions, "client connections")
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "operations a second, sent on schedule whatever the replies do; 0 sends as fast as replies come")
 	flags.Func("mix", "`name` of the workload: mixed (15% writes; the default), writes (all single statements), reads, busy (50% writes), "+
-		"or tides (turns asynchronous commits on and off)", cfg.SetMix)
+		"tides (turns asynchronous commits on and off), or app (hundreds of statements, in several schemas, zones and roles; needs PostgreSQL)", cfg.SetMix)
 	flags.Float64Var(&cfg.Slow, "slow", cfg.Slow, "share of reads that are slow, and left out of the waits")
 	flags.BoolVar(&cfg.Varied, "varied", cfg.Varied, "also write through COPY, pipelines, strings of statements, functions and DO; needs PostgreSQL")
 	flags.DurationVar(&cfg.Think, "think", cfg.Think, "pause between the statements of a transaction")
@@ -115,7 +128,13 @@ func declareTraffic(flags *flag.FlagSet, cfg *traffic.Config) {
 	})
 }
 
-func (c *drillCommand) run(ctx context.Context, args []string) error {
+func (c *drillCommand) run(ctx context.Context, args []string) (err error) {
+	if c.load.Traffic.Hazards, err = traffic.ParseHazards(cmp.Or(c.hazards, "none")); err != nil {
+		return usageError(err.Error())
+	}
+	if c.writes != nil {
+		c.load.Traffic.Writes = *c.writes
+	}
 	if err := c.load.Traffic.Validate(); err != nil {
 		return usageError(err.Error())
 	}
@@ -133,7 +152,7 @@ func (c *drillCommand) run(ctx context.Context, args []string) error {
 	case action == "faults" && len(args) == 0:
 		return listFaults()
 	case action == "init" && len(args) == 0 && len(dsns) > 0:
-		return traffic.CreateTables(ctx, dsns[0], c.local.Trucks, c.local.RowBytes)
+		return c.load.Traffic.CreateTables(ctx, dsns[0], c.local.Trucks, c.local.RowBytes)
 	case action == "load" && len(args) == 0 && len(dsns) > 0:
 		record, err := c.load.Run(ctx)
 		if err != nil {
@@ -163,6 +182,9 @@ func (c *drillCommand) runLocal(ctx context.Context) (err error) {
 				return usageError(c.faults + " needs --engine postgres")
 			}
 		}
+	}
+	if c.hazards == "" && slices.ContainsFunc(c.local.Faults, func(f fault.Fault) bool { return f.Group == fault.HazardGroup }) {
+		c.load.Traffic.Hazards = history.Hazards()
 	}
 	if c.local.NeedsSandbox() && !fault.Inside() {
 		return fault.Reenter()

@@ -17,6 +17,7 @@ import (
 	"holdfast/internal/commitmode"
 	"holdfast/internal/config"
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/local"
 )
 
@@ -75,12 +76,12 @@ func setupStatus(flags *flag.FlagSet) func(context.Context, []string) error {
 }
 
 func clusterStatus(ctx context.Context, file *config.File) (control.Status, error) {
-	client, err := control.NewClient(file.Control(slog.New(slog.DiscardHandler)))
+	agents, err := client.New(file.Control(slog.New(slog.DiscardHandler)))
 	if err != nil {
 		return control.Status{}, err
 	}
-	defer client.Close()
-	return client.Status(ctx)
+	defer agents.Close()
+	return agents.Status(ctx)
 }
 
 func printDSN(info local.Info) error {
@@ -96,12 +97,16 @@ func printStatus(out io.Writer, s control.Status) error {
 	switch {
 	case s.Serving:
 		fmt.Fprintf(w, "Epoch %d: %s is the primary, and commits wait for %d of %d standbys.\n", s.Epoch, s.Primary, s.Quorum, len(s.Nodes)-1)
+		if s.Successor != "" {
+			fmt.Fprintf(w, "Its successor is %s.\n", s.Successor)
+		}
 		if c := s.Commits; c.Mode == commitmode.Async {
 			fmt.Fprintln(w, "The commit mode is async: the proxies do that waiting, and the server does not.")
-		} else if c.Obstacle != "" {
-			fmt.Fprintf(w, "The commit mode is %s. Async would pay, but %s.\n", c.Mode, c.Obstacle)
 		} else if c.Mode != "" {
 			fmt.Fprintf(w, "The commit mode is %s.\n", c.Mode)
+		}
+		if s.Commits.Exposed {
+			fmt.Fprintln(w, "The proxies hold the primary's replies, for a statement that commits by itself or signals a backend.")
 		}
 	case s.Epoch > 0:
 		fmt.Fprintf(w, "No primary is serving. The last was %s, in epoch %d.\n", s.Primary, s.Epoch)
@@ -109,9 +114,9 @@ func printStatus(out io.Writer, s control.Status) error {
 		fmt.Fprintln(w, "No primary is serving, and this agent knows of none before.")
 	}
 
-	fmt.Fprintln(w, "\nNODE\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\t")
+	fmt.Fprintln(w, "\nNODE\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\tPROMOTABLE\t")
 	for _, n := range s.Nodes {
-		position, lag, reads := "-", "-", "no"
+		position, lag, reads, promotable := "-", "-", "no", "-"
 		if n.Position != 0 {
 			position = n.Position.String()
 		}
@@ -121,7 +126,17 @@ func printStatus(out io.Writer, s control.Status) error {
 		if n.Readable || s.Serving && n.Name == s.Primary {
 			reads = "yes"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.SQLAddr, position, lag, reads, n.Detail)
+		if n.Obstacle != "" {
+			promotable = "no"
+		} else if n.Promotable != nil {
+			promotable = "yes"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.SQLAddr, position, lag, reads, promotable, n.Detail)
+	}
+	for _, n := range s.Nodes {
+		if n.Obstacle != "" && n.Obstacle != n.Detail {
+			fmt.Fprintf(w, "%s cannot be promoted: %s.\n", n.Name, n.Obstacle)
+		}
 	}
 
 	fmt.Fprintf(w, "\nPROXY\tSHARE OF %d\tHELD\tWANTED\tBUSY\n", s.Budget)

@@ -56,6 +56,9 @@ func agentClientFlag(flags *flag.FlagSet) func() (*agent.Client, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := f.RequireSecret(); err != nil {
+			return nil, err
+		}
 		return agent.NewClient(f.Control(f.Logger()))
 	}
 }

@@ -25,7 +25,7 @@ mutant() { # name, file, sed program
 	cmp -s original "internal/$2" && echo "$1: does not apply" && exit 1
 	printf %s "$1"
 	if [[ $2 == control/* ]]; then
-		verdict control ./internal/control -run 'Witness|Settlement'
+		verdict control ./internal/control/... -run 'Witness|Settlement'
 	else
 		verdict simulation ./internal/relay -run ByTheWordOfWitnesses -schedules 100
 	fi
@@ -41,8 +41,8 @@ mutant silent-has-nothing route/witness.go 's/most := unknown/most := unknown * 
 mutant unsettled route/witness.go 's/ || f.Latest.Settled == 0 || / || len(f.Latest.Replicas) == 0 || /; s/return f.Latest.Settled != 0 &&/return/'
 mutant earlier-voters route/witness.go 's/max(f.Latest.Settled, f.fresh/max(f.fresh/'
 mutant earlier-receivers route/witness.go 's/ f.fresh\[f.slot(heard.since)\],//'
-mutant unlisted-voter control/settlement.go 's/ || len(s.replicas) != len(after.Voters)//'
-mutant changed-voters control/settlement.go 's/ || t.version != after.Version || t.rule != s.Rule//'
-mutant later-receiver control/witness.go 's/ && now.Source == first.Source//'
-mutant other-epoch control/witness.go 's/ || r.FormValue("epoch") != strconv.FormatUint(first.Epoch, 10)/ || strconv.Itoa(0) == ""/'
+mutant unlisted-voter control/server/settlement.go 's/ || len(s.replicas) != len(after.Voters)//'
+mutant changed-voters control/server/settlement.go 's/ || t.version != after.Version || t.rule != s.Rule//'
+mutant later-receiver control/server/witness.go 's/ && now.Source == first.Source//'
+mutant other-epoch control/server/witness.go 's/ || r.FormValue("epoch") != strconv.FormatUint(first.Epoch, 10)/ || strconv.Itoa(0) == ""/'
 mutant replayed-only control/pgservices/receiver.go 's/greatest(flushed_lsn, pg_last_wal_replay_lsn())/pg_last_wal_replay_lsn()/'

@@ -84,14 +84,13 @@ var proxyMetrics = []metric[snapshot]{
 		e(float64(s.Counters.PrimaryReads), "primary")
 		e(float64(s.Counters.ReplicaReads), "replica")
 	}},
-	single("reads_stacked_total", "Reads sent behind another session's on one server connection.", func(s *snapshot) uint64 { return s.Counters.Stacked }),
+	single("reads_stacked_total", "Reads sent behind another on one server connection.", func(s *snapshot) uint64 { return s.Counters.Stacked }),
 	single("commits_followed_total", "Transactions sent behind another session's commit on one server connection.", func(s *snapshot) uint64 { return s.Counters.Followed }),
 	single("commits_async_total", "Commits that freed their server connection without waiting for the standbys.", func(s *snapshot) uint64 { return s.Counters.AsyncCommits }),
 	single("writes_stacked_total", "Writes sent behind another session's on one server connection.", func(s *snapshot) uint64 { return s.Counters.StackedWrites }),
 	single("writes_moved_total", "Writes run again alone because they were slow with others behind them, or the server refused one of their settings.", func(s *snapshot) uint64 { return s.Counters.OverranWrites }),
 	single("replies_held_total", "Replies of the primary that waited in the proxy for the standbys.", func(s *snapshot) uint64 { return s.Counters.Held }),
 	single("reads_moved_total", "Stacked reads moved because the one ahead was slow.", func(s *snapshot) uint64 { return s.Counters.Evicted }),
-	single("witness_requests_total", "Requests to standbys for their positions, made while the primary is slow to answer.", func(s *snapshot) uint64 { return s.Counters.Witnessed }),
 	single("reads_too_early_total", "Reads run again because their replica had not yet replayed enough.", func(s *snapshot) uint64 { return s.Counters.TooEarly }),
 	single("reads_rerun_total", "Reads run again on the primary after a replica could not serve them.", func(s *snapshot) uint64 { return s.Counters.Reruns }),
 	single("wait_seconds_total", "Time that clients spent in the queue for a server connection.", func(s *snapshot) float64 { return s.Counters.Waited.Seconds() }),
@@ -104,6 +103,11 @@ var proxyMetrics = []metric[snapshot]{
 	single("server_connections_lost_total", "Server connections that broke, or were given up at a failover.", func(s *snapshot) uint64 { return s.Counters.BackendsLost }),
 	single("replays_total", "Replays begun.", func(s *snapshot) uint64 { return s.Counters.Replays }),
 	single("replays_diverged_total", "Replays that gave different results, and so 40001.", func(s *snapshot) uint64 { return s.Counters.Diverged }),
+	single("replays_late_total", "Replays that had not caught up when other work was let in, and so got 40001.", func(s *snapshot) uint64 { return s.Counters.LateReplays }),
+	single("server_connections_scrubbed_total", "Times that a server connection was reset for a session, after another's code.", func(s *snapshot) uint64 { return s.Counters.Scrubs }),
+	single("schema_stirs_total", "Times that a server connection had heard of a change to a relation or function, so that statements waited for the agent.", func(s *snapshot) uint64 { return s.Counters.Stirs }),
+	single("unset_moves_total", "Moves to a server connection that has never had some custom setting.", func(s *snapshot) uint64 { return s.Counters.UnsetMoves }),
+	single("internal_errors_total", "Sessions ended by a fault in the proxy.", func(s *snapshot) uint64 { return s.Counters.Panics }),
 	single("transactions_rescued_total", "Transactions that a replay carried to their end.", func(s *snapshot) uint64 { return s.Counters.Rescued }),
 	single("transactions_unreplayable_total", "Transactions that a replay could not, or probably would not, have carried over.", func(s *snapshot) (n uint64) {
 		for _, u := range s.Unreplayable {
@@ -143,6 +147,20 @@ var clusterMetrics = []metric[control.Status]{
 	perNode("node_primary", "1 for the primary.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Name == s.Primary) }),
 	perNode("node_streaming", "1 for a standby that streams from the primary.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Streaming && n.Name != s.Primary) }),
 	perNode("node_readable", "1 for a standby that may serve reads.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Readable && n.Name != s.Primary) }),
+	{"node_promotable", "node", "1 for a standby that has passed its agent's check of what a promotion needs.", func(s *control.Status, e emit) {
+		for _, n := range s.Nodes {
+			if n.Promotable != nil {
+				e(flag(*n.Promotable), n.Name)
+			}
+		}
+	}},
+	{"node_promotion_obstacle", "node role reason", "1 for each node that could not be promoted, with the reason.", func(s *control.Status, e emit) {
+		for _, n := range s.Nodes {
+			if n.Obstacle != "" {
+				e(1, n.Name, n.Role, n.Obstacle)
+			}
+		}
+	}},
 	perNode("node_lag_bytes", "WAL that a streaming standby has yet to replay.", func(_ *control.Status, n control.NodeStatus) float64 { return float64(n.LagBytes) }),
 }
 

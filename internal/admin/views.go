@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -90,6 +89,7 @@ type nodeRow struct {
 	Position string `json:"lsn"`
 	LagBytes uint64 `json:"lag_bytes"`
 	Detail   string `json:"detail"`
+	Obstacle string `json:"obstacle"`
 }
 
 type failoverRow struct {
@@ -212,7 +212,6 @@ func unreplayable(s *relay.Snapshot) []unreplayableRow {
 
 func nodes(s *control.Status) []nodeRow {
 	return mapped(s.Nodes, func(n control.NodeStatus) nodeRow {
-		lsn := fmt.Sprintf("%X/%X", uint32(n.Position>>32), uint32(n.Position))
-		return nodeRow{n.Name, n.Role, n.SQLAddr, n.Streaming, n.Readable, lsn, n.LagBytes, n.Detail}
+		return nodeRow{n.Name, n.Role, n.SQLAddr, n.Streaming, n.Readable, n.Position.String(), n.LagBytes, n.Detail, n.Obstacle}
 	})
 }

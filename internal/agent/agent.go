@@ -16,7 +16,9 @@ import (
 	"holdfast/internal/agent/store"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
 	"holdfast/internal/dirlock"
+	"holdfast/internal/wait"
 )
 
 // ErrRestart, as the cause of Run's context or as its result, means that the
@@ -25,6 +27,9 @@ var ErrRestart = errors.New("the agent restarts")
 
 // stopPatience bounds each step of stopping.
 const stopPatience = 5 * time.Second
+
+// freezeTimeout outlasts a TCP segment that is lost and sent again.
+const freezeTimeout = 500 * time.Millisecond
 
 // Agent is one member of the cluster.
 type Agent struct {
@@ -37,8 +42,8 @@ type Agent struct {
 	certFile, keyFile string
 
 	engine   engine.Engine
-	database control.Database
-	control  *control.Server
+	database server.Database
+	control  *server.Server
 	store    *store.Store
 	embedded *store.Embedded // nil unless this member embeds etcd
 	peers    *peers
@@ -73,6 +78,9 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{}), notes: make(chan slog.Record, 1024)}
 	a.observe = make(chan struct{})
 	a.rules = cluster.Config{Self: cfg.self().listed(), Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
+	if cfg.FailureTimeout <= time.Second { // whoever has raised it expects hosts to pause
+		a.rules.FreezeTimeout = max(freezeTimeout, 10*a.rules.HeartbeatInterval())
+	}
 	for _, m := range cfg.Members {
 		a.rules.Founders = append(a.rules.Founders, m.listed())
 	}
@@ -96,20 +104,21 @@ func (a *Agent) prepare() (err error) {
 	if a.certFile, a.keyFile, err = a.identity.WriteFiles(a.cfg.Dir); err != nil {
 		return err
 	}
-	a.engine, a.database, err = newEngine(a.cfg.Engine, engine.Options{
+	a.engine, a.database, err = a.newEngine(engine.Options{
 		Name: a.cfg.Name, Dir: a.cfg.Dir, DataDir: a.cfg.DataDir, Listen: a.cfg.listenAddr(a.cfg.self().SQLAddr),
 		AgentPassword: a.identity.Password(engine.AgentRole), SuperuserPassword: a.cfg.SuperuserPassword,
 		MaxConnections: a.cfg.Backends, Settings: a.cfg.Settings, BinDir: a.cfg.PGBin, RunAs: a.cfg.RunAs,
 		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
-		Members: a.published.members, Exited: func() { go a.post((*cluster.Node).Exited) },
+		Peers: a.peerServers, Leader: func() *cluster.Heartbeat { return a.published.snapshot().Leader },
+		Members: a.published.members, Changed: a.observeNow, Exited: func() { go a.post((*cluster.Node).Exited) },
 	})
 	if err != nil {
 		return err
 	}
 	a.published.init(a.rules.Self, a.saved.Record)
-	a.control = control.NewServer(control.ServerConfig{
+	a.control = server.New(server.Config{
 		Node: a.cfg.Name, Host: a, Database: a.database, Backends: a.cfg.Backends, Logger: a.log,
-		ModeFile: filepath.Join(a.cfg.Dir, "async-epoch"),
+		ModeFile: filepath.Join(a.cfg.Dir, "async-epoch"), ExposureDir: filepath.Join(a.cfg.Dir, "exposures"),
 	})
 	return nil
 }
@@ -147,6 +156,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	go a.control.Run(life)
 	go a.followRecord(life, fail)
 	go a.pollStatus(ctx)
+	go a.rehearse(ctx)
 
 	a.log.Info("the agent has started", "node", a.cfg.Name, "engine", a.cfg.Engine, "data_dir", a.cfg.DataDir)
 	var logging sync.WaitGroup
@@ -192,16 +202,27 @@ func waitFor(group *sync.WaitGroup, patience time.Duration) {
 // loop is the only goroutine that touches the rules.
 func (a *Agent) loop(ctx context.Context) {
 	node := cluster.NewNode(time.Now(), a.rules, a.saved)
-	ticker := time.NewTicker(cluster.TickInterval)
-	defer ticker.Stop()
+	tick := time.NewTimer(cluster.TickInterval)
+	defer tick.Stop()
+	var tickAt, observedAt time.Time
 	for next := event((*cluster.Node).Tick); ctx.Err() == nil; {
 		out := next(node, time.Now())
 		// The lease must be gone from the snapshot before anything is promised.
 		a.published.set(node.Snapshot())
 		a.carryOut(ctx, out)
+		// Waking costs more than the work, so the server is read along with the heartbeats.
+		if time.Since(observedAt) > a.rules.HeartbeatInterval()*3/4 {
+			observedAt = time.Now()
+			a.observeNow()
+		}
+		// Other events must not put off a tick that is due at short intervals.
+		if rest := node.Rest(); rest > cluster.TickInterval || time.Until(tickAt) > rest || !time.Now().Before(tickAt) {
+			tickAt = time.Now().Add(rest)
+			tick.Reset(rest)
+		}
 		select {
 		case next = <-a.events:
-		case <-ticker.C:
+		case <-tick.C:
 			next = (*cluster.Node).Tick
 		case <-ctx.Done():
 		}
@@ -246,11 +267,17 @@ func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 			}
 		}()
 	}
+	if knock := out.Knock; knock != nil {
+		go func(began time.Time) {
+			if a.peers.ignores(ctx, knock.Member.SQLAddr, knock.Patience) {
+				a.post(func(n *cluster.Node, now time.Time) cluster.Output {
+					return n.Unanswered(now, began, knock.Member.Name)
+				})
+			}
+		}(time.Now())
+	}
 	if out.Observe {
-		select {
-		case a.observe <- struct{}{}:
-		default:
-		}
+		a.observeNow()
 	}
 	if out.TestDisk && a.testing.CompareAndSwap(false, true) {
 		go a.testDisk()
@@ -262,6 +289,8 @@ func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 		}
 	}
 }
+
+func (a *Agent) observeNow() { wait.Nudge(a.observe) }
 
 // logNotes keeps a log that stalls from holding up the loop, and with it the heartbeats.
 func (a *Agent) logNotes(ctx context.Context) {

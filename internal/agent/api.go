@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
@@ -13,6 +12,9 @@ import (
 	"holdfast/internal/agent/store"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
+	"holdfast/internal/httpjson"
+	"holdfast/internal/login"
 )
 
 // The agents' own protocol. The number is its version.
@@ -33,7 +35,7 @@ type request struct {
 	Timeout time.Duration `json:",omitempty"`
 }
 
-// serve answers other agents, proxies and tools, all of which must hold the secret.
+// serve answers other agents and tools, which must hold the secret, and proxies.
 func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	listener, err := net.Listen("tcp", a.cfg.listenAddr(a.cfg.self().AgentAddr))
 	if err != nil {
@@ -59,25 +61,10 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	handle(mux, AcceptLossPath, func(context.Context, request) (any, error) {
 		return nil, errors.New("this is only for a cluster that Patroni manages; Holdfast's own failover cannot be forced")
 	})
-	server := control.NewHTTPServer(ctx, mux, a.log)
-	go server.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
-	return func() { server.Close() }, nil
-}
-
-func handle[Reply any](mux *http.ServeMux, path string, answer func(context.Context, request) (Reply, error)) {
-	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-		var body request
-		if err := json.NewDecoder(r.Body).Decode(&body); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		reply, err := answer(r.Context(), body)
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusConflict)
-			return
-		}
-		_ = json.NewEncoder(w).Encode(reply) // the caller has gone
-	})
+	warden := login.NewWarden(a.identity, a.door())
+	web := server.NewHTTPServer(ctx, a.control.Guard(a.identity, warden, mux), a.log)
+	go web.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
+	return func() { web.Close() }, nil
 }
 
 func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error) {
@@ -89,4 +76,8 @@ func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error)
 		return record, err
 	}
 	return record, record.Remove(name) // says why not
+}
+
+func handle[Reply any](mux *http.ServeMux, path string, answer func(context.Context, request) (Reply, error)) {
+	httpjson.Handle(mux, path, func(error) int { return http.StatusConflict }, answer)
 }

@@ -1,23 +1,20 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
-	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/httpjson"
+	"holdfast/internal/wait"
 )
 
 const (
@@ -66,30 +63,8 @@ func (c *Client) dial(ctx context.Context, network, addr string) (*tls.Conn, err
 	return conn.(*tls.Conn), nil
 }
 
-// refusal is an agent's reason for not doing as it was asked.
-type refusal string
-
-func (r refusal) Error() string { return string(r) }
-
 func (c *Client) call(ctx context.Context, addr, path string, body *request, reply any) error {
-	text, err := json.Marshal(body)
-	if err != nil {
-		return err
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(text))
-	if err != nil {
-		return err
-	}
-	response, err := c.http.Do(req)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return json.NewDecoder(response.Body).Decode(reply)
-	}
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // whatever came
-	return refusal(strings.TrimSpace(string(reason)))
+	return httpjson.Call(ctx, c.http, http.MethodPost, "https://"+addr+path, body, reply)
 }
 
 // callAny asks one agent after another until one of them obeys.
@@ -99,7 +74,7 @@ func (c *Client) callAny(ctx context.Context, path, member string) (record clust
 		if err = c.call(ctx, addr, path, &request{Member: member}, &record); err == nil {
 			return record, nil
 		}
-		if _, ok := errors.AsType[refusal](err); ok {
+		if _, ok := errors.AsType[*httpjson.Refusal](err); ok {
 			refused = err
 		}
 	}
@@ -156,7 +131,7 @@ func (c *Client) await(ctx context.Context, done func(cluster.Record) bool) erro
 		if record, err := c.Record(ctx); err == nil && done(record) {
 			return nil
 		}
-		if err := engine.Sleep(ctx, awaitPause); err != nil {
+		if err := wait.Sleep(ctx, awaitPause); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ package agent
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -65,6 +66,9 @@ type Config struct {
 	Settings          map[string]string
 	HBA               []string // pg_hba.conf lines that go before the generated ones
 	Adopt             bool     // take over the existing, stopped primary in DataDir
+
+	// ClientAuthorities reads those of the clients that log in by certificate. It is nil if none do.
+	ClientAuthorities func() (*x509.CertPool, error)
 
 	// FailureTimeout is how long a primary may be silent before it is replaced.
 	FailureTimeout time.Duration // default 1 s

@@ -7,19 +7,19 @@ import (
 	"holdfast/internal/agent/builtin"
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/control"
 	"holdfast/internal/control/pgservices"
+	"holdfast/internal/control/server"
 )
 
 // newEngine returns the named engine, and its server as the proxies need it.
-func newEngine(name string, opts engine.Options) (engine.Engine, control.Database, error) {
-	switch name {
+func (a *Agent) newEngine(opts engine.Options) (engine.Engine, server.Database, error) {
+	switch a.cfg.Engine {
 	case EnginePostgres:
 		server, err := postgres.New(opts)
 		if err != nil {
 			return nil, nil, err
 		}
-		return server, pgservices.New(server.Admin()), nil
+		return server, &managed{Services: pgservices.New(server.Admin()), server: server, published: &a.published}, nil
 	case EngineBuiltin:
 		server, err := builtin.New(opts)
 		if err != nil {
@@ -27,7 +27,7 @@ func newEngine(name string, opts engine.Options) (engine.Engine, control.Databas
 		}
 		return server, server.Database(), nil
 	default:
-		return nil, nil, fmt.Errorf("this build has no engine %q", name)
+		return nil, nil, fmt.Errorf("this build has no engine %q", a.cfg.Engine)
 	}
 }
 

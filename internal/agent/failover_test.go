@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"syscall"
 	"testing"
-	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/config"
 	"holdfast/internal/local"
@@ -98,21 +96,36 @@ func TestOldAndEmptyDisksHeal(t *testing.T) {
 	r.powerOff(other)
 	r.write()
 	r.powerOff(victim, primary)
-	restore()
-	r.powerOn(victim, other)
-	for _, name := range []string{victim, other} {
-		testkit.Eventually(t, name+" runs its server", func() error {
-			conn, err := pgx.Connect(r.ctx(), r.node(name).DSN)
-			if err == nil {
-				err = conn.Close(r.ctx())
+	refuse := func(reason string) {
+		t.Helper()
+		logs := func() (both [2][]byte) {
+			for i, name := range []string{victim, other} {
+				both[i], _ = os.ReadFile(r.LogPath(name))
 			}
-			return err
+			return both
+		}
+		before, says := logs(), regexp.MustCompile(reason)
+		r.powerOn(victim, other)
+		testkit.Eventually(t, "an agent logs "+reason, func() error {
+			if status, err := r.Control().Status(r.ctx()); err == nil && status.Epoch > epoch {
+				t.Fatalf("epoch %d opened without the only good copy", status.Epoch)
+			}
+			if now := logs(); !says.Match(now[0][len(before[0]):]) && !says.Match(now[1][len(before[1]):]) {
+				return errors.New("neither has")
+			}
+			return nil
 		})
 	}
-	time.Sleep(3 * time.Second) // ample for a promotion
-	if status, err := r.Control().Status(r.ctx()); err == nil && status.Epoch > epoch {
-		t.Fatalf("epoch %d opened without the only good copy", status.Epoch)
-	}
+	// With its old etcd too, the two might have no majority there, and never come to a vote.
+	etcd, newEtcd := filepath.Join(r.dir(victim), "etcd"), backup+"-etcd"
+	testkit.Must(t, os.Rename(etcd, newEtcd))
+	restore()
+	testkit.Must(t, errors.Join(os.RemoveAll(etcd), os.Rename(newEtcd, etcd)))
+	const outvoted = `(no epoch is claimed yet|lacks votes).* is restarted.* is restarted`
+	refuse(outvoted)
+	r.powerOff(victim, other)
+	restore()
+	refuse(outvoted + "|no failover is possible")
 	r.powerOn(primary)
 	r.audit()
 

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
 )
 
 // published is the loop's state as other goroutines may read it.
@@ -19,7 +21,7 @@ type published struct {
 
 	mu       sync.Mutex
 	draining uint64 // the epoch that a switchover is ending
-	state    control.State
+	state    server.State
 	changed  chan struct{}
 }
 
@@ -35,6 +37,16 @@ func (p *published) members() (names []string) {
 		names = append(names, m.Name)
 	}
 	return names
+}
+
+func (a *Agent) peerServers() (addrs []string) {
+	byName := func(m, other cluster.Member) int { return cmp.Compare(m.Name, other.Name) } // as a tied election goes
+	for _, m := range slices.SortedFunc(slices.Values(a.published.snapshot().Record.Members), byName) {
+		if m.Name != a.cfg.Name {
+			addrs = append(addrs, a.cfg.route(m.SQLAddr))
+		}
+	}
+	return addrs
 }
 
 func (p *published) set(s cluster.Snapshot) {
@@ -57,18 +69,16 @@ func (p *published) refresh() {
 	if listed, ok := s.Record.Member(p.self.Name); ok && listed.AgentAddr != p.self.AgentAddr {
 		return // the cluster has moved, and the record would send proxies to its old addresses
 	}
-	state := control.State{
-		Epoch: s.Record.Epoch, Primary: s.Record.Primary,
+	state := server.State{
+		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Follows: s.Follows,
 		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need, Braking: s.Braking,
 	}
 	if s.Opening > state.Epoch {
 		state.Opening = s.Opening
 	}
-	if s.Serving && s.Record.Next == nil {
-		state.Voters, state.Version = s.Quorum.Standbys, s.Record.Version
-	}
+
 	for _, m := range s.Record.Members {
-		state.Nodes = append(state.Nodes, control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr})
+		state.Nodes = append(state.Nodes, control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Successor: m.Name == s.Successor})
 	}
 	if !reflect.DeepEqual(state, p.state) {
 		close(p.changed)
@@ -76,14 +86,14 @@ func (p *published) refresh() {
 	}
 }
 
-// State implements control.Host.
-func (a *Agent) State() (control.State, <-chan struct{}) {
+// State implements server.Host.
+func (a *Agent) State() (server.State, <-chan struct{}) {
 	a.published.mu.Lock()
 	defer a.published.mu.Unlock()
 	return a.published.state, a.published.changed
 }
 
-// Lease implements control.Host.
+// Lease implements server.Host.
 func (a *Agent) Lease(epoch uint64) time.Duration {
 	if s := a.published.snapshot(); s.Serving && s.Record.Epoch == epoch {
 		return max(0, time.Until(s.LeaseEnd))
@@ -91,10 +101,10 @@ func (a *Agent) Lease(epoch uint64) time.Duration {
 	return 0
 }
 
-// Status implements control.Host. Only the primary knows how the others are.
+// Status implements server.Host. Only the primary knows how the others are.
 func (a *Agent) Status(context.Context) (control.Status, error) {
 	s := a.published.snapshot()
-	status := control.Status{Epoch: s.Record.Epoch, Primary: s.Record.Primary, Quorum: len(s.Record.Voters) / 2}
+	status := control.Status{Epoch: s.Record.Epoch, Primary: s.Record.Primary, Successor: s.Successor, Quorum: len(s.Record.Voters) / 2}
 	for _, m := range s.Record.Members {
 		report, heard := s.Reports[m.Name]
 		switch {
@@ -104,15 +114,20 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 			report.Role = "unknown"
 		case !heard:
 			report.Role, report.Problem = "down", "its agent does not answer"
+			report.Obstacle = report.Problem
 		}
 		if m.Leaving {
 			report.Role = "leaving"
 		} else if report.Role == "standby" && !s.Record.Votes(m.Name) {
 			report.Role = "joining"
 		}
-		status.Nodes = append(status.Nodes, control.NodeStatus{
+		node := control.NodeStatus{
 			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Role: report.Role, Detail: cmp.Or(report.Problem, report.Warning),
-		})
+		}
+		if report.Promotable || report.Obstacle != "" { // an older agent says neither
+			node.Promotable, node.Obstacle = &report.Promotable, report.Obstacle
+		}
+		status.Nodes = append(status.Nodes, node)
 	}
 	for _, f := range s.Record.Failovers {
 		status.Failovers = append(status.Failovers, control.Failover(f))

@@ -26,7 +26,7 @@ import (
 
 // command runs the binary as an operator would.
 func (r *rig) command(args ...string) (string, error) {
-	output, err := testkit.Command(r.t, r.Options.Binary, append(args, "--config", r.ConfigPath("proxy1"))...).CombinedOutput()
+	output, err := testkit.Command(r.t, r.Options.Binary, append(args, "--config", r.ConfigPath("db1"))...).CombinedOutput()
 	return string(output), err
 }
 

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -38,12 +37,17 @@ func (a *Agent) startOp(ctx context.Context, op cluster.Op) {
 }
 
 func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
-	op.Upstream.SQLAddr = a.cfg.route(op.Upstream.SQLAddr)
+	op.Upstream.SQLAddr, op.Upstream.SuccessorAddr = a.cfg.route(op.Upstream.SQLAddr), a.cfg.route(op.Upstream.SuccessorAddr)
+	heir, isHeir := a.engine.(engine.Heir)
 	switch op.Kind {
 	case cluster.OpInspect:
 		r.Found, r.Err = a.engine.Inspect(ctx)
 	case cluster.OpInit:
 		r.Err = a.engine.Init(ctx)
+	case cluster.OpSurvey:
+		if surveyor, ok := a.engine.(engine.Surveyor); ok {
+			r.Diverged = surveyor.Diverged(ctx, op.System, op.Upstream.History)
+		}
 	case cluster.OpStart:
 		r.Err = a.engine.Start(ctx)
 	case cluster.OpStop:
@@ -51,8 +55,20 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 			r.Found, r.Err = a.engine.Inspect(ctx)
 		}
 	case cluster.OpSettle:
-		r.Settled, r.Err = a.engine.Settle(ctx)
+		if patient, ok := a.engine.(engine.Patient); ok && op.Patient {
+			r.Settled, r.Err = patient.AwaitReplay(ctx)
+		} else {
+			r.Settled, r.Err = a.engine.Settle(ctx)
+		}
+		if isHeir {
+			r.Settled.Overrides = heir.Overrides()
+		}
+	case cluster.OpFetch:
+		a.fetch(ctx, op)
 	case cluster.OpPromote:
+		if isHeir {
+			heir.Inherit(op.Overrides)
+		}
 		r.History, r.Err = a.engine.Promote(ctx, op.Epoch, op.Quorum)
 	case cluster.OpSetQuorum:
 		r.Err = a.engine.SetQuorum(ctx, op.Quorum)
@@ -62,6 +78,10 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		}
 	case cluster.OpBarrier:
 		r.Err = a.engine.Barrier(ctx)
+	case cluster.OpExpect:
+		if expecter, ok := a.engine.(engine.Expecter); ok {
+			expecter.Expect(op.Epoch, op.Until)
+		}
 	case cluster.OpFollow:
 		r.Err = a.engine.Follow(ctx, op.Upstream)
 	case cluster.OpRebuild:
@@ -71,11 +91,21 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 	return r
 }
 
+// fetch cannot fail, since the election goes on without it.
+func (a *Agent) fetch(ctx context.Context, op cluster.Op) {
+	if fetcher, ok := a.engine.(engine.Fetcher); ok {
+		ctx, cancel := context.WithTimeout(ctx, op.Delay)
+		defer cancel()
+		if err := fetcher.Fetch(ctx, op.Upstream.SQLAddr, op.Until); err != nil {
+			a.log.Warn("cannot fetch log from another standby", "from", op.Upstream.Name, "error", err)
+		}
+	}
+}
+
 // pollStatus tells the rules how far the server has come, and that it answers.
 func (a *Agent) pollStatus(ctx context.Context) {
 	for {
 		select {
-		case <-time.After(a.rules.HeartbeatInterval()):
 		case <-a.observe:
 		case <-ctx.Done():
 			return
@@ -103,13 +133,7 @@ func (a *Agent) pollStatus(ctx context.Context) {
 func (a *Agent) testDisk() {
 	defer a.testing.Store(false)
 	began := time.Now()
-	file, err := os.CreateTemp(a.engine.LogDir(), "holdfast-test-")
-	if err == nil {
-		removed := os.Remove(file.Name())
-		_, written := file.WriteString("test")
-		err = errors.Join(removed, written, file.Sync(), file.Close())
-	}
-	if err != nil {
+	if err := engine.TestDisk(a.engine.LogDir()); err != nil {
 		a.log.Debug("the test of the disk failed", "error", err)
 		return
 	}

@@ -11,18 +11,22 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/agent/engine"
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/wait"
 )
 
 const (
 	// The receiving end of a link sends a byte this often, and the sending end
 	// starts afresh after linkTimeout without one. TCP by itself would back off
 	// for seconds after a partition has healed.
-	linkPulse   = 100 * time.Millisecond
+	linkPulse   = 250 * time.Millisecond
 	linkTimeout = time.Second
 	redialPause = 20 * time.Millisecond
+	// refusalPatience is more than a refusal takes.
+	refusalPatience = 100 * time.Millisecond
 	// linkQueue is how many messages may wait. The rules repeat whatever matters.
 	linkQueue = 32
 )
@@ -88,7 +92,7 @@ func (p *peers) keep(ctx context.Context, l *link) {
 			default:
 			}
 		}
-		_ = engine.Sleep(ctx, redialPause)
+		wait.Sleep(ctx, redialPause)
 	}
 }
 
@@ -124,12 +128,28 @@ func (p *peers) pump(ctx context.Context, l *link) error {
 
 // refuses reports whether nothing listens at the address.
 func (p *peers) refuses(ctx context.Context, addr string) bool {
-	dialer := net.Dialer{Timeout: linkPulse}
+	dialer := net.Dialer{Timeout: refusalPatience}
 	conn, err := dialer.DialContext(ctx, "tcp", p.cfg.route(addr))
 	if err == nil {
 		conn.Close()
 	}
 	return errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// ignores reports whether a server says nothing for that long. Its kernel would take the connection
+// by itself, so it is asked for an encryption, which needs no login and leaves nothing in its log.
+func (p *peers) ignores(ctx context.Context, addr string, patience time.Duration) bool {
+	dialer := net.Dialer{Deadline: time.Now().Add(patience)}
+	conn, err := dialer.DialContext(ctx, "tcp", p.cfg.route(addr))
+	if err == nil {
+		defer conn.Close()
+		request, _ := new(pgproto3.GSSEncRequest).Encode(nil) // it has no fields
+		if _, err = conn.Write(request); err == nil && conn.SetReadDeadline(dialer.Deadline) == nil {
+			_, err = conn.Read(request[:1])
+		}
+	}
+	failure, ok := errors.AsType[net.Error](err)
+	return ok && failure.Timeout()
 }
 
 // receiveMessages is the other end of a link.
@@ -144,7 +164,7 @@ func (a *Agent) receiveMessages(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	pulse.Go(func() {
 		defer conn.Close()
-		for engine.Sleep(ctx, linkPulse) == nil {
+		for wait.Sleep(ctx, linkPulse) == nil {
 			if _, err := conn.Write([]byte{'\n'}); err != nil {
 				return
 			}

@@ -10,10 +10,10 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/store"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/wait"
 )
 
 // rereadInterval bounds how long a change that the watch missed goes unseen.
@@ -74,7 +74,7 @@ func (a *Agent) followRecord(ctx context.Context, fail func(error)) {
 	a.store.Watch(ctx, learn)
 	go a.watchEtcd(ctx)
 	const tolerated = 3 // failures in a row; fewer are an election or a start
-	for failures := 0; engine.Sleep(ctx, rereadInterval) == nil; {
+	for failures := 0; wait.Sleep(ctx, rereadInterval) == nil; {
 		record, err := a.store.Read(ctx)
 		switch {
 		case errors.Is(err, store.ErrNewerFormat):
@@ -96,7 +96,7 @@ func (a *Agent) followRecord(ctx context.Context, fail func(error)) {
 
 // watchEtcd tells operators when the next failure might not be survived.
 func (a *Agent) watchEtcd(ctx context.Context) {
-	for shown := ""; ctx.Err() == nil; _ = engine.Sleep(ctx, a.rules.HeartbeatInterval()) {
+	for shown := ""; ctx.Err() == nil; wait.Sleep(ctx, rereadInterval/2) {
 		warning := ""
 		if a.etcdDown.Load() {
 			warning = "etcd does not answer, so no failover is possible"

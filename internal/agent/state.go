@@ -40,7 +40,7 @@ func (a *Agent) loadState() (cluster.Saved, error) {
 func (a *Agent) saveState(saved cluster.Saved) {
 	text, err := json.Marshal(saved)
 	if err == nil {
-		err = renameio.WriteFile(a.statePath(), text, 0o600, renameio.WithTempDir(a.cfg.Dir))
+		err = a.writeState(text, saved.Discarded != 0)
 	}
 	if err == nil {
 		return
@@ -50,4 +50,25 @@ func (a *Agent) saveState(saved cluster.Saved) {
 		// The server cannot write to this disk either, and the state dies with it.
 		a.log.Error("cannot remove the agent's outdated state", "error", err)
 	}
+}
+
+// writeState keeps the disk's wait out of a failover, which saves several times in a row. The state is believed only
+// while the server runs, and until then the kernel has it. Only a discarded log must be remembered after a power loss.
+func (a *Agent) writeState(text []byte, lasting bool) error {
+	if lasting {
+		return renameio.WriteFile(a.statePath(), text, 0o600, renameio.WithTempDir(a.cfg.Dir))
+	}
+	next := a.statePath() + ".new"
+	file, err := os.OpenFile(next, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(text); err == nil {
+		err = os.Rename(next, a.statePath())
+	}
+	go func() {
+		defer file.Close()
+		_ = file.Sync() // it is then as good as lost with the host, which the rules allow for
+	}()
+	return err
 }

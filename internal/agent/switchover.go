@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/wait"
 )
 
 const (
@@ -21,6 +21,8 @@ const (
 	drainRest      = 500 * time.Millisecond
 	// nearEnough is the replay backlog with which a successor may begin.
 	nearEnough = 4 << 20
+	// successorPatience is how long a switchover to any standby holds out for the named successor.
+	successorPatience = drainWindow / 2
 	// openPatience is how long a switchover waits to hear how it has ended.
 	openPatience = 30 * time.Second
 )
@@ -67,7 +69,7 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 			return a.awaitEpochAfter(ctx, epoch)
 		}
 		a.published.drain(0)
-		if engine.Sleep(preparing, drainRest) != nil {
+		if wait.Sleep(preparing, drainRest) != nil {
 			return cluster.Failover{}, fmt.Errorf("nothing was changed, because within %s %w", timeout, err)
 		}
 	}
@@ -90,12 +92,14 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 			return fmt.Errorf("the cluster has no member %q", to)
 		case len(s.Record.Members) == 1:
 			return errors.New("the cluster has no standby")
+		case to != "" && s.Reports[to].Delayed:
+			unfit = fmt.Errorf("the replay of %s is delayed or paused", to)
 		case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)):
 			unfit = fmt.Errorf("%s has not caught up with the primary", to)
 		case !s.CanHandOver:
 			unfit = errors.New("too few standbys are up to elect another primary")
 		}
-		if unfit == nil || engine.Sleep(ctx, cluster.TickInterval) != nil {
+		if unfit == nil || wait.Sleep(ctx, cluster.TickInterval) != nil {
 			return unfit
 		}
 	}
@@ -129,7 +133,7 @@ func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window tim
 // log as it is now, give or take slack, and has little left to replay.
 func (a *Agent) awaitSuccessor(ctx context.Context, to string, slack control.LSN) (string, error) {
 	var end control.LSN
-	for {
+	for began := time.Now(); ; {
 		positions, err := a.database.Positions(ctx)
 		if end == 0 || slack > 0 {
 			end = positions.Flushed
@@ -137,11 +141,15 @@ func (a *Agent) awaitSuccessor(ctx context.Context, to string, slack control.LSN
 		s := a.published.snapshot()
 		for _, standby := range positions.Standbys {
 			eligible := standby.Name == to || to == "" && s.Record.Votes(standby.Name) && slices.Contains(s.Admitted, standby.Name)
+			eligible = eligible && !s.Reports[standby.Name].Delayed && a.hasOverrides(s.Reports[standby.Name])
+			if to == "" && s.Successor != "" && time.Since(began) < successorPatience {
+				eligible = eligible && standby.Name == s.Successor
+			}
 			if err == nil && eligible && standby.Flushed+slack >= end && standby.Replayed+nearEnough >= end {
 				return standby.Name, nil
 			}
 		}
-		if engine.Sleep(ctx, time.Millisecond) != nil {
+		if wait.Sleep(ctx, time.Millisecond) != nil {
 			return "", errors.New("the successor did not catch up")
 		}
 	}

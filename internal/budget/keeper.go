@@ -85,9 +85,6 @@ func NewKeeper(total int, lastSeq uint64) *Keeper {
 	return &Keeper{total: total, unclaimed: total, seq: lastSeq}
 }
 
-// Total returns the budget.
-func (k *Keeper) Total() int { return k.total }
-
 // SetTotal changes the budget. A lower one is met as proxies let go.
 func (k *Keeper) SetTotal(total int) {
 	k.total, k.unclaimed, k.reaim = total, min(k.unclaimed, total), true

@@ -10,6 +10,7 @@ import (
 // the winner and need a rewind, so those about to vote get a moment more.
 const (
 	voteGrace      = 30 * time.Millisecond
+	successorGrace = 60 * time.Millisecond  // it has the most backends to detach
 	preferredGrace = 200 * time.Millisecond // when a switchover's choice is among them
 )
 
@@ -24,6 +25,10 @@ type election struct {
 	heard    map[string]time.Time
 	leaseEnd time.Time // when the last lease granted by a voter runs out
 	quorumAt time.Time
+
+	fetch   *Fetch // at most one in an election
+	fetcher string
+	fetchAt time.Time
 }
 
 func (n *Node) beginElection() {
@@ -36,10 +41,12 @@ func (n *Node) beginElection() {
 	n.bid = bid{}
 }
 
-func (n *Node) onCall(from string) {
+func (n *Node) onCall(from string, call *Call) {
 	if w := &n.watch; w.beat == nil && w.appoint == nil && n.reign == nil {
 		n.hear(from)
-		w.caller, w.voted = from, nil
+		if w.caller, w.voted = from, nil; call.Fetch != nil {
+			n.fetch(call.Fetch)
+		}
 	}
 }
 
@@ -49,7 +56,7 @@ func (n *Node) offerVote() {
 	if w.caller == "" {
 		return
 	}
-	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted)}
+	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted), Odd: s.odd, Uptime: n.uptime()}
 	if s.op == nil && s.state == settled && !s.foreign {
 		vote.Ballot, vote.Settled = n.ballot(), s.settled
 	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != 0 && !s.runs() {
@@ -63,7 +70,7 @@ func (n *Node) offerVote() {
 
 func (n *Node) onVote(from string, vote *Vote) {
 	e := n.election
-	if !e.record.Votes(from) {
+	if !e.record.Votes(from) || from == e.fetcher && vote.Standing == Absent { // its first vote stands meanwhile
 		return
 	}
 	e.heard[from], e.votes[from] = n.now, *vote
@@ -98,6 +105,8 @@ func (n *Node) elect() {
 			candidates = append(candidates, member.Name)
 		case member.Name == n.watch.prefer:
 			grace = preferredGrace
+		case member.Name == n.successor:
+			grace = max(grace, successorGrace)
 		case heard && vote.Standing == Absent && member.Name != e.record.Primary:
 			grace = max(grace, voteGrace)
 		}
@@ -129,14 +138,20 @@ func (n *Node) appoint(candidates []string) {
 		switch {
 		case member.Leaving:
 			return 0
-		case name == n.watch.prefer:
+		case name == n.favourite():
 			return int(Trusted) + 1
+		case e.votes[name].Odd:
+			return 1
 		}
 		return int(e.votes[name].Standing)
 	}
 	winner := slices.MaxFunc(candidates, func(a, b string) int {
-		return cmp.Or(e.votes[a].Position.Compare(e.votes[b].Position), cmp.Compare(merit(a), merit(b)))
+		return cmp.Or(e.votes[a].Position.Compare(e.votes[b].Position), cmp.Compare(merit(a), merit(b)),
+			cmp.Compare(e.votes[a].Uptime/sameAge, e.votes[b].Uptime/sameAge))
 	})
+	if n.awaitsFetch(winner) {
+		return
+	}
 	best := e.votes[winner]
 	if i := slices.IndexFunc(candidates, func(name string) bool { return e.votes[name].System != best.System }); i >= 0 {
 		if n.server.problem == "" {
@@ -150,6 +165,11 @@ func (n *Node) appoint(candidates []string) {
 	n.watch.caller = ""
 	n.watch.appoint = &Appoint{
 		Run: best.Run, LeaseLeft: n.until(e.leaseEnd), Record: e.record, Reason: e.reason, Elapsed: n.since(e.since),
+	}
+	for _, name := range candidates {
+		if theirs := e.votes[name].Overrides; theirs.Compare(n.watch.appoint.Overrides) > 0 {
+			n.watch.appoint.Overrides = theirs
+		}
 	}
 	n.watchLeader()
 }

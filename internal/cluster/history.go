@@ -94,6 +94,8 @@ type Upstream struct {
 	SQLAddr string
 	Epoch   uint64
 	History History // ends with Epoch
+	// SuccessorAddr is for a rebuild, which spares that standby's server if another will do.
+	SuccessorAddr string `json:"-"`
 }
 
 // Settled describes a standby that is detached and has replayed all it holds.
@@ -101,7 +103,20 @@ type Settled struct {
 	Position Position
 	// System identifies the database: it is chosen at creation and shared by
 	// every copy.
-	System string
+	System    string
+	Overrides Overrides `json:",omitzero"`
+}
+
+// Overrides is a primary's own changes of settings, as a node last had them. The log does not carry
+// them, so any voter may have the newest. The election finds those, and the winner takes them over.
+type Overrides struct {
+	Epoch, Serial uint64
+	Text          string // for the engine
+}
+
+// Compare orders them by age.
+func (o Overrides) Compare(other Overrides) int {
+	return cmp.Or(cmp.Compare(o.Epoch, other.Epoch), cmp.Compare(o.Serial, other.Serial))
 }
 
 // Found is what lies in a data directory, and what runs on it.
@@ -123,4 +138,25 @@ type Status struct {
 	Oldest    LSN  // primary only: a standby whose log ends before this cannot catch up
 	Flushing  bool // primary only: log beyond Flushed is waiting for the disk
 	Delayed   bool // standby only: it has been told to replay late
+	Waiting   bool // standby only: it does not stream, and has log whose time has not come
+
+	// The rules only carry the rest from one engine to another.
+
+	Archived Position  // primary only: see Heartbeat.Archived
+	Bulletin *Bulletin // primary only
+	Settings Settings  // standby only
+	Warning  string
+}
+
+// Bulletin is what a primary's engine has to tell its standbys' of its settings.
+type Bulletin struct {
+	ID   string // differs whenever Body does
+	Body []byte
+}
+
+// Settings is how a standby's settings stand. It is zero for an engine that has none.
+type Settings struct {
+	Digest string `json:",omitempty"` // of those in force that bear on answers
+	Knows  string `json:",omitempty"` // the last Bulletin that it has acted on
+	Differ bool   `json:",omitempty"` // from that one's
 }

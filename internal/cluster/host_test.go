@@ -11,6 +11,8 @@ import (
 
 // host is one machine: a disk, perhaps a server, and perhaps an agent.
 type host struct {
+	overrides cluster.Overrides
+
 	w      *world
 	member cluster.Member
 	origin time.Time
@@ -24,11 +26,14 @@ type host struct {
 	orphans    bool // backends of a killed server may still answer
 	node       *cluster.Node
 	op         uint64 // the latest that the agent has asked for
+	expected   uint64 // the epoch of its last OpExpect
+	restsUntil time.Time
 	frozen     bool
 	stalled    bool // its disk takes no write
 	unheard    bool // its server's log reaches no standby, and they do not notice
 	backlog    []func()
 	delayed    bool    // its replay is slow on purpose
+	hurried    int     // how often it was made to catch up all the same
 	replayRate float64 // entries a second; zero for no limit
 
 	// What a proxy may believe, on the world's clock.
@@ -115,7 +120,7 @@ func (h *host) stream() {
 		h.disk.log = source.disk.log[:upTo:upTo]
 		s.backlog += float64(upTo - have)
 	}
-	if source.server.epoch == s.following {
+	if source.server.epoch == s.following && s.following != 0 {
 		source.server.acks[h.member.Name] = len(h.disk.log)
 	}
 }
@@ -125,7 +130,7 @@ func (h *host) startAgent() {
 		return
 	}
 	w := h.w
-	cfg := cluster.Config{Self: h.member, Founders: w.initial, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, Lease: lease}
+	cfg := cluster.Config{Self: h.member, Founders: w.initial, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, FreezeTimeout: w.freezeTimeout, Lease: lease}
 	node := cluster.NewNode(h.clock(), cfg, h.disk.saved)
 	h.node = node
 	var repeat func(interval time.Duration, run func())
@@ -138,7 +143,11 @@ func (h *host) startAgent() {
 		}
 		w.after(interval+w.upTo(interval), func() { repeat(interval, run) })
 	}
-	repeat(cluster.TickInterval, func() { h.post(node, (*cluster.Node).Tick) })
+	repeat(cluster.TickInterval, func() {
+		if h.clock().Add(cluster.TickInterval).After(h.restsUntil) {
+			h.post(node, (*cluster.Node).Tick)
+		}
+	})
 	repeat(cfg.HeartbeatInterval(), func() { h.observe(node) })
 	repeat(time.Second, func() { h.learn(w.record) })
 }
@@ -156,7 +165,7 @@ func (h *host) observe(node *cluster.Node) {
 	asked := h.clock()
 	status := &cluster.Status{
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
-		Streaming: h.server.streaming, Delayed: h.delayed, Flushing: h.stalled && h.server.epoch != 0,
+		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0,
 	}
 	h.w.after(1+h.w.upTo(ms), func() {
 		h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Observe(now, asked, status) })
@@ -189,7 +198,7 @@ func (h *host) thaw() {
 func (h *host) post(node *cluster.Node, event func(*cluster.Node, time.Time) cluster.Output) {
 	h.whenThawed(node, func() {
 		w, out := h.w, event(node, h.clock())
-		if out.Save != nil {
+		if h.restsUntil = h.clock().Add(node.Rest()); out.Save != nil {
 			h.disk.saved = *out.Save
 			h.forgot = h.forgot && !out.Save.Trusted
 		}
@@ -219,6 +228,21 @@ func (h *host) post(node *cluster.Node, event func(*cluster.Node, time.Time) clu
 			w.after(w.delay(5*ms), func() {
 				h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.DiskWorks(now, began) })
 			})
+		}
+		if knock, began := out.Knock, h.clock(); knock != nil {
+			target := w.host(knock.Member.Name)
+			silent := func() bool {
+				return target.server != nil && !target.answers() || w.cut[[2]*host{h, target}] || w.cut[[2]*host{target, h}]
+			}
+			if lost := w.lossy && w.chance(0.5); lost || silent() {
+				w.after(knock.Patience, func() {
+					if lost || silent() {
+						h.post(node, func(n *cluster.Node, now time.Time) cluster.Output {
+							return n.Unanswered(now, began, target.member.Name)
+						})
+					}
+				})
+			}
 		}
 		if out.Probe != nil {
 			// A firewall can refuse connections to a primary that is well.
@@ -294,6 +318,8 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 			h.w.violate("%s creates a second database", h.member.Name)
 		}
 		h.append(1)
+	case cluster.OpSurvey:
+		r.Diverged = len(h.disk.log) > 0 && !op.Upstream.History.Contains(h.position()) && h.w.chance(0.8) // an engine need not tell
 	case cluster.OpStart:
 		h.server = &server{instance: strconv.Itoa(h.w.unique())}
 	case cluster.OpRebuild:
@@ -332,16 +358,27 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 		if s.epoch != 0 {
 			h.w.violate("%s is told to settle a primary", h.member.Name)
 		}
+		if !op.Patient && h.delayed {
+			h.hurried++
+		}
 		if !h.w.flaws.settleStaysAttached {
 			s.upstream, s.streaming = nil, false
 		}
 		if s.backlog > 0 {
 			r.Err = errBusy
 		}
-		r.Settled = cluster.Settled{Position: h.position(), System: "system"}
+		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides}
 	case cluster.OpFollow:
 		s.upstream, s.following = h.w.host(op.Upstream.Name), op.Upstream.Epoch
+	case cluster.OpFetch:
+		if *begun == 0 {
+			s.upstream, s.following = h.w.host(op.Upstream.Name), 0
+		}
+		if *begun++; h.position().LSN < op.Until && time.Duration(*begun)*10*ms < op.Delay {
+			r.Err = errBusy
+		}
 	case cluster.OpPromote:
+		h.overrides = op.Overrides
 		s.upstream, s.epoch, s.quorum, s.acks = nil, op.Epoch, op.Quorum, map[string]int{}
 		h.disk.log = slices.Clip(h.disk.log)
 		h.append(op.Epoch)
@@ -352,6 +389,10 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 		}
 	case cluster.OpSetQuorum:
 		s.quorum, s.brake = op.Quorum, 0
+	case cluster.OpExpect:
+		if h.expected = op.Epoch; s.upstream != nil && !h.w.flaws.settleStaysAttached {
+			h.w.violate("%s renames its spare segments while it streams", h.member.Name)
+		}
 	case cluster.OpBrake:
 		s.quorum, s.brake = op.Quorum, op.Delay
 	case cluster.OpBarrier:

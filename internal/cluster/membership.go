@@ -62,12 +62,13 @@ func (n *Node) proposeVoters() {
 	var next, gone []string
 	for _, m := range n.record.Members {
 		switch voter := n.record.Votes(m.Name); {
-		case m.Name == n.name(), !m.Leaving && (voter || n.admits(m.Name)):
+		case m.Name == n.name(), !m.Leaving && (voter || n.admits(m.Name) && !n.reign.standby(m.Name).report.Delayed):
 			next = append(next, m.Name)
 		case m.Leaving && !voter:
 			gone = append(gone, m.Name)
 		}
 	}
+	next = n.spareDelayed(next)
 	changed := !slices.Equal(next, n.record.Voters) && commitQuorum(next, n.name()).met(n.admits)
 	if !changed && gone == nil {
 		return

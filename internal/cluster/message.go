@@ -3,7 +3,7 @@ package cluster
 import "time"
 
 // Message goes from one node to another. It may be lost, delayed, repeated or
-// overtaken. Exactly one of the pointers is set.
+// overtaken. At most one of the pointers is set.
 type Message struct {
 	From, To string
 	Promised uint64 // the sender refuses every lower epoch
@@ -31,6 +31,7 @@ type Stamp struct {
 type Heartbeat struct {
 	Stamp    Stamp
 	Upstream Upstream // without a History until the server has been promoted
+	Fork     LSN      `json:",omitempty"` // until then: where its epoch will begin
 	System   string
 	Open     bool
 	// Starved says that the primary has had no lease for a while. Its standbys
@@ -45,6 +46,11 @@ type Heartbeat struct {
 	Discard bool
 	Oldest  LSN    // see Status.Oldest
 	Trust   uint64 // the Ack.Run that has caught up, if any
+	// Archived is owed to the archive no longer: the log before it, and the histories up to its epoch.
+	Archived Position  `json:",omitzero"`
+	Bulletin *Bulletin `json:",omitempty"` // until the standby knows it
+
+	Successor string `json:",omitempty"` // the standby that should be the next primary
 }
 
 // Ack answers a Heartbeat.
@@ -67,8 +73,13 @@ type Report struct {
 	Streaming  bool
 	Flushed    Position // valid while Streaming
 	Replayed   LSN
-	Delayed    bool `json:",omitempty"` // see Status.Delayed
-	Fit        bool `json:",omitempty"` // it could take over from a stalled primary
+	Delayed    bool   `json:",omitempty"` // see Status.Delayed
+	Fit        bool   `json:",omitempty"` // it could take over from a stalled primary
+	Promotable bool   `json:",omitempty"` // for operators, like the next
+	Obstacle   string `json:",omitempty"` // why it is not
+
+	Settings Settings      `json:",omitzero"`
+	Uptime   time.Duration `json:",omitempty"` // since it caught up
 }
 
 // Poll asks whether the primary should be replaced. It binds nobody, and keeps
@@ -87,7 +98,9 @@ type Opinion struct {
 }
 
 // Call asks for a Vote in the epoch that the sender has claimed.
-type Call struct{}
+type Call struct {
+	Fetch *Fetch `json:",omitempty"`
+}
 
 // Vote says that the sender has detached and refuses every epoch below the
 // message's Promised. With Standing Absent, it only says that it is working on it.
@@ -96,6 +109,8 @@ type Vote struct {
 	Settled   // zero if the node votes without a log
 	Run       uint64
 	LeaseLeft time.Duration // of any lease that the sender has granted
+	Odd       bool          `json:",omitempty"` // it is delayed, or its settings are not the primary's
+	Uptime    time.Duration `json:",omitempty"` // as in a Report
 }
 
 // Appoint tells the winner to become the primary of the message's Promised.
@@ -105,4 +120,5 @@ type Appoint struct {
 	Record    Record // as it was claimed
 	Reason    string
 	Elapsed   time.Duration // since the decision to replace the primary
+	Overrides Overrides     `json:",omitzero"` // the newest that a voter has
 }

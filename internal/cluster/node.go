@@ -13,10 +13,11 @@ type Config struct {
 	Boot     uint64   // random, so that nothing of an earlier life is mistaken for this one's
 
 	FailureTimeout time.Duration // silence after which the primary is replaced
+	FreezeTimeout  time.Duration // the same for one that gives no sign of life at all; zero for none
 	Lease          time.Duration
 }
 
-// TickInterval is how often the driver calls Tick.
+// TickInterval is how often the driver calls Tick, unless Rest allows more.
 const TickInterval = 10 * time.Millisecond
 
 // HeartbeatInterval is also how often the driver reads the server's Status.
@@ -50,6 +51,7 @@ type Output struct {
 	Op       *Op     // cancel the one before, and start this once that has returned
 	Update   *Update // apply to the stored record, and report to Updated
 	Probe    *Member // call Refused if both of its ports refuse connections
+	Knock    *Knock  // call Unanswered if it is
 	TestDisk bool    // write to the disk of the server's log, and call DiskWorks once that is durable
 	Observe  bool    // read the server's Status now, ahead of its interval
 	Notes    []string
@@ -70,6 +72,8 @@ type Node struct {
 	out  Output
 	ids  uint64
 
+	dozed time.Time // when it last found that it had not run for a while
+
 	saved  Saved // as last handed to the driver
 	record Record
 	// promised never falls. Until informed, it may be lower than a promise made
@@ -78,6 +82,7 @@ type Node struct {
 	informed bool
 	released uint64 // see Message.Released
 
+	successor  string // as the primary last named it
 	warning    string
 	complainAt time.Time
 
@@ -143,6 +148,9 @@ func (n *Node) step(now time.Time, event func()) Output {
 		n.note("this agent did not run for %s", pause.Round(time.Millisecond))
 		n.watch.heard, n.server.answered = now, now
 	}
+	if now.Sub(n.now) > n.cfg.overdue() {
+		n.dozed = now
+	}
 	n.now = now
 	event()
 	for again := true; again; again = n.deliverOwn() {
@@ -207,7 +215,7 @@ func (n *Node) receive(m Message) {
 	case m.Opinion != nil:
 		n.onOpinion(m.From, m.Opinion)
 	case m.Call != nil:
-		n.onCall(m.From)
+		n.onCall(m.From, m.Call)
 	case m.Vote != nil && n.election != nil:
 		n.onVote(m.From, m.Vote)
 	case m.Appoint != nil:

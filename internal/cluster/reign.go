@@ -13,6 +13,7 @@ const leaseShare = 0.95
 type reign struct {
 	history History  // nil until the server has been promoted
 	voters  []string // the set whose quorum the server enforces; nil if unknown
+	follows uint64   // see Snapshot.Follows
 	// appointed is the start of the epoch's opening; nil once it has opened.
 	appointed   *Appoint
 	appointedAt time.Time
@@ -77,7 +78,7 @@ func (n *Node) onAppoint(a *Appoint) {
 		return
 	}
 	r := n.newReign()
-	r.appointed, r.appointedAt, r.voters = a, n.now, a.Record.Voters
+	r.appointed, r.appointedAt, r.voters, r.follows = a, n.now, a.Record.Voters, a.Record.Epoch
 	if slices.Contains(a.Record.Next, n.name()) {
 		r.voters = a.Record.Next
 	}
@@ -85,8 +86,11 @@ func (n *Node) onAppoint(a *Appoint) {
 	n.hear(n.name())
 	n.watch.caller, n.watch.appoint, n.watch.prefer = "", nil, ""
 	s.state, s.run = primary, n.newID()
+	if n.successor == n.name() {
+		n.successor = ""
+	}
 	n.countOn()
-	n.begin(Op{Kind: OpPromote, Epoch: n.promised, Quorum: commitQuorum(r.voters, n.name())}, func(result Result) {
+	n.begin(Op{Kind: OpPromote, Epoch: n.promised, Quorum: commitQuorum(r.voters, n.name()), Overrides: a.Overrides}, func(result Result) {
 		r.history, r.beatAt = result.History, n.now
 	})
 }
@@ -167,6 +171,9 @@ func (n *Node) lead() {
 	if !n.due(&r.beatAt, n.cfg.HeartbeatInterval()) {
 		return
 	}
+	if r.appointed == nil {
+		n.nameSuccessor()
+	}
 	needed, replace := n.neededDiverged(), n.judgeStall()
 	for _, member := range n.record.Members {
 		if member.Name == n.name() {
@@ -182,6 +189,15 @@ func (n *Node) lead() {
 			Replace:  replace,
 			Discard:  slices.Contains(needed, member.Name),
 			Oldest:   n.server.status.Oldest,
+			Archived: n.server.status.Archived,
+
+			Successor: n.successor,
+		}
+		if r.history == nil {
+			beat.Fork = n.server.settled.Position.LSN
+		}
+		if b := n.server.status.Bulletin; b != nil && b.ID != r.standby(member.Name).report.Settings.Knows {
+			beat.Bulletin = b
 		}
 		if s := r.standby(member.Name); s.report.Following == n.promised && s.catchUp.reachedBy(s.report) {
 			beat.Trust = s.report.Run

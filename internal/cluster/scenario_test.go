@@ -68,7 +68,7 @@ func TestStandbysServeReadsAsSoonAsTheyStream(t *testing.T) {
 	w, primary, standbys := calm(t, 7)
 	primary.killServer()
 	epoch := w.record.Epoch
-	streams := func(h *host) bool { return h == w.primary() || h.server.following > epoch && h.server.streaming }
+	streams := func(h *host) bool { return h == w.primary() || h.position().Epoch > epoch && h.server.streaming }
 	if !w.runUntil(time.Second, func() bool {
 		return w.primary() != nil && w.record.Epoch > epoch && !slices.ContainsFunc(standbys, func(h *host) bool { return !streams(h) })
 	}) {
@@ -90,8 +90,11 @@ func TestNoNeedlessFailover(t *testing.T) {
 			w.after(200*ms, p.startAgent)
 		},
 		"the primary pauses for longer than its lease": func(w *world, p *host, _ []*host) {
-			p.frozen = true
-			w.after(2*lease, p.thaw)
+			if w.freezeTimeout != 0 { // a longer pause is then taken for a freeze
+				p.pause((lease + w.freezeTimeout) / 2)
+			} else {
+				p.pause(2 * lease)
+			}
 		},
 		"every host pauses at once": func(w *world, _ *host, _ []*host) {
 			for _, h := range w.hosts {
@@ -134,16 +137,18 @@ func TestNoNeedlessFailover(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w, primary, standbys := calm(t, 3)
-			epoch := w.record.Epoch
-			fault(w, primary, standbys)
-			w.run(8 * time.Second)
-			before := len(w.acknowledged)
-			if w.run(time.Second); w.record.Claimed != epoch || w.primary() != primary || len(w.acknowledged) == before {
-				t.Errorf("epoch %d does not carry on: %+v", epoch, w.record)
-			}
-		})
+		for agents, start := range map[string]func(*testing.T, int) (*world, *host, []*host){"calm": calm, "alert": alert} {
+			t.Run(name+"/"+agents, func(t *testing.T) {
+				w, primary, standbys := start(t, 3)
+				epoch := w.record.Epoch
+				fault(w, primary, standbys)
+				w.run(8 * time.Second)
+				before := len(w.acknowledged)
+				if w.run(time.Second); w.record.Claimed != epoch || w.primary() != primary || len(w.acknowledged) == before {
+					t.Errorf("epoch %d does not carry on: %+v", epoch, w.record)
+				}
+			})
+		}
 	}
 }
 

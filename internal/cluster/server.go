@@ -13,13 +13,16 @@ type OpKind string
 const (
 	OpInspect   OpKind = "inspect"
 	OpInit      OpKind = "create the database"
+	OpSurvey    OpKind = "read the log"
 	OpStart     OpKind = "start"
 	OpStop      OpKind = "stop" // and then inspect
 	OpSettle    OpKind = "detach"
+	OpFetch     OpKind = "fetch log"
 	OpPromote   OpKind = "promote"
 	OpSetQuorum OpKind = "change the quorum"
 	OpBrake     OpKind = "slow commits"
 	OpBarrier   OpKind = "commit a barrier"
+	OpExpect    OpKind = "get ready to follow" // in Epoch, which will fork at Until
 	OpFollow    OpKind = "follow"
 	OpRebuild   OpKind = "rebuild"
 )
@@ -31,7 +34,12 @@ type Op struct {
 	Epoch    uint64
 	Quorum   Quorum
 	Upstream Upstream
-	Delay    time.Duration
+	System   string // of a survey
+	Until    LSN
+	Delay    time.Duration // of a brake, or the longest for a fetch
+	Patient  bool          // see engine.Patient
+
+	Overrides Overrides // see engine.Heir
 }
 
 // ErrNotTheData marks a failed start that a new copy of the database would not
@@ -45,6 +53,7 @@ type Result struct {
 	Found    Found
 	Settled  Settled
 	History  History
+	Diverged bool // see engine.Surveyor
 }
 
 const (
@@ -73,13 +82,15 @@ const (
 
 // server is what the node knows of its own database server.
 type server struct {
-	state    serverState
-	instance string
-	run      uint64 // see Report.Run
-	trusted  bool
-	settled  Settled // as it last was
+	state     serverState
+	instance  string
+	run       uint64 // see Report.Run
+	trusted   bool
+	trustedAt time.Time
+	settled   Settled // as it last was
 	// following is the epoch whose primary it follows, while in that state.
 	following uint64
+	expected  uint64 // the last that it has got ready for
 	// counted is the newest epoch in which a commit may have counted on this node.
 	counted uint64
 	// spared is an epoch that has opened and in which the node has had no part. A
@@ -89,7 +100,8 @@ type server struct {
 	// discarded is the epoch for whose sake it has thrown a diverged log away.
 	// Any log of that epoch holds all the commits that this one did.
 	discarded uint64
-	foreign   bool // it holds some other cluster's database
+	surveyed  uint64 // the epoch for which its log has been read, since it last had a part in one
+	foreign   bool   // it holds some other cluster's database
 
 	op      *Op
 	done    func(Result)
@@ -99,9 +111,12 @@ type server struct {
 	answered time.Time
 	observed time.Time // when it last answered with a status
 	streamed time.Time // when it was last seen streaming, or told to
+	grew     time.Time // its log was last seen to have grown since then
 	replayed progress
+	odd      bool // see Vote.Odd
 
 	diskWorked time.Time // see DiskWorks
+	rehearsal  rehearsal
 
 	startAt  time.Time
 	retryAt  time.Time
@@ -172,10 +187,20 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 			return
 		}
 		news := status.Streaming && (!s.status.Streaming || status.Flushed.Epoch != s.status.Flushed.Epoch)
+		news = news || s.state == following && status.Settings != s.status.Settings
+		if b, old := status.Bulletin, s.status.Bulletin; n.reign != nil && b != nil && old != nil && b.ID != old.ID {
+			n.reign.beatAt = now // a change of settings is lost if the primary is, until the standbys have it
+		}
+		if status.Flushed != s.status.Flushed {
+			s.grew = s.observed
+		}
 		if s.status, s.observed = *status, now; news {
 			n.ackAgain()
 		}
 		s.replayed.observe(now, status.Replayed, true)
+		if s.state == following {
+			s.odd = status.Delayed || status.Settings.Differ
+		}
 		if status.Streaming {
 			s.streamed, s.failures, s.problem = now, 0, ""
 		}
@@ -265,8 +290,9 @@ func (n *Node) resume(result Result) {
 func (n *Node) tendServer() {
 	s := &n.server
 	// A node without data may be a replacement, and cannot speak for the original.
-	if n.record.Primary == n.name() && s.state >= damaged && s.state != primary {
-		n.released = max(n.released, n.record.Epoch)
+	if n.record.Primary == n.name() && s.state >= damaged && s.state != primary && n.released < n.record.Epoch {
+		n.released = n.record.Epoch
+		n.broadcast(Message{}) // the winner may be waiting for nothing else
 	}
 	switch silence := n.since(s.answered); {
 	case s.doing(OpRebuild):
@@ -281,6 +307,10 @@ func (n *Node) tendServer() {
 	case s.runs() && n.removed():
 		n.note("this member has been removed from the cluster")
 		n.replaceServer()
+	case s.doing(OpStart) && s.surveyed == 0 && n.wantsSurvey() && n.since(s.changed) < standbyPatience:
+		n.stopServer() // it began before the epoch opened
+	case s.doing(OpSettle) && s.op.Patient && !n.excused():
+		n.settle()
 	}
 	if s.op != nil {
 		return
@@ -318,9 +348,33 @@ func (n *Node) revive() {
 	case n.removed() || n.now.Before(s.startAt):
 	case beat != nil && (s.state == blank || s.state == damaged && beat.Open && !s.keepData):
 		n.rebuild(beat, "there is no usable database here")
+	case n.wantsSurvey():
+		n.survey(beat)
 	case s.state != blank:
 		n.begin(Op{Kind: OpStart}, func(Result) { s.state, s.run = loose, n.newID() })
 	}
+}
+
+// wantsSurvey spares a diverged server the replay of a log that it would only throw away.
+func (n *Node) wantsSurvey() bool {
+	s, beat := &n.server, n.upstream()
+	return s.state == stopped && s.surveyed != n.promised && beat != nil && beat.Open && !n.excused()
+}
+
+func (n *Node) survey(beat *Heartbeat) {
+	s, epoch := &n.server, n.promised
+	s.surveyed = epoch
+	n.begin(Op{Kind: OpSurvey, Upstream: beat.Upstream, System: beat.System}, func(r Result) {
+		if beat := n.upstream(); r.Diverged && beat != nil && n.promised == epoch {
+			n.discard(beat, "the log goes off the surviving history")
+		}
+	})
+}
+
+func (n *Node) discard(beat *Heartbeat, why string) {
+	s := &n.server
+	s.discarded = cmp.Or(s.discarded, s.spared, n.promised)
+	n.rebuild(beat, why)
 }
 
 func (n *Node) createDatabase() {
@@ -333,7 +387,7 @@ func (n *Node) createDatabase() {
 func (n *Node) settle() {
 	s := &n.server
 	s.state, s.following, s.status, s.replayed = loose, 0, Status{}, progress{}
-	n.begin(Op{Kind: OpSettle}, func(r Result) { s.state, s.settled, s.run = settled, r.Settled, n.newID() })
+	n.begin(Op{Kind: OpSettle, Patient: n.excused()}, func(r Result) { s.state, s.settled, s.run = settled, r.Settled, n.newID() })
 }
 
 // join lets a settled standby acknowledge only if its log is a prefix of the
@@ -349,6 +403,7 @@ func (n *Node) join() {
 	case s.foreign:
 		s.problem = "the data directory holds another cluster's database; empty it to let this member join"
 	case beat == nil:
+		n.expect()
 	case beat.Upstream.History.Contains(s.settled.Position):
 		n.note("following %s in epoch %d from %s", beat.Upstream.Name, n.promised, s.settled.Position)
 		epoch := n.promised
@@ -358,25 +413,37 @@ func (n *Node) join() {
 			s.state, s.following, s.streamed = following, epoch, n.now
 		})
 	case (beat.Open || beat.Discard || s.spared != 0) && !n.now.Before(s.retryAt):
-		s.discarded = cmp.Or(s.discarded, s.spared, n.promised)
-		n.rebuild(beat, "the log ends at "+s.settled.Position.String()+", off the surviving history")
+		if why := "the log ends at " + s.settled.Position.String() + ", off the surviving history"; n.mayRebuild(why) {
+			n.discard(beat, why)
+		}
+	}
+}
+
+// expect uses the time in which the winner is being promoted. It changes nothing that the rules go by.
+func (n *Node) expect() {
+	s, beat := &n.server, n.watch.beat
+	if beat != nil && beat.Fork >= s.settled.Position.LSN && beat.System == s.settled.System && max(s.expected, s.settled.Position.Epoch) < n.promised {
+		s.expected = n.promised
+		n.begin(Op{Kind: OpExpect, Epoch: n.promised, Until: beat.Fork}, func(Result) {})
 	}
 }
 
 // countOn notes that commits of the promised epoch may rest on this node from now on.
 func (n *Node) countOn() {
-	n.server.counted, n.server.spared, n.server.discarded = n.promised, 0, 0
+	n.server.counted, n.server.spared, n.server.discarded, n.server.surveyed = n.promised, 0, 0, 0
 }
 
 func (n *Node) keepFollowing() {
 	s, beat := &n.server, n.upstream()
 	switch {
-	case s.following < n.promised:
+	case s.following < n.promised, n.watch.over && !s.status.Delayed: // a delay is given up only for an election
 		n.settle()
-	case beat == nil:
+	case beat == nil, n.holdsBack():
 		s.streamed = n.now
 	case n.since(s.streamed) > n.cfg.FailureTimeout && s.status.Replayed != 0 && s.status.Replayed < beat.Oldest:
-		n.rebuild(beat, "the primary no longer keeps the log that this standby needs")
+		if why := "the primary no longer keeps the log that this standby needs"; n.mayRebuild(why) {
+			n.rebuild(beat, why)
+		}
 	case n.since(s.streamed) > standbyPatience:
 		n.fail("the server cannot stream from " + beat.Upstream.Name)
 		if s.streamed = n.now; s.failures >= failedStarts {
@@ -387,9 +454,13 @@ func (n *Node) keepFollowing() {
 
 func (n *Node) rebuild(beat *Heartbeat, why string) {
 	s := &n.server
-	n.note("rebuilding from %s: %s", beat.Upstream.Name, why)
+	n.note("rebuilding to follow %s: %s", beat.Upstream.Name, why)
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
-	n.begin(Op{Kind: OpRebuild, Upstream: beat.Upstream}, func(Result) { s.state = loose })
+	upstream := beat.Upstream
+	if successor, named := n.record.Member(beat.Successor); named {
+		upstream.SuccessorAddr = successor.SQLAddr
+	}
+	n.begin(Op{Kind: OpRebuild, Upstream: upstream}, func(Result) { s.state = loose })
 }
 
 // standing is what this node's vote would count for, given a moment to detach.

@@ -33,6 +33,15 @@ var faults = []fault{
 	{"kill the agent", func(_ *world, h *host) func() { h.killAgent(); return h.startAgent }},
 	{"kill the agent and the postmaster", func(_ *world, h *host) func() { h.killAgent(); h.killServer(); return h.startAgent }},
 	{"power off", func(_ *world, h *host) func() { h.powerOff(); return h.startAgent }},
+	{"power off everywhere, with the agents' last words unwritten", func(w *world, _ *host) func() {
+		for _, h := range w.hosts {
+			if h.powerOff(); h.disk.saved.Discarded == 0 && w.chance(0.7) {
+				h.disk.saved = cluster.Saved{}
+			}
+			w.after(w.upTo(2*time.Second), h.startAgent)
+		}
+		return nil
+	}},
 	{"freeze", func(_ *world, h *host) func() { h.frozen = true; return h.thaw }},
 	{"freeze the server", func(_ *world, h *host) func() {
 		if h.server != nil {
@@ -132,7 +141,10 @@ func (w *world) victim() *host {
 // simulate runs one schedule: bursts of faults, and then peace, in which the
 // cluster must heal by itself.
 func simulate(seed uint64, flaws flaws) *world {
-	w := newWorld(seed, []int{3, 3, 3, 5, 7, 2, 4, 1}[seed%8], flaws)
+	return torment(newWorld(seed, []int{3, 3, 3, 5, 7, 2, 4, 1}[seed%8], flaws), faults)
+}
+
+func torment(w *world, faults []fault) *world {
 	if w.lossy = w.chance(0.4); w.chance(0.9) {
 		w.runUntil(10*time.Second, w.healthy)
 	}

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -16,6 +18,10 @@ type Snapshot struct {
 	// Opening is the epoch for which the server has been promoted, until that has
 	// opened. No earlier one can commit again, so proxies may get ready for it.
 	Opening uint64
+	// Follows is the last epoch that opened before Record.Epoch, if this process opened that one. Otherwise it is zero.
+	Follows uint64
+	// Leader is the latest heartbeat of the primary that the server follows, once its epoch has opened.
+	Leader *Heartbeat
 
 	// The rest is set only on the primary of Record.Epoch.
 
@@ -23,6 +29,8 @@ type Snapshot struct {
 	LeaseEnd time.Time // no later epoch opens before it
 	Quorum   Quorum
 	Admitted []string // standbys that may serve reads
+	// Successor is the one of those that elections prefer, if any.
+	Successor string
 	// CanHandOver says that the standbys could elect a successor by themselves.
 	CanHandOver bool
 	Braking     bool              // commits are being slowed
@@ -32,7 +40,13 @@ type Snapshot struct {
 // Snapshot describes the node as of its last event.
 func (n *Node) Snapshot() Snapshot {
 	s := Snapshot{Record: n.record, Self: n.report(), Runs: n.server.runs()}
+	if n.reign != nil && n.record.Epoch == n.promised {
+		s.Follows = n.reign.follows
+	}
 	if !n.isOpen() {
+		if beat := n.upstream(); beat != nil && beat.Open && n.server.following == n.promised {
+			s.Leader = beat
+		}
 		if n.reign != nil && n.reign.history != nil {
 			s.Opening = n.promised
 		}
@@ -58,6 +72,9 @@ func (n *Node) Snapshot() Snapshot {
 			s.Admitted = append(s.Admitted, member.Name)
 		}
 	}
+	if slices.Contains(s.Admitted, n.successor) {
+		s.Successor = n.successor
+	}
 	present := func(name string) bool { return n.admits(name) && n.since(n.reign.standby(name).heard) < n.cfg.Lease }
 	s.CanHandOver = n.record.Next == nil && count(s.Quorum.Standbys, present) >= blocking(n.record.Voters)
 	s.Braking = n.reign.brake.delay > 0
@@ -71,13 +88,20 @@ func (n *Node) Warn(now time.Time, warning string) Output {
 
 func (n *Node) report() Report {
 	s := &n.server
-	r := Report{Role: n.role(), Problem: s.problem, Warning: n.warning, Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r := Report{Role: n.role(), Problem: s.problem, Warning: cmp.Or(n.warning, s.status.Warning), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
 		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)
 	}
-	r.Rebuilding, r.Diverged, r.Fit = s.doing(OpRebuild), n.diverged(), n.fit()
-	r.Replayed, r.Delayed = s.status.Replayed, s.status.Delayed
+	if s.status.Delayed {
+		r.Warning = n.delayWarning()
+	}
+	r.Rebuilding, r.Diverged, r.Fit, r.Uptime = s.doing(OpRebuild), n.diverged(), n.fit(), n.uptime()
+	if n.reign == nil {
+		r.Obstacle = n.obstacle()
+		r.Promotable = r.Obstacle == ""
+	}
+	r.Replayed, r.Delayed, r.Settings = s.status.Replayed, s.status.Delayed, s.status.Settings
 	if n.isOpen() && n.reign.stall != "" {
 		r.Warning = "commits stand still: " + n.reign.stall
 	} else if n.isOpen() && n.reign.brake.delay > 0 {
@@ -104,6 +128,8 @@ func (n *Node) role() string {
 		return "promoting"
 	case s.doing(OpRebuild):
 		return "rebuilding"
+	case s.status.Delayed && n.excused():
+		return "delayed"
 	case s.state == following && s.trusted:
 		return "standby"
 	case s.state == following:

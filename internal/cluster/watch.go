@@ -18,6 +18,7 @@ type watch struct {
 	beatAt  time.Time
 	granted time.Time // until when some primary may hold this node's lease
 	probeAt time.Time
+	pulse   pulse
 
 	caller string // who wants this node's vote
 	voted  *Vote  // what was last sent there
@@ -30,6 +31,8 @@ type watch struct {
 	prefer   string
 	pollAt   time.Time
 	opinions map[string]Opinion
+	// over says that the epoch is as good as over, so that the server may detach while the next is claimed.
+	over bool
 }
 
 // bid is the node's latest attempt to claim an epoch. It outlasts the watch,
@@ -62,7 +65,7 @@ func (n *Node) suspect(reason string) {
 
 func (n *Node) hear(leader string) {
 	w := &n.watch
-	w.leader, w.heard, w.reason, w.opinions = leader, n.now, "", nil
+	w.leader, w.heard, w.reason, w.opinions, w.over = leader, n.now, "", nil, false
 }
 
 func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
@@ -74,14 +77,19 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 		} else if !beat.Starved || n.since(w.beatAt) > n.cfg.FailureTimeout/2 {
 			n.hear(from)
 		}
+		n.successor = beat.Successor
 		n.out.TestDisk = beat.Stall != "" && n.server.trusted
+		n.out.Observe = beat.Bulletin != nil && n.server.state == following
+		if w.beat != nil {
+			w.pulse.beat(n.since(w.beatAt))
+		}
 		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
 		if beat.Open && n.server.counted < n.promised {
 			n.server.spared = n.promised
 		}
 		w.granted, ack.Grant = n.now.Add(n.cfg.Lease), n.cfg.Lease
 		if s := &n.server; beat.Trust == s.run && s.state == following && !s.trusted {
-			s.trusted = true
+			s.trusted, s.trustedAt = true, n.now
 			n.note("caught up with %s", from)
 		}
 	}
@@ -123,6 +131,7 @@ func (n *Node) watchLeader() {
 	if w.reason == "" {
 		if leader, ok := n.record.Member(w.leader); ok && n.leaderIsLate() && n.due(&w.probeAt, pollInterval) {
 			n.out.Probe = &leader
+			n.knockIfOverdue(leader)
 		}
 		return
 	}
@@ -135,7 +144,7 @@ func (n *Node) watchLeader() {
 func (n *Node) onPoll(from string, poll *Poll, current bool) {
 	if current && from == n.watch.leader && from != n.name() {
 		n.suspect(poll.Reason) // the leader itself has given up
-		n.watch.prefer = poll.Prefer
+		n.watch.prefer, n.watch.over = poll.Prefer, true
 	}
 	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: n.watch.reason != "", Ballot: n.ballot()}})
 }
@@ -167,6 +176,8 @@ func (n *Node) claim() {
 	if !possible {
 		return
 	}
+	// A primary that is still heard may serve again, if the store turns out to be down.
+	w.over = w.over || n.leaderIsLate() && n.since(w.beatAt) >= n.cfg.Lease
 	if !n.bid.since.Equal(w.since) || n.bid.ticket == 0 {
 		n.bid = bid{ticket: n.newID(), reason: w.reason, since: w.since}
 	}

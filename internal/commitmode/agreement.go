@@ -28,20 +28,14 @@ const (
 	// MaxWindow is the most log by which a permit leads the end of the log. An agent
 	// relies on its predecessor's having kept to it, so it can never be raised.
 	MaxWindow = 4 << 20
-	// outsiderPatience is how long after its last request a proxy that cannot hold
-	// keeps the mode off, and how long a census that found strangers stands.
-	outsiderPatience = time.Second
 )
 
 // Task is work for the agent. It does one at a time.
 type Task int
 
-// The tasks. The first two open the mode and the others close it, in this order.
+// The tasks. The first opens the mode and the others close it, in this order.
 const (
 	None Task = iota
-	// Census makes sure that no client of the server from before Suspect is left,
-	// other than those of proxies that hold.
-	Census
 	// Record leaves word for a later agent of this epoch that permits may be out.
 	Record
 	// Expire takes the end of the log past Limit, after which no marker passes the server's check.
@@ -60,10 +54,7 @@ type Agreement struct {
 	next  Task
 	limit uint64 // the highest permit
 
-	trusted   time.Duration // until when some proxy may leave replies unheld
-	suspect   time.Duration // when a proxy that cannot hold last had a lease, perhaps
-	notBefore time.Duration // for the next census
-	obstacle  string
+	trusted time.Duration // until when some proxy may leave replies unheld
 }
 
 // NewAgreement begins an epoch, or takes it over. recorded says that an earlier
@@ -81,7 +72,6 @@ func withDrift(d time.Duration) time.Duration { return d + d/32 }
 
 // Request is a proxy's request for the frontier, which the agent could answer with a lease.
 type Request struct {
-	Holds  bool // the proxy is able to
 	Lease  time.Duration
 	End    uint64 // of the log
 	Window uint64 // how far past that it is worth permitting
@@ -89,20 +79,12 @@ type Request struct {
 
 // Answer is the mode's part of a frontier.
 type Answer struct {
-	Void       bool // the proxy gets no lease
 	Hold       bool
 	AsyncBelow uint64
 }
 
 // Answer must be called after the request has arrived.
 func (a *Agreement) Answer(now time.Duration, r Request) Answer {
-	if !r.Holds {
-		a.standBack(now, "a proxy of an older release is connected")
-		if a.mode != Sync {
-			return Answer{Void: true}
-		}
-		a.suspect = now
-	}
 	if a.mode == Opening && now >= a.trusted {
 		a.mode = Async
 	}
@@ -119,12 +101,12 @@ func (a *Agreement) Answer(now time.Duration, r Request) Answer {
 
 // Next returns what to do, given whether the mode would pay. A task that is not
 // reported as Done is given again, if it is still of use.
-func (a *Agreement) Next(now time.Duration, wanted bool) Task {
+func (a *Agreement) Next(wanted bool) Task {
 	switch {
 	case !wanted:
 		a.close()
-	case a.mode == Sync && a.next == None && now >= a.notBefore:
-		a.next, a.obstacle = Census, ""
+	case a.mode == Sync && a.next == None:
+		a.next = Record
 	}
 	return a.next
 }
@@ -146,41 +128,17 @@ func (a *Agreement) Done(task Task) {
 	}
 }
 
-// FoundStrangers ends a Census that has failed.
-func (a *Agreement) FoundStrangers(now time.Duration) {
-	a.standBack(now, "the primary has a connection that may belong to a proxy of an older release")
-}
-
-func (a *Agreement) standBack(now time.Duration, obstacle string) {
-	a.notBefore, a.obstacle = now+outsiderPatience, obstacle
-	a.close()
-}
-
 func (a *Agreement) close() {
 	switch {
 	case a.mode == Async:
 		a.mode, a.next = Closing, Expire
 	case a.mode == Opening, a.next == Record: // no permit is out
 		a.mode, a.next = Sync, Forget
-	case a.next == Census:
-		a.next = None
 	}
 }
 
 // Mode returns the mode.
 func (a *Agreement) Mode() Mode { return a.mode }
-
-// Obstacle says what keeps the mode off, if more than its not paying does.
-func (a *Agreement) Obstacle(now time.Duration) string {
-	if now >= a.notBefore+outsiderPatience {
-		return ""
-	}
-	return a.obstacle
-}
-
-// Suspect returns the time for a Census. A proxy uses a backend only after a
-// lease that it asked for later, so one that cannot hold has none that is younger.
-func (a *Agreement) Suspect() time.Duration { return a.suspect }
 
 // Limit returns the position for Expire, given the present end of the log.
 func (a *Agreement) Limit(end uint64) uint64 {

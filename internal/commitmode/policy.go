@@ -150,6 +150,27 @@ func (p *Policy) review(o Observation) {
 	}
 }
 
+// Habit is what a policy that wants the mode leaves to the next epoch's. It is zero for one that does not.
+type Habit struct {
+	Best          int
+	Waited, Trial time.Duration
+}
+
+// Habit returns it.
+func (p *Policy) Habit() Habit {
+	if !p.wanted {
+		return Habit{}
+	}
+	return Habit{Best: int(p.best), Waited: p.waited, Trial: p.trial}
+}
+
+// Resume has a new policy go on from there. The writes that have waited for the epoch come all at once.
+func (p *Policy) Resume(h Habit) {
+	if h != (Habit{}) {
+		p.wanted, p.best, p.waited, p.trial, p.window = true, float64(h.Best), h.Waited, min(h.Trial, lastTrial), MaxWindow
+	}
+}
+
 // Wanted reports whether the mode should be on.
 func (p *Policy) Wanted() bool { return p.wanted }
 

@@ -133,3 +133,18 @@ func TestAStallTurnsTheModeOnOnlyForATrial(t *testing.T) {
 		t.Errorf("after %d switches, wanted is %v", f.switches, f.Wanted())
 	}
 }
+
+func TestNextEpochKeepsTheModeOnlyWhileItPays(t *testing.T) {
+	var old fleet
+	old.play(flood, 10*time.Second)
+	for name, c := range map[string]struct {
+		load        load
+		least, most float64
+	}{"flood": {flood, 0.95, 1}, "calm": {calm, 0, 0.3}, "mix": {mix, 0, 0.03}} {
+		next := fleet{opening: 3} // it has no lease to wait out
+		next.Resume(old.Habit())
+		if on := next.play(c.load, 10*time.Second); on < c.least || on > c.most || next.switches > 1 {
+			t.Errorf("under the %s it is on for %.2f of the time, after %d switches", name, on, next.switches)
+		}
+	}
+}

@@ -26,9 +26,6 @@ const (
 	forgetsLeases   mutant = "a restarted agent does not wait out its predecessor's leases"
 	forgetsPermits  mutant = "a restarted agent ignores the record"
 	forgetsWindow   mutant = "it takes its predecessor's permits for used up"
-	servesOld       mutant = "an old proxy gets a lease while replies are held"
-	noCensus        mutant = "no census"
-	staleCensus     mutant = "the census leaves out the backends that an old proxy opened under this agent"
 	noExpire        mutant = "permits are not used up"
 	noOutwait       mutant = "commits under way are not waited for"
 	noBarrier       mutant = "no last barrier"
@@ -43,26 +40,19 @@ type server struct {
 	end, flushed, safe uint64
 	lastAsync          uint64 // the latest commit that was shown without waiting
 	guards             map[int]bool
-	clients            []*backend
 	stalled            bool
 }
 
-type backend struct {
-	owner     *proxy
-	started   time.Duration
-	confirmed bool // by a lease that was asked for later
-}
-
 type proxy struct {
-	old, dead, cut bool
-	frozenUntil    time.Duration
-	slow           float64 // its clock's rate
-	server         *server
-	frontier       route.Frontier
-	feed           int           // numbers its connections to the agent
-	lastArrival    time.Duration // of an answer, which keeps them in order
-	inbox          []func()
-	held           []reply
+	dead, cut   bool
+	frozenUntil time.Duration
+	slow        float64 // its clock's rate
+	server      *server
+	frontier    route.Frontier
+	feed        int           // numbers its connections to the agent
+	lastArrival time.Duration // of an answer, which keeps them in order
+	inbox       []func()
+	held        []reply
 }
 
 type reply struct {
@@ -72,6 +62,7 @@ type reply struct {
 
 type agent struct {
 	*commitmode.Agreement
+	*demanding
 	origin time.Duration
 	busy   bool
 }
@@ -94,6 +85,7 @@ type world struct {
 	lease    time.Duration
 	calm     bool
 	commits  int
+	exposing
 
 	violation           string
 	shown               bool // the violation is one of safety
@@ -114,13 +106,8 @@ func (w *world) after(d time.Duration, do func()) { w.events = append(w.events, 
 
 func (w *world) clock(p *proxy) time.Duration { return time.Duration(float64(w.now) * p.slow) }
 
-func (w *world) join(old bool) {
-	w.proxies = append(w.proxies, &proxy{old: old, slow: 1 - 0.03*float64(w.IntN(2)), server: w.server})
-}
-
-func (w *world) kill(p *proxy) {
-	p.dead = true
-	w.server.clients = slices.DeleteFunc(w.server.clients, func(b *backend) bool { return b.owner == p })
+func (w *world) join() {
+	w.proxies = append(w.proxies, &proxy{slow: 1 - 0.03*float64(w.IntN(2)), server: w.server})
 }
 
 func (w *world) startAgent() {
@@ -128,6 +115,7 @@ func (w *world) startAgent() {
 	if w.mutant == forgetsLeases {
 		w.agent.origin -= 2 * commitmode.LongestTrust
 	}
+	w.startDemand(w.agent)
 }
 
 func (w *world) fault() {
@@ -138,14 +126,9 @@ func (w *world) fault() {
 	case 1, 2:
 		p.cut = !p.cut
 	case 3:
-		w.kill(p)
-		w.join(false)
-	case 4:
-		old := len(w.proxies)
-		w.join(true)
-		w.after(time.Duration(w.Int64N(int64(time.Second))), func() { w.proxies[old].cut = w.oneIn(2) })
-		w.after(time.Duration(w.Int64N(int64(5*time.Second))), func() { w.kill(w.proxies[old]) })
-	case 5, 6:
+		p.dead = true
+		w.join()
+	case 4, 5, 6:
 		if w.agent != nil {
 			w.agent = nil
 			w.after(w.delay(), w.startAgent)
@@ -157,15 +140,20 @@ func (w *world) fault() {
 		if a := w.agent; a != nil && w.oneIn(3) { // the same agent, over a server that has restarted
 			w.server = &server{epoch: w.server.epoch + 1, end: w.server.safe, flushed: w.server.safe, safe: w.server.safe, guards: map[int]bool{}}
 			w.agent = &agent{origin: a.origin, Agreement: commitmode.NewAgreement(false)}
+			if w.oneIn(2) { // it begins as the last one ended
+				w.recorded, w.wanted = w.server.epoch, true
+				w.agent.Done(w.agent.Next(true))
+			}
+			w.startDemand(w.agent)
 		}
 	default:
-		w.wanted = w.IntN(3) > 0
+		w.wanted = (w.IntN(3) > 0) != w.exposes // they matter while the server waits
 	}
 }
 
 // ask sends a frontier request.
 func (w *world) ask(p *proxy) {
-	a, s, asked := w.agent, p.server, w.now
+	a, s := w.agent, p.server
 	if p.cut || a == nil || s != w.server {
 		p.feed++
 		p.frontier.Disconnected()
@@ -176,22 +164,20 @@ func (w *world) ask(p *proxy) {
 	}
 	p.frontier.Sent(w.clock(p))
 	feed := p.feed
-	r := commitmode.Request{Holds: !p.old || w.mutant == servesOld, Lease: w.lease, End: s.end, Window: []uint64{50, 5000, 1 << 30}[w.IntN(3)]}
+	r := commitmode.Request{Lease: w.lease, End: s.end, Window: []uint64{50, 5000, 1 << 30}[w.IntN(3)]}
 	if w.mutant == shortLease {
 		r.Lease /= 2
 	}
 	f := control.Frontier{Epoch: s.epoch, Fresh: control.LSN(s.flushed), Safe: control.LSN(s.safe), Lease: w.lease}
-	if answer := a.Answer(w.now-a.origin, r); answer.Void {
-		f.Lease = 0
-	} else if f.Hold, f.AsyncBelow = answer.Hold, control.LSN(answer.AsyncBelow); f.Hold && w.mutant != flushedOnly {
+	answer := a.Answer(w.now-a.origin, r)
+	if f.Hold, f.AsyncBelow = answer.Hold, control.LSN(answer.AsyncBelow); f.Hold && w.mutant != flushedOnly {
 		f.Written = control.LSN(s.end)
 	}
+	w.stampDemand(a, p, &f)
 	p.lastArrival = max(p.lastArrival, w.now+w.delay())
 	w.deliver(p, p.lastArrival-w.now, func() {
-		if feed == p.feed && p.frontier.Answer(w.clock(p), &f, p.server.epoch) {
-			for _, b := range s.clients {
-				b.confirmed = b.confirmed || b.owner == p && b.started < asked
-			}
+		if feed == p.feed {
+			p.frontier.Answer(w.clock(p), &f, p.server.epoch)
 		}
 	})
 }
@@ -210,7 +196,7 @@ func (w *world) answer(p *proxy, s *server) {
 		}
 		switch {
 		case s != p.server:
-		case holds && !p.old:
+		case holds:
 			p.held = append(p.held, reply{p.frontier.Ticket(), saw})
 			w.held++
 		default:
@@ -228,7 +214,7 @@ func (w *world) release(p *proxy, saw uint64) {
 // write sends a commit that may wait any time for its marker, and then for its end.
 func (w *world) write(p *proxy) {
 	s, permit := p.server, uint64(p.frontier.Latest.AsyncBelow)
-	if permit == 0 || p.old {
+	if permit == 0 {
 		return // one that waits is visible only once it is safe
 	}
 	w.commits++
@@ -268,14 +254,9 @@ func (w *world) runProxy(p *proxy) {
 		return safe
 	})
 	w.ask(p)
-	s := p.server
-	switch i := slices.IndexFunc(s.clients, func(b *backend) bool { return b.owner == p }); {
-	case i < 0:
-		s.clients = append(s.clients, &backend{owner: p, started: w.now})
-	case s.clients[i].confirmed: // an open transaction needs no lease
-		w.answer(p, s)
-		w.write(p)
-	}
+	w.answer(p, p.server) // an open transaction needs no lease
+	w.write(p)
+	w.expose(p)
 }
 
 // runAgent begins the next task. Its steps happen at different times, and it may fail.
@@ -283,7 +264,7 @@ func (w *world) runAgent(a *agent, s *server) {
 	if a == nil || a.busy {
 		return
 	}
-	task := a.Next(w.now-a.origin, w.wanted)
+	task := a.Next(w.wanted)
 	if task == commitmode.None {
 		return
 	}
@@ -303,18 +284,6 @@ func (w *world) runAgent(a *agent, s *server) {
 	}
 	a.busy = true
 	switch task {
-	case commitmode.Census:
-		before := a.origin + a.Suspect()
-		if w.mutant == staleCensus {
-			before = a.origin
-		}
-		await(func() bool {
-			stranger := func(b *backend) bool { return b.started <= before && (b.owner.old || b.owner.cut) }
-			if slices.ContainsFunc(s.clients, stranger) && w.mutant != noCensus {
-				a.FoundStrangers(w.now - a.origin)
-			}
-			return true
-		})
 	case commitmode.Record:
 		await(func() bool { w.recorded = s.epoch; return true })
 	case commitmode.Expire:
@@ -371,6 +340,7 @@ func (w *world) run(d time.Duration) {
 			s.safe, s.flushed = s.flushed, s.end
 		}
 		w.runAgent(w.agent, w.server)
+		w.cover(w.agent, w.server)
 		for _, p := range w.proxies {
 			w.runProxy(p)
 		}
@@ -378,13 +348,14 @@ func (w *world) run(d time.Duration) {
 }
 
 // simulate runs half a minute of faults. Left alone, the agent must then reach either mode.
-func simulate(seed uint64, m mutant) *world {
+func simulate(seed uint64, m mutant, exposes bool) *world {
 	const start = 16 << 20
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), mutant: m, wanted: true, lease: 300 * time.Millisecond}
 	w.server = &server{epoch: 1, end: start, flushed: start, safe: start, guards: map[int]bool{}}
+	w.exposes, w.files, w.wanted = exposes, map[*exposure]bool{}, !exposes
 	w.startAgent()
 	for range 3 {
-		w.join(false)
+		w.join()
 	}
 	w.run(30 * time.Second)
 
@@ -406,7 +377,7 @@ func TestNoClientIsShownACommitThatTheQuorumLacks(t *testing.T) {
 	t.Parallel()
 	var async, held, cycles int
 	for seed := range *schedules {
-		w := simulate(seed, sound)
+		w := simulate(seed, sound, false)
 		if w.violation != "" {
 			t.Fatalf("seed %d: %s", seed, w.violation)
 		}
@@ -419,14 +390,16 @@ func TestNoClientIsShownACommitThatTheQuorumLacks(t *testing.T) {
 }
 
 func TestTheSimulationCatchesEachBrokenRule(t *testing.T) {
-	for _, m := range []mutant{
-		shortLease, forgetsLeases, forgetsPermits, forgetsWindow, servesOld, noCensus, staleCensus,
-		noExpire, noOutwait, noBarrier, flushedOnly, trustsForever, permitUnchecked,
-	} {
+	catches(t, false, shortLease, forgetsLeases, forgetsPermits, forgetsWindow, noExpire, noOutwait, noBarrier, flushedOnly, trustsForever, permitUnchecked)
+}
+
+func catches(t *testing.T, exposes bool, mutants ...mutant) {
+	t.Parallel()
+	for _, m := range mutants {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(200) {
-				if w := simulate(seed, m); w.shown {
+				if w := simulate(seed, m, exposes); w.shown {
 					t.Logf("seed %d: %s", seed, w.violation)
 					return
 				}

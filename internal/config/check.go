@@ -56,8 +56,9 @@ func (c *checker) dialAddr(key, addr string) {
 func (f *File) check() []problem {
 	var c checker
 	c.require(f.Version == Version, "version", "must be %d", Version)
-	c.require(len(f.Secret) >= control.MinSecretLength, "secret",
-		"needs at least %d characters; 'openssl rand -hex 32' makes a good one", control.MinSecretLength)
+	c.require(!control.IsCredential(f.Secret.Reveal()), "secret", "is a proxy's credential, which belongs in proxy.credential")
+	c.require(len(f.Secret) >= control.MinSecretLength || f.Secret == "" && f.Proxy.Credential != "", "secret",
+		"needs at least %d characters; 'openssl rand -hex 32' makes a good one. A proxy needs proxy.credential in its place", control.MinSecretLength)
 	c.require(f.Backends > 0, "backends", "must be at least 1")
 	for _, k := range f.keys() {
 		c.require(k.value.Kind() != reflect.Int || k.name == "backends" || k.value.Int() >= 0, k.name, "must not be negative")
@@ -66,6 +67,7 @@ func (f *File) check() []problem {
 			c.require(!k.value.IsZero(), k.name, "must be above zero; a limit cannot be turned off")
 		}
 	}
+	c.require(f.Proxy.Limits.Memory.Bytes >= 256<<20, "proxy.limits.memory", "must be at least 256MiB")
 	for _, from := range slices.Sorted(maps.Keys(f.Routes)) {
 		c.dialAddr("routes."+from, from)
 		c.dialAddr("routes."+from, f.Routes[from])

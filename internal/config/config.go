@@ -21,7 +21,7 @@ const Version = 1
 // finds itself among Nodes by its name.
 type File struct {
 	Version int    `toml:"version"`
-	Secret  Secret `toml:"secret"`
+	Secret  Secret `toml:"secret,omitempty"` // a proxy needs none
 	// Backends is the fleet's connection budget. The primary's agent keeps it.
 	Backends int `toml:"backends"`
 	// Routes maps an advertised address to the one this process dials in its place.
@@ -100,8 +100,10 @@ type Etcd struct {
 
 // Proxy configures a proxy.
 type Proxy struct {
-	Name   string `toml:"name,omitempty"`
-	Listen string `toml:"listen"`
+	// Credential is what 'holdfast credential' prints. By default it is read from CredentialFile.
+	Credential Secret `toml:"credential,omitempty"`
+	Name       string `toml:"name,omitempty"`
+	Listen     string `toml:"listen"`
 	// HTTP is the address of the status page, the metrics and the health checks.
 	HTTP string `toml:"http"`
 	// Agents are added to those of Nodes; see File.AgentAddrs.
@@ -159,6 +161,7 @@ type Limits struct {
 	BackendStatements int      `toml:"backend_statements"` // kept prepared on one backend
 	Journal           Size     `toml:"journal_size"`       // of one transaction
 	Journals          Size     `toml:"journal_total"`      // of all transactions
+	Memory            Size     `toml:"memory"`             // of the process
 }
 
 // Default returns the values of keys that a file leaves out.
@@ -179,7 +182,7 @@ func Default() *File {
 			Limits: Limits{
 				Clients: 100_000, LoginTimeout: Duration{time.Minute}, QueueTimeout: Duration{10 * time.Second},
 				Message: Size{256 << 20}, Settings: 4096, Statements: 16384, BackendStatements: 500,
-				Journal: Size{4 << 20}, Journals: Size{256 << 20},
+				Journal: Size{4 << 20}, Journals: Size{256 << 20}, Memory: Size{4 << 30},
 			},
 		},
 		Agent: Agent{

@@ -17,6 +17,9 @@ import (
 // DefaultPath is where the package installs the file.
 const DefaultPath = "/etc/holdfast/holdfast.toml"
 
+// These two are kept apart in File.unread, since a host may have either.
+const keySecret, keyCredential = "secret", "proxy.credential"
+
 const byteOrderMark = "\uFEFF"
 
 // Load reads and checks a file. Secrets are resolved, and relative paths are
@@ -45,6 +48,22 @@ func read(path string) (*File, *source, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("read the configuration: %w", err)
 	}
+	f, src, err := decode(path, raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, nil, err
+	}
+	f.resolve(src, dir)
+	if err := f.unread[keySecret]; err != nil && f.Proxy.Credential == "" {
+		return nil, nil, errors.Join(err, f.unread[keyCredential])
+	}
+	return f, src, nil
+}
+
+func decode(path string, raw []byte) (*File, *source, error) {
 	// Windows editors write a byte order mark, and some write UTF-16.
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
 	if err != nil || !utf8.Valid(text) {
@@ -61,14 +80,6 @@ func read(path string) (*File, *source, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(f); err != nil {
 		return nil, nil, src.explain(err)
 	}
-	dir, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return nil, nil, err
-	}
-	f.resolve(src, dir)
-	if err := f.unread["secret"]; err != nil {
-		return nil, nil, err
-	}
 	return f, src, nil
 }
 
@@ -80,6 +91,9 @@ func (f *File) resolve(src *source, dir string) {
 		case *Secret:
 			if err := v.resolve(dir); err != nil {
 				table, _, _ := strings.Cut(s.name, ".")
+				if s.name == keyCredential {
+					table = s.name
+				}
 				*v, f.unread[table] = "", errors.Join(f.unread[table], src.report([]problem{{s.name, err}}))
 			}
 		case *string:
@@ -88,6 +102,7 @@ func (f *File) resolve(src *source, dir string) {
 			}
 		}
 	}
+	f.findCredential(dir)
 	if f.Agent.DataDir == "" {
 		f.Agent.DataDir = filepath.Join(f.Agent.Dir, "data")
 	}
@@ -116,7 +131,7 @@ func (f *File) Marshal() ([]byte, error) { return toml.Marshal(f) }
 // agent needs could not be read.
 func (f *File) Self() (Node, error) {
 	node, err := f.self()
-	return node, errors.Join(err, f.agentSecrets())
+	return node, errors.Join(err, f.RequireSecret(), f.agentSecrets())
 }
 
 // IsNode tells whether this host is one of Nodes.

@@ -20,15 +20,20 @@ var level slog.LevelVar
 func (f *File) Logger() *slog.Logger {
 	_ = level.UnmarshalText([]byte(f.Log.Level)) // checked by Load
 	options := &slog.HandlerOptions{Level: &level}
+	logger := slog.New(slog.NewTextHandler(standardLog(), options))
 	if f.Log.Format == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		logger = slog.New(slog.NewJSONHandler(standardLog(), options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	latestLogger.Store(logger)
+	return logger
 }
 
 // Control returns what a proxy or a tool needs to reach the agents.
 func (f *File) Control(logger *slog.Logger) control.ClientConfig {
-	return control.ClientConfig{Agents: f.AgentAddrs(), Secret: f.Secret.Reveal(), Name: f.Proxy.Name, Routes: f.Routes, Logger: logger}
+	return control.ClientConfig{
+		Agents: f.AgentAddrs(), Secret: f.Secret.Reveal(), Credential: f.Proxy.Credential.Reveal(),
+		Name: f.Proxy.Name, Routes: f.Routes, Logger: logger,
+	}
 }
 
 // Reload reads the file again and hands it to apply, which must change nothing
@@ -75,8 +80,8 @@ func (t ClientTLS) Load() (*tls.Config, error) {
 	cfg := &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
 	if t.ClientCA != "" {
 		cfg.ClientAuth = tls.VerifyClientCertIfGiven
-		if cfg.ClientCAs, err = readAuthorities(t.ClientCA); err != nil {
-			return nil, fmt.Errorf("proxy.tls.client_ca_file: %w", err)
+		if cfg.ClientCAs, err = t.Authorities(); err != nil {
+			return nil, err
 		}
 	}
 	return cfg, nil

@@ -66,6 +66,7 @@ func TestTheBrakeEndsAsynchronousCommits(t *testing.T) {
 	t.Parallel()
 	h := startSolo(t, 15, 10)
 	r := newModeRig(t, h.cfg)
+	go r.reportTraffic()
 	r.permit()
 	h.change(func() { h.state.Braking = true })
 	r.awaitSync()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"holdfast/internal/control"
-	"holdfast/internal/effects"
 	"holdfast/internal/testkit"
 )
 
@@ -138,53 +137,6 @@ func BenchmarkRole(b *testing.B) {
 				})
 			}
 			storm.Wait()
-		})
-	}
-}
-
-// BenchmarkCatalog times a proxy's look at an unchanged catalog, without and with
-// writes, and what follows a schema change: the announcement, and the new snapshot's way to an analyzer.
-func BenchmarkCatalog(b *testing.B) {
-	h := startSolo(b, 18, 400, "max_locks_per_transaction=1000")
-	p, conn := startStandIn(b, h.cfg, "p"), h.backend(b)
-	var version uint64
-	var tables, size int
-	fetch := func(b *testing.B) {
-		snapshot, latest, err := p.Catalog(b.Context(), "app", version)
-		if version = latest; snapshot != nil {
-			size = len(snapshot)
-			_, err = effects.NewAnalyzer(snapshot)
-		}
-		testkit.Must(b, err)
-	}
-	addTable := func(b *testing.B) {
-		tables++
-		conn.run(b, fmt.Sprintf("create table t%d (id serial primary key, a text)", tables))
-	}
-	for _, goal := range []int{100, 3000} {
-		for tables < goal {
-			addTable(b)
-		}
-		conn.run(b, "analyze")
-		fetch(b)
-		b.Run(fmt.Sprintf("tables=%d/idle", goal), func(b *testing.B) {
-			for b.Loop() {
-				fetch(b)
-			}
-		})
-		b.Run(fmt.Sprintf("tables=%d/unchanged", goal), func(b *testing.B) {
-			for b.Loop() {
-				conn.run(b, "select pg_current_xact_id()")
-				fetch(b)
-			}
-		})
-		b.Run(fmt.Sprintf("tables=%d/changed", goal), func(b *testing.B) {
-			for b.Loop() {
-				addTable(b)
-				testkit.Must(b, p.CatalogChanged(b.Context()))
-				fetch(b)
-			}
-			b.ReportMetric(float64(size)/1024, "KiB-snapshot")
 		})
 	}
 }

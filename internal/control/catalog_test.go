@@ -2,53 +2,115 @@ package control_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
+	"holdfast/internal/effects"
 	"holdfast/internal/testkit"
+)
+
+// catalogOf follows the catalog of the database app as a proxy does.
+type catalogOf struct {
+	*client.Client
+	control.Catalog
+	analyzer *effects.Analyzer
+}
+
+// writes fetches the catalog, and tells whether it then takes text for a write.
+func (c *catalogOf) writes(t *testing.T, text string) bool {
+	t.Helper()
+	var have effects.Digest
+	if c.analyzer != nil {
+		have = c.analyzer.Digest()
+	}
+	var err error
+	c.Catalog, err = c.Client.Catalog(testkit.Context(t), "app", have)
+	if testkit.Must(t, err); have == nil {
+		c.analyzer, err = effects.NewAnalyzer(c.Snapshot)
+	} else if c.Snapshot != nil {
+		c.analyzer, err = c.analyzer.Update(c.Snapshot)
+	}
+	testkit.Must(t, err)
+	return c.analyzer.Analyze([]byte(text), effects.Lexing{}).Statements[0].Flags&effects.Writes != 0
+}
+
+const (
+	reader = "create or replace function f() returns int language sql as 'select 1'"
+	writer = "create or replace function f() returns int language sql as 'insert into t values (1) returning n'"
 )
 
 func TestASchemaChangeThroughNoProxyIsNoticed(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		h := startSolo(t, version, 10)
 		p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
-		catalog := func(have uint64) ([]byte, uint64) {
-			snapshot, version, err := p.Catalog(testkit.Context(t), "app", have)
-			testkit.Must(t, err)
-			return snapshot, version
-		}
-		snapshot, first := catalog(0)
-		if again, same := catalog(first); len(snapshot) == 0 || again != nil || same != first {
-			t.Fatalf("an unchanged catalog was sent again, or never")
+		admin.run(t, "create table t (n int);"+reader)
+		c := catalogOf{Client: p.Client}
+		if c.writes(t, "table t") || c.writes(t, "select f()") || c.Snapshot != nil {
+			t.Fatal("an unchanged catalog was sent again, or is wrong")
 		}
 		frontier := p.dialFrontier(t)
-		before := frontier.ask(t).Catalog
-		admin.run(t, "create unlogged table u (a int)")
-		frontier.await(t, "the catalog value changes", func(f control.Frontier) bool { return f.Catalog != before })
-		snapshot, second := catalog(first)
-		if snapshot == nil || second == first {
-			t.Fatal("the change is not in the snapshot")
+		noticed := func(sql string) {
+			admin.run(t, sql)
+			frontier.await(t, "the catalog value changes", func(f control.Frontier) bool { return f.Catalog > c.Generation })
+		}
+		if noticed(writer); !c.writes(t, "select f()") || len(c.Snapshot) > 2000 {
+			t.Fatalf("the change is not in the snapshot, or that has %d bytes", len(c.Snapshot))
 		}
 
 		// One that was under way, behind a later transaction, at the last look.
-		admin.run(t, "begin; create unlogged table v (a int)")
+		admin.run(t, "begin;"+reader)
 		h.backend(t).run(t, "select pg_current_xact_id()")
-		catalog(second)
-		admin.run(t, "commit")
-		if snapshot, second = catalog(second); snapshot == nil {
+		_, err := p.LookAtCatalog(testkit.Context(t), control.Look{Database: "app", At: effects.Changes{All: true}})
+		testkit.Must(t, err)
+		if noticed("commit"); c.writes(t, "select f()") {
 			t.Fatal("the second change is not in the snapshot")
 		}
 
 		h.change(func() { h.state.Epoch++ })
 		p.await(t, "the epoch changes", func(v control.View) bool { return v.Epoch > epoch })
-		if snapshot, same := catalog(second); snapshot != nil || same != second {
-			t.Error("the version did not outlast the epoch")
-		}
-		if snapshot, same := catalog(0); snapshot == nil || same != second {
-			t.Error("the new epoch gives another version of the same catalog")
+		for c.Whole = false; !c.Whole; time.Sleep(time.Millisecond) {
+			if c.writes(t, "select f()"); c.Snapshot != nil {
+				t.Fatal("the new epoch sent the same catalog again")
+			}
 		}
 	})
+}
+
+func TestNewsNamesOnlyTheDatabaseThatChanged(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 15, 10)
+	p, ctx := startStandIn(t, h.cfg, "p"), testkit.Context(t)
+	have := map[string]uint64{}
+	for _, database := range []string{"app", "postgres"} {
+		c, err := p.Catalog(ctx, database, nil)
+		testkit.Must(t, err)
+		have[database] = c.Generation
+	}
+	testkit.Must(t, p.Announce(ctx, control.SchemaChange{Database: "app", Over: true}))
+	if news, err := p.CatalogNews(ctx, have); err != nil || !slices.Equal(news.Changed, []string{"app"}) {
+		t.Errorf("got %v, %v", news, err)
+	}
+}
+
+// Its proxy dies between announcing it and saying that it is over.
+func TestAnAnnouncementRunsOut(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 15, 10)
+	p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
+	admin.run(t, "create table t (n int);"+reader)
+	c := catalogOf{Client: p.Client}
+	testkit.Must(t, p.Announce(testkit.Context(t), control.SchemaChange{Database: "app", ID: "1", Changes: effects.Changes{Names: []string{"f"}}}))
+	if c.writes(t, "select f()") || !slices.Equal(c.Changing.Names, []string{"f"}) {
+		t.Fatalf("under way: %v", c.Changing)
+	}
+	for admin.run(t, writer); !c.Changing.Empty(); time.Sleep(10 * time.Millisecond) {
+		if writes := c.writes(t, "select f()"); !writes && c.Changing.Empty() {
+			t.Fatal("the announcement went before the change came")
+		}
+	}
 }
 
 func TestAWatchedDatabaseCanBeCopiedRenamedAndDropped(t *testing.T) {
@@ -57,27 +119,36 @@ func TestAWatchedDatabaseCanBeCopiedRenamedAndDropped(t *testing.T) {
 	p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
 	admin.run(t, "create database a")
 	for _, step := range [][2]string{{"a", "create database b template a"}, {"b", "alter database b rename to c"}, {"c", "drop database c"}} {
-		_, _, err := p.Catalog(testkit.Context(t), step[0], 0)
+		_, err := p.Catalog(testkit.Context(t), step[0], nil)
 		testkit.Must(t, err)
 		admin.run(t, step[1]) // it fails if a session stays for five seconds
 	}
-	if _, _, err := p.Catalog(testkit.Context(t), "c", 0); !errors.Is(err, control.ErrNoDatabase) {
+	if _, err := p.LookAtCatalog(testkit.Context(t), control.Look{Database: "c", At: effects.Changes{All: true}}); !errors.Is(err, control.ErrNoDatabase) {
+		t.Errorf("a look at a dropped database gave %v", err)
+	}
+	var err error
+	for ctx := testkit.Context(t); err == nil; time.Sleep(10 * time.Millisecond) { // until the next poll
+		_, err = p.Catalog(ctx, "c", nil)
+	}
+	if !errors.Is(err, control.ErrNoDatabase) {
 		t.Errorf("a dropped database gave %v", err)
 	}
 }
 
-func TestCatalogChangedWaitsForEveryLease(t *testing.T) {
+func TestAnAnnouncementWaitsForEveryLease(t *testing.T) {
 	t.Parallel()
 	h := startSolo(t, 15, 10)
 	p := startStandIn(t, h.cfg, "p")
 	frontier := p.dialFrontier(t)
 	frontier.quoted = frontier.ask(t).Catalog
-	testkit.Must(t, p.CatalogChanged(testkit.Context(t))) // once the silent proxy's lease has run out
+	testkit.Must(t, p.Announce(testkit.Context(t), control.SchemaChange{Database: "app", ID: "1"})) // once the silent proxy's lease has run out
 
+	_, err := p.Catalog(testkit.Context(t), "app", nil) // its first reading changes the value too
+	testkit.Must(t, err)
 	h.change(func() { h.lease = time.Hour })
 	frontier.quoted = frontier.ask(t).Catalog
 	done, ctx := make(chan error, 1), testkit.Context(t)
-	go func() { done <- p.CatalogChanged(ctx) }()
+	go func() { done <- p.Announce(ctx, control.SchemaChange{Database: "app", ID: "2"}) }()
 	told := frontier.await(t, "the value changes", func(f control.Frontier) bool { return f.Catalog != frontier.quoted })
 	select {
 	case err := <-done:

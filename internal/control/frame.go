@@ -6,41 +6,62 @@ import (
 	"time"
 )
 
-// A frontier request is the catalog value that the proxy has acted on. A reply
-// is its own length, five numbers, and for each replica a position, the length
-// of its name and the name. Numbers are big-endian. With Hold, which only a proxy
-// that holds replies is sent, Written and AsyncBelow come first as nameless replicas.
-// Settled is one more, for a proxy that has asked for it.
+// A frontier request is two numbers and a byte of flags. A reply is its own length,
+// eleven numbers, a byte of flags, and for each replica a position, the length of its
+// name and the name. Numbers are big-endian.
 const (
-	requestSize      = 8
-	replyHeaderSize  = 4 + 5*8
+	RequestSize      = 2*8 + 1
+	replyHeaderSize  = 4 + 11*8 + 1
 	replicaEntrySize = 8 + 1
 	maxReplySize     = 1 << 20
 )
 
 var errBadFrontier = errors.New("malformed frontier reply")
 
-// AppendFrontierRequest appends one request to dst. seenCatalog is the latest
-// Frontier.Catalog that the proxy has acted on. Requests may be pipelined, and
+// AppendFrontierRequest appends one request to dst. Requests may be pipelined, and
 // each gets one reply, in order.
-func AppendFrontierRequest(dst []byte, seenCatalog uint64) []byte {
-	return binary.BigEndian.AppendUint64(dst, seenCatalog)
+func AppendFrontierRequest(dst []byte, r FrontierRequest) []byte {
+	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, r.Catalog), r.Demand)
+	return append(dst, packFlags(r.Replaying, r.Waiting, r.NeedsVisible, r.NeedsFlush))
+}
+
+// ParseFrontierRequest reads the request at the start of p and returns its length,
+// or zero if p holds only part of one.
+func ParseFrontierRequest(p []byte, r *FrontierRequest) int {
+	if len(p) < RequestSize {
+		return 0
+	}
+	r.Catalog, r.Demand = binary.BigEndian.Uint64(p), binary.BigEndian.Uint64(p[8:])
+	unpackFlags(p[16], &r.Replaying, &r.Waiting, &r.NeedsVisible, &r.NeedsFlush)
+	return RequestSize
+}
+
+func packFlags(flags ...bool) (packed byte) {
+	for i, flag := range flags {
+		if flag {
+			packed |= 1 << i
+		}
+	}
+	return packed
+}
+
+func unpackFlags(packed byte, flags ...*bool) {
+	for i, flag := range flags {
+		*flag = packed&(1<<i) != 0
+	}
 }
 
 // AppendFrontier appends the reply that ParseFrontier reads.
 func AppendFrontier(dst []byte, f *Frontier) []byte {
 	start := len(dst)
 	dst = append(dst, 0, 0, 0, 0)
-	for _, v := range [...]uint64{f.Epoch, uint64(f.Fresh), uint64(f.Safe), uint64(f.Lease), f.Catalog} {
+	for _, v := range [...]uint64{
+		f.Epoch, uint64(f.Fresh), uint64(f.Safe), uint64(f.Lease), f.Catalog,
+		uint64(f.Written), uint64(f.AsyncBelow), uint64(f.Inserted), uint64(f.Visible), f.Follows, f.Demand,
+	} {
 		dst = binary.BigEndian.AppendUint64(dst, v)
 	}
-	if f.Hold {
-		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.Written)), 0)
-		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.AsyncBelow)), 0)
-	}
-	if f.Settled != 0 {
-		dst = append(binary.BigEndian.AppendUint64(dst, uint64(f.Settled)), 0)
-	}
+	dst = append(dst, packFlags(f.Hold, f.Replaying))
 	for _, r := range f.Replicas {
 		dst = binary.BigEndian.AppendUint64(dst, uint64(r.Replayed))
 		dst = append(append(dst, byte(len(r.Name))), r.Name...) // a name has at most 63 bytes
@@ -65,18 +86,11 @@ func ParseFrontier(p []byte, f *Frontier) (n int, err error) {
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(p[4+8*i:]) }
 	f.Epoch, f.Fresh, f.Safe = number(0), LSN(number(1)), LSN(number(2))
-	f.Lease, f.Catalog = time.Duration(number(3)), number(4)
+	f.Lease, f.Catalog, f.Written, f.AsyncBelow = time.Duration(number(3)), number(4), LSN(number(5)), LSN(number(6))
+	f.Inserted, f.Visible, f.Follows, f.Demand = LSN(number(7)), LSN(number(8)), number(9), number(10)
+	unpackFlags(p[replyHeaderSize-1], &f.Hold, &f.Replaying)
 
 	rest := p[replyHeaderSize:n]
-	f.Written, f.AsyncBelow, f.Settled = 0, 0, 0
-	if f.Hold = len(rest) >= 2*replicaEntrySize && rest[8] == 0 && rest[replicaEntrySize+8] == 0; f.Hold {
-		f.Written, f.AsyncBelow = LSN(binary.BigEndian.Uint64(rest)), LSN(binary.BigEndian.Uint64(rest[replicaEntrySize:]))
-		rest = rest[2*replicaEntrySize:]
-	}
-	if len(rest) >= replicaEntrySize && rest[8] == 0 && binary.BigEndian.Uint64(rest) != 0 {
-		f.Settled, rest = LSN(binary.BigEndian.Uint64(rest)), rest[replicaEntrySize:]
-	}
-
 	previous := f.Replicas
 	f.Replicas = f.Replicas[:0]
 	for len(rest) > 0 {

@@ -1,8 +1,8 @@
 package control_test
 
 import (
+	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,7 +17,7 @@ import (
 	"holdfast/internal/testkit"
 )
 
-// modeRig is a cluster whose one proxy holds replies, and reports ever more
+// modeRig is a cluster whose one proxy reports ever more
 // queued writes, or else transactions.
 type modeRig struct {
 	*testkit.Cluster
@@ -28,10 +28,8 @@ type modeRig struct {
 }
 
 func newModeRig(t *testing.T, cfg control.ClientConfig) *modeRig {
-	cfg.Holds = true
 	r := &modeRig{t: t, standIn: startStandIn(t, cfg, "proxy")}
 	r.frontier = r.dialFrontier(t)
-	go r.reportTraffic()
 	return r
 }
 
@@ -101,6 +99,7 @@ func (b backend) markAsync(t *testing.T, token string, permit control.LSN) (wait
 
 func TestTheFrontierCoversACommitThatDidNotWait(t *testing.T) {
 	onEachEngine(t, func(t *testing.T, r *modeRig) {
+		go r.reportTraffic()
 		b, reader := r.backend(), r.backend()
 		b.run(t, "create table t (token text)")
 		var standbys []int
@@ -136,6 +135,7 @@ func TestRepliesAreHeldUntilNoPermitCanBeUsed(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
 			onEachEngine(t, func(t *testing.T, r *modeRig) {
+				go r.reportTraffic()
 				b := r.backend()
 				b.run(t, "create table t (token text)")
 				permit := r.permit().AsyncBelow
@@ -170,28 +170,31 @@ func TestRepliesAreHeldUntilNoPermitCanBeUsed(t *testing.T) {
 	}
 }
 
-func TestAProxyThatCannotHoldIsServedOnlyWhileTheServerWaits(t *testing.T) {
+func TestEpochBeginsInTheModeThatTheLastOneHad(t *testing.T) {
 	onEachEngine(t, func(t *testing.T, r *modeRig) {
+		go r.reportTraffic()
+		failOver := func() control.Frontier {
+			time.Sleep(commitmode.LongestTrust) // the proxy passes the mode on, and no agent is new
+			epoch := r.frontier.ask(t).Epoch
+			signalAll(local.ServerPIDs(r.PrimaryNode(t).DataDir), func(pid int) error { return syscall.Kill(pid, syscall.SIGKILL) })
+			testkit.Eventually(t, "there is a new epoch", func() error {
+				if r.current().Epoch == epoch {
+					return errors.New("not yet")
+				}
+				return nil
+			})
+			r.frontier = r.dialFrontier(t)
+			return r.frontier.await(t, "it has a lease", func(f control.Frontier) bool { return f.Lease > 0 })
+		}
 		r.permit()
-		old := startStandIn(t, clientConfig(t, r.Cluster), "old")
-		unreported := primaryBackend(t, r.Cluster, old)
-		oldFrontier := old.dialFrontier(t)
-		if f, err := oldFrontier.try(); err != nil || f.Lease != 0 {
-			t.Fatalf("the old proxy got %+v, %v", f, err)
+		if first := failOver(); !first.Hold || first.AsyncBelow <= first.Fresh {
+			t.Fatalf("after asynchronous commits, the first frontier is %+v", first)
 		}
-		if f := oldFrontier.ask(t); f.Hold || r.frontier.ask(t).Hold {
-			t.Fatalf("the old proxy has a lease while replies are held: %+v", f)
+		r.transactions.Store(true)
+		r.awaitSync()
+		r.Healthy(t)
+		if first := failOver(); first.Hold || first.AsyncBelow != 0 {
+			t.Errorf("after commits that waited, the first frontier is %+v", first)
 		}
-
-		// It loses the agent and keeps its backend, on which a transaction could be open.
-		old.stop()
-		oldFrontier.Close()
-		r.staysFor(3*time.Second, "the old proxy has a backend", func(f control.Frontier) bool { return !f.Hold })
-		status, err := r.Status(testkit.Context(t))
-		if c := status.Commits; err != nil || c.Mode != commitmode.Sync || c.Switches != 1 || !strings.Contains(c.Obstacle, "older release") {
-			t.Errorf("the status is %+v, %v", c, err)
-		}
-		unreported.Close(testkit.Context(t))
-		r.permit()
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/netloop"
 	"holdfast/internal/testkit"
 )
@@ -20,7 +21,7 @@ func openRoleStream(t *testing.T, p *standIn) func(user, database string) *contr
 	testkit.Must(t, err)
 	conn, err := p.DialRoles(testkit.Context(t), netloop.Dial)
 	testkit.Must(t, err)
-	var stream control.RoleStream
+	var stream client.RoleStream
 	link, err := loop.Adopt(conn, &stream)
 	testkit.Must(t, err)
 	stream.Connected(link)
@@ -30,7 +31,9 @@ func openRoleStream(t *testing.T, p *standIn) func(user, database string) *contr
 	go func() { _ = loop.Run(ctx, func() time.Duration { return stream.Turn(time.Since(start)) }) }()
 	return func(user, database string) *control.Role {
 		answer := make(chan *control.Role, 1)
-		loop.Post(func() { stream.Ask(user, database, func(r *control.Role) { answer <- r }) })
+		loop.Post(func() {
+			stream.Ask(control.Login{User: user, Database: database}, func(r *control.Role) { answer <- r })
+		})
 		return testkit.Receive(t, answer)
 	}
 }
@@ -95,14 +98,14 @@ func (a *silentAgent) Write([]byte) { a.requests++ }
 func (a *silentAgent) Abort()       { a.aborted = true }
 
 func TestARoleStreamGivesUpOnASilentAgent(t *testing.T) {
-	var stream control.RoleStream
+	var stream client.RoleStream
 	var agent silentAgent
 	stream.Connected(&agent)
 	unanswered := 0
 	now := time.Minute
 	for ; !agent.aborted && now < 2*time.Minute; now += 100 * time.Millisecond {
 		unanswered++
-		stream.Ask("alice", "app", func(r *control.Role) {
+		stream.Ask(control.Login{User: "alice", Database: "app"}, func(r *control.Role) {
 			if r == nil {
 				unanswered--
 			}

@@ -14,7 +14,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/control/pgservices"
+	"holdfast/internal/control/server"
 	"holdfast/internal/testkit"
 )
 
@@ -26,12 +28,12 @@ const (
 
 // soloHost is an agent that always holds the lease of a primary without standbys.
 type soloHost struct {
-	*control.Server
+	*server.Server
 	pg  *testkit.Postgres
 	cfg control.ClientConfig
 
 	mu      sync.Mutex
-	state   control.State
+	state   server.State
 	changed chan struct{}
 	lease   time.Duration
 }
@@ -43,28 +45,28 @@ func startSolo(t testing.TB, version, backends int, settings ...string) *soloHos
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", identity.ServerTLS())
 	testkit.Must(t, err)
 	h.cfg = control.ClientConfig{Agents: []string{listener.Addr().String()}, Secret: secret}
-	h.state = control.State{Epoch: epoch, Primary: node, Nodes: []control.Node{{Name: node, SQLAddr: h.pg.Addr, AgentAddr: h.cfg.Agents[0]}}}
+	h.state = server.State{Epoch: epoch, Primary: node, Nodes: []control.Node{{Name: node, SQLAddr: h.pg.Addr, AgentAddr: h.cfg.Agents[0]}}}
 
 	admin, err := pgx.ParseConfig(h.pg.URL("postgres"))
 	testkit.Must(t, err)
 	services := pgservices.New(admin)
 	quiet := slog.DiscardHandler
-	h.Server = control.NewServer(control.ServerConfig{
+	h.Server = server.New(server.Config{
 		Node: node, Host: h, Database: services, Backends: backends, Logger: slog.New(quiet), ModeFile: filepath.Join(t.TempDir(), "mode"),
 	})
-	server := control.NewHTTPServer(t.Context(), h.Server, slog.New(quiet))
+	web := server.NewHTTPServer(t.Context(), h.Server, slog.New(quiet))
 	var running sync.WaitGroup
 	running.Go(func() { h.Run(t.Context()) })
-	running.Go(func() { _ = server.Serve(listener) })
+	running.Go(func() { _ = web.Serve(listener) })
 	t.Cleanup(func() {
-		server.Close()
+		web.Close()
 		running.Wait()
 		services.Close()
 	})
 	return h
 }
 
-func (h *soloHost) State() (control.State, <-chan struct{}) {
+func (h *soloHost) State() (server.State, <-chan struct{}) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.state, h.changed
@@ -100,7 +102,7 @@ func outlasts(t *testing.T, call func(context.Context) error) bool {
 func TestOnlyHoldersOfTheSecretAreServed(t *testing.T) {
 	t.Parallel()
 	h := startSolo(t, 15, 10)
-	stranger, err := control.NewClient(control.ClientConfig{Agents: h.cfg.Agents, Secret: "another secret of enough length"})
+	stranger, err := client.New(control.ClientConfig{Agents: h.cfg.Agents, Secret: "another secret of enough length"})
 	testkit.Must(t, err)
 	if _, err := stranger.Status(testkit.Context(t)); !errors.Is(err, control.ErrWrongSecret) {
 		t.Errorf("a client with another secret got %v", err)
@@ -127,7 +129,7 @@ func TestNothingIsAnsweredWithoutALease(t *testing.T) {
 	for name, call := range map[string]func(context.Context) error{
 		"Resolve": func(ctx context.Context) error { _, err := p.Resolve(ctx, doubt); return err },
 		"Role":    func(ctx context.Context) error { _, err := p.Role(ctx, "postgres", "app"); return err },
-		"Catalog": func(ctx context.Context) error { _, _, err := p.Catalog(ctx, "app", 0); return err },
+		"Catalog": func(ctx context.Context) error { _, err := p.Catalog(ctx, "app", nil); return err },
 	} {
 		if !outlasts(t, call) {
 			t.Errorf("%s did not wait for a primary", name)
@@ -145,7 +147,7 @@ func TestPipelinedFrontierRequestsEachGetAReply(t *testing.T) {
 	const requests = 1000
 	var out, in []byte
 	for range requests {
-		out = control.AppendFrontierRequest(out, 0)
+		out = control.AppendFrontierRequest(out, control.FrontierRequest{})
 	}
 	_, err := frontier.Write(out)
 	testkit.Must(t, err)
@@ -187,6 +189,7 @@ func TestRolesAreLive(t *testing.T) {
 			{`alter role "Zoë'" set work_mem = '5MB'`, func(r control.Role) bool { return r.Profile != last.Profile }},
 			{`alter database app set work_mem = '6MB'`, func(r control.Role) bool { return r.Profile != last.Profile }},
 			{`alter role all set work_mem = '7MB'`, func(r control.Role) bool { return r.Profile != last.Profile }},
+			{`alter role "Zoë'" set session_preload_libraries = login_hook`, func(r control.Role) bool { return r.Outset.LoginTrigger && !last.Outset.LoginTrigger }},
 			{`alter role "Zoë'" valid until '2001-01-01'`, func(r control.Role) bool { return r.Expired }},
 			{`alter database app connection limit 0`, func(r control.Role) bool { return !r.CanConnect }},
 			{`alter database app connection limit -1; revoke connect on database app from public`, func(r control.Role) bool { return !r.CanConnect }},

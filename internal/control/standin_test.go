@@ -15,13 +15,14 @@ import (
 
 	"holdfast/internal/config"
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 )
 
 // standIn plays a proxy's part: it follows the views and answers each with its usage.
 type standIn struct {
-	*control.Client
+	*client.Client
 	stop    context.CancelFunc
 	cancels chan control.CancelKey
 
@@ -34,13 +35,13 @@ type standIn struct {
 func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn {
 	t.Helper()
 	cfg.Name, cfg.Logger = name, slog.New(slog.DiscardHandler)
-	client, err := control.NewClient(cfg)
+	c, err := client.New(cfg)
 	testkit.Must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
-	p := &standIn{Client: client, stop: stop, viewed: make(chan struct{}, 1), cancels: make(chan control.CancelKey, 16)}
+	p := &standIn{Client: c, stop: stop, viewed: make(chan struct{}, 1), cancels: make(chan control.CancelKey, 16)}
 	var running sync.WaitGroup
 	running.Go(func() {
-		client.Run(ctx, control.Events{
+		c.Run(ctx, client.Events{
 			View:   p.obey,
 			Cancel: func(key control.CancelKey) { p.cancels <- key },
 		})
@@ -108,7 +109,7 @@ func (p *standIn) dialFrontier(t testing.TB) *frontierConn {
 }
 
 func (c *frontierConn) try() (f control.Frontier, err error) {
-	if _, err := c.Write(control.AppendFrontierRequest(c.buf[:0], c.quoted)); err != nil {
+	if _, err := c.Write(control.AppendFrontierRequest(c.buf[:0], control.FrontierRequest{Catalog: c.quoted})); err != nil {
 		return f, err
 	}
 	for have := 0; ; {
@@ -153,9 +154,14 @@ func openBackend(t testing.TB, dsn, node string, epoch uint64) backend {
 	t.Helper()
 	conn := testkit.Connect(t, dsn)
 	var isolation string
-	var now time.Time
-	testkit.Must(t, conn.QueryRow(testkit.Context(t), probe.Backend).Scan(&isolation, &now))
-	started := now.Sub(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds()
+	var start time.Time
+	testkit.Must(t, pgx.BeginFunc(testkit.Context(t), conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(testkit.Context(t), probe.OwnRole); err != nil {
+			return err
+		}
+		return tx.QueryRow(testkit.Context(t), probe.Backend).Scan(&isolation, &start)
+	}))
+	started := start.Sub(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds()
 	return backend{conn, control.Backend{Node: node, Epoch: epoch, Database: conn.Config().Database, PID: conn.PgConn().PID(), Started: started}}
 }
 

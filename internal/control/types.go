@@ -1,30 +1,26 @@
-// Package control is the authenticated protocol between proxies and agents.
+// Package control is the authenticated protocol between proxies and agents: its
+// types, frames and identities. Packages client and server have the two sides.
 package control
 
 import (
-	"fmt"
 	"time"
 
+	"holdfast/internal/cluster"
 	"holdfast/internal/commitmode"
 )
 
-// LSN is a position in the write-ahead log. It means nothing without an epoch.
-type LSN uint64
-
-// String writes the position as PostgreSQL does.
-func (l LSN) String() string { return fmt.Sprintf("%X/%X", uint64(l)>>32, uint32(l)) }
+// LSN is a place in the write-ahead log. It means nothing without an epoch.
+type LSN = cluster.LSN
 
 // Position is a place in the cluster's history.
-type Position struct {
-	Epoch uint64
-	LSN   LSN
-}
+type Position = cluster.Position
 
 // Node is one database server and its agent.
 type Node struct {
 	Name      string
 	SQLAddr   string // host:port
 	AgentAddr string // host:port
+	Successor bool   `json:",omitempty"` // it will most likely be the next primary
 }
 
 // View is the cluster as a proxy needs to know it.
@@ -35,6 +31,16 @@ type View struct {
 	Draining bool   // a switchover asks that no new transaction start
 	Share    int    // backend connections that this proxy may hold, over all nodes
 	Grant    uint64 // numbers the views; Usage quotes it
+}
+
+// AgentAddr returns that of a node, or nothing if the view lacks it.
+func (v View) AgentAddr(node string) string {
+	for _, n := range v.Nodes {
+		if n.Name == node {
+			return n.AgentAddr
+		}
+	}
+	return ""
 }
 
 // Frontier is the primary's answer to one request on a frontier connection.
@@ -50,9 +56,6 @@ type Frontier struct {
 	Catalog uint64
 	// Replicas lists the standbys that are on this history and may serve reads.
 	Replicas []Replica
-	// Settled is zero, or says that every commit above it waits for QuorumOf just
-	// those standbys, whose agents can be asked as witnesses.
-	Settled LSN
 
 	// Hold says that the primary may show commits that the quorum lacks, before
 	// the lease is over. What it says must then be kept from clients until it is safe.
@@ -62,6 +65,31 @@ type Frontier struct {
 	// AsyncBelow comes with Hold. A commit need not wait for the standbys if its
 	// marker ends below this position, which the server must check under the guard.
 	AsyncBelow LSN
+	// Demand is zero, or comes with Hold while an Exposure needs it. The agent waits to hear it quoted.
+	Demand uint64
+
+	// Inserted is the end of the primary's log, durable or not.
+	Inserted LSN
+	// Visible says that the primary shows every commit at or below it. A standby can show
+	// one sooner. It never decreases within an epoch, and is kept up for NeedsVisible.
+	Visible LSN
+
+	// Replaying says that the epoch's replays have it to themselves, and other work must wait.
+	Replaying bool
+	// Follows is zero, or says that the request arrived before any proxy was told that the
+	// replays are over. It is the last epoch before this one in which work can have run.
+	Follows uint64
+}
+
+// FrontierRequest is what a proxy says of itself when it asks for the frontier.
+type FrontierRequest struct {
+	Catalog uint64 // the latest Frontier.Catalog that it has acted on
+	Demand  uint64 // the same, of Frontier.Demand
+
+	Replaying    bool // it has replays that must get their locks back, and have yet to
+	Waiting      bool // it has work that waits for the replays to be over
+	NeedsFlush   bool // it has a reply that waits for Safe to reach Inserted
+	NeedsVisible bool // it has a statement that waits for Frontier.Visible to advance
 }
 
 // Replica is a standby that may serve reads.
@@ -76,7 +104,7 @@ type Backend struct {
 	Epoch    uint64
 	Database string
 	PID      uint32
-	Started  int64 // from probe.Backend: a process that started later has only reused the PID
+	Started  int64 // from probe.Backend: a process with another start has only reused the PID
 }
 
 // Doubt asks what became of a transaction whose connection broke.
@@ -89,6 +117,14 @@ type Doubt struct {
 	// Finished says that the backend reported the commit as done, and may serve
 	// others by now. It is not fenced.
 	Finished bool `json:",omitempty"`
+	// XID is that of a transaction whose client believes that it holds locks, or zero.
+	XID uint64 `json:",omitempty"`
+	// Held is a safe position, noted no later than a time at which it did. If it is zero, From is such a one.
+	Held Position `json:",omitzero"`
+	// Savepoint says that one was open, so that an error could have freed only some of the locks.
+	Savepoint bool `json:",omitempty"`
+	// Sight is zero, or asks that any other commit of its epoch count against KeptLocks. Then XID may be zero.
+	Sight Sight `json:",omitzero"`
 }
 
 // Verdict answers a Doubt. The backend can no longer commit, and the answer
@@ -99,6 +135,9 @@ type Verdict struct {
 	// Incidental says that a Terminated backend was not singled out: its server
 	// is shutting down, or the agent took its proxy for lost.
 	Incidental bool
+	// KeptLocks says that the Doubt's XID was of an earlier epoch, and that nothing which
+	// survives of that epoch was committed after the transaction had given up its locks.
+	KeptLocks bool
 }
 
 // Usage is what a proxy reports to the keeper of the connection budget.
@@ -128,13 +167,18 @@ type Role struct {
 	MemberOf       []string
 	DatabaseExists bool
 	CanConnect     bool
-	// Profile changes when the defaults of the role or the database change, when
-	// either is dropped and made again, and with the server's default isolation level.
+	// Profile changes when the defaults of the role or the database change, when either is dropped
+	// and made again, with the server's default isolation level, and with a first login trigger.
 	Profile string
-	Edits   Edits
+	Outset  Outset
+	// Pass says that Password is only a stand-in, and goes into a Proof. A client's first answer must be to Challenge.
+	Pass      string `json:",omitempty"`
+	Challenge []byte `json:",omitempty"`
 }
 
-// Edits identifies all that has been written to the catalog of defaults, for any
-// role, as read before a Profile and after it. If two lookups have one Profile,
-// and the second's After is the first's Before, the defaults never differed in between.
-type Edits struct{ Before, After int64 }
+// Exposure is a transaction that may cut short a wait for the standbys, and so
+// show a commit that they lack. All proxies hold the primary's replies while one is open.
+type Exposure struct {
+	Backend Backend
+	Serial  uint64 // differs from that of the backend's other exposures
+}

@@ -3,6 +3,7 @@ package control_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -26,8 +27,10 @@ func TestADoubtOnALivePrimaryFencesItsBackend(t *testing.T) {
 		unmarked.run(t, "begin; insert into t values ('unmarked')")
 		successor := observer.doubt("", from)
 		successor.Backend.Started -= time.Hour.Microseconds()
-		verdicts := resolveAll(t, p, []control.Doubt{committed.doubt("committed", from), unmarked.doubt("unmarked", from), successor})
-		if fmt.Sprint(verdicts) != "[{true 7 false} {false 7 false} {false 7 false}]" {
+		steppedBack := observer.doubt("", from) // of an earlier process too, before the clock stepped back
+		steppedBack.Backend.Started += time.Hour.Microseconds()
+		verdicts := resolveAll(t, p, []control.Doubt{committed.doubt("committed", from), unmarked.doubt("unmarked", from), successor, steppedBack})
+		if !slices.Equal(verdicts, []control.Verdict{{Committed: true, Epoch: epoch}, {Epoch: epoch}, {Epoch: epoch}, {Epoch: epoch}}) {
 			t.Errorf("the verdicts are %v", verdicts)
 		}
 		if unmarked.commitMarked(testkit.Context(t), "late") == nil {

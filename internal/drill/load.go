@@ -13,6 +13,7 @@ import (
 
 	"holdfast/internal/drill/history"
 	"holdfast/internal/drill/traffic"
+	"holdfast/internal/wait"
 )
 
 // auditPatience is how long the final tables may stay unreadable.
@@ -41,7 +42,7 @@ func (l Load) Run(ctx context.Context) (*history.Record, error) {
 		return nil, err
 	}
 	t.Start(ctx, delay)
-	sleep(ctx, delay+l.Traffic.Warmup+l.Duration)
+	wait.Sleep(ctx, delay+l.Traffic.Warmup+l.Duration)
 	record := t.Finish(ctx)
 	dsns := l.AuditDSNs
 	if len(dsns) == 0 {

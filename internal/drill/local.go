@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/drill/history"
 	"holdfast/internal/drill/traffic"
 	"holdfast/internal/local"
+	"holdfast/internal/wait"
 )
 
 const startPatience = 3 * time.Minute
@@ -26,6 +27,7 @@ type Local struct {
 	Cluster          local.Options
 	Traffic          traffic.Config
 	Trucks, RowBytes int
+	Production       bool // give the servers the settings of a typical production server
 
 	// Faults are played in rounds, each in a new seeded order, until there have
 	// been Rounds of them and Failovers failovers, and Duration has passed.
@@ -59,6 +61,14 @@ func (d *Local) Run(ctx context.Context) (*history.Record, error) {
 	}
 	if len(d.Faults) > 0 && d.Cluster.Replicas < 2 || d.Cluster.Proxies < 1 {
 		return nil, errors.New("the drill needs a proxy, and two replicas or more to survive a fault")
+	}
+	if d.Traffic.App && d.Cluster.Engine != "postgres" {
+		return nil, errors.New("the app mix uses schemas, roles and triggers, which the built-in database lacks; add --engine postgres")
+	}
+	if d.Production {
+		if err := d.prepareProduction(); err != nil {
+			return nil, err
+		}
 	}
 	var sandbox *fault.Sandbox
 	if d.NeedsSandbox() {
@@ -116,7 +126,15 @@ func (d *Local) exercise(ctx context.Context, cluster *local.Cluster, sandbox *f
 	for _, proxy := range cluster.Info().Proxies {
 		cfg.DSNs = append(cfg.DSNs, proxy.DSN)
 	}
-	if err := traffic.CreateTables(ctx, cfg.DSNs[0], d.Trucks, d.RowBytes); err != nil {
+	var leftOut []history.Hazard
+	cfg.Hazards = slices.DeleteFunc(slices.Clone(cfg.Hazards), func(h history.Hazard) bool {
+		lacking := h.NeedsPostgres() && d.Cluster.Engine != "postgres"
+		if lacking {
+			leftOut = append(leftOut, h)
+		}
+		return lacking
+	})
+	if err := cfg.CreateTables(ctx, cfg.DSNs[0], d.Trucks, d.RowBytes); err != nil {
 		return nil, err
 	}
 	clients, err := traffic.Open(ctx, cfg)
@@ -126,15 +144,15 @@ func (d *Local) exercise(ctx context.Context, cluster *local.Cluster, sandbox *f
 	_, firstEpoch, _ := cluster.Primary(ctx) // an error here recurs in the audit
 	clients.Start(ctx, 0)
 	d.Watcher.Started(cluster, clients)
-	sleep(ctx, cfg.Warmup)
+	wait.Sleep(ctx, cfg.Warmup)
 	stage := fault.NewStage(cluster, d.Cluster.Dir, clients, sandbox, cfg.Seed)
 	stage.Tides = cfg.Tides
 	faults, trouble := d.playFaults(ctx, stage, clients)
-	sleep(ctx, max(d.Calm, cfg.Warmup+d.Duration-clients.Now()))
+	wait.Sleep(ctx, max(d.Calm, cfg.Warmup+d.Duration-clients.Now()))
 	d.Watcher.Finishing()
 
 	record := clients.Finish(ctx)
-	record.Faults, record.Watched = faults, true
+	record.Faults, record.Watched, record.LeftOut = faults, true, leftOut
 	lastEpoch, err := auditNodes(ctx, cluster, clients, record)
 	if trouble != nil {
 		record.Problems = append(record.Problems, trouble.Error())
@@ -156,7 +174,8 @@ func (d *Local) playFaults(ctx context.Context, stage *fault.Stage, clients *tra
 			if round >= d.Rounds && failovers >= d.Failovers && clients.Now() >= d.Traffic.Warmup+d.Duration {
 				return played, nil
 			}
-			sleep(ctx, d.Calm)
+			wait.Sleep(ctx, d.Calm)
+			clients.CountReads(ctx)
 			d.Watcher.Striking(f)
 			record, err := stage.Play(ctx, f)
 			if played = append(played, record); err != nil {
@@ -196,15 +215,8 @@ func auditNodes(ctx context.Context, cluster *local.Cluster, clients *traffic.Tr
 
 func sameTables(a, b *history.Tables) bool {
 	for _, t := range []*history.Tables{a, b} {
-		slices.SortFunc(t.Loads, func(x, y history.LoadRow) int { return cmp.Compare(x.ID, y.ID) })
+		slices.SortFunc(t.Loads, func(x, y history.LoadRow) int { return cmp.Or(cmp.Compare(x.Table, y.Table), cmp.Compare(x.ID, y.ID)) })
 		slices.SortFunc(t.Pings, func(x, y history.PingRow) int { return cmp.Compare(x.Op, y.Op) })
 	}
 	return maps.Equal(a.Trucks, b.Trucks) && slices.Equal(a.Loads, b.Loads) && slices.Equal(a.Pings, b.Pings)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

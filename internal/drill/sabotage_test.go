@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/drill"
+	"holdfast/internal/drill/history"
 	"holdfast/internal/drill/report"
 	"holdfast/internal/drill/traffic"
 	"holdfast/internal/testkit"
@@ -145,7 +146,7 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		{"swallows a failed commit", on("COMMIT", true, becomes("ROLLBACK")), "P4", nil},
 		{"forgets a setting", on("INSERT", false, becomes("QUERY; RESET app.s003")), "P5", nil},
 		{"runs another session's text", on("SELECT moves", false, func(query string, _ []string) string {
-			return strings.Replace(query, "recovery(), ", "recovery(), 1 + ", 1)
+			return strings.Replace(query, "last_op, ", "last_op, 1 + ", 1)
 		}), "P5", nil},
 		{"shows a write that never commits", on("SELECT moves", false, func(query string, _ []string) string {
 			return strings.Replace(query, "moves, last_op", "moves + 1, 77", 1)
@@ -170,6 +171,42 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 	}
 }
 
+// Each misdeed is seen only through one hazard, so the rest of the traffic must pass.
+func TestEachHazardCatchesItsMisdeed(t *testing.T) {
+	t.Parallel()
+	pg := testkit.StartPostgres(t, 18, "max_connections=300")
+	admin := testkit.Connect(t, pg.DSN)
+	for i, c := range []struct {
+		hazard history.Hazard
+		deed   misdeed
+		want   string
+	}{
+		{history.Swallow, on("DEALLOCATE", true, becomes(raise40001)), "P1"},
+		{history.Locks, rerun("pg_advisory_xact_lock"), "P4"},
+		{history.Locks, rerun("FOR UPDATE"), "P4"},
+		{history.Locks, rerun("UPDATE drill_jobs"), "P4"},
+		{history.Isolation, rerun("transaction_isolation')"), "P4"},
+		{history.Sequences, on("SELECT nextval", false, becomes("SELECT last_value FROM drill_sequences_0")), "P3"},
+		{history.Setval, rerun("setval"), "P3"},
+	} {
+		database := fmt.Sprint("case", i)
+		_, err := admin.Exec(testkit.Context(t), "CREATE DATABASE "+database)
+		testkit.Must(t, err)
+		t.Run(c.hazard.String(), func(t *testing.T) {
+			t.Parallel()
+			direct := pg.URL(database)
+			testkit.Must(t, traffic.CreateTables(testkit.Context(t), direct, 200, 0))
+			load := smallLoad(strings.Replace(direct, pg.Addr, saboteur(t, pg.Addr, c.deed), 1))
+			load.Traffic.Drivers, load.Traffic.Hazards, load.AuditDSNs = []string{"pgx-simple"}, []history.Hazard{c.hazard}, []string{direct}
+			load.Traffic.Rate = 200
+			got, r := violated(t, load, true)
+			if strings.Join(got, " ") != c.want || r.Hazards[c.hazard.String()].Violations == 0 {
+				t.Errorf("violated %q, want %q; hazards: %+v", got, c.want, r.Hazards[c.hazard.String()])
+			}
+		})
+	}
+}
+
 func TestStaleReplicaBreaksP6(t *testing.T) {
 	t.Parallel()
 	pg := testkit.StartPostgres(t, 15)
@@ -178,8 +215,8 @@ func TestStaleReplicaBreaksP6(t *testing.T) {
 	load := smallLoad(pg.DSN, standby.DSN)
 	got, r := violated(t, load, false)
 	// The standby's sessions also have their writes refused, which breaks P7.
-	if !slices.Equal(got, []string{"P6", "P7"}) || r.ReplicaShare == 0 || r.ReplicaShare == 1 {
-		t.Errorf("violated %q, with %.2f of the reads on the standby", got, r.ReplicaShare)
+	if !slices.Equal(got, []string{"P6", "P7"}) || r.ReadsCounted {
+		t.Errorf("violated %q, with reads counted by a console: %t", got, r.ReadsCounted)
 	}
 }
 
@@ -199,7 +236,7 @@ func TestPromotingAnAsynchronousStandbyBreaksP1AndP7(t *testing.T) {
 
 // A server that ends connections at random keeps every promise that it can be
 // held to, and leaves many outcomes unknown. Two shards and a second run share
-// its tables.
+// its tables, and the second has every hazard.
 func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 	t.Parallel()
 	pg := testkit.StartPostgres(t, 18)
@@ -210,6 +247,9 @@ func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 		for shard := range 2 {
 			cfg := smallLoad(pg.DSN).Traffic
 			cfg.Shard, cfg.Shards, cfg.Rate, cfg.Varied = shard, 2, 0, true
+			if run > 0 {
+				cfg.Hazards = history.Hazards()
+			}
 			clients, err := traffic.Open(testkit.Context(t), cfg)
 			testkit.Must(t, err)
 			clients.Start(testkit.Context(t), 0)
@@ -229,7 +269,7 @@ func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 			testkit.Must(t, err)
 			reports = append(reports, report.Build(record))
 		}
-		if r := report.Merge(reports); !r.Passed() || r.Dropped == 0 || r.Sessions != 16 {
+		if r := report.Merge(reports); !r.Passed() || r.Dropped == 0 || r.Sessions != []int{16, 78}[run] {
 			t.Errorf("run %d: %d of %d sessions dropped; verdicts %+v", run, r.Dropped, r.Sessions, r.Verdicts)
 		}
 	}

@@ -10,26 +10,42 @@ import (
 	"time"
 )
 
-// Analyzer answers for one snapshot of one database's catalog. It is safe for
-// concurrent use. When the catalog changes, make a new one.
+// Analyzer answers for one state of one database's catalog. It is safe for
+// concurrent use. When the catalog changes, Update gives the next.
 type Analyzer struct {
 	catalog *catalog
-	cache   cache
+	*memory
+}
 
+// memory is what an analyzer hands on to the next.
+type memory struct {
+	cache      cache
 	created    time.Time
 	restsUntil atomic.Int64 // Quick does not parse before this long after created
 }
 
-// NewAnalyzer takes a snapshot from LoadCatalog or BuildCatalog.
+// NewAnalyzer takes a snapshot of a whole catalog.
 func NewAnalyzer(snapshot []byte) (*Analyzer, error) {
-	c, err := openCatalog(snapshot)
-	if err != nil {
-		return nil, err
-	}
-	a := &Analyzer{catalog: c, created: time.Now()}
+	a := &Analyzer{emptyCatalog(), &memory{created: time.Now()}}
 	a.cache.seed = maphash.MakeSeed()
+	return a.Update(snapshot)
+}
+
+// Update takes a snapshot from Store.Since, in time that follows its size. It returns a
+// if that changes nothing, and otherwise an analyzer that keeps every Query that the change
+// leaves as it is. Only the latest of a line of analyzers may be updated.
+func (a *Analyzer) Update(snapshot []byte) (*Analyzer, error) {
+	switch c, err := a.catalog.revise(snapshot); {
+	case err != nil:
+		return nil, err
+	case c != a.catalog:
+		return &Analyzer{c, a.memory}, nil
+	}
 	return a, nil
 }
+
+// Digest returns what Store.Since needs. Do not change it.
+func (a *Analyzer) Digest() Digest { return a.catalog.digest[:] }
 
 var keyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -55,7 +71,10 @@ func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d dialect) (_ *Query, key
 	if !ok || len(text) > maxLookupText {
 		return nil, key, false
 	}
-	return a.cache.find(key, text, d), key, true
+	if q := a.cache.find(key, text, d); q != nil && a.catalog.knows(q) {
+		return q, key, true
+	}
+	return nil, key, true
 }
 
 // Analyze returns what text can do, from the cache or else from the parser. It
@@ -106,13 +125,16 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 		return query
 	}
 	s := scanner{text: text, dialect: d}
-	query = &Query{Shape: shapeOf(key)}
+	query = &Query{Shape: shapeOf(key), ShapeID: maphash.Bytes(shapeSeed, key)}
 	if bytes.IndexByte(text, 0) >= 0 {
 		query.Statements = unparsed()
 		return query
 	}
 	var ordinals []int
-	if query.Statements = a.catalog.plainSelect(s, hurried); query.Statements == nil {
+	var rests *basis
+	if query.Statements = plainSavepoint(s); query.Statements != nil {
+		rests = newAnalysis(a.catalog).basis()
+	} else if query.Statements, rests = a.catalog.plainSelect(s, hurried); query.Statements == nil {
 		var reads []int
 		shared := newAnalysis(a.catalog)
 		if shared.hurried, shared.cache = hurried, &a.cache; hurried {
@@ -123,15 +145,18 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 		if shared.gaveUp {
 			return nil
 		}
-		ordinals = ordinalsOf(reads, s)
+		ordinals, rests = ordinalsOf(reads, s), shared.basis()
 	}
-	if !cacheable {
+	if query.basis.Store(rests); !cacheable {
 		return query
 	}
 	return a.cache.store(key, text, d, ordinals, query)
 }
 
-func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn}} }
+// shapeSeed outlasts any one Analyzer, as a ShapeID must.
+var shapeSeed = maphash.MakeSeed()
+
+func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn, RunsCode: true}} }
 
 // maxGuessedStatements bounds the room made for a text's semicolons, which may all be in its constants.
 const maxGuessedStatements = 512
@@ -145,7 +170,7 @@ func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 			return unparsed()
 		}
 		if earlier&Schema != 0 && statement.Kind == Plain {
-			statement.Flags |= notProven // the snapshot may not describe what it names
+			statement.Flags, statement.RunsCode = statement.Flags|notProven&^(runsCode|inlinable), true // the snapshot may not describe what it names
 		}
 		if len(statements) == 1 {
 			statements = slices.Grow(statements, min(bytes.Count(s.text[s.pos:], []byte{';'})+1, maxGuessedStatements))
@@ -175,7 +200,7 @@ func (a *analysis) topStatement(s scanner, reads *[]int, follows bool) (_ Statem
 	before := len(*reads)
 	statement, parsed := a.parsedStatement(s, reads)
 	if parsed && len(*reads) == before && !a.gaveUp { // no constant mattered
-		a.cache.store(key, nil, s.dialect, nil, &Query{Shape: shapeOf(key), Statements: []Statement{statement}})
+		a.cache.store(key, nil, s.dialect, nil, &Query{Shape: shapeOf(key), ShapeID: maphash.Bytes(shapeSeed, key), Statements: []Statement{statement}})
 	}
 	return statement, parsed
 }
@@ -227,9 +252,24 @@ func (a *Analyzer) KnownSchemas(path string) string {
 		if name = strings.TrimSuffix(name, `"`); !quoted {
 			name = strings.ToLower(name)
 		}
-		if a.catalog.schemas[name] || name == "$user" || name == "pg_temp" || !IsASCII(name) || strings.Count(entry, `"`)%2 != 0 {
+		if a.catalog.named(name).inSchema > 0 || name == "$user" || name == "pg_temp" || !IsASCII(name) || strings.Count(entry, `"`)%2 != 0 {
 			known = append(known, name)
 		}
 	}
 	return strings.Join(known, ",")
+}
+
+// Reachable leaves out those of a statement's sequences that it drew on only if its names led to another schema.
+// That is one whose schema is not mentioned, beside a namesake whose schema is.
+func (a *Analyzer) Reachable(sequences []uint32, mentioned func(schema string) bool) []uint32 {
+	var names []string
+	for _, oid := range sequences {
+		if u := a.catalog.unit(nodeOf(ofRelation, oid, 0)); u != nil && mentioned(u.Schema) {
+			names = append(names, u.Name)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(sequences), func(oid uint32) bool {
+		u := a.catalog.unit(nodeOf(ofRelation, oid, 0))
+		return u != nil && slices.Contains(names, u.Name) && !mentioned(u.Schema)
+	})
 }

@@ -46,3 +46,23 @@ func BenchmarkNeverRepeated(b *testing.B) {
 		})
 	}
 }
+
+// The shapes are asked for in turn, so that few are in the CPU's cache.
+func BenchmarkManyShapes(b *testing.B) {
+	for _, shapes := range []int{1000, 10_000, 25_000} {
+		b.Run(fmt.Sprint(shapes), func(b *testing.B) {
+			a, texts, misses := SmallAnalyzer(b), make([][]byte, shapes), 0
+			for i := range texts {
+				texts[i] = []byte(strings.Replace(pointQuery, "some_column", fmt.Sprint("n", i), 1))
+				a.Analyze(texts[i], Lexing{})
+			}
+			for i := 0; b.Loop(); i++ {
+				if text := texts[i%shapes]; a.Lookup(text, Lexing{}) == nil {
+					a.Analyze(text, Lexing{})
+					misses++
+				}
+			}
+			b.ReportMetric(100*float64(misses)/float64(b.N), "%missed")
+		})
+	}
+}

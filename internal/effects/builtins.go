@@ -8,10 +8,10 @@ import (
 // builtinFlags lists PostgreSQL's own functions that have effects, and every
 // volatile one. Those in argumentsMatter get more from their arguments.
 var builtinFlags = byName(map[Flags]string{
-	0: `amvalidate array_sample array_shuffle bernoulli clock_timestamp gen_random_uuid pg_is_in_recovery
+	0: `amvalidate array_sample array_shuffle bernoulli clock_timestamp gen_random_uuid
 		pg_partition_ancestors pg_partition_tree pg_sleep pg_sleep_for pg_sleep_until random random_normal
 		system timeofday uuidv4 uuidv7 lo_get suppress_redundant_updates_trigger tsvector_update_trigger
-		tsvector_update_trigger_column unique_key_recheck set_config nextval pg_logical_emit_message
+		tsvector_update_trigger_column unique_key_recheck set_config nextval setval pg_logical_emit_message
 		query_to_xml query_to_xml_and_xmlschema query_to_xmlschema ts_rewrite ts_stat pg_get_wait_events
 		pg_get_wal_resource_managers`,
 
@@ -24,9 +24,8 @@ var builtinFlags = byName(map[Flags]string{
 
 	PrimaryOnly | TransactionTime | SeesTimeout: `pg_show_all_settings`,
 
-	SeesTimeout: `setval`,
-
-	PrimaryOnly: `current_query currtid2 inet_client_addr inet_client_port mxid_age pg_available_extension_versions
+	PrimaryOnly: `current_query currtid2 inet_client_addr inet_client_port inet_server_addr inet_server_port
+		pg_is_in_recovery pg_is_other_temp_schema mxid_age pg_available_extension_versions
 		pg_available_extensions pg_available_wal_summaries pg_backend_pid pg_blocking_pids pg_collation_actual_version
 		pg_conf_load_time pg_config pg_control_checkpoint pg_control_init pg_control_recovery pg_control_system
 		pg_current_logfile pg_current_wal_flush_lsn pg_current_wal_insert_lsn pg_current_wal_lsn pg_cursor
@@ -47,12 +46,13 @@ var builtinFlags = byName(map[Flags]string{
 		pg_xact_commit_timestamp_origin pg_xact_status txid_status lo_close lo_lseek lo_lseek64 lo_tell lo_tell64 loread`,
 
 	writes: `txid_current pg_current_xact_id lo_creat lo_create lo_from_bytea lo_open lo_put lo_truncate
-		lo_truncate64 lo_unlink lowrite pg_advisory_xact_lock pg_advisory_xact_lock_shared
-		pg_try_advisory_xact_lock pg_try_advisory_xact_lock_shared brin_desummarize_range
+		lo_truncate64 lo_unlink lowrite brin_desummarize_range
 		brin_summarize_new_values brin_summarize_range gin_clean_pending_list pg_clear_attribute_stats
 		pg_clear_relation_stats pg_restore_attribute_stats pg_restore_relation_stats pg_import_system_collations
 		pg_extension_config_dump pg_nextoid pg_replication_origin_create pg_replication_origin_drop
 		cursor_to_xml cursor_to_xmlschema`,
+
+	writes | Locks: `pg_advisory_xact_lock pg_advisory_xact_lock_shared pg_try_advisory_xact_lock pg_try_advisory_xact_lock_shared`,
 
 	writes | ForceMarker: `pg_notify`,
 
@@ -64,7 +64,9 @@ var builtinFlags = byName(map[Flags]string{
 	outside | Unlogged | ReadsAnySetting | TransactionTime: `table_to_xml table_to_xml_and_xmlschema schema_to_xml
 		schema_to_xml_and_xmlschema database_to_xml database_to_xml_and_xmlschema`,
 
-	outside: `lo_export lo_import pg_cancel_backend pg_terminate_backend pg_create_restore_point
+	outside | Exposes: `pg_cancel_backend pg_terminate_backend`,
+
+	outside: `lo_export lo_import pg_create_restore_point
 		pg_drop_replication_slot pg_log_backend_memory_contexts pg_log_standby_snapshot
 		pg_logical_slot_get_binary_changes pg_logical_slot_get_changes pg_logical_slot_peek_binary_changes
 		pg_logical_slot_peek_changes pg_promote pg_reload_conf pg_replication_origin_advance
@@ -94,13 +96,13 @@ func byName[T comparable](lists map[T]string) map[string]T {
 // volatile one that is not listed may be new, so it is not understood.
 func builtinEffects(name string, volatile bool) Flags {
 	if flags, listed := builtinFlags[name]; listed {
-		return flags
+		return flags | hiddenInCall(name)
 	}
 	switch {
 	case strings.HasPrefix(name, "pg_stat_reset"):
-		return outside
+		return outside | hiddenInCall(name)
 	case strings.HasPrefix(name, "pg_stat_"):
-		return PrimaryOnly | TransactionTime
+		return PrimaryOnly | TransactionTime | hiddenInCall(name)
 	case volatile:
 		return Unknown
 	}
@@ -119,7 +121,9 @@ var libraryFlags = byName(map[Flags]string{
 		pgcrypto pgxml plpgsql postgis postgis_raster postgis_sfcgal rum seg semver tablefunc tsm_system_rows
 		tsm_system_time unaccent uuid-ossp vector`,
 	PrimaryOnly | TransactionTime: `amcheck auto_explain old_snapshot pageinspect pg_buffercache pg_freespacemap
-		pg_logicalinspect pg_stat_statements pg_visibility pg_walinspect pgrowlocks pgstattuple sslinfo`,
+		pg_logicalinspect pg_visibility pg_walinspect pgrowlocks pgstattuple sslinfo`,
+	PrimaryOnly | TransactionTime | ServerUse.hidden(): `pg_stat_statements`,
+
 	writes:               `lo pg_prewarm`,
 	writes | ForceMarker: `tcn`,
 	outside:              `adminpack dblink file_fdw pg_surgery postgres_fdw`,
@@ -133,7 +137,7 @@ var symbolFlags = byName(map[Flags]string{
 	outside | Opaque: `dblink_connect dblink_disconnect`,
 	outside: `pg_stat_statements_reset pg_stat_statements_reset_1_7 pg_stat_statements_reset_1_11
 		pg_truncate_visibility_map pg_buffercache_evict pg_buffercache_evict_all pg_buffercache_evict_relation`,
-	opaque:    `accept_weak_input`,
+	opaque:    `accept_weak_input check_foreign_key`, // refint keeps its first plan, with that row's values, for the life of the process
 	notProven: `connectby_text connectby_text_serial xpath_table`,
 })
 

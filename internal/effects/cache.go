@@ -3,6 +3,7 @@ package effects
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ const (
 	cacheWays     = 4
 	// entryOverhead is roughly what an entry or a statement takes beside its strings.
 	entryOverhead = 160
+	nameOverhead  = 32
 	shapeLength   = 200
 )
 
@@ -165,7 +167,8 @@ func (c *cache) find(key, text []byte, d dialect) *Query {
 }
 
 // store files query under key, by way of the constants with these ordinals. It
-// returns the query that the cache holds, which is another if one came first.
+// returns the query that the cache holds. That is the one from before if it says the
+// same, so that what the caller has noted there outlasts a change of the catalog.
 func (c *cache) store(key, text []byte, d dialect, ordinals []int, query *Query) *Query {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -179,8 +182,11 @@ func (c *cache) store(key, text []byte, d dialect, ordinals []int, query *Query)
 		}
 		key = appendStepKey(key[:0], step, constants.seek(ordinal))
 	}
-	if e := c.get(key); e != nil && e.query != nil {
-		return e.query
+	if e := c.get(key); e != nil && e.query != nil && reflect.DeepEqual(e.query.Statements, query.Statements) {
+		if b, old := query.basis.Load(), e.query.basis.Load(); b != nil && (old == nil || old.serial < b.serial) {
+			e.query.basis.Store(b)
+		}
+		query = e.query
 	}
 	c.put(key, &entry{query: query, size: query.size()})
 	return query
@@ -239,8 +245,14 @@ func (c *cache) replace(slot int, e *entry, tag uint32) {
 
 func (q *Query) size() int {
 	size := len(q.Shape)
+	if b := q.basis.Load(); b != nil {
+		size += entryOverhead/2 + nameOverhead*(len(b.names)+len(b.lacking))
+	}
 	for _, s := range q.Statements {
 		size += entryOverhead*(1+len(s.Sets)+len(s.Gets)) + len(s.Name) + 4*len(s.Sequences)
+		if s.Changes != nil {
+			size += nameOverhead * len(s.Changes.Names)
+		}
 	}
 	return size
 }

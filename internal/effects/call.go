@@ -15,6 +15,7 @@ const (
 	getsSetting
 	advancesSequence
 	emitsMessage
+	namesType     // its second argument is a type, whose checks it runs
 	runsSQL       // its first argument is a query
 	runsSecondSQL // its second and last argument is a query
 	runsAllSQL    // its first two arguments are queries
@@ -26,6 +27,8 @@ var argumentsMatter = map[string]role{
 	"nextval":                    advancesSequence,
 	"setval":                     advancesSequence,
 	"pg_logical_emit_message":    emitsMessage,
+	"pg_input_is_valid":          namesType,
+	"pg_input_error_info":        namesType,
 	"query_to_xml":               runsSQL,
 	"query_to_xmlschema":         runsSQL,
 	"query_to_xml_and_xmlschema": runsSQL,
@@ -42,8 +45,9 @@ var argumentsMatter = map[string]role{
 type arguments []argument
 
 type argument struct {
-	texts func() []string // the values that it may have, with holes
-	param int             // the bound parameter that it is, if any
+	texts          func() []string // the values that it may have, with holes
+	param          int             // the bound parameter that it is, if any
+	null, constant bool
 }
 
 func (a arguments) texts(i int) []string {
@@ -72,22 +76,28 @@ func (a arguments) isAmong(i int, spellings ...string) bool {
 func constantArguments(texts []string) arguments {
 	args := make(arguments, len(texts))
 	for i, text := range texts {
-		args[i].texts = func() []string { return []string{text} }
+		args[i].texts, args[i].constant = func() []string { return []string{text} }, text != hole
 	}
 	return args
 }
 
-func (w *walker) call(n *pg.FuncCall) {
+func (w *walker) call(n *pg.FuncCall) arguments {
 	schema, name := w.qualified(n.Funcname)
 	args := make(arguments, len(n.Args))
 	for i, arg := range n.Args {
 		args[i].texts = func() []string { return w.texts(arg) }
+		if name == "set_config" {
+			constant := w.withoutCasts(arg).GetAConst()
+			args[i].null, args[i].constant = constant.GetIsnull(), constant != nil
+		}
 		// Elsewhere $1 belongs to a function or to PREPARE, and is never bound.
 		if argumentsMatter[name] != 0 && w.top != nil && w.top.Kind != Prepare {
 			args[i].param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
 		}
 	}
-	w.function(schema, name, args)
+	w.ownCall(n, schema, name, args)
+	w.readsSequence(name, args)
+	return args
 }
 
 // function notes a call of any function of this name.
@@ -99,7 +109,7 @@ func (w *walker) function(schema, name string, args arguments) {
 		w.Flags |= builtinEffects(name, volatile)
 	}
 	if schema != "pg_catalog" || !builtin {
-		found := c.functions.find(name, w.comparable())
+		found := w.find(name).functions
 		for _, f := range found {
 			w.callFunction(f, args)
 		}
@@ -117,8 +127,10 @@ func (w *walker) function(schema, name string, args arguments) {
 		w.Flags |= notProven
 	case w.inDDL:
 		// A migration uses what it has just created, before any snapshot can.
+		w.lack(schema, name)
 		w.Flags |= anyWrite
 	default:
+		w.lack(schema, name)
 		w.Flags |= Unknown
 	}
 }
@@ -166,12 +178,21 @@ func (w *walker) callWith(name string, args arguments) {
 			w.get(setting)
 		}
 	case advancesSequence:
+		w.Flags |= sequenceFlags(name)
 		for _, sequence := range args.texts(0) {
 			w.advance(sequence)
 		}
 	case emitsMessage:
 		if w.Flags |= writes | ForceMarker; !args.isTrue(0) {
 			w.Flags |= Outside
+		}
+	case namesType:
+		for _, text := range args.texts(1) {
+			if strings.Contains(text, hole) {
+				w.useType(hole)
+			} else {
+				w.dynamic([]string{"select null::" + text})
+			}
 		}
 	case runsSQL:
 		w.dynamic(args.texts(0))
@@ -188,13 +209,18 @@ func (w *walker) callWith(name string, args arguments) {
 
 func (w *walker) setConfig(args arguments) {
 	local := args.isTrue(2)
-	if !local && !args.isFalse(2) {
-		defer func(first int) {
-			for i := range w.Sets[first:] {
-				w.Sets[first+i].MayBeLocal, w.Sets[first+i].LocalParam = true, args.param(2)
+	mayBeLocal := !local && !args.isFalse(2)
+	defer func(first int) {
+		for i := range w.Sets[first:] {
+			set := &w.Sets[first+i]
+			if mayBeLocal {
+				set.MayBeLocal, set.LocalParam = true, args.param(2)
 			}
-		}(len(w.Sets))
-	}
+			if len(args) > 1 {
+				set.Resets, set.ValueParam, set.MayBeNull = args[1].null, args[1].param, !args[1].constant && args[1].param == 0
+			}
+		}
+	}(len(w.Sets))
 	if param := args.param(0); param > 0 {
 		w.Flags |= PrimaryOnly
 		w.Sets = append(w.Sets, Setting{Param: param, Local: local})
@@ -210,6 +236,14 @@ func (w *walker) setConfig(args arguments) {
 	}
 }
 
+// sequenceFlags gives the effects of nextval or setval.
+func sequenceFlags(function string) Flags {
+	if function == "setval" {
+		return advances | SetsSequence | SeesTimeout
+	}
+	return advances
+}
+
 func (w *walker) advance(sequence string) {
 	w.Flags |= advances
 	if schema, name, ok := splitQualified(sequence, w.src.dialect); ok {
@@ -220,7 +254,7 @@ func (w *walker) advance(sequence string) {
 		}
 	}
 	w.advanceUnknown()
-	if w.catalog.UnloggedSequence {
+	if w.catalog.unloggedSequences > 0 {
 		w.Flags |= Unlogged
 	}
 }

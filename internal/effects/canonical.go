@@ -62,6 +62,7 @@ type list struct {
 	isRow     bool
 	droppable bool // it lies within an element that can be dropped
 	telling   bool // its constants and parameters may matter, so they tell elements apart
+	compares  bool // it is of NULLIF or COALESCE
 	seen      map[string]bool
 	element   mark // before the current element or row, and before its comma
 }
@@ -108,10 +109,13 @@ func (w *writer) structure(previous, t token) {
 	case c == '(' || c == '[':
 		isRow := c == '(' && top.inValues && w.is(previous, "values", ",")
 		top.inValues = isRow
-		inner := list{unordered: isRow || w.is(previous, "in", "array"), isRow: isRow,
+		inner := list{unordered: isRow || w.is(previous, "in", "array"), isRow: isRow, compares: w.is(previous, "nullif", "coalesce"),
 			droppable: top.droppable || top.unordered, telling: top.telling || w.telling}
 		// Within a query, the argument may be a column that a later clause fixes.
 		top.telling = inner.telling && (top.telling || !top.unordered)
+		for i := 0; w.telling && i < len(w.lists); i++ {
+			w.lists[i].telling = w.lists[i].telling || w.lists[i].compares // see lenientRead
+		}
 		w.write(t)
 		inner.element = w.mark()
 		w.lists = append(w.lists, inner)
@@ -207,7 +211,9 @@ func (w *writer) writeName(t token) {
 		w.canonical = append(strconv.AppendInt(w.canonical, int64(len(w.names)), 10), '"')
 		w.names, w.telling = append(w.names, w.name(t)), true
 	case t.kind == tokenWord:
-		w.canonical = w.appendLower(w.canonical, text)
+		if w.canonical = w.appendLower(w.canonical, text); w.onlyAName(w.canonical[start:]) {
+			w.canonical = append(w.appendLower(append(w.canonical[:start], '"'), text), '"')
+		}
 	default:
 		w.canonical = append(w.canonical, text...)
 	}

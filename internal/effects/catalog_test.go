@@ -3,32 +3,97 @@ package effects_test
 import (
 	"bytes"
 	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	. "holdfast/internal/effects"
+	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 )
 
-func TestFingerprintFollowsTheSnapshot(t *testing.T) {
+// follower is an analyzer that is kept up to date from a store.
+type follower struct {
+	store    Store
+	analyzer *Analyzer
+}
+
+func (f *follower) read(t testing.TB, conn *pgconn.PgConn, c Changes) {
+	t.Helper()
+	testkit.Must(t, f.store.Read(testkit.Context(t), conn, c))
+	if f.analyzer == nil {
+		snapshot, _ := f.store.Since(nil)
+		f.analyzer = AnalyzerOf(t, snapshot)
+	} else if snapshot, _ := f.store.Since(f.analyzer.Digest()); snapshot != nil {
+		next, err := f.analyzer.Update(snapshot)
+		testkit.Must(t, err)
+		f.analyzer = next
+	}
+}
+
+var (
+	// onlyTakesAway is what need not be told by name, since statements can do less after it.
+	onlyTakesAway = regexp.MustCompile(`_fkey$|^drop (cast|operator)`)
+	// leavesNoRow is what a quick pass misses.
+	leavesNoRow = regexp.MustCompile(`^drop (table|trigger|function)|_fkey$|^alter schema|rename v to w|type int$|drop default$|no inherit|detach`)
+	// ofATypeAlone is what Stirred misses.
+	ofATypeAlone = regexp.MustCompile(`^alter domain .* (drop default|rename)`)
+)
+
+// Each change is followed in four ways: by a fresh load, by a full pass, by a quick one, and by the names in its text.
+func TestChangesAreFollowed(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
 		execute(t, conn, ReadFile(t, "testdata/schema.sql"))
-		watcher := connect(t, dsn)
-		observe := func() (string, []byte) {
-			fingerprint, err := Fingerprint(testkit.Context(t), watcher)
+		watcher, cases := connect(t, dsn), ReadCases(t)
+		stirred := func() bool {
+			stirred, err := Stirred(testkit.Context(t), watcher)
 			testkit.Must(t, err)
-			return fingerprint, load(t, watcher)
+			return stirred
 		}
-		lastPrint, lastSnapshot := observe()
+		var byStamps, byNames, byAge follower
+		byStamps.read(t, watcher, Changes{All: true})
+		byNames.read(t, watcher, Changes{All: true})
+		byAge.read(t, watcher, Changes{All: true})
+		last := load(t, watcher)
 		check := func(changes bool, statements ...string) {
 			for _, sql := range statements {
-				execute(t, conn, sql)
-				fingerprint, snapshot := observe()
-				if (fingerprint != lastPrint) != changes || !bytes.Equal(snapshot, lastSnapshot) != changes {
-					t.Errorf("%s: fingerprint changed: %t, snapshot changed: %t", sql, fingerprint != lastPrint, !bytes.Equal(snapshot, lastSnapshot))
+				var told Changes
+				for _, st := range byNames.analyzer.Analyze([]byte(sql), Lexing{}).Statements {
+					if st.Changes != nil {
+						told = told.Add(*st.Changes)
+					}
 				}
-				lastPrint, lastSnapshot = fingerprint, snapshot
+				stirred()
+				execute(t, conn, sql)
+				if changes && !stirred() && !ofATypeAlone.MatchString(sql) {
+					t.Errorf("%s: the catalog did not stir", sql)
+				}
+				snapshot := load(t, watcher)
+				if !bytes.Equal(snapshot, last) != changes {
+					t.Errorf("%s: snapshot changed: %t", sql, !changes)
+				}
+				last = snapshot
+				fresh := AnalyzerOf(t, snapshot)
+				byStamps.read(t, watcher, Changes{All: true})
+				told.All = told.All || onlyTakesAway.MatchString(sql)
+				byNames.read(t, watcher, told)
+				byAge.read(t, watcher, Changes{All: leavesNoRow.MatchString(sql)})
+				for how, f := range map[string]*follower{"stamps": &byStamps, "age": &byAge, fmt.Sprint(told): &byNames} {
+					if !slices.Equal(f.analyzer.Digest(), fresh.Digest()) {
+						t.Fatalf("%s: the catalog that was followed by %s differs", sql, how)
+					}
+				}
+				for i := 0; changes && i < len(cases); i++ { // the follower has most of them cached
+					text := []byte(cases[i].Text)
+					if got, want := byNames.analyzer.Analyze(text, Lexing{}), fresh.Analyze(text, Lexing{}); !reflect.DeepEqual(got.Statements, want.Statements) {
+						t.Errorf("after %s, %s gives %s, want %s", sql, text, Describe(got, nil), Describe(want, nil))
+					}
+				}
 			}
 		}
 		check(false,
@@ -38,16 +103,11 @@ func TestFingerprintFollowsTheSnapshot(t *testing.T) {
 			create temp view v as select * from t; create index on t (abs(id)); create policy p on t using (true);
 			create trigger s before insert on t for each row execute function stamp();
 			create function pg_temp.f() returns int language sql as 'select 1'; create domain pg_temp.d as int check (value > 0)`,
-			"discard temp")
-		execute(t, conn, "alter table guarded disable row level security; alter table guarded enable row level security")
-		execute(t, conn, "truncate log; grant select on plain to public; refresh materialized view stored")
-		fingerprint, snapshot := observe()
-		if fingerprint == lastPrint || !bytes.Equal(snapshot, lastSnapshot) {
-			t.Error("a change that was undone must give a new fingerprint and the same snapshot")
-		}
-		lastPrint = fingerprint
+			"discard temp", "alter table guarded disable row level security; alter table guarded enable row level security",
+			"truncate log; grant select on plain to public; refresh materialized view stored")
 		check(true,
-			"create table fresh (id int)", "alter table fresh rename to renamed", "alter table renamed set unlogged",
+			"create table refers (id int references parents on delete cascade)",
+			"create table fresh (id serial)", "alter table fresh rename to renamed", "alter table renamed set unlogged",
 			"alter table renamed set schema other", "alter schema other rename to another", "drop table another.renamed",
 			"create or replace function pure(int) returns int language sql as 'select writer()'",
 			"alter function pure set synchronous_commit = off", "alter function pure rename to impure",
@@ -56,9 +116,11 @@ func TestFingerprintFollowsTheSnapshot(t *testing.T) {
 			"alter table plain add n noisy", "alter table plain alter n type int", "alter table plain alter id add generated always as identity",
 			"alter table plain add check (notifier() = 1)", "create index on plain (liar(id)) where false",
 			"alter table audited disable trigger stamp", "alter table audited enable trigger stamp",
+			"create trigger late before update on parted for each row execute function stamp()", "drop trigger late on parted",
 			"alter table ruled disable rule on_insert", "alter table guarded disable row level security",
 			"alter table guarded enable row level security", "alter policy reading on guarded using (writer() = 1)",
 			"alter table heir no inherit base", "alter table parted detach partition parted_2",
+			"do $$ begin create table missing (id int); end $$", "drop function stamp cascade",
 			"alter table children drop constraint children_parent_fkey", "alter domain numbered drop default",
 			"alter domain numbered add check (notifier() = 1)", "alter domain noisier rename to loud", "alter sequence counter set unlogged",
 			"drop cast (int as wrapped)", "drop operator ### (int, int)", "create extension cube",
@@ -67,7 +129,100 @@ func TestFingerprintFollowsTheSnapshot(t *testing.T) {
 	})
 }
 
-// The snapshot is read on the failover path, so a migration must not block it.
+func TestABackendTellsWhatItHasChanged(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		execute(t, conn, `create schema s; create table s.t (n int); create table p (n int) partition by list (n); create domain d as int;
+			create function f() returns trigger language plpgsql as 'begin return new; end'`)
+		for sql, want := range map[string]string{
+			"insert into s.t values (1); create temp table mine ()":                             "",
+			"create table c partition of p default":                                             "c p",
+			"savepoint a; create trigger g after insert on s.t execute function f(); release a": "t",
+			"create or replace function f() returns trigger language plpgsql as 'begin end'":    "f",
+			"alter domain d add check (value > 0)":                                              "d",
+			"alter schema s rename to z":                                                        "t",
+			"create operator ## (leftarg = int, rightarg = int, function = int4pl)":             "all",
+			"create table größe ()":                                                             "all",
+		} {
+			names := execute(t, conn, "begin;"+sql+";"+probe.Changed)[0][0]
+			got := strings.Join(slices.Sorted(strings.FieldsSeq(string(names))), " ")
+			if execute(t, conn, "rollback"); got != want && (names != nil || want != "all") || names == nil && want != "all" {
+				t.Errorf("%s: got %q, want %q", sql, names, want)
+			}
+		}
+		before := AnalyzerOf(t, load(t, conn)).TellsChanges()
+		if execute(t, conn, "revoke select on pg_proc from public"); !before || AnalyzerOf(t, load(t, conn)).TellsChanges() {
+			t.Error("TellsChanges does not follow the rights")
+		}
+	})
+}
+
+func TestWritesDoNotStirTheCatalog(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
+		execute(t, conn, "create table t (n int)")
+		watcher := connect(t, dsn)
+		stirs := func() (n int) {
+			for range 20 {
+				execute(t, conn, "insert into t values (1)")
+				stirred, err := Stirred(testkit.Context(t), watcher)
+				if testkit.Must(t, err); stirred {
+					n++
+				}
+			}
+			return n
+		}
+		if n := stirs(); n > 5 { // the first call does, and autovacuum may
+			t.Errorf("it stirred at %d of 20 writes", n)
+		}
+		if execute(t, watcher, "set track_counts = off"); stirs() != 20 {
+			t.Error("it was taken for still by a server that cannot tell")
+		}
+	})
+}
+
+func TestAChangeKeepsWhatItDoesNotTouch(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, `create table t (n int); create table u (n int); create function f() returns int language sql as 'select n from u';
+		create view v as select f()`)
+	var f follower
+	f.read(t, conn, Changes{All: true})
+	before := f.analyzer
+	analyze := func(text string) *Query { return f.analyzer.Analyze([]byte(text), Lexing{}) }
+	unrelated, dependent, same, lacking := analyze("select n from t"), analyze("select * from v"), analyze("delete from u"), analyze("select g()")
+	const change = "alter table u enable row level security; create policy p on u for insert with check (set_config('a.b', '', false) = '')"
+	execute(t, conn, change)
+	told := analyze(change).Statements[1].Changes
+	f.read(t, conn, *told)
+	if unrelated.DependsOn(told) || f.analyzer.ChangedSince(unrelated, before.Version()) || f.analyzer.Lookup([]byte("select n from t"), Lexing{}) != unrelated {
+		t.Error("the change fell on an unrelated statement")
+	}
+	if !dependent.DependsOn(told) || !f.analyzer.ChangedSince(dependent, before.Version()) || f.analyzer.Lookup([]byte("select * from v"), Lexing{}) != nil {
+		t.Error("it did not fall on one that reaches the table through a view and a function's body")
+	}
+	if analyze("delete from u") != same {
+		t.Error("a statement that does what it did has lost its Query")
+	}
+	if !slices.Equal(lacking.Lacks(), []string{"g"}) || len(unrelated.Lacks()) > 0 {
+		t.Errorf("they lack %v and %v", lacking.Lacks(), unrelated.Lacks())
+	}
+}
+
+// A new primary answers for single names before it has read the whole catalog.
+func TestAPartialStoreMendsWhatItIsAskedFor(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, `create table t (n int); create unlogged table gone (); create function f() returns int language sql as 'select 1'`)
+	f := follower{analyzer: AnalyzerOf(t, load(t, conn))}
+	execute(t, conn, `drop table gone; create or replace function f() returns int language sql as 'insert into t values (1) returning n'`)
+	f.read(t, conn, Changes{Names: []string{"f", "gone", "pg_class"}})
+	for text, want := range map[string]string{"select f()": "W", "table gone": "W ReadsAnySetting", "table t": "read", "table pg_class": "read"} {
+		if got := Describe(f.analyzer.Analyze([]byte(text), Lexing{}), nil); got != want {
+			t.Errorf("%s: got %s, want %s", text, got, want)
+		}
+	}
+}
+
+// A migration must not block the reading of the catalog.
 func TestCatalogIsReadPastLocks(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
@@ -76,7 +231,7 @@ func TestCatalogIsReadPastLocks(t *testing.T) {
 		reader := connect(t, dsn)
 		execute(t, reader, "set lock_timeout = 1000; set search_path = other")
 		load(t, reader)
-		_, err := Fingerprint(testkit.Context(t), reader)
+		_, err := Stirred(testkit.Context(t), reader)
 		testkit.Must(t, err)
 		if path := string(execute(t, reader, "show search_path")[0][0]); path != "other" || reader.TxStatus() != 'I' {
 			t.Errorf("the connection has search path %s and status %c", path, reader.TxStatus())
@@ -117,6 +272,20 @@ func TestInert(t *testing.T) {
 	}
 }
 
+func TestStoredGets(t *testing.T) {
+	conn, _ := fixtureFor(t, 15).newDatabase(t, "")
+	execute(t, conn, `create table t (a text default current_setting('App.Default', true), b text default nullif(current_setting('app.lax', true), ''));
+		alter table t enable row level security; create policy p on t using (a = current_setting('app.policy'));
+		create function f() returns text language plpgsql as $$ begin
+			perform current_setting('work_mem'), NULLIF(current_setting('app.lax_body', TRUE), '')::int, nullif(current_setting('app.strict'), '');
+			execute 'select current_setting(''app.dynamic'', true)';
+			return coalesce(current_setting('app.body', true), 'none'); end $$`)
+	got := strings.Join(AnalyzerOf(t, load(t, conn)).StoredGets(), " ")
+	if want := "app.body app.default app.dynamic app.policy app.strict"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 func TestBuiltCatalog(t *testing.T) {
 	a := SmallAnalyzer(t)
 	for text, want := range map[string]string{
@@ -137,9 +306,10 @@ func TestBadSnapshotsAreRefused(t *testing.T) {
 	for snapshot, want := range map[string]string{
 		``:                                    "read catalog snapshot",
 		`{}`:                                  "damaged",
-		`{"Version":1}`:                       "damaged",
-		`{"Version":1,"Nodes":[{"u":[1]}]}`:   "damaged",
-		`{"Version":2,"Nodes":"a new shape"}`: "has format 2",
+		`{"Version":2}`:                       "damaged",
+		`{"Version":2,"Buckets":[512]}`:       "damaged",
+		`{"Version":3,"Names":"a new shape"}`: "has format 3",
+		`{"Version":2}` + "\n{}":              "damaged",
 	} {
 		if _, err := NewAnalyzer([]byte(snapshot)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", snapshot, err, want)
@@ -148,7 +318,7 @@ func TestBadSnapshotsAreRefused(t *testing.T) {
 }
 
 func BenchmarkCatalog(b *testing.B) {
-	for _, tables := range []int{100, 10_000} {
+	for _, tables := range []int{100, 20_000} {
 		b.Run(fmt.Sprint(tables), func(b *testing.B) {
 			conn, _ := fixtureFor(b, 18).newDatabase(b, "")
 			execute(b, conn, ReadFile(b, "testdata/schema.sql"))
@@ -159,12 +329,22 @@ func BenchmarkCatalog(b *testing.B) {
 			execute(b, conn, "drop server remote cascade")
 			execute(b, conn, "vacuum analyze")
 			snapshot := load(b, conn)
-			b.Run("Fingerprint", func(b *testing.B) {
+			b.Run("Stirred", func(b *testing.B) {
 				for b.Loop() {
-					_, err := Fingerprint(b.Context(), conn)
+					_, err := Stirred(b.Context(), conn)
 					testkit.Must(b, err)
 				}
 			})
+			var f follower
+			f.read(b, conn, Changes{All: true})
+			for name, c := range map[string]Changes{"FullPass": {All: true}, "QuickPass": {}, "ByName": {Names: []string{"t1"}}} {
+				b.Run(name, func(b *testing.B) {
+					for i := 0; b.Loop(); i++ {
+						execute(b, conn, "alter table t1 alter made set default "+[]string{"null", "now()"}[i%2])
+						f.read(b, conn, c)
+					}
+				})
+			}
 			b.Run("LoadCatalog", func(b *testing.B) {
 				for b.Loop() {
 					load(b, conn)
@@ -177,5 +357,20 @@ func BenchmarkCatalog(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+func TestANewStoreMendsWhatIsNewerThanAnothersHorizon(t *testing.T) {
+	conn, _ := fixtureFor(t, 15).newDatabase(t, "")
+	execute(t, conn, `create table t (n int); create unlogged table old (); create function f() returns int language sql as 'select 1'`)
+	var last follower
+	last.read(t, conn, Changes{All: true})
+	execute(t, conn, `create or replace function f() returns int language sql as 'insert into t values (1) returning n'`)
+	next := follower{analyzer: last.analyzer}
+	next.read(t, conn, Changes{Since: last.store.Horizon()})
+	for text, want := range map[string]Flags{"select f()": Writes, "table old": Unlogged, "table t": 0} {
+		if got := next.analyzer.Analyze([]byte(text), Lexing{}).Statements[0].Flags & (Writes | Unlogged); got != want {
+			t.Errorf("%s: got %b, want %b", text, got, want)
+		}
 	}
 }

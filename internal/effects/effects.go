@@ -4,9 +4,11 @@
 // assumed to do everything.
 package effects
 
+import "sync/atomic"
+
 // Flags is a set of effects. A Plain statement without any is a proven read:
 // it may run on a standby, and it may run twice.
-type Flags uint32
+type Flags uint64
 
 const (
 	// Writes means that it may change data or take locks that matter to others.
@@ -61,11 +63,19 @@ const (
 	// SeesTimeout means that a first run under a short statement_timeout could show: it may
 	// read the setting, trap the error, or call setval, which a rollback does not undo.
 	SeesTimeout
+	// Locks means that it may take a lock that needs no xid and that others wait for: LOCK,
+	// or an advisory lock for the transaction.
+	Locks
+	// SetsSequence means that it may call setval, which no rollback undoes.
+	SetsSequence
+	// Exposes means that it may cut short a wait for the standbys, and so show others a commit
+	// that they lack: it commits by itself, other than for upkeep that changes no data, or signals a backend.
+	Exposes
 )
 
 // Unknown is the effects of a statement that is not understood.
 const Unknown = Writes | PrimaryOnly | Outside | Opaque | Unlogged | ForceMarker | Holds | Acquires |
-	Schema | OwnTransaction | ReadsSequence | ReadsAnySetting | TransactionTime
+	Schema | OwnTransaction | ReadsSequence | ReadsAnySetting | TransactionTime | Locks | SetsSequence | Exposes
 
 // Kind names the statements that the proxy must follow one by one.
 type Kind uint8
@@ -109,6 +119,10 @@ type Setting struct {
 	MayBeLocal bool   // whether it does is decided when the statement runs
 	LocalParam int    // and by this bound parameter, if it is not zero
 	Reset      bool   // RESET, or SET TO DEFAULT
+	Resets     bool   // the same within other code, or set_config with NULL
+	MayBeNull  bool   // set_config with a value that is computed
+	ValueParam int    // or that is this bound parameter
+	Lenient    bool   // the reader takes a setting that was never made for an empty one
 }
 
 // Statement is what one statement can do. It is immutable.
@@ -119,11 +133,25 @@ type Statement struct {
 	Chain     bool      // AND CHAIN
 	Assigns   bool      // SET, not LOCAL, of Sets[0] to constants
 	Shows     bool      // SHOW, which looks its setting up when it is parsed
+	IsNotify  bool      // NOTIFY, which takes neither a snapshot nor a lock
+	RunsCode  bool      // it may run a function that is not built in, which could do more than is known of it
+	Needs     Needs     // of its own text
+	Hidden    Needs     // of what Rewrite cannot reach, such as views and functions
+	GetsAny   bool      // it may call current_setting with a name that is computed
+	SetsAny   bool      // it may change, and so make, a setting whose name is computed, if only locally
+	Fetches   bool      // it may run the query of a cursor further
+	Folds     bool      // a plan may keep a custom setting's value, which a function that is labelled IMMUTABLE reads
+	Embeds    bool      // a plan may keep the body or the result of a user's function, as of the role and the time zone that made it
+	Secured   bool      // a policy applies to it, so the server plans it again for each role
+	Namesakes bool      // some of its Sequences share a name, so it most likely means only one of those
 	ReadOnly  bool      // BEGIN READ ONLY
+	Footing   Footing   // of what it writes or locks
 	Isolation Isolation // from BEGIN, SET TRANSACTION or a change of transaction_isolation
 	Sets      []Setting // SET NAMES, SET TIME ZONE and the like are given by their settings' names
 	Gets      []Setting // custom settings only
+	Trapped   []uint32  // OIDs of the sequences whose currval its code may read, trapping the error; 0 for lastval or any
 	Sequences []uint32  // OIDs of the sequences that it may advance or set
+	Changes   *Changes  // with Schema, if it has DDL that is understood
 }
 
 // Query is what the statements of one SQL text can do, in order. Texts that
@@ -131,13 +159,12 @@ type Statement struct {
 type Query struct {
 	Statements []Statement // none for an empty text, one for an unparsed text
 	Shape      string      // the text without its constants, cut short for display
+	ShapeID    uint64      // a hash of all of that
 
-	// Cost and Running belong to the caller, which notes here how the shape has
-	// behaved, and on how many connections it is now.
-	Cost, Running int32
-	// Confirmed belongs to the caller too: it has seen that the snapshot was
-	// still current after this shape first appeared.
+	// Confirmed belongs to the caller: it has asked for what the text names and the catalog lacks.
 	Confirmed bool
+
+	basis atomic.Pointer[basis] // nil if it holds for any catalog
 }
 
 // Lexing is the session state that decides how text is cut into tokens.

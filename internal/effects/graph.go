@@ -1,133 +1,128 @@
 package effects
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
-// loader builds a snapshot's graph from the rows of the catalog. Objects that it
-// has not seen, such as temporary ones, have node 0, which nothing is added to.
+// loader builds some units from the rows of the catalog. A row adds only to
+// those, and refers to other objects by OID, without knowing anything of them.
 type loader struct {
-	snapshot
-	tables    map[uint32]table
-	types     map[uint32]nodeID
-	functions map[uint32]function
-	bySymbol  map[string]uint32 // built-in functions by their C names
-	bodies    map[[2]string]nodeID
+	*builtins
+	database
+	units   map[nodeID]*unit
+	nodes   map[nodeID]*node
+	kinds   map[uint32]byte   // of the relations
+	telling map[uint32]string // users' functions whose arguments matter
 
-	builtinNames, volatileNames []string
-	libraries                   []string
-	typeParts                   [][2]uint32 // a domain or array type, and its base or element
-	domainDefaults              map[uint32][]byte
+	libraries    []string
+	hasCFunction bool
 }
 
-type table struct {
-	index   int // in Relations
-	kind    byte
-	rowType uint32
+// builtins is what initdb has made, which does not change.
+type builtins struct {
+	functions       map[uint32]function
+	bySymbol        map[string]uint32 // by their C names
+	names, volatile []string
 }
 
 type function struct {
-	name      string
-	language  string // empty if built in
-	volatile  bool
-	aggregate bool
-	node      nodeID
-	index     int // in Functions
+	name     string
+	volatile bool
 }
 
-func newLoader() *loader {
-	l := &loader{
-		snapshot: snapshot{Version: snapshotVersion, Nodes: make([]facts, 1)},
-		tables:   map[uint32]table{}, types: map[uint32]nodeID{}, functions: make(map[uint32]function, 4096),
-		bySymbol: make(map[string]uint32, 4096), domainDefaults: map[uint32][]byte{},
-		bodies: map[[2]string]nodeID{}, libraries: []string{"plpgsql", "auto_explain"},
+func newLoader(b *builtins) *loader {
+	return &loader{
+		builtins: b, units: map[nodeID]*unit{}, nodes: map[nodeID]*node{}, kinds: map[uint32]byte{}, telling: map[uint32]string{},
+		libraries: []string{"plpgsql", "auto_explain"},
 	}
-	l.Always, l.DDL = l.newNode(), l.newNode()
-	return l
 }
 
-func (l *loader) newNode() nodeID {
-	l.Nodes = append(l.Nodes, facts{})
-	return nodeID(len(l.Nodes) - 1)
+func (l *loader) newUnit(id nodeID, name string) *unit {
+	l.units[id] = &unit{ID: id, Name: name}
+	return l.units[id]
+}
+
+// node returns a node to add to. If its unit is not being loaded, that is lost.
+func (l *loader) node(id nodeID) *node {
+	n := l.nodes[id]
+	if n == nil {
+		n = &node{ID: id}
+		l.nodes[id] = n
+	}
+	return n
 }
 
 func (l *loader) link(from, to nodeID) {
-	if from != 0 && to != 0 && from != to {
-		l.Nodes[from].Uses = append(l.Nodes[from].Uses, to)
+	if to != 0 && from != to {
+		n := l.node(from)
+		n.Uses = append(n.Uses, to)
 	}
 }
 
-func (l *loader) flag(node nodeID, flags Flags) {
-	if node != 0 {
-		l.Nodes[node].Flags |= flags
-	}
-}
+func (l *loader) flag(id nodeID, flags Flags) { l.node(id).Flags |= flags }
 
 func (l *loader) action(relation uint32, a action) nodeID {
-	if t, ok := l.tables[relation]; ok {
-		return l.Relations[t.index].Actions[a]
+	if relation == 0 {
+		return 0
 	}
-	return 0
+	return nodeOf(ofRelation, relation, a)
 }
 
-func (l *loader) typeNode(oid uint32) nodeID { return l.types[oid] }
+// userNode returns a node of an object, unless that is built in.
+func userNode(k kind, oid uint32, slot action) nodeID {
+	if oid < firstUserOID {
+		return 0
+	}
+	return nodeOf(k, oid, slot)
+}
+
+func (l *loader) typeNode(oid uint32) nodeID { return userNode(ofType, oid, typeValue) }
 
 // addTree adds a stored tree to node, and returns the relations that it reads.
 func (l *loader) addTree(node nodeID, tree []byte) []uint32 {
-	if node == 0 || len(tree) == 0 {
+	if l.units[node.unit()] == nil || len(tree) == 0 {
 		return nil
 	}
 	return l.readTree(node, tree)
 }
 
-// addDefault returns a new node for the default of a column of a known relation.
-func (l *loader) addDefault(relation uint32, column string) nodeID {
-	node := l.newNode()
-	r := &l.Relations[l.tables[relation].index]
+// addDefault returns the node for the default of a column. Column 0 has no name, and is never given.
+func (l *loader) addDefault(relation uint32, number int, column string) nodeID {
+	node := l.action(relation, actColumn+action(number))
 	if !IsASCII(column) && !l.UTF8 {
 		column = ""
 	}
-	r.Defaults = append(r.Defaults, object{Name: column, Node: node})
-	l.link(r.Actions[actDefaults], node)
+	if u := l.units[node.unit()]; u != nil {
+		u.Defaults = append(u.Defaults, object{Name: column, Node: node})
+	}
 	return node
+}
+
+func (l *loader) functionName(oid uint32) string {
+	return cmp.Or(l.functions[oid].name, l.telling[oid])
 }
 
 // useFunction notes that node calls a function with arguments that are not known.
 func (l *loader) useFunction(node nodeID, oid uint32) {
-	f, ok := l.functions[oid]
-	if node == 0 || oid == 0 {
-		return
-	}
-	switch {
-	case !ok:
-		l.flag(node, Unknown)
-	case f.language == "":
+	if f, builtin := l.functions[oid]; builtin {
 		l.flag(node, builtinEffects(f.name, f.volatile))
 	}
-	l.link(node, f.node)
-	if argumentsMatter[f.name] != 0 {
-		l.Nodes[node].Calls = append(l.Nodes[node].Calls, storedCall{Name: f.name})
+	l.link(node, userNode(ofFunction, oid, functionCall))
+	if name := l.functionName(oid); argumentsMatter[name] != 0 {
+		l.node(node).Calls = append(l.node(node).Calls, storedCall{Name: name})
 	}
 }
 
-// useImplied is useFunction for the function behind an operator or a cast. C code
-// that is not volatile is trusted here, as the server's own indexes trust it;
-// otherwise one extension's = would hide every read.
+// useImplied is useFunction for the function behind an operator or a cast.
 func (l *loader) useImplied(node nodeID, oid uint32) {
-	switch f := l.functions[oid]; {
-	case f.language == "c" && !f.volatile:
-	case f.language == "c" && l.Nodes[f.node].Flags == Unknown:
-		l.flag(node, notProven)
-	default:
+	if oid < firstUserOID || l.telling[oid] != "" {
 		l.useFunction(node, oid)
-	}
-}
-
-// indexSupport notes a function of an operator class, which sorts can run too.
-func (l *loader) indexSupport(r row) {
-	if l.functions[r.oid(0)].language != "c" {
-		l.implyForTypes(r.oid(0), r.oid(1), r.oid(2))
+	} else {
+		l.link(node, nodeOf(ofFunction, oid, functionImplied))
 	}
 }
 
@@ -138,42 +133,54 @@ func (l *loader) implyForTypes(function uint32, types ...uint32) {
 		l.useImplied(l.Always, function)
 	}
 	for _, oid := range types {
-		l.useImplied(l.typeNode(oid), function)
+		l.useImplied(userNode(ofDatabase, oid, databaseImplied), function)
 	}
 }
 
-func (l *loader) declareFunction(r row) {
-	f := function{name: r.text(1), language: r.text(2), volatile: r.flag(3), aggregate: r.flag(5), node: l.newNode(), index: len(l.Functions)}
-	l.functions[r.oid(0)] = f
-	l.Functions = append(l.Functions, object{Name: f.name, Node: f.node, Unary: r.flag(4), OfRow: r.flag(4) && r.flag(6)})
-}
-
-func (l *loader) defineFunction(r row) {
-	f, ok := l.functions[r.oid(0)]
-	if !ok {
-		return
-	}
-	var body facts
+func (l *loader) function(r row) {
+	u := l.newUnit(nodeOf(ofFunction, r.oid(0), functionCall), r.text(8))
+	language, volatile, aggregate := r.text(9), r.flag(10), r.flag(12)
+	u.Unary, u.OfRow, u.Varies = r.flag(11), r.flag(11) && r.flag(13), !r.flag(14)
+	var body code
 	switch source := r.text(1); {
-	case f.aggregate:
+	case aggregate:
 	case r[3] != nil:
-		l.addTree(f.node, r[3])
-	case f.language == "sql":
+		l.addTree(u.ID, r[3])
+		l.readsClock(u.ID, wavers)
+	case language == "sql":
 		body.SQL = source
-	case f.language == "plpgsql":
+	case language == "plpgsql":
 		body.PLpgSQL = source
-	case f.language == "internal" && l.bySymbol[source] != 0:
-		l.useFunction(f.node, l.bySymbol[source])
-	case f.language == "c":
-		l.defineCFunction(f, libraryName(r.text(2)), source)
+	case language == "internal" && l.bySymbol[source] != 0:
+		l.useFunction(u.ID, l.bySymbol[source])
+	case language == "c":
+		l.defineCFunction(u, volatile, libraryName(r.text(2)), source)
 	default:
-		l.flag(f.node, Unknown)
+		l.flag(u.ID, Unknown)
 	}
-	rest := l.newNode()
-	l.link(f.node, rest)
-	l.link(f.node, l.bodyNode(body))
+	// Behind an operator or a cast, C code that is not volatile is trusted, as the
+	// server's own indexes trust it; otherwise one extension's = would hide every read.
+	switch implied, flags := u.ID.at(functionImplied), l.node(u.ID).Flags; {
+	case language == "c" && !volatile:
+		l.flag(implied, flags&runsCode)
+	case language == "c" && flags == Unknown:
+		l.flag(implied, notProven)
+	default:
+		l.link(implied, u.ID)
+	}
+	rest := u.ID.at(functionRest)
+	if language == "sql" || language == "plpgsql" {
+		if l.flag(rest, runsCode); r.flag(14) {
+			l.flag(rest, immutable)
+		}
+	}
+	if language == "sql" {
+		l.flag(rest, inlinable)
+	}
+	l.link(u.ID, rest)
+	l.link(u.ID, l.bodyNode(body))
 	if r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
-		l.Functions[f.index].Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
+		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
 	}
 	l.addTree(rest, r[4])
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
@@ -186,42 +193,40 @@ func (l *loader) defineFunction(r row) {
 	}
 }
 
-// bodyNode gives equal bodies one node, since each tenant's schema may have a copy.
-func (l *loader) bodyNode(body facts) nodeID {
-	key := [2]string{body.SQL, body.PLpgSQL}
-	if l.bodies[key] == 0 {
-		l.bodies[key] = l.newNode()
-		l.Nodes[l.bodies[key]] = body
+func (l *loader) bodyNode(body code) nodeID {
+	if !body.hasCode() {
+		return 0
 	}
-	return l.bodies[key]
+	id := nodeID(xxh3.HashString(body.SQL+"\x00"+body.PLpgSQL))<<kindBits | nodeID(ofBody)
+	l.newUnit(id, "")
+	l.node(id).code = body
+	return id
 }
 
 func (l *loader) addSetting(node nodeID, s Setting) {
 	l.flag(node, PrimaryOnly)
-	l.Nodes[node].Sets = append(l.Nodes[node].Sets, s)
+	l.node(node).Sets = append(l.node(node).Sets, s)
 }
 
-func (l *loader) defineCFunction(f function, library, symbol string) {
-	if !slices.Contains(l.libraries, library) {
-		l.libraries = append(l.libraries, library)
-	}
+func (l *loader) defineCFunction(u *unit, volatile bool, library, symbol string) {
+	l.hasCFunction = true
 	flags, known := libraryFlags[library]
 	switch {
-	case !known && f.volatile:
+	case !known && volatile:
 		flags = Unknown
 	case !known:
 		flags = notProven | TransactionTime
 	case library == "pg_trgm" && symbol == "set_limit":
-		l.addSetting(f.node, Setting{Name: "pg_trgm.similarity_threshold"})
-	case strings.HasPrefix(symbol, "crosstab") && argumentsMatter[f.name] == 0:
+		l.addSetting(u.ID, Setting{Name: "pg_trgm.similarity_threshold"})
+	case strings.HasPrefix(symbol, "crosstab") && argumentsMatter[u.Name] == 0:
 		flags = notProven // a user's own name for it
 	}
-	l.flag(f.node, flags|symbolFlags[symbol])
+	l.flag(u.ID, flags|symbolFlags[symbol])
 }
 
 func (l *loader) aggregate(r row) {
 	for i := 1; i < len(r); i++ {
-		l.useFunction(l.functions[r.oid(0)].node, r.oid(i))
+		l.useFunction(nodeOf(ofFunction, r.oid(0), functionCall), r.oid(i))
 	}
 }
 
@@ -233,7 +238,7 @@ func (l *loader) operator(r row) {
 		l.implyForTypes(r.oid(1), r.oid(2), r.oid(3))
 		return
 	}
-	node := l.newNode()
+	node := nodeOf(ofDatabase, r.oid(4), databaseOperator)
 	l.Operators = append(l.Operators, object{Name: r.text(0), Node: node})
 	l.useImplied(node, r.oid(1))
 }
@@ -248,80 +253,39 @@ func (l *loader) cast(r row) {
 		}
 		return
 	}
-	node := l.typeNode(r.oid(2))
-	if node == 0 && r.oid(2) < firstUserOID {
-		node = l.newNode()
-		l.Types = append(l.Types, object{Name: r.text(4), Node: node})
+	node := userNode(ofDatabase, r.oid(2), databaseImplied)
+	if node == 0 {
+		node = nodeOf(ofDatabase, r.oid(5), databaseCast)
+		l.Casts = append(l.Casts, object{Name: r.text(4), Node: node})
 	}
 	l.useImplied(node, r.oid(0))
 }
 
-// finish completes the graph, and drops the nodes from which no effect is reached.
-func (l *loader) finish() *snapshot {
-	for _, pair := range l.typeParts {
-		l.link(l.typeNode(pair[0]), l.typeNode(pair[1]))
-	}
-	for _, t := range l.tables {
-		l.link(l.Relations[t.index].Actions[actRead], l.typeNode(t.rowType))
-	}
-	l.Builtins, l.Volatile = joinDistinct(l.builtinNames), joinDistinct(l.volatileNames)
-	l.ModulePrefixes = strings.Fields(joinDistinct(l.ModulePrefixes))
-
-	renumbered := make([]nodeID, len(l.Nodes))
-	kept := make([]facts, 1)
-	for id, live := range l.liveNodes() {
-		if live {
-			renumbered[id] = nodeID(len(kept))
-			kept = append(kept, l.Nodes[id])
+// finish gives the units their nodes, so that one catalog always gives the same bytes.
+func (l *loader) finish() {
+	idle := func(id nodeID) bool { return l.nodes[id] == nil || !l.nodes[id].acts() && len(l.nodes[id].Uses) == 0 }
+	for _, u := range l.units {
+		u.Defaults = slices.DeleteFunc(u.Defaults, func(o object) bool { return idle(o.Node) })
+		for _, column := range u.Defaults {
+			l.link(u.ID.at(actDefaults), column.Node)
 		}
 	}
-	for i := range kept {
-		uses := kept[i].Uses
-		for j, id := range uses {
-			uses[j] = renumbered[id]
-		}
-		slices.Sort(uses)
-		kept[i].Uses = slices.DeleteFunc(slices.Compact(uses), func(id nodeID) bool { return id == 0 })
-	}
-	l.Nodes = kept
-	l.eachLink(func(id *nodeID) { *id = renumbered[*id] })
-	idle := func(o object) bool { return o.Node == 0 }
-	l.Operators = slices.DeleteFunc(l.Operators, idle)
-	for i := range l.Relations {
-		l.Relations[i].Defaults = slices.DeleteFunc(l.Relations[i].Defaults, idle)
-	}
-	// A type can be called like a function, but not a table's row type or an array.
-	rowTypes := map[string]bool{}
-	for _, r := range l.Relations {
-		rowTypes[r.Name] = true
-	}
-	l.Types = slices.DeleteFunc(l.Types, func(o object) bool { return idle(o) && (rowTypes[o.Name] || strings.HasPrefix(o.Name, "_")) })
-	return &l.snapshot
-}
-
-func (l *loader) liveNodes() []bool {
-	live := make([]bool, len(l.Nodes))
-	users := make([][]nodeID, len(l.Nodes))
-	var pending []nodeID
-	for id, f := range l.Nodes {
-		for _, used := range f.Uses {
-			users[used] = append(users[used], nodeID(id))
-		}
-		if f.Flags != 0 || f.hasCode() {
-			pending = append(pending, nodeID(id))
+	for id, n := range l.nodes {
+		if u := l.units[id.unit()]; u != nil && !idle(id) {
+			slices.Sort(n.Uses)
+			n.Uses, u.Nodes = slices.Compact(n.Uses), append(u.Nodes, n)
 		}
 	}
-	for len(pending) > 0 {
-		id := pending[len(pending)-1]
-		if pending = pending[:len(pending)-1]; !live[id] {
-			live[id] = true
-			pending = append(pending, users[id]...)
-		}
+	for _, u := range l.units {
+		slices.SortFunc(u.Nodes, func(a, b *node) int { return cmp.Compare(a.ID, b.ID) })
 	}
-	return live
+	if u := l.units[databaseUnit]; u != nil {
+		l.Builtins, l.Volatile = joinDistinct(l.names), joinDistinct(l.volatile)
+		l.ModulePrefixes = strings.Fields(joinDistinct(l.ModulePrefixes))
+		u.Database = &l.database
+	}
 }
 
 func joinDistinct(names []string) string {
-	slices.Sort(names)
-	return strings.Join(slices.Compact(names), " ")
+	return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), " ")
 }

@@ -45,7 +45,8 @@ func SmallAnalyzer(t testing.TB) *Analyzer {
 
 var (
 	flagNames = strings.Fields(`Writes PrimaryOnly Outside Opaque Unlogged ForceMarker Holds Schema OwnTransaction
-		NeedsBlock CopyIn ReadsSequence ReadsAnySetting ResetsAll TransactionTime Unparsed Acquires SessionLock Deferred SeesTimeout`)
+		NeedsBlock CopyIn ReadsSequence ReadsAnySetting ResetsAll TransactionTime Unparsed Acquires SessionLock Deferred SeesTimeout
+		Locks SetsSequence Exposes`)
 	kindNames = strings.Fields(`Plain Begin StartTransaction Commit Rollback Savepoint Release RollbackTo
 		PrepareTransaction Prepare Execute Deallocate DeallocateAll DiscardAll DiscardSequences Listen Unlisten`)
 )
@@ -93,7 +94,8 @@ func describeStatement(s Statement, sequences map[uint32]string) string {
 			if setting.Param > 0 {
 				word += fmt.Sprint("$", setting.Param)
 			}
-			words = append(words, word+map[bool]string{true: "/local"}[setting.Local]+map[bool]string{true: "/reset"}[setting.Reset])
+			words = append(words, word+map[bool]string{true: "/local"}[setting.Local]+map[bool]string{true: "/reset"}[setting.Reset]+
+				map[bool]string{true: "/lenient"}[setting.Lenient])
 		}
 	}
 	for _, oid := range s.Sequences {
@@ -130,7 +132,7 @@ func ReadCases(t testing.TB) []Case {
 // Uncached is Analyze without its cache.
 func Uncached(a *Analyzer, text string, lexing Lexing) []Statement {
 	s := scanner{text: []byte(text), dialect: lexing.dialect()}
-	if plain := a.catalog.plainSelect(s, false); plain != nil {
+	if plain, _ := a.catalog.plainSelect(s, false); plain != nil {
 		return plain
 	}
 	return newAnalysis(a.catalog).statements(s, nil)
@@ -139,7 +141,7 @@ func Uncached(a *Analyzer, text string, lexing Lexing) []Statement {
 // BothWays analyses text without the parser, if it can, and with it.
 func BothWays(a *Analyzer, text string) (plain, parsed []Statement) {
 	s := scanner{text: []byte(text)}
-	if plain = a.catalog.plainSelect(s, false); plain == nil {
+	if plain, _ = a.catalog.plainSelect(s, false); plain == nil {
 		return nil, nil
 	}
 	return plain, newAnalysis(a.catalog).statements(s, nil)

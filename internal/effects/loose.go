@@ -32,7 +32,7 @@ func (w *walker) loosely(s scanner) bool {
 	inner.Flags |= notProven | TransactionTime
 	inner.use(w.catalog.Always)
 	if ddl {
-		inner.Flags |= changesSchema
+		inner.Flags, inner.Changes = inner.Flags|changesSchema, append(inner.Changes, hole)
 		inner.use(w.catalog.DDL)
 	}
 	actions := inner.looseActions(s, first)
@@ -48,6 +48,9 @@ func (w *walker) loosely(s scanner) bool {
 		if !t.isName() {
 			continue
 		}
+		if s.is(t, "limit", "offset", "fetch", "skip", "tablesample") {
+			inner.Flags |= leans | wavers
+		}
 		ahead := s
 		m := mention{name: s.name(t), isTable: s.is(previous, "from", "join", "into", "update", "table", "truncate", "only", ".")}
 		m.isCalled = ahead.peekByte() == '(' && !s.is(previous, "into", "as", "with", "recursive", "table", "on", "::", ")")
@@ -60,7 +63,7 @@ func (w *walker) loosely(s scanner) bool {
 			inner.useType(m.name)
 		}
 		_, builtin := w.catalog.builtins[m.name]
-		exists := builtin || len(w.catalog.functions[m.name]) > 0
+		exists := builtin || len(w.find(m.name).functions) > 0
 		if exists && ahead.peekByte() == '(' || m.isCalled && (t.kind == tokenQuoted || !isKeyword(m.name)) {
 			inner.function("", m.name, nil)
 		} else if s.is(previous, ".") {
@@ -90,9 +93,11 @@ func (w *walker) looseActions(s scanner, t token) []action {
 		case s.is(t, "into") && !s.is(previous, "insert", "merge"):
 			w.Flags |= changesSchema
 		case s.is(t, "concurrently") && w.nesting == 0:
-			w.Flags |= OwnTransaction
+			w.Flags |= commits
 		case s.is(t, "temp", "temporary", "pg_temp") && w.Flags&Holds != 0:
 			w.Flags |= Acquires
+		case s.is(t, "lock"):
+			w.Flags |= Locks
 		case s.is(t, "unlogged"):
 			w.Flags |= Unlogged
 		}

@@ -66,7 +66,8 @@ func execute(t testing.TB, conn *pgconn.PgConn, sql string) [][][]byte {
 
 func load(t testing.TB, conn *pgconn.PgConn) []byte {
 	t.Helper()
-	snapshot, err := LoadCatalog(testkit.Context(t), conn)
-	testkit.Must(t, err)
+	var s Store
+	testkit.Must(t, s.Read(testkit.Context(t), conn, Changes{All: true}))
+	snapshot, _ := s.Since(nil)
 	return snapshot
 }

@@ -21,6 +21,7 @@ type treeNode struct {
 	dataType uint32
 	datum    []byte
 	args     []treeNode
+	call     int // its place among the node's Calls, from 1
 
 	command, target int // of a query; target counts in tables from 1
 	tables          []treeNode
@@ -113,6 +114,7 @@ func (r *treeReader) object() treeNode {
 			r.value(field, nil)
 		}
 	}
+	r.flag(r.node, nodeEffects(n.tag))
 	switch n.tag {
 	case "FUNCEXPR":
 		return r.call(n)
@@ -124,6 +126,11 @@ func (r *treeReader) object() treeNode {
 		if timeTypes[n.dataType] {
 			r.flag(r.node, TransactionTime) // the text may be 'now'
 		}
+	case "NULLIFEXPR", "COALESCEEXPR":
+		if len(n.args) == 2 && n.args[0].call > 0 && n.args[1].constant() == "" {
+			call := &r.loader.node(r.node).Calls[n.args[0].call-1]
+			call.Lenient = argumentsMatter[call.Name] == getsSetting
+		}
 	case "SETTODEFAULT":
 		r.defaults = true
 	case "QUERY":
@@ -133,10 +140,13 @@ func (r *treeReader) object() treeNode {
 }
 
 func (r *treeReader) field(n *treeNode, name, value string) {
+	if flags := storedFooting(name, value); flags != 0 {
+		r.flag(r.node, flags)
+	}
 	switch name {
 	case "funcid":
 		n.function = parseOID(value)
-	case "aggfnoid", "winfnoid", "tsmhandler":
+	case "tsmhandler":
 		r.useFunction(r.node, parseOID(value))
 	case "opfuncid":
 		r.useImplied(r.node, parseOID(value))
@@ -148,6 +158,8 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 			r.relations = append(r.relations, n.relation)
 			r.link(r.node, r.action(n.relation, actRead))
 		}
+	case "selectedCols":
+		r.selectsScans(n.relation)
 	case "commandType":
 		n.command = int(parseOID(value))
 	case "resultRelation":
@@ -168,6 +180,9 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 		n.onConflict = value == "{"
 		r.value(value, nil)
 	default:
+		if namesFunction(name) {
+			r.useFunction(r.node, parseOID(value))
+		}
 		r.value(value, nil)
 	}
 }
@@ -193,22 +208,23 @@ func (r *treeReader) query(n treeNode) {
 }
 
 func (r *treeReader) call(n treeNode) treeNode {
-	name := r.functions[n.function].name
+	name := r.functionName(n.function)
 	switch role := argumentsMatter[name]; {
 	case name == "regclass" && len(n.args) == 1:
 		return n.args[0]
 	case role == 0:
 		r.useFunction(r.node, n.function)
-	case role == advancesSequence && n.function < firstUserOID && n.args[0].dataType == typeRegclass && len(n.args[0].datum) == 8:
-		r.flag(r.node, advances)
+	case role == advancesSequence && n.function < firstUserOID && len(n.args) > 0 && n.args[0].dataType == typeRegclass && len(n.args[0].datum) == 8:
+		r.flag(r.node, sequenceFlags(name))
 		r.link(r.node, r.action(uint32(binary.NativeEndian.Uint64(n.args[0].datum)), actAdvance))
 	default:
 		call := storedCall{Name: name}
 		for _, arg := range n.args {
 			call.Args = append(call.Args, arg.constant())
 		}
-		r.Nodes[r.node].Calls = append(r.Nodes[r.node].Calls, call)
-		r.link(r.node, r.functions[n.function].node)
+		r.loader.node(r.node).Calls = append(r.loader.node(r.node).Calls, call)
+		n.call = len(r.loader.node(r.node).Calls)
+		r.link(r.node, userNode(ofFunction, n.function, functionCall))
 	}
 	return n
 }

@@ -65,6 +65,7 @@ type plainReader struct {
 	// Space for what would otherwise be allocated for each text.
 	lowerCaseSpace [maxNameLength]byte
 	placeSpace     [8]uint8
+	nameSpace      [32]string
 	ownAnalysis    analysis
 	ownStatement   Statement
 	ownSource      source
@@ -77,10 +78,10 @@ var noEffects = []Statement{{}}
 
 // plainSelect analyses text if it is one plain SELECT, and otherwise returns nil.
 // If hurried, it also returns nil rather than read a function's body.
-func (c *catalog) plainSelect(s scanner, hurried bool) []Statement {
+func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 	first := s.code()
-	if !s.is(first, "select") || c.castsToBuiltins {
-		return nil
+	if !s.is(first, "select") {
+		return nil, nil
 	}
 	r := plainReaders.Get().(*plainReader)
 	defer func() {
@@ -90,22 +91,25 @@ func (c *catalog) plainSelect(s scanner, hurried bool) []Statement {
 	r.analysis, r.top, r.src = &r.ownAnalysis, &r.ownStatement, &r.ownSource
 	r.catalog, r.hurried, r.scanner, r.ownSource.scanner, r.ahead = c, hurried, s, s, first
 	r.places = append(r.placeSpace[:0], inSelectList)
+	if r.ownAnalysis.names = append(r.nameSpace[:0], anyWord); r.anyActs(c.keywordCasts) {
+		return nil, nil
+	}
 	r.use(c.Always)
 	for r.advance(); r.token.kind != tokenEnd; r.advance() {
 		if !r.read() {
-			return nil
+			return nil, nil
 		}
 	}
 	if r.wantsRelation || len(r.places) != 1 {
-		return nil
+		return nil, nil
 	}
 	switch st := r.finish(); {
-	case r.gaveUp:
-		return nil
-	case st.Flags == 0 && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
-		return noEffects
+	case r.gaveUp, st.Footing != Firm: // which rows it reads matters then
+		return nil, nil
+	case st.Flags == 0 && st.Hidden == 0 && !st.RunsCode && !st.Secured && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
+		return noEffects, r.basis()
 	default:
-		return []Statement{st}
+		return []Statement{st}, r.basis()
 	}
 }
 
@@ -165,7 +169,7 @@ func (r *plainReader) plainName() []byte {
 func (r *plainReader) readName(place *uint8) bool {
 	name := r.plainName()
 	// Any name may be a type's, in a cast or before a literal.
-	if len(name) == 0 || r.catalog.typeHasEffects[string(name)] {
+	if len(name) == 0 || !r.wantsRelation && r.typeActs(name) {
 		return false
 	}
 	meaning, qualified, called := cueNone, r.is(r.before, "."), r.is(r.ahead, "(")
@@ -195,7 +199,7 @@ func (r *plainReader) readName(place *uint8) bool {
 	case called && meaning != cueOpens && meaning != cueClause && meaning != cueFrom:
 		r.calling = true
 		return !qualified && r.readCall(string(name))
-	case qualified && len(r.catalog.functions[string(name)]) > 0:
+	case qualified && len(r.catalog.named(string(name)).functions) > 0:
 		r.field(string(name), true)
 	}
 	return true
@@ -210,14 +214,17 @@ func (r *plainReader) readRelation(name string) bool {
 			return false
 		}
 	}
-	r.wantsRelation = false
+	if _, replaced := standInViews[name]; replaced {
+		return false
+	}
+	r.wantsRelation, r.Flags = false, r.Flags|leans
 	r.act(schema, name, actRead)
 	return !r.is(r.ahead, ".", "(")
 }
 
 func (r *plainReader) readCall(name string) bool {
 	_, builtin := r.catalog.builtins[name]
-	if r.catalog.telling[name] || !builtin && len(r.catalog.functions[name]) == 0 && r.catalog.Builtins != "" {
+	if hiddenInCall(name) != 0 || r.catalog.telling[name] || !builtin && len(r.catalog.named(name).functions) == 0 && r.catalog.Builtins != "" {
 		return false
 	}
 	r.function("", name, nil)

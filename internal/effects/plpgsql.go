@@ -54,6 +54,7 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 	w.within(len(text), func(inner *walker) {
 		body := cutter{scanner: inner.scan(text), variables: variables{}}
 		maps.Copy(body.variables, params)
+		defer inner.noteTrap(&body, len(inner.Currvals))
 		if !body.cut() {
 			inner.Flags |= Unknown
 		}
@@ -112,6 +113,8 @@ type cutter struct {
 	variables variables
 	types     []string
 	flags     Flags
+
+	trapsUndefined bool
 }
 
 // cut tells whether the body could be read.
@@ -204,6 +207,7 @@ func (c *cutter) step(tokens []token) []token {
 		if slices.ContainsFunc(condition, c.namesCancel) {
 			c.flags |= SeesTimeout
 		}
+		c.trapsUndefined = c.trapsUndefined || c.is(first, "when") && slices.ContainsFunc(condition, c.namesUndefined)
 		c.expression(condition)
 		return rest
 	case c.is(first, "for", "foreach"):

@@ -13,9 +13,7 @@ import (
 func (w *walker) visit(node any) {
 	switch n := node.(type) {
 	case *pg.Node:
-		if n != nil && n.Node != nil {
-			w.children(n.Node)
-		}
+		w.children(n)
 		return
 	case *pg.A_Const, *pg.ParamRef, *pg.String, *pg.Alias, *pg.WithClause:
 		return
@@ -37,6 +35,14 @@ func (w *walker) visit(node any) {
 	case *pg.MergeStmt:
 		w.withCTEs(n.WithClause, func() { w.modify(n, n.Relation, mergeActions(n)...) })
 		return
+	case *pg.A_Expr:
+		if n.Kind == pg.A_Expr_Kind_AEXPR_NULLIF && w.lenientRead(n.Lexpr, n.Rexpr) {
+			return
+		}
+	case *pg.CoalesceExpr:
+		if len(n.Args) == 2 && w.lenientRead(n.Args[0], n.Args[1]) {
+			return
+		}
 	case *pg.LockingClause:
 		w.Flags |= writes
 		return
@@ -52,7 +58,7 @@ func (w *walker) visit(node any) {
 func (w *walker) expression(node any) {
 	switch n := node.(type) {
 	case *pg.RangeVar:
-		if n.Schemaname != "" || !slices.Contains(w.ctes, w.src.resolve(n.Relname)) {
+		if (n.Schemaname != "" || !slices.Contains(w.ctes, w.src.resolve(n.Relname))) && !w.standInView(n) {
 			w.actOn(n, actRead)
 		}
 	case *pg.FuncCall:
@@ -68,6 +74,7 @@ func (w *walker) expression(node any) {
 		w.hasScalarAlias = true
 	case *pg.A_Expr:
 		w.operator(n.Name)
+		w.comparison(n)
 	case *pg.SubLink:
 		w.operator(n.OperName)
 	case *pg.SortBy:
@@ -99,9 +106,10 @@ func (w *walker) operator(parts []*pg.Node) {
 }
 
 func (w *walker) useType(name string) bool {
-	found := w.catalog.types.find(name, w.comparable())
+	found := w.find(name).types
 	w.useAll(found)
-	return len(found) > 0
+	w.useAll(w.catalog.casts[name])
+	return slices.ContainsFunc(found, func(o object) bool { return o.Callable })
 }
 
 func (w *walker) fields(fields []*pg.Node, ofRow bool) {
@@ -119,14 +127,14 @@ func (w *walker) field(name string, ofRow bool) {
 	if name == "" || strings.Contains(name, hole) {
 		return
 	}
-	for _, f := range w.catalog.functions.find(name, w.comparable()) {
+	for _, f := range w.find(name).functions {
 		if f.OfRow || f.Unary && !ofRow {
 			w.use(f.Node)
 		}
 	}
 	if _, builtin := w.catalog.builtins[name]; builtin && !ofRow {
 		w.callWith(name, nil)
-		w.Flags |= builtinFlags[name] &^ TransactionTime
+		w.Flags |= builtinFlags[name]&^TransactionTime | hiddenInCall(name)
 	}
 }
 
@@ -225,9 +233,17 @@ func (w *walker) visitAll(nodes []*pg.Node) {
 // childFields caches, for each type of node, the fields that hold other nodes.
 var childFields sync.Map
 
-// children visits every node that node points to. It goes by reflection, so no
+func (w *walker) children(node any) { eachChild(node, w.visit) }
+
+// eachChild visits every node that node points to. It goes by reflection, so no
 // corner of the grammar can hide a call.
-func (w *walker) children(node any) {
+func eachChild(node any, visit func(any)) {
+	if n, wraps := node.(*pg.Node); wraps {
+		if n == nil || n.Node == nil {
+			return
+		}
+		node = n.Node
+	}
 	value := reflect.ValueOf(node).Elem()
 	fields, ok := childFields.Load(value.Type())
 	if !ok {
@@ -244,9 +260,11 @@ func (w *walker) children(node any) {
 		switch field := value.Field(i); {
 		case field.IsNil():
 		case field.Kind() == reflect.Pointer:
-			w.visit(field.Interface())
+			visit(field.Interface())
 		default:
-			w.visitAll(*field.Addr().Interface().(*[]*pg.Node))
+			for _, n := range *field.Addr().Interface().(*[]*pg.Node) {
+				visit(n)
+			}
 		}
 	}
 }

@@ -121,7 +121,7 @@ func FuzzAnalyze(f *testing.F) {
 	a := SmallAnalyzer(f)
 	f.Fuzz(func(t *testing.T, text, constant string, choice uint8) {
 		lexing := Lexing{BackslashEscapes: choice&1 != 0, Encoding: []string{"UTF8", "LATIN1", "SJIS", "GBK"}[choice>>1%4]}
-		RewriteSequenceCalls([]byte(text), lexing)
+		Rewrite([]byte(text), lexing, []Statement{{Flags: ReadsSequence, Needs: ^Needs(0)}}, ^Needs(0), 1)
 		checkKey(t, scanner{text: []byte(text), dialect: lexing.dialect()})
 		a.Analyze([]byte(text), lexing)
 		if places := simpleString.FindAllStringIndex(text, -1); len(places) > 0 {

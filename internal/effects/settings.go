@@ -43,10 +43,15 @@ func (w *walker) settingName(written string) (string, bool) {
 // get notes that the statement reads a setting.
 func (w *walker) get(written string) {
 	switch name, known := w.settingName(written); {
-	case !known || name == "all":
+	case !known:
+		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting | getsAny
+	case name == "all":
 		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting
 	case strings.Contains(name, "."):
 		w.Gets = append(w.Gets, Setting{Name: name})
+	case name == "idle_session_timeout", strings.HasPrefix(name, "log_"), strings.HasPrefix(name, "track_"):
+		w.Flags |= PrimaryOnly
+		w.Gets = append(w.Gets, Setting{Name: name}) // a backend need not have the session's value
 	case transactionModes[name]:
 		w.Flags |= PrimaryOnly | TransactionTime
 	case name == "statement_timeout":
@@ -60,6 +65,9 @@ func (w *walker) get(written string) {
 func (w *walker) set(written string, local, reset bool) {
 	w.Flags |= PrimaryOnly
 	name, known := w.settingName(written)
+	if !known {
+		w.Flags |= setsAny
+	}
 	switch {
 	case !known && local && strings.Contains(name[:asciiPrefix(name)], "."):
 		return // some custom setting, which ends with the transaction
@@ -73,7 +81,7 @@ func (w *walker) set(written string, local, reset bool) {
 		return
 	}
 	// Code may skip its RESET, so only a statement of its own is sure to reset.
-	w.Sets = append(w.Sets, Setting{Name: name, Local: local || transactionModes[name], Reset: reset && w.top != nil})
+	w.Sets = append(w.Sets, Setting{Name: name, Local: local || transactionModes[name], Reset: reset && w.top != nil, Resets: reset && w.top == nil})
 	if name == "session_authorization" {
 		w.set("role", local, true)
 	}
@@ -81,7 +89,7 @@ func (w *walker) set(written string, local, reset bool) {
 
 func (w *walker) resetAll() {
 	if w.top == nil {
-		w.Flags |= opaque
+		w.Flags |= opaque | ResetsAllInCode.hidden()
 	} else {
 		w.Flags |= PrimaryOnly | ResetsAll
 	}
@@ -153,6 +161,19 @@ func (w *walker) setModes(n *pg.VariableSetStmt) {
 		if name == "transaction_isolation" {
 			w.Isolation = max(w.Isolation, isolationOf(mode.GetDefElem().Arg.GetAConst().GetSval().GetSval()))
 		}
+	}
+}
+
+// stores analyses the SET clause of a role, a database or a routine. The server makes a custom setting just to check it.
+func (w *walker) stores(clause *pg.VariableSetStmt) {
+	if name := w.dottedName(clause.GetName()); strings.Contains(name, ".") {
+		w.set(name, true, false)
+	}
+}
+
+func (w *walker) storesAll(options []*pg.Node) {
+	for _, option := range options {
+		w.stores(option.GetDefElem().GetArg().GetVariableSetStmt())
 	}
 }
 

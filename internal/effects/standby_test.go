@@ -89,6 +89,10 @@ func TestEveryBuiltinThatSQLCanCallIsUnderstood(t *testing.T) {
 	})
 }
 
+func rewriteSequences(text string) *Rewritten {
+	return Rewrite([]byte(text), Lexing{}, []Statement{{Flags: ReadsSequence}}, 0, 0)
+}
+
 func TestRewriteSequenceCalls(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
@@ -112,7 +116,7 @@ func TestRewriteSequenceCalls(t *testing.T) {
 			if strings.Contains(c.text, "$1") {
 				params = [][]byte{[]byte("t_id_seq")}
 			}
-			rewritten := string(RewriteSequenceCalls([]byte(c.text), Lexing{}))
+			rewritten := string(rewriteSequences(c.text).Text)
 			execute(t, conn, "reset all")
 			direct, unset := run(c.text, params...), run(rewritten, params...)
 			execute(t, conn, fmt.Sprintf("set holdfast.sequences = ',1%s=9,0=7,%[1]s=42,'", oid))
@@ -127,15 +131,15 @@ func TestRewriteSequenceCalls(t *testing.T) {
 		}
 		for _, text := range []string{`select 'é', currval('missing')`, `select lastval(), 'é', currval('s'), oops`, `select oops, lastval()`, `select lastval() +`} {
 			var direct, rewritten *pgconn.PgError
-			if !errors.As(run(text).Err, &direct) || !errors.As(run(string(RewriteSequenceCalls([]byte(text), Lexing{}))).Err, &rewritten) {
+			if !errors.As(run(text).Err, &direct) || !errors.As(run(string(rewriteSequences(text).Text)).Err, &rewritten) {
 				t.Fatalf("%s did not fail", text)
 			}
-			if got := PositionBeforeRewrite([]byte(text), Lexing{}, int(rewritten.Position)); got != int(direct.Position) {
+			if got := rewriteSequences(text).PositionBefore(int(rewritten.Position)); got != int(direct.Position) {
 				t.Errorf("%s: the error is at %d, want %d", text, got, direct.Position)
 			}
 		}
 		execute(t, conn, "set holdfast.sequences = ',0=lost,'")
-		if err := run(string(RewriteSequenceCalls([]byte("select lastval()"), Lexing{}))).Err; err == nil || !strings.Contains(err.Error(), "lost") {
+		if err := run(string(rewriteSequences("select lastval()").Text)).Err; err == nil || !strings.Contains(err.Error(), "lost") {
 			t.Errorf("a lost value gave %v", err)
 		}
 	})
@@ -151,8 +155,8 @@ func TestRewriteLeavesOtherTextAlone(t *testing.T) {
 		`insert into currval (a) values (1)`,
 		`select currval('s'`,
 	} {
-		if got := RewriteSequenceCalls([]byte(text), Lexing{}); got != nil {
-			t.Errorf("%s became %s", text, got)
+		if got := rewriteSequences(text); got != nil {
+			t.Errorf("%s became %s", text, got.Text)
 		}
 	}
 }

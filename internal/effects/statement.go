@@ -2,6 +2,7 @@ package effects
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -12,6 +13,9 @@ func (w *walker) statement(tree *pg.Node) {
 	switch n := tree.Node.(type) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt,
 		*pg.Node_MergeStmt, *pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt:
+		if tree.GetCallStmt() != nil {
+			w.Flags |= runsCode
+		}
 		w.use(w.catalog.Always)
 		w.visit(tree)
 	case *pg.Node_ExplainStmt:
@@ -30,15 +34,21 @@ func (w *walker) statement(tree *pg.Node) {
 	case *pg.Node_CopyStmt:
 		w.copy(n.CopyStmt)
 	case *pg.Node_DoStmt:
-		w.code(w.options(n.DoStmt.Args), "plpgsql")
+		w.Flags |= runsCode
+		if w.code(w.options(n.DoStmt.Args), "plpgsql"); w.Flags&Unknown == Unknown {
+			w.Changes = append(w.Changes, hole) // this is how migrations run computed DDL
+		}
 	case *pg.Node_TruncateStmt:
 		for _, r := range n.TruncateStmt.Relations {
 			w.write(r.GetRangeVar(), actTruncate)
 		}
 	case *pg.Node_NotifyStmt:
 		w.Flags |= writes | ForceMarker
+		if w.need(Notifies); w.top != nil {
+			w.top.IsNotify = true
+		}
 	case *pg.Node_LockStmt:
-		w.Flags |= writes | NeedsBlock
+		w.Flags |= writes | NeedsBlock | Locks
 	case *pg.Node_ConstraintsSetStmt:
 		w.Flags |= writes | NeedsBlock // it runs the deferred triggers
 	default:
@@ -73,17 +83,17 @@ func (w *walker) sessionStatement(tree *pg.Node) bool {
 	case *pg.Node_DeclareCursorStmt:
 		const withHold = 0x20 // CURSOR_OPT_HOLD
 		if n.DeclareCursorStmt.Options&withHold != 0 {
-			w.Flags |= PrimaryOnly | Holds | Acquires | ForceMarker
+			w.Flags |= PrimaryOnly | Holds | Acquires | ForceMarker | heldCursor
 		} else {
 			w.Flags |= PrimaryOnly | NeedsBlock
 		}
 		w.statement(n.DeclareCursorStmt.Query)
 	case *pg.Node_FetchStmt:
-		w.Flags |= writes // the cursor's other effects are reported where it is declared
+		w.Flags |= writes | fetches // the cursor's other effects are reported where it is declared
 	case *pg.Node_ClosePortalStmt:
 		w.Flags |= PrimaryOnly | Holds
 	case *pg.Node_LoadStmt:
-		w.Flags |= opaque
+		w.Flags |= opaque | runsCode
 	default:
 		return false
 	}
@@ -94,7 +104,7 @@ func (w *walker) sessionStatement(tree *pg.Node) bool {
 // the proxy cannot tell whether it ran, so its state cannot be named.
 func (w *walker) named(kind Kind, name string) {
 	if w.top == nil {
-		w.Flags |= opaque
+		w.Flags |= opaque | changedByName[kind].hidden()
 		return
 	}
 	w.top.Kind, w.top.Name = kind, w.src.resolve(name)
@@ -125,14 +135,14 @@ var transactionKinds = map[pg.TransactionStmtKind]struct {
 	pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:         {Savepoint, NeedsBlock},
 	pg.TransactionStmtKind_TRANS_STMT_RELEASE:           {Release, NeedsBlock},
 	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:       {RollbackTo, NeedsBlock},
-	pg.TransactionStmtKind_TRANS_STMT_PREPARE:           {PrepareTransaction, writes | OwnTransaction},
-	pg.TransactionStmtKind_TRANS_STMT_COMMIT_PREPARED:   {Plain, writes | OwnTransaction | Schema},
-	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_PREPARED: {Plain, writes | OwnTransaction},
+	pg.TransactionStmtKind_TRANS_STMT_PREPARE:           {PrepareTransaction, writes | commits},
+	pg.TransactionStmtKind_TRANS_STMT_COMMIT_PREPARED:   {Plain, writes | commits | Schema},
+	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_PREPARED: {Plain, writes | commits},
 }
 
 func (w *walker) transaction(n *pg.TransactionStmt) {
 	if w.top == nil {
-		w.Flags |= writes | OwnTransaction
+		w.Flags |= writes | commits
 		return
 	}
 	known := transactionKinds[n.Kind]
@@ -208,22 +218,30 @@ func (w *walker) code(options map[string]*pg.Node, language string) {
 func (w *walker) maintenance(tree *pg.Node) bool {
 	switch n := tree.Node.(type) {
 	case *pg.Node_VacuumStmt:
-		w.Flags |= writes
+		w.Flags |= writes | runsCode // that of any table's indexes
 		if n.VacuumStmt.IsVacuumcmd {
 			w.Flags |= OwnTransaction
 		}
 	case *pg.Node_ClusterStmt, *pg.Node_ReindexStmt:
-		w.Flags |= writes | OwnTransaction
+		w.Flags |= writes | commits | runsCode
 		w.use(w.catalog.DDL)
-	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt, *pg.Node_AlterSystemStmt,
-		*pg.Node_CreateTableSpaceStmt, *pg.Node_DropTableSpaceStmt,
-		*pg.Node_CreateSubscriptionStmt, *pg.Node_AlterSubscriptionStmt, *pg.Node_DropSubscriptionStmt:
-		w.Flags |= outside | OwnTransaction
+	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt,
+		*pg.Node_CreateTableSpaceStmt, *pg.Node_DropTableSpaceStmt, *pg.Node_DropSubscriptionStmt:
+		w.Flags |= outside | commits
+	case *pg.Node_AlterSystemStmt:
+		w.Flags |= outside | commits
+		w.need(AltersSystem)
+	case *pg.Node_CreateSubscriptionStmt, *pg.Node_AlterSubscriptionStmt:
+		if w.Flags |= outside | commits; w.top != nil {
+			w.top.Needs |= Subscribes
+		}
 	case *pg.Node_CheckPointStmt:
 		w.Flags |= outside
 	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt,
 		*pg.Node_AlterRoleSetStmt, *pg.Node_AlterDatabaseSetStmt:
 		w.Flags |= writes | ReadsAnySetting // SET ... FROM CURRENT
+		w.stores(tree.GetAlterRoleSetStmt().GetSetstmt())
+		w.stores(tree.GetAlterDatabaseSetStmt().GetSetstmt())
 	case *pg.Node_RefreshMatViewStmt:
 		w.use(w.catalog.DDL)
 		w.write(n.RefreshMatViewStmt.Relation, actRefresh, actCheck)
@@ -238,6 +256,7 @@ func (w *walker) definition(tree *pg.Node) {
 	outer := w.inDDL
 	w.inDDL = true
 	defer func() { w.inDDL = outer }()
+	w.defines(tree)
 	switch n := tree.Node.(type) {
 	case *pg.Node_CreateStmt:
 		w.create(n.CreateStmt.Relation)
@@ -253,6 +272,7 @@ func (w *walker) definition(tree *pg.Node) {
 		return
 	case *pg.Node_CreateTableAsStmt:
 		w.create(n.CreateTableAsStmt.Into.GetRel())
+		w.fillsTable = n.CreateTableAsStmt.Objtype == pg.ObjectType_OBJECT_TABLE
 		w.statement(n.CreateTableAsStmt.Query)
 		return
 	case *pg.Node_CreateFunctionStmt:
@@ -261,31 +281,54 @@ func (w *walker) definition(tree *pg.Node) {
 			w.routines = map[string][]routine{}
 		}
 		w.routines[name] = append(w.routines[name], routine{w.src, n.CreateFunctionStmt})
+		w.storesAll(n.CreateFunctionStmt.Options)
+	case *pg.Node_AlterFunctionStmt:
+		w.storesAll(n.AlterFunctionStmt.Actions)
 	case *pg.Node_CreateTrigStmt:
 		_, name := w.qualified(n.CreateTrigStmt.Funcname)
 		w.triggers = append(w.triggers, name)
 	case *pg.Node_IndexStmt:
 		if n.IndexStmt.Concurrent {
-			w.Flags |= OwnTransaction
+			w.Flags |= commits
 		}
+		w.use(w.catalog.Always)
+		uses := len(w.Uses)
 		w.visitAll(n.IndexStmt.IndexParams)
 		w.visit(n.IndexStmt.WhereClause)
+		w.indexes(n.IndexStmt, uses)
 	case *pg.Node_DropStmt:
 		if n.DropStmt.Concurrent {
-			w.Flags |= OwnTransaction
+			w.Flags |= commits
 		}
 	case *pg.Node_AlterTableStmt:
 		w.alterTable(n.AlterTableStmt)
+	case *pg.Node_CreateExtensionStmt, *pg.Node_AlterExtensionStmt:
+		w.Flags |= runsCode
 	case *pg.Node_AlterDomainStmt:
+		w.Flags |= runsCode // it may validate a check
 		w.visit(n.AlterDomainStmt.Def.GetConstraint().GetRawExpr())
 	}
-	if w.Flags |= changesSchema; tree.GetDropStmt() == nil && bytes.Contains(w.src.canonical, []byte(" pg_temp . ")) {
+	if w.Flags |= changesSchema &^ Schema; !w.onTemporaryFunctions(tree) {
+		w.Flags |= Schema
+	}
+	if tree.GetDropStmt() == nil && bytes.Contains(w.src.canonical, []byte(" pg_temp . ")) {
 		w.Flags |= Acquires
 	}
 	w.use(w.catalog.DDL)
 }
 
+// onTemporaryFunctions reports whether DDL makes or drops nothing else. No catalog has those, and code that calls one counts as unknown.
+func (w *walker) onTemporaryFunctions(tree *pg.Node) bool {
+	temporary := func(name []*pg.Node) bool { return len(name) == 2 && name[0].GetString_().GetSval() == "pg_temp" }
+	if drop := tree.GetDropStmt(); drop != nil {
+		return drop.Behavior != pg.DropBehavior_DROP_CASCADE &&
+			!slices.ContainsFunc(drop.Objects, func(object *pg.Node) bool { return !temporary(object.GetObjectWithArgs().GetObjname()) })
+	}
+	return temporary(tree.GetCreateFunctionStmt().GetFuncname())
+}
+
 func (w *walker) create(r *pg.RangeVar) {
+	w.change(r.GetRelname())
 	flags := changesSchema
 	if r.GetRelpersistence() == "t" || strings.HasPrefix(r.GetSchemaname(), "pg_temp") {
 		flags = flags&^Schema | Acquires
@@ -311,7 +354,7 @@ func (w *walker) alterTable(n *pg.AlterTableStmt) {
 			w.Flags |= Unlogged
 		case pg.AlterTableType_AT_DetachPartition:
 			if c.Def.GetPartitionCmd().GetConcurrent() {
-				w.Flags |= OwnTransaction
+				w.Flags |= commits
 			}
 		}
 	}

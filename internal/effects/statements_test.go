@@ -60,3 +60,53 @@ func TestQuickAgreesWithAnalyzeOrDeclines(t *testing.T) {
 		a.Analyze([]byte(c.Text), Lexing{})
 	}
 }
+
+func TestRunsCode(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		a := AnalyzerOf(t, fixtureFor(t, version).snapshot)
+		for text, want := range map[string]bool{
+			"select lower(v), digest(v, 'md5'), tags -> 'k' from plain where mail = 'x'": false, "insert into serials (v) values ('x')": false,
+			"select * from tenant_view, guarded": false, "insert into audited values (1)": false, "create table t (id int)": false,
+			"select alias_of_nextval('counter')": false, "begin": false,
+			"select pure(1)": true, "select atomic_reader()": true, "select set_any('a.b', 'c')": true, "select 1 ### 2": true,
+			"select 1::wrapped": true, "select 1::noisy": true, "select writing_sum(1)": true, "select * from writing_view": true,
+			"update audited set id = 1": true, "delete from parents": true, "insert into checked values (1)": true,
+			"insert into indexed values (1)": true, "insert into defaulted default values": true, "select * from policed": true,
+			"do 'begin end'": true, "call stays()": true, "select * from missing": true, "select nothing_so_named()": true, "selec": true,
+		} {
+			if got := a.Analyze([]byte(text), Lexing{}).Statements[0].RunsCode; got != want {
+				t.Errorf("%s: RunsCode is %v", text, got)
+			}
+		}
+	})
+}
+
+func TestComputedNamesOfSettings(t *testing.T) {
+	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)
+	for text, want := range map[string][2]bool{
+		"select current_setting('a.b'), set_config('a.b', '', true), current_setting($1) from missing": {},
+		"select current_setting('a.' || v) from plain":                                                 {true, false}, "select get_any('a.b')": {true, false},
+		"select set_config('a.' || v, '', true) from plain": {false, true}, "select set_any_local('a.b', '')": {false, true},
+	} {
+		if s := a.Analyze([]byte(text), Lexing{}).Statements[0]; [2]bool{s.GetsAny, s.SetsAny} != want {
+			t.Errorf("%s: GetsAny is %v, and SetsAny %v", text, s.GetsAny, s.SetsAny)
+		}
+	}
+}
+
+func TestWhatAPlanCanKeep(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		execute(t, conn, footingSchema)
+		a := AnalyzerOf(t, load(t, conn))
+		for text, want := range map[string][2]bool{
+			"select * from jobs": {}, "update stamped set tries = 1": {}, "select * from late": {},
+			"select today()": {true, false}, "select newest()": {true, false}, "select * from missing": {true, false},
+			"select * from tenants": {false, true}, "delete from tenants where id = 1": {false, true},
+		} {
+			if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; [2]bool{st.Embeds, st.Secured} != want {
+				t.Errorf("%s: Embeds is %v, and Secured %v", text, st.Embeds, st.Secured)
+			}
+		}
+	})
+}

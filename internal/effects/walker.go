@@ -8,13 +8,26 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
+// These flags are only gathered. finish takes them out.
+const (
+	runsCode   Flags = 1 << 31
+	heldCursor Flags = 1 << 30
+	getsAny    Flags = 1 << 29
+	setsAny    Flags = 1 << 28
+	fetches    Flags = 1 << 27
+	immutable  Flags = 1 << 26
+	inlinable  Flags = 1 << 25
+	secured    Flags = 1 << 24
+)
+
 // Sets of flags that go together.
 const (
 	writes    = Writes | PrimaryOnly
 	advances  = writes | ForceMarker
 	outside   = writes | Outside
+	commits   = OwnTransaction | Exposes
 	opaque    = PrimaryOnly | Opaque
-	notProven = writes | ReadsAnySetting // what a relation that the snapshot lacks may do
+	notProven = writes | ReadsAnySetting | runsCode | inlinable // what a relation that the snapshot lacks may do
 	// Any DDL may make or drop a temporary object, since the search path decides.
 	changesSchema = writes | Schema | Holds | ReadsAnySetting | TransactionTime
 	// anyWrite is code that is not understood, but that leaves the session alone.
@@ -38,6 +51,8 @@ type analysis struct {
 	trees     map[string]*pg.Node
 	treeBytes int
 	work      int // see maxWork
+
+	names, lacking []string // for its basis
 
 	withoutWrappers bool // a wrapper is itself being examined
 	hurried         bool // it is for Quick
@@ -76,6 +91,8 @@ type walker struct {
 	called    map[string]bool // routines of the text that this statement has reached
 
 	inDDL       bool
+	fillsTable  bool           // that DDL is CREATE TABLE AS
+	shownPIDs   int            // calls of pg_backend_pid() that are not just compared
 	inCatalog   bool           // the code is a stored function's
 	usesDefault bool           // a DEFAULT was seen in place of a value
 	query       *pg.SelectStmt // the innermost SELECT
@@ -99,6 +116,7 @@ func (w *walker) run(src *source) bool {
 	tree := w.parse(src)
 	if tree != nil {
 		w.statement(tree)
+		w.noteFooting(tree)
 		w.settleColumns()
 	}
 	return tree != nil
@@ -175,7 +193,7 @@ func (w *walker) relations(schema, name string) (found []*relation, complete boo
 		return nil, false
 	}
 	unsure := strings.Contains(name, hole)
-	for _, r := range w.catalog.relations.find(name, w.comparable()) {
+	for _, r := range w.find(name).relations {
 		if r.Schema == "pg_catalog" && unsure {
 			continue
 		}
@@ -190,6 +208,7 @@ func (w *walker) relations(schema, name string) (found []*relation, complete boo
 func (w *walker) act(schema, name string, actions ...action) []*relation {
 	found, complete := w.relations(schema, name)
 	if !complete {
+		w.lack(schema, name)
 		w.Flags |= notProven
 		if slices.Contains(actions, actInsert) || slices.Contains(actions, actDefaults) {
 			w.advanceUnknown()
@@ -218,33 +237,41 @@ func (w *walker) advanceUnknown() {
 // finish follows the graph from what the statement names, and sums up.
 func (w *walker) finish() Statement {
 	s := *w.top
-	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences
-	seen := map[nodeID]bool{}
-	for pending := w.Uses; len(pending) > 0; {
-		id := pending[len(pending)-1]
-		if pending = pending[:len(pending)-1]; seen[id] {
-			continue
-		}
-		if seen[id] = true; !w.catalog.states[id].ready.Load() && !w.mayTakeTime() {
-			break
-		}
-		f := w.catalog.node(id)
-		s.Flags |= f.Flags
-		s.Isolation = max(s.Isolation, f.Isolation)
-		s.Sets, s.Gets = append(s.Sets, f.Sets...), append(s.Gets, f.Gets...)
-		s.Sequences = append(s.Sequences, f.Sequences...)
-		pending = append(pending, f.Uses...)
-	}
+	w.gather()
+	s.Footing = w.takeFooting()
+	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)
 	if s.Flags&anyWrite == anyWrite {
-		s.Sequences = append(s.Sequences, 0)
+		s.Flags, s.Sequences = s.Flags|runsCode|inlinable, append(s.Sequences, 0)
 	}
+	s.RunsCode, s.GetsAny, s.SetsAny = s.Flags&runsCode != 0, s.Flags&getsAny != 0, s.Flags&setsAny != 0
+	if s.Flags&heldCursor != 0 && (s.RunsCode || len(s.Sets) > 0) {
+		s.Flags |= Exposes // its query runs within the commit, and can turn synchronous_commit off
+	}
+	s.Fetches, s.Folds = s.Flags&fetches != 0, w.folds()
+	s.Embeds, s.Secured = s.Flags&(inlinable|immutable|Opaque) != 0, s.Flags&secured != 0
+	s.Flags &^= runsCode | heldCursor | getsAny | setsAny | fetches | immutable | inlinable | secured
+	w.settleNeeds(&s)
 	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
 	slices.SortFunc(s.Sequences, cmp.Compare)
 	if s.Sequences = slices.Compact(s.Sequences); len(s.Sequences) > maxSequences {
 		s.Sequences = []uint32{0}
 	}
-	s.Sequences = slices.Clone(s.Sequences)
+	s.Sequences, s.Namesakes = slices.Clone(s.Sequences), w.catalog.namesakes(s.Sequences)
 	return s
+}
+
+// namesakes reports whether some of the relations have one name, as in the schemas of tenants.
+func (c *catalog) namesakes(oids []uint32) bool {
+	var names []string
+	for _, oid := range oids {
+		if u := c.unit(nodeOf(ofRelation, oid, 0)); u != nil {
+			if slices.Contains(names, u.Name) {
+				return true
+			}
+			names = append(names, u.Name)
+		}
+	}
+	return false
 }
 
 // distinct drops repeats, and keeps the order.

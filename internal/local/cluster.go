@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent"
-	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/dirlock"
 )
 
@@ -34,7 +34,7 @@ type Cluster struct {
 	opts       Options
 	lock       *os.File
 	handle     *os.File // of the folder, if servers cannot reach it by its path
-	client     *control.Client
+	client     *client.Client
 	orders     *agent.Client
 	abortStart context.CancelCauseFunc
 	stopOnce   sync.Once
@@ -104,7 +104,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if c.client, err = control.NewClient(shared.Control(c.opts.Logger)); err != nil {
+	if c.client, err = client.New(shared.Control(c.opts.Logger)); err != nil {
 		return err
 	}
 	if c.orders, err = agent.NewClient(shared.Control(c.opts.Logger)); err != nil {

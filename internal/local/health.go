@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // Control returns a client of the cluster's agents. It is not a proxy, and
 // takes no share of the budget.
-func (c *Cluster) Control() *control.Client { return c.client }
+func (c *Cluster) Control() *client.Client { return c.client }
 
 // Primary waits until a primary serves, and returns its name and epoch.
 func (c *Cluster) Primary(ctx context.Context) (name string, epoch uint64, err error) {

@@ -62,7 +62,7 @@ func (c *Cluster) sharedConfig() (f *config.File, err error) {
 		}
 	}
 	f.Secret, f.Backends, f.Nodes = config.Secret(c.record.Secret), c.opts.Backends, nil
-	f.Agent.Name, f.Agent.DataDir = "", ""
+	f.Agent.Name, f.Agent.DataDir, f.Proxy.Credential = "", "", ""
 	for _, n := range c.record.Nodes {
 		f.Nodes = append(f.Nodes, c.node(n))
 	}
@@ -76,7 +76,7 @@ func (c *Cluster) planNode(n int) (*member, error) {
 	if node.EtcdPeer != "" {
 		m.listens = append(m.listens, node.EtcdPeer, node.EtcdClient)
 	}
-	f, err := c.writeConfig(m.name, func(f *config.File) {
+	f, err := c.writeConfig(m.name, func(f *config.File) error {
 		a := &f.Agent
 		a.Name, a.Engine, a.PGBin = m.name, c.record.Engine, c.record.PGBin
 		a.SuperuserPassword = config.Secret(c.record.Password)
@@ -84,6 +84,7 @@ func (c *Cluster) planNode(n int) (*member, error) {
 		if c.handle != nil {
 			a.Dir = filepath.Join(inheritedDir, m.name)
 		}
+		return nil
 	})
 	if err == nil && c.record.Engine == "postgres" {
 		err = postgres.CheckData(f.Agent.PGBin, f.Agent.RunAs, c.dataDir(m.name))
@@ -96,8 +97,9 @@ func (c *Cluster) planProxy(n int) (*member, error) {
 	name := proxyName(n)
 	listen, http := c.addr(name, n-1), c.addr(name, maxProxies+n-1)
 	m := &member{name: name, command: "proxy", dsn: c.dsn(listen), http: "http://" + http, listens: []string{listen, http}}
-	f, err := c.writeConfig(name, func(f *config.File) {
+	f, err := c.writeConfig(name, func(f *config.File) error {
 		f.Proxy.Name, f.Proxy.Listen, f.Proxy.HTTP = name, listen, http
+		return f.ForProxy()
 	})
 	if err == nil && f.Proxy.TLS.Cert == "" {
 		m.dsn += "?sslmode=disable" // some drivers insist on TLS unless told
@@ -105,12 +107,14 @@ func (c *Cluster) planProxy(n int) (*member, error) {
 	return m, err
 }
 
-func (c *Cluster) writeConfig(member string, fill func(*config.File)) (*config.File, error) {
+func (c *Cluster) writeConfig(member string, fill func(*config.File) error) (*config.File, error) {
 	f, err := c.sharedConfig()
 	if err != nil {
 		return nil, err
 	}
-	fill(f)
+	if err := fill(f); err != nil {
+		return nil, err
+	}
 	if c.opts.Configure != nil {
 		c.opts.Configure(member, f)
 	}

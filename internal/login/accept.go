@@ -15,6 +15,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,8 @@ type Config struct {
 	// Ask, if set, is tried before Roles by AcceptShared, on the shared thread. It must
 	// not block, and calls answer once: with the role, or with nil to leave it to Roles.
 	Ask func(user, database string, answer func(*control.Role))
+	// Reveal is needed if roles come with a Pass; see server.Warden.
+	Reveal func(ctx context.Context, proof control.Proof) (string, error)
 	// Denied, if set, may say why a role cannot connect to a database, in place of PostgreSQL's reason.
 	Denied func(database string) string
 	// Timeout bounds a whole login. Zero is one minute.
@@ -88,6 +91,7 @@ type Acceptor struct {
 	policy   atomic.Pointer[policy]
 	fallback string        // for Config.Secret
 	slots    chan struct{} // see transport
+	revealed sync.Map      // verifiers, by their stand-ins
 }
 
 // policy is a Config made ready for use.
@@ -125,14 +129,14 @@ func (a *Acceptor) Accept(ctx context.Context, conn net.Conn) (*Client, error) {
 	p := a.policy.Load()
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	l := a.begin(p, conn)
+	l := a.begin(ctx, p, conn)
 	l.role = func(user, database string) (control.Role, error) { return p.lookUp(ctx, time.Now(), user, database) }
 	return l.end(interruptibly(ctx, conn, l.run))
 }
 
-func (a *Acceptor) begin(p *policy, conn net.Conn) *attempt {
+func (a *Acceptor) begin(ctx context.Context, p *policy, conn net.Conn) *attempt {
 	t := &transport{Conn: conn}
-	return &attempt{policy: p, slots: a.slots, transport: t, conn: t, out: make([]byte, 0, usualOutput)}
+	return &attempt{policy: p, ctx: ctx, slots: a.slots, revealed: &a.revealed, transport: t, conn: t, out: make([]byte, 0, usualOutput)}
 }
 
 // end turns the outcome of run into the result of Accept.
@@ -172,8 +176,10 @@ func interruptibly(ctx context.Context, conn net.Conn, f func() error) error {
 // attempt is one login in progress.
 type attempt struct {
 	*policy
-	slots chan struct{}
-	role  func(user, database string) (control.Role, error)
+	ctx      context.Context // bounds the calls to agents
+	revealed *sync.Map
+	slots    chan struct{}
+	role     func(user, database string) (control.Role, error)
 
 	transport *transport
 	secure    *tls.Conn // over transport, once TLS has begun
@@ -184,6 +190,10 @@ type attempt struct {
 	options  string    // the start-up parameter of that name
 	lookedUp time.Time // when client.Role was filled in
 	protocol uint32
+
+	stored    string     // the verifier to check against
+	concealed bool       // it is only a stand-in
+	recording *recording // nil unless the client may present a certificate
 }
 
 func (l *attempt) run() error {
@@ -244,12 +254,16 @@ func (l *attempt) lookUp() error {
 	}
 	role, err := l.role(l.client.User, l.client.Database)
 	if _, refused := errors.AsType[*wire.Error](err); err != nil && !refused {
-		refusal := fatal(codeCannotConnectNow, "the database system is not accepting connections")
-		refusal.Detail = "No primary could be reached to check the login."
-		return fmt.Errorf("%w: %w", refusal, err)
+		return unreachable(err)
 	}
 	l.client.Role, l.lookedUp = role, time.Now()
 	return err
+}
+
+func unreachable(cause error) error {
+	refusal := fatal(codeCannotConnectNow, "the database system is not accepting connections")
+	refusal.Detail = "No primary could be reached to check the login."
+	return fmt.Errorf("%w: %w", refusal, cause)
 }
 
 // refresh looks the role up again after a slow exchange. PostgreSQL checks the

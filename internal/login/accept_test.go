@@ -176,6 +176,24 @@ func FuzzParameters(f *testing.F) {
 	})
 }
 
+// FuzzDial plays a server's side of a login. Only one that says it is ready is taken.
+func FuzzDial(f *testing.F) {
+	request := func(body string) string { return string(wire.End(append(wire.Begin(nil, 'R'), body...), 0)) }
+	welcome := request("\x00\x00\x00\x00") + string(wire.AppendText(nil, 'S', "TimeZone", "UTC")) + "K\x00\x00\x00\x0c12345678" + string(wire.AppendReady(nil, wire.Idle))
+	for _, challenge := range []string{"", request("\x00\x00\x00\x03"), request("\x00\x00\x00\x05salt"),
+		request("\x00\x00\x00\x0aSCRAM-SHA-256\x00\x00") + request("\x00\x00\x00\x0br=a,s=YQ==,i=1"), string((&wire.Error{Code: "53300"}).Append(nil))} {
+		f.Add(challenge + welcome)
+	}
+	f.Fuzz(func(t *testing.T, input string) {
+		target := login.Target{Dial: func(context.Context, string, string) (net.Conn, error) {
+			return &script{input: strings.NewReader(input)}, nil
+		}}
+		if _, err := login.Dial(t.Context(), target, "alice", "app", login.Password("pw"), nil); err == nil && !strings.Contains(input, "Z") {
+			t.Fatalf("%q was taken for a ready server", input)
+		}
+	})
+}
+
 func TestNegotiationAndNoOverRead(t *testing.T) {
 	s, client, err := play(cleartext(t), askGSS+askTLS+
 		packet(3, 2, "user\x00alice\x00_pq_.new\x001\x00TimeZone\x00UTC\x00replication\x00off\x00options\x00-ctimezone=CET\x00\x00")+response("pw\x00")+"Q")

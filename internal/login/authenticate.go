@@ -7,11 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/control"
 	"holdfast/internal/wire"
 )
 
 // CertificateRole is the role whose members may log in with a certificate
-// alone. The servers admit the same members on the proxy's certificate.
+// alone. The servers admit the same members on one that their agent issues.
 const CertificateRole = "holdfast_certificate"
 
 // authenticate makes the client prove who it is, and fills in its Credentials.
@@ -22,12 +23,13 @@ func (l *attempt) authenticate(rule *Rule) error {
 	if err := l.lookUp(); err != nil {
 		return err
 	}
+	l.recall()
 	role := &l.client.Role
 	var proven bool
 	var err error
 	switch {
 	case rule.method == methodCert && slices.Contains(role.MemberOf, CertificateRole):
-		return nil
+		return l.keepSignature()
 	case rule.method == methodCert:
 		refusal := l.failed(codeInvalidAuthorization, "certificate")
 		refusal.Detail = fmt.Sprintf("The user is not a member of the role %s.", CertificateRole)
@@ -39,7 +41,7 @@ func (l *attempt) authenticate(rule *Rule) error {
 	default:
 		proven, err = l.askSCRAM()
 	}
-	if err == nil && (!proven || !role.Exists || role.Expired) {
+	if err == nil && (!proven || l.concealed || !role.Exists || role.Expired) {
 		l.out = l.out[:0] // the server's signature would confirm the password
 		return l.failed(codeInvalidPassword, "password")
 	}
@@ -92,10 +94,13 @@ func (l *attempt) askText(kind uint32, data []byte) (string, error) {
 }
 
 func (l *attempt) askMD5() (bool, error) {
-	stored, salt := l.client.Role.Password, randomBytes(4)
+	salt := l.md5Salt()
 	answer, err := l.askText(authMD5, salt)
-	l.client.Credentials = Credentials{md5: stored}
-	return hmac.Equal([]byte(answer), []byte(md5Answer(stored, salt))), err
+	if err == nil {
+		err = l.reveal(control.Proof{Answer: []byte(answer)})
+	}
+	l.client.Credentials = Credentials{md5: l.stored}
+	return hmac.Equal([]byte(answer), []byte(md5Answer(l.stored, salt))), err
 }
 
 func (l *attempt) askPassword() (bool, error) {
@@ -103,14 +108,19 @@ func (l *attempt) askPassword() (bool, error) {
 	if err != nil || password == "" {
 		return false, err
 	}
-	if stored := l.client.Role.Password; isMD5(stored) {
-		l.client.Credentials = Credentials{md5: stored}
-		return hmac.Equal([]byte(md5Hash(password, l.client.User)), []byte(stored)), nil
+	c := &l.client.Credentials
+	if isMD5(l.stored) {
+		c.md5 = md5Hash(password, l.client.User)
+		err = l.reveal(c.Proof(""))
+		return hmac.Equal([]byte(c.md5), []byte(l.stored)), err
 	}
 	v := l.checker()
+	l.compute(func() { *c = deriveKeys(password, v.salt, v.iterations) })
+	checkers.Put(v)
+	err = l.reveal(c.Proof(""))
+	v = l.checker()
 	defer checkers.Put(v)
-	l.compute(func() { l.client.Credentials = deriveKeys(password, v.salt, v.iterations) })
-	return v.accepts(l.client.Credentials.clientKey), nil
+	return v.accepts(c.clientKey), err
 }
 
 // askSCRAM is the server's side of RFC 5802. It costs a few hashes: the slow
@@ -125,8 +135,8 @@ func (l *attempt) askSCRAM() (bool, error) {
 	if !ok || strings.ContainsFunc(first[1], func(r rune) bool { return r < '!' || r > '~' }) {
 		return false, malformedSCRAM("The first message must hold a user name and a printable nonce.")
 	}
-	v, nonce := l.checker(), first[1]+newNonce()
-	defer checkers.Put(v)
+	v, nonce := l.checker(), first[1]+newNonce()+base64Text.EncodeToString(l.client.Role.Challenge)
+	defer func() { checkers.Put(v) }()
 	serverFirst := "r=" + nonce + v.challenge
 	r, err := l.ask(authSASLContinue, []byte(serverFirst))
 	if err != nil {
@@ -143,6 +153,13 @@ func (l *attempt) askSCRAM() (bool, error) {
 		return false, fatal(codeInvalidAuthorization, "SCRAM channel binding check failed")
 	case final[1] != nonce:
 		return false, malformedSCRAM("Nonce does not match.")
+	}
+	if l.concealed {
+		transcript := clientFirst + "," + serverFirst + "," + clientFinal
+		if err := l.reveal(control.Proof{Answer: proof[:], Transcript: []byte(transcript)}); err != nil {
+			return false, err
+		}
+		v = l.checker()
 	}
 	clientKey, signature := v.open(proof, clientFirst, serverFirst, clientFinal)
 	l.client.Credentials = Credentials{clientKey: clientKey, serverKey: v.serverKey}

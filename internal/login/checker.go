@@ -26,7 +26,7 @@ var checkers sync.Pool
 // checker makes a verifier up if the user has none, so that the exchange looks the
 // same. No key hashes to its zero storedKey. The caller puts the result in checkers.
 func (l *attempt) checker() *checker {
-	source := checkerSource{l.Secret, l.client.User, l.client.Role.Password}
+	source := checkerSource{l.Secret, l.client.User, l.stored}
 	if c, ok := checkers.Get().(*checker); ok && c.source == source {
 		return c
 	}

@@ -33,6 +33,7 @@ type Credentials struct {
 	clientKey, serverKey key    // of SCRAM
 	md5                  string // the stored hash
 	password             string
+	signed               string // for DialDoor; see type signed
 }
 
 // Password returns the Credentials of someone who knows the password itself.
@@ -52,9 +53,13 @@ type verifier struct {
 func NewVerifier(password string) string {
 	salt := randomBytes(scramSaltSize)
 	c := deriveKeys(password, salt, scramIterations)
-	stored := sha256.Sum256(c.clientKey[:])
-	return fmt.Sprintf("%s$%d:%s$%s:%s", mechanismSCRAM, scramIterations,
-		base64Text.EncodeToString(salt), base64Text.EncodeToString(stored[:]), base64Text.EncodeToString(c.serverKey[:]))
+	v := verifier{scramIterations, salt, sha256.Sum256(c.clientKey[:]), c.serverKey}
+	return v.text()
+}
+
+func (v *verifier) text() string {
+	return fmt.Sprintf("%s$%d:%s$%s:%s", mechanismSCRAM, v.iterations,
+		base64Text.EncodeToString(v.salt), base64Text.EncodeToString(v.storedKey[:]), base64Text.EncodeToString(v.serverKey[:]))
 }
 
 func parseVerifier(text string) (v verifier, ok bool) {

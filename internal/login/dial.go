@@ -21,6 +21,9 @@ import (
 // ErrTLS marks a server that offers no TLS, or not the certificate that was asked for.
 var ErrTLS = errors.New("TLS cannot be set up")
 
+// maxNotices bounds the bytes that are kept of one login's notices.
+const maxNotices = 64 << 10
+
 // Target is a server and the way to reach it.
 type Target struct {
 	Addr string
@@ -32,9 +35,10 @@ type Target struct {
 
 // Server is a backend that has sent its first ReadyForQuery.
 type Server struct {
-	Conn   net.Conn
-	PID    uint32
-	Params []Setting // names as the server reported them
+	Conn    net.Conn
+	PID     uint32
+	Params  []Setting // names as the server reported them
+	Notices []byte    // whole messages
 }
 
 // Dial logs in to a server. The server's own refusal is returned as a *wire.Error.
@@ -56,7 +60,7 @@ func Dial(ctx context.Context, t Target, user, database string, c Credentials, p
 		return d.logIn(append([]Setting{{"user", user}, {"database", database}}, params...))
 	})
 	if err == nil {
-		return &Server{Conn: d.Conn, PID: d.PID, Params: d.Params}, nil
+		return &Server{Conn: d.Conn, PID: d.PID, Params: d.Params, Notices: d.Notices}, nil
 	}
 	conn.Close()
 	if d.refusal != nil {
@@ -133,6 +137,9 @@ func (d *dialling) logIn(params []Setting) error {
 		case wire.BackendKeyData:
 			d.PID = uint32(r.Int32())
 		case wire.NoticeResponse:
+			if len(d.Notices) < maxNotices {
+				d.Notices = append(d.Notices, msg...)
+			}
 		case wire.ReadyForQuery:
 			if d.input.Buffered() == 0 {
 				return nil
@@ -168,7 +175,7 @@ func (d *dialling) answer(r wire.Reader) error {
 	}
 	// Retrying cannot help, so this counts as the server's refusal.
 	d.refusal = fatal(codeInvalidAuthorization, `the server asks for a kind of authentication that the login of user "%s" cannot provide`, d.user)
-	d.refusal.Hint = "The server's pg_hba.conf must fit the user's stored password. Certificate logins need TLS to the servers."
+	d.refusal.Hint = hintUnanswerable
 	return d.refusal
 }
 

@@ -26,7 +26,7 @@ type Shared interface {
 // AcceptShared is Accept for a Shared connection. ctx bounds only the lookups of roles.
 func (a *Acceptor) AcceptShared(ctx context.Context, s Shared) (*Client, error) {
 	p, conn := a.policy.Load(), s.Conn()
-	l := a.begin(p, conn)
+	l := a.begin(ctx, p, conn)
 	l.transport.shared = s
 	l.role = func(user, database string) (control.Role, error) { return p.await(ctx, s, user, database) }
 	_ = conn.SetDeadline(time.Now().Add(p.Timeout)) // a broken connection fails its first read

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 const (
@@ -88,7 +89,13 @@ func (l *attempt) directTLS(start []byte) error {
 
 func (l *attempt) handshake(unread []byte) error {
 	l.transport.unread, l.transport.anonymous = unread, l.TLS.ClientAuth == tls.NoClientCert
-	l.secure = tls.Server(l.transport, l.TLS)
+	config := l.TLS
+	if !l.transport.anonymous && slices.ContainsFunc(l.Rules, func(r Rule) bool { return r.method == methodCert }) {
+		l.recording, config = new(recording), config.Clone()
+		l.transport.recording, config.KeyLogWriter = l.recording, &l.recording.keyLog
+		defer func() { l.transport.recording = nil }()
+	}
+	l.secure = tls.Server(l.transport, config)
 	l.conn = l.secure
 	var err error
 	if l.compute(func() { err = l.secure.Handshake() }); err != nil {

@@ -18,6 +18,7 @@ type transport struct {
 	shared  Shared // nil if the login has a goroutine to itself
 	// anonymous says that a handshake is under way which asks for no certificate.
 	anonymous bool
+	recording *recording // of a handshake that is under way, or nil
 }
 
 func (t *transport) Read(p []byte) (n int, err error) {
@@ -28,6 +29,7 @@ func (t *transport) Read(p []byte) (n int, err error) {
 	} else {
 		n, err = t.Conn.Read(p)
 	}
+	t.recording.add(true, p[:n])
 	if t.slots != nil && err == nil {
 		t.take()
 	}
@@ -59,6 +61,7 @@ func (l *attempt) compute(f func()) {
 
 func (t *transport) Write(p []byte) (int, error) {
 	t.yield()
+	t.recording.add(false, p)
 	n, err := t.Conn.Write(p)
 	// In TLS 1.3, only the hash of the client's Finished is left to compute.
 	if t.anonymous && endsEncrypted(p) {
@@ -71,13 +74,12 @@ func (t *transport) Write(p []byte) (int, error) {
 
 // endsEncrypted reports whether the last of some TLS records is of the type that TLS 1.3 uses once it has keys.
 func endsEncrypted(records []byte) bool {
-	const headerSize, applicationData = 5, 0x17
 	var last byte
-	for len(records) >= headerSize {
+	for len(records) >= recordHeaderSize {
 		last = records[0]
-		records = records[min(len(records), headerSize+int(binary.BigEndian.Uint16(records[3:]))):]
+		records = records[min(len(records), recordHeaderSize+int(binary.BigEndian.Uint16(records[3:]))):]
 	}
-	return last == applicationData
+	return last == encryptedRecord
 }
 
 // yield gives up the slot, if one is held.

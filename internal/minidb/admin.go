@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strconv"
 	"strings"
-	"time"
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
@@ -17,7 +16,7 @@ import (
 )
 
 // Admin is the server as its agent reaches it, through Client. The methods have
-// the form that net/rpc wants, and the contracts of engine.Engine and control.Database.
+// the form that net/rpc wants, and the contracts of engine.Engine and server.Database.
 type Admin struct{ s *server }
 
 // None is the argument or result of a call that has none.
@@ -33,12 +32,6 @@ type Promotion struct {
 type Status struct {
 	cluster.Status
 	Primary bool
-}
-
-// Search is the argument of Committed.
-type Search struct {
-	From, To control.LSN
-	Tokens   []string
 }
 
 // Status reports progress.
@@ -120,18 +113,6 @@ func (a *Admin) Committing(_ None, names *[]string) error {
 	return err
 }
 
-// Clients lists the sessions of at least that age.
-func (a *Admin) Clients(age time.Duration, clients *[]control.Backend) error {
-	a.s.mu.Lock()
-	defer a.s.mu.Unlock()
-	for pid, b := range a.s.sessions {
-		if time.Since(b.Started) >= age {
-			*clients = append(*clients, control.Backend{PID: pid, Started: value.Instant(b.Started).N})
-		}
-	}
-	return nil
-}
-
 // Positions reads the state of a primary's log.
 func (a *Admin) Positions(_ None, positions *control.Positions) error {
 	if !a.s.store.Writable() {
@@ -142,9 +123,15 @@ func (a *Admin) Positions(_ None, positions *control.Positions) error {
 }
 
 func (a *Admin) find(wanted control.Backend) *backend {
-	if b := a.s.backend(wanted.PID); b != nil && value.Instant(b.Started).N <= wanted.Started {
+	if b := a.s.backend(wanted.PID); b != nil && value.Instant(b.Started).N == wanted.Started {
 		return b
 	}
+	return nil
+}
+
+// Gone tells whether a session has ended.
+func (a *Admin) Gone(wanted control.Backend, gone *bool) error {
+	*gone = a.find(wanted) == nil
 	return nil
 }
 
@@ -165,27 +152,47 @@ func (a *Admin) Cancel(wanted control.Backend, _ *None) error {
 	return nil
 }
 
-// Committed looks for markers. The log holds only whole committed transactions, so one that is found has committed.
-func (a *Admin) Committed(search Search, committed *[]bool) error {
+// Search reads the log. It holds only whole committed transactions, so a marker that is found has committed.
+func (a *Admin) Search(search control.Search, found *control.Found) error {
 	if !a.s.store.Writable() {
 		return errStandby
 	}
-	found := map[string]bool{}
+	marked, locks := map[string]bool{}, control.NewLockWatch(search.Holders)
 	for _, token := range search.Tokens {
-		found[token] = false
+		marked[token] = false
 	}
-	err := a.s.store.Messages(wal.LSN(search.From), wal.LSN(search.To), func(prefix, content string) {
-		token, _, _ := strings.Cut(content, " ")
-		if _, wanted := found[token]; wanted && token != "" && prefix == probe.MarkerPrefix {
-			found[token] = true
+	err := a.s.store.Read(wal.LSN(search.From), wal.LSN(search.To), func(e *store.Event) {
+		commit := func() {
+			locks.Commit()
+			locks.Missed(control.LSN(e.End), func(snapshot string) bool {
+				horizon, _ := strconv.ParseUint(snapshot, 10, 64) // zero shows nothing
+				return e.End <= horizon
+			})
+		}
+		switch {
+		case e.Fork != 0:
+			locks.Fork(control.LSN(e.Fork))
+		case e.Aborted != 0:
+			locks.Abort(uint32(e.Aborted))
+		case e.Changes:
+			commit()
+		}
+		for _, m := range e.Messages {
+			if token, _, _ := strings.Cut(m.Content, " "); token != "" && m.Prefix == probe.MarkerPrefix {
+				commit()
+				if _, wanted := marked[token]; wanted {
+					marked[token] = true
+				}
+			}
 		}
 	})
 	if errors.Is(err, wal.ErrGone) {
 		return control.ErrNoEvidence
 	}
 	for _, token := range search.Tokens {
-		*committed = append(*committed, found[token])
+		found.Committed = append(found.Committed, marked[token])
 	}
+	found.KeptLocks = locks.Kept()
 	return err
 }
 

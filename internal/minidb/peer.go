@@ -21,7 +21,7 @@ import (
 // the named service instead of a session.
 const (
 	serviceParameter = "holdfast.service"
-	serviceAdmin     = "admin/1"  // net/rpc calls on Admin
+	serviceAdmin     = "admin/2"  // net/rpc calls on Admin; a new number has the agent replace a server that is running
 	serviceStream    = "stream/1" // the log, in return for acknowledgements
 	serviceClone     = "clone/1"  // the Identity, then a dump of the store
 )

@@ -58,7 +58,7 @@ func startTrio(t *testing.T, need int) (a, b, c *node) {
 func startCommit(t *testing.T, primary *node, writer *pgtest.Client, sql string) {
 	before := primary.flushed(t)
 	send(t, writer, sql)
-	await(t, primary, fmt.Sprintf("select pg_current_wal_flush_lsn() > '%s'", cluster.LSN(before)), "t")
+	await(t, primary, fmt.Sprintf("select pg_current_wal_flush_lsn() > '%s'", before), "t")
 }
 
 func TestACommitIsInvisibleUntilTheQuorumHasIt(t *testing.T) {
@@ -149,12 +149,12 @@ func TestMarkersTellWhatSurvivedAPromotion(t *testing.T) {
 	b.promote(t, 3, 1, "a", "c")
 	c.follow(t, b, 3)
 
-	search := minidb.Search{From: from, To: call[control.LSN](t, b, "Barrier", none), Tokens: []string{"kept", "undone", "idle", "lost", ""}}
-	if got := call[[]bool](t, b, "Committed", search); !slices.Equal(got, []bool{true, false, false, false, false}) {
+	search := control.Search{From: from, To: call[control.LSN](t, b, "Barrier", none), Tokens: []string{"kept", "undone", "idle", "lost", ""}}
+	if got := call[control.Found](t, b, "Search", search).Committed; !slices.Equal(got, []bool{true, false, false, false, false}) {
 		t.Errorf("verdicts for %q: %v", search.Tokens, got)
 	}
 	search.From = 1
-	if _, err := minidb.Call[[]bool](testkit.Context(t), b.admin, "Committed", search); !errors.Is(err, control.ErrNoEvidence) {
+	if _, err := minidb.Call[control.Found](testkit.Context(t), b.admin, "Search", search); !errors.Is(err, control.ErrNoEvidence) {
 		t.Errorf("a search from before the log gave %v", err)
 	}
 }
@@ -164,10 +164,13 @@ func TestFenceSparesASessionThatOnlyReusesThePID(t *testing.T) {
 	n := startStandalone(t)
 	conn := testkit.Connect(t, n.dsn)
 	var at time.Time
-	testkit.Must(t, conn.QueryRow(testkit.Context(t), "select clock_timestamp()").Scan(&at))
+	testkit.Must(t, conn.QueryRow(testkit.Context(t), probe.Backend).Scan(nil, &at))
 	_, err := conn.Exec(testkit.Context(t), "begin; select pg_advisory_xact_lock(1)")
 	testkit.Must(t, err)
 	backend, other := control.Backend{PID: conn.PgConn().PID(), Started: value.Instant(at.Add(-time.Hour)).N}, connect(t, n)
+	call[minidb.None](t, n, "Fence", backend)
+	expect(t, other, "select pg_try_advisory_xact_lock(1)", "f")
+	backend.Started = value.Instant(at.Add(time.Hour)).N // the clock has stepped back since
 	call[minidb.None](t, n, "Fence", backend)
 	expect(t, other, "select pg_try_advisory_xact_lock(1)", "f")
 	backend.Started = value.Instant(at).N

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdfast/internal/minidb/wal"
+	"holdfast/internal/wait"
 )
 
 const retryPause = 20 * time.Millisecond
@@ -95,10 +96,8 @@ func (s *server) follow(upstream Upstream) error {
 				last = err.Error()
 				slog.Warn("not streaming", "primary", upstream.Peer.Addr, "error", err)
 			}
-			select {
-			case <-ctx.Done():
+			if wait.Sleep(ctx, retryPause) != nil {
 				return nil
-			case <-time.After(retryPause):
 			}
 		}
 	})

@@ -42,10 +42,14 @@ func TestWhatIsOutsideTheSubsetIsRefused(t *testing.T) {
 
 // Each case runs in order on PostgreSQL and here. They cover what the random statements do not.
 func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
-	rewritten := string(effects.RewriteSequenceCalls([]byte("select lastval(), currval('s'), currval('g_id_seq')"), effects.Lexing{}))
+	reads := []effects.Statement{{Flags: effects.ReadsSequence}}
+	rewritten := string(effects.Rewrite([]byte("select lastval(), currval('s'), currval('g_id_seq')"), effects.Lexing{}, reads, 0, 0).Text)
 	queries := []string{
 		"create sequence s start 10 increment 5 maxvalue 20; create table g (id int generated always as identity, u uuid, unique (u))",
 		"create table if not exists g ()", "create table s ()", "drop table if exists nothing", "drop table s", "drop sequence g_id_seq",
+		"select pg_sequence_last_value('s'), has_sequence_privilege('s'::regclass::oid, 'select, usage'), has_sequence_privilege(1::oid, 'usage')",
+		"select nextval('g_id_seq'), pg_sequence_last_value('g_id_seq'), pg_current_xact_id_if_assigned() is null; discard sequences",
+		"select has_sequence_privilege('g'::regclass::oid, 'usage')",
 		"select lastval()", "select currval('s')", "select nextval('s'), nextval('s'), nextval('s'), lastval()", "select nextval('s')",
 		"select setval('s', 12, false), nextval('s'), setval('s', 13), currval('s')", "select nextval('g')",
 		"insert into g (id) values (1)", "insert into g overriding system value values (7) returning *", "update g set id = 1",
@@ -71,7 +75,7 @@ func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
 		"Run " + probe.Set(2, true) + " <- t work_mem NULL app.other NULL | Run " + probe.Get(2) + " <- app.nothing transaction_isolation | Sync",
 		"Run select nextval('s') | Run " + probe.Currval + " <- s | Run " + probe.Lastval + " | Sync",
 		"Parse - (25) " + oneLine(probe.Marker) + " | Describe S - | Bind - - token | Execute - | Sync",
-		"Parse - " + probe.Backend + " | Describe S - | Parse - " + probe.Set(1, false) + " | Describe S - | Parse - " + probe.Currval + " | Describe S - | Sync",
+		"Parse - " + oneLine(probe.Backend) + " | Describe S - | Parse - " + probe.Set(1, false) + " | Describe S - | Parse - " + probe.Currval + " | Describe S - | Sync",
 		"Parse - select $1 + 1, $2 || 'a', $3::date, 1 = any($4), $5 in (1.5, 2), coalesce($6, now()) limit $7 | Describe S - | Sync",
 	}
 	t.Parallel()

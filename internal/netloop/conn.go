@@ -37,8 +37,10 @@ type Conn struct {
 	link    link
 	tls     *tlsStream    // nil without TLS
 	out     *bytes.Buffer // for the socket; nil when empty
+	lent    [][]byte      // output that follows those, and is copied only as the socket takes it
 	timer   *time.Timer   // bounds the closing state
 
+	lentSize    int
 	state       state
 	paused      bool
 	dirty       bool // listed in loop.dirty
@@ -58,20 +60,47 @@ func (c *Conn) Write(p []byte) {
 	if c.writeClosed || len(p) == 0 {
 		return
 	}
+	if len(c.lent) > 0 {
+		c.Lend(bytes.Clone(p))
+		return
+	}
+	c.fill(p)
+	c.backedUp = c.backedUp || c.Buffered() >= BackedUp
+	c.touch()
+}
+
+// Lend is Write for many bytes that will never change. It takes neither memory nor time.
+func (c *Conn) Lend(p []byte) {
+	if !c.writeClosed && len(p) > 0 {
+		c.lent, c.lentSize, c.backedUp = append(c.lent, p), c.lentSize+len(p), true
+		c.touch()
+	}
+}
+
+func (c *Conn) fill(p []byte) {
 	if c.tls != nil {
 		c.loop.fill(&c.tls.unsealed, p)
 	} else {
 		c.loop.fill(&c.out, p)
 	}
-	c.backedUp = c.backedUp || c.Buffered() >= BackedUp
-	c.touch()
+}
+
+// takeLent moves a turn's worth of what has been lent towards the socket.
+func (c *Conn) takeLent() {
+	for room := maxSpareSize / 2; room > 0 && len(c.lent) > 0; {
+		n := min(room, len(c.lent[0]))
+		c.fill(c.lent[0][:n])
+		if c.lent[0], c.lentSize, room = c.lent[0][n:], c.lentSize-n, room-n; len(c.lent[0]) == 0 {
+			c.lent[0], c.lent = nil, c.lent[1:]
+		}
+	}
 }
 
 // Buffered returns the number of bytes that the socket has yet to take.
 func (c *Conn) Buffered() int {
-	n := 0
+	n := c.lentSize
 	if c.out != nil {
-		n = c.out.Len()
+		n += c.out.Len()
 	}
 	if c.tls != nil && c.tls.unsealed != nil {
 		n += c.tls.unsealed.Len()
@@ -195,11 +224,18 @@ func (c *Conn) flush() {
 	if c.state == released {
 		return
 	}
+	if c.out == nil {
+		c.takeLent()
+	}
 	if c.tls != nil {
-		c.tls.seal(c.writeClosed)
+		c.tls.seal(c.writeClosed && len(c.lent) == 0)
 	}
 	if c.out != nil && !c.blocked {
 		c.send()
+	}
+	if c.out == nil && len(c.lent) > 0 {
+		c.loop.Post(c.touch) // the socket would take more, but others have their turn first
+		return
 	}
 	if c.out == nil && c.writeClosed && !c.writeEnded {
 		if c.writeEnded = true; !c.readEnded && !c.dismissed { // else the close that follows will do
@@ -215,14 +251,14 @@ func (c *Conn) send() {
 	n, err := c.link.send(c.out.Bytes())
 	switch {
 	case err != nil:
-		c.writeClosed, c.writeEnded = true, true
+		c.writeClosed, c.writeEnded, c.lent, c.lentSize = true, true, nil, 0
 		c.loop.discard(&c.out)
 	case n < c.out.Len():
 		c.out.Next(n)
 		c.blocked, c.backedUp = true, true
 	default:
 		c.loop.discard(&c.out)
-		if c.backedUp {
+		if c.backedUp && len(c.lent) == 0 {
 			c.backedUp = false
 			c.owe(&c.owedDrained)
 		}

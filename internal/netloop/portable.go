@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"holdfast/internal/wait"
 )
 
 const (
@@ -37,12 +39,7 @@ func (d *portable) wait(sleep time.Duration) error {
 	return nil
 }
 
-func (d *portable) wake() {
-	select {
-	case d.woken <- struct{}{}:
-	default:
-	}
-}
+func (d *portable) wake() { wait.Nudge(d.woken) }
 
 func (d *portable) close() { d.timer.Stop() }
 

@@ -8,10 +8,10 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,8 +30,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/control"
 	"holdfast/internal/control/pgservices"
+	"holdfast/internal/control/server"
+	"holdfast/internal/httpjson"
+	"holdfast/internal/login"
+	"holdfast/internal/wait"
 )
 
 const (
@@ -58,7 +63,7 @@ type Config struct {
 	Backends       int
 }
 
-// Agent serves proxies from beside one member. It implements control.Host.
+// Agent serves proxies from beside one member. It implements server.Host.
 type Agent struct {
 	cfg      Config
 	self     Node
@@ -66,13 +71,16 @@ type Agent struct {
 	identity *control.Identity
 	grantor  *grantor
 	witness  *witness
-	server   server
+	server   lookout
 	db       *pgservices.Services
-	control  *control.Server
+	control  *server.Server
 
 	peerClient, patroniClient *http.Client
 	dynamic                   atomic.Pointer[dynamicConfig] // nil until Patroni has answered
 	patroniErr                atomic.Pointer[string]
+
+	settings      settingsReader
+	subscriptions postgres.SubscriptionWatch
 
 	excused uint64 // the epoch whose lost commits an operator has accepted; it belongs to lead
 
@@ -80,7 +88,7 @@ type Agent struct {
 	reign       *reign
 	lastFailure string
 	reports     map[string]report
-	state       control.State
+	state       server.State
 	changed     chan struct{}
 }
 
@@ -94,12 +102,14 @@ type question struct {
 type reply struct {
 	grant
 	Server    sighting
+	Settings  postgres.Answers `json:",omitzero"` // zero from an older agent
 	Watermark watermark
 }
 
 type report struct {
 	sighting
-	asked time.Time
+	settings postgres.Answers
+	asked    time.Time
 }
 
 // New reads the agent's promises. It serves nobody until Run.
@@ -141,8 +151,10 @@ func New(cfg Config, log *slog.Logger) (*Agent, error) {
 		a.server.look()
 		return nil
 	}
-	a.db = pgservices.New(admin)
-	a.control = control.NewServer(control.ServerConfig{Node: cfg.Name, Host: a, Database: database{a.db, a}, Backends: cfg.Backends, Logger: log})
+	a.db = pgservices.NewAmended(admin, a.server.skipTriggers)
+	a.control = server.New(server.Config{
+		Node: cfg.Name, Host: a, Database: database{a.db, a}, Backends: cfg.Backends, Logger: log, ExposureDir: filepath.Join(cfg.Dir, "exposures"),
+	})
 	a.update(func() {})
 	return a, nil
 }
@@ -169,22 +181,23 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	mux := http.NewServeMux()
 	mux.Handle(control.PathPrefix, a.control)
-	mux.HandleFunc("POST "+grantPath, a.serveGrant)
+	httpjson.Handle(mux, grantPath, func(error) int { return http.StatusInternalServerError }, a.serveGrant)
 	mux.HandleFunc("POST "+agent.AcceptLossPath, a.serveAcceptLoss)
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "Patroni manages this cluster; use patronictl", http.StatusNotImplemented)
 	})
-	server := control.NewHTTPServer(ctx, mux, a.log)
-	defer server.Close()
-	go server.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
+	web := server.NewHTTPServer(ctx, a.control.Guard(a.identity, login.NewWarden(a.identity, nil), mux), a.log)
+	defer web.Close()
+	go web.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
 
 	a.log.Info("observing a member of a Patroni cluster", "node", a.self.Name, "address", listener.Addr().String())
 	var group sync.WaitGroup
 	group.Go(func() { a.control.Run(ctx) })
 	group.Go(func() { a.lead(ctx) })
+	group.Go(func() { a.readSettings(ctx) })
 	group.Go(func() { a.keepWatermark(ctx) })
 	group.Go(func() {
-		for ; ctx.Err() == nil; sleep(ctx, patroniInterval) {
+		for ; ctx.Err() == nil; wait.Sleep(ctx, patroniInterval) {
 			a.askPatroni(ctx)
 		}
 	})
@@ -195,9 +208,10 @@ func (a *Agent) Run(ctx context.Context) error {
 
 // watch ends a reign that may no longer serve, and logs each new trouble once.
 func (a *Agent) watch(ctx context.Context) {
-	for logged := ""; ctx.Err() == nil; sleep(ctx, lookInterval) {
+	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, lookInterval) {
 		seen := a.server.look()
 		obstacle := a.obstacle(seen)
+		a.subscriptions.Start(a.server.admin, a.log, func() bool { return ctx.Err() == nil && a.servesSubscriptions() })
 		var trouble string
 		a.update(func() {
 			if a.reign != nil && obstacle != "" {
@@ -257,28 +271,23 @@ func (a *Agent) route(addr string) string {
 // ask puts a request to a node's agent, which may be this one.
 func (a *Agent) ask(ctx context.Context, n Node, req question) (r reply, err error) {
 	asked := time.Now()
-	if err := call(ctx, a.peerClient, http.MethodPost, "https://"+a.route(n.AgentAddr)+grantPath, req, &r); err != nil {
+	if err := httpjson.Call(ctx, a.peerClient, http.MethodPost, "https://"+a.route(n.AgentAddr)+grantPath, req, &r); err != nil {
 		return r, err
 	}
-	a.update(func() { a.reports[n.Name] = report{r.Server, asked} })
+	a.update(func() { a.reports[n.Name] = report{r.Server, r.Settings, asked} })
 	return r, nil
 }
 
-func (a *Agent) serveGrant(w http.ResponseWriter, r *http.Request) {
-	var req question
-	err := json.NewDecoder(r.Body).Decode(&req)
-	answer := reply{Server: *a.server.latest.Load()}
-	if err == nil {
-		answer.grant, err = a.grantor.answer(req.request, time.Now())
-		answer.Watermark = a.witness.hear(req.Watermark)
-	}
+func (a *Agent) serveGrant(_ context.Context, q question) (answer reply, err error) {
+	answer.Server, answer.Settings = *a.server.latest.Load(), a.settings.last()
+	answer.grant, err = a.grantor.answer(q.request, time.Now())
+	answer.Watermark = a.witness.hear(q.Watermark)
 	if err != nil {
 		a.log.Error("cannot answer a request for an epoch", "error", err)
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
+		return answer, err
 	}
 	a.update(func() {})
-	_ = json.NewEncoder(w).Encode(answer) // the caller has gone
+	return answer, nil
 }
 
 // update runs f under a.mu, and publishes what follows from it.
@@ -290,13 +299,16 @@ func (a *Agent) update(f func()) {
 }
 
 func (a *Agent) publish() {
-	state := control.State{Epoch: a.state.Epoch, Primary: a.state.Primary}
+	state := server.State{Epoch: a.state.Epoch, Primary: a.state.Primary}
 	if known := a.grantor.current().Record; known.Epoch > state.Epoch {
 		state.Epoch, state.Primary = known.Epoch, known.Primary
 	}
 	r := a.reign
 	if r != nil {
 		state.Quorum = r.quorum
+		if r.epoch == state.Epoch {
+			state.Follows = r.follows
+		}
 	}
 	for _, n := range a.cfg.Nodes {
 		state.Nodes = append(state.Nodes, n.Node)
@@ -316,14 +328,14 @@ func (a *Agent) heard(name string) (sighting, bool) {
 	return r.sighting, time.Since(r.asked) < leaseTerm
 }
 
-// State implements control.Host.
-func (a *Agent) State() (control.State, <-chan struct{}) {
+// State implements server.Host.
+func (a *Agent) State() (server.State, <-chan struct{}) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.state, a.changed
 }
 
-// Lease implements control.Host.
+// Lease implements server.Host.
 func (a *Agent) Lease(epoch uint64) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -333,7 +345,7 @@ func (a *Agent) Lease(epoch uint64) time.Duration {
 	return 0
 }
 
-// Status implements control.Host. Only the primary knows how the others are.
+// Status implements server.Host. Only the primary knows how the others are.
 func (a *Agent) Status(context.Context) (control.Status, error) {
 	own := a.server.latest.Load()
 	obstacle := a.obstacle(own)
@@ -346,7 +358,7 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 		case n.Name == a.self.Name:
 			node.Role, node.Detail = own.role(), a.trouble(own, obstacle)
 		case heard:
-			node.Role, node.Detail = s.role(), s.Unsafe+s.Detail
+			node.Role, node.Detail = s.role(), cmp.Or(s.Unsafe+s.Detail, a.drift(n.Name))
 		case a.reign != nil && a.reign.epoch > 0:
 			node.Role, node.Detail = "down", "its agent does not answer"
 		}

@@ -16,6 +16,7 @@ import (
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/wait"
 )
 
 // watermarkInterval spaces the writes of the watermark, which no lease waits for.
@@ -83,14 +84,14 @@ func safeRecord(p control.Positions) cluster.LSN {
 	}
 	slices.Sort(ends)
 	if quorum := quorumOf(p.Rule); quorum > 0 && quorum <= len(ends) {
-		return cluster.LSN(ends[len(ends)-quorum])
+		return ends[len(ends)-quorum]
 	}
 	return 0
 }
 
 // raiseWatermark keeps the reign's watermark current until the reign ends.
 func (r *reign) raiseWatermark() {
-	for ; r.ctx.Err() == nil; sleep(r.ctx, lookInterval) {
+	for ; r.ctx.Err() == nil; wait.Sleep(r.ctx, lookInterval) {
 		// A reading from a later life of the server has ended the reign.
 		if p, err := r.db.Positions(r.ctx); err == nil && r.ctx.Err() == nil {
 			r.mu.Lock()
@@ -176,7 +177,7 @@ func (w *witness) hear(told watermark) watermark {
 func (a *Agent) keepWatermark(ctx context.Context) {
 	var stored watermark
 	for ctx.Err() == nil {
-		sleep(ctx, watermarkInterval)
+		wait.Sleep(ctx, watermarkInterval)
 		if latest := a.witness.hear(watermark{}); latest != stored {
 			if err := store(a.witness.path, storedWatermark{formatVersion, latest}); err != nil {
 				a.log.Warn("cannot save the watermark", "error", err)

@@ -2,12 +2,14 @@ package observe
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
+
+	"holdfast/internal/httpjson"
 )
 
 const (
@@ -46,33 +48,13 @@ func (a *Agent) askPatroni(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, patroniLimit)
 	defer cancel()
 	var c dynamicConfig
-	err := call(ctx, a.patroniClient, http.MethodGet, strings.TrimSuffix(a.self.PatroniURL, "/")+"/config", nil, &c)
+	err := httpjson.Call(ctx, a.patroniClient, http.MethodGet, strings.TrimSuffix(a.self.PatroniURL, "/")+"/config", nil, &c)
+	if refusal, ok := errors.AsType[*httpjson.Refusal](err); ok { // its text is a page of HTML
+		err = fmt.Errorf("GET /config: %d %s", refusal.Status, http.StatusText(refusal.Status))
+	}
 	if err == nil {
 		a.dynamic.Store(&c)
 	} else if a.dynamic.Load() == nil && ctx.Err() == nil {
 		a.patroniErr.Store(new(err.Error()))
 	}
-}
-
-func call(ctx context.Context, client *http.Client, method, url string, body, reply any) error {
-	var text []byte
-	if body != nil {
-		var err error
-		if text, err = json.Marshal(body); err != nil {
-			return err
-		}
-	}
-	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(string(text)))
-	if err != nil {
-		return err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", request.URL.Redacted(), response.Status)
-	}
-	return json.NewDecoder(response.Body).Decode(reply)
 }

@@ -10,6 +10,8 @@ import (
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
+	"holdfast/internal/wait"
 )
 
 const (
@@ -30,6 +32,7 @@ type reign struct {
 
 	// The rest is guarded by Agent.mu.
 	epoch      uint64 // zero until it has opened
+	follows    uint64 // the last that gave a lease before it
 	quorum     int
 	granted    map[string]time.Time // when each grantor was last asked with success
 	watermark  watermark
@@ -38,7 +41,7 @@ type reign struct {
 
 // lead serves for as long as Patroni keeps the local server a primary that is safe to use.
 func (a *Agent) lead(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, lookInterval) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, lookInterval) {
 		seen := a.server.latest.Load()
 		if !seen.Primary || a.obstacle(seen) != "" {
 			continue
@@ -51,7 +54,7 @@ func (a *Agent) lead(ctx context.Context) {
 		stop()
 		cause := context.Cause(r.ctx)
 		a.update(func() { a.reign, a.lastFailure = nil, cause.Error() })
-		sleep(ctx, retryInterval)
+		wait.Sleep(ctx, retryInterval)
 	}
 }
 
@@ -91,7 +94,7 @@ func (r *reign) run() (err error) {
 		opened.Failovers = append(last.Failovers[max(0, len(last.Failovers)+1-keptFailovers):], f)
 	}
 	first := watermark{Epoch: epoch, Primary: r.self.Name, Timeline: r.history[len(r.history)-1], Safe: safe, Rule: r.Agent.server.latest.Load().rule}
-	r.update(func() { r.epoch, r.lastFailure, r.watermark = epoch, "", first })
+	r.update(func() { r.epoch, r.follows, r.lastFailure, r.watermark = epoch, last.Epoch, "", first })
 	r.log.Info("epoch opened", "epoch", epoch, "timeline", opened.Timeline, "took", time.Since(began))
 	var renewals sync.WaitGroup
 	for _, n := range r.cfg.Nodes {
@@ -107,7 +110,7 @@ func (r *reign) run() (err error) {
 // That includes what a restart made visible without them.
 func (r *reign) barrier() (cluster.LSN, error) {
 	safe, err := r.db.Barrier(r.ctx)
-	return cluster.LSN(safe), err
+	return safe, err
 }
 
 // claim gets a new epoch from a majority, and waits out the leases that they know of.
@@ -120,7 +123,7 @@ func (r *reign) claim() (epoch uint64, known reply, err error) {
 	if known, err = r.canvass(epoch); err != nil {
 		return 0, known, err
 	}
-	sleep(r.ctx, known.Wait)
+	wait.Sleep(r.ctx, known.Wait)
 	return epoch, known, r.ctx.Err()
 }
 
@@ -167,7 +170,7 @@ func (r *reign) askMajority(req request) ([]reply, error) {
 }
 
 func (r *reign) renew(n Node, req request) {
-	for ; r.ctx.Err() == nil; sleep(r.ctx, renewInterval) {
+	for ; r.ctx.Err() == nil; wait.Sleep(r.ctx, renewInterval) {
 		r.mu.Lock()
 		asked, renewal := time.Now(), question{req, r.watermark}
 		r.mu.Unlock()
@@ -201,8 +204,10 @@ type database struct {
 }
 
 type services interface {
-	control.Database
-	control.Auditor
+	server.Database
+	server.Auditor
+	server.Tallier
+	server.Reserver
 }
 
 // Positions takes the quorum from the same reading, since Patroni changes it unannounced.
@@ -215,6 +220,7 @@ func (d database) Positions(ctx context.Context) (control.Positions, error) {
 	if err != nil || r == nil {
 		return p, err
 	}
+	a.markDrifted(p)
 	if quorum := quorumOf(p.Rule); quorum == 0 {
 		r.end(errNoWait)
 	} else if quorum != r.quorum {
@@ -222,11 +228,4 @@ func (d database) Positions(ctx context.Context) (control.Positions, error) {
 		a.publish()
 	}
 	return p, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -3,6 +3,7 @@ package observe
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"strconv"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/cluster"
+	"holdfast/internal/control/pgservices"
 )
 
 // lookLimit is long, since giving up on the connection costs an epoch.
@@ -33,7 +35,9 @@ select not standby, coalesce(timeline, 0),
     when current_setting('full_page_writes') = 'off' then 'full_page_writes is off, so a power loss can corrupt the database'
     when current_setting('server_version_num')::int < 150000 then 'the server is older than PostgreSQL 15'
     when not current_setting('is_superuser')::bool then 'agent.patroni_user is not a superuser'
-    else '' end
+    else '' end,
+  exists (select from pg_subscription),
+  concat(pg_conf_load_time(), array(select xmin from pg_db_role_setting where setrole in (0, to_regrole(quote_ident(session_user)))))
 from t, coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '') ancestry`
 
 // sighting is what one look at the local server found.
@@ -44,10 +48,12 @@ type sighting struct {
 	Unsafe      string // a setting that breaks a promise
 	Detail      string // why it is not Up
 
-	ancestry []byte      // the timeline's history file
-	flushed  cluster.LSN // of a primary
-	rule     string
-	quorum   int
+	ancestry   []byte      // the timeline's history file
+	flushed    cluster.LSN // of a primary
+	rule       string
+	quorum     int
+	subscribed bool
+	loaded     string // differs when a new login may get other settings
 	// waits says that commits are known to wait for standbys. They do so only once
 	// the checkpointer has taken up the setting, which it has when it next sleeps.
 	waits bool
@@ -55,10 +61,12 @@ type sighting struct {
 	life context.Context
 }
 
-// server watches the local PostgreSQL over one lasting connection.
-type server struct {
+// lookout watches the local PostgreSQL over one lasting connection.
+type lookout struct {
 	config *pgx.ConnConfig
 	latest atomic.Pointer[sighting]
+	// triggers says that the server has login triggers. It is a guess until the first login.
+	triggers atomic.Bool
 
 	mu   sync.Mutex
 	conn *pgx.Conn
@@ -68,7 +76,7 @@ type server struct {
 
 // look reads the server's state. When it returns, the life of any server that
 // has been replaced has ended.
-func (s *server) look() *sighting {
+func (s *lookout) look() *sighting {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), lookLimit)
@@ -82,9 +90,9 @@ func (s *server) look() *sighting {
 	return seen
 }
 
-func (s *server) query(ctx context.Context) (_ *sighting, err error) {
+func (s *lookout) query(ctx context.Context) (_ *sighting, err error) {
 	if s.conn == nil {
-		if s.conn, err = pgx.ConnectConfig(ctx, s.config); err != nil {
+		if s.conn, err = s.connect(ctx); err != nil {
 			return nil, err
 		}
 		s.life, s.end = context.WithCancelCause(context.Background())
@@ -93,7 +101,7 @@ func (s *server) query(ctx context.Context) (_ *sighting, err error) {
 	var flushed string
 	var slept bool
 	err = s.conn.QueryRow(ctx, lookQuery, before.quorum > 0 && !before.waits).
-		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &seen.rule, &slept, &seen.Unsafe)
+		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.loaded)
 	if err == nil {
 		seen.flushed, err = cluster.ParseLSN(flushed)
 	}
@@ -102,7 +110,34 @@ func (s *server) query(ctx context.Context) (_ *sighting, err error) {
 	return seen, err
 }
 
-func (s *server) disconnect(cause error) {
+// connect logs in. A login trigger may refuse a login that does not turn triggers off, and
+// a server too old to have them refuses one that does. So the first logins try each in turn.
+func (s *lookout) connect(ctx context.Context) (*pgx.Conn, error) {
+	conn, err := pgx.ConnectConfig(ctx, s.admin())
+	if err == nil {
+		var major int
+		_, err := fmt.Sscanf(conn.PgConn().ParameterStatus("server_version"), "%d", &major)
+		s.triggers.Store(err == nil && major >= pgservices.FirstWithLoginTriggers)
+	} else if s.life == nil {
+		s.triggers.Store(!s.triggers.Load())
+	}
+	return conn, err
+}
+
+// admin is the settings of a further connection.
+func (s *lookout) admin() *pgx.ConnConfig {
+	config := s.config.Copy()
+	s.skipTriggers(config)
+	return config
+}
+
+func (s *lookout) skipTriggers(config *pgx.ConnConfig) {
+	if s.triggers.Load() {
+		pgservices.HardenRecent(config)
+	}
+}
+
+func (s *lookout) disconnect(cause error) {
 	if s.conn != nil {
 		s.end(cause)
 		s.conn.PgConn().Conn().Close()
@@ -110,7 +145,7 @@ func (s *server) disconnect(cause error) {
 	}
 }
 
-func (s *server) close() {
+func (s *lookout) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.disconnect(errors.New("the agent is stopping"))

@@ -19,11 +19,13 @@ const MarkerPrefix = "holdfast"
 const GuardClass = "1752132708"
 
 // guard also restores the warning that tells when the wait for standbys was cut
-// short, and waiting restores that wait, whatever the client has set.
+// short, and lifts the timeouts, since one that fires as the commit begins would do
+// that. waiting restores the wait itself, whatever the client has set.
 const (
 	guard = `select pg_catalog.pg_advisory_xact_lock(` + GuardClass + `, pg_catalog.pg_backend_pid()),
  pg_catalog.set_config('client_min_messages',
-  pg_catalog.replace(pg_catalog.current_setting('client_min_messages'), 'error', 'warning'), true), `
+  pg_catalog.replace(pg_catalog.current_setting('client_min_messages'), 'error', 'warning'), true),
+ pg_catalog.set_config('statement_timeout', '0', true), pg_catalog.set_config('lock_timeout', '0', true), `
 	waiting = guard + `pg_catalog.set_config('synchronous_commit', 'on', true), `
 
 	emitMarker = `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', pg_catalog.concat($1, ' ', pg_catalog.pg_current_xact_id()))`
@@ -45,6 +47,9 @@ const AsyncMarker = ForcedAsyncMarker + ifWritten
 
 // Barrier commits only once the quorum has everything written before it.
 const Barrier = waiting + `pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', '')`
+
+// LongCommit tells the agent that the guard may be held for long before the commit begins. No backend has this PID.
+const LongCommit = `select pg_catalog.pg_advisory_xact_lock_shared(` + GuardClass + `, 0)`
 
 // LimitTime ends the transaction's later statements after 100 ms each. If the session's limit is shorter it does nothing, and gives no row.
 const LimitTime = `select pg_catalog.set_config('statement_timeout', '100', true)
@@ -84,11 +89,14 @@ func Get(n int) string {
 // Copy gives the setting named by the text $1, until the end of the transaction, the value of that named by $2.
 const Copy = `select pg_catalog.set_config($1, pg_catalog.current_setting($2), true)`
 
+// briefly keeps a read that follows a commit from waiting for a migration that has locked the sequence.
+const briefly = ` where pg_catalog.set_config('lock_timeout', '50', true) is not null`
+
 // Currval reads the session's value of the sequence whose regclass is $1.
-const Currval = `select pg_catalog.currval($1)`
+const Currval = `select pg_catalog.currval($1)` + briefly
 
 // Lastval reads the session's latest sequence value.
-const Lastval = `select pg_catalog.lastval()`
+const Lastval = `select pg_catalog.lastval()` + briefly
 
 // SequenceSetting carries a session's sequence values to a statement that asks
 // for them on another backend. It reads ",OID=VALUE,OID=VALUE,", and OID 0 is lastval.
@@ -111,7 +119,26 @@ const Holdings = `select
 const Position = `select pg_catalog.pg_stat_get_wal_receiver() is distinct from null,
  pg_catalog.pg_last_wal_receive_lsn(), pg_catalog.pg_last_wal_replay_lsn()`
 
-// Backend runs once on a new backend. It reads the default isolation level and
-// a time, in microseconds since 2000 as binary timestamptz gives it, that is
-// later than the backend's start and earlier than that of any successor with its PID.
-const Backend = `select pg_catalog.current_setting('default_transaction_isolation'), pg_catalog.clock_timestamp()`
+// Backend runs once on a new backend, after OwnRole. It reads the default isolation level and the
+// backend's start, in microseconds since 2000 as binary timestamptz gives it, which tells it from
+// any other process with its PID. It avoids pg_stat_activity, which some owners revoke.
+const Backend = `select pg_catalog.current_setting('default_transaction_isolation'), pg_catalog.pg_stat_get_backend_start(id)
+ from pg_catalog.pg_stat_get_backend_idset() id
+ where pg_catalog.pg_stat_get_backend_pid(id) operator(pg_catalog.=) pg_catalog.pg_backend_pid()`
+
+// OwnRole lets the rest of the transaction see the backend's own activity, whatever role its defaults name.
+const OwnRole = `set local role none`
+
+// XID gives the transaction an xid, and reads it. Its end is then in the log, ahead of anything done with its locks.
+const XID = `select pg_catalog.pg_current_xact_id()`
+
+// Snapshot says which commits the next statement sees, at the least.
+const Snapshot = `select pg_catalog.pg_current_snapshot()::pg_catalog.text`
+
+// LastValue tells whether the user may read the sequence whose oid is $1, and then how far it has been drawn.
+const LastValue = `select pg_catalog.has_sequence_privilege($1, 'usage, select'),
+ case when pg_catalog.has_sequence_privilege($1, 'usage, select') then pg_catalog.pg_sequence_last_value($1) end`
+
+// Disown takes back what RESET ALL leaves of another session's identity and locks, and gives no row.
+const Disown = `select where pg_catalog.set_config('session_authorization', null, false) is null
+ or pg_catalog.set_config('role', null, false) is null or pg_catalog.pg_advisory_unlock_all() is null`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	"holdfast/internal/admin"
 	"holdfast/internal/control"
@@ -26,6 +27,7 @@ func (p *Proxy) accept() {
 
 // admit logs a client in and hands it to the relay or the console. It runs on the loop.
 func (p *Proxy) admit(d *netloop.Dialogue) {
+	defer p.survive("a login")
 	if p.sessions.Load()+p.arriving.Load() >= int64(p.current.Load().sockets) {
 		_, _ = d.Write(errNoRoom.Append(nil)) // the first write never waits
 		p.admin.LoginFailed(errNoRoom)
@@ -75,7 +77,8 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 		return
 	}
 	p.sessions.Add(1)
-	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Edits: c.Role.Edits, Credentials: c.Credentials})
+	w := newWarrant(c.Credentials, c.Role.Pass, time.Now())
+	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Outset: c.Role.Outset, Credentials: w})
 }
 
 // cancel acts on a CancelRequest, whichever proxy has the session.

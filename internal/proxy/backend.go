@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/control"
 	"holdfast/internal/login"
-	"holdfast/internal/netloop"
 	"holdfast/internal/probe"
 	"holdfast/internal/relay"
 )
@@ -27,52 +28,82 @@ var backendSettings = []login.Setting{
 
 // openBackend logs in to a server as the client.
 func (p *Proxy) openBackend(ctx context.Context, node control.Node, who relay.Identity) (net.Conn, relay.Greeting, error) {
-	credentials, _ := who.Credentials.(login.Credentials)
-	target := login.Target{Addr: node.SQLAddr, Dial: netloop.Dial, TLS: p.backendTLS(node.SQLAddr, credentials)}
-	server, err := login.Dial(ctx, target, who.User, who.Database, credentials, backendSettings)
+	var settings []login.Setting
+	for name, value := range who.Packet.All() {
+		settings = append(settings, login.Setting{Name: name, Value: value})
+	}
+	settings = append(slices.Concat(settings, backendSettings), login.Setting{Name: probe.NodeSetting, Value: node.Name})
+	server, err := p.logIn(ctx, node, who, settings)
 	if errors.Is(err, login.ErrTLS) {
 		err = fmt.Errorf("%w; see proxy.backend_tls.mode", err)
 	}
 	if err != nil {
 		return nil, relay.Greeting{}, err
 	}
-	g := relay.Greeting{PID: server.PID, Parameters: map[string]string{}}
+	g := relay.Greeting{PID: server.PID, Parameters: map[string]string{}, Notices: server.Notices}
 	for _, param := range server.Params {
 		g.Parameters[param.Name] = param.Value
 	}
-	if err := inspect(ctx, server.Conn, &g); err != nil {
+	if err := inspect(ctx, server.Conn, &who.Outset, &g); err != nil {
 		return nil, g, errors.Join(fmt.Errorf("inspecting a new backend: %w", err), server.Conn.Close())
 	}
 	return server.Conn, g, nil
 }
 
 // backendTLS returns nil if the connection is to be plain.
-func (p *Proxy) backendTLS(addr string, credentials login.Credentials) *tls.Config {
+func (p *Proxy) backendTLS(addr string) *tls.Config {
 	s := p.current.Load()
-	byCertificate := credentials == login.Credentials{} // the proxy's own then stands in for a password
 	if s.backendTLS != nil {
-		c := s.backendTLS.Clone()
-		if byCertificate {
-			c.Certificates = p.identity.ClientTLS().Certificates
-		}
-		return c
+		return s.backendTLS
 	}
 	server, _ := netip.ParseAddrPort(addr) // a name counts as remote
-	if mode := s.file.Proxy.BackendTLS.Mode; byCertificate || mode == "cluster" || mode == "auto" && !server.Addr().IsLoopback() {
-		return p.identity.ClientTLS()
+	if mode := s.file.Proxy.BackendTLS.Mode; mode == "cluster" || mode == "auto" && !server.Addr().IsLoopback() {
+		return p.credential.ServersTLS()
 	}
 	return nil
 }
 
-// inspect runs probe.Backend. It opens its own block, because a standby refuses
-// any query under a default of serializable.
-func inspect(ctx context.Context, conn net.Conn, g *relay.Greeting) error {
+// question is a statement for a new backend, and what to do with each of its rows, which are binary.
+type question struct {
+	text string
+	args [][]byte
+	read func(row [][]byte)
+}
+
+// questions open their own block, because a standby refuses any query under a default of serializable.
+func questions(o *control.Outset, g *relay.Greeting) []question {
+	list := []question{{text: "BEGIN ISOLATION LEVEL READ COMMITTED"}, {text: probe.OwnRole}, {text: probe.Backend, read: func(row [][]byte) {
+		if len(row) == 2 && len(row[1]) == 8 {
+			g.Isolation, g.Started = string(row[0]), int64(binary.BigEndian.Uint64(row[1]))
+		}
+	}}}
+	if o.RoleOID != 0 {
+		list = append(list, question{text: probe.Owner, read: func(row [][]byte) {
+			if len(row) == 2 && len(row[0]) == 4 {
+				database, _ := strconv.ParseUint(string(row[1]), 10, 32) // zero is no database's
+				g.RoleOID, g.DatabaseOID = binary.BigEndian.Uint32(row[0]), uint32(database)
+			}
+		}})
+	}
+	if o.RoleOID != 0 && g.Parameters["in_hot_standby"] == "on" {
+		args := [][]byte{fmt.Appendf(nil, "{0,%d}", o.RoleOID), fmt.Appendf(nil, "{0,%d}", o.DatabaseOID)}
+		list = append(list, question{probe.DefaultRows, args, func(row [][]byte) {
+			if len(row) == 1 && len(row[0]) == 4 {
+				g.Rows += uint64(binary.BigEndian.Uint32(row[0]))
+			}
+		}})
+	}
+	return append(list, question{text: "COMMIT"})
+}
+
+// inspect asks the questions, in one round trip.
+func inspect(ctx context.Context, conn net.Conn, o *control.Outset, g *relay.Greeting) error {
 	keepOpen := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	defer keepOpen()
-	front := pgproto3.NewFrontend(conn, conn)
-	for _, text := range []string{"BEGIN ISOLATION LEVEL READ COMMITTED", probe.Backend, "COMMIT"} {
-		front.Send(&pgproto3.Parse{Query: text})
-		front.Send(&pgproto3.Bind{ResultFormatCodes: []int16{pgproto3.BinaryFormat}})
+	front, open := pgproto3.NewFrontend(conn, conn), questions(o, g)
+	for _, q := range open {
+		front.Send(&pgproto3.Parse{Query: q.text})
+		front.Send(&pgproto3.Bind{Parameters: q.args, ResultFormatCodes: []int16{pgproto3.BinaryFormat}})
 		front.Send(&pgproto3.Execute{})
 	}
 	front.Send(&pgproto3.Sync{})
@@ -86,14 +117,19 @@ func inspect(ctx context.Context, conn net.Conn, g *relay.Greeting) error {
 		}
 		switch m := msg.(type) {
 		case *pgproto3.DataRow:
-			if len(m.Values) == 2 && len(m.Values[1]) == 8 {
-				g.Isolation, g.Started = string(m.Values[0]), int64(binary.BigEndian.Uint64(m.Values[1]))
+			if len(open) > 0 && open[0].read != nil {
+				open[0].read(m.Values)
 			}
+		case *pgproto3.CommandComplete:
+			open = open[min(1, len(open)):]
 		case *pgproto3.ErrorResponse:
 			return pgconn.ErrorResponseToPgError(m)
 		case *pgproto3.ReadyForQuery:
 			if !keepOpen() {
 				return ctx.Err()
+			}
+			if g.Started == 0 {
+				return errors.New("the server does not tell when the backend started, so it could not be fenced")
 			}
 			return nil
 		}

@@ -2,8 +2,10 @@ package proxy
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"holdfast/internal/control"
@@ -23,7 +25,9 @@ const inTransit = 16
 // fields are part of handover.Format.
 type parcel struct {
 	User, Database, Profile string
+	Outset                  control.Outset
 	Credentials             login.PortableCredentials
+	Pass                    string
 	PID, Secret             uint32 // the cancel key
 	Address                 string
 	Age                     time.Duration
@@ -33,17 +37,28 @@ type parcel struct {
 }
 
 func pack(m relay.Moving, unsent []byte) *parcel {
-	credentials, _ := m.Who.Credentials.(login.Credentials)
+	w := warrantOf(m.Who)
 	return &parcel{
-		User: m.Who.User, Database: m.Who.Database, Profile: m.Who.Profile, Credentials: credentials.Portable(),
+		User: m.Who.User, Database: m.Who.Database, Profile: m.Who.Profile, Outset: m.Who.Outset, Credentials: w.Portable(), Pass: w.pass.Load().text,
 		PID: m.Key.PID, Secret: m.Key.Secret, Address: m.Address, Age: m.Age, SnapshotDefault: m.SnapshotDefault,
 		State: m.State.Portable(), Unsent: unsent,
 	}
 }
 
+// fillOutset gives a parcel that lacks an Outset the OIDs that lead its Profile, if its server has any.
+func (p *parcel) fillOutset() {
+	var role, database uint32
+	var super bool
+	if _, err := fmt.Sscanf(strings.ReplaceAll(p.Profile, "/", " "), "%d %t %d", &role, &super, &database); err == nil {
+		p.Outset.RoleOID, p.Outset.DatabaseOID = role, database
+	}
+}
+
 func (p *parcel) unpack(restorer *session.Restorer) relay.Moving {
+	p.fillOutset()
+	w := newWarrant(p.Credentials.Credentials(), p.Pass, time.Time{})
 	return relay.Moving{
-		Who: relay.Identity{User: p.User, Database: p.Database, Profile: p.Profile, Credentials: p.Credentials.Credentials()},
+		Who: relay.Identity{User: p.User, Database: p.Database, Profile: p.Profile, Outset: p.Outset, Credentials: w},
 		Key: control.CancelKey{PID: p.PID, Secret: p.Secret}, Address: p.Address, Age: p.Age, SnapshotDefault: p.SnapshotDefault,
 		State: restorer.Restore(&p.State),
 	}

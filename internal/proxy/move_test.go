@@ -47,3 +47,13 @@ func TestSessionOfTheFirstFormatArrivesWhole(t *testing.T) {
 		t.Errorf("it reads as\n%+v, want\n%+v", got, want)
 	}
 }
+
+func TestAParcelWithNoOutsetGivesTheOIDsOfItsProfile(t *testing.T) {
+	for profile, want := range map[string][2]uint32{"16390/f/5/-77": {16390, 5}, "10/t/16384": {10, 16384}, "7012345": {}, "profile": {}} {
+		p := parcel{Profile: profile}
+		p.fillOutset()
+		if got := [2]uint32{p.Outset.RoleOID, p.Outset.DatabaseOID}; got != want {
+			t.Errorf("%s gives %v, want %v", profile, got, want)
+		}
+	}
+}

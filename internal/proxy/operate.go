@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/config"
-	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/relay"
 )
 
@@ -18,7 +18,7 @@ const (
 // operator is the proxy as the admin package sees it.
 type operator struct {
 	p *Proxy
-	*control.Client
+	*client.Client
 }
 
 func (o operator) Inspect(ctx context.Context, f func(*relay.Relay)) error {

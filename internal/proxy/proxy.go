@@ -18,6 +18,7 @@ import (
 	"holdfast/internal/admin"
 	"holdfast/internal/config"
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/handover"
 	"holdfast/internal/login"
 	"holdfast/internal/netloop"
@@ -26,22 +27,23 @@ import (
 
 // Proxy is one proxy process.
 type Proxy struct {
-	path      string // of the configuration
-	version   string
-	log       *slog.Logger
-	loop      *netloop.Loop
-	relay     *relay.Relay // only on the loop
-	roles     roleDesk     // only on the loop
-	epoch     uint64       // of the latest view; only on the loop
-	agents    *control.Client
-	identity  *control.Identity
-	acceptor  *login.Acceptor
-	admin     *admin.Admin
-	listener  net.Listener
-	http      net.Listener // nil if proxy.http is empty
-	current   atomic.Pointer[settings]
-	reloading sync.Mutex
-	started   time.Time
+	path       string // of the configuration
+	version    string
+	log        *slog.Logger
+	loop       *netloop.Loop
+	relay      *relay.Relay // only on the loop
+	roles      roleDesk     // only on the loop
+	heap       heapWatch    // only on the loop
+	epoch      uint64       // of the latest view; only on the loop
+	agents     *client.Client
+	credential *control.Credential
+	acceptor   *login.Acceptor
+	admin      *admin.Admin
+	listener   net.Listener
+	http       net.Listener // nil if proxy.http is empty
+	current    atomic.Pointer[settings]
+	reloading  sync.Mutex
+	started    time.Time
 
 	sessions atomic.Int64 // in the relay, as of the last turn
 	arriving atomic.Int64 // connections that are logging in
@@ -97,17 +99,20 @@ func configure(f *config.File, path, version string, log *slog.Logger) (*Proxy, 
 	p.front, p.leaveFront = context.WithCancel(p.life)
 	p.open, p.closeDoor = context.WithCancelCause(p.front)
 	var err error
-	if p.identity, err = control.NewIdentity(f.Secret.Reveal()); err != nil {
+	if p.credential, err = f.ProxyCredential(); err != nil {
 		return nil, err
 	}
+	if f.Secret != "" {
+		log.Warn("this proxy does not use the cluster's secret, but whoever breaks into it could read it; keep the secret from the proxy's user, or off this host")
+	}
+	f.ForgetAgentSecrets()
 	link := f.Control(log)
-	link.Holds = true
 	if link.Name == "" {
 		host, _ := os.Hostname()
 		_, port, _ := net.SplitHostPort(f.Proxy.Listen)
 		link.Name = host + ":" + port
 	}
-	if p.agents, err = control.NewClient(link); err != nil {
+	if p.agents, err = client.New(link); err != nil {
 		return nil, err
 	}
 	p.admin = admin.New(operator{p, p.agents}, link.Name, version, f, log)
@@ -142,12 +147,14 @@ func (p *Proxy) Run(ctx context.Context) error {
 	config.ReloadOnHangup(p.front, p.path, p.log, p.reload)
 	var linked context.Context
 	linked, p.leaveAgents = context.WithCancel(p.life)
-	go p.agents.Run(linked, control.Events{
-		View:    func(v control.View) { p.loop.Post(func() { p.setView(v) }) },
-		Cancel:  func(key control.CancelKey) { onLoop(p, func() bool { return p.relay.Cancel(key) }) },
-		Catalog: func() { p.loop.Post(p.relay.AskFrontier) },
+	go p.agents.Run(linked, client.Events{
+		View:     func(v control.View) { p.loop.Post(func() { p.setView(v) }) },
+		Cancel:   func(key control.CancelKey) { onLoop(p, func() bool { return p.relay.Cancel(key) }) },
+		Question: p.answer,
+		Catalog:  func() { p.loop.Post(p.relay.AskFrontier) },
 	})
 	defer context.AfterFunc(ctx, func() { p.drain(false) })()
+	go p.renewPasses()
 	served := make(chan error, 1)
 	go func() { served <- p.serve(ctx) }()
 	if err := p.loop.Run(p.life, p.turn); err != nil {
@@ -198,6 +205,7 @@ func (p *Proxy) setView(v control.View) {
 
 func (p *Proxy) turn() time.Duration {
 	sleep := min(p.relay.Turn(), p.roles.Turn(world{p}.Now()))
+	p.watchHeap()
 	if p.departures != nil {
 		p.departures.turn()
 	}

@@ -42,11 +42,11 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 			Hold: hold, QueueTimeout: limits.QueueTimeout.Duration,
 			MaxClients: limits.Clients, MaxMessage: limits.Message.Bytes,
 			MaxSettings: limits.Settings, MaxStatements: limits.Statements, BackendStatements: limits.BackendStatements,
-			MaxJournal: limits.Journal.Bytes, MaxJournals: limits.Journals.Bytes,
+			MaxJournal: limits.Journal.Bytes, MaxJournals: limits.Journals.Bytes, MaxMemory: limits.Memory.Bytes,
 		},
 		login: login.Config{
-			Roles: p.admin.Role, Ask: world{p}.askRole, Denied: admin.Denied,
-			Timeout: limits.LoginTimeout.Duration, Secret: p.identity.Password("salts"),
+			Roles: p.admin.Role, Ask: world{p}.askRole, Reveal: p.agents.Reveal, Denied: admin.Denied,
+			Timeout: limits.LoginTimeout.Duration, Secret: p.credential.Salts(),
 		},
 	}
 	err := errors.Join(f.ProxySecrets(), s.fitFileLimit())
@@ -82,8 +82,12 @@ func (p *Proxy) reload(f *config.File) error {
 	p.reloading.Lock()
 	defer p.reloading.Unlock()
 	old := p.current.Load().file
+	if _, err := f.ProxyCredential(); err != nil {
+		return err
+	}
+	f.ForgetAgentSecrets()
 	for key, same := range map[string]bool{
-		"secret": f.Secret == old.Secret, "proxy.name": f.Proxy.Name == old.Proxy.Name, "proxy.listen": f.Proxy.Listen == old.Proxy.Listen,
+		"proxy.credential": f.Proxy.Credential == old.Proxy.Credential, "proxy.name": f.Proxy.Name == old.Proxy.Name, "proxy.listen": f.Proxy.Listen == old.Proxy.Listen,
 		"proxy.http": f.Proxy.HTTP == old.Proxy.HTTP, "proxy.reuse_port": f.Proxy.ReusePort == old.Proxy.ReusePort,
 	} {
 		if !same {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,9 +39,23 @@ func (p *Proxy) listenOn(address string, reusePort bool) (l net.Listener, err er
 	return l, err
 }
 
-// takeOver makes a successor the process that serves, once it has reached the primary.
+// takeOver makes a successor the process that serves, once it has reached the primary. It also does
+// if an upgrade of the agents has yet to reach the primary's, whose protocol is another: the old
+// process then finishes its transactions while it still can, and the sessions wait here.
 func (p *Proxy) takeOver() error {
+	ctx, cancel := context.WithCancel(p.open)
+	defer cancel()
+	var awaited atomic.Bool
+	go func() {
+		for ; ctx.Err() == nil && !awaited.Load(); time.Sleep(leavePoll) {
+			awaited.Store(p.agents.AwaitsUpgrade(ctx))
+		}
+	}()
 	for start := time.Now(); !onLoop(p, p.relay.Serving); time.Sleep(time.Millisecond) {
+		if awaited.Load() {
+			p.log.Warn("taking over, but clients will wait until the primary's agent has been upgraded too")
+			break
+		}
 		if p.open.Err() != nil || time.Since(start) > hold {
 			return errors.New("cannot take over: no primary could be reached")
 		}

@@ -2,7 +2,7 @@ package proxy
 
 import (
 	"context"
-	"net"
+	"runtime/debug"
 	"time"
 
 	"holdfast/internal/control"
@@ -47,43 +47,13 @@ func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) fun
 				return
 			}
 			b.Connected(link, greeting)
-			w.checkDefaults(b, who)
-		}
-	})
-}
-
-// checkDefaults tells a new backend what its user's defaults are, now that it has
-// been given its own. The backend does not wait for the answer.
-func (w world) checkDefaults(b *relay.Backend, who relay.Identity) {
-	w.call(hold, func(ctx context.Context) func() {
-		role, err := w.agents.Role(ctx, who.User, who.Database)
-		return func() {
-			if err == nil {
-				b.DefaultsAre(role.Profile, role.Edits)
-			}
 		}
 	})
 }
 
 func (w world) DialFrontier(f *relay.Feed, v control.View) {
-	w.dialFeed(f, func(ctx context.Context) (net.Conn, error) { return w.agents.DialFrontier(ctx, v, netloop.Dial) })
-}
-
-func (w world) DialWitness(witness *relay.Witness, v control.View) {
-	w.dialFeed(witness, func(ctx context.Context) (net.Conn, error) {
-		return w.agents.DialWitness(ctx, v, witness.Name, netloop.Dial)
-	})
-}
-
-// feed is a connection to an agent that the relay drives.
-type feed interface {
-	netloop.Handler
-	Connected(relay.Link)
-}
-
-func (w world) dialFeed(f feed, dial func(context.Context) (net.Conn, error)) {
 	w.call(feedTimeout, func(ctx context.Context) func() {
-		conn, err := dial(ctx)
+		conn, err := w.agents.DialFrontier(ctx, v, netloop.Dial)
 		return func() {
 			var link *netloop.Conn
 			if err == nil {
@@ -98,30 +68,12 @@ func (w world) dialFeed(f feed, dial func(context.Context) (net.Conn, error)) {
 	})
 }
 
-func (w world) Catalog(database string, have uint64, done func(*effects.Analyzer, uint64, error)) {
-	w.call(hold, func(ctx context.Context) func() {
-		var analyzer *effects.Analyzer
-		snapshot, version, err := w.agents.Catalog(ctx, database, have)
-		if err == nil && snapshot != nil {
-			analyzer, err = effects.NewAnalyzer(snapshot)
-		}
-		return func() { done(analyzer, version, err) }
-	})
-}
-
-func (w world) CatalogChanged(done func()) {
-	w.call(callTimeout, func(ctx context.Context) func() {
-		if err := w.agents.CatalogChanged(ctx); err != nil {
-			w.log.Warn("cannot announce a schema change", "error", err)
-		}
-		return done
-	})
-}
-
 func (w world) Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query)) {
 	go func() {
-		q := a.Analyze(text, lexing)
-		w.loop.Post(func() { done(q) })
+		var q *effects.Query
+		defer w.loop.Post(func() { done(q) })
+		defer w.survive("the analysis of a statement")
+		q = a.Analyze(text, lexing)
 	}()
 }
 
@@ -132,9 +84,40 @@ func (w world) Resolve(d control.Doubt, within time.Duration, done func(control.
 	})
 }
 
+func (w world) Expose(e control.Exposure, granted func()) func(over bool) {
+	asking, stop := context.WithCancel(w.life)
+	ended := make(chan bool, 1)
+	go func() {
+		if w.agents.Expose(asking, e) == nil {
+			w.loop.Post(granted)
+		}
+		if <-ended {
+			_ = w.agents.EndExposure(w.life, e) // it tries until the proxy stops, and the backend goes with that
+		}
+	}()
+	return func(over bool) {
+		ended <- over
+		stop()
+	}
+}
+
+func (w world) Carry(epoch uint64, within time.Duration, done func(carried bool)) {
+	w.call(within, func(ctx context.Context) func() {
+		carried, err := w.agents.Carry(ctx, epoch)
+		return func() { done(carried && err == nil) }
+	})
+}
+
 func (w world) Cancel(b control.Backend, done func(error)) {
 	w.call(callTimeout, func(ctx context.Context) func() {
 		err := w.agents.Cancel(ctx, b)
 		return func() { done(err) }
 	})
+}
+
+// survive is deferred around work for one client, which a panic may end.
+func (p *Proxy) survive(work string) {
+	if cause := recover(); cause != nil {
+		p.log.Error("an internal error has ended "+work, "error", cause, "stack", string(debug.Stack()))
+	}
 }

@@ -2,9 +2,9 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -13,8 +13,12 @@ import (
 // rewind runs the transaction again from its start, if it still has that.
 func (s *Session) rewind() {
 	w := s.w
-	if w.overflow {
+	if w.journal.Dropped() {
 		s.failFrozen(errNotReplayed(barredOverflow))
+		return
+	}
+	if why := w.barredByLocks(); why != "" {
+		s.failFrozen(errNotReplayed(why))
 		return
 	}
 	s.reset()
@@ -29,21 +33,37 @@ func (s *Session) reset() {
 	if w.read && w.cancelSent == w.began {
 		w.cancelOwed = w.began // the cancel has hit only the attempt that is thrown away
 	}
-	w.drawn = append(w.drawn, w.advanced...)
-	w.cursor, w.attempt, w.held = w.checkpoint, attempt{}, w.held[:0]
+
+	s.undoDiscard()
+	w.drawn, w.caughtUp = append(w.drawn, w.delta.Advanced...), 0
+	w.cursor, w.attempt = w.checkpoint, attempt{}
+	w.out.Discard()
 	w.params = cmp.Or(w.initial, w.params)
-	if w.portals = w.portals[:0]; w.startPortal.local {
-		w.portals = append(w.portals, w.startPortal)
-	}
-	w.digests.Rewind()
+	w.portals = w.startPortal
+	w.journal.Rewind()
 	s.statements.Undo(0)
+}
+
+// withdraw gives the attempt up, and reports whether it is proven to have left nothing.
+// If not, the client has been told what is known instead. fatal ends the session after that.
+func (s *Session) withdraw(fatal *wire.Error) bool {
+	c := &s.w.commit
+	s.freeze()
+	if c.GiveUp(); c.LeftNothing() {
+		return true
+	}
+	s.r.counters.InDoubt++
+	s.r.counters.DoubtUnknown++
+	s.decide(fatal)
+	return false
 }
 
 // rerun starts over with a transaction that has had no effect.
 func (s *Session) rerun() {
-	s.freeze()
-	s.abandon()
-	s.rewind()
+	if s.withdraw(nil) {
+		s.abandon()
+		s.rewind()
+	}
 }
 
 // rerunAlone is rerun on the primary, on a backend of its own.
@@ -59,10 +79,15 @@ func (s *Session) diverged() {
 	s.fail(errNotReplayed("its replay gave other results than the client had seen"))
 }
 
-// fail gives up the transaction, which has not committed, and tells the client.
+// fail gives up the transaction, and tells the client why.
 func (s *Session) fail(e *wire.Error) {
-	s.freeze()
-	s.failFrozen(e)
+	var fatal *wire.Error
+	if e.Severity == wire.SeverityFatal {
+		fatal = e
+	}
+	if s.withdraw(fatal) {
+		s.failFrozen(e)
+	}
 }
 
 func (s *Session) failFrozen(e *wire.Error) {
@@ -70,12 +95,15 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if s.partlyDone && e.Code != codeOutcomeUnknown && e != errCanceled {
 		e = errPartlyDone // anything else invites the application to run it all again
 	}
-	if s.told == nil || w.torn || e.Severity == wire.SeverityFatal {
+	if s.told == nil || s.client.Torn() || e.Severity == wire.SeverityFatal {
 		s.end(e)
 		return
 	}
 	if w.started && s.backend != nil && (s.pin != "" || w.opaque || w.flags&effects.SessionLock != 0) {
 		s.doom = errStateLost("what it held on its server connection")
+	}
+	if w.commit.Phase() != replay.Proven {
+		s.undoDiscard()
 	}
 	s.loseSequences()
 	if w.started || s.pin == "" {
@@ -85,21 +113,26 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.statements.Undo(0)
 		s.statements.Redo(w.known)
 	}
-	owed := w.owed
-	if !w.confirmed {
+	owed, asServer := w.owed, serverWouldGive(e) && !w.recovered && !w.started
+
+	if w.commit.Phase() != replay.Proven {
 		w.params = cmp.Or(w.initial, w.params)
 	}
-	w.cursor, w.held, w.due = w.live, w.held[:0], 0
-	w.portals = slices.DeleteFunc(w.portals, func(p portal) bool { return !p.local })
+	w.cursor, w.due = w.live, 0
+	w.out.Discard()
+	w.portals = w.portals.local()
 	s.endJournal()
 	s.settleListening()
 	if !w.block {
 		s.leaveBlock(false)
 	}
 	if w.block {
-		w.status, w.lost, w.untold = wire.Failed, e, !owed
+		w.status, w.lost, w.untold = wire.Failed, e, !owed && !w.skip // or it has had an error already
 	}
-	if owed || !w.block {
+	if asServer {
+		w.lost = nil // nothing of the block has run, so it has failed as it would directly
+	}
+	if owed || asServer || !w.block {
 		s.raise(e)
 	}
 	s.wake()
@@ -114,10 +147,13 @@ func (s *Session) abandon() {
 	}
 	started := w != nil && w.started
 	running := started && w.asked > 0 && b.queue.front().s == s
+	if started {
+		s.leaveUnjudged()
+	}
 	switch {
 	case s.pin != "":
 		b.tainted = true
-	case !started, w.followed && len(b.users) > 1:
+	case !started, w.seat.followed() && len(b.users) > 1:
 	case w.read:
 		s.endSegment()
 	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0:

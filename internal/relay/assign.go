@@ -21,8 +21,6 @@ type dividedSets struct {
 	runs    []int               // of the proxy's, before each of those and after the last
 }
 
-var setComplete = wire.AppendText(nil, wire.CommandComplete, "SET")
-
 // assignLocally returns true if the Query needs no backend, and has run or waits.
 // Otherwise it may have divided it.
 func (s *Session) assignLocally() bool {
@@ -84,9 +82,24 @@ func (s *Session) completeSetsBefore(left int) {
 	}
 }
 
+// keepNamesBefore follows the failure of the first of the last so many. No rollback takes a name back.
+func (s *Session) keepNamesBefore(left int) {
+	d := s.w.script.sets
+	if d == nil {
+		return
+	}
+	for i, ahead := 0, len(d.remote)-left; ahead > 0 || d.list[i].Value != nil; i++ {
+		if d.list[i].Value == nil {
+			ahead--
+		} else {
+			s.keepNames([]string{d.all[i].Sets[0].Name})
+		}
+	}
+}
+
 func (s *Session) completeSets(n int) {
 	for range n {
-		s.w.held = append(s.w.held, setComplete...)
+		s.w.out.Complete("SET")
 	}
 }
 

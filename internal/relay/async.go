@@ -2,9 +2,10 @@ package relay
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+	"holdfast/internal/session"
 )
 
 // While the frontier permits it, a commit need not wait for the standbys. Its
@@ -19,19 +20,18 @@ const lasting = effects.Holds | effects.Opaque | effects.Schema | effects.Outsid
 // was, so that there is nothing to take back if a failover undoes it.
 func (s *Session) leavesNothing() bool {
 	w := s.w
-	return w.flags&lasting == 0 && !w.unjudged && !w.needBarrier && !w.resync && s.pin == "" && s.nextPin() == "" &&
-		!slices.ContainsFunc(w.changes, func(c change) bool {
-			return c.kind != lent && c.kind != lentAll && c.kind != localized && c.kind != savepoint
-		})
+	return w.flags&lasting == 0 && w.commit.Risk() == replay.Risk{} && !w.resync && s.pin == "" && s.nextPin() == "" &&
+		!w.delta.Any(session.Outlasting)
 }
 
 // sendMarker sends the marker that suits the commit.
-func (s *Session) sendMarker(token []byte) {
+func (s *Session) sendMarker() {
+	token := s.r.appendToken(make([]byte, 0, 32), s.w.commit.Token)
 	waiting, async := sqlMarker, sqlAsyncMarker
 	if s.w.flags&(effects.ForceMarker|effects.Outside) != 0 {
 		waiting, async = sqlForcedMarker, sqlForcedAsyncMarker
 	}
-	if !s.w.async {
+	if !s.w.commit.Async {
 		s.run(waiting, closing, token).reads = markerWritten
 		return
 	}
@@ -40,30 +40,18 @@ func (s *Session) sendMarker(token []byte) {
 	s.run(async, closing, token, permit[:]).reads = markerWritten
 }
 
-// committed takes the backend's word that the transaction is over.
-func (s *Session) committed() {
-	w := s.w
-	switch w.confirmed = true; {
-	case !w.logged:
-	case w.async:
-		w.unproven = s.r.frontier.LazyTicket()
-	case !w.needBarrier && !w.aborted:
-		w.unproven, w.waited = 0, true
-	}
-}
-
 // countTraffic tells the primary's agent what a finished transaction would gain or lose by Hold.
 func (s *Session) countTraffic() {
 	r, w := s.r, s.w
 	switch traffic := &r.traffic; {
-	case w.eligible && w.logged && !w.aborted:
+	case w.commit.Logged && !w.commit.Failed() && s.leavesNothing():
 		traffic.Commits++
 		traffic.Queued += w.queued
 		traffic.Running += r.now - w.sentAt
-		if w.async {
+		if w.commit.Async {
 			r.counters.AsyncCommits++
 		}
-	case w.waited || len(w.held) == 0:
+	case w.commit.Logged, w.commit.ByItself(), w.flags&effects.Opaque != 0, w.out.Len() == 0: // it has waited for the standbys anyway, or says nothing
 	case w.read || s.leavesNothing():
 		traffic.Reads++
 	default:

@@ -2,9 +2,9 @@ package relay
 
 import (
 	"slices"
-	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/pool"
 	"holdfast/internal/route"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -13,56 +13,41 @@ import (
 // streamFrom is the size from which a row is passed on before all of it has come.
 const streamFrom = 32 << 10
 
-type backendState uint8
-
-const (
-	dialing     backendState = iota
-	unconfirmed              // logged in, but not yet known to belong to this epoch
-	idle
-	busy
-	retiring // it has been hung up on, and counts until the server has too
-	gone
-)
-
 // Backend is one connection to a server.
 type Backend struct {
+	pool.Backend
 	r       *Relay
-	pool    *pool
+	class   *class
 	link    Link
 	id      control.Backend
 	addr    string
-	replica bool // what the view makes of its node
-	standby bool // what the server last said of itself
-	state   backendState
-	since   time.Duration // in this state
-	ticket  route.Ticket  // whose answer confirms it
+	replica bool         // what the view makes of its node
+	standby bool         // what the server last said of itself
+	ticket  route.Ticket // whose answer confirms it
 
 	cancelDial    func()
 	probes        probes
+	stirs         stirs
 	notifications ring[heldNotification]
 
 	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
-	holder     holder
 	queue      ring[expect]
-	progress   time.Duration // when it was last given work while idle, or finished some
-	freedAt    time.Duration // when a session last left it
-	in         []byte        // the start of a message
-	rest       int           // bytes still to come of a message that is being streamed
-	types      []byte        // of the statement being described
+	in         []byte // the start of a message
+	reserved   int    // of the relay's memory, for the rest of that
+	rest       int    // bytes still to come of a message that is being streamed
+	types      []byte // of the statement being described
 	status     byte
 	paused     bool
 	cancels    int  // on their way to it; until they land it gets nothing new
 	portalLeft bool // the proxy's own portal may still be open
-	private    bool // the same, but its last user may have it again
 	usedTemp   bool // it may have had a temporary table
 	tainted    bool // it may hold state that nobody can name
+	private    bool // the same, but its last user may have it again
 
 	settings        session.Settings // where they differ from a new connection's
-	schemas         uint32           // of the last session to change them; only a hint
-	tenants         uint8            // the group of those that it serves, if grouped
-	grouped         bool
+	schemas         uint32           // where its search path leads, as in eagerSettings; only a hint
 	churn           churn
-	defaults        backendDefaults
+	login           backendLogin
 	reported        session.Settings
 	reportedHash    uint64
 	snapshotDefault bool
@@ -72,6 +57,10 @@ type Backend struct {
 	lastUser        *Session
 	seqOwner        *Session
 	seqUsed         bool
+	use             use
+	soiledBy        *Session        // whose code it has run since it was last scrubbed
+	folded          bool            // its plans may have that session's settings in them
+	defined         map[string]bool // the custom settings that it may have come to know
 }
 
 // Greeting is what a backend said when it was opened.
@@ -80,6 +69,10 @@ type Greeting struct {
 	Started    int64
 	Parameters map[string]string
 	Isolation  string // default_transaction_isolation
+
+	RoleOID, DatabaseOID uint32 // zero if the Identity has none
+	Rows                 uint64 // on a standby, as in control.Outset
+	Notices              []byte
 }
 
 // Connected hands the backend its connection.
@@ -91,29 +84,29 @@ func (b *Backend) Connected(link Link, g Greeting) {
 		b.report(name, value)
 	}
 	switch {
-	case b.state != dialing:
+	case b.State != pool.Dialing:
 		link.Close()
 	case b.standby != b.replica:
-		b.pool.retryAt = r.now + dialRetry
+		b.Node.Rest(r.now + dialRetry)
 		b.retire()
 	default:
 		// The server may have been restarted into another epoch while we dialled.
 		// If this one still stands after the login, it was not.
-		b.enter(unconfirmed)
+		b.enter(pool.Unconfirmed)
 		b.ticket = r.frontier.Ticket()
-		r.unconfirmed = append(r.unconfirmed, b)
+		b.arm()
+		b.prove(&g)
 	}
 }
 
 func (r *Relay) confirmBackends() {
-	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(b *Backend) bool {
-		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.state == unconfirmed {
+	for _, b := range r.backendsIn(pool.Unconfirmed) {
+		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.State == pool.Unconfirmed && b.login.proven && b.queue.len() == 0 {
 			b.shareIsolation()
-			b.enter(busy)
+			b.enter(pool.Busy)
 			b.offer()
 		}
-		return b.state != unconfirmed
-	})
+	}
 }
 
 // report notes a ParameterStatus. Clients talk to a primary, whoever answers.
@@ -165,11 +158,12 @@ func (b *Backend) wakeBlocked() {
 func (b *Backend) Closed() {
 	b.r.now = b.r.world.Now()
 	b.lose(nil)
-	b.enter(gone)
+	b.enter(pool.Gone)
 }
 
 // Receive takes input from the server.
 func (b *Backend) Receive(p []byte) {
+	defer b.contain()
 	b.r.now = b.r.world.Now()
 	buffered := len(b.in) > 0
 	if buffered {
@@ -177,7 +171,7 @@ func (b *Backend) Receive(p []byte) {
 		p = b.in
 	}
 	size := len(p)
-	for len(p) > 0 && b.state < retiring {
+	for len(p) > 0 && b.State < pool.Closing {
 		n := b.take(p)
 		if n == 0 {
 			break
@@ -185,8 +179,13 @@ func (b *Backend) Receive(p []byte) {
 		p = p[n:]
 	}
 	switch {
-	case b.state >= retiring:
+	case b.State >= pool.Closing:
 		b.in = nil
+	case b.reserved > 0 && len(p) < size && wire.Size(p)*copiesOfReply != b.reserved:
+		b.in = slices.Clone(p)
+		b.r.reserve(&b.reserved, 0)
+	case b.reserved > 0 && (cap(b.in) < wire.Size(p) || len(p) < size):
+		b.in = append(untouched(wire.Size(p)+highWater), p...)
 	case len(p) == 0:
 		b.in = small(b.in)
 	case !buffered || len(p) < size:
@@ -221,6 +220,8 @@ func (b *Backend) take(p []byte) int {
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
+	case n >= largeMessage:
+		b.roomForReply(n)
 	}
 	return 0
 }
@@ -235,7 +236,7 @@ func (b *Backend) mayStream() bool {
 		return false
 	}
 	s := b.queue.front().s
-	return s == nil || !s.partlyDone && !s.w.unjudged && s.w.token == 0
+	return s == nil || !s.partlyDone && s.w.commit.Covered() && s.w.commit.Token == 0
 }
 
 func (b *Backend) stream(p []byte, midMessage bool) {
@@ -254,6 +255,7 @@ func (b *Backend) message(msg []byte) {
 	switch kind := msg[0]; {
 	case kind == wire.ParameterStatus:
 		body := wire.Body(msg)
+		b.fixParameters()
 		b.report(b.r.shareText(body.String()), b.r.shareText(body.String()))
 	case kind == wire.NotificationResponse:
 		b.notified(msg)
@@ -280,14 +282,17 @@ func (b *Backend) reply(msg []byte) {
 	if kind == wire.ParameterDescription {
 		b.types = append(b.types[:0], msg[wire.HeaderSize:]...)
 	}
-	if s := e.s; s != nil {
+	if e.reads == stirsChecked && kind == wire.DataRow {
+		e.reads = nothing
+		b.gotStirs(msg)
+	} else if s := e.s; s != nil {
 		s.reply(e, msg)
 	} else if e.reads == replicaPosition && kind == wire.DataRow {
 		b.gotPosition(e.oid, msg)
 	} else if e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
 		b.describedToNobody(e.name, msg)
 	}
-	if b.state >= retiring {
+	if b.State >= pool.Closing {
 		return
 	}
 	// The session may have sent more, which can move the queue.
@@ -333,20 +338,23 @@ func (b *Backend) readyForQuery(msg []byte) {
 	if s := e.s; s != nil {
 		w := s.w
 		w.backendStatus = b.status
+		s.noteEnd()
 		switch {
-		case b.status != wire.Idle:
-		case e.reads == commitDone:
-			s.committed()
+		case e.reads == requestEnded:
+			s.requestEnded(b.status)
+		case b.status != wire.Idle, w.unbegun:
+		case e.reads == transactionOver:
+			s.ended()
 		case e.reads == barrierDone && w.epilogue == sent:
-			w.confirmed, w.needBarrier, w.unproven, w.waited = true, false, 0, true
+			s.passedBarrier()
 		}
-	} else if e.reads == commitDone && b.status != wire.Idle && len(b.users) > 0 {
+	} else if e.reads == transactionOver && b.status != wire.Idle && len(b.users) > 0 {
 		b.lose(nil) // a client that has left has its block open, and others are behind it
 		return
 	}
 	b.continueAfter(e.s)
 	if e.reads != replicaPosition { // the read behind a probe is the one that bears the round trip
-		b.progress = b.r.now
+		b.Progress = b.r.now
 	}
 }
 
@@ -355,11 +363,15 @@ func (b *Backend) readyForQuery(msg []byte) {
 func (b *Backend) failed(msg []byte) {
 	e := *b.queue.front()
 	s := e.s
-	if e.role != client && e.role != optional && (s == nil || s.w.shared) || e.role == prelude {
+	if e.role != client && e.role != optional && (s == nil || s.w.seat.shared()) || e.role == prelude {
 		// What the server now skips, and what state it has, is in doubt for
 		// everyone on it.
 		b.misfit(s, &e, wire.ParseError(msg))
 		return
+	}
+	if e.reads == stirsChecked {
+		e.reads, b.queue.front().reads = nothing, nothing
+		b.checkFailed(true)
 	}
 	b.forget(&e)
 	synced := e.awaitsReady()
@@ -388,6 +400,12 @@ func (b *Backend) forget(e *expect) {
 		if b.seqOwner == e.s || !slices.Contains(b.users, b.seqOwner) { // one that is behind it clears them again
 			b.seqOwner = nil
 		}
+	case blockOpened:
+		if e.s != nil {
+			e.s.w.unbegun = true
+		}
+	case stirsChecked:
+		b.checkFailed(false)
 	case portalClosed:
 		b.portalLeft = true
 	case replicaPosition:
@@ -408,8 +426,8 @@ func (b *Backend) orphan(s *Session) {
 		if e.s != s {
 			continue
 		}
-		e.wasted = e.role == client && s.w.read
-		if e.s = nil; e.role != client && s.w.limited && s.w.followed {
+		e.wasted = e.role != optional && s.w.read // the replies to a prelude come only with the read's
+		if e.s = nil; e.role != client && s.w.seat == leadsWrites {
 			e.role = optional // whatever fails, it leaves the backend fit for the rest of the stack
 		}
 	}

@@ -23,7 +23,7 @@ func afterOutage(t *testing.T, earlyClients int) (w *simulation, early, late *cr
 
 func (w *simulation) playUntil(done func() bool, crowds ...*crowd) {
 	w.t.Helper()
-	for deadline := w.now + backlogFor; !done(); w.play(time.Microsecond, crowds...) {
+	for deadline := w.now + 3*time.Second; !done(); w.play(time.Microsecond, crowds...) {
 		if w.now > deadline {
 			w.t.Fatal("the backlog has outlasted its time")
 		}
@@ -42,7 +42,7 @@ func TestAClientThatPausesLosesItsPlace(t *testing.T) {
 	w, early, late := afterOutage(t, 1)
 	early.perTurn, early.owed = 0, 0
 	w.playUntil(func() bool { return early.served == 1 }, early, late)
-	w.now += 3 * straightBack
+	w.now += 90 * time.Millisecond
 	early.perTurn = 1
 	w.playUntil(func() bool { return early.served == 2 }, early, late)
 	if late.served < len(late.members)*9/10 {
@@ -56,7 +56,8 @@ func TestClientsThatNeverPauseDoNotKeepTheFront(t *testing.T) {
 	if turns := early.served / len(early.members); turns > 20 {
 		t.Errorf("each had %d turns before the others had one", turns)
 	}
-	if w.play(backlogFor, early); w.relay.inBacklog() {
+	w.play(3*time.Second, early)
+	if w.relay.sched.Place(w.now, w.now-time.Second, w.now) != w.now {
 		t.Error("places are still kept")
 	}
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/control"
+	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 	}
 	r.now = r.world.Now()
 	r.counters.Cancels++
-	if s.w != nil && s.midRequest {
+	if s.w != nil && s.midRequest && s.w.began != 0 && !s.w.skip { // the client of a replay may be idle
 		s.cancel()
 	}
 	return true
@@ -23,13 +24,17 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	switch w.cancelOwed = 0; {
-	case w.limited && w.pending > 0:
+	case w.seat.limited() && w.pending > 0:
 		w.cancelOwed = w.began // it ends in a moment, or runs again
-	case w.followed:
+	case w.seat.followed():
+	case w.joined > 0:
+		s.fail(errCanceled)
 	case w.pending > 0 && b != nil && b.queue.front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
 		w.cancelSent = w.began
+	case !w.started && w.wait == forRoom:
+		w.cancelOwed = w.began // its transaction may have committed, with only the Sync left to answer
 	case w.read && w.wait != forVerdict, !w.started && w.wait != forInput:
 		s.fail(errCanceled)
 	case w.pending > 0 && b != nil:
@@ -41,14 +46,13 @@ func (s *Session) cancel() {
 
 // onlyCancelled reports whether replies end in a cancel and show nothing of the data.
 func onlyCancelled(replies []byte) bool {
-	for n := wire.Size(replies); n > 0 && n <= len(replies); n = wire.Size(replies) {
-		switch replies[0] {
+	for msg := range wire.Messages(replies) {
+		switch replies = replies[len(msg):]; msg[0] {
 		case wire.ErrorResponse:
-			return n == len(replies) && string(wire.Field(replies[:n], 'C')) == codeCanceled
+			return len(replies) == 0 && string(wire.Field(msg, 'C')) == codeCanceled
 		case wire.DataRow, wire.CopyData, wire.CommandComplete, wire.NoticeResponse:
 			return false
 		}
-		replies = replies[n:]
 	}
 	return false
 }
@@ -85,16 +89,16 @@ func (b *Backend) desert() {
 func (r *Relay) stopWastedReads() {
 	for i := 0; i < len(r.backends); i++ {
 		b := r.backends[i]
-		if b.state != busy || b.queue.len() == 0 || b.cancels > 0 || r.now-b.progress < max(slowHold, b.pool.patience()) {
+		if b.State != pool.Busy || b.queue.len() == 0 || b.cancels > 0 || r.now-b.Progress < max(pool.Stall, b.Line.Patience()) {
 			continue
 		}
 		if s := b.queue.front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
 			s.checkFresh() // no more evidence can come
 		}
-		if b.state == busy && b.queue.len() > 0 && b.queue.front().wasted {
+		if b.State == pool.Busy && b.queue.len() > 0 && b.queue.front().wasted {
 			b.evict()
 			b.signal()
-			b.progress = r.now
+			b.Progress = r.now
 		}
 	}
 }

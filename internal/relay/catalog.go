@@ -1,143 +1,317 @@
 package relay
 
 import (
-	"bytes"
-	"math"
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
+	"holdfast/internal/control"
 	"holdfast/internal/effects"
-	"holdfast/internal/session"
+	"holdfast/internal/route"
 )
 
-const (
-	noGeneration = math.MaxUint64
-	catalogRetry = 20 * time.Millisecond
-)
+// The frontier's catalog value says that something has happened to some catalog. The
+// relay finds out what in the background, and quotes the value only once it knows.
+// Until then statements go by what it knew, but only under the lease that it had
+// then: no change commits before the agent has had the quote or waited that lease out.
+
+const catalogRetry = 20 * time.Millisecond
+
+// Catalogs is the part of the World that knows of schemas. See control.Client.
+type Catalogs interface {
+	// Catalog brings have up to date, or if that is nil makes a first analyzer.
+	Catalog(database string, have *effects.Analyzer, done func(*effects.Analyzer, control.Catalog, error))
+	CatalogNews(have map[string]uint64, done func(control.CatalogNews, error))
+	LookAtCatalog(look control.Look, done func(control.Looked, error))
+	Announce(change control.SchemaChange, done func(error))
+}
+
+// schemas is what the relay keeps for all its databases' catalogs.
+type schemas struct {
+	schemaTicket  route.Ticket // taken after the latest change of any
+	quote         uint64
+	askingNews    bool
+	announcements []*announcement
+	rejudging     []waiter
+	looking       []*Backend // paused for a look
+}
 
 // database is what the relay knows of one database's catalog.
 type database struct {
-	name         string
-	classes      int
-	analyzer     *effects.Analyzer
-	version      uint64 // of the analyzer's snapshot
-	generation   uint64 // the Frontier.Catalog under which it was fetched
-	changes      uint64 // counts new snapshots and generations; a new column need not show in a snapshot
-	begun, ended uint64 // fetches; one runs at a time
-	nextConfirm  time.Duration
-	unconfirmed  int // new shapes that have passed since the last confirmation
-	retryAt      time.Duration
+	name     string
+	classes  int
+	analyzer *effects.Analyzer
+	loaded   bool // otherwise the analyzer, if there is one, only stands in
+	whole    bool // see control.Catalog
+	changing effects.Changes
+	coming   effects.Changes
+
+	generation uint64        // zero until it has been fetched in this epoch
+	grace      time.Duration // until when it may be used although the frontier has a later one
+	changedAt  uint64
+	changes    uint64 // counts the values of changedAt; a new column need not show in a snapshot
+	fetching   bool
+	retryAt    time.Duration
+
+	flushedAt time.Duration // when its backends were last told to publish their counters
+
+	habits map[habit]bool
+	looks  looks
+	spread spread
 }
 
-// catalogCurrent reports whether statements in db may be judged now, by that
-// fetch or a later one. If not, it starts a fetch, whose end opens the gate.
-func (r *Relay) catalogCurrent(db *database, fetch uint64) bool {
-	epoch, generation := r.view.Epoch, r.frontier.Latest.Catalog
-	if db.generation == generation && db.ended >= fetch {
+// looks is the requests that the agent read some objects now. One runs at a time.
+type looks struct {
+	wanted, asked control.Look // the next, and the one under way
+	due           bool
+	begun, ended  uint64
+	failed        bool
+	answer        control.Looked // its generation ends the one under way, and is zero until it is known
+
+	all     uint64            // the last that vouched for every name
+	byName  map[string]uint64 // the last that read one
+	calm    uint64            // the first since which the catalog had not stirred, when the last began
+	stirs   uint64
+	horizon uint32
+}
+
+// end takes the answer to the look under way.
+func (l *looks) end() {
+	const mostNames = 1 << 16
+	if l.ended = l.begun; l.answer.Stirs != l.stirs {
+		l.calm, l.stirs = l.ended, l.answer.Stirs
+	}
+	if l.answer.All {
+		l.all = l.ended
+	}
+	if l.byName == nil || len(l.byName) > mostNames {
+		l.byName = map[string]uint64{}
+	}
+	for _, name := range l.asked.Doubted {
+		l.byName[name] = l.ended
+	}
+	l.answer = control.Looked{}
+}
+
+// spread follows changes to the replicas, which run the old definitions until they have replayed them.
+type spread struct {
+	everywhere effects.Version
+	changes    uint64 // see database
+
+	next        effects.Version // it is everywhere once they have the ticket's position
+	nextChanges uint64
+	ticket      route.Ticket
+	position    control.LSN
+}
+
+// usable reports whether statements may be judged by the catalog now.
+func (r *Relay) usable(db *database) bool {
+	return db.generation != 0 && (db.generation >= r.frontier.Latest.Catalog || r.now < db.grace)
+}
+
+// catalogCurrent reports whether statements in db may be judged now, after that look
+// or a later one. If not, it asks for what is missing, whose arrival opens the gate.
+func (r *Relay) catalogCurrent(db *database, look uint64) bool {
+	if r.usable(db) && db.looks.ended >= look {
 		return true
 	}
-	if db.begun > db.ended || r.now < db.retryAt {
-		return false
-	}
-	db.begun++
-	r.world.Catalog(db.name, db.version, func(a *effects.Analyzer, version uint64, err error) {
-		r.now = r.world.Now()
-		if err != nil {
-			db.begun--
-			r.log.Warn("cannot load the catalog", "database", db.name, "error", err)
-			db.retryAt = r.now + catalogRetry
-			return
-		}
-		if a != nil || db.generation != generation {
-			db.changes++
-		}
-		if db.ended++; a != nil {
-			db.analyzer, db.version = a, version
-		}
-		if epoch == r.view.Epoch {
-			db.generation = generation
-		}
-		r.openGate()
-	})
+	r.advance(db)
 	return false
 }
 
-// confirm has the session's next statement wait for a look at the live catalog,
-// if its shape is new or not understood. Agents notice a schema change that came
-// through no proxy only by polling, and what follows one is usually a new shape.
-func (s *Session) confirm(q *effects.Query) {
-	// A look costs the primary milliseconds, so shapes that never repeat cannot each have
-	// one. Beyond a thousand a second nearly all go without, and the looks become rarer.
-	const leastGap, mostGap, gapPerShape = 10 * time.Millisecond, 100 * time.Millisecond, time.Millisecond
-	r, w, db := s.r, s.w, s.class.db
-	if q.Confirmed || w.stale || w.fetch != 0 || s.pin == pinOpaque || w.flags&effects.Schema != 0 {
+// askLook returns the number of a look that has yet to begin.
+func (db *database) askLook(at effects.Changes, doubted ...string) uint64 {
+	l := &db.looks
+	l.wanted.At, l.due = l.wanted.At.Add(at), true
+	l.wanted.Doubted = slices.Compact(slices.Sorted(slices.Values(append(l.wanted.Doubted, doubted...))))
+	return l.begun + 1
+}
+
+// advance starts the fetch and the look that are due.
+func (r *Relay) advance(db *database) {
+	l := &db.looks
+	if l.answer.Generation != 0 && db.generation >= l.answer.Generation {
+		if db.whole {
+			l.horizon = l.answer.Horizon
+		}
+		l.end()
+	}
+	if r.now < db.retryAt || !r.serving() {
 		return
 	}
-	if !notUnderstood(q) {
-		if db.nextConfirm = max(db.nextConfirm, r.now-time.Second); db.nextConfirm > r.now {
-			db.unconfirmed++
-			return
-		}
-		db.nextConfirm += min(max(time.Duration(db.unconfirmed)*gapPerShape, leastGap), mostGap)
-		db.unconfirmed = 0
+	if !db.fetching && db.generation < max(r.frontier.Latest.Catalog, l.answer.Generation) {
+		r.fetchCatalog(db)
 	}
-	w.fetch = db.begun + 1
+	if (l.begun == l.ended || l.failed) && l.due {
+		l.begun, l.asked, l.wanted, l.due, l.failed = l.begun+1, l.wanted, control.Look{}, false, false
+		l.asked.Database, l.asked.Horizon = db.name, l.horizon
+		r.world.LookAtCatalog(l.asked, func(answer control.Looked, err error) {
+			if l.answer = answer; err != nil {
+				// The next does for those who wait for this one too.
+				l.answer, l.failed = control.Looked{}, true
+				db.askLook(l.asked.At, l.asked.Doubted...)
+			}
+			r.heardOf(db, err)
+		})
+	}
 }
 
-// onlySchema reports whether statements are all DDL that is understood. In a run
-// of those, each would otherwise wait for the whole catalog to be loaded again.
-// They are then treated like statements that follow DDL in one transaction.
-func onlySchema(stmts []effects.Statement) bool {
-	return len(stmts) > 0 && !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return st.Flags&(effects.Schema|effects.Opaque) != effects.Schema
+func (r *Relay) fetchCatalog(db *database) {
+	var have *effects.Analyzer
+	if db.fetching = true; db.loaded {
+		have = db.analyzer
+	}
+	epoch := r.view.Epoch
+	r.world.Catalog(db.name, have, func(a *effects.Analyzer, c control.Catalog, err error) {
+		if db.fetching = false; err == nil {
+			r.takeCatalog(db, a, c)
+		}
+		if err == nil && epoch == r.view.Epoch {
+			db.generation, db.whole = max(db.generation, c.Generation), c.Whole
+		}
+		r.heardOf(db, err)
 	})
 }
 
-func notUnderstood(q *effects.Query) bool {
-	return slices.ContainsFunc(q.Statements, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 })
+func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog) {
+	first := !db.loaded
+	if db.analyzer, db.loaded = a, true; !c.Whole {
+		c.Changing = c.Changing.Add(db.changing) // their ends may have been told to the old primary, or to nobody
+	}
+	if db.changing, db.coming = c.Changing, c.Coming; db.changedAt != c.ChangedAt {
+		db.changedAt = c.ChangedAt
+		db.changes++
+	}
+	if first {
+		db.spread.everywhere, db.spread.changes = a.Version(), db.changes
+	}
+	r.AskFrontier() // the agent waits to hear the generation quoted
 }
 
-// analyze returns what text does, by the catalog that is at hand; enter makes
-// sure that it is current. It returns nil if the session must wait.
-func (s *Session) analyze(text []byte) *effects.Query {
-	w, a, lexing := s.w, s.class.db.analyzer, s.told.Lexing
-	if q := a.Quick(text, lexing); q != nil {
-		return q
+// heardOf follows any answer about a database.
+func (r *Relay) heardOf(db *database, err error) {
+	r.now = r.world.Now()
+	if err != nil {
+		db.retryAt = r.now + catalogRetry
 	}
-	if done := &w.analyzed; done.analyzer == a && bytes.Equal(done.text, text) {
-		return done.query
+	if errors.Is(err, control.ErrNoDatabase) {
+		db.looks.wanted, db.looks.due, db.looks.horizon = control.Look{}, false, 0
+		r.endSessionsOf(db)
+		return
+	} else if err != nil {
+		r.log.Warn("cannot load the catalog", "database", db.name, "error", err)
 	}
-	waiting, text := s.park(forTask), bytes.Clone(text)
-	s.r.world.Analyze(a, text, lexing, func(q *effects.Query) {
-		if waiting.valid() {
-			w.analyzed = analysis{a, text, q}
-			waiting.wake()
+	r.advance(db)
+	r.wakeRejudging()
+	r.openGate()
+}
+
+// endSessionsOf ends the sessions of a database that is gone, as DROP DATABASE ... WITH (FORCE) does.
+func (r *Relay) endSessionsOf(db *database) {
+	for _, s := range r.sessions {
+		if s.class.db == db {
+			s.dismiss(newError(codeAdminShutdown, `terminating connection because database "%s" has been dropped or takes no connections`, db.name))
 		}
+	}
+	db.generation, db.grace, db.loaded, db.changing = 0, 0, false, effects.Changes{} // another may take its name
+}
+
+// catalogMoved acts on a new catalog value. The last one came with a lease until then.
+func (r *Relay) catalogMoved(last uint64, leaseEnd time.Duration) {
+	r.schemaTicket = r.frontier.Ticket()
+	if r.frontier.Latest.Catalog < last {
+		r.forgetGenerations() // a restarted agent's clock has gone back
+	}
+	for _, db := range r.databases {
+		if db.generation >= last {
+			db.grace = leaseEnd
+		}
+	}
+	r.askNews()
+}
+
+func (r *Relay) forgetGenerations() {
+	for _, db := range r.databases {
+		db.generation, db.grace, db.whole, db.spread.ticket = 0, 0, false, 0
+		db.looks.answer.Generation = min(db.looks.answer.Generation, 1) // any fetch from now on is late enough
+	}
+}
+
+// askNews asks which of the databases that are behind have changed. For one, it is as quick to fetch it.
+func (r *Relay) askNews() {
+	if r.askingNews || !r.serving() {
+		return
+	}
+	var behind []*database
+	for _, db := range r.databases {
+		if db.generation != 0 && db.generation < r.frontier.Latest.Catalog && !db.fetching && r.now >= db.retryAt {
+			behind = append(behind, db)
+		}
+	}
+	if len(behind) == 1 {
+		r.advance(behind[0])
+	}
+	if len(behind) < 2 {
+		return
+	}
+	have := map[string]uint64{}
+	for _, db := range behind {
+		have[db.name] = min(db.generation, cmp.Or(have[db.name], db.generation)) // a dropped one may share its name
+	}
+	r.askingNews = true
+	r.world.CatalogNews(have, func(news control.CatalogNews, err error) {
+		r.now, r.askingNews = r.world.Now(), false
+		for _, db := range behind {
+			if err != nil || slices.Contains(news.Changed, db.name) {
+				r.advance(db)
+			} else if db.generation == have[db.name] {
+				db.generation = news.Generation
+			}
+		}
+		r.AskFrontier()
+		r.askNews()
+		r.wakeRejudging()
+		r.openGate()
 	})
-	return nil
 }
 
-// analysis is the result for a costly text, which the cache need not have kept.
-type analysis struct {
-	analyzer *effects.Analyzer
-	text     []byte
-	query    *effects.Query
-}
-
-// effectsOf is analyze for a prepared statement.
-func (s *Session) effectsOf(st *session.Statement) *effects.Query {
-	if a := s.class.db.analyzer; st.Analyzer != a {
-		q := s.analyze(st.Text)
-		if q == nil {
-			return nil
+// catalogQuote is the latest catalog value before which no statement will be judged.
+func (r *Relay) catalogQuote() uint64 {
+	if latest := r.frontier.Latest.Catalog; r.quote != latest {
+		r.quote = latest
+		for _, db := range r.databases {
+			if r.usable(db) {
+				r.quote = min(r.quote, db.generation)
+			}
 		}
-		st.Query, st.Analyzer = q, a
 	}
-	return st.Query
+	return r.quote
 }
 
-// provenRead reports whether a statement may run anywhere, any number of times.
-func provenRead(st *effects.Statement) bool {
-	const harmless = effects.ReadsAnySetting | effects.TransactionTime | effects.SeesTimeout
-	return st.Kind == effects.Plain && st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Isolation == effects.DefaultIsolation
+// tendCatalogs is part of the sweep.
+func (r *Relay) tendCatalogs() {
+	r.askNews()
+	for _, db := range r.databases {
+		if db.loaded && (db.spread.everywhere != db.analyzer.Version() || db.spread.changes != db.changes) {
+			r.followSpread(db)
+		}
+	}
+	r.renewAnnouncements()
+	r.wakeRejudging()
+}
+
+func (r *Relay) followSpread(db *database) {
+	s := &db.spread
+	if s.ticket == 0 {
+		s.next, s.nextChanges, s.ticket, s.position = db.analyzer.Version(), db.changes, r.frontier.LazyTicket(), 0
+	}
+	if fresh, answered := r.frontier.FreshAt(s.ticket); answered && s.position == 0 {
+		s.position = fresh
+	} else if !answered {
+		return
+	}
+	if !slices.ContainsFunc(r.frontier.Latest.Replicas, func(replica control.Replica) bool { return replica.Replayed < s.position }) {
+		s.everywhere, s.changes, s.ticket = s.next, s.nextChanges, 0
+	}
 }

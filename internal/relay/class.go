@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/pool"
+	"holdfast/internal/session"
 )
 
 // Identity is who a backend logs in as.
@@ -12,54 +14,75 @@ type Identity struct {
 	User, Database string
 	// Profile changes when the server's defaults for them do.
 	Profile string
-	Edits   control.Edits // as read with it
+	Outset  control.Outset // as of the client's login
 	// Credentials are only handed back to the World.
 	Credentials any
+	// Packet is set for World.Dial. It is the settings for the startup packet.
+	Packet session.Settings
+
+	member bool // it is a class's, and no news
 }
 
 type classKey struct{ user, database, profile string }
 
+// databaseKey tells a database from another that has had its name.
+func databaseKey(who *Identity) string {
+	return strconv.FormatUint(uint64(who.Outset.DatabaseOID), 10) + "/" + who.Database
+}
+
 // class is the sessions that can use each other's backends.
 type class struct {
 	Identity
+	*pool.Class
 	db       *database
-	pools    []*pool // one for each node that it has used
 	sessions int
-	backends int
 	emptyAt  time.Duration // when its last session left
+	failedAt time.Duration // when a login of a backend last did
+	soughtAt time.Duration // when a session last needed a backend that lacks some settings
+	probeAt  time.Duration // before then, its backends are sent no probe
 
-	defaults        classDefaults
+	logins          classLogins
+	private         *session.Settings        // the startup packet of its one session, if it is a private class
+	startup         session.Settings         // what its backends get of its sessions' startup packets
+	resetLate       []string                 // the settings from those that code has been refused for, so that others get them at once
+	skipsTriggers   bool                     // some of its backends may have logged in with event triggers off
+	passedOn        [len(inheritable)]string // to its sessions
 	snapshotDefault bool
-	manyTenants     bool // a backend has run out of room for the statements of sessions with search paths
 	greetings       map[uint64]greeting
 }
 
 // join adds a session to its class.
 func (r *Relay) join(who Identity) *class {
-	key := classKey{who.User, who.Database, who.Profile}
-	c := r.classes[key]
-	if c != nil && c.defaults.outdated {
-		// The defaults have changed and changed back, and it may have backends from in between.
-		r.serial++
-		r.classes[classKey{profile: strconv.FormatUint(r.serial, 10)}], c = c, nil
-	}
+	c := r.classes[classKey{who.User, who.Database, who.Profile}]
 	if c == nil {
 		for _, other := range r.classes {
-			other.defaults.outdated = other.defaults.outdated || other.User == who.User && other.Database == who.Database
+			if other.User == who.User && other.Database == who.Database && other.Outset.RoleOID == who.Outset.RoleOID && who.isNews() {
+				r.learn(other, &who.Outset)
+			}
 		}
-		db := r.databases[who.Database]
-		if db == nil {
-			db = &database{name: who.Database, generation: noGeneration}
-			r.databases[who.Database] = db
-		}
-		db.classes++
-		c = &class{db: db, greetings: map[uint64]greeting{}}
-		r.classes[key] = c
+		c = r.newClass(who)
 	}
-	r.noteEdits(c, who.Edits)
-	r.dropDoubtfulBackends(c)
-	c.Identity = who // the latest password is the one that works
+	if who.isNews() {
+		r.learn(c, &who.Outset)
+	}
+	c.Credentials = who.Credentials // the latest password is the one that works
 	c.sessions++
+	return c
+}
+
+// isNews reports whether the Outset has just been looked up.
+func (who *Identity) isNews() bool { return !who.member && who.Outset.RoleOID != 0 }
+
+func (r *Relay) newClass(who Identity) *class {
+	db := r.databases[databaseKey(&who)]
+	if db == nil {
+		db = &database{name: who.Database}
+		r.databases[databaseKey(&who)] = db
+	}
+	db.classes++
+	who.member = true
+	c := &class{Identity: who, db: db, greetings: map[uint64]greeting{}}
+	c.Class, r.classes[classKey{who.User, who.Database, who.Profile}] = r.sched.NewClass(c), c
 	return c
 }
 
@@ -71,21 +94,10 @@ func (c *class) leave(now time.Duration) {
 // forgetClass drops a class that has neither sessions nor backends.
 func (r *Relay) forgetClass(key classKey, c *class) {
 	delete(r.classes, key)
+	r.sched.Forget(c.Class)
 	if c.db.classes--; c.db.classes == 0 {
-		delete(r.databases, c.db.name)
+		delete(r.databases, databaseKey(&c.Identity))
 	}
-}
-
-// pool returns the class's pool on a node.
-func (c *class) pool(node string) *pool {
-	for _, p := range c.pools {
-		if p.node == node {
-			return p
-		}
-	}
-	p := &pool{class: c, node: node}
-	c.pools = append(c.pools, p)
-	return p
 }
 
 func (r *Relay) node(name string) (control.Node, bool) {

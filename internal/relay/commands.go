@@ -34,7 +34,8 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	case effects.Deallocate, effects.DeallocateAll:
 		return true, s.deallocate(q, st, more)
 	case effects.Listen, effects.Unlisten:
-		return s.hub == nil, s.hub == nil && s.listen(q, st, more)
+		shares := s.hub == nil && !s.ownsLogin()
+		return shares, shares && s.listen(q, st, more)
 	case effects.Savepoint, effects.Release, effects.RollbackTo:
 		if w.wrapped {
 			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
@@ -101,6 +102,7 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 	}
 	if !w.block {
 		w.begin, w.beginFx = begin, st
+		s.startBlockClock()
 	}
 	w.block, w.wrapped, w.status = true, false, wire.InBlock
 	if st.Kind == effects.StartTransaction {
@@ -115,22 +117,42 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 func (s *Session) openBlock() {
 	w := s.w
 	level := effects.DefaultIsolation
-	if w.block && !w.read {
-		s.run(w.begin, support)
+	if w.block {
+		s.run(w.begin, support).reads = blockOpened
 		level = w.beginFx.Isolation
-		if w.queried {
-			s.takeSnapshot()
-		}
 	}
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
+	if level == effects.DefaultIsolation && !w.snapshot && (w.block || w.journal.Verifying()) {
+		s.run(sqlIsolation, support).reads = isolationLevel // a reload may have raised the default, and nothing reports that
+		if !w.block {
+			s.send(syncMessage, support) // from PostgreSQL 18 the batch would otherwise count as a block
+		}
+	}
+}
+
+// gotIsolation takes the level at which the backend has begun the transaction.
+func (s *Session) gotIsolation(level []byte) {
+	if w := s.w; isSnapshot(string(level)) {
+		if w.snapshot = true; w.ran && w.journal.Verifying() {
+			s.fail(errNotReplayed(barredSnapshot))
+		}
+	}
 }
 
 // failBlock makes the backend's new block a failed one, as the client's is. The
 // server then decides which error each further request deserves.
 func (s *Session) failBlock() {
 	s.send(s.r.named(wire.Describe, 'S', noStatement), optional)
-	s.w.aborted = true
+	s.w.commit.Fail()
 	s.endSegment()
+}
+
+// reopenBlock gives the backend a failed block, after an error at the BEGIN that the client has
+// long had its answer to. Or the client's next statements would each commit on their own.
+func (s *Session) reopenBlock() {
+	s.w.unbegun = false
+	s.run(sqlBegin, support).reads = blockOpened
+	s.failBlock()
 }
 
 // defaultsToSnapshot reports whether the session's transactions are repeatable
@@ -160,16 +182,14 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 			w.warned = w.started
 		}
 	}
-	if st.Chain && w.status == wire.Failed && !w.inherited && !w.hasSavepoint() {
+	if st.Chain && w.status == wire.Failed && !w.inherited && !w.delta.HasSavepoint() {
 		w.begin, w.beginFx = sqlBegin, plainBegin // the error has undone the options of BEGIN
 	}
 	if w.started {
 		return s.commit(st)
 	}
 	commits, failure := st.Kind == effects.Commit, w.lost
-	if !w.untold {
-		failure = nil
-	}
+
 	tag := commandTag(commits && w.status != wire.Failed)
 	s.leaveBlock(st.Chain && (failure == nil || !commits))
 	if commits && failure != nil {
@@ -190,22 +210,24 @@ func commandTag(commits bool) string {
 // leaveBlock ends the client's block, and with chain starts another like it.
 func (s *Session) leaveBlock(chain bool) {
 	w := s.w
-	w.portals, w.queried, w.lost, w.untold, w.inherited = w.portals[:0], false, nil, false, chain
+	w.portals, w.lost, w.untold, w.inherited = portals{}, nil, false, chain
 	if w.block, w.status = chain, wire.InBlock; !chain {
 		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
 	}
+	s.startBlockClock()
 }
 
 func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {
 	w, all := s.w, st.Kind == effects.DeallocateAll
-	if !s.usable() {
+	// Drivers send it when they please and ignore its reply, so it must not be the first to hear of a failure.
+	if !w.untold && !s.usable() {
 		return false
 	}
 	if !all && s.statements.Get([]byte(st.Name)) == nil {
 		s.refuse(errNoStatement(st.Name))
 		return false
 	}
-	if w.block || more || !w.script.active { // the transaction may go on
+	if (w.block || more || !w.script.active) && !w.untold && !w.snapshotTaken { // the transaction may go on
 		if !s.join(q, more) {
 			return false
 		}
@@ -256,6 +278,7 @@ func (s *Session) executed(e *expect) {
 		return
 	}
 	w, st := s.w, &e.fx[0]
+	s.noteMade(e, st)
 	s.completeSetsBefore(len(e.fx) - 1)
 	if len(e.fx) > 1 {
 		e.fx = e.fx[1:]
@@ -264,21 +287,42 @@ func (s *Session) executed(e *expect) {
 		w.opaque = true
 	}
 	switch st.Kind {
-	case effects.Savepoint, effects.Release, effects.RollbackTo:
+	case effects.Release, effects.RollbackTo:
 		s.followSavepoint(st, int(e.changes))
 	case effects.DiscardAll:
 		s.discardAll()
 	case effects.DiscardSequences:
-		s.sequences, w.advanced = nil, nil
+		s.sequences, w.delta.Advanced = nil, nil
+	}
+}
+
+// discarded is what a session had before a DISCARD ALL.
+type discarded struct {
+	settings  session.Settings
+	sequences session.Sequences
+	listened  bool
+}
+
+// undoDiscard is for an attempt that is thrown away, whose client may be told that nothing took effect.
+func (s *Session) undoDiscard() {
+	if d := s.w.discarded; d != nil {
+		if s.settings, s.sequences, s.eager = d.settings, d.sequences, (eagerSettings{}); d.listened {
+			s.doom = errStateLost(pinListen)
+		}
 	}
 }
 
 // discardAll follows a DISCARD ALL, which commits at once.
 func (s *Session) discardAll() {
 	w, b := s.w, s.backend
+	if w.discarded == nil {
+		w.discarded = &discarded{s.settings, s.sequences, s.listening != nil}
+	}
 	s.statements.DropNamed()
 	s.stopListening()
-	s.settings, s.eager, s.sequences = s.startup.Clone(), eagerSettings{}, nil
+	s.resetTo(s.startup.Clone())
+	s.sequences = nil
 	b.forgetEverything()
-	w.changes, w.resync = nil, s.startup.Len() > 0
+	w.delta.Truncate(0)
+	w.resync = s.startup.Len() > 0
 }

@@ -1,49 +1,56 @@
 package relay
 
 import (
-	"slices"
 	"strconv"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
+
+// A COMMIT, or the Sync or the end of a Query that stands for one, takes these steps. So does a ROLLBACK.
+//
+//	commit       sends a marker, the commit and the epilogue in one packet, and has the session drain
+//	ended        takes the ReadyForQuery that says that the transaction is over
+//	settle       is called by step once all of that is answered, and sends whatever more is needed
+//	finish       keeps the transaction's changes to the session, and gives the backend up
+//	awaitProof   waits for the quorum, if the backend has not; before finish, if there are such changes (hold.go)
+//	conclude     checks that the outcome is proven
+//	acknowledge  gives the client its reply; its other callers only resume it after a wait
+//	ready        adds the ReadyForQuery, when step comes to the same Sync or Query again (output.go)
+//
+// If the backend is lost on the way, interrupted (recover.go) takes over.
+//
+// Each step is an event for the attempt's replay.Commit, whose phase decides what the client may be told.
+// The outbox holds the proof that the quorum has what the backend said, and weighCommit passes that on.
+//
+// The epilogue reads back what the transaction has left in the session. It has a barrier, which is a
+// further commit that waits for the standbys, if the transaction's own may not have.
 
 // markable is the effects that make a commit matter.
 const markable = effects.Writes | effects.ForceMarker | effects.Outside | effects.Schema
 
 // ending is the state of an attempt's commit, and of what follows it.
 type ending struct {
-	committing bool   // the end of the transaction has been sent
-	token      uint64 // of its marker; zero if it has none
-	from       control.Position
-	logged     bool   // the marker found that it had written, and is in the log
-	eligible   bool   // it need not wait for the standbys, given a permit
-	async      bool   // it was given one
-	waited     bool   // the backend has waited for the standbys since its last reply
-	tag        string // owed to the client's COMMIT or ROLLBACK
-	announced  bool   // its change of the schema, to the fleet
-	chain      bool
-	confirmed  bool // the backend has said that the transaction is over
-	aborted    bool
-	erred      bool // in this segment
-	mustRoll   bool // an error has left the backend in a block that the client is out of
-	refusal    *wire.Error
+	commit   replay.Commit
+	closedBy *effects.Statement // the client's COMMIT or ROLLBACK, if it is owed a tag
+	erred    bool               // in this segment
+	mustRoll bool               // an error has left the backend in a block that the client is out of
+	unbegun  bool               // an error, such as a cancel, has kept the backend from opening the client's block
+	refusal  *wire.Error
+	refused  *wire.Error // the proxy's own, which has ended the client's block
 
-	epilogue stage
-	retries  int
-	holdings string
-	captured []capturedSequence
-	resync   bool // the backend has lost the settings from the startup packet
+	epilogue  stage
+	retries   int
+	rollbacks int
+	holdings  string
+	resync    bool // the backend has lost the settings from the startup packet
 
-	followed       bool // another session has been given the backend
-	ownedSequences bool // the backend's values were this session's until then
-
-	// Marks that let a step run twice.
-	warned, rebegun, lentSequences bool
-	executing                      *session.Statement
-	checking, changedShape         *session.Statement
+	discarded      *discarded
+	paramsFixed    bool // the backend has gone on to report for others
+	ownedSequences bool // the backend's values were this session's until another followed it
 }
 
 type stage uint8
@@ -59,39 +66,50 @@ const (
 func (s *Session) commit(st *effects.Statement) bool {
 	w := s.w
 	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
-	marked := commits && !w.ownCommit && (w.block && !w.read || w.flags&markable != 0)
+	marked := commits && !w.commit.ByItself() && (w.block || w.flags&markable != 0)
+	// A replay must have matched, the lease must be live, and no row may be half passed on.
 	if commits && !w.read && !s.verified() || marked && (!s.admitted(false) || s.backend.rest > 0 && !s.caughtUp()) {
 		return false
 	}
-	if s.backend.cancels > 0 {
+	if commits && !w.read && s.yieldsToReplays(nil) { // a new epoch begins with the fleet's replays
+		s.waitAtGate()
+		return false
+	}
+	if !s.checkedForCommit(commits) || commits && !s.mayCommitSchema() {
+		return false
+	}
+	if s.backend.cancels > 0 { // one that landed in the commit would cut its wait short
 		s.park(forRoom)
 		return false
 	}
-	if w.chain = st != nil && st.Chain; w.chain && w.status != wire.Failed {
+	if st != nil && st.Chain && w.status != wire.Failed {
 		for _, name := range characteristics {
 			s.readSetting(name, closing)
 		}
 	}
-	if marked {
-		s.mark()
-	} else if commits && !w.replica && !w.ownCommit && w.executed {
-		w.unmarked = true
+	if commits && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
+		s.reviveChanges()
 	}
-	w.committing = true
+	inBlock := st != nil || w.wrapped
+	switch w.closedBy = st; {
+	case marked:
+		inBlock = s.mark() || inBlock
+	case commits:
+		w.unmarked = w.unmarked || !w.replica && !w.commit.ByItself() && w.executed
+		w.commit.End()
+	default:
+		w.commit.RollBack()
+	}
 	switch {
 	case st != nil && !commits:
-		w.tag, w.aborted = commandTag(false), true
 		s.closeBlock(sqlRollback)
-	case st != nil:
-		w.tag = commandTag(true)
-		fallthrough
-	case w.wrapped:
-		if w.limited {
+	case inBlock:
+		if w.seat.limited() {
 			s.secureCommit()
 		}
 		s.closeBlock(sqlCommit)
 	}
-	s.send(syncMessage, closing).reads = commitDone
+	s.send(syncMessage, closing).reads = transactionOver
 	s.sendEpilogue()
 	w.drain = true
 	return true
@@ -108,24 +126,28 @@ func (s *Session) closeBlock(st *session.Statement) {
 // mark leaves evidence of the commit in the WAL. The replies so far are flushed
 // first, so that they are known if the commit is the last the backend does. One
 // that will not wait needs no Flush: they leave well before a standby can have it.
-func (s *Session) mark() {
+// It reports whether it has made a block of an implicit transaction.
+func (s *Session) mark() (opened bool) {
 	r, w := s.r, s.w
 	if w.triggersMaySet {
-		s.run(sqlFireDeferred, closing) // or the values read next would not be the last
+		opened = s.fireDeferred() // or the values read next would not be the last
+		w.delta.Add(session.Localized, "statement_timeout")
 	}
-	w.eligible = s.leavesNothing()
-	w.async = w.eligible && r.frontier.Latest.AsyncBelow != 0
-	if (!w.async || r.logFallsBehind()) && (w.asked > 0 || slices.ContainsFunc(w.changes, isAssigned)) {
+	s.endNotifications()
+	async := r.frontier.Latest.AsyncBelow != 0 && s.leavesNothing()
+	if (!async || r.logFallsBehind()) && (w.asked > 0 || w.delta.Any(session.Assigned)) {
 		s.readSettings(closing)
 		s.flush()
 	}
+	if w.mayDefer() && !w.triggersMaySet {
+		opened = s.fireDeferred()
+	}
+	s.excuseLongCommit()
 	r.serial++
-	w.token, w.from = r.serial, control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}
-	var token [32]byte
-	s.sendMarker(r.appendToken(token[:0], w.token))
+	w.commit.Mark(replay.Marker{Token: r.serial, From: control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}, Async: async})
+	s.sendMarker()
+	return opened
 }
-
-func isAssigned(c change) bool { return c.kind == assigned }
 
 func (r *Relay) appendToken(dst []byte, token uint64) []byte {
 	return strconv.AppendUint(append(dst, r.tokenPrefix...), token, 36)
@@ -137,10 +159,11 @@ func (s *Session) sendEpilogue() {
 	w := s.w
 	w.epilogue = sent
 	s.readSettings(epilogue)
-	if w.flags&effects.Holds != 0 && s.pin != pinOpaque && (s.pin != "" || w.flags&pinning != 0 || s.mayDefaultToTemp()) {
+	s.relistStatements(epilogue)
+	if w.flags&effects.Holds != 0 && s.pin != pinOpaque { // even plain DDL, by a default search path
 		s.run(sqlHoldings, epilogue).reads = holdings
 	}
-	if w.needBarrier {
+	if w.commit.Risk().Barrier {
 		s.run(sqlBarrier, epilogue)
 		s.send(syncMessage, epilogue).reads = barrierDone
 	} else if w.open {
@@ -149,11 +172,40 @@ func (s *Session) sendEpilogue() {
 	s.readSequences()
 }
 
+// ended takes the backend's word that the transaction is over.
+func (s *Session) ended() {
+	w := s.w
+	switch c := &w.commit; {
+	case !c.Logged:
+	case c.Async, w.exposure != nil:
+		w.out.Doubt(s.r.frontier.LazyTicket())
+	case !c.Risk().Barrier && !c.Failed():
+		w.out.Outlived()
+	}
+	w.commit.Idle()
+	s.weighCommit()
+}
+
+// passedBarrier takes its word that the barrier has waited for the standbys.
+func (s *Session) passedBarrier() {
+	s.w.out.Outlived()
+	s.w.commit.Idle()
+	s.w.commit.Barrier()
+	s.weighCommit()
+}
+
+// weighCommit has a commit proven together with the replies that tell of it.
+func (s *Session) weighCommit() {
+	if !s.w.out.Unproven() {
+		s.w.commit.Safe()
+	}
+}
+
 // settle runs when everything sent has been answered, and decides what follows.
 func (s *Session) settle() {
 	const maxRetries = 2
 	w, b := s.w, s.backend
-	if w.open {
+	if w.open { // only a Flush was waited for
 		w.drain = false
 		return
 	}
@@ -161,30 +213,41 @@ func (s *Session) settle() {
 		s.park(forRoom)
 		return
 	}
+	if w.unbegun && w.backendStatus == wire.Idle {
+		s.reopenBlock()
+		return
+	}
+	if w.unbegun = false; w.backendStatus == wire.Idle {
+		w.commit.Idle() // of a Query that needed no end of the proxy's
+	}
 	w.erred = false
 	switch {
 	case s.crowded():
 		b.lose(nil)
-	case w.backendStatus == wire.Failed && (w.wrapped || w.mustRoll):
-		w.wrapped, w.mustRoll, w.committing, w.token = false, false, true, 0
+	case !s.judgedAgain(): // the schema may have changed under its statements
+	case w.backendStatus == wire.Failed && w.rollbacks > maxRetries:
+		b.lose(nil)
+	case w.backendStatus == wire.Failed && (w.wrapped || w.mustRoll): // a block that the client is not in
+		w.wrapped, w.mustRoll, w.rollbacks = false, true, w.rollbacks+1 // a cancel can fail this too
+		w.commit.RollBack()
 		s.run(sqlRollback, epilogue)
-		s.send(syncMessage, epilogue).reads = commitDone
+		s.send(syncMessage, epilogue).reads = transactionOver
 		s.sendEpilogue()
 	case w.backendStatus != wire.Idle:
 		s.stayInBlock()
 	case w.epilogue == failed && w.retries == maxRetries:
 		b.lose(nil)
-	case w.epilogue != sent || w.needBarrier:
-		w.confirmed = true
+	case w.epilogue != sent || w.commit.Risk().Barrier: // an error has skipped it, or more has turned out to be needed
 		w.retries++
 		s.sendEpilogue()
 	case w.resync:
 		w.resync = false
 		s.prelude(nil, nil)
 		s.endSegment()
-	case w.unproven != 0 && !s.leavesNothing():
-		s.awaitQuorum()
+	case w.out.Unproven() && !w.replica && !s.leavesNothing():
+		s.awaitProof() // before it keeps anything
 	default:
+		s.weighCommit()
 		s.finish()
 	}
 }
@@ -192,8 +255,9 @@ func (s *Session) settle() {
 // stayInBlock ends a segment that has not ended the transaction.
 func (s *Session) stayInBlock() {
 	w := s.w
-	w.drain, w.committing, w.confirmed, w.token, w.tag, w.epilogue = false, false, false, 0, "", notSent
-	w.logged = false
+	w.drain, w.closedBy, w.epilogue = false, nil, notSent
+	w.commit.InBlock(w.backendStatus == wire.Failed)
+	w.noteAnswered()
 	if !w.wrapped {
 		if w.status, w.block = w.backendStatus, true; w.begin == nil {
 			w.begin, w.beginFx = sqlBegin, plainBegin // opened by text that was not parsed
@@ -207,89 +271,81 @@ func (s *Session) stayInBlock() {
 
 // finish ends an attempt whose backend is idle again.
 func (s *Session) finish() {
-	r, w, b := s.r, s.w, s.backend
+	w, b := s.w, s.backend
 	if !w.replica {
 		s.countTraffic()
 	}
-	if w.aborted && w.ownCommit {
-		s.keepOnlyReadBack()
+	if w.commit.Failed() && w.commit.ByItself() {
+		b.tainted = b.tainted || w.delta.Any(session.Lent|session.ResetAll)
+		w.delta.KeepOnlyReadBack()
 	}
-	if !w.aborted || w.ownCommit {
+	if !w.commit.Failed() || w.commit.ByItself() {
 		s.keepChanges(&b.settings)
 	}
-	s.noteParameters()
+	if w.seat == alone { // see noteEnd
+		s.noteParameters()
+	}
 	s.setPin(s.nextPin())
-	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0
+	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && s.pin != ""
 	s.observeCost()
 	if w.flags&effects.Opaque != 0 && s.pin == "" {
 		b.tainted = true // it failed, but may have got far enough
 	}
-	if w.read && !w.replica {
-		r.counters.PrimaryReads++
-	}
+
 	if s.pin == "" {
 		s.release()
 	} else {
 		b.resume()
 	}
 	switch {
-	case w.replica:
-		s.awaitProof(b)
-	case w.overran && s.leavesNothing():
+	case w.overran && w.commit.LeftNothing() && s.leavesNothing():
 		s.runAgainAlone()
-	case w.unproven != 0:
+	case w.replica, w.out.Unproven():
 		w.released = b
-		s.awaitQuorum()
+		s.awaitProof()
 	default:
-		w.safe = 0
+		w.out.Withdraw()
 		s.conclude()
 	}
 }
 
-// conclude gives the client the result of a transaction that is over.
+// conclude follows a transaction whose outcome is known.
 func (s *Session) conclude() {
-	r, w := s.r, s.w
-	if s.keepSequences(); w.tag != "" {
-		w.held = wire.AppendText(w.held, wire.CommandComplete, w.tag)
-	}
-	s.migrating = w.flags&effects.Schema != 0 || w.announced || s.migrating && !w.executed
-	if w.flags&effects.Schema != 0 && (!w.aborted || w.ownCommit) {
-		// No proxy may judge this client's next statement by the old catalog.
-		w.flags, w.announced = w.flags&^effects.Schema, true
-		w.tag = ""
-		waiting := s.park(forTask)
-		r.world.CatalogChanged(func() {
-			s.class.db.generation = noGeneration
-			if r.now = r.world.Now(); waiting.valid() {
-				s.conclude()
-			}
-		})
+	w := s.w
+	if !w.commit.Settled() {
+		s.fail(errCommitUnknown)
 		return
+	}
+	w.delta.KeepSequences(&s.sequences)
+	s.migrating = w.flags&effects.Schema != 0 || s.migrating && !w.executed
+	s.acknowledge()
+}
+
+// acknowledge gives the client the result, once the fleet has what the log does not bring it.
+func (s *Session) acknowledge() {
+	r, w := s.r, s.w
+	if !s.publishedSchema() || !s.carriedSettings() {
+		return
+	}
+	if w.closedBy != nil {
+		w.out.Complete(commandTag(!w.commit.Failed()))
 	}
 	if !s.deliver() {
 		return
 	}
-	if w.digests.Verifying() {
+	if w.journal.Verifying() {
 		s.diverged()
 		return
 	}
-	if w.executed {
-		r.counters.Transactions++
+	r.counters.countOver(w)
+	if w.commit.Token != 0 || w.commit.ByItself() {
+		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.commit.Failed()
 	}
-	if w.recovered && w.attempts > 0 {
-		r.counters.Rescued++
-	}
-	if w.token != 0 || w.ownCommit {
-		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.aborted
-	}
-	switch {
-	case !w.read || !w.block:
+	if w.refused != nil {
+		w.status, w.lost, w.portals = wire.Failed, w.refused, portals{}
+	} else {
 		s.rechain()
-		s.leaveBlock(w.chain && w.tag != "")
-	case w.aborted:
-		w.status = wire.Failed
-	default:
-		w.queried = true
+		s.leaveBlock(w.closedBy != nil && w.closedBy.Chain)
 	}
 	s.settleListening()
 	s.endJournal()
@@ -302,7 +358,9 @@ var characteristics = [...]string{"transaction_isolation", "transaction_read_onl
 // rechain builds the BEGIN that stands for AND CHAIN.
 func (s *Session) rechain() {
 	w := s.w
-	level, readOnly, deferrable := w.values[characteristics[0]], w.values[characteristics[1]], w.values[characteristics[2]]
+	level, _ := w.delta.Value(characteristics[0])
+	readOnly, _ := w.delta.Value(characteristics[1])
+	deferrable, _ := w.delta.Value(characteristics[2])
 	if level == nil || readOnly == nil || deferrable == nil {
 		return
 	}

@@ -1,44 +1,9 @@
 package relay
 
 import (
-	"sync"
-
 	"holdfast/internal/effects"
 	"holdfast/internal/wire"
 )
-
-const (
-	// copyRoom holds a journal of the default size and what a client may send ahead.
-	copyRoom = 4<<20 + 2*highWater
-	// maxCopyRooms may be in use at once, if they fit in a quarter of the cap on all journals.
-	maxCopyRooms = 8
-)
-
-// copyRooms are reused as the journals of large COPYs. Growing a new one each
-// time costs more, in copying, clearing and collecting, than forwarding the data.
-var copyRooms = sync.Pool{New: func() any { return new([copyRoom]byte) }}
-
-// borrowRoom moves the journal of a COPY to a buffer of full size, if more bytes would make it large.
-func (s *Session) borrowRoom(more int) {
-	r, w := s.r, s.w
-	size := len(w.in) + more
-	if w.overflow || w.room != nil || size <= max(cap(w.in), 2*keptBuffer) || size > copyRoom ||
-		r.copyRooms >= min(maxCopyRooms, r.cfg.MaxJournals/4/copyRoom) {
-		return
-	}
-	r.copyRooms++
-	w.room = copyRooms.Get().(*[copyRoom]byte)
-	w.in = append(w.room[:0], w.in...)
-}
-
-// returnRoom may be called only once nothing refers to the session's input.
-func (s *Session) returnRoom() {
-	if w := s.w; w.room != nil {
-		s.r.copyRooms--
-		copyRooms.Put(w.room)
-		w.room = nil
-	}
-}
 
 // copyIn forwards the data of COPY FROM STDIN.
 func (s *Session) copyIn() {
@@ -59,7 +24,7 @@ func (s *Session) copyIn() {
 		s.terminate()
 		return
 	case wire.CopyData:
-		msg = alike(w.in[w.pos:], len(msg), min(holdBack, s.r.cfg.MaxMessage))
+		msg = alike(w.unread(), len(msg), min(holdBack, s.r.cfg.MaxMessage))
 		b.link.Write(msg)
 	case wire.CopyDone, wire.CopyFail:
 		b.link.Write(msg)
@@ -68,6 +33,10 @@ func (s *Session) copyIn() {
 			s.flush()
 		}
 	default:
+		if w.journal.Verifying() { // its first run failed before it asked for data
+			s.diverged()
+			return
+		}
 		s.end(newError(codeProtocol, "unexpected message type 0x%02X during COPY from stdin", msg[0]))
 		return
 	}
@@ -77,18 +46,15 @@ func (s *Session) copyIn() {
 // copiedAhead reports whether the client has sent all of a Query's COPY without waiting
 // to be asked, as pgx does. The CopyInResponse can then travel with the rest of the reply.
 func (s *Session) copiedAhead(e *expect) bool {
-	if e.sent != wire.Query || s.w.digests.Verifying() {
+	if e.sent != wire.Query || s.w.journal.Verifying() {
 		return false
 	}
-	for p := s.w.in[s.w.pos:]; ; {
-		size := wire.Size(p)
-		if size <= 0 || size > len(p) {
-			return false
-		} else if p[0] != wire.CopyData {
-			return p[0] == wire.CopyDone
+	for msg := range wire.Messages(s.w.unread()) {
+		if msg[0] != wire.CopyData {
+			return msg[0] == wire.CopyDone
 		}
-		p = p[size:]
 	}
+	return false
 }
 
 // alike returns the message of n bytes that starts p, with the whole ones of its

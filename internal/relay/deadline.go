@@ -11,6 +11,7 @@ import (
 type waits struct {
 	request time.Duration // the value of began
 	total   time.Duration
+	upTo    time.Duration // when that was last added to
 	queued  time.Duration // of that, while there was a primary to serve it
 }
 
@@ -35,7 +36,11 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 	if s.r.serving() && w.wait != forPrimary && w.wait != forVerdict {
 		w.waits.queued = min(w.waits.queued+elapsed, now-w.began)
 	}
-	w.waits.total = min(w.waits.total+elapsed, now-w.began)
+	if !s.r.serving() { // an outage counts from its start, wherever the request was then
+		start := max(s.r.frontier.KeptUp(), w.began)
+		elapsed = max(now-max(start, w.waits.upTo), now-start-w.waits.total)
+	}
+	w.waits.total, w.waits.upTo = min(w.waits.total+elapsed, now-w.began), now
 	return w.waits.total
 }
 
@@ -58,20 +63,31 @@ func (r *Relay) holdLimit() time.Duration { return justShortOf(r.cfg.Hold) }
 
 // holdLeft is how much longer a request that has run may wait. It most likely needs only a moment, and always gets that.
 func (s *Session) holdLeft() time.Duration {
+	if !s.r.serving() {
+		s.noteWait(0)
+	}
 	return max(s.r.holdLimit()-s.w.waitedSoFar(), s.r.cfg.Hold/40)
 }
 
 // limitRecovery sets the deadline of a session whose backend is gone.
 func (s *Session) limitRecovery() {
 	r, w := s.r, s.w
-	if w.owed && !r.serving() && w.began != 0 {
-		w.due = r.now + r.holdLimit() - s.noteWait(r.now-r.frontier.Heard())
-	} else if w.due == 0 {
-		w.due = r.now + s.holdLeft()
+	if !r.serving() && w.began != 0 && (w.owed || w.journal.Verifying()) {
+		w.due = r.now + r.holdLimit() - s.noteWait(0)
+	} else if due := r.now + s.holdLeft(); w.due == 0 || w.began != 0 && due < w.due { // one set at the gate does not count earlier waits
+		w.due = due
 	}
 	if w.heldAt != 0 {
 		w.due = min(w.due, s.proofDue())
 	}
+}
+
+// givesUpReplyAt is when a session stops waiting for a backend whose primary has no lease. It
+// leaves the last tenth of its time for a verdict, but first gives a lease that has only lapsed a moment.
+func (s *Session) givesUpReplyAt() time.Duration {
+	r, w := s.r, s.w
+	start, left := max(r.frontier.KeptUp(), w.began, w.waits.upTo), r.holdLimit()-w.waitedSoFar()
+	return max(start+left-r.cfg.Hold/10, r.frontier.Heard()+r.cfg.Hold/25)
 }
 
 // justShortOf is when a refusal is sent, so that it arrives within the limit.
@@ -84,12 +100,18 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		s.cancel()
 		return
 	}
+	if s.outlastsBlock() {
+		return
+	}
 	if w.heldAt != 0 && (w.wait <= forRoom || w.wait == forSafe) {
+		if !r.serving() {
+			w.holdFor = min(w.holdFor, max(r.cfg.Hold/40, r.now+r.holdLimit()-s.noteWait(elapsed)-max(w.heldAt, r.frontier.Advanced())))
+		}
 		if r.now >= s.proofDue() {
 			s.timedOut()
 			return
 		}
-		if w.wait == forSafe && !w.digests.Verifying() { // a replay has its own limit too
+		if w.wait == forSafe && !w.journal.Verifying() { // a replay has its own limit too
 			return
 		}
 	}
@@ -100,11 +122,8 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			return
 		}
 		waited := s.noteWait(elapsed)
-		switch due := r.now - waited + r.holdLimit(); {
-		case !r.serving() && (w.due == 0 || due < w.due):
+		if due := r.now - waited + r.holdLimit(); !r.serving() && (w.due == 0 || due < w.due) {
 			w.due = due
-		case w.due == 0 && w.wait == forSafe:
-			w.due = max(due, w.since+r.cfg.Hold/40) // it has run, and most likely needs only a moment
 		}
 		switch {
 		case w.due != 0 && r.now >= w.due:
@@ -114,17 +133,23 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		case w.wait == forBackend:
 			s.leaveStalledPool()
 		}
-	case forVerdict: // which has its own limit
-		s.noteWait(elapsed)
+	case forVerdict:
+		if s.noteWait(elapsed); r.now >= w.due {
+			s.giveUpVerdict()
+		}
+	case forTask:
+		if w.schema.publishing && !r.serving() && s.noteWait(elapsed) >= r.holdLimit() {
+			s.acknowledge() // with no primary nobody is judged, and every proxy reads the next one's catalog
+		}
 	case forHub:
 		s.checkSubscription(elapsed)
 	case forReplies, forRoom:
 		// A replay may meet a lock that its first run did not, and its client cannot know.
 		switch {
-		case s.backend != nil && w.pending > 0 && !r.serving() && r.now >= r.frontier.Heard()+max(s.holdLeft(), r.cfg.Hold/25):
-			s.backend.lose(nil) // it has queued for so long that it cannot wait for abandonSilentPrimary
-		case w.due == 0 || !w.digests.Verifying():
-		case w.clientIdle() || s.link.Buffered() > 0:
+		case s.backend != nil && w.pending > 0 && !r.serving() && r.now >= s.givesUpReplyAt():
+			s.backend.lose(nil)
+		case w.due == 0 || !w.journal.Verifying():
+		case w.clientIdle() || s.client.Buffered() > 0:
 			w.due = r.now + r.holdLimit()
 		case r.now >= w.due:
 			s.fail(errNotReplayed("its replay did not finish in time"))
@@ -132,6 +157,8 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	case forPin:
 		if r.pinWaiters++; s.mayPin() {
 			s.wake()
+		} else if s.told == nil {
+			s.checkLoginWait()
 		} else if s.queuedTooLong(s.noteWait(elapsed)) {
 			s.wakeToRefuse(errTooManyPins)
 		}
@@ -152,13 +179,13 @@ func (s *Session) checkSubscription(elapsed time.Duration) {
 }
 
 // clientIdle reports whether the client of a replay is waiting for nothing.
-func (w *work) clientIdle() bool { return !w.owed && !w.live.script.active && w.live.pos == len(w.in) }
+func (w *work) clientIdle() bool {
+	return !w.owed && !w.live.script.active && w.live.pos == len(w.journal.In)
+}
 
 func (s *Session) timedOut() {
 	switch w := s.w; {
-	case w.mayHaveActed():
-		s.giveUpProof()
-	case w.digests.Verifying() && w.clientIdle():
+	case w.journal.Verifying() && w.clientIdle():
 		s.fail(errNotReplayed("no primary was available in time"))
 	case w.wait == forBackend && s.r.serving():
 		s.fail(errNoBackend) // a primary came in time, but its queue was too long

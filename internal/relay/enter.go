@@ -14,7 +14,7 @@ import (
 func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte) bool {
 	r, w := s.r, s.w
 	if w.lost != nil {
-		s.raiseFailure(stmts)
+		s.raise(w.lost)
 		return false
 	}
 	if w.dead() {
@@ -25,10 +25,9 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	if q != nil {
-		w.query, w.stale = q, s.migrating && onlySchema(stmts)
-		s.confirm(q)
+		w.query = q
 	}
-	if !s.admitted(!w.stale) {
+	if !s.judged(q, stmts) {
 		return false
 	}
 	if s.yieldsToReplays(stmts) {
@@ -44,18 +43,18 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.release()
 		return false
 	}
+	if !s.readsItsOwn(stmts, bind) {
+		return false
+	}
 	if s.backend.link.Buffered() > highWater || s.backend.cancels > 0 {
 		s.park(forRoom)
 		return false
 	}
-	if !s.mayRun(stmts) || !s.roomForSettings(stmts, bind) {
+	if !s.mayRun(stmts) || !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts) {
 		return false
 	}
-	if !w.digests.Verifying() {
+	if !w.journal.Verifying() {
 		w.due = 0
-	}
-	if w.fetch != 0 && q != nil {
-		w.fetch, q.Confirmed = 0, !notUnderstood(q)
 	}
 	if !w.started {
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
@@ -72,7 +71,14 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			return false
 		}
 	}
+	if w.sentAbove = r.frontier.Latest.Safe; w.heldAbove == 0 {
+		w.heldAbove = w.sentAbove
+	}
 	if w.status != wire.Failed {
+		if w.block && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
+			s.askXID(stmts)
+			s.askSnapshot(stmts)
+		}
 		s.lend(stmts, bind)
 	}
 	return true
@@ -81,7 +87,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 // admitted reports whether the session may use the server now, and else parks it.
 func (s *Session) admitted(needsCatalog bool) bool {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db)) && (!needsCatalog || r.catalogCurrent(db, w.fetch)) {
+	if r.serving() && (w.started || w.recovered || !r.holding(db)) && (!needsCatalog || r.catalogCurrent(db, w.look)) {
 		return true
 	}
 	s.waitAtGate()
@@ -113,7 +119,7 @@ func (s *Session) mayRun(stmts []effects.Statement) bool {
 			w.unstacked = true
 			s.rerun() // the catalog has changed, and what it has borrowed may no longer do
 			return false
-		case w.unmarked && st.Flags&effects.Writes != 0, w.digests.Verifying() && st.Flags&effects.Outside != 0:
+		case w.unmarked && st.Flags&effects.Writes != 0, w.journal.Verifying() && st.Flags&effects.Outside != 0:
 			s.fail(errEffectUnknown) // the live catalog shows that the first run was no mere read
 			return false
 		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():

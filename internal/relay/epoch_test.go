@@ -142,9 +142,9 @@ func TestABacklogOpensOnlyWhatTheUsualLoadCallsFor(t *testing.T) {
 		w := newSimulation(t, 1, 32)
 		w.loginDelay = 5 * time.Millisecond
 		steady, backlog := w.newCrowd("u", insertRow, usual), w.newCrowd("u", insertRow, 100)
-		w.play(backlogFor)
+		w.play(3 * time.Second)
 		steady.perTurn = float64(usual)
-		w.play(usualOver, steady)
+		w.play(2*time.Second, steady)
 		steady.perTurn = 0
 		w.play(50*time.Millisecond, steady)
 		w.crash()
@@ -160,9 +160,9 @@ func TestABacklogOpensOnlyWhatTheUsualLoadCallsFor(t *testing.T) {
 func TestLoginsThatHangAreNotJoinedByMore(t *testing.T) {
 	w := newSimulation(t, 1, 32)
 	writers := w.newCrowd("u", insertRow, 100)
-	w.play(2 * loginPatience)
+	w.play(500 * time.Millisecond)
 	w.loginCost, writers.perTurn = time.Hour, 100
-	if w.play(6*loginPatience, writers); w.logins["a"] != 2 {
+	if w.play(1500*time.Millisecond, writers); w.logins["a"] != 2 {
 		t.Errorf("%d logins are under way", w.logins["a"])
 	}
 }

@@ -24,6 +24,7 @@ const (
 	codeDuplicatePrepare = "42P05"
 	codeTooMany          = "53300"
 	codeLimit            = "54000"
+	codeNotRunnable      = "55000"
 	codeCanceled         = "57014"
 	codeAdminShutdown    = "57P01"
 	codeCrashShutdown    = "57P02"
@@ -56,6 +57,8 @@ var (
 		"The statement did not run.", "Try again later, or raise the connection budget.")
 	errTooManyPins = explained(newError(codeTooMany, "too many sessions hold a server connection of their own"),
 		"The statement did not run. Temporary tables, advisory locks and held cursors each tie one up.", "Raise the connection budget.")
+	errLexingChanged = explained(newError(codeUnsupported, "the query string changes how its own later statements would be read"),
+		"It sets client_encoding or standard_conforming_strings, and the proxy must send it in pieces.", "Send that SET as a query of its own.")
 	errCommitUnknown = explained(newError(codeOutcomeUnknown, "the outcome of the transaction is unknown"),
 		"It may have committed: the connection to the server was lost, and no proof could be had in time.", checkBeforeRetry)
 	errEffectUnknown = explained(newError(codeOutcomeUnknown, "the outcome of the statement is unknown"),

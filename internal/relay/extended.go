@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"slices"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
@@ -52,6 +51,13 @@ func (s *Session) parse(msg []byte) {
 	if !s.wellFormed(&body, name) || len(name) > 0 && !taken && !s.mayDefine() {
 		return
 	}
+	if w.journal.Dropped() && s.statements.Logged() > highWater {
+		// The statements that it has replaced are kept until it has had their replies.
+		if s.caughtUp() && s.mayAnswer() {
+			s.deliver()
+		}
+		return
+	}
 	q := s.analyze(text)
 	if q == nil {
 		return
@@ -71,10 +77,11 @@ func (s *Session) parse(msg []byte) {
 		s.refuseDuplicate(name, &draft, local)
 		return
 	}
-	st := s.newStatement(&draft, q, len(name) > 0)
+	st := s.newStatement(&draft, q, len(name) > 0, !local)
 	w.pos += len(msg)
 	if local {
 		s.statements.Put(string(name), st)
+		s.noteParsing(st)
 		s.answer(wire.ParseComplete)
 		return
 	}
@@ -83,6 +90,10 @@ func (s *Session) parse(msg []byte) {
 	}
 	s.prepare(st, client)
 	s.statements.Put(string(name), st)
+	for queue, i := &s.backend.queue, s.backend.queue.len()-1; queue.at(i).role != client; i-- {
+		queue.at(i).undo = int32(s.statements.Mark()) // what fails after its ParseComplete does not take it back
+	}
+	s.noteParsing(st)
 	if len(q.Statements) == 1 && q.Statements[0].Flags&effects.Opaque != 0 {
 		s.caughtUp() // it is most likely a mistake, which must not count as having run
 	}
@@ -131,7 +142,7 @@ func (s *Session) lookup(name []byte) (*session.Statement, *effects.Query) {
 func bodyOf(q *effects.Query) *effects.Query {
 	body := q.Statements[0]
 	body.Kind, body.Name = effects.Plain, ""
-	return &effects.Query{Confirmed: true, Shape: q.Shape, Statements: []effects.Statement{body}}
+	return &effects.Query{Confirmed: true, Shape: q.Shape, ShapeID: q.ShapeID, Statements: []effects.Statement{body}}
 }
 
 func (s *Session) bind(msg []byte) {
@@ -149,27 +160,31 @@ func (s *Session) bind(msg []byte) {
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {
-		alias, ok := s.present(name, st, q, msg)
-		if !ok {
+		if !s.keepsStartup(q.Statements, msg) || !s.readyToIntrospect(q.Statements) {
 			return
 		}
-		s.noteAll(q.Statements, msg)
-		s.lendSequences(q.Statements)
+		w.executing = st
+		alias, ok := s.present(name, st, q, msg)
+		if !ok || !s.lendNeeds(q.Statements, msg) {
+			return
+		}
+		s.note(q.Statements)
 		if len(name) == 0 {
-			s.send(msg, client)
+			s.forward(msg)
 		} else {
 			m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portalName), alias)
-			m = wire.End(append(m, body.Rest...), 0)
-			s.send(m, client)
-			s.r.scratch = small(m)
+			s.r.scratch = wire.EndBefore(m, len(body.Rest))
+			if e := s.sendAround(s.r.scratch, body.Rest, nil, client); alias == "" {
+				e.name = string(name)
+			}
 		}
 	}
 	w.pos += len(msg)
-	if p := w.portal(portalName); p != nil {
-		*p = portal{name: p.name, st: st, query: q, local: local}
-	} else {
-		w.portals = append(w.portals, portal{name: string(session.Truncate(portalName)), st: st, query: q, local: local})
+	bound := portal{st: st, query: q, local: local}
+	if len(q.Statements) == 1 && len(q.Statements[0].Sets) > 0 {
+		bound.bind = msg
 	}
+	w.portals.put(portalName, bound)
 }
 
 // parameters returns a reader at the count of a Bind's values.
@@ -189,7 +204,7 @@ func (s *Session) describe(msg []byte) {
 	}
 	if kind == 'S' {
 		s.describeStatement(msg, name)
-	} else if p := w.portal(name); p != nil && p.local {
+	} else if p := w.portals.get(name); p != nil && p.local {
 		if s.caughtUp() {
 			w.pos += len(msg)
 			s.answer(wire.NoData)
@@ -208,7 +223,7 @@ func (s *Session) describeStatement(msg, name []byte) {
 	}
 	if s.locally(st, q) {
 		w.pos += len(msg)
-		w.held = append(w.held, describeNoParameters...)
+		w.out.Add(describeNoParameters)
 		s.answer(wire.NoData)
 	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
 		w.pos += len(msg)
@@ -223,8 +238,9 @@ func (s *Session) execute(msg []byte) {
 		return
 	}
 	var stmts []effects.Statement
-	if p := w.portal(name); p != nil {
-		stmts = p.query.Statements
+	var bind []byte
+	if p := w.portals.get(name); p != nil {
+		stmts, bind = p.query.Statements, p.bind
 		if len(stmts) == 0 && p.local {
 			if s.caughtUp() {
 				w.pos += len(msg)
@@ -233,7 +249,7 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 		if p.done {
-			s.refuse(newError("55000", `portal "%s" cannot be run`, name))
+			s.refuse(newError(codeNotRunnable, `portal "%s" cannot be run`, name))
 			return
 		}
 		w.executing = p.st
@@ -249,8 +265,10 @@ func (s *Session) execute(msg []byte) {
 		return
 	}
 	w.pos += len(msg)
+	s.noteRun(stmts, bind)
 	s.send(msg, client).fx = stmts
 	s.afterExecute(stmts)
+	s.followIntrospection(stmts)
 	if len(stmts) == 0 {
 		return
 	}
@@ -287,7 +305,7 @@ func (s *Session) closeObject(msg []byte) {
 	if kind == 'S' {
 		s.statements.Put(string(name), nil)
 	} else {
-		w.portals = slices.DeleteFunc(w.portals, func(p portal) bool { return p.name == string(session.Truncate(name)) })
+		w.portals.remove(name)
 	}
 	if !remote {
 		s.answer(wire.CloseComplete)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/pool"
 	"testing"
 	"time"
 )
@@ -67,7 +68,7 @@ func TestOneRowCannotTakeEveryBackend(t *testing.T) {
 			hot, writers, readers := w.newCrowd("u", lockRow, 100), w.newCrowd(user, insertRow, 5), w.newCrowd(user, readCount, 5)
 			hot.perTurn = 100
 			w.play(100*time.Millisecond, hot)
-			w.now += recently // the others are forgotten
+			w.now += 5 * time.Second // the others are forgotten
 			w.play(200*time.Millisecond, hot)
 			w.rowHolder = &server{}
 			hot.outcome = outcome{}
@@ -116,15 +117,30 @@ func TestAFloodFromOneUserHardlyDelaysAnother(t *testing.T) {
 	}
 }
 
+// makeSlow has the scheduler see a statement keep its backend for long, a few times.
+func makeSlow(s *Session, text string) {
+	shape := s.class.Shape(s.class.db.analyzer.Analyze([]byte(text), s.told.Lexing).ShapeID)
+	for range 4 {
+		new(pool.Backend).Learn(&pool.Request{Shape: shape}, 0, time.Second, false)
+	}
+}
+
 // Otherwise each such statement would use up a place for good, until no slow one could run.
 func TestASlowStatementThatPinsGivesUpItsPlaceAmongTheSlow(t *testing.T) {
-	const pin = "do language plperl 'lock'"
-	w := newSimulation(t, 1, 8)
-	c := w.newClient()
-	c.query(readTenant)
-	c.s.class.db.analyzer.Analyze([]byte(pin), c.s.told.Lexing).Cost = maxCost
-	if code := c.query(pin); code != "" || w.relay.pinned != 1 {
-		t.Fatalf("got %q, and %d sessions are pinned", code, w.relay.pinned)
+	const pin, pins = "do language plperl 'lock'", 11
+	w := newSimulation(t, 1, 16)
+	for range pins {
+		c := w.newClient()
+		c.query(readTenant)
+		makeSlow(c.s, pin)
+		w.want("the answer to a pin", c.query(pin), "")
+	}
+	w.want("pinned sessions", w.relay.pinned, pins)
+	for range 2 {
+		c := w.newClient()
+		c.query("begin")
+		makeSlow(c.s, insertRow)
+		w.want("the answer to a slow write", c.query(insertRow), "")
 	}
 	w.checkAtRest()
 }
@@ -132,7 +148,7 @@ func TestASlowStatementThatPinsGivesUpItsPlaceAmongTheSlow(t *testing.T) {
 func TestOpenTransactionsMayHoldAllButOneBackend(t *testing.T) {
 	const share = 16
 	w := newSimulation(t, 1, share)
-	w.loginDelay = 2 * slowHold
+	w.loginDelay = 2 * pool.Stall
 	others := w.newCrowd("u", insertRow, 1)
 	for i := range share - 1 {
 		c := w.newClient()
@@ -175,7 +191,6 @@ func TestReplicasGiveUpTheirLastBackendsToWritersWhoQueue(t *testing.T) {
 func TestAShapeThatIsSlowNowAndThenKeepsItsTurn(t *testing.T) {
 	w := newSimulation(t, 1, 8)
 	writers := w.newCrowd("u", insertRow, 300)
-	shape := writers.members[0].session.class.db.analyzer.Analyze([]byte(insertRow), writers.members[0].session.told.Lexing)
 	writers.perTurn = 300
 	w.play(200*time.Millisecond, writers)
 	writers.outcome = outcome{}
@@ -183,7 +198,7 @@ func TestAShapeThatIsSlowNowAndThenKeepsItsTurn(t *testing.T) {
 	even := writers.outcome
 	writers.outcome = outcome{}
 	for range 40 {
-		shape.Cost = maxCost
+		makeSlow(writers.members[0].session, insertRow)
 		w.play(5*time.Millisecond, writers)
 	}
 	if got := writers.outcome; got.served < even.served*3/4 || got.longestServed > even.longestServed*3/2 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/pool"
 )
 
 const (
@@ -44,9 +45,16 @@ func (f *Feed) Receive(p []byte) {
 			return
 		}
 		f.in = f.in[:copy(f.in, f.in[n:])]
-		wasServing, catalog := r.serving(), r.frontier.Latest.Catalog
+		wasServing, catalog, demand := r.serving(), r.frontier.Latest.Catalog, r.frontier.Latest.Demand
+		leaseEnd := r.frontier.Heard() + r.frontier.Latest.Lease
 		if r.frontier.Answer(r.now, &f.answer, r.view.Epoch) {
-			r.frontierMoved(!wasServing, catalog != f.answer.Catalog)
+			if f.answer.Catalog != catalog {
+				r.catalogMoved(catalog, leaseEnd)
+			}
+			if f.answer.Demand != 0 && f.answer.Demand != demand {
+				r.frontier.Ticket() // a statement waits for the agent to hear it quoted
+			}
+			r.frontierMoved(!wasServing)
 		}
 	}
 }
@@ -85,30 +93,34 @@ func (r *Relay) askFrontier() time.Duration {
 	if r.feed == nil || r.feed.link == nil {
 		return feedRetry
 	}
-	polling := len(r.stale)+len(r.unconfirmed) > 0 || r.frontier.Moving() && r.awaitsSafe()
-	polling = polling || len(r.carried) > 0 && r.diverted.len() > 0 // for a standby to be listed again
+	polling := len(r.stale)+r.sched.Count(pool.Unconfirmed) > 0 || r.frontier.Moving() && r.awaitsSafe()
+	polling = polling || r.sched.Count(pool.Carried) > 0 && r.diverted.len() > 0 // for a standby to be listed again
+	polling = polling || r.awaitsVisible()
+	polling = polling || r.replaying && (r.yielding || len(r.replays) > 0) || r.seals.awaited > r.seals.sealed
 	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.writesAwait != 0)
 	if r.frontier.Due(r.now, polling) <= 0 {
 		r.frontier.Sent(r.now)
-		r.scratch = control.AppendFrontierRequest(r.scratch[:0], r.frontier.Latest.Catalog)
-		r.feed.link.Write(r.scratch)
-		if r.frontier.WantsWitnesses() && (len(r.stale) > 0 || r.awaitsSafe()) {
-			r.askWitnesses(r.scratch)
+		request := control.FrontierRequest{
+			Catalog: r.catalogQuote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),
+			Replaying: r.hasReplaysBehind(), Waiting: r.yielding, NeedsFlush: r.seals.awaited > r.seals.sealed,
 		}
+		r.scratch = control.AppendFrontierRequest(r.scratch[:0], request)
+		r.feed.link.Write(r.scratch)
+
 	}
 	return r.frontier.Due(r.now, polling)
 }
 
 // frontierMoved acts on a new answer.
-func (r *Relay) frontierMoved(resumed, newCatalog bool) {
-	if newCatalog {
-		r.schemaTicket = r.frontier.Ticket() // the agent waits to hear the new value quoted
-	}
+func (r *Relay) frontierMoved(resumed bool) {
 	r.noteLogLag()
-	r.resizeWindow(r.now - r.frontier.Heard())
+	r.tendReplays()
+	r.tendSeals()
+	r.sched.RoundTrip(r.now - r.frontier.Heard())
 	r.dropUnlistedReplicas()
 	r.claimCarried()
 	r.confirmBackends()
+	r.noteVisible()
 	r.releaseSafe()
 	r.recallDiverted()
 	r.routeStale(true)

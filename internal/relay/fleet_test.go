@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/budget"
 	"holdfast/internal/control"
+	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
 
@@ -216,7 +217,7 @@ func (p *fleetProxy) Dial(b *Backend, node control.Node, _ Identity) func() {
 		r := &remote{server: s}
 		p.remotes = append(p.remotes, r)
 		b.Connected(&r.near, greeting)
-		if b.state > unconfirmed {
+		if b.State > pool.Unconfirmed {
 			b.Closed()
 		}
 		return true

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/pool"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -16,26 +18,22 @@ import (
 
 // followCommits hands committing backends to waiting writers, the oldest commit first.
 func (r *Relay) followCommits() {
-	if len(r.hungry) == 0 || r.cfg.StackDepth < 2 || !r.serving() || r.overShare() {
+	if !r.sched.Hungry() || r.cfg.StackDepth < 2 || !r.serving() {
 		return
 	}
 	leaders := r.leaders[:0]
 	for _, b := range r.backends {
-		if b.pool.listed && b.mayBeFollowed() {
+		if b.State == pool.Busy && b.Line.Waiting() > 0 && b.mayBeFollowed() {
 			leaders = append(leaders, b)
 		}
 	}
-	slices.SortFunc(leaders, func(a, b *Backend) int { return cmp.Compare(a.users[0].w.token, b.users[0].w.token) })
+	slices.SortFunc(leaders, func(a, b *Backend) int { return cmp.Compare(a.users[0].w.commit.Token, b.users[0].w.commit.Token) })
 	for _, b := range leaders {
-		leader := b.users[0]
-		b.setSlow(false) // that part is over
-		follower := r.takeNext(b.pool, behindCommit)
-		if follower == nil {
-			continue
+		if follower := r.sched.Behind(&b.Backend, pool.BehindCommit); follower != nil {
+			b.users[0].lead()
+			r.counters.Followed++
+			r.attach(sessionOf(follower), b, alone)
 		}
-		leader.lead()
-		r.counters.Followed++
-		r.attach(follower, b)
 	}
 	clear(leaders)
 	r.leaders = leaders
@@ -61,8 +59,8 @@ func (b *Backend) mayBeFollowed() bool {
 // session's commit needs of the backend, and will leave it fit for the next.
 func (b *Backend) needsNothingMore(s *Session, from int) bool {
 	w := s.w
-	if b.cancels > 0 || b.paused || b.tainted || b.private || b.pool.yield ||
-		w.token == 0 || w.pending == 0 || from+w.pending != b.queue.len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() {
+	if b.cancels > 0 || b.paused || b.tainted || b.private ||
+		w.commit.Token == 0 || w.pending == 0 || from+w.pending != b.queue.len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.mayLeadUnjudged() {
 		return false
 	}
 	for i := from; i < b.queue.len(); i++ {
@@ -71,15 +69,22 @@ func (b *Backend) needsNothingMore(s *Session, from int) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == lent || c.kind == lentAll }) // the backend's settings are yet to be noted
+	return !w.delta.Any(session.Loans) // the backend's settings are yet to be noted
 }
 
 // lead notes that another session is about to be given the backend, behind a commit or in a stack.
-func (s *Session) lead() { s.w.followed, s.w.ownedSequences = true, s.ownsSequences() }
+func (s *Session) lead() {
+	w := s.w
+	if w.ownedSequences = s.ownsSequences(); w.seat.limited() {
+		w.seat = leadsWrites
+	} else {
+		w.seat = leadsCommit
+	}
+}
 
 // crowded reports whether the session needs its backend again after a commit
 // that others have been sent behind.
 func (s *Session) crowded() bool {
 	w, b := s.w, s.backend
-	return w.followed && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.needBarrier || s.nextPin() != "")
+	return w.seat.followed() && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.commit.Risk().Barrier || s.nextPin() != "")
 }

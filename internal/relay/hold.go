@@ -1,59 +1,44 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
-	"holdfast/internal/replay"
 	"holdfast/internal/route"
 )
 
-// While the frontier says Hold, the primary may show commits that a failover
-// would lose. Whatever it says is then unproven, and no client gets it until the
-// quorum has all that the primary had written when it arrived. A synchronous
-// commit that wrote to the log shows that for its own transaction, and the
-// frontier shows it for the rest. A transaction whose backend or epoch ends
-// first is recovered as if its unproven replies had never come.
+// A replica shows a commit as soon as it has it, and so does the primary while the frontier says
+// Hold. A failover could lose that commit, so their output rests on a route.Claim, and the outbox
+// keeps it until that is proven. A transaction whose backend or epoch ends first is recovered
+// as if those replies had never come.
 
-// holdBackUnproven is holdBack for output that costs a wait for the quorum each time some is given.
-const holdBackUnproven = 1 << 20
-
-// quarantine is what an attempt has had from the primary, and may not pass on yet.
+// quarantine is an attempt's wait for such a proof.
 type quarantine struct {
-	unproven route.Ticket  // taken when the latest of it came; zero if there is none
-	promised portion       // what the client gets as soon as that is proven
-	heldAt   time.Duration // since when the client has waited for the proof; zero if it does not
+	heldAt   time.Duration // since when the client has waited; zero if it does not
 	holdFor  time.Duration // what was left of its limit then
 	released *Backend      // on which it finished, if it has
 }
 
 // heard notes that output for the client has come from the session's backend.
 func (s *Session) heard() {
-	if r := s.r; !s.w.replica && r.frontier.Holds(r.now) {
-		s.w.unproven = r.frontier.LazyTicket()
+	w, frontier := s.w, &s.r.frontier
+	if !w.replica {
+		s.sawPrimary()
 	}
-}
-
-// proves reports whether the quorum has every commit that the primary showed when
-// the ticket was taken. It has them all by the time that an answer comes without Hold.
-func (r *Relay) proves(t route.Ticket) bool {
-	_, answered := r.frontier.FreshAt(t)
-	return answered && !r.frontier.Latest.Hold || r.frontier.Safe(t)
-}
-
-// promise gives the client some output once it is proven. More would put that off.
-func (s *Session) promise(p portion) {
-	if s.w.promised = p; s.w.pending > 0 {
-		s.backend.pause()
+	if w.replica || frontier.Holds(s.r.now) {
+		w.out.Doubt(frontier.LazyTicket())
 	}
-	s.askQuorum()
 }
 
 // mayAnswer reports whether a session that has had all its replies may give them
 // to its client. If not, the current step will run again when it may.
 func (s *Session) mayAnswer() bool {
 	w := s.w
-	if w.unproven != 0 {
-		s.awaitQuorum()
+	if s.takeStock() && !s.caughtUp() || w.check != 0 && !s.judgedAgain() || s.awaitsSeal() {
+		return false
+	}
+	if w.out.Unproven() {
+		s.awaitProof()
 		return false
 	}
 	if w.started && !w.replica {
@@ -62,37 +47,76 @@ func (s *Session) mayAnswer() bool {
 	return true
 }
 
-// awaitQuorum stops a session that has had all its replies until they are proven.
-func (s *Session) awaitQuorum() {
+// awaitProof stops a session that has had all its replies until they are proven.
+func (s *Session) awaitProof() {
 	s.park(forSafe)
-	s.askQuorum()
+	s.askProof()
 }
 
-func (s *Session) askQuorum() {
-	if s.w.heldAt == 0 {
-		s.w.heldAt, s.w.holdFor = s.r.now, s.holdLeft()
-		s.r.counters.Held++
+// heldReply is a session that waits for a claim.
+type heldReply struct {
+	s      *Session
+	ticket route.Ticket
+}
+
+func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.out.Claim.Ticket == h.ticket }
+
+// askProof has releaseProven called once all that the session has heard by now may be proven.
+func (s *Session) askProof() {
+	r, w := s.r, s.w
+	if w.heldAt == 0 {
+		if w.heldAt, w.holdFor = r.now, s.holdLeft(); !w.replica {
+			r.counters.Held++
+		}
 	}
-	s.awaitSafe()
+	if w.replica && !s.awaitsProbe() {
+		r.frontier.Ticket()
+	}
+	if claim := &w.out.Claim; claim.Ticket != r.frontier.LazyTicket() {
+		claim.Ticket, claim.Replica = r.frontier.LazyTicket(), w.replica
+		r.unsafe = append(r.unsafe, heldReply{s, claim.Ticket})
+		r.unsafeFrom.note(s)
+	}
 }
 
-// releaseFromPrimary is releaseProven for the primary's replies.
-func (s *Session) releaseFromPrimary() {
+// releaseSafe gives the clients all the replies that are proven by now.
+func (r *Relay) releaseSafe() {
+	r.releaseNotifications()
+	for i := 0; i < len(r.unsafe); i++ {
+		if held := r.unsafe[i]; held.valid() {
+			held.s.releaseProven()
+		}
+	}
+	r.unsafe = slices.DeleteFunc(r.unsafe, func(h heldReply) bool { return !h.valid() })
+	r.unsafeFrom = sources{}
+	for _, held := range r.unsafe {
+		r.unsafeFrom.note(held.s)
+	}
+}
+
+// releaseProven lets the session go on if its claim is proven.
+func (s *Session) releaseProven() {
 	w, b := s.w, s.backend
-	if !s.r.proves(w.safe) {
+	if w.replica && !s.checkFresh() {
 		return
 	}
-	if w.unproven <= w.safe {
-		w.unproven = 0
+	shown, proven := w.out.Prove(&s.r.frontier)
+	if !proven {
+		return
 	}
-	if w.safe, w.heldAt = 0, 0; w.released != nil {
+	if w.heldAt = 0; w.replica {
+		s.sawUpTo(shown)
+	} else {
+		s.sawPrimary() // it may not have been flushed when it came
+	}
+	if s.weighCommit(); w.released != nil {
 		s.conclude()
 		return
 	}
-	if w.promised.size > 0 && !s.give(w.promised) {
+	if w.out.Offered() && !s.give() {
 		return
 	}
-	if w.pending == 0 || s.link.Buffered() <= highWater {
+	if w.pending == 0 || s.client.Buffered() <= highWater {
 		b.resume()
 	}
 	if w.wait == forSafe {
@@ -102,7 +126,7 @@ func (s *Session) releaseFromPrimary() {
 
 // outlivedEpoch recovers a session whose held replies can no longer be proven.
 func (s *Session) outlivedEpoch() {
-	if b := s.w.released; b != nil {
+	if b := s.w.released; b != nil && !s.w.replica {
 		s.interrupted(b, nil)
 	} else {
 		s.rerun()
@@ -115,15 +139,14 @@ func (s *Session) proofDue() time.Duration {
 	return max(s.w.heldAt, s.r.frontier.Advanced()) + s.w.holdFor
 }
 
-// mayHaveActed reports whether a session that waits for the quorum may have done something that lasts.
-func (w *work) mayHaveActed() bool {
-	return (w.unproven != 0 || w.heldAt != 0) && (w.token != 0 && !w.aborted || w.unjudged)
+// sources says where the replies came from that have been held since the last answer.
+type sources struct{ replica, primary bool }
+
+func (from *sources) note(s *Session) {
+	from.replica, from.primary = from.replica || s.w.replica, from.primary || !s.w.replica
 }
 
-// giveUpProof tells the client that its outcome is unknown.
-func (s *Session) giveUpProof() {
-	s.r.counters.InDoubt++
-	s.r.counters.DoubtUnknown++
-	s.freeze()
-	s.decide(replay.Unprovable, nil)
+// awaitsSafe reports whether any reply of a replica is held.
+func (r *Relay) awaitsSafe() bool {
+	return r.unsafeFrom.replica && slices.ContainsFunc(r.unsafe, heldReply.valid)
 }

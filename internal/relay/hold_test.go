@@ -40,7 +40,7 @@ func TestHeldCommitsShareABackendAndCountAsBusy(t *testing.T) {
 	w.want("the first answer", first.query("insert into t values (1)"), noAnswer)
 	w.want("the second answer", second.query("insert into t values (2)"), noAnswer)
 	w.want("rows on the primary", len(w.rows), 2)
-	w.want("idle backends", len(first.s.class.pool("a").idle), 1)
+	w.want("idle backends", w.relay.Snapshot().Pools[0].Idle, 1)
 	w.want("busy transactions", w.relay.Busy(""), 2)
 	w.relay.Cancel(first.s.key)
 	w.quorumDelay = 1
@@ -316,8 +316,9 @@ func TestAHeldReplyIsNotTakenForAnIdleClient(t *testing.T) {
 	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeIdleInBlock})
 	s.flush()
 	s.dead, w.quorumDelay = true, 1
-	w.want("the answer after the server's timeout", c.answer()+c.query("commit"), "")
-	w.want("rows", len(w.rows), 2)
+	w.want("the answer after the server's timeout", c.answer()+c.query("commit"), codeSerialization+codeSerialization)
+	w.want("the next answer", c.query("insert into t values (3)"), "")
+	w.want("rows", len(w.rows), 1)
 }
 
 // The notice has paused the backend, so what follows the commit is not read.

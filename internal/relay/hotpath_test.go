@@ -78,7 +78,7 @@ func (m *treadmill) round() {
 			s.backend.Receive(m.buffer)
 		}
 		for len(m.asked.out) > 0 {
-			m.asked.out = m.asked.out[:len(m.asked.out)-len(control.AppendFrontierRequest(m.buffer[:0], 0))]
+			m.asked.out = m.asked.out[:len(m.asked.out)-len(control.AppendFrontierRequest(m.buffer[:0], control.FrontierRequest{}))]
 			m.buffer = control.AppendFrontier(m.buffer[:0], &m.answer)
 			m.feed.Receive(m.buffer)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
-	"holdfast/internal/replay"
+	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
 
@@ -16,22 +16,26 @@ type Counters struct {
 	Logins, Requests, Transactions uint64
 	BytesIn, BytesOut              uint64
 	PrimaryReads, ReplicaReads     uint64 // requests of proven reads only
-	Stacked                        uint64 // reads sent behind another session's
+	Stacked                        uint64 // reads sent behind another
 	Evicted                        uint64 // of those, moved because the one ahead was slow
 	Followed                       uint64 // transactions sent behind another session's commit
 	StackedWrites                  uint64 // sent behind another session's unanswered write
 	OverranWrites                  uint64 // run again alone, because they were slow with others behind them
 	AsyncCommits                   uint64 // that were given leave not to wait for the standbys
 	Held                           uint64 // waits of the primary's replies for the quorum
-	Witnessed                      uint64 // requests to standbys for their positions
 	TooEarly                       uint64 // reads run again because their replica may not have been fresh
 	Reruns                         uint64 // reads sent to the primary after a standby's error
 	SettingsApplied                uint64
+	Panics                         uint64 // each of which has ended a session
+	Scrubs                         uint64 // of a backend that had run another session's code
+	Stirs                          uint64 // checks that found that a backend had heard of a change of the schema
+	UnsetMoves                     uint64 // to a backend that has never had a custom setting
 	Cancels, Notifications         uint64
 	Waited                         time.Duration // for backends, in all
 
 	Epochs, BackendsOpened, BackendsLost uint64
 	Replays, Rescued, Diverged           uint64
+	LateReplays                          uint64 // that had not caught up when other work was let in
 	JournalOverflows                     uint64
 
 	InDoubt, DoubtCommitted, DoubtAborted, DoubtUnknown uint64
@@ -61,20 +65,18 @@ func (r *Relay) count(e *wire.Error) {
 	r.counters.Errors[e.Code]++
 }
 
-// judged logs the verdict on a commit that was in doubt.
-func (r *Relay) judged(d control.Doubt, v control.Verdict, err error, took time.Duration) replay.Commit {
-	commit, verdict, counter := replay.Uncommitted, "not committed", &r.counters.DoubtAborted
+func (r *Relay) logVerdict(d control.Doubt, v control.Verdict, err error, took time.Duration) {
+	verdict, counter := "not committed", &r.counters.DoubtAborted
 	attrs := []any{"token", d.Token, "database", d.Backend.Database, "node", d.Backend.Node, "epoch", d.Backend.Epoch, "took", took}
 	switch {
 	case err != nil:
-		commit, verdict, counter = replay.Unprovable, "unknown", &r.counters.DoubtUnknown
+		verdict, counter = "unknown", &r.counters.DoubtUnknown
 		attrs = append(attrs, "error", err)
 	case v.Committed:
-		commit, verdict, counter = replay.Committed, "committed", &r.counters.DoubtCommitted
+		verdict, counter = "committed", &r.counters.DoubtCommitted
 	}
 	*counter++
 	r.log.Info("commit in doubt", append(attrs, "verdict", verdict)...)
-	return commit
 }
 
 type barredShape struct{ shape, reason string }
@@ -169,8 +171,10 @@ type ClientInfo struct {
 }
 
 var (
-	backendStates = [...]string{dialing: "opening", unconfirmed: "opening", idle: "idle", busy: "active", retiring: "closing", gone: "closed"}
-	waitNames     = [...]string{
+	backendStates = [...]string{
+		pool.Dialing: "opening", pool.Unconfirmed: "opening", pool.Carried: "opening", pool.Idle: "idle", pool.Busy: "active", pool.Closing: "closing",
+	}
+	waitNames = [...]string{
 		running: "active", forInput: "idle in transaction", forReplies: "active", forRoom: "active",
 		forPrimary: "waiting for a primary", forFresh: "waiting for a replica", forBackend: "waiting for a backend",
 		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active",
@@ -183,7 +187,7 @@ func (r *Relay) Snapshot() Snapshot {
 	r.now = r.world.Now()
 	snap := Snapshot{
 		View: r.view, Serving: r.serving(), Closing: r.closing, Sessions: r.Clients(),
-		Pinned: r.pinned, JournalBytes: r.journals, Counters: r.counters,
+		Pinned: r.pinned, JournalBytes: r.journals.Bytes, Counters: r.counters,
 	}
 	snap.Counters.Errors = maps.Clone(r.counters.Errors)
 	for name := range r.paused {
@@ -191,7 +195,7 @@ func (r *Relay) Snapshot() Snapshot {
 	}
 	snap.Pools = r.describePools()
 	for _, b := range r.backends {
-		snap.Backends = append(snap.Backends, BackendInfo{b.id, b.pool.class.User, backendStates[b.state], r.now - b.since, len(b.users), len(b.statements)})
+		snap.Backends = append(snap.Backends, BackendInfo{b.id, b.class.User, backendStates[b.State], r.now - b.Since, len(b.users), len(b.statements)})
 	}
 	for key, n := range r.barred {
 		snap.Unreplayable = append(snap.Unreplayable, Unreplayable{key.shape, key.reason, n})
@@ -204,13 +208,24 @@ func (r *Relay) describePools() []PoolInfo {
 	place := make(map[*class]int, len(r.classes))
 	for _, c := range r.classes {
 		info := PoolInfo{User: c.User, Database: c.Database, Sessions: c.sessions}
-		for _, p := range c.pools {
-			info.Busy, info.Idle, info.Opening = info.Busy+p.count-p.opening-len(p.idle), info.Idle+len(p.idle), info.Opening+p.opening
-			if p.node != r.view.Primary {
-				info.OnReplicas += p.count
-			}
-		}
 		place[c], list = len(list), append(list, info)
+	}
+	for _, b := range r.backends {
+		if b.State >= pool.Closing {
+			continue
+		}
+		info := &list[place[b.class]]
+		switch b.State {
+		case pool.Busy:
+			info.Busy++
+		case pool.Idle:
+			info.Idle++
+		default:
+			info.Opening++
+		}
+		if b.replica {
+			info.OnReplicas++
+		}
 	}
 	for _, s := range r.active {
 		if w := s.w; w.wait == forPrimary || w.wait == forBackend || w.wait == forPin || w.wait == forVerdict {
@@ -257,4 +272,19 @@ func (r *Relay) DescribeClients() []ClientInfo {
 		list = append(list, info)
 	}
 	return list
+}
+
+// countOver counts a transaction whose client has its result.
+func (c *Counters) countOver(w *work) {
+	if c.Requests += uint64(w.joined); w.executed {
+		c.Transactions += 1 + uint64(w.joined)
+	}
+	if w.replica {
+		c.ReplicaReads += 1 + uint64(w.joined)
+	} else if w.read {
+		c.PrimaryReads++
+	}
+	if w.recovered && w.attempts > 0 {
+		c.Rescued++
+	}
 }

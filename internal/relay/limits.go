@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/effects"
@@ -16,9 +17,9 @@ const (
 
 // skipOversized replaces the next message, of n bytes, with one that will be
 // refused, and returns that. If no request can be failed for it, it ends the session.
-func (s *Session) skipOversized(n int) []byte {
+func (s *Session) skipOversized(n int, why *wire.Error) []byte {
 	w := s.w
-	rest := w.in[w.pos:]
+	rest := w.unread()
 	var standIn []byte
 	switch kind := rest[0]; {
 	case !w.copying && (kind == wire.Query || kind == wire.FunctionCall):
@@ -26,14 +27,17 @@ func (s *Session) skipOversized(n int) []byte {
 	case !w.copying && (kind == wire.Parse || kind == wire.Bind):
 		standIn = wire.Begin(nil, oversizedExtended)
 	default:
-		s.end(s.r.errOversized())
+		s.end(why)
 		return nil
 	}
 	arrived := min(n, len(rest))
-	s.toDrop = n - arrived
-	w.in = slices.Concat(w.in[:w.pos], standIn, rest[arrived:])
+	s.toDrop, w.oversized = n-arrived, why
+	w.journal.In = slices.Concat(w.journal.In[:w.pos], standIn, rest[arrived:])
 	return standIn
 }
+
+// whyOversized allows for a client that sends such a type itself.
+func (s *Session) whyOversized() *wire.Error { return cmp.Or(s.w.oversized, s.r.errOversized()) }
 
 func (r *Relay) errOversized() *wire.Error {
 	return errLimit("the size of the message in bytes", r.cfg.MaxMessage)
@@ -41,7 +45,7 @@ func (r *Relay) errOversized() *wire.Error {
 
 // roomForSettings refuses statements that could take the session past its limit.
 func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
-	limit, most := s.r.cfg.MaxSettings, s.settings.Len()+len(s.w.changes)
+	limit, most := s.r.cfg.MaxSettings, s.settings.Len()+s.w.delta.Len()
 	for i := range stmts {
 		most += len(stmts[i].Sets)
 	}
@@ -50,7 +54,7 @@ func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
 	}
 	added := map[string]bool{}
 	add := func(name string) {
-		if _, has := s.settings.Get(name); !has && name != "" && session.Lasting(name) {
+		if value, has := s.settings.Get(name); (!has || value == session.Blank) && name != "" && session.Lasting(name) {
 			added[name] = true
 		}
 	}
@@ -64,12 +68,10 @@ func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
 	if len(added) == 0 {
 		return true
 	}
-	for _, c := range s.w.changes {
-		if c.kind == assigned {
-			add(c.name)
-		}
+	for c := range s.w.delta.Each(session.Assigned) {
+		add(c.Name)
 	}
-	room := s.settings.Len()+len(added) <= limit
+	room := s.settings.Count()+len(added) <= limit
 	if !room {
 		s.refuse(errLimit("the number of settings", limit))
 	}

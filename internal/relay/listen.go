@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -14,7 +16,10 @@ import (
 const maxQueuedNotifications = 16 << 20
 
 // hubKey is what listeners must have in common to share a connection.
-type hubKey struct{ database, encoding string }
+type hubKey struct {
+	db       *database
+	encoding string
+}
 
 // hub listens on one backend for all of a database's listeners. It gets that
 // backend by being the client of a session of its own.
@@ -26,6 +31,7 @@ type hub struct {
 	asked    []*channel  // one for each request that has no ReadyForQuery yet; nil for UNLISTEN
 	output   []byte      // from the session, not yet looked at
 	failure  *wire.Error // of the oldest request
+	sender   sender
 }
 
 type channel struct {
@@ -48,15 +54,19 @@ type listening struct {
 // listen runs LISTEN or UNLISTEN, which take effect at commit.
 func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) bool {
 	w := s.w
-	kind, tag := unlistened, "UNLISTEN"
+	kind, tag := session.Unlistened, "UNLISTEN"
 	if st.Kind == effects.Listen {
-		kind, tag = listened, "LISTEN"
+		kind, tag = session.Listened, "LISTEN"
 	}
-	if !s.usable() || kind == listened && !s.subscribe(st.Name) || !s.join(q, more) {
+	if st.Name == probe.SenderChannel {
+		s.refuse(errReserved(st.Name))
+		return false
+	}
+	if !s.usable() || kind == session.Listened && !s.subscribe(st.Name) || !s.join(q, more) {
 		return false
 	}
 	s.sendClose('S', noStatement, support) // so that the backend has a transaction to end
-	w.changes = append(w.changes, change{kind, st.Name})
+	w.delta.Append(kind, st.Name)
 	s.complete(tag)
 	return true
 }
@@ -123,13 +133,13 @@ func (s *Session) unsubscribe(name string) {
 }
 
 // keepListening applies a committed LISTEN or UNLISTEN.
-func (s *Session) keepListening(c change) {
+func (s *Session) keepListening(c session.Event) {
 	if s.listening == nil {
 		return
 	}
 	for name := range s.listening.channels {
-		if name == c.name || c.name == "" {
-			s.listening.channels[name] = c.kind == listened
+		if name == c.Name || c.Name == "" {
+			s.listening.channels[name] = c.Kind == session.Listened
 		}
 	}
 }
@@ -151,20 +161,20 @@ func (s *Session) settleListening() {
 }
 
 func (s *Session) stopListening() {
-	s.keepListening(change{kind: unlistened})
+	s.keepListening(session.Event{Kind: session.Unlistened})
 	s.settleListening()
 }
 
 // notify sends the queued notifications. The client must be outside a transaction.
 func (s *Session) notify() {
 	l := s.listening
-	if l == nil || s.w != nil && s.w.digests.Verifying() {
+	if l == nil || s.w != nil && s.w.journal.Verifying() {
 		return
 	}
-	for rest := l.queue; len(rest) > 0; {
-		msg := rest[:wire.Size(rest)]
-		if rest = rest[len(msg):]; l.channels[string(channelOf(msg))] {
-			s.link.Write(msg)
+	for msg := range wire.Messages(l.queue) {
+		if l.channels[string(channelOf(msg))] {
+			s.sawPrimary()
+			s.client.Announce(msg)
 		}
 	}
 	l.queue = nil
@@ -177,7 +187,7 @@ func channelOf(notification []byte) []byte {
 }
 
 func (r *Relay) hubFor(s *Session) *hub {
-	key := hubKey{s.class.Database, s.told.Lexing.Encoding}
+	key := hubKey{s.class.db, s.told.Lexing.Encoding}
 	h := r.hubs[key]
 	if h == nil {
 		h = &hub{r: r, key: key, channels: map[string]*channel{}, asked: []*channel{nil}}
@@ -187,6 +197,7 @@ func (r *Relay) hubFor(s *Session) *hub {
 		h.session = r.NewSession(&client)
 		h.session.hub = h
 		h.session.Start(h, s.class.Identity)
+		h.ask("LISTEN", &channel{name: probe.SenderChannel}, nil)
 	}
 	return h
 }
@@ -199,18 +210,27 @@ func (h *hub) ask(command string, c, answerTo *channel) {
 // notified takes a notification from the session's own backend. Only a hub's
 // listens, or one on which a statement that is not understood has run.
 func (s *Session) notified(msg []byte) {
-	switch {
+	if s.hub == nil {
+		if msg = (&sender{s.backend.id.PID, s.key.PID}).named(msg); msg == nil {
+			return
+		}
+	}
+	switch s.sawPrimary(); {
 	case s.hub != nil:
 		s.hub.broadcast(msg)
 	case s.w != nil && s.w.started:
-		s.w.held, s.w.tagAt = append(s.w.held, msg...), 0
+		s.w.out.Add(msg)
+		s.w.out.KeepTag()
 	default:
-		s.link.Write(msg)
+		s.client.Announce(msg)
 	}
 }
 
 // broadcast hands a notification to the sessions that listen on its channel.
 func (h *hub) broadcast(msg []byte) {
+	if msg = h.sender.named(msg); msg == nil {
+		return
+	}
 	c := h.channels[string(channelOf(msg))]
 	if c == nil {
 		return
@@ -219,7 +239,7 @@ func (h *hub) broadcast(msg []byte) {
 	for s := range c.listeners {
 		l := s.listening
 		switch l.queue = append(l.queue, msg...); {
-		case len(l.queue)+s.link.Buffered() > maxQueuedNotifications:
+		case len(l.queue)+s.client.Buffered() > maxQueuedNotifications:
 			s.missNotifications()
 		case s.w == nil:
 			s.notify()
@@ -264,10 +284,7 @@ func (h *hub) read() {
 			c, failure := h.asked[0], h.failure
 			if h.asked, h.failure = h.asked[1:], nil; c != nil {
 				c.live, c.failure = failure == nil, failure
-				for _, w := range c.waiting {
-					w.wake()
-				}
-				c.waiting = nil
+				wakeAll(&c.waiting)
 			}
 		}
 	}
@@ -304,6 +321,9 @@ func (h *hub) fail() {
 func (h *hub) Write(p []byte) {
 	h.output, h.r.hubNews = append(h.output, p...), true
 }
+
+// Lend is Write.
+func (h *hub) Lend(p []byte) { h.Write(p) }
 
 // Buffered is zero: a hub takes everything at once.
 func (h *hub) Buffered() int { return 0 }

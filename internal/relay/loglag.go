@@ -32,8 +32,3 @@ func (r *Relay) noteLogLag() {
 		r.writesAwait = f.Written
 	}
 }
-
-// awaitsLog reports whether the session must stay in the pool's queue for that.
-func (r *Relay) awaitsLog(p *pool, s *Session) bool {
-	return r.writesAwait != 0 && p.node == r.view.Primary && !s.w.read && !s.w.recovered
-}

@@ -19,7 +19,7 @@ type lone struct {
 // readsAlone reports whether the primary should serve a read that a replica could.
 func (s *Session) readsAlone() bool {
 	r, w, run := s.r, s.w, &s.r.lone
-	if w.fresh != 0 || w.recovered {
+	if w.fresh != 0 || w.recovered || w.joinable > 0 {
 		return false
 	}
 	// A client that waits for nothing else asks again within a few round trips.

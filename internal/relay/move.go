@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/outbox"
 	"holdfast/internal/session"
 )
 
@@ -42,11 +43,15 @@ func (r *Relay) Move(n int, take func(Link, Moving) bool) {
 			continue
 		}
 		n--
+		s.inherit(func(string) (string, bool) { return "", false }) // it will from its new class
 		state := &session.State{
 			Startup: s.startup, Settings: s.settings, Greeted: s.greeted, Told: s.told, Statements: s.statements, Sequences: s.sequences,
 		}
-		if take(s.link, Moving{s.class.Identity, s.key, s.address, r.now - s.since, s.class.snapshotDefault, state}) {
+		if take(s.client.Link(), Moving{s.class.Identity, s.key, s.address, r.now - s.since, s.class.snapshotDefault, state}) {
+			r.movedAt = r.world.Now()
 			s.close()
+		} else {
+			s.inherit(s.class.bequest)
 		}
 	}
 }
@@ -67,21 +72,26 @@ func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Sessio
 		startup: state.Startup, settings: state.Settings, greeted: state.Greeted, told: state.Told,
 		statements: state.Statements, sequences: state.Sequences,
 	}
-	var err error
-	if s.link, err = attach(s); err != nil {
+	link, err := attach(s)
+	if err != nil {
 		return err
 	}
+	s.client = outbox.To(link)
 	// A class that is here already knows of a later password or later defaults, if anything.
 	if s.class = r.classes[classKey{m.Who.User, m.Who.Database, m.Who.Profile}]; s.class != nil {
 		s.class.sessions++
 	} else {
-		s.class = r.join(m.Who)
+		m.Who.member = true
+		if s.class = r.join(m.Who); s.class.hasOIDs() {
+			r.refresh(s.class)
+		}
 	}
 	c := s.class
 	if c.snapshotDefault = c.snapshotDefault || m.SnapshotDefault; c.db.analyzer == nil {
 		c.db.analyzer = outdated
 	}
 	r.sessions[s.key] = s
+	s.inherit(c.bequest)
 	s.becameIdle()
 	return nil
 }

@@ -43,7 +43,10 @@ func (r *Relay) releaseNotifications() {
 	for _, b := range notifying {
 		held := &b.notifications
 		full := held.len() >= maxHeldNotifications
-		for len(b.users) == 1 && held.len() > 0 && b.rest == 0 && r.proves(held.front().ticket) {
+		for len(b.users) == 1 && held.len() > 0 && b.rest == 0 {
+			if _, proven := r.frontier.Proves(route.Claim{Ticket: held.front().ticket}); !proven {
+				break
+			}
 			b.users[0].notified(held.pop().msg)
 		}
 		if len(b.users) != 1 {

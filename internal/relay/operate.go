@@ -1,5 +1,7 @@
 package relay
 
+import "holdfast/internal/wire"
+
 // Pause holds new transactions in a database, or with "" in all, until Resume.
 // Those that are running go on; Busy counts them.
 func (r *Relay) Pause(database string) { r.paused[database] = true }
@@ -25,13 +27,24 @@ func (r *Relay) Kill(database string) int {
 		if s.hub != nil || database != "" && s.class.Database != database {
 			continue
 		}
-		if n++; s.w != nil && (s.w.committing || s.w.unjudged && s.w.pending > 0 || s.partlyDone) {
-			s.doom = errShutdown
-		} else {
-			s.end(errShutdown)
-		}
+		n++
+		s.dismiss(errShutdown)
 	}
 	return n
+}
+
+// dismiss ends a session, after it has had the answer to anything that may have taken effect.
+func (s *Session) dismiss(e *wire.Error) {
+	if s.mayHaveCommitted() {
+		s.doom = e
+	} else {
+		s.end(e)
+	}
+}
+
+func (s *Session) mayHaveCommitted() bool {
+	w := s.w
+	return w != nil && (w.commit.Ending() || !w.commit.Covered() && w.pending > 0 || s.partlyDone)
 }
 
 // Drain ends each session as soon as it is between transactions.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/pool"
 	"testing"
 	"time"
 )
@@ -19,7 +20,7 @@ func TestFromItsFirstMomentOverloadKeepsNobodyForLong(t *testing.T) {
 			c.perTurn = 0.2 // over ten times the capacity
 			for range 4 {
 				w.play(timeout*3/4, c)
-				w.relay.servingSince = w.now // as after a short lapse of the lease
+				w.relay.resume() // as after a short lapse of the lease
 			}
 			if c.served < 200 || c.refused < 4000 || max(c.longestServed, c.longestRefused) > timeout*6/10 {
 				t.Errorf("%+v", c.outcome)
@@ -52,7 +53,9 @@ func TestMovingBetweenQueuesDoesNotPutOffTheRefusal(t *testing.T) {
 	for range 5 {
 		w.play(timeout/4, waiter)
 		waiter.perTurn, waiter.owed = 0, 0
-		waiter.members[0].session.class.pool("a").reroute()
+		if s := waiter.members[0].session; s.w != nil {
+			s.wake() // it queues again
+		}
 	}
 	if waiter.refused != 1 || waiter.longestRefused < timeout*9/10 || waiter.longestRefused > timeout*98/100 {
 		t.Errorf("%+v", waiter.outcome)
@@ -80,7 +83,7 @@ func TestReadsDoNotWaitInTheQueueOfASlowReplica(t *testing.T) {
 
 // Each stack waits long for a core, and then runs quickly.
 func TestABusyServerIsStillSentStacks(t *testing.T) {
-	const share, delay = 4, 2 * slowHold
+	const share, delay = 4, 2 * pool.Stall
 	w := newSimulation(t, 1, share)
 	w.relay.cfg.StackDepth = 16
 	readers := w.newCrowd("u", readCount, 200)
@@ -102,7 +105,7 @@ func TestFewReadsAreTooEarlyWhenReplicationIsSlow(t *testing.T) {
 	w.answerDelay = 30 * time.Millisecond
 	l := newReadLoad(w, 40)
 	l.run(2000, 1)
-	w.relay.primaryDelay = time.Second
+	w.relay.sched.PrimaryDelay = time.Second
 	l.run(20_000, 1)
 	before := w.relay.counters
 	l.run(20_000, 1)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 
 	"holdfast/internal/session"
 )
@@ -12,6 +11,9 @@ import (
 // noteParameters arranges to tell the client of reported values that have changed.
 func (s *Session) noteParameters() {
 	w, b := s.w, s.backend
+	if w.paramsFixed {
+		return
+	}
 	switch w.params = nil; {
 	case s.told != nil && s.told.Hash == b.reportedHash:
 	case w.borrower != nil:
@@ -23,6 +25,17 @@ func (s *Session) noteParameters() {
 		st.Parsed = s.reported()
 	}
 	w.unreported, w.toRevise = false, nil
+}
+
+// fixParameters comes ahead of a report. A session that has had all its replies may still be on
+// the backend, waiting for a cancel to land, and what is reported from now on is of those behind it.
+func (b *Backend) fixParameters() {
+	for _, s := range b.users {
+		if w := s.w; b.queue.len() > 0 && w != nil && w.started && w.pending == 0 {
+			s.noteParameters()
+			w.paramsFixed = true
+		}
+	}
 }
 
 // parameters returns what the backend has reported, as a value that sessions share.
@@ -37,14 +50,14 @@ func (b *Backend) parameters() *session.Parameters {
 // inferParameters works out what the backend would have reported after its commit.
 func (s *Session) inferParameters() {
 	w := s.w
-	if slices.Contains(w.changes, change{kind: resetAll}) {
+	if w.delta.Any(session.ResetAll) {
 		w.params = s.greeted
-	} else if w.unreadSetting() != "" {
+	} else if w.delta.Unread() != "" {
 		w.params = cmp.Or(s.told, w.params) // the session is ending, and must not be told an older value
 	}
 	w.params = w.params.With(func(name string) *string {
-		if w.changed(assigned, name) && !w.masked(name) {
-			return w.values[name]
+		if value, _ := w.delta.Value(name); w.delta.Stands(session.Assigned, name) && !w.delta.Masked(name) {
+			return value
 		}
 		return nil
 	})

@@ -2,9 +2,9 @@ package relay
 
 import (
 	"bytes"
-	"time"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
 
@@ -14,23 +14,21 @@ import (
 // statement is answered here once the pool has stopped moving. The server sees
 // the text at its first use, and any error comes then.
 
-// stalledAfter is how long a pool must have served nobody who waits. The slow
-// lane counts even when it may not be served: the open transactions that keep it
-// back are waiting for the same thread.
-const stalledAfter = 100 * time.Millisecond
+// stalledAfter is how long no backend may have come free.
+const stalledAfter = 2 * pool.Stall
 
 // mayParseLater reports whether the Parse at the cursor, of size n, need not wait for a backend.
 func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	w := s.w
-	return s.backend == nil && w.status != wire.Failed && !w.digests.Verifying() && bytes.HasPrefix(w.in[w.pos+n:], syncMessage) &&
+	return s.backend == nil && w.status != wire.Failed && !w.journal.Verifying() && bytes.HasPrefix(w.journal.In[w.pos+n:], syncMessage) &&
 		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 &&
-		(w.stalled || s.r.stillFor(s.class.pool(s.r.view.Primary)) > stalledAfter)
+		(w.stalled || s.r.serving() && max(s.class.Primary.StillFor(s.r.now), w.request.StillFor(s.r.now)) > stalledAfter)
 }
 
 // leaveStalledPool lets a session that waits for a backend go on, if it only prepares a statement.
 func (s *Session) leaveStalledPool() {
 	w := s.w
-	if rest := w.in[w.pos:]; !w.script.active && len(rest) > 0 && rest[0] == wire.Parse && w.query != nil && s.mayParseLater(wire.Size(rest), w.query) {
+	if rest := w.unread(); !w.script.active && len(rest) > 0 && rest[0] == wire.Parse && w.query != nil && s.mayParseLater(wire.Size(rest), w.query) {
 		w.stalled = true
 		s.wake()
 	}

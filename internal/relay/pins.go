@@ -3,12 +3,13 @@ package relay
 import (
 	"strings"
 
+	"holdfast/internal/effects"
 	"holdfast/internal/wire"
 )
 
 // What can pin a session to its backend.
 const (
-	pinOpaque = "whatever a statement that is not understood left behind"
+	pinOpaque = "whatever a statement that is not understood, or a login trigger, left behind"
 	pinListen = "the channels that it listens on"
 )
 
@@ -37,10 +38,13 @@ func (s *Session) setPin(pin string) {
 	s.pin = pin
 }
 
-// mayDefaultToTemp reports whether plain DDL may create temporary objects.
-func (s *Session) mayDefaultToTemp() bool {
-	path, _ := s.settings.Get("search_path")
-	return strings.Contains(path, "pg_temp") || s.w.hasOwn("search_path")
+// mayHaveAcquired reports whether the transaction may have left something that pins. Plain DDL does if the search path says so.
+func (s *Session) mayHaveAcquired() bool {
+	w, path := s.w, s.searchPath()
+	if value, _ := w.delta.Value("search_path"); value != nil {
+		path += *value
+	}
+	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings != "" || strings.Contains(path, "pg_temp"))
 }
 
 func (w *work) gotHoldings(row *wire.Reader) {

@@ -2,304 +2,159 @@ package relay
 
 import (
 	"slices"
-	"time"
 
-	"holdfast/internal/control"
+	"holdfast/internal/pool"
+	"holdfast/internal/wire"
 )
 
-// The lanes of a pool's queue.
-const (
-	replayLane = iota // served first
-	normalLane
-	slowLane // shapes that hold a backend for long; they may not take all
-	laneCount
-)
+// Package pool decides who gets which backend. A session only leaves a request there
+// and parks. The decisions are carried out here, one at a time, at the end of a turn.
 
-// recently is how long other traffic keeps room reserved for it.
-const recently = 5 * time.Second
-
-// pool is the backends of one class on one node, and those who wait for them.
-type pool struct {
-	class *class
-	node  string
-	idle  []*Backend // the most recently used last
-	lanes [laneCount]ring[waiter]
-	flows [laneCount]flow
-
-	count   int  // backends, but for those that are retiring
-	opening int  // of those, not yet usable
-	slow    int  // of those, held by slow shapes
-	listed  bool // in Relay.hungry
-	warm    bool // it should have a backend, though nobody waits for it
-	yield   bool // the next backend to come free is given up for another pool
-	pace    pace
-	retryAt time.Duration
-	probeAt time.Duration // before then, its backends are sent no probe
-	queued  time.Duration // since when its queue has not been empty
-	served  time.Duration // when it last handed out a backend
-	delay   time.Duration // how long sessions have lately waited in it
-	typical time.Duration // how long a short read takes
-}
-
-// pools is the relay's share of the connection budget, and how it is used.
-type pools struct {
-	backends    []*Backend // all that count against the share
-	unconfirmed []*Backend
-	carried     []*Backend   // from the last epoch, until their nodes have a place in this one
-	diverted    ring[waiter] // reads that wait for the primary, and could use a replica
-	hungry      []*pool
-	stacks      []*Backend // that have had several users
-	lingering   []lingering
-
-	retiringCount int
-	busyCount     int
-	slowCount     int // backends that slow shapes hold
-	pinned        int
-	fastAt        time.Duration // when work outside the slow lane was last served
-	lastClass     *class        // the latest to be served
-	otherClassAt  time.Duration // when a different one was; zero if none has been
-	primaryDelay  time.Duration // the delay of the primary's pool that was last served
-	withinShareAt time.Duration // when a sweep last found no more backends than the share
-	writesAwait   control.LSN   // to be safe, before more of them start; zero if they may
-	writesResumed time.Duration // when they last could again
-	nextShift     time.Duration
-	nextSteal     time.Duration
-	usage         usage
-	window        writeWindow
-}
-
-// lingering is a client connection that has been sent its last message.
-type lingering struct {
-	link  Link
-	since time.Duration
-}
-
-// waiting returns the number of sessions in the queue, give or take those that
-// have left it from the middle.
-func (p *pool) waiting() int {
-	n := 0
-	for i := range p.lanes {
-		lane := &p.lanes[i]
-		for lane.len() > 0 && !lane.front().valid() {
-			lane.pop()
-		}
-		n += lane.len()
+// enqueue has the session wait for a backend on the primary.
+func (s *Session) enqueue() {
+	if s.primaryShowsEnough() {
+		s.ask(pool.Request{Line: &s.class.Primary})
 	}
-	return n
 }
 
-// next returns the lane whose head should be served, or nil.
-func (r *Relay) next(p *pool) *ring[waiter] {
-	if p.waiting() == 0 {
-		return nil
-	}
-	urgent, normal, slow := &p.lanes[replayLane], &p.lanes[normalLane], &p.lanes[slowLane]
-	slowMayRun := slow.len() > 0 && (r.now-r.fastAt > recently || !slow.front().s.w.hasSlowShape() || r.roomForSlow())
-	if slowMayRun && normal.len() > 0 && len(p.idle) <= 1 {
-		slowMayRun = !r.mustLeaveOne(p, slow.front().s) || r.mustLeaveOne(p, normal.front().s)
-	}
-	switch {
-	case urgent.len() > 0:
-		return urgent
-	case slowMayRun && (normal.len() == 0 || slow.front().s.w.place < normal.front().s.w.place):
-		return slow
-	case normal.len() > 0:
-		return normal
-	}
-	return nil
-}
-
-// reserve is the part of a share that no one kind of work may take.
-func reserve(share int) int { return (share + 3) / 4 }
-
-// nearlyAll is as much of a share as one user or database may have beside others.
-func nearlyAll(share int) int { return max(1, share-reserve(share)/2) }
-
-// stillFor returns how long the pool has served nobody who waits. It is zero
-// while a login or a new primary may yet do so.
-func (r *Relay) stillFor(p *pool) time.Duration {
-	if p.waiting() == 0 || p.opening > 0 || !r.serving() {
-		return 0
-	}
-	oldest := r.now
-	for i := range p.lanes {
-		if lane := &p.lanes[i]; lane.len() > 0 {
-			oldest = min(oldest, lane.front().s.w.since)
-		}
-	}
-	return r.now - max(oldest, p.served, r.servingSince)
-}
-
-// mayPin reports whether the session may tie up its backend.
-func (s *Session) mayPin() bool {
-	r := s.r
-	return s.pin != "" || s.w.flags&pinning != 0 || r.pinned < max(1, r.view.Share-reserve(r.view.Share))
-}
-
-// enqueue has the session wait for one of the pool's backends.
-func (s *Session) enqueue(p *pool) {
+// ask completes a request that says only where it may run, and queues it.
+func (s *Session) ask(req pool.Request) {
 	r, w := s.r, s.w
-	lane := normalLane
-	switch {
-	case w.recovered:
-		lane = replayLane
-	case w.hasSlowShape():
-		lane = slowLane
+	switch req.Place = r.now; {
+	case w.short:
+		req.Kind = pool.ShortRead
+	case w.read:
+		req.Kind = pool.Read
+	case w.lone && w.unstacked:
+		req.Kind = pool.Write
+	case w.lone:
+		req.Kind = pool.ShortWrite
 	}
-	if !w.recovered && r.overloaded(p, lane) {
+	if w.began != 0 && w.began != w.servedFor { // a request's later transactions queue afresh
+		req.Place = r.sched.Place(w.began, s.place, s.readyAt)
+	}
+	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
+		req.Backend = &b.Backend // it has the session's values, which code may ask for
+	}
+	req.Owner, req.Shape, req.Urgent = (*asker)(s), w.shape, w.recovered || len(w.avoids) > 0
+	s.park(forBackend)
+	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
 		s.fail(errNoBackend)
-		return
-	}
-	if p.waiting() == 0 {
-		p.queued = r.now
-	}
-	s.queueUp(p, lane)
-	r.list(p)
-}
-
-func (r *Relay) list(p *pool) {
-	if !p.listed {
-		p.listed = true
-		r.hungry = append(r.hungry, p)
 	}
 }
 
-// dispatch hands idle backends to waiting sessions, and gets more for the rest.
-func (r *Relay) dispatch() {
-	if !r.serving() {
-		return
+// boundAlias returns the backends' name for the statement that the message at the cursor binds, if any.
+func (s *Session) boundAlias() string {
+	if msg := wire.First(s.w.unread()); !s.w.script.active && msg != nil && msg[0] == wire.Bind {
+		body := wire.Body(msg)
+		body.String()
+		if st := s.statements.Get(body.String()); st != nil {
+			return st.Alias
+		}
 	}
-	for i := 0; i < len(r.hungry); i++ { // serving one pool can list another
-		r.serve(r.hungry[i])
+	return ""
+}
+
+// keepPlace notes the end of a request, before readyAt does.
+func (s *Session) keepPlace() {
+	r, w := s.r, s.w
+	if s.place = r.sched.Place(w.began, s.place, s.readyAt); w.servedFor == w.began && w.request.Line == &s.class.Primary {
+		s.place = pool.AfterTurn(s.place, r.now)
 	}
-	r.hungry = slices.DeleteFunc(r.hungry, func(p *pool) bool {
-		p.listed = p.waiting() > 0 || p.warm
-		return !p.listed
+}
+
+// asker is all that the scheduler may ask of a session.
+type asker Session
+
+func (a *asker) Warm(pb *pool.Backend) bool {
+	return a.w.alias == "" || backendOf(pb).statements[a.w.alias] != nil
+}
+
+// Rate prefers the backend that the session used last, which needs no change at all, and then one that has its statement.
+func (a *asker) Rate(pb *pool.Backend) int {
+	s, b := (*Session)(a), backendOf(pb)
+	if len(s.w.avoids) > 0 && (b.knowsAny(s.w.avoids) || b.private && b.lastUser != s) {
+		return -1
+	}
+	own := s.settings.Len() > 0 || s.migrating
+	switch rating := s.spares(b); {
+	case rating > 0:
+		return 1 + rating
+	case b.lastUser != s && !a.Warm(pb):
+		return 0
+	case own && (b.lastUser != s || s.sparing()):
+		return 1
+	}
+	return pool.Best
+}
+
+func backendOf(b *pool.Backend) *Backend { return b.Owner.(*Backend) }
+func sessionOf(r *pool.Request) *Session { return (*Session)(r.Owner.(*asker)) }
+
+// schedule carries out the turn's decisions.
+func (r *Relay) schedule() {
+	r.sched.Begin(pool.Facts{
+		Now: r.now, Heard: r.frontier.Heard(), Frontier: &r.frontier.Latest, Successor: r.successor(),
+		Share: r.view.Share, Serving: r.serving(), LogLags: r.writesAwait != 0,
+		StackDepth: r.cfg.StackDepth, ReplicaWait: r.cfg.ReplicaWait, QueueTimeout: r.cfg.QueueTimeout,
 	})
-	r.grow()
-}
-
-func (r *Relay) serve(p *pool) {
-	for len(p.idle) > 0 {
-		s := r.takeNext(p, alone)
-		if s == nil {
-			return
-		}
-		b := p.pick(s)
-		if b.private && b.lastUser != s {
-			b.retire()
-			*p.lanes[replayLane].push() = waiter{s, s.serial} // its turn has come
-			continue
-		}
-		b.enter(busy)
-		if b.progress = r.now; s.windowed() {
-			r.window.running = append(r.window.running, b)
-		}
-		if s.mayStackWrite() {
-			r.attachWrites(s, b)
-			continue
-		}
-		r.attach(s, b)
-		// Short reads that are waiting anyway go out in one write and come back in few.
-		for len(b.users) < r.cfg.StackDepth && s.backend == b && s.w.stackable() && s.w.drain && !s.w.open && b.cancels == 0 && !b.private && p.gatherFor(b) {
-			next := r.takeNext(p, behindReads)
-			if next == nil {
-				break
-			}
-			if len(b.users) == 1 && !slices.Contains(r.stacks, b) {
-				r.stacks = append(r.stacks, b)
-			}
-			s.w.shared, next.w.shared, s = true, true, next
-			r.counters.Stacked++
-			r.attach(s, b)
-		}
-		if b.replica {
-			b.endStack(s)
+	for d := r.sched.Next(); d != nil; d = r.sched.Next() {
+		switch d := d.(type) {
+		case pool.Refuse:
+			sessionOf(d.Request).fail(errNoBackend)
+		case pool.SendBack:
+			sessionOf(d.Request).w.solo = true
+			sessionOf(d.Request).wake()
+		case pool.Close:
+			backendOf(d.Backend).retire()
+		case pool.Grant:
+			r.grant(sessionOf(d.Request), backendOf(d.Backend))
+		case pool.Dial:
+			r.dial(d.Node)
 		}
 	}
 }
 
-// seat is a kind of place on a backend.
-type seat uint8
-
-const (
-	alone seat = iota
-	behindReads
-	behindCommit
-	behindWrites
-)
-
-// suits reports whether the session may take such a place in the pool.
-func (r *Relay) suits(p *pool, s *Session, at seat) bool {
-	switch at {
-	case behindReads:
-		return s.w.stackable()
-	case behindWrites:
-		return s.mayStackWrite() && r.suits(p, s, behindCommit)
-	case behindCommit:
-		return !s.w.read && !s.w.recovered && (len(p.idle) > 0 || !r.mustLeaveOne(p, s))
-	}
-	return (len(p.idle) > 1 || !r.mustLeaveOne(p, s)) && !r.awaitsWindow(s)
-}
-
-// takeNext takes the session whose turn it is out of the queue, if the place suits it.
-func (r *Relay) takeNext(p *pool, at seat) *Session {
-	for {
-		lane := r.next(p)
-		if lane == nil || !r.suits(p, lane.front().s, at) || r.awaitsLog(p, lane.front().s) {
-			return nil
-		}
-		s := lane.pop().s
-		if !s.fits(p) {
-			s.wake()
-			continue
-		}
-		if lane == &p.lanes[slowLane] {
-			p.flows[slowLane].served++
-		} else {
-			p.flows[normalLane].served++
-		}
-		if p.served = r.now; !s.w.countsAsSlow() {
-			r.fastAt = r.now
-		}
-		if p.class != r.lastClass {
-			if r.lastClass != nil {
-				r.otherClassAt = r.now
-			}
-			r.lastClass = p.class
-		}
-		r.counters.Waited += r.now - s.w.since
-		if p.delay += (r.now - s.w.since - p.delay) / 8; p.node == r.view.Primary {
-			r.primaryDelay = p.delay
-		}
-		return s
+// grant gives an idle backend to a request, and to those that can go out with it.
+func (r *Relay) grant(s *Session, b *Backend) {
+	switch {
+	case b.private && b.lastUser != s:
+		b.retire()
+		s.w.request.Urgent = true // its turn has come
+		r.sched.Enqueue(&s.w.request, r.now)
+	case s.mayStackWrite():
+		r.stackWrites(s, b)
+	default:
+		r.attachAndStack(s, b)
 	}
 }
 
-// pick chooses the idle backend that is nearest to the session's state. The
-// one that it used last needs no change at all, if nobody has had it since.
-func (p *pool) pick(s *Session) *Backend {
-	const lookBack = 8
-	if b := p.pickInGroup(s); b != nil {
-		return b
-	}
-	for i := len(p.idle) - 1; i >= max(0, len(p.idle)-lookBack) && (s.settings.Len() > 0 || s.migrating); i-- {
-		if p.idle[i].lastUser == s {
-			return p.idle[i]
-		}
-	}
-	return p.idle[len(p.idle)-1]
-}
-
-func (r *Relay) attach(s *Session, b *Backend) {
+// attach seats the session on a backend, and lets it send. It may have left again by the time that this returns.
+func (r *Relay) attach(s *Session, b *Backend, at seat) {
+	w := s.w
 	b.users, b.lastUser = append(b.users, s), s
-	s.backend, s.w.replica = b, b.replica
-	b.setHolder(s)
+	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.began
+	r.counters.Waited += r.now - w.since
 	b.markStart(s)
 	if b.replica {
 		s.startProof(b)
 	}
 	s.wake()
+}
+
+// last returns the latest session to be seated on the backend, if it is still there and at work.
+func (b *Backend) last() *Session {
+	if n := len(b.users); n > 0 && b.users[n-1].w != nil {
+		return b.users[n-1]
+	}
+	return nil
+}
+
+// stopCounting stops counting the session's backend against its shape.
+func (s *Session) stopCounting() {
+	if b := s.backend; b != nil && b.lastUser == s {
+		b.Hold(nil, s.r.now)
+	}
 }
 
 // release gives the session's backend back.
@@ -308,10 +163,22 @@ func (s *Session) release() {
 	if b == nil {
 		return
 	}
-	s.leaveLane()
-	b.freedAt, b.pool.pace.freedAt = s.r.now, s.r.now
+	s.stopCounting()
+	b.NoteFreed(s.r.now)
 	i := slices.Index(b.users, s)
 	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)
 	b.resume()
 	b.offer()
+}
+
+// turnAway ends the wait of everyone in the class who is queued for the primary.
+func (c *class) turnAway(each func(*Session)) {
+	for c.Primary.First() != nil {
+		each(sessionOf(c.Primary.First().Cancel()))
+	}
+}
+
+// mayPin reports whether the session may tie up its backend.
+func (s *Session) mayPin() bool {
+	return s.pin != "" || s.w.flags&pinning != 0 || s.r.pinned < pool.Most(s.r.view.Share)
 }

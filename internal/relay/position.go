@@ -2,6 +2,7 @@ package relay
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"holdfast/internal/control"
@@ -10,7 +11,7 @@ import (
 	"holdfast/internal/wire"
 )
 
-// probePause is how long a pool does without probes after one has failed, as
+// probePause is how long a class does without probes after one has failed, as
 // they will if its user may not call the functions.
 const probePause = 10 * time.Second
 
@@ -20,6 +21,7 @@ var (
 	preparePosition = session.Own(probe.Position).AppendParse(wire.AppendText(nil, wire.Close, "S"+positionStatement), positionStatement)
 	// It has no parameters, and its results are binary.
 	bindPosition = wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), ""), positionStatement), 0, 0, 0, 0, 0, 1, 0, 1), 0)
+	runPosition  = slices.Concat(bindPosition, executeUnnamed, syncMessage)
 )
 
 // probes is the state of a backend's readings of its replica's position. A probe
@@ -34,35 +36,27 @@ type probes struct {
 
 // sendProbe reports whether it has sent one. No segment may be open.
 func (b *Backend) sendProbe() bool {
-	if b.r.now < b.pool.probeAt {
+	if b.r.now < b.class.probeAt {
 		return false
 	}
 	b.probes.sent++
+	// Like the messages of a client that has left, these can fail without harm to what follows their Sync.
+	e := expect{role: client, reads: replicaPosition, oid: b.probes.sent}
 	if !b.probes.prepared {
 		b.probes.prepared = true
-		b.sendUnowned(preparePosition)
+		b.sendAlone(preparePosition, e)
 	}
-	b.sendUnowned(bindPosition)
-	b.sendUnowned(executeUnnamed)
-	b.sendUnowned(syncMessage)
+	b.sendAlone(runPosition, e)
 	return true
-}
-
-// sendUnowned sends messages of the latest probe. Like those of a client that
-// has left, they can fail without harm to what follows their Sync.
-func (b *Backend) sendUnowned(messages []byte) {
-	b.link.Write(messages)
-	for ; len(messages) > 0; messages = messages[wire.Size(messages):] {
-		*b.queue.push() = expect{sent: messages[0], role: client, reads: replicaPosition, oid: b.probes.sent}
-	}
 }
 
 // endStack follows the reads that a replica's backend has been sent together.
 // While nothing is written a probe saves only one trip to the primary, which is
 // worth its cost only if nobody is queued.
-func (b *Backend) endStack(last *Session) {
+func (b *Backend) endStack() {
 	b.probes.ahead = false
-	if last.backend != b || b.state != busy {
+	last := b.last()
+	if last == nil {
 		return
 	}
 	if w := last.w; w.drain && !w.open && !w.wrapped && (len(b.users) == 1 || !b.r.frontier.Quiet()) {
@@ -91,7 +85,7 @@ func (b *Backend) gotPosition(number uint32, msg []byte) {
 	}
 	for _, waiting := range b.probes.behind {
 		if receiving && waiting.valid() {
-			waiting.s.w.shown = shown
+			waiting.s.w.out.Claim.Shown = shown
 			waiting.s.releaseProven()
 		}
 	}
@@ -102,7 +96,7 @@ func (b *Backend) gotPosition(number uint32, msg []byte) {
 // probeFailed leaves the reads to the primary's reports.
 func (b *Backend) probeFailed(number uint32) {
 	if b.probes.prepared, b.probes.answered = false, number; number > b.probes.cancelled {
-		b.pool.probeAt = b.r.now + probePause
+		b.class.probeAt = b.r.now + probePause
 	}
 }
 

@@ -15,7 +15,10 @@ var (
 // and it has no Sync, so that the client's request is skipped if it fails.
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
-	b, needed := s.backend, s.neededSettings(stmts, bind)
+	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.isSoiled()
+	if soiled {
+		b.settings, b.schemas = session.Settings{}, 0
+	}
 	kept, borrows := needed, s.borrows(needed, stmts)
 	if borrows {
 		kept = &s.r.kept
@@ -23,9 +26,14 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	if first || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
+	if soiled || first || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, prelude)
-		s.applySettings(kept)
+		if soiled {
+			s.scrub()
+		}
+		if s.applySettings(kept); b.settings.Has("search_path") {
+			b.schemas = s.eager.schemas
+		}
 		s.claimSequences(stmts, prelude)
 		s.run(sqlCommit, prelude)
 		s.w.implicit, changed = false, true
@@ -48,7 +56,7 @@ func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *sessio
 		}
 	})
 	switch {
-	case all:
+	case all, s.pin != "", len(stmts) > 0 && stmts[0].RunsCode && stmts[0].Flags&effects.OwnTransaction != 0: // the last two could not run again for lack of one
 		return &s.settings
 	case more.Len() == 0:
 		return eager
@@ -114,7 +122,9 @@ func (s *Session) resetAhead(needed *session.Settings) {
 		s.run(sqlResetSearchPath, prelude)
 		b.settings.Delete("search_path")
 	}
-	b.schemas = schemas
+	if !b.settings.Has("search_path") {
+		b.schemas = 0
+	}
 }
 
 // holdsAnother reports whether the backend has a value for a setting, and not the needed one.

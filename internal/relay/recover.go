@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/pool"
 	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -13,10 +16,10 @@ import (
 // lose gives up a backend and has its sessions recover. cause is the FATAL
 // that the server sent, if any. It is nothing to those who were waiting their turn there.
 func (b *Backend) lose(cause *wire.Error) {
-	if b.state >= retiring {
+	if b.State >= pool.Closing {
 		return
 	}
-	if b.state != dialing {
+	if b.State != pool.Dialing {
 		b.r.counters.BackendsLost++
 	}
 	served := b.served()
@@ -66,20 +69,24 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 			s.end(err)
 		case s.pin != "":
 			s.end(errStateLost(s.pin))
-		case w.misfits == maxMisfits || w.confirmed:
+		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
 			s.end(errStateLost("the server refuses one of its settings: " + err.Message))
 		default:
 			w.misfits, w.unmarked, w.unstacked = w.misfits+1, false, true
+			w.commit.Skip()
 			s.rerun()
 		}
 	}
 }
 
+// silentReplica is how long a read can have waited for a replica that has stopped, before that is noticed.
+const silentReplica = 1500 * time.Millisecond
+
 // interrupted starts the recovery of a session whose backend is gone.
 func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	r, w := s.r, s.w
 	switch {
-	case s.closed:
+	case s.closed, w != nil && s.endedItself(cause):
 		return
 	case w != nil && w.started:
 	case s.pin != "" && s.midRequest && s.partlyDone:
@@ -94,21 +101,18 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	}
 	s.freeze()
+	if s.doubtLocks(); b.replica {
+		s.noteWait(min(r.now-max(b.Progress, w.sentAt), silentReplica))
+	}
 	s.limitRecovery()
-	if w.safe = 0; b.replica {
-		w.solo = true
-		s.decide(replay.Uncommitted, nil)
-		return
+	if !b.replica && s.mayHaveWrittenUnmarked() {
+		w.commit.Run(replay.Risk{Reach: replay.Itself})
 	}
-	commit := replay.Uncommitted
-	switch {
-	case w.confirmed && !w.needBarrier && w.unproven == 0 && (w.token != 0 && !w.aborted || w.ownCommit):
-		commit = replay.Committed
-	case w.token != 0:
-		commit = replay.InDoubt
-	}
-	if commit == replay.Committed || commit == replay.Uncommitted && b.id.Epoch != r.view.Epoch {
-		s.decide(commit, nil)
+	w.commit.Lose()
+	w.out.Withdraw()
+	w.solo = w.solo || b.replica
+	if b.replica || w.commit.Phase() == replay.Proven || b.id.Epoch != r.view.Epoch && !w.needsVerdict() {
+		s.decide(nil)
 		return
 	}
 	if !r.serving() || r.servingSince > w.sentAt || cause != nil && !aimedAtSession(cause.Code) {
@@ -117,6 +121,20 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)
+}
+
+// mayHaveWrittenUnmarked reports whether what was sent as a read may have run a new definition of a function, and committed.
+func (s *Session) mayHaveWrittenUnmarked() bool {
+	w, db := s.w, s.class.db
+	switch {
+	case !w.unmarked || w.block || w.commit.Token != 0:
+		return false
+	case w.released != nil: // it has been judged again
+		return w.flags&effects.Writes != 0
+	}
+	return slices.ContainsFunc(w.relied, func(on relied) bool {
+		return runsCode(on.query) && (on.query.DependsOn(&db.changing) || db.analyzer.ChangedSince(on.query, w.firstJudged))
+	})
 }
 
 // aimedAtSession reports whether a FATAL may be meant for the client: an
@@ -131,91 +149,101 @@ func aimedAtSession(code string) bool {
 func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 	r, w := s.r, s.w
 	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown, Finished: w.released != nil}
-	if w.token != 0 {
-		doubt.Token, doubt.From = string(r.appendToken(nil, w.token)), w.from
+	if w.commit.Phase() == replay.InDoubt {
+		doubt.Token, doubt.From = string(r.appendToken(nil, w.commit.Token)), w.commit.From
 		r.counters.InDoubt++
 	}
+	s.askAboutLocks(&doubt)
 	waiting, asked := s.park(forVerdict), r.now
 	r.world.Resolve(doubt, w.due-r.now, func(v control.Verdict, err error) {
 		r.now = r.world.Now()
-		commit := replay.Uncommitted
 		if doubt.Token != "" {
-			commit = r.judged(doubt, v, err, r.now-asked)
+			r.logVerdict(doubt, v, err, r.now-asked)
 		}
 		if !waiting.valid() {
 			return
 		}
+		if doubt.Token != "" && err == nil {
+			w.commit.Judge(v.Committed)
+		}
+		s.judgeLocks(err == nil && v.KeptLocks)
 		// A server that ends one connection and carries on has done so on purpose.
 		if err != nil || v.Epoch != backend.Epoch || v.Incidental {
 			cause = nil
 		}
-		s.decide(commit, cause)
+		s.guarded(func() { s.decide(cause) })
 	})
 }
 
-// fencedByEpoch ends the wait for a fence, which a new epoch is.
-func (s *Session) fencedByEpoch() {
-	if s.w.token == 0 {
-		s.decide(replay.Uncommitted, nil)
-	}
+// needsVerdict is false if the session waits only for a fence, which a new epoch is.
+func (w *work) needsVerdict() bool {
+	return w.commit.Phase() == replay.InDoubt || w.lockState == doubted
+}
+
+// giveUpVerdict is for one that is late. The call for it has the same limit, but may not return on time.
+func (s *Session) giveUpVerdict() {
+	s.judgeLocks(false)
+	s.decide(nil)
 }
 
 // freeze notes what the client knows, before the attempt is thrown away.
 func (s *Session) freeze() {
 	w := s.w
-	if w.digests.Verifying() {
+	if w.journal.Verifying() {
 		return // it knows what it did when the replay began
 	}
-	w.owed = w.started && (w.asked > 0 || len(w.held) > 0 || w.committing || !w.block || w.read)
-	w.live, w.known = w.cursor, s.statements.Changes(w.told)
-	if w.tag != "" {
+	w.owed = w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending() || !w.block)
+	w.live, w.known = w.cursor, s.statements.Changes(w.out.Told)
+	if w.closedBy != nil {
 		w.live.block = false
+	} else if w.joined > 0 {
+		w.live = w.checkpoint // only its first request can fail
 	}
 }
 
 // decide acts on an interrupted transaction. killed is the server's FATAL, if
 // it ended the connection on purpose; the proxy does not undo that.
-func (s *Session) decide(commit replay.Commit, killed *wire.Error) {
-	w := s.w
-	lost := s.lostState(commit)
-	facts := replay.Facts{
-		Commit: commit, ReplyKnown: w.asked == 0, Unjudged: w.unjudged,
-		StateLost: lost != "" || killed != nil, Barred: w.barred(), Attempts: w.attempts,
-	}
-	s.setPin("")
+func (s *Session) decide(killed *wire.Error) {
+	w, c := s.w, &s.w.commit
+	c.GiveUp()
+	lost, barred := s.lostState(), cmp.Or(w.barred(), w.barredByLocks())
+	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil, StateLost: lost != "" || killed != nil, Barred: barred != "", Attempts: w.attempts})
+	s.abandon()
 	switch { // a session that is doomed already stays so
 	case killed != nil:
 		s.doom = killed
 	case lost != "":
 		s.doom = errStateLost(lost)
 	}
-	if w.params = w.initial; commit == replay.Committed {
-		w.confirmed, w.unproven = true, 0 // all that it saw is earlier in the log
+	if w.params = w.initial; c.Phase() == replay.Proven {
+		w.out.Outlived()
 		s.inferParameters()
 		s.loseSequences()
 		s.keepChanges(&session.Settings{})
 	}
-	switch action := replay.Decide(facts); {
+	switch {
 	case action == replay.Acknowledge:
 		w.wrapped = false
 		s.conclude()
 	case action == replay.ReportNoReply:
 		s.failFrozen(errReplyLost)
-	case action == replay.ReportUnknown && commit == replay.Unprovable:
+	case action == replay.ReportUnknown && (c.Covered() || c.Token != 0 && c.Phase() == replay.Unknown):
 		s.failFrozen(errCommitUnknown)
 	case action == replay.ReportUnknown:
 		s.failFrozen(errEffectUnknown)
 	case action == replay.EndSession:
 		s.failFrozen(s.doom)
 	case s.overAnyway():
-	case action == replay.Abort && facts.Barred == "":
-		s.failFrozen(errNotReplayed("it was interrupted too often"))
-	case action == replay.Abort:
-		s.failFrozen(errNotReplayed(facts.Barred))
-	default:
+	case action == replay.Replay:
 		w.attempts++
 		s.r.counters.Replays++
 		s.rewind()
+	case w.tooLarge:
+		s.failFrozen(s.r.errNoMemory())
+	case barred == barredLocks && s.r.now >= w.due && !w.clientIdle():
+		s.failFrozen(errNoPrimary) // to ask about them
+	default:
+		s.failFrozen(errNotReplayed(cmp.Or(barred, "it was interrupted too often")))
 	}
 }
 
@@ -227,13 +255,15 @@ const (
 // barred says why the transaction may not be replayed, or nothing if it may.
 func (w *work) barred() string {
 	switch {
-	case w.overflow:
+	case w.journal.Dropped(), w.tooLarge:
 		return barredOverflow
-	case w.snapshot && w.executed && (!w.read || !w.digests.Empty()):
+	case w.snapshot && w.executed && (!w.read || w.journal.Told()):
 		return barredSnapshot
 	case w.read:
-	case w.unjudged:
+	case !w.commit.Covered():
 		return "it commits on its own or acts outside the transaction"
+	case w.flags&effects.SetsSequence != 0:
+		return "it set a sequence, which others may have drawn on since"
 	case w.flags&effects.Unlogged != 0:
 		return "it used an unlogged table"
 	}
@@ -241,23 +271,23 @@ func (w *work) barred() string {
 }
 
 // lostState names session state that has gone with the backend, if any has.
-func (s *Session) lostState(commit replay.Commit) string {
+func (s *Session) lostState() string {
 	w := s.w
-	mayHaveCommitted := commit != replay.Uncommitted || w.ownCommit
+	mayHaveCommitted := w.commit.Phase() != replay.Void
 	switch {
 	case s.pin != "":
 		return s.pin
 	case w.opaque, w.blind && mayHaveCommitted:
 		return pinOpaque
-	case w.flags&effects.Acquires != 0 && w.flags&effects.Opaque == 0 && mayHaveCommitted && w.holdings != noHoldings:
+	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && w.holdings != noHoldings:
 		return "its temporary tables, advisory locks or held cursors"
-	case w.flags&effects.SessionLock != 0 && (w.overflow || !w.digests.Empty()) && w.flags&effects.Opaque == 0:
+	case w.flags&effects.SessionLock != 0 && (w.journal.Dropped() || w.journal.Told()) && w.flags&effects.Opaque == 0:
 		return "its advisory locks"
-	case commit == replay.Committed:
-		if name := w.unreadSetting(); name != "" {
+	case w.commit.Phase() == replay.Proven:
+		if name := w.delta.Unread(); name != "" {
 			return "the setting " + name
 		}
-	case mayHaveCommitted && slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == assigned || c.kind == resetAll || c.kind >= listened }):
+	case mayHaveCommitted && w.delta.Any(session.Outlasting):
 		return "the settings or channels that its last transaction may have changed"
 	}
 	return ""
@@ -269,12 +299,12 @@ func (s *Session) lostState(commit replay.Commit) string {
 func (s *Session) overAnyway() bool {
 	w := s.w
 	switch {
-	case w.digests.Verifying() || w.asked > 0 || w.unproven != 0 || w.flags&effects.SessionLock != 0:
+	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() || w.flags&effects.SessionLock != 0:
 		return false
-	case w.tag == commandTag(false):
+	case w.closedBy != nil && w.commit.Failed():
 		s.loseSequences()
 		s.conclude()
-	case w.status == wire.Failed && !w.owed && !w.hasSavepoint():
+	case w.status == wire.Failed && !w.owed && !w.delta.HasSavepoint():
 		s.loseSequences()
 		s.endJournal()
 		s.wake()

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -92,7 +93,8 @@ func TestAReplayGetsItsLocksBackBeforeThoseWhoWaitedForThem(t *testing.T) {
 
 func TestAReplayThatIsBlockedIsRefusedInTime(t *testing.T) {
 	w := newSimulation(t, 1, 4)
-	holder, _ := contend(t, w)
+	holder, waiter := contend(t, w)
+	waiter.s.Closed()
 	w.crash()
 	w.promote()
 	w.rowHolder = &server{} // of another proxy's client
@@ -103,11 +105,60 @@ func TestAReplayThatIsBlockedIsRefusedInTime(t *testing.T) {
 		}
 		return code
 	}
-	if wait(15 * time.Second); w.relay.counters.Replays == 0 || !holder.s.w.digests.Verifying() {
+	if wait(15 * time.Second); w.relay.counters.Replays == 0 || !holder.s.w.journal.Verifying() {
 		t.Fatal("the replay was given up while its client waited for nothing")
 	}
 	holder.query("commit")
 	if code := wait(w.relay.cfg.Hold - 100*time.Millisecond); code != codeSerialization || len(w.rows) > 0 {
 		t.Errorf("COMMIT got %q, and the table has %v", code, w.rows)
+	}
+}
+
+func TestAReplayThatKeepsOthersWaitingIsGivenUp(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	holder, waiter := contend(t, w)
+	w.crash()
+	w.promote()
+	w.rowHolder = &server{} // of a direct connection
+	w.wait(1100 * time.Millisecond)
+	w.rowHolder = nil
+	w.want("the waiter's answer", waiter.answer(), "")
+	w.want("the holder's answers", holder.query(readTenant)+holder.query("commit"), codeSerialization+codeSerialization)
+	w.want("rows", len(w.rows), 0)
+}
+
+func TestLocksAreNotTakenBackAcrossAnEpochOfOtherWork(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	holder, _ := contend(t, w)
+	w.crash()
+	w.lastOpened, w.view.Epoch = 2, 2 // of which this proxy never hears
+	w.promote()
+	w.want("the COMMIT", holder.query("commit"), codeSerialization)
+	w.want("rows", len(w.rows), 0)
+}
+
+// The time is simulated, and a server takes a turn to answer.
+func TestAReplaySendsItsRequestsTogether(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	w.relay.cfg.MaxJournal = 1 << 20
+	c := w.newClient()
+	c.query("begin")
+	const requests = 60
+	for i := range requests {
+		if row := fmt.Sprintf("insert into t values (%d)", i); i%2 == 0 {
+			c.query(row)
+		} else {
+			c.s.Receive(encode(&pgproto3.Parse{Query: row}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+			c.answer()
+		}
+	}
+	w.crash()
+	w.promote()
+	turns := 0
+	for ; c.s.w.lockEpoch != w.view.Epoch && turns < requests; turns++ {
+		w.turn(1)
+	}
+	if w.want("the COMMIT", c.query("commit"), ""); turns > requests/3 || len(w.rows) != requests {
+		t.Errorf("the replay took %d turns, and %d rows are stored", turns, len(w.rows))
 	}
 }

@@ -11,16 +11,30 @@
 // The journal is the client's own input, kept from the start of the
 // transaction. A replay moves the cursor back and runs the same code, while
 // the output is compared with digests instead of being sent.
+//
+// Where to start reading:
+//
+//	session.go              input arrives, and step handles one message
+//	extended.go, simple.go  the two protocols; commands.go has BEGIN, COMMIT and their like
+//	enter.go, pool.go       a statement waits for a primary and a backend; package pool decides which
+//	backend.go, replies.go  replies arrive
+//	commit.go               from a COMMIT to its acknowledgement
+//	output.go, hold.go      replies leave, once they are proven
+//	recover.go, abort.go    a backend is lost
+//
+// A session runs as soon as it is woken, also from within another's step. So after any
+// call that can deliver, fail or lose something, it may have another backend or none.
 package relay
 
 import (
 	"crypto/rand"
 	"log/slog"
-	"slices"
 	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/outbox"
+	"holdfast/internal/replay"
 	"holdfast/internal/route"
 	"holdfast/internal/session"
 )
@@ -30,35 +44,38 @@ const (
 	watchEvery = time.Millisecond // while someone waits for a replica, or behind another read
 )
 
-// Link is a connection. Its methods neither block nor call back.
-type Link interface {
-	Write(p []byte) // copies p
-	Buffered() int
-	Pause()
-	Resume()
-	CloseWrite()
-	Close()
-	Abort()
-}
+// Link is a connection.
+type Link = outbox.Link
 
 // World does the slow things. No method blocks, and each calls done later, on
 // the relay's goroutine.
 type World interface {
 	// Now reads a monotonic clock.
 	Now() time.Duration
+	// Clock reads the time of day, which only clients are shown.
+	Clock() time.Time
 	// Dial logs a backend in, then calls its Connected or DialFailed.
 	Dial(b *Backend, node control.Node, who Identity) (cancel func())
+	// LookUp gives what the primary says after the call began, or nil if none does in time.
+	LookUp(login control.Login, done func(*control.Role))
 	// DialFrontier connects to the view's primary, then calls the feed's Connected or Closed.
 	DialFrontier(f *Feed, v control.View)
-	// DialWitness does the same for the standby that the witness names.
-	DialWitness(w *Witness, v control.View)
-	// Catalog gives a nil analyzer if the database's catalog is still at version have.
-	Catalog(database string, have uint64, done func(a *effects.Analyzer, version uint64, err error))
-	// CatalogChanged returns once every proxy knows, or cannot be told.
-	CatalogChanged(done func())
+	Catalogs
+	// Analyze gives nil if the analysis has panicked.
 	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
 	Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error))
 	Cancel(b control.Backend, done func(error))
+	// Expose calls granted once the whole fleet holds the primary's replies, unless end has
+	// come first. If the transaction is not known to be over then, they do until its backend is gone.
+	Expose(e control.Exposure, granted func()) (end func(over bool))
+	// Reserve asks the primary's agent for a reservation.
+	Reserve(r control.Reservation, done func(granted bool))
+	// Carry tells whether an ALTER SYSTEM that has run in that epoch is sure to survive a failover.
+	Carry(epoch uint64, within time.Duration, done func(carried bool))
+	Census(q control.Question, done func(*control.Census, error))
+	Signal(signals []control.Signal, done func(error))
+	// Tally asks each standby, and gives the sum of the answers as JSON and what has failed for each.
+	Tally(standbys []Standby, request control.TallyRequest, done func(sum string, failures []error))
 	// Report may keep u.
 	Report(u control.Usage)
 }
@@ -80,6 +97,7 @@ type Config struct {
 	BackendStatements int // prepared on one backend
 	MaxJournal        int // for one transaction
 	MaxJournals       int // for all together
+	MaxMemory         int
 }
 
 // Relay is the state of one proxy.
@@ -89,47 +107,56 @@ type Relay struct {
 	log   *slog.Logger
 	now   time.Duration // never earlier than the arrival of any input seen so far
 
-	view      control.View
-	frontier  route.Frontier
-	feed      *Feed
-	witnesses map[string]*Witness // by node
-	redial    time.Duration       // when the feed may be dialled again
+	view     control.View
+	frontier route.Frontier
+	feed     *Feed
+	redial   time.Duration // when the feed may be dialled again
 
 	sessions  map[control.CancelKey]*Session
 	classes   map[classKey]*class
 	databases map[string]*database
 	expiring  map[*Session]expiry
 	movable   map[*Session]struct{} // nil until BeginMoving
+	movedAt   time.Duration         // when a session last left for another relay
+	numbering numbering
+	signals   signalQueue
 	hubs      map[hubKey]*hub
 	reported  map[uint64]*session.Parameters // shared among sessions, by hash
 	controls  map[string]*session.Statement  // texts of BEGIN
-	texts     recentTexts                    // names and values of settings
+	variants  map[ownVariant]*session.Statement
+	texts     recentTexts // names and values of settings
 
-	active       []*Session // those that have work
-	spare        []*work
-	gated        []waiter // for a primary, a catalog or the end of a pause
-	stale        []waiter // for a replica to catch up
-	unsafe       []heldReply
-	unsafeFrom   sources
-	notifying    []*Backend   // those that hold notifications
-	replays      []*Session   // interrupted, and yet to get back to where their clients are
-	laggedAt     control.LSN  // a position that no replica reached in time
-	schemaTicket route.Ticket // taken after the latest change of the catalog
-	choice       choice
+	active     []*Session // those that have work
+	spare      []*work
+	gated      []waiter // for a primary, a catalog or the end of a pause
+	yielded    []waiter // for the next turn
+	stale      []waiter // for a replica to catch up
+	unsafe     []heldReply
+	unsafeFrom sources
+	notifying  []*Backend // those that hold notifications
+
+	laggedAt     control.LSN // a position that no replica reached in time
+	exposures    []*exposure
+	visibility   visibility
 	lone         lone
 	listed       []string // the replicas, as last acted on
 	servingSince time.Duration
-	answered     map[*Session]answered // nil unless there is a backlog
-	opening      bool                  // the epoch has yet to serve
-	pinWaiters   int                   // as of the last sweep
+	pinWaiters   int // as of the last sweep
+	resetting    int // calls that reset standbys' counters, under way
 	hubNews      bool
 
 	pools
+	schemas
+	turns
+	memory
+	seals seals
+
 	paused    map[string]bool // by database; "" is all of them
 	closing   bool            // sessions end as they become idle
-	copyRooms int             // in use
-	journals  int             // bytes held for replay
+	journals  replay.Ledger
 	nextSweep time.Duration
+
+	nextExpiry, nextLookups time.Duration
 
 	tokenPrefix  string
 	serial       uint64 // for marker tokens, and for statements that are not shared
@@ -149,13 +176,13 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 	return &Relay{
 		cfg: cfg, world: world, log: log,
 		sessions:    map[control.CancelKey]*Session{},
-		witnesses:   map[string]*Witness{},
 		classes:     map[classKey]*class{},
 		databases:   map[string]*database{},
 		expiring:    map[*Session]expiry{},
 		hubs:        map[hubKey]*hub{},
 		reported:    map[uint64]*session.Parameters{},
 		controls:    map[string]*session.Statement{},
+		variants:    map[ownVariant]*session.Statement{},
 		paused:      map[string]bool{},
 		barred:      map[barredShape]uint64{},
 		tokenPrefix: rand.Text()[:13],
@@ -173,6 +200,7 @@ func (r *Relay) SetView(v control.View) {
 	if newEpoch {
 		r.enterEpoch()
 	}
+	r.claimPIDs()
 	r.openGate()
 }
 
@@ -181,14 +209,13 @@ func (r *Relay) enterEpoch() {
 	r.log.Info("new epoch", "epoch", r.view.Epoch, "primary", r.view.Primary)
 	r.counters.Epochs++
 	r.frontier.NewEpoch()
+	r.visibleInNewEpoch()
 	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
 	r.dropFeed()
-	r.dropWitnesses()
-	for _, db := range r.databases {
-		db.generation = noGeneration
-	}
+	r.forgetGenerations()
 	r.changeOver()
-	r.replays = slices.DeleteFunc(snapshot(r.active), func(s *Session) bool { return !s.behindClient() })
+	r.seals.newEpoch()
+	r.yielding = false
 }
 
 // snapshot copies a list that the caller's loop will change.
@@ -207,13 +234,7 @@ func (r *Relay) isPaused(db *database) bool {
 }
 
 // openGate lets everyone who waits for a primary look again.
-func (r *Relay) openGate() {
-	gated := r.gated
-	r.gated = nil
-	for _, w := range gated {
-		w.wake()
-	}
-}
+func (r *Relay) openGate() { wakeAll(&r.gated) }
 
 // Turn ends a round of input. It hands out backends and fires timers, and
 // returns how long the relay can do without another call.
@@ -224,20 +245,20 @@ func (r *Relay) Turn() time.Duration {
 		r.nextSweep = r.now + sweepEvery
 		r.sweep(elapsed)
 	}
+	r.endExposures()
+	wakeAll(&r.yielded)
 	r.tendHubs()
 	r.tendReplays()
 	r.routeStale(false)
 	r.unblockStacks()
-	r.rebalance()
-	r.openAhead()
-	r.dispatch()
+	r.schedule()
 	r.report()
 	r.followCommits() // after the report, which must show the writers as wanting backends
 	sleep := min(r.nextSweep-r.now, r.askFrontier())
-	if r.hubNews {
+	if r.hubNews || len(r.yielded) > 0 {
 		return 0
 	}
-	if len(r.stacks)+len(r.stale)+len(r.hungry) > 0 {
+	if len(r.stacks)+len(r.stale) > 0 || r.sched.Hungry() {
 		sleep = min(sleep, watchEvery)
 	}
 	if len(r.stale) > 0 {
@@ -254,16 +275,18 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	r.pinWaiters = 0
 	for i := len(r.active) - 1; i >= 0; i-- {
 		if i < len(r.active) {
-			r.active[i].checkDeadline(elapsed)
+			s := r.active[i]
+			s.guarded(func() { s.checkDeadline(elapsed) })
 		}
 	}
 	if r.serving() {
 		r.openGate()
 	}
-	r.shedOverload()
 	r.stopWastedReads()
-	r.tendBacklog()
 	r.tendPools()
+	r.tendCatalogs()
+	r.liftIdleTimeouts()
+	r.refreshClasses()
 	r.expire()
 }
 

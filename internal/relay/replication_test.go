@@ -1,8 +1,8 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/control"
+	"holdfast/internal/testkit/seeded"
 	"holdfast/internal/wire"
 )
 
@@ -22,6 +23,8 @@ type replication struct {
 	shown    control.LSN // by its queries
 	replayed control.LSN // what it says that it shows, which comes later
 	reported control.LSN // what the primary has heard of that
+
+	woken control.LSN // if not zero, the primary shows only this much of what is safe
 
 	restoring     bool // the standby replays from an archive, past received
 	probesRefused bool
@@ -96,7 +99,7 @@ func (s *server) commitsShown() uint64 {
 	if s.standby {
 		return uint64(s.world.shown)
 	}
-	return uint64(max(s.world.safe, s.world.visible))
+	return uint64(max(cmp.Or(s.world.woken, s.world.safe), s.world.visible))
 }
 
 // serveFrontier is the primary's agent.
@@ -104,12 +107,13 @@ func (w *simulation) serveFrontier(happens func() bool) {
 	if w.asked == nil || w.asked.eof {
 		return
 	}
-	if size := len(control.AppendFrontierRequest(nil, 0)); len(w.asked.out) >= size && !w.down && w.now >= w.deafUntil && happens() {
+	var asked control.FrontierRequest
+	if size := control.ParseFrontierRequest(w.asked.out, &asked); size > 0 && !w.down && w.now >= w.deafUntil && happens() {
 		w.asked.out = w.asked.out[size:]
-		w.answers = append(w.answers, answerInFlight{w.now + w.answerDelay, control.AppendFrontier(nil, w.withMode(&control.Frontier{
-			Epoch: w.view.Epoch, Fresh: w.flushed, Safe: w.safe, Lease: 500 * time.Millisecond, Catalog: 1,
-			Replicas: w.replicas(), Settled: w.settledNow(),
-		}))})
+		w.answers = append(w.answers, answerInFlight{w.now + w.answerDelay, control.AppendFrontier(nil, w.withMode(w.gated(asked, &control.Frontier{
+			Epoch: w.view.Epoch, Fresh: w.flushed, Safe: w.safe, Visible: cmp.Or(w.woken, w.safe), Lease: 500 * time.Millisecond, Catalog: 1 + w.catalogBumps,
+			Replicas: w.replicas(),
+		})))})
 	}
 	for len(w.answers) > 0 && w.answers[0].due <= w.now {
 		w.feed.Receive(w.answers[0].frame)
@@ -199,28 +203,24 @@ func (l *readLoad) check(r *reader) {
 // TestReplicaReadsAreFreshAndSafe checks P6 and P7 at every speed of the writes,
 // the quorum, the standby and the frontier against one another.
 func TestReplicaReadsAreFreshAndSafe(t *testing.T) {
-	var onReplicas, tooEarly uint64
-	for seed := range uint64(*schedules) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newSimulation(t, seed, 2+int(seed%5))
-			pick := func(choices ...int) int { return choices[w.random.IntN(len(choices))] }
-			w.writeRate = float64(pick(1, 20, 300, 1000)) / 1000
-			w.quorumDelay, w.standbyDelay = pick(1, 4, 30), pick(1, 4, 30)
-			w.answerDelay = time.Duration(pick(0, 1, 4)) * time.Millisecond
-			w.probesRefused = seed%10 == 9
-			l := newReadLoad(w, pick(1, 4, 16))
-			l.large = pick(0, 0, 50)
-			l.run(1500, float64(pick(6, 8, 10))/10)
-			onReplicas, tooEarly = onReplicas+w.relay.counters.ReplicaReads, tooEarly+w.relay.counters.TooEarly
-			if lost := w.relay.counters.BackendsLost; lost > 0 {
-				t.Errorf("%d backends were lost", lost)
-			}
-			w.checkAtRest()
-		})
-	}
-	if t.Logf("%d reads on replicas, %d too early", onReplicas, tooEarly); onReplicas > 10_000 && tooEarly == 0 {
-		t.Error("no read was ever too early")
-	}
+	seeded.Each(t, *seeded.Schedules, []string{"on replicas", "too early"}, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+		w := newSimulation(t, seed, 2+int(seed%5))
+		w.recorder = &seeded.Recorder{}
+		pick := func(choices ...int) int { return choices[w.random.IntN(len(choices))] }
+		w.writeRate = float64(pick(1, 20, 300, 1000)) / 1000
+		w.quorumDelay, w.standbyDelay = pick(1, 4, 30), pick(1, 4, 30)
+		w.answerDelay = time.Duration(pick(0, 1, 4)) * time.Millisecond
+		w.probesRefused = seed%10 == 9
+		l := newReadLoad(w, pick(1, 4, 16))
+		l.large = pick(0, 0, 50)
+		l.run(1500, float64(pick(6, 8, 10))/10)
+		w.count(seen)
+		if lost := w.relay.counters.BackendsLost; lost > 0 {
+			t.Errorf("%d backends were lost", lost)
+		}
+		w.checkAtRest()
+		return w.recorder.Digest()
+	})
 }
 
 // The frontier is far away here, and the replica near, so the time of a read

@@ -1,10 +1,11 @@
 package relay
 
 import (
-	"slices"
+	"encoding/binary"
 	"strconv"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -16,6 +17,13 @@ func (s *Session) reply(e *expect, msg []byte) {
 		return
 	}
 	w, b := s.w, s.backend
+	switch msg[0] {
+	case wire.DataRow, wire.CopyData, functionCallResponse:
+		w.rowsSince = true
+		fallthrough
+	case wire.CommandComplete, wire.PortalSuspended:
+		w.noteReplyTo(e)
+	}
 	if s.pass(msg, false); s.backend != b {
 		return // a replay has diverged
 	}
@@ -27,14 +35,15 @@ func (s *Session) reply(e *expect, msg []byte) {
 			w.sawRow = false
 			s.noteShown(e.fx)
 		}
-		w.tagAt = len(w.held) - len(msg) + 1
-		w.before = w.risks
+		w.out.MarkTag(len(msg))
+		w.before = risks{w.flags, w.commit.Risk()}
 		s.executed(e)
 	case wire.PortalSuspended, functionCallResponse:
 		s.executed(e)
 	case wire.CopyInResponse:
 		if s.copiedAhead(e) || s.deliver() {
-			w.copying, w.drain, w.bulk = true, true, nil
+			w.copying, w.drain = true, true
+			w.journal.BeginCopy()
 			s.wake()
 		}
 	}
@@ -47,6 +56,8 @@ func (s *Session) read(e *expect, msg []byte) {
 	w, row := s.w, wire.Body(msg)
 	if kind := msg[0]; e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
 		s.described(e, s.backend.types, msg)
+	} else if e.reads == requestEnded && kind == wire.CloseComplete {
+		s.requestEnded(wire.InBlock)
 	} else if kind != wire.DataRow {
 		return
 	}
@@ -56,9 +67,29 @@ func (s *Session) read(e *expect, msg []byte) {
 	case sequenceValue:
 		s.gotSequence(e.oid, row.Value())
 	case markerWritten:
-		w.logged = true
+		w.commit.Logged = true
+	case transactionID:
+		if xid := row.Value(); len(xid) == 8 {
+			w.xid = binary.BigEndian.Uint64(xid)
+		}
+	case snapshotText:
+		w.gotSnapshot(row.Value())
+	case lastValue:
+		s.gotLastValue(e.oid, &row)
+	case isolationLevel:
+		s.gotIsolation(row.Value())
+	case signalRights:
+		w.targets.gotRights(&row)
+	case parseSettings:
+		gotParseSettings(e.st, &row)
+	case statementList:
+		s.gotStatements(row.Value())
+	case countersReset:
+		s.resetStandbys(&row)
 	case timeLimited:
 		w.timed = true
+	case changedNames:
+		w.schema.gotNames(row.Value())
 	case holdings:
 		w.gotHoldings(&row)
 	}
@@ -70,23 +101,24 @@ func (s *Session) notice(e *expect, msg []byte) {
 	switch code := string(wire.Field(msg, 'C')); {
 	case string(wire.Field(msg, 'R')) == "SyncRepWaitForLSN":
 		// Someone has cut the wait for standbys short, so the commit is not safe yet.
-		if w.needBarrier = true; e.role == epilogue {
+		if w.commit.Run(replay.Risk{Barrier: true}); e.role == epilogue {
 			w.epilogue = failed
 		}
+	case w.targets != nil && s.askedForSignal(msg):
 	case code == codeAdminShutdown, code == codeCrashShutdown:
 		// The connection is about to end, and that is no part of the reply.
 	case e.role == closing && string(wire.Field(msg, 'R')) == "AtCleanup_Portals":
 		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
-	case e.role == closing && code != codeNoBlock && w.wrapped && w.tagAt > 0:
-		w.held = slices.Insert(w.held, w.tagAt-1, msg...)
-		w.tagAt += len(msg)
+	case e.role == closing && code != codeNoBlock && w.wrapped:
+		w.out.AddBeforeTag(msg)
 		s.heard()
 	case e.role == closing && code != codeNoBlock:
-		w.held = append(w.held, msg...)
+		w.out.Add(msg)
 		s.heard()
 	case e.role == client:
 		b := s.backend
-		if s.pass(msg, false); s.backend == b && !w.read && !w.limited && (!w.committing || w.asked > 0) {
+		w.noteReplyTo(e)
+		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && (!w.commit.Ending() || w.asked > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress
 		}
 	}
@@ -101,46 +133,77 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		w.epilogue = failed
 		return
 	case e.role == optional:
+		if e.reads == sequenceValue && string(wire.Field(msg, 'C')) == codeLockTimeout {
+			s.missedSequence(e.oid)
+		}
 		return
 	case w.erred:
-		return // the marker behind a failed Query
+		return // the proxy's own, behind a failed Query
+	case s.splitTrain():
+		return
+	case w.ahead > 0:
+		s.diverged()
+		return
 	}
 	code := wire.Field(msg, 'C')
-	if (w.replica || w.shared) && worthRetrying(code) {
+	if (w.replica || w.seat.shared()) && worthRetrying(code) {
 		w.distrust = w.distrust || string(code) == codeReadOnly
 		s.rerunAlone()
 		return
 	}
-	w.erred, w.aborted, w.tag, w.overran = true, true, "", e.role == loan
+	w.commit.Fail()
+	w.erred, w.hadError, w.closedBy, w.overran = true, true, nil, e.role == loan
 	if string(code) == codeCanceled {
 		w.overran = w.timed
 	}
+	if len(e.fx) > 0 && string(code) != codeFailedBlock {
+		s.noteMade(e, &e.fx[0])
+		s.keepNamesBefore(len(e.fx))
+	}
 	s.statements.Undo(int(e.undo))
-	w.changes = w.changes[:min(len(w.changes), int(e.changes))] // the rest were skipped
+	w.delta.Truncate(int(e.changes)) // the rest were skipped
 	if e.role == closing {
 		// The marker's error is the commit's, and a failed commit has no tag.
-		if w.mustRoll = true; w.wrapped && w.tagAt > 0 {
-			w.held = w.held[:w.tagAt-1]
+		if w.mustRoll = true; w.wrapped {
+			w.out.DropTag()
 		}
+	}
+	if e.role == support {
+		msg = wire.ReplaceField(msg, 'W', "") // the context can quote the parameters, and a census holds others' queries
 	}
 	position, placed := errorPosition(msg)
 	if placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 && e.fx[0].Flags&effects.Opaque != 0 {
-		w.risks = w.before // a mistake in the text: none of it ran
+		w.flags = w.before.flags // a mistake in the text: none of it ran
+		w.commit.NotRun(w.before.Risk)
 	}
 	switch {
 	case e.reads == refusal:
 		s.r.count(w.refusal)
-		msg = w.refusal.Append(nil)
+		if msg = w.refusal.Append(nil); w.block && !serverWouldGive(w.refusal) {
+			w.refused, w.mustRoll = w.refusal, true
+		}
+	case w.targets != nil && w.targets.refusal != nil:
+		msg, w.targets.refusal = w.targets.refusal.Append(nil), nil
 	case string(code) == codeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
 		msg = errFailedBlock.Append(nil)
-	case placed && e.sent == wire.Query && (w.shift > 0 || w.unrewritten != nil):
-		if w.unrewritten != nil {
-			position = effects.PositionBeforeRewrite(w.unrewritten, s.told.Lexing, position)
+	case w.flags&effects.ReadsSequence != 0 && quotesLost(msg):
+		msg = errSequenceLost.Append(nil)
+	case e.sent == wire.Bind && string(code) == codeProtocol:
+		msg = s.withOwnName(msg, e.name)
+	case placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
+		if rewritten := s.rewrite(e.st.Source, e.st.Query.Statements); rewritten != nil {
+			msg = wire.ReplaceField(msg, 'P', strconv.Itoa(rewritten.PositionBefore(position)))
+		}
+	case placed && e.sent == wire.Query && (w.shift > 0 || w.rewritten != nil):
+		if w.rewritten != nil {
+			position = w.rewritten.PositionBefore(position)
 		}
 		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
 	}
-	w.held, w.tagAt, w.refusal, w.rebegun = append(w.held, msg...), 0, nil, false
+	w.refusal, w.rebegun = nil, false
+	w.out.Add(msg)
+	w.out.KeepTag()
 	s.heard()
 	s.skipRequest(e.simple)
 }
@@ -150,7 +213,10 @@ func errorPosition(msg []byte) (position int, ok bool) {
 	return position, err == nil && len(wire.Field(msg, 'C')) == 5
 }
 
-const codeReadOnly = "25006"
+const (
+	codeReadOnly    = "25006"
+	codeLockTimeout = "55P03"
+)
 
 // worthRetrying reports whether a read's error may be due to the standby, or
 // to the reads ahead of it, and not to the statement.

@@ -32,9 +32,3 @@ func (q *ring[T]) pop() T {
 	}
 	return item
 }
-
-func (q *ring[T]) pushFront(item T) {
-	q.push()
-	q.head--
-	*q.front() = item
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/pool"
 )
 
 // slowestFrontier is the most that a slow frontier adds to the wait for a replica.
@@ -16,7 +17,7 @@ func (s *Session) route() {
 	if !w.surveyed && !s.survey() {
 		return
 	}
-	if w.read && !w.solo && r.cfg.ReplicaReads && !s.defaultsToSnapshot(s.class.snapshotDefault) && !s.readsAlone() {
+	if w.read && !w.solo && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !s.readsAlone() {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return
@@ -24,90 +25,57 @@ func (s *Session) route() {
 		if w.fresh == 0 {
 			s.askFresh()
 		}
-		if !s.tryReplica(false) {
+		if !s.tryReplica() {
 			r.stale = append(r.stale, s.park(forFresh))
 		}
 		return
 	}
-	s.enqueue(s.class.pool(r.view.Primary))
+	s.enqueue()
 }
 
-// replicaWait is how long a read may wait for a replica. The primary is no way
-// out while its own queue is longer, and would only be loaded further.
-func (r *Relay) replicaWait() time.Duration {
-	return max(r.cfg.ReplicaWait, min(r.primaryDelay, time.Second))
-}
+func (r *Relay) replicaWait() time.Duration { return r.sched.ReplicaWait(r.cfg.ReplicaWait) }
 
 // replicasKeepUp reports whether waiting for a replica is worth trying.
 func (r *Relay) replicasKeepUp() bool {
-	for i := range r.frontier.Latest.Replicas {
-		if r.frontier.Latest.Replicas[i].Replayed >= r.laggedAt {
-			return true
-		}
-	}
-	return len(r.frontier.Latest.Replicas) > 0 && r.primaryDelay > r.cfg.ReplicaWait
+	return r.anyReplayed(r.laggedAt) || len(r.frontier.Latest.Replicas) > 0 && r.replicaWait() > r.cfg.ReplicaWait
 }
 
-// choice is the latest answer of pickReplica. Reads that come together go to
-// one replica, so that they can share a backend.
-type choice struct {
-	pool  *pool
-	fresh control.LSN
-	at    time.Duration
-	left  int
-	turn  int
-}
-
-// tryReplica queues the session for a replica that has caught up, if one has.
-func (s *Session) tryReplica(lastChance bool) bool {
-	r := s.r
-	fresh, known := s.needed()
-	if !known {
+// tryReplica queues the session for the replicas, if one has caught up.
+func (s *Session) tryReplica() bool {
+	needed, known := s.needed()
+	if !known || !s.r.anyReplayed(needed) {
 		return false
 	}
-	c := &r.choice
-	if c.left--; c.left <= 0 || c.pool == nil || c.pool.class != s.class || c.fresh != fresh || c.at != r.now || r.now < c.pool.retryAt {
-		*c = choice{r.pickReplica(s.class, fresh, lastChance), fresh, r.now, r.cfg.StackDepth, c.turn + 1}
-	}
-	if c.pool == nil || !s.fits(c.pool) {
-		return false
-	}
-	s.enqueue(c.pool)
+	s.ask(pool.Request{Line: &s.class.Replicas, After: needed})
 	return true
 }
 
-// pickReplica returns the least loaded pool on a replica that has replayed fresh.
-func (r *Relay) pickReplica(c *class, fresh control.LSN, lastChance bool) *pool {
-	var best, cold *pool
-	bestLoad, anyOpen := 0, false
-	replicas := r.frontier.Latest.Replicas
-	for i := range replicas {
-		replica := &replicas[(i+r.choice.turn)%len(replicas)]
-		p := c.pool(replica.Name)
-		usable := p.count - p.opening
-		anyOpen = anyOpen || p.count > 0
-		switch load := p.waiting()/r.cfg.StackDepth + 1 - min(1, len(p.idle)); {
-		case replica.Replayed < fresh || r.now < p.retryAt && usable == 0:
-		case usable == 0:
-			if cold == nil || p.opening > cold.opening {
-				cold = p
-			}
-		case best == nil || load*(best.count-best.opening) < bestLoad*usable:
-			best, bestLoad = p, load
-		}
-	}
-	return r.warmOrWaitFor(cold, best, anyOpen)
+func (r *Relay) anyReplayed(position control.LSN) bool {
+	return slices.ContainsFunc(r.frontier.Latest.Replicas, func(replica control.Replica) bool { return replica.Replayed >= position })
 }
 
-// fits reports whether the pool's node can serve the session now.
-func (s *Session) fits(p *pool) bool {
+// divert queues a read for the primary because no replica can serve it now. A
+// replica that catches up before its turn comes takes it after all, so that a
+// backlog of reads does not stay on a primary that is already short of backends.
+func (s *Session) divert() {
 	r, w := s.r, s.w
-	if p.node == r.view.Primary {
-		return true
+	if s.enqueue(); s.w != w || w.wait != forBackend {
+		return
 	}
-	replayed, listed := r.frontier.Replayed(p.node)
-	fresh, known := s.needed()
-	return w.read && w.fresh != 0 && listed && known && replayed >= fresh
+	if w.fresh == 0 {
+		w.fresh = r.frontier.LazyTicket()
+	}
+	*r.diverted.push() = waiter{s, s.serial}
+}
+
+// recallDiverted moves diverted reads to replicas that have caught up with them.
+func (r *Relay) recallDiverted() {
+	for r.diverted.len() > 0 {
+		if oldest := *r.diverted.front(); oldest.valid() && !oldest.s.tryReplica() {
+			return // the rest are younger
+		}
+		r.diverted.pop()
+	}
 }
 
 // routeStale looks again at the reads that wait for a replica. Unless the
@@ -121,12 +89,12 @@ func (r *Relay) routeStale(news bool) {
 			continue
 		}
 		s := waiting.s
-		late := s.replicasAreLate() || r.view.Share < 2
+		late := s.replicasAreLate()
 		if !news && !late && len(kept) == i {
 			return // the rest are younger
 		}
 		switch {
-		case (news || late) && s.tryReplica(late):
+		case (news || late) && s.tryReplica():
 		case late:
 			if fresh, answered := r.frontier.FreshAt(s.w.fresh); answered {
 				r.laggedAt = max(r.laggedAt, fresh)
@@ -164,14 +132,9 @@ func (r *Relay) dropUnlistedReplicas() {
 		r.listed = append(r.listed, replica.Name)
 	}
 	for _, b := range snapshot(r.backends) {
-		if b.replica && !b.isCarried() && !slices.Contains(r.listed, b.id.Node) {
+		if b.replica && b.State != pool.Carried && !slices.Contains(r.listed, b.id.Node) {
 			b.lose(nil)
 			b.abort()
-		}
-	}
-	for _, p := range snapshot(r.hungry) {
-		if p.node != r.view.Primary && !slices.Contains(r.listed, p.node) {
-			p.reroute()
 		}
 	}
 }

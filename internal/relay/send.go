@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"holdfast/internal/effects"
@@ -13,6 +14,7 @@ const (
 	oidBool     = 16
 	oidBytea    = 17
 	oidText     = 25
+	oidOID      = 26
 	oidRegclass = 2205
 	oidLSN      = 3220
 
@@ -29,6 +31,7 @@ var (
 	sqlBeginPrelude      = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
 	sqlCommit            = session.Own("COMMIT")
 	sqlRollback          = session.Own("ROLLBACK")
+	sqlIsolation         = session.Own("SHOW transaction_isolation")
 	sqlFireDeferred      = session.Own("SET CONSTRAINTS ALL IMMEDIATE")
 	sqlDiscardSequences  = session.Own("DISCARD SEQUENCES")
 	sqlMarker            = session.Own(probe.Marker, oidText)
@@ -68,15 +71,29 @@ const (
 	settingValue
 	sequenceValue
 	holdings
+	changedNames
 	sequencesCleared
 	portalClosed
+	blockOpened
 	refusal // its error stands for the attempt's refusal
 	markerWritten
 	timeLimited
+	parseSettings
+	statementList
+	countersFlushed
+	countersReset
+	signalRights
+	isolationLevel
+	transactionID
+	snapshotText
+	lastValue
+	stirsChecked
+	requestEnded // on the last message of a request that a replay has not waited for
+
 	barrierDone
 	statementShape
 	replicaPosition // on every message of a probe, whose number is in oid
-	commitDone      // on the message whose ReadyForQuery follows a commit
+	transactionOver // on the message whose ReadyForQuery follows a commit
 )
 
 // expect is one message that a backend has yet to answer.
@@ -105,12 +122,36 @@ func (e *expect) awaitsReady() bool {
 // send writes a message to the session's backend, and queues what to do with
 // the replies. The result is valid until the next send.
 func (s *Session) send(msg []byte, role role) *expect {
+	s.backend.link.Write(msg)
+	return s.expect(msg[0], role)
+}
+
+// sendAround is send for a message whose body goes on with some of the client's input, or a statement's text.
+func (s *Session) sendAround(head, body, tail []byte, role role) *expect {
+	link := s.backend.link
+	if link.Write(head); s.staysPut(body) {
+		link.Lend(body)
+	} else {
+		link.Write(body)
+	}
+	link.Write(tail)
+	return s.expect(head[0], role)
+}
+
+// forward is send for a message as the client sent it.
+func (s *Session) forward(msg []byte) *expect {
+	if len(msg) < largeMessage {
+		return s.send(msg, client)
+	}
+	return s.sendAround(msg[:1], msg[1:], nil, client)
+}
+
+func (s *Session) expect(kind byte, role role) *expect {
 	w, b := s.w, s.backend
-	b.link.Write(msg)
 	e := b.queue.push()
 	*e = expect{
-		s: s, sent: msg[0], role: role, simple: w.script.active,
-		undo: int32(s.statements.Mark()), changes: int32(len(w.changes)),
+		s: s, sent: kind, role: role, simple: w.script.active,
+		undo: int32(s.statements.Mark()), changes: int32(w.delta.Len()),
 	}
 	w.pending++
 	if role == client {
@@ -121,6 +162,17 @@ func (s *Session) send(msg []byte, role role) *expect {
 		b.unnamed = nil
 	}
 	return e
+}
+
+// sendAlone writes messages for which no session waits.
+func (b *Backend) sendAlone(messages []byte, e expect) {
+	b.link.Write(messages)
+	for msg := range wire.Messages(messages) {
+		if e.sent = msg[0]; e.sent == wire.Query {
+			b.unnamed = nil
+		}
+		*b.queue.push() = e
+	}
 }
 
 // flush asks the backend for the replies that it is keeping.
@@ -156,6 +208,7 @@ func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect 
 		b.portalLeft = false
 		s.send(closeOwnPortal, role).reads = portalClosed
 	}
+	st = s.underPath(st, role)
 	s.ensure(st, role)
 	portal := ownPortal
 	if role == prelude && s.w.borrower == nil {
@@ -185,3 +238,26 @@ var (
 	executeUnnamed   = wire.End(append(wire.Begin(nil, wire.Execute), 0, 0, 0, 0, 0), 0)
 	closeOwnPortal   = wire.AppendText(nil, wire.Close, "P"+ownPortal)
 )
+
+// ownVariant is a statement of the proxy's under one search path.
+type ownVariant struct {
+	st      *session.Statement
+	schemas uint32
+}
+
+// underPath returns the copy of st for the search path that it will most likely run under.
+// The server would plan it again each time that the path leads to other schemas.
+func (s *Session) underPath(st *session.Statement, role role) *session.Statement {
+	const most = 4096
+	key := ownVariant{st, s.backend.schemas}
+	if s.w.borrower != nil && (role == support || role == closing || role == loan && s.w.executed) {
+		key.schemas = s.eager.schemas
+	}
+	if key.schemas == 0 || !bytes.HasPrefix(st.Text, []byte("select")) {
+		return st
+	}
+	if variant := s.r.variants[key]; variant != nil {
+		return variant
+	}
+	return remember(s.r.variants, most, key, st.Copy(uint64(key.schemas)))
+}

@@ -1,13 +1,16 @@
 package relay
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"strings"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // No SQL sets currval or lastval without changing the sequence. So the proxy
@@ -22,12 +25,13 @@ func (s *Session) claimSequences(stmts []effects.Statement, role role) {
 			s.run(sqlDiscardSequences, role).reads = sequencesCleared
 		}
 		b.seqOwner, b.seqUsed, s.seqHome = s, true, b
+		s.sequences.Moved()
 	}
 }
 
 func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
-		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 {
+		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale {
 			return !s.ownsSequences()
 		}
 	}
@@ -46,26 +50,21 @@ func readsSequence(stmts []effects.Statement) bool {
 	return false
 }
 
-// rewriteSequenceCalls returns the text with its calls rewritten, or nil if it has none.
-func (s *Session) rewriteSequenceCalls(text []byte, stmts []effects.Statement) []byte {
-	if !readsSequence(stmts) {
-		return nil
-	}
-	return effects.RewriteSequenceCalls(text, s.told.Lexing)
-}
-
 // lendSequences gives rewritten calls the values from earlier transactions.
 func (s *Session) lendSequences(stmts []effects.Statement) {
 	w := s.w
 	if len(s.sequences) == 0 && !w.lentSequences || !readsSequence(stmts) {
 		return
 	}
-	changed := slices.Clone(w.advanced)
+	changed := slices.Clone(w.delta.Advanced)
 	for i := range stmts {
 		if stmts[i].Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped {
 			return // it must come first in its transaction
 		}
 		changed = s.sequences.Affected(changed, stmts[i].Sequences)
+	}
+	if oid := s.sequences.Last(); oid != 0 && !s.class.db.analyzer.HasSequence(oid) {
+		changed = append(changed, session.Lastval) // the server forgets it with its sequence
 	}
 	text := s.sequences.Text(changed)
 	if w.opaque || s.pin == pinOpaque {
@@ -75,15 +74,91 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	s.set(probe.SequenceSetting, &text, true, support)
 }
 
+var errTrappedCurrval = explained(newError(codeNotRunnable, "currval and lastval cannot give this session's value within a function"),
+	"The statement did not run. The value was drawn on another server connection, and the function would trap that error and go on without it.",
+	"Pass the value as an argument, or call the function in the transaction that calls nextval.")
+
+var errSequenceLost = explained(newError(codeNotRunnable, "the session's value of this sequence was %s", session.Lost),
+	"It could not be read after the transaction that drew it, because of a failure or of a lock on the sequence.", "Use RETURNING.")
+
+// quotesLost reports whether an error is a rewritten call's refusal to take session.Lost for a number.
+func quotesLost(msg []byte) bool {
+	const codeInvalidText = "22P02"
+	return string(wire.Field(msg, 'C')) == codeInvalidText && bytes.Contains(wire.Field(msg, 'M'), []byte(session.Lost))
+}
+
+// holdsTrapped refuses statements whose code would take a value that the backend lacks for one that was never drawn.
+func (s *Session) holdsTrapped(stmts []effects.Statement) bool {
+	w := s.w
+	for i := range stmts {
+		st := &stmts[i]
+		if w.skips(st) {
+			continue
+		}
+		if !s.holdsTrapped(s.executes(st)) {
+			return false
+		}
+		for _, oid := range st.Trapped {
+			// One that is Opaque may draw only because it has found nothing.
+			if s.sequences.Away(oid) && !slices.Contains(w.delta.Advanced, oid) &&
+				(st.Flags&effects.Opaque != 0 || !slices.Contains(s.sequences.Affected(nil, st.Sequences), oid)) {
+				s.refuse(errTrappedCurrval)
+				return false
+			}
+		}
+	}
+	return true
+}
+
 func (s *Session) noteSequences(st *effects.Statement) {
-	s.w.advanced = s.sequences.Affected(s.w.advanced, st.Sequences)
+	d := &s.w.delta
+	d.Advanced = s.sequences.Affected(d.Advanced, s.drawnBy(st))
+}
+
+// drawnBy returns the sequences that are worth reading after a statement. With a schema for each
+// tenant its analysis has every tenant's, and to read one that was not drawn on is an error in the server's log.
+func (s *Session) drawnBy(st *effects.Statement) []uint32 {
+	if !st.Namesakes || s.w.delta.Touches(isPath) || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return isPath(set.Name) }) {
+		return st.Sequences
+	}
+	path := s.searchPath()
+	if strings.Contains(path, "$user") {
+		role, _ := s.settings.Get("role")
+		user, _ := s.settings.Get("session_authorization")
+		path += "," + role + "," + user + "," + s.class.User
+	}
+	drawn := s.class.db.analyzer.Reachable(st.Sequences, func(schema string) bool {
+		for entry := range strings.SplitSeq(path, ",") {
+			if strings.EqualFold(strings.Trim(entry, `" `), schema) {
+				return true
+			}
+		}
+		return bytes.Contains(s.w.running(), []byte(schema))
+	})
+	for _, oid := range st.Sequences {
+		if s.sequences.Has(oid) && !slices.Contains(drawn, oid) {
+			drawn = append(drawn, oid) // stored code may name any schema, and an older value must not stand
+		}
+	}
+	return drawn
+}
+
+func isPath(name string) bool { return name == "search_path" || name == "" }
+
+// searchPath is empty if the session goes by the server's.
+func (s *Session) searchPath() string {
+	path, has := s.settings.Get("search_path")
+	if !has {
+		path, _ = s.class.loginValue("search_path")
+	}
+	return path
 }
 
 // readSequences asks for the values that the transaction may have changed. One
 // that it did not is an error, which skips the rest, so each gets a Sync of its
 // own. But lastval can follow a lone sequence, without which it has not changed.
 func (s *Session) readSequences() {
-	advanced := s.w.advanced
+	advanced := s.w.delta.Advanced
 	for i, oid := range slices.Backward(advanced) {
 		if i < len(advanced)-1 && len(advanced) > 2 {
 			s.send(syncMessage, optional)
@@ -104,39 +179,22 @@ func (s *Session) readSequences() {
 	}
 }
 
-// capturedSequence is a value that was read after the transaction. It is empty if it was not the session's.
-type capturedSequence struct {
-	oid   uint32
-	value string
-}
-
 func (s *Session) gotSequence(oid uint32, value []byte) {
-	w, c := s.w, capturedSequence{oid: oid}
-	if len(value) == 8 && (w.ownedSequences || s.ownsSequences()) {
-		c.value = strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10)
+	text := ""
+	if len(value) == 8 && (s.w.ownedSequences || s.ownsSequences()) {
+		text = strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10)
 	}
-	w.captured = append(w.captured, c)
+	s.w.delta.Capture(oid, text)
 }
 
-// keepSequences gives the session the captured values, once no failover can take them back.
-func (s *Session) keepSequences() {
-	for _, c := range s.w.captured {
-		if c.value != "" {
-			s.sequences.Set(c.oid, c.value)
-		}
+// missedSequence is gotSequence for one that was locked. The session must not go on with an older value.
+func (s *Session) missedSequence(oid uint32) {
+	d := &s.w.delta
+	if d.Capture(oid, session.Lost); len(d.Advanced) <= 2 {
+		d.Capture(session.Lastval, session.Lost) // it was skipped
 	}
 }
 
-// loseSequences makes it an error to ask for values that went with the backend.
 func (s *Session) loseSequences() {
-	w := s.w
-	if w.unproven != 0 {
-		w.captured = nil
-	}
-	s.keepSequences()
-	for _, oid := range slices.Concat(w.drawn, w.advanced) {
-		if !slices.ContainsFunc(w.captured, func(c capturedSequence) bool { return c.oid == oid }) {
-			s.sequences.Set(oid, session.Lost)
-		}
-	}
+	s.w.delta.LoseSequences(&s.sequences, s.w.drawn, !s.w.out.Unproven())
 }

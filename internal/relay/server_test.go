@@ -18,16 +18,21 @@ type pipe struct {
 	paused       bool
 	eof, aborted bool
 	watch        func([]byte) // sees each write, if set
+	record       func([]byte) // the same, for the digest
 }
 
 func (p *pipe) Write(b []byte) {
 	if p.watch != nil {
 		p.watch(b)
 	}
+	if p.record != nil {
+		p.record(b)
+	}
 	if !p.eof {
 		p.out = append(p.out, b...)
 	}
 }
+func (p *pipe) Lend(b []byte) { p.Write(b) }
 func (p *pipe) Buffered() int { return 0 }
 func (p *pipe) Pause()        { p.paused = true }
 func (p *pipe) Resume()       { p.paused = false }
@@ -68,6 +73,7 @@ type server struct {
 	portals       map[string]bound
 	rows          []string // inserted by the open transaction
 	token         string
+	xid           uint64
 	logged, async bool // by the open transaction's marker
 	settings      map[string]string
 	changed       map[string]string // by the open transaction
@@ -193,6 +199,7 @@ func (s *server) end(commit bool) {
 	if commit {
 		for _, row := range s.rows {
 			s.world.rows[row]++
+			s.world.checkUninterrupted(row)
 		}
 		for name, value := range s.changed {
 			s.settings[name] = value
@@ -210,7 +217,7 @@ func (s *server) end(commit bool) {
 		s.world.rowHolder = nil
 	}
 	s.rows, s.token, s.changed, s.status = nil, "", map[string]string{}, wire.Idle
-	s.logged, s.async = false, false
+	s.logged, s.async, s.xid = false, false, 0
 	clear(s.local)
 }
 
@@ -268,6 +275,8 @@ func (s *server) execute(p bound) bool {
 	case text == probe.LimitTime:
 		s.local["statement_timeout"] = "100"
 		row(nil)
+	case text == probe.XID:
+		row(s.assignXID())
 	case text == probe.LiftLimit:
 		delete(s.local, "statement_timeout")
 	case verb == "INSERT" && s.overruns(s.world.overruns):
@@ -277,6 +286,7 @@ func (s *server) execute(p bound) bool {
 		return s.fail(codeCanceled)
 	case verb == "INSERT":
 		s.rows = append(s.rows, text)
+		s.world.noteWrite(text)
 	case text == lockRow:
 		s.world.rowHolder = s
 	case verb == "SET":

@@ -1,11 +1,10 @@
 package relay
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/outbox"
 	"holdfast/internal/route"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -13,10 +12,6 @@ import (
 
 // highWater is how much may wait for one socket before its source is paused.
 const highWater = 256 << 10
-
-// aboveRealPIDs is set in the PID of every cancel key, so that an application
-// that gives it to pg_terminate_backend can never hit another client's backend.
-const aboveRealPIDs = 1 << 30
 
 // Client is someone who has logged in.
 type Client struct {
@@ -27,11 +22,13 @@ type Client struct {
 // Session is one client connection.
 type Session struct {
 	r       *Relay
-	link    Link
+	client  outbox.Client
 	class   *class
 	key     control.CancelKey
 	address string
 	since   time.Duration
+	readyAt time.Duration // when its latest request ended
+	place   time.Duration // since when its client is taken to have waited for that
 
 	startup    session.Settings // what RESET returns to
 	settings   session.Settings // as of the last transaction's end
@@ -42,7 +39,8 @@ type Session struct {
 	sequences  session.Sequences
 	seqHome    *Backend // where it last used a sequence
 	listening  *listening
-	floor      route.Ticket // taken after its last commit
+	floor      route.Ticket // taken after the primary last told it anything
+	seen       seen
 
 	backend *Backend
 	pin     string      // what ties it to its backend between transactions
@@ -52,12 +50,15 @@ type Session struct {
 	w      *work
 	toDrop int    // bytes still to come of a message that was too large
 	serial uint32 // of its current wait
-	paused bool
 	closed bool
+
+	inherited uint8 // a bit for each of inheritable that is in startup, though not from the client
 
 	midRequest bool // the client has yet to be sent a ReadyForQuery
 	migrating  bool // its last transaction changed the schema
-	partlyDone bool // the current request has committed something
+
+	computesNames bool // it has made custom settings under names that the proxy cannot see
+	partlyDone    bool // the current request has committed something
 }
 
 // NewSession returns a session, which does nothing until Start.
@@ -70,17 +71,15 @@ func (r *Relay) NewSession(c *Client) *Session {
 func (s *Session) Start(link Link, who Identity) {
 	r := s.r
 	r.now = r.world.Now()
-	s.link, s.since, s.class, s.floor = link, r.now, r.join(who), r.frontier.LazyTicket()
-	for s.key.PID == 0 || r.sessions[s.key] != nil {
-		var key [8]byte
-		_, _ = rand.Read(key[:])
-		s.key = control.CancelKey{PID: binary.BigEndian.Uint32(key[:])>>2 | aboveRealPIDs, Secret: binary.BigEndian.Uint32(key[4:])}
-	}
+	s.client, s.since, s.class, s.floor = outbox.To(link), r.now, r.join(who), r.frontier.LazyTicket()
+	s.key = r.newKey()
 	r.sessions[s.key] = s
 	r.counters.Logins++
 	switch {
 	case s.hub == nil && r.Clients() > r.cfg.MaxClients:
 		s.end(newError(codeTooMany, "sorry, too many clients already"))
+	case s.hub == nil && r.tight:
+		s.end(r.errNoMemory())
 	case s.startup.Len() > r.cfg.MaxSettings:
 		s.end(errLimit("the number of settings", r.cfg.MaxSettings))
 	default:
@@ -105,9 +104,13 @@ func (s *Session) Receive(p []byte) {
 	}
 	w := s.w
 	if w.copying {
-		s.borrowRoom(len(p))
+		w.pos = w.journal.TakeCopy(p, w.pos, &s.r.journals, s.r.journalCaps())
+	} else {
+		w.journal.Take(p, !w.script.active && !w.started)
 	}
-	w.receive(p)
+	if w.began == 0 && w.wait != forInput {
+		w.began = s.r.now // it waits for a replay
+	}
 	if w.wait == forInput {
 		s.wake()
 	} else {
@@ -121,7 +124,7 @@ func (s *Session) Drained() {
 		return
 	}
 	s.r.now = s.r.world.Now()
-	if b := s.backend; b != nil && s.w.safe == 0 {
+	if b := s.backend; b != nil && s.w.out.Claim.Ticket == 0 {
 		b.resume()
 	}
 	if s.w.wait == forRoom {
@@ -129,26 +132,14 @@ func (s *Session) Drained() {
 	}
 }
 
-// Closed says that the client's connection has ended.
-func (s *Session) Closed() {
-	s.r.now = s.r.world.Now()
-	s.close()
-}
-
-// end sends a FATAL and closes the session. The socket stays open for a while,
-// because closing it on unread input could destroy the message on its way.
+// end sends a FATAL and closes the session.
 func (s *Session) end(e *wire.Error) {
 	if s.closed {
 		return
 	}
 	s.r.count(e)
-	if s.w != nil && s.w.torn {
-		s.link.Abort()
-	} else {
-		s.link.Write(withSeverity(wire.SeverityFatal, e).Append(nil))
-		s.link.Resume()
-		s.link.CloseWrite()
-		s.r.lingering = append(s.r.lingering, lingering{s.link, s.r.now})
+	if s.client.End(withSeverity(wire.SeverityFatal, e)) {
+		s.r.lingering = append(s.r.lingering, lingering{s.client, s.r.now})
 	}
 	s.close()
 }
@@ -160,11 +151,10 @@ func (s *Session) close() {
 	s.closed = true
 	s.abandon()
 	s.stopListening()
-	if s.w != nil && !s.w.pumping {
-		s.deactivate()
+	if s.w == nil || !s.w.pumping {
+		s.shed()
 	}
 	delete(s.r.sessions, s.key)
-	delete(s.r.answered, s)
 	delete(s.r.expiring, s)
 	s.class.leave(s.r.now)
 }
@@ -176,14 +166,12 @@ func (s *Session) pump() {
 		return
 	}
 	w.pumping = true
-	for w.wait == running && !s.closed {
-		s.step()
-	}
+	s.guarded(s.runSteps)
 	w.pumping = false
 	switch {
 	case s.closed:
-		s.deactivate()
-	case w.wait == forInput && len(w.in) == 0 && w.status == wire.Idle && !w.started && !w.skip && len(w.portals) == 0:
+		s.shed()
+	case w.wait == forInput && len(w.journal.In) == 0 && w.status == wire.Idle && !w.started && !w.skip && w.portals.empty() && w.params == nil:
 		s.throttle()
 		s.deactivate()
 		s.becameIdle()
@@ -192,15 +180,22 @@ func (s *Session) pump() {
 	}
 }
 
+// runSteps stops after a while, so that no client can keep the others waiting, however costly its requests.
+func (s *Session) runSteps() {
+	const stepsPerLook, slice = 32, 2 * time.Millisecond
+	r, began := s.r, s.r.now
+	for steps := 1; s.w.wait == running && !s.closed; steps++ {
+		if steps%stepsPerLook == 0 && r.world.Now()-began > slice {
+			r.yielded = append(r.yielded, s.park(forRoom))
+			return
+		}
+		s.step()
+	}
+}
+
 // throttle stops reading from a client who is far ahead of the server.
 func (s *Session) throttle() {
-	full := s.w.wait != forInput && len(s.w.in)-s.w.pos > highWater
-	if full && !s.paused {
-		s.link.Pause()
-	} else if s.paused && !full {
-		s.link.Resume()
-	}
-	s.paused = full
+	s.client.Throttle(s.w.wait != forInput && len(s.w.unread()) > highWater)
 }
 
 // step makes progress or parks the session. It takes a message off the input
@@ -211,7 +206,7 @@ func (s *Session) step() {
 	case w.copying:
 		s.copyIn()
 		return
-	case w.drain && w.pending > 0:
+	case w.drain && (w.pending > 0 || s.r.signals.owes(s)):
 		s.park(forReplies)
 		return
 	case w.drain:
@@ -230,15 +225,17 @@ func (s *Session) step() {
 
 // peek returns the client's next message. Without one it parks the session.
 func (s *Session) peek() []byte {
-	rest := s.w.in[s.w.pos:]
+	rest := s.w.unread()
 	switch n := wire.Size(rest); {
 	case n < 0:
 		s.end(newError(codeProtocol, "invalid message length"))
 	case n > s.r.cfg.MaxMessage:
-		return s.skipOversized(n)
+		return s.skipOversized(n, s.r.errOversized())
 	case n > 0 && n <= len(rest):
 		return rest[:n:n]
-	case s.w.digests.Verifying() && !s.w.copying:
+	case n >= largeMessage && !s.roomForMessage(n):
+		return s.skipOversized(n, s.r.errNoMemory())
+	case s.w.journal.Verifying() && !s.w.copying:
 		s.verified()
 	default:
 		s.park(forInput)
@@ -255,10 +252,10 @@ func (s *Session) handle(msg []byte) {
 		w.pos += len(msg)
 	case s.doom != nil && !s.midRequest:
 		s.end(s.doom)
-	case w.pending == 0 && s.link.Buffered() > highWater:
+	case w.pending == 0 && s.client.Buffered() > highWater:
 		s.park(forRoom)
 	default:
-		if s.midRequest = true; w.began == 0 && !w.digests.Verifying() {
+		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
 			w.began = s.r.now
 		}
 		s.dispatch(msg)
@@ -272,10 +269,10 @@ func (s *Session) dispatch(msg []byte) {
 	case wire.FunctionCall:
 		s.startCall(msg)
 	case oversizedSimple:
-		s.w.script = script{active: true, msg: msg, malformed: s.r.errOversized()}
+		s.w.script = script{active: true, msg: msg, malformed: s.whyOversized()}
 		s.w.pos += len(msg)
 	case oversizedExtended:
-		s.refuse(s.r.errOversized())
+		s.refuse(s.whyOversized())
 	case wire.Parse:
 		s.parse(msg)
 	case wire.Bind:
@@ -287,7 +284,7 @@ func (s *Session) dispatch(msg []byte) {
 	case wire.Close:
 		s.closeObject(msg)
 	case wire.Flush:
-		if s.caughtUp() && s.mayAnswer() {
+		if s.takeStock(); s.caughtUp() && s.mayAnswer() {
 			s.w.pos += len(msg)
 			s.deliver()
 		}
@@ -298,22 +295,23 @@ func (s *Session) dispatch(msg []byte) {
 	}
 }
 
-func (s *Session) terminate() {
-	s.link.Close()
-	s.close()
-}
-
 // sync first ends the segment, if there is one, and answers when it comes here again.
 func (s *Session) sync(msg []byte) {
 	w := s.w
 	switch {
-	case w.open && !w.block:
+	case w.open && s.joinNext(msg):
+	case w.open && !w.block, w.joined > 0:
 		s.commit(nil)
-	case w.open:
+	case w.open && s.runsAhead(w.pos+len(msg)):
+		s.sendClose('S', noStatement, support)
+		s.runAhead()
+		w.pos += len(msg)
+	case w.open, w.pending > 0:
+		s.takeStock()
 		s.endSegment()
 	case s.mayAnswer():
 		w.pos += len(msg)
-		w.skip = false
+		w.skip, w.singly = false, max(0, w.singly-1)
 		s.ready()
 	}
 }

@@ -49,7 +49,8 @@ func (b *setBatch) add(name string, value *string) {
 	start := len(b.text)
 	b.text = append(b.text, name...)
 	b.args = append(b.args, b.text[start:], nil)
-	if start = len(b.text); value != nil {
+	b.s.backend.define(name)
+	if start = len(b.text); value != nil && *value != session.Blank {
 		b.text = append(b.text, *value...)
 		b.args[len(b.args)-1] = b.text[start:]
 	}
@@ -95,14 +96,12 @@ func (s *Session) readValues(names []string, role role) {
 // gotValues takes the row that answers one statement of readValues.
 func (s *Session) gotValues(names string, row *wire.Reader) {
 	w := s.w
-	if w.values == nil {
-		w.values = make(map[string]*string, len(w.changes))
-	}
+
 	for name := range strings.SplitSeq(names, nameSeparator) {
 		if value := row.Value(); value != nil {
-			w.values[name] = new(s.r.shareText(value))
-		} else {
-			w.values[name] = nil
+			w.delta.Read(name, new(s.r.shareText(value)))
+		} else if w.delta.Read(name, nil); !w.seat.followed() { // the next session may have been sent it since
+			delete(s.backend.defined, name)
 		}
 	}
 }

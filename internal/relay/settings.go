@@ -5,15 +5,13 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
-// The proxy never works out what a SET does. It notes which names a
-// transaction may change and reads their values back once it has committed,
-// which leaves rollback, SET LOCAL and the spelling of values to the server.
-//
 // A custom setting can only matter to a statement that reads it, so a backend
 // is given one only then. It never keeps another session's value, though.
 
@@ -30,7 +28,13 @@ type eagerSettings struct {
 
 func (s *Session) eagerSettings() *eagerSettings {
 	if a := s.class.db.analyzer; s.eager.analyzer != a {
-		eager := s.settings.Only(func(name string) bool { return !strings.Contains(name, ".") || !a.Inert(name) })
+		idle := s.idleTimeout()
+		eager := s.settings.Only(func(name string) bool {
+			if name == control.IdleSessionTimeout {
+				return idle == 0 // the proxy keeps a valid one, and a backend must not
+			}
+			return !strings.Contains(name, ".") || !a.Inert(name)
+		})
 		eager.Pack()
 		// The server plans a statement again if the path leads to other schemas than
 		// last time. So sessions share statements when theirs lead to the same.
@@ -40,8 +44,7 @@ func (s *Session) eagerSettings() *eagerSettings {
 			parsing.Set("search_path", path)
 			schemas = session.HashPair("search_path", path)
 		}
-		timeout, _ := eager.Get("idle_session_timeout")
-		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: parseTimeout(timeout), context: parsing.Hash(), schemas: uint32(schemas)}
+		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: idle, context: parsing.Hash(), schemas: uint32(schemas)}
 		if level, has := eager.Get("default_transaction_isolation"); has && isSnapshot(level) {
 			s.eager.isolation = effects.Snapshot
 		} else if has {
@@ -61,81 +64,13 @@ func affectsParsing(name string) bool {
 	return false
 }
 
-// changeKind is a kind of event in a transaction that a rollback undoes.
-type changeKind uint8
-
-const (
-	lent      changeKind = iota // the proxy gave the backend the session's value
-	lentAll                     // the same, for every setting
-	assigned                    // the client may have changed it
-	localized                   // the same, until the end of the transaction
-	unsure                      // an assigned change may have been a localized one
-	resetAll
-	savepoint
-	listened
-	unlistened
-)
-
-type change struct {
-	kind changeKind
-	name string
-}
-
-// changed reports whether the transaction has made a change since any RESET ALL.
-func (w *work) changed(kind changeKind, name string) bool {
-	for _, c := range slices.Backward(w.changes) {
-		if c.kind == kind && c.name == name {
-			return true
-		}
-		if c.kind == resetAll {
-			break
-		}
-	}
-	return false
-}
-
-func (w *work) hasSavepoint() bool {
-	return slices.ContainsFunc(w.changes, func(c change) bool { return c.kind == savepoint && c.name != "" })
-}
-
-func (w *work) addChange(kind changeKind, name string) {
-	if !w.changed(kind, name) {
-		w.changes = append(w.changes, change{kind, name})
-	}
-}
-
-// changedParsing reports whether the transaction may have changed how text is parsed.
-func (s *Session) changedParsing() bool {
-	return slices.ContainsFunc(s.w.changes, func(c change) bool {
-		return c.kind == resetAll || (c.kind == assigned || c.kind == localized) && affectsParsing(c.name)
-	})
-}
-
 // followSavepoint keeps the changes in step with a savepoint command that has
 // succeeded. SAVEPOINT has left its mark when it was sent.
 func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
-	w := s.w
-	if st.Kind == effects.Savepoint {
-		return
-	}
-	at := min(sentAt, len(w.changes)) - 1
-	for at >= 0 && w.changes[at] != (change{savepoint, st.Name}) {
-		at--
-	}
-	if at < 0 {
-		return
-	}
-	if st.Kind == effects.RollbackTo {
-		w.changes, w.aborted = w.changes[:at+1], false
-		return
-	}
-	for i := at; i < sentAt; i++ {
-		if w.changes[i].kind == savepoint {
-			w.changes[i].name = "" // no savepoint can have this name
-		}
-	}
-	for last := len(w.changes) - 1; last >= 0 && w.pending <= 1 && w.changes[last] == (change{savepoint, ""}); last-- {
-		w.changes = w.changes[:last]
+	if w := s.w; st.Kind == effects.Release {
+		w.delta.Release(st.Name, sentAt, w.pending <= 1)
+	} else {
+		w.delta.RollBackTo(st.Name, sentAt)
 	}
 }
 
@@ -190,10 +125,11 @@ func withBoundScope(set effects.Setting, bind []byte) effects.Setting {
 func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 	w := s.w
 	if st.Kind == effects.Savepoint {
-		w.changes = append(w.changes, change{savepoint, st.Name})
+		w.delta.Append(session.Savepoint, st.Name)
 	}
 	if st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
-		w.changes, w.unreported = append(w.changes, change{kind: resetAll}), true
+		w.delta.Append(session.ResetAll, "")
+		w.unreported = true
 	}
 	for _, set := range st.Sets {
 		name, known := settingName(set, bind)
@@ -205,26 +141,29 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 		case name == "seed":
 			w.opaque = true
 		case name == "synchronous_commit":
-			w.needBarrier = w.needBarrier || st.Flags&effects.Writes != 0
+			w.commit.Run(replay.Risk{Barrier: st.Flags&effects.Writes != 0})
 			fallthrough
 		case name != "" && session.Lasting(name):
 			w.unreported = w.unreported || slices.ContainsFunc(session.ParseTime, func(other string) bool { return strings.EqualFold(name, other) })
-			kind := assigned
+
+			kind := session.Assigned
 			if set = withBoundScope(set, bind); set.Local {
-				kind = localized
+				kind = session.Localized
 			}
 			w.triggersMaySet = w.triggersMaySet || !set.Local && st.Flags&effects.Writes != 0
 			if set.MayBeLocal {
-				w.addChange(unsure, name)
+				w.delta.Add(session.Unsure, name)
 			}
 			if st.Assigns && w.script.active && !w.block {
 				// Looking for a repeat would be quadratic, and the text bounds how many there are.
-				w.changes = append(w.changes, change{kind, name})
+				w.delta.Append(kind, name)
+			} else if set.Local {
+				w.delta.Add(kind, name)
 			} else {
-				w.addChange(kind, name)
+				s.assign(name, set.Reset)
 			}
 			if name == "session_authorization" {
-				w.addChange(kind, "role")
+				w.delta.Add(kind, "role")
 			}
 		}
 	}
@@ -235,8 +174,11 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name string)) (all bool) {
 	for i := range stmts {
 		st := &stmts[i]
-		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || s.w.flags&effects.Schema != 0 || s.w.stale {
+		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || st.SetsAny || s.w.flags&effects.Schema != 0 || s.w.stale {
 			return true
+		}
+		if st.RunsCode && s.w.read && !s.w.replica {
+			return true // if its function has just been made to write, it cannot be run again with what it lacked
 		}
 		if i == 0 && s.onlyReplaces(stmts) {
 			return false
@@ -292,7 +234,7 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	if w.borrower != nil {
 		// Those stacked behind it count on the backend's settings staying as they are.
 		if len(stmts) > 0 && &stmts[0] != w.borrower {
-			if s.borrow(s.neededSettings(stmts, bind)); w.limited {
+			if s.borrow(s.neededSettings(stmts, bind)); w.seat.limited() {
 				s.run(sqlLimitTime, support)
 			}
 		}
@@ -301,29 +243,23 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	}
 	one := func(name string) {
 		value, has := s.settings.Get(name)
-		if have, held := b.settings.Get(name); !has || held && have == value || w.hasOwn(name) {
-			return
+		switch have, held := b.settings.Get(name); {
+		case !has, held && have == value:
+		case !w.delta.Settled(name):
+			s.set(name, &value, false, support)
+			w.delta.Append(session.Lent, name)
+		case !held && isCustom(name) && !w.delta.Has(session.Lent|session.Changed, name):
+			s.set(name, nil, true, support) // RESET ALL has left it empty, but the backend may not know it
 		}
-		s.set(name, &value, false, support)
-		w.changes = append(w.changes, change{lent, name})
 	}
-	if s.wanted(stmts, bind, one) && !w.changed(lentAll, "") {
+	s.lendBeneath(stmts, bind)
+	if s.wanted(stmts, bind, one) && !w.delta.Stands(session.LentAll, "") {
 		for name := range s.settings.All() {
 			one(name)
 		}
-		w.changes = append(w.changes, change{kind: lentAll})
+		w.delta.Append(session.LentAll, "")
 	}
 	s.claimSequences(stmts, support)
-	if w.script.active {
-		s.lendSequences(stmts)
-	}
-}
-
-// hasOwn reports whether the transaction has already settled a setting's value.
-func (w *work) hasOwn(name string) bool {
-	return slices.ContainsFunc(w.changes, func(c change) bool {
-		return c.kind == resetAll || c.name == name && c.kind <= localized
-	})
 }
 
 // undoesStartup reports whether a statement resets a setting from the startup
@@ -349,7 +285,7 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 			s.set(name, &value, st.Sets[i].Local, support)
 		} else if st.Flags&effects.ResetsAll != 0 && !session.Identity(name) {
 			s.set(name, &value, false, support)
-			s.w.addChange(assigned, name)
+			s.w.delta.Add(session.Assigned, name)
 		}
 	}
 }
@@ -357,18 +293,21 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 // readSettings asks for the values of the settings that the client may have changed.
 func (s *Session) readSettings(role role) {
 	names := s.r.names[:0]
-	for _, c := range s.w.changes {
-		if c.kind == assigned && !privileged(c.name) {
-			names = append(names, c.name)
+	for c := range s.w.delta.Each(session.Assigned) {
+		if !privileged(c.Name) {
+			names = append(names, c.Name)
 		}
+	}
+	if role == epilogue {
+		names = s.appendUnsure(names)
 	}
 	s.r.names = names
 	s.readValues(names, role)
-	for _, c := range s.w.changes {
-		if c.kind == assigned && privileged(c.name) && role == epilogue {
+	for c := range s.w.delta.Each(session.Assigned) {
+		if privileged(c.Name) && role == epilogue {
 			s.set("session_authorization", nil, true, role)
 			s.set("role", nil, true, role)
-			s.readSetting(c.name, role)
+			s.readSetting(c.Name, role)
 		}
 	}
 }
@@ -380,62 +319,38 @@ func privileged(name string) bool {
 
 func (s *Session) readSetting(name string, role role) { s.readValues([]string{name}, role) }
 
-// unreadSetting names a changed setting whose value was not read after the
-// commit, and cannot be told from what was read before it.
-func (w *work) unreadSetting() string {
-	for _, c := range w.changes {
-		if _, read := w.values[c.name]; c.kind == assigned && (!read || w.masked(c.name)) {
-			return c.name
-		}
-	}
-	return ""
-}
-
-// masked reports whether a local value may hide the session's until the commit.
-func (w *work) masked(name string) bool {
-	return slices.Contains(w.changes, change{localized, name}) || slices.Contains(w.changes, change{unsure, name})
-}
-
 // keepChanges makes a committed transaction's changes the session's. held is
 // the backend's settings, if it is still there.
 func (s *Session) keepChanges(held *session.Settings) {
 	w := s.w
-	for _, c := range w.changes {
-		switch c.kind {
-		case lent:
-			value, _ := s.settings.Get(c.name)
-			held.Set(c.name, value)
-		case resetAll:
-			s.settings, *held = s.settings.Only(session.Identity), held.Only(session.Identity)
+	for c := range w.delta.Each(session.Lent | session.Defaulted | session.Outlasting) {
+		switch c.Kind {
+		case session.Lent:
+			value, _ := s.settings.Get(c.Name)
+			held.Set(c.Name, value)
+		case session.ResetAll:
+			s.resetTo(s.settings.Only(session.Identity))
+			*held = held.Only(session.Identity)
+		case session.Assigned:
+			s.keepSetting(c.Name, held)
+		case session.Defaulted:
+			s.settings.Delete(c.Name)
+			held.Delete(c.Name)
 			s.eager = eagerSettings{}
-		case assigned:
-			s.keepSetting(c.name, w.values[c.name], held)
-		case listened, unlistened:
+		case session.Listened, session.Unlistened:
 			s.keepListening(c)
 		}
 	}
 	if d := w.script.sets; d != nil {
 		s.keepConstants(d.all, d.list)
 	}
-	if s.settings.Len() > s.r.cfg.MaxSettings {
-		s.doom = errLimit("the number of settings", s.r.cfg.MaxSettings)
+	if limit := s.r.cfg.MaxSettings; s.settings.Len() > limit && s.settings.Count() > limit {
+		s.doom = errLimit("the number of settings", limit)
 	}
 }
 
-// keepOnlyReadBack is for a transaction that failed, but may have committed in
-// part. Only values that have been read back are known to stand.
-func (s *Session) keepOnlyReadBack() {
-	w := s.w
-	all := slices.Clone(w.changes)
-	w.changes = slices.DeleteFunc(w.changes, func(c change) bool {
-		if c.kind == lent || c.kind == resetAll {
-			s.backend.tainted = true
-		}
-		return c.kind != assigned || slices.Contains(all, change{lent, c.name})
-	})
-}
-
-func (s *Session) keepSetting(name string, value *string, held *session.Settings) {
+func (s *Session) keepSetting(name string, held *session.Settings) {
+	value, _ := s.w.delta.Value(name)
 	if value == nil {
 		return // a conditional change that did not happen
 	}
@@ -444,5 +359,12 @@ func (s *Session) keepSetting(name string, value *string, held *session.Settings
 	}
 	if held.Set(name, *value); session.Lasting(name) {
 		s.settings.Set(name, *value)
+	}
+}
+
+// assign notes a change that may outlast the transaction. A custom setting stays the session's own after a RESET, as ”.
+func (s *Session) assign(name string, reset bool) {
+	if s.w.delta.Add(session.Assigned, name); !strings.Contains(name, ".") && !session.Identity(name) && !s.startup.Has(name) {
+		s.w.delta.NoteReset(name, reset)
 	}
 }

@@ -46,10 +46,10 @@ func TestReadsLeaveAReplicaThatStaysBehind(t *testing.T) {
 		}
 	}
 	opened := w.relay.counters.BackendsOpened
-	if w.play(standingAfter, readers, writers); w.relay.counters.BackendsOpened > opened || readers.longestServed > 50*time.Millisecond {
+	if w.play(100*time.Millisecond, readers, writers); w.relay.counters.BackendsOpened > opened || readers.longestServed > 50*time.Millisecond {
 		t.Errorf("while it might be a stall, %d backends were opened, and the readers got %+v", w.relay.counters.BackendsOpened-opened, readers.outcome)
 	}
-	w.play(forgottenAfter, readers, writers)
+	w.play(2*time.Second, readers, writers)
 	before := w.relay.counters
 	w.play(300*time.Millisecond, readers, writers)
 	if now := w.relay.counters; now.ReplicaReads-before.ReplicaReads < 100 || now.PrimaryReads > before.PrimaryReads {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"slices"
 	"unicode/utf8"
 
@@ -22,8 +23,13 @@ type script struct {
 	sets      *dividedSets // if the proxy does some of its SETs, and a backend the rest
 }
 
-func (c *script) stop()        { c.stopped = true }
-func (c *script) text() []byte { return c.msg[wire.HeaderSize : len(c.msg)-1] }
+func (c *script) stop() { c.stopped = true }
+func (c *script) unfinished() bool {
+	return c.active && !c.stopped && (c.query == nil || c.next < len(c.query.Statements))
+}
+
+// text is empty for a FunctionCall that is.
+func (c *script) text() []byte { return c.msg[wire.HeaderSize:max(wire.HeaderSize, len(c.msg)-1)] }
 
 func (s *Session) startQuery(msg []byte) {
 	w, body := s.w, wire.Body(msg)
@@ -36,7 +42,7 @@ func (s *Session) startQuery(msg []byte) {
 
 var (
 	largeObjectCall = &effects.Query{Confirmed: true, Shape: "large object call", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly}}}
-	unknownCall     = &effects.Query{Confirmed: true, Shape: "function call", Statements: []effects.Statement{{Flags: effects.Unknown &^ effects.OwnTransaction}}}
+	unknownCall     = &effects.Query{Confirmed: true, Shape: "function call", Statements: []effects.Statement{{Flags: effects.Unknown &^ effects.OwnTransaction, RunsCode: true}}}
 
 	// largeObjectFunctions are what drivers use FunctionCall for.
 	largeObjectFunctions = []int{715, 952, 953, 954, 955, 956, 957, 958, 964, 1004, 3170, 3171, 3172, 3457, 3458, 3459, 3460}
@@ -87,17 +93,21 @@ func (s *Session) endScript() {
 	case w.open, w.pending > 0:
 		s.endSegment()
 	case s.mayAnswer():
-		if w.script.msg[0] == wire.Query {
-			s.statements.Put("", nil)
-		}
-		w.script = script{}
+		s.closeScript()
 		s.ready()
 	}
 }
 
+func (s *Session) closeScript() {
+	if s.w.script.msg[0] == wire.Query {
+		s.statements.Put("", nil)
+	}
+	s.w.script = script{}
+}
+
 // alone reports whether a statement must be a piece of its own.
 func (s *Session) alone(st *effects.Statement) bool {
-	return st.Kind != effects.Plain || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
+	return st.Kind != effects.Plain || st.Needs&^constantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
 }
 
@@ -115,24 +125,29 @@ func (s *Session) runPiece() {
 	if c.sets != nil {
 		stmts = c.sets.remote
 	}
+	if c.next > 0 && readsDifferently(s.pieceText(c.next, end), s.told.Lexing, s.reported().Lexing) {
+		s.refuse(errLexingChanged)
+		return
+	}
 	if handled, done := s.command(c.query, stmts, !last); handled {
 		if done {
 			c.next = end
 		}
 		return
 	}
-	if !s.enter(c.query, stmts, nil) || !s.supply(stmts) {
+	if !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.query, stmts, nil) || !s.supply(stmts) || !s.lendNeeds(stmts, nil) {
 		return
 	}
 	if s.needsWrapper(stmts, len(all) > 1, last) {
 		s.wrap()
 	}
 	msg := s.pieceMessage(c.next, end)
-	w.before, c.next = w.risks, end
-	s.noteAll(stmts, nil)
+	w.before, c.next = risks{w.flags, w.commit.Risk()}, end
+	s.note(stmts)
+	s.noteRun(stmts, nil)
 	s.completeSetsBefore(len(stmts))
 	joined := w.implicit && !w.block && !w.wrapped
-	s.send(msg, client).fx = stmts
+	s.forward(msg).fx = stmts
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
 		// From PostgreSQL 18 only a Sync ends that transaction, and one that
 		// comes straight after the Query leaves it half ended.
@@ -140,13 +155,23 @@ func (s *Session) runPiece() {
 		s.send(syncMessage, support)
 	}
 	s.afterExecute(stmts)
+	s.followIntrospection(stmts)
 	switch {
-	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0 || !last || w.block:
+	case last && !w.open && leavesBlockAsItIs(&stmts[0]) && s.runsAhead(w.pos):
+		s.runAhead()
+		s.closeScript()
+	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0:
+		s.endSegment()
+	case w.block:
+		s.takeStock()
+		s.endSegment()
+	case !last:
 		s.endSegment()
 	case w.wrapped:
 		// The commit follows at once, unless a replay must be verified first.
 	default:
 		w.unmarked = w.unmarked || !w.replica && w.flags&effects.Writes == 0
+		s.askStirs(optional)
 		s.sendEpilogue()
 		s.endSegment()
 	}
@@ -185,7 +210,7 @@ func (s *Session) wrap() {
 func (s *Session) pieceMessage(start, end int) []byte {
 	w := s.w
 	c := &w.script
-	w.shift, w.unrewritten = 0, nil
+	w.shift, w.rewritten = 0, nil
 	if c.msg[0] != wire.Query {
 		return c.msg
 	}
@@ -196,8 +221,8 @@ func (s *Session) pieceMessage(start, end int) []byte {
 	if start > 0 {
 		w.shift = utf8.RuneCount(c.text()[:c.spans[start].Start])
 	}
-	if rewritten := s.rewriteSequenceCalls(text, stmts); rewritten != nil {
-		text, w.unrewritten = rewritten, text
+	if w.rewritten = s.rewrite(text, stmts); w.rewritten != nil {
+		text = w.rewritten.Text
 	} else if len(text) == len(c.text()) {
 		return c.msg
 	}
@@ -217,4 +242,11 @@ func (s *Session) pieceText(start, end int) []byte {
 		from = c.spans[start].Start
 	}
 	return c.text()[from:c.spans[end-1].End]
+}
+
+// readsDifferently reports whether a piece means something else under the settings that
+// earlier pieces have left. The server would have read all of the Query before it ran any.
+func readsDifferently(text []byte, then, now effects.Lexing) bool {
+	return then.Encoding != now.Encoding && !effects.IsASCII(text) ||
+		then.BackslashEscapes != now.BackslashEscapes && bytes.IndexByte(text, '\\') >= 0
 }

@@ -1,8 +1,9 @@
 package relay
 
 import (
-	"flag"
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -11,10 +12,9 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/control"
+	"holdfast/internal/testkit/seeded"
 	"holdfast/internal/wire"
 )
-
-var schedules = flag.Int("schedules", 300, "number of seeded schedules to simulate")
 
 // application is a client that knows what each answer entitles it to believe.
 type application struct {
@@ -32,6 +32,7 @@ type application struct {
 
 	tenant, nextTenant string
 	inserted           []string
+	refused            bool // its open transaction has had an error of the proxy's
 	prepared           bool // it has "tenant"
 }
 
@@ -135,7 +136,9 @@ func (a *application) answered(status byte, told verdicts) {
 	}
 	switch {
 	case strings.HasPrefix(text, "insert"):
-		a.inserted = append(a.inserted, text)
+		if a.inserted = append(a.inserted, text); status == wire.InBlock {
+			a.w.noteTold(text)
+		}
 	case a.problem != "":
 	case text == "":
 		t.Fatal("an answer to nothing")
@@ -154,6 +157,7 @@ func (a *application) answered(status byte, told verdicts) {
 		t.Fatalf("status %c after %q (%s), with %q to come", status, text, a.problem, a.plan)
 	}
 	if status != wire.Idle {
+		a.refused = a.refused || slices.Contains([]string{codeSerialization, codeOutcomeUnknown, codeNoPrimary, codeTooMany}, a.problem)
 		if len(a.plan) == 0 {
 			a.plan = []string{"rollback"}
 		}
@@ -163,6 +167,10 @@ func (a *application) answered(status byte, told verdicts) {
 	if verdict == "" && a.tag == "ROLLBACK" {
 		verdict = "rolled back"
 	}
+	if a.refused && text == "commit" && a.problem == "" {
+		t.Fatal("a COMMIT had no error, although the proxy had failed its transaction")
+	}
+	a.refused = false
 	for _, row := range a.inserted {
 		told[row] = verdict
 	}
@@ -189,8 +197,9 @@ func (a *application) act(told verdicts, more bool) {
 	}
 	switch {
 	case a.statement != "":
-		if w.now-a.since > 25*time.Second {
-			w.t.Fatalf("%q has no answer: %+v", a.statement, w.relay.DescribeClients())
+		if w.now-a.since > w.relay.cfg.Hold {
+			x := a.session.w
+			w.t.Fatalf("%q has no answer after %v: it is %s, and has counted %v", a.statement, w.now-a.since, waitNames[x.wait], x.waits.total)
 		}
 	case len(a.plan) == 0 && more:
 		a.plan = a.draw(told)
@@ -243,74 +252,76 @@ func TestPromisesHoldWhileCommitsSkipTheStandbys(t *testing.T) { simulate(t, tru
 
 // simulate calls eachTurn, if there is one, before the relay has its turn.
 func simulate(t *testing.T, async bool, eachTurn func([]*application)) {
-	var total Counters
-	undone := 0
-	seen := map[string]int{}
-	for seed := range uint64(*schedules) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, told := newSimulation(t, seed, 1+int(seed%6)), verdicts{}
-			w.writeRate = []float64{0.001, 0.004, 0.1}[w.random.IntN(3)]
-			if seed%7 < 3 {
-				w.addFollowers(1 + int(seed%2))
+	wanted := []string{"rescued", "replayed late", "diverged", "stacked", "followed", "doubt committed", "doubt aborted", "told " + codeOutcomeUnknown, "told " + codeNoPrimary}
+	if async {
+		wanted = append(wanted, "undone", "overran")
+	}
+	seeded.Each(t, *seeded.Schedules, wanted, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+		w, told := newSimulation(t, seed, 1+int(seed%6)), verdicts{}
+		w.recorder = &seeded.Recorder{}
+		w.writeRate = []float64{0.001, 0.004, 0.1}[w.random.IntN(3)]
+		if seed%7 < 3 {
+			w.addFollowers(1 + int(seed%2))
+		}
+		w.gateLimit = []time.Duration{2 * time.Millisecond, time.Second}[seed/2%2]
+		w.commitTrouble, w.lateTimeouts = []float64{0, 0.1}[w.random.IntN(2)], seed%3 == 1
+		if async {
+			w.wantAsync, w.lease, w.quorumDelay = seed%4 != 0, 40*time.Millisecond, []int{2, 8, 30}[w.random.IntN(3)]
+			w.window = []control.LSN{10, 100}[w.random.IntN(2)]
+			if w.flood, w.overruns, w.stalls = w.random.IntN(2) == 0, 0.05, 0.05; w.flood {
+				w.relay.cfg.BackendStatements = 32
 			}
-			w.commitTrouble, w.lateTimeouts = []float64{0, 0.1}[w.random.IntN(2)], seed%3 == 1
-			if async {
-				w.wantAsync, w.lease, w.quorumDelay = seed%4 != 0, 40*time.Millisecond, []int{2, 8, 30}[w.random.IntN(3)]
-				w.window = []control.LSN{10, 100}[w.random.IntN(2)]
-				if w.flood, w.overruns, w.stalls = w.random.IntN(2) == 0, 0.05, 0.05; w.flood {
-					w.relay.cfg.BackendStatements = 32
-				}
-			}
-			apps := make([]*application, 8)
-			for i := range apps {
-				apps[i] = &application{w: w}
-			}
-			const turns = 1500
-			for turn := range 2 * turns {
-				for _, a := range apps {
-					if a.link == nil || w.random.IntN(3) == 0 {
-						a.act(told, turn < turns)
-					}
-				}
-				// Some schedules are left calm for long enough that reads go ahead of the frontier.
-				if w.crashAtCommit = 0; turn < turns && seed%5 != 4 {
-					w.crashAtCommit = 0.05
-					w.disturb(apps)
-				} else if w.down {
-					w.promote()
-				}
-				if eachTurn != nil {
-					eachTurn(apps)
-				}
-				w.turn(0.8)
-			}
+		}
+		apps := make([]*application, 8)
+		for i := range apps {
+			apps[i] = &application{w: w}
+		}
+		const turns = 1500
+		for turn := range 2 * turns {
 			for _, a := range apps {
-				if a.statement != "" {
-					t.Fatalf("%q has no answer: %+v", a.statement, w.relay.DescribeClients())
+				if a.link == nil || w.random.IntN(3) == 0 {
+					a.act(told, turn < turns)
 				}
 			}
-			w.checkAtRest()
-			for row, verdict := range told {
-				seen[verdict]++
-				open := verdict == codeOutcomeUnknown || verdict == "left and closed"
-				if n := w.rows[row]; n > 1 || !open && (n == 1) != (verdict == "") {
-					t.Errorf("%q was committed %d times, and its client was told %q", row, n, verdict)
-				}
+			// Some schedules are left calm for long enough that reads go ahead of the frontier.
+			if w.crashAtCommit = 0; turn < turns && seed%5 != 4 {
+				w.crashAtCommit = 0.05
+				w.disturb(apps)
+			} else if w.down {
+				w.promote()
 			}
-			c := w.relay.counters
-			total.Rescued, total.Diverged, total.Stacked = total.Rescued+c.Rescued, total.Diverged+c.Diverged, total.Stacked+c.Stacked
-			total.StackedWrites, total.OverranWrites = total.StackedWrites+c.StackedWrites, total.OverranWrites+c.OverranWrites
-			total.Followed, total.AsyncCommits, undone = total.Followed+c.Followed, total.AsyncCommits+c.AsyncCommits, undone+w.undone
-			total.DoubtCommitted, total.DoubtAborted = total.DoubtCommitted+c.DoubtCommitted, total.DoubtAborted+c.DoubtAborted
-		})
-	}
-	t.Logf("verdicts: %v; %d commits were followed, %d did not wait, and %d of those were undone", seen, total.Followed, total.AsyncCommits, undone)
-	if t.Logf("%d writes were stacked, and %d overran", total.StackedWrites, total.OverranWrites); async && total.Followed > 1000 && min(uint64(undone), total.OverranWrites) == 0 {
-		t.Error("no failover lost a commit, or no write overran")
-	}
-	if !t.Failed() && len(seen) > 0 && flag.Lookup("test.run").Value.String() == "" &&
-		min(total.Rescued, total.Diverged, total.Stacked, total.Followed, total.DoubtCommitted, total.DoubtAborted, uint64(seen[codeOutcomeUnknown]), uint64(seen[codeNoPrimary])) == 0 {
-		t.Errorf("some ending was never reached: %+v", total)
+			if eachTurn != nil {
+				eachTurn(apps)
+			}
+			w.turn(0.8)
+		}
+		for _, a := range apps {
+			if a.statement != "" {
+				t.Fatalf("%q has no answer: %+v", a.statement, w.relay.DescribeClients())
+			}
+		}
+		w.checkAtRest()
+		for row, verdict := range told {
+			seen["told "+cmp.Or(verdict, "success")]++
+			open := verdict == codeOutcomeUnknown || verdict == "left and closed"
+			if n := w.rows[row]; n > 1 || !open && (n == 1) != (verdict == "") {
+				t.Errorf("%q was committed %d times, and its client was told %q", row, n, verdict)
+			}
+		}
+		w.count(seen)
+		return w.recorder.Digest()
+	})
+}
+
+// count adds what the relay has counted.
+func (w *simulation) count(seen seeded.Totals) {
+	c := w.relay.counters
+	for what, n := range map[string]uint64{
+		"rescued": c.Rescued, "replayed late": c.LateReplays, "diverged": c.Diverged, "doubt committed": c.DoubtCommitted, "doubt aborted": c.DoubtAborted,
+		"stacked": c.Stacked, "stacked writes": c.StackedWrites, "overran": c.OverranWrites, "followed": c.Followed,
+		"async": c.AsyncCommits, "undone": uint64(w.undone), "on replicas": c.ReplicaReads, "too early": c.TooEarly,
+	} {
+		seen[what] += int(n)
 	}
 }
 

@@ -15,7 +15,22 @@ type prepared struct {
 	shape   uint64             // as the backend described it
 	doubted bool               // a statement that is not understood may have deallocated it
 	used    uint64             // when, on the backend's count
+	since   uint64             // the changes to the catalog that the server had when it parsed it
 	st      *session.Statement // only for one under the client's own name
+}
+
+// standsFor reports whether a copy is recent enough. The server does not parse it again
+// when a name comes to mean something else, as by a new overload or a table earlier in the path.
+func (p *prepared) standsFor(st *session.Statement) bool {
+	return p != nil && !p.doubted && p.since >= st.Since
+}
+
+// changesSeen counts the changes to the catalog that the backend's server is sure to have.
+func (b *Backend) changesSeen() uint64 {
+	if b.replica {
+		return b.class.db.spread.changes
+	}
+	return b.class.db.changes
 }
 
 func (b *Backend) doubtStatements() {
@@ -24,29 +39,67 @@ func (b *Backend) doubtStatements() {
 	}
 }
 
-// newStatement copies a statement out of the client's Parse.
-func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named bool) *session.Statement {
-	text := draft.Text
-	if rewritten := s.rewriteSequenceCalls(text, q.Statements); rewritten != nil {
-		text = rewritten
+// newStatement copies a statement out of the client's Parse. parsed says that a server will check that, as the session's role.
+func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named, parsed bool) *session.Statement {
+	text, source := draft.Text, []byte(nil)
+	if rewritten := s.rewrite(text, q.Statements); rewritten != nil {
+		text, source = rewritten.Text, bytes.Clone(text)
 	}
-	both := slices.Concat(text, draft.Types)
+	types := draft.Types
+	if !s.staysPut(text) {
+		both := slices.Concat(text, types)
+		text, types = both[:len(text):len(text)], both[len(text):]
+	}
 	st := &session.Statement{
-		Text: both[:len(text):len(text)], Types: both[len(text):],
+		Text: text, Types: types, Source: source,
 		Parsed: s.reported(), Query: q, Analyzer: s.class.db.analyzer,
 	}
 	s.reviseLater(st)
 	if !named {
 		return st
 	}
-	st.Types = bytes.Clone(st.Types)
+	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.changes
 	context := st.Parsed.ParseHash + s.eagerSettings().context
-	if len(s.w.changes) > 0 && s.changedParsing() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute {
+	if s.w.delta.Touches(affectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute || s.readsClockWhenParsed(st) {
 		s.r.serial++
 		context += s.r.serial // what it means cannot be told from here, so it is not shared
+	} else if st.Loose = parsed && len(q.Statements) == 1 && !embeds(q); st.Loose {
+		context -= s.immaterial(st)
 	}
 	st.Share(context)
 	return st
+}
+
+// mayHaveOwnObjects reports whether a name could mean a temporary object, or one that is not committed yet.
+func (s *Session) mayHaveOwnObjects() bool {
+	return s.pin != "" || s.w.flags&(effects.Schema|effects.Holds|effects.Opaque) != 0
+}
+
+func embeds(q *effects.Query) bool {
+	return q.Statements[0].Embeds || q.Statements[0].Kind != effects.Plain
+}
+
+// immaterial returns the part of a statement's context that cannot change its plan, so that sessions which differ only there share one.
+func (s *Session) immaterial(st *session.Statement) (hash uint64) {
+	eager := s.eagerSettings()
+	add := func(name string) {
+		if value, has := eager.Get(name); has {
+			hash += session.HashPair(name, value)
+		}
+	}
+	if !effects.MayHaveTimes(st.Text, st.Parsed.Lexing) {
+		for _, name := range [...]string{"DateStyle", "IntervalStyle", "TimeZone"} {
+			hash += session.HashPair(name, st.Parsed.Get(name))
+			add(strings.ToLower(name))
+		}
+	}
+	// The server checks privileges at each run. It would plan again for a role that has policies, or a schema, of its own.
+	for _, name := range identity {
+		if role, has := eager.Get(name); has && !st.Query.Statements[0].Secured && eager.analyzer.KnownSchemas(`"`+role+`"`) == "" {
+			add(name)
+		}
+	}
+	return hash
 }
 
 // reported returns the session's parameters as of the backend's last ReadyForQuery.
@@ -65,20 +118,24 @@ func (s *Session) reviseLater(st *session.Statement) {
 	}
 }
 
-// prepare has the backend parse a statement, replacing any under its alias.
+// prepare has the backend parse a statement, replacing any under its alias. But a client's Parse must
+// not cost everybody the plan that the backend has made, so that is parsed beside it, as the unnamed one.
 func (s *Session) prepare(st *session.Statement, role role) {
-	b := s.backend
-	if st.Alias == "" {
+	b, name := s.backend, st.Alias
+	described := name != "" && st.Parsed != nil && hasOwnResult(st.Query)
+	if p := b.statements[name]; role == client && described && p.standsFor(st) && p.shape != 0 {
+		name, st.Beside = "", true
+	}
+	if name == "" {
 		b.unnamed = st
 	} else {
 		s.makeRoom(st.Alias, role)
 		b.uses++
-		b.statements[st.Alias] = &prepared{shape: st.Shape, used: b.uses}
+		b.statements[st.Alias] = &prepared{shape: st.Shape, used: b.uses, since: b.changesSeen()}
 	}
-	s.parseAs(st.Alias, st, role)
-	if st.Alias != "" && st.Parsed != nil && hasOwnResult(st.Query) {
-		e := s.send(s.r.named(wire.Describe, 'S', st.Alias), support)
-		e.reads, e.st, e.name = statementShape, st, st.Alias
+	if s.parseAs(name, st, role); described {
+		e := s.send(s.r.named(wire.Describe, 'S', name), support)
+		e.reads, e.st, e.name = statementShape, st, name
 	}
 }
 
@@ -94,16 +151,16 @@ func hasOwnResult(q *effects.Query) bool {
 func (s *Session) parseAs(name string, st *session.Statement, role role) {
 	swapped := s.parseSettingsOf(st, role)
 	for _, name := range swapped {
-		value := st.Parsed.Get(name)
 		s.run(sqlCopy, support, []byte(keptPrefix+name), []byte(name))
-		s.set(name, &value, true, support)
+		s.set(name, parsedUnder(st, name), true, support)
 	}
 	var e *expect
 	if st.SQL {
 		e = s.run(session.Own(string(st.Text)), role)
 	} else {
-		m := st.AppendParse(s.r.scratch[:0], name)
-		e = s.send(m, role)
+		head := wire.EndBefore(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Parse), name), len(st.Text)+1+len(st.Types))
+		m := append(append(head, 0), st.Types...)
+		e = s.sendAround(head, st.Text, m[len(head):], role)
 		s.r.scratch = small(m)
 	}
 	e.st, e.name = st, name
@@ -118,25 +175,17 @@ const keptPrefix = session.ReservedPrefix + "kept_"
 // parseSettingsOf lists the settings that may differ from when st was first parsed.
 func (s *Session) parseSettingsOf(st *session.Statement, role role) (names []string) {
 	w, now := s.w, s.reported()
-	if role == client || st.Parsed == nil || w.status == wire.Failed || st.Parsed.ParseHash == now.ParseHash && !w.unreported ||
-		slices.Contains(w.toRevise, st) {
+	if role == client || st.Parsed == nil || slices.Contains(w.toRevise, st) {
 		return nil
 	}
-	alone := effects.OwnTransaction
-	if !w.block {
-		alone |= effects.NeedsBlock // from PostgreSQL 18, an earlier statement in the batch makes a block
-	}
-	for i := range st.Query.Statements {
-		// No query may come before these.
-		if fx := &st.Query.Statements[i]; fx.Flags&alone != 0 || fx.Isolation != effects.DefaultIsolation ||
-			fx.Kind != effects.Plain && fx.Kind != effects.Prepare && fx.Kind != effects.Execute {
-			return nil
-		}
-	}
+	names = s.quietChanges(st)
 	for _, name := range session.ParseTime {
-		if w.unreported || st.Parsed.Get(name) != now.Get(name) {
+		if w.unreported || st.Parsed.ParseHash != now.ParseHash && st.Parsed.Get(name) != now.Get(name) {
 			names = append(names, name)
 		}
+	}
+	if names == nil || !s.mayFollowQuery(st) {
+		return nil
 	}
 	return names
 }
@@ -152,7 +201,6 @@ func (s *Session) makeRoom(name string, role role) {
 	if b.statements[name] != nil || len(b.statements) < s.r.cfg.BackendStatements {
 		return
 	}
-	s.class.manyTenants = s.class.manyTenants || s.eager.schemas != 0
 	const sample = 32 // enough to spare all that the current request has just used
 	oldest, used, seen := "", b.uses+1, 0
 	for other, p := range b.statements {
@@ -173,7 +221,7 @@ func (s *Session) ensure(st *session.Statement, role role) bool {
 	if st.Alias == "" && b.unnamed == st {
 		return true
 	}
-	if p := b.statements[st.Alias]; p != nil && !p.doubted && (p.shape == st.Shape || st.Shape == 0) {
+	if p := b.statements[st.Alias]; p.standsFor(st) && (p.shape == st.Shape || st.Shape == 0 && !st.Beside) {
 		b.uses++
 		p.used = b.uses
 		return true
@@ -199,6 +247,9 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 		s.mirror(string(name))
 		return string(name), true
 	}
+	if st.Shape == 0 && s.backend.unnamed == st {
+		return "", true // until it is described, the one under its alias may have other columns
+	}
 	if !s.ensure(st, support) && st.Shape != 0 && st.Checked != s.class.db.changes {
 		// The client's own backend would refuse to change the result type under it.
 		// Until the description comes, nobody else may rely on this one either.
@@ -215,10 +266,14 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 func (s *Session) asRunNow(st *session.Statement) *session.Statement {
 	w, now := s.w, s.reported().ParseHash
 	switch {
-	case st.Alias == "", now == st.Parsed.ParseHash && !w.unreported, slices.Contains(w.toRevise, st):
+	case st.Alias == "", slices.Contains(w.toRevise, st):
 		return st
-	case w.unreported:
+	case w.unreported || w.delta.Touches(isQuietParsing):
 		now = 0
+	case s.quietChanges(st) != nil, st.Loose && embeds(st.Query):
+		now += s.eager.context + 1
+	case now == st.Parsed.ParseHash:
+		return st
 	}
 	return st.Variant(now + s.r.frontier.Latest.Catalog)
 }
@@ -231,7 +286,7 @@ func (s *Session) described(e *expect, types, description []byte) {
 	}
 	switch {
 	case st.Shape == 0:
-		st.Shape, st.Types = shape, bytes.Clone(types)
+		st.Describe(types, description)
 	case st.Shape == shape:
 	case w.checking == st:
 		w.changedShape = st
@@ -321,36 +376,30 @@ func (s *Session) flagsOf(st *effects.Statement) effects.Flags {
 	return st.Flags
 }
 
-// noteAll is note, including what an EXECUTE runs.
-func (s *Session) noteAll(stmts []effects.Statement, bind []byte) {
-	if len(stmts) == 1 {
-		if body := s.executes(&stmts[0]); body != nil {
-			s.note(body, nil)
-		}
-	}
-	s.note(stmts, bind)
-}
-
 // definedBySQL follows a PREPARE that has just been sent.
 func (s *Session) definedBySQL(name string) {
 	w, b := s.w, s.backend
 	if s.statements.Get([]byte(name)) != nil {
 		return // it is about to fail
 	}
-	st := &session.Statement{SQL: true, Parsed: s.reported()}
+	st := &session.Statement{SQL: true, Parsed: s.reported(), Made: s.r.world.Clock().UnixMicro()}
 	s.reviseLater(st)
 	if c := &w.script; c.active {
-		text := s.pieceText(c.next-1, c.next)
-		if st.Text = s.rewriteSequenceCalls(text, c.query.Statements[c.next-1:c.next]); st.Text == nil {
-			st.Text = bytes.Clone(text)
+		if st.Text = bytes.Clone(s.pieceText(c.next-1, c.next)); w.rewritten != nil {
+			st.Text, st.Source = w.rewritten.Text, st.Text
 		}
-		st.Query = &effects.Query{Shape: c.query.Shape, Statements: c.query.Statements[c.next-1 : c.next]}
+		if more := len(c.text()) - len(st.Written()); more > 0 && more <= keptBuffer {
+			st.Within = bytes.Clone(c.text())
+		}
+		st.Query = &effects.Query{Shape: c.query.Shape, ShapeID: c.query.ShapeID, Statements: c.query.Statements[c.next-1 : c.next]}
 	} else {
-		st.Text, st.Query = w.executing.Text, w.executing.Query
+		st.Text, st.Source, st.Query = w.executing.Text, w.executing.Source, w.executing.Query
 	}
-	st.Analyzer = s.class.db.analyzer
 	e := b.queue.at(b.queue.len() - 1)
 	e.st, e.name = st, name
 	s.statements.Put(name, st)
 	b.statements[name] = &prepared{st: st, used: b.uses}
+	e = s.send(s.r.named(wire.Describe, 'S', name), support) // for pg_prepared_statements
+	e.reads, e.st, e.name = statementShape, st, name
+	s.noteParsing(st)
 }

@@ -11,21 +11,17 @@ import (
 // reads. It returns false if the session must wait first.
 func (s *Session) survey() bool {
 	w := s.w
-	w.first, w.read, w.short = w.query, false, false
-	v := surveyor{s: s, read: s.told != nil && s.hub == nil && !w.distrust && !w.misjudged, short: true}
-	if w.block {
-		// Under read committed each statement has its own snapshot anyway, so a
-		// block that promises not to write can be a series of separate reads.
-		begin := w.beginFx
-		v.read = v.read && begin.ReadOnly && (begin.Isolation == effects.ReadCommitted ||
-			begin.Isolation == effects.DefaultIsolation && !s.defaultsToSnapshot(s.class.snapshotDefault))
+	w.first, w.read, w.short, w.joinable = w.query, false, false, 0
+	if w.first != nil {
+		w.shape = s.class.Shape(w.first.ShapeID)
 	}
+	v := surveyor{s: s, read: !w.block && s.told != nil && s.hub == nil && !w.distrust && !w.misjudged, short: true}
 	switch {
 	case !v.read:
 	case w.script.active:
 		v.read, v.count = w.script.next == 0, 1
 		v.add(w.script.query)
-	case !v.batch():
+	case !v.batch() || !v.train():
 		return false
 	}
 	w.surveyed, w.read = true, v.read && v.count > 0
@@ -39,18 +35,33 @@ type surveyor struct {
 	s     *Session
 	read  bool
 	short bool // and it needs nothing of the backend that would make it wait
-	count int  // queries
+	count int  // statements that it prepares or runs
+	size  int  // of the input that it has been through
 }
 
 func (v *surveyor) add(q *effects.Query) {
-	v.short = v.short && (q == v.s.w.first || q.Cost < unstackableCost)
+	v.short = v.short && (q == v.s.w.first || v.s.class.Shape(q.ShapeID).Quick())
 	for i := range q.Statements {
 		st := &q.Statements[i]
-		v.read = v.read && provenRead(st) && (!v.s.w.block || st.Flags&effects.TransactionTime == 0)
+		v.read = v.read && provenRead(st)
 		// Only the first statement's settings can go in the prelude.
 		late := slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 		v.short = v.short && !late && (q == v.s.w.first || len(st.Gets) == 0 && st.Flags&effects.ReadsAnySetting == 0)
 	}
+}
+
+// train counts the short reads that follow one. They take its settings, as the later statements of a batch do.
+func (v surveyor) train() bool {
+	s, w := v.s, v.s.w
+	for n := 0; v.read && v.short && v.count > 0; n++ {
+		if w.joinable, v.count = n, 0; v.size == len(w.unread()) || n+1 >= s.r.cfg.StackDepth || !s.mayFormTrain() {
+			break
+		}
+		if !v.batch() {
+			return false
+		}
+	}
+	return true
 }
 
 // batch surveys extended messages up to their Sync.
@@ -61,19 +72,16 @@ func (v *surveyor) batch() bool {
 	isParsed := func(name []byte) bool {
 		return slices.ContainsFunc(parsed, func(p []byte) bool { return string(p) == string(name) })
 	}
-	unfinished := 0 // portals bound and not run to their end
-	for at := w.pos; v.read; {
-		n := wire.Size(w.in[at:])
-		if n <= 0 || at+n > len(w.in) || at+n-w.pos > maxBatch {
-			v.read = false // its end has not come, and anything may precede it
+
+	size := 0
+	for msg := range wire.Messages(w.unread()[v.size:]) {
+		if size += len(msg); size > maxBatch || !v.read {
 			break
 		}
-		msg, body := w.in[at:at+n], wire.Body(w.in[at:at+n])
-		at += n
+		body := wire.Body(msg)
 		switch msg[0] {
 		case wire.Sync:
-			v.read = unfinished == 0 || !w.block
-			v.short = v.short && at-w.pos <= maxStackedBatch
+			v.short, v.size = v.short && size <= maxStackedBatch, v.size+size
 			return true
 		case wire.Parse:
 			name, text := body.String(), body.String()
@@ -81,21 +89,17 @@ func (v *surveyor) batch() bool {
 			if q == nil {
 				return false
 			}
-			parsed = append(parsed, name)
+			parsed, v.count = append(parsed, name), v.count+len(q.Statements)
 			v.add(q)
 		case wire.Bind:
 			body.String()
 			name := body.String()
-			unfinished++
 			if !isParsed(name) && !v.prepared(name) {
 				return false
 			}
 		case wire.Execute:
-			body.String()
-			if v.count++; body.Int32() == 0 {
-				unfinished--
-			}
-			v.read = v.read && len(w.portals) == 0
+			v.count++
+			v.read = v.read && w.portals.empty()
 		case wire.Describe:
 			kind, name := body.Byte(), body.String()
 			if kind == 'S' && !isParsed(name) && !v.prepared(name) {
@@ -106,6 +110,7 @@ func (v *surveyor) batch() bool {
 			v.read = false
 		}
 	}
+	v.read = false // its end has not come, and anything may precede it
 	return true
 }
 

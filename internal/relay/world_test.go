@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/testkit/seeded"
 	"holdfast/internal/wire"
 )
 
@@ -36,12 +38,20 @@ type simulation struct {
 
 	replication
 	slowness
-	voting
 	commitMode
+	catalogModel
+	replayGate
+
+	fleetHold
 
 	rows      map[string]int // how often each was committed
 	markers   map[string]bool
 	rowHolder *server
+
+	recorder *seeded.Recorder // nil unless a digest is wanted
+
+	panicsMeant uint64
+	errorLog    bytes.Buffer
 }
 
 var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, nil)
@@ -53,8 +63,8 @@ func newSimulation(t testing.TB, seed uint64, share int) *simulation {
 	}
 	w.relay = New(Config{
 		ReplicaReads: true, ReplicaWait: 10 * time.Millisecond, StackDepth: 4, Hold: 10 * time.Second, QueueTimeout: 10 * time.Second,
-		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 16, BackendStatements: 12, MaxJournal: 1 << 12, MaxJournals: 1 << 20,
-	}, w, slog.New(slog.DiscardHandler))
+		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 16, BackendStatements: 12, MaxJournal: 1 << 12, MaxJournals: 1 << 20, MaxMemory: 1 << 30,
+	}, w, slog.New(slog.NewTextHandler(&w.errorLog, &slog.HandlerOptions{Level: slog.LevelError})))
 	w.relay.SetView(w.view)
 	return w
 }
@@ -62,6 +72,12 @@ func newSimulation(t testing.TB, seed uint64, share int) *simulation {
 func (w *simulation) later(f func()) { w.tasks = append(w.tasks, func() bool { f(); return true }) }
 
 func (w *simulation) Now() time.Duration { return w.now }
+
+func (w *simulation) Clock() time.Time { return time.Unix(0, 0).Add(w.now) }
+
+func (w *simulation) Carry(uint64, time.Duration, func(bool)) {}
+
+func (w *simulation) Tally([]Standby, control.TallyRequest, func(string, []error)) {}
 
 func (w *simulation) Report(control.Usage) {}
 
@@ -84,6 +100,7 @@ func (w *simulation) newServer(b *Backend, node string) (*server, Greeting) {
 		world: w, backend: b, node: node, standby: node != w.view.Primary, status: wire.Idle, id: control.Backend{PID: w.opened},
 		statements: map[string]string{}, portals: map[string]bound{}, settings: map[string]string{}, changed: map[string]string{}, local: map[string]string{},
 	}
+	s.record = w.record("server")
 	return s, Greeting{
 		PID: s.id.PID, Isolation: "read committed",
 		Parameters: map[string]string{"in_hot_standby": map[bool]string{true: "on", false: "off"}[s.standby], "client_encoding": "UTF8"},
@@ -99,26 +116,21 @@ func (w *simulation) DialFrontier(f *Feed, _ control.View) {
 	})
 }
 
-func (w *simulation) Catalog(_ string, have uint64, done func(*effects.Analyzer, uint64, error)) {
-	w.later(func() {
-		if have == 1 {
-			done(nil, 1, nil)
-			return
-		}
-		a, err := effects.NewAnalyzer(testCatalog)
-		// Whether a miss is parsed at once depends on the real clock, and a seed must not.
-		for _, text := range []string{
-			readTenant, readClock, readCount, readCounts, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
-			readLong, lockRow, "begin", "begin read only", "commit", "rollback",
-			tellByRow, tellByError, tellByNotice, tellByTag, tellAtCommit, tellAtLength,
-		} {
-			a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
-		}
-		done(a, 1, err)
-	})
+func warmAnalyzer(w *simulation) *effects.Analyzer {
+	a, err := effects.NewAnalyzer(testCatalog)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	// Whether a miss is parsed at once depends on the real clock, and a seed must not.
+	for _, text := range []string{
+		readTenant, readClock, readCount, readCounts, readMany, "select 1/0", "set app.tenant = 1", "insert into t values (1)",
+		readLong, lockRow, "begin", "begin read only", "commit", "rollback",
+		tellByRow, tellByError, tellByNotice, tellByTag, tellAtCommit, tellAtLength,
+	} {
+		a.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
+	}
+	return a
 }
-
-func (w *simulation) CatalogChanged(done func()) { w.later(done) }
 
 func (w *simulation) Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query)) {
 	w.later(func() { done(a.Analyze(text, lexing)) })
@@ -133,7 +145,7 @@ func (w *simulation) Resolve(d control.Doubt, within time.Duration, done func(co
 				s.dead = s.dead || s.id.PID == d.Backend.PID && !d.Finished
 			}
 			w.barrier()
-			done(control.Verdict{Committed: d.Token != "" && w.markers[d.Token], Epoch: w.view.Epoch}, nil)
+			done(control.Verdict{Committed: d.Token != "" && w.markers[d.Token], Epoch: w.view.Epoch, KeptLocks: w.keptLocks(d)}, nil)
 		case w.now >= deadline:
 			done(control.Verdict{}, errors.New("no primary"))
 		default:
@@ -142,6 +154,10 @@ func (w *simulation) Resolve(d control.Doubt, within time.Duration, done func(co
 		return true
 	})
 }
+
+// Census and Signal are never answered: the simulated clients ask about no session.
+func (w *simulation) Census(control.Question, func(*control.Census, error)) {}
+func (w *simulation) Signal([]control.Signal, func(error))                  {}
 
 func (w *simulation) Cancel(b control.Backend, done func(error)) {
 	w.later(func() {
@@ -159,6 +175,7 @@ func (w *simulation) cut(s *server) {
 
 // crash ends the primary, losing what its connections had not delivered.
 func (w *simulation) crash() {
+	w.noteCrash()
 	w.down, w.announced = true, false
 	for _, s := range w.servers {
 		if !s.standby {
@@ -180,6 +197,7 @@ func (w *simulation) promote() {
 	if !w.announced {
 		w.announce()
 	}
+	w.closeGate()
 	w.down, w.announced = false, false
 }
 
@@ -188,7 +206,6 @@ func (w *simulation) turn(chance float64) {
 	happens := func() bool { return w.random.Float64() < chance }
 	w.now += 200 * time.Microsecond
 	w.replicate()
-	w.vote(happens)
 	w.steerMode()
 	w.rejoin()
 	tasks := w.tasks
@@ -217,13 +234,24 @@ func (w *simulation) turn(chance float64) {
 	w.servers = slices.DeleteFunc(w.servers, func(s *server) bool { return s.dead && s.closed })
 	w.serveFrontier(happens)
 	w.relay.Turn()
+	if w.relay.counters.Panics > w.panicsMeant {
+		w.t.Fatalf("a rule has panicked: %s", &w.errorLog)
+	}
 	if held := len(w.relay.backends); held > w.view.Share {
 		w.t.Fatalf("%d backends on a share of %d", held, w.view.Share)
 	}
 }
 
+func (w *simulation) record(kind string) func([]byte) {
+	if w.recorder == nil {
+		return nil
+	}
+	transcript := w.recorder.Record(kind)
+	return func(p []byte) { transcript.Add(w.now, p) }
+}
+
 func (w *simulation) connect() (*Session, *pipe) {
-	s, link := w.relay.NewSession(&Client{}), &pipe{watch: w.checkShown}
+	s, link := w.relay.NewSession(&Client{}), &pipe{watch: w.checkShown, record: w.record("client")}
 	s.Start(link, Identity{User: "u", Database: "d"})
 	return s, link
 }
@@ -238,7 +266,7 @@ func (w *simulation) checkAtRest() {
 		w.turn(1)
 		w.now += 400 * time.Millisecond
 	}
-	if left := []int{len(r.active), len(r.backends), r.journals, r.pinned, r.busyCount, r.slowCount, r.retiringCount, len(r.hubs)}; slices.Max(left) != 0 || slices.Min(left) != 0 {
+	if left := []int{len(r.active), len(r.backends), r.journals.Bytes, r.pinned, r.sched.Wanted(), r.large, len(r.hubs)}; slices.Max(left) != 0 || slices.Min(left) != 0 {
 		w.t.Fatalf("left at rest: %v", left)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
 
@@ -14,20 +15,12 @@ import (
 // ever. Each that has another behind it therefore runs under a short statement
 // timeout. One that overruns has had no effect, and runs again alone.
 
-// stacking is an attempt's place in a stack of writes.
-type stacking struct {
-	lone    bool // the request is one plain write and nothing else
-	leads   bool // it is being sent, and another is to go behind it
-	limited bool // it was sent under the timeout, or a shorter one of the session's
-	timed   bool // the server says that it is the former
-	overran bool // and that has ended it, or the server has refused its loan
-}
-
 // stackableWrite reports whether a statement has all its effects in its own
 // transaction, does them before its commit, and cannot tell that it has a timeout.
 func stackableWrite(st *effects.Statement) bool {
-	const harmless = effects.PrimaryOnly | effects.ForceMarker | effects.Unlogged | effects.TransactionTime
+	const harmless = effects.PrimaryOnly | effects.ForceMarker | effects.Unlogged | effects.TransactionTime | effects.Locks
 	return st.Kind == effects.Plain && st.Flags&^harmless == effects.Writes && len(st.Sets) == 0 && st.Isolation == effects.DefaultIsolation &&
+		st.Needs&^constantNeeds == 0 && st.Hidden&^effects.Notifies == 0 &&
 		!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 }
 
@@ -35,16 +28,16 @@ func stackableWrite(st *effects.Statement) bool {
 func (s *Session) isLoneWrite() bool {
 	const maxRequest = 8 << 10
 	w := s.w
-	if w.block || len(w.portals) > 0 || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
+	if w.block || !w.portals.empty() || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
 		return false
 	}
 	if c := &w.script; c.active {
 		return c.msg[0] == wire.Query && len(c.msg) <= maxRequest
 	}
-	rest := w.in[w.pos:min(len(w.in), w.pos+maxRequest)]
+	rest := w.journal.In[w.pos:min(len(w.journal.In), w.pos+maxRequest)]
 	take := func(kind byte) (body wire.Reader, found bool) {
-		if n := wire.Size(rest); n > 0 && n <= len(rest) && rest[0] == kind {
-			body, found, rest = wire.Body(rest[:n]), true, rest[n:]
+		if msg := wire.First(rest); msg != nil && msg[0] == kind {
+			body, found, rest = wire.Body(msg), true, rest[len(msg):]
 		}
 		return body, found
 	}
@@ -60,35 +53,38 @@ func (s *Session) isLoneWrite() bool {
 // mayStackWrite reports whether the request may share a backend with other writes.
 func (s *Session) mayStackWrite() bool {
 	w := s.w
-	return w.lone && !w.unstacked && !w.recovered && w.first.Cost < unstackableCost && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.logFallsBehind()
+	return w.lone && !w.unstacked && !w.recovered && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.logFallsBehind()
 }
 
-// attachWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
-func (r *Relay) attachWrites(s *Session, b *Backend) {
-	for p := b.pool; ; r.counters.StackedWrites++ {
-		lane := r.next(p)
-		s.w.leads = len(b.users)+1 < r.cfg.StackDepth && p.waiting() > min(len(p.idle), r.windowRoom()) && lane != nil && r.suits(p, lane.front().s, behindWrites)
-		sent := b.queue.len()
-		if r.attach(s, b); s.w == nil {
+// stackWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
+func (r *Relay) stackWrites(s *Session, b *Backend) {
+	for ; ; r.counters.StackedWrites++ {
+		at, sent := alone, b.queue.len()
+		if len(b.users)+1 < r.cfg.StackDepth && r.sched.WillStack(&b.Backend) {
+			at = mayLead
+		}
+		r.attach(s, b, at)
+		last := b.last()
+		if last != nil && last.w.seat == mayLead {
+			last.w.seat = alone // it has sent nothing yet, or a prelude
+		}
+		if last == nil || last.w.seat != timeBound || !last.w.commit.Async || !b.needsNothingMore(last, sent) {
 			return
 		}
-		if s.w.leads = false; s.backend != b || !s.w.limited || !s.w.async || !b.needsNothingMore(s, sent) {
-			return
-		}
-		next := r.takeNext(p, behindWrites)
+		next := r.sched.Behind(&b.Backend, pool.BehindWrites)
 		if next == nil {
 			return
 		}
-		s.lead()
-		s = next
+		last.lead()
+		s = sessionOf(next)
 	}
 }
 
 // limitTime comes ahead of the first message of a write that leads, and after any loan. No write may
 // follow a prelude: if that failed, it would run and commit with the wrong settings.
 func (s *Session) limitTime(stmts []effects.Statement) {
-	if w := s.w; w.leads && len(stmts) == 1 && stackableWrite(&stmts[0]) {
-		w.limited = true
+	if w := s.w; w.seat == mayLead && len(stmts) == 1 && stackableWrite(&stmts[0]) {
+		w.seat = timeBound
 		s.run(sqlLimitTime, support).reads = timeLimited
 	}
 }
@@ -112,4 +108,7 @@ func (s *Session) runAgainAlone() {
 }
 
 // keepOutOfStacks has a lone write run alone, and for a while the others of its shape.
-func (w *work) keepOutOfStacks() { w.first.Cost, w.unstacked = max(w.first.Cost, maxReadCost), true }
+func (w *work) keepOutOfStacks() {
+	w.unstacked = true
+	w.shape.Unstack()
+}

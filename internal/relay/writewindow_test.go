@@ -1,36 +1,13 @@
 package relay
 
 import (
+	"holdfast/internal/pool"
 	"testing"
 	"time"
 )
 
-func TestTheWriteWindowFollowsWhatTheServerCanRun(t *testing.T) {
-	r := newSimulation(t, 1, 16).relay
-	for _, cores := range []int{8, 64, 4} {
-		least, most := 1000, 0
-		for i := range 2000 {
-			r.window.pressed = true
-			r.resizeWindow(time.Millisecond * time.Duration(max(r.windowSize(), cores)) / time.Duration(cores))
-			if i > 1000 {
-				least, most = min(least, r.windowSize()), max(most, r.windowSize())
-			}
-		}
-		if least < cores || most > 3*cores {
-			t.Errorf("with %d cores, the window was %d to %d", cores, least, most)
-		}
-	}
-	for range 2000 {
-		r.resizeWindow(20 * time.Millisecond)
-		r.window.pressed = true
-	}
-	if size := r.windowSize(); size != leastWindow {
-		t.Errorf("a server that stays swamped has a window of %d", size)
-	}
-}
-
 func TestWritesGatherIntoStacksUnlessThoseAheadAreStuck(t *testing.T) {
-	const share = 32
+	const share, leastWindow = 32, 4
 	w := newSimulation(t, 1, share)
 	w.relay.cfg.ReplicaReads = false
 	writers := w.newCrowd("u", insertRow, 12*w.relay.cfg.StackDepth)
@@ -38,12 +15,20 @@ func TestWritesGatherIntoStacksUnlessThoseAheadAreStuck(t *testing.T) {
 	w.play(300*time.Millisecond, writers)
 	writers.perTurn, w.wantAsync, w.window = 0, true, 1<<30
 	w.play(500*time.Millisecond, writers)
+	for due := w.now + time.Second; w.relay.frontier.Latest.AsyncBelow == 0 && w.now < due; { // the permit comes only after a whole lease
+		w.play(time.Millisecond, writers)
+	}
+	w.want("has a permit", w.relay.frontier.Latest.AsyncBelow != 0, true)
 	w.want("backends", len(w.relay.backends), share)
 
 	w.wakeDelay = map[string]time.Duration{"a": time.Second}
-	writers.perTurn, w.relay.window = 1000, writeWindow{prompt: -time.Hour} // every round trip is a swamped server's
-	w.play(slowHold/2, writers)
-	w.want("busy backends", w.relay.busyCount, leastWindow)
-	w.play(slowHold, writers)
-	w.want("busy backends once those are stuck", w.relay.busyCount, 2*leastWindow)
+	writers.perTurn = 1000
+	for i := range 1000 { // a server that was once this prompt is swamped now
+		w.relay.sched.RoundTrip(time.Duration(i/10-1) * time.Hour)
+	}
+	busy := func() int { return w.relay.Snapshot().Pools[0].Busy }
+	w.play(pool.Stall/2, writers)
+	w.want("busy backends", busy(), leastWindow)
+	w.play(pool.Stall, writers)
+	w.want("busy backends once those are stuck", busy(), 2*leastWindow)
 }

@@ -19,29 +19,29 @@ type mark struct {
 	digest xxh3.Uint128
 }
 
-// Digests remembers everything that a client was given in one transaction,
+// digests remembers everything that a client was given in one transaction,
 // at a fixed cost for each piece. The zero value is ready.
-type Digests struct {
+type digests struct {
 	marks []mark
 	next  int // marks before it have been matched, or recorded, in this run
 }
 
 // Record notes output that goes to the client.
-func (d *Digests) Record(p []byte) {
+func (d *digests) Record(p []byte) {
 	d.marks = append(d.marks, mark{len(p), xxh3.Hash128Seed(p, seed)})
 	d.next++
 }
 
 // Rewind starts another run, which must produce everything recorded so far.
-func (d *Digests) Rewind() { d.next = 0 }
+func (d *digests) Rewind() { d.next = 0 }
 
 // Verifying reports whether this run has yet to match some recorded output.
-func (d *Digests) Verifying() bool { return d.next < len(d.marks) }
+func (d *digests) Verifying() bool { return d.next < len(d.marks) }
 
 // Verify compares the front of this run's output with the record. It returns
 // how many bytes matched, which the caller must drop, or false if they differ.
 // Output too short to judge is left for a later call.
-func (d *Digests) Verify(p []byte) (matched int, ok bool) {
+func (d *digests) Verify(p []byte) (matched int, ok bool) {
 	for ; d.Verifying(); d.next++ {
 		m := d.marks[d.next]
 		if len(p)-matched < m.length {
@@ -55,14 +55,14 @@ func (d *Digests) Verify(p []byte) (matched int, ok bool) {
 	return matched, true
 }
 
-// Empty reports whether the client has been given nothing.
-func (d *Digests) Empty() bool { return len(d.marks) == 0 }
+// Told reports whether the client has been given anything.
+func (d *digests) Told() bool { return len(d.marks) > 0 }
 
-// Size returns the memory that the record takes, in bytes.
-func (d *Digests) Size() int { return len(d.marks) * markSize }
+// size returns the memory that the record takes, in bytes.
+func (d *digests) size() int { return len(d.marks) * markSize }
 
-// Reset forgets the record.
-func (d *Digests) Reset() {
+// reset forgets the record.
+func (d *digests) reset() {
 	if d.marks, d.next = d.marks[:0], 0; cap(d.marks) > 64 {
 		d.marks = nil
 	}

@@ -18,6 +18,7 @@ const (
 	maxInFlight = 8
 	longestPace = 8 * time.Millisecond   // between requests for replies that the primary gave
 	quietAfter  = 100 * time.Millisecond // without a write
+	idleAfter   = 2 * time.Second        // without a write or a ticket
 	history     = 1024                   // requests that are remembered
 )
 
@@ -31,8 +32,10 @@ type Frontier struct {
 
 	leaseEnd time.Duration
 	moved    time.Duration // when Fresh last changed
+	used     time.Duration // when a ticket was last taken, roughly
 	heard    time.Duration // when the latest answer was asked for
 	advanced time.Duration // when Safe last changed
+	keptUp   time.Duration // when it last did, or had nothing to catch up with
 
 	sent, replied Ticket // requests, counted over all connections
 	answered      Ticket // the latest request whose answer counts
@@ -49,18 +52,19 @@ type Frontier struct {
 	roundTrip time.Duration // of a request, smoothed
 	lag       time.Duration // from sending a request until its ticket is ripe
 	ripe      Ticket
-
-	witnesses witnesses
 }
 
 // Ticket asks for an answer as soon as possible.
 func (f *Frontier) Ticket() Ticket {
-	f.wanted = f.sent + 1
+	f.wanted, f.used = f.sent+1, f.heard
 	return f.wanted
 }
 
 // LazyTicket is a Ticket that the next heartbeat will do for.
-func (f *Frontier) LazyTicket() Ticket { return f.sent + 1 }
+func (f *Frontier) LazyTicket() Ticket {
+	f.used = f.heard
+	return f.sent + 1
+}
 
 // Pace says whether replies of the primary are held. They get a request each
 // round trip, since more would cost the primary more than they save.
@@ -82,6 +86,8 @@ func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 		gap = min(max(overlapGap, f.roundTrip/overlaps), heartbeat)
 	case f.paced:
 		gap = min(max(overlapGap, f.roundTrip), longestPace)
+	case inFlight == 0 && f.heard == f.sentAt[f.sent%history] && f.heard-max(f.moved, f.used) > idleAfter && !f.Latest.Hold:
+		gap = min(max(heartbeat, f.Latest.Lease/3), 4*heartbeat) // only the lease needs it
 	}
 	return f.sentAt[f.sent%history] + gap - now
 }
@@ -113,12 +119,15 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 	if a.Safe != f.Latest.Safe {
 		f.advanced = f.heard
 	}
+	if a.Safe != f.Latest.Safe || a.Safe >= a.Fresh {
+		f.keptUp = f.heard
+	}
 	if f.followedTo <= a.Safe {
 		f.safe, f.followed, f.followedTo = f.followed, f.answered, f.written[f.answered%history]
 	}
 	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
 	f.Latest = *a
-	f.Latest.Replicas, f.witnesses.memoFor = replicas, 0
+	f.Latest.Replicas = replicas
 	return true
 }
 
@@ -131,7 +140,7 @@ func (f *Frontier) NewEpoch() {
 	f.Disconnected()
 	f.answered, f.leaseEnd = 0, 0
 	f.safe, f.followed, f.followedTo = 0, 0, 0
-	f.Latest, f.witnesses = control.Frontier{}, witnesses{}
+	f.Latest = control.Frontier{}
 }
 
 // Live reports whether no other epoch can have opened by now.
@@ -150,6 +159,10 @@ func (f *Frontier) RoundTrip() time.Duration { return f.roundTrip }
 
 // Heard returns when the primary was last known to be serving.
 func (f *Frontier) Heard() time.Duration { return f.heard }
+
+// KeptUp returns when commits were last known to be going through. A primary whose
+// standbys have stopped goes on serving for a while, and its commits wait meanwhile.
+func (f *Frontier) KeptUp() time.Duration { return f.keptUp }
 
 // Advanced returns when the quorum was last known to be making progress.
 func (f *Frontier) Advanced() time.Duration { return f.advanced }

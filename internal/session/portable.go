@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/zeebo/xxh3"
 
@@ -34,7 +35,14 @@ type PortableStatement struct {
 	Parsed      int
 	Shape       uint64
 	// Alias means nothing to another process, except that equal ones may share a backend's statement.
-	Alias string
+	Alias  string
+	Source []byte
+	Quiet  []string
+	Made   int64
+	Within []byte
+	// Results is nil unless it is known to have rows.
+	Results *[]byte
+	Loose   bool
 }
 
 // Portable copies the state.
@@ -49,7 +57,11 @@ func (s *State) Portable() Portable {
 	}
 	p.Greeted, p.Told = place(s.Greeted), place(s.Told)
 	add := func(name string, st *Statement) {
-		p.Statements = append(p.Statements, PortableStatement{name, st.Text, st.Types, st.SQL, place(st.Parsed), st.Shape, st.Alias})
+		to := PortableStatement{name, st.Text, st.Types, st.SQL, place(st.Parsed), st.Shape, st.Alias, st.Source, flatten(&st.Quiet), st.Made, st.Within, nil, st.Loose}
+		if st.ResultTypes() != nil {
+			to.Results = new([]byte(st.results.Value()))
+		}
+		p.Statements = append(p.Statements, to)
 	}
 	if st := s.Statements.unnamed; st != nil {
 		add("", st)
@@ -85,8 +97,11 @@ func (r *Restorer) Restore(p *Portable) *State {
 	}
 	s := &State{Startup: unflatten(p.Startup), Settings: unflatten(p.Settings), Greeted: listed[p.Greeted], Told: listed[p.Told]}
 	for _, from := range p.Statements {
-		st := &Statement{Text: from.Text, Types: from.Types, SQL: from.SQL, Parsed: listed[from.Parsed], Shape: from.Shape, Analyzer: r.analyzer}
-		if st.Query = r.analyzer.Analyze(st.Text, st.Parsed.Lexing); from.Alias != "" {
+		st := &Statement{Text: from.Text, Source: from.Source, Types: from.Types, SQL: from.SQL, Parsed: listed[from.Parsed], Shape: from.Shape, Loose: from.Loose, Analyzer: r.analyzer}
+		if st.Quiet, st.Made, st.Within = unflatten(from.Quiet), from.Made, from.Within; from.Results != nil {
+			st.results = unique.Make(string(*from.Results))
+		}
+		if st.Query = r.analyzer.Analyze(st.Written(), st.Parsed.Lexing); from.Alias != "" {
 			st.Share(xxh3.HashString(from.Alias))
 		}
 		s.Statements.store(from.Name, st)

@@ -18,17 +18,46 @@ type Sequences []sequenceValue
 type sequenceValue struct {
 	oid   uint32
 	value string
+	held  bool // by the backend on which the session last used a sequence
 }
 
-// Set notes a value.
+// Set notes a value. The latest comes last.
 func (s *Sequences) Set(oid uint32, value string) {
-	for i := range *s {
-		if (*s)[i].oid == oid {
-			(*s)[i].value = value
-			return
+	s.Delete(oid)
+	*s = append(*s, sequenceValue{oid, value, value != Lost})
+}
+
+// Has reports whether there is a value.
+func (s Sequences) Has(oid uint32) bool {
+	return slices.ContainsFunc(s, func(v sequenceValue) bool { return v.oid == oid })
+}
+
+// Delete forgets one.
+func (s *Sequences) Delete(oid uint32) {
+	*s = slices.DeleteFunc(*s, func(v sequenceValue) bool { return v.oid == oid })
+}
+
+// Moved notes that the session has another backend, which holds none of them.
+func (s Sequences) Moved() {
+	for i := range s {
+		s[i].held = false
+	}
+}
+
+// Away reports whether the session may have a value that its backend does not hold.
+func (s Sequences) Away(oid uint32) bool {
+	return slices.ContainsFunc(s, func(v sequenceValue) bool { return !v.held && (v.oid == oid || v.oid == Lastval && s.Last() == 0) })
+}
+
+// Last returns the sequence that lastval is from, or zero if that is not known.
+func (s Sequences) Last() uint32 {
+	last := slices.IndexFunc(s, func(v sequenceValue) bool { return v.oid == Lastval })
+	for i := last - 1; i >= 0; i-- { // it is read after them
+		if s[i].value == s[last].value {
+			return s[i].oid
 		}
 	}
-	*s = append(*s, sequenceValue{oid, value})
+	return 0
 }
 
 // Text returns the values in the form of probe.SequenceSetting, but for those

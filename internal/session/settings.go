@@ -184,3 +184,19 @@ func Lasting(name string) bool {
 	}
 	return true
 }
+
+// Blank is the value of a custom setting that has been made and taken back. Unlike
+// one that was never made it is not NULL, and a backend gets it by a reset.
+const Blank = "\x00"
+
+// Count is what the limit on a session's settings applies to: those that have a
+// value, or half of all, if most are Blank.
+func (s *Settings) Count() int {
+	valued := 0
+	for _, p := range s.pairs {
+		if p.value != Blank {
+			valued++
+		}
+	}
+	return max(valued, (len(s.pairs)+1)/2)
+}

@@ -1,6 +1,10 @@
 package session
 
-import "slices"
+import (
+	"iter"
+	"maps"
+	"slices"
+)
 
 // Statements is a session's prepared statements by name. A pipeline defines
 // statements before the server has agreed, and a replay starts from an earlier
@@ -9,6 +13,8 @@ type Statements struct {
 	unnamed *Statement
 	named   map[string]*Statement
 	log     []Change
+	size    int // bytes that the statements hold, if no other session shares them
+	logged  int // the same, of those that only the log holds
 }
 
 // Change is one entry in the log of a Statements.
@@ -31,11 +37,14 @@ func (s *Statements) Get(name []byte) *Statement {
 // Len returns the number of named statements.
 func (s *Statements) Len() int { return len(s.named) }
 
+// Named yields them, in no order.
+func (s *Statements) Named() iter.Seq2[string, *Statement] { return maps.All(s.named) }
+
 // Put defines a statement, or with nil removes it.
 func (s *Statements) Put(name string, st *Statement) {
 	name = Truncate(name)
 	if before := s.Get([]byte(name)); before != st {
-		s.log = append(s.log, Change{name, before, st})
+		s.log, s.logged = append(s.log, Change{name, before, st}), s.logged+before.size()
 		s.store(name, st)
 	}
 }
@@ -47,7 +56,22 @@ func (s *Statements) DropNamed() {
 	}
 }
 
+// Size returns the memory that the session's statements take.
+func (s *Statements) Size() int { return s.size + s.logged }
+
+// Logged returns the part of that which Forget would free.
+func (s *Statements) Logged() int { return s.logged }
+
+func (st *Statement) size() int {
+	const fixed = 256
+	if st == nil {
+		return 0
+	}
+	return fixed + len(st.Text) + len(st.Types)
+}
+
 func (s *Statements) store(name string, st *Statement) {
+	s.size += st.size() - s.Get([]byte(name)).size()
 	switch {
 	case name == "":
 		s.unnamed = st
@@ -68,6 +92,7 @@ func (s *Statements) Undo(mark int) {
 	for len(s.log) > mark {
 		last := len(s.log) - 1
 		s.store(s.log[last].name, s.log[last].before)
+		s.logged -= s.log[last].before.size()
 		s.log = slices.Delete(s.log, last, last+1)
 	}
 }
@@ -85,7 +110,7 @@ func (s *Statements) Redo(changes []Change) {
 // Forget makes all changes final.
 func (s *Statements) Forget() {
 	clear(s.log)
-	if s.log = s.log[:0]; cap(s.log) > 4 {
+	if s.log, s.logged = s.log[:0], 0; cap(s.log) > 4 {
 		s.log = nil
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -146,10 +147,22 @@ func Binary(t T) string {
 	return path
 }
 
+// RaceBinary returns the path of a holdfast that is built with the race detector.
+func RaceBinary(t T) string {
+	t.Helper()
+	path, err := build("holdfast-race", "-race")
+	Must(t, err)
+	return path
+}
+
 var buildOnce = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("HOLDFAST_BINARY"); path != "" {
 		return path, nil
 	}
+	return build("holdfast")
+})
+
+func build(name string, flags ...string) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
@@ -160,7 +173,8 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	// Test processes take turns, and all but the first find the binary up to date.
-	lock, err := os.Open(dir)
+	path := filepath.Join(dir, name)
+	lock, err := os.Create(path + ".lock")
 	if err != nil {
 		return "", err
 	}
@@ -168,10 +182,9 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, "holdfast")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/holdfast")
-	build.Dir = root
-	if output, err := build.CombinedOutput(); err != nil {
+	compile := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"./cmd/holdfast"})...)
+	compile.Dir = root
+	if output, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build holdfast: %w\n%s", err, output)
 	}
 	// go test reuses a result unless a file that the test looked at has changed.
@@ -181,4 +194,4 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		}
 	}
 	return path, nil
-})
+}

@@ -5,6 +5,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 )
 
 // HeaderSize is the length of a message's type byte and length word.
@@ -66,6 +67,23 @@ func Size(p []byte) int {
 		return -1
 	}
 	return n + 1
+}
+
+// First returns the message that starts p, or nil if it has not all come.
+func First(p []byte) []byte {
+	if n := Size(p); n > 0 && n <= len(p) {
+		return p[:n:n]
+	}
+	return nil
+}
+
+// Messages yields the whole messages at the start of p.
+func Messages(p []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for msg := First(p); msg != nil && yield(msg); msg = First(p) {
+			p = p[len(msg):]
+		}
+	}
 }
 
 // Begin appends the header of a message. End completes it, given the length
@@ -160,4 +178,10 @@ func (r *Reader) Value() []byte {
 		return nil
 	}
 	return r.Bytes(n)
+}
+
+// EndBefore is End for a message that starts dst, and of which so many more bytes follow elsewhere.
+func EndBefore(dst []byte, more int) []byte {
+	binary.BigEndian.PutUint32(dst[1:], uint32(len(dst)-1+more))
+	return dst
 }

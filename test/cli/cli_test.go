@@ -116,7 +116,7 @@ func number(t *testing.T, dsn, sql string) (n int64) {
 func TestHelpAndMistakes(t *testing.T) {
 	t.Parallel()
 	overview, _ := run(t, "--help")
-	for _, command := range []string{"up", "proxy", "agent", "status", "check", "demo", "drill", "switchover", "member", "db"} {
+	for _, command := range []string{"up", "proxy", "agent", "status", "check", "demo", "drill", "switchover", "member", "db", "credential"} {
 		if !strings.Contains(overview, "\n  "+command+" ") {
 			t.Errorf("--help does not list %s", command)
 		}

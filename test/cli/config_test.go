@@ -38,7 +38,12 @@ func TestTheExamplePassesItsCheck(t *testing.T) {
 	}
 	check(1, "secret: open "+dir)
 	testkit.Must(t, os.WriteFile(filepath.Join(dir, "secret"), []byte("a secret of enough length\n"), 0o600))
-	check(0, "warnings: 0")
+	check(1, "a proxy needs a credential of its own")
+	check(0, "warnings: 0", `#name = "db1"`, `name = "db1"`, "file:/etc/holdfast/password", "a password")
+	credential, _ := run(t, "credential", "--config", path)
+	testkit.Must(t, os.WriteFile(filepath.Join(dir, config.CredentialFile), []byte(credential), 0o600))
+	check(0, "warnings: 0", "/etc/holdfast/secret", "absent")
+	check(0, "delete it here")
 	check(1, "agent.superuser_password: open "+dir, `#name = "db1"`, `name = "db1"`)
 	check(1, "fsync is Holdfast's to choose", "#settings = {", "settings = { fsync = false,")
 	check(1, "proxy.hba_file: open", "#hba_file", "hba_file")

@@ -13,14 +13,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"holdfast/internal/commitmode"
+	"holdfast/internal/config"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
 
 // eachAsyncRig is eachRig beside a crowd of writers on one row, for whose sake
 // the cluster lets commits skip the standbys. It checks their count too.
-func eachAsyncRig(t *testing.T, test func(*testing.T, *rig)) {
+func eachAsyncRig(t *testing.T, test func(*testing.T, *rig), configure ...func(member string, f *config.File)) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		pgtest.Exec(t, r.DSN(0), "create table hot as select 0 as n")
 		var stop atomic.Bool
@@ -52,7 +55,7 @@ func eachAsyncRig(t *testing.T, test func(*testing.T, *rig)) {
 		if testkit.Must(t, err); n < done.Load() || n > done.Load()+unknown.Load() {
 			t.Errorf("the crowd's row counts %d, after %d acknowledged updates and %d unknown", n, done.Load(), unknown.Load())
 		}
-	})
+	}, configure...)
 }
 
 // awaitMode waits until commits skip the standbys, if they are meant to.
@@ -161,12 +164,34 @@ func TestAHeldReplyDoesNotEndItsSessionAsIdle(t *testing.T) {
 			return nil
 		})
 		resume()
-		if got := answer(); got != "ok" {
+		if got := answer(); got != notReplayed { // its locks have been freed
 			t.Fatalf("the held statement got %q", got)
 		}
-		if client.Exec(t, "commit"); !maps.Equal(r.rows(t), map[string]int{"first": 1, "second": 1}) {
+		if client.Exec(t, "rollback", "insert into ledger values ('third')"); !maps.Equal(r.rows(t), map[string]int{"third": 1}) {
 			t.Errorf("the table has %v", r.rows(t))
 		}
+	})
+}
+
+// awaitHeld waits until the primary has answered what each client has sent since that time,
+// or can get no further with it: for want of the standbys, or because the proxy takes no more.
+func (r *rig) awaitHeld(t *testing.T, primary *pgtest.Client, since string, clients []*pgtest.Client) {
+	t.Helper()
+	console := testkit.Connect(t, strings.Replace(r.DSN(0), "/app", "/holdfast", 1))
+	testkit.Eventually(t, "the primary has answered", func() error {
+		rows, _ := console.Query(testkit.Context(t), "show clients")
+		sessions, err := pgx.CollectRows(rows, pgx.RowToMap)
+		testkit.Must(t, err)
+		stopped := primary.Exec(t, "select pid from pg_stat_activity where query_start > to_timestamp("+since+") and wait_event in ('ClientRead', 'ClientWrite', 'SyncRep')")
+		for i, client := range clients {
+			if !slices.ContainsFunc(sessions, func(s map[string]any) bool {
+				return fmt.Sprint(s["id"]) == fmt.Sprint(client.CancelRequest().ProcessID) &&
+					(s["state"] == "waiting for the quorum" || s["state"] == "active" && slices.Contains(stopped, fmt.Sprint(s["remote_pid"])))
+			}) {
+				return fmt.Errorf("not client %d, among %v", i, sessions)
+			}
+		}
+		return nil
 	})
 }
 
@@ -176,6 +201,8 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 		seen     = "(select count(*) from ledger where tag = 'lost')"
 		onTheRow = " from ledger where tag = 'anchor' for key share" // which keeps it on the primary
 	)
+	// A witness that was sent behind a commit of the crowd would never run, once that waits for the standbys.
+	unstacked := func(_ string, f *config.File) { f.Proxy.StackDepth = 1 }
 	eachAsyncRig(t, func(t *testing.T, r *rig) {
 		pgtest.Exec(t, r.DSN(0), `create sequence numbers; create unique index on ledger (tag) where tag = 'lost'; insert into ledger values ('anchor');
 			create function tell(n bigint) returns int language plpgsql as $$ begin raise notice 'seen %', n; return 1; end $$`)
@@ -184,7 +211,7 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 			{"", "Run select tell(" + seen + ")" + onTheRow + " | Sync", "seen 0"},
 			{"", "Query select 1 / (1 - " + seen + ")" + onTheRow, "DataRow 1"},
 			{"", "Query update ledger set tag = tag where tag = 'anchor' and " + seen + " = 0", "CommandComplete UPDATE 1"},
-			{"", "Query copy (select 'seen' || " + seen + " from generate_series(1, 200000) where (select true" + onTheRow + ")) to stdout", "seen0"},
+			{"", "Query copy (select 'seen' || " + seen + ", repeat('.', n) from generate_series(1, 2000) n where (select true" + onTheRow + ")) to stdout", "seen0"},
 			{"", "Query select set_config('application_name', 'seen' || " + seen + ", false)" + onTheRow, "application_name=seen0"},
 			{"begin", "Query select " + seen, "DataRow 0"},
 			{"begin", "Run select " + seen + " | Flush | until CommandComplete", "DataRow 0"},
@@ -199,8 +226,10 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 			clients[i] = pgtest.Connect(t, r.DSN(0))
 			clients[i].Exec(t, w.before)
 		}
+		primary := pgtest.Connect(t, r.PrimaryNode(t).DSN)
 		var commit func() string
 		r.strand(t, 2, func() { commit = begin(loser, "Query commit") })
+		began := primary.Exec(t, "select extract(epoch from now())")[0]
 		var group sync.WaitGroup
 		for i, w := range witnesses {
 			group.Go(func() {
@@ -211,7 +240,7 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 				}
 			})
 		}
-		time.Sleep(300 * time.Millisecond) // for the primary to answer them
+		r.awaitHeld(t, primary, began, clients[:len(clients)-1]) // the listener was notified as the commit became visible
 		r.KillPrimary(t)
 		if group.Wait(); commit() != notReplayed {
 			t.Error("the lost commit did not get 40001")
@@ -219,5 +248,5 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 		if replies, _ := loser.Do("Query select lastval()"); replies.Failure() == "" {
 			t.Errorf("lastval outlived the commit that drew it:\n%s", replies)
 		}
-	})
+	}, unstacked)
 }

@@ -10,11 +10,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lib/pq"
 
+	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
@@ -35,6 +37,8 @@ type shape struct {
 	libpq func(db *sql.DB, tag string) error // in place of steps
 	// mayFail is the one error that a fault may cause, if any.
 	mayFail string
+	// seesLocks means that the client is answered for its write before it asks for the commit.
+	seesLocks bool
 	// varies means that the replies differ from run to run.
 	varies bool
 }
@@ -46,13 +50,13 @@ const (
 
 // An autocommit statement can commit while its reply is lost, which only 08007 can express.
 var shapes = []shape{
-	{name: "explicit-simple", steps: []string{"Query begin", insertText, "Query commit"}},
-	{name: "explicit-extended", steps: []string{"Run begin | Sync", insertBound + " | Sync", "Run commit | Sync"}},
+	{name: "explicit-simple", steps: []string{"Query begin", insertText, "Query commit"}, seesLocks: true},
+	{name: "explicit-extended", steps: []string{"Run begin | Sync", insertBound + " | Sync", "Run commit | Sync"}, seesLocks: true},
 	{name: "explicit-string", steps: []string{"Query begin; insert into ledger values ('TAG'); commit"}, mayFail: inDoubt},
 	{name: "explicit-pipeline", steps: []string{"Run begin | " + insertBound + " | Run commit | Sync"}, mayFail: inDoubt},
 	{name: "autocommit-simple", steps: []string{insertText}, mayFail: inDoubt},
 	{name: "autocommit-extended", steps: []string{insertBound + " | Sync"}, mayFail: inDoubt},
-	{name: "autocommit-flushed", steps: []string{insertBound + " | Flush | until CommandComplete", "Sync"}},
+	{name: "autocommit-flushed", steps: []string{insertBound + " | Flush | until CommandComplete", "Sync"}, seesLocks: true},
 	{name: "autocommit-copy", steps: []string{"Query copy ledger from stdin -- TAG | until CopyInResponse", "CopyData TAG<0a> | CopyDone | until ReadyForQuery"}, mayFail: inDoubt},
 	{name: "autocommit-copy-ahead", steps: []string{"Query copy ledger from stdin -- TAG | CopyData TAG<0a> | CopyDone | until ReadyForQuery"}, mayFail: inDoubt},
 	{name: "autocommit-copy-extended", steps: []string{"Run copy ledger from stdin -- TAG | Sync | until CopyInResponse", "CopyData TAG<0a> | CopyDone | Sync | until ReadyForQuery"}, mayFail: inDoubt},
@@ -79,12 +83,17 @@ type rig struct {
 	async bool // commits are meant to skip the standbys
 }
 
-func eachRig(t *testing.T, test func(*testing.T, *rig)) {
+func eachRig(t *testing.T, test func(*testing.T, *rig), configure ...func(member string, f *config.File)) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		r := &rig{}
 		r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{
 			Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: 2 * slots,
+			Configure: func(member string, f *config.File) {
+				for _, change := range configure {
+					change(member, f)
+				}
+			},
 		})
 		setup := "create table ledger (tag text); grant all on ledger to public;"
 		for slot := range slots {
@@ -113,6 +122,10 @@ type attempt struct {
 	shape
 	direction pgtest.Direction
 	after     int
+	alive     bool // the primary outlives the cut, and frees the locks
+
+	answered   atomic.Bool // the client has the replies to all but its last step
+	knewBefore bool        // it had them when the cut fired
 
 	cut     *pgtest.Cut
 	done    chan struct{}
@@ -135,7 +148,16 @@ func (a *attempt) connect(t *testing.T, r *rig, slot int) (hangUp func()) {
 		hangUp = func() { testkit.Must(t, db.Close()) }
 	} else {
 		client := pgtest.Connect(t, dsn)
-		a.commit = func(tag string) (pgtest.Replies, error) { return runSteps(client, a.steps, tag) }
+		a.commit = func(tag string) (pgtest.Replies, error) {
+			last := len(a.steps) - 1
+			first, err := runSteps(client, a.steps[:last], tag)
+			if err != nil || first.Failure() != "" {
+				return first, err
+			}
+			a.answered.Store(true)
+			rest, err := runSteps(client, a.steps[last:], tag)
+			return append(first, rest...), err
+		}
 		hangUp = client.Close
 	}
 	r.awaitMode(t)
@@ -143,6 +165,7 @@ func (a *attempt) connect(t *testing.T, r *rig, slot int) (hangUp func()) {
 	if a.usual, err = a.commit("warm"); err != nil || a.usual.Failure() != "" {
 		t.Fatalf("%s fails without a fault: %v\n%s", a.name, err, a.usual)
 	}
+	a.answered.Store(false)
 	a.cut, a.done = r.tap.CutTagged(a.direction, a.after), make(chan struct{})
 	return hangUp
 }
@@ -184,6 +207,7 @@ func (a *attempt) start() (fired bool) {
 	case <-a.done:
 	}
 	_, fired = a.cut.Disarm()
+	a.knewBefore = a.answered.Load()
 	return fired
 }
 
@@ -192,6 +216,8 @@ func (a *attempt) judge(t *testing.T, rows map[string]int) (ending string) {
 	t.Helper()
 	<-a.done
 	count, failure := rows[a.cut.Tag], a.replies.Failure()
+	// A write that was answered only in its replay has lost no lock that the client knew of.
+	freed := a.alive && a.seesLocks && a.answered.Load() && a.cut.Carriers() == 1
 	var problem string
 	switch {
 	case a.err != nil:
@@ -202,7 +228,9 @@ func (a *attempt) judge(t *testing.T, rows map[string]int) (ending string) {
 		problem = "an acknowledged write is missing"
 	case failure == "" && !a.varies && !slices.Equal(a.replies, a.usual):
 		problem = "the replies are not the usual ones"
-	case failure != "" && failure != a.mayFail:
+	case a.alive && a.seesLocks && a.knewBefore && a.cut.Carriers() > 1:
+		problem = "it was replayed after its locks had been freed"
+	case failure != "" && failure != a.mayFail && (!freed || failure != notReplayed):
 		problem = "this error is not allowed"
 	case failure == notReplayed && count != 0:
 		problem = "it committed, but the client got 40001"
@@ -246,12 +274,18 @@ func (r *rig) everyCut(t *testing.T, directions ...pgtest.Direction) []*attempt 
 	return attempts
 }
 
+// primaryStart tells one primary from the next, even if one node is both.
+func (r *rig) primaryStart(t *testing.T) string {
+	return pgtest.Exec(t, r.PrimaryNode(t).DSN, "select pg_postmaster_start_time()")[0]
+}
+
 // runCuts runs the attempts, many at once. When a batch's cuts have all fired,
 // it calls fault with them, and then judges each. It returns the count of each ending.
 func (r *rig) runCuts(t *testing.T, attempts []*attempt, fault func(stopped []*attempt)) map[string]int {
 	endings, fired := map[string]int{}, 0
 	for batch := range slices.Chunk(attempts, slots) {
 		r.Healthy(t)
+		started := r.primaryStart(t)
 		var stopped []*attempt
 		var hangUps []func()
 		for slot, a := range batch {
@@ -267,8 +301,9 @@ func (r *rig) runCuts(t *testing.T, attempts []*attempt, fault func(stopped []*a
 		for _, a := range batch {
 			<-a.done
 		}
-		rows := r.rows(t)
+		rows, alive := r.rows(t), r.primaryStart(t) == started
 		for _, a := range batch {
+			a.alive = alive
 			if ending := a.judge(t, rows); slices.Contains(stopped, a) {
 				endings[ending]++
 			}
@@ -349,17 +384,24 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 			pgtest.Exec(t, standby.DSN, "alter system set wal_receiver_timeout = 0", "select pg_reload_conf()")
 		}
 		primary := pgtest.Connect(t, r.PrimaryNode(t).DSN)
-		testkit.StopSenders(t, r.PrimaryNode(t).DSN, "true")
-		for _, a := range attempts {
-			go a.start()
-		}
-		testkit.Eventually(t, "every commit to wait for a standby", func() error {
-			waiting := primary.Exec(t, "select pid from pg_stat_activity where wait_event = 'SyncRep' and usename like 'slot%'")
-			if len(waiting) < len(attempts) {
-				return fmt.Errorf("%d of %d wait", len(waiting), len(attempts))
+		(&scene{Cluster: r.Cluster}).strand(t)
+		// The one that commits itself goes last, since the others' replies are held from then on.
+		started := 0
+		for _, last := range []bool{false, true} {
+			for _, a := range attempts {
+				if (a.name == "commits-itself") == last {
+					started++
+					go a.start()
+				}
 			}
-			return nil
-		})
+			testkit.Eventually(t, "every commit to wait for a standby", func() error {
+				waiting := primary.Exec(t, "select pid from pg_stat_activity where wait_event = 'SyncRep' and usename like 'slot%'")
+				if len(waiting) < started {
+					return fmt.Errorf("%d of %d wait", len(waiting), started)
+				}
+				return nil
+			})
+		}
 		r.KillPrimary(t)
 		inParallel(attempts, func(a *attempt) { <-a.done })
 		rows := r.rows(t)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
@@ -66,15 +65,14 @@ func writer(t *testing.T, c *testkit.Cluster, who string) *pgtest.Client {
 	return client
 }
 
-func newPair(t *testing.T, c *testkit.Cluster, followerStep string) *pair {
+func newPair(t *testing.T, c *testkit.Cluster, leaderStep, followerStep string) *pair {
 	c.Healthy(t)
 	p := &pair{Cluster: c, leader: writer(t, c, "leader"), follower: writer(t, c, "follower")}
 	primary := pgtest.Connect(t, c.PrimaryNode(t).DSN)
 	primary.Exec(t, "truncate signed restart identity")
 	p.resume = testkit.StopSenders(t, c.PrimaryNode(t).DSN, "true")
-	p.led = begin(p.leader, "Query "+signedRow)
+	p.led = begin(p.leader, leaderStep)
 	awaitEvent(t, primary, "SyncRep")
-	time.Sleep(60 * time.Millisecond) // so that the later cases find the statement known as a slow one
 	p.followed = begin(p.follower, followerStep)
 	return p
 }
@@ -105,11 +103,18 @@ func TestAWriteFollowsACommitOnItsBackend(t *testing.T) {
 			}},
 			{"the leader's client leaves", insert, "leader follower", func(t *testing.T, p *pair) {
 				p.leader.Close()
-				awaitConsole(t, p.Cluster, "pools", "writer 1 ")
+				awaitFollower(t, p.Cluster) // by which time the proxy has seen it go
 				p.resume()
 				expect(t, p.followed(), "ok")
 			}},
-			{"the follower's client leaves", slowInsert, "leader leader", func(t *testing.T, p *pair) {
+			{"the follower's client leaves after its write", insert, "leader follower", func(t *testing.T, p *pair) {
+				p.follower.Close()
+				awaitFollower(t, p.Cluster)
+				p.resume()
+				expect(t, p.led(), "ok")
+				p.leader.Exec(t, "select txid_current()") // which has the one backend after it
+			}},
+			{"the follower's client leaves in its block", "Run begin | Run" + strings.TrimPrefix(slowInsert, "Query") + " | Sync", "leader leader", func(t *testing.T, p *pair) {
 				p.follower.Close()
 				awaitConsole(t, p.Cluster, "pools", "writer 1 ")
 				p.resume()
@@ -129,7 +134,7 @@ func TestAWriteFollowsACommitOnItsBackend(t *testing.T) {
 			}},
 		} {
 			t.Run(test.name, func(t *testing.T) {
-				p := newPair(t, c, test.follower)
+				p := newPair(t, c, "Query "+signedRow, test.follower)
 				awaitFollower(t, c)
 				test.run(t, p)
 				rows := pgtest.Exec(t, c.PrimaryNode(t).DSN, "select who from signed order by who desc")
@@ -138,6 +143,20 @@ func TestAWriteFollowsACommitOnItsBackend(t *testing.T) {
 				}
 			})
 		}
+
+		t.Run("a slow statement follows its like", func(t *testing.T) {
+			// It is slow by its own doing, in every run that the proxy has seen.
+			const slowRow = "Query insert into signed (who) select 'slow' from pg_sleep(0.2)"
+			c.Healthy(t)
+			teacher := writer(t, c, "teacher")
+			for range 6 {
+				expect(t, begin(teacher, slowRow)(), "ok")
+			}
+			p := newPair(t, c, slowRow, slowRow)
+			awaitFollower(t, c)
+			p.resume()
+			expect(t, p.led()+p.followed(), "okok")
+		})
 
 		t.Run("not one that may wait for a lock", func(t *testing.T) {
 			c.Healthy(t)

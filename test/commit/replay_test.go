@@ -32,11 +32,12 @@ create table bulk (v text);
 create table prices (item text primary key, price int);
 insert into prices select item, 1 from unnest('{same,changed,deleted}'::text[]) item;
 create unlogged table scratch (n int);
-create sequence ids;
+create sequence ids; create sequence spare;
 create function careful(level text) returns void language plpgsql as $$ begin perform set_config('default_transaction_isolation', level, false); end $$;
 create function stamp() returns trigger language plpgsql as $$ begin new.price := 7; return new; end $$;
 create table stamped (price int); create trigger stamp before insert on stamped for each row execute function stamp();
-grant all on bulk, prices, scratch, ids, stamped to public`
+create table jobs (id int primary key, state text); insert into jobs select g, 'new' from generate_series(10, 19) g;
+grant all on jobs, bulk, prices, scratch, ids, spare, stamped to public`
 
 var replays = []interrupted{
 	{name: "reads", want: replayed, before: []string{"Query begin", "Query select price from prices where item = 'same'"}},
@@ -55,12 +56,17 @@ var replays = []interrupted{
 	{name: "portal-and-cursor", want: replayed,
 		before: []string{"Query begin; declare c cursor for select generate_series(1, 3); fetch c", "Parse s select generate_series(4, 6) | Bind p s | Execute p 2 | Sync"},
 		next:   "Run fetch c | Execute p | Sync", wantRows: []string{"2", "6"}},
+	{name: "table-and-advisory-locks", want: replayed, before: []string{"Query begin; lock bulk in row exclusive mode", "Run select pg_advisory_xact_lock(1) | Sync"}},
 	{name: "copy", want: replayed, before: []string{"Query begin; copy prices from stdin | CopyData copied<09>4<0a> | CopyDone"},
 		next: "Query select price from prices where item = 'copied'", wantRows: []string{"4"}},
 	{name: "large-copy", want: replayed,
 		before: []string{"Query begin; copy bulk from stdin | until CopyInResponse", "CopyData <20000*many<0a>> | CopyData <20000*more<0a>> | CopyDone | until ReadyForQuery"},
 		next:   "Query select count(*) from bulk group by v", wantRows: []string{"20000", "20000"}},
 	{name: "unseen-sequence-value", want: replayed, before: []string{"Query begin; insert into prices values ('drawn', nextval('ids'))"}},
+	{name: "writes-by-key-or-by-condition", want: replayed, meanwhile: "insert into jobs values (30, 'done')", before: []string{"Query begin",
+		"Query update jobs set state = 'mine' where id = 19 and now() is not null", "Query delete from jobs where id between 18 and 19 and state = 'new'"}},
+	{name: "a-limit-that-returns-its-key", want: replayed, meanwhile: "insert into jobs values (31, 'done')",
+		before: []string{"Query begin; update jobs set state = 'mine' where id = (select id from jobs where id between 16 and 17 order by id limit 1) returning id"}},
 	{name: "read-committed-over-a-default", want: replayed,
 		before: []string{"Query set default_transaction_isolation = serializable", "Query begin isolation level read committed"}},
 
@@ -70,11 +76,24 @@ var replays = []interrupted{
 		meanwhile: "delete from prices where item = 'deleted'"},
 	{name: "count-in-the-tag-changed", want: notReplayed, before: []string{"Query begin", "Query update prices set price = 3 where item = 'late'"},
 		meanwhile: "insert into prices values ('late', 1)"},
+	{name: "a-limit-would-hit-another-row", want: notReplayed, forbidden: true, meanwhile: "insert into jobs values (1, 'new')",
+		before: []string{"Query begin", "Query update jobs set state = 'mine' where id = (select id from jobs where state = 'new' order by id limit 1 for update skip locked)"}},
+	{name: "a-subselect-would-hit-another-row", want: notReplayed, forbidden: true, meanwhile: "insert into jobs values (14000, 'new')",
+		before: []string{"Run begin | Run delete from jobs where id = (select max(id) from jobs where id % 14 = 0) | Sync"}},
+	{name: "a-copy-would-take-later-data", want: notReplayed, forbidden: true, meanwhile: "update jobs set state = 'later' where id = 15",
+		before: []string{"Query begin; prepare copy as insert into prices select state, id from jobs where id = 15", "Query execute copy"}},
+	{name: "a-count-was-not-shown", want: notReplayed, forbidden: true, meanwhile: "insert into jobs values (40, 'done')",
+		before: []string{"Query begin; with gone as (delete from jobs where id = 40) select 1"}},
+	{name: "its-own-trigger-would-read-later-data", want: notReplayed, forbidden: true, meanwhile: "update jobs set state = 'later' where id = 13",
+		admin: `create table fresh (v text); grant all on fresh to public; create function look() returns trigger language plpgsql as
+			$$ begin select state into new.v from jobs where id = 13; return new; end $$`,
+		before: []string{"Query begin; create trigger look before insert on fresh for each row execute function look()", "Query insert into fresh values ('')"}},
 	{name: "error-now-succeeds", want: notReplayed, before: []string{"Query begin; savepoint s; select * from soon", "Query rollback to s"},
 		meanwhile: "create table soon (); grant all on soon to public"},
 	{name: "notice-changed", want: notReplayed, before: []string{"Query begin; do $$ begin raise notice '%', gen_random_uuid(); end $$"}},
 	{name: "seen-sequence-value", want: notReplayed, before: []string{"Query begin; select nextval('ids')"},
 		meanwhile: "select setval('ids', 1000)"},
+	{name: "setval", want: notReplayed, forbidden: true, before: []string{"Query begin; select setval('spare', 5)"}},
 	{name: "seen-time", want: notReplayed, before: []string{"Query begin; select now()"}},
 	{name: "unlogged-table", want: notReplayed, forbidden: true, before: []string{"Query begin; insert into scratch values (1)"}},
 }
@@ -149,6 +168,9 @@ func TestOpenTransactionIsReplayedOrRefused(t *testing.T) {
 			}
 		}
 		for i, c := range cases {
+			if !kill { // the primary has freed its locks, and anybody may have had them
+				c.want, c.forbidden = notReplayed, true
+			}
 			t.Run(c.name, func(t *testing.T) {
 				c.finish(t, clients[i])
 				rows, sent := r.rows(t)[cuts[i].Tag], cuts[i].Carriers()
@@ -160,27 +182,59 @@ func TestOpenTransactionIsReplayedOrRefused(t *testing.T) {
 	})
 }
 
+// With no commit since, a write that reads other rows does the same again, and nobody can have had a lock.
+func TestMoreIsReplayedIfNothingHasBeenCommittedSince(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin := pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, replaySchema)
+		cases := []interrupted{
+			{name: "lock, overtaken", want: notReplayed, before: []string{"Query begin; lock scratch_pad"}},
+			{name: "notify", want: replayed, before: []string{"Query begin", "Query notify news"}, meanwhile: "insert into bulk values ('news')"},
+			{name: "copy", want: replayed, before: []string{"Query begin", "Query insert into prices select state, id from jobs where id = 15"},
+				next: "Query select item from prices where price = 15", wantRows: []string{"new"}},
+			{name: "subselect", want: replayed, before: []string{"Run begin | Run delete from jobs where id = (select max(id) from jobs) | Sync"}},
+			{name: "lock", want: replayed, before: []string{"Query select pg_sleep(0.2)", "Query begin", "Query lock stamped"},
+				next: "Query set transaction isolation level serializable; select 'on'", wantRows: []string{"on"}},
+		}
+		admin.Exec(t, "create table scratch_pad ()")
+		var clients []*pgtest.Client
+		for _, c := range cases {
+			client := pgtest.Connect(t, r.DSN(0))
+			for _, step := range c.before {
+				_, err := client.Must(step)
+				testkit.Must(t, err)
+			}
+			admin.Exec(t, c.meanwhile)
+			clients = append(clients, client)
+		}
+		r.KillPrimary(t)
+		for i, c := range cases {
+			t.Run(c.name, func(t *testing.T) { c.finish(t, clients[i]) })
+		}
+	})
+}
+
 func (c interrupted) finish(t *testing.T, client *pgtest.Client) {
 	if c.next == "" {
 		c.next, c.wantRows = "Query select 'on'", []string{"on"}
 	}
 	replies, err := client.Do(c.next)
 	testkit.Must(t, err)
-	wantTag := "COMMIT"
+	wantEnd := []string{"CommandComplete COMMIT", "ReadyForQuery I"}
 	if c.want == notReplayed {
-		wantTag = "ROLLBACK"
+		wantEnd = []string{"ErrorResponse " + notReplayed, "ReadyForQuery I"}
 		if got := replies.Brief(); !slices.Equal(got, []string{"ErrorResponse " + notReplayed, "ReadyForQuery E"}) {
 			t.Fatalf("want 40001 and a failed transaction, got\n%s", replies)
 		}
-		if replies, err = client.Do(insertText); err != nil || replies.Failure() != "ERROR 25P02" {
+		if replies, err = client.Do(insertText); err != nil || replies.Failure() != notReplayed {
 			t.Fatalf("the failed transaction went on: %v\n%s", err, replies)
 		}
 	} else if client.Status != 'T' || !slices.Equal(replies.Of("DataRow"), c.wantRows) ||
 		replies.Of("NoticeResponse") != nil || replies.Of("ParameterStatus") != nil {
 		t.Fatalf("want the rows %q and nothing else, got\n%s", c.wantRows, replies)
 	}
-	if replies, err = client.Must("Query commit"); err != nil || !slices.Equal(replies.Of("CommandComplete"), []string{wantTag}) {
-		t.Fatalf("COMMIT should answer %s: %v\n%s", wantTag, err, replies)
+	if replies, err = client.Do("Query commit"); err != nil || !slices.Equal(replies.Brief(), wantEnd) {
+		t.Fatalf("COMMIT should answer %q: %v\n%s", wantEnd, err, replies)
 	}
 	client.Exec(t, "select 1")
 }
@@ -202,6 +256,10 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 		failure string
 	}{
 		{"read", []string{"Query " + steady + first}, 0, ""},
+		{"in a block that only reads", []string{"Query begin; " + steady + first}, 0, ""},
+		{"copy out in a block that only reads", []string{"Query begin; copy (" + steady + ") to stdout | until 100 CopyData"}, 0, ""},
+		{"diverging in a block that only reads", []string{"Query begin; " + random + first}, 0, notReplayed},
+		{"repeatable read that only reads", []string{"Query begin isolation level repeatable read; select 1", "Query " + steady + first}, 0, notReplayed},
 		{"in a block", []string{begin, "Query " + steady + first}, 1, ""},
 		{"extended", []string{"Run begin | Run " + write + " | Run " + steady + " | Sync" + first}, 1, ""},
 		{"copy out", []string{begin, "Query copy (" + steady + ") to stdout | until 100 CopyData"}, 1, ""},
@@ -220,6 +278,9 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 		var cuts []*pgtest.Cut
 		var checks []func()
 		for slot, c := range cases {
+			if !kill && c.written > 0 { // the primary has freed its locks
+				c.written, c.failure = 0, notReplayed
+			}
 			client := pgtest.Connect(t, r.slotDSN(t, slot))
 			usual := run(client, slices.Concat(c.steps, rest), "warm")
 			cut := r.tap.CutTagged(pgtest.ToProxy, rows/2)

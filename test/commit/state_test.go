@@ -46,6 +46,9 @@ func TestWhatOutlivesARollbackIsNotLostSilently(t *testing.T) {
 				if a.err != nil || err != nil || ran && !slices.Equal(checked.Of("DataRow"), []string{c.row}) && !strings.Contains(all.String(), c.loss) {
 					t.Errorf("%s: %v, %v\n%s\n%s", a, a.err, err, all, a.cut.Trail())
 				}
+				if text := checked.String(); strings.Contains(text, session.Lost) && !strings.Contains(text, "55000") {
+					t.Errorf("%s: a lost value is not reported as 55000:\n%s", a, text)
+				}
 			})
 		}
 	})
@@ -62,12 +65,28 @@ func TestACutCommitReportsNoOlderSetting(t *testing.T) {
 	})
 }
 
+func TestANoticeAheadOfAWriteTellsOfNoLock(t *testing.T) {
+	warned := shape{name: "warned", steps: []string{"Run set local datestyle = 'SQL, MDY' | " + insertBound + " | Run set work_mem = '5MB' | Sync"}}
+	eachRig(t, func(t *testing.T, r *rig) {
+		r.cutEach(t, pgtest.ToServer, "select 1", warned, func(a *attempt, _ *pgtest.Client) {
+			if a.replies.Failure() == notReplayed && !slices.Contains(a.replies.Of("CommandComplete"), "INSERT 0 1") {
+				t.Errorf("%s was not replayed:\n%s\n%s", a, a.replies, a.cut.Trail())
+			}
+		})
+	})
+}
+
 // cutEachReply runs a shape once for each of its replies, in a new session that starts with setup.
 func (r *rig) cutEachReply(t *testing.T, setup string, s shape, check func(*attempt, *pgtest.Client)) {
+	r.cutEach(t, pgtest.ToProxy, setup, s, check)
+}
+
+func (r *rig) cutEach(t *testing.T, direction pgtest.Direction, setup string, s shape, check func(*attempt, *pgtest.Client)) {
+
 	for after, fired := 0, true; fired; after++ {
 		client := pgtest.Connect(t, r.DSN(0))
 		client.Exec(t, setup)
-		a := &attempt{shape: s, direction: pgtest.ToProxy, after: after, done: make(chan struct{})}
+		a := &attempt{shape: s, direction: direction, after: after, done: make(chan struct{})}
 		a.cut = r.tap.CutTagged(a.direction, after)
 		a.commit = func(tag string) (pgtest.Replies, error) { return runAll(client, s.steps, tag) }
 		if fired = a.start(); fired {

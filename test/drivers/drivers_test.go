@@ -54,6 +54,9 @@ func clients(t *testing.T, version int) map[string]client {
 		"django":     program(python, "-B", "django/main.py"),
 		"node":       program("node", "node/main.js"),
 		"jdbc":       program("java", "-ea", "-cp", jdbcJar, "WithJdbc.java"),
+		"pdo":        program("php", "with_pdo.php"),
+		"dbi":        program("perl", "with_dbi.pl"),
+		"rails":      program("ruby", "with_rails.rb"),
 		"pgx":        withPgx,
 		"libpq":      withLibpq,
 	}

@@ -25,19 +25,12 @@ import (
 // knownDifferences are the tests of pgx that pass directly and may fail
 // through a proxy. docs/compatibility.md gives the reason for each.
 var knownDifferences = slices.Concat(tooLong, []string{
-	"pgconn.TestConnPing", "pgx.TestFatalRxError", "pgx.TestFatalTxError",
-	"pgxpool.TestPoolAcquireChecksIdleConns", "stdlib.TestCheckIdleConn",
-	"pgx.TestBeginTxFatalErrorKillsConn", "pgxpool.TestConnDestroyedWhenBeginFailsFatally",
-	"pgx.TestPrepareHandlesTimeoutBetweenParseAndDescribe", "pgx.TestPrepareWithDigestedNameHandlesTimeoutBetweenParseAndDescribe",
-	"stdlib.TestConnMultiplePrepareAndDeallocate",
 	"pgx.TestConnect2CleanupAndSetupNotifications",
 	"pgconn.TestConnectProtocolVersion32",
 })
 
 // tooLong are the known differences that would take minutes, and so are not run through a proxy.
-var tooLong = []string{
-	"pgconn.TestConnCheckConn", "pgconn.TestConnCopyFromConnectionTerminated", "pgx.TestListenNotifyWhileBusyIsSafe",
-}
+var tooLong = []string{"pgx.TestListenNotifyWhileBusyIsSafe"}
 
 // What pgx's own set-up script creates, less the roles for kinds of login that the run does not use.
 var pgxSetup = []string{

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -106,22 +107,25 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 		}
 		execute(t, conns[0], "CREATE TABLE counter (n int)", "INSERT INTO counter VALUES (0)")
 		standbys := cluster.Standbys(t)
-		late, healthy := testkit.Connect(t, standbys[0].DSN), testkit.Connect(t, standbys[1].DSN)
+		late := testkit.Connect(t, standbys[0].DSN)
 		testkit.Eventually(t, "the table reaches the late replica", func() error {
 			return late.QueryRow(testkit.Context(t), "SELECT n FROM counter").Scan(new(int))
 		})
-		execute(t, late, "ALTER SYSTEM SET recovery_min_apply_delay = '2s'", "SELECT pg_reload_conf()")
+		// A delay that the agent can see would keep all reads from it.
+		replay := number(t, late, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'")
+		testkit.Must(t, syscall.Kill(replay, syscall.SIGSTOP))
+		defer syscall.Kill(replay, syscall.SIGCONT) //nolint:errcheck // it took the first signal
 
-		healthyPort := number(t, healthy, "SELECT inet_server_port()")
 		writes, byHealthy := 0, 0
 		for start := time.Now(); time.Since(start) < 3*time.Second; writes++ {
 			execute(t, conns[writes%proxies], "UPDATE counter SET n = n + 1")
-			var seen, port int
-			testkit.Must(t, conns[(writes+1)%proxies].QueryRow(testkit.Context(t), "SELECT n, inet_server_port() FROM counter").Scan(&seen, &port))
+			var seen int
+			var node string
+			testkit.Must(t, conns[(writes+1)%proxies].QueryRow(testkit.Context(t), "SELECT n, current_setting('holdfast.node') FROM counter").Scan(&seen, &node))
 			if seen != writes+1 {
-				t.Fatalf("the server on port %d showed %d after write %d was acknowledged", port, seen, writes+1)
+				t.Fatalf("%s showed %d after write %d was acknowledged", node, seen, writes+1)
 			}
-			if port == healthyPort {
+			if node == standbys[1].Name {
 				byHealthy++
 			}
 		}

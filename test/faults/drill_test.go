@@ -38,6 +38,9 @@ func runDrill(t *testing.T, version int, args ...string) *report.Report {
 	t.Helper()
 	dir := testkit.Dir(t)
 	cluster, result := filepath.Join(dir, "cluster"), filepath.Join(dir, "report.json")
+	if at := slices.Index(args, "--dir"); at >= 0 {
+		cluster = args[at+1]
+	}
 	args = slices.Concat([]string{"drill", "--dir", cluster, "--json", result}, engineFlags(t, version), args)
 	output, err := testkit.Command(t, testkit.Binary(t), args...).CombinedOutput()
 	t.Logf("holdfast %s\n%s", strings.Join(args, " "), output)
@@ -94,7 +97,7 @@ func checkImpact(t *testing.T, f report.Fault) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	const core = "crash-primary,kill-primary-host,freeze-primary-host,crash-winner,lose-tail,cancel-commits,strand-minority,strand-unattended-primary,old-witness-disk"
-	played := []string{tailFaults}
+	played := []string{tailFaults, fault.HazardGroup}
 	for _, c := range []struct {
 		name              string
 		version, replicas int
@@ -117,9 +120,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			r := runDrill(t, c.version, "--faults", c.faults, "--replicas", fmt.Sprint(c.replicas), "--duration", "1s", "--calm", "300ms",
-				"--mix", "busy", fmt.Sprint("--varied=", c.version != builtin), "--think", "3ms", "--sessions", "150", "--backends", fmt.Sprint(c.backends), "--rate", sized(800))
+				"--mix", "busy", fmt.Sprint("--varied=", c.version != builtin), "--hazards", "reread", "--think", "3ms", "--sessions", "150", "--backends", fmt.Sprint(c.backends), "--rate", sized(800))
 			for _, f := range r.Faults {
 				checkImpact(t, f)
+			}
+			if r.ReplicaReads == 0 {
+				t.Error("no read went to a replica")
 			}
 		})
 	}
@@ -127,6 +133,63 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		if !among(t, f.Name, played) {
 			t.Errorf("no test plays %s", f.Name)
 		}
+	}
+}
+
+func TestTheDrillTellsWhereReadsWent(t *testing.T) {
+	t.Parallel()
+	for _, onReplicas := range []bool{false, true} {
+		t.Run(fmt.Sprint("replica_reads=", onReplicas), func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "holdfast.toml")
+			testkit.Must(t, os.WriteFile(path, fmt.Append(nil, "[proxy]\nreplica_reads = ", onReplicas), 0o600))
+			r := runDrill(t, builtin, "--config", path, "--faults", "none", "--duration", "1s", "--mix", "busy", "--sessions", "40", "--rate", "400")
+			if !r.ReadsCounted || (r.ReplicaShare > 0) != onReplicas {
+				t.Errorf("%.2f of the reads are said to be on replicas; counted: %t", r.ReplicaShare, r.ReadsCounted)
+			}
+		})
+	}
+}
+
+// Applications ignore errors, guard work with locks, keep ids and give up on commits.
+func TestPromisesHoldForRiskyHabits(t *testing.T) {
+	t.Parallel()
+	for name, version := range map[string]int{"builtin": builtin, "postgres": 18} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runDrill(t, version, "--faults", fault.HazardGroup+",freeze-proxy-across-failover", "--duration", "1s", "--calm", "500ms",
+				"--mix", "busy", "--think", "3ms", "--sessions", "60", "--backends", "300", "--rate", sized(400))
+			for _, h := range history.Hazards() {
+				if played := r.Hazards[h.String()]; version == builtin && h.NeedsPostgres() {
+					if played != nil || !slices.Contains(r.LeftOut, h.String()) {
+						t.Errorf("the report does not say that %s was left out", h)
+					}
+				} else if played == nil || played.Acknowledged == 0 {
+					t.Errorf("no operation of %s succeeded", h)
+				}
+			}
+		})
+	}
+}
+
+// A trial has none of these settings, and a failover must not care.
+func TestPromisesHoldWithAProductionServersSettings(t *testing.T) {
+	t.Parallel()
+	for _, version := range testkit.Versions {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			cluster := filepath.Join(testkit.Dir(t), "cluster")
+			r := runDrill(t, version, "--production", "--hazards", "all", "--dir", cluster, "--faults", "crash-primary,kill-primary-host,switchover",
+				"--duration", "1s", "--calm", "300ms", "--mix", "busy", "--varied", "--think", "3ms", "--sessions", "100", "--rate", sized(800))
+			for _, f := range r.Faults {
+				checkImpact(t, f)
+			}
+			for _, trace := range []string{"archive/*.history", "db?/data/log/*.csv", "db?/data/pg_stat*/*pg_stat_statements.stat"} {
+				if found, _ := filepath.Glob(filepath.Join(cluster, trace)); len(found) == 0 {
+					t.Errorf("the settings left no %s", trace)
+				}
+			}
+		})
 	}
 }
 
@@ -185,6 +248,8 @@ func TestDrillRefusesBadArguments(t *testing.T) {
 		"--drivers jdbc":           "unknown driver",
 		"--rate NaN":               "the rate must be",
 		"--replicas 1":             "two replicas or more",
+		"--production":             "need --engine postgres",
+		"--hazards lock":           "unknown hazard",
 		"load":                     "--dsn",
 		"merge " + used + "/none":  "no such file",
 		"--dir " + used:            "is not empty",

@@ -3,6 +3,7 @@ package faults_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdfast/internal/config"
+	"holdfast/internal/control"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -61,6 +63,7 @@ func TestAStandbysBackendWritesOnceItIsPromoted(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, dsn := startWorker(t, local.Options{PGBin: testkit.PGBin(t, version)})
 		conn := testkit.Connect(t, dsn)
+		execute(t, conn, "SET holdfast.pids = backend")
 		// On a starved machine a standby can drop out for a moment, and its backends with it.
 		const tries = 3
 		for range tries {
@@ -83,6 +86,28 @@ func TestAStandbysBackendWritesOnceItIsPromoted(t *testing.T) {
 	})
 }
 
+// leaseEnd asks the primary's agent until when a proxy may count on it. How much is left depends on its last heartbeat.
+func leaseEnd(t *testing.T, cluster *testkit.Cluster) time.Time {
+	status, err := cluster.Control().Status(testkit.Context(t))
+	testkit.Must(t, err)
+	view := control.View{Epoch: status.Epoch, Primary: status.Primary}
+	for _, n := range status.Nodes {
+		view.Nodes = append(view.Nodes, control.Node{Name: n.Name, AgentAddr: n.AgentAddr})
+	}
+	conn, err := cluster.Control().DialFrontier(testkit.Context(t), view, new(net.Dialer).DialContext)
+	testkit.Must(t, err)
+	defer conn.Close()
+	asked, reply := time.Now(), make([]byte, 4096)
+	_, err = conn.Write(control.AppendFrontierRequest(nil, control.FrontierRequest{}))
+	testkit.Must(t, err)
+	n, err := conn.Read(reply)
+	testkit.Must(t, err)
+	var frontier control.Frontier
+	_, err = control.ParseFrontier(reply[:n], &frontier)
+	testkit.Must(t, err)
+	return asked.Add(frontier.Lease)
+}
+
 // The old primary's lease, made long here, keeps the winner's epoch from opening.
 func TestProxiesLogInToTheWinnerButSendNothingUntilItsEpochOpens(t *testing.T) {
 	const lease, writers = 5 * time.Second, 20
@@ -96,15 +121,18 @@ func TestProxiesLogInToTheWinnerButSendNothingUntilItsEpochOpens(t *testing.T) {
 		conns = append(conns, testkit.Connect(t, dsn))
 	}
 	primary, standbys := cluster.PrimaryNode(t), cluster.Standbys(t)
-	died := time.Now()
+	leaseEnds := leaseEnd(t, cluster)
+	if left := time.Until(leaseEnds); left < lease/2 {
+		t.Fatalf("only %s of the lease are left", left)
+	}
 	testkit.Must(t, syscall.Kill(primary.AgentPID, syscall.SIGKILL))
 	local.KillServer(primary.DataDir)
 	var writing errgroup.Group
 	for _, conn := range conns {
 		writing.Go(func() error {
 			_, err := conn.Exec(testkit.Context(t), "INSERT INTO t VALUES (1)")
-			if took := time.Since(died); err == nil && took < lease*9/10 {
-				return fmt.Errorf("a write was answered after %s", took)
+			if early := time.Until(leaseEnds); err == nil && early > 0 {
+				return fmt.Errorf("a write was answered %s before the old lease ended", early)
 			}
 			return err
 		})
@@ -134,10 +162,14 @@ func TestProxiesLogInToTheWinnerButSendNothingUntilItsEpochOpens(t *testing.T) {
 // that commit, and has the proxy's connections from before.
 func TestAStandbyThatIsAheadOfTheForkIsNotReadThroughItsOldBackends(t *testing.T) {
 	t.Parallel()
-	cluster, dsn := startWorker(t, local.Options{PGBin: testkit.PGBin(t, 18), Replicas: 4})
+	cluster, dsn := startWorker(t, local.Options{PGBin: testkit.PGBin(t, 18), Replicas: 4, NoRestart: true})
 	conn, primary, ahead := testkit.Connect(t, dsn), cluster.PrimaryNode(t), cluster.Standbys(t)[0]
 	writer, witness := testkit.Connect(t, primary.DSN), testkit.Connect(t, ahead.DSN)
 	warmStandbys(t, cluster, conn)
+	readers := []*pgx.Conn{conn}
+	for range 15 {
+		readers = append(readers, testkit.Connect(t, dsn))
+	}
 
 	testkit.StopSenders(t, primary.DSN, "application_name NOT LIKE '"+ahead.Name+"@%'")
 	lost := writer.PgConn().Exec(testkit.Context(t), "INSERT INTO t VALUES (1)")
@@ -147,35 +179,38 @@ func TestAStandbyThatIsAheadOfTheForkIsNotReadThroughItsOldBackends(t *testing.T
 	testkit.Must(t, syscall.Kill(ahead.AgentPID, syscall.SIGSTOP))
 	thaw := sync.OnceFunc(func() { testkit.Must(t, syscall.Kill(ahead.AgentPID, syscall.SIGCONT)) })
 	defer thaw()
+	testkit.Must(t, syscall.Kill(primary.AgentPID, syscall.SIGKILL)) // or it may be back in time to hand the commit to the winner
 	local.KillServer(primary.DataDir)
 	if lost.Close() == nil {
 		t.Fatal("the commit was acknowledged")
 	}
 
-	// Each read stands alone, so it goes to whichever standby the proxy trusts. The
-	// pauses keep it there: the primary would serve a lone client that made none.
-	paused := time.Now()
-	read := func() (port int) {
-		if time.Since(paused) > 500*time.Millisecond {
-			time.Sleep(60 * time.Millisecond)
-			paused = time.Now()
+	// A lone client keeps to one backend. Several at once take all that the proxy trusts.
+	read := func() []string {
+		nodes := make([]string, len(readers))
+		var reading errgroup.Group
+		for i, reader := range readers {
+			reading.Go(func() error {
+				var rows int
+				err := reader.QueryRow(testkit.Context(t), "SELECT count(*), current_setting('holdfast.node') FROM t").Scan(&rows, &nodes[i])
+				if rows != 0 {
+					return fmt.Errorf("%s showed a commit that the failover had lost", nodes[i])
+				}
+				return err
+			})
 		}
-		var rows int
-		testkit.Must(t, conn.QueryRow(testkit.Context(t), "SELECT count(*), inet_server_port() FROM t").Scan(&rows, &port))
-		if rows != 0 {
-			t.Fatalf("the server on port %d showed a commit that the failover had lost", port)
-		}
-		return port
+		testkit.Must(t, reading.Wait())
+		return nodes
 	}
 	cluster.PrimaryNode(t)
 	for start := time.Now(); time.Since(start) < 1500*time.Millisecond; {
 		read()
 	}
-	itsPort := number(t, witness, "SELECT inet_server_port() FROM t") // it still has the row
+	number(t, witness, "SELECT n FROM t") // it still has the row
 	thaw()
 	testkit.Eventually(t, "the rewound standby serves reads", func() error {
 		for range 100 {
-			if read() == itsPort {
+			if slices.Contains(read(), ahead.Name) {
 				return nil
 			}
 		}

@@ -52,7 +52,7 @@ func TestConsole(t *testing.T) {
 		testkit.Must(t, err)
 		for line := range strings.Lines(psql("SHOW HELP;")) {
 			if view, _, _ := strings.Cut(line, "|"); strings.HasPrefix(view, "SHOW") {
-				if output := psql(view); strings.Contains(output, f.Secret.Reveal()) || strings.Contains(output, "|"+password+"|") {
+				if output := psql(view); strings.Contains(output, f.Proxy.Credential.Reveal()) || strings.Contains(output, "|"+password+"|") {
 					t.Errorf("%s shows a secret:\n%s", view, output)
 				}
 			}
@@ -61,7 +61,7 @@ func TestConsole(t *testing.T) {
 
 	t.Run("views follow the sessions", func(t *testing.T) {
 		clerk := testkit.Connect(t, dsn(t, c.DSN(0), "clerk", "", "application_name=billing"))
-		run(t, clerk, "create temp table scratch (n int)")
+		run(t, clerk, "set holdfast.pids = backend", "create temp table scratch (n int)")
 		pid, primary := value(t, clerk, "select pg_backend_pid()"), c.PrimaryNode(t).Name
 		shows(t, admin, "show pinned", "user=clerk", "application_name=billing", "remote_pid="+pid, "node="+primary)
 		shows(t, admin, "show servers", "user=clerk", "remote_pid="+pid, "clients=1")

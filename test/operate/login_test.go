@@ -199,13 +199,21 @@ func TestFailoverAfterAPasswordChange(t *testing.T) {
 	owner := testkit.Connect(t, c.DSN(0))
 	run(t, owner, "create user renewed password 'secret'", "create user stale password 'secret'")
 	renewed, stale := testkit.Connect(t, dsn(t, c.DSN(0), "renewed", "")), testkit.Connect(t, dsn(t, c.DSN(0), "stale", ""))
-	run(t, owner, "alter user renewed password 'next'", "alter user stale password 'next'")
+	run(t, owner, "create user barred password 'secret'", "set password_encryption = md5", "create user hashed password 'secret'", "reset password_encryption")
+	barred, hashed := testkit.Connect(t, dsn(t, c.DSN(0), "barred", "")), testkit.Connect(t, dsn(t, c.DSN(0), "hashed", ""))
+	run(t, owner, "alter user renewed password 'next'", "alter user stale password 'next'", "alter user hashed password 'next'", "alter user barred password 'next' nologin")
 	testkit.Connect(t, dsn(t, c.DSN(0), "renewed", "", "password=next"))
 
 	c.KillPrimary(t)
 	const write = "select pg_current_xact_id()"
-	run(t, renewed, write)
-	if _, err := stale.Exec(testkit.Context(t), write); sqlState(err) != "08006" {
-		t.Errorf("a session whose user has not logged in again got %v", err)
+	for conn, user := range map[*pgx.Conn]string{renewed: "renewed", stale: "stale", hashed: "hashed"} {
+		run(t, conn, write, "reset session authorization")
+		if got := value(t, conn, "select session_user"); got != user {
+			t.Errorf("the session of %s is now of %s", user, got)
+		}
+	}
+	refused(t, dsn(t, c.DSN(0), "stale", ""), "28P01")
+	if _, err := barred.Exec(testkit.Context(t), write); sqlState(err) != "08006" {
+		t.Errorf("a session whose role may no longer log in got %v", err)
 	}
 }

@@ -120,6 +120,21 @@ func TestRollingUpgradeFailsNoTransaction(t *testing.T) {
 	}
 }
 
+func TestUpgradeKeepsTheDefaultsOfALogin(t *testing.T) {
+	t.Parallel()
+	in := startInstallation(t, local.Options{Proxies: 1, Replicas: testkit.None})
+	direct := testkit.Connect(t, in.PrimaryNode(t).DSN)
+	run(t, direct, "create role shop login password 'secret'", "alter role shop set search_path = one", "alter role shop set idle_session_timeout = '1h'")
+	conn := testkit.Connect(t, dsn(t, in.DSN(0), "shop", ""))
+	run(t, direct, "alter role shop reset all", "alter role shop set work_mem = '9MB'")
+	in.upgradeFully(0)
+	run(t, conn, "reset all")
+	const reading = "select concat_ws(' ', current_setting('search_path'), current_setting('work_mem'), current_setting('idle_session_timeout'))"
+	if got := value(t, conn, reading); got != "one 4MB 1h" {
+		t.Errorf("its settings are %s", got)
+	}
+}
+
 func TestUpgradeMovesTheWholeSession(t *testing.T) {
 	t.Parallel()
 	for _, sslmode := range sslmodes {
@@ -140,6 +155,7 @@ func TestUpgradeMovesTheWholeSession(t *testing.T) {
 			}
 			prepare(conn, "day", "select '1/2/2000'::date")
 			prepare(conn, "last", "select currval('loads_id_seq')")
+			prepare(conn, "pid", "select pid from pg_stat_activity where pid = pg_backend_pid()")
 			prepare(conn, "wide", "select * from wide")
 			prepare(conn, "same", "select id from loads")
 			prepare(other, "same", "select id from loads")
@@ -164,6 +180,7 @@ func TestUpgradeMovesTheWholeSession(t *testing.T) {
 				}
 			}
 			execute(conn, "", "unnamed")
+			execute(conn, "pid", fmt.Sprint(conn.PgConn().PID()))
 			execute(conn, "day", "2000-02-01")
 			execute(conn, "last", "1")
 			execute(conn, "wide", "0A000")
@@ -307,7 +324,10 @@ func TestFailedUpgradeLeavesTheProxyServing(t *testing.T) {
 	}
 
 	// This one starts, and finds out only from the agents.
-	reconfigure(t, in.Cluster, func(f *config.File) { f.Secret = config.Secret(strings.Repeat("wrong", 8)) })
+	reconfigure(t, in.Cluster, func(f *config.File) {
+		f.Secret = config.Secret(strings.Repeat("wrong", 8))
+		testkit.Must(t, f.ForProxy())
+	})
 	refused("no primary could be reached.*upgrade refused")
 	if now := in.Info().Proxies[0].PID; now != pid {
 		t.Errorf("process %d has become %d", pid, now)

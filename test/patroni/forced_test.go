@@ -50,7 +50,8 @@ func TestForcedFailoverServesNobodyUntilTheLossIsAccepted(t *testing.T) {
 		}
 		return r.rest(behind, http.MethodPost, "/failover", fmt.Sprintf(`{"candidate": %q}`, behind.Name))
 	})
-	// Its log is ahead of the fork. A clone keeps the test from depending on Patroni's rewind.
+	// Its log is ahead of the fork, but its control file is not, and Patroni 3.0 may judge by
+	// that alone and never rewind it. So it is cloned.
 	testkit.Must(t, os.RemoveAll(standby.DataDir))
 	testkit.Must(t, standby.Start())
 	testkit.Eventually(t, "it to have a synchronous standby", func() error {

@@ -24,6 +24,7 @@ import (
 
 	"holdfast/internal/config"
 	"holdfast/internal/control"
+	"holdfast/internal/control/client"
 	"holdfast/internal/local"
 	"holdfast/internal/peers"
 	"holdfast/internal/testkit"
@@ -45,7 +46,7 @@ type rig struct {
 	binary    string
 	dsns      []string
 	processes map[string]*peers.Process
-	agents    *control.Client
+	agents    *client.Client
 	links     links
 }
 
@@ -71,7 +72,7 @@ func start(t *testing.T) *rig {
 		f.Nodes = append(f.Nodes, config.Node{Name: m.Name, SQL: m.URL.Host, Agent: testkit.Addr(port + 10 + i), Patroni: "http://" + m.API})
 		names = append(names, m.Name)
 	}
-	r.agents, err = control.NewClient(f.Control(slog.New(slog.DiscardHandler)))
+	r.agents, err = client.New(f.Control(slog.New(slog.DiscardHandler)))
 	testkit.Must(t, err)
 	t.Cleanup(r.agents.Close)
 	for i := range proxies {
@@ -89,7 +90,11 @@ func start(t *testing.T) *rig {
 		for _, n := range f.Nodes {
 			f.Routes[n.Agent] = r.links.open(t, name, n.Name, n.Agent)
 		}
-		text, err := f.Marshal()
+		own := *f
+		if i >= members {
+			testkit.Must(t, own.ForProxy())
+		}
+		text, err := own.Marshal()
 		testkit.Must(t, err)
 		testkit.Must(t, os.WriteFile(r.path(name, ".toml"), text, 0o600))
 		r.launch(name)

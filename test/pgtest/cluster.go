@@ -15,7 +15,11 @@ import (
 func StartTapped(t testkit.T, options local.Options) (*testkit.Cluster, *Tap) {
 	tap := &Tap{}
 	t.Cleanup(tap.Close)
+	configure := options.Configure
 	options.Configure = func(member string, f *config.File) {
+		if configure != nil {
+			configure(member, f)
+		}
 		if !strings.HasPrefix(member, "proxy") {
 			return
 		}

@@ -93,19 +93,29 @@ func TestSessionStateHoldsNoBackend(t *testing.T) {
 }
 
 func TestBackendKeepsABoundedNumberOfStatements(t *testing.T) {
-	const statements = 3000
+	const statements, limit = 3000, 500
 	t.Parallel()
 	_, _, dsn := startSmall(t, 18, 10)
 	client := pgtest.Connect(t, dsn)
+	// pg_prepared_statements describes the session, so the backend's are counted by their memory.
+	wantBounded := func() {
+		t.Helper()
+		kept, err := strconv.Atoi(client.Exec(t, "select count(*) from pg_backend_memory_contexts where name = 'CachedPlanSource' and txid_current() > 0")[0])
+		if testkit.Must(t, err); kept < limit/2 || kept > limit+limit/10 {
+			t.Errorf("the backend has %d statements, and its limit is %d", kept, limit)
+		}
+	}
 	client.Exec(t, "begin", "select txid_current()") // one backend throughout
 	for i := range statements {
 		wantRows(t, client, inSlot("Parse s@ select @ | Call s@ | Sync", i), strconv.Itoa(i))
 	}
+	wantBounded()
 	client.Exec(t, "commit")
 	for i := range statements {
 		wantRows(t, client, inSlot("Call s@ | Run select 1 where txid_current() < 0 | Sync", i), strconv.Itoa(i))
 	}
-	wantRows(t, client, fmt.Sprintf("Query select count(*) < %d / 2 from pg_prepared_statements", statements), "t")
+	wantBounded()
+	wantRows(t, client, "Query select count(*) from pg_prepared_statements", strconv.Itoa(statements))
 }
 
 func TestLostStateEndsTheSessionAndIsNamed(t *testing.T) {
@@ -178,7 +188,7 @@ func TestWorkOnAnotherServerIsNeverRepeated(t *testing.T) {
 }
 
 // The read waits on a standby, for a lock that the primary has handed down, while it holds one on t.
-func TestReadOnlyTransactionOutlivesItsStandbyBackend(t *testing.T) {
+func TestReadOutlivesItsStandbyBackend(t *testing.T) {
 	const waiting = "select pid from pg_stat_activity where wait_event_type = 'Lock' and application_name = 'reader'"
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
@@ -195,7 +205,7 @@ func TestReadOnlyTransactionOutlivesItsStandbyBackend(t *testing.T) {
 			testkit.Eventually(t, "the read to run on a standby", func() error {
 				gate.Exec(t, "begin; lock table gate")
 				pgtest.Exec(t, dsn, "update t set id = 1") // which flushes the lock's record too
-				client.Exec(t, "set application_name = reader", "begin read only", "select id from t")
+				client.Exec(t, "set application_name = reader")
 				_, err := client.Do("Query select id from t, gate | until nothing")
 				testkit.Must(t, err)
 				testkit.Eventually(t, "the read to wait", func() error {
@@ -211,7 +221,7 @@ func TestReadOnlyTransactionOutlivesItsStandbyBackend(t *testing.T) {
 					return nil
 				}
 				gate.Exec(t, "rollback")
-				wantRows(t, client, "Query commit | until 2 ReadyForQuery", "1")
+				wantRows(t, client, "until ReadyForQuery", "1")
 				return errors.New("it ran on the primary")
 			})
 			fault(standby, pid)
@@ -222,7 +232,7 @@ func TestReadOnlyTransactionOutlivesItsStandbyBackend(t *testing.T) {
 				return nil
 			})
 			gate.Exec(t, "rollback")
-			wantRows(t, client, "Query commit | until 2 ReadyForQuery", "1")
+			wantRows(t, client, "until ReadyForQuery", "1")
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -38,8 +39,49 @@ type trial struct {
 	*rig
 	steps      []string
 	slot       int
-	allowed    []string // errors that a fault may cause
+	allowed    []string       // errors that a fault may cause
+	losesLocks *regexp.Regexp // the statements whose locks the fault may cost their transaction
 	beforeStep func(i int)
+}
+
+var (
+	takesAnyLock   = regexp.MustCompile(`insert|update|delete|bump|from stdin|lock table|do \$\$`)
+	takesTableLock = regexp.MustCompile(`lock table`)
+	prepares       = regexp.MustCompile(`Parse |prepare `)
+	runsPrepared   = regexp.MustCompile(`Call |Execute |execute `)
+)
+
+// ranIn returns the text of the steps from began up to end, and of what they may have run by name.
+func (p trial) ranIn(began, end int) string {
+	ran := strings.Join(p.steps[began:end], "\n")
+	if runsPrepared.MatchString(ran) {
+		for _, step := range p.steps[:began] {
+			if prepares.MatchString(step) {
+				ran += "\n" + step
+			}
+		}
+	}
+	return ran
+}
+
+// allowedIn returns the errors that may end the transaction which runs from step began to step now.
+// A step that fails directly frees the locks of those before it, and the fault may come before the client hears that.
+func (p trial) allowedIn(began, now int, failsDirectly bool) []string {
+	allowed, ran := slices.Clone(p.allowed), p.ranIn(began, now+1)
+	if p.losesLocks == nil {
+		return allowed
+	}
+	earlier := ran
+	if commitsOnlyAtItsEnd(p.steps[now]) {
+		earlier = p.ranIn(began, now)
+	}
+	if p.losesLocks.MatchString(ran) || failsDirectly && takesAnyLock.MatchString(earlier) {
+		allowed = append(allowed, locksLost)
+	}
+	if strings.Contains(ran, "bump") { // whose count of rows is not shown
+		allowed = append(allowed, rowsChanged)
+	}
+	return allowed
 }
 
 // run returns the allowed error that ended the program, or a difference.
@@ -55,8 +97,11 @@ func (p trial) run(t *testing.T) (ending, problem string) {
 		sessions[i] = client
 	}
 	direct, proxied := sessions[0], sessions[1]
+	began := 0
 	for i, text := range p.steps {
-		p.beforeStep(i)
+		if p.beforeStep(i); direct.Status == 'I' {
+			began = i
+		}
 		text, conditional := strings.CutPrefix(text, ifFailed)
 		if conditional && direct.Status != 'E' {
 			continue
@@ -81,7 +126,7 @@ func (p trial) run(t *testing.T) (ending, problem string) {
 		if len(p.allowed) > 0 && tookASetting(proxied, got, want) {
 			return stateLost, ""
 		}
-		failure, ok := faultError(got, want, p.allowed...)
+		failure, ok := faultError(got, want, p.allowedIn(began, i, want.Failure() != "" && !strings.Contains(want.Failure(), "25P02"))...)
 		if !ok {
 			return "", fmt.Sprintf("step %d, %s", i+1, difference(step, got, want))
 		}
@@ -156,6 +201,7 @@ func TestRandomProgramsWithACutConnection(t *testing.T) {
 			number := *seed + i
 			t.Run(fmt.Sprint("seed=", number), func(t *testing.T) {
 				p, random := r.faultTrial(number), rand.New(rand.NewPCG(number, 1))
+				p.losesLocks = takesAnyLock // the primary lives on, and has freed them
 				at, after := random.IntN(len(p.steps)), random.IntN(30)
 				cut := r.tap.CutAny(math.MaxInt)
 				disarm := severWhenFired(cut)
@@ -194,6 +240,7 @@ func TestRandomProgramsWithAFailover(t *testing.T) {
 					t.Run(fmt.Sprint("seed=", number), func(t *testing.T) {
 						p := r.faultTrial(number)
 						at := rand.New(rand.NewPCG(number, 1)).IntN(len(p.steps))
+						p.losesLocks = takesTableLock // it may have had no xid yet, and the other programs commit all the time
 						p.slot, p.beforeStep = slot, func(i int) {
 							if i == at {
 								arrive()

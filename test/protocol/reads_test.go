@@ -26,13 +26,13 @@ func TestReplicasServeFreshReadsWithAndWithoutProbes(t *testing.T) {
 			for range 10 {
 				testkit.Eventually(t, "a replica to serve a read", func() error {
 					writes++
-					row := alice.Exec(t, "update counter set n = n + 1", "select n, inet_server_port() from counter")[0]
-					n, port, _ := strings.Cut(row, " ")
+					row := alice.Exec(t, "update counter set n = n + 1", "select n, current_setting('holdfast.node') from counter")[0]
+					n, name, _ := strings.Cut(row, " ")
 					if n != fmt.Sprint(writes) {
-						t.Fatalf("port %s showed %s after write %d", port, n, writes)
+						t.Fatalf("%s showed %s after write %d", name, n, writes)
 					}
 					for _, node := range cluster.Info().Nodes {
-						if strings.Contains(node.DSN, ":"+port+"/") {
+						if node.Name == name {
 							server = node.DSN
 						}
 					}

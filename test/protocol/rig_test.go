@@ -62,6 +62,10 @@ const (
 	notReplayed = "ERROR 40001"
 	inDoubt     = "ERROR 08007"
 	stateLost   = "FATAL 08006"
+	// locksLost allows only the 40001 of a transaction whose locks others may have had.
+	locksLost = "had its locks"
+	// rowsChanged allows only that of one whose writes rest on rows that others may have changed.
+	rowsChanged = "rows that its writes depend on"
 )
 
 // faultError returns the allowed error with which got departs from want. All
@@ -75,6 +79,9 @@ func faultError(got, want pgtest.Replies, allowed ...string) (string, bool) {
 		if reply.Brief == stateLost && strings.Contains(reply.Detail, "lost: the setting ") ||
 			strings.Contains(reply.Detail, session.Lost) {
 			return stateLost, true
+		}
+		if reply.Brief == notReplayed && slices.ContainsFunc(allowed, func(reason string) bool { return strings.Contains(reply.Detail, reason) }) {
+			return notReplayed, true
 		}
 		return reply.Brief, reply.Type == "ErrorResponse" && slices.Contains(allowed, reply.Brief)
 	}
@@ -128,7 +135,7 @@ type neighbours struct {
 }
 
 const (
-	neighbourState = "set work_mem = '77MB'; set timezone = 'Pacific/Fiji'; set datestyle = 'Postgres, YMD'; " +
+	neighbourState = "set holdfast.pids = backend; set work_mem = '77MB'; set timezone = 'Pacific/Fiji'; set datestyle = 'Postgres, YMD'; " +
 		"set application_name = 'neighbour'; set search_path = neighbour; set default_transaction_isolation = 'read uncommitted'; " +
 		"set app.a = 'theirs'; set app.b = 'theirs'; set app.c = 'theirs'; set app.tenant = 'theirs'; set app.who = 'theirs'; " +
 		"set client_encoding = 'LATIN2'; set client_min_messages = error; set role clerk; prepare q as select 'theirs'"
@@ -215,6 +222,7 @@ func (n *neighbours) release(t *testing.T) {
 func checkBackendsChangeHands(t *testing.T, n *neighbours) {
 	n.reset(t)
 	client := pgtest.Connect(t, n.dsn)
+	client.Exec(t, "set holdfast.pids = backend")
 	const steps = 20
 	changes, last := 0, ""
 	for range steps {

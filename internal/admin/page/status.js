@@ -117,10 +117,12 @@ function nodeCard(node, cluster) {
   let note = node.detail || "not streaming";
   if (leads) note = cluster.serving ? `commits wait for ${cluster.quorum} standby${cluster.quorum === 1 ? "" : "s"}` : node.detail || "not serving";
   if (following) note = `${bytes(node.lag_bytes)} behind · ${node.readable ? "serves reads" : "no reads yet"}`;
+  if (node.promotable) note += " · can be promoted";
+  const obstacle = node.obstacle ? [html("small", { class: "obstacle" }, `Cannot be promoted: ${node.obstacle}`)] : [];
   const place = leads ? "" : following ? "follower" : "follower detached";
   return html("div", { class: `node ${place}`, "data-name": node.name, "data-role": node.role },
     html("b", {}, node.name), html("span", { class: `badge ${tone}` }, node.role),
-    html("small", {}, node.sql_addr), html("small", {}, note));
+    html("small", {}, node.sql_addr), html("small", { class: "state" }, note), ...obstacle);
 }
 
 function showCluster({ cluster, cluster_known }) {

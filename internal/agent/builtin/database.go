@@ -2,16 +2,15 @@ package builtin
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
-	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
+	"holdfast/internal/effects"
 	"holdfast/internal/minidb"
 )
 
 // Database returns the server as the services for proxies need it.
-func (s *Server) Database() control.Database { return database{s.admin} }
+func (s *Server) Database() server.Database { return database{s.admin} }
 
 type database struct{ admin *minidb.Client }
 
@@ -32,8 +31,11 @@ func (d database) Committing(ctx context.Context) ([]string, error) {
 	return minidb.Call[[]string](ctx, d.admin, "Committing", minidb.None{})
 }
 
-func (d database) Clients(ctx context.Context, before time.Time) ([]control.Backend, error) {
-	return minidb.Call[[]control.Backend](ctx, d.admin, "Clients", time.Since(before))
+// Unshown has nobody to name. This server shows a commit as soon as the quorum has it, and needs no word from the committer.
+func (d database) Unshown(context.Context) ([]string, error) { return nil, nil }
+
+func (d database) Gone(ctx context.Context, b control.Backend) (bool, error) {
+	return minidb.Call[bool](ctx, d.admin, "Gone", b)
 }
 
 func (d database) Fence(ctx context.Context, b control.Backend) error {
@@ -46,20 +48,21 @@ func (d database) Cancel(ctx context.Context, b control.Backend) error {
 	return err
 }
 
-func (d database) Committed(ctx context.Context, from, to control.LSN, tokens []string) ([]bool, error) {
-	return minidb.Call[[]bool](ctx, d.admin, "Committed", minidb.Search{From: from, To: to, Tokens: tokens})
+func (d database) Search(ctx context.Context, s control.Search) (control.Found, error) {
+	return minidb.Call[control.Found](ctx, d.admin, "Search", s)
 }
 
 func (d database) Roles(ctx context.Context, logins []control.Login) ([]control.Role, error) {
 	return minidb.Call[[]control.Role](ctx, d.admin, "Roles", logins)
 }
 
-// Fingerprint hashes the snapshot itself, which is only a list of names.
-func (d database) Fingerprint(ctx context.Context, name string) (string, error) {
-	snapshot, err := d.Catalog(ctx, name)
-	return fmt.Sprintf("%x", sha256.Sum256(snapshot)), err
-}
+// CatalogStirred always says yes: the catalog is only a list of names, and is soon read.
+func (d database) CatalogStirred(context.Context, string) (bool, error) { return true, nil }
 
-func (d database) Catalog(ctx context.Context, name string) ([]byte, error) {
-	return minidb.Call[[]byte](ctx, d.admin, "Catalog", name)
+func (d database) ReadCatalog(ctx context.Context, name string, into *effects.Store, _ effects.Changes) error {
+	snapshot, err := minidb.Call[[]byte](ctx, d.admin, "Catalog", name)
+	if err != nil {
+		return err
+	}
+	return into.Replace(snapshot)
 }

@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
 	"holdfast/internal/minidb"
+	"holdfast/internal/wait"
 )
 
 // reservedConnections are for operators and tests, beyond what the proxies may open.
@@ -73,7 +74,7 @@ func (s *Server) Inspect(ctx context.Context) (found cluster.Found, err error) {
 		brief, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		status, err := minidb.Call[minidb.Status](brief, s.admin, "Status", minidb.None{})
-		if err != nil { // frozen, or still starting
+		if err != nil { // frozen, still starting, or of another release
 			return found, s.Stop(ctx)
 		}
 		found.Instance, found.Primary = instance, status.Primary
@@ -102,7 +103,7 @@ func (s *Server) Start(ctx context.Context) error {
 		if _, err := s.Status(ctx); err == nil {
 			return nil
 		}
-		if err := engine.Sleep(ctx, 5*time.Millisecond); err != nil {
+		if err := wait.Sleep(ctx, 5*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -161,6 +162,9 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 // Status implements engine.Engine.
 func (s *Server) Status(ctx context.Context) (cluster.Status, error) {
 	status, err := minidb.Call[minidb.Status](ctx, s.admin, "Status", minidb.None{})
+	if err != nil {
+		s.process.Hurry()
+	}
 	return status.Status, err
 }
 

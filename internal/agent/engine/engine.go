@@ -37,6 +37,12 @@ type Options struct {
 	Log *slog.Logger
 	// Members names the cluster's nodes, or none while they are not known. Only Status calls it.
 	Members func() []string
+	// Peers is the addresses of the other members' servers, in the order of their names.
+	Peers func() []string
+	// Leader is cluster.Snapshot.Leader.
+	Leader func() *cluster.Heartbeat
+	// Changed asks, from any goroutine, for a call of Status ahead of its time. It does not block.
+	Changed func()
 	// Exited is called, from any goroutine, when the server ends other than by
 	// the engine's own doing. It does not block. The agent then calls Stop.
 	Exited func()
@@ -48,11 +54,52 @@ type Quitter interface {
 	Quit(ctx context.Context) error
 }
 
+// Patient is an Engine whose standby can keep a delay of its replay.
+type Patient interface {
+	// AwaitReplay is Settle for a standby that no promotion waits for. It leaves a delay,
+	// a pause and queries alone, however long they take.
+	AwaitReplay(ctx context.Context) (cluster.Settled, error)
+}
+
+// Fetcher is an Engine whose standby can take log from another.
+type Fetcher interface {
+	// Fetch has a settled standby stream from the one at addr, and returns once it holds the log up to there.
+	// No quorum may count what it acknowledges. Settle follows, whatever the outcome.
+	Fetch(ctx context.Context, addr string, until cluster.LSN) error
+}
+
+// Surveyor is an Engine that can tell a diverged log without replaying it.
+type Surveyor interface {
+	// Diverged is true only of a stopped copy of that database whose log is no prefix of the history.
+	Diverged(ctx context.Context, system string, history cluster.History) bool
+}
+
+// Rehearser is an Engine whose standby may be unfit for a promotion while all else works.
+type Rehearser interface {
+	// Rehearse tries what a promotion needs, as far as that is harmless. Its error is for operators.
+	// It has one caller, and may run beside any other method.
+	Rehearse(ctx context.Context) error
+}
+
+// Heir is an Engine whose primary has settings that its log does not carry.
+type Heir interface {
+	// Overrides follows Settle, and gives the newest that this node has told any primary that it has.
+	Overrides() cluster.Overrides
+	// Inherit comes before Promote, which puts them in force unless this node's are as new.
+	Inherit(cluster.Overrides)
+}
+
 // Braker is an Engine whose primary can write faster than its standbys replay.
 type Braker interface {
 	// Brake delays each flush of the primary's log by that much, until the next
 	// call or SetQuorum. The quorum is the one in force. It logs its own failure.
 	Brake(quorum cluster.Quorum, delay time.Duration)
+}
+
+// Expecter is an Engine that can do some of Follow's work sooner.
+type Expecter interface {
+	// Expect tells a settled standby where an epoch will begin, if that is promoted. The standby stays settled.
+	Expect(epoch uint64, fork cluster.LSN)
 }
 
 // Engine runs one database server. The agent calls one method at a time, and

@@ -21,6 +21,15 @@ func State(pid int) byte {
 	return 0
 }
 
+// session is the process that leads this one's session, or zero.
+func session(pid int) (leader int) {
+	const sessionField = 3
+	if fields := stat(pid); len(fields) > sessionField {
+		leader, _ = strconv.Atoi(fields[sessionField]) // digits
+	}
+	return leader
+}
+
 // exiting reports whether the kernel has begun to take a process apart.
 func exiting(pid int) bool {
 	const flagsField, pfExiting = 6, 0x4

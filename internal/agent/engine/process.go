@@ -14,13 +14,20 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"holdfast/internal/wait"
 )
 
 const (
 	// quitPatience is how long a server gets to tidy up after SIGQUIT.
 	quitPatience = 50 * time.Millisecond
-	// exitPollInterval is how late the end of the main process may be noticed.
-	exitPollInterval = 10 * time.Millisecond
+	// The end of the main process may be noticed this late, if the kernel is slow to report it. See Hurry.
+	exitPollInterval, idleExitPollInterval = 10 * time.Millisecond, 250 * time.Millisecond
+	hurryFor                               = time.Second
+	// lockCheckEvery is how many processes are looked at between two looks at the lock.
+	lockCheckEvery = 32
+	// sparePatience is how long a spared program may outlive its server.
+	sparePatience = 3 * time.Second
 	// maxLogSize is the size at which the server's log replaces the one before it.
 	maxLogSize = 64 << 20
 )
@@ -38,6 +45,10 @@ type Process struct {
 	main     *os.Process // nil unless a server runs and is meant to
 	instance string
 	lastPID  int // of the latest main process
+	spared   int // see Spare
+	sparedAt time.Time
+
+	hurried chan struct{}
 
 	killed bool // Kill has succeeded, and nothing was started since; only ops use it
 }
@@ -45,7 +56,7 @@ type Process struct {
 // NewProcess keeps its files in dir, and calls exited when the main process
 // ends other than through Stop or Shutdown.
 func NewProcess(dir string, exited func()) *Process {
-	return &Process{lockPath: filepath.Join(dir, "server.lock"), logPath: filepath.Join(dir, "server.log"), exited: exited}
+	return &Process{lockPath: filepath.Join(dir, "server.lock"), logPath: filepath.Join(dir, "server.log"), exited: exited, hurried: make(chan struct{}, 1)}
 }
 
 // Attach takes charge of a server that an earlier agent started. If there is
@@ -187,18 +198,26 @@ func (p *Process) awaitEnd(main *os.Process) {
 		_, err := main.Wait()
 		reaped <- err
 	}()
-	ticker := time.NewTicker(exitPollInterval)
-	defer ticker.Stop()
+	var hurriedAt time.Time
 	for adopted := false; !exiting(main.Pid) && (!adopted || p.owns(main.Pid)); {
+		rest := idleExitPollInterval
+		if time.Since(hurriedAt) < hurryFor {
+			rest = exitPollInterval
+		}
 		select {
 		case err := <-reaped:
 			if adopted = err != nil; !adopted { // only a parent can wait
 				return
 			}
-		case <-ticker.C:
+		case <-p.hurried:
+			hurriedAt = time.Now()
+		case <-time.After(rest):
 		}
 	}
 }
+
+// Hurry has the main process watched closely for a while, since clients would be waiting for the news of its end.
+func (p *Process) Hurry() { wait.Nudge(p.hurried) }
 
 // Instance identifies the running server, and is empty if there is none.
 func (p *Process) Instance() string {
@@ -232,6 +251,20 @@ func (p *Process) Started(pid int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return pid == p.lastPID
+}
+
+// Spare lets the programs that this process of the server has started run on for a
+// while when the server is killed. It must lead a session of its own.
+func (p *Process) Spare(leader int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.spared, p.sparedAt = leader, time.Now()
+}
+
+func (p *Process) spares(pid int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.spared != 0 && pid != p.spared && time.Since(p.sparedAt) < sparePatience && session(pid) == p.spared
 }
 
 // release returns the main process, whose end is expected from now on.
@@ -275,7 +308,7 @@ func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience 
 			p.killAll(main)
 			killAt = time.Now().Add(quitPatience)
 		}
-		if err := Sleep(ctx, time.Millisecond); err != nil {
+		if err := wait.Sleep(ctx, time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -298,10 +331,16 @@ func (p *Process) killAll(main *os.Process) bool {
 		var entries []os.DirEntry
 		known = len(doomed)
 		entries, err = os.ReadDir("/proc")
-		for _, entry := range entries {
+		for i, entry := range entries {
+			// A pass is long on a host with many processes, and after a crash they are often all dying already.
+			if i%lockCheckEvery == 0 {
+				if gone, _ := p.allGone(); gone { // an error only leaves the pass to go on
+					return true
+				}
+			}
 			if pid, notPID := strconv.Atoi(entry.Name()); notPID == nil && !doomed[pid] && readsFrom(pid, lock) {
 				doomed[pid] = true
-				if errors.Is(syscall.Kill(pid, syscall.SIGKILL), syscall.EPERM) {
+				if !p.spares(pid) && errors.Is(syscall.Kill(pid, syscall.SIGKILL), syscall.EPERM) {
 					err = syscall.EPERM
 				}
 			}
@@ -357,14 +396,4 @@ func (p *Process) TrimLog() error {
 	}
 	// The server appends through a descriptor that cannot be reopened.
 	return errors.Join(os.Truncate(p.logPath, 0), os.WriteFile(p.logPath+".1", text, 0o600))
-}
-
-// Sleep waits, unless ctx ends first.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

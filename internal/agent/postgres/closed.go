@@ -55,7 +55,7 @@ func (s *Server) settleClosed(ctx context.Context) (cluster.Settled, error) {
 		if err := s.Start(ctx); err != nil {
 			return cluster.Settled{}, err
 		}
-		s.settled = &at
+		s.settled, s.segmentSize, s.startup = &at, after.number("Bytes per WAL segment"), 0
 		return cluster.Settled{Position: at, System: after["Database system identifier"]}, nil
 	}
 }
@@ -65,9 +65,9 @@ func (s *Server) promoteClosed(ctx context.Context, r role) error {
 	if err := errors.Join(s.writeRole(r), s.reload(), s.tools.writeQuickly(s.dataPath("promote"), "")); err != nil {
 		return err
 	}
-	offset := s.process.LogSize()
 	if err := s.process.Signal(syscall.SIGUSR1); err != nil {
 		return err
 	}
-	return s.awaitStart(ctx, offset, func() (bool, error) { return !s.isClosed(), nil })
+	// A reload is the only way to wake its WAL summarizer; see endRecovery.
+	return s.awaitStart(ctx, func() (bool, error) { return !s.isClosed(), s.reload() })
 }

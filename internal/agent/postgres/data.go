@@ -10,18 +10,16 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
 )
 
 const (
-	standbySignal = "standby.signal"
+	standbySignal  = "standby.signal"
+	recoverySignal = "recovery.signal"
 	// formatFile marks a data directory as Holdfast's, and holds dataFormat.
 	formatFile = "holdfast.format"
 	dataFormat = 1
 )
-
-// unfinishedPath exists while the data directory is being created or replaced.
-// What lies there meanwhile is no database, whatever it looks like.
-func (s *Server) unfinishedPath() string { return s.serverPath("unfinished") }
 
 func (s *Server) prepareDirs() error {
 	for _, dir := range []string{s.serverPath(""), s.opts.DataDir} {
@@ -57,16 +55,20 @@ func (s *Server) inspectData(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	text, err := os.ReadFile(s.dataPath(formatFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return true, s.adopt(ctx)
-	}
 	if format, _ := strconv.Atoi(strings.TrimSpace(string(text))); format > dataFormat {
 		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.opts.DataDir, format)
+	}
+	// A backup of one cluster, which is to found another, has the file too.
+	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.opts.Adopt && s.isSeed(ctx) {
+		return true, s.adopt(ctx)
 	}
 	return true, err
 }
 
 func (s *Server) adopt(ctx context.Context) error {
+	if s.isBackup() {
+		return s.adoptBackup(ctx)
+	}
 	if !s.opts.Adopt {
 		return fmt.Errorf("%s holds a database that Holdfast did not create; set adopt = true to take it over, or empty it", s.opts.DataDir)
 	}
@@ -90,7 +92,8 @@ func (s *Server) Init(ctx context.Context) error {
 		return err
 	}
 	// Promotion copies a segment and every standby streams it again, so small ones halve a failover.
-	if _, err := s.process.Run(s.tools.command(ctx, "initdb", "-D", s.opts.DataDir, "-U", engine.Superuser, "-A", "reject",
+	if _, err := s.process.Run(s.tools.command(ctx, "initdb", "-D", s.opts.DataDir, "-U", engine.Superuser,
+		"--auth-local=peer", "--auth-host=scram-sha-256", // for a restored backup; the agent has rules of its own
 		"-E", "UTF8", "--locale=C.UTF-8", "--data-checksums", "--wal-segsize=1")); err != nil {
 		return err
 	}
@@ -110,9 +113,14 @@ func (s *Server) Init(ctx context.Context) error {
 
 // install gives a stopped primary the agent's role, without letting anyone connect.
 func (s *Server) install(ctx context.Context, statements ...string) error {
+	verifier, err := quickVerifier(s.opts.AgentPassword)
+	if err != nil {
+		return err
+	}
 	statements = append(statements,
-		"DO $$BEGIN CREATE ROLE "+engine.AgentRole+"; EXCEPTION WHEN duplicate_object THEN END$$",
-		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(s.opts.AgentPassword))
+		"DO $$BEGIN IF to_regrole('"+engine.AgentRole+"') IS NULL THEN CREATE ROLE "+engine.AgentRole+"; END IF; END$$",
+		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(verifier),
+		raiseSubscriptions)
 	if !exists(s.dataPath("postgresql.conf")) { // Debian keeps it in /etc
 		if err := s.tools.write(s.dataPath("postgresql.conf"), nil); err != nil {
 			return err
@@ -122,6 +130,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	for _, setting := range []string{
 		"exit_on_error=on", "log_min_error_statement=panic", "log_statement=none", "password_encryption=scram-sha-256",
 		"wal_level=replica", "synchronous_standby_names=", "default_transaction_read_only=off",
+		"hot_standby=off", "recovery_target_action=promote", // for a backup
 	} {
 		args = append(args, "-c", setting)
 	}
@@ -130,40 +139,40 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if _, err := engine.Output(cmd); err != nil {
 		return err
 	}
-	return s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n"))
+	return errors.Join(s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
+		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 
-// clearData empties the data directory, which may be a mount point. It refuses
-// to delete anything that it cannot tell to be Holdfast's own.
-func (s *Server) clearData(ctx context.Context) error {
+// claimData marks the data directory as unfinished, and lists it. It refuses one that it cannot tell to be Holdfast's own.
+func (s *Server) claimData(ctx context.Context, p progress) ([]os.DirEntry, error) {
 	if err := errors.Join(s.Stop(ctx), s.process.Stop(ctx), s.prepareDirs()); err != nil {
-		return err
+		return nil, err
 	}
 	entries, err := os.ReadDir(s.opts.DataDir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(entries) > 0 && !exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()) {
-		return fmt.Errorf("%s is not empty, and holds no database of Holdfast's", s.opts.DataDir)
+		return nil, fmt.Errorf("%s is not empty, and holds no database of Holdfast's", s.opts.DataDir)
 	}
-	if err := s.tools.write(s.unfinishedPath(), nil); err != nil {
-		return err
-	}
-	// A clone puts each tablespace where the primary has it, and wants that place empty.
-	spaces, _ := filepath.Glob(s.dataPath("pg_tblspc", "*", "PG_*")) // fails only on a bad pattern
-	for _, entry := range entries {
-		spaces = append(spaces, s.dataPath(entry.Name()))
-	}
-	for _, path := range spaces {
-		if err := os.RemoveAll(path); err != nil {
-			return err
-		}
-	}
-	return os.Chmod(s.opts.DataDir, 0o700)
+	return entries, errors.Join(s.writeProgress(p), os.Chmod(s.opts.DataDir, 0o700))
 }
 
-func (s *Server) finishData() error {
-	return errors.Join(os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())))
+// clearData empties the data directory, which may be a mount point.
+func (s *Server) clearData(ctx context.Context) error {
+	if _, err := s.claimData(ctx, progress{}); err != nil {
+		return err
+	}
+	return errors.Join(s.emptyTablespaces("*"), s.keepOnly(".", nil))
+}
+
+// emptyTablespaces removes this database's files from those that match, whose links would leave them behind.
+func (s *Server) emptyTablespaces(pattern string) (err error) {
+	spaces, _ := filepath.Glob(s.dataPath("pg_tblspc", pattern, fmt.Sprintf("PG_%d_*", s.tools.version))) // fails only on a bad pattern
+	for _, path := range spaces {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }
 
 // checkRelease compares the programs with the content of a data directory's PG_VERSION.

@@ -56,7 +56,8 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		AgentPassword: "agent-password", SuperuserPassword: "it's a \\ pass\nword", MaxConnections: 10,
 		Settings: map[string]string{"shared_buffers": "16MB"}, BinDir: testkit.PGBin(t, version), RunAs: "postgres",
 		Members: func() []string { return []string{"a", "b", "c"} },
-		Log:     slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
+		Peers:   func() []string { return nil }, Leader: func() *cluster.Heartbeat { return nil }, Changed: func() {},
+		Log: slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
 	}
 	for _, f := range change {
 		f(&opts)

@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
+	"holdfast/internal/control/pgservices"
+	"holdfast/internal/wait"
 )
 
 // reloadMargin is time for every sender of log to act on a signal that it has been sent.
@@ -29,7 +30,16 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := s.writeHistories(nil, epoch-1); err != nil {
 		return nil, err
 	}
-	if err := s.endRecovery(ctx, role{quorum: &quorum, epoch: epoch}); err != nil {
+	s.carrySpares(*settled, settled.LSN, epoch) // the server syncs their directory for its history file
+	s.takeOverSettings()
+	byCheckpoint, err := s.needsCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.endRecovery(ctx, s.hush(role{quorum: &quorum, epoch: epoch})); err != nil {
+		return nil, err
+	}
+	if err := s.listRunning(ctx, byCheckpoint); err != nil {
 		return nil, err
 	}
 	history, err := s.readHistory(epoch)
@@ -52,15 +62,20 @@ func (s *Server) endRecovery(ctx context.Context, r role) error {
 	if err := s.applyRole(ctx, r); err != nil {
 		return err
 	}
+	// A server that archives waits for this process to read the end of the log, and it sleeps for up to 30 s.
+	summarizer, err := s.processOf(ctx, "walsummarizer")
+	if err != nil {
+		return err
+	}
 	// Waiting inside pg_promote would poll only ten times a second.
 	if err := s.ops.exec(ctx, "select pg_promote(false)"); err != nil {
 		return err
 	}
-	return s.ops.await(ctx, "select not pg_is_in_recovery()")
+	return s.ops.urge(ctx, "select not pg_is_in_recovery()", summarizer)
 }
 
 func (s *Server) applyRole(ctx context.Context, r role) error {
-	if err := errors.Join(s.dropReservedOverrides(), s.writeRole(r), s.reload()); err != nil {
+	if err := s.enforce(ctx, r); err != nil {
 		return err
 	}
 	return s.ops.await(ctx, "select current_setting('synchronous_standby_names') = "+literal(r.standbyNames()))
@@ -75,7 +90,7 @@ func (s *Server) SetQuorum(ctx context.Context, quorum cluster.Quorum) error {
 	s.mu.Lock()
 	r := role{quorum: &quorum, epoch: s.epoch}
 	s.mu.Unlock()
-	if err := errors.Join(s.applyRole(ctx, r), engine.Sleep(ctx, reloadMargin)); err != nil {
+	if err := errors.Join(s.applyRole(ctx, r), wait.Sleep(ctx, reloadMargin)); err != nil {
 		return err
 	}
 	if before == "" && quorum.Need > 0 {
@@ -97,13 +112,15 @@ func (s *Server) Brake(quorum cluster.Quorum, delay time.Duration) {
 
 // Barrier implements engine.Engine.
 func (s *Server) Barrier(ctx context.Context) error {
-	config, warned := s.admin.Copy(), false
-	config.RuntimeParams["client_min_messages"] = "warning"
-	config.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { warned = true }
-	err := once(ctx, config, emptyCommit)
-	if err == nil && warned {
-		// A wait that somebody cancels ends in a warning and an apparent success.
-		return errors.New("the wait for the standbys was interrupted")
+	s.raiseWhileHushed(ctx)
+	own := session{config: s.admin, spares: s.spares}
+	defer own.close()
+	err := own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := pgservices.Confirm(ctx, conn.PgConn(), emptyCommit)
+		return err
+	})
+	if err == nil {
+		err = s.unhush()
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -156,13 +155,12 @@ func TestOldPrimaryComesBackAsAStandbyAndIsRewound(t *testing.T) {
 		}
 		done = b.wantStuck("insert into t values (3)")
 
-		// A rewind that cannot connect costs nothing. Only the tools read this file.
-		passwords := filepath.Join(a.opts.Dir, "server", "pgpass")
-		testkit.Must(t, os.Rename(passwords, passwords+".away"))
-		if err := a.Rebuild(a.ctx, up); err == nil {
-			t.Fatal("the rewind needs no password")
+		// A rewind that cannot connect costs nothing.
+		away, _ := through(t, up, func(int64) bool { return true })
+		if err := a.Rebuild(a.ctx, away); err == nil {
+			t.Fatal("the rewind needs no source")
 		}
-		testkit.Must(t, errors.Join(os.Rename(passwords+".away", passwords), a.Stop(a.ctx)))
+		testkit.Must(t, a.Stop(a.ctx))
 		if found, err := a.Inspect(a.ctx); err != nil || !found.HasData {
 			t.Fatalf("a rewind that never began has cost the database: %+v, %v", found, err)
 		}
@@ -175,7 +173,7 @@ func TestOldPrimaryComesBackAsAStandbyAndIsRewound(t *testing.T) {
 		b.awaitReplay(a)
 		a.want(ids, "1,3")
 		a.want("current_setting('work_mem')", "7MB")
-		if after, err := os.Stat(untouched); err != nil || !os.SameFile(before, after) || strings.Contains(a.log.String(), "rewind failed") {
+		if after, err := os.Stat(untouched); err != nil || !os.SameFile(before, after) || strings.Contains(a.log.String(), "equal the source's") {
 			t.Errorf("the database was copied, not rewound: %v", err)
 		}
 	})

@@ -1,13 +1,16 @@
 package postgres
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"holdfast/internal/cluster"
 )
@@ -17,110 +20,173 @@ const (
 	rebuildName = "holdfast rebuilding"
 	// shutdownPatience covers the checkpoint of a clean shutdown.
 	shutdownPatience = 5 * time.Minute
-	// firstWithoutCheckpoint is the version from which pg_rewind sees a new
-	// timeline before the primary's first checkpoint in it.
-	firstWithoutCheckpoint = 16
+	// rewindAttempts allows for a connection that breaks although the source lives on.
+	rewindAttempts = 3
 )
 
-// Rebuild implements engine.Engine.
+// Rebuild implements engine.Engine. It takes the cheapest way that is right for what
+// the data directory holds, and notes each stage, so that the next call can go on from there.
 func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
-	diverged := s.settled != nil && !upstream.History.Contains(*s.settled)
-	if err := s.checkSource(ctx, upstream, diverged); err != nil {
-		return err
-	}
-	// Both ways copy the primary's file, and ALTER SYSTEM is each server's own.
-	own, _ := os.ReadFile(s.dataPath(autoConf))
-	if diverged {
-		err := s.rewind(ctx, upstream, own)
-		if err == nil || ctx.Err() != nil || errors.Is(err, errNotBegun) {
-			return err
-		}
-		s.opts.Log.Warn("the rewind failed, so the database is copied afresh", "error", err)
-	}
-	if err := s.clearData(ctx); err != nil {
-		return err
-	}
-	if _, err := s.process.Run(s.tools.command(ctx, "pg_basebackup", "-D", s.opts.DataDir, "-d", s.conninfo(upstream.SQLAddr, rebuildName),
-		"--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password")); err != nil {
-		return err
-	}
-	return s.finishRebuild(ctx, upstream, own)
-}
-
-// sourceQuery fails on a standby.
-const sourceQuery = `select system_identifier, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint from pg_control_system()`
-
-// checkSource makes sure, before anything here is destroyed, that the upstream
-// still is that epoch's primary, and of the same database.
-func (s *Server) checkSource(ctx context.Context, upstream cluster.Upstream, diverged bool) error {
-	source, err := s.connConfig(upstream.SQLAddr)
+	began := time.Now()
+	p, err := s.takeStock(ctx, upstream.History)
 	if err != nil {
 		return err
 	}
-	source.ConnectTimeout = 5 * time.Second
-	var system, timeline int64
-	if err := once(ctx, source, sourceQuery, &system, &timeline); err != nil {
+	var logFrom cluster.LSN
+	if p.Stage == patching {
+		logFrom = p.Fork
+	}
+	src, hasLog, err := s.chooseSource(ctx, upstream, logFrom)
+	if err != nil {
 		return err
 	}
-	if uint64(timeline) != upstream.Epoch {
-		return fmt.Errorf("%s is no longer the primary of epoch %d", upstream.Name, upstream.Epoch)
-	}
+	defer src.close()
 	if control, err := s.controlData(ctx); err == nil && !exists(s.unfinishedPath()) {
-		if _, corrupt := control["WARNING"]; !corrupt && control.number("Database system identifier") != uint64(system) {
+		if _, corrupt := control["WARNING"]; !corrupt && control.number("Database system identifier") != src.system {
 			return fmt.Errorf("%s holds another cluster's database; empty it to let this member join", s.opts.DataDir)
 		}
 	}
-	if diverged && s.tools.version < firstWithoutCheckpoint {
-		return once(ctx, source, "checkpoint")
+	m := &mender{Server: s, src: src}
+	// A failure is the data's fault only if the source is still there.
+	hopeless := func(err error) bool { return err != nil && !errors.Is(err, errNotStarted) && src.ask(ctx) == nil }
+	switch {
+	case hasLog:
+		for attempt := 1; ; attempt++ {
+			if err = m.rewind(ctx, &p); err == nil {
+				_, err = m.label(ctx, p.Start)
+			}
+			if attempt == rewindAttempts || !hopeless(err) {
+				break
+			}
+		}
+		if err == nil {
+			m.report("rewound", began)
+		}
+	case p.Stage == replaying && upstream.History.Contains(p.Needs):
+		s.opts.Log.Info("going on with the replay of an interrupted rebuild")
+		err = s.dropOtherLog(ctx, upstream.History)
+	default:
+		return m.copyData(ctx, p)
 	}
-	return nil
+	if err == nil {
+		err = m.replay(ctx, p)
+	}
+	if !hopeless(err) {
+		return err
+	}
+	s.opts.Log.Warn("the rewind failed, so every file is compared with the source's", "error", err)
+	return m.copyData(ctx, p)
 }
 
-// errNotBegun is a rewind that has changed nothing, and is worth trying again. A
-// primary that has just been promoted may be too busy to take the connection.
-var errNotBegun = errors.New("the rewind could not begin")
+// takeStock stops the server, and finds out what its files are good for.
+func (s *Server) takeStock(ctx context.Context, history cluster.History) (progress, error) {
+	p, settled, resumed := s.readProgress(), s.settled, exists(s.unfinishedPath())
+	if err := errors.Join(s.Stop(ctx), s.process.Stop(ctx)); err != nil {
+		return p, err
+	}
+	switch {
+	case resumed && p.Placed != s.placed():
+		return progress{Own: p.Own}, nil
+	case p.Stage == patching, !resumed && exists(s.dataPath(formatFile)):
+		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {
+			s.opts.Log.Warn("the server cannot be rewound, so every file is compared with the source's", "error", err)
+		}
+	}
+	return p, ctx.Err()
+}
 
-// noConnectionMessage is how pg_rewind fails in its first step.
-const noConnectionMessage = "pg_rewind: error: connection to server"
+func (m *mender) report(what string, began time.Time) {
+	m.opts.Log.Info(what, "source", m.src.addr, "standby", m.src.standby, "took", time.Since(began).Round(time.Millisecond),
+		"kept", humanize.IBytes(m.kept.Swap(0)), "fetched", humanize.IBytes(m.fetched.Swap(0)))
+}
 
-func (s *Server) rewind(ctx context.Context, upstream cluster.Upstream, own []byte) error {
-	// A standby has no commits in waiting, so it may stop cleanly, as pg_rewind needs.
-	s.ops.close()
-	if err := s.process.Shutdown(ctx, syscall.SIGINT, shutdownPatience); err != nil {
+// copyData makes the data directory a base backup of the source, and finishes the rebuild.
+func (m *mender) copyData(ctx context.Context, before progress) error {
+	began, p := time.Now(), progress{Own: before.Own, Start: before.Start}
+	if streams, err := m.streamsItsLog(ctx, m.src); err != nil {
+		return err
+	} else if !streams {
+		if m.src, err = m.openSource(ctx, m.src.upstream.SQLAddr, m.src.upstream); err != nil {
+			return err
+		}
+		defer m.src.close()
+	}
+	entries, err := m.claimData(ctx, p)
+	if err != nil {
 		return err
 	}
-	if err := s.tools.write(s.unfinishedPath(), nil); err != nil {
-		return err
+	if len(entries) == 0 {
+		p.Start = checkpoint{}
+		if _, err = m.process.Run(m.tools.command(ctx, "pg_basebackup", "-D", m.opts.DataDir, "-d", m.toolSource(m.src.addr),
+			"--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
+			p.Needs, err = m.src.reached(ctx)
+		}
+	} else {
+		var start checkpoint
+		if start, err = m.mend(ctx, &p); err == nil {
+			m.report("the files equal the source's", began)
+			p.Needs, err = m.label(ctx, start)
+		}
 	}
-	output, err := s.process.Run(s.tools.command(ctx, "pg_rewind", "-D", s.opts.DataDir, "--no-ensure-shutdown",
-		"--source-server", s.conninfo(upstream.SQLAddr, rebuildName)))
-	if err != nil && bytes.HasPrefix(output, []byte(noConnectionMessage)) {
-		return errors.Join(fmt.Errorf("%w: %w", errNotBegun, err), removeIfExists(s.unfinishedPath()))
+	if p.Stage = replaying; err == nil {
+		err = m.writeProgress(p)
 	}
 	if err != nil {
 		return err
 	}
-	return s.finishRebuild(ctx, upstream, own)
+	return m.replay(ctx, p)
 }
 
-// finishRebuild replays the copy until it is consistent, and believes it only
-// once it has been seen to lie on the upstream's history.
-func (s *Server) finishRebuild(ctx context.Context, upstream cluster.Upstream, own []byte) error {
-	if own != nil {
-		if err := s.tools.write(s.dataPath(autoConf), own); err != nil {
+// dropOtherLog removes the segments that reach beyond a history's forks, which replay would follow astray, and the files of other histories.
+func (s *Server) dropOtherLog(ctx context.Context, history cluster.History) error {
+	control, controlErr := s.controlData(ctx)
+	names, err := s.walFiles()
+	if err := errors.Join(controlErr, err); err != nil {
+		return err
+	}
+	segmentSize := cluster.LSN(control.number("Bytes per WAL segment"))
+	for _, name := range names {
+		start, isSegment := segmentStart(name, segmentSize)
+		other := isSegment && !history.Contains(cluster.Position{Epoch: timelineOf(name), LSN: start + segmentSize})
+		if filepath.Ext(name) == ".history" {
+			own, _ := s.readHistory(timelineOf(name)) // one that cannot be read is replaced
+			i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timelineOf(name) })
+			isPlaceholder := len(own) == 1 && i < 0 && timelineOf(name) < history[len(history)-1].Epoch
+			other = !isPlaceholder && (i < 0 || !slices.Equal(own, history[:i+1]))
+		}
+		if other || strings.HasPrefix(name, "xlogtemp.") {
+			err = errors.Join(err, os.Remove(s.dataPath("pg_wal", name)), s.setStatus(name, ""))
+		}
+	}
+	return errors.Join(err, syncDir(s.LogDir()))
+}
+
+// errNotStarted is a rebuilt server that did not start for a reason other than its data. It would not after a copy either.
+var errNotStarted = errors.New("the rebuilt server does not start")
+
+// replay runs the copy until it is consistent, and believes it only once it has been seen to lie on the upstream's history.
+func (m *mender) replay(ctx context.Context, p progress) error {
+	began, history := time.Now(), m.src.upstream.History
+	if p.Own != nil {
+		if err := m.tools.write(m.dataPath(autoConf), p.Own); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(s.writeHistories(upstream.History, upstream.Epoch),
-		s.launch(ctx, role{conninfo: s.conninfo(upstream.SQLAddr, rebuildName)})); err != nil {
+	if err := m.writeHistories(history, m.src.upstream.Epoch); err != nil {
 		return err
 	}
-	settled, err := s.settle(ctx)
+	if err := m.launch(ctx, m.src.addr); errors.Is(err, errBadData) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errNotStarted, err)
+	}
+	settled, err := m.settle(ctx)
 	if err != nil {
 		return err
 	}
-	if !upstream.History.Contains(settled.Position) {
+	if !history.Contains(settled.Position) {
 		return fmt.Errorf("the log still ends at %s, off the surviving history", settled.Position)
 	}
-	return s.finishData()
+	m.opts.Log.Info("replayed", "to", settled.Position.String(), "took", time.Since(began).Round(time.Millisecond))
+	return m.finishData()
 }

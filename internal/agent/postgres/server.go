@@ -11,11 +11,11 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +24,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
+	"holdfast/internal/wait"
 )
 
 // Server implements engine.Engine.
@@ -35,13 +36,27 @@ type Server struct {
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status session
-	flusher     flusher    // belongs to Status
-	slots       slotKeeper // likewise
+	flusher     flusher     // belongs to Status
+	slots       slotKeeper  // likewise
+	unpausedAt  time.Time   // likewise: when replay was last seen not to be paused
+	restoring   atomic.Bool // see restoreDatabase
 
-	roleMu sync.Mutex // orders the writes of role.conf
+	spares chan *pgx.Conn // see Rehearse
+
+	archive       archiveKeeper
+	sharing       settingsKeeper
+	subscriptions subscriptionKeeper
+
+	roleMu      sync.Mutex // orders the writes of role.conf
+	overridesMu sync.Mutex // and the agent's of postgresql.auto.conf
 
 	settled *cluster.Position // while the server is detached at that position
 	closed  bool              // see isClosed
+	// For the spare segments, and a follower's start.
+	segmentSize uint64
+	carriedTo   uint64 // the epoch that Expect has given them to
+	carried     bool   // there were some
+	startup     int    // the process that replays; zero if the server is closed
 
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary
@@ -73,7 +88,9 @@ func New(opts engine.Options) (*Server, error) {
 	if s.admin, err = s.connConfig(reachable(opts.Listen)); err != nil {
 		return nil, err
 	}
-	s.ops.config, s.status.config = s.admin, s.admin
+	s.ops.config, s.status.config, s.archive.conn.config = s.admin, s.admin, s.admin
+	s.spares = make(chan *pgx.Conn, spareSessions)
+	s.ops.spares = s.spares
 	return s, s.prepareDirs()
 }
 
@@ -132,7 +149,7 @@ func (s *Server) Start(ctx context.Context) error {
 		err = s.dropUnreachedTimelines(ctx)
 	}
 	if err == nil {
-		err = s.launch(ctx, role{})
+		err = s.launch(ctx, "")
 	}
 	if err != nil && !errors.Is(err, errBadData) {
 		return fmt.Errorf("%w (%w)", err, cluster.ErrNotTheData)
@@ -140,40 +157,36 @@ func (s *Server) Start(ctx context.Context) error {
 	return err
 }
 
-// errBadData is the only kind of failed start that a new copy of the database can cure.
-var errBadData = errors.New("the database is damaged")
+// launch starts the server as a standby and waits until it answers. It fetches log
+// from the server at source, if any, without acknowledging it.
+func (s *Server) launch(ctx context.Context, source string) error {
+	err := s.launchWith(ctx, source, nil)
+	if errors.Is(err, errEnded) {
+		return s.whyEnded(ctx, source)
+	}
+	return err
+}
 
-// badDataMessage matches the last words of a server that could not read or replay its data.
-var badDataMessage = regexp.MustCompile(`startup process|control file|pg_control|not a valid data directory|could not open directory "(pg_|base|global)`)
-
-// notDataMessage matches the causes that end replay although the data is sound.
-var notDataMessage = regexp.MustCompile(`No space left|quota exceeded|Read-only file system|out of memory|Too many open files|insufficient parameter|signal 9`)
-
-// A standby logs starvedMessage each time that it has run out of log. If it does
-// so again and again before it takes connections, it never will by itself.
-const (
-	starvedMessage    = "waiting for WAL to become available"
-	consistentMessage = "consistent recovery state reached"
-	closedLimit       = 5
-	starvedLimit      = 30
-)
-
-// launch starts the server as a standby and waits until it answers.
-func (s *Server) launch(ctx context.Context, r role) error {
+func (s *Server) launchWith(ctx context.Context, source string, moreArgs []string) error {
 	s.setRole(0, 0)
 	s.settled, s.closed = nil, false
-	if err := s.configure(ctx, r); err != nil {
+	bell, err := newDoorbell(ctx)
+	if err != nil {
+		return err
+	}
+	defer bell.Close()
+	if err := s.configure(ctx, role{conninfo: bell.conninfo(s, source)}); err != nil {
 		return err
 	}
 	// Every process is known to be gone, but PostgreSQL would take a reused or
 	// unreaped process number for its predecessor.
-	if err := removeIfExists(s.dataPath("postmaster.pid"), s.dataPath("recovery.signal"), s.dataPath("promote")); err != nil {
+	if err := removeIfExists(s.dataPath("postmaster.pid"), s.dataPath(recoverySignal), s.dataPath("promote")); err != nil {
 		return err
 	}
 	if err := s.tools.write(s.dataPath(standbySignal), nil); err != nil {
 		return err
 	}
-	args, err := s.makeRoomForSlots(ctx, s.serverArgs())
+	args, err := s.makeRoomForSlots(ctx, append(s.serverArgs(), moreArgs...))
 	if err != nil {
 		return err
 	}
@@ -182,55 +195,65 @@ func (s *Server) launch(ctx context.Context, r role) error {
 		return err
 	}
 	defer line.close()
-	offset := s.process.LogSize()
 	if err := s.process.Start(s.tools.command(context.Background(), "postgres", args...)); err != nil {
 		return err
 	}
-	if err := s.awaitStandby(ctx, offset, r); err != nil {
+	if err := s.awaitStandby(ctx, bell, source != ""); err != nil {
 		return err
 	}
 	if err := line.tie(s.process.PID()); err != nil {
 		s.opts.Log.Warn("if this postmaster alone is killed, its backends may briefly show a commit that no standby has", "reason", err)
 	}
-	return nil
+	return errors.Join(s.writeRole(role{}), s.reload())
 }
 
 // awaitStandby returns once a standby that has just been started answers, or has turned out closed.
-func (s *Server) awaitStandby(ctx context.Context, offset int64, r role) error {
-	return s.awaitStart(ctx, offset, func() (bool, error) {
-		if s.takesConnections() {
+func (s *Server) awaitStandby(ctx context.Context, bell *doorbell, fetches bool) error {
+	return s.awaitStart(ctx, func() (bool, error) {
+		switch rings := bell.rings.Load(); {
+		case s.takesConnections():
 			return true, s.tryLogin(ctx)
+		case fetches && rings > starvedLimit:
+			return false, errLogEnds
+		case !fetches && rings > closedLimit:
+			s.closed = true
+			return true, s.checkConsistent(ctx)
 		}
-		log := s.process.LogSince(offset)
-		_, sinceConsistent, consistent := bytes.Cut(log, []byte(consistentMessage))
-		if !consistent && bytes.Count(log, []byte(starvedMessage)) > starvedLimit {
-			return false, fmt.Errorf("%w: its log ends too early", errBadData)
-		}
-		s.closed = r.conninfo == "" && bytes.Count(sinceConsistent, []byte(starvedMessage)) > closedLimit
-		return s.closed, nil
+		return false, nil
 	})
 }
 
 func (s *Server) tryLogin(ctx context.Context) error {
 	const undefinedFile, dataCorrupted, indexCorrupted = "58P01", "XX001", "XX002"
 	err := s.ops.exec(ctx, "select")
+	if err == nil {
+		_ = s.acceptSettings(ctx, &s.ops) // Rehearse tries again, and reports
+		return s.checkModules(ctx)
+	}
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{undefinedFile, dataCorrupted, indexCorrupted}, refusal.Code) {
 		return fmt.Errorf("%w: %w", errBadData, err)
 	}
 	return err
 }
 
+const loadModules = "load '$libdir/pg_walinspect'; load '$libdir/pageinspect'"
+
+// checkModules keeps a server out of the cluster on which commits in doubt could not be settled, or defaults would leak.
+func (s *Server) checkModules(ctx context.Context) error {
+	if err := s.ops.exec(ctx, loadModules); err != nil {
+		return fmt.Errorf("the modules pg_walinspect and pageinspect of PostgreSQL's contrib package are needed: %w", err)
+	}
+	return nil
+}
+
 // awaitStart polls until the server is ready or has ended.
-func (s *Server) awaitStart(ctx context.Context, offset int64, ready func() (bool, error)) error {
+func (s *Server) awaitStart(ctx context.Context, ready func() (bool, error)) error {
 	for pause := 5 * time.Millisecond; ; pause = min(pause+time.Millisecond, 100*time.Millisecond) {
-		if err := engine.Sleep(ctx, pause); err != nil {
+		if err := wait.Sleep(ctx, pause); err != nil {
 			return err
 		}
 		if s.Instance() == "" {
-			if log := s.process.LogSince(offset); badDataMessage.Match(log) && !notDataMessage.Match(log) {
-				return fmt.Errorf("%w: %w", errBadData, s.process.Ended(offset))
-			}
-			return s.process.Ended(offset)
+			return errEnded
 		}
 		if done, err := ready(); done || err != nil {
 			return err
@@ -289,9 +312,14 @@ func (s *Server) LogDir() string { return s.dataPath("pg_wal") }
 func (s *Server) Close() {
 	s.ops.close()
 	s.status.close()
+	s.archive.close()
+	s.dropSpares()
 }
 
-func (s *Server) reload() error { return s.process.Signal(syscall.SIGHUP) }
+func (s *Server) reload() error {
+	s.sharing.reloadedAt.Store(new(time.Now()))
+	return s.process.Signal(syscall.SIGHUP)
+}
 
 func exists(path string) bool {
 	_, err := os.Stat(path)

@@ -4,15 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/control/pgservices"
+	"holdfast/internal/wait"
 )
 
 // connConfig describes the agent's connection to a server. Its settings are
@@ -27,21 +32,30 @@ func (s *Server) connConfig(addr string) (*pgx.ConnConfig, error) {
 		return nil, err
 	}
 	config.Password = s.opts.AgentPassword
-	config.RuntimeParams = map[string]string{
-		"application_name":                    "holdfast agent",
-		"search_path":                         "pg_catalog",
-		"synchronous_commit":                  "on",
-		"statement_timeout":                   "0",
-		"lock_timeout":                        "0",
-		"idle_session_timeout":                "0",
-		"idle_in_transaction_session_timeout": "0",
-		"default_transaction_isolation":       "read committed",
-		"default_transaction_read_only":       "off",
-		"standard_conforming_strings":         "on",
-		"log_statement":                       "none",
-		"log_min_duration_statement":          "-1",
+	config = pgservices.Harden(config)
+	maps.Copy(config.RuntimeParams, map[string]string{"application_name": "holdfast agent", "log_statement": "none", "log_min_duration_statement": "-1"})
+	if s.tools.version >= pgservices.FirstWithLoginTriggers {
+		pgservices.HardenRecent(config)
 	}
 	return config, nil
+}
+
+// toolSource is conninfo for one of PostgreSQL's programs, with the settings of the agent's own sessions.
+func (s *Server) toolSource(addr string) string {
+	var options []string
+	for _, name := range slices.Sorted(maps.Keys(s.admin.RuntimeParams)) {
+		if name != "application_name" {
+			options = append(options, "-c", name+"="+strings.ReplaceAll(s.admin.RuntimeParams[name], " ", `\ `))
+		}
+	}
+	return s.conninfo(addr, rebuildName) + " options=" + word(strings.Join(options, " "))
+}
+
+// replicate opens a replication connection, which max_connections does not limit.
+func (s *Server) replicate(ctx context.Context) (*pgconn.PgConn, error) {
+	config := s.admin.Config.Copy()
+	config.RuntimeParams["replication"] = "true"
+	return pgconn.ConnectConfig(ctx, config)
 }
 
 func (s *Server) hasTLS() bool { return s.opts.CertFile != "" && !isOff(s.opts.Settings["ssl"]) }
@@ -65,11 +79,18 @@ func isOff(value string) bool {
 type session struct {
 	config *pgx.ConnConfig
 	conn   *pgx.Conn
+	spares chan *pgx.Conn // if any: open ones, which are taken before a login is tried
 }
 
 // use runs work, and once more on a new connection if an old one had died.
 func (s *session) use(ctx context.Context, work func(context.Context, *pgx.Conn) error) error {
 	for {
+		if s.conn == nil {
+			select {
+			case s.conn = <-s.spares:
+			default:
+			}
+		}
 		fresh := s.conn == nil
 		if fresh {
 			conn, err := connect(ctx, s.config)
@@ -123,13 +144,17 @@ func (s *session) row(ctx context.Context, sql string, into ...any) error {
 }
 
 // await repeats a query until it returns true.
-func (s *session) await(ctx context.Context, sql string) error {
+func (s *session) await(ctx context.Context, sql string) error { return s.urge(ctx, sql, 0) }
+
+// urge is await for something that may be waiting for that process to wake.
+func (s *session) urge(ctx context.Context, sql string, sleeper int) error {
 	for pause := 500 * time.Microsecond; ; pause = min(pause+pause/8, 20*time.Millisecond) {
 		var done bool
 		if err := s.row(ctx, sql, &done); done || err != nil {
 			return err
 		}
-		if err := engine.Sleep(ctx, pause); err != nil {
+		nudge(sleeper)
+		if err := wait.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}

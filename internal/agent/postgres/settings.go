@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -23,12 +24,18 @@ import (
 var fixed = map[string]string{
 	"fsync":                    "on",
 	"full_page_writes":         "on",
-	"wal_log_hints":            "on", // pg_rewind needs it where there are no checksums
+	"wal_log_hints":            "on", // a rewind needs it where there are no checksums
 	"synchronous_commit":       "on",
 	"hot_standby":              "on",
 	"restart_after_crash":      "off", // a crash restart would fork history within one timeline
 	"recovery_target_timeline": "latest",
+	"recovery_target":          "", // a settings file may have one left from a restore
+	"recovery_target_lsn":      "",
+	"recovery_target_name":     "",
+	"recovery_target_time":     "",
+	"recovery_target_xid":      "",
 	"restore_command":          "", // a detached standby must have no other source of log
+	"recovery_end_command":     "", // a promotion would wait for it
 	"track_activities":         "on",
 	// One failed connect costs a failover this long.
 	"wal_retrieve_retry_interval": "100ms",
@@ -64,6 +71,10 @@ func isReserved(name string) bool {
 	return isFixed || slices.Contains(managed, name) || strings.HasPrefix(name, "recovery_target") || strings.HasPrefix(name, "include")
 }
 
+func isMinimal(name, value string) bool {
+	return strings.EqualFold(name, "wal_level") && strings.EqualFold(value, "minimal")
+}
+
 // CheckSettings refuses server settings that would weaken a promise.
 func CheckSettings(settings map[string]string) error {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
@@ -73,7 +84,7 @@ func CheckSettings(settings map[string]string) error {
 			return fmt.Errorf("%q is not the name of a server setting", name)
 		case isReserved(name):
 			return fmt.Errorf("the server setting %s is Holdfast's to choose, since failover depends on it", name)
-		case strings.EqualFold(name, "wal_level") && strings.EqualFold(value, "minimal"):
+		case isMinimal(name, value):
 			return fmt.Errorf("the server setting %s must be replica or logical", name)
 		}
 	}
@@ -103,6 +114,7 @@ func (s *Server) defaults() map[string]string {
 	// Megabytes. Servers on loopback share their machine with the other members.
 	buffers, keep, checkpoint := uint64(256), uint64(1<<10), uint64(1<<10)
 	if !isLoopback(s.opts.Listen) {
+		d["recovery_init_sync_method"] = "syncfs" // after a crash, and not a call for each file and segment
 		disk := diskSize(s.opts.DataDir) >> 20
 		buffers = min(max(memorySize()>>20/4, 128), 16<<10)
 		keep, checkpoint = min(max(disk/10, 256), 16<<10), min(max(disk/10, 256), 8<<10)
@@ -142,30 +154,31 @@ func (s *Server) configure(ctx context.Context, r role) error {
 	}
 	maps.Copy(user, s.opts.Settings)
 	least := map[string]uint64{"max_connections": uint64(s.opts.MaxConnections + spareConnections), "max_wal_senders": 40}
+	starting := map[string]uint64{}
 	for name, label := range sizes {
 		asked, _ := strconv.ParseUint(user[name], 10, 64) // zero if not given
-		user[name] = strconv.FormatUint(max(asked, least[name], control.number(label)), 10)
+		starting[name] = max(asked, least[name], control.number(label))
+		user[name] = strconv.FormatUint(starting[name], 10)
 	}
 	files := map[string]string{
 		"postgresql.conf": "# Written by the agent at every start of the server.\n" + formatSettings(s.defaults()) +
-			"include_if_exists " + quote(s.dataPath("postgresql.conf")) + "\n" + formatSettings(user) + "include 'role.conf'\n",
+			s.usersInclude() + formatSettings(user) + "include 'role.conf'\n",
 		"pg_hba.conf": s.hba(),
 	}
 	if s.hasTLS() {
-		for name, source := range map[string]string{"server.crt": s.opts.CertFile, "server.key": s.opts.KeyFile} {
-			text, err := os.ReadFile(source)
-			if err != nil {
-				return err
-			}
-			files[name] = string(text)
+		key, keyErr := os.ReadFile(s.opts.KeyFile)
+		certificates, err := s.certificates()
+		if err := errors.Join(keyErr, err); err != nil {
+			return err
 		}
+		files["server.crt"], files["server.key"] = certificates, string(key)
 	}
 	for name, content := range files {
 		if err := s.tools.writeQuickly(s.serverPath(name), content); err != nil {
 			return err
 		}
 	}
-	if err := s.dropReservedOverrides(); err != nil {
+	if err := errors.Join(s.dropReservedOverrides(), s.dropLowSizes(starting)); err != nil {
 		return err
 	}
 	return s.writeRole(r)
@@ -176,12 +189,7 @@ func (s *Server) hba() string {
 		"# Written by the agent at every start of the server.",
 		"host all,replication " + engine.AgentRole + " all scram-sha-256",
 	}
-	lines = append(lines, s.opts.HBA...)
-	if _, otherAuthority := s.opts.Settings["ssl_ca_file"]; s.hasTLS() && !otherAuthority {
-		// Roles that log in to a proxy by certificate have no password to pass on.
-		// The rule trusts the cluster's certificate, and must trust no other.
-		lines = append(lines, "hostssl all +holdfast_certificate all trust clientcert=verify-ca")
-	}
+	lines = append(lines, s.aroundRules(s.opts.HBA)...)
 	// md5 means SCRAM for every role that has a SCRAM verifier.
 	return strings.Join(append(lines, "local all all peer", "host all,replication all all md5", ""), "\n")
 }
@@ -208,6 +216,7 @@ type role struct {
 	quorum   *cluster.Quorum // nil on a standby
 	epoch    uint64          // of the quorum
 	brake    time.Duration   // see engine.Braker
+	hushed   bool            // see hush
 }
 
 // standbyNames is never empty on a standby. The server learns that commits must
@@ -233,6 +242,9 @@ func standbyName(node string, epoch uint64) string { return fmt.Sprintf("%s@%d",
 
 func (r role) text() string {
 	settings := map[string]string{"primary_conninfo": r.conninfo, "primary_slot_name": r.slot, "synchronous_standby_names": r.standbyNames()}
+	if r.hushed {
+		settings["wal_receiver_status_interval"] = "0"
+	}
 	if r.brake > 0 {
 		settings["commit_delay"], settings["commit_siblings"] = strconv.FormatInt(r.brake.Microseconds(), 10), "0"
 	}
@@ -245,7 +257,7 @@ func (s *Server) writeRole(r role) error {
 	return s.tools.writeQuickly(s.serverPath("role.conf"), r.text())
 }
 
-// swapRole is for a change beside the ops, which must not attach a server that one has detached meanwhile.
+// swapRole is for a change beside the ops, which must not undo what one has done meanwhile.
 func (s *Server) swapRole(from, to role) (swapped bool, err error) {
 	s.roleMu.Lock()
 	defer s.roleMu.Unlock()
@@ -264,9 +276,13 @@ func (s *Server) conninfo(addr, name string) string {
 	if s.encrypts(addr) {
 		security = "sslmode=require channel_binding=require" // the password proves who the server is
 	}
-	word := func(text string) string { return "'" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(text) + "'" }
 	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres passfile=%s application_name=%s connect_timeout=5 tcp_user_timeout=10000 %s",
 		word(host), port, engine.AgentRole, word(s.serverPath("pgpass")), word(name), security)
+}
+
+// word quotes a value in conninfo.
+func word(text string) string {
+	return "'" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(text) + "'"
 }
 
 func formatSettings(settings map[string]string) string {
@@ -279,32 +295,6 @@ func formatSettings(settings map[string]string) string {
 
 // quote makes a value for a settings file.
 func quote(value string) string { return strings.TrimPrefix(literal(value), "E") }
-
-const autoConf = "postgresql.auto.conf"
-
-// reservedOverrides splits what ALTER SYSTEM has stored into the names that the
-// user may not set, and the text of the rest.
-func (s *Server) reservedOverrides() (names []string, rest []byte) {
-	text, _ := os.ReadFile(s.dataPath(autoConf)) // it need not exist
-	for line := range strings.Lines(string(text)) {
-		name, _, _ := strings.Cut(line, "=")
-		if name = strings.TrimSpace(name); isReserved(name) || name == "ssl_ca_file" /* see hba */ {
-			names = append(names, name)
-		} else {
-			rest = append(rest, line...)
-		}
-	}
-	return names, rest
-}
-
-func (s *Server) dropReservedOverrides() error {
-	names, rest := s.reservedOverrides()
-	if names == nil {
-		return nil
-	}
-	s.opts.Log.Warn("undoing ALTER SYSTEM for settings that failover depends on", "settings", strings.Join(names, ", "))
-	return s.tools.write(s.dataPath(autoConf), rest)
-}
 
 func (s *Server) dataPath(names ...string) string {
 	return filepath.Join(append([]string{s.opts.DataDir}, names...)...)

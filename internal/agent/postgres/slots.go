@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,9 +29,7 @@ const (
 	slotPrefix   = "holdfast_standby_"
 	slotInterval = 100 * time.Millisecond
 	// slotRetry is the pause after a change that failed.
-	slotRetry = time.Second
-	// slotPatience is how long a standby may fail to stream before it asks whether there are slots.
-	slotPatience = 200 * time.Millisecond
+	slotRetry    = time.Second
 	dropPatience = 5 * time.Second
 )
 
@@ -42,14 +38,10 @@ func slotName(node string) string {
 	return fmt.Sprintf("%s%.36s_%08x", slotPrefix, strings.ReplaceAll(node, "-", "_"), crc32.ChecksumIEEE([]byte(node)))
 }
 
-// slotless is true on a server that release 0.1.0 started. It has no room for the
-// slots, and perhaps no agent that would look after them.
-const slotless = `(select source = 'command line' from pg_settings where name = 'primary_slot_name')`
-
 // slotsQuery lists the slots: all, those with no sender, those of them that have had one, and those
 // whose sender is further behind than the server could have kept its log without them.
 const slotsQuery = `
-select ` + slotless + `, array_agg(slot_name::text),
+select array_agg(slot_name::text),
        array_agg(slot_name::text) filter (where not active),
        array_agg(slot_name::text) filter (where not active and num_nonnulls(wal_status, xmin, catalog_xmin) > 0),
        array_agg(slot_name::text) filter (where active and
@@ -60,10 +52,8 @@ select ` + slotless + `, array_agg(slot_name::text),
 // slotKeeper is the state of the work on slots that Status starts.
 type slotKeeper struct {
 	checkedAt  time.Time
-	checkedFor []string  // the server's instance, and the members
-	refused    time.Time // since when the standby has not streamed
+	checkedFor []string // the server's instance, and the members
 	changing   atomic.Bool
-	asking     atomic.Bool
 }
 
 // tendSlots makes its changes beside Status, since they wait for the disk.
@@ -74,14 +64,13 @@ func (s *Server) tendSlots(ctx context.Context, instance string) {
 		return
 	}
 	k.checkedAt, k.checkedFor = time.Now(), subject
-	var none bool
 	var all, idle, used, behind, wanted []string
-	if err := s.status.row(ctx, slotsQuery, &none, &all, &idle, &used, &behind); err != nil {
+	if err := s.status.row(ctx, slotsQuery, &all, &idle, &used, &behind); err != nil {
 		s.opts.Log.Debug("cannot list the replication slots", "error", err)
 		return
 	}
 	for _, member := range members {
-		if member != s.opts.Name && !none {
+		if member != s.opts.Name {
 			wanted = append(wanted, slotName(member))
 		}
 	}
@@ -163,48 +152,4 @@ func (s *Server) removeSlots() (err error) {
 		err = errors.Join(err, os.RemoveAll(doomed))
 	}
 	return err
-}
-
-// upstreamPattern finds the address in a conninfo.
-var upstreamPattern = regexp.MustCompile(`^host='(.*?)' port=(\d+) `)
-
-// tendReceiver lets a standby do without its slot, for one epoch, if that epoch's primary has none.
-// The conninfo is empty unless the standby asks for a slot there, and does not stream.
-func (s *Server) tendReceiver(conninfo string) {
-	k, upstream := &s.slots, upstreamPattern.FindStringSubmatch(conninfo)
-	if upstream == nil {
-		k.refused = time.Time{}
-		return
-	}
-	if k.refused.IsZero() {
-		k.refused = time.Now()
-	}
-	if time.Since(k.refused) < slotPatience || !k.asking.CompareAndSwap(false, true) {
-		return
-	}
-	k.refused = time.Now()
-	go func() {
-		defer k.asking.Store(false)
-		if err := s.forgoSlot(net.JoinHostPort(upstream[1], upstream[2]), conninfo); err != nil {
-			s.opts.Log.Debug("cannot tell whether the primary has replication slots", "error", err)
-		}
-	}()
-}
-
-func (s *Server) forgoSlot(addr, conninfo string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), choreInterval)
-	defer cancel()
-	primary, err := s.connConfig(addr)
-	if err != nil {
-		return err
-	}
-	var none bool
-	if err := once(ctx, primary, "select "+slotless, &none); err != nil || !none {
-		return err
-	}
-	if changed, err := s.swapRole(role{conninfo: conninfo, slot: slotName(s.opts.Name)}, role{conninfo: conninfo}); !changed {
-		return err
-	}
-	s.opts.Log.Info("following without a replication slot, since release 0.1.0 started the primary's server")
-	return s.reload()
 }

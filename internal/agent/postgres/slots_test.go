@@ -128,36 +128,22 @@ func TestSlotsKeepNothingForAStandbyThatIsAwayOrFarBehind(t *testing.T) {
 	})
 }
 
-func TestAStandbyDoesWithoutItsSlotOnlyUnderAServerOfTheFirstRelease(t *testing.T) {
+func TestAStandbyWaitsForItsSlot(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a, b := newNode(t, version, "a"), newNode(t, version, "b")
-		testkit.Must(t, errors.Join(a.Init(a.ctx), a.StartSlotless(a.ctx)))
-		a.settle()
-		history, err := a.Promote(a.ctx, 2, cluster.Quorum{Standbys: []string{"b"}, Need: 1})
-		testkit.Must(t, err)
-		b.rebuild(cluster.Upstream{Name: "a", SQLAddr: a.opts.Listen, Epoch: 2, History: history})
-		b.tendUntil("current_setting('primary_slot_name') = ''")
-		testkit.Must(t, a.Barrier(a.ctx))
-		a.tendUntil(slotCount + " = 0")
-		a.wantWarning(false)
-		testkit.Must(t, a.SetQuorum(a.ctx, cluster.Quorum{Standbys: []string{"b", "c"}, Need: 2}))
-		a.wantWarning(true)
-
-		// An answer that comes late must not attach it again.
-		conninfo := b.text("current_setting('primary_conninfo')")
-		b.settle()
-		testkit.Must(t, b.ForgoSlot(a.opts.Listen, conninfo))
-		a.wantStuck("create table t ()")
-
-		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
-		up := a.promote(3, "b")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		up := a.promote(2, "b")
 		a.exec("select pg_drop_replication_slot('" + postgres.SlotName("b") + "')")
-		b.follow(up)
-		b.await("current_setting('primary_conninfo') <> ''")
-		testkit.Must(t, b.ForgoSlot(a.opts.Listen, b.text("current_setting('primary_conninfo')")))
-		done := a.wantStuck("create table u ()")
+		b.rebuild(up)
+		done := a.wantStuck("create table t ()")
 		a.tendUntil(slotCount + " = 2")
 		testkit.Must(t, testkit.Receive(t, done))
+
+		testkit.Must(t, a.SetQuorum(a.ctx, cluster.Quorum{Standbys: []string{"b", "c"}, Need: 2}))
+		a.wantWarning(false)
+		b.exec("alter system set primary_slot_name = ''", "select pg_reload_conf()") // its Status is not called, which would undo this
+		a.await("exists (select from pg_stat_replication r where sync_priority > 0 and pid not in (select active_pid from pg_replication_slots where active))")
+		a.wantWarning(true)
 	})
 }
 

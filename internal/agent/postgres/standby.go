@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -12,14 +13,24 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
+	"holdfast/internal/wait"
 )
 
 // Settle implements engine.Engine.
 func (s *Server) Settle(ctx context.Context) (cluster.Settled, error) {
+	return s.settleFully(ctx, false)
+}
+
+// AwaitReplay implements engine.Patient.
+func (s *Server) AwaitReplay(ctx context.Context) (cluster.Settled, error) {
+	return s.settleFully(ctx, true)
+}
+
+func (s *Server) settleFully(ctx context.Context, patient bool) (cluster.Settled, error) {
 	if s.isClosed() {
 		return s.settleClosed(ctx)
 	}
-	settled, err := s.settle(ctx)
+	settled, err := s.settleAt(ctx, patient)
 	if err != nil || !exists(s.historyPath(settled.Position.Epoch+1)) {
 		return settled, err
 	}
@@ -29,27 +40,30 @@ func (s *Server) Settle(ctx context.Context) (cluster.Settled, error) {
 	if err := errors.Join(s.Stop(ctx), s.Start(ctx)); err != nil {
 		return cluster.Settled{}, err
 	}
-	again, err := s.Settle(ctx)
+	again, err := s.settleFully(ctx, patient)
 	if err == nil && again.Position.Compare(settled.Position) < 0 {
 		err = fmt.Errorf("the log ended at %s before a restart and at %s after it", settled.Position, again.Position)
 	}
 	return again, err
 }
 
-func (s *Server) settle(ctx context.Context) (cluster.Settled, error) {
+func (s *Server) settle(ctx context.Context) (cluster.Settled, error) { return s.settleAt(ctx, false) }
+
+func (s *Server) settleAt(ctx context.Context, patient bool) (cluster.Settled, error) {
 	s.setRole(0, 0)
-	if err := errors.Join(s.dropReservedOverrides(), s.writeRole(role{}), s.reload()); err != nil {
+	if err := s.enforce(ctx, role{}); err != nil {
 		return cluster.Settled{}, err
 	}
 	// Only a replication connection tells which timeline has been replayed.
-	config := s.admin.Config.Copy()
-	config.RuntimeParams = map[string]string{"replication": "true", "application_name": "holdfast agent"}
-	identify, err := pgconn.ConnectConfig(ctx, config)
-	if err != nil {
-		return cluster.Settled{}, err
+	var identify *pgconn.PgConn
+	var loginErr error
+	var login sync.WaitGroup
+	login.Go(func() { identify, loginErr = s.replicate(ctx) })
+	end, err := s.awaitEndOfLog(ctx, patient)
+	if login.Wait(); loginErr != nil {
+		return cluster.Settled{}, loginErr
 	}
 	defer identify.Close(ctx)
-	end, err := s.awaitEndOfLog(ctx)
 	if err != nil {
 		return cluster.Settled{}, err
 	}
@@ -63,21 +77,17 @@ func (s *Server) settle(ctx context.Context) (cluster.Settled, error) {
 		return cluster.Settled{}, err
 	}
 	at := cluster.Position{Epoch: timeline, LSN: end}
-	var segmentSize uint64
-	if err := s.ops.row(ctx, "select pg_size_bytes(current_setting('wal_segment_size'))", &segmentSize); err != nil {
+	if err := s.ops.row(ctx, "select pg_size_bytes(current_setting('wal_segment_size'))", &s.segmentSize); err != nil {
 		return cluster.Settled{}, err
 	}
-	capped, err := s.capTornRecord(at, segmentSize)
+	capped, err := s.capTornRecord(at, s.segmentSize)
 	if capped && err == nil {
-		_, err = s.awaitEndOfLog(ctx) // lets the server find the cap
+		_, err = s.awaitEndOfLog(ctx, patient) // lets the server find the cap
 	}
 	s.settled = &at
 	return cluster.Settled{Position: at, System: string(system[0])}, err
 }
 
-// replayState also ends what can hold replay back. While a query or a pause
-// does so, the standby does not detach, and goes on acknowledging commits.
-//
 // An empty pg_stat_wal_receiver would prove nothing, since a receiver that is
 // still connecting is not listed there.
 const replayState = `
@@ -87,10 +97,13 @@ select current_setting('primary_conninfo') = ''
        coalesce(max(pid) filter (where wait_event = 'WalReceiverWaitStart' and current_setting('primary_conninfo') = ''), 0),
        pg_last_wal_replay_lsn()::text,
        current_setting('recovery_min_apply_delay'),
-       pg_wal_replay_resume()::text,
-       (select count(pg_terminate_backend(pid)) from pg_stat_activity
-         where backend_type = 'client backend' and xact_start is not null and usename <> current_user)
+       %s
   from pg_stat_activity where backend_type in ('startup', 'walreceiver')`
+
+// clearReplay ends what can hold replay back. While a query or a pause does so,
+// the standby does not detach, and goes on acknowledging commits. A role can turn track_activities off.
+const clearReplay = `(select pg_wal_replay_resume()::text || count(pg_terminate_backend(pid)) from pg_stat_activity
+         where backend_type = 'client backend' and (xact_start is not null or state = 'disabled') and usename <> current_user)`
 
 // awaitEndOfLog returns the end of the log once nothing can be added to it.
 //
@@ -98,18 +111,23 @@ select current_setting('primary_conninfo') = ''
 // is no proof: it may not have read the new settings yet, and it goes to sleep
 // straight after stopping the receiver, without a look at what that had flushed
 // last. So it is woken, and must be found asleep again at the same position.
-func (s *Server) awaitEndOfLog(ctx context.Context) (cluster.LSN, error) {
+func (s *Server) awaitEndOfLog(ctx context.Context, patient bool) (cluster.LSN, error) {
 	var wokenAt string
-	for pause := 500 * time.Microsecond; ; pause = min(pause+pause/8, 10*time.Millisecond) {
+	query, longestPause := fmt.Sprintf(replayState, clearReplay), 10*time.Millisecond
+	if patient {
+		query, longestPause = fmt.Sprintf(replayState, "null"), 200*time.Millisecond
+	}
+	for pause := 500 * time.Microsecond; ; pause = min(pause+pause/8, longestPause) {
 		var asleep bool
 		var startup, parked int
 		var replayed, delay string
-		if err := s.ops.row(ctx, replayState, &asleep, &startup, &parked, &replayed, &delay, nil, nil); err != nil {
+		if err := s.ops.row(ctx, query, &asleep, &startup, &parked, &replayed, &delay, nil); err != nil {
 			return 0, err
 		}
 		var err error
 		switch {
 		case asleep && replayed == wokenAt:
+			s.startup = startup
 			return cluster.ParseLSN(replayed)
 		case asleep:
 			wokenAt, err = replayed, wake(ctx, startup)
@@ -117,11 +135,11 @@ func (s *Server) awaitEndOfLog(ctx context.Context) (cluster.LSN, error) {
 			// A receiver that was streamed to the end of a timeline waits to be told
 			// what to fetch next, and a detached server neither tells it nor ends it.
 			_ = syscall.Kill(parked, syscall.SIGTERM) // it may have ended
-			err = engine.Sleep(ctx, pause)
-		case delay != "0":
-			err = errors.Join(s.liftDelay(ctx, delay), engine.Sleep(ctx, pause))
+			err = wait.Sleep(ctx, pause)
+		case delay != "0" && !patient:
+			err = errors.Join(s.liftDelay(ctx, delay), wait.Sleep(ctx, pause))
 		default:
-			err = engine.Sleep(ctx, pause)
+			err = wait.Sleep(ctx, pause)
 		}
 		if err != nil {
 			return 0, err
@@ -135,7 +153,7 @@ func wake(ctx context.Context, pid int) error {
 		return err
 	}
 	for {
-		if err := engine.Sleep(ctx, 200*time.Microsecond); err != nil {
+		if err := wait.Sleep(ctx, 200*time.Microsecond); err != nil {
 			return err
 		}
 		if state := engine.State(pid); state == 'S' || state == 0 {
@@ -146,18 +164,38 @@ func wake(ctx context.Context, pid int) error {
 
 // liftDelay suspends the user's apply delay until the standby streams again.
 func (s *Server) liftDelay(ctx context.Context, delay string) error {
+	s.opts.Log.Warn("replaying without the delay, since a promotion needs this standby's vote", "recovery_min_apply_delay", delay)
 	s.mu.Lock()
 	s.delay = delay
 	s.mu.Unlock()
 	return errors.Join(s.ops.exec(ctx, "alter system set recovery_min_apply_delay = 0"), s.reload())
 }
 
+// wakePatience is about what a wasted fetch of a segment costs.
+const wakePatience = 10 * time.Millisecond
+
 // Follow implements engine.Engine.
-func (s *Server) Follow(_ context.Context, upstream cluster.Upstream) error {
+func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
+	settled := s.settled
 	s.settled = nil
 	s.setRole(0, upstream.Epoch)
+	forks := settled != nil && settled.Epoch < upstream.Epoch && len(upstream.History) > 0
+	if forks && s.carriedTo != upstream.Epoch {
+		s.carried = s.carrySpares(*settled, upstream.History[len(upstream.History)-1].Start, upstream.Epoch)
+	}
+	if s.carriedTo = 0; forks && s.carried && exists(s.historyPath(upstream.Epoch)) { // otherwise writing that file does it
+		if err := syncDir(s.dataPath("pg_wal")); err != nil {
+			return err
+		}
+	}
 	if err := s.writeHistories(upstream.History, upstream.Epoch); err != nil {
 		return err
+	}
+	if forks && s.startup != 0 {
+		// It looks for a new history only when it finds no log. Without that it would fetch its last segment from both timelines.
+		brief, cancel := context.WithTimeout(ctx, wakePatience)
+		_ = wake(brief, s.startup) // that only costs time
+		cancel()
 	}
 	conninfo := s.conninfo(upstream.SQLAddr, standbyName(s.opts.Name, upstream.Epoch))
 	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slotName(s.opts.Name)}), s.reload())

@@ -13,6 +13,9 @@ import (
 // choreInterval spaces the checks that cost more than a query.
 const choreInterval = 2 * time.Second
 
+// briefPause is the longest pause of replay that does not count as a delay.
+const briefPause = time.Second
+
 // A receiver that has been sent nothing new says that it has flushed only the
 // start of the segment.
 const statusQuery = `
@@ -22,9 +25,12 @@ select pg_is_in_recovery(),
        coalesce(r.received_tli, 0),
        r.status is not distinct from 'streaming',
        case when pg_is_in_recovery() then pg_is_wal_replay_paused() else false end,
-       current_setting('recovery_min_apply_delay') <> '0',
+       pg_is_in_recovery() and current_setting('recovery_min_apply_delay') <> '0',
+       case when pg_is_in_recovery() and r.status is distinct from 'streaming'
+         then exists (select from pg_stat_activity where wait_event in ('RecoveryApplyDelay', 'RecoveryPause')) else false end,
        case when pg_is_in_recovery() then false else pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() end,
-       case when r.status is distinct from 'streaming' and current_setting('primary_slot_name') <> '' then current_setting('primary_conninfo') else '' end
+       pg_conf_load_time(), current_setting('archive_mode'), pg_size_bytes(current_setting('wal_segment_size')),
+       exists (select from pg_subscription), ` + lockedOut + `
   from (select) one left join pg_stat_wal_receiver r on true`
 
 // Status implements engine.Engine.
@@ -34,10 +40,14 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		return status, errors.New("the postmaster is stopped by a signal")
 	}
 	instance := s.Instance()
-	var standby, paused, unflushed bool
-	var flushed, replayed, refusing string
+	var standby, paused, unflushed, subscribed, barred bool
+	var flushed, replayed string
+	var loaded time.Time
+	var archiving archiving
 	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
-		&paused, &status.Delayed, &unflushed, &refusing); err != nil {
+		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &subscribed, &barred); err != nil {
+		s.process.Hurry()
+		s.restoreDatabase(err)
 		return status, err
 	}
 	if status.Flushed.LSN, err = cluster.ParseLSN(flushed); err != nil {
@@ -61,14 +71,28 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	if !standby && epoch == 0 && instance == s.Instance() {
 		return status, s.disown()
 	}
+	if !standby && status.Flushed.LSN != s.flusher.at {
+		s.process.Hurry()
+	}
 	if !standby {
 		status.Flushed.Epoch, status.Flushing = epoch, s.awaitsFlush(status.Flushed.LSN, unflushed)
 	}
+	if barred && !standby {
+		s.restoreLogin(ctx)
+	}
+	if !paused || s.unpausedAt.IsZero() {
+		s.unpausedAt = time.Now()
+	}
+	status.Delayed = status.Delayed || time.Since(s.unpausedAt) > briefPause
 	if chores {
 		go s.doChores(paused)
 	}
 	s.tendSlots(ctx, instance)
-	s.tendReceiver(refusing)
+	s.tendSubscriptions(instance, subscribed, standby)
+	if !exists(s.unfinishedPath()) {
+		s.tendArchive(&status, instance, standby, archiving)
+		s.tendSettings(&status, instance, standby, loaded)
+	}
 	if delay != "" {
 		err = errors.Join(s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
 	}
@@ -93,7 +117,7 @@ func (s *Server) guardOverrides() error {
 		return nil
 	}
 	s.autoChanged = info.ModTime()
-	if names, _ := s.reservedOverrides(); names == nil {
+	if len(s.readOverrides().reserved()) == 0 {
 		return nil
 	}
 	return errors.Join(s.dropReservedOverrides(), s.reload())
@@ -107,6 +131,9 @@ func (s *Server) doChores(paused bool) {
 	s.mu.Unlock()
 	if err := s.process.TrimLog(); err != nil {
 		s.opts.Log.Warn("cannot trim the server's log", "error", err)
+	}
+	if err := s.readmitSettings(context.Background()); err != nil {
+		s.opts.Log.Warn("cannot go back to the data directory's postgresql.conf", "error", err)
 	}
 	if paused && s.outgrown() {
 		s.opts.Log.Info("restarting the standby with the primary's larger limits")

@@ -26,7 +26,11 @@ func (s *Server) historyPath(timeline uint64) string {
 
 // segmentPath names the file that has that place in the timeline's log.
 func (s *Server) segmentPath(timeline uint64, at cluster.LSN, segmentSize uint64) string {
-	return s.dataPath("pg_wal", fmt.Sprintf("%08X%08X%08X", timeline, uint64(at)>>32, uint64(uint32(at))/segmentSize))
+	return s.dataPath("pg_wal", segmentName(timeline, uint64(at), segmentSize))
+}
+
+func segmentName(timeline, at, segmentSize uint64) string {
+	return fmt.Sprintf("%08X%08X%08X", timeline, at>>32, uint64(uint32(at))/segmentSize)
 }
 
 func (s *Server) walFiles() ([]string, error) {
@@ -77,8 +81,10 @@ func (s *Server) writeHistories(history cluster.History, last uint64) error {
 		if i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timeline }); i > 0 {
 			text = nil
 			for j := range i {
-				text = fmt.Appendf(text, "%d\t%s\tpromotion\n", history[j].Epoch, history[j+1].Start)
+				// These are the server's own bytes, since an archive may refuse a copy that differs.
+				text = fmt.Appendf(text, "\n%d\t%s\tno recovery target specified\n", history[j].Epoch, history[j+1].Start)
 			}
+			text = text[1:]
 		}
 		if err := s.tools.write(s.historyPath(timeline), text); err != nil {
 			return err

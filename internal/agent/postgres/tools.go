@@ -131,12 +131,18 @@ func syncDir(path string) error {
 	return dir.Sync()
 }
 
+// refused reports whether a program ran, and found fault with what it was given.
+func refused(err error) bool {
+	exit, failed := errors.AsType[*exec.ExitError](err)
+	return failed && exit.ExitCode() == 1
+}
+
 // controlData is pg_controldata's report, by the label of each line.
 type controlData map[string]string
 
 func (s *Server) controlData(ctx context.Context) (controlData, error) {
 	output, err := engine.Output(s.tools.command(ctx, "pg_controldata", "-D", s.opts.DataDir))
-	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 1 {
+	if refused(err) {
 		return nil, fmt.Errorf("%w: %w", errBadData, err)
 	}
 	if err != nil {

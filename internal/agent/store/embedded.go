@@ -25,12 +25,13 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"holdfast/internal/cluster"
+	"holdfast/internal/wait"
 )
 
 const (
 	// An election takes between one and two timeouts, which must fit into the
 	// failure timeout in case the leader dies together with the primary.
-	tickMs     = 25
+	tickMs     = 50
 	electionMs = 250
 
 	maxLearners = 8 // members that can be joining at once
@@ -126,7 +127,7 @@ func (e *Embedded) Run(ctx context.Context) error {
 	go func() { // it never returns if etcd breaks under it
 		defer close(done)
 		var reported string
-		for pause := time.Duration(0); sleep(ctx, pause); pause = rand.N(tendInterval) {
+		for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = rand.N(tendInterval) {
 			if err := e.runOnce(ctx); err != nil && ctx.Err() == nil && err.Error() != reported {
 				reported = err.Error()
 				e.cfg.Log.Info("the embedded etcd is not running", "reason", err)
@@ -314,9 +315,11 @@ func (e *Embedded) reenter(ctx context.Context, members []*etcdserverpb.Member, 
 
 func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 	server, ready, led := etcd.Server, etcd.Server.ReadyNotify(), time.Now()
-	ticker := time.NewTicker(tendInterval)
-	defer ticker.Stop()
 	for turn := 0; ; turn++ {
+		changed, rest := server.LeaderChangedNotify(), tendInterval
+		if leader := server.Leader(); leader != 0 && leader != server.MemberID() {
+			rest = leaderlessPatience / 4 // a follower has no chores
+		}
 		select {
 		case <-ctx.Done():
 			e.Yield()
@@ -335,7 +338,8 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 			if err := e.mark(joinedMarker, nil); err != nil {
 				return err
 			}
-		case <-ticker.C:
+		case <-changed:
+		case <-time.After(rest):
 		}
 		switch {
 		case server.Leader() == server.MemberID():
@@ -400,7 +404,7 @@ func (e *Embedded) Leads() bool {
 func (e *Embedded) Yield() {
 	if etcd := e.etcd.Load(); etcd != nil {
 		go func() { _ = etcd.Server.TryTransferLeadershipOnShutdown() }() // an election follows otherwise
-		for wait := 0; wait < electionMs && e.Leads() && len(e.cfg.Peers) > 1; wait += tickMs {
+		for waited := 0; waited < electionMs && e.Leads() && len(e.cfg.Peers) > 1; waited += tickMs {
 			time.Sleep(tickMs * time.Millisecond)
 		}
 	}
@@ -445,15 +449,6 @@ func (w debugWriter) Write(line []byte) (int, error) {
 }
 
 func address(hostPort string) string { return "https://" + hostPort }
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
 
 func freeSpace(dir string) (uint64, error) {
 	var stat syscall.Statfs_t

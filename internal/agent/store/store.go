@@ -111,6 +111,9 @@ func (s *Store) Remember(r cluster.Record) cluster.Record {
 // The change may run several times, also on its own result.
 func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Record, error) {
 	return hedge(ctx, s, func(ctx context.Context, client *clientv3.Client) (cluster.Record, error) {
+		if next, done, err := s.updateKnown(ctx, client, change); done || err != nil {
+			return next, err
+		}
 		for {
 			known := s.Remember(cluster.Record{})
 			got, err := client.Get(ctx, s.key)
@@ -148,6 +151,26 @@ func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Reco
 			return next, nil
 		}
 	})
+}
+
+// updateKnown saves a failover the two round trips of a read, if the stored record is still the one last seen.
+func (s *Store) updateKnown(ctx context.Context, client *clientv3.Client, change cluster.Change) (next cluster.Record, done bool, err error) {
+	known := s.Remember(cluster.Record{})
+	next, changed := known.Apply(change)
+	if !changed || known.Version == 0 {
+		return next, false, nil
+	}
+	before, beforeErr := json.Marshal(known)
+	after, afterErr := json.Marshal(next)
+	if err := errors.Join(beforeErr, afterErr); err != nil {
+		return next, false, err
+	}
+	put, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Value(s.key), "=", string(before))).Then(clientv3.OpPut(s.key, string(after))).Commit()
+	if err != nil || !put.Succeeded {
+		return next, false, err
+	}
+	s.Remember(next)
+	return next, true, nil
 }
 
 // Read returns the record as it is now.

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
 )
 
 // auditQuery lists what is wrong with the server's settings. $1 is the
@@ -18,6 +19,10 @@ select true, format('%s is %s, so %s', name, setting, why) from s join (values
     ('fsync', 'off', 'a power loss can destroy acknowledged commits'),
     ('full_page_writes', 'off', 'a power loss can corrupt the database'),
     ('hot_standby', 'off', 'this server cannot be examined or read as a standby'),
+    ('data_sync_retry', 'on', 'a failed write can be forgotten, and its data lost'),
+    ('zero_damaged_pages', 'on', 'the rows of a damaged page vanish without an error'),
+    ('ignore_checksum_failure', 'on', 'a damaged page gives wrong answers in place of an error'),
+    ('ignore_invalid_pages', 'on', 'replay can skip changes without an error'),
     ('wal_level', 'minimal', 'no standby can follow this server'),
     ('wal_keep_size', '0', 'the log that settles a commit in doubt may be gone; keep at least 1GB')
   ) bad(name, setting, why) using (name, setting)
@@ -29,16 +34,27 @@ union all
 select true, 'the extension pg_walinspect is not installed, so every commit in doubt ends in error 08007; install the contrib package'
 where not exists (select from pg_available_extensions where name = 'pg_walinspect')
 union all
-select false, 'the extension pageinspect is not installed, so a default that is set and reset during one backend''s login can reach later sessions; install the contrib package'
+select true, 'the extension pageinspect is not installed, so a default that is set and reset during one backend''s login can reach later sessions; install the contrib package'
 where not exists (select from pg_available_extensions where name = 'pageinspect')
 union all
-select false, format('%s is %s, which a failover to this server may have to wait out', name, current_setting(name))
-from n where name = 'recovery_min_apply_delay' and value > 0 or name = 'max_standby_streaming_delay' and value not between 0 and 5000
+select false, format('%s is %s, which lets a query build up log that a failover to this server must replay', name, current_setting(name))
+from n where name = 'max_standby_streaming_delay' and value not between 0 and 5000
+union all
+-- An agent that runs the server itself takes such a standby out of the quorum.
+select false, format('%s is %s, which a failover to this server would end; give it Patroni''s tags nofailover and nosync', name, current_setting(name))
+from n where name = 'recovery_min_apply_delay' and value > 0 and session_user <> 'holdfast_agent'
+union all
+select true, format('the subscription %s has synchronous_commit = %s, so a failover can lose its rows; set that option to on', subname, subsynccommit)
+from pg_subscription where subsynccommit not in ('on', 'remote_apply') and not pg_is_in_recovery()
+union all
+select false, format('the archive has refused %s, and taken nothing since', last_failed_wal)
+from pg_stat_archiver where last_failed_time > coalesce(last_archived_time, '-infinity')
+  and exists (select from pg_ls_archive_statusdir() where name = last_failed_wal || '.ready')
 union all
 select false, format('the new value of %s waits for a restart', name) from s where pending_restart
 union all
-select false, format('the standby %s streams through no replication slot, so it can count twice when it reconnects; '
-  'restart the servers that release 0.1.0 started, or turn on Patroni''s use_slots', application_name)
+select true, format('the standby %s streams through no replication slot, so it can count twice when it reconnects; '
+  'under Patroni, turn on use_slots', application_name)
 from pg_stat_replication r where sync_priority > 0 and not exists (select from pg_replication_slots where active_pid = r.pid)
   and substring(current_setting('synchronous_standby_names') from '(\d+)\s*\(')::int > 1
 union all
@@ -53,9 +69,13 @@ where datallowconn and not datistemplate and not pg_is_in_recovery() order by oi
 
 const unloggedQuery = `select count(*), coalesce(min(oid::regclass::text), '') from pg_class where relpersistence = 'u' and relkind = 'r'`
 
-var _ control.Auditor = (*Services)(nil)
+// A worker drops its slot on the publisher before it commits that it is done, so a crash in between leaves the table so for ever.
+const unfinishedQuery = `select format('%s of the subscription %s', srrelid::regclass, subname) from pg_subscription_rel join pg_subscription s on s.oid = srsubid
+where srsubstate = 'f' and subenabled and not exists (select from pg_stat_subscription where subid = srsubid and relid = srrelid)`
 
-// Audit implements control.Auditor.
+var _ server.Auditor = (*Services)(nil)
+
+// Audit implements server.Auditor.
 func (s *Services) Audit(ctx context.Context, backends int) ([]control.Finding, error) {
 	rows, _ := s.general.Query(ctx, auditQuery, backends) // the rows carry the error
 	findings, err := pgx.CollectRows(rows, pgx.RowToStructByPos[control.Finding])
@@ -70,9 +90,20 @@ func (s *Services) Audit(ctx context.Context, backends int) ([]control.Finding, 
 	for _, database := range databases {
 		var unlogged int
 		var example string
-		err := s.visit(ctx, database, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, unloggedQuery).Scan(&unlogged, &example) })
+		var unfinished []string
+		err := s.visit(ctx, database, func(conn *pgx.Conn) (err error) {
+			rows, _ := conn.Query(ctx, unfinishedQuery)
+			if unfinished, err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
+				return err
+			}
+			return conn.QueryRow(ctx, unloggedQuery).Scan(&unlogged, &example)
+		})
 		if err != nil && !errors.Is(err, control.ErrNoDatabase) {
 			return nil, err
+		}
+		for _, table := range unfinished {
+			findings = append(findings, control.Finding{Text: fmt.Sprintf("in the database %s, the table %s was copied but is not catching up; "+
+				"if the server's log says that its slot does not exist, it must be copied again", database, table)})
 		}
 		if unlogged > 0 {
 			findings = append(findings, control.Finding{

@@ -33,43 +33,22 @@ type watcher struct {
 	retired bool
 }
 
-// momentQuery gives the same text for as long as no writing transaction ends
-// and the settings are not reloaded, and so for as long as no catalog can change.
-const momentQuery = `select concat(pg_current_snapshot(), pg_conf_load_time())`
-
-// lastFingerprint is the key of a connection's fingerprintAt.
-const lastFingerprint = "last fingerprint"
-
-type fingerprintAt struct{ moment, fingerprint string }
-
-// Fingerprint implements control.Database. On a server that nobody writes to,
-// it does not read the catalog again.
-func (s *Services) Fingerprint(ctx context.Context, database string) (fingerprint string, err error) {
+// CatalogStirred implements server.Database.
+func (s *Services) CatalogStirred(ctx context.Context, database string) (stirred bool, err error) {
 	err = s.inDatabase(ctx, database, func(conn *pgconn.PgConn) error {
-		now := conn.ExecParams(ctx, momentQuery, nil, nil, nil, nil).Read()
-		if now.Err != nil {
-			return now.Err
-		}
-		moment := string(now.Rows[0][0])
-		if last, _ := conn.CustomData()[lastFingerprint].(fingerprintAt); last.moment == moment {
-			fingerprint = last.fingerprint
-			return nil
-		}
-		if fingerprint, err = effects.Fingerprint(ctx, conn); err == nil {
-			conn.CustomData()[lastFingerprint] = fingerprintAt{moment, fingerprint}
-		}
+		stirred, err = effects.Stirred(ctx, conn)
 		return err
 	})
-	return fingerprint, err
+	return stirred, err
 }
 
-// Catalog implements control.Database.
-func (s *Services) Catalog(ctx context.Context, database string) (snapshot []byte, err error) {
-	err = s.inDatabase(ctx, database, func(conn *pgconn.PgConn) error {
-		snapshot, err = effects.LoadCatalog(ctx, conn)
-		return err
-	})
-	return snapshot, err
+// ReadCatalog implements server.Database. A first reading of the whole can
+// take seconds, for which it must not keep the watcher from others.
+func (s *Services) ReadCatalog(ctx context.Context, database string, into *effects.Store, c effects.Changes) error {
+	if c.All && !into.Whole() {
+		return s.visit(ctx, database, func(conn *pgx.Conn) error { return into.Read(ctx, conn.PgConn(), c) })
+	}
+	return s.inDatabase(ctx, database, func(conn *pgconn.PgConn) error { return into.Read(ctx, conn, c) })
 }
 
 // inDatabase runs f on the database's watcher or, if all watchers are taken, on a visit.

@@ -1,6 +1,7 @@
 package pgservices
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -14,22 +15,14 @@ import (
 	"holdfast/internal/probe"
 )
 
-// Barrier implements control.Database.
+// Barrier implements server.Database.
 func (s *Services) Barrier(ctx context.Context) (position control.LSN, err error) {
 	err = s.general.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
-		conn := pooled.Conn().PgConn()
-		delete(conn.CustomData(), lastWarning)
-		result := conn.ExecParams(ctx, probe.Barrier, nil, nil, nil, allBinary).Read()
-		if result.Err != nil {
-			return result.Err
+		row, err := Confirm(ctx, pooled.Conn().PgConn(), probe.Barrier)
+		if err == nil {
+			position = binaryLSN(row[len(row)-1])
 		}
-		// A cancelled wait for the standbys ends in a warning and a success.
-		if warning, ok := conn.CustomData()[lastWarning]; ok {
-			return fmt.Errorf("the quorum did not confirm: %s", warning)
-		}
-		row := result.Rows[0]
-		position = binaryLSN(row[len(row)-1])
-		return nil
+		return err
 	})
 	return position, err
 }
@@ -42,14 +35,15 @@ const scanSettings = `set local session_replication_role = replica; set local wo
 // back: nobody else ever sees it, and another scan need not wait for its name.
 const borrowScanner = `savepoint borrow;
 create extension if not exists pg_walinspect schema pg_catalog;
-select format('create function pg_temp.wal_records(%s) returns setof record language c strict as %L, %L',
-  pg_get_function_arguments(p.oid), probin, prosrc)
+select string_agg(format('create function pg_temp.%s(%s) returns setof record language c strict as %L, %L',
+  ours, pg_get_function_arguments(p.oid), probin, prosrc), ';')
 from pg_proc p join pg_depend d on d.classid = 'pg_proc'::regclass and d.objid = p.oid
   join pg_extension e on d.refclassid = 'pg_extension'::regclass and d.refobjid = e.oid
-where extname = 'pg_walinspect' and proname = 'pg_get_wal_records_info' and deptype = 'e';
+  join (values ('pg_get_wal_records_info', 'wal_records'), ('pg_get_wal_stats', 'wal_stats')) n(theirs, ours) on proname = theirs
+where extname = 'pg_walinspect' and deptype = 'e' having count(*) = 2;
 rollback to borrow`
 
-// declareScanner gives the transaction the function pg_temp.wal_records.
+// declareScanner gives the transaction the functions pg_temp.wal_records and pg_temp.wal_stats.
 func (s *Services) declareScanner(ctx context.Context, tx pgx.Tx) error {
 	conn := tx.Conn().PgConn()
 	release := conn.ParameterStatus("server_version")
@@ -61,7 +55,7 @@ func (s *Services) declareScanner(ctx context.Context, tx pgx.Tx) error {
 		}
 		found := results[len(results)-2].Rows
 		if len(found) != 1 {
-			return errors.New("it has no single function pg_get_wal_records_info")
+			return errors.New("it lacks pg_get_wal_records_info or pg_get_wal_stats")
 		}
 		declaration = string(found[0][0])
 		s.scanners.Store(release, declaration)
@@ -73,42 +67,101 @@ func (s *Services) declareScanner(ctx context.Context, tx pgx.Tx) error {
 // payload's length and its bytes in hex follow.
 const markerDescription = `transactional, prefix "` + probe.MarkerPrefix + `"; payload (`
 
-// markersQuery also returns the record that ends the range, as proof that the
-// scan got there. That record is a barrier, which shows that descriptions still
-// have the form that we expect.
-const markersQuery = `select description, end_lsn >= $2::text::pg_lsn
-from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)
-where resource_manager = 'LogicalMessage' and starts_with(description, $3)`
+const barrierDescription = markerDescription + "0 bytes)"
 
-// Committed implements control.Database.
-func (s *Services) Committed(ctx context.Context, from, to control.LSN, tokens []string) ([]bool, error) {
-	committed, err := s.scan(ctx, from, to, tokens)
+// recordsQuery gives the markers and barriers, in the log's order, and if $4 is true what a
+// control.LockWatch needs. It also tells the record that ends the range, as proof that the scan
+// got there. That record is a barrier, which shows that descriptions still have the form that we expect.
+const recordsQuery = `select record_type, xid::text::int8, (start_lsn - '0/0')::int8, (end_lsn - '0/0')::int8,
+  record_type = 'COMMIT' and description ~ 'inval msgs:( (catcache|snapshot) \d+)+$',
+  case when resource_manager = 'LogicalMessage' then description else '' end
+from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)
+where resource_manager = 'LogicalMessage' and starts_with(description, $3)
+  or $4 and (resource_manager = 'Transaction' or resource_manager = 'XLOG' and record_type in ('END_OF_RECOVERY', 'CHECKPOINT_SHUTDOWN'))`
+
+// Search implements server.Database.
+func (s *Services) Search(ctx context.Context, search control.Search) (control.Found, error) {
+	found, err := s.scan(ctx, search)
 	if sqlState(err) != internalError {
-		return committed, err
+		return found, err
 	}
 	// A standby's position can lie in the zeros that follow a switch of segments,
 	// where no scan can start. The start of a segment always will do.
 	var segment uint64
 	if err := s.general.QueryRow(ctx, `select pg_size_bytes(current_setting('wal_segment_size'))`).Scan(&segment); err != nil {
-		return nil, err
+		return found, err
 	}
-	return s.scan(ctx, from-from%control.LSN(segment), to, tokens)
+	search.From -= search.From % control.LSN(segment)
+	return s.scan(ctx, search)
 }
 
-func (s *Services) scan(ctx context.Context, from, to control.LSN, tokens []string) ([]bool, error) {
-	tx, err := s.general.Begin(ctx)
+func (s *Services) scan(ctx context.Context, search control.Search) (found control.Found, err error) {
+	pool := s.general
+	if search.To == 0 { // a scan that comes meanwhile does best to wait for it
+		pool = s.scans
+	} else if s.scanning.CompareAndSwap(false, true) {
+		defer s.scanning.Store(false)
+		pool = s.scans
+	}
+	tx, err := pool.Begin(ctx)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
 	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
 
 	if err := s.declareScanner(ctx, tx); err != nil {
-		return nil, fmt.Errorf("load pg_walinspect: %w", err)
+		return found, fmt.Errorf("load pg_walinspect: %w", err)
 	}
-	xids, err := findMarkers(ctx, tx, from, to, tokens)
+	if search.To == 0 { // to find the scanner, and to plan with cold caches, takes longer than most scans
+		if _, err = tx.Exec(ctx, "explain "+recordsQuery, pgx.QueryExecModeExec, "0/0", "0/0", markerDescription, true); err == nil {
+			_, err = haveCommitted(ctx, tx, nil, nil)
+		}
+		return found, err
+	}
+	if len(search.Tokens) == 0 {
+		if search.From, err = skipToAborts(ctx, tx, search.From, search.To); err != nil {
+			return found, err
+		}
+		for _, h := range search.Holders {
+			search.From = min(search.From, cmp.Or(h.Sight.To, search.From))
+		}
+	}
+	locks := control.NewLockWatch(search.Holders)
+	xids, err := readRecords(ctx, tx, search, locks)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
+	found.KeptLocks = locks.Kept()
+	found.Committed, err = haveCommitted(ctx, tx, search.Tokens, xids)
+	return found, err
+}
+
+// quietTail is left to the full scan in any case, since a failover brings aborts of its own.
+const quietTail = 256 << 10
+
+// skipQuery finds the first record of the tail, and tells whether none before it is an abort.
+const skipQuery = `select (edge - '0/0')::int8
+from (select min(start_lsn) as edge from pg_temp.wal_records($2::text::pg_lsn, $3::text::pg_lsn)) tail
+where (select bool_and(count = 0 or "resource_manager/record_type" <> 'Transaction/ABORT') from pg_temp.wal_stats($1::text::pg_lsn, edge, true))`
+
+// skipToAborts shortens the range for a transaction that has long been idle. Counting
+// records is many times faster than describing them, and nothing matters before an abort.
+func skipToAborts(ctx context.Context, tx pgx.Tx, from, to control.LSN) (control.LSN, error) {
+	if to-from < 4*quietTail {
+		return from, nil
+	}
+	var edge uint64
+	err := tx.QueryRow(ctx, skipQuery, pgx.QueryExecModeExec, from.String(), (to - quietTail).String(), to.String()).Scan(&edge)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return from, nil
+	case sqlState(err) == undefinedFile:
+		return 0, fmt.Errorf("%w: %w", control.ErrNoEvidence, err)
+	}
+	return control.LSN(edge), err
+}
+
+func haveCommitted(ctx context.Context, tx pgx.Tx, tokens []string, xids map[string]*string) ([]bool, error) {
 	// A marker in the surviving log reserves its xid, so this status is of the
 	// marker's own transaction and not of a later one with the same number.
 	ordered := make([]*string, len(tokens))
@@ -130,17 +183,35 @@ func (s *Services) scan(ctx context.Context, from, to control.LSN, tokens []stri
 	})
 }
 
-// findMarkers maps each token to the xid in its marker, or to nil if it has none.
-func findMarkers(ctx context.Context, tx pgx.Tx, from, to control.LSN, tokens []string) (map[string]*string, error) {
-	xids := make(map[string]*string, len(tokens))
-	for _, token := range tokens {
+// readRecords feeds the watch, and maps each token to the xid in its marker, or to nil if it has none.
+func readRecords(ctx context.Context, tx pgx.Tx, search control.Search, locks *control.LockWatch) (map[string]*string, error) {
+	xids := make(map[string]*string, len(search.Tokens))
+	for _, token := range search.Tokens {
 		xids[token] = nil
 	}
+	var e event
+	var events []event
 	var description string
-	var last, complete bool
-	rows, _ := tx.Query(ctx, markersQuery, pgx.QueryExecModeExec, from.String(), to.String(), markerDescription)
-	_, err := pgx.ForEachRow(rows, []any{&description, &last}, func() error {
-		complete = complete || last
+	var complete bool
+	barriers, marked := map[uint32]bool{}, map[uint32]bool{}
+	rows, _ := tx.Query(ctx, recordsQuery, pgx.QueryExecModeExec, search.From.String(), search.To.String(), markerDescription, len(search.Holders) > 0)
+	_, err := pgx.ForEachRow(rows, []any{&e.kind, &e.xid, (*uint64)(&e.start), (*uint64)(&e.end), &e.suspect, &description}, func() error {
+		if description == "" {
+			if e.suspect = e.suspect && !marked[e.xid]; e.kind == "ABORT" || !barriers[e.xid] {
+				events = append(events, e)
+			}
+			switch e.kind {
+			case "COMMIT", "PREPARE":
+				delete(barriers, e.xid)
+			case "END_OF_RECOVERY", "CHECKPOINT_SHUTDOWN":
+				clear(barriers)
+			}
+			return nil
+		}
+		complete, marked[e.xid] = complete || e.end >= search.To, true
+		if strings.HasPrefix(description, barrierDescription) {
+			barriers[e.xid] = true
+		}
 		token, xid, err := parseMarker(description)
 		earlier, wanted := xids[token]
 		if err != nil || !wanted {
@@ -160,7 +231,7 @@ func findMarkers(ctx context.Context, tx pgx.Tx, from, to control.LSN, tokens []
 	case !complete:
 		return nil, errors.New("the scan of the log stopped before its barrier")
 	}
-	return xids, nil
+	return xids, tellWatch(ctx, tx, search, events, locks)
 }
 
 // parseMarker returns an empty token for a barrier.

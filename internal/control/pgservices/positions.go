@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"holdfast/internal/control"
@@ -14,9 +13,9 @@ import (
 
 // positionsQuery avoids pg_stat_replication, which copies the status of every
 // backend to find the standbys' names. A sender that is not yet streaming does
-// not acknowledge commits.
+// not acknowledge commits. The age counts up to the next xid, which must be read after the positions.
 const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, replay_lsn, sync_priority > 0, current_setting('synchronous_standby_names'),
-  pg_current_wal_insert_lsn()
+  pg_current_wal_insert_lsn(), pg_conf_load_time(), pg_snapshot_xmin(pg_current_snapshot()), age(pg_snapshot_xmin(pg_current_snapshot())::xid)
 from (select) one left join pg_stat_get_wal_senders()
   on state = 'streaming' and flush_lsn is not null and replay_lsn is not null`
 
@@ -29,7 +28,7 @@ const senderNames = "sender names"
 
 var allBinary = []int16{pgx.BinaryFormatCode}
 
-// Positions implements control.Database.
+// Positions implements server.Database.
 func (s *Services) Positions(ctx context.Context) (p control.Positions, err error) {
 	err = s.positions.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		p, err = readPositions(ctx, conn.Conn())
@@ -49,6 +48,9 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (p control.Positions, er
 		v := rows.Values()
 		if p.Flushed == 0 {
 			p.Flushed, p.Rule, p.Inserted = binaryLSN(v[0]), string(v[5]), binaryLSN(v[6])
+			p.Reloaded = int64(binary.BigEndian.Uint64(v[7]))
+			p.OldestXID = binary.BigEndian.Uint64(v[8])
+			p.NextXID = p.OldestXID + uint64(binary.BigEndian.Uint32(v[9]))
 		}
 		if v[1] != nil {
 			pids = append(pids, binary.BigEndian.Uint32(v[1]))
@@ -82,12 +84,3 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (p control.Positions, er
 }
 
 func binaryLSN(v []byte) control.LSN { return control.LSN(binary.BigEndian.Uint64(v)) }
-
-// lastWarning is the key of the warning that a connection has last received.
-const lastWarning = "last warning"
-
-func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
-	if notice.SeverityUnlocalized == "WARNING" {
-		conn.CustomData()[lastWarning] = notice.Message
-	}
-}

@@ -1,13 +1,13 @@
-// Package pgservices implements control.Database on PostgreSQL. It leaves
-// nothing behind in any database.
+// Package pgservices implements server.Database on PostgreSQL. It leaves
+// nothing behind in any database's schema.
 package pgservices
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
 )
 
 // ApplicationName marks the services' own connections in pg_stat_activity.
@@ -27,7 +28,7 @@ const (
 	watchConnections   = 6 // lasting ones, to those databases
 
 	// MaxConnections is the most that the services hold at once.
-	MaxConnections = 3 + generalConnections + visitConnections + watchConnections
+	MaxConnections = 4 + generalConnections + visitConnections + watchConnections
 )
 
 // The SQLSTATEs that the services act on.
@@ -38,29 +39,15 @@ const (
 	internalError  = "XX000"
 )
 
-// sessionSettings outrank whatever the owner of a database has made its defaults.
-var sessionSettings = map[string]string{
-	"application_name":                    ApplicationName,
-	"search_path":                         "pg_catalog, pg_temp",
-	"role":                                "none",
-	"client_encoding":                     "UTF8",
-	"client_min_messages":                 "warning",
-	"standard_conforming_strings":         "on",
-	"default_transaction_isolation":       "read committed",
-	"default_transaction_read_only":       "off",
-	"statement_timeout":                   "0",
-	"lock_timeout":                        "0",
-	"idle_session_timeout":                "0",
-	"idle_in_transaction_session_timeout": "0",
-	"jit":                                 "off",
-}
-
-// Services is the control.Database of one PostgreSQL server.
+// Services is the server.Database of one PostgreSQL server.
 type Services struct {
 	admin     *pgx.ConnConfig
+	amend     func(*pgx.ConnConfig)
 	positions *pgxpool.Pool // one connection, so that the frontier waits for nothing else
 	flushes   *pgxpool.Pool // one too, whose commits do not wait for the standbys
 	roles     *pgxpool.Pool // one connection, which keeps a temporary function
+	scans     *pgxpool.Pool // one, so that the first scan of an epoch finds the connection that was made ready
+	scanning  atomic.Bool   // on that one; other scans use general
 	general   *pgxpool.Pool
 	visits    chan struct{}
 	scanners  sync.Map // by server_version; see declareScanner
@@ -69,15 +56,17 @@ type Services struct {
 	watchers map[string]*watcher
 }
 
-var _ control.Database = (*Services)(nil)
+var _ server.Database = (*Services)(nil)
 
 // New returns services that connect as admin says: a superuser in a maintenance
 // database. They outlive restarts of the server. They connect ahead of need,
 // also to a standby, so that a failover waits for no login.
-func New(admin *pgx.ConnConfig) *Services {
+func New(admin *pgx.ConnConfig) *Services { return NewAmended(admin, func(*pgx.ConnConfig) {}) }
+
+// NewAmended is New for a server of which more is learnt later. amend may change the copy of admin for each login.
+func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 	admin = Harden(admin)
 	admin.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
-	admin.OnNotice = noteWarning
 
 	// PostgreSQL compares the names in a login byte by byte, and so must we.
 	maintenance := admin.Copy()
@@ -89,23 +78,18 @@ func New(admin *pgx.ConnConfig) *Services {
 	delete(roles.RuntimeParams, "default_transaction_isolation") // it reports the server's
 	return &Services{
 		admin:     admin,
-		positions: newPool(maintenance, 1, 1),
-		flushes:   newPool(local, 0, 1),
-		roles:     newPool(roles, 1, 1),
-		general:   newPool(maintenance, 2, generalConnections),
+		amend:     amend,
+		positions: newPool(maintenance, amend, 1, 1),
+		flushes:   newPool(local, amend, 1, 1),
+		roles:     newPool(roles, amend, 1, 1),
+		scans:     newPool(maintenance, amend, 1, 1),
+		general:   newPool(maintenance, amend, 2, generalConnections),
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}
 }
 
-// Harden returns a copy of admin whose sessions ignore the defaults of the database and the role.
-func Harden(admin *pgx.ConnConfig) *pgx.ConnConfig {
-	admin = admin.Copy()
-	maps.Copy(admin.RuntimeParams, sessionSettings)
-	return admin
-}
-
-func newPool(conn *pgx.ConnConfig, least, most int32) *pgxpool.Pool {
+func newPool(conn *pgx.ConnConfig, amend func(*pgx.ConnConfig), least, most int32) *pgxpool.Pool {
 	const forever = 100 * 365 * 24 * time.Hour
 	cfg, err := pgxpool.ParseConfig(conn.ConnString())
 	if err != nil {
@@ -113,6 +97,10 @@ func newPool(conn *pgx.ConnConfig, least, most int32) *pgxpool.Pool {
 	}
 	cfg.ConnConfig, cfg.MinConns, cfg.MaxConns = conn, least, most
 	cfg.HealthCheckPeriod, cfg.MaxConnIdleTime, cfg.MaxConnLifetime = time.Second, time.Minute, forever
+	cfg.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
+		amend(c)
+		return nil
+	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), cfg)
 	if err != nil {
 		panic(err) // only a size below 1 fails
@@ -120,11 +108,22 @@ func newPool(conn *pgx.ConnConfig, least, most int32) *pgxpool.Pool {
 	return pool
 }
 
+// Refresh finds the connections that a restart of the server has ended, so that they are replaced ahead of need.
+func (s *Services) Refresh(ctx context.Context) {
+	for _, pool := range []*pgxpool.Pool{s.positions, s.flushes, s.roles, s.scans, s.general} {
+		for _, conn := range pool.AcquireAllIdle(ctx) {
+			_ = conn.Ping(ctx) // a failure closes it
+			conn.Release()
+		}
+	}
+}
+
 // Close ends all connections. The contexts of all calls must have ended.
 func (s *Services) Close() {
 	s.positions.Close()
 	s.flushes.Close()
 	s.roles.Close()
+	s.scans.Close()
 	s.general.Close()
 }
 
@@ -132,6 +131,7 @@ func (s *Services) Close() {
 func (s *Services) connect(ctx context.Context, database string) (*pgx.Conn, error) {
 	cfg := s.admin.Copy()
 	cfg.Database = database
+	s.amend(cfg)
 	conn, err := pgx.ConnectConfig(ctx, cfg)
 	if code := sqlState(err); code == noSuchDatabase || code == closedDatabase {
 		return nil, fmt.Errorf("%w: %s", control.ErrNoDatabase, database)

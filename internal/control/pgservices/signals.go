@@ -8,15 +8,20 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/control"
 	"holdfast/internal/probe"
+	"holdfast/internal/wait"
 )
 
 // backendQuery finds a backend, and tells whether it waits for the standbys, or
-// for something that it never waits for once its commit has begun.
+// for something that it never waits for once its commit has begun. Its start is only
+// a name: a clock can step back, so no order of times says which process is which.
+// A proxy names the backend, so the server's own processes and the agent's are never found.
 const backendQuery = `select (wait_event = 'SyncRep') is true, (wait_event in ('ClientRead', 'PgSleep') or wait_event_type = 'Lock') is true
 from pg_stat_get_activity($1)
-where backend_start <= timestamptz '2000-01-01 00:00+00' + ($2::int8 || ' microseconds')::interval`
+where backend_start = timestamptz '2000-01-01 00:00+00' + ($2::int8 || ' microseconds')::interval
+  and backend_type = 'client backend' and usesysid is distinct from to_regrole('` + engine.AgentRole + `')`
 
 // guardQuery takes the lock that a backend holds from its marker to the end of
 // its commit. Advisory locks are per database.
@@ -77,13 +82,13 @@ func (s *Services) signal(ctx context.Context, b control.Backend, signal syscall
 	return sent, err
 }
 
-// Cancel implements control.Database.
+// Cancel implements server.Database.
 func (s *Services) Cancel(ctx context.Context, b control.Backend) error {
 	_, err := s.signal(ctx, b, syscall.SIGINT)
 	return err
 }
 
-// Fence implements control.Database.
+// Fence implements server.Database.
 func (s *Services) Fence(ctx context.Context, b control.Backend) error {
 	const longestPause = 50 * time.Millisecond
 	signalled := false
@@ -102,10 +107,8 @@ func (s *Services) Fence(ctx context.Context, b control.Backend) error {
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pause):
+		if err := wait.Sleep(ctx, pause); err != nil {
+			return err
 		}
 	}
 }

@@ -2,13 +2,16 @@ package pgservices
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"holdfast/internal/control"
 )
@@ -18,6 +21,9 @@ import (
 const stillLimit = 250 * time.Millisecond
 
 const postmasterQuery = `select split_part(pg_read_file('postmaster.pid'), e'\n', 1)::int`
+
+// stilling keeps one caller from letting a backend go on while another looks at it.
+var stilling sync.Mutex
 
 // signalStill signals a backend that holds its guard but is blocked short of its
 // commit: the COMMIT has not arrived, or a deferred check waits for a lock. It
@@ -36,10 +42,13 @@ func signalStill(ctx context.Context, conn *pgx.Conn, b control.Backend, signal 
 	if stat, err := statOf(process); err != nil || stat.PPID != postmaster {
 		return false, nil // it has gone, or the server's processes are out of our sight
 	}
-	if process.Signal(syscall.SIGSTOP) != nil {
+	stilling.Lock()
+	defer stilling.Unlock()
+	thaw, err := freeze(process)
+	if err != nil {
 		return false, nil // it has gone, or is not ours to stop
 	}
-	defer process.Signal(syscall.SIGCONT) //nolint:errcheck // it fails only if the process has gone
+	defer thaw()
 
 	ctx, cancel := context.WithTimeout(ctx, stillLimit)
 	defer cancel()
@@ -50,6 +59,39 @@ func signalStill(ctx context.Context, conn *pgx.Conn, b control.Backend, signal 
 		return false, err
 	}
 	return true, process.Signal(signal)
+}
+
+// freeze stops a process until thaw is called or this process ends, however that comes about.
+//
+// The kernel is told to send it SIGCONT when anything happens to a pipe that only
+// we hold. Both ends are set up so, since the first to be closed is news to the other.
+func freeze(process *os.Process) (thaw func(), err error) {
+	var pipe [2]int
+	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
+		return nil, err
+	}
+	thaw = func() {
+		_ = process.Signal(syscall.SIGCONT) // it fails only if the process has gone
+		for _, end := range pipe {
+			// A child that is being forked shares it, and would send the signal at some later time.
+			_, _ = unix.FcntlInt(uintptr(end), unix.F_SETOWN, 0)
+		}
+		unix.Close(pipe[0])
+		unix.Close(pipe[1])
+	}
+	for _, end := range pipe {
+		_, owner := unix.FcntlInt(uintptr(end), unix.F_SETOWN, process.Pid)
+		_, signal := unix.FcntlInt(uintptr(end), unix.F_SETSIG, int(syscall.SIGCONT))
+		_, armed := unix.FcntlInt(uintptr(end), unix.F_SETFL, unix.O_ASYNC)
+		err = errors.Join(err, owner, signal, armed)
+	}
+	if err == nil {
+		err = process.Signal(syscall.SIGSTOP)
+	}
+	if err != nil {
+		thaw()
+	}
+	return thaw, err
 }
 
 func statOf(process *os.Process) (procfs.ProcStat, error) {

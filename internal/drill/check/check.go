@@ -5,6 +5,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,9 +39,8 @@ var statements = [...]string{
 const (
 	// MaxExamples is how many violations of one promise are described.
 	MaxExamples = 10
-	// holdLimit is P7's 10 s, and half a second for the refusal to reach the
-	// client and for the client to be scheduled.
-	holdLimit = 10*time.Second + 500*time.Millisecond
+	// holdLimit is P7's, as the client measures it.
+	holdLimit = 10 * time.Second
 )
 
 // Verdict is the finding on one promise.
@@ -57,6 +57,8 @@ type Result struct {
 	Verdicts []Verdict // P1 first
 	// Replayed counts committed transactions that are proven to have run again.
 	Replayed int
+	// Blamed counts the violations that name an operation, by its hazard.
+	Blamed map[history.Hazard]int
 }
 
 // fate is what the final tables say of an operation.
@@ -78,6 +80,7 @@ type checker struct {
 // Run checks a complete record.
 func Run(record *history.Record) Result {
 	c := &checker{Record: record, index: make(map[int64]int, len(record.Ops)), fates: make([]fate, len(record.Ops))}
+	c.Blamed = map[history.Hazard]int{}
 	for p := P1; p <= P7; p++ {
 		c.Verdicts = append(c.Verdicts, Verdict{Promise: fmt.Sprintf("P%d", p), Statement: statements[p]})
 	}
@@ -87,6 +90,7 @@ func Run(record *history.Record) Result {
 	}
 	c.checkRows()
 	c.checkTrucks()
+	c.checkTickets()
 	return c.Result
 }
 
@@ -109,8 +113,12 @@ func (c *checker) blame(p Promise, op *history.Op, format string, args ...any) {
 	if failure, failed := c.Failures[op.ID]; failed {
 		told = fmt.Sprintf("failed with %s (%s)", failure.Code, failure.Message)
 	}
+	what := op.Kind.String()
+	if c.Blamed[op.Hazard]++; op.Hazard != history.Ordinary {
+		what = op.Hazard.String() + ": " + what
+	}
 	c.violate(p, "%s %d of truck %d, by session %d at address %d, sent at %.4f s (%s), %s at %.4f s: %s",
-		op.Kind, op.ID, op.Truck, op.Session, op.Address, op.Sent.Seconds(), c.Start.Add(op.Sent).UTC().Format("15:04:05.000"),
+		what, op.ID, op.Truck, op.Session, op.Address, op.Sent.Seconds(), c.Start.Add(op.Sent).UTC().Format("15:04:05.000"),
 		told, op.Done.Seconds(), fmt.Sprintf(format, args...))
 }
 
@@ -148,8 +156,11 @@ func (c *checker) checkFailure(op *history.Op) {
 		c.blame(P2, op, "a live proxy ended the connection with a commit in doubt, which invites a driver to send it again")
 		return
 	}
+	if slices.Contains(history.ProxyCodes, code) {
+		return
+	}
 	switch code {
-	case "40001", "08007", "57P03", "53300", "54000", "08006", history.CodeUnsent:
+	case history.CodeUnsent:
 	case "26000", "42P05", "42704":
 		c.blame(P5, op, "the session's statements or settings were not what it had made them")
 	case history.CodeRolledBack:

@@ -52,6 +52,12 @@ func (s *story) dispatch() {
 
 func (s *story) look() { s.add(history.Op{Kind: history.Lookup, Read: true, Saw: s.truck.Version}, "") }
 
+func (s *story) reissue() {
+	s.Hazards = []history.Hazard{history.Sequences}
+	s.add(history.Op{Kind: history.Booking, Outcome: history.Refused, LoadID: 2}, "40001")
+	s.dispatch()
+}
+
 func (s *story) violated() string {
 	s.After.Trucks = map[int32]history.Truck{0: s.truck}
 	var promises []string
@@ -65,7 +71,7 @@ func (s *story) violated() string {
 
 // These are the cases that depend on exact timing, which a live test cannot arrange.
 func TestStories(t *testing.T) {
-	slow := history.Op{Kind: history.Retune, Slowest: 11 * time.Second}
+	slow := history.Op{Kind: history.Retune, Slowest: 10*time.Second + time.Millisecond}
 	for _, c := range []struct {
 		name, want string
 		tell       func(*story)
@@ -127,10 +133,28 @@ func TestStories(t *testing.T) {
 			s.move()
 			s.add(history.Op{Kind: history.Lookup, Read: true}, "").Sent = s.Ops[0].Done
 		}},
+		{"a session sees a commit under way, and then does not", "P6", func(s *story) {
+			s.move()
+			s.look()
+			s.add(history.Op{Kind: history.Peek, Read: true}, "")
+			s.Ops[0].Done = time.Minute
+		}},
+		{"another session may miss it", "", func(s *story) {
+			s.move()
+			s.look()
+			s.add(history.Op{Kind: history.Peek, Read: true, Session: 1}, "")
+			s.Ops[0].Done = time.Minute
+		}},
+		{"a failover issues again an id that an open transaction was shown", "P3", (*story).reissue},
+		{"its proxy was frozen, and it saw no error", "P3", func(s *story) {
+			s.reissue()
+			s.Ops[0].Dropped, s.Faults = true, []history.Fault{{End: time.Minute, Addresses: []uint16{0}}}
+		}},
 		{"an earlier run's writes are lost", "P1", func(s *story) {
 			s.Before = map[int32]history.Truck{0: {Version: history.Version{Moves: 3, Op: 99}}}
 		}},
-		{"a statement waits 11 s", "P7", func(s *story) { s.add(slow, "") }},
+		{"a statement waits 10 s", "", func(s *story) { s.add(history.Op{Kind: history.Retune, Slowest: 10 * time.Second}, "") }},
+		{"it waits a moment longer", "P7", func(s *story) { s.add(slow, "") }},
 		{"it waits for a frozen proxy", "", func(s *story) {
 			s.add(slow, "")
 			s.Faults = []history.Fault{{End: time.Minute, Addresses: []uint16{0}}}

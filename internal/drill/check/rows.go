@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 // footprint is what one operation left in the tables that only grow.
 type footprint struct {
 	loads, pings int32
+	table        int32
 	loadID       int64
 }
 
@@ -21,7 +23,7 @@ func (c *checker) checkRows() {
 	for _, row := range c.After.Loads {
 		if i, ok := c.author(row.Op); ok {
 			left[i].loads++
-			left[i].loadID = row.ID
+			left[i].table, left[i].loadID = row.Table, row.ID
 		}
 	}
 	for _, row := range c.After.Pings {
@@ -33,11 +35,20 @@ func (c *checker) checkRows() {
 		}
 	}
 	for i := range c.Ops {
-		if op := &c.Ops[i]; op.Kind.Explicit() || op.Kind.Pings() {
+		if op := &c.Ops[i]; op.Kind.Loads() || op.Kind.Pings() {
 			c.fates[i] = c.checkFootprint(op, left[i])
 		}
 	}
-	c.checkReplays(left)
+	byTable := map[int32][]int{}
+	for i := range c.Ops {
+		if left[i].loads == 1 {
+			byTable[left[i].table] = append(byTable[left[i].table], i)
+		}
+	}
+	for _, table := range slices.Sorted(maps.Keys(byTable)) {
+		c.checkReplays(left, byTable[table])
+	}
+	c.checkLocks(left)
 }
 
 func (c *checker) author(id int64) (int, bool) {
@@ -61,7 +72,7 @@ func (c *checker) checkFootprint(op *history.Op, left footprint) fate {
 		c.blame(P3, op, "it left %d loads and %d pings", left.loads, left.pings)
 	case op.Outcome == history.Refused:
 		c.blame(P2, op, "it took effect, though its client was left sure that it had not")
-	case op.Kind.Explicit() != (left.loads == 1) || op.Kind.Pings() != (left.pings == 1):
+	case op.Kind.Loads() != (left.loads == 1) || op.Kind.Pings() != (left.pings == 1):
 		c.blame(P1, op, "only part of it is there: %d loads and %d pings", left.loads, left.pings)
 	case op.LoadID != 0 && op.LoadID != left.loadID:
 		c.blame(P4, op, "it was shown load id %d, but committed id %d", op.LoadID, left.loadID)
@@ -70,16 +81,10 @@ func (c *checker) checkFootprint(op *history.Op, left footprint) fate {
 }
 
 // checkReplays finds the transactions that ran a second time, with no help from
-// the proxy. Load ids come from one sequence, in the order of execution. So if a
+// the proxy. A table's load ids come from one sequence, in the order of execution. So if a
 // transaction has a higher id than one that was sent only after its own INSERT
 // had been answered, then the INSERT that it committed is not the one answered.
-func (c *checker) checkReplays(left []footprint) {
-	var bySent []int
-	for i := range c.Ops {
-		if left[i].loads == 1 {
-			bySent = append(bySent, i)
-		}
-	}
+func (c *checker) checkReplays(left []footprint, bySent []int) {
 	slices.SortFunc(bySent, func(a, b int) int { return cmp.Compare(c.Ops[a].Sent, c.Ops[b].Sent) })
 	lowestFrom := make([]int64, len(bySent)+1)
 	lowestFrom[len(bySent)] = math.MaxInt64
@@ -95,7 +100,7 @@ func (c *checker) checkReplays(left []footprint) {
 			continue
 		}
 		c.Replayed++
-		if op.Kind == history.Survey {
+		if op.Kind == history.Survey || op.Snapshot {
 			c.blame(P4, op, "it is repeatable read, and was replayed: its load id is %d, and a later transaction's is %d", left[i].loadID, lowestFrom[later])
 		}
 	}

@@ -53,6 +53,7 @@ func (c *checker) checkTrucks() {
 		}
 		l.checkUnnumbered(ops)
 		c.checkFreshness(ops)
+		l.checkProgress(ops)
 	}
 }
 
@@ -87,7 +88,8 @@ func (l *lineage) trace(ops []int) {
 	var misfits []*history.Op
 	for _, op := range writes {
 		own := history.Version{Moves: op.Replaced.Moves + 1, Op: op.ID}
-		if !l.fits(own) {
+		// Its one load shows that a transaction ran once, if not as the move that it was shown.
+		if made, placed := l.made[op.ID]; !l.fits(own) || placed && made != own.Moves && op.Kind.Loads() {
 			misfits = append(misfits, op)
 			continue
 		}
@@ -95,7 +97,7 @@ func (l *lineage) trace(ops []int) {
 		l.place(op.Replaced)
 	}
 	for _, op := range misfits {
-		if _, elsewhere := l.made[op.ID]; elsewhere || op.Kind.Explicit() {
+		if _, elsewhere := l.made[op.ID]; elsewhere || op.Kind.Loads() {
 			l.blame(P4, op, "it was shown that it made move %d, but that is not the move it committed", op.Replaced.Moves+1)
 		} else {
 			l.blame(P1, op, "its move %d is gone; the truck ended at move %d", op.Replaced.Moves+1, l.last.Moves)
@@ -171,7 +173,7 @@ func (l *lineage) checkShown(op *history.Op, v history.Version) {
 		}
 	}
 	if !survived {
-		l.blame(P7, op, "it was shown move %d by write %d, which did not survive (on a standby: %t)", v.Moves, v.Op, op.Replica)
+		l.blame(P7, op, "it was shown move %d by write %d, which did not survive", v.Moves, v.Op)
 	}
 }
 
@@ -211,8 +213,8 @@ func (c *checker) checkFreshness(ops []int) {
 			continue
 		}
 		if write := newest[before-1]; op.Saw.Moves <= write.Replaced.Moves {
-			c.blame(P6, op, "it saw move %d (on a standby: %t), though move %d had been acknowledged %v before it was sent",
-				op.Saw.Moves, op.Replica, write.Replaced.Moves+1, op.Sent-write.Done)
+			c.blame(P6, op, "it saw move %d, though move %d had been acknowledged %v before it was sent",
+				op.Saw.Moves, write.Replaced.Moves+1, op.Sent-write.Done)
 		}
 	}
 }

@@ -33,6 +33,7 @@ func Catalog() []Fault {
 		group("primary", false, primaryFaults), group("replica", false, replicaFaults), group("proxy", false, proxyFaults),
 		group("etcd", false, etcdFaults), group("double", false, doubleFaults), group("disk", false, diskFaults),
 		group("planned", false, plannedFaults), group("network", true, networkFaults), group("tail", true, tailFaults),
+		group(HazardGroup, false, hazardFaults),
 	)
 }
 
@@ -142,6 +143,15 @@ var replicaFaults = []Fault{
 		s.lag(s.replica())
 		s.sleep(3 * time.Second)
 	}},
+	{Name: "stall-replay", About: "SIGSTOP a replica's replay for 300 ms, three times, while it goes on receiving", Postgres: true, strike: func(s *Stage) {
+		replayer := s.processes(s.replica(), "backend_type = 'startup'")
+		for range 3 {
+			s.freeze(replayer)
+			s.sleep(300 * ms)
+			s.signal(syscall.SIGCONT, replayer)
+			s.pause(50*ms, 150*ms)
+		}
+	}},
 }
 
 var proxyFaults = []Fault{
@@ -226,6 +236,13 @@ var doubleFaults = []Fault{
 	{Name: "storm", About: "three to six random kills, freezes and partitions that overlap", Sandboxed: true, strike: (*Stage).storm},
 	{Name: "no-primary", About: "kill the primary's host and a quorum of the others for 12 s", strike: func(s *Stage) {
 		s.kill(append(s.replicas(s.quorum()), s.primary())...)
+		s.sleep(12 * time.Second)
+	}},
+	{Name: "freeze-standbys", About: "SIGSTOP every standby's server for 12 s, and in half the cases their agents too", strike: func(s *Stage) {
+		part := []func(string) []int{s.server, s.host}[s.random.IntN(2)]
+		for _, node := range s.replicas(s.standbyCount()) {
+			s.freeze(part(node))
+		}
 		s.sleep(12 * time.Second)
 	}},
 }

@@ -2,6 +2,8 @@ package fault
 
 import (
 	"context"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,6 +37,20 @@ func ask(ctx context.Context, conn *pgconn.PgConn, statement string) (string, er
 	return string(results[0].Rows[0][0]), nil
 }
 
+// processes lists those of a server that meet a condition on pg_stat_activity.
+func (s *Stage) processes(node, condition string) (pids []int) {
+	ctx, cancel := context.WithTimeout(s.ctx, failoverPatience)
+	defer cancel()
+	list, err := direct(ctx, s.node(node).DSN, "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE "+condition)
+	s.check("list the processes of "+node, err)
+	for word := range strings.FieldsSeq(list) {
+		if pid, _ := strconv.Atoi(word); pid > 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
 // insist runs statements on a node, trying again while it restarts.
 func (s *Stage) insist(node string, statements ...string) {
 	ctx, cancel := context.WithTimeout(s.ctx, healPatience)
@@ -49,15 +65,17 @@ func (s *Stage) insist(node string, statements ...string) {
 	}
 }
 
-func (s *Stage) lag(nodes ...string) {
+func (s *Stage) lag(nodes ...string) { s.alterSystem("recovery_min_apply_delay", "2s", nodes) }
+
+func (s *Stage) alterSystem(setting, value string, nodes []string) {
 	const reload = "SELECT pg_reload_conf()"
 	for _, node := range nodes {
-		s.insist(node, "ALTER SYSTEM SET recovery_min_apply_delay = '2s'", reload)
+		s.insist(node, "ALTER SYSTEM SET "+setting+" = '"+value+"'", reload)
 	}
 	s.later(func() {
 		// Rewinding a node copies the new primary's settings to it.
 		for _, node := range s.nodes {
-			s.insist(node, "ALTER SYSTEM RESET recovery_min_apply_delay", reload)
+			s.insist(node, "ALTER SYSTEM RESET "+setting, reload)
 		}
 	})
 }

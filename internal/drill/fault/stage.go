@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/drill/history"
 	"holdfast/internal/local"
+	"holdfast/internal/wait"
 )
 
 const (
@@ -28,6 +29,7 @@ type Clients interface {
 	Now() time.Duration
 	Backlog() time.Duration
 	CancelRunning(ctx context.Context)
+	Urge()
 }
 
 // Stage plays faults on one cluster, one at a time.
@@ -180,6 +182,7 @@ func (s *Stage) replicas(count int) []string {
 	return slices.Clone(s.nodes[:count])
 }
 
+// proxy picks a proxy that the nodes are about to lose.
 func (s *Stage) proxy() string {
 	proxies := s.cluster.Info().Proxies
 	return s.aim(proxies[s.random.IntN(len(proxies))].Name)
@@ -187,10 +190,10 @@ func (s *Stage) proxy() string {
 
 // loseProxy picks a proxy whose clients are about to lose it.
 func (s *Stage) loseProxy() string {
-	name := s.proxy()
-	index := slices.IndexFunc(s.cluster.Info().Proxies, func(p local.ProxyInfo) bool { return p.Name == name })
+	proxies := s.cluster.Info().Proxies
+	index := s.random.IntN(len(proxies))
 	s.record.Addresses = append(s.record.Addresses, uint16(index))
-	return name
+	return s.aim(proxies[index].Name)
 }
 
 func (s *Stage) node(name string) local.NodeInfo {
@@ -202,12 +205,7 @@ func (s *Stage) node(name string) local.NodeInfo {
 	return local.NodeInfo{}
 }
 
-func (s *Stage) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-s.ctx.Done():
-	}
-}
+func (s *Stage) sleep(d time.Duration) { wait.Sleep(s.ctx, d) }
 
 func (s *Stage) pause(least, most time.Duration) {
 	s.sleep(least + time.Duration(s.random.Int64N(int64(most-least))))

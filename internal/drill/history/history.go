@@ -26,24 +26,27 @@ const (
 	Survey               // repeatable read: insert a load, read the truck, add a ping
 	Inspect              // after the traffic: read back every setting of the session
 	Peek                 // autocommit: read a truck on the primary
+	Order                // transaction: insert a load and a ping
+	Guard                // transaction: take the lock that Truck numbers, and insert a load
+	Visit                // autocommit: the same
+	Draw                 // take values from a sequence, or move it
 )
 
 func (k Kind) String() string {
-	return [...]string{"lookup", "tally", "retune", "move", "ping", "dispatch", "booking", "survey", "inspect", "peek"}[k]
+	return [...]string{"lookup", "tally", "retune", "move", "ping", "dispatch", "booking", "survey", "inspect", "peek", "order", "guard", "visit", "draw"}[k]
 }
 
 // Writes reports whether the operation changes the database.
-func (k Kind) Writes() bool { return k >= Move && k <= Survey }
+func (k Kind) Writes() bool { return k >= Move && k <= Survey || k >= Order && k <= Visit }
 
-// Explicit reports whether it runs between BEGIN and COMMIT. Those are also the
-// operations that insert a load.
-func (k Kind) Explicit() bool { return k >= Dispatch && k <= Survey }
+// Loads reports whether it inserts a load.
+func (k Kind) Loads() bool { return k.Writes() && k != Move && k != Ping }
 
 // Advances reports whether it makes a new version of its truck.
 func (k Kind) Advances() bool { return k == Move || k == Dispatch || k == Booking }
 
 // Pings reports whether it inserts a ping.
-func (k Kind) Pings() bool { return k == Ping || k == Booking || k == Survey }
+func (k Kind) Pings() bool { return k == Ping || k == Booking || k == Survey || k == Order }
 
 // Outcome is what the client was told about an operation's effect.
 type Outcome uint8
@@ -64,6 +67,9 @@ const (
 	CodeDriver     = "driver"      // the driver rejected the reply
 )
 
+// ProxyCodes are the errors that the promises allow a proxy to give.
+var ProxyCodes = []string{"40001", "08007", "57P03", "53300", "54000", "08006"}
+
 // Version is one state of a truck's row. Each write adds one to Moves and
 // leaves its own id, so a version names the write that made it.
 type Version struct {
@@ -82,6 +88,9 @@ type Op struct {
 	Done    time.Duration // just after its last reply
 	Slowest time.Duration // the longest that one of its statements took
 
+	Locked    time.Duration // just after it was told that it had its lock; else zero
+	Releasing time.Duration // just before it sent the commit that frees that lock
+
 	// Alive is when the session's connection was last seen to work before this.
 	Alive time.Duration
 
@@ -93,12 +102,14 @@ type Op struct {
 	Session int32
 	Truck   int32
 	Address uint16 // index of the address that the session was connected to
+	Logins  uint16 // how often the session had logged in
 	Kind    Kind
+	Hazard  Hazard
 	Outcome Outcome
 
 	Read     bool
 	Advanced bool
-	Replica  bool // its SELECT ran on a standby
+	Snapshot bool // the server said that it ran at repeatable read
 	// Unjudgeable says that it commits by itself, out of any proxy's sight.
 	Unjudgeable bool
 	Dropped     bool // the session's connection did not outlive it
@@ -119,8 +130,11 @@ type Truck struct {
 	PrevOp int64
 }
 
-// LoadRow is a row of the loads table.
-type LoadRow struct{ ID, Op int64 }
+// LoadRow is a row of a loads table. The app mix has many, each with its own sequence.
+type LoadRow struct {
+	ID, Op int64
+	Table  int32
+}
 
 // PingRow is a row of the pings table. Tenant is a setting as the server had it
 // when it ran the INSERT; Expected is what the client had set it to.
@@ -154,6 +168,9 @@ type Fault struct {
 	Codes []string
 }
 
+// Served counts reads by the kind of server that answered them.
+type Served struct{ Primary, Replica int }
+
 // Record is everything known about one run of one load process.
 type Record struct {
 	Start    time.Time
@@ -165,7 +182,12 @@ type Record struct {
 	// Watched says that Faults is complete: a proxy not named there stayed up.
 	Watched bool
 
+	Hazards []Hazard
+	// LeftOut lists the hazards that were asked for, and need PostgreSQL.
+	LeftOut []Hazard
+
 	Ops      []Op
+	Tickets  []Ticket
 	Failures map[int64]Failure // by operation
 	// WrongState describes, by operation, each reply that showed a setting or a
 	// prepared statement other than the session's own.
@@ -173,6 +195,9 @@ type Record struct {
 	Faults     []Fault
 	// Problems lists failures outside the promises, such as a node that did not heal.
 	Problems []string
+
+	// Served is by the proxies' own counters, which include any other traffic.
+	Served Served
 
 	Before map[int32]Truck
 	After  Tables
@@ -195,10 +220,10 @@ func (r *Record) LostProxy(op *Op) bool {
 	})
 }
 
-// Provoked reports whether a fault asked for the operation's error.
+// Provoked reports whether a fault or a hazard asked for the operation's error.
 func (r *Record) Provoked(op *Op) bool {
 	code := r.Failures[op.ID].Code
-	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
+	return code == "57014" && op.Hazard.Interrupts() || slices.ContainsFunc(r.Faults, func(f Fault) bool {
 		return op.Done >= f.Start && op.Sent <= f.End && slices.Contains(f.Codes, code)
 	})
 }

@@ -24,7 +24,7 @@ const (
 type gap struct{ from, to time.Duration }
 
 func empty() *Report {
-	return &Report{Format: formatVersion, Impact: Impact{Errors: map[string]int{}}, ErrorExamples: map[string]string{}}
+	return &Report{Format: formatVersion, Impact: Impact{Errors: map[string]int{}}, ErrorExamples: map[string]string{}, Hazards: map[string]*Hazard{}}
 }
 
 // Build checks and measures a record.
@@ -41,9 +41,19 @@ func Build(record *history.Record) *Report {
 			Start: record.Start.Add(f.Start).UnixMilli(), End: record.Start.Add(f.End).UnixMilli(),
 		})
 	}
+	for _, h := range record.Hazards {
+		r.hazard(h.String()).Violations = result.Blamed[h]
+	}
+	for _, h := range record.LeftOut {
+		r.LeftOut = append(r.LeftOut, h.String())
+	}
 	windows := timeline{}
 	for i := range record.Ops {
 		op := &record.Ops[i]
+		if op.Hazard != history.Ordinary {
+			r.measureHazard(record, op)
+			continue
+		}
 		// Under overload, what ends after the warm-up was mostly due within it.
 		if op.Outcome == history.Acknowledged && op.Kind != history.Inspect && op.Done > record.Warmup && op.Done <= record.Length {
 			r.TPS += 1 / r.Seconds
@@ -52,6 +62,9 @@ func Build(record *history.Record) *Report {
 		if op.Due >= record.Warmup && (op.Kind != history.Inspect || op.Outcome != history.Acknowledged) {
 			r.measure(record, op, windows)
 		}
+	}
+	if all := record.Served.Primary + record.Served.Replica; all > 0 {
+		r.ReadsCounted, r.ReplicaReads = true, r.Reads*record.Served.Replica/all
 	}
 	r.measureGaps(record)
 	r.finish(windows)
@@ -98,17 +111,11 @@ func (r *Report) measure(record *history.Record, op *history.Op, windows timelin
 	}
 	if op.Kind == history.Lookup {
 		r.Reads++
-		if op.Replica {
-			r.ReplicaReads++
-		}
 	}
 }
 
 func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
-	if lostProxy {
-		if op.Dropped {
-			i.DroppedWithProxy++
-		}
+	if i.countDrop(op, lostProxy); lostProxy {
 		return
 	}
 	if op.Kind != history.Tally {
@@ -120,7 +127,13 @@ func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
 			i.ReadErrors++
 		}
 	}
-	if op.Dropped {
+}
+
+func (i *Impact) countDrop(op *history.Op, lostProxy bool) {
+	switch {
+	case op.Dropped && lostProxy:
+		i.DroppedWithProxy++
+	case op.Dropped:
 		i.Dropped++
 	}
 }
@@ -131,7 +144,7 @@ func (r *Report) measureGaps(record *history.Record) {
 	acks := []time.Duration{record.Warmup, record.Length}
 	writes := 0
 	for i := range record.Ops {
-		if op := &record.Ops[i]; op.Kind.Writes() && op.Done > record.Warmup {
+		if op := &record.Ops[i]; op.Kind.Writes() && op.Hazard == history.Ordinary && op.Done > record.Warmup {
 			if writes++; op.Outcome == history.Acknowledged {
 				acks = append(acks, op.Done)
 			}
@@ -156,7 +169,7 @@ func (r *Report) measureGaps(record *history.Record) {
 		outages = failoverGaps(outages, record.Faults)
 	}
 	for i := range record.Ops {
-		if op := &record.Ops[i]; op.First > 0 && slices.ContainsFunc(outages, func(g gap) bool { return g.interrupts(op) }) && !record.LostProxy(op) {
+		if op := &record.Ops[i]; op.First > 0 && op.Hazard == history.Ordinary && slices.ContainsFunc(outages, func(g gap) bool { return g.interrupts(op) }) && !record.LostProxy(op) {
 			r.countRescue(op)
 		}
 	}

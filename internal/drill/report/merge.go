@@ -56,9 +56,11 @@ func (r *Report) addTotals(shard *Report) {
 	r.Dropped += shard.Dropped
 	r.DroppedWithProxy += shard.DroppedWithProxy
 	r.Reads += shard.Reads
+	r.ReadsCounted = r.ReadsCounted || shard.ReadsCounted
 	r.ReplicaReads += shard.ReplicaReads
 	r.Ordinary.add(shard.Ordinary)
 	r.Generated.add(shard.Generated)
 	r.Repeatable.add(shard.Repeatable)
+	r.addHazards(shard)
 	r.Replayed += shard.Replayed
 }

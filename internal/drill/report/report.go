@@ -99,14 +99,18 @@ type Report struct {
 	P99        Millis  `json:"p99_ms"`
 	Impact
 
-	Reads        int     `json:"reads"` // acknowledged autocommit reads
-	ReplicaReads int     `json:"replica_reads"`
+	Reads        int     `json:"reads"`         // acknowledged autocommit reads
+	ReadsCounted bool    `json:"reads_counted"` // the proxies said where reads went
+	ReplicaReads int     `json:"replica_reads"` // that share of them
 	ReplicaShare float64 `json:"replica_share"`
 
 	Ordinary   Rescue `json:"ordinary_transactions"`
 	Generated  Rescue `json:"transactions_that_saw_generated_values"`
 	Repeatable Rescue `json:"repeatable_read_transactions"`
 	Replayed   int    `json:"proven_replays"`
+
+	Hazards map[string]*Hazard `json:"hazards,omitempty"`
+	LeftOut []string           `json:"left_out,omitempty"` // hazards that need PostgreSQL
 
 	ErrorExamples map[string]string `json:"error_examples"`
 	Failovers     int               `json:"failovers"`

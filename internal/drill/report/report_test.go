@@ -56,6 +56,17 @@ func TestFiguresOfAnOutage(t *testing.T) {
 	}
 }
 
+func TestTheShareOfReplicasIsThatOfTheProxiesCounters(t *testing.T) {
+	record := outage()
+	for i := range int64(8) {
+		record.Ops = append(record.Ops, history.Op{ID: 9100 + i, Kind: history.Lookup, Read: true, Done: ms})
+	}
+	record.Served = history.Served{Primary: 10, Replica: 30}
+	if r := Build(record); !r.ReadsCounted || r.ReplicaShare != 0.75 {
+		t.Errorf("%.2f of %d reads; counted: %t", r.ReplicaShare, r.Reads, r.ReadsCounted)
+	}
+}
+
 func TestAStallIsNoRescue(t *testing.T) {
 	record := outage()
 	for i := range record.Ops {

@@ -19,6 +19,10 @@ func (r *Report) figures() []figure {
 	if r.DroppedWithProxy > 0 {
 		dropped += fmt.Sprintf(", and %d with their own proxy", r.DroppedWithProxy)
 	}
+	onReplicas := "not known without the proxies' console"
+	if r.ReadsCounted || r.ReplicaReads > 0 || r.Reads == 0 {
+		onReplicas = fmt.Sprintf("%.1f%% of %d", 100*r.ReplicaShare, r.Reads)
+	}
 	figures := []figure{
 		{"Longest wait of any client", r.LongestWait.String()},
 		{"Errors", describeErrors(r.Errors)},
@@ -26,11 +30,14 @@ func (r *Report) figures() []figure {
 		{"Longest gap between writes", r.LongestWriteGap.String()},
 		{"p99 back to normal after", r.P99NormalAfter.String()},
 		{"Throughput", fmt.Sprintf("%.0f a second for %.0f s; p50 %v, p99 %v", r.TPS, r.Seconds, r.P50, r.P99)},
-		{"Reads served by replicas", fmt.Sprintf("%.1f%% of %d", 100*r.ReplicaShare, r.Reads)},
+		{"Reads served by replicas", onReplicas},
 		{"Open transactions rescued", fmt.Sprintf("%v; having seen a generated id, %v; repeatable read, %v", r.Ordinary, r.Generated, r.Repeatable)},
 	}
 	if n := r.AsyncFaults(); n > 0 {
 		figures = append(figures, figure{"Faults under asynchronous commits", fmt.Sprintf("%d of %d", n, len(r.Faults))})
+	}
+	if len(r.LeftOut) > 0 {
+		figures = append(figures, figure{"Hazards left out", strings.Join(r.LeftOut, ", ") + ", for lack of PostgreSQL"})
 	}
 	return figures
 }
@@ -100,6 +107,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 		fmt.Fprintln(out)
 	}
+	r.writeHazards(out)
 	for _, f := range r.figures() {
 		fmt.Fprintf(out, "%s\t%s\n", f.Name, f.Value)
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"holdfast/internal/drill/history"
 )
 
 // MaxSettings is the most settings that a session can be given.
@@ -27,8 +29,11 @@ type Config struct {
 	Explicit float64 // the share of writes that are explicit transactions
 	Slow     float64 // the share of reads that add up a hundred thousand trucks
 	Tides    bool    // floods of single writes alternate with ebbs; see tides.go
+	App      bool    // an application with many statements, schemas and roles; see app.go
 	// Varied sends autocommit inserts and peeks in many forms, some beyond the built-in engine.
-	Varied   bool
+	Varied bool
+	// Hazards each add a few sessions; see hazards.go.
+	Hazards  []history.Hazard
 	Think    time.Duration // pause between the statements of a transaction
 	Warmup   time.Duration
 	Patience time.Duration // a client hangs up after waiting this long for one statement
@@ -56,9 +61,9 @@ func Defaults() Config {
 
 // SetMix sets the shares of writes and transactions to those of a named workload.
 func (c *Config) SetMix(name string) error {
-	c.Tides = name == "tides"
+	c.Tides, c.App = name == "tides", name == "app"
 	switch name {
-	case "mixed":
+	case "mixed", "app":
 		c.Writes, c.Explicit = 0.15, 0.5
 	case "writes":
 		c.Writes, c.Explicit = 1, 0
@@ -69,7 +74,7 @@ func (c *Config) SetMix(name string) error {
 	case "tides":
 		c.Writes, c.Explicit = 1, 0.005
 	default:
-		return fmt.Errorf("unknown mix %q; choose mixed, writes, reads, busy or tides", name)
+		return fmt.Errorf("unknown mix %q; choose mixed, writes, reads, busy, tides or app", name)
 	}
 	return nil
 }
@@ -82,6 +87,8 @@ func (c *Config) Validate() error {
 		return errors.New("there must be at least one session")
 	case !(c.Rate >= 0) || math.IsInf(c.Rate, 0):
 		return errors.New("the rate must be zero or a positive number")
+	case !(c.Writes >= 0 && c.Writes <= 1):
+		return errors.New("the share of writes must be from 0 to 1")
 	case !(c.Slow >= 0 && c.Slow <= 1):
 		return errors.New("the share of slow reads must be from 0 to 1")
 	case c.Settings < 0 || c.Settings > MaxSettings:
@@ -92,6 +99,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("there is no shard %d of %d; shards count from 0", c.Shard, c.Shards)
 	case c.Patience <= 0:
 		return errors.New("the patience must be positive")
+	case c.App && (c.Varied || c.Slow > 0 || len(c.Hazards) > 0):
+		return errors.New("the app mix has statements of its own, so it takes no varied writes, slow reads or hazards")
+	case c.App && !c.checksState():
+		return errors.New("the app mix's statements read a setting, so its sessions must have one and read it")
 	case len(c.Drivers) == 0:
 		return errors.New("no driver is named")
 	}

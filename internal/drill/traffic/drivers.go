@@ -1,11 +1,13 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"strings"
@@ -37,8 +39,12 @@ type conn interface {
 	// prepare readies the session's own lookup, and the other statements if the
 	// driver keeps them.
 	prepare(lookup string, others []string) error
+	// keep prepares those statements, if the driver keeps any.
+	keep(statements []string) error
 	lookup(truck int32) row
 	query(sql string, args ...any) row
+	// each lends the reply to read.
+	each(sql string, args []any, read func(rows) error) error
 	exec(sql string, args ...any) error
 	begin(repeatable bool) error
 	commit() error
@@ -50,6 +56,18 @@ type conn interface {
 }
 
 type row interface{ Scan(into ...any) error }
+
+type rows interface {
+	row
+	Next() bool
+	Err() error
+}
+
+// identity overrides an address's user, and adds to its startup parameters.
+type identity struct {
+	user, password string
+	parameters     map[string]string
+}
 
 // dialer remembers the first socket that it opens for a login, which is the
 // session's. Later ones carry cancel requests.
@@ -77,12 +95,12 @@ func (d *dialer) DialTimeout(network, address string, _ time.Duration) (net.Conn
 }
 
 // dial logs in, and returns the connection with the socket beneath it.
-func dial(ctx context.Context, driverName, dsn string, patience time.Duration) (c conn, socket net.Conn, err error) {
+func dial(ctx context.Context, driverName, dsn string, who identity, patience time.Duration) (c conn, socket net.Conn, err error) {
 	d := &dialer{patience: patience}
 	if mode, ok := pgxModes[driverName]; ok {
-		c, err = dialPgx(ctx, dsn, mode, d)
+		c, err = dialPgx(ctx, dsn, who, mode, d)
 	} else {
-		c, err = dialPq(ctx, dsn, d)
+		c, err = dialPq(ctx, dsn, who, d)
 	}
 	d.loggedIn = true
 	return c, d.socket, err
@@ -94,13 +112,19 @@ type pgxConn struct {
 	lookupSQL string // its text, or its name once prepared
 }
 
-func dialPgx(ctx context.Context, dsn string, mode pgx.QueryExecMode, d *dialer) (conn, error) {
+func dialPgx(ctx context.Context, dsn string, who identity, mode pgx.QueryExecMode, d *dialer) (conn, error) {
 	cfg, err := pgx.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
 	}
 	cfg.DefaultQueryExecMode, cfg.DialFunc = mode, d.DialContext
-	cfg.StatementCacheCapacity, cfg.DescriptionCacheCapacity = 8, 0
+	cfg.DescriptionCacheCapacity = 0
+	if who.user == "" {
+		cfg.StatementCacheCapacity = 8
+	} else {
+		cfg.User, cfg.Password = who.user, who.password
+		maps.Copy(cfg.RuntimeParams, who.parameters)
+	}
 	db, err := pgx.ConnectConfig(ctx, cfg)
 	return &pgxConn{db: db, mode: mode}, err
 }
@@ -112,11 +136,26 @@ func (c *pgxConn) prepare(lookup string, others []string) error {
 	}
 	// Every session uses this one name, for different texts.
 	c.lookupSQL = "lookup"
-	_, err := c.db.Prepare(context.Background(), c.lookupSQL, lookup)
-	for i := 0; err == nil && c.mode == pgx.QueryExecModeCacheStatement && i < len(others); i++ {
-		_, err = c.db.Prepare(context.Background(), others[i], others[i])
+	if _, err := c.db.Prepare(context.Background(), c.lookupSQL, lookup); err != nil {
+		return err
+	}
+	return c.keep(others)
+}
+
+func (c *pgxConn) keep(statements []string) (err error) {
+	for i := 0; err == nil && c.mode == pgx.QueryExecModeCacheStatement && i < len(statements); i++ {
+		_, err = c.db.Prepare(context.Background(), statements[i], statements[i])
 	}
 	return err
+}
+
+func (c *pgxConn) each(sql string, args []any, read func(rows) error) error {
+	reply, err := c.db.Query(context.Background(), sql, args...)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	return read(reply)
 }
 
 func (c *pgxConn) lookup(truck int32) row { return c.query(c.lookupSQL, truck) }
@@ -166,13 +205,19 @@ type pqConn struct {
 	lookupSQL string
 }
 
-func dialPq(ctx context.Context, dsn string, d *dialer) (conn, error) {
+func dialPq(ctx context.Context, dsn string, who identity, d *dialer) (conn, error) {
 	cfg, err := pq.NewConfig(dsn)
 	if err != nil {
 		return nil, err
 	}
 	if cfg.SSLMode == "" {
 		cfg.SSLMode = pq.SSLModePrefer // as every other driver reads the same address
+	}
+	if who.user != "" {
+		cfg.User, cfg.Password = who.user, who.password
+		parameters := maps.Clone(who.parameters)
+		maps.Copy(parameters, cfg.Runtime)
+		cfg.Runtime = parameters
 	}
 	connector, err := pq.NewConnectorConfig(cfg)
 	if err != nil {
@@ -191,6 +236,21 @@ func (c *pqConn) prepare(lookup string, _ []string) (err error) {
 	c.lookupSQL = lookup
 	c.stmt, err = c.db.PrepareContext(context.Background(), lookup) //nolint:sqlclosecheck // It lives as long as the connection.
 	return err
+}
+
+func (c *pqConn) keep([]string) error { return nil }
+
+func (c *pqConn) each(sql string, args []any, read func(rows) error) error {
+	query := c.db.QueryContext
+	if c.tx != nil {
+		query = c.tx.QueryContext
+	}
+	reply, err := query(context.Background(), sql, args...)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	return cmp.Or(read(reply), reply.Err())
 }
 
 func (c *pqConn) lookup(truck int32) row {
@@ -255,7 +315,7 @@ func describe(err error) (failure history.Failure, dropped bool) {
 	var netErr net.Error
 	switch {
 	case errors.As(err, &pgxErr):
-		failure.Code, dropped = pgxErr.Code, pgxErr.Severity != "ERROR"
+		failure.Code, dropped = pgxErr.Code, cmp.Or(pgxErr.SeverityUnlocalized, pgxErr.Severity) != "ERROR"
 		failure.Message = strings.TrimSpace(failure.Message + " " + pgxErr.Detail)
 	case errors.As(err, &pqErr):
 		failure.Code, dropped = string(pqErr.Code), pqErr.Fatal()

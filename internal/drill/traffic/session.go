@@ -31,15 +31,22 @@ type session struct {
 	driver  string
 	address int
 	state   state
+	persona *persona // in the app mix
 	random  *rand.Rand
 	zipf    *rand.Zipf
 	wake    chan struct{}
 
 	conn    conn // nil while dropped
 	socket  net.Conn
+	logins  uint16
 	alive   time.Duration
 	running atomic.Pointer[conn] // set during an operation, for CancelRunning
 	due     atomic.Int64         // of the operation under way, or the last
+
+	duty     duty               // of a hazard's session
+	urge     chan time.Duration // starts a burst after that delay
+	bursting atomic.Bool
+	tickets  []history.Ticket
 
 	op         history.Op
 	committing bool // the operation's commit may have been sent
@@ -49,24 +56,30 @@ type session struct {
 func newSession(t *Traffic, index int) *session {
 	cfg := &t.cfg
 	random := rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<32|uint64(index)))
-	return &session{
+	s := &session{
 		traffic: t, index: index, driver: cfg.driver(index), address: cfg.home(index),
 		state: newState(cfg, index), random: random, wake: make(chan struct{}),
 		zipf: rand.NewZipf(random, cfg.Skew, max(1, cfg.Plateau/float64(cfg.Shards)), uint64(t.trucks-1)),
 	}
+	if cfg.App {
+		s.persona = newPersona(random)
+	}
+	return s
 }
 
 // connect logs in, and sets up the session's settings and statements.
 func (s *session) connect(ctx context.Context) error {
 	cfg := &s.traffic.cfg
-	c, socket, err := dial(ctx, s.driver, cfg.DSNs[s.address], cfg.Patience)
+	c, socket, err := dial(ctx, s.driver, cfg.DSNs[s.address], s.identity(), cfg.Patience)
 	if err != nil {
 		return err
 	}
 	if cfg.Settings > 0 {
 		err = c.exec(s.state.join(s.state.set, "; "))
 	}
-	if err == nil {
+	if err == nil && cfg.App {
+		err = s.settleIn(c)
+	} else if err == nil {
 		err = c.prepare(s.state.lookupSQL, s.traffic.writeStatements(s.state.pingSQL))
 	}
 	if err != nil {
@@ -74,6 +87,7 @@ func (s *session) connect(ctx context.Context) error {
 		return err
 	}
 	s.conn, s.socket = c, socket
+	s.logins++
 	return nil
 }
 
@@ -109,12 +123,22 @@ func (s *session) run(ctx context.Context) {
 			return
 		}
 		kind, truck := s.pick()
-		s.perform(kind, truck, due, s.conn != nil && !t.abandoned(ctx))
+		send := s.send
+		if t.cfg.App {
+			send = s.sendInApp
+		}
+		if s.conn == nil || t.abandoned(ctx) {
+			send = nil
+		}
+		s.perform(kind, truck, due, send)
 		s.reconnect(ctx)
 	}
 }
 
 func (s *session) pick() (history.Kind, int32) {
+	if s.traffic.cfg.App {
+		return s.pickInApp()
+	}
 	if s.peeks() {
 		return s.pickPeek()
 	}
@@ -161,15 +185,15 @@ func (s *session) writeShare() float64 {
 	}
 }
 
-// perform runs and records one operation, or records that it could not be sent.
-func (s *session) perform(kind history.Kind, truck int32, due time.Duration, send bool) {
+// perform runs and records one operation, or with no send records that it could not be sent.
+func (s *session) perform(kind history.Kind, truck int32, due time.Duration, send func() error) {
 	t := s.traffic
 	s.op = history.Op{
 		ID: t.lastID.Add(1), Kind: kind, Truck: truck, Session: int32(s.index), Address: uint16(s.address),
-		Due: due, Sent: t.Now(), Alive: s.alive,
+		Due: due, Sent: t.Now(), Alive: s.alive, Logins: s.logins, Hazard: s.duty.hazard,
 	}
 	op := &s.op
-	if !send {
+	if send == nil {
 		op.Done, op.Outcome = op.Sent, history.Refused
 		t.noteFailure(op.ID, history.Failure{Code: history.CodeUnsent, Message: "the run ended before this was sent"})
 	} else {
@@ -177,7 +201,7 @@ func (s *session) perform(kind history.Kind, truck int32, due time.Duration, sen
 		c := s.conn
 		s.due.Store(int64(due))
 		s.running.Store(&c)
-		err := s.send()
+		err := send()
 		op.Done = t.Now()
 		s.running.Store(nil)
 		if s.alive = op.Done; err != nil {
@@ -197,10 +221,17 @@ func (s *session) fail(err error) {
 	if s.committing && (failure.Code == "08007" || dropped && failure.Code != "08006") {
 		op.Outcome = history.Unknown
 	}
+	// A procedure may have committed before it was cancelled, as on a direct connection.
+	if op.Hazard == history.Procedures && op.Unjudgeable && failure.Code == "57014" {
+		op.Outcome = history.Unknown
+	}
 	if !dropped {
 		err := s.statement(s.conn.rollback)
 		if err != nil && s.traffic.cancelling.Load() {
 			err = s.statement(s.conn.rollback) // a late cancel can hit the ROLLBACK
+		}
+		for tries := 0; err != nil && op.Hazard.Interrupts() && tries < 10; tries++ {
+			err = s.statement(s.conn.rollback) // and so can a timeout
 		}
 		if err != nil {
 			failure.Message += "; then ROLLBACK failed: " + err.Error()
@@ -283,7 +314,7 @@ func (s *session) lookup() error {
 	op := &s.op
 	var variant int
 	var tenant string
-	if err := s.conn.lookup(op.Truck).Scan(&op.Saw.Moves, &op.Saw.Op, &op.Replica, &variant, &tenant); err != nil {
+	if err := s.conn.lookup(op.Truck).Scan(&op.Saw.Moves, &op.Saw.Op, &variant, &tenant); err != nil {
 		return err
 	}
 	op.Read = true
@@ -300,14 +331,20 @@ func (s *session) wrongSetting(setting int, got string) {
 }
 
 func (s *session) move() error {
+	if op := &s.op; op.Kind == history.Move && (s.traffic.cfg.Tides || op.Hazard.Interrupts()) {
+		return s.moveBy(drawingMoveSQL, &op.Drawn)
+	}
+	return s.moveBy(moveSQL)
+}
+
+// moveBy runs a statement that returns the new move, the write before it, and then any more.
+func (s *session) moveBy(sql string, more ...any) error {
 	op := &s.op
 	var moves int64
-	s.traffic.moving.Store(op.Truck)
-	sql, into := moveSQL, []any{&moves, &op.Replaced.Op}
-	if s.traffic.cfg.Tides && op.Kind == history.Move {
-		sql, into = drawingMoveSQL, append(into, &op.Drawn)
+	if op.Hazard == history.Ordinary {
+		s.traffic.moving.Store(op.Truck)
 	}
-	if err := s.conn.query(sql, op.Truck, op.ID).Scan(into...); err != nil {
+	if err := s.conn.query(sql, op.Truck, op.ID).Scan(append([]any{&moves, &op.Replaced.Op}, more...)...); err != nil {
 		return err
 	}
 	op.Replaced.Moves, op.Advanced = moves-1, true

@@ -32,6 +32,9 @@ type state struct {
 
 func newState(cfg *Config, session int) state {
 	s := state{cfg: cfg, owner: fmt.Sprintf("desk-%d-%d", cfg.Shard, session), variant: session % variants}
+	if cfg.App {
+		s.variant = 0 // all sessions have the same texts
+	}
 	tenant := "'none'"
 	if s.want = "none"; cfg.checksState() {
 		s.watched = s.variant * (cfg.Settings - 1) / (variants - 1)
@@ -39,12 +42,15 @@ func newState(cfg *Config, session int) state {
 		tenant = s.read(s.watched)
 	}
 	s.tenantSQL = tenant
-	s.lookupSQL = fmt.Sprintf("SELECT moves, last_op, pg_is_in_recovery(), %d, %s FROM drill_trucks WHERE id = $1", s.variant, tenant)
+	s.lookupSQL = fmt.Sprintf("SELECT moves, last_op, %d, %s FROM drill_trucks WHERE id = $1", s.variant, tenant)
 	s.pingSQL = "INSERT INTO drill_pings VALUES ($1, $2, " + tenant + ", $3)"
 	return s
 }
 
 func (s *state) name(setting int) string {
+	if setting == 0 && s.cfg.App {
+		return "app.user_id"
+	}
 	if setting == 0 && !s.cfg.CustomOnly {
 		return "application_name"
 	}

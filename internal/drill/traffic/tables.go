@@ -23,8 +23,27 @@ var schema = []string{
 	"CREATE TABLE drill_pings (op bigint, truck int, tenant text, expected text)",
 }
 
+// tables has the queries for what the check needs of a mix's rows. {OURS} stands for a condition.
+type tables struct{ trucks, loads, pings string }
+
+var freightTables = tables{
+	trucks: "SELECT id, moves, last_op, prev_op FROM drill_trucks WHERE {OURS}",
+	loads:  "SELECT 0, id, op FROM drill_loads WHERE {OURS}",
+	pings:  "SELECT op, tenant, expected FROM drill_pings WHERE {OURS}",
+}
+
+func where(query, ours string) string { return strings.ReplaceAll(query, "{OURS}", ours) }
+
 // copyBatch is the number of trucks loaded by one transaction.
 const copyBatch = 100_000
+
+// CreateTables replaces the tables of the mix.
+func (c *Config) CreateTables(ctx context.Context, dsn string, trucks, noteBytes int) error {
+	if c.App {
+		return createAppTables(ctx, dsn, trucks, noteBytes)
+	}
+	return CreateTables(ctx, dsn, trucks, noteBytes)
+}
 
 // CreateTables replaces the three drill_ tables, and loads trucks that each
 // carry noteBytes of padding.
@@ -88,26 +107,40 @@ func (t *Traffic) readTrucks(ctx context.Context, db *pgx.Conn) (map[int32]histo
 	trucks := map[int32]history.Truck{}
 	var id int32
 	var truck history.Truck
-	query := fmt.Sprintf("SELECT id, moves, last_op, prev_op FROM drill_trucks WHERE moves > 0 AND id %% %d = %d", t.cfg.Shards, t.cfg.Shard)
+	query := where(t.tables.trucks, fmt.Sprintf("moves > 0 AND id %% %d = %d", t.cfg.Shards, t.cfg.Shard))
 	err := forEachRow(ctx, db, query, []any{&id, &truck.Moves, &truck.Op, &truck.PrevOp}, func() { trucks[id] = truck })
 	return trucks, err
+}
+
+func (t *Traffic) countTrucks(ctx context.Context, db *pgx.Conn) (int, error) {
+	if t.cfg.App {
+		return t.readAppSetup(ctx, db)
+	}
+	var last int
+	if err := db.QueryRow(ctx, "SELECT max(id) FROM drill_trucks").Scan(&last); err != nil {
+		return 0, fmt.Errorf("read drill_trucks, which `holdfast drill init` creates: %w", err)
+	}
+	return last + 1, nil
 }
 
 // readStart notes how many trucks there are and where earlier runs left them.
 func (t *Traffic) readStart(ctx context.Context) error {
 	return withConn(ctx, t.cfg.DSNs[0], func(db *pgx.Conn) (err error) {
-		var last int
-		if err := db.QueryRow(ctx, "SELECT max(id) FROM drill_trucks").Scan(&last); err != nil {
-			return fmt.Errorf("read drill_trucks, which `holdfast drill init` creates: %w", err)
+		count, err := t.countTrucks(ctx, db)
+		if err != nil {
+			return err
 		}
-		if t.trucks = (last + 1) / t.cfg.Shards; t.trucks == 0 {
-			return fmt.Errorf("%d trucks are too few for %d shards", last+1, t.cfg.Shards)
+		if t.trucks = count / t.cfg.Shards; t.trucks == 0 {
+			return fmt.Errorf("%d trucks in a table are too few for %d shards", count, t.cfg.Shards)
 		}
 		// Shards start together, and would collide in replacing the same functions.
 		if t.cfg.Varied {
 			if _, err := db.Exec(ctx, "LOCK drill_trucks IN SHARE UPDATE EXCLUSIVE MODE; "+strings.Join(pingFunction, "; ")); err != nil {
 				return fmt.Errorf("create the functions for varied writes, which need PostgreSQL: %w", err)
 			}
+		}
+		if err := t.prepareHazards(ctx, db); err != nil {
+			return err
 		}
 		t.before, err = t.readTrucks(ctx, db)
 		return err
@@ -121,15 +154,15 @@ func (t *Traffic) ReadTables(ctx context.Context, dsn string) (history.Tables, e
 		if tables.Trucks, err = t.readTrucks(ctx, db); err != nil {
 			return err
 		}
-		ours := fmt.Sprintf(" WHERE op > %d AND op <= %d", t.firstID, t.lastID.Load())
+		ours := fmt.Sprintf("op > %d AND op <= %d", t.firstID, t.lastID.Load())
 		var load history.LoadRow
-		err = forEachRow(ctx, db, "SELECT id, op FROM drill_loads"+ours, []any{&load.ID, &load.Op},
+		err = forEachRow(ctx, db, where(t.tables.loads, ours), []any{&load.Table, &load.ID, &load.Op},
 			func() { tables.Loads = append(tables.Loads, load) })
 		if err != nil {
 			return err
 		}
 		var ping history.PingRow
-		return forEachRow(ctx, db, "SELECT op, tenant, expected FROM drill_pings"+ours, []any{&ping.Op, &ping.Tenant, &ping.Expected},
+		return forEachRow(ctx, db, where(t.tables.pings, ours), []any{&ping.Op, &ping.Tenant, &ping.Expected},
 			func() { tables.Pings = append(tables.Pings, ping) })
 	})
 	return tables, err

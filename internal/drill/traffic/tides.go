@@ -83,12 +83,12 @@ func (s *session) pickPeek() (history.Kind, int32) {
 const drawingMoveSQL = "UPDATE drill_trucks SET moves = moves + 1, prev_op = last_op, last_op = $2, " +
 	"notes = floor(1 + random() * 1000000000)::bigint::text WHERE id = $1 RETURNING moves, prev_op, notes::bigint"
 
-// peekSQL is kept on the primary by asking for something that only a server knows of itself.
-const peekSQL = "SELECT concat(moves, ', ', last_op, ', ', notes) FROM drill_trucks WHERE id = $1 AND pg_backend_pid() > 0"
+// peekSQL is kept on the primary by asking for something that only the primary knows.
+const peekSQL = "SELECT concat(moves, ', ', last_op, ', ', notes) FROM drill_trucks WHERE id = $1 AND pg_current_wal_lsn() IS NOT NULL"
 
 // peek reads a truck on the primary.
 func (s *session) peek() (err error) {
-	op, varied := &s.op, s.traffic.cfg.Varied
+	op, varied := &s.op, s.traffic.cfg.Varied && s.duty.play == nil
 	var row string
 	switch c, canCopy := s.conn.(*pgxConn); {
 	case varied && s.way() == byViolation:

@@ -22,6 +22,8 @@ const setupWorkers = 32
 type Traffic struct {
 	cfg      Config
 	trucks   int // that this shard owns
+	app      application
+	tables   tables
 	before   map[int32]history.Truck
 	sessions []*session
 	running  sync.WaitGroup
@@ -39,6 +41,8 @@ type Traffic struct {
 	mu         sync.Mutex
 	failures   map[int64]history.Failure
 	wrongState map[int64]string
+	counters   map[int]history.Served // as each address last gave them
+	served     history.Served
 }
 
 // Open connects every session. The tables must exist.
@@ -52,7 +56,10 @@ func Open(ctx context.Context, cfg Config) (*Traffic, error) {
 	// Ids are not seeded: they tell this run's rows from those of any other.
 	t := &Traffic{
 		cfg: cfg, firstID: (1 + rand.Int64N(1<<26)) << 36,
-		failures: map[int64]history.Failure{}, wrongState: map[int64]string{},
+		failures: map[int64]history.Failure{}, wrongState: map[int64]string{}, counters: map[int]history.Served{},
+	}
+	if t.tables = freightTables; cfg.App {
+		t.tables = appTables()
 	}
 	t.lastID.Store(t.firstID)
 	t.lastMoved.Store(int32(cfg.Shard))
@@ -61,13 +68,15 @@ func Open(ctx context.Context, cfg Config) (*Traffic, error) {
 	if err := t.readStart(ctx); err != nil {
 		return nil, err
 	}
+	t.CountReads(ctx)
 	logins, ctx := errgroup.WithContext(ctx)
 	logins.SetLimit(setupWorkers)
 	for index := range cfg.Sessions {
 		t.sessions = append(t.sessions, newSession(t, index))
 	}
+	t.addHazards()
 	// Neighbours share an address, so in order they would keep only one proxy busy.
-	for _, index := range rand.Perm(cfg.Sessions) {
+	for _, index := range rand.Perm(len(t.sessions)) {
 		s := t.sessions[index]
 		logins.Go(func() error {
 			if err := s.connect(ctx); err != nil {
@@ -106,7 +115,11 @@ func (t *Traffic) writeStatements(pingSQL string) []string {
 func (t *Traffic) Start(ctx context.Context, delay time.Duration) {
 	t.start = time.Now().Add(delay)
 	for _, s := range t.sessions {
-		t.running.Go(func() { s.run(ctx) })
+		run := s.run
+		if s.duty.play != nil {
+			run = s.runDuty
+		}
+		t.running.Go(func() { run(ctx) })
 	}
 }
 
@@ -128,13 +141,14 @@ func (t *Traffic) Finish(ctx context.Context) *history.Record {
 		close(s.wake)
 	}
 	t.running.Wait()
+	t.CountReads(ctx)
 
 	var inspections errgroup.Group
 	inspections.SetLimit(setupWorkers)
 	for _, s := range t.sessions {
 		inspections.Go(func() error {
 			if s.conn != nil && t.cfg.checksState() && ctx.Err() == nil {
-				s.perform(history.Inspect, 0, t.Now(), true)
+				s.perform(history.Inspect, 0, t.Now(), s.send)
 			}
 			s.disconnect()
 			return nil
@@ -143,11 +157,12 @@ func (t *Traffic) Finish(ctx context.Context) *history.Record {
 	_ = inspections.Wait() // their failures are in the record
 
 	record := &history.Record{
-		Start: t.start, Warmup: t.cfg.Warmup, Length: t.length(), Sessions: t.cfg.Sessions, ChecksState: t.cfg.checksState(),
-		Ops: make([]history.Op, 0, t.lastID.Load()-t.firstID), Failures: t.failures, WrongState: t.wrongState, Before: t.before,
+		Start: t.start, Warmup: t.cfg.Warmup, Length: t.length(), Sessions: len(t.sessions), Hazards: t.cfg.Hazards, ChecksState: t.cfg.checksState(),
+		Ops: make([]history.Op, 0, t.lastID.Load()-t.firstID), Failures: t.failures, WrongState: t.wrongState, Before: t.before, Served: t.served,
 	}
 	for _, s := range t.sessions {
 		record.Ops, s.ops = append(record.Ops, s.ops...), nil
+		record.Tickets = append(record.Tickets, s.tickets...)
 	}
 	return record
 }
@@ -164,10 +179,10 @@ func (t *Traffic) CancelRunning(ctx context.Context) {
 	cancels.Wait()
 }
 
-// Backlog is how long ago the oldest operation under way was due.
+// Backlog is how long ago the oldest scheduled operation under way was due.
 func (t *Traffic) Backlog() (longest time.Duration) {
 	for _, s := range t.sessions {
-		if s.running.Load() != nil {
+		if s.running.Load() != nil && s.duty.play == nil {
 			longest = max(longest, t.Now()-time.Duration(s.due.Load()))
 		}
 	}
@@ -189,6 +204,9 @@ func (t *Traffic) TakePulse() Pulse {
 }
 
 func (t *Traffic) count(op *history.Op) {
+	if op.Hazard != history.Ordinary {
+		return
+	}
 	switch {
 	case op.Outcome != history.Acknowledged:
 		t.failed.Add(1)

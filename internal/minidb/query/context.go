@@ -34,6 +34,7 @@ type Host interface {
 type Activity struct {
 	PID                                uint32
 	User, Database, Application, State string
+	Started                            time.Time
 }
 
 // Context is the session in which statements run.

@@ -141,6 +141,11 @@ func (c *compiler) functionSource(call *pg.FuncCall, sc *scope) *source {
 		s.scan = func(f *frame, visit visitor) bool {
 			return visitRows(slices.Collect(slices.Chunk(args[0].eval(f).Elements(), 1)), visit)
 		}
+	case name == "pg_stat_get_backend_idset" && len(args) == 0: // a session's id is its PID
+		t = value.Int4
+		s.scan = func(f *frame, visit visitor) bool {
+			return !slices.ContainsFunc(f.Host.Activity(), func(a Activity) bool { return !visit(store.Tuple{Values: arguments{value.Int(int64(a.PID))}}) })
+		}
 	default:
 		e := c.function(name, args...)
 		t, s.scan = e.Type, func(f *frame, visit visitor) bool { return visit(store.Tuple{Values: []value.Value{e.eval(f)}}) }

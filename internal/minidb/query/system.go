@@ -1,7 +1,7 @@
 package query
 
 import (
-	"fmt"
+	"strconv"
 	"strings"
 
 	"holdfast/internal/minidb/sqlerr"
@@ -64,6 +64,7 @@ func defineSessionFunctions() {
 		}
 		return value.Null
 	})
+	inquiry("pg_current_snapshot() text", withStatement, func(c *Context) value.Value { return value.String(strconv.FormatUint(c.Txn.Horizon(), 10)) })
 	for name, t := range map[string]string{"pg_current_xact_id": "xid8", "txid_current": "int8"} {
 		inquiry(name+"() "+t, always, func(c *Context) value.Value { return value.Int(int64(c.Txn.XID(true))) })
 		inquiry(name+"_if_assigned() "+t, always, func(c *Context) value.Value {
@@ -111,6 +112,17 @@ func defineSequenceFunctions() {
 			sqlerr.Raise("55000", "lastval is not yet defined in this session")
 		}
 		return value.Int(c.currval[c.lastSequence])
+	})
+	define("pg_sequence_last_value(regclass) int8", always, 0, func(c *Context, a arguments) value.Value {
+		return c.Txn.LastValue(c.sequence(a[0], ""))
+	})
+	// Every user has every privilege.
+	define("has_sequence_privilege(oid, text) bool", withStatement, 0, func(c *Context, a arguments) value.Value {
+		if c.Txn.ByOID(uint32(a[0].N)) == nil {
+			return value.Null
+		}
+		c.sequence(a[0], "")
+		return value.Boolean(true)
 	})
 	setval := func(c *Context, a arguments) value.Value {
 		r, n := c.sequence(a[0], "setval()"), a[1].N
@@ -202,13 +214,18 @@ func defineServerFunctions() {
 	})
 	for name, terminate := range map[string]bool{"pg_cancel_backend": false, "pg_terminate_backend": true} {
 		define(name+"(int4) bool", always, personal, func(c *Context, a arguments) value.Value {
-			found := c.Host.Signal(uint32(a[0].N), terminate)
-			if !found {
-				c.Notify(wire.SeverityWarning, "01000", fmt.Sprintf("PID %d is not a PostgreSQL backend process", a[0].N))
-			}
-			return value.Boolean(found)
+			return value.Boolean(c.signal(a[0].N, terminate))
 		})
 	}
+	define("pg_stat_get_backend_pid(int4) int4", always, personal, func(_ *Context, a arguments) value.Value { return a[0] })
+	define("pg_stat_get_backend_start(int4) timestamptz", always, personal, func(c *Context, a arguments) value.Value {
+		for _, session := range c.Host.Activity() {
+			if int64(session.PID) == a[0].N {
+				return value.Instant(session.Started)
+			}
+		}
+		return value.Null
+	})
 	define("pg_reload_conf() bool", always, personal, func(c *Context, _ arguments) value.Value {
 		c.Host.Reload()
 		return value.Boolean(true)

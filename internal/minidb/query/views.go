@@ -3,8 +3,10 @@ package query
 import (
 	"strings"
 
+	"holdfast/internal/control"
 	"holdfast/internal/minidb/sqlerr"
 	"holdfast/internal/minidb/value"
+	"holdfast/internal/probe"
 )
 
 // The OIDs that PostgreSQL gives to these.
@@ -35,15 +37,16 @@ var views = map[string]*view{
 		return rows
 	}},
 	"pg_stat_activity": {"pid int4, usename name, datname name, application_name text, state text, backend_type text", func(c *Context) (rows [][]value.Value) {
-		for _, a := range c.Host.Activity() {
+		for _, a := range c.activity() {
 			rows = append(rows, arguments{value.Int(int64(a.PID)), value.String(a.User), value.String(a.Database),
 				value.String(a.Application), value.String(a.State), value.String("client backend")})
 		}
 		return rows
 	}},
 	"pg_locks": {"locktype text, pid int4, granted bool", func(c *Context) (rows [][]value.Value) {
+		owners := lent[[]control.Owner](c, probe.OwnersSetting)
 		for _, l := range c.Store.Locks() {
-			rows = append(rows, arguments{value.String(l.Kind), value.Int(int64(l.Session)), value.Boolean(l.Granted)})
+			rows = append(rows, arguments{value.String(l.Kind), value.Int(int64(shownPID(owners, l.Session))), value.Boolean(l.Granted)})
 		}
 		return rows
 	}},

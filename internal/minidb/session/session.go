@@ -93,7 +93,7 @@ func (s *Session) Terminate() {
 // Activity describes the session for pg_stat_activity.
 func (s *Session) Activity() query.Activity {
 	states := map[uint32]string{0: "active", wire.Idle: "idle", wire.InBlock: "idle in transaction", wire.Failed: "idle in transaction (aborted)"}
-	return query.Activity{PID: s.Key.PID, User: s.client.User, Database: s.client.Database, Application: *s.application.Load(), State: states[s.state.Load()]}
+	return query.Activity{PID: s.Key.PID, User: s.client.User, Database: s.client.Database, Application: *s.application.Load(), State: states[s.state.Load()], Started: s.Started}
 }
 
 func fatal(code, message string) *wire.Error {

@@ -63,6 +63,7 @@ func (s *Session) abort() {
 		s.end(false)
 		return
 	case len(s.savepoints) > 0:
+		s.sql.Txn.NoteAbort()
 		s.rollbackTo(len(s.savepoints) - 1)
 	default:
 		s.sql.Txn.Rollback()

@@ -124,6 +124,22 @@ func (t *Txn) Setval(r *Relation, last int64) {
 	r.setCounter(value.Int(last))
 }
 
+// LastValue is the value that a sequence gave last, or NULL before the first. A primary
+// logs it: as in PostgreSQL, a standby that has the log up to now never gives that value again.
+func (t *Txn) LastValue(r *Relation) value.Value {
+	if !t.store.Writable() || t.owns(r) {
+		return r.counterOperation().values[0]
+	}
+	t.LockName(r.Name, Shared)
+	t.store.logging.Lock()
+	defer t.store.logging.Unlock()
+	op := r.counterOperation()
+	if t.Latest(r.Name) == r {
+		t.store.Log.Append(op.append(nil))
+	}
+	return op.values[0]
+}
+
 func (r *Relation) setCounter(v value.Value) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

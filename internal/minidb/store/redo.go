@@ -21,7 +21,7 @@ const (
 	opDefine  = 'R' // relation; its Definition
 	opDrop    = 'X' // relation
 	opCounter = 'S' // sequence; its last value
-	opMessage = 'M' // prefix and content
+	opMessage = 'M' // prefix and content; or, alone in its record, the xid of an abort
 	opCommit  = 'C' // xid, Unix time in microseconds
 	opEpoch   = 'E' // epoch, where it starts; alone in its record
 	opEnd     = 'Z' // the log's position, the last OID; ends a checkpoint
@@ -156,9 +156,21 @@ func (s *Store) Replay(ctx context.Context, pace func(committed time.Time)) erro
 	})
 }
 
-// Messages visits the messages of the commits between two ends of records,
-// which must be durable. It fails unless it has read all of that range.
-func (s *Store) Messages(from, to wal.LSN, visit func(prefix, content string)) error {
+// Event is what one record says.
+type Event struct {
+	End      wal.LSN
+	Fork     wal.LSN // an epoch starts here
+	Aborted  uint64  // the transaction of this xid has let go of locks
+	Changes  bool    // a commit changes a row or the schema
+	Messages []Message
+}
+
+// Message is one that a commit has emitted.
+type Message struct{ Prefix, Content string }
+
+// Read visits the records between two ends of records, which must be durable. An
+// event is lent until visit returns. It fails unless it has read all of that range.
+func (s *Store) Read(from, to wal.LSN, visit func(*Event)) error {
 	if flushed := s.Log.Flushed.Load(); from > to || to > flushed {
 		return fmt.Errorf("the range %d to %d is not within the log, which ends at %d", from, to, flushed)
 	}
@@ -168,13 +180,23 @@ func (s *Store) Messages(from, to wal.LSN, visit func(prefix, content string)) e
 	}
 	defer tail.Close()
 	scanner := wal.NewScanner(io.LimitReader(tail, int64(to-from)), from)
-	err = scanner.Each(func(_ wal.LSN, record []byte) error {
+	var e Event
+	err = scanner.Each(func(end wal.LSN, record []byte) error {
+		e = Event{End: end, Messages: e.Messages[:0]}
 		for op := range operations(record) {
-			if op.code == opMessage {
+			switch {
+			case op.code == opEpoch:
+				e.Fork = op.slot
+			case op.code == opMessage && op.id != 0:
+				e.Aborted = op.id
+			case op.code == opMessage:
 				message := value.Unpack(nil, op.packed)
-				visit(message[0].S, message[1].S)
+				e.Messages = append(e.Messages, Message{message[0].S, message[1].S})
+			case op.code != opCommit && op.code != opCounter:
+				e.Changes = true
 			}
 		}
+		visit(&e)
 		return nil
 	})
 	if err == nil && scanner.End != to {
@@ -182,3 +204,6 @@ func (s *Store) Messages(from, to wal.LSN, visit func(prefix, content string)) e
 	}
 	return err
 }
+
+// Horizon is the position up to which the transaction's next statement sees every commit.
+func (t *Txn) Horizon() wal.LSN { return t.view.at }

@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/minidb/sqlerr"
 	"holdfast/internal/minidb/value"
 	"holdfast/internal/minidb/wal"
+	"holdfast/internal/wait"
 	"holdfast/internal/wire"
 )
 
@@ -69,10 +70,7 @@ func (t *Txn) Interrupt(err *wire.Error) {
 	} else {
 		t.interruption.CompareAndSwap(nil, err)
 	}
-	select {
-	case t.interrupted <- struct{}{}:
-	default:
-	}
+	wait.Nudge(t.interrupted)
 }
 
 // ForgetInterrupt discards an interruption that is not fatal.
@@ -184,8 +182,17 @@ func (t *Txn) RollbackTo(to Savepoint) {
 	t.releaseFrom(to.locks)
 }
 
+// NoteAbort must precede a release of locks that the client has not asked for, so
+// that the log shows which commits can have had them.
+func (t *Txn) NoteAbort() {
+	if t.xid != 0 {
+		t.store.Log.Append(operation{code: opMessage, id: t.xid, values: []value.Value{value.String(""), value.String("")}}.append(nil))
+	}
+}
+
 // Rollback ends the transaction without effect.
 func (t *Txn) Rollback() {
+	t.NoteAbort()
 	t.RollbackTo(Savepoint{})
 	t.reset()
 }

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 
 	"github.com/google/renameio/v2"
+
+	"holdfast/internal/wait"
 )
 
 // segmentSize is the size past which the next group of records starts a new file.
@@ -185,10 +187,7 @@ func (l *Log) Append(payload []byte) LSN {
 		l.pending = AppendRecord(l.pending, l.end, payload)
 	}
 	l.end += frameSize + LSN(len(payload))
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	wait.Nudge(l.wake)
 	return l.end
 }
 

@@ -1,0 +1,262 @@
+package agent_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/agent"
+	"holdfast/internal/config"
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+// vault is a folder of PostgreSQL's user, for an archive, a backup and what is restored from them.
+type vault struct {
+	t        *testing.T
+	dir, bin string
+	port     int
+}
+
+func newVault(t *testing.T, version int) *vault {
+	v := &vault{t: t, dir: testkit.Dir(t), bin: testkit.PGBin(t, version), port: testkit.Ports(t, 1)}
+	if os.Geteuid() == 0 {
+		run(t, "chown", "postgres", v.dir)
+	}
+	v.shell("mkdir archive")
+	return v
+}
+
+func (v *vault) path(name string) string { return filepath.Join(v.dir, name) }
+
+// shell runs a script as the server's user, with the variables that the manual's have.
+func (v *vault) shell(script string) {
+	v.t.Helper()
+	args := []string{
+		"env", "-C", v.dir, "PATH=" + v.bin + ":" + os.Getenv("PATH"), "ARCHIVE=" + v.path("archive"), "BACKUP=" + v.path("backup"),
+		"DATA=" + v.path("restored"), "PGPORT=" + strconv.Itoa(v.port), "sh", "-ec", script,
+	}
+	if os.Geteuid() == 0 {
+		args = append([]string{"runuser", "-u", "postgres", "--"}, args...)
+	}
+	run(v.t, args[0], args[1:]...)
+}
+
+// manual returns the scripts of the manual's section on restoring.
+func manual(t *testing.T) (prepare, start string) {
+	text, err := os.ReadFile("../../docs/operations.md")
+	testkit.Must(t, err)
+	_, section, _ := strings.Cut(string(text), "### Restoring a backup")
+	scripts := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, 2)
+	if len(scripts) != 2 {
+		t.Fatalf("the section has the scripts %q", scripts)
+	}
+	return scripts[0][1], scripts[1][1]
+}
+
+// ask is for a server that may be down.
+func ask(t *testing.T, dsn, sql string) (answer string, err error) {
+	conn, err := pgx.Connect(testkit.Context(t), dsn)
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close(testkit.Context(t))
+	err = conn.QueryRow(testkit.Context(t), "select coalesce(("+sql+")::text, '')", pgx.QueryExecModeSimpleProtocol).Scan(&answer)
+	return answer, err
+}
+
+func awaitAnswer(t *testing.T, dsn, sql, want string) {
+	t.Helper()
+	testkit.Eventually(t, sql+" gives "+want, func() error {
+		got, err := ask(t, dsn, sql)
+		if err == nil && got != want {
+			err = errors.New("it gives " + got)
+		}
+		return err
+	})
+}
+
+func direct(t *testing.T, dsn string, statements ...string) {
+	t.Helper()
+	conn := testkit.Connect(t, dsn)
+	defer conn.Close(testkit.Context(t))
+	for _, sql := range statements {
+		_, err := conn.Exec(testkit.Context(t), sql)
+		testkit.Must(t, err)
+	}
+}
+
+// at is the URL with another address.
+func at(dsn, addr string) string { return regexp.MustCompile(`@[^/]*`).ReplaceAllString(dsn, "@"+addr) }
+
+func withSettings(settings map[string]string) func(string, *config.File) {
+	return func(member string, f *config.File) {
+		patient(member, f)
+		if f.Agent.Settings == nil {
+			f.Agent.Settings = map[string]any{}
+		}
+		for name, value := range settings {
+			f.Agent.Settings[name] = value
+		}
+	}
+}
+
+// failOverWithBacklog loses the primary for good while the archive is far behind, just
+// after it has taken files that nobody else knows of. It returns once the archive has caught up.
+func (r *rig) failOverWithBacklog(v *vault, push string) {
+	t, old := r.t, r.PrimaryNode(r.t)
+	v.shell("touch closed")
+	r.exec("create table bulk as select repeat('x', 1000) from generate_series(1, 6000)")
+	r.write()
+	r.powerOff(old.Name)
+	owed, err := filepath.Glob(filepath.Join(old.DataDir, "pg_wal/archive_status/0000000200*.ready"))
+	if err != nil || len(owed) < 4 {
+		t.Fatalf("the old primary owed the archive only %v (error: %v)", owed, err)
+	}
+	for _, path := range owed[:2] {
+		name := strings.TrimSuffix(filepath.Base(path), ".ready")
+		v.shell("cd " + old.DataDir + "; " + strings.NewReplacer("%f", name, "%p", "pg_wal/"+name).Replace(push))
+	}
+	v.shell("rm closed")
+	r.awaitEpochAfter(2)
+	r.write()
+	primary := r.PrimaryNode(t)
+	last, err := ask(t, primary.DSN, "pg_walfile_name(pg_switch_wal())")
+	testkit.Must(t, err)
+	awaitAnswer(t, primary.DSN, "select bool_and(name like '%.done') and bool_or(name = '"+last+".done') from pg_ls_archive_statusdir()", "true")
+	awaitAnswer(t, primary.DSN, "select pg_walfile_name(restart_lsn + 1) > '"+last+"' from pg_replication_slots where slot_name = 'holdfast_archive'", "true")
+}
+
+func TestABackupIsRestoredToTheLastRowAfterAFailover(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		v := newVault(t, version)
+		push := fmt.Sprintf("test ! -f %[1]s/%%f && cp %%p %[1]s/%%f", v.path("archive"))
+		r := slotRig(t, version, local.Options{Configure: withSettings(map[string]string{
+			"archive_mode": "on", "archive_command": "test ! -e " + v.path("closed") + " && " + push,
+		})})
+		source := r.Standbys(t)[0]
+		if version == 15 {
+			source = r.PrimaryNode(t)
+		}
+		r.Healthy(t)
+		v.shell("pg_basebackup -d '" + source.DSN + "' -D backup -c fast --no-sync")
+		r.failOverWithBacklog(v, push)
+		r.Stop()
+		rows := strconv.Itoa(len(r.acknowledged))
+		prepare, start := manual(t)
+
+		found := func() {
+			port := testkit.Ports(t, 4)
+			self := agent.Member{
+				Name: "seed", SQLAddr: testkit.Addr(port), AgentAddr: testkit.Addr(port + 1), EtcdPeerAddr: testkit.Addr(port + 2), EtcdClientAddr: testkit.Addr(port + 3),
+			}
+			stop := runAgent(t, agent.Config{
+				Secret: "another cluster's secret", Name: "seed", Members: []agent.Member{self}, Dir: testkit.Dir(t), DataDir: v.path("restored"), Adopt: true, PGBin: v.bin,
+			})
+			awaitAnswer(t, at(source.DSN, self.SQLAddr), "select count(*) from t where not pg_is_in_recovery()", rows)
+			direct(t, at(source.DSN, self.SQLAddr), "insert into t values (-1)")
+			stop()
+			v.shell("rm -r restored")
+		}
+		v.shell(prepare)
+		found()
+
+		t.Cleanup(func() { local.KillServer(v.path("restored")) })
+		v.shell(prepare + "echo \"unix_socket_directories = ''\" >>restored/postgresql.conf\n" + start)
+		awaitAnswer(t, at(source.DSN, testkit.Addr(v.port)), "select count(*) from t where not pg_is_in_recovery()", rows)
+		v.shell("pg_ctl stop -D restored")
+		found()
+	})
+}
+
+// Debian's pgBackRest knows no later release than 15.
+func TestPgBackRestRestoresToTheLastRowAfterAFailover(t *testing.T) {
+	t.Parallel()
+	v := newVault(t, 15)
+	tool := fmt.Sprintf("pgbackrest --no-config --stanza=app --repo1-path=%s --log-level-file=off --lock-path=%s", v.path("archive"), v.path("locks"))
+	push := tool + " --pg1-path=$PWD archive-push %p"
+	r := slotRig(t, 15, local.Options{Configure: withSettings(map[string]string{
+		"archive_mode": "on", "archive_command": "test ! -e " + v.path("closed") + " && " + push, "unix_socket_directories": v.dir,
+	})})
+	primary := r.PrimaryNode(t)
+	cfg, err := pgx.ParseConfig(primary.DSN)
+	testkit.Must(t, err)
+	server := fmt.Sprintf("PGPASSWORD=%s %s --pg1-path=%s --pg1-socket-path=%s --pg1-port=%d --pg1-user=postgres", cfg.Password, tool, primary.DataDir, v.dir, cfg.Port)
+	if os.Geteuid() != 0 { // the agent's rule for the socket is peer
+		r.exec("do $$begin execute format('create role %I superuser login', " + "'" + os.Getenv("USER") + "'); end$$")
+		server = strings.Replace(server, " --pg1-user=postgres", "", 1)
+	}
+	v.shell(server + " stanza-create; " + server + " backup --start-fast --compress-type=none")
+	r.failOverWithBacklog(v, push)
+	r.Stop()
+	_, start := manual(t)
+	t.Cleanup(func() { local.KillServer(v.path("restored")) })
+	v.shell(tool + " --pg1-path=$DATA restore; echo \"unix_socket_directories = ''\" >>restored/postgresql.conf\n" + start)
+	awaitAnswer(t, at(primary.DSN, testkit.Addr(v.port)), "select count(*) from t where not pg_is_in_recovery()", strconv.Itoa(len(r.acknowledged)))
+	v.shell("pg_ctl stop -D restored -m immediate")
+}
+
+func TestAServerThatWasCopiedLateArchivesTheBacklogOfTheOthers(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		v := newVault(t, version)
+		r := slotRig(t, version, local.Options{Configure: withSettings(map[string]string{
+			"archive_mode": "on", "archive_library": "basic_archive", "basic_archive.archive_directory": v.path("archive"),
+			"wal_keep_size": "2MB", "min_wal_size": "2MB",
+		})})
+		r.Healthy(t)
+		old, standbys := r.PrimaryNode(t), r.Standbys(t)
+		v.shell("pg_basebackup -d '" + old.DSN + "' -D backup -c fast --no-sync")
+		v.shell("chmod 0 archive")
+		r.exec("create table bulk as select repeat('x', 1000) from generate_series(1, 10000)")
+		direct(t, old.DSN, "checkpoint", "select pg_switch_wal()", "checkpoint")
+		r.write()
+		awaitAnswer(t, standbys[1].DSN, "select count(*) from t", "5")
+		direct(t, standbys[1].DSN, "checkpoint") // which would remove that log
+
+		late := standbys[0]
+		r.powerOff(late.Name)
+		testkit.Must(t, os.RemoveAll(late.DataDir))
+		r.powerOn(late.Name)
+		r.awaitLog(late.Name, "caught up", 2)
+		r.Healthy(t)
+		testkit.Must(t, r.Switchover(r.ctx(), late.Name))
+		r.powerOff(old.Name)
+		v.shell("chmod 700 archive")
+		r.write()
+		last, err := ask(t, late.DSN, "pg_walfile_name(pg_switch_wal())")
+		testkit.Must(t, err)
+		testkit.Eventually(t, "the archive has caught up", func() error {
+			pid, _ := ask(t, late.DSN, "select pid from pg_stat_activity where backend_type = 'archiver'")
+			if archiver, err := strconv.Atoi(pid); err == nil {
+				_ = syscall.Kill(archiver, syscall.SIGUSR1) // it would sleep for a minute after a failure
+			}
+			if at, err := ask(t, late.DSN, "select pg_walfile_name(restart_lsn + 1) from pg_replication_slots where slot_name = 'holdfast_archive'"); at <= last {
+				return errors.Join(err, errors.New("it lacks "+at))
+			}
+			return nil
+		})
+		prepare, start := manual(t)
+		t.Cleanup(func() { local.KillServer(v.path("restored")) })
+		v.shell(prepare + "echo \"unix_socket_directories = ''\" >>restored/postgresql.conf\n" + start)
+		awaitAnswer(t, at(old.DSN, testkit.Addr(v.port)), "select count(*) from t where not pg_is_in_recovery()", "10")
+		v.shell("pg_ctl stop -D restored -m immediate")
+	})
+}
+
+// slotRig is newRig for a test that is parallel already.
+func slotRig(t *testing.T, version int, o local.Options) *rig {
+	t.Helper()
+	slots <- struct{}{}
+	t.Cleanup(func() { <-slots })
+	return startRig(t, version, o)
+}

@@ -1,0 +1,74 @@
+package agent_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+func TestAnAcknowledgedAlterSystemSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		r := slotRig(t, version, local.Options{Configure: patient})
+		r.Healthy(t)
+		client, standbys := testkit.Connect(t, r.DSN(0)), r.Standbys(t)
+		for i := range 10 {
+			value := fmt.Sprintf("work_mem = '%dMB'", 10+i)
+			if sql := "alter system set " + value; i%2 == 0 {
+				testkit.Must(t, client.PgConn().Exec(r.ctx(), sql).Close())
+			} else {
+				testkit.Must(t, client.PgConn().ExecParams(r.ctx(), sql, nil, nil, nil, nil).Read().Err)
+			}
+			first, _ := os.ReadFile(filepath.Join(standbys[0].DataDir, "postgresql.auto.conf"))
+			second, _ := os.ReadFile(filepath.Join(standbys[1].DataDir, "postgresql.auto.conf"))
+			if !strings.Contains(string(first)+string(second), value) {
+				t.Fatalf("%s was acknowledged, and no standby has it", value)
+			}
+		}
+
+		epoch, primary := r.epoch(), r.PrimaryNode(t)
+		_, err := client.Exec(r.ctx(), "alter system set work_mem = '33MB'")
+		r.powerOff(primary.Name)
+		testkit.Must(t, err)
+		r.powerOn(primary.Name)
+		r.awaitEpochAfter(epoch)
+		if got, err := ask(t, r.PrimaryNode(t).DSN, "current_setting('work_mem')"); got != "33MB" {
+			t.Fatalf("after the failover, work_mem is %s (error: %v)", got, err)
+		}
+
+		// Standbys that cannot store a change do not say that they have it.
+		r.Healthy(t)
+		for _, standby := range r.Standbys(t) {
+			shared := filepath.Join(r.dir(standby.Name), "server", "shared.conf")
+			testkit.Eventually(t, "a folder stands in for the file", func() error { return errors.Join(os.RemoveAll(shared), os.Mkdir(shared, 0o755)) })
+		}
+		epoch, primary = r.epoch(), r.PrimaryNode(t)
+		done := make(chan error, 1)
+		go func() {
+			_, err := client.Exec(r.ctx(), "alter system set work_mem = '44MB'")
+			done <- err
+		}()
+		awaitAnswer(t, primary.DSN, "select count(*) from pg_file_settings where setting = '44MB'", "1")
+		r.KillPrimary(t)
+		if refusal, ok := errors.AsType[*pgconn.PgError](testkit.Receive(t, done)); !ok || refusal.Code != "08007" {
+			t.Fatalf("a change that no standby had confirmed got %v", refusal)
+		}
+		r.awaitEpochAfter(epoch)
+
+		// The option is never low, not even before the agent could look.
+		_, err = client.Exec(r.ctx(), "begin; create subscription feed connection '' publication feed with (connect = false)")
+		testkit.Must(t, err)
+		var option string
+		if err := client.QueryRow(r.ctx(), "select subsynccommit from pg_subscription").Scan(&option); option != "on" {
+			t.Fatalf("a new subscription has synchronous_commit = %s (error: %v)", option, err)
+		}
+	})
+}

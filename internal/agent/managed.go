@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+	"holdfast/internal/control/pgservices"
+	"holdfast/internal/wait"
+)
+
+// managed is the services of a PostgreSQL server, with what only the agent that runs it knows.
+type managed struct {
+	*pgservices.Services
+	server    *postgres.Server
+	published *published
+	reloaded  atomic.Int64 // of the latest Positions
+}
+
+// Positions implements server.Database. A reload shows in the very reading that a read waits
+// for, so no standby serves one between the primary's change of a setting and its own.
+func (m *managed) Positions(ctx context.Context) (control.Positions, error) {
+	p, err := m.Services.Positions(ctx)
+	if err != nil {
+		return p, err
+	}
+	if p.Reloaded != m.reloaded.Load() {
+		m.server.Reloaded()
+		m.reloaded.Store(p.Reloaded)
+	}
+	digest := m.server.Digest()
+	reports := m.published.snapshot().Reports
+	for i, standby := range p.Standbys {
+		report := reports[standby.Name]
+		p.Standbys[i].Unreadable = report.Delayed || report.Settings.Digest != "" && report.Settings.Digest != digest
+	}
+	return p, nil
+}
+
+// Audit implements server.Auditor.
+func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, error) {
+	findings, err := m.Services.Audit(ctx, backends)
+	for _, fault := range m.server.Faults() {
+		findings = append(findings, control.Finding{Severe: true, Text: fault})
+	}
+	if s := m.published.snapshot(); s.Self.Delayed && s.Record.Votes(m.published.self.Name) {
+		findings = append(findings, control.Finding{Severe: true, Text: "a failover would end its recovery_min_apply_delay or pause " +
+			"(pg_wal_replay_pause), since the cluster needs its vote; a delayed standby takes three other nodes"})
+	}
+	return findings, err
+}
+
+// Carry implements server.Carrier. Each election hears from a node of that quorum, as it does for a commit.
+func (m *managed) Carry(ctx context.Context) error {
+	current := map[string]bool{} // the bulletins that have all that was stored before the call
+	for {
+		if id := m.server.BulletinID(); id != "" {
+			current[id] = true
+		}
+		s := m.published.snapshot()
+		missing := s.Quorum.Need
+		for _, name := range s.Quorum.Standbys {
+			// One that streams has yet to settle, and so to read what it votes with.
+			if r := s.Reports[name]; r.Streaming && r.Trusted && (current[r.Settings.Knows] || r.Settings.Digest == "") {
+				missing--
+			}
+		}
+		if s.Serving && len(current) > 0 && missing <= 0 {
+			return nil
+		}
+		if err := wait.Sleep(ctx, carryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+const carryInterval = 2 * time.Millisecond
+
+// hasOverrides reports whether a standby has had all of this primary's ALTER SYSTEM, or is of a kind that never will.
+func (a *Agent) hasOverrides(standby cluster.Report) bool {
+	m, ok := a.database.(*managed)
+	if !ok || standby.Settings.Digest == "" {
+		return true
+	}
+	bulletin := m.server.BulletinID()
+	return bulletin != "" && standby.Settings.Knows == bulletin
+}

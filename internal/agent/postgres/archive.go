@@ -1,0 +1,283 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"holdfast/internal/cluster"
+)
+
+// A standby takes all that it has received to be archived, so PostgreSQL never archives what
+// a primary had not got round to. The agents therefore keep a mark: how far the archive is whole.
+// The primary moves it and tells the standbys, every server keeps its log from there,
+// and a new primary hands all of that to its archiver.
+
+const (
+	// archivedFile holds the mark, which is never beyond this server's own log. It lies
+	// in the data directory, so that a rewind or a copy brings the one that fits.
+	// A zero mark says that PostgreSQL's own account is true, as it is of a server that was never a standby.
+	archivedFile = "holdfast.archived"
+	archiveSlot  = "holdfast_archive"
+)
+
+// archiving is the server's settings, as Status has read them.
+type archiving struct {
+	mode        string
+	segmentSize uint64
+}
+
+func (a archiving) floor(at cluster.LSN) cluster.LSN { return at - at%cluster.LSN(a.segmentSize) }
+
+// archiveKeeper is the state of the work on the archive that Status starts.
+type archiveKeeper struct {
+	work     sync.Mutex // guards all but the last fields
+	conn     session
+	instance string
+	mark     cluster.Position
+	known    bool            // there is a mark
+	history  cluster.History // once the server has taken over as a primary
+	kept     cluster.LSN     // by the slot
+	keptAt   time.Time
+	noted    uint64 // the last timeline whose history file a standby has offered
+	refusals refusals
+	backlog  backlog
+
+	mu        sync.Mutex
+	published cluster.Position
+	problem   string
+}
+
+func (k *archiveKeeper) fault() string {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.problem
+}
+
+func (k *archiveKeeper) close() {
+	if k.work.TryLock() {
+		defer k.work.Unlock()
+		k.conn.close()
+	}
+}
+
+func markText(mark cluster.Position) []byte {
+	return fmt.Appendf(nil, "%08X %016X\n", mark.Epoch, uint64(mark.LSN))
+}
+
+// tendArchive works beside Status, since it waits for the disk.
+func (s *Server) tendArchive(status *cluster.Status, instance string, standby bool, a archiving) {
+	k, seen := &s.archive, *status
+	k.mu.Lock()
+	if !standby && k.published.Epoch > 0 {
+		status.Archived, status.Warning = k.published, k.problem
+	}
+	k.mu.Unlock()
+	if !k.work.TryLock() {
+		return
+	}
+	go func() {
+		defer k.work.Unlock()
+		if err := s.keepArchive(context.Background(), seen, instance, standby, a); err != nil && instance == s.Instance() {
+			s.opts.Log.Warn("cannot look after the archive", "error", err)
+			time.Sleep(slotRetry)
+		}
+	}()
+}
+
+func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instance string, standby bool, a archiving) (err error) {
+	k := &s.archive
+	if instance != k.instance {
+		text, _ := os.ReadFile(s.dataPath(archivedFile)) // an earlier release wrote none
+		k.instance, k.mark, k.history, k.kept, k.keptAt, k.noted, k.refusals = instance, cluster.Position{}, nil, 0, time.Time{}, 0, refusals{}
+		_, unread := fmt.Sscanf(string(text), "%X %X\n", &k.mark.Epoch, &k.mark.LSN)
+		k.known = unread == nil
+		k.mu.Lock()
+		k.published, k.problem = cluster.Position{}, ""
+		k.mu.Unlock()
+	}
+	mark := k.mark
+	switch beat := s.opts.Leader(); {
+	case !standby && a.mode == "off":
+		mark = cluster.Position{Epoch: status.Flushed.Epoch, LSN: a.floor(status.Flushed.LSN)}
+	case !standby:
+		if k.history == nil {
+			if mark, err = s.takeOverArchive(status.Flushed, a); err != nil {
+				return err
+			}
+		}
+		s.fetchBacklog(ctx)
+		mark = s.advanceMark(mark, status.Flushed, a)
+	case beat != nil && beat.Archived.Epoch > 0 && status.Streaming && status.Flushed.Epoch == beat.Upstream.Epoch:
+		mark = cluster.Position{Epoch: beat.Archived.Epoch, LSN: min(beat.Archived.LSN, a.floor(status.Flushed.LSN))}
+	}
+	if !standby {
+		k.mu.Lock()
+		k.published = mark
+		k.mu.Unlock()
+	}
+	if instance != s.Instance() {
+		return nil // the data may be another's by now
+	}
+	err = errors.Join(s.saveMark(mark), s.keepLog(ctx, a))
+	if standby && a.mode == "always" && status.Streaming && k.noted < status.Flushed.Epoch {
+		k.noted = status.Flushed.Epoch
+		err = errors.Join(err, s.offerHistories(1, k.noted, false))
+	}
+	if a.mode == "always" || !standby && a.mode != "off" {
+		err = errors.Join(err, s.watchArchiver(ctx, status.Flushed.Epoch, standby))
+	}
+	return err
+}
+
+// saveMark writes in place and does not sync: an older mark only has more offered again.
+func (s *Server) saveMark(mark cluster.Position) error {
+	k := &s.archive
+	if mark == k.mark {
+		return nil
+	}
+	if k.mark = mark; !k.known {
+		k.known = true
+		return s.tools.write(s.dataPath(archivedFile), markText(mark))
+	}
+	file, err := os.OpenFile(s.dataPath(archivedFile), os.O_WRONLY, 0)
+	if err != nil {
+		k.known = false
+		return err
+	}
+	_, err = file.Write(markText(mark))
+	return errors.Join(err, file.Close())
+}
+
+// keepLog has a slot hold the log from the mark on, up to max_slot_wal_keep_size. One that
+// has lost it is made again. A primary needs it too, since it comes back as a standby.
+func (s *Server) keepLog(ctx context.Context, a archiving) error {
+	const named = `from pg_replication_slots where slot_name = '` + archiveSlot + `'`
+	k := &s.archive
+	if !k.keptAt.IsZero() && (a.mode == "off" || k.kept == k.mark.LSN || time.Since(k.keptAt) < slotRetry) {
+		return nil
+	}
+	k.keptAt = time.Now()
+	if a.mode == "off" {
+		return k.conn.exec(ctx, `select pg_drop_replication_slot(slot_name) `+named)
+	}
+	k.kept = k.mark.LSN
+	return k.conn.exec(ctx, `select pg_drop_replication_slot(slot_name) `+named+` and (restart_lsn is null or wal_status = 'lost');
+		select pg_create_physical_replication_slot('`+archiveSlot+`', true) where not exists (select `+named+`);
+		select pg_replication_slot_advance(slot_name, goal) from (select slot_name, restart_lsn,
+			least('`+k.mark.LSN.String()+`', case when pg_is_in_recovery() then pg_last_wal_replay_lsn() end) goal `+named+`) slot
+		where restart_lsn < goal`)
+}
+
+// The endings of the files in which PostgreSQL keeps its account of the archive.
+const ready, done = ".ready", ".done"
+
+func (s *Server) statusPath(name, status string) string {
+	return s.dataPath("pg_wal", "archive_status", name+status)
+}
+
+// setStatus takes "" for none, with which the server keeps the file and does not archive it yet.
+func (s *Server) setStatus(name, status string) error {
+	var err error
+	if status != "" && !exists(s.statusPath(name, status)) {
+		err = errors.Join(os.WriteFile(s.statusPath(name, status), nil, 0o600), s.tools.own(s.statusPath(name, status)))
+	}
+	for _, other := range []string{done, ready} {
+		if other != status && err == nil {
+			err = removeIfExists(s.statusPath(name, other))
+		}
+	}
+	return err
+}
+
+// segmentName is that of the file from which a restore along the history takes that place in the log.
+func (s *Server) segmentName(history cluster.History, at cluster.LSN, a archiving) string {
+	timeline := history[0].Epoch
+	for _, fork := range history {
+		if a.floor(fork.Start) <= at {
+			timeline = fork.Epoch
+		}
+	}
+	return filepath.Base(s.segmentPath(timeline, at, a.segmentSize))
+}
+
+// isArchived must be asked only of a segment that is complete.
+func (s *Server) isArchived(name string) bool {
+	return exists(s.statusPath(name, done)) || !exists(s.dataPath("pg_wal", name))
+}
+
+func (s *Server) advanceMark(mark, flushed cluster.Position, a archiving) cluster.Position {
+	for mark.Epoch < flushed.Epoch && s.isArchived(filepath.Base(s.historyPath(mark.Epoch+1))) {
+		mark.Epoch++
+	}
+	end := a.floor(flushed.LSN)
+	if missing := s.archive.backlog.missing; len(missing) > 0 {
+		end = missing[0].start
+	}
+	for mark.LSN < end && s.isArchived(s.segmentName(s.archive.history, mark.LSN, a)) {
+		mark.LSN += cluster.LSN(a.segmentSize)
+	}
+	return mark
+}
+
+// offerHistories includes the placeholders, since a restore looks for the latest timeline only up to the first that is missing.
+func (s *Server) offerHistories(after, last uint64, again bool) (err error) {
+	for timeline := after + 1; timeline <= last; timeline++ {
+		if name := filepath.Base(s.historyPath(timeline)); exists(s.historyPath(timeline)) && (again || !s.isArchived(name)) {
+			err = errors.Join(err, s.setStatus(name, ready))
+		}
+	}
+	return err
+}
+
+// takeOverArchive corrects a new primary's account of the earlier timelines, and returns the mark to go on from.
+func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster.Position, error) {
+	k := &s.archive
+	history, err := s.readHistory(flushed.Epoch)
+	names, listErr := s.walFiles()
+	if err := cmp.Or(err, listErr); err != nil {
+		return k.mark, err
+	}
+	fork, oldest := a.floor(history[len(history)-1].Start), s.oldestKept()
+	mark := cluster.Position{Epoch: max(1, k.mark.Epoch), LSN: cmp.Or(k.mark.LSN, oldest)}
+	if mark.Epoch < flushed.Epoch { // or else only the agent is new
+		mark.LSN = min(mark.LSN, fork)
+	}
+	// With "always", a standby has archived what it says it has.
+	distrust := a.mode != "always" && (!k.known || k.mark.Epoch > 0)
+	err = s.offerHistories(mark.Epoch, flushed.Epoch-1, distrust)
+
+	owed, missing := map[string]bool{}, []segment{}
+	for at := mark.LSN; at < fork; at += cluster.LSN(a.segmentSize) {
+		name := s.segmentName(history, at, a)
+		if owed[name] = true; !exists(s.dataPath("pg_wal", name)) {
+			missing = append(missing, segment{name, at, at + cluster.LSN(a.segmentSize)})
+		} else if distrust || !s.isArchived(name) {
+			err = errors.Join(err, s.setStatus(name, ready))
+		}
+	}
+	// The rest is in the archive, or is what a timeline had after its end. A former primary may think otherwise.
+	for _, name := range names {
+		if distrust && len(name) == segmentNameLength && !owed[name] && timelineOf(name) < flushed.Epoch {
+			err = errors.Join(err, s.setStatus(name, done))
+		}
+	}
+	if err != nil {
+		return k.mark, err
+	}
+	if k.backlog = (backlog{}); distrust && k.mark.Epoch > 0 {
+		k.backlog = backlog{missing: missing, since: time.Now()}
+	}
+	k.history, k.refusals.wake = history, true
+	return mark, nil
+}
+
+func timelineOf(name string) (timeline uint64) {
+	_, _ = fmt.Sscanf(name, "%8X", &timeline) // zero if it is no file of the log
+	return timeline
+}

@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"holdfast/internal/cluster"
+)
+
+// fetchPatience lets a server that has the backlog come back, as after a switchover.
+const fetchPatience = time.Minute
+
+// segment is a file of the log.
+type segment struct {
+	name       string
+	start, end cluster.LSN
+}
+
+// backlog is what the archive lacks and this server never had, since it was copied after the archive fell behind.
+type backlog struct {
+	missing        []segment
+	since, triedAt time.Time
+}
+
+// fetchBacklog asks the other members for it, until it gives up.
+func (s *Server) fetchBacklog(ctx context.Context) {
+	b := &s.archive.backlog
+	if len(b.missing) == 0 || time.Since(b.triedAt) < slotRetry {
+		return
+	}
+	for _, addr := range s.opts.Peers() {
+		if config, err := s.connConfig(addr); err == nil && len(b.missing) > 0 {
+			b.missing = s.fetchFrom(ctx, &session{config: config}, b.missing)
+		}
+	}
+	b.triedAt, s.archive.refusals.wake = time.Now(), true
+	wanted := b.missing
+	if len(wanted) == 0 || time.Since(b.since) < fetchPatience {
+		return
+	}
+	b.missing = nil
+	problem := fmt.Sprintf("no server that answers has the log from %s to %s, which the archive lacks; take a new base backup", wanted[0].name, wanted[len(wanted)-1].name)
+	s.opts.Log.Error(problem)
+	s.archive.mu.Lock()
+	defer s.archive.mu.Unlock()
+	s.archive.problem = problem
+}
+
+// segmentQuery looks at the position first, since a file is there before it is complete.
+const segmentQuery = `select case when pg_last_wal_replay_lsn() >= '%s' then pg_read_binary_file('pg_wal/%s', 0, %d, true) end`
+
+// fetchFrom returns those that are still missing.
+func (s *Server) fetchFrom(ctx context.Context, peer *session, wanted []segment) (missing []segment) {
+	defer peer.close()
+	for i, seg := range wanted {
+		var content []byte
+		attempt, cancel := context.WithTimeout(ctx, dropPatience)
+		err := peer.row(attempt, fmt.Sprintf(segmentQuery, seg.end, seg.name, seg.end-seg.start), &content)
+		if cancel(); err != nil {
+			return append(missing, wanted[i:]...)
+		}
+		if content == nil || errors.Join(s.setStatus(seg.name, ""), s.tools.write(s.dataPath("pg_wal", seg.name), content), s.setStatus(seg.name, ready)) != nil {
+			missing = append(missing, seg)
+		}
+	}
+	return missing
+}

@@ -1,0 +1,85 @@
+package postgres
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"holdfast/internal/control"
+)
+
+// reloadTime is ample for a server to read its rules and certificates again.
+const reloadTime = 200 * time.Millisecond
+
+// amending is held while those are brought up to date.
+var amending sync.Mutex
+
+// authority fails if the server would not trust it, or would trust another as much.
+func (s *Server) authority() (*control.Authority, error) {
+	if _, other := s.opts.Settings["ssl_ca_file"]; other || !s.hasTLS() {
+		return nil, errors.New("agent.settings has changed ssl or ssl_ca_file, so the server cannot know its agent's certificates")
+	}
+	return control.NewAuthority(s.opts.AgentPassword)
+}
+
+// certificates is the server's own, and then that of the authority. One file serves for both settings.
+func (s *Server) certificates() (string, error) {
+	own, err := os.ReadFile(s.opts.CertFile)
+	if authority, unusable := s.authority(); unusable == nil {
+		return string(own) + authority.PEM(), err
+	}
+	return string(own), err
+}
+
+// doorAddress is one that nothing else connects from. A rule cannot say "a password, or else
+// a certificate", and the first that matches decides, so the rule for any role matches only that.
+func (s *Server) doorAddress() (netip.Addr, error) {
+	switch server, _ := netip.ParseAddrPort(reachable(s.opts.Listen)); {
+	case !server.Addr().Is6():
+		return netip.AddrFrom4([4]byte{127, 104, 102, 1}), nil
+	case server.Addr().IsLoopback():
+		return netip.Addr{}, errors.New("a server on ::1 cannot tell its agent from other clients")
+	}
+	return netip.IPv6Loopback(), nil
+}
+
+// aroundRules adds the lines that admit a role on the authority's certificate to the operator's own.
+func (s *Server) aroundRules(own []string) (lines []string) {
+	if _, err := s.authority(); err != nil {
+		return own
+	}
+	if from, err := s.doorAddress(); err == nil {
+		lines = append(lines, "hostssl all all "+netip.PrefixFrom(from, from.BitLen()).String()+" cert")
+	}
+	return append(append(lines, own...), "hostssl all +holdfast_certificate all cert")
+}
+
+// Authority returns the one that the server trusts. A server that has outlived an earlier release's agent is told of it now.
+func (s *Server) Authority() (*control.Authority, error) {
+	authority, err := s.authority()
+	if err != nil {
+		return nil, err
+	}
+	amending.Lock()
+	defer amending.Unlock()
+	path := s.serverPath("server.crt")
+	if has, _ := os.ReadFile(path); strings.Contains(string(has), authority.PEM()) {
+		return authority, nil
+	}
+	certificates, err := s.certificates()
+	if err == nil {
+		err = errors.Join(s.tools.writeQuickly(s.serverPath("pg_hba.conf"), s.hba()), s.tools.writeQuickly(path, certificates), s.reload())
+	}
+	time.Sleep(reloadTime)
+	return authority, err
+}
+
+// Door returns the server's address, and a dialler on whose connections it admits any role by the Authority's certificate.
+func (s *Server) Door() (addr string, dialer *net.Dialer, err error) {
+	from, err := s.doorAddress()
+	return reachable(s.opts.Listen), &net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))}, err
+}

@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+
+	"holdfast/internal/cluster"
+)
+
+// Files that have been read from a running server are given the form of a standby's base backup. That takes
+// no work of the source, and lets replay begin at any checkpoint that is early enough.
+
+// The control file's fields that say how far a standby must replay. pg_controldata confirms that they are there.
+const (
+	controlFile     = "global/pg_control"
+	controlSize     = 8192
+	stateOffset     = 16
+	mustReachOffset = 136
+	// A server that was stopped cleanly does not sync each of its files and segments before it replays.
+	// The ones that were read are on the disk, and replay writes again whatever a crash has left unsynced.
+	stoppedInRecovery = 2
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// controlLength finds the checksum, whose place differs between releases. It is zero if the file was read while it was written.
+func controlLength(control []byte) int {
+	for length := mustReachOffset + 12; length+4 <= min(len(control), 512); length += 4 {
+		if crc32.Checksum(control[:length], castagnoli) == binary.NativeEndian.Uint32(control[length:]) {
+			return length
+		}
+	}
+	return 0
+}
+
+// label comes after the last file has been read. It returns the position up to which the server will take no connections.
+func (m *mender) label(ctx context.Context, start checkpoint) (needs cluster.Position, err error) {
+	var control []byte
+	for attempt := 0; controlLength(control) == 0; attempt++ {
+		if attempt == 10 {
+			return needs, errors.New("the source's control file cannot be read")
+		}
+		if control, err = m.src.read(ctx, controlFile, controlSize); err != nil {
+			return needs, err
+		}
+	}
+	if needs, err = m.src.reached(ctx); err != nil {
+		return needs, err
+	}
+	length := controlLength(control)
+	binary.NativeEndian.PutUint32(control[stateOffset:], stoppedInRecovery)
+	binary.NativeEndian.PutUint64(control[mustReachOffset:], uint64(needs.LSN))
+	binary.NativeEndian.PutUint32(control[mustReachOffset+8:], uint32(needs.Epoch))
+	binary.NativeEndian.PutUint32(control[length:], crc32.Checksum(control[:length], castagnoli))
+	label := fmt.Appendf(nil, "START WAL LOCATION: %s (file %s)\nCHECKPOINT LOCATION: %s\nBACKUP METHOD: streamed\nBACKUP FROM: standby\n",
+		start.Redo, filepath.Base(m.segmentPath(start.At.Epoch, start.Redo, m.src.segmentSize)), start.At.LSN)
+	if err := errors.Join(m.tools.write(m.dataPath("backup_label"), label), m.tools.write(m.dataPath(controlFile), control)); err != nil {
+		return needs, err
+	}
+	read, err := m.controlData(ctx)
+	if err == nil && (read["Database cluster state"] != "shut down in recovery" || read.number("Min recovery ending loc's timeline") != needs.Epoch) {
+		err = fmt.Errorf("this holdfast does not know the control file of PostgreSQL %d; empty %s to have it copied afresh", m.tools.version, m.opts.DataDir)
+	}
+	return needs, err
+}

@@ -1,0 +1,176 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const autoConf = "postgresql.auto.conf"
+
+// overrides is what ALTER SYSTEM has stored: by the lower-case name, the value as the file quotes it.
+type overrides map[string]string
+
+func parseOverrides(text []byte) overrides {
+	o := overrides{}
+	for line := range strings.Lines(string(text)) {
+		line = strings.TrimSpace(line)
+		if end := strings.IndexAny(line, "= \t"); end > 0 && settingName.MatchString(line[:end]) {
+			o[strings.ToLower(line[:end])] = strings.TrimLeft(line[end:], "= \t")
+		}
+	}
+	return o
+}
+
+func (o overrides) text() (text []byte) {
+	for _, name := range slices.Sorted(maps.Keys(o)) {
+		text = fmt.Appendf(text, "%s = %s\n", name, o[name])
+	}
+	return text
+}
+
+// number is zero for a setting that is missing.
+func (o overrides) number(name string) uint64 {
+	n, _ := strconv.ParseUint(strings.Trim(o[name], "'"), 10, 64)
+	return n
+}
+
+// reserved names those that the user may not set.
+func (o overrides) reserved() (names []string) {
+	for name, value := range o {
+		if isReserved(name) || isMinimal(name, strings.Trim(value, "'")) || name == "ssl_ca_file" /* see hba */ {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (s *Server) readOverrides() overrides {
+	text, _ := os.ReadFile(s.dataPath(autoConf)) // it need not exist
+	return parseOverrides(text)
+}
+
+// editOverrides is for a server that may not answer. It can still cross with ALTER SYSTEM, which alterSystem cannot.
+func (s *Server) editOverrides(edit func(overrides)) error {
+	s.overridesMu.Lock()
+	defer s.overridesMu.Unlock()
+	for next := s.dataPath(autoConf + ".next"); ; {
+		before := s.readOverrides()
+		after := maps.Clone(before)
+		if edit(after); maps.Equal(before, after) {
+			return removeIfExists(next)
+		}
+		if err := s.tools.write(next, append([]byte("# Written by ALTER SYSTEM, and by the agent.\n"), after.text()...)); err != nil {
+			return err
+		}
+		if maps.Equal(before, s.readOverrides()) { // or else ALTER SYSTEM has run while that reached the disk
+			return errors.Join(os.Rename(next, s.dataPath(autoConf)), syncDir(s.opts.DataDir))
+		}
+	}
+}
+
+func (s *Server) dropReservedOverrides() error {
+	if len(s.readOverrides().reserved()) == 0 {
+		return nil // without waiting for another edit to reach the disk
+	}
+	return s.editOverrides(func(o overrides) {
+		names := o.reserved()
+		s.opts.Log.Warn("undoing ALTER SYSTEM for settings that failover depends on", "settings", strings.Join(names, ", "))
+		maps.DeleteFunc(o, func(name, _ string) bool { return slices.Contains(names, name) })
+	})
+}
+
+// dropLowSizes removes the overrides with which a standby could not start.
+func (s *Server) dropLowSizes(least map[string]uint64) error {
+	return s.editOverrides(func(o overrides) {
+		maps.DeleteFunc(o, func(name, _ string) bool { return o.number(name) < least[name] })
+	})
+}
+
+// recordSizes puts the running server's sizes where a base backup takes them along.
+// With PostgreSQL's defaults, the restored server would refuse to start.
+func (s *Server) recordSizes(running map[string]uint64) error {
+	stored, changes := s.readOverrides(), overrides{}
+	for name, size := range running {
+		if stored.number(name) < size {
+			changes[name] = quote(strconv.FormatUint(size, 10))
+		}
+	}
+	return s.alterSystem(changes)
+}
+
+// databaseObjects are the settings whose values ALTER SYSTEM looks for in its session's database, which the agent's may lack.
+var databaseObjects = []string{"default_text_search_config", "default_table_access_method"}
+
+// alterSystem resets the settings that have no value. One that this server refuses is left as it is.
+func (s *Server) alterSystem(changes overrides) error {
+	conn := session{config: s.admin}
+	defer conn.close()
+	stored := s.readOverrides()
+	for name, value := range changes {
+		if stored[name] == value {
+			continue
+		}
+		if value != "" && slices.Contains(databaseObjects, name) {
+			if err := s.editOverrides(func(o overrides) { o[name] = value }); err != nil {
+				return err
+			}
+			continue
+		}
+		action := "default"
+		if value != "" {
+			action = arguments(name, value)
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), dropPatience)
+		// Before PostgreSQL 17, a custom setting must be known to the session.
+		err := conn.exec(ctx, fmt.Sprintf("select set_config(%[1]s, '', false) where current_setting(%[1]s, true) is null", literal(name)))
+		if err == nil {
+			err = conn.exec(ctx, "alter system set "+identifier(name)+" to "+action)
+		}
+		cancel()
+		if _, refused := errors.AsType[*pgconn.PgError](err); refused && conn.conn != nil {
+			s.opts.Log.Warn("this server refuses a setting that the primary has", "setting", name, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func identifier(setting string) string { return `"` + strings.ReplaceAll(setting, ".", `"."`) + `"` }
+
+var (
+	// quotedList matches the settings whose elements ALTER SYSTEM takes one by one, and quotes.
+	quotedList  = regexp.MustCompile(`^(search_path|temp_tablespaces|\w+_libraries)$`)
+	listElement = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,]+`)
+)
+
+// arguments turns a value of the file back into what ALTER SYSTEM was given.
+func arguments(name, value string) string {
+	value = unquote(value, "'", `\\`, `\`)
+	elements := listElement.FindAllString(value, -1)
+	if !quotedList.MatchString(name) || elements == nil {
+		return literal(value)
+	}
+	for i, element := range elements {
+		elements[i] = literal(unquote(element, `"`))
+	}
+	return strings.Join(elements, ", ")
+}
+
+// unquote takes pairs of further escapes and their meanings.
+func unquote(text, mark string, escapes ...string) string {
+	if len(text) < 2 || !strings.HasPrefix(text, mark) {
+		return text
+	}
+	return strings.NewReplacer(append(escapes, mark+mark, mark)...).Replace(text[1 : len(text)-1])
+}

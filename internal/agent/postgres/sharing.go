@@ -1,0 +1,301 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/cluster"
+)
+
+// The log does not carry settings, so the agents do. The primary's publishes what
+// ALTER SYSTEM has stored there. A standby's makes the same changes to its own file, and
+// reloads when the primary has. Each also reads what is in force after any reload, whatever
+// caused it, and a standby serves reads only while that is the same as on the primary.
+
+// ownSetting matches what says where a node is or what it is for, and so stays with it.
+var ownSetting = regexp.MustCompile(`^(cluster_name|recovery_min_apply_delay|external_pid_file|ident_file|log_directory|unix_socket_.*|ssl|ssl_.*_(file|dir))$`)
+
+// shared leaves only what is to be the same on every node.
+func (o overrides) shared() overrides {
+	for _, name := range o.reserved() {
+		delete(o, name)
+	}
+	maps.DeleteFunc(o, func(name, _ string) bool { return ownSetting.MatchString(name) })
+	return o
+}
+
+// bulletin is the body of a cluster.Bulletin.
+type bulletin struct {
+	Overrides     []byte
+	Epoch, Serial uint64 // of those; see cluster.Overrides
+	Applied       string
+	Answers       map[string]string
+	Archives      bool
+}
+
+// settingsKeeper is the state of the work on settings that Status starts.
+type settingsKeeper struct {
+	reloadedAt atomic.Pointer[time.Time] // by the agent
+	inherited  cluster.Overrides         // belongs to the ops
+	obeying    sync.Mutex                // is held while a standby makes the primary's changes
+
+	mu       sync.Mutex
+	working  bool
+	retryAt  time.Time
+	instance string
+	standby  bool
+	loaded   time.Time // when the server last read its files
+	stored   []byte    // a primary's shared overrides, as last seen in its file
+	reloads  int       // that have been noticed, starts included
+	read     int       // of those, before the profile was read
+	doubted  int       // the last of those that may have changed it
+	readAt   time.Time // when the others are due
+	stale    bool      // there is work other than that
+
+	profile *profile
+	digest  string            // of its answers
+	own     *cluster.Bulletin // of a primary
+	offered *cluster.Bulletin // to a standby
+	knows   string            // the last of those that it has acted on
+	leader  bulletin          // what that one said
+}
+
+func hasCode(err error, code string) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && refusal.Code == code
+}
+
+// Reloaded says that the server has been seen to read its files.
+func (s *Server) Reloaded() {
+	k := &s.sharing
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s.noteReload()
+	s.startSharing()
+}
+
+const (
+	// ownReload is how long after a reload by the agent one that is noticed is taken to be that one.
+	ownReload = time.Second
+	// ownReloadPause keeps the logins that such a one costs out of a promotion.
+	ownReloadPause = 300 * time.Millisecond
+)
+
+// noteReload has the profile read again. The agent's own reloads, of which a promotion and a brake
+// make several, do not send all reads to the primary meanwhile, unless an edit was waiting for one.
+func (s *Server) noteReload() {
+	k := &s.sharing
+	if k.read == k.reloads {
+		k.readAt = time.Now().Add(ownReloadPause)
+	}
+	k.reloads++
+	at, p := k.reloadedAt.Load(), k.profile
+	if at == nil || time.Since(*at) > ownReload || p == nil || p.applied != digest(s.readOverrides().shared()) ||
+		!p.edited.Equal(s.edited("postgresql.conf")) {
+		k.doubted = k.reloads
+	}
+}
+
+func (k *settingsKeeper) outdated() bool {
+	return k.read < k.doubted || k.read < k.reloads && time.Now().After(k.readAt)
+}
+
+func (s *Server) edited(file string) (at time.Time) {
+	if info, err := os.Stat(s.dataPath(file)); err == nil {
+		at = info.ModTime()
+	}
+	return at
+}
+
+// Digest is that of the settings in force, or empty if they may have changed.
+func (s *Server) Digest() string {
+	k := &s.sharing
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.read < k.doubted {
+		return ""
+	}
+	return k.digest
+}
+
+// BulletinID is empty unless the primary's bulletin is up to date.
+func (s *Server) BulletinID() string {
+	k := &s.sharing
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s.noticeEdit() // Status may not have yet
+	if s.startSharing(); k.own != nil && !k.stale && !k.working {
+		return k.own.ID
+	}
+	return ""
+}
+
+// noticeEdit reads the file, since two edits can give it the same time. The caller holds the lock.
+func (s *Server) noticeEdit() {
+	k := &s.sharing
+	if k.standby {
+		return
+	}
+	if text := s.readOverrides().shared().text(); !bytes.Equal(text, k.stored) {
+		k.stored, k.stale = text, true
+	}
+}
+
+func (s *Server) tendSettings(status *cluster.Status, instance string, standby bool, loaded time.Time) {
+	k, beat := &s.sharing, s.opts.Leader()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if instance != k.instance {
+		k.profile, k.digest = nil, ""
+	}
+	if instance != k.instance || !loaded.Equal(k.loaded) {
+		s.noteReload()
+	}
+	if standby != k.standby {
+		k.own, k.offered, k.knows, k.leader = nil, nil, "", bulletin{}
+	}
+	k.stale = k.stale || standby != k.standby
+	k.instance, k.standby, k.loaded = instance, standby, loaded
+	s.noticeEdit()
+	if standby && beat != nil && beat.Bulletin != nil && beat.Bulletin.ID != k.knows {
+		k.offered, k.stale = beat.Bulletin, true
+	}
+	s.startSharing()
+
+	status.Bulletin = k.own
+	if standby {
+		drift := k.drift()
+		status.Settings = cluster.Settings{Digest: cmp.Or(k.digest, "unknown"), Knows: k.knows, Differ: drift != ""}
+		status.Warning = cmp.Or(drift, k.archiveDrift(), status.Warning)
+	}
+}
+
+func (k *settingsKeeper) drift() string {
+	if k.knows == "" || k.profile == nil {
+		return ""
+	}
+	return describeDrift(k.profile.answers, k.leader.Answers)
+}
+
+func (k *settingsKeeper) archiveDrift() string {
+	if k.leader.Archives && k.profile != nil && !k.profile.archives() {
+		return "archive_mode is off here, so a failover to this server would end the archive"
+	}
+	return ""
+}
+
+// Faults lists what the agent knows to be wrong with this server, which SQL does not show.
+func (s *Server) Faults() []string {
+	k := &s.sharing
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return strings.FieldsFunc(k.drift()+"\n"+k.archiveDrift()+"\n"+s.archive.fault(), func(r rune) bool { return r == '\n' })
+}
+
+// startSharing works beside Status, since that takes logins and writes. The caller holds the lock.
+func (s *Server) startSharing() {
+	k := &s.sharing
+	if k.working || k.instance == "" || !k.outdated() && !k.stale || time.Now().Before(k.retryAt) {
+		return
+	}
+	k.working, k.stale = true, false
+	go func() {
+		err := s.share()
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if k.working = false; err != nil {
+			s.opts.Log.Debug("cannot compare the server's settings", "error", err)
+			k.stale, k.retryAt = true, time.Now().Add(slotInterval)
+		}
+		if s.startSharing(); err == nil {
+			s.opts.Changed()
+		}
+	}()
+}
+
+func (s *Server) share() error {
+	k := &s.sharing
+	k.mu.Lock()
+	instance, standby, reloads, p, offered := k.instance, k.standby, k.reloads, k.profile, k.offered
+	outdated := k.outdated()
+	k.mu.Unlock()
+	if instance != s.Instance() {
+		return errors.New("the server has stopped")
+	}
+	if !standby && p != nil && outdated {
+		_ = s.publish(p) // the overrides need not wait for the logins; any error recurs below
+	}
+	if p == nil || outdated {
+		ctx, cancel := context.WithTimeout(context.Background(), dropPatience)
+		defer cancel()
+		var err error
+		if p, err = s.readProfile(ctx, cmp.Or(p, &profile{}).custom); err != nil {
+			return err
+		}
+		k.mu.Lock()
+		if k.instance == instance {
+			k.profile, k.digest, k.read = p, digest(p.answers), reloads
+		}
+		k.mu.Unlock()
+	}
+	switch {
+	case !standby:
+		return s.publish(p)
+	case offered != nil:
+		return s.obey(offered, p)
+	}
+	return nil
+}
+
+func (s *Server) publish(p *profile) error {
+	now := s.stampOverrides()
+	body, err := json.Marshal(bulletin{Overrides: now.text, Epoch: now.epoch, Serial: now.serial, Applied: p.applied, Answers: p.answers, Archives: p.archives()})
+	if err != nil {
+		return err
+	}
+	k := &s.sharing
+	k.mu.Lock()
+	k.own = &cluster.Bulletin{ID: digest(map[string]string{"": string(body)}), Body: body}
+	k.mu.Unlock()
+	s.opts.Changed()
+	return errors.Join(s.noteShared(now), s.recordSizes(p.sizes))
+}
+
+// obey makes the primary's changes here. What was set on this standby alone stays, until the primary changes that setting.
+func (s *Server) obey(offered *cluster.Bulletin, p *profile) error {
+	var b bulletin
+	if err := json.Unmarshal(offered.Body, &b); err != nil {
+		return err
+	}
+	if err := s.copyOverrides(edition{b.Epoch, b.Serial, b.Overrides}, p); err != nil {
+		return err
+	}
+	k := &s.sharing
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	// The first bulletin has nothing to be compared with, and a reload may also have been for the primary's files.
+	reloaded := b.Applied != cmp.Or(k.leader.Applied, p.applied) || !maps.Equal(b.Answers, k.leader.Answers) && !maps.Equal(b.Answers, p.answers)
+	if k.offered == offered {
+		k.offered = nil
+	}
+	if k.standby {
+		k.knows, k.leader = offered.ID, b
+	}
+	if reloaded {
+		defer k.reloadedAt.Store(nil) // this one is meant to change something
+		return s.reload()
+	}
+	return nil
+}

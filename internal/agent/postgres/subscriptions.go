@@ -1,0 +1,147 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// An apply worker confirms a commit to its publisher once this server has flushed it, and is
+// never sent it again. Only its subscription's own synchronous_commit, which is off by default
+// and outranks every setting, makes it wait for the standbys first. So the agent raises that.
+
+const (
+	// subscriptionInterval is how long a new or altered subscription can run without waiting.
+	subscriptionInterval = 5 * time.Millisecond
+	// raisePatience is the longest that an epoch's opening waits for the subscriptions.
+	raisePatience = 250 * time.Millisecond
+
+	hasty = `subsynccommit not in ('on', 'remote_apply')`
+	// The catalog is shared, so one statement serves all databases. It reaches the workers as ALTER SUBSCRIPTION does.
+	raiseSubscriptions = `update pg_catalog.pg_subscription set subsynccommit = 'on' where oid in ` +
+		`(select oid from pg_catalog.pg_subscription where ` + hasty + ` for update skip locked)`
+	// Without the lock, a user's ALTER SUBSCRIPTION that has just read the row would fail.
+	lockSubscriptions = `set local lock_timeout = 10; lock pg_subscription in exclusive mode; `
+	lockNotAvailable  = "55P03"
+)
+
+// restartWorkers ends the apply workers of those subscriptions that are in a transaction, since they read the option as one begins.
+//
+// Workers that synchronise a table are spared, and so is the apply worker beside them. Such a worker drops its slot
+// before it commits, and its successor would ask for that slot for ever. The apply worker waits for it meanwhile,
+// and its successor would not, but skip that table's rows. A copy that a failover loses is simply made again.
+//
+// A parallel worker is ended through its leader, which would otherwise fail, and obey disable_on_error.
+const restartWorkers = `select pg_sleep(0.002); select pg_terminate_backend(min(coalesce(a.leader_pid, a.pid)))
+  from pg_stat_subscription s left join pg_stat_activity a using (pid) where subid in (%s) and s.pid is not null group by subid
+  having min(xact_start) < now() and not bool_or(relid is not null or wait_event is not distinct from 'SyncRep')`
+
+// SubscriptionWatch keeps a primary's subscriptions waiting for the standbys.
+type SubscriptionWatch struct{ watching atomic.Bool }
+
+// Start watches for as long as needed says so, unless it is watching already.
+func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger, needed func() bool) {
+	if !needed() || !w.watching.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer w.watching.Store(false)
+		conn := localSession(admin())
+		defer conn.close()
+		for ; needed(); time.Sleep(subscriptionInterval) {
+			// It ends with the server at the latest.
+			if err := makeSubscriptionsWait(context.Background(), conn, log); err != nil && needed() {
+				log.Warn("cannot make the subscriptions wait for the standbys", "error", err)
+				time.Sleep(slotRetry)
+			}
+		}
+	}()
+}
+
+// localSession does not wait for the standbys: this work matters most when they do not answer.
+func localSession(config *pgx.ConnConfig) *session {
+	config.RuntimeParams["synchronous_commit"] = "local"
+	return &session{config: config}
+}
+
+func makeSubscriptionsWait(ctx context.Context, conn *session, log *slog.Logger) error {
+	var needed bool
+	if err := conn.row(ctx, `select exists (select from pg_subscription where `+hasty+`)`, &needed); !needed || err != nil {
+		return err
+	}
+	ids, err := raise(ctx, conn, lockSubscriptions)
+	if hasCode(err, lockNotAvailable) { // another is being created, which can take long
+		ids, err = raise(ctx, conn, "")
+	}
+	if ids == "" || err != nil {
+		return err
+	}
+	err = conn.exec(ctx, fmt.Sprintf(restartWorkers, ids))
+	log.Info("set synchronous_commit = on for subscriptions, so that a failover loses none of their rows", "oids", ids)
+	return err
+}
+
+// raise returns the OIDs of those that it has changed, as a list for SQL.
+func raise(ctx context.Context, conn *session, first string) (ids string, err error) {
+	err = conn.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		sql := first + `with raised as (` + raiseSubscriptions + ` returning oid) select string_agg(oid::text, ',') from raised`
+		results, err := conn.PgConn().Exec(ctx, sql).ReadAll()
+		if err == nil {
+			ids = string(results[len(results)-1].Rows[0][0])
+		}
+		return err
+	})
+	return ids, err
+}
+
+// subscriptionKeeper is the state of the work on subscriptions that Status starts.
+type subscriptionKeeper struct {
+	exist  atomic.Bool
+	watch  SubscriptionWatch
+	hushed atomic.Pointer[role]
+}
+
+func (s *Server) tendSubscriptions(instance string, exist, standby bool) {
+	k := &s.subscriptions
+	k.exist.Store(exist)
+	k.watch.Start(s.Admin, s.opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() })
+}
+
+// hush keeps a new primary's workers from confirming anything. They start at once, and
+// would confirm all that its log holds, of which the quorum may not have the end yet.
+func (s *Server) hush(r role) role {
+	s.subscriptions.hushed.Store(nil)
+	if r.hushed = s.subscriptions.exist.Load(); r.hushed {
+		s.subscriptions.hushed.Store(&r)
+	}
+	return r
+}
+
+// raiseWhileHushed comes before a new primary's barrier. The old one may have raised an option too late for this one to hear.
+func (s *Server) raiseWhileHushed(ctx context.Context) {
+	if s.subscriptions.hushed.Load() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, raisePatience)
+	defer cancel()
+	conn := localSession(s.Admin())
+	defer conn.close()
+	_ = makeSubscriptionsWait(ctx, conn, s.opts.Log) // the watch tries again and reports, and a failover must go on
+}
+
+// unhush follows a barrier.
+func (s *Server) unhush() error {
+	hushed := s.subscriptions.hushed.Swap(nil)
+	if hushed == nil {
+		return nil
+	}
+	r := *hushed
+	r.hushed = false
+	_, err := s.swapRole(*hushed, r)
+	return errors.Join(err, s.reload())
+}

@@ -1,0 +1,118 @@
+package agent_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync"
+	"testing"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+// holdReplies passes connections on to target. Once one has sent that text, it is not answered until release.
+func holdReplies(t *testing.T, target, text string) (addr string, release func()) {
+	listener, err := net.Listen("tcp", testkit.Addr(testkit.Ports(t, 1)))
+	testkit.Must(t, err)
+	released := make(chan struct{})
+	release = sync.OnceFunc(func() { close(released) })
+	t.Cleanup(func() { release(); listener.Close() })
+	serve := func(client net.Conn) {
+		defer client.Close()
+		server, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		var holding sync.Mutex
+		go func() {
+			defer server.Close()
+			_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+				if bytes.Contains(data, []byte(text)) {
+					holding.Lock()
+					go func() { <-released; holding.Unlock() }()
+				}
+				return server.Write(data)
+			}), client)
+		}()
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			holding.Lock()
+			defer holding.Unlock()
+			return client.Write(data)
+		}), server)
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go serve(client)
+		}
+	}()
+	return listener.Addr().String(), release
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func TestRaisingASubscriptionsOptionHarmsNoWorker(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		const (
+			ids     = "select string_agg(id::text, ',' order by id) from t"
+			raised  = "set synchronous_commit = on for subscriptions"
+			lower   = "update pg_subscription set subsynccommit = 'off'" // ALTER SUBSCRIPTION would wait for the worker
+			workers = "select string_agg(pid::text, ',' order by pid) from pg_stat_subscription"
+			waiting = "select count(*) from pg_stat_subscription join pg_stat_activity using (pid) where wait_event = "
+		)
+		publisher := testkit.StartPostgres(t, version, "wal_level=logical")
+		direct(t, publisher.DSN, "create table t (id bigint primary key)", "insert into t values (1)", "create publication feed for table t")
+		addr, release := holdReplies(t, publisher.Addr, "DROP_REPLICATION_SLOT")
+		r := slotRig(t, version, local.Options{Configure: patient})
+		r.Healthy(t)
+		primary := r.PrimaryNode(t)
+
+		// The table's worker has dropped its slot, and not yet committed that it is done.
+		direct(t, primary.DSN, "create subscription feed connection '"+at(publisher.DSN, addr)+"' publication feed with (synchronous_commit = on, disable_on_error)")
+		awaitAnswer(t, primary.DSN, "select srsubstate::text from pg_subscription_rel", "f")
+		awaitAnswer(t, publisher.DSN, "select count(*) from pg_replication_slots", "1")
+		before, err := ask(t, primary.DSN, workers)
+		testkit.Must(t, err)
+		direct(t, primary.DSN, lower)
+		r.awaitLog(primary.Name, raised, 1)
+		direct(t, publisher.DSN, "insert into t values (2)")
+		if after, err := ask(t, primary.DSN, workers); after != before {
+			t.Fatalf("the workers were %s, and are %s (error: %v)", before, after, err)
+		}
+		release()
+		awaitAnswer(t, primary.DSN, "select srsubstate::text from pg_subscription_rel", "r")
+		awaitAnswer(t, primary.DSN, ids, "1,2")
+
+		// A transaction that began while the option was off waits for the standbys all the same.
+		user, blocker := testkit.Connect(t, primary.DSN), testkit.Connect(t, primary.DSN)
+		_, err = user.Exec(r.ctx(), "begin; "+lower)
+		testkit.Must(t, err)
+		locked := make(chan error, 1)
+		go func() {
+			_, err := blocker.Exec(r.ctx(), "begin; lock t; savepoint s; lock pg_subscription in share mode")
+			locked <- err
+		}()
+		awaitAnswer(t, primary.DSN, "select count(*) from pg_locks where not granted and mode = 'ShareLock'", "1")
+		_, err = user.Exec(r.ctx(), "commit")
+		testkit.Must(t, err)
+		testkit.Must(t, testkit.Receive(t, locked))
+		direct(t, publisher.DSN, "insert into t values (3)")
+		awaitAnswer(t, primary.DSN, waiting+"'relation'", "1")
+		_, err = blocker.Exec(r.ctx(), "rollback to s")
+		testkit.Must(t, err)
+		r.awaitLog(primary.Name, raised, 2)
+		resume := testkit.StopSenders(t, primary.DSN, "true")
+		_, err = blocker.Exec(r.ctx(), "rollback")
+		testkit.Must(t, err)
+		awaitAnswer(t, primary.DSN, waiting+"'SyncRep'", "1")
+		resume()
+		awaitAnswer(t, primary.DSN, ids, "1,2,3")
+
+		// A crash at that moment leaves this, which PostgreSQL never mends.
+		direct(t, primary.DSN, "alter subscription feed set (disable_on_error = false)", "update pg_subscription_rel set srsubstate = 'f'")
+		r.awaitCheck("the table public.t of the subscription feed was copied but is not catching up")
+	})
+}

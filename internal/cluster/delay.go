@@ -1,0 +1,46 @@
+package cluster
+
+// A standby that has been told to replay late is kept for what it has not replayed.
+// A voter must replay everything at a promotion, so such a standby gives up its vote,
+// by the usual change of voters. It then counts in no quorum and wins no election.
+
+// fewestVoters is the smallest number that survives the loss of one.
+const fewestVoters = 3
+
+// spareDelayed takes the delayed standbys out of a set of voters, as far as it can do without them.
+func (n *Node) spareDelayed(voters []string) []string {
+	for _, name := range voters {
+		if len(voters) > fewestVoters && name != n.name() && n.reign.standby(name).report.Delayed {
+			voters = without(voters, name)
+		}
+	}
+	return voters
+}
+
+// excused reports whether no promotion can need this node's log.
+func (n *Node) excused() bool { return !n.record.Votes(n.name()) }
+
+// mayRebuild is false for a server that would lose its delay by it, which only an operator can want.
+func (n *Node) mayRebuild(why string) bool {
+	s := &n.server
+	if !n.excused() {
+		return true
+	}
+	if s.status.Delayed {
+		s.problem = why + "; end its delay to let it be rebuilt"
+	}
+	return s.observed.After(s.changed) && !s.status.Delayed
+}
+
+// holdsBack reports whether the server has log left that it may take its time over. It connects only after that.
+func (n *Node) holdsBack() bool {
+	s := &n.server
+	return n.excused() && s.status.Delayed && (s.status.Waiting || s.replayed.still < n.cfg.FailureTimeout)
+}
+
+func (n *Node) delayWarning() string {
+	if n.excused() {
+		return "its replay is delayed or paused, so it serves no reads and has no vote"
+	}
+	return "its replay is delayed or paused, but it still has a vote, so a failover would make it catch up"
+}

@@ -1,0 +1,29 @@
+package cluster_test
+
+import (
+	"testing"
+
+	"holdfast/internal/cluster"
+)
+
+func TestTheWinnerGetsOverridesThatOnlyAQuorumHad(t *testing.T) {
+	for _, size := range []int{3, 5, 7} {
+		for first := range size - 1 {
+			w, primary, standbys := calm(t, size)
+			old, newest := cluster.Overrides{Epoch: 1, Serial: 9, Text: "old"}, cluster.Overrides{Epoch: 2, Serial: 1, Text: "new"}
+			for i := range standbys {
+				h := standbys[(first+i)%len(standbys)]
+				if h.overrides = old; i < size/2 {
+					h.overrides = newest
+				}
+			}
+			primary.powerOff()
+			if !w.opensWithin(5000 * ms) {
+				t.Fatalf("of %d members, none took over", size)
+			}
+			if got := w.primary().overrides; got != newest {
+				t.Errorf("of %d members, the winner got %+v", size, got)
+			}
+		}
+	}
+}

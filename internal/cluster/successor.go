@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// The primary names the standby that should follow it, so that proxies can have backends ready there.
+// The best log still wins every election. But the successor wins a tie, and if it is a little
+// behind it may first fetch what it lacks from the best voter, and vote again.
+
+const (
+	// warmAfter is how long a server must have run before no other is better for having run longer.
+	warmAfter = time.Minute
+	// sameAge is a difference in uptime that is not worth a change.
+	sameAge = 3 * time.Second
+	// fetchLimit and fetchPatience keep a fetch well below what a cold primary costs.
+	fetchLimit    = 8 << 20
+	fetchPatience = 200 * time.Millisecond
+)
+
+// Fetch asks a voter to take more of the old epoch's log from another, without acknowledging any.
+type Fetch struct {
+	Run   uint64 // from its vote
+	From  Member
+	Until Position
+}
+
+// uptime is how long this agent has known its server to be caught up, or zero if it is not.
+func (n *Node) uptime() time.Duration {
+	if !n.server.trusted {
+		return 0
+	}
+	return 1 + n.since(later(n.born, n.server.trustedAt))
+}
+
+// nameSuccessor keeps the one that there is, unless it has become unfit or another is clearly better.
+func (n *Node) nameSuccessor() {
+	r := n.reign
+	if n.since(r.openedAt) < n.cfg.Lease {
+		return // the standbys are still coming back
+	}
+	fit := slices.DeleteFunc(slices.Clone(n.record.Voters), func(name string) bool {
+		member, _ := n.record.Member(name)
+		return name == n.name() || member.Leaving || !n.admits(name) || r.standby(name).report.Delayed || r.standby(name).report.Settings.Differ
+	})
+	worth := func(name string) time.Duration {
+		report := r.standby(name).report
+		worth := min(report.Uptime, warmAfter)
+		if name == n.successor {
+			worth += sameAge
+		}
+		if report.Promotable {
+			worth += 2 * warmAfter
+		}
+		return worth
+	}
+	best := ""
+	if len(fit) > 0 {
+		best = slices.MaxFunc(fit, func(a, b string) int { return cmp.Compare(worth(a), worth(b)) })
+	}
+	if best != n.successor && best != "" {
+		n.note("%s is the successor", best)
+	}
+	n.successor = best
+}
+
+// favourite is the voter that should win if it can, or nothing.
+func (n *Node) favourite() string {
+	vote := n.election.votes[n.successor]
+	if n.watch.prefer != "" || vote.System != "" && (vote.Standing != Trusted || vote.Odd) {
+		return n.watch.prefer
+	}
+	return n.successor
+}
+
+// awaitsFetch reports whether the appointment should wait for the favourite to draw level with the best voter.
+func (n *Node) awaitsFetch(best string) bool {
+	e, name := n.election, n.favourite()
+	vote, until := e.votes[name], e.votes[best].Position
+	if member, _ := n.record.Member(name); e.fetch == nil && !member.Leaving && vote.Uptime > 0 && vote.System == e.votes[best].System &&
+		vote.Position.Epoch == until.Epoch && vote.Position.LSN < until.LSN && until.LSN-vote.Position.LSN <= fetchLimit {
+		from, _ := e.record.Member(best)
+		e.fetch, e.fetcher, e.fetchAt = &Fetch{Run: vote.Run, From: from, Until: until}, name, n.now
+		n.send(name, Message{Call: &Call{Fetch: e.fetch}})
+	}
+	return e.fetch != nil && e.votes[e.fetcher].Run == e.fetch.Run && n.since(e.fetchAt) < fetchPatience
+}
+
+// fetch leaves the server to be settled again, however far it gets.
+func (n *Node) fetch(f *Fetch) {
+	if s := &n.server; s.state == settled && s.op == nil && s.run == f.Run {
+		n.note("fetching the log from %s to %s from %s", s.settled.Position, f.Until, f.From.Name)
+		s.state = loose
+		upstream := Upstream{Name: f.From.Name, SQLAddr: f.From.SQLAddr, Epoch: f.Until.Epoch}
+		n.begin(Op{Kind: OpFetch, Upstream: upstream, Until: f.Until.LSN, Delay: fetchPatience}, func(Result) {})
+	}
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/url"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/wait"
+)
+
+const (
+	// reportInterval is the longest that a change of usage waits to be reported.
+	reportInterval = 25 * time.Millisecond
+	// reportSpacing is the least time between reports, however urgent.
+	reportSpacing = 500 * time.Microsecond
+	firstRedial   = 10 * time.Millisecond
+	lastRedial    = 100 * time.Millisecond
+)
+
+// link is a Client's connection to one agent, through all its redials.
+type link struct {
+	client *Client
+	addr   string
+	stop   context.CancelFunc
+	wake   chan struct{} // send a report
+	retry  chan struct{} // redial now
+
+	// The rest is guarded by Client.mu.
+	node            string // the agent's name, once it has said
+	sent            control.Report
+	sentAt          time.Time
+	cancelled       uint64 // see Report.Cancelled
+	backendsVersion uint64 // that the agent has; one more than share's, so zero is none
+}
+
+func (l *link) run(ctx context.Context) {
+	c := l.client
+	var logged string
+	for pause := firstRedial; ; pause = min(2*pause, lastRedial) {
+		heard, err := l.converse(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if heard {
+			pause, logged = firstRedial, ""
+		}
+		// Each loss is logged once, and so is a wrong secret or version that follows it.
+		if logged == "" || (errors.Is(err, control.ErrWrongSecret) || errors.Is(err, control.ErrWrongVersion)) && logged != err.Error() {
+			logged = err.Error()
+			c.cfg.Logger.Warn("no link to an agent", "agent", l.addr, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.retry:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// converse runs one connection until it breaks.
+func (l *link) converse(ctx context.Context) (heard bool, err error) {
+	c := l.client
+	query := url.Values{"id": {c.id}, "name": {c.cfg.Name}}
+	conn, err := control.OpenStream(ctx, (&net.Dialer{}).DialContext, c.tls, l.addr, control.PathLink+"?"+query.Encode())
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { control.HangUp(conn) })
+	reporting := make(chan struct{})
+	go func() {
+		defer close(reporting)
+		defer cancel()
+		l.sendReports(ctx, conn)
+	}()
+	defer func() {
+		cancel()
+		<-reporting
+		l.broke()
+	}()
+
+	for in := json.NewDecoder(conn); ; heard = true {
+		var u control.Update
+		_ = conn.SetReadDeadline(time.Now().Add(control.SilenceLimit)) // a closed connection fails the read
+		if err := in.Decode(&u); err != nil {
+			return heard, err
+		}
+		if !heard {
+			c.mu.Lock()
+			l.node = u.Node
+			c.mu.Unlock()
+			go c.call(ctx, l.addr, control.PathHello, struct{}{}, &struct{}{}) //nolint:errcheck // it only opens the connection for later calls
+		}
+		c.announce(&u)
+		l.passCancels(&u)
+		for _, p := range u.Polls {
+			go l.answer(ctx, p)
+		}
+	}
+}
+
+// passCancels acts on an update's cancels, and then tells the agent so.
+func (l *link) passCancels(u *control.Update) {
+	c := l.client
+	if len(u.Cancels) == 0 {
+		return
+	}
+	for _, key := range u.Cancels {
+		if c.events.Cancel != nil {
+			c.events.Cancel(key)
+		}
+	}
+	c.mu.Lock()
+	l.cancelled = u.Cancelled
+	c.mu.Unlock()
+	wait.Nudge(l.wake)
+}
+
+func (l *link) broke() {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l.toKeeper() {
+		c.renewReach()
+	}
+	l.node, l.backendsVersion, l.cancelled = "", 0, 0
+}
+
+func (l *link) sendReports(ctx context.Context, conn net.Conn) {
+	for out := json.NewEncoder(conn); out.Encode(l.nextReport()) == nil; {
+		time.Sleep(reportSpacing)
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+	}
+}
+
+func (l *link) nextReport() control.Report {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := c.share.report(c.view, l.toKeeper())
+	l.sent, l.sentAt = r, time.Now()
+	if l.toKeeper() {
+		c.share.peak = r.Wanted
+	}
+	r.Clock, r.Cancelled = time.Since(c.origin), l.cancelled
+	if l.lacksBackends() {
+		local := []control.Backend{}
+		for _, b := range c.share.usage.Backends {
+			if b.Node == l.node {
+				local = append(local, b)
+			}
+		}
+		r.Backends, l.backendsVersion = &local, c.share.backendsVersion+1
+	}
+	return r
+}
+
+// The methods below need Client.mu.
+
+func (l *link) toKeeper() bool { return l.node != "" && l.node == l.client.view.Primary }
+
+func (l *link) lacksBackends() bool {
+	return l.node != "" && l.backendsVersion != l.client.share.backendsVersion+1
+}
+
+// due tells whether the agent has any news to hear, or a heartbeat.
+func (l *link) due() bool {
+	c := l.client
+	return l.lacksBackends() || time.Since(l.sentAt) >= control.Heartbeat || c.share.report(c.view, l.toKeeper()) != l.sent
+}
+
+// urgent tells whether somebody may be waiting for the keeper to hear from us.
+func (l *link) urgent() bool {
+	c := l.client
+	now, sent := c.share.report(c.view, l.toKeeper()), l.sent
+	outgrown := now.Wanted > c.view.Share && now.Wanted > sent.Wanted+sent.Wanted/4
+	return outgrown || now.Epoch != sent.Epoch || now.Seq != sent.Seq || now.Bound < sent.Bound || now.Drained != sent.Drained
+}

@@ -1,0 +1,17 @@
+package server
+
+import "context"
+
+// Carrier is a Database whose agents pass ALTER SYSTEM on, which the log does not.
+type Carrier interface {
+	// Carry returns once any later primary would have all that was stored before the call.
+	Carry(ctx context.Context) error
+}
+
+// carry tells whether what was stored in that epoch is sure to last, as far as the agents see to that.
+func (t *term) carry(ctx context.Context, epoch uint64) (bool, error) {
+	if db, able := t.db.(Carrier); able && epoch == t.epoch {
+		return true, db.Carry(ctx)
+	}
+	return epoch == t.epoch, nil
+}

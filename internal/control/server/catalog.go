@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+)
+
+func (s *Server) offerCatalogs() {
+	handleInTerm(s, control.PathCatalog, (*term).catalog)
+	handleInTerm(s, control.PathCatalogNews, (*term).catalogNews)
+	handleInTerm(s, control.PathCatalogLook, func(t *term, ctx context.Context, l control.Look) (control.Looked, error) {
+		return t.catalogs.watch(l.Database).look(ctx, l)
+	})
+	handleInTerm(s, control.PathCatalogChange, (*term).announceChange)
+}
+
+func (t *term) catalog(ctx context.Context, r control.CatalogRequest) (reply control.Catalog, err error) {
+	c := t.catalogs
+	w := c.watch(r.Database)
+	if len(r.Have) == 0 || w.wasGone {
+		if _, err := w.look(ctx, control.Look{At: effects.Changes{All: true}}); err != nil {
+			return reply, err
+		}
+	}
+	// The store is read last, since a change leaves the announcements only once it is there.
+	c.mu.Lock()
+	reply = control.Catalog{Generation: t.frontier.catalogValue(), ChangedAt: w.changedAt}
+	for _, a := range w.announced {
+		if a.Early {
+			reply.Coming = reply.Coming.Add(a.Changes)
+		} else {
+			reply.Changing = reply.Changing.Add(a.Changes)
+		}
+	}
+	c.mu.Unlock()
+	reply.Snapshot, reply.Whole = w.store.Load().Since(r.Have)
+	return reply, nil
+}
+
+func (t *term) catalogNews(_ context.Context, have map[string]uint64) (control.CatalogNews, error) {
+	c := t.catalogs
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	news := control.CatalogNews{Generation: t.frontier.catalogValue()}
+	for database, generation := range have {
+		if w := c.watches[database]; w == nil || w.changedAt > generation {
+			news.Changed = append(news.Changed, database)
+		} else {
+			w.asked = time.Now()
+		}
+	}
+	return news, nil
+}
+
+func (t *term) announceChange(ctx context.Context, change control.SchemaChange) (none struct{}, err error) {
+	w := t.catalogs.watch(change.Database)
+	var generation uint64
+	if !change.Over {
+		generation = w.begin(change)
+	} else if generation, err = w.end(ctx, change); err != nil {
+		return none, err
+	}
+	return none, waitUntil(ctx, func() bool { return t.frontier.allKnow(generation) })
+}
+
+func (f *frontier) catalogValue() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.catalog
+}

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"holdfast/internal/control"
+)
+
+// pollPatience is how long an agent waits for the answers.
+const pollPatience = 2 * time.Second
+
+var errUnanswered = errors.New("a proxy does not answer")
+
+func (f *fleet) offerPolls() {
+	handle(f.server, control.PathPoll, f.poll)
+	handle(f.server, control.PathAnswer, f.takeAnswer)
+}
+
+// poll fails unless every linked proxy answers: a session that is left out would seem not to exist.
+func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	defer cancel()
+	reply, id, answers, asked := control.PollReply{Began: time.Now()}, rand.Text(), make(chan control.Answer), 0
+	f.polls.Store(id, func(a control.Answer) {
+		select {
+		case answers <- a:
+		case <-ctx.Done():
+		}
+	})
+	defer f.polls.Delete(id)
+	f.tell(func(m *member) {
+		if asked++; len(m.polls) < maxQueuedCancels {
+			m.polls = append(m.polls, control.Poll{ID: id, Question: q})
+		}
+	})
+	for range asked {
+		select {
+		case a := <-answers:
+			reply.Answers = append(reply.Answers, a)
+		case <-ctx.Done():
+			return reply, errUnanswered
+		}
+	}
+	return reply, nil
+}
+
+func (f *fleet) takeAnswer(_ context.Context, a control.PollAnswer) (struct{}, error) {
+	if take, open := f.polls.Load(a.ID); open {
+		take.(func(control.Answer))(a.Answer)
+	}
+	return struct{}{}, nil
+}

@@ -1,0 +1,257 @@
+// Package server is the agent's side of the control protocol. It answers proxies for one database server.
+package server
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/httpjson"
+	"holdfast/internal/wait"
+)
+
+// Config is what a Server is made of.
+type Config struct {
+	Node     string // the name of this node
+	Host     Host
+	Database Database
+	Backends int // the fleet's connection budget
+	Logger   *slog.Logger
+	// ModeFile is where the commit mode is recorded. Without it the server always
+	// waits for the standbys. With it, a server must restart between two epochs as primary.
+	ModeFile string
+	// ExposureDir is where statements that need the fleet to hold are recorded, for the next agent of this server.
+	ExposureDir string
+}
+
+// Server answers proxies. Every agent runs one for its whole life: each
+// announces new epochs and signals its own backends, and the primary's does the rest.
+type Server struct {
+	node      string
+	host      Host
+	db        Database
+	log       *slog.Logger
+	mux       *http.ServeMux
+	fleet     *fleet
+	record    *modeRecord
+	exposures *exposures
+	term      atomic.Pointer[term] // nil unless this node is the primary
+	prologue  prologue
+	warden    Warden // from Guard
+	seal      *seal  // belongs to Run
+}
+
+// term is the time for which this node is the primary of one epoch.
+type term struct {
+	*Server
+	epoch uint64
+	ctx   context.Context // ends with the term
+	end   context.CancelFunc
+
+	gate       *gate
+	sealed     <-chan struct{} // see seal.first
+	opener     *atomic.Uint64  // see seal.barrier
+	reserved   *reservations
+	frontier   *frontier
+	evidence   *evidence
+	mode       *modeKeeper
+	visibility visibility
+	catalogs   *catalogs
+	roles      wait.Batcher[[]control.Login, map[control.Login]control.Role]
+}
+
+// New returns a Server that does nothing until Run.
+func New(cfg Config) *Server {
+	s := &Server{node: cfg.Node, host: cfg.Host, db: cfg.Database, log: cmp.Or(cfg.Logger, slog.Default()), mux: http.NewServeMux()}
+	s.fleet, s.record = newFleet(s, cfg.Backends), openModeRecord(cfg.ModeFile)
+	s.exposures = openExposures(cfg.ExposureDir, s.fleet.origin)
+	s.mux.HandleFunc("GET "+control.VersionPath+control.PathLink, s.fleet.serveLink)
+	s.mux.HandleFunc("GET "+control.VersionPath+control.PathFrontier, s.serveFrontier)
+	s.mux.HandleFunc("GET "+control.VersionPath+control.PathRoleStream, s.serveRoles)
+	s.mux.HandleFunc(control.PathPrefix, control.RefuseVersion)
+	handle(s, control.PathHello, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	handle(s, control.PathAudit, s.audit)
+	handle(s, control.PathTally, s.tally)
+	handle(s, control.PathStatus, s.status)
+	handle(s, control.PathCancel, func(ctx context.Context, b control.Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
+	handle(s, control.PathBroadcast, s.fleet.broadcast)
+	handleInTerm(s, control.PathResolve, (*term).resolve)
+	handleInTerm(s, control.PathResolveAll, (*term).resolveAll)
+	handleInTerm(s, control.PathReserve, (*term).reserve)
+	handleInTerm(s, control.PathExpose, (*term).expose)
+	handleInTerm(s, control.PathEndExposure, (*term).endExposure)
+	handleInTerm(s, control.PathCarry, (*term).carry)
+	handleInTerm(s, control.PathRoles, (*term).lookUpRoles)
+	s.offerCatalogs()
+	return s
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// NewHTTPServer returns the server for an agent's handlers, whose requests end with ctx.
+func NewHTTPServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1000}, // all of a proxy's doubts at once
+	}
+}
+
+// Run follows the Host until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var fleet sync.WaitGroup
+	defer fleet.Wait()
+	fleet.Go(func() { s.fleet.run(ctx) })
+	for {
+		state, changed := s.host.State()
+		s.keepSealing(ctx, state)
+		t := s.term.Load()
+		if t != nil && (t.epoch != state.Epoch || state.Primary != s.node) {
+			t.end()
+			t = nil
+		}
+		if t == nil && state.Primary == s.node && state.Epoch > 0 {
+			t = s.newTerm(ctx, state)
+		}
+		s.term.Store(t)
+		s.fleet.setState(s.announce(ctx, state))
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			s.term.Store(nil)
+			return
+		}
+	}
+}
+
+func (s *Server) newTerm(ctx context.Context, state State) *term {
+	t := &term{Server: s, epoch: state.Epoch, gate: newGate(state.Follows), sealed: s.seal.first, opener: &s.seal.barrier, reserved: &s.seal.held}
+	t.ctx, t.end = context.WithCancel(ctx)
+	t.evidence, t.frontier, t.catalogs = newEvidence(t), newFrontier(t), newCatalogs(t)
+	t.mode = newModeKeeper(t)
+	t.roles.Run = t.queryRoles
+	go t.tendExposures()
+	return t
+}
+
+// SetBackends changes the connection budget.
+func (s *Server) SetBackends(n int) { s.fleet.setBudget(n) }
+
+// WaitDrained returns once every proxy has seen State.Draining with nothing busy.
+func (s *Server) WaitDrained(ctx context.Context) error {
+	return waitUntil(ctx, s.fleet.drained)
+}
+
+// waitUntil polls a condition that is expected within milliseconds.
+func waitUntil(ctx context.Context, done func() bool) error {
+	for !done() {
+		if err := wait.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func handle[Request, Reply any](s *Server, path string, answer func(context.Context, Request) (Reply, error)) {
+	httpjson.Handle(s.mux, control.VersionPath+path, control.StatusOf, answer)
+}
+
+func handleInTerm[Request, Reply any](s *Server, path string, answer func(*term, context.Context, Request) (Reply, error)) {
+	handle(s, path, inTerm(s, answer))
+}
+
+// inTerm is for what only the primary may answer. The lease is checked after
+// the work too, so a deposed or dead server's word never leaves.
+func inTerm[Request, Reply any](s *Server, answer func(*term, context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (reply Reply, err error) {
+		t := s.awaitTerm(ctx)
+		if t == nil || t.lease() == 0 {
+			return reply, control.ErrNotServing
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(t.ctx, cancel)()
+		if reply, err = answer(t, ctx, request); t.lease() == 0 {
+			err = control.ErrNotServing
+		}
+		return reply, err
+	}
+}
+
+func (t *term) lease() time.Duration { return max(0, t.host.Lease(t.epoch)) }
+
+func (t *term) lookUpRoles(ctx context.Context, logins []control.Login) ([]control.Role, error) {
+	found, _, err := t.roles.Ask(ctx, logins)
+	roles := make([]control.Role, len(logins))
+	for i, login := range logins {
+		roles[i] = found[login]
+	}
+	return roles, err
+}
+
+// queryRoles asks the database about each distinct login once.
+func (t *term) queryRoles(requests [][]control.Login) (map[control.Login]control.Role, error) {
+	found := map[control.Login]control.Role{}
+	logins := slices.DeleteFunc(slices.Concat(requests...), func(login control.Login) bool {
+		_, seen := found[login]
+		found[login] = control.Role{}
+		return seen
+	})
+	ctx, cancel := context.WithTimeout(t.ctx, control.QueryTimeout)
+	defer cancel()
+	roles, err := t.db.Roles(ctx, logins)
+	for i, role := range roles {
+		if t.warden != nil {
+			t.warden.Conceal(logins[i].User, &role)
+		}
+		found[logins[i]] = role
+	}
+	return found, err
+}
+
+func (s *Server) audit(ctx context.Context, backends int) ([]control.Finding, error) {
+	if auditor, ok := s.db.(Auditor); ok {
+		return auditor.Audit(ctx, backends)
+	}
+	return nil, nil
+}
+
+func (s *Server) status(ctx context.Context, _ struct{}) (control.Status, error) {
+	status, err := s.host.Status(ctx)
+	if err != nil {
+		return status, err
+	}
+	state, _ := s.host.State()
+	status.Epoch, status.Primary, status.Serving = state.Epoch, state.Primary, false
+	status.Budget, status.Proxies = s.fleet.describe()
+	t := s.term.Load()
+	if t == nil || t.epoch != state.Epoch {
+		return status, nil
+	}
+	latest, _, err := t.frontier.samples.Ask(ctx, struct{}{})
+	if err != nil {
+		return status, nil // it says that nobody serves
+	}
+	status.Serving, status.Quorum = !latest.quorumLost && t.lease() > 0, state.Quorum
+	status.Commits, status.Nodes = t.mode.describe(), slices.Clone(status.Nodes)
+	status.Commits.Exposed = s.exposures.holding()
+	for i := range status.Nodes {
+		n := &status.Nodes[i]
+		if n.Name == s.node {
+			n.Position = latest.Flushed
+		}
+		if j := slices.IndexFunc(latest.Standbys, func(s control.Standby) bool { return s.Name == n.Name }); j >= 0 {
+			n.Streaming, n.Position = true, latest.Standbys[j].Replayed
+			n.LagBytes = uint64(latest.Flushed - min(n.Position, latest.Flushed))
+			n.Readable = slices.ContainsFunc(latest.replicas, func(r control.Replica) bool { return r.Name == n.Name })
+		}
+	}
+	return status, nil
+}

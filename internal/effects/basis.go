@@ -1,0 +1,320 @@
+package effects
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+)
+
+// An analysis notes each name that it looks up, found or not, and the name of each
+// object that it reaches. It holds for as long as nothing of those names changes.
+
+// history tells when each name last changed, over all the states of one database's
+// catalog. Names that share a stamp only cost each other an analysis.
+type history struct {
+	serials    atomic.Uint32
+	everything atomic.Uint32
+	stamps     [1 << 14]atomic.Uint32
+}
+
+func (h *history) stamp(name string) *atomic.Uint32 {
+	return &h.stamps[xxh3.HashString(name)%uint64(len(h.stamps))]
+}
+
+// anyWord is among the names of an analysis that found that some words are neither
+// types with effects nor functions of a row.
+const anyWord = "\x00"
+
+// basis is what one analysis rests on. Only checked and looked change.
+type basis struct {
+	names   []string // in order; a hole stands for all
+	lacking []string // see Query.Lacks
+	serial  uint32   // of the catalog
+	checked atomic.Uint32
+	looked  Looked
+}
+
+// Looked belongs to the caller, which notes here when an analysis's names were last read from the server.
+type Looked struct{ AsOf, Earliest uint64 }
+
+// Looked returns the notes of a Query that has names.
+func (q *Query) Looked() *Looked { return &q.basis.Load().looked }
+
+func (a *analysis) basis() *basis {
+	const maxLacking = 64
+	slices.Sort(a.names)
+	slices.Sort(a.lacking)
+	lacking := slices.Compact(a.lacking)
+	return &basis{names: slices.Clone(slices.Compact(a.names)), lacking: lacking[:min(len(lacking), maxLacking)], serial: a.catalog.serial}
+}
+
+// holds reports whether an analysis is right for this catalog, or is of a later one.
+func (c *catalog) holds(b *basis) bool {
+	if b.serial >= c.serial || b.checked.Load() == c.serial {
+		return true
+	}
+	if c.changedSince(b, b.serial) {
+		return false
+	}
+	b.checked.Store(c.serial)
+	return true
+}
+
+// knows reports whether a cached Query may be given out.
+func (c *catalog) knows(q *Query) bool {
+	b := q.basis.Load()
+	return b == nil || c.holds(b)
+}
+
+func (c *catalog) changedSince(b *basis, serial uint32) bool {
+	return c.serial > serial && (c.history.everything.Load() > serial ||
+		slices.ContainsFunc(b.names, func(name string) bool { return name == hole || c.history.stamp(name).Load() > serial }))
+}
+
+// Version numbers the states of an analyzer's catalog, in rising order.
+type Version uint32
+
+// Version returns that of the analyzer's catalog.
+func (a *Analyzer) Version() Version { return Version(a.catalog.serial) }
+
+// ChangedSince reports whether anything that q rests on may differ from what it was in an earlier version.
+func (a *Analyzer) ChangedSince(q *Query, v Version) bool {
+	return q.UsesCatalog() && a.catalog.changedSince(q.basis.Load(), uint32(v))
+}
+
+// UsesCatalog reports whether any change of the schema could change what q does.
+func (q *Query) UsesCatalog() bool {
+	b := q.basis.Load()
+	return b != nil && len(b.names) > 0
+}
+
+// DependsOn reports whether such a change could change what q does.
+func (q *Query) DependsOn(c *Changes) bool {
+	if !q.UsesCatalog() {
+		return false
+	}
+	few, many := q.basis.Load().names, c.Names
+	if _, all := slices.BinarySearch(few, hole); c.All || all && len(many) > 0 {
+		return true
+	}
+	if len(few) > len(many) {
+		few, many = many, few
+	}
+	return slices.ContainsFunc(few, func(name string) bool {
+		_, found := slices.BinarySearch(many, name)
+		return found
+	})
+}
+
+// Names lists the objects that q rests on, as far as they can be named.
+func (q *Query) Names() []string {
+	if !q.UsesCatalog() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(q.basis.Load().names), func(name string) bool { return !isName(name) })
+}
+
+// HasNames reports whether Names lists any.
+func (q *Query) HasNames() bool {
+	return q.UsesCatalog() && slices.ContainsFunc(q.basis.Load().names, isName)
+}
+
+func isName(name string) bool { return name != hole && name != anyWord && name != "" }
+
+// Lacks lists the relations and functions that the text names, and the catalog does not have.
+func (q *Query) Lacks() []string {
+	if b := q.basis.Load(); b != nil {
+		return b.lacking
+	}
+	return nil
+}
+
+// exact returns the name as the catalog has it, unless it may stand for several. One with
+// a hole stands for all that start alike. So does one that leaves ASCII, unless both sides are in UTF-8.
+func (w *walker) exact(name string) (string, bool) {
+	prefix := asciiPrefix(name)
+	if !strings.Contains(name, hole) && (prefix == len(name) || w.comparable() && utf8.ValidString(name)) || prefix >= maxNameLength {
+		return strings.ToValidUTF8(name[:min(len(name), maxNameLength)], ""), true
+	}
+	return "", false
+}
+
+// find returns all that a name may stand for.
+func (w *walker) find(name string) *named {
+	if exact, ok := w.exact(name); ok {
+		w.names = append(w.names, exact)
+		return w.catalog.named(exact)
+	}
+	w.names = append(w.names, hole)
+	prefix, hasHole := name[:asciiPrefix(name)], strings.Contains(name, hole)
+	var names []string
+	for _, bucket := range &w.catalog.names {
+		for candidate := range bucket {
+			if rest, ok := strings.CutPrefix(candidate, prefix); ok && (hasHole || rest != "" && !IsASCII(rest[:1])) {
+				names = append(names, candidate)
+			}
+		}
+	}
+	slices.Sort(names)
+	all := &named{}
+	for _, candidate := range names {
+		n := w.catalog.named(candidate)
+		all.relations, all.functions, all.types = append(all.relations, n.relations...), append(all.functions, n.functions...), append(all.types, n.types...)
+	}
+	return all
+}
+
+// lack notes a name that the catalog does not have, but that the server may have by now.
+func (w *walker) lack(schema, name string) {
+	if exact, ok := w.exact(name); ok && !w.inCatalog && !strings.HasPrefix(schema, "pg_temp") {
+		w.lacking = append(w.lacking, exact)
+	}
+}
+
+// reach calls visit with each node that these set off, until it returns false.
+func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more bool)) {
+	var space [16]nodeID
+	seen := map[nodeID]bool{}
+	for pending := append(space[:0], from...); len(pending) > 0; {
+		id := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; id == 0 || seen[id] {
+			continue
+		}
+		seen[id] = true
+		var n *node
+		if u := a.catalog.unit(id); u != nil {
+			if n, pending = u.node(id), u.appendImplied(pending, id); len(a.names) == 0 || a.names[len(a.names)-1] != u.Name {
+				a.names = append(a.names, u.Name)
+			}
+		} else if id.kind() == ofFunction || id.kind() == ofBody {
+			n, a.names = unknownCode, append(a.names, hole) // it is in a temporary schema
+		}
+		if n == nil {
+			continue
+		}
+		uses, more := visit(n)
+		if !more {
+			return
+		}
+		pending = append(pending, uses...)
+	}
+}
+
+var unknownCode = &node{facts: facts{Flags: Unknown}}
+
+// appendImplied appends what a node sets off like every other of its kind and slot.
+func (u *unit) appendImplied(ids []nodeID, id nodeID) []nodeID {
+	switch k, slot := id.kind(), id.slot(); {
+	case k == ofType && slot == typeValue:
+		return append(ids, u.Also, nodeOf(ofDatabase, id.key(), databaseImplied))
+	case k != ofRelation:
+	case slot == actRead:
+		return append(ids, u.Also, id.at(actRow), id.at(actInherit))
+	case slot == actInsert, slot == actUpdate:
+		return append(ids, id.at(actRead), id.at(actCheck))
+	case slot == actDelete:
+		return append(ids, id.at(actRead))
+	case slot == actTruncate:
+		return append(ids, id.at(actInherit))
+	}
+	return ids
+}
+
+// anyActs reports whether any of the objects leads to an effect.
+func (a *analysis) anyActs(objects []object) (acts bool) {
+	for i := 0; i < len(objects) && !acts; i++ {
+		a.reach([]nodeID{objects[i].Node}, func(n *node) ([]nodeID, bool) {
+			acts = n.acts()
+			return n.Uses, !acts
+		})
+	}
+	return acts
+}
+
+// typeActs reports whether a word is the name of a type that has effects, or whose array has.
+func (a *analysis) typeActs(word []byte) bool {
+	n := a.catalog.names[xxh3.Hash(word)%buckets][string(word)]
+	if n != nil && (a.anyActs(n.types) || a.anyActs(n.arrays)) {
+		return true
+	}
+	casts := a.catalog.casts
+	return len(casts) > 0 && (a.anyActs(casts[string(word)]) || a.anyActs(casts["_"+string(word)]))
+}
+
+// analysedCode is what a node's code was last found to do. That depends on the names in it.
+type analysedCode struct {
+	mu     sync.Mutex
+	latest atomic.Pointer[codeFacts]
+}
+
+type codeFacts struct {
+	facts
+	basis *basis
+}
+
+// factsOf returns a node's facts, with its calls and body analysed, or nil if there is no time for that.
+func (a *analysis) factsOf(n *node) *facts {
+	if !n.hasCode() {
+		return &n.facts
+	}
+	done := n.analysed.latest.Load()
+	if done == nil || !a.catalog.holds(done.basis) {
+		if !a.mayTakeTime() {
+			return nil
+		}
+		done = a.catalog.analyse(n)
+	}
+	a.names = append(a.names, done.basis.names...)
+	return &done.facts
+}
+
+func (c *catalog) analyse(n *node) *codeFacts {
+	n.analysed.mu.Lock()
+	defer n.analysed.mu.Unlock()
+	if done := n.analysed.latest.Load(); done != nil && c.holds(done.basis) {
+		return done
+	}
+	w := walker{analysis: newAnalysis(c), src: &source{}, inCatalog: true}
+	w.add(&n.facts)
+	for _, call := range n.Calls {
+		first, args := len(w.Gets), constantArguments(call.Args)
+		if w.callWith(call.Name, args); call.Lenient && args.isTrue(1) {
+			w.markLenient(first)
+		}
+	}
+	w.sqlBody(n.SQL, nil)
+	w.plpgsqlBody(n.PLpgSQL, nil)
+	w.Uses = append(w.Uses, n.Uses...)
+	done := &codeFacts{w.facts, w.basis()}
+	n.analysed.latest.Store(done)
+	return done
+}
+
+// add takes in all of other but what it sets off.
+func (f *facts) add(other *facts) {
+	f.Flags, f.Isolation = f.Flags|other.Flags, max(f.Isolation, other.Isolation)
+	f.Sets, f.Gets = append(f.Sets, other.Sets...), append(f.Gets, other.Gets...)
+	f.Currvals = append(f.Currvals, other.Currvals...)
+	f.Sequences, f.Changes = append(f.Sequences, other.Sequences...), append(f.Changes, other.Changes...)
+}
+
+// gather adds the facts of all that the statement sets off.
+func (w *walker) gather() {
+	w.follow(w.Uses, func(_ *node, f *facts) { w.add(f) })
+}
+
+// follow is reach for the nodes' facts, with their code analysed.
+func (w *walker) follow(from []nodeID, visit func(*node, *facts)) {
+	w.reach(from, func(n *node) ([]nodeID, bool) {
+		f := w.factsOf(n)
+		if f == nil {
+			return nil, false
+		}
+		visit(n, f)
+		return f.Uses, true
+	})
+}

@@ -1,0 +1,291 @@
+package effects
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// A second run of a write can give the same reply and do something else. The rows that the
+// first run changed stay locked, and so as they were. If a condition on each row alone chose
+// them, it chooses them again, and an equal count shows that it chose no more. Nothing vouches
+// for rows that a write only reads, or for a count that its client is not given.
+
+// Footing says what a write rests on, beyond its text, its locks and its reply.
+type Footing uint8
+
+// The footings, from the firmest.
+const (
+	// Firm is nothing: the same reply shows that it changed the same rows, from the same data.
+	Firm Footing = iota
+	// OnData is other rows. It does the same again if nothing has been committed since.
+	OnData
+	// OnChance is the clock, others' locks, or the order in which rows are found.
+	OnChance
+)
+
+// These flags are only gathered, above the hidden needs.
+const (
+	leans  Flags = 1 << 63 // it reads rows that it may not lock, or changes some without telling how many
+	wavers Flags = 1 << 62 // which rows those are can differ though the data does not
+)
+
+// takeFooting sums up the gathered flags, and takes them out.
+func (w *walker) takeFooting() Footing {
+	flags := w.Flags
+	switch w.Flags &^= leans | wavers; {
+	case flags&Writes == 0 && (flags&runsCode == 0 || len(w.Sets) == 0): // code can leave what it has read in a setting, for a later write
+		return Firm
+	case flags&(leans|wavers) == leans|wavers:
+		return OnChance
+	case flags&leans != 0, flags&notProven == notProven:
+		return OnData
+	}
+	return Firm
+}
+
+// noteFooting looks at a whole statement.
+func (w *walker) noteFooting(tree *pg.Node) {
+	switch n := tree.Node.(type) {
+	case *pg.Node_PrepareStmt:
+		w.noteFooting(n.PrepareStmt.Query)
+	case *pg.Node_DeclareCursorStmt:
+		w.noteFooting(n.DeclareCursorStmt.Query)
+	case *pg.Node_CopyStmt:
+		w.Flags |= w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause)
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
+		*pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt, *pg.Node_ExplainStmt, *pg.Node_CreateTableAsStmt:
+		if c, counted := choiceOf(tree); counted && w.top != nil {
+			w.Flags |= w.leaningOf(c)
+		} else {
+			w.Flags |= w.leaning(w.top == nil || tree.GetInsertStmt() == nil, tree)
+		}
+	}
+}
+
+// choice is a statement that changes or locks rows of some tables, and says how many.
+type choice struct {
+	tables []*pg.Node
+	with   *pg.WithClause
+	where  *pg.Node
+	joined []*pg.Node // FROM or USING
+	picks  []*pg.Node // what else decides which rows
+	values []*pg.Node
+	shown  []*pg.Node
+}
+
+func choiceOf(tree *pg.Node) (c choice, ok bool) {
+	table := func(r *pg.RangeVar) []*pg.Node { return []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: r}}} }
+	if n := tree.GetUpdateStmt(); n != nil {
+		return choice{table(n.Relation), n.WithClause, n.WhereClause, n.FromClause, nil, n.TargetList, n.ReturningList}, true
+	}
+	if n := tree.GetDeleteStmt(); n != nil {
+		return choice{table(n.Relation), n.WithClause, n.WhereClause, n.UsingClause, nil, nil, n.ReturningList}, true
+	}
+	n := tree.GetSelectStmt()
+	if len(n.GetLockingClause()) == 0 || n.IntoClause != nil {
+		return c, false
+	}
+	c = choice{with: n.WithClause, where: n.WhereClause, shown: n.TargetList}
+	if limits(n) || slices.ContainsFunc(n.LockingClause, func(l *pg.Node) bool { return skipsLocked(l.GetLockingClause()) }) {
+		c.picks = []*pg.Node{tree}
+	}
+	for from := slices.Clone(n.FromClause); len(from) > 0; from = from[1:] {
+		if join := from[0].GetJoinExpr(); join != nil {
+			from = append(from, join.Larg, join.Rarg)
+		} else {
+			c.tables = append(c.tables, from[0])
+		}
+	}
+	if len(c.tables) != 1 || c.tables[0].GetRangeVar() == nil {
+		c.joined = n.FromClause
+	}
+	return c, true
+}
+
+func limits(n *pg.SelectStmt) bool {
+	return n.LimitCount != nil || n.LimitOffset != nil || len(n.DistinctClause) > 0 && n.DistinctClause[0].Node != nil
+}
+
+func skipsLocked(n *pg.LockingClause) bool { return n.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }
+
+func (w *walker) leaningOf(c choice) Flags {
+	ctes := c.with.GetCtes()
+	choosing := w.leaning(true, slices.Concat(ctes, c.joined, c.picks, []*pg.Node{c.where})...)
+	rest := w.leaning(false, slices.Concat(c.values, c.shown)...)
+	if choosing == 0 && !contains([]*pg.Node{c.where}, w.callsCode) || w.namesRows(c) && !c.usesMore() {
+		return rest
+	}
+	return choosing | rest | leans
+}
+
+// usesMore reports whether what chooses the rows may do more than that.
+func (c choice) usesMore() bool {
+	return contains(c.with.GetCtes(), func(node any) bool {
+		switch node.(type) {
+		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
+			return true
+		}
+		return false
+	}) || (len(c.joined) > 0 || c.with != nil) && (contains(c.values, is[*pg.ColumnRef]) || contains(c.shown, is[*pg.FuncCall]))
+}
+
+// namesRows reports whether the text or the reply has the key of each row.
+func (w *walker) namesRows(c choice) bool {
+	var shown, given []*pg.ColumnRef
+	for _, target := range c.shown {
+		shown = append(shown, target.GetResTarget().GetVal().GetColumnRef())
+	}
+	for terms := []*pg.Node{c.where}; len(terms) > 0; terms = terms[1:] {
+		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
+			terms = append(terms, and.Args...)
+		} else if e := terms[0].GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && isGiven(e.Rexpr) {
+			if _, operator := w.qualified(e.Name); operator == "=" {
+				given = append(given, e.Lexpr.GetColumnRef())
+			}
+		}
+	}
+	return !slices.ContainsFunc(c.tables, func(table *pg.Node) bool { return !w.hasKey(table.GetRangeVar(), slices.Concat(shown, given)) })
+}
+
+func isGiven(node *pg.Node) bool {
+	for node.GetTypeCast() != nil {
+		node = node.GetTypeCast().Arg
+	}
+	return node.GetAConst() != nil || node.GetParamRef() != nil
+}
+
+// hasKey reports whether the columns tell a table's rows apart. Rows that agree in all are as good as one another.
+func (w *walker) hasKey(table *pg.RangeVar, columns []*pg.ColumnRef) bool {
+	if table == nil || len(table.Alias.GetColnames()) > 0 {
+		return false
+	}
+	called, names := table.Relname, []string{}
+	if table.Alias != nil {
+		called = table.Alias.Aliasname
+	}
+	for _, column := range columns {
+		switch fields := column.GetFields(); {
+		case len(fields) == 0, len(fields) > 1 && fields[len(fields)-2].GetString_().GetSval() != called:
+		case fields[len(fields)-1].GetAStar() != nil:
+			return true
+		default:
+			_, name := w.qualified(fields)
+			names = append(names, name)
+		}
+	}
+	found, complete := w.relations(w.src.resolve(table.Schemaname), w.src.resolve(table.Relname))
+	return complete && !slices.ContainsFunc(found, func(r *relation) bool {
+		return len(r.Key) == 0 || slices.ContainsFunc(r.Key, func(column string) bool { return !slices.Contains(names, column) })
+	})
+}
+
+// leaning gives the flags of some parts of a statement. Unless they are choosing rows, they only give values.
+func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
+	var inserted *pg.RangeVar
+	var visit func(node any)
+	visit = func(node any) {
+		switch n := node.(type) {
+		case *pg.A_Const:
+			if choosing && w.src.now {
+				flags |= wavers
+			}
+			return
+		case *pg.InsertStmt:
+			inserted = n.Relation
+		case *pg.RangeVar:
+			if n != inserted {
+				flags |= leans
+			}
+		case *pg.SubLink, *pg.RangeSubselect, *pg.CommonTableExpr:
+			defer func(outer bool) { choosing = outer }(choosing)
+			choosing = true
+		case *pg.SelectStmt:
+			if limits(n) {
+				flags |= wavers
+			}
+			if !choosing {
+				flags |= w.leaning(true, slices.Concat(n.FromClause, []*pg.Node{n.WhereClause, n.HavingClause})...)
+			}
+		case *pg.LockingClause:
+			if skipsLocked(n) {
+				flags |= wavers
+			}
+			return
+		case *pg.RangeTableSample, *pg.CurrentOfExpr:
+			flags |= wavers
+		case *pg.SQLValueFunction:
+			if choosing && n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N {
+				flags |= wavers
+			}
+		case *pg.FuncCall:
+			if _, name := w.qualified(n.Funcname); choosing && mayVary(name) {
+				flags |= wavers
+			}
+		}
+		eachChild(node, visit)
+	}
+	for _, part := range parts {
+		visit(part)
+	}
+	return flags
+}
+
+// mayVary reports whether one of PostgreSQL's functions may give another value for the same arguments and data.
+func mayVary(function string) bool {
+	flags, listed := builtinFlags[function]
+	return listed && flags&Writes == 0 && argumentsMatter[function] == 0 || function == "statement_timestamp"
+}
+
+// callsCode reports whether a node calls a user's function that is not IMMUTABLE. Its body tells whether it wavers.
+func (w *walker) callsCode(node any) bool {
+	call, ok := node.(*pg.FuncCall)
+	if !ok {
+		return false
+	}
+	_, name := w.qualified(call.Funcname)
+	return slices.ContainsFunc(w.find(name).functions, func(f object) bool { return w.catalog.unit(f.Node).Varies })
+}
+
+func is[T any](node any) bool {
+	_, ok := node.(T)
+	return ok
+}
+
+func contains(nodes []*pg.Node, wanted func(node any) bool) (found bool) {
+	var visit func(node any)
+	visit = func(node any) {
+		if found = found || wanted(node); !found {
+			eachChild(node, visit)
+		}
+	}
+	for _, n := range nodes {
+		visit(n)
+	}
+	return found
+}
+
+// storedFooting gives the flags of one field of a stored tree.
+func storedFooting(field, value string) Flags {
+	switch {
+	case field == "relid" && value != "0":
+		return leans
+	case (field == "limitCount" || field == "limitOffset" || field == "tablesample") && value == "{",
+		field == "waitPolicy" && value == "1", field == "hasDistinctOn" && value == "true":
+		return wavers
+	}
+	return 0
+}
+
+// readsClock marks a view, a policy or a stored body that depends on the time.
+func (l *loader) readsClock(id nodeID, flags Flags) {
+	if l.node(id).Flags&TransactionTime != 0 {
+		l.flag(id, flags)
+	}
+}
+
+func (l *loader) key(r row) {
+	if u := l.units[l.action(r.oid(0), actRead)]; u != nil {
+		u.Key = append(u.Key, r.text(1))
+	}
+}

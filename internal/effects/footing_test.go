@@ -1,0 +1,125 @@
+package effects_test
+
+import (
+	"strings"
+	"testing"
+
+	. "holdfast/internal/effects"
+	"holdfast/internal/testkit"
+)
+
+const footingSchema = `
+create table jobs (id serial primary key, state text, tries int, due timestamptz default now());
+create table pairs (a int, b int, v int, primary key (a, b) include (v));
+create table heap (id int, v int);
+create table parts (id int primary key references jobs on delete cascade, v int);
+create table elder (id int primary key, v int); create table younger () inherits (elder);
+create table stamped (like jobs including all); create table counted (like jobs including all); create table priced (like jobs including all);
+create function stamp() returns trigger language plpgsql as $$ begin new.due := now(); insert into heap values (new.id); return new; end $$;
+create function tally() returns trigger language plpgsql as $$ begin update heap set v = v + 1 where id = new.tries; return new; end $$;
+create function price() returns trigger language plpgsql as $$ begin select max(v) into new.tries from heap; return new; end $$;
+create trigger t before update on stamped for each row execute function stamp();
+create trigger t before insert on counted for each row execute function tally();
+create trigger t before insert on priced for each row execute function price();
+create function add(int) returns void language sql as 'insert into heap values ($1)';
+create function purge() returns void language plpgsql as $$ declare t timestamptz := now(); begin delete from jobs where due < t; end $$;
+create function newest() returns int language sql stable return (select max(id) from jobs);
+create function today() returns date language sql stable as 'select current_date';
+create function enter() returns void language plpgsql as $$ begin perform set_config('app.tenant', max(state), true) from jobs; end $$;
+create function stamp_now() returns timestamptz language sql stable return now();
+create function retry(int) returns void language sql as 'update jobs set tries = 1 where id = $1';
+create view first_job as select * from jobs limit 1;
+create view late as select * from jobs where due < now();
+create table tenants (like jobs including all); alter table tenants enable row level security;
+create policy own on tenants using (state = current_setting('app.tenant'))`
+
+var footings = map[Footing]string{
+	Firm: `select * from jobs limit 1
+		insert into jobs (state, due) values ('new', now()), ($1, default) returning id
+		insert into jobs (id) values (1), (2) on conflict (id) do update set tries = jobs.tries + 1, due = now()
+		insert into heap select * from unnest($1::int[], $2::int[])
+		insert into heap select p0, p1 from (values (1, 2), (3, 4)) v (p0, p1) order by 1
+		update jobs set tries = tries + 1, due = now() where id = $1
+		update jobs set state = 'taken' where lower(state) = 'new' and tries in (1, 2)
+		update heap set v = 1
+		delete from jobs where id = any($1)
+		update stamped set state = 'x' where state = 'y'
+		update tenants set due = now() where id = 1
+		update jobs j set state = 'x' where j.id = $1::int and due < now() and exists (select from heap)
+		update pairs set v = 1 where a = 1 and b = 2 and random() < 0.5
+		update jobs set tries = tries + 1 where id = (select id from jobs limit 1 for update skip locked) returning id
+		with j as (select id from jobs limit 1 for update skip locked) update jobs set state = 'x' from j where jobs.id = j.id returning jobs.*
+		delete from heap where ctid = (select ctid from heap limit 1) returning *
+		select 1 from heap where v = 1 for update
+		select state from jobs where id = 1 limit 1 for update
+		select id, state from jobs order by due limit 1 for update skip locked
+		select j.id, p.id from jobs j join parts p using (id) for update of j
+		select add(1), nextval('jobs_id_seq'), pg_advisory_xact_lock(1)
+		prepare p as delete from jobs where id = $1
+		copy heap from stdin
+		lock jobs
+		truncate heap
+		alter table jobs add column more int`,
+	OnData: `update jobs set state = 'x' where id = (select min(id) from jobs)
+		update jobs set state = 'x' where id in (select id from heap) returning state
+		update jobs set tries = (select max(v) from heap) where id = 1
+		update jobs set tries = v from heap where jobs.id = 1 returning jobs.id
+		update jobs set tries = newest() where id = 1
+		update pairs set v = 1 where a = 1 and exists (select from heap)
+		update elder set v = 1 where id = 1 and exists (select from heap)
+		update jobs set state = 'x' where id = 1 or exists (select from heap)
+		delete from jobs using heap where heap.id = 1 returning heap.*
+		insert into heap select id, 1 from jobs where due is not null
+		insert into jobs (tries, due) select v, now() from heap
+		insert into heap values (newest())
+		insert into jobs (id) values (1) on conflict (id) do update set tries = (select max(v) from heap)
+		with gone as (delete from heap where v = 1) select 1
+		with copied as (insert into heap select id from jobs) delete from jobs where id = 1
+		merge into jobs using heap on jobs.id = heap.id when matched then delete
+		insert into counted (tries) values (1)
+		insert into priced default values
+		do 'begin update jobs set tries = 1 where id = 1; end'
+		select count(*) from (select from jobs for update) locked
+		select 1 from jobs join heap using (id) for update of jobs
+		select pg_advisory_xact_lock(id) from jobs
+		create table copied as select * from jobs
+		select enter()
+		select retry(1)
+		delete from jobs where id = newest()
+		insert into missing values (1)`,
+	OnChance: `update jobs set state = 'x' where id = (select id from jobs order by id limit 1)
+		update jobs set state = 'x' where id in (select id from jobs for update skip locked) returning state
+		update heap set v = 1 where id = (select id from heap limit 1) returning id
+		with j as (select id from jobs fetch first row only) delete from jobs using j where jobs.id = j.id returning j.id
+		delete from jobs where due < now()
+		delete from jobs where due < 'now'
+		delete from jobs where due::date = today()
+		delete from heap where random() < 0.5
+		delete from heap where current of c
+		delete from late
+		delete from jobs where due < stamp_now()
+		insert into heap select id from jobs where due > current_date
+		insert into heap select id from first_job
+		insert into heap select id from jobs tablesample bernoulli (1)
+		insert into heap select distinct on (tries) id from jobs
+		select 1 from jobs limit 1 for update
+		select state from jobs for update skip locked
+		select add(id) from jobs limit 1
+		select purge()
+		prepare p as delete from jobs where due < now()`,
+}
+
+func TestFootings(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		execute(t, conn, footingSchema)
+		a := AnalyzerOf(t, load(t, conn))
+		for want, texts := range footings {
+			for text := range strings.Lines(texts) {
+				if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; st.Footing != want || st.Flags&Unparsed != 0 {
+					t.Errorf("%s has footing %d, want %d", strings.TrimSpace(text), st.Footing, want)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package effects
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+)
+
+// FindPrepare returns the last statement of text that is a PREPARE of this name, or nil.
+func FindPrepare(text []byte, name string, lexing Lexing) (found []byte) {
+	all := scanner{text: text, dialect: lexing.dialect()}
+	for span, ok := all.statement(); ok; span, ok = all.statement() {
+		s := all.over(span)
+		if first, t := s.code(), s.code(); s.is(first, "prepare") && t.isName() && strings.HasPrefix(s.name(t), name) &&
+			(len(name) == maxNameLength || s.name(t) == name) {
+			found = text[span.Start:span.End]
+		}
+	}
+	return found
+}
+
+var relativeTime = regexp.MustCompile(`(?i)^[\s"{(\[,\d:.-]*(now|today|tomorrow|yesterday)\b`)
+
+// ReadsClockWhenParsed tells whether text has a constant such as 'today', which stands for the time of its Parse.
+func ReadsClockWhenParsed(text []byte, lexing Lexing) bool {
+	s := scanner{text: text, dialect: lexing.dialect()}
+	for t := s.code(); t.kind != tokenEnd; t = s.code() {
+		if t.kind == tokenString && s.mayMeanNow(t) && relativeTime.MatchString(s.value(t)) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayHaveTimes tells whether text has a constant that could be read as a date, a time or an interval.
+// Without one, it means the same in every time zone and style.
+func MayHaveTimes(text []byte, lexing Lexing) bool {
+	s := scanner{text: text, dialect: lexing.dialect()}
+	for t := s.code(); t.kind != tokenEnd; t = s.code() {
+		if t.kind == tokenString && (bytes.ContainsAny(s.bytes(t), "0123456789") || s.mayMeanNow(t)) {
+			return true
+		}
+	}
+	return false
+}

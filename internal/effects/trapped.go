@@ -1,0 +1,52 @@
+package effects
+
+import (
+	"slices"
+	"strings"
+)
+
+// On a backend that lacks the session's value, currval and lastval raise 55000.
+// Code that traps the error would go on as if the session had drawn nothing.
+
+// readsSequence notes a call, within code, that may be of currval or lastval.
+func (w *walker) readsSequence(function string, args arguments) {
+	if w.top != nil || function != "currval" && function != "lastval" {
+		return
+	}
+	for _, text := range args.texts(0) {
+		schema, name, ok := splitQualified(text, w.src.dialect)
+		found, complete := w.relations(schema, name)
+		if !ok || !complete {
+			w.Currvals = append(w.Currvals, 0)
+		}
+		for _, r := range found {
+			if id := r.Actions[actAdvance]; id != 0 {
+				w.Currvals = append(w.Currvals, uint32(id.key()))
+			}
+		}
+	}
+}
+
+// namesUndefined reports whether t may be the condition of a handler that traps 55000.
+func (c *cutter) namesUndefined(t token) bool {
+	return c.is(t, "others", "object_not_in_prerequisite_state") || t.kind == tokenString && c.value(t) == "55000"
+}
+
+// noteTrap follows the analysis of a PL/pgSQL body, before which so many calls had been noted.
+// One that draws a value only if it finds none keeps that value in its backend.
+func (w *walker) noteTrap(body *cutter, calls int) {
+	if !body.trapsUndefined {
+		return
+	}
+	w.Flags |= traps.hidden()
+	handler := slices.IndexFunc(body.tokens, body.namesUndefined)
+	draws := func(t token) bool { return t.isName() && strings.EqualFold(body.name(t), "nextval") }
+	if len(w.Currvals) > calls && slices.ContainsFunc(body.tokens[handler:], draws) {
+		w.Flags |= Opaque
+	}
+}
+
+// HasSequence tells whether the catalog has a sequence of this OID.
+func (a *Analyzer) HasSequence(oid uint32) bool {
+	return a.Builtin() || a.catalog.unit(nodeOf(ofRelation, oid, 0)) != nil
+}

@@ -1,0 +1,28 @@
+package probe
+
+import "strings"
+
+// Changed tells, inside a transaction whose DDL was computed, which relations, functions and types it
+// may have changed: their names, between newlines, or NULL if it has changed more than can be named.
+// DDL locks each relation that it changes. Of other objects, it has written rows that are no older than itself.
+var Changed = strings.NewReplacer(
+	" = ", " operator(pg_catalog.=) ", " ~ ", " operator(pg_catalog.~) ",
+	"FRESH", "pg_catalog.age(xmin) operator(pg_catalog.<=) 0 and pg_catalog.age(xmin) operator(pg_catalog.>=) -100000000",
+	"USERS", "operator(pg_catalog.>=) 16384::pg_catalog.oid",
+).Replace(`select case when coalesce(pg_catalog.bool_and(name ~ '^[ -~]+$'), true)
+  then coalesce(pg_catalog.string_agg(name::pg_catalog.text, pg_catalog.chr(10)), '') end from (
+ select relname from pg_catalog.pg_class where not relpersistence = 't' and oid = any(array(select relation from pg_catalog.pg_locks
+  where pid = pg_catalog.pg_backend_pid() and not mode = any('{AccessShareLock,RowShareLock,RowExclusiveLock,SIReadLock}')))
+ union select relname from pg_catalog.pg_class where not relpersistence = 't' and exists (select from pg_catalog.pg_namespace where oid USERS and FRESH)
+  and relnamespace = any(array(select oid from pg_catalog.pg_namespace where oid USERS and FRESH))
+ union select proname from pg_catalog.pg_proc where oid USERS and FRESH
+ union select typname from pg_catalog.pg_type where typrelid = 0::pg_catalog.oid and typelem = 0::pg_catalog.oid and FRESH
+ union select typname from pg_catalog.pg_type where oid = any(array(select contypid from pg_catalog.pg_constraint where contypid USERS and FRESH))
+ union select '' from pg_catalog.pg_operator where oid USERS and FRESH
+ union select '' from pg_catalog.pg_cast where oid USERS and FRESH
+ union select '' from pg_catalog.pg_amproc where oid USERS and FRESH
+ union select '' from pg_catalog.pg_event_trigger where FRESH) changed (name)`)
+
+// MayAskChanged tells whether every user has the rights that Changed needs.
+const MayAskChanged = `select bool_and(has_table_privilege('public', name, 'select')) and has_function_privilege('public', 'pg_lock_status()', 'execute')
+ from unnest('{pg_class,pg_locks,pg_namespace,pg_proc,pg_type,pg_constraint,pg_operator,pg_cast,pg_amproc,pg_event_trigger}'::text[]) name`

@@ -1,0 +1,19 @@
+package probe
+
+// A backend forgets that no relation has some file number when it hears that any relation has changed, and that no
+// function has some name when any function has. Asking again then costs an index scan, which it counts.
+const (
+	scans   = `pg_catalog.pg_stat_get_xact_numscans('3455') operator(pg_catalog.+) pg_catalog.pg_stat_get_xact_numscans('2691')`
+	stirred = `(` + scans + `) is distinct from case when pg_catalog.pg_filenode_relation('0', '4294967294') is null
+ and pg_catalog.to_regproc('pg_catalog.holdfast_none') is null and pg_catalog.current_setting('track_counts') operator(pg_catalog.=) 'on'
+ then ` + scans + ` end`
+)
+
+// Stirred tells whether the backend has heard of a change to any relation or function since it was last asked.
+const Stirred = `select ` + stirred
+
+// Unstirred fails where Stirred would be true. It then makes the setting that the text $1
+// names, which no rollback undoes, and fails for as long as it is given that name.
+const Unstirred = `select case when pg_catalog.current_setting($1, true) is not null
+ or case when ` + stirred + ` then pg_catalog.set_config($1, '', true) is not null end
+ then pg_catalog.current_setting('holdfast: the schema may have changed, so this write runs again') end`

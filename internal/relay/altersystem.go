@@ -1,0 +1,29 @@
+package relay
+
+// ALTER SYSTEM writes a file and no log, so the barrier behind it proves nothing.
+// Its acknowledgement waits until the agents have passed the change on.
+
+var errNotCarried = explained(newError(codeOutcomeUnknown, "ALTER SYSTEM is not known to have reached the standbys"),
+	"It has run on the primary, but a failover may undo it, or may have.", "Run it again.")
+
+// carriedSettings reports whether the transaction may be acknowledged, and else parks the session.
+func (s *Session) carriedSettings() bool {
+	r, w := s.r, s.w
+	if w.alteredIn == 0 {
+		return true
+	}
+
+	waiting := s.park(forTask)
+	r.world.Carry(w.alteredIn, r.cfg.Hold, func(carried bool) {
+		if r.now = r.world.Now(); !waiting.valid() {
+			return
+		}
+		if w.alteredIn = 0; carried {
+			s.acknowledge()
+			return
+		}
+		s.freeze()
+		s.failFrozen(errNotCarried)
+	})
+	return false
+}

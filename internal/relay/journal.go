@@ -1,0 +1,49 @@
+package relay
+
+// keepJournal starts the journal afresh between transactions, and within one
+// holds it to its caps.
+func (s *Session) keepJournal() {
+	w := s.w
+	s.charge()
+	between, dropped := !w.started && !w.journal.Verifying(), w.journal.Dropped()
+	if between || dropped {
+		w.journal.Trim(w.pos)
+		w.pos = 0
+	}
+	if between {
+		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()
+	}
+	if between || dropped && w.pending == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one
+		s.statements.Forget()
+		w.out.Told = 0
+	}
+}
+
+// charge drops a journal that has passed a cap, unless the attempt is sure to need it.
+func (s *Session) charge() {
+	const statementCost = 128
+	r, w := s.r, s.w
+	if !w.started || w.journal.Dropped() {
+		return
+	}
+	kept := w.pos + s.statements.Mark()*statementCost + len(w.checkpoint.script.msg)
+	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.limited() || w.joinable > 0 && w.replica {
+		return
+	}
+	w.journal.Drop(&r.journals)
+	w.checkpoint = cursor{}
+	r.counters.JournalOverflows++
+	s.listUnreplayable(barredOverflow)
+}
+
+// endJournal forgets a transaction that is over.
+func (s *Session) endJournal() {
+	w := s.w
+	s.stopCounting() // if it keeps its backend, that now counts as a pin
+	w.journal.End(&s.r.journals)
+	w.out.End()
+
+	s.keepNames(w.delta.Made)
+	s.noteHabits(w.delta.Made, true)
+	w.txn, w.attempt = txn{}, attempt{}
+}

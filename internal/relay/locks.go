@@ -1,0 +1,228 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/route"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// A transaction whose client has been answered for a write is taken to hold locks.
+// Its replay may commit only if nobody else can have had them in between:
+//
+//   - It still had them where the old primary's history ends. The new primary's
+//     agent finds that in the log, by the transaction's xid.
+//   - No epoch has opened between that one and this.
+//   - It caught up with its client while the whole fleet sent nothing but replays.
+//
+// So it is never replayed on the primary on which it began.
+
+// lockState is how the locks stand that a client believes it holds.
+type lockState uint8
+
+const (
+	unlocked  lockState = iota // it has been told of none
+	locked                     // its backend has them
+	doubted                    // that is gone, and the agent has been asked
+	regaining                  // it had them to the end, and its replay is yet to be proven in time
+	forfeit
+)
+
+// locks is what a transaction knows of them across its attempts.
+type locks struct {
+	lockState lockState
+	lockEpoch uint64          // in which it last had them
+	footing   effects.Footing // the weakest of the writes that its client has been answered for
+	caughtUp  route.Ticket    // taken when its replay had matched all that the client saw
+}
+
+// tenure is what an attempt knows of its locks.
+type tenure struct {
+	ground
+	showsLocks bool // its replies tell of a statement that may have taken some
+	xidAsked   bool
+	xid        uint64
+	sentAbove  control.LSN // the safe position when its latest statement was sent
+	heldAbove  control.LSN // the same, for the latest that has been answered
+
+	// An error frees the locks that were taken since the latest savepoint.
+	inFlight   bool // a statement has been sent since the last answer
+	takenSince bool // there may be such locks, if all that has been sent succeeds
+	atRisk     bool // the client knows of some that an error could free
+}
+
+// turns is the relay's part in letting replays go first.
+type turns struct {
+	replays   []*Session // that are doubted or regaining
+	replaying bool       // the frontier said so when it was last acted on
+	yielding  bool       // a client waits for the replays to be over
+}
+
+const barredLocks = "another transaction may have had its locks in the meantime"
+
+var sqlXID = session.Own(probe.XID)
+
+// askXID comes ahead of a block's first write, or follows it if a query there would take the snapshot too soon.
+func (s *Session) askXID(next []effects.Statement) (asked bool) {
+	w := s.w
+	if w.xid != 0 || w.xidAsked {
+		return false
+	}
+	flags := w.flags
+	for i := range next {
+		flags |= s.flagsOf(&next[i])
+	}
+	if flags&effects.Writes == 0 || w.barred() != "" || !w.snapshotTaken && (len(next) == 0 || !takesSnapshot(&next[0])) {
+		return false
+	}
+	w.xidAsked = true
+	s.run(sqlXID, support).reads = transactionID
+	return true
+}
+
+// noteSent follows a statement that is being executed.
+func (t *tenure) noteSent(st *effects.Statement, flags effects.Flags) {
+	if st.Kind == effects.Savepoint || st.Kind == effects.RollbackTo {
+		t.takenSince, t.atRisk = false, t.atRisk && t.inFlight
+	} else if st.Kind == effects.Release || flags&effects.Writes != 0 {
+		t.takenSince = true
+	}
+	t.inFlight = true
+}
+
+// noteAnswered follows the last reply to what has been sent, if the transaction is still open.
+func (t *tenure) noteAnswered() {
+	t.xidAsked, t.heldAbove, t.inFlight, t.atRisk = false, t.sentAbove, false, t.takenSince
+}
+
+// noteReplyTo follows a reply to the client's statement. One that comes ahead of the first write tells of no lock.
+func (w *work) noteReplyTo(e *expect) {
+	harmless := len(e.fx) > 0 && !w.stale && !w.distrust && !e.fx[0].RunsCode && e.fx[0].Kind != effects.Execute &&
+		(e.fx[0].Flags&(effects.Writes|effects.Opaque|effects.Unparsed) == 0 || e.fx[0].IsNotify)
+	w.showsLocks = w.flags&effects.Writes != 0 && (w.showsLocks || !harmless)
+}
+
+// noteLocksShown follows output that a client has been given for the first time.
+func (s *Session) noteLocksShown() {
+	switch w := s.w; {
+	case w.status == wire.Failed && w.out.Len() == 0 && w.lockState == locked && !w.delta.HasSavepoint():
+		w.lockState, w.showsLocks = unlocked, false // it knows that the error has freed them all
+	case w.showsLocks && w.lockState == unlocked:
+		w.lockState, w.lockEpoch = locked, s.r.view.Epoch
+		fallthrough
+	case w.showsLocks:
+		w.footing = max(w.footing, w.sentFooting)
+	}
+}
+
+// doubtLocks follows the loss of the backend.
+func (s *Session) doubtLocks() {
+	switch w := s.w; {
+	case w.lockState != locked:
+	case w.footing == effects.OnChance || w.barred() != "":
+		w.lockState = forfeit
+	default:
+		w.lockState, s.r.replays = doubted, append(s.r.replays, s)
+	}
+}
+
+// askAboutLocks adds the question to a doubt.
+func (s *Session) askAboutLocks(d *control.Doubt) {
+	if w := s.w; w.lockState == doubted {
+		d.XID, d.Held = w.xid, control.Position{Epoch: w.lockEpoch, LSN: w.heldAbove}
+		d.Sight = w.mustHaveSeen()
+		d.Savepoint = w.asked > 0 && w.atRisk && w.delta.HasSavepoint() // an error that was lost may have freed some
+	}
+}
+
+// judgeLocks takes the answer.
+func (s *Session) judgeLocks(kept bool) {
+	if w := s.w; w.lockState == doubted && kept {
+		w.lockState = regaining
+	} else if w.lockState == doubted {
+		w.lockState = forfeit
+	}
+}
+
+// barredByLocks says why the transaction may not be run again now, or nothing.
+func (w *work) barredByLocks() string {
+	if w.lockState == unlocked || w.lockState == regaining {
+		return ""
+	}
+	return barredBy[w.footing]
+}
+
+// caughtUpWithClient follows the last match of a replay.
+func (s *Session) caughtUpWithClient() {
+	if s.w.due = 0; s.w.lockState == regaining {
+		s.w.caughtUp = s.r.frontier.Ticket()
+	}
+}
+
+// yieldsToReplays reports whether statements must wait at the gate. With none, it speaks of a commit.
+func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
+	r, w := s.r, s.w
+	switch {
+	case w.lockState == regaining:
+		return !w.journal.Verifying()
+	case !r.frontier.Latest.Replaying:
+		return false
+	case !w.block && w.flags&markable == 0 && provenReads(stmts):
+		return false
+	case w.began != 0 && !r.yielding:
+		r.yielding = true
+		r.frontier.Ticket()
+	}
+	return true
+}
+
+// hasReplaysBehind reports whether some replay has yet to catch up with its client.
+func (r *Relay) hasReplaysBehind() bool {
+	return slices.ContainsFunc(r.replays, func(s *Session) bool { return s.awaitsLocks() && s.w.caughtUp == 0 })
+}
+
+func (s *Session) awaitsLocks() bool {
+	return s.w != nil && (s.w.lockState == doubted || s.w.lockState == regaining)
+}
+
+// tendReplays settles the replays that the latest frontier shows to be in time, or too late.
+func (r *Relay) tendReplays() {
+	f := &r.frontier.Latest
+	if len(r.replays) > 0 {
+		for _, s := range snapshot(r.replays) {
+			if s.awaitsLocks() && f.Epoch > s.w.lockEpoch {
+				s.settleReplay()
+			}
+		}
+		if r.replays = slices.DeleteFunc(r.replays, func(s *Session) bool { return !s.awaitsLocks() }); len(r.replays) == 0 {
+			r.frontier.Ticket() // the fleet waits to hear it
+		}
+	}
+	if r.replaying && !f.Replaying && r.serving() {
+		r.yielding = false
+		r.resume()
+	}
+	r.replaying = f.Replaying
+}
+
+func (s *Session) settleReplay() {
+	w, frontier := s.w, &s.r.frontier
+	_, answered := frontier.FreshAt(w.caughtUp)
+	switch follows := frontier.Latest.Follows == w.lockEpoch; {
+	case follows && w.caughtUp != 0 && answered:
+		w.lockState, w.lockEpoch, w.caughtUp = locked, frontier.Latest.Epoch, 0
+		if w.wait == forPrimary {
+			s.wake()
+		}
+	case follows && frontier.Latest.Replaying:
+	case w.wait == forVerdict:
+		w.lockState = forfeit // it may yet turn out to have committed
+	default:
+		s.r.counters.LateReplays++
+		s.fail(errNotReplayed(barredLocks))
+	}
+}

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+	"holdfast/internal/wire"
+)
+
+// note adds what statements that are being bound or sent can do to the attempt.
+func (s *Session) note(stmts []effects.Statement) {
+	w := s.w
+	w.executed = true
+	s.noteUse()
+	for i := range stmts {
+		st := &stmts[i]
+		flags := st.Flags
+		switch {
+		case w.skips(st):
+			continue
+		case st.Kind == effects.DiscardAll:
+			flags = flags&^(effects.OwnTransaction|effects.Writes) | effects.Holds
+		case w.distrust:
+			flags |= effects.Writes
+		}
+		if w.flags&effects.Schema != 0 {
+			s.backend.private = true // the catalog does not show what it may have left there
+		}
+		if st.RunsCode {
+			s.backend.soiledBy, s.backend.folded = s, s.backend.folded || st.Folds
+		}
+		if w.flags |= flags; flags&effects.Opaque != 0 {
+			s.backend.doubtStatements()
+		}
+		risk := replay.Risk{Barrier: flags&effects.Opaque != 0}
+		if flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped || flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction {
+			risk.Reach = replay.Itself
+		} else if flags&effects.Outside != 0 {
+			risk.Reach = replay.Outside
+		}
+		w.commit.Run(risk)
+		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
+		s.noteSequences(st)
+	}
+	if why := w.barred(); why != "" {
+		s.listUnreplayable(why)
+	}
+}
+
+// noteRun adds what statements that are being executed do to the session. A portal
+// can be executed long after its Bind, or never, and the order of these changes matters.
+func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
+	w := s.w
+	for i := range stmts {
+		st := &stmts[i]
+		if w.noteSent(st, s.flagsOf(st)); w.skips(st) {
+			continue
+		}
+		if body := s.executes(st); body != nil {
+			s.note(body)
+			s.noteRun(body, nil)
+		}
+		w.snapshotTaken = w.snapshotTaken || takesSnapshot(st)
+		s.noteSettings(st, bind)
+		s.noteLateSets(st)
+		s.needCheck(st)
+		s.noteDraws(st)
+		s.noteFooting(st)
+		if st.SetsAny {
+			s.noteComputedNames()
+		}
+	}
+}
+
+// skips reports whether sending a statement runs nothing: a PREPARE's body waits,
+// and in a failed block it is refused, or it is ROLLBACK TO.
+func (w *work) skips(st *effects.Statement) bool {
+	return st.Kind == effects.Prepare || w.status == wire.Failed && st.Flags&effects.Unparsed == 0
+}
+
+// takesSnapshot reports whether it is surely too late for SET TRANSACTION after a statement.
+func takesSnapshot(st *effects.Statement) bool {
+	mayBeSet := (len(st.Sets) > 0 || st.Flags&effects.ResetsAll != 0) && !st.RunsCode
+	return (st.Kind == effects.Plain || st.Kind == effects.Execute) && st.Flags&(effects.NeedsBlock|effects.Unparsed) == 0 &&
+		!st.Shows && !st.IsNotify && !mayBeSet
+}

@@ -1,0 +1,57 @@
+package relay
+
+import (
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+)
+
+// portal is one that the client has bound.
+type portal struct {
+	st    *session.Statement
+	query *effects.Query
+	bind  []byte // its Bind, if that may name a setting
+	done  bool   // a command that the proxy runs has been executed
+	local bool   // the backend does not know it
+}
+
+// portals is those of a transaction. Nearly all have only the unnamed one.
+type portals struct {
+	unnamed portal // its st is nil if there is none
+	named   map[string]*portal
+}
+
+func (ps *portals) get(name []byte) *portal {
+	if len(name) > 0 {
+		return ps.named[string(session.Truncate(name))]
+	} else if ps.unnamed.st == nil {
+		return nil
+	}
+	return &ps.unnamed
+}
+
+func (ps *portals) put(name []byte, p portal) {
+	if len(name) == 0 {
+		ps.unnamed = p
+		return
+	}
+	if ps.named == nil {
+		ps.named = map[string]*portal{}
+	}
+	ps.named[string(session.Truncate(name))] = new(p)
+}
+
+func (ps *portals) remove(name []byte) {
+	if delete(ps.named, string(session.Truncate(name))); len(name) == 0 {
+		ps.unnamed = portal{}
+	}
+}
+
+func (ps *portals) empty() bool { return ps.unnamed.st == nil && len(ps.named) == 0 }
+
+// local returns the portal that no backend knows, if there is one. Only the unnamed one can be.
+func (ps *portals) local() portals {
+	if ps.unnamed.local {
+		return portals{unnamed: ps.unnamed}
+	}
+	return portals{}
+}

@@ -1,0 +1,53 @@
+package relay
+
+import (
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/session"
+)
+
+// What a function does to its session is predicted from its text, as of the catalog at
+// hand. That can be wrong: the function may just have been replaced, or may build its SQL.
+// So once a backend has run users' code, nothing on it is trusted for another session.
+
+var sqlScrub = [...]*session.Statement{
+	sqlResetAll, session.Own(probe.Disown), session.Own("CLOSE ALL"), session.Own("UNLISTEN *"), session.Own("DISCARD TEMP"), sqlDiscardSequences,
+}
+
+var sqlDiscardPlans = session.Own("DISCARD PLANS")
+
+// isSoiled reports whether the backend may hold anything that another session's code has left.
+// A change that came through no proxy is found late, and may have put code where none was seen.
+func (s *Session) isSoiled() bool {
+	b := s.backend
+	return s.pin == "" && (b.soiledBy != nil && b.soiledBy != s || b.use.any && b.use.only != s && b.use.since != s.class.db.analyzer.Version())
+}
+
+// use is what a backend has run since it was last scrubbed.
+type use struct {
+	any   bool
+	since effects.Version // the catalog by which the first statement was judged
+	only  *Session        // nil if there have been several
+}
+
+func (s *Session) noteUse() {
+	if u := &s.backend.use; !u.any {
+		*u = use{true, s.class.db.analyzer.Version(), s}
+	} else if u.only != s {
+		u.only = nil
+	}
+}
+
+// scrub opens a prelude with all of DISCARD ALL but the loss of statements, and of plans that are nobody's own.
+func (s *Session) scrub() {
+	b := s.backend
+	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, use{}, nil, false
+	s.r.counters.Scrubs++
+	for _, st := range sqlScrub {
+		s.run(st, prelude)
+	}
+	if b.folded {
+		b.folded = false
+		s.run(sqlDiscardPlans, prelude)
+	}
+}

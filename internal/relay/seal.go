@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/route"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// A sequence's advance is in the log, but nothing waits for that until a commit. So a
+// new primary could issue again a value that an open transaction has been shown. The
+// proxy therefore reads how far each such sequence has come, and a reply that may show
+// the value waits until the quorum has the log of that time, unless a reservation covers it.
+
+// maxReadAtOnce is the most sequences that are read after one request.
+const maxReadAtOnce = 8
+
+var (
+	sqlLastValue = session.Own(probe.LastValue, oidOID)
+	anySequence  = []uint32{0}
+)
+
+// draws is what an attempt has taken from sequences since it last answered its client.
+type draws struct {
+	unasked    []uint32
+	byCursors  []uint32 // what a FETCH may draw on, for as long as the attempt lasts
+	unreadable bool     // the value of one cannot be read
+	round      uint64   // that must be sealed before it shows a value; zero if none must
+	rowsSince  bool     // there have been rows since the first of them, which may show it
+}
+
+// sealRound is the draws of one stretch of time.
+type sealRound struct {
+	needed bool
+	values map[*sequenceRoom]int64 // the latest that was read of each sequence
+
+}
+
+// seals is a round that gathers draws, and a closed one that waits for the quorum. Rounds are numbered from 1.
+type seals struct {
+	open, closed sealRound
+	sealed       uint64       // the quorum has all the rounds up to this one
+	awaited      uint64       // the latest that a reply has waited for
+	ticket       route.Ticket // taken when it was closed
+	upTo         control.LSN  // the end of the log by then; zero until that is known
+	reserves
+}
+
+// join puts a draw that has been answered into the open round, and returns its number.
+func (c *seals) join() uint64 {
+	if c.open.needed = true; c.closed.needed {
+		return c.sealed + 2
+	}
+	return c.sealed + 1
+}
+
+func (s *Session) noteDraws(st *effects.Statement) {
+	w, sequences := s.w, st.Sequences
+	if st.Namesakes {
+		sequences = anySequence // to read another tenant's would lock it
+	}
+	if mayOpenCursor(st) {
+		for _, oid := range sequences {
+			if !slices.Contains(w.byCursors, oid) {
+				w.byCursors = append(w.byCursors, oid)
+			}
+		}
+	}
+	if st.Fetches {
+		sequences = slices.Concat(sequences, w.byCursors)
+	}
+	if len(sequences) > 0 && !w.unreadable && w.asked == 0 && w.out.Len() == 0 {
+		w.rowsSince = false
+	}
+	for _, oid := range sequences {
+		switch {
+		case slices.Contains(w.unasked, oid):
+		case oid == 0 || len(w.unasked) == maxReadAtOnce:
+			w.unreadable = true
+		default:
+			w.unasked = append(w.unasked, oid)
+		}
+	}
+}
+
+// takeStock asks what a failover would need to know of a transaction that stays
+// open when its client is answered, and reports whether there was anything to ask.
+func (s *Session) takeStock() bool {
+	w := s.w
+	if !w.started || w.read || w.commit.Ending() || w.erred || w.status == wire.Failed {
+		return false
+	}
+	asked := s.askStirs(support)
+	asked = s.askXID(nil) || asked || len(w.unasked) > 0
+	for _, oid := range w.unasked {
+		e := s.run(sqlLastValue, support, binary.BigEndian.AppendUint32(nil, oid))
+		e.reads, e.oid = lastValue, oid
+	}
+	w.unasked = w.unasked[:0]
+	return asked
+}
+
+func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
+	allowed, value := row.Value(), row.Value()
+	if len(value) != 8 {
+		s.w.unreadable = s.w.unreadable || allowed != nil && !isTrue(allowed)
+		return
+	}
+	c, n := &s.r.seals, int64(binary.BigEndian.Uint64(value))
+	if c.open.values == nil {
+		c.open.values = map[*sequenceRoom]int64{}
+	}
+	sequence, round := s.r.roomOf(s.class.Database, oid), c.join()
+	if c.open.values[sequence] = n; !s.r.covers(sequence, n) {
+		s.w.round = round
+	}
+}
+
+// awaitsSeal reports whether the session must wait before it answers, and then parks it.
+func (s *Session) awaitsSeal() bool {
+	r, w, c := s.r, s.w, &s.r.seals
+	if w.unreadable {
+		w.unreadable, w.round = false, c.join()
+	}
+	if w.round <= c.sealed || !w.rowsSince || !w.started {
+		return false
+	}
+	c.awaited = max(c.awaited, w.round)
+	r.closeRound()
+	s.waitAtGate()
+	return true
+}
+
+// tendSeals ends the closed round once it is safe, and closes the next.
+func (r *Relay) tendSeals() {
+	c, f := &r.seals, &r.frontier.Latest
+	if _, answered := r.frontier.FreshAt(c.ticket); c.closed.needed && c.upTo == 0 && answered {
+		c.upTo = f.Inserted
+	}
+	if c.upTo != 0 && c.upTo <= f.Safe {
+		for sequence, n := range c.closed.values {
+			sequence.anchor, sequence.anchored = n, true
+		}
+		clear(c.closed.values)
+		if c.closed.needed, c.upTo, c.sealed = false, 0, c.sealed+1; c.awaited >= c.sealed {
+			r.openGate()
+		}
+	}
+	r.closeRound()
+}
+
+func (r *Relay) closeRound() {
+	if c := &r.seals; !c.closed.needed && c.open.needed {
+		c.open, c.closed, c.ticket = c.closed, c.open, r.frontier.LazyTicket()
+	}
+}
+
+// newEpoch forgets what was read of another history.
+func (c *seals) newEpoch() {
+	c.upTo, c.reserves, c.open.values, c.closed.values = 0, reserves{}, nil, nil
+}

@@ -1,0 +1,44 @@
+package relay
+
+// A client may send many short reads at once, each with its Sync. Those that have come by the time that the
+// first is routed go to a replica as one attempt, a *train*, with one proof and one check. The client has none
+// of their replies until all are in. So a train that meets an error, a slow read or a large result is thrown
+// away, and its requests run singly. Only on a replica is that sure to undo all, whatever the schema has become.
+
+// train is an attempt's requests beyond its first.
+type train struct {
+	joinable int // as the survey found
+	joined   int
+}
+
+// mayFormTrain reports whether the survey should look past the first request. A ticket that is already held may be older than the others.
+func (s *Session) mayFormTrain() bool {
+	w := s.w
+	return s.r.cfg.ReplicaReads && w.singly == 0 && w.fresh == 0 && w.missed == 0 && !w.solo && !w.unstacked && !w.recovered
+}
+
+// joinNext takes a Sync, and reports whether the attempt goes on past it. What was set for one transaction would not last.
+func (s *Session) joinNext(sync []byte) bool {
+	w := s.w
+	if w.joined == w.joinable || !w.replica || w.erred || w.borrower != nil || w.delta.Len() > 0 {
+		return false
+	}
+	s.send(syncMessage, support)
+	s.runAhead()
+	s.r.watchStack(s.backend)
+	s.r.counters.Stacked++
+	w.joined, w.pos, w.portals = w.joined+1, w.pos+len(sync), portals{}
+	return true
+}
+
+// splitTrain starts over if the attempt is a train, and reports whether it was.
+func (s *Session) splitTrain() bool {
+	w := s.w
+	if w.joined == 0 {
+		return false
+	}
+	w.singly, w.missed = w.joined+1, w.fresh
+	s.r.counters.Reruns++
+	s.rerun()
+	return true
+}

@@ -1,0 +1,271 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// A custom setting is NULL until it is first made, and at least '' from then on: a
+// backend never forgets a name. Row security often rests on the difference. So a session
+// keeps the names that it has made, as session.Blank, and a statement that reads one
+// which it has not made runs only on a backend that has never had it.
+
+// maxDefined is how many names a backend may come to know before it is replaced.
+const maxDefined = 16 << 10
+
+// anyName stands for the settings that a statement has made under names that it computed.
+const anyName = "any.*"
+
+func isCustom(name string) bool {
+	return strings.Contains(name, ".") && !strings.HasPrefix(name, session.ReservedPrefix)
+}
+
+// define notes a setting that the backend is about to be sent.
+func (b *Backend) define(name string) {
+	if b.defined[name] || !isCustom(name) {
+		return
+	}
+	if b.defined == nil {
+		b.defined = map[string]bool{}
+	}
+	b.defined[name] = true
+	b.tainted = b.tainted || len(b.defined) > maxDefined
+}
+
+// noteMade follows a statement that has run, or has failed and may have got far enough.
+func (s *Session) noteMade(e *expect, st *effects.Statement) {
+	w := s.w
+	made := func(name string) {
+		if s.backend.define(name); isCustom(name) && !s.settings.Has(name) && !slices.Contains(w.delta.Made, name) {
+			w.delta.Made = append(w.delta.Made, name)
+		}
+	}
+	if body := s.executes(st); body != nil {
+		st = &body[0]
+	} else if st.Kind == effects.Prepare {
+		return
+	}
+	if st.SetsAny {
+		for _, name := range s.class.db.analyzer.StoredGets() {
+			made(name)
+		}
+	}
+	for _, set := range st.Sets {
+		if made(set.Name); set.Param == 0 {
+			continue
+		}
+		for c := range w.delta.Before(int(e.changes), session.Changed) {
+			made(c.Name)
+		}
+	}
+}
+
+// noteComputedNames follows a statement that may make any setting. Those that the
+// database's objects read are looked at when the transaction is over.
+func (s *Session) noteComputedNames() {
+	s.computesNames = true
+	s.backend.define(anyName)
+	for _, name := range s.class.db.analyzer.StoredGets() {
+		if !s.settings.Has(name) {
+			s.w.delta.Add(session.Localized, name)
+		}
+	}
+}
+
+// appendUnsure adds the names that the transaction may have made without leaving a value.
+// Code may have skipped them, and a backend that still lacks one shows that.
+func (s *Session) appendUnsure(names []string) []string {
+	add := func(name string) {
+		if isCustom(name) && !s.settings.Has(name) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for c := range s.w.delta.Each(session.Localized) {
+		add(c.Name)
+	}
+	for _, name := range s.w.delta.Made {
+		add(name)
+	}
+	return names
+}
+
+// keepNames has the session keep the names that it has made and has no value for. A
+// session that keeps its backend for good leaves that to the backend.
+func (s *Session) keepNames(names []string) {
+	for _, name := range names {
+		if value, read := s.w.delta.Value(name); (!read || value != nil) && isCustom(name) && !s.settings.Has(name) && s.pin != pinOpaque {
+			s.settings.Set(name, session.Blank)
+			s.eager = eagerSettings{}
+		}
+	}
+}
+
+// resetTo gives the session other settings, and leaves it the custom names of those that it had.
+func (s *Session) resetTo(settings session.Settings) {
+	for name := range s.settings.All() {
+		if isCustom(name) && !settings.Has(name) && s.pin != pinOpaque { // see keepNames; a LOAD may have reserved it since
+			settings.Set(name, session.Blank)
+		}
+	}
+	s.settings, s.eager = settings, eagerSettings{}
+}
+
+// lacks reports whether a setting would be NULL on a connection of the session's own.
+func (s *Session) lacks(name string) bool {
+	_, isDefault := s.class.defaultOf(name)
+	return !isDefault && !s.settings.Has(name) && !s.computesNames && !slices.Contains(s.w.delta.Made, name) &&
+		!s.w.delta.Has(session.Lent|session.Changed, name)
+}
+
+// misread returns the settings that the statements would find on the backend, and should not.
+func (s *Session) misread(stmts []effects.Statement, bind []byte) (names []string) {
+	add := func(name string, earlier []effects.Statement) {
+		setsIt := func(st effects.Statement) bool {
+			return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Name == name })
+		}
+		if s.backend.knows(name) && s.lacks(name) && !slices.ContainsFunc(earlier, setsIt) {
+			names = append(names, name)
+		}
+	}
+	for i := range stmts {
+		if stmts[i].Kind == effects.Prepare {
+			continue
+		}
+		for _, get := range stmts[i].Gets {
+			if name, known := settingName(get, bind); known && !get.Lenient {
+				add(name, stmts[:i])
+			}
+		}
+		if stmts[i].GetsAny {
+			for name := range s.backend.defined {
+				add(name, stmts[:i])
+			}
+		}
+	}
+	return names
+}
+
+// mayMisread is misread for whatever the transaction may yet run. It is asked once, after the
+// transaction has made its settings and before it takes a lock or a pin that would keep it from moving.
+func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []string) {
+	w := s.w
+	onlySets := !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return len(st.Sets) == 0 || st.Flags&markable != 0 })
+	pins := anyOf(stmts, effects.Acquires)
+	endsAtOnce := !w.block && !pins && (w.read || w.lone || w.script.active && len(w.script.query.Statements) == 1)
+	if pins && !w.started || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st) }) {
+		return s.lacking(slices.Collect(maps.Keys(s.backend.defined))) // it will keep the backend, and may read anything
+	}
+	if w.foreseen || onlySets || endsAtOnce || !w.script.active && len(bind) == 0 {
+		return nil
+	}
+	names = append(s.lacking(s.class.db.analyzer.StoredGets()), s.lacking(s.r.readUnset)...)
+	names, w.foreseen = s.withoutOwn(names, stmts, bind)
+	return names
+}
+
+// lacking returns those of the names that the backend may know, and the session has never made.
+func (s *Session) lacking(names []string) (lacked []string) {
+	for _, name := range names {
+		if s.backend.knows(name) && s.lacks(name) {
+			lacked = append(lacked, name)
+		}
+	}
+	return lacked
+}
+
+// setsBlindly reports whether SQL's EXECUTE gives a setting's name, which the proxy cannot see.
+func (s *Session) setsBlindly(st *effects.Statement) bool {
+	body := s.executes(st)
+	return body != nil && slices.ContainsFunc(body[0].Sets, func(set effects.Setting) bool { return set.Param != 0 })
+}
+
+// readsItsOwn reports whether the statements may run on the session's backend. If
+// not, the session is on its way to another, or the request has failed.
+func (s *Session) readsItsOwn(stmts []effects.Statement, bind []byte) bool {
+	w, b := s.w, s.backend
+	if s.computesNames && !w.started {
+		s.assumeMade(stmts, bind)
+	}
+	if s.noteUnsetReads(stmts, bind); len(b.defined) == 0 || w.status == wire.Failed || s.pin == pinOpaque || w.opaque || w.blind {
+		return true
+	}
+	names := s.misread(stmts, bind)
+	if !s.movable() {
+		if names = slices.DeleteFunc(names, s.class.db.analyzer.OfModule); len(names) > 0 {
+			s.refuseMisread(names)
+		}
+		return len(names) == 0
+	}
+	names = append(names, s.mayMisread(stmts, bind)...)
+	if len(names) == 0 && (w.started || !b.knowsAny(w.avoids)) {
+		return true
+	}
+	w.avoids = slices.Compact(slices.Sorted(slices.Values(append(w.avoids, names...))))
+	if w.foreseen = false; !w.started {
+		s.seekUnused()
+	} else if s.caughtUp() {
+		s.noteHabits(names, false)
+		s.rerun()
+	}
+	return false
+}
+
+// movable reports whether the transaction may start over on another backend.
+func (s *Session) movable() bool {
+	w := s.w
+	return s.pin == "" && w.barredByLocks() == "" && w.flags&effects.Holds == 0 && (w.barred() == "" || !w.snapshotTaken)
+}
+
+// noteUnsetReads has later transactions prepared for what these statements read without the session having made it.
+func (s *Session) noteUnsetReads(stmts []effects.Statement, bind []byte) {
+	for i := range stmts {
+		for _, get := range stmts[i].Gets {
+			if name, _ := settingName(get, bind); !get.Lenient && isCustom(name) && s.lacks(name) {
+				s.r.noteReadUnset(name)
+			}
+		}
+	}
+}
+
+func (r *Relay) noteReadUnset(name string) {
+	const most = 1024
+	if !slices.Contains(r.readUnset, name) {
+		r.readUnset = append(r.readUnset[max(0, len(r.readUnset)-most):], name)
+	}
+}
+
+// refuseMisread also sees to it that a second try begins on a backend that will do.
+func (s *Session) refuseMisread(names []string) {
+	for _, name := range names {
+		s.r.noteReadUnset(name)
+	}
+	code, hint := codeSerialization, "Run the transaction again."
+	if s.pin != "" {
+		code, hint = codeUnsupported, "Connect again."
+	}
+	s.refuse(explained(newError(code, `the setting "%s" cannot be shown as unset`, names[0]),
+		"Another session has made it on the server connection to which this one is tied.", hint))
+}
+
+func (b *Backend) knows(name string) bool {
+	return b.defined[name] || b.defined[anyName] && isCustom(name)
+}
+
+func (b *Backend) knowsAny(names []string) bool { return slices.ContainsFunc(names, b.knows) }
+
+// assumeMade takes the settings that statements read for ones that the session has made under computed names.
+func (s *Session) assumeMade(stmts []effects.Statement, bind []byte) {
+	for i := range stmts {
+		for _, get := range stmts[i].Gets {
+			name, _ := settingName(get, bind)
+			if _, checked := slices.BinarySearch(s.class.db.analyzer.StoredGets(), name); !checked && !get.Lenient {
+				s.keepNames([]string{name})
+			}
+		}
+	}
+}

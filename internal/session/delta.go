@@ -1,0 +1,221 @@
+package session
+
+import (
+	"iter"
+	"slices"
+)
+
+// Kind is a set of the kinds of event that a rollback undoes.
+type Kind uint16
+
+// The kinds.
+const (
+	Lent      Kind = 1 << iota // the proxy gave the backend the session's value
+	LentAll                    // the same, for every setting
+	Assigned                   // the client may have changed it
+	Localized                  // the same, until the end of the transaction
+	Unsure                     // an Assigned change may have been a Localized one
+	Defaulted                  // an Assigned change was a RESET, so the value is not the session's to keep
+	ResetAll
+	Savepoint
+	Listened
+	Unlistened
+
+	Loans   = Lent | LentAll
+	Changed = Assigned | Localized
+	// Outlasting are those that a commit makes the session's.
+	Outlasting = Assigned | ResetAll | Listened | Unlistened
+)
+
+// Event is one of those, with the setting, savepoint or channel that it names.
+type Event struct {
+	Kind Kind
+	Name string
+}
+
+// Delta is what one transaction has done to its session, none of which is the
+// session's until the commit. The zero value is empty.
+//
+// It never works out what a SET does. It notes which names may have changed and takes
+// their values from the server, which leaves SET LOCAL and the spelling of values to that.
+type Delta struct {
+	events []Event
+	kinds  Kind               // of those, and perhaps more; it spares most searches
+	values map[string]*string // as read back; nil for a setting that is not defined
+
+	// Made is the custom settings that the session did not have. No rollback takes a name back.
+	Made []string
+	// Advanced is the sequences whose values it may have changed, which no rollback takes back either.
+	Advanced []uint32
+	captured []sequenceValue
+}
+
+// Len counts the events. It marks a place for Truncate, Before and the savepoint commands.
+func (d *Delta) Len() int { return len(d.events) }
+
+// Append notes an event.
+func (d *Delta) Append(kind Kind, name string) {
+	d.events, d.kinds = append(d.events, Event{kind, name}), d.kinds|kind
+}
+
+// Add is Append, unless the event Stands.
+func (d *Delta) Add(kind Kind, name string) {
+	if !d.Stands(kind, name) {
+		d.Append(kind, name)
+	}
+}
+
+// Truncate forgets the events of messages that the server has skipped.
+func (d *Delta) Truncate(mark int) { d.events = d.events[:min(len(d.events), mark)] }
+
+// Before yields the events of some kinds that precede a mark, oldest first.
+func (d *Delta) Before(mark int, kinds Kind) iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for i := 0; i < min(mark, len(d.events)) && d.kinds&kinds != 0; i++ {
+			if e := d.events[i]; e.Kind&kinds != 0 && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// Each is Before the present end.
+func (d *Delta) Each(kinds Kind) iter.Seq[Event] { return d.Before(len(d.events), kinds) }
+
+func (d *Delta) some(kinds Kind, accept func(name string) bool) bool {
+	return d.kinds&kinds != 0 && slices.ContainsFunc(d.events, func(e Event) bool { return e.Kind&kinds != 0 && accept(e.Name) })
+}
+
+// Any reports whether there is an event of one of the kinds.
+func (d *Delta) Any(kinds Kind) bool { return d.some(kinds, func(string) bool { return true }) }
+
+// Has is Any for one name.
+func (d *Delta) Has(kinds Kind, name string) bool {
+	return d.some(kinds, func(other string) bool { return other == name })
+}
+
+// Stands is Has since any RESET ALL.
+func (d *Delta) Stands(kinds Kind, name string) bool {
+	for i := len(d.events) - 1; i >= 0 && d.kinds&kinds != 0 && d.events[i].Kind != ResetAll; i-- {
+		if d.events[i].Kind&kinds != 0 && d.events[i].Name == name {
+			return true
+		}
+	}
+	return false
+}
+
+// Settled reports whether the transaction has given a setting its value on the backend.
+func (d *Delta) Settled(name string) bool { return d.Any(ResetAll) || d.Has(Lent|Changed, name) }
+
+// Touches reports whether the client may have changed a setting whose name is accepted.
+func (d *Delta) Touches(accept func(name string) bool) bool {
+	return d.Any(ResetAll) || d.some(Changed, accept)
+}
+
+// HasSavepoint reports whether there is one to roll back to.
+func (d *Delta) HasSavepoint() bool {
+	return d.some(Savepoint, func(name string) bool { return name != "" })
+}
+
+func (d *Delta) savepoint(name string, mark int) int {
+	at := min(mark, len(d.events)) - 1
+	for at >= 0 && d.events[at] != (Event{Savepoint, name}) {
+		at--
+	}
+	return at
+}
+
+// RollBackTo follows that command, which was sent at a mark.
+func (d *Delta) RollBackTo(name string, mark int) {
+	if at := d.savepoint(name, mark); at >= 0 {
+		d.Truncate(at + 1)
+	}
+}
+
+// Release follows RELEASE SAVEPOINT. last says that no later mark is in use.
+func (d *Delta) Release(name string, mark int, last bool) {
+	for i := d.savepoint(name, mark); i >= 0 && i < mark; i++ {
+		if d.events[i].Kind == Savepoint {
+			d.events[i].Name = "" // no savepoint can have this name
+		}
+	}
+	for n := len(d.events); last && n > 0 && d.events[n-1] == (Event{Savepoint, ""}); n-- {
+		d.Truncate(n - 1)
+	}
+}
+
+// NoteReset says whether the latest change of a setting was a RESET. After one the
+// session goes by the server's value again, also through a reload, until it makes another.
+func (d *Delta) NoteReset(name string, reset bool) {
+	for _, e := range slices.Backward(d.events) {
+		if e.Name != name || e.Kind&(Assigned|Defaulted) == 0 {
+			continue
+		}
+		if reset == (e.Kind == Assigned) {
+			d.Append(e.Kind^(Assigned|Defaulted), name)
+		}
+		return
+	}
+}
+
+// Read takes a setting's value from the server.
+func (d *Delta) Read(name string, value *string) {
+	if d.values == nil {
+		d.values = make(map[string]*string, len(d.events))
+	}
+	d.values[name] = value
+}
+
+// Value returns what was Read, and whether anything was.
+func (d *Delta) Value(name string) (*string, bool) {
+	value, read := d.values[name]
+	return value, read
+}
+
+// Masked reports whether a local value may hide the session's until the commit.
+func (d *Delta) Masked(name string) bool { return d.Has(Localized|Unsure, name) }
+
+// Unread names a changed setting whose value cannot be told from what was read before the commit.
+func (d *Delta) Unread() string {
+	for e := range d.Each(Assigned) {
+		if _, read := d.values[e.Name]; !read || d.Masked(e.Name) {
+			return e.Name
+		}
+	}
+	return ""
+}
+
+// KeepOnlyReadBack is for a transaction that failed, but may have committed in
+// part. Only values that have been read back are known to stand.
+func (d *Delta) KeepOnlyReadBack() {
+	all := slices.Clone(d.events)
+	d.events = slices.DeleteFunc(d.events, func(e Event) bool { return e.Kind != Assigned || slices.Contains(all, Event{Lent, e.Name}) })
+}
+
+// Capture takes a sequence's value from after the transaction. It is empty if it was not the session's.
+func (d *Delta) Capture(oid uint32, value string) {
+	d.captured = append(d.captured, sequenceValue{oid: oid, value: value})
+}
+
+// KeepSequences gives the session the captured values.
+func (d *Delta) KeepSequences(in *Sequences) {
+	for _, c := range d.captured {
+		if c.value != "" {
+			in.Set(c.oid, c.value)
+		}
+	}
+}
+
+// LoseSequences makes it an error to ask for the values that went with the backend, or with an
+// earlier one. Those that were captured stand if no failover can take them back.
+func (d *Delta) LoseSequences(in *Sequences, earlier []uint32, safe bool) {
+	if !safe {
+		d.captured = nil
+	}
+	d.KeepSequences(in)
+	for _, oid := range slices.Concat(earlier, d.Advanced) {
+		if !slices.ContainsFunc(d.captured, func(c sequenceValue) bool { return c.oid == oid }) {
+			in.Set(oid, Lost)
+		}
+	}
+}

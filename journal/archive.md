@@ -1,0 +1,63 @@
+# An archive with no hole
+
+## The problem
+
+With `archive_mode = on`, a standby marks each segment that it receives as archived. So what the primary had not archived when it
+died was never archived, and a restore "completed" at the hole. An epoch that was claimed and abandoned left no history file, and a restore
+looks for the latest timeline only up to the first that is missing. After eight changes of primary, with a command that takes 0.2 s, a restore
+lacked the last rows and `holdfast check` had no complaint.
+
+A base backup did not start either. The sizes that a standby must match were in the agent's files, outside the data directory, and its `pg_hba.conf` refused everybody.
+
+## Options
+
+Only the last was built; the others were argued.
+
+| Option | Verdict |
+|---|---|
+| Demand `archive_mode = always` | Every node archives everything, and the manual's `test ! -f ... && cp` jams on the second |
+| Wrap `archive_command` in a program of ours | Does nothing for `archive_library` |
+| Let the old primary finish | It may never come back |
+| A new primary offers all the log that it has | Up to 16,000 segments ahead of the current ones, and still a hole if the archive was further behind |
+| **A mark, and PostgreSQL's own status files** | Works for any command or library |
+
+The primary moves the mark over each segment that is `.done`, at one `stat` for each, and sends it with its heartbeats. Each server stores it, and
+keeps its log from there with a slot. It is stored in the data directory and never lies beyond that server's own log, so a rewind or a copy brings one that fits, and `Rebuild` needs no code for it.
+An old mark only has more offered again, so it is not synced. A server that was copied after the archive fell behind reads the backlog from the others.
+
+## The file that is there already
+
+The mark is some 50 ms old, and a primary that is cut off goes on archiving. So the successor can offer a file twice, and a careful command
+refuses it for ever. The same goes for the history file and the `.partial` segment of an abandoned epoch, where even pgBackRest refuses, since the content differs.
+
+An exit status does not tell "already there" from "disk full", and the agent cannot look into the archive. The evidence that it uses: the file is of an earlier timeline, and it
+was refused in four rounds of the archiver's three tries, the last three each after another file had been taken, with no failure of a current file between. On an idle server the agent switches segments to get
+that other file. A test has one file fail eight times beside successes, and it is still archived. An archive that fails on one file alone, ten times, would be misjudged; the log names each such file.
+
+Two more causes were found by reading, and removed. The history files that the agent wrote for followers had other bytes than the server's. And the agent killed the
+archive command with its server, at every switchover too, which can leave half a file that `test ! -f` then protects. The command now gets 3 s. A power loss can still do that.
+
+## Restoring
+
+The primary's agent records its sizes in `postgresql.auto.conf`, the one settings file that every backup takes along and every server reads. Writing them there at each start was
+turned down: a mistyped `backends` would have stayed after the file was corrected.
+
+An agent starts a server as a standby with no `restore_command`, so it would have dropped a backup's `recovery.signal` and opened without the archive's rows. Adoption now
+recovers it, in the single-user run that sets the agent's password. That run turned out to fail on any database that had the agent's role already, since `exit_on_error` outranks an exception handler.
+
+## Under Patroni
+
+None of this applies. It takes renaming status files in a data directory that is Patroni's, before and after a promotion that the agent does not make, and a slot on each standby, where Patroni drops those that it does not know.
+SQL can create a `.ready` file with `COPY`, but cannot retire one that the archive refuses as a duplicate, which would jam the archive for good. So `holdfast check` warns of `archive_mode = on` there. This was only argued.
+
+## The cost
+
+PostgreSQL 18, three nodes, on a shared machine with a load of about 75 on 32 cores. Single runs.
+
+| With archiving | Before | After |
+|---|---|---|
+| From the decision to the opening, median and range of eight | 114 ms (92 to 169) | 138 ms (104 to 182) |
+| Idle primary, agent and server, share of a core | 25% | 27% |
+
+The promotion waits for none of this work. The ranges overlap, and the "after" run also had the logins that [server-settings.md](server-settings.md) has since moved out of a promotion.
+While the archive is behind, every standby keeps as much log as the primary does.

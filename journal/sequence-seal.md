@@ -1,0 +1,74 @@
+# A new primary must not issue a value that a client has seen
+
+**Decision.** A reply that may show a sequence's value waits until the quorum has the log of the draw, unless a *reservation* covers it. A reservation is a row in the replicated catalog that has any later primary
+move the sequence on by a span before it serves. We call that move the *seal*.
+
+## The problem
+
+`nextval` is logged, but nothing waits for that record until the transaction commits. So the winner of a failover may never have heard of a draw.
+Before the seal, an open transaction saw id 1, and after a crash another client got id 1 too (2 of 3 tries on PostgreSQL 18). The first got 40001, which
+looks harmless until the value has left the transaction. A client in the style of Hibernate draws once for a block of 50 ids and keeps the block after a
+rollback. Another got the same block, and the retry failed with 23505 (6 of 6).
+
+## Our first answer was not enough
+
+Proxies sent *claims*, the ranges that they had shown, to every agent with their ordinary reports, and the winner moved past those. It cost 0.97 of the speed. But a claim followed its value by up to 25 ms, so a proxy that
+froze or died with the primary left some unsaid. Agents kept claims only in memory. And each failover waited up to 100 ms for a frozen proxy's. The test had slept for 200 ms before it froze the proxy, and the drill excused any proxy that was out of reach.
+A claim has to come before its value, and to be as durable as a commit.
+
+## Options
+
+The first five were tried in a prototype, with replication stalled before a crash.
+
+| Option | Result |
+|---|---|
+| Let the unique index decide | 52 innocent inserts got 23505, and a table without a key got 30 duplicates |
+| Advance every sequence by a margin | 7.2 s for 100,000 sequences, and an int4 overflowed. No margin is right for a bulk insert |
+| `setval(greatest(...))` with no lock | It took a busy sequence back: over 21,000 duplicates |
+| Lock with `ALTER SEQUENCE ... START WITH`, and roll back | That makes a new file, so the rollback undid the move |
+| Lock with `ALTER SEQUENCE ... OWNER TO` its owner, `setval`, and roll back | No duplicate. The claims used it. A bounded span can simply be drawn, which needs no lock |
+| Always hold the reply until the quorum has the draw | Right, at 0.56 of the speed. It remains the fallback |
+| Hold it only past the 32 values that PostgreSQL logs ahead | Only argued. At 10,000 draws a second a record lasts 3 ms, about as long as it takes to learn that it is safe. Reading `log_cnt` also takes `SELECT` on the sequence |
+| Claims ahead of use, acknowledged by the agents | Only argued. They go with an agent's restart, and any agent may win, so one that is down stops all grants |
+| Reservations as messages in the log | Only argued. Every failover would scan for them, and any user could forge one |
+| Reservations in a table | Only argued. It would show in dumps, publications and ORMs' schemas |
+| **Reservations as names in `pg_replication_origin`** | It is logged, shared by all databases, written only by superusers, and in no dump. An origin that is never used takes no slot |
+
+## Why it holds
+
+- The proxy reads `pg_sequence_last_value` after a statement that draws, in the same packet. That is at or past what was shown, also with `CACHE`, and unlike `currval` it cannot fail the transaction.
+- Once the quorum has the log of the time of a reading, that reading is an *anchor*: any later primary has the sequence at least there.
+- With a reservation of a span, that primary moves at least that far on from there. So a value within the span of an anchor is shown at once. Any other waits.
+- A reservation is a distance and not a bound. So it is renewed every 5 s whatever the rate, and never takes a restarted sequence back to its old values.
+- A proxy relies on one for 10 s from its request, and the agent drops it after 15. The record of the drop follows those of all the draws that relied on it.
+- The winner needs nothing from any proxy or other agent. A second failover finds the same rows, and moves the sequences again.
+
+The span is three times the sequence's lead over its anchor, rounded up to a power of two. A sequence gets none for its first eight readings, or if it has less than 256 spans left.
+
+## What it costs
+
+On a busy sequence, nothing that we could measure: 2,475 blocks of `INSERT ... RETURNING id` a second against 2,389 with claims, and 1,387 when every reply waits. [The machine was shared](../experiments/sequence-seal/README.md), and the ranges are wide.
+
+`BenchmarkSeal` on PostgreSQL 18, on a shared machine with several times as much load as cores. Each figure includes a login. With no reservation, one query finds that out.
+
+| Sequences | Span | The seal |
+|---|---|---|
+| 1 | 64 | 18 ms |
+| 10 | 1,024 | 22 ms |
+| 512, the most | 64 | 43 ms |
+| 4 | 65,536, the most in all | 138 ms |
+
+It starts at the promotion, and overlaps the wait for the standbys. Under Patroni there is no such head start, so its whole time is added.
+
+Three costs are new. A sequence that is seldom used pays a wait for the standbys at each shown draw. While the standbys are stalled, such a draw is not answered, just as a commit is not.
+And the built-in database keeps no reservations, so there every shown draw waits.
+
+## A wrong guess
+
+The built-in database logged a sequence only with a commit, so the log of the time of a reading did not cover it. The test with a paused proxy found that. It now logs the value when it is read.
+
+## What it does not cover
+
+- A value from a request that failed, or that rolled it back. The first rows of a large result are such values if the rest never comes.
+- Draws on a direct connection, and a sequence that is set back on purpose.
+- A sequence that the winner cannot draw from for 5 s, as when a prepared transaction has altered it. The epoch then opens with a warning, and the agent goes on trying.

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"holdfast/internal/config"
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+func TestOneFileServesHostsWithTheSecretAndWithout(t *testing.T) {
+	t.Parallel()
+	c := testkit.StartCluster(t, local.Options{Engine: "builtin", Proxies: testkit.None})
+	agents, err := config.Load(c.ConfigPath("db1"))
+	testkit.Must(t, err)
+	dir := t.TempDir()
+	path := filepath.Join(dir, "holdfast.toml")
+	rewrite(t, c.ConfigPath("db1"), path, func(f *config.File) { f.Secret, f.Agent.Name = "file:secret", "" })
+	write := func(name, text string) { testkit.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600)) }
+	says := func(status int, want string, args ...string) {
+		t.Helper()
+		expect(t, status, want, append(args, "--config", path)...)
+	}
+
+	write("secret", agents.Secret.Reveal())
+	says(1, "run 'holdfast credential' on a database host", "proxy", "--dry-run")
+	says(1, "run 'holdfast credential' on a database host", "check")
+	credential, _ := run(t, "credential", "--config", path)
+	write(config.CredentialFile, agents.Secret.Reveal())
+	says(1, "the cluster's secret will not do", "proxy", "--dry-run")
+	write(config.CredentialFile, credential[:len(credential)/2])
+	says(1, "cut short or altered", "proxy", "--dry-run")
+	write(config.CredentialFile, credential)
+	says(0, "keep the secret from the proxy's user", "proxy", "--dry-run")
+	write("secret", agents.Secret.Reveal()+"x")
+	says(1, "is not that of this secret", "check", "--offline")
+	write("secret", credential)
+	says(1, "belongs in proxy.credential", "check", "--offline")
+
+	testkit.Must(t, os.Remove(filepath.Join(dir, "secret")))
+	if output, status := run(t, "proxy", "--dry-run", "--config", path); status != 0 || strings.TrimSpace(output) != "" {
+		t.Errorf("a proxy's host: %d, %s", status, output)
+	}
+	says(0, "is the primary", "status")
+	says(0, "only a database host can check the servers", "check")
+	for _, command := range [][]string{{"credential"}, {"agent", "--dry-run"}, {"switchover"}, {"member", "remove", "db3"}, {"accept-loss"}} {
+		says(1, "a proxy's credential will not do", command...)
+	}
+}

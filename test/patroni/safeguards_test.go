@@ -1,0 +1,52 @@
+package patroni
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"holdfast/internal/testkit"
+)
+
+func TestSettingsAreComparedAndSubscriptionsWait(t *testing.T) {
+	r, ctx := start(t), testkit.LongContext(t)
+	primary := r.primary()
+	app, admin := testkit.Connect(t, r.dsns[0]), testkit.Connect(t, primary.URL.String())
+	await := func(sql, want string) {
+		t.Helper()
+		testkit.Eventually(t, sql+" gives "+want, func() error {
+			if got := answer(ctx, admin, sql); got != want {
+				return errors.New(got)
+			}
+			return nil
+		})
+	}
+	r.run(app, "create table moment as select timestamptz '2026-01-01 20:00+00' as at")
+	r.run(app, "alter system set timezone = 'Etc/GMT+7'")
+	r.run(admin, "select pg_reload_conf()")
+	await("select current_setting('timezone')", "Etc/GMT+7")
+	testkit.Connect(t, primary.URL.String()) // the postmaster takes a connection only when it has signalled every backend
+	wantHour := func() {
+		t.Helper()
+		for range 50 {
+			if got := answer(ctx, app, "select extract(hour from at)::text from moment"); got != "13" {
+				t.Fatalf("the hour is %s", got)
+			}
+		}
+	}
+	wantHour()
+	testkit.Eventually(t, "holdfast check names the setting", func() error {
+		output, err := testkit.Command(t, r.binary, "check", "--config", r.path(primary.Name, ".toml")).CombinedOutput()
+		if err == nil || strings.Count(string(output), "serves no reads, since its settings differ from the primary's: timezone") != members-1 {
+			return errors.Join(err, errors.New(string(output)))
+		}
+		return nil
+	})
+	wantHour()
+	r.run(admin, "alter system reset timezone")
+	r.run(admin, "select pg_reload_conf()")
+	r.healthy()
+
+	r.run(admin, "create subscription feed connection '' publication feed with (connect = false)")
+	await("select subsynccommit from pg_subscription", "on")
+}

@@ -1,0 +1,124 @@
+package pgtest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"holdfast/internal/testkit"
+)
+
+// Draws is open transactions that take values from sequences of every kind, until a failover stops them.
+type Draws struct {
+	all     []*drawer
+	running sync.WaitGroup
+	answers atomic.Int64
+}
+
+type drawer struct {
+	create, draw string
+	cursor       bool // it draws as it is fetched
+	busy         bool // it has been in use, and so is reserved
+	client       *Client
+	shown        []string
+}
+
+// OpenDraws creates the sequences, whose names begin with name, and begins the transactions. They are never replayed.
+func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
+	const insert, next = "insert into X default values returning id", "select nextval('X')"
+	d := &Draws{all: []*drawer{{create: "create table X (id serial)", draw: insert}, {create: "create sequence X increment 50", draw: next}}}
+	if !builtin {
+		d.all = append(d.all,
+			&drawer{create: "create table X (id serial)", draw: insert, busy: true},
+			&drawer{create: "create table X (id bigint generated always as identity)", draw: insert, busy: true},
+			&drawer{create: "create sequence X increment 50", draw: next, busy: true},
+			&drawer{create: "create sequence X cache 20", draw: next, busy: true},
+			&drawer{create: "create sequence X increment -1", draw: next, busy: true},
+			&drawer{create: "create sequence X", draw: next, busy: true, cursor: true})
+	}
+	admin := Connect(t, dsn)
+	for i, q := range d.all {
+		named := strings.NewReplacer("X", fmt.Sprint(name, i))
+		q.draw, q.client = named.Replace(q.draw), Connect(t, dsn)
+		admin.Exec(t, named.Replace(q.create))
+	}
+	for _, q := range d.all {
+		if q.client.Exec(t, "begin isolation level repeatable read", "select 1"); q.cursor {
+			q.client.Exec(t, "declare ids cursor for "+q.draw+" from (select generate_series(1, 100000000)) many")
+		}
+	}
+	return d
+}
+
+func (q *drawer) next() error {
+	sql := q.draw
+	if q.cursor {
+		sql = "fetch ids"
+	}
+	replies, err := q.client.Must("Query " + sql)
+	if err == nil {
+		q.shown = append(q.shown, replies.Of("DataRow")...)
+	}
+	return err
+}
+
+// Reserve draws until the busy sequences are reserved. The primary's DSN is a superuser's.
+func (d *Draws) Reserve(t *testing.T, primary, name string) {
+	direct, busy := Connect(t, primary), slices.DeleteFunc(slices.Clone(d.all), func(q *drawer) bool { return !q.busy })
+	if len(busy) == 0 {
+		return
+	}
+	testkit.Eventually(t, "the busy sequences are reserved", func() error {
+		for _, q := range busy {
+			testkit.Must(t, q.next())
+		}
+		n := direct.Exec(t, "select count(distinct c.oid) from pg_class c join pg_replication_origin on split_part(roname, ' ', 4) = c.oid::text where starts_with(relname, '"+name+"')")[0]
+		if n != fmt.Sprint(len(busy)) {
+			return fmt.Errorf("%s are", n)
+		}
+		return nil
+	})
+	for _, q := range busy {
+		time.Sleep(20 * time.Millisecond) // the proxy hears of one only after its row is there
+		testkit.Must(t, q.next())
+	}
+}
+
+// Start has each transaction draw for as long as it is answered, and gives them a moment.
+// The standbys must be stalled, which a reserved value does not wait for.
+func (d *Draws) Start(t *testing.T) {
+	for _, q := range d.all {
+		d.running.Go(func() {
+			for q.next() == nil {
+				d.answers.Add(1)
+			}
+		})
+	}
+	testkit.Eventually(t, "a reserved value is shown", func() error {
+		if d.answers.Load() == 0 && slices.ContainsFunc(d.all, func(q *drawer) bool { return q.busy }) {
+			return errors.New("none is")
+		}
+		return nil
+	})
+	time.Sleep(200 * time.Millisecond)
+}
+
+// Check draws through another proxy after the failover. Then it calls end, after which the transactions must fail.
+func (d *Draws) Check(t *testing.T, dsn string, end func()) {
+	other, again := Connect(t, dsn), make([]string, len(d.all))
+	for i, q := range d.all {
+		again[i] = other.Exec(t, q.draw)[0]
+	}
+	end()
+	d.running.Wait()
+	for i, q := range d.all {
+		if slices.Contains(q.shown, again[i]) {
+			t.Errorf("%q gave %s again, which an open transaction had among %d values", q.draw, again[i], len(q.shown))
+		}
+	}
+}
