@@ -15,6 +15,7 @@ import (
 // rolesQuery answers a batch of logins; readRoles names its columns. MemberOf
 // has the role itself and every role above it, as "+role" in pg_hba.conf sees
 // them. A connection limit of -2 marks a database that is half dropped.
+// Names come from pg_authid: pg_get_userbyid reads a cache, which may be ahead of the query's snapshot.
 // The server's isolation level is part of a Profile because proxies ask a backend for that only once.
 // A default that is set and reset leaves no row, so the last column hashes the
 // LSNs of the catalog's pages. Vacuum may cut those off the table, but not off the index.
@@ -22,7 +23,7 @@ const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit
   (r.rolvaliduntil < now()) is true, coalesce(r.rolpassword, ''),
   array(with recursive above(oid) as (
       select r.oid union select m.roleid from pg_auth_members m join above on m.member = above.oid)
-    select pg_get_userbyid(oid)::text from above where oid is not null),
+    select rolname::text from above join pg_authid using (oid)),
   d.oid is not null,
   (d.datallowconn and d.datconnlimit <> -2 and (d.datconnlimit <> 0 or r.rolsuper)
     and has_database_privilege(r.oid, d.oid, 'connect')) is true,
@@ -35,7 +36,7 @@ const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit
    from unnest('{pg_db_role_setting, pg_db_role_setting_databaseid_rol_index}'::text[]) file,
      generate_series(0, pg_relation_size(file::regclass) / current_setting('block_size')::int - 1) page)
 from unnest($1::text[], $2::text[], $3::oid[]) with ordinality login(usename, datname, role, n)
-  left join pg_authid r on r.rolname = case login.role when 0 then login.usename::name else pg_get_userbyid(login.role) end
+  left join pg_authid r on r.oid = case login.role when 0 then (select oid from pg_authid where rolname = login.usename::name) else login.role end
   left join pg_database d on d.datname = login.datname::name
 order by n`
 
