@@ -462,36 +462,3 @@ func (n *Node) rebuild(beat *Heartbeat, why string) {
 	}
 	n.begin(Op{Kind: OpRebuild, Upstream: upstream}, func(Result) { s.state = loose })
 }
-
-// standing is what this node's vote would count for, given a moment to detach.
-func (n *Node) standing() Standing {
-	switch s := &n.server; {
-	case s.foreign:
-		return Absent
-	case s.spared != 0:
-		return Trusted
-	case s.discarded != 0:
-		return Restarted
-	case s.doing(OpInit), s.doing(OpStart) && s.state != damaged:
-		return Absent
-	case s.state == blank:
-		return Blank
-	case s.state == damaged, s.doing(OpRebuild):
-		return Damaged
-	case s.runs() && s.trusted:
-		return Trusted
-	case s.state == settled, s.state == following:
-		return Restarted
-	}
-	return Absent
-}
-
-// ballot is what this node's vote would be, given a moment to detach.
-func (n *Node) ballot() Ballot {
-	s := &n.server
-	b := Ballot{Standing: n.standing(), Requires: s.discarded}
-	if s.runs() && !s.foreign {
-		b.Holds = max(s.settled.Position.Epoch, s.following)
-	}
-	return b
-}

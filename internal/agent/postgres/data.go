@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
 )
 
 const (
@@ -42,47 +41,6 @@ func (s *Server) prepareDirs() error {
 	return s.tools.write(s.serverPath("pgpass"), []byte(passfile))
 }
 
-// inspectData reports whether there is a database, and adopts one if told to.
-func (s *Server) inspectData(ctx context.Context) (bool, error) {
-	version, err := os.ReadFile(s.dataPath("PG_VERSION"))
-	if errors.Is(err, os.ErrNotExist) {
-		return false, s.prepareDirs()
-	}
-	if err != nil {
-		return false, err
-	}
-	if err := s.tools.checkRelease(s.opts.DataDir, version); err != nil {
-		return false, err
-	}
-	text, err := os.ReadFile(s.dataPath(formatFile))
-	if format, _ := strconv.Atoi(strings.TrimSpace(string(text))); format > dataFormat {
-		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.opts.DataDir, format)
-	}
-	// A backup of one cluster, which is to found another, has the file too.
-	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.opts.Adopt && s.isSeed(ctx) {
-		return true, s.adopt(ctx)
-	}
-	return true, err
-}
-
-func (s *Server) adopt(ctx context.Context) error {
-	if s.isBackup() {
-		return s.adoptBackup(ctx)
-	}
-	if !s.opts.Adopt {
-		return fmt.Errorf("%s holds a database that Holdfast did not create; set adopt = true to take it over, or empty it", s.opts.DataDir)
-	}
-	control, err := s.controlData(ctx)
-	if err != nil {
-		return err
-	}
-	if state := control["Database cluster state"]; state != "shut down" || exists(s.dataPath(standbySignal)) {
-		return fmt.Errorf("only a primary that was stopped cleanly can be adopted, and %s is %q", s.opts.DataDir, state)
-	}
-	s.opts.Log.Info("adopting the existing database", "data_dir", s.opts.DataDir)
-	return s.install(ctx)
-}
-
 // Init implements engine.Engine.
 func (s *Server) Init(ctx context.Context) error {
 	if exists(s.dataPath("PG_VERSION")) && !exists(s.unfinishedPath()) {
@@ -109,38 +67,6 @@ func (s *Server) Init(ctx context.Context) error {
 		return err
 	}
 	return s.finishData()
-}
-
-// install gives a stopped primary the agent's role, without letting anyone connect.
-func (s *Server) install(ctx context.Context, statements ...string) error {
-	verifier, err := quickVerifier(s.opts.AgentPassword)
-	if err != nil {
-		return err
-	}
-	statements = append(statements,
-		"DO $$BEGIN IF to_regrole('"+engine.AgentRole+"') IS NULL THEN CREATE ROLE "+engine.AgentRole+"; END IF; END$$",
-		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(verifier),
-		raiseSubscriptions)
-	if !exists(s.dataPath("postgresql.conf")) { // Debian keeps it in /etc
-		if err := s.tools.write(s.dataPath("postgresql.conf"), nil); err != nil {
-			return err
-		}
-	}
-	args := []string{"--single", "-D", s.opts.DataDir}
-	for _, setting := range []string{
-		"exit_on_error=on", "log_min_error_statement=panic", "log_statement=none", "password_encryption=scram-sha-256",
-		"wal_level=replica", "synchronous_standby_names=", "default_transaction_read_only=off",
-		"hot_standby=off", "recovery_target_action=promote", // for a backup
-	} {
-		args = append(args, "-c", setting)
-	}
-	cmd := s.tools.command(ctx, "postgres", append(args, "postgres")...)
-	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
-	if _, err := engine.Output(cmd); err != nil {
-		return err
-	}
-	return errors.Join(s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
-		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 
 // claimData marks the data directory as unfinished, and lists it. It refuses one that it cannot tell to be Holdfast's own.
