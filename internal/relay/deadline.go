@@ -56,8 +56,20 @@ func (w *work) waitedSoFar() time.Duration {
 // against QueueTimeout, or one that is shorter than a failover would fail every request.
 func (s *Session) queuedTooLong(total time.Duration) bool {
 	limit := justShortOf(s.r.cfg.QueueTimeout)
-	return s.w.waits.queued >= limit || total >= max(limit, s.r.holdLimit())
+	return s.w.waits.queued >= limit || total+s.timeToRun() >= max(limit, s.r.holdLimit())
 }
+
+// timeToRun is what a queued request must have left when its turn comes. A queue that moves, and
+// is still long, shows a slow server, and would otherwise start every request at its last moment.
+func (s *Session) timeToRun() time.Duration {
+	if r, w := s.r, s.w; w.wait == forBackend && w.waits.queued >= r.longWait() && w.request.StillFor(r.now) < r.cfg.Hold/5 {
+		return r.cfg.Hold / 5
+	}
+	return 0
+}
+
+// longWait is one that has used a good part of a request's time.
+func (r *Relay) longWait() time.Duration { return r.cfg.Hold / 10 }
 
 func (r *Relay) holdLimit() time.Duration { return justShortOf(r.cfg.Hold) }
 
@@ -105,7 +117,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	}
 	if w.heldAt != 0 && (w.wait <= forRoom || w.wait == forSafe) {
 		if !r.serving() {
-			w.holdFor = min(w.holdFor, max(r.cfg.Hold/40, r.now+r.holdLimit()-s.noteWait(elapsed)-max(w.heldAt, r.frontier.Advanced())))
+			w.holdFor = min(w.holdFor, max(r.cfg.Hold/40, r.now+r.holdLimit()-s.noteWait(elapsed)-s.heldSince()))
 		}
 		if r.now >= s.proofDue() {
 			s.timedOut()

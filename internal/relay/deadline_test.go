@@ -101,3 +101,32 @@ func TestAListenIsRefusedInTimeAndCanBeRepeated(t *testing.T) {
 		})
 	}
 }
+
+// A queue that is served at its deadline has every answer come after it.
+func TestALongQueueLeavesItsRequestsTimeToRun(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	w.relay.cfg.StackDepth, w.relay.cfg.ReplicaReads = 1, false
+	writers := w.newCrowd("u", insertRow, 400)
+	w.crash()
+	writers.perTurn = 400
+	w.play(6*time.Second, writers)
+	writers.perTurn, writers.owed = 0, 0
+	w.wakeDelay = map[string]time.Duration{"b": 1100 * time.Millisecond}
+	w.promote()
+	w.play(6*time.Second, writers)
+	if writers.served == 0 || writers.served+writers.refused != len(writers.members) || max(writers.longestServed, writers.longestRefused) > w.relay.cfg.Hold {
+		t.Errorf("%+v", writers.outcome)
+	}
+}
+
+func TestAReplyThatIsHeldAfterALongWaitIsRefusedInTime(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	hog, sent := blockQueue(w), w.now
+	c.query("insert into t values (2)")
+	w.wait(6 * time.Second)
+	hog.s.Closed()
+	w.lagBy(5*time.Second, func() bool { return c.s.w == nil || c.s.w.wait == forInput })
+	w.want("the answer", c.answer(), codeOutcomeUnknown)
+	w.want("it came in time", w.now-sent <= w.relay.cfg.Hold, true)
+}

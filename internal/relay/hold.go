@@ -14,9 +14,10 @@ import (
 
 // quarantine is an attempt's wait for such a proof.
 type quarantine struct {
-	heldAt   time.Duration // since when the client has waited; zero if it does not
-	holdFor  time.Duration // what was left of its limit then
-	released *Backend      // on which it finished, if it has
+	heldAt       time.Duration // since when the client has waited; zero if it does not
+	holdFor      time.Duration // what was left of its limit then
+	waitedBefore bool          // it had had a long wait by then
+	released     *Backend      // on which it finished, if it has
 }
 
 // heard notes that output for the client has come from the session's backend.
@@ -65,7 +66,8 @@ func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.out.Claim.Ticket 
 func (s *Session) askProof() {
 	r, w := s.r, s.w
 	if w.heldAt == 0 {
-		if w.heldAt, w.holdFor = r.now, s.holdLeft(); !w.replica {
+		w.heldAt, w.holdFor = r.now, s.holdLeft()
+		if w.waitedBefore = w.waitedSoFar() >= r.longWait(); !w.replica {
 			r.counters.Held++
 		}
 	}
@@ -133,10 +135,16 @@ func (s *Session) outlivedEpoch() {
 	}
 }
 
-// proofDue is when a client that waits for the quorum must be refused. Like a
-// commit on the server, it waits for as long as the quorum makes progress.
-func (s *Session) proofDue() time.Duration {
-	return max(s.w.heldAt, s.r.frontier.Advanced()) + s.w.holdFor
+// proofDue is when a client that waits for the quorum must be refused.
+func (s *Session) proofDue() time.Duration { return s.heldSince() + s.w.holdFor }
+
+// heldSince is when a hold's time began to run. Like a commit on the server, a reply waits for
+// as long as the quorum makes progress, unless the proxy had already kept its request waiting.
+func (s *Session) heldSince() time.Duration {
+	if w := s.w; w.waitedBefore {
+		return w.heldAt
+	}
+	return max(s.w.heldAt, s.r.frontier.Advanced())
 }
 
 // sources says where the replies came from that have been held since the last answer.
