@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"holdfast/internal/control"
+	"holdfast/internal/httplimit"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// readyPatience keeps a proxy ready through a failover. Every proxy loses
 	// the primary at once, and a balancer must not take them all out.
 	readyPatience = 10 * time.Second
+	// mostConnections is well within the descriptors that a proxy keeps from its clients.
+	mostConnections = 48
 )
 
 //go:embed page
@@ -51,7 +54,8 @@ func (a *Admin) ServeHTTPOn(ctx context.Context, l net.Listener) error {
 			mux.ServeHTTP(w, r)
 		}),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
+		ConnState: httplimit.Newest(mostConnections, http.StateNew, http.StateActive, http.StateIdle),
+		ErrorLog:  slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
 	}
 	go a.keepHistory(ctx)
 	defer context.AfterFunc(ctx, func() { server.Close() })()

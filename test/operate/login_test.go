@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -191,6 +193,34 @@ func TestSocketsThatNeverLogInCannotStopAFailover(t *testing.T) {
 	refused(t, dsn(t, c.DSN(0), "", "", "sslmode=disable"), "53300")
 	c.KillPrimary(t)
 	run(t, app, "create table survived ()")
+}
+
+func TestIdleStrangersHoldFewOfAProcesssDescriptors(t *testing.T) {
+	t.Parallel()
+	const strangers = 700
+	c := testkit.StartCluster(t, local.Options{Proxies: 1, Replicas: testkit.None})
+	f, err := config.Load(c.ConfigPath("db1"))
+	testkit.Must(t, err)
+	status, err := url.Parse(c.Info().Proxies[0].HTTP)
+	testkit.Must(t, err)
+	for address, pid := range map[string]int{f.Nodes[0].Agent: c.Info().Nodes[0].AgentPID, status.Host: c.Info().Proxies[0].PID} {
+		for range strangers {
+			conn, err := net.Dial("tcp", address)
+			testkit.Must(t, err)
+			defer conn.Close()
+		}
+		// Connections are accepted in order, so all have been once this one is answered.
+		last, err := net.Dial("tcp", address)
+		testkit.Must(t, err)
+		_, _ = last.Write([]byte("GET /healthz HTTP/1.0\r\n\r\n"))
+		_, _ = io.ReadAll(last)
+		last.Close()
+		if open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)); err != nil || len(open) >= strangers {
+			t.Errorf("%s has %d descriptors open (%v)", address, len(open), err)
+		}
+	}
+	serves(t, c, "/readyz", http.StatusOK, "")
+	run(t, testkit.Connect(t, c.DSN(0)), "create table served ()")
 }
 
 func TestFailoverAfterAPasswordChange(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/httpjson"
+	"holdfast/internal/httplimit"
 	"holdfast/internal/wait"
 )
 
@@ -95,11 +96,15 @@ func New(cfg Config) *Server {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
+// mostStrangers is how many connections may be open that have yet to finish their handshake.
+const mostStrangers = 512
+
 // NewHTTPServer returns the server for an agent's handlers, whose requests end with ctx.
 func NewHTTPServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnState:   httplimit.Newest(mostStrangers, http.StateNew),
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1000}, // all of a proxy's doubts at once
 	}
 }
