@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"unicode"
 
 	"holdfast/internal/agent/postgres"
 	"holdfast/internal/config"
@@ -61,6 +62,16 @@ func (c *checklist) fail(err error) {
 func (c *checklist) warn(format string, args ...any) {
 	c.warnings++
 	fmt.Println("warning:", fmt.Sprintf(format, args...))
+}
+
+// printable keeps a name that a user chose from starting a line or steering the terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return unicode.ReplacementChar
+	}, text)
 }
 
 func check(ctx context.Context, path string, offline bool) error {
@@ -181,9 +192,9 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 		}
 		for _, finding := range findings {
 			if finding.Severe {
-				c.fail(fmt.Errorf("%s: %s", n.Name, finding.Text))
+				c.fail(fmt.Errorf("%s: %s", n.Name, printable(finding.Text)))
 			} else {
-				c.warn("%s: %s", n.Name, finding.Text)
+				c.warn("%s: %s", n.Name, printable(finding.Text))
 			}
 		}
 	}

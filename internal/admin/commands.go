@@ -81,8 +81,10 @@ func (a *Admin) pause(ctx context.Context, database string) error {
 	if err := a.checkDatabase(ctx, database); err != nil {
 		return err
 	}
-	if err := a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Pause(database) }); err != nil {
+	if paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool { return r.Pause(database) }); err != nil {
 		return err
+	} else if !paused {
+		return console.Errorf("55000", "the proxy is being upgraded, and its new process would not be paused; connect again when that is done")
 	}
 	for deadline := time.Now().Add(pauseLimit); ; time.Sleep(pausePoll) {
 		var busy int

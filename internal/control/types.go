@@ -167,6 +167,7 @@ type Role struct {
 	MemberOf       []string
 	DatabaseExists bool
 	CanConnect     bool
+	Iterations     int `json:",omitempty"` // the server's for a new SCRAM verifier, if it has that setting
 	// Profile changes when the defaults of the role or the database change, when either is dropped
 	// and made again, with the server's default isolation level, and with a first login trigger.
 	Profile string

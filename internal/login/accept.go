@@ -191,9 +191,10 @@ type attempt struct {
 	lookedUp time.Time // when client.Role was filled in
 	protocol uint32
 
-	stored    string     // the verifier to check against
-	concealed bool       // it is only a stand-in
-	recording *recording // nil unless the client may present a certificate
+	stored     string     // the verifier to check against
+	concealed  bool       // it is only a stand-in
+	iterations int        // of a verifier that is made up; zero for PostgreSQL's default
+	recording  *recording // nil unless the client may present a certificate
 }
 
 func (l *attempt) run() error {

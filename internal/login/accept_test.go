@@ -228,6 +228,15 @@ func TestUnknownUserGetsTheSameSaltFromEveryProxy(t *testing.T) {
 	}
 }
 
+func TestUnknownUserGetsTheServersNumberOfIterations(t *testing.T) {
+	unknown := func(context.Context, string, string) (control.Role, error) {
+		return control.Role{Iterations: 10000}, nil
+	}
+	if s, _, _ := play(login.Config{Roles: unknown}, beginSCRAM); !strings.Contains(s.output.String(), ",i=10000") {
+		t.Fatalf("the challenge is %q", s.output.String())
+	}
+}
+
 func TestFailedLookupAndSlowClient(t *testing.T) {
 	s, _, err := play(login.Config{Roles: func(context.Context, string, string) (control.Role, error) {
 		return control.Role{}, errors.New("inner detail")

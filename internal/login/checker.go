@@ -1,6 +1,7 @@
 package login
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -19,21 +20,24 @@ type checker struct {
 	scratch              []byte
 }
 
-type checkerSource struct{ secret, user, password string }
+type checkerSource struct {
+	secret, user, password string
+	iterations             int
+}
 
 var checkers sync.Pool
 
 // checker makes a verifier up if the user has none, so that the exchange looks the
 // same. No key hashes to its zero storedKey. The caller puts the result in checkers.
 func (l *attempt) checker() *checker {
-	source := checkerSource{l.Secret, l.client.User, l.stored}
+	source := checkerSource{l.Secret, l.client.User, l.stored, cmp.Or(l.iterations, scramIterations)}
 	if c, ok := checkers.Get().(*checker); ok && c.source == source {
 		return c
 	}
 	salt := sign([]byte(source.secret), "salt of "+source.user)
 	v, ok := parseVerifier(source.password)
 	if !ok {
-		v = verifier{iterations: scramIterations, salt: salt[:scramSaltSize]}
+		v = verifier{iterations: source.iterations, salt: salt[:scramSaltSize]}
 	}
 	return &checker{
 		source: source, verifier: v,

@@ -15,6 +15,7 @@ const revealedLife = time.Minute
 // recall sets the verifier to check against: the true one if this proxy has been shown it.
 func (l *attempt) recall() {
 	role := &l.client.Role
+	l.iterations = role.Iterations
 	if l.stored, l.concealed = role.Password, role.Pass != ""; !l.concealed {
 		return
 	}

@@ -94,13 +94,14 @@ func (p *Proxy) awaitUpgrade() bool {
 }
 
 func (p *Proxy) upgrade() error {
-	if len(onLoop(p, p.relay.Snapshot).Paused) > 0 {
+	if !onLoop(p, p.relay.BarPauses) {
 		return errors.New("a database is paused, and the new process would not be; RESUME first")
 	}
 	ctx, cancel := context.WithTimeoutCause(p.open, successorPatience, fmt.Errorf("the new process was not ready within %v", successorPatience))
 	defer cancel()
 	successor, err := p.process.Upgrade(ctx, p.listeners)
 	if err != nil {
+		p.loop.Post(p.relay.AllowPauses)
 		return err
 	}
 	p.listener.Close()

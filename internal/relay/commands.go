@@ -71,7 +71,10 @@ func (s *Session) commandText() []byte {
 
 // control returns a BEGIN command as a statement of the proxy's own.
 func (r *Relay) control(text []byte) *session.Statement {
-	const maxControls = 256
+	const maxControls, longest = 256, 1024
+	if len(text) > longest {
+		return session.Own(string(text))
+	}
 	if st := r.controls[string(text)]; st != nil {
 		return st
 	}

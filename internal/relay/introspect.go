@@ -104,7 +104,7 @@ func (s *Session) describeChannels() []map[string]string {
 	list := []map[string]string{}
 	if l := s.listening; l != nil {
 		for _, name := range slices.Sorted(maps.Keys(l.channels)) {
-			if l.channels[name] {
+			if l.kept[name] {
 				list = append(list, map[string]string{"name": inHex(name), "encoding": l.hub.key.encoding})
 			}
 		}

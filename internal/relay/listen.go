@@ -45,9 +45,9 @@ type channel struct {
 // listening is a session's side of a hub.
 type listening struct {
 	hub *hub
-	// channels is true for those whose LISTEN has committed. The others are
-	// collected for already, so that nothing is missed while the commit is on its way.
-	channels map[string]bool
+	// channels are collected for, so that nothing is missed while the commit of a LISTEN is on its way.
+	channels map[string]struct{}
+	kept     map[string]bool // those of them whose LISTEN has committed
 	queue    []byte
 }
 
@@ -74,7 +74,7 @@ func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) boo
 // subscribe reports whether the hub is collecting the channel for the session.
 func (s *Session) subscribe(name string) bool {
 	if s.listening == nil {
-		s.listening = &listening{hub: s.r.hubFor(s), channels: map[string]bool{}}
+		s.listening = &listening{hub: s.r.hubFor(s), channels: map[string]struct{}{}, kept: map[string]bool{}}
 	}
 	l, h := s.listening, s.listening.hub
 	c := h.channels[name]
@@ -84,9 +84,7 @@ func (s *Session) subscribe(name string) bool {
 		h.ask("LISTEN", c, c)
 	}
 	c.listeners[s] = true
-	if _, known := l.channels[name]; !known {
-		l.channels[name] = false
-	}
+	l.channels[name] = struct{}{}
 	switch {
 	case c.failure != nil:
 		s.dropUnheard()
@@ -125,6 +123,7 @@ func (s *Session) dropUnheard() {
 func (s *Session) unsubscribe(name string) {
 	h := s.listening.hub
 	delete(s.listening.channels, name)
+	delete(s.listening.kept, name)
 	c := h.channels[name]
 	if delete(c.listeners, s); len(c.listeners) == 0 {
 		delete(h.channels, name)
@@ -134,13 +133,14 @@ func (s *Session) unsubscribe(name string) {
 
 // keepListening applies a committed LISTEN or UNLISTEN.
 func (s *Session) keepListening(c session.Event) {
-	if s.listening == nil {
+	l := s.listening
+	if l == nil {
 		return
 	}
-	for name := range s.listening.channels {
-		if name == c.Name || c.Name == "" {
-			s.listening.channels[name] = c.Kind == session.Listened
-		}
+	if _, collected := l.channels[c.Name]; collected {
+		l.kept[c.Name] = c.Kind == session.Listened
+	} else if c.Name == "" && len(l.kept) > 0 {
+		l.kept = map[string]bool{}
 	}
 }
 
@@ -150,8 +150,8 @@ func (s *Session) settleListening() {
 	if l == nil {
 		return
 	}
-	for name, kept := range l.channels {
-		if !kept {
+	for name := range l.channels {
+		if !l.kept[name] {
 			s.unsubscribe(name)
 		}
 	}
@@ -172,7 +172,7 @@ func (s *Session) notify() {
 		return
 	}
 	for msg := range wire.Messages(l.queue) {
-		if l.channels[string(channelOf(msg))] {
+		if l.kept[string(channelOf(msg))] {
 			s.sawPrimary()
 			s.client.Announce(msg)
 		}

@@ -3,8 +3,22 @@ package relay
 import "holdfast/internal/wire"
 
 // Pause holds new transactions in a database, or with "" in all, until Resume.
-// Those that are running go on; Busy counts them.
-func (r *Relay) Pause(database string) { r.paused[database] = true }
+// Those that are running go on; Busy counts them. It does nothing, and says so, while pauses are barred.
+func (r *Relay) Pause(database string) bool {
+	if !r.pausesBarred {
+		r.paused[database] = true
+	}
+	return !r.pausesBarred
+}
+
+// BarPauses is for an upgrade, whose new process would not be paused. It fails if there is a pause.
+func (r *Relay) BarPauses() bool {
+	r.pausesBarred = len(r.paused) == 0
+	return r.pausesBarred
+}
+
+// AllowPauses undoes BarPauses.
+func (r *Relay) AllowPauses() { r.pausesBarred = false }
 
 // Paused reports whether a database, or with "" every one, is paused.
 func (r *Relay) Paused(database string) bool { return r.paused[""] || r.paused[database] }

@@ -151,10 +151,11 @@ type Relay struct {
 	memory
 	seals seals
 
-	paused    map[string]bool // by database; "" is all of them
-	closing   bool            // sessions end as they become idle
-	journals  replay.Ledger
-	nextSweep time.Duration
+	paused       map[string]bool // by database; "" is all of them
+	pausesBarred bool
+	closing      bool // sessions end as they become idle
+	journals     replay.Ledger
+	nextSweep    time.Duration
 
 	nextExpiry, nextLookups time.Duration
 

@@ -60,6 +60,9 @@ func TestCheckAsksTheServers(t *testing.T) {
 	execute(t, c.PrimaryNode(t).DSN, "create unlogged table scratch (a int)")
 	expect(t, 0, "the database app has 1, such as public.scratch", "check", "--config", path)
 
+	execute(t, c.PrimaryNode(t).DSN, "alter table scratch rename to \"a\nerror: \x1b[2J\"")
+	expect(t, 0, "such as public.\"a\uFFFDerror: \uFFFD[2J\"", "check", "--config", path)
+
 	changed := filepath.Join(t.TempDir(), "changed.toml")
 	rewrite(t, path, changed, func(f *config.File) { f.Backends = 500 })
 	expect(t, 1, "but the budget is 500", "check", "--config", changed)

@@ -334,6 +334,20 @@ func TestFailedUpgradeLeavesTheProxyServing(t *testing.T) {
 	}
 }
 
+func TestAPauseIsRefusedWhileAnUpgradeIsUnderWay(t *testing.T) {
+	t.Parallel()
+	in := startInstallation(t, local.Options{Proxies: 1, Replicas: testkit.None})
+	admin, gate := console(t, in.Cluster), filepath.Join(t.TempDir(), "gate")
+	testkit.Must(t, syscall.Mkfifo(gate, 0o600))
+	in.install([]byte("#!/bin/sh\necho the successor waits >&2\nread line <'" + gate + "'\nexit 3\n"))
+	in.logs("proxy1", "the successor waits", func() { signalProxy(t, in.Cluster, 0, syscall.SIGUSR2) })
+	if _, err := admin.Exec(testkit.Context(t), "pause"); sqlState(err) != "55000" {
+		t.Errorf("PAUSE got %v", err)
+	}
+	in.logs("proxy1", "upgrade refused", func() { testkit.Must(t, os.WriteFile(gate, []byte("\n"), 0)) })
+	run(t, admin, "pause", "resume")
+}
+
 // The supervisor knows only the first process.
 func TestUpgradedProxyAnswersToItsSupervisor(t *testing.T) {
 	t.Parallel()

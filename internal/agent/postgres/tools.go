@@ -172,12 +172,18 @@ func CheckPrograms(binDir, runAs string, settings map[string]string) error {
 }
 
 // checkValues lets PostgreSQL judge the user's settings, so that a mistake stops
-// the agent at its start and not the server at its next.
+// the agent at its start and not the server at its next. They go in a file, since
+// they may hold passwords, and every user of the host can read a command line.
 func (t tools) checkValues(settings map[string]string) error {
-	args := []string{"-C", "port", "-D", "/", "-c", "config_file=" + os.DevNull}
-	for name, value := range settings {
-		args = append(args, "-c", name+"="+value)
+	dir, err := os.MkdirTemp("", "holdfast-settings-")
+	if err != nil {
+		return err
 	}
-	_, err := engine.Output(t.command(context.Background(), "postgres", args...))
+	defer os.RemoveAll(dir)
+	file := filepath.Join(dir, "agent.settings")
+	if err := errors.Join(t.write(file, []byte(formatSettings(settings))), t.own(dir)); err != nil {
+		return err
+	}
+	_, err = engine.Output(t.command(context.Background(), "postgres", "-C", "port", "-D", dir, "-c", "config_file="+file))
 	return err
 }

@@ -99,7 +99,7 @@ func (s *Services) Audit(ctx context.Context, backends int) ([]control.Finding, 
 			return conn.QueryRow(ctx, unloggedQuery).Scan(&unlogged, &example)
 		})
 		if err != nil && !errors.Is(err, control.ErrNoDatabase) {
-			return nil, err
+			findings = append(findings, control.Finding{Severe: true, Text: fmt.Sprintf("the database %s cannot be checked: %v", database, err)})
 		}
 		for _, table := range unfinished {
 			findings = append(findings, control.Finding{Text: fmt.Sprintf("in the database %s, the table %s was copied but is not catching up; "+

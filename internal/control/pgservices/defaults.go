@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -79,6 +80,9 @@ func (all serverSettings) complete(f *found) control.Role {
 			}
 			o.Timeouts[name] = *value
 		}
+	}
+	if value := all["scram_iterations"].value; value != nil {
+		role.Iterations, _ = strconv.Atoi(*value) // digits
 	}
 	// The module login_hook is a login trigger for servers that have none.
 	libraries, has := values["session_preload_libraries"]

@@ -34,3 +34,11 @@ func TestALookupThatMeetsARenameFindsTheRole(t *testing.T) {
 		}
 	})
 }
+
+func TestALookupGivesTheServersNumberOfIterations(t *testing.T) {
+	conn := testkit.Connect(t, testkit.StartPostgres(t, 18, "scram_iterations=10000").DSN)
+	roles, err := pgservices.ReadRoles(testkit.Context(t), conn, control.Login{User: "nobody", Database: "postgres"})
+	if testkit.Must(t, err); roles[0].Iterations != 10000 {
+		t.Errorf("it gives %d", roles[0].Iterations)
+	}
+}

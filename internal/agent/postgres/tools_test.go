@@ -1,0 +1,28 @@
+package postgres
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestSettingsAreCheckedOffTheCommandLine(t *testing.T) {
+	bin := t.TempDir()
+	script := "#!/bin/sh\necho \"$@\" >" + bin + "/arguments\nfor last; do :; done\ncat \"${last#*=}\" >" + bin + "/file\n"
+	syscall.ForkLock.RLock() // a process that is forked while the file is open would keep it from being run
+	err := os.WriteFile(filepath.Join(bin, "postgres"), []byte(script), 0o700)
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := (tools{bin: bin}).checkValues(map[string]string{"archive_command": "TOKEN=hush true"}); err != nil {
+		t.Fatal(err)
+	}
+	arguments, _ := os.ReadFile(filepath.Join(bin, "arguments"))
+	file, _ := os.ReadFile(filepath.Join(bin, "file"))
+	if strings.Contains(string(arguments), "hush") || !strings.Contains(string(file), "hush") {
+		t.Errorf("the arguments are %q, and the file has %q", arguments, file)
+	}
+}
