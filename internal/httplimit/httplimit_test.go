@@ -1,6 +1,7 @@
 package httplimit
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -20,7 +21,7 @@ func TestOnlyTheNewestOfTheCountedConnectionsStay(t *testing.T) {
 	_, oldest := connect()
 	_, older := connect()
 	_, newest := connect()
-	if _, err := oldest.Read(nil); err != io.EOF {
+	if _, err := oldest.Read(nil); !errors.Is(err, io.EOF) {
 		t.Errorf("the oldest stranger reads %v", err)
 	}
 	for _, kept := range []net.Conn{trustedClient, older, newest} {
