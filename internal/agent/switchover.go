@@ -14,11 +14,10 @@ import (
 
 const (
 	// drainWindow is how long new transactions are held back at a time, waiting
-	// for the running ones. If one outlasts it, traffic flows for drainRest and
-	// the next window is longer.
-	drainWindow    = 150 * time.Millisecond
-	maxDrainWindow = 5 * time.Second // half of what a statement may wait
-	drainRest      = 500 * time.Millisecond
+	// for the running ones. If one outlasts it, traffic flows for drainRest.
+	drainWindow     = 150 * time.Millisecond
+	longDrainWindow = 4 * time.Second // well within what a statement may wait
+	drainRest       = 500 * time.Millisecond
 	// nearEnough is the replay backlog with which a successor may begin.
 	nearEnough = 4 << 20
 	// successorPatience is how long a switchover to any standby holds out for the named successor.
@@ -56,11 +55,11 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	defer cancel()
 	defer a.published.drain(0)
 	a.log.Info("beginning a switchover")
-	for window := drainWindow; ; window = min(2*window, maxDrainWindow) {
+	for attempt := 0; ; attempt++ {
 		if err := a.checkSuccessor(ctx, epoch, to); err != nil {
 			return cluster.Failover{}, err
 		}
-		successor, err := a.quiesce(preparing, epoch, to, window)
+		successor, err := a.quiesce(preparing, epoch, to, windowOf(attempt))
 		if errors.Is(err, errNoCommit) {
 			return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
 		}
@@ -73,6 +72,18 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 			return cluster.Failover{}, fmt.Errorf("nothing was changed, because within %s %w", timeout, err)
 		}
 	}
+}
+
+// windowOf is how long a switchover's attempt may hold traffic. Only one is long: a transaction that
+// outlasts that is a report or a backup, and holding everybody again and again would not end it.
+func windowOf(attempt int) time.Duration {
+	switch attempt {
+	case 0:
+		return drainWindow
+	case 2:
+		return longDrainWindow
+	}
+	return 2 * drainWindow
 }
 
 // checkSuccessor gives standbys that are a few heartbeats late the time to be heard.
