@@ -86,7 +86,7 @@ with its contrib modules, such as /usr/lib/postgresql/18."
 need_drivers() {
 	need_debian libpostgresql-jdbc-java default-jdk-headless \
 		python3-psycopg2 python3-psycopg python3-asyncpg python3-sqlalchemy python3-django \
-		php-cli php-pgsql libdbd-pg-perl ruby-pg ruby-activerecord
+		python3-pyodbc odbc-postgresql php-cli php-pgsql libdbd-pg-perl ruby-pg ruby-activerecord
 	need_modules
 	need_modules "$(go list -m -f '{{.Dir}}' github.com/jackc/pgx/v5)" # for its own tests
 	{ have node && have npm; } || need_debian nodejs npm
