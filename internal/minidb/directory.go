@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"holdfast/internal/login"
 	"holdfast/internal/minidb/store"
@@ -21,6 +23,7 @@ const (
 	identityFile = "identity"
 	pidFile      = "postmaster.pid"
 	storeDir     = "store"
+	newStoreDir  = "store.new" // a copy that is not whole yet
 )
 
 // Identity is what every copy of a database shares, and what never changes.
@@ -58,11 +61,45 @@ func ReadIdentity(dir string) (id Identity, err error) {
 	return id, nil
 }
 
-// Create makes an empty database in dir, in place of any that is there.
-func Create(dir string, id Identity) error { return replace(dir, id, store.Create) }
+// leftover matches what an interrupted Create or Clone can leave in a directory that has no Identity.
+var leftover = regexp.MustCompile(`^(postmaster\.pid|\.identity\d*|store(\.new)?(/\.?(checkpoint|[0-9A-F]{16}\.log)\d*)?)$`)
+
+// RequireVacant fails if dir, which has no Identity, holds files that a new database must not join or replace.
+func RequireVacant(dir string) error {
+	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, _ fs.DirEntry, err error) error {
+		switch {
+		case path == "lost+found":
+			return fs.SkipDir
+		case path != "." && !leftover.MatchString(path):
+			return fmt.Errorf("%s holds no built-in database, and is not empty: it has %s", dir, path)
+		}
+		return err
+	})
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Create makes an empty database in dir, which must hold none.
+func Create(dir string, id Identity) error {
+	if logs, _ := fs.Glob(os.DirFS(dir), storeDir+"/*.log"); len(logs) > 0 {
+		return fmt.Errorf("%s holds the log of a database", dir)
+	}
+	if err := RequireVacant(dir); err != nil {
+		return err
+	}
+	return replace(dir, id, store.Create)
+}
 
 // Clone replaces the database in dir, on which no server may be running, by a copy of a primary's.
+// The old one stays until the copy is whole.
 func Clone(ctx context.Context, dir string, from Peer) error {
+	if _, err := ReadIdentity(dir); err != nil {
+		if err := RequireVacant(dir); err != nil {
+			return err
+		}
+	}
 	conn, err := from.dial(ctx, serviceClone)
 	if err != nil {
 		return err
@@ -78,20 +115,17 @@ func Clone(ctx context.Context, dir string, from Peer) error {
 }
 
 func replace(dir string, id Identity, fill func(dir string) error) error {
-	if _, err := os.Stat(filepath.Join(dir, "PG_VERSION")); err == nil {
-		return fmt.Errorf("%s holds a PostgreSQL database, not a built-in one", dir)
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	identity, data, fresh := filepath.Join(dir, identityFile), filepath.Join(dir, storeDir), filepath.Join(dir, newStoreDir)
+	if err := errors.Join(os.RemoveAll(fresh), os.MkdirAll(fresh, 0o700)); err != nil {
 		return err
 	}
-	identity, data := filepath.Join(dir, identityFile), filepath.Join(dir, storeDir)
-	if err := os.Remove(identity); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := fill(fresh); err != nil {
+		return errors.Join(err, os.RemoveAll(fresh))
+	}
+	if err := errors.Join(os.RemoveAll(identity), wal.SyncDir(dir), wal.SyncDir(filepath.Dir(dir))); err != nil {
 		return err
 	}
-	if err := errors.Join(wal.SyncDir(dir), wal.SyncDir(filepath.Dir(dir)), os.RemoveAll(data), os.Mkdir(data, 0o700)); err != nil {
-		return err
-	}
-	if err := fill(data); err != nil {
+	if err := errors.Join(os.RemoveAll(data), os.Rename(fresh, data), wal.SyncDir(dir)); err != nil {
 		return err
 	}
 	return wal.WriteFile(identity, func(w io.Writer) error { return json.NewEncoder(w).Encode(id) })

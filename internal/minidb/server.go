@@ -88,7 +88,7 @@ func Serve(ctx context.Context, config Config) error {
 	s.group, s.ctx = errgroup.WithContext(ctx)
 	s.store, err = store.Open(s.ctx, filepath.Join(config.Dir, storeDir), store.Options{KeepLog: config.KeepLog, Crash: crash})
 	if err != nil {
-		return err
+		return blame(err)
 	}
 	s.acceptor = login.NewAcceptor(login.Config{TLS: config.TLS, Roles: func(_ context.Context, user, database string) (control.Role, error) {
 		return s.role(control.Login{User: user, Database: database}), nil
@@ -97,6 +97,18 @@ func Serve(ctx context.Context, config Config) error {
 	s.startReplay()
 	s.group.Go(s.listen)
 	return s.group.Wait()
+}
+
+// ErrDamaged begins the error of a start that only a new copy of the database can cure.
+var ErrDamaged = errors.New("the built-in database is damaged")
+
+// blame marks an error of recovery as ErrDamaged, unless it is a matter of room, rights or the release.
+func blame(err error) error {
+	errno, system := errors.AsType[syscall.Errno](err)
+	if system && errno != syscall.ENOENT || errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
 func crash() {

@@ -4,10 +4,12 @@ package builtin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -62,7 +64,7 @@ func (s *Server) Inspect(ctx context.Context) (found cluster.Found, err error) {
 	}
 	id, err := minidb.ReadIdentity(s.opts.DataDir)
 	if errors.Is(err, os.ErrNotExist) {
-		return found, s.Stop(ctx)
+		return found, errors.Join(s.Stop(ctx), minidb.RequireVacant(s.opts.DataDir))
 	} else if err != nil {
 		return found, err
 	} else if id.Standalone {
@@ -90,6 +92,14 @@ func (s *Server) Init(context.Context) error {
 
 // Start implements engine.Engine.
 func (s *Server) Start(ctx context.Context) error {
+	err := s.launch(ctx)
+	if err != nil && !strings.Contains(err.Error(), minidb.ErrDamaged.Error()) {
+		return fmt.Errorf("%w (%w)", err, cluster.ErrNotTheData)
+	}
+	return err
+}
+
+func (s *Server) launch(ctx context.Context) error {
 	if err := s.Stop(ctx); err != nil {
 		return err
 	}

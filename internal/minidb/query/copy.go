@@ -64,6 +64,7 @@ func (c *Context) Copy(n *pg.CopyStmt, open func(binary bool, columns int) io.Re
 	table := c.LockTable(n.Relation, store.Shared)
 	c.Txn.Snapshot()
 	defer c.Txn.EndStatement()
+	c.Txn.RequireLatest(c.Txn.Lookup(table.Name))
 	compiler, f := c.standalone()
 	t, numbers, r := compiler.newTarget(table), columnNumbers(&table.Definition, names(n.Attlist)), newCopyReader(n.Options)
 	defaults := make([]*expr, len(t.Columns))

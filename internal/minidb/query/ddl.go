@@ -78,17 +78,20 @@ func (c *Context) indexOwner(name string) *store.Relation {
 	return nil
 }
 
+// nameTaken locks a name that is free, so that it stays so.
 func (c *Context) nameTaken(name string) bool {
-	return c.Txn.Latest(name) != nil || c.indexOwner(name) != nil
+	taken := func() bool { return c.Txn.Latest(name) != nil || c.indexOwner(name) != nil }
+	if taken() {
+		return true
+	}
+	c.Txn.LockName(name, 0)
+	return taken()
 }
 
 // claimName locks the name of a new relation, and reports whether to go on and create it.
 func (c *Context) claimName(v *pg.RangeVar, ifNotExists bool) (string, bool) {
 	sqlerr.RefuseIf(v.Relpersistence != "p", "temporary or unlogged relations")
 	name := relationName(v)
-	if !c.nameTaken(name) {
-		c.Txn.LockName(name, 0)
-	}
 	if !c.nameTaken(name) {
 		return name, true
 	}
@@ -135,12 +138,15 @@ func (c *Context) createTable(n *pg.CreateStmt) {
 // across. Every change of a table is made this way, so each constraint and
 // index is enforced by the same code as on INSERT.
 func (c *Context) rewrite(old *store.Relation, def *store.Definition) {
+	if old != nil {
+		c.Txn.RequireUnchanged(old) // the copies will be this transaction's own, and so in its snapshot
+	}
 	compiler, f := c.standalone()
 	compiler.stored = true
 	t := compiler.newTarget(&store.Relation{Definition: *def})
 	defaults := compiler.withDefaults(t, make([]*expr, len(def.Columns)))
 	def.Advances = compiler.advances
-	t.Relation = c.Txn.Define(*def)
+	t.Relation = c.Txn.Define(*def, old)
 	if old != nil {
 		c.Txn.ScanLatest(old, func(row store.Tuple) bool {
 			c.Txn.CheckInterrupt()
@@ -210,10 +216,10 @@ func (c *Context) ownedSequences(table *store.Relation) []*store.Relation {
 func (c *Context) truncate(n *pg.TruncateStmt) {
 	for _, item := range n.Relations {
 		table := c.LockTable(item.GetRangeVar(), 0)
-		c.Txn.Define(table.Definition)
+		c.Txn.Define(table.Definition, table)
 		for _, sequence := range c.ownedSequences(table) {
 			if n.RestartSeqs {
-				c.Txn.Define(sequence.Definition)
+				c.Txn.Define(sequence.Definition, sequence)
 			}
 		}
 	}

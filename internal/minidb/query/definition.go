@@ -71,7 +71,7 @@ func (c *Context) createSequence(name string, t value.Type, owner uint32, option
 	if s.Increment == 0 || s.Start < s.Min || s.Start > s.Max {
 		sqlerr.Raise("22023", "a sequence must start within its bounds, and its increment must not be zero")
 	}
-	c.Txn.Define(store.Definition{OID: c.Txn.NewOID(), Name: name, Sequence: s})
+	c.Txn.Define(store.Definition{OID: c.Txn.NewOID(), Name: name, Sequence: s}, nil)
 }
 
 // addConstraint adds a constraint of the named column, or of the table if the name is empty.

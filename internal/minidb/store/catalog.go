@@ -71,11 +71,11 @@ func (t *Txn) LockName(name string, mode Mode) bool {
 // NewOID returns an OID that no relation has.
 func (t *Txn) NewOID() uint32 { return uint32(t.store.lastOID.Add(1)) }
 
-// Define makes an empty relation, in place of any with its name.
-func (t *Txn) Define(def Definition) *Relation {
+// Define makes an empty relation in place of old, which is nil if the name is new.
+func (t *Txn) Define(def Definition, old *Relation) *Relation {
 	t.XID(true)
 	r := newRelation(def, t.view.own)
-	t.bind(def.Name, r)
+	t.bind(def.Name, old, r)
 	t.store.names.Store(def.OID, def.Name)
 	t.record(r.defineOperation())
 	return r
@@ -84,15 +84,34 @@ func (t *Txn) Define(def Definition) *Relation {
 // Drop removes a relation.
 func (t *Txn) Drop(r *Relation) {
 	t.XID(true)
-	t.bind(r.Name, nil)
+	t.bind(r.Name, r, nil)
 	t.record(operation{code: opDrop, id: uint64(r.OID)})
 }
 
-func (t *Txn) bind(name string, r *Relation) {
-	t.LockName(name, 0)
+// bind fails if the name has come to mean something else than old by the time that it is locked.
+func (t *Txn) bind(name string, old, r *Relation) {
+	if t.LockName(name, 0); t.Latest(name) != old {
+		raiseConcurrentUpdate()
+	}
 	entry := t.store.entry(name)
 	entry.push(r, t.view)
 	t.undo = append(t.undo, change{chain: entry})
+}
+
+// RequireUnchanged fails a repeatable-read transaction whose snapshot of a
+// table, which it has locked exclusively, is no longer what the table holds.
+func (t *Txn) RequireUnchanged(r *Relation) {
+	if !t.Repeatable {
+		return
+	}
+	t.RequireLatest(t.Lookup(r.Name))
+	latest, snapshot := view{math.MaxUint64, t.view.own, math.MaxUint32}, view{t.view.at, t.view.own, math.MaxUint32}
+	alsoIn := func(other view) func(Tuple) bool {
+		return func(found Tuple) bool { return found.version == found.row.visible(other) }
+	}
+	if !r.scan(latest, alsoIn(snapshot)) || !r.scan(snapshot, alsoIn(latest)) {
+		raiseConcurrentUpdate()
+	}
 }
 
 // ScanLatest visits every committed row of a table whose name is locked
@@ -101,10 +120,11 @@ func (t *Txn) ScanLatest(r *Relation, visit func(Tuple) bool) {
 	r.scan(view{math.MaxUint64, t.view.own, math.MaxUint32}, visit)
 }
 
-// Nextval advances a sequence. Its counter is logged with the commit, so no
-// value that a committed transaction has seen is ever issued again.
+// Nextval advances a sequence. Its counter is logged with the next commit of any
+// transaction, so no value that a commit can hold is ever issued again.
 func (t *Txn) Nextval(r *Relation) int64 {
 	t.useSequence(r)
+	defer t.store.drawn.Store(r, nil)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next := r.Sequence.Start
@@ -122,6 +142,7 @@ func (t *Txn) Nextval(r *Relation) int64 {
 func (t *Txn) Setval(r *Relation, last int64) {
 	t.useSequence(r)
 	r.setCounter(value.Int(last))
+	t.store.drawn.Store(r, nil)
 }
 
 // LastValue is the value that a sequence gave last, or NULL before the first. A primary

@@ -108,7 +108,9 @@ func (s *Store) apply(end wal.LSN, record []byte) error {
 			s.entry(r.Name).push(nil, by)
 			delete(s.replayed, op.id)
 		case opCounter:
-			r.setCounter(value.Unpack(nil, op.packed)[0])
+			if r != nil { // an earlier release could log a counter after its sequence's drop
+				r.setCounter(value.Unpack(nil, op.packed)[0])
+			}
 		case opCommit:
 			raise(&s.lastXID, op.id)
 		case opEpoch:

@@ -49,6 +49,7 @@ type Store struct {
 	catalog  sync.Map // name to *named
 	names    sync.Map // OID to name
 	sessions sync.Map // *Txn to nil
+	drawn    sync.Map // *Relation to nil: the sequences that have moved since the last commit
 	locks    lockTable
 	horizon  atomic.Uint64 // no snapshot is, or will be, before it
 	lastXID  atomic.Uint64

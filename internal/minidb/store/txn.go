@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -244,9 +245,14 @@ func (t *Txn) log() wal.LSN {
 	t.redo = operation{code: opCommit, id: t.xid, slot: uint64(time.Now().UnixMicro())}.append(t.redo)
 	t.store.logging.Lock()
 	defer t.store.logging.Unlock()
-	// Counters are read in the order of the log, so that replay ends on the newest.
+	for sequence := range t.store.drawn.Range {
+		t.store.drawn.Delete(sequence)
+		t.useSequence(sequence.(*Relation))
+	}
+	// Counters are read in the order of the log, so that replay ends on the newest. The catalog is
+	// the one that replay will have here, with the changes that still wait for their quorum.
 	for _, sequence := range t.sequences {
-		if t.Latest(sequence.Name) == sequence {
+		if t.relationAt(sequence.Name, math.MaxUint64) == sequence {
 			t.redo = sequence.counterOperation().append(t.redo)
 		}
 	}

@@ -129,7 +129,7 @@ func ReadHeader(r io.Reader) error {
 		return errors.New("not a file of the built-in database")
 	}
 	if version := binary.BigEndian.Uint32(header[len(magic):]); version != FormatVersion {
-		return fmt.Errorf("it has format version %d, and this holdfast reads only version %d", version, FormatVersion)
+		return fmt.Errorf("%w: it has format version %d, and this holdfast reads only version %d", errors.ErrUnsupported, version, FormatVersion)
 	}
 	return nil
 }
