@@ -142,9 +142,9 @@ func TestMarkersTellWhatSurvivedAPromotion(t *testing.T) {
 		return strings.ReplaceAll(strings.Replace(probe.Marker, "$1", "'"+token+"'", 1), "\n", " ")
 	}
 	writer.Exec(t, "insert into t default values; "+marked("kept"), "begin; insert into t default values; "+marked("undone")+"; rollback", marked("idle"))
-	await(t, b, "select count(*) from t", "1")
-	b.settle(t)
 	c.settle(t)
+	call[control.LSN](t, a, "Barrier", none) // so that b is not behind c, which may have the rollback's record
+	b.settle(t)
 	startCommit(t, a, writer, "insert into t default values; "+marked("lost"))
 	b.promote(t, 3, 1, "a", "c")
 	c.follow(t, b, 3)
