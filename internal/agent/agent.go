@@ -77,7 +77,7 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 	cfg = cfg.WithDefaults()
 	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{}), notes: make(chan slog.Record, 1024)}
 	a.observe = make(chan struct{})
-	a.rules = cluster.Config{Self: cfg.self().listed(), Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
+	a.rules = cluster.Config{Self: cfg.self().listed(), Adopt: cfg.Adopt, Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
 	if cfg.FailureTimeout <= time.Second { // whoever has raised it expects hosts to pause
 		a.rules.FreezeTimeout = max(freezeTimeout, 10*a.rules.HeartbeatInterval())
 	}
@@ -208,7 +208,11 @@ func (a *Agent) loop(ctx context.Context) {
 	for next := event((*cluster.Node).Tick); ctx.Err() == nil; {
 		out := next(node, time.Now())
 		// The lease must be gone from the snapshot before anything is promised.
-		a.published.set(node.Snapshot())
+		before, snapshot := a.published.snapshot(), node.Snapshot()
+		a.published.set(snapshot)
+		if snapshot.Record.Newer(before.Record) {
+			a.useRecord(snapshot.Record)
+		}
 		a.carryOut(ctx, out)
 		// Waking costs more than the work, so the server is read along with the heartbeats.
 		if time.Since(observedAt) > a.rules.HeartbeatInterval()*3/4 {
@@ -244,8 +248,6 @@ func (a *Agent) post(e event) {
 func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 	if out.Save != nil {
 		a.saveState(*out.Save)
-		a.store.Remember(out.Save.Record)
-		a.peers.setMembers(out.Save.Record.Members)
 	}
 	if out.Op != nil {
 		a.startOp(ctx, *out.Op)

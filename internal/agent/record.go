@@ -38,12 +38,11 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 				at = 0
 			}
 			config.Endpoints = slices.Insert(config.Endpoints, at, "https://"+a.cfg.route(m.EtcdClientAddr))
-			config.TLS = a.identity.ClientTLS()
+			config.TLS, config.Embedded = a.identity.ClientTLS(), true
 		}
 	}
 	a.store = store.New(ctx, config)
-	a.store.Remember(a.saved.Record)
-	a.peers.setMembers(a.saved.Record.Members)
+	a.useRecord(a.saved.Record)
 	if self.embedsEtcd() {
 		a.embedded = store.NewEmbedded(store.EmbeddedConfig{
 			Dir: filepath.Join(a.cfg.Dir, "etcd"), Self: self.etcdPeer(), Peers: members,
@@ -54,6 +53,14 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 		}, a.store)
 	}
 	return nil
+}
+
+// useRecord passes on what the rules have learnt. They also ask the configured nodes that the record has never heard of.
+func (a *Agent) useRecord(r cluster.Record) {
+	a.store.Remember(r)
+	a.peers.setMembers(slices.Concat(r.Members, slices.DeleteFunc(slices.Clone(a.rules.Founders), func(m cluster.Member) bool {
+		return slices.Contains(r.Removed, m.Name)
+	})))
 }
 
 func (m Member) etcdPeer() store.Peer {

@@ -73,6 +73,9 @@ func (n *Node) onVote(from string, vote *Vote) {
 	if !e.record.Votes(from) || from == e.fetcher && vote.Standing == Absent { // its first vote stands meanwhile
 		return
 	}
+	if !e.record.ranks(vote.Holds, n.promised-1) {
+		vote = &Vote{Ballot: Ballot{Standing: Damaged}, Run: vote.Run, LeaseLeft: vote.LeaseLeft}
+	}
 	e.heard[from], e.votes[from] = n.now, *vote
 	e.leaseEnd = later(e.leaseEnd, n.now.Add(vote.LeaseLeft))
 }

@@ -22,6 +22,9 @@ type host struct {
 	backups []disk
 	forgot  bool // it has lost data, and has not been trusted since
 
+	adopt       bool
+	unstartable bool // for a reason other than its data
+
 	server     *server
 	orphans    bool // backends of a killed server may still answer
 	node       *cluster.Node
@@ -46,7 +49,8 @@ const entrySize = 1 << 20
 
 type disk struct {
 	saved cluster.Saved
-	log   []entry // empty if there is no database; never changed in place
+	store cluster.Record // see embeddedStore
+	log   []entry        // empty if there is no database; never changed in place
 }
 
 type entry struct {
@@ -130,7 +134,7 @@ func (h *host) startAgent() {
 		return
 	}
 	w := h.w
-	cfg := cluster.Config{Self: h.member, Founders: w.initial, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, FreezeTimeout: w.freezeTimeout, Lease: lease}
+	cfg := cluster.Config{Self: h.member, Founders: w.initial, Adopt: h.adopt, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, FreezeTimeout: w.freezeTimeout, Lease: lease}
 	node := cluster.NewNode(h.clock(), cfg, h.disk.saved)
 	h.node = node
 	var repeat func(interval time.Duration, run func())
@@ -153,6 +157,9 @@ func (h *host) startAgent() {
 }
 
 func (h *host) learn(r cluster.Record) {
+	if h.w.embedded {
+		_, r = h.w.embeddedStore(h)
+	}
 	if h.w.reachesStore(h) {
 		h.post(h.node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Learn(now, r) })
 	}
@@ -321,6 +328,9 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 	case cluster.OpSurvey:
 		r.Diverged = len(h.disk.log) > 0 && !op.Upstream.History.Contains(h.position()) && h.w.chance(0.8) // an engine need not tell
 	case cluster.OpStart:
+		if h.unstartable {
+			return cluster.Result{Err: cluster.ErrNotTheData}
+		}
 		h.server = &server{instance: strconv.Itoa(h.w.unique())}
 	case cluster.OpRebuild:
 		r.Err = h.rebuild(op.Upstream, begun)
@@ -424,7 +434,9 @@ func (h *host) powerOff() {
 	h.node, h.server, h.orphans, h.frozen, h.backlog = nil, nil, false, false, nil
 }
 
-func (h *host) backUp() { h.backups = append(h.backups, disk{h.disk.saved, slices.Clip(h.disk.log)}) }
+func (h *host) backUp() {
+	h.backups = append(h.backups, disk{h.disk.saved, h.disk.store, slices.Clip(h.disk.log)})
+}
 
 func (h *host) restore(old disk) {
 	h.powerOff()

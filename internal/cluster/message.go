@@ -88,6 +88,7 @@ type Poll struct {
 	Stamp  Stamp
 	Reason string
 	Prefer string `json:",omitempty"` // the successor that a switchover asks for
+	Recall bool   `json:",omitempty"` // it asks only what the receiver has promised, and for its record
 }
 
 // Opinion answers a Poll.
@@ -95,6 +96,11 @@ type Opinion struct {
 	Stamp Stamp
 	Agree bool
 	Ballot
+	Adopt bool `json:",omitempty"` // see Config.Adopt
+
+	// These answer a Recall.
+	Record *Record `json:",omitempty"`
+	Unsure bool    `json:",omitempty"` // the sender is still recalling too
 }
 
 // Call asks for a Vote in the epoch that the sender has claimed.

@@ -10,6 +10,7 @@ import (
 type Config struct {
 	Self     Member
 	Founders []Member // the members of a cluster that does not exist yet
+	Adopt    bool     // such a cluster is to have an existing database, so none may be created
 	Boot     uint64   // random, so that nothing of an earlier life is mistaken for this one's
 
 	FailureTimeout time.Duration // silence after which the primary is replaced
@@ -39,7 +40,7 @@ type Saved struct {
 }
 
 func (s Saved) differs(old Saved) bool {
-	return s.Format != old.Format || s.Promised != old.Promised || s.Record.Version != old.Record.Version ||
+	return s.Format != old.Format || s.Promised != old.Promised || s.Record.Newer(old.Record) ||
 		s.Instance != old.Instance || s.Trusted != old.Trusted || s.Discarded != old.Discarded ||
 		s.Following != old.Following || s.Leading != old.Leading
 }
@@ -80,6 +81,7 @@ type Node struct {
 	// in an earlier life, so the node takes no part in anything.
 	promised uint64
 	informed bool
+	recall   recall
 	released uint64 // see Message.Released
 
 	successor  string // as the primary last named it
@@ -99,6 +101,7 @@ type Node struct {
 // NewNode starts a node's life. Saved is zero if nothing was kept.
 func NewNode(now time.Time, cfg Config, saved Saved) *Node {
 	n := &Node{cfg: cfg, born: now, now: now, ids: cfg.Boot, saved: saved, record: saved.Record, promised: saved.Promised}
+	n.recall.answers = map[string]Standing{n.name(): Restarted}
 	// An earlier life may have granted a lease, or held one, a moment ago.
 	n.watch = watch{heard: now, granted: now.Add(cfg.Lease)}
 	n.server = server{startAt: now.Add(cfg.Lease), discarded: saved.Discarded}
@@ -131,14 +134,8 @@ func (n *Node) Updated(now time.Time, id uint64, r Record, err error) Output {
 			return
 		}
 		n.learn(r)
-		n.inform()
+		n.recall.stored = true
 	})
-}
-
-func (n *Node) inform() {
-	if !n.informed {
-		n.informed, n.server.counted, n.watch.heard = true, n.promised, n.now // it has been deaf so far
-	}
 }
 
 // step runs one event and then everything that has become due.
@@ -166,8 +163,11 @@ func (n *Node) step(now time.Time, event func()) Output {
 }
 
 func (n *Node) advance() {
-	_, listed := n.record.Member(n.name())
-	if !n.informed || !listed && !n.removed() {
+	if !n.informed {
+		n.recallPromises()
+	}
+	member, listed := n.record.Member(n.name())
+	if moved := listed && !member.Leaving && member != n.cfg.Self; !n.informed && (!n.recall.stored || moved) || !listed && !n.removed() {
 		n.update(enrol(n.cfg.Self, n.cfg.Founders))
 	}
 	n.tendServer()
@@ -198,7 +198,14 @@ func (n *Node) deliverOwn() bool {
 }
 
 func (n *Node) receive(m Message) {
-	if !n.informed || n.server.state == unknown {
+	switch {
+	case m.Poll != nil && m.Poll.Recall:
+		n.onRecall(m.From, m.Poll)
+		return
+	case m.Opinion != nil && !n.informed:
+		n.onRecalled(m)
+		return
+	case !n.informed || n.server.state == unknown:
 		return
 	}
 	n.promise(m.Promised)
@@ -212,7 +219,7 @@ func (n *Node) receive(m Message) {
 	case !current:
 	case m.Ack != nil && n.reign != nil:
 		n.onAck(m.From, m.Ack)
-	case m.Opinion != nil:
+	case m.Opinion != nil && m.Opinion.Record == nil:
 		n.onOpinion(m.From, m.Opinion)
 	case m.Call != nil:
 		n.onCall(m.From, m.Call)
@@ -224,7 +231,7 @@ func (n *Node) receive(m Message) {
 }
 
 func (n *Node) learn(r Record) {
-	if r.Version <= n.record.Version {
+	if !r.Newer(n.record) {
 		return
 	}
 	n.record = r

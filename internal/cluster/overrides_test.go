@@ -18,7 +18,7 @@ func TestTheWinnerGetsOverridesThatOnlyAQuorumHad(t *testing.T) {
 				}
 			}
 			primary.powerOff()
-			if !w.opensWithin(5000 * ms) {
+			if !w.opensWithin(5000*ms) || !w.runUntil(100*ms, func() bool { return w.primary() != nil }) {
 				t.Fatalf("of %d members, none took over", size)
 			}
 			if got := w.primary().overrides; got != newest {

@@ -14,7 +14,7 @@ const (
 	Absent Standing = iota
 	// Blank has no database.
 	Blank
-	// Damaged has a database that does not start, or is being rebuilt.
+	// Damaged has a database that is being rebuilt, or a log that has no rank.
 	Damaged
 	// Restarted has a log that may be older than what it once acknowledged.
 	Restarted
@@ -70,20 +70,21 @@ func count(names []string, ok func(name string) bool) (n int) {
 // blocking is the size of the smallest set that meets every majority.
 func blocking(voters []string) int { return len(voters) - len(voters)/2 }
 
-// covers reports whether the best log among these voters must hold every
-// acknowledged commit, even if one disk has gone back in time.
+// staleDisks is how many of these voters' disks may be old or empty at once: any minority, and one of two.
+func staleDisks(voters []string) int { return min(len(voters)-1, max(1, (len(voters)-1)/2)) }
+
+// covers reports whether the best log among these voters must hold every acknowledged commit.
 //
-// Every commit is on a majority. Trusted voters suffice once they meet every
-// majority. Otherwise one more voter is needed, so that each majority is met
-// twice. A voter with no log is that one stale disk, so only one of them counts.
+// Every commit is on a majority. It can be missed only if that whole majority is absent or has forgotten.
+// A voter with no log has forgotten, and so may one that has restarted, up to staleDisks in all.
 func covers(voters []string, standing func(name string) Standing) bool {
 	var have [Trusted + 1]int
 	for _, name := range voters {
 		have[standing(name)]++
 	}
-	withLog := have[Trusted] + have[Restarted]
-	withoutLog := min(1, have[Blank]+have[Damaged])
-	return have[Trusted] >= blocking(voters) || withLog+withoutLog >= min(len(voters), blocking(voters)+1)
+	lost := have[Blank] + have[Damaged]
+	forgotten := max(lost, min(lost+have[Restarted], staleDisks(voters)))
+	return have[Absent]+forgotten <= len(voters)/2
 }
 
 // canPromote reports whether a promotion may go ahead on these ballots.

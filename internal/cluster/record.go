@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -41,6 +42,8 @@ type Record struct {
 	Claimed  uint64
 	Claimant string
 	Ticket   uint64 // lets the claimant recognise its claim when the reply is lost
+	// Unclaimed are timelines above Epoch that were found on a disk, and that no claim had begun.
+	Unclaimed []uint64 `json:",omitempty"`
 
 	Epoch   uint64 // the newest that has opened
 	Primary string // of that epoch
@@ -69,6 +72,18 @@ func (r Record) Apply(change Change) (Record, bool) {
 	return next, true
 }
 
+// Newer orders records. A store that has forgotten an epoch can count its versions past those that had it.
+func (r Record) Newer(other Record) bool {
+	return cmp.Or(cmp.Compare(r.Claimed, other.Claimed), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version)) > 0
+}
+
+// ranks reports whether a log that ends in that timeline can be compared with others, once epochs up to claimed have been begun.
+// A recovery from a backup makes a timeline too, which is above the cluster's and may lack any of its commits.
+func (r Record) ranks(timeline, claimed uint64) bool {
+	alone := len(r.Voters) == 1 && r.Next == nil
+	return r.Epoch == 0 || alone || timeline <= claimed && !slices.Contains(r.Unclaimed, timeline)
+}
+
 // Member finds a member by name.
 func (r Record) Member(name string) (Member, bool) {
 	i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Name == name })
@@ -94,8 +109,13 @@ func (r *Record) Remove(name string) error {
 	return nil
 }
 
-// Readmit lets a removed member's agent join again.
+// Readmit lets a removed member's agent join again, or takes back a removal that is under way.
 func (r *Record) Readmit(name string) bool {
+	if member, _ := r.Member(name); member.Leaving {
+		member.Leaving = false
+		r.put(member)
+		return true
+	}
 	before := len(r.Removed)
 	r.Removed = without(r.Removed, name)
 	return len(r.Removed) < before

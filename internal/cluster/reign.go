@@ -269,7 +269,7 @@ func (n *Node) open() {
 				rec.Failovers = append(slices.Clone(kept), failover)
 			}
 			rec.Claimed, rec.Epoch, rec.Primary, rec.System = failover.Epoch, failover.Epoch, failover.To, system
-			rec.Voters, rec.Next = voters, nil
+			rec.Voters, rec.Next, rec.Unclaimed = voters, nil, nil
 			return true
 		})
 	}

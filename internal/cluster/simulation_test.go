@@ -88,7 +88,7 @@ var faults = []fault{
 		return nil
 	}},
 	{"bring back an old or empty disk", func(w *world, h *host) func() {
-		// The rules allow for one such disk at a time, and for none in a cluster of one.
+		// One such disk at a time, since the voters may change, and none in a cluster of one. diskFaults has more.
 		if len(w.record.Voters) < 2 || len(w.record.Next) == 1 || slices.ContainsFunc(w.hosts, func(o *host) bool { return o != h && o.forgot }) ||
 			slices.ContainsFunc(w.record.Members, func(m cluster.Member) bool { return m.Leaving }) || w.record.Epoch == 0 {
 			return nil
@@ -183,7 +183,7 @@ func torment(w *world, faults []fault) *world {
 }
 
 // sweep simulates the seeds on all processors, and stops at the first violation.
-func sweep(first, count uint64) (failovers int64, err error) {
+func sweep(first, count uint64, simulate func(seed uint64) *world) (failovers int64, err error) {
 	var next atomic.Uint64
 	var opened atomic.Int64
 	var failure atomic.Pointer[error]
@@ -191,7 +191,7 @@ func sweep(first, count uint64) (failovers int64, err error) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count && failure.Load() == nil; i = next.Add(1) - 1 {
-				w := simulate(first+i, flaws{})
+				w := simulate(first + i)
 				opened.Add(int64(len(w.record.Failovers)))
 				if w.violation != nil {
 					failure.Store(new(fmt.Errorf("%s\nseed %d: %w", w.story(), first+i, w.violation)))
@@ -207,7 +207,7 @@ func sweep(first, count uint64) (failovers int64, err error) {
 }
 
 func TestPromisesHoldInEverySchedule(t *testing.T) {
-	failovers, err := sweep(*firstSeed, *schedules)
+	failovers, err := sweep(*firstSeed, *schedules, func(seed uint64) *world { return simulate(seed, flaws{}) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,9 @@ const largeBacklog = 256 << 20
 type Snapshot struct {
 	Record Record
 	Self   Report
-	Runs   bool // the server runs, and its Status is wanted
+	// Informed says that Record is no older than any promise that this node has ever made.
+	Informed bool
+	Runs     bool // the server runs, and its Status is wanted
 	// Opening is the epoch for which the server has been promoted, until that has
 	// opened. No earlier one can commit again, so proxies may get ready for it.
 	Opening uint64
@@ -39,7 +41,7 @@ type Snapshot struct {
 
 // Snapshot describes the node as of its last event.
 func (n *Node) Snapshot() Snapshot {
-	s := Snapshot{Record: n.record, Self: n.report(), Runs: n.server.runs()}
+	s := Snapshot{Record: n.record, Self: n.report(), Informed: n.informed, Runs: n.server.runs()}
 	if n.reign != nil && n.record.Epoch == n.promised {
 		s.Follows = n.reign.follows
 	}
@@ -108,7 +110,7 @@ func (n *Node) report() Report {
 		r.Warning = "commits are slowed, since the standbys' replay does not keep up"
 	}
 	if r.Problem == "" && !n.informed {
-		r.Problem = "waiting for etcd"
+		r.Problem = n.awaited()
 	}
 	return r
 }

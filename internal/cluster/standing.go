@@ -9,18 +9,18 @@ func (n *Node) standing() Standing {
 		return Trusted
 	case s.discarded != 0:
 		return Restarted
-	case s.doing(OpInit), s.doing(OpStart) && s.state != damaged:
+	case s.doing(OpInit), s.doing(OpStart):
 		return Absent
 	case s.state == blank:
 		return Blank
-	case s.state == damaged, s.doing(OpRebuild):
+	case s.doing(OpRebuild):
 		return Damaged
 	case s.runs() && s.trusted:
 		return Trusted
 	case s.state == settled, s.state == following:
 		return Restarted
 	}
-	return Absent
+	return Absent // as is a database that does not start, whose log may be the best
 }
 
 // ballot is what this node's vote would be, given a moment to detach.

@@ -9,6 +9,10 @@ import (
 // pollInterval is short because voters come to suspect at slightly different times.
 const pollInterval = 2 * TickInterval
 
+// foundingGap is left between a database's last timeline and the first epoch of a cluster that is founded on it.
+// Nodes that are lost may have gone on without it, and the archive then has their timelines.
+const foundingGap = 100
+
 // watch is a node's view of whoever leads the promised epoch: first its
 // claimant, then its primary. Each new promise starts it afresh.
 type watch struct {
@@ -146,7 +150,7 @@ func (n *Node) onPoll(from string, poll *Poll, current bool) {
 		n.suspect(poll.Reason) // the leader itself has given up
 		n.watch.prefer, n.watch.over = poll.Prefer, true
 	}
-	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: n.watch.reason != "", Ballot: n.ballot()}})
+	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: n.watch.reason != "", Ballot: n.ballot(), Adopt: n.cfg.Adopt}})
 }
 
 func (n *Node) onOpinion(from string, opinion *Opinion) {
@@ -159,15 +163,18 @@ func (n *Node) onOpinion(from string, opinion *Opinion) {
 // number of nodes may try; the store lets one of them through.
 func (n *Node) claim() {
 	w := &n.watch
-	ballots := tally{}
+	ballots, highest := tally{}, n.promised
+	var unclaimed []uint64
 	for voter, o := range w.opinions {
-		if o.Agree && n.since(n.stamped(o.Stamp)) < n.cfg.Lease && n.record.Votes(voter) {
-			ballots[voter] = o.Ballot
+		if !o.Agree || n.since(n.stamped(o.Stamp)) >= n.cfg.Lease || !n.record.Votes(voter) {
+			continue
+		}
+		if ballots[voter], highest = o.Ballot, max(highest, o.Holds); !n.record.ranks(o.Holds, n.promised) {
+			ballots[voter], unclaimed = Ballot{Standing: Damaged}, append(unclaimed, o.Holds)
 		}
 	}
-	if voters := n.record.Voters; n.record.Epoch == 0 && slices.Index(voters, n.name()) == 0 &&
-		count(voters, func(name string) bool { return ballots[name].Standing == Blank }) == len(voters) {
-		n.createDatabase()
+	if n.record.Epoch == 0 {
+		n.found(ballots)
 	}
 	possible := n.record.canPromote(ballots)
 	if n.complains(w.since) {
@@ -181,13 +188,30 @@ func (n *Node) claim() {
 	if !n.bid.since.Equal(w.since) || n.bid.ticket == 0 {
 		n.bid = bid{ticket: n.newID(), reason: w.reason, since: w.since}
 	}
-	// An adopted database may bring a higher epoch along than any claimed here.
-	seen, epoch, name, ticket := n.promised, max(n.promised, ballots.best())+1, n.name(), n.bid.ticket
+	// The epoch must be above every timeline on any disk, or the two would be taken for each other.
+	seen, epoch, name, ticket := n.promised, highest+1, n.name(), n.bid.ticket
+	if seen == 0 && highest > 1 {
+		epoch += foundingGap
+	}
 	n.update(func(r *Record) bool {
 		if r.Claimed > seen {
 			return false
 		}
 		r.Claimed, r.Claimant, r.Ticket = epoch, name, ticket
+		r.Unclaimed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Unclaimed, unclaimed))))
 		return true
 	})
+}
+
+// found has the first voter of a new cluster create the database, if nobody has one or was meant to.
+func (n *Node) found(ballots tally) {
+	voters := n.record.Voters
+	if len(voters) == 0 || slices.ContainsFunc(voters, func(name string) bool { return ballots[name].Standing != Blank }) {
+		return
+	}
+	if i := slices.IndexFunc(voters, func(name string) bool { return n.watch.opinions[name].Adopt }); i >= 0 {
+		n.server.problem = voters[i] + " has adopt = true, but no database in its data_dir"
+	} else if voters[0] == n.name() {
+		n.createDatabase()
+	}
 }

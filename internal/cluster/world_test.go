@@ -34,10 +34,11 @@ type world struct {
 
 	freezeTimeout time.Duration // of the agents that start from now on
 
-	cut     map[[2]*host]bool // from, to
-	lossy   bool              // messages are also lost, repeated and held up at random
-	record  cluster.Record
-	noStore bool
+	cut      map[[2]*host]bool // from, to
+	lossy    bool              // messages are also lost, repeated and held up at random
+	record   cluster.Record
+	noStore  bool
+	embedded bool // see embeddedStore
 
 	opening      map[uint64]announcement // by epoch
 	acknowledged []commit
@@ -199,9 +200,16 @@ func (w *world) update(h *host, u cluster.Update) {
 		return
 	}
 	w.after(w.delay(5*ms), func() {
-		w.change(u.Change)
-		record := w.record
-		w.after(w.delay(2*ms), func() { answer(record, nil) })
+		record, ok := cluster.Record{}, true
+		if w.embedded {
+			record, ok = w.changeEmbedded(h, u.Change)
+		} else {
+			w.change(u.Change)
+			record = w.record
+		}
+		if ok {
+			w.after(w.delay(2*ms), func() { answer(record, nil) })
+		}
 	})
 }
 

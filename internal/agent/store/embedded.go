@@ -344,6 +344,10 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 		switch {
 		case server.Leader() == server.MemberID():
 			led = time.Now()
+			if turn%10 == 0 && e.outgrown(ctx, etcd) {
+				e.discard()
+				return errOutgrown
+			}
 			e.leaderChores(ctx, etcd, turn)
 		case server.Leader() != 0:
 			led = time.Now()
@@ -355,6 +359,19 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 			}
 		}
 	}
+}
+
+// outgrown asks this very member, which the store need not be using.
+func (e *Embedded) outgrown(ctx context.Context, etcd *embed.Etcd) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	known := e.store.Remember(cluster.Record{})
+	got, err := etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(e.store.key)})
+	if err != nil || len(got.Kvs) == 0 {
+		return false
+	}
+	stored, err := decode(got.Kvs[0].Value)
+	return err == nil && outgrown(stored, known)
 }
 
 // expelled explains an etcd that has stopped by itself, as one does whose identity has been replaced.

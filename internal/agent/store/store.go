@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,18 +32,31 @@ const (
 // ErrNewerFormat means that a later version of Holdfast has written the record.
 var ErrNewerFormat = errors.New("the cluster's record needs a newer holdfast")
 
+var errOutgrown = errors.New("an etcd member has data from before the cluster grew")
+
+// outgrown reports whether an embedded etcd has gone back to before some voter joined. Its members of
+// that time may then be a majority among themselves, beside the real one, so it cannot be mended by a write.
+func outgrown(stored, known cluster.Record) bool {
+	return stored.Epoch > 0 && known.Newer(stored) && slices.ContainsFunc(known.Voters, func(name string) bool {
+		_, listed := stored.Member(name)
+		return !listed
+	})
+}
+
 // Config says how to reach etcd.
 type Config struct {
 	Cluster            string
 	Endpoints          []string // the nearest first
 	TLS                *tls.Config
 	Username, Password string
+	Embedded           bool
 }
 
 // Store is the cluster's record. It talks to each endpoint separately, so that
 // a silent one delays nothing for long.
 type Store struct {
 	key       string
+	embedded  bool
 	endpoints []*endpoint
 	preferred atomic.Int32 // the endpoint that answered last
 
@@ -58,7 +72,7 @@ type endpoint struct {
 
 // New connects to nothing yet. Its connections end with ctx.
 func New(ctx context.Context, cfg Config) *Store {
-	s := &Store{key: "/holdfast/" + cfg.Cluster + "/record"}
+	s := &Store{key: "/holdfast/" + cfg.Cluster + "/record", embedded: cfg.Embedded}
 	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond},
 		MinConnectTimeout: 2 * time.Second,
@@ -101,7 +115,7 @@ func (e *endpoint) connect(ctx context.Context) (*clientv3.Client, error) {
 func (s *Store) Remember(r cluster.Record) cluster.Record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r.Version > s.known.Version {
+	if r.Newer(s.known) {
 		s.known = r
 	}
 	return s.known
@@ -128,7 +142,10 @@ func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Reco
 					return cluster.Record{}, err
 				}
 			}
-			lost := stored.Version < known.Version
+			if s.embedded && outgrown(stored, known) {
+				return cluster.Record{}, errOutgrown
+			}
+			lost := known.Newer(stored)
 			if lost {
 				stored = known
 			}

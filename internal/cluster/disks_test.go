@@ -1,0 +1,259 @@
+package cluster_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdfast/internal/cluster"
+)
+
+// embeddedStore is the store as one host finds it, if every host keeps a copy on its own disk: a majority
+// answers with the newest record among them, and that is an old one if enough of their disks are.
+func (w *world) embeddedStore(h *host) (side []*host, record cluster.Record) {
+	for _, other := range w.hosts {
+		if other.node != nil && !other.frozen && (other == h || !w.cut[[2]*host{h, other}] && !w.cut[[2]*host{other, h}]) {
+			if side = append(side, other); other.disk.store.Newer(record) {
+				record = other.disk.store
+			}
+		}
+	}
+	if len(side) <= len(w.hosts)/2 {
+		return nil, cluster.Record{}
+	}
+	if h.disk.saved.Record.Newer(record) { // its agent writes that back
+		record = h.disk.saved.Record
+	}
+	return side, record
+}
+
+// changeEmbedded is world.change for such a store. It reports whether that has answered.
+func (w *world) changeEmbedded(h *host, change cluster.Change) (cluster.Record, bool) {
+	side, record := w.embeddedStore(h)
+	if side == nil {
+		return record, false
+	}
+	if !w.record.Newer(record) {
+		w.change(change)
+		record = w.record
+	} else {
+		record, _ = record.Apply(change)
+	}
+	for _, member := range side {
+		member.disk.store = record
+	}
+	return record, true
+}
+
+// forget gives a host an old or empty disk, if that leaves a majority with their own.
+func (w *world) forget(h *host) {
+	others := len(slices.DeleteFunc(slices.Clone(w.hosts), func(o *host) bool { return o == h || !o.forgot }))
+	if others >= (len(w.hosts)-1)/2 || w.record.Epoch == 0 {
+		return
+	}
+	w.mayStall = w.mayStall || slices.ContainsFunc(w.hosts, func(o *host) bool { return o != h && o.disk.saved.Discarded > w.record.Epoch })
+	old := append([]disk{{}}, h.backups...)
+	h.restore(old[w.rng.IntN(len(old))])
+	w.log("%s has an old disk", h.member.Name)
+}
+
+var diskFaults = []fault{
+	{"power off", func(_ *world, h *host) func() { h.powerOff(); return h.startAgent }},
+	{"freeze", func(_ *world, h *host) func() { h.frozen = true; return h.thaw }},
+	{"kill the server", func(_ *world, h *host) func() { h.killServer(); return nil }},
+	{"bring back an old disk", func(w *world, h *host) func() { w.forget(h); return h.startAgent }},
+	{"commit on a bare majority, of which some then forget and some cannot start", func(w *world, _ *host) func() {
+		if !w.runUntil(10*time.Second, w.healthy) {
+			return nil
+		}
+		hosts := w.shuffled(w.primary())
+		for _, h := range hosts[len(hosts)/2+1:] {
+			h.powerOff()
+		}
+		w.run(500 * ms)
+		for _, h := range w.shuffled(hosts[w.rng.IntN(len(hosts)/2+1)]) {
+			if h.powerOff(); slices.Index(hosts, h) <= len(hosts)/2 && w.chance(0.8) {
+				w.forget(h)
+			}
+			h.unstartable = !h.forgot && w.chance(0.3)
+			w.after(w.upTo(2*time.Second), h.startAgent)
+			w.after(w.upTo(8*time.Second), func() { h.unstartable = false })
+		}
+		w.run(5 * time.Second)
+		return nil
+	}},
+	{"replace a suspended primary, which goes on once its successors have forgotten", func(w *world, _ *host) func() {
+		if !w.runUntil(10*time.Second, w.healthy) {
+			return nil
+		}
+		hosts := w.shuffled(w.primary())
+		suspended, rest := hosts[:len(hosts)/2], hosts[len(hosts)/2:]
+		for _, h := range suspended {
+			h.frozen = true
+			h.isolate(true)
+		}
+		w.run(3 * time.Second)
+		for _, h := range rest {
+			h.powerOff()
+			w.after(3*time.Second, h.startAgent)
+		}
+		w.forget(rest[0])
+		rest[0].startAgent()
+		for _, h := range suspended {
+			h.backlog = nil
+			h.isolate(false)
+			h.thaw()
+		}
+		w.run(3 * time.Second)
+		return nil
+	}},
+}
+
+// shuffled returns all hosts, with that one first.
+func (w *world) shuffled(first *host) []*host {
+	rest := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return h == first })
+	w.rng.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return append([]*host{first}, rest...)
+}
+
+func TestNoMinorityOfOldDisksLosesACommit(t *testing.T) {
+	failovers, err := sweep(*firstSeed, *schedules/20, func(seed uint64) *world {
+		w := newWorld(seed, []int{3, 5, 3, 5, 7}[seed%5], flaws{})
+		w.embedded = seed%4 != 0
+		return torment(w, diskFaults)
+	})
+	if err != nil || failovers < int64(*schedules/20) {
+		t.Fatalf("after %d failovers: %v", failovers, err)
+	}
+}
+
+// opensWhole fails unless the cluster heals with every commit.
+func opensWhole(t *testing.T, w *world) {
+	t.Helper()
+	if !w.runUntil(time.Minute, w.healthy) {
+		t.Fatal("the cluster does not heal")
+	}
+	w.checkHolds(w.primary())
+}
+
+func TestARestoredBackupOutranksNobody(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		w, _, standbys := calm(t, size)
+		restored := standbys[0]
+		restored.backUp()
+		w.run(time.Second)
+		for _, h := range w.hosts {
+			h.powerOff()
+		}
+		restored.restore(restored.backups[0])
+		restored.append(w.record.Epoch + 1) // as the end of a recovery does
+		for _, h := range w.hosts {
+			h.startAgent()
+		}
+		opensWhole(t, w)
+	}
+}
+
+func TestANodeThatCannotStartIsWaitedFor(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	standbys[0].backUp()
+	standbys[1].powerOff()
+	w.run(time.Second)
+	primary.powerOff()
+	primary.unstartable = true
+	standbys[0].restore(standbys[0].backups[0])
+	for _, h := range w.hosts {
+		h.startAgent()
+	}
+	w.run(20 * time.Second)
+	primary.unstartable = false
+	opensWhole(t, w)
+}
+
+func TestADiskFromAClusterOfOneWaitsForTheNodesThatAreListedNow(t *testing.T) {
+	w, first, _ := calm(t, 1)
+	first.backUp()
+	for range 2 {
+		h := w.addHost()
+		w.initial = append(w.initial, h.member)
+		h.startAgent()
+	}
+	opensWhole(t, w)
+	for _, h := range w.hosts {
+		h.powerOff()
+	}
+	first.restore(first.backups[0])
+	grown := w.record
+	w.record = first.disk.saved.Record // which its own store has
+	first.startAgent()
+	if w.opensWithin(10 * time.Second) {
+		t.Fatal("it has opened an epoch alone")
+	}
+	w.record = grown
+	for _, h := range w.hosts {
+		h.startAgent()
+	}
+	opensWhole(t, w)
+}
+
+func TestAnEmptyNodeIsNotSparedBecauseTheStoreForgotWithIt(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	emptied, record := standbys[0], w.record
+	standbys[1].stalled = true
+	w.run(500 * ms)
+	emptied.restore(disk{})
+	w.record = cluster.Record{}
+	emptied.startAgent()
+	if !w.runUntil(time.Second, func() bool { return w.record.Version > 0 }) {
+		t.Fatal("it has not founded the store again")
+	}
+	w.run(20 * ms)
+	w.record = record // which another agent writes back
+	if !w.runUntil(5*time.Second, func() bool { return emptied.node.Snapshot().Self.Rebuilding }) {
+		t.Fatal("it is not being copied")
+	}
+	primary.powerOff()
+	standbys[1].stalled = false
+	if w.opensWithin(10 * time.Second) {
+		t.Fatal("an epoch has opened without the one node that has every commit")
+	}
+	primary.startAgent()
+	opensWhole(t, w)
+}
+
+func TestNoDatabaseIsCreatedInPlaceOfOneToAdopt(t *testing.T) {
+	w := newWorld(1, 3, flaws{})
+	adopter := w.hosts[1]
+	adopter.killAgent()
+	adopter.adopt = true
+	adopter.startAgent()
+	if w.opensWithin(10*time.Second) || !strings.Contains(w.hosts[0].node.Snapshot().Self.Problem, "db2 has adopt = true") {
+		t.Fatalf("the cluster does not wait and say why:\n%s", w.story())
+	}
+	adopter.powerOff()
+	adopter.append(7)
+	adopter.startAgent()
+	opensWhole(t, w)
+	if w.record.Epoch < 100 {
+		t.Errorf("epoch %d may be one that the database's former cluster has archived", w.record.Epoch)
+	}
+}
+
+func TestARemovalIsTakenBack(t *testing.T) {
+	w, _, standbys := calm(t, 3)
+	live, dead := standbys[0].member.Name, standbys[1].member.Name
+	standbys[1].powerOff()
+	w.run(2 * time.Second)
+	for _, change := range []cluster.Change{
+		func(r *cluster.Record) bool { return r.Remove(live) == nil },
+		func(r *cluster.Record) bool { return r.Readmit(live) },
+		func(r *cluster.Record) bool { return r.Remove(dead) == nil },
+	} {
+		w.change(change)
+		w.run(2 * time.Second)
+	}
+	if !w.record.Votes(live) || !slices.Equal(w.record.Removed, []string{dead}) {
+		t.Errorf("the record is %+v", w.record)
+	}
+}
