@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/control/server"
+	"holdfast/internal/wait"
 )
 
 // published is the loop's state as other goroutines may read it.
@@ -37,6 +38,17 @@ func (p *published) members() (names []string) {
 		names = append(names, m.Name)
 	}
 	return names
+}
+
+func (p *published) record(ctx context.Context) (cluster.Record, error) {
+	for {
+		if s := p.snapshot(); s.Informed {
+			return s.Record, nil
+		}
+		if err := wait.Sleep(ctx, cluster.TickInterval); err != nil {
+			return cluster.Record{}, err
+		}
+	}
 }
 
 func (a *Agent) peerServers() (addrs []string) {

@@ -35,6 +35,8 @@ type Options struct {
 	CertFile, KeyFile string            // the cluster's identity, for the server's TLS
 
 	Log *slog.Logger
+	// Record waits until the cluster's record is known for certain.
+	Record func(context.Context) (cluster.Record, error)
 	// Members names the cluster's nodes, or none while they are not known. Only Status calls it.
 	Members func() []string
 	// Peers is the addresses of the other members' servers, in the order of their names.

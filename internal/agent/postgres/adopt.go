@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,6 +43,9 @@ func (s *Server) adopt(ctx context.Context) error {
 	if !s.opts.Adopt {
 		return fmt.Errorf("%s holds a database that Holdfast did not create; set adopt = true to take it over, or empty it", s.opts.DataDir)
 	}
+	if err := s.checkFounding(ctx); err != nil {
+		return err
+	}
 	control, err := s.controlData(ctx)
 	if err != nil {
 		return err
@@ -49,8 +53,56 @@ func (s *Server) adopt(ctx context.Context) error {
 	if state := control["Database cluster state"]; state != "shut down" || exists(s.dataPath(standbySignal)) {
 		return fmt.Errorf("only a primary that was stopped cleanly can be adopted, and %s is %q", s.opts.DataDir, state)
 	}
+	if err := s.checkUnlogged(); err != nil {
+		return err
+	}
 	s.opts.Log.Info("adopting the existing database", "data_dir", s.opts.DataDir)
 	return s.install(ctx)
+}
+
+// checkFounding keeps a database from being adopted beside the cluster's own, whose commits it may lack.
+func (s *Server) checkFounding(ctx context.Context) error {
+	record, err := s.opts.Record(ctx)
+	if err == nil && !mayFound(record) {
+		err = s.errFounded("cannot be adopted, since the cluster has a database already")
+	}
+	return err
+}
+
+// singleUser returns the arguments for a server that nobody can connect to. It has the operator's settings,
+// and room for whatever the control file says that the database may hold.
+func (s *Server) singleUser(ctx context.Context) ([]string, error) {
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return nil, err
+	}
+	path := s.serverPath("single.conf")
+	if err := s.tools.writeQuickly(path, s.usersInclude()+formatSettings(s.opts.Settings)); err != nil {
+		return nil, err
+	}
+	level := "replica"
+	if control["wal_level setting"] == "logical" {
+		level = "logical"
+	}
+	args := []string{"-D", s.opts.DataDir}
+	for _, setting := range []string{
+		"config_file=" + path, "data_directory=" + s.opts.DataDir,
+		"exit_on_error=on", "log_min_error_statement=panic", "log_statement=none", "password_encryption=scram-sha-256",
+		"wal_level=" + level, "max_prepared_transactions=" + control[sizes["max_prepared_transactions"]],
+		"synchronous_standby_names=", "default_transaction_read_only=off",
+		"hot_standby=off", "recovery_target_action=promote", // for a backup
+	} {
+		args = append(args, "-c", setting)
+	}
+	const timestamps = "track_commit_timestamp"
+	if _, chosen := s.opts.Settings[timestamps]; chosen || control[timestamps+" setting"] != "on" {
+		return args, nil
+	}
+	value, err := engine.Output(s.tools.command(ctx, "postgres", append([]string{"-C", timestamps}, args...)...))
+	if err == nil && !slices.Contains(strings.Fields(string(value)), "on") {
+		err = fmt.Errorf("%s has commit timestamps, which would be erased; set %s in agent.settings, to on or off", s.opts.DataDir, timestamps)
+	}
+	return args, err
 }
 
 // install gives a stopped primary the agent's role, without letting anyone connect.
@@ -68,19 +120,15 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 			return err
 		}
 	}
-	args := []string{"--single", "-D", s.opts.DataDir}
-	for _, setting := range []string{
-		"exit_on_error=on", "log_min_error_statement=panic", "log_statement=none", "password_encryption=scram-sha-256",
-		"wal_level=replica", "synchronous_standby_names=", "default_transaction_read_only=off",
-		"hot_standby=off", "recovery_target_action=promote", // for a backup
-	} {
-		args = append(args, "-c", setting)
+	args, err := s.singleUser(ctx)
+	if err != nil {
+		return err
 	}
-	cmd := s.tools.command(ctx, "postgres", append(args, "postgres")...)
+	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, []string{"postgres"})...)
 	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
 	if _, err := engine.Output(cmd); err != nil {
 		return err
 	}
-	return errors.Join(s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
+	return errors.Join(removeIfExists(s.dataPath(lastStartFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
 		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }

@@ -1,14 +1,84 @@
 package postgres
 
-import "errors"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
 
-// disown gives up a standby that somebody has promoted by hand. Its commits
-// cannot have been acknowledged, but its timeline could pass for a later epoch.
-func (s *Server) disown() error {
-	s.opts.Log.Warn("the standby was promoted behind the agent's back, and will be copied afresh")
-	if err := s.tools.write(s.unfinishedPath(), nil); err != nil {
-		return err
+	"holdfast/internal/cluster"
+)
+
+// A server that has been a primary without the agent has a log that no epoch accounts for. Its position may
+// outrank the cluster's, or pass for a part of it, and it may hold the only copy of what was written meanwhile.
+
+// lastStartFile is where PostgreSQL keeps its last command line. Backups leave it out.
+const lastStartFile = "postmaster.opts"
+
+// disowned is a whole database whose timeline no epoch has claimed.
+const disowned stage = "disowned"
+
+// mayFound reports whether this node can bring any database along, since no other has one of the cluster's.
+func mayFound(r cluster.Record) bool { return r.Epoch == 0 || len(r.Members) == 1 }
+
+// ranOutside reports whether somebody else was the last to start the server, and as a primary.
+func (s *Server) ranOutside() bool {
+	line, err := os.ReadFile(s.dataPath(lastStartFile))
+	return err == nil && !exists(s.dataPath(standbySignal)) && !strings.Contains(string(line), `"restart_after_crash=off"`)
+}
+
+// takeBack decides about a stopped server that ranOutside, and reports whether it counts as a database.
+func (s *Server) takeBack(ctx context.Context) (bool, error) {
+	record, err := s.opts.Record(ctx)
+	if err != nil {
+		return false, err
 	}
-	s.opts.Exited()
-	return errors.New("the standby was promoted by hand")
+	switch timelines, err := s.historyFiles(); {
+	case err != nil:
+		return false, err
+	case mayFound(record) && s.opts.Adopt:
+		return true, s.adopt(ctx)
+	case mayFound(record):
+		return true, nil
+	case !s.opts.Adopt && slices.Max(append(timelines, 1)) > record.Claimed:
+		return false, s.disown("the database was restored from a backup")
+	}
+	return false, s.errFounded("was run without the agent, and may hold writes that the cluster lacks")
+}
+
+func (s *Server) errFounded(what string) error {
+	return fmt.Errorf("%s %s; to make it the cluster's database, empty agent.dir on every node and the data directory on the others, "+
+		"and to give it up, empty it", s.opts.DataDir, what)
+}
+
+// toldToLead reports whether the agent has promoted the running server, or has begun to.
+func (s *Server) toldToLead() bool {
+	text, _ := os.ReadFile(s.serverPath("role.conf")) // a running server has one
+	return !strings.Contains(string(text), role{}.standbyNames())
+}
+
+// disown keeps a database out of elections until it has been compared with the primary's.
+func (s *Server) disown(why string) error {
+	s.opts.Log.Warn(why + ", and will be copied afresh")
+	return s.writeProgress(progress{Stage: disowned, Own: s.readProgress().Own})
+}
+
+const promotedByHand = "the standby was promoted behind the agent's back"
+
+// inspectUnfinished lets a cluster be founded on a disowned database, which may be the last one.
+func (s *Server) inspectUnfinished(ctx context.Context) (cluster.Found, error) {
+	whole := s.readProgress().Stage == disowned
+	if err := s.Stop(ctx); err != nil || !exists(s.dataPath("PG_VERSION")) || !whole && !s.opts.Adopt {
+		return cluster.Found{}, err
+	}
+	switch record, err := s.opts.Record(ctx); {
+	case err != nil || record.Epoch > 0:
+		return cluster.Found{}, err
+	case !whole:
+		return cluster.Found{}, fmt.Errorf("the agent was interrupted while it created or copied a database; if %s holds another one, which is to be adopted, delete %s",
+			s.opts.DataDir, s.unfinishedPath())
+	}
+	return cluster.Found{HasData: true}, errors.Join(s.strayServer(), s.finishData())
 }

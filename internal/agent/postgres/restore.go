@@ -33,6 +33,9 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	case !exists(s.dataPath(recoverySignal)) && s.readOverrides()["restore_command"] != "":
 		return fmt.Errorf("%s holds a backup with a restore_command, but no %s", s.opts.DataDir, recoverySignal)
 	}
+	if err := s.checkFounding(ctx); err != nil {
+		return err
+	}
 	s.opts.Log.Info("recovering the backup", "data_dir", s.opts.DataDir)
 	// A backup of a standby has this file.
 	if err := removeIfExists(s.dataPath(standbySignal)); err != nil {

@@ -112,7 +112,7 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 		return cluster.Found{}, err
 	}
 	if exists(s.unfinishedPath()) {
-		return cluster.Found{}, s.Stop(ctx)
+		return s.inspectUnfinished(ctx)
 	}
 	hasData, err := s.inspectData(ctx)
 	if err != nil {
@@ -120,10 +120,16 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 	}
 	found := cluster.Found{HasData: hasData, Instance: s.Instance()}
 	if found.Instance == "" {
-		return found, s.strayServer()
+		if err = s.strayServer(); err == nil && hasData && s.ranOutside() {
+			found.HasData, err = s.takeBack(ctx)
+		}
+		return found, err
+	}
+	if found.Primary = s.toldToLead(); !found.Primary && !exists(s.dataPath(standbySignal)) {
+		return cluster.Found{}, errors.Join(s.disown(promotedByHand), s.Stop(ctx))
 	}
 	s.closed = !s.takesConnections()
-	if found.Primary = !exists(s.dataPath(standbySignal)); found.Primary {
+	if found.Primary {
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
 			return found, err

@@ -99,7 +99,7 @@ func TestAdoptsOnlyAStoppedPrimaryAndOnlyWhenTold(t *testing.T) {
 		wantError(untold.Init(untold.ctx), "already holds a database")
 		wantError(untold.Rebuild(untold.ctx, stranger.promote(2)), "another cluster's database")
 
-		a := newNode(t, version, "a", inPlace, func(o *engine.Options) { o.Adopt = true })
+		a := newNode(t, version, "a", inPlace, adopting)
 		_, err = a.Inspect(a.ctx)
 		wantError(err, "stopped cleanly")
 		_, err = engine.Output(a.Command(a.ctx, "pg_ctl", "stop", "-D", old.DataDir))

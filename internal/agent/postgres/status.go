@@ -69,7 +69,8 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	s.mu.Unlock()
 
 	if !standby && epoch == 0 && instance == s.Instance() {
-		return status, s.disown()
+		defer s.opts.Exited()
+		return status, errors.Join(errors.New(promotedByHand), s.disown(promotedByHand))
 	}
 	if !standby && status.Flushed.LSN != s.flusher.at {
 		s.process.Hurry()

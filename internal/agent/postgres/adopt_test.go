@@ -1,0 +1,148 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+)
+
+func founding(o *engine.Options) {
+	o.Record = func(context.Context) (cluster.Record, error) { return cluster.Record{}, nil }
+}
+
+func adopting(o *engine.Options) {
+	founding(o)
+	o.Adopt = true
+}
+
+// runPlain runs the node's stopped database as an operator would, with settings that lie outside it.
+func (n *node) runPlain(settings string, statements ...string) {
+	n.t.Helper()
+	n.t.Cleanup(func() { local.KillServer(n.opts.DataDir) })
+	host, port, _ := strings.Cut(n.opts.Listen, ":")
+	_, err := engine.Output(n.Command(n.ctx, "pg_ctl", "start", "-D", n.opts.DataDir, "-l", n.DataPath("plain.log"),
+		"-o", "-k '' -c shared_buffers=16MB -h "+host+" -p "+port+" "+settings))
+	testkit.Must(n.t, err)
+	n.exec(statements...)
+	_, err = engine.Output(n.Command(n.ctx, "pg_ctl", "stop", "-D", n.opts.DataDir))
+	testkit.Must(n.t, err)
+}
+
+func (n *node) wantRefusal(words string) {
+	n.t.Helper()
+	if found, err := n.Inspect(n.ctx); err == nil || !strings.Contains(err.Error(), words) {
+		n.t.Fatalf("found %+v, %v; want an error that says %q", found, err, words)
+	}
+}
+
+func (n *node) wantFound(hasData bool) {
+	n.t.Helper()
+	if found, err := n.Inspect(n.ctx); err != nil || found.HasData != hasData {
+		n.t.Fatalf("found %+v, %v", found, err)
+	}
+}
+
+func TestAdoptionKeepsEverythingOrRefuses(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		const settings = "-c track_commit_timestamp=on -c wal_level=logical -c max_prepared_transactions=2"
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), os.Remove(a.DataPath(postgres.FormatFile))))
+		a.runPlain(settings, "create unlogged table t (id serial primary key)", "insert into t default values",
+			"select pg_create_logical_replication_slot('own', 'pgoutput')", "create table stamped as select 1 id",
+			"begin; insert into stamped values (2); prepare transaction 'open'")
+		a.opts.Adopt = true
+		a.wantRefusal("has a database already")
+		founding(a.opts)
+
+		marker := filepath.Join(a.opts.Dir, "server", "unfinished") // of a first start with another data_dir
+		testkit.Must(t, a.Write(marker, nil))
+		a.wantRefusal("delete " + marker)
+		testkit.Must(t, os.Remove(marker))
+
+		a.wantRefusal("unlogged")
+		a.runPlain(settings, "truncate t")
+		a.wantRefusal("unlogged") // its sequence
+		a.runPlain(settings, "truncate t restart identity")
+		a.wantRefusal("commit timestamps")
+
+		a.opts.Settings["track_commit_timestamp"], a.opts.Settings["wal_level"] = "on", "logical"
+		a.wantFound(true)
+		testkit.Must(t, a.Start(a.ctx))
+		a.promote(2)
+		a.want("(select count(pg_xact_commit_timestamp(xmin)) from stamped)", "1")
+		a.want("(select count(*) from pg_replication_slots where slot_name = 'own')", "1")
+		a.want("(select gid from pg_prepared_xacts)", "open")
+	})
+}
+
+func TestAServerThatRanWithoutItsAgentHasNoRank(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version)
+		testkit.Must(t, errors.Join(a.Quit(a.ctx), b.Quit(b.ctx)))
+		a.wantFound(true)
+
+		a.runPlain("", "insert into t values (7)")
+		a.wantRefusal("may hold writes that the cluster lacks")
+		adopting(a.opts)
+		a.wantFound(true)
+		testkit.Must(t, a.Start(a.ctx))
+		a.want(ids, "7")
+
+		b.runPlain("-c max_wal_senders=40", "select pg_promote()") // as a restore ends
+		b.wantFound(false)
+		b.wantFound(false)
+		founding(b.opts) // it is all that is left
+		b.wantFound(true)
+		testkit.Must(t, b.Start(b.ctx))
+		b.want("(select count(*) from t)", "0")
+	})
+}
+
+func TestANewAgentTellsItsPredecessorsPromotionFromOneByHand(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		_, b, c, _ := newTrio(t, version)
+		inspect := func(n *node) cluster.Found {
+			next, err := postgres.New(*n.opts)
+			testkit.Must(t, err)
+			defer next.Close()
+			found, err := next.Inspect(n.ctx)
+			testkit.Must(t, err)
+			return found
+		}
+		b.settle()
+		startup, err := strconv.Atoi(b.text("select pid from pg_stat_activity where backend_type = 'startup'"))
+		testkit.Must(t, errors.Join(err, syscall.Kill(startup, syscall.SIGSTOP)))
+		ctx, die := context.WithCancel(b.ctx)
+		done := make(chan error)
+		go func() {
+			_, err := b.Promote(ctx, 3, cluster.Quorum{Standbys: []string{"c"}, Need: 1})
+			done <- err
+		}()
+		testkit.Eventually(t, "the promotion is asked for", func() error {
+			_, err := os.Stat(b.DataPath("promote"))
+			return err
+		})
+		die()
+		_ = testkit.Receive(t, done)
+		found := inspect(b)
+		if testkit.Must(t, syscall.Kill(startup, syscall.SIGCONT)); !found.HasData || !found.Primary {
+			t.Errorf("a server that is being promoted is found as %+v", found)
+		}
+
+		c.exec("select pg_promote()")
+		if found := inspect(c); found.HasData {
+			t.Errorf("a server that was promoted by hand is found as %+v", found)
+		}
+	})
+}
