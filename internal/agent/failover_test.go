@@ -121,7 +121,7 @@ func TestOldAndEmptyDisksHeal(t *testing.T) {
 	testkit.Must(t, os.Rename(etcd, newEtcd))
 	restore()
 	testkit.Must(t, errors.Join(os.RemoveAll(etcd), os.Rename(newEtcd, etcd)))
-	const outvoted = `(no epoch is claimed yet|lacks votes).* is restarted.* is restarted`
+	outvoted := "its disk may be old; waiting to hear from " + primary
 	refuse(outvoted)
 	r.powerOff(victim, other)
 	restore()
