@@ -84,7 +84,7 @@ func TestAnArchiveCommandMayFinishWhenItsServerIsKilled(t *testing.T) {
 func TestANewPrimaryConfirmsNothingToAPublisherBeforeItsBarrier(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		const interval = "current_setting('wal_receiver_status_interval')"
-		a := newNode(t, version, "a", func(o *engine.Options) { o.Adopt = true })
+		a := newNode(t, version, "a", adopting)
 		old := testkit.StartPostgres(t, version)
 		_, err := testkit.Connect(t, old.DSN).Exec(a.ctx, "create subscription feed connection '' publication feed with (connect = false)")
 		testkit.Must(t, err)
