@@ -3,7 +3,7 @@
 Status: fixed
 Cases: `switchover_with_long_transaction`, K30
 
-**Found by** a reviewer of the operator's tools, a model. Beside one open report, a writer stood still for 25 of 30 s, and the switchover was then refused.
+**Found by** a review of the released product, by a model. Beside one open report, a writer stood still for 25 of 30 s, and the switchover was then refused.
 
 **Cause.** Each attempt held traffic twice as long as the last, up to 5 s, with 0.5 s between them. No hold ends a transaction that outlasts them all.
 
