@@ -24,6 +24,7 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	switch w.cancelOwed = 0; {
+	case w.wait == forNews: // it comes too late
 	case w.seat.limited() && w.pending > 0:
 		w.cancelOwed = w.began // it ends in a moment, or runs again
 	case w.seat.followed():

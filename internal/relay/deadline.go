@@ -153,6 +153,8 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		if w.schema.publishing && !r.serving() && s.noteWait(elapsed) >= r.holdLimit() {
 			s.acknowledge() // with no primary nobody is judged, and every proxy reads the next one's catalog
 		}
+	case forNews:
+		s.checkNews(elapsed)
 	case forHub:
 		s.checkSubscription(elapsed)
 	case forReplies, forRoom:

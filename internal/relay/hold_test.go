@@ -187,6 +187,25 @@ func TestNotificationsWaitForTheQuorumInOrder(t *testing.T) {
 	}
 }
 
+func TestAListenerHasEarlierNotificationsBeforeItsReadyForQuery(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	c := w.newClient()
+	w.want("listen", c.query("listen a"), "")
+	hub := c.s.listening.hub.session.backend
+	hub.pause() // what its server says is late
+	for _, s := range w.servers {
+		if s.backend == hub {
+			s.notify("a")
+		}
+	}
+	c.s.Receive(encode(&pgproto3.Query{String: "insert into t values (1)"}))
+	w.wait(time.Second)
+	w.relay.Cancel(c.s.key)
+	hub.resume()
+	w.wait(time.Second)
+	w.want("the replies", c.link.answers(), "CAZ")
+}
+
 func TestAListenerWhoseCommitOutlivesItsHubIsEnded(t *testing.T) {
 	for _, async := range []bool{false, true} {
 		w := newSimulation(t, 1, 4)

@@ -178,7 +178,7 @@ var (
 		running: "active", forInput: "idle in transaction", forReplies: "active", forRoom: "active",
 		forPrimary: "waiting for a primary", forFresh: "waiting for a replica", forBackend: "waiting for a backend",
 		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active",
-		forHub: "waiting for a backend",
+		forHub: "waiting for a backend", forNews: "active",
 	}
 )
 

@@ -32,6 +32,8 @@ type hub struct {
 	output   []byte      // from the session, not yet looked at
 	failure  *wire.Error // of the oldest request
 	sender   sender
+	round    *channel // stands for the round trip of fetchNews that is under way
+	behind   []waiter // for the next
 }
 
 type channel struct {
@@ -46,9 +48,10 @@ type channel struct {
 type listening struct {
 	hub *hub
 	// channels are collected for, so that nothing is missed while the commit of a LISTEN is on its way.
-	channels map[string]struct{}
-	kept     map[string]bool // those of them whose LISTEN has committed
-	queue    []byte
+	channels  map[string]struct{}
+	kept      map[string]bool // those of them whose LISTEN has committed
+	queue     []byte
+	askedNews bool // in this request
 }
 
 // listen runs LISTEN or UNLISTEN, which take effect at commit.
@@ -263,6 +266,7 @@ func (r *Relay) tendHubs() {
 	r.hubNews = false
 	for key, h := range r.hubs {
 		h.read()
+		h.fetchNews()
 		if len(h.channels) == 0 {
 			h.session.close()
 		}
@@ -283,7 +287,9 @@ func (h *hub) read() {
 		case wire.ReadyForQuery:
 			c, failure := h.asked[0], h.failure
 			if h.asked, h.failure = h.asked[1:], nil; c != nil {
-				c.live, c.failure = failure == nil, failure
+				if c.live, c.failure = failure == nil, failure; c == h.round {
+					h.round = nil
+				}
 				wakeAll(&c.waiting)
 			}
 		}
@@ -301,6 +307,9 @@ func (h *hub) fail() {
 	}
 	for _, s := range missing {
 		s.missNotifications()
+	}
+	if wakeAll(&h.behind); h.round != nil {
+		wakeAll(&h.round.waiting)
 	}
 	for _, w := range waiting {
 		if !w.valid() {

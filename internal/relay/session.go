@@ -309,7 +309,7 @@ func (s *Session) sync(msg []byte) {
 	case w.open, w.pending > 0:
 		s.takeStock()
 		s.endSegment()
-	case s.mayAnswer():
+	case s.mayAnswer() && s.hasNews():
 		w.pos += len(msg)
 		w.skip, w.singly = false, max(0, w.singly-1)
 		s.ready()

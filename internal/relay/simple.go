@@ -92,7 +92,7 @@ func (s *Session) endScript() {
 		s.commit(nil)
 	case w.open, w.pending > 0:
 		s.endSegment()
-	case s.mayAnswer():
+	case s.mayAnswer() && s.hasNews():
 		s.closeScript()
 		s.ready()
 	}

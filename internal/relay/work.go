@@ -28,6 +28,7 @@ const (
 	forVerdict      // the outcome of its commit
 	forTask         // an analysis or a catalog announcement
 	forHub          // its channel to be listened on
+	forNews         // its hub to have every notification
 )
 
 // work is the state of a session that is not idle. Idle sessions have none.

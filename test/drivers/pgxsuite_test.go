@@ -25,7 +25,6 @@ import (
 // knownDifferences are the tests of pgx that pass directly and may fail
 // through a proxy. docs/compatibility.md gives the reason for each.
 var knownDifferences = slices.Concat(tooLong, []string{
-	"pgx.TestConnect2CleanupAndSetupNotifications",
 	"pgconn.TestConnectProtocolVersion32",
 })
 
