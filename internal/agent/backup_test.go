@@ -50,16 +50,24 @@ func (v *vault) shell(script string) {
 	run(v.t, args[0], args[1:]...)
 }
 
-// manual returns the scripts of the manual's section on restoring.
-func manual(t *testing.T) (prepare, start string) {
+// scripts returns the first few under a heading of the manual.
+func scripts(t *testing.T, heading string, n int) (found []string) {
 	text, err := os.ReadFile("../../docs/operations.md")
 	testkit.Must(t, err)
-	_, section, _ := strings.Cut(string(text), "### Restoring a backup")
-	scripts := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, 2)
-	if len(scripts) != 2 {
-		t.Fatalf("the section has the scripts %q", scripts)
+	_, section, _ := strings.Cut(string(text), heading)
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, n) {
+		found = append(found, match[1])
 	}
-	return scripts[0][1], scripts[1][1]
+	if len(found) != n {
+		t.Fatalf("the section has the scripts %q", found)
+	}
+	return found
+}
+
+// manual returns the scripts of the manual's section on restoring a backup.
+func manual(t *testing.T) (prepare, start string) {
+	found := scripts(t, "### Restoring a backup", 2)
+	return found[0], found[1]
 }
 
 // ask is for a server that may be down.
@@ -176,6 +184,31 @@ func TestABackupIsRestoredToTheLastRowAfterAFailover(t *testing.T) {
 		v.shell("pg_ctl stop -D restored")
 		found()
 	})
+}
+
+func TestADumpIsRestoredIntoAClusterThatThenFailsOver(t *testing.T) {
+	r := newRig(t, 15, local.Options{})
+	old := startRig(t, 15, local.Options{Replicas: testkit.None})
+	r.exec("drop table t")
+	password := func(r *rig) string {
+		cfg, err := pgx.ParseConfig(r.DSN(0))
+		testkit.Must(t, err)
+		return cfg.Password
+	}
+	old.write()
+	dsn := strings.Replace(old.DSN(0), password(old), password(r), 1)
+	old.exec("alter role postgres password '" + password(r) + "'")
+	script := scripts(t, "### Restoring a dump", 1)[0]
+	newVault(t, 15).shell("export PGPASSWORD='" + password(r) + "'; OLD='" + dsn + "'; NEW='" + r.DSN(0) + "'\n" + script)
+	r.acknowledged = old.acknowledged
+	r.next.Store(old.next.Load())
+	old.Stop()
+
+	epoch, primary := r.epoch(), r.PrimaryNode(t).Name
+	r.powerOff(primary)
+	r.awaitEpochAfter(epoch)
+	r.powerOn(primary)
+	r.audit()
 }
 
 // Debian's pgBackRest knows no later release than 15.

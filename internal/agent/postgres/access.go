@@ -2,27 +2,73 @@ package postgres
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/netip"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/engine"
 )
 
-// A script that tightens every role or database takes the agents' logins with it, on all nodes at once. Their
+// A script that tightens every role or database, or the dump of another cluster, takes the agents' logins with it, on all nodes at once. Their
 // open sessions hide that until a promotion needs a new one. So the primary's agent undoes it, while it still can.
 
 const (
 	barredRole     = `exists (select from pg_authid where rolname = session_user and (not rolcanlogin or rolvaliduntil < 'infinity'))`
 	barredDatabase = `exists (select from pg_database where datname = current_database() and not datallowconn)`
 	lockedOut      = `(` + barredRole + ` or ` + barredDatabase + `)`
+	ownVerifier    = `(select coalesce(rolpassword, '') from pg_authid where rolname = session_user)`
 
 	// It runs within Status, so it waits for no disk and no standby.
-	unbar = `set local synchronous_commit = off; set local lock_timeout = 10;
-alter role ` + engine.AgentRole + ` login valid until 'infinity';
-update pg_database set datallowconn = true where datname = current_database() and not datallowconn`
+	unbar = `set local synchronous_commit = off; set local lock_timeout = 10; set local log_min_error_statement = panic;
+update pg_database set datallowconn = true where datname = current_database() and not datallowconn;
+alter role ` + engine.AgentRole + ` login valid until 'infinity' password `
+
+	wrongPassword = "28P01"
 )
 
+// rescueAddress is one that only the agent connects from, and only once its password has been refused.
+// The primary may have been lost before it could undo that, and its successor has to be promoted first.
+var rescueAddress = netip.AddrFrom4([4]byte{127, 104, 102, 2})
+
+func (s *Server) rescueRules() []string {
+	if _, err := s.authority(); err != nil {
+		return nil
+	}
+	return []string{"hostssl all,replication " + engine.AgentRole + " " + rescueAddress.String() + "/32 cert"}
+}
+
+// rescueConfig logs in to this server by a certificate. It is nil if the server would take none.
+func (s *Server) rescueConfig() *pgx.ConnConfig {
+	authority, err := s.authority()
+	if server, _ := netip.ParseAddrPort(reachable(s.opts.Listen)); err != nil || server.Addr().Is6() {
+		return nil
+	}
+	config := s.Admin()
+	config.DialFunc = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(rescueAddress, 0))}).DialContext
+	config.TLSConfig = &tls.Config{
+		InsecureSkipVerify: true, //nolint:gosec // it is on this host, where the usual login has no TLS at all
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			cert, der, err := authority.Issue(engine.AgentRole, time.Hour)
+			if err != nil {
+				return nil, err
+			}
+			key, err := x509.ParseECPrivateKey(der)
+			return &tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: key}, err
+		},
+	}
+	return config
+}
+
 func (s *Server) restoreLogin(ctx context.Context) {
-	if err := s.status.exec(ctx, unbar); err != nil {
+	verifier, err := quickVerifier(s.opts.AgentPassword)
+	if err == nil {
+		err = s.status.exec(ctx, unbar+literal(verifier))
+	}
+	if err != nil {
 		s.opts.Log.Debug("cannot restore the agents' login", "error", err)
 		return
 	}

@@ -113,7 +113,7 @@ func (s *Server) Brake(quorum cluster.Quorum, delay time.Duration) {
 // Barrier implements engine.Engine.
 func (s *Server) Barrier(ctx context.Context) error {
 	s.raiseWhileHushed(ctx)
-	own := session{config: s.admin, spares: s.spares}
+	own := session{config: s.admin, rescue: s.rescue, spares: s.spares}
 	defer own.close()
 	err := own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		_, err := pgservices.Confirm(ctx, conn.PgConn(), emptyCommit)

@@ -33,6 +33,7 @@ type Server struct {
 	tools   tools
 	process *engine.Process
 	admin   *pgx.ConnConfig
+	rescue  *pgx.ConnConfig // see rescueConfig
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status session
@@ -89,6 +90,8 @@ func New(opts engine.Options) (*Server, error) {
 		return nil, err
 	}
 	s.ops.config, s.status.config, s.archive.conn.config = s.admin, s.admin, s.admin
+	s.rescue = s.rescueConfig()
+	s.ops.rescue, s.status.rescue = s.rescue, s.rescue
 	s.spares = make(chan *pgx.Conn, spareSessions)
 	s.ops.spares = s.spares
 	return s, s.prepareDirs()

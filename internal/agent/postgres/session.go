@@ -53,9 +53,20 @@ func (s *Server) toolSource(addr string) string {
 
 // replicate opens a replication connection, which max_connections does not limit.
 func (s *Server) replicate(ctx context.Context) (*pgconn.PgConn, error) {
-	config := s.admin.Config.Copy()
-	config.RuntimeParams["replication"] = "true"
-	return pgconn.ConnectConfig(ctx, config)
+	return logIn(s.admin, s.rescue, func(login *pgx.ConnConfig) (*pgconn.PgConn, error) {
+		config := login.Config.Copy()
+		config.RuntimeParams["replication"] = "true"
+		return pgconn.ConnectConfig(ctx, config)
+	})
+}
+
+// logIn takes the second way, if there is one, when the password is refused.
+func logIn[Conn any](usual, rescue *pgx.ConnConfig, open func(*pgx.ConnConfig) (Conn, error)) (Conn, error) {
+	conn, err := open(usual)
+	if rescue != nil && hasCode(err, wrongPassword) {
+		return open(rescue)
+	}
+	return conn, err
 }
 
 func (s *Server) hasTLS() bool { return s.opts.CertFile != "" && !isOff(s.opts.Settings["ssl"]) }
@@ -78,6 +89,7 @@ func isOff(value string) bool {
 // standbys would make that commit visible.
 type session struct {
 	config *pgx.ConnConfig
+	rescue *pgx.ConnConfig // see logIn
 	conn   *pgx.Conn
 	spares chan *pgx.Conn // if any: open ones, which are taken before a login is tried
 }
@@ -93,7 +105,7 @@ func (s *session) use(ctx context.Context, work func(context.Context, *pgx.Conn)
 		}
 		fresh := s.conn == nil
 		if fresh {
-			conn, err := connect(ctx, s.config)
+			conn, err := logIn(s.config, s.rescue, func(config *pgx.ConnConfig) (*pgx.Conn, error) { return connect(ctx, config) })
 			if err != nil {
 				return err
 			}

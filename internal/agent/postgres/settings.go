@@ -185,10 +185,8 @@ func (s *Server) configure(ctx context.Context, r role) error {
 }
 
 func (s *Server) hba() string {
-	lines := []string{
-		"# Written by the agent at every start of the server.",
-		"host all,replication " + engine.AgentRole + " all scram-sha-256",
-	}
+	lines := append([]string{"# Written by the agent at every start of the server."}, s.rescueRules()...)
+	lines = append(lines, "host all,replication "+engine.AgentRole+" all scram-sha-256")
 	lines = append(lines, s.aroundRules(s.opts.HBA)...)
 	// md5 means SCRAM for every role that has a SCRAM verifier.
 	return strings.Join(append(lines, "local all all peer", "host all,replication all all md5", ""), "\n")

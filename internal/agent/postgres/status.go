@@ -30,7 +30,7 @@ select pg_is_in_recovery(),
          then exists (select from pg_stat_activity where wait_event in ('RecoveryApplyDelay', 'RecoveryPause')) else false end,
        case when pg_is_in_recovery() then false else pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() end,
        pg_conf_load_time(), current_setting('archive_mode'), pg_size_bytes(current_setting('wal_segment_size')),
-       exists (select from pg_subscription), ` + lockedOut + `
+       exists (select from pg_subscription), ` + lockedOut + `, ` + ownVerifier + `
   from (select) one left join pg_stat_wal_receiver r on true`
 
 // Status implements engine.Engine.
@@ -41,11 +41,11 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	}
 	instance := s.Instance()
 	var standby, paused, unflushed, subscribed, barred bool
-	var flushed, replayed string
+	var flushed, replayed, verifier string
 	var loaded time.Time
 	var archiving archiving
 	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
-		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &subscribed, &barred); err != nil {
+		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &subscribed, &barred, &verifier); err != nil {
 		s.process.Hurry()
 		s.restoreDatabase(err)
 		return status, err
@@ -78,7 +78,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	if !standby {
 		status.Flushed.Epoch, status.Flushing = epoch, s.awaitsFlush(status.Flushed.LSN, unflushed)
 	}
-	if barred && !standby {
+	if !standby && (barred || !verifies(verifier, s.opts.AgentPassword)) {
 		s.restoreLogin(ctx)
 	}
 	if !paused || s.unpausedAt.IsZero() {

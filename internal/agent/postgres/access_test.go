@@ -1,0 +1,40 @@
+package postgres_test
+
+import (
+	"errors"
+	"testing"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+	"holdfast/internal/testkit"
+)
+
+func TestAStandbyIsPromotedThoughTheAgentsPasswordHasChanged(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		identity, err := control.NewIdentity("0123456789abcdef")
+		testkit.Must(t, err)
+		a, b := newPair(t, version, func(o *engine.Options) {
+			o.CertFile, o.KeyFile, err = identity.WriteFiles(o.Dir)
+			testkit.Must(t, err)
+		})
+		a.exec("alter role holdfast_agent password 'that of another cluster'")
+		b.await("(select rolpassword like 'SCRAM-SHA-256$4096:%' from pg_authid where rolname = 'holdfast_agent')")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), b.Stop(b.ctx), b.Start(b.ctx)))
+		b.wantObstacle("authentication failed")
+
+		b.settle()
+		_, err = b.Promote(b.ctx, 3, cluster.Quorum{})
+		testkit.Must(t, err)
+		testkit.Must(t, b.Barrier(b.ctx))
+		testkit.Eventually(t, "the password works again", func() error {
+			_, err := b.Status(b.ctx)
+			conn, refusal := postgres.Connect(b.ctx, b.Admin())
+			if refusal == nil {
+				conn.Close(b.ctx)
+			}
+			return errors.Join(err, refusal)
+		})
+	})
+}
