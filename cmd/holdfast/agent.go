@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// handOverTimeout is how long a primary that is told to stop waits for running transactions.
 	handOverTimeout = 10 * time.Second
 	dryRunTimeout   = 15 * time.Second
+	// listensVariable tells a dry run which addresses the agent that it is to replace will give up.
+	listensVariable = "HOLDFAST_AGENT_LISTENS"
 )
 
 func init() {
@@ -52,6 +55,7 @@ Signals:
 }
 
 func runAgent(ctx context.Context, path string) error {
+	signal.Ignore(syscall.SIGHUP) // until there is something to reload
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGUSR2)
 	binary, err := exec.LookPath(os.Args[0]) // by name, so that a link may be turned to a new release
@@ -79,21 +83,24 @@ func runAgent(ctx context.Context, path string) error {
 		a.SetBackends(f.Backends)
 		return nil
 	})
-	go func() { stop(awaitStop(ctx, signals, a, binary, logger)) }()
+	go func() {
+		stop(awaitStop(ctx, signals, a, func() error { return tryBinary(ctx, binary, cfg.Listens()) }, logger))
+	}()
 
 	err = a.Run(ctx)
 	if errors.Is(err, agent.ErrRestart) {
 		logger.Info("starting again; the server keeps running", "reason", err)
+		signal.Ignore(syscall.SIGHUP, syscall.SIGUSR2) // which lasts through the exec, unlike a handler
 		return syscall.Exec(binary, os.Args, os.Environ())
 	}
 	return err
 }
 
 // awaitStop returns the cause with which the agent is to end.
-func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, binary string, logger *slog.Logger) error {
+func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, tryRestart func() error, logger *slog.Logger) error {
 	received := <-signals
 	for ; received == syscall.SIGUSR2; received = <-signals {
-		err := tryBinary(ctx, binary)
+		err := tryRestart()
 		if err == nil {
 			return agent.ErrRestart
 		}
@@ -116,10 +123,12 @@ func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, bina
 }
 
 // tryBinary has the installed binary judge the file, since it is the one that must start from it.
-func tryBinary(ctx context.Context, binary string) error {
+func tryBinary(ctx context.Context, binary string, listens []string) error {
 	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
 	defer cancel()
-	_, err := engine.Output(exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], []string{"--dry-run"})...))
+	cmd := exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], []string{"--dry-run"})...)
+	cmd.Env = append(os.Environ(), listensVariable+"="+strings.Join(listens, " "))
+	_, err := engine.Output(cmd)
 	return err
 }
 
@@ -135,7 +144,12 @@ func checkAgent(path string) error {
 	if _, err := f.Self(); err != nil {
 		return err
 	}
-	return agentConfig(f).Check()
+	cfg := agentConfig(f)
+	held, replaces := os.LookupEnv(listensVariable)
+	if err := cfg.Check(); err != nil || !replaces {
+		return err
+	}
+	return cfg.CheckListens(strings.Fields(held))
 }
 
 func agentConfig(f *config.File) agent.Config {

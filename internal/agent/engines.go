@@ -3,6 +3,9 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"net"
+	"slices"
+	"strings"
 
 	"holdfast/internal/agent/builtin"
 	"holdfast/internal/agent/engine"
@@ -33,8 +36,36 @@ func (a *Agent) newEngine(opts engine.Options) (engine.Engine, server.Database, 
 
 // Check is Validate, and also whether this host could run the server.
 func (c Config) Check() error {
-	if err := c.Validate(); err != nil || c.WithDefaults().Engine != EnginePostgres {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	if _, err := c.Etcd.clientTLS(); err != nil || c.WithDefaults().Engine != EnginePostgres {
 		return err
 	}
 	return errors.Join(postgres.CheckSettings(c.Settings), postgres.CheckPrograms(c.PGBin, c.WithDefaults().RunAs, c.Settings))
+}
+
+// Listens returns the addresses on which the agent's own process listens.
+func (c Config) Listens() []string {
+	self := c.self()
+	if self.embedsEtcd() {
+		return []string{c.listenAddr(self.AgentAddr), c.listenAddr(self.EtcdPeerAddr), c.listenAddr(self.EtcdClientAddr)}
+	}
+	return []string{c.listenAddr(self.AgentAddr)}
+}
+
+// CheckListens tries those addresses, for an agent that is to take the place of one that has these.
+func (c Config) CheckListens(held []string) error {
+	for _, addr := range c.Listens() {
+		host, port, _ := net.SplitHostPort(addr) // checked by Validate
+		if slices.ContainsFunc(held, func(own string) bool { return strings.HasSuffix(own, ":"+port) }) {
+			addr = net.JoinHostPort(host, "0") // only the host can be tried
+		}
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return err
+		}
+		listener.Close()
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -22,11 +23,8 @@ const rereadInterval = time.Second
 func (a *Agent) openStore(ctx context.Context) (err error) {
 	own := a.cfg.Etcd
 	config := store.Config{Cluster: a.cfg.Cluster, Endpoints: own.Endpoints, Username: own.Username, Password: own.Password}
-	if own.CAFile != "" || own.CertFile != "" || slices.ContainsFunc(own.Endpoints, func(e string) bool { return strings.HasPrefix(e, "https:") }) {
-		files := transport.TLSInfo{TrustedCAFile: own.CAFile, CertFile: own.CertFile, KeyFile: own.KeyFile}
-		if config.TLS, err = files.ClientConfig(); err != nil {
-			return err
-		}
+	if config.TLS, err = own.clientTLS(); err != nil {
+		return err
 	}
 	self := a.cfg.self()
 	var members []store.Peer
@@ -53,6 +51,14 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 		}, a.store)
 	}
 	return nil
+}
+
+// clientTLS is nil for an etcd that needs none.
+func (e Etcd) clientTLS() (config *tls.Config, err error) {
+	if e.CAFile != "" || e.CertFile != "" || slices.ContainsFunc(e.Endpoints, func(url string) bool { return strings.HasPrefix(url, "https:") }) {
+		config, err = transport.TLSInfo{TrustedCAFile: e.CAFile, CertFile: e.CertFile, KeyFile: e.KeyFile}.ClientConfig()
+	}
+	return config, err
 }
 
 // useRecord passes on what the rules have learnt. They also ask the configured nodes that the record has never heard of.
