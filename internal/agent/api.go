@@ -15,6 +15,7 @@ import (
 	"holdfast/internal/control/server"
 	"holdfast/internal/httpjson"
 	"holdfast/internal/login"
+	"holdfast/internal/wait"
 )
 
 // The agents' own protocol. The number is its version.
@@ -68,14 +69,24 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 }
 
 func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error) {
+	primary := a.published.snapshot()
+	// Standbys take a moment to come back after a change of primary.
+	for began := time.Now(); time.Since(began) < 3*a.cfg.FailureTimeout; primary = a.published.snapshot() {
+		if trial := primary.Record; !errors.Is(trial.Remove(name, primary.Admitted), cluster.ErrTooFewLeft) || wait.Sleep(ctx, awaitPause) != nil {
+			break
+		}
+	}
+	if !primary.Serving {
+		return primary.Record, errors.New("the cluster has no primary now")
+	}
 	record, err := a.store.Update(ctx, func(r *cluster.Record) bool {
 		member, _ := r.Member(name)
-		return !member.Leaving && r.Remove(name) == nil
+		return !member.Leaving && r.Remove(name, primary.Admitted) == nil
 	})
 	if member, _ := record.Member(name); err != nil || member.Leaving || slices.Contains(record.Removed, name) {
 		return record, err
 	}
-	return record, record.Remove(name) // says why not
+	return record, record.Remove(name, primary.Admitted) // says why not
 }
 
 func handle[Reply any](mux *http.ServeMux, path string, answer func(context.Context, request) (Reply, error)) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"holdfast/internal/cluster"
@@ -92,16 +91,20 @@ func (c *Client) Record(ctx context.Context) (cluster.Record, error) {
 // Switchover hands the primary's role to a standby: the named one, or any if
 // to is empty. Running transactions get the timeout to finish.
 func (c *Client) Switchover(ctx context.Context, to string, timeout time.Duration) (done cluster.Failover, err error) {
+	err = c.callPrimary(ctx, switchoverPath, &request{Member: to, Timeout: timeout}, &done)
+	return done, err
+}
+
+func (c *Client) callPrimary(ctx context.Context, path string, body *request, reply any) error {
 	record, err := c.Record(ctx)
 	if err != nil {
-		return done, err
+		return err
 	}
 	primary, ok := record.Member(record.Primary)
 	if !ok {
-		return done, errors.New("the cluster has no primary")
+		return errors.New("the cluster has no primary")
 	}
-	err = c.call(ctx, primary.AgentAddr, switchoverPath, &request{Member: to, Timeout: timeout}, &done)
-	return done, err
+	return c.call(ctx, primary.AgentAddr, path, body, reply)
 }
 
 // AcceptLoss lets a primary that Patroni was forced to promote serve.
@@ -112,18 +115,29 @@ func (c *Client) AcceptLoss(ctx context.Context) error {
 
 // Remove takes a standby out of the cluster, and waits until no quorum counts on it.
 func (c *Client) Remove(ctx context.Context, name string) error {
-	if _, err := c.callAny(ctx, removePath, name); err != nil {
+	if err := c.callPrimary(ctx, removePath, &request{Member: name}, new(cluster.Record)); err != nil {
 		return err
 	}
-	return c.await(ctx, func(r cluster.Record) bool { return slices.Contains(r.Removed, name) })
+	var member cluster.Member
+	err := c.await(ctx, func(r cluster.Record) bool {
+		member, _ = r.Member(name)
+		return !member.Leaving
+	})
+	if err == nil && member.Name != "" {
+		err = fmt.Errorf("%s has been added again meanwhile", name)
+	}
+	return err
 }
 
-// Add lets the named agent join even if it was once removed, and waits until it votes.
+// Add lets the named agent join even if it is leaving or was removed, and waits until it votes.
 func (c *Client) Add(ctx context.Context, name string) error {
 	if _, err := c.callAny(ctx, readmitPath, name); err != nil {
 		return err
 	}
-	return c.await(ctx, func(r cluster.Record) bool { return r.Next == nil && r.Votes(name) })
+	return c.await(ctx, func(r cluster.Record) bool {
+		member, _ := r.Member(name)
+		return r.Next == nil && r.Votes(name) && !member.Leaving
+	})
 }
 
 func (c *Client) await(ctx context.Context, done func(cluster.Record) bool) error {

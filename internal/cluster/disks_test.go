@@ -245,10 +245,13 @@ func TestARemovalIsTakenBack(t *testing.T) {
 	live, dead := standbys[0].member.Name, standbys[1].member.Name
 	standbys[1].powerOff()
 	w.run(2 * time.Second)
+	if record := w.record; record.Remove(live, w.primary().node.Snapshot().Admitted) == nil {
+		t.Error("a removal is accepted that would leave no standby to commit with")
+	}
 	for _, change := range []cluster.Change{
-		func(r *cluster.Record) bool { return r.Remove(live) == nil },
+		func(r *cluster.Record) bool { return r.Remove(live, r.Voters) == nil },
 		func(r *cluster.Record) bool { return r.Readmit(live) },
-		func(r *cluster.Record) bool { return r.Remove(dead) == nil },
+		func(r *cluster.Record) bool { return r.Remove(dead, []string{live}) == nil },
 	} {
 		w.change(change)
 		w.run(2 * time.Second)

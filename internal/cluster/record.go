@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -93,9 +94,16 @@ func (r Record) Member(name string) (Member, bool) {
 	return r.Members[i], true
 }
 
-// Remove marks a standby as leaving. The primary then takes it out of the quorum.
-func (r *Record) Remove(name string) error {
+// ErrTooFewLeft refuses a removal.
+var ErrTooFewLeft = errors.New("too few of the other standbys are up to commit without it; bring them back, or remove them first")
+
+// Remove marks a standby as leaving, if the rest can commit with the standbys that are up. The primary then takes it out of the quorum.
+func (r *Record) Remove(name string, up []string) error {
 	member, ok := r.Member(name)
+	rest := slices.DeleteFunc(without(r.Voters, name), func(voter string) bool {
+		other, _ := r.Member(voter)
+		return other.Leaving
+	})
 	switch {
 	case !ok:
 		return fmt.Errorf("the cluster has no member %q", name)
@@ -103,6 +111,8 @@ func (r *Record) Remove(name string) error {
 		return fmt.Errorf("the cluster has no primary now")
 	case name == r.Primary:
 		return fmt.Errorf("%s is the primary; switch over to another member first", name)
+	case r.Votes(name) && !commitQuorum(rest, r.Primary).met(func(voter string) bool { return slices.Contains(up, voter) }):
+		return ErrTooFewLeft
 	}
 	member.Leaving = true
 	r.put(member)

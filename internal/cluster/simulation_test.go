@@ -113,7 +113,7 @@ var faults = []fault{
 	}},
 	{"remove", func(w *world, h *host) func() {
 		if !slices.ContainsFunc(w.hosts, func(o *host) bool { return o.forgot }) {
-			w.change(func(r *cluster.Record) bool { return r.Remove(h.member.Name) == nil })
+			w.change(func(r *cluster.Record) bool { return r.Remove(h.member.Name, r.Voters) == nil })
 		}
 		return nil
 	}},
