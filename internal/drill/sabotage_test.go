@@ -97,6 +97,16 @@ func rerun(word string) misdeed {
 	})
 }
 
+// jumpAgain repeats a transaction's setval. That shows only if another session draws after each of the
+// two, so it waits for both draws, unless the traffic has ended. A jump goes to a multiple of 2^24.
+var jumpAgain = on("COMMIT", true, func(query string, earlier []string) string {
+	const awaitDraw = "DO $$ BEGIN FOR i IN 1..200 LOOP EXIT WHEN (SELECT last_value % (1 << 24) > 0 FROM drill_setval_0); PERFORM pg_sleep(0.01); END LOOP; END $$"
+	if all := strings.Join(earlier, "; "); strings.Contains(all, "setval('") {
+		return "ROLLBACK; " + awaitDraw + "; COMMIT; " + all + "; " + awaitDraw + "; COMMIT"
+	}
+	return query
+})
+
 const raise40001 = "DO $$ BEGIN RAISE SQLSTATE '40001'; END $$"
 
 func smallLoad(dsns ...string) drill.Load {
@@ -187,7 +197,7 @@ func TestEachHazardCatchesItsMisdeed(t *testing.T) {
 		{history.Locks, rerun("UPDATE drill_jobs"), "P4"},
 		{history.Isolation, rerun("transaction_isolation')"), "P4"},
 		{history.Sequences, on("SELECT nextval", false, becomes("SELECT last_value FROM drill_sequences_0")), "P3"},
-		{history.Setval, rerun("setval"), "P3"},
+		{history.Setval, jumpAgain, "P3"},
 	} {
 		database := fmt.Sprint("case", i)
 		_, err := admin.Exec(testkit.Context(t), "CREATE DATABASE "+database)

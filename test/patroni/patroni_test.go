@@ -195,6 +195,13 @@ func TestRestartedPrimaryShowsNothingUnreplicated(t *testing.T) {
 	<-written
 
 	got := answer(ctx, reader, read)
+	testkit.Eventually(t, "the server to finish its crash recovery", func() error {
+		conn, err := pgx.Connect(ctx, primary.URL.String())
+		if err == nil {
+			err = conn.Close(ctx)
+		}
+		return err
+	})
 	if direct := answer(ctx, testkit.Connect(t, primary.URL.String()), read); got != "57P03" || direct != "1" {
 		t.Errorf("the proxy answered %s, and the server itself %s", got, direct)
 	}
