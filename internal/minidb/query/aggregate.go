@@ -15,8 +15,8 @@ import (
 type grouping struct {
 	active     bool
 	aggregates []*aggregate
-	bare       []place  // columns read outside aggregates and grouped expressions
-	computed   []string // the grouped expressions that are not just columns, deparsed
+	bare       []place    // columns read outside aggregates and grouped expressions
+	computed   []*pg.Node // the grouped expressions that are not just columns
 }
 
 type aggregate struct {
@@ -46,7 +46,7 @@ func (g *grouping) expect(items, targets []*pg.Node, sc *scope) {
 			}
 		}
 		if item.GetColumnRef() == nil && item.GetGroupingSet() == nil {
-			g.computed = append(g.computed, deparse(item))
+			g.computed = append(g.computed, item)
 		}
 	}
 }
@@ -59,7 +59,7 @@ func (sc *scope) isColumn(n *pg.Node) (found bool) {
 }
 
 func (g *grouping) covers(n *pg.Node) bool {
-	return g.computed != nil && slices.Contains(g.computed, deparse(n))
+	return slices.ContainsFunc(g.computed, func(grouped *pg.Node) bool { return sameExpression(grouped, n) })
 }
 
 var aggregateNames = []string{"count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "string_agg", "array_agg"}
@@ -208,7 +208,9 @@ func (c *compiler) group(n *pg.SelectStmt, s *selection, rows func(*frame, func(
 		} else if i >= 0 {
 			item = s.outputs[i].node
 		}
+		before := c.volatileCalls
 		keys = append(keys, output{expr: c.resolved(c.within("GROUP BY", item, sc))})
+		sqlerr.RefuseIf(c.volatileCalls > before, "GROUP BY on a volatile function") // the select list would call it again
 	}
 	sc.requireGrouped(keys)
 

@@ -117,7 +117,9 @@ func (c *compiler) function(name string, args ...*expr) *expr {
 		}
 		return best.body(f.Context, values)
 	}, args...)
-	e.varies = max(e.varies, best.varies)
+	if e.varies = max(e.varies, best.varies); best.varies == always {
+		c.volatileCalls++
+	}
 	return c.mayFail(e).named(name)
 }
 

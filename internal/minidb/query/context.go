@@ -115,23 +115,6 @@ func Parse(text string) []*pg.RawStmt {
 	return tree.Stmts
 }
 
-// deparse gives an expression as the text of a SELECT, which is how the
-// catalog keeps it and how two expressions are compared.
-func deparse(n *pg.Node) string {
-	tree, _ := pg.Parse("select") // cannot fail
-	tree.Stmts[0].Stmt.GetSelectStmt().TargetList = []*pg.Node{pg.MakeResTargetNodeWithVal(n, 0)}
-	text, err := pg.Deparse(tree)
-	if err != nil {
-		sqlerr.Raise("XX000", "%v", err)
-	}
-	return text
-}
-
-// reparse is the inverse of deparse.
-func reparse(text string) *pg.Node {
-	return Parse(text)[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val
-}
-
 // RefuseNode raises the error for a kind of statement or expression outside the subset.
 func RefuseNode(n *pg.Node) {
 	message := n.ProtoReflect()

@@ -27,9 +27,17 @@ func newCopyReader(options []*pg.Node) *copyReader {
 	given := map[string]string{"format": "text"}
 	for _, item := range options {
 		option := item.GetDefElem()
-		given[option.Defname] = option.Arg.GetString_().GetSval()
-		if option.Arg == nil || option.Arg.GetBoolean().GetBoolval() || option.Arg.GetInteger().GetIval() == 1 {
+		switch arg := option.Arg.GetNode().(type) {
+		case nil:
 			given[option.Defname] = "on"
+		case *pg.Node_String_:
+			given[option.Defname] = arg.String_.Sval
+		case *pg.Node_Boolean:
+			given[option.Defname] = strconv.FormatBool(arg.Boolean.Boolval)
+		case *pg.Node_Integer:
+			given[option.Defname] = strconv.Itoa(int(arg.Integer.Ival))
+		default:
+			panic(sqlerr.Unsupported("this value of the COPY option %s", option.Defname))
 		}
 	}
 	r := &copyReader{format: given["format"], delimiter: "\t", null: `\N`}
@@ -46,7 +54,9 @@ func newCopyReader(options []*pg.Node) *copyReader {
 		case "null":
 			r.null = text
 		case "header":
-			r.header, _ = value.ParseBool(text)
+			var ok bool
+			r.header, ok = value.ParseBool(text)
+			sqlerr.RefuseIf(!ok, "the COPY option header "+text)
 		default:
 			panic(sqlerr.Unsupported("the COPY option %s", name))
 		}
@@ -116,14 +126,18 @@ func (r *copyReader) textRow() (fields [][]byte) {
 				raiseBadCopy("unterminated CSV quoted field")
 			}
 		}
-		switch last := i >= len(line) || line[i] == '\n' || line[i] == '\r' && len(line) == i+2; {
+		switch last := i >= len(line) || line[i] == '\n' || string(line[i:min(i+2, len(line))]) == "\r\n"; {
 		case i < len(line) && csv && line[i] == '"':
 			quoted = !quoted
 		case quoted:
 		case last:
 			return append(fields, r.field(line[start:min(i, len(line))]))
+		case line[i] == '\r':
+			panic(sqlerr.Unsupported("a carriage return in COPY data that is not quoted and has no line feed"))
 		case line[i] == '\\' && !csv:
-			i++
+			if i++; i < len(line) && line[i] == '.' {
+				raiseBadCopy("end-of-copy marker corrupt")
+			}
 		case line[i] == r.delimiter[0]:
 			fields, start = append(fields, r.field(line[start:i])), i+1
 		}

@@ -244,7 +244,12 @@ func (c *Context) drop(n *pg.DropStmt, kind string) {
 		case owner != nil:
 			owner = c.LockTable(&pg.RangeVar{Relname: owner.Name}, 0)
 			def := editable(owner)
-			def.Indexes = slices.DeleteFunc(def.Indexes, func(index store.Index) bool { return index.Name == v.Relname })
+			def.Indexes = slices.DeleteFunc(def.Indexes, func(index store.Index) bool {
+				if index.Name == v.Relname && (index.Primary || index.Constraint) {
+					sqlerr.Raise("2BP01", "cannot drop index %s because a constraint on table %s requires it", index.Name, def.Name)
+				}
+				return index.Name == v.Relname
+			})
 			c.rewrite(owner, def)
 		case slices.ContainsFunc(c.Txn.Relations(), func(table *store.Relation) bool { return slices.Contains(table.Advances, r.OID) }):
 			sqlerr.Raise("2BP01", "cannot drop sequence %s because other objects depend on it", r.Name)

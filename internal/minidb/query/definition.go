@@ -45,7 +45,7 @@ func (c *Context) number(def *store.Definition, column *store.Column, options []
 	name := freshName(c.nameTaken, def.Name, column.Name, "seq")
 	c.createSequence(name, column.Type, def.OID, options)
 	next := pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode("nextval")}, []*pg.Node{pg.MakeAConstStrNode(QuoteIdentifier(name), 0)}, 0)
-	column.NotNull, column.Default = true, deparse(next)
+	column.NotNull, column.Default = true, encode(next)
 }
 
 func (c *Context) createSequence(name string, t value.Type, owner uint32, options []*pg.Node) {
@@ -86,7 +86,7 @@ func (c *Context) addConstraint(def *store.Definition, n *pg.Constraint, columnN
 	case pg.ConstrType_CONSTR_NOTNULL:
 		column.NotNull = true
 	case pg.ConstrType_CONSTR_DEFAULT:
-		column.Default = deparse(n.RawExpr)
+		column.Default = encode(n.RawExpr)
 	case pg.ConstrType_CONSTR_IDENTITY:
 		c.number(def, column, n.Options)
 		column.Always = n.GeneratedWhen == "a"
@@ -95,9 +95,9 @@ func (c *Context) addConstraint(def *store.Definition, n *pg.Constraint, columnN
 			return slices.ContainsFunc(def.Checks, func(check store.Check) bool { return check.Name == name })
 		}
 		name := cmp.Or(n.Conname, freshName(taken, slices.Concat([]string{def.Name}, keys, []string{"check"})...))
-		def.Checks = append(def.Checks, store.Check{Name: name, Condition: deparse(n.RawExpr)})
+		def.Checks = append(def.Checks, store.Check{Name: name, Condition: encode(n.RawExpr)})
 	case pg.ConstrType_CONSTR_UNIQUE:
-		c.addIndex(def, store.Index{Name: n.Conname, Unique: true}, keys, "key")
+		c.addIndex(def, store.Index{Name: n.Conname, Unique: true, Constraint: true}, keys, "key")
 	case pg.ConstrType_CONSTR_PRIMARY:
 		if slices.ContainsFunc(def.Indexes, func(index store.Index) bool { return index.Primary }) {
 			sqlerr.Raise("42P16", `multiple primary keys for table "%s" are not allowed`, def.Name)

@@ -32,6 +32,7 @@ type expr struct {
 	weakName   bool       // a cast or a CASE around it would not keep its name
 	place      *place     // if it is just a column of this query
 	param      int        // if it is just a parameter, its number
+	literal    *pg.String // if it is just a string, its place in the tree
 	equalities []equality // that must hold for it to be true
 }
 
@@ -200,7 +201,9 @@ func literal(n *pg.A_Const) *expr {
 	case *pg.A_Const_Boolval:
 		return constant(value.Bool, value.Boolean(v.Boolval.Boolval))
 	case *pg.A_Const_Sval:
-		return constant(value.Unknown, value.String(v.Sval.Sval))
+		e := constant(value.Unknown, value.String(v.Sval.Sval))
+		e.literal = v.Sval
+		return e
 	}
 	sqlerr.RefuseIf(!n.Isnull, "bit strings")
 	return constant(value.Unknown, value.Null)
@@ -233,6 +236,9 @@ func (c *compiler) coerce(e *expr, to value.Type, how value.Coercion) *expr {
 		v := e.eval(nil)
 		if v.Valid {
 			v = to.Parse(c, v.S)
+		}
+		if c.stored && e.literal != nil && (to.IsTime() || to.Element().IsTime()) {
+			e.literal.Sval = to.Format(c, v)
 		}
 		return constant(to, v)
 	case e.Type == value.Unknown:

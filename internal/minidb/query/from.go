@@ -37,8 +37,7 @@ func visitRows(rows [][]value.Value, visit visitor) bool {
 }
 
 func (q *query) asSource(name string) *source {
-	return &source{name: name, columns: q.columns, steady: !q.correlated,
-		scan: func(f *frame, visit visitor) bool { return visitRows(q.rows(f, noLimit), visit) }}
+	return &source{name: name, columns: q.columns, steady: !q.correlated, scan: q.each}
 }
 
 func tableSource(r *store.Relation) *source {

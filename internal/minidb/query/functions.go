@@ -45,6 +45,7 @@ func defineNumberFunctions() {
 	} {
 		pure(name+"(float8) float8", func(a arguments) value.Value { return value.Float(fn(a[0].Float())) })
 	}
+	pure("abs(float4) float4", func(a arguments) value.Value { return value.Float(math.Abs(a[0].Float())) })
 	type number = decimal.Decimal
 	for name, fn := range map[string]func(number) number{
 		"abs": number.Abs, "floor": number.Floor, "ceil": number.Ceil, "ceiling": number.Ceil,
@@ -98,6 +99,9 @@ func defineTextFunctions() {
 	}
 	for _, form := range []string{"length(bytea)", "octet_length(text)", "octet_length(bpchar)", "octet_length(bytea)"} {
 		pure(form+" int4", func(a arguments) value.Value { return value.Int(int64(len(a[0].S))) })
+	}
+	for _, form := range []string{"substring(text, text) text", "substring(text, text, text) text"} { // first, as a literal is a pattern
+		pure(form, func(arguments) value.Value { panic(sqlerr.Unsupported("substring with a pattern")) })
 	}
 	for _, name := range []string{"substr", "substring"} {
 		pure(name+"(text, int4) text", func(a arguments) value.Value { return slice(a[0].S, a[1].N-1, math.MaxInt32) })
@@ -171,19 +175,20 @@ func defineTimeFunctions() {
 		define(name+"() timestamptz", withStatement, 0, func(c *Context, _ arguments) value.Value { return value.Instant(read(c)) })
 	}
 	define("clock_timestamp() timestamptz", always, 0, func(*Context, arguments) value.Value { return value.Instant(time.Now()) })
-	for name, micros := range map[string]func(value.Value) int64{
-		"timestamptz": func(v value.Value) int64 { return v.N + value.Epoch },
-		"timestamp":   func(v value.Value) int64 { return v.N + value.Epoch },
-		"interval": func(v value.Value) int64 {
-			const beyondTwelveMonths = 5.25 * 86400 * value.Second // of a year
-			return v.Span() + int64(v.Months/12)*beyondTwelveMonths
-		},
-	} {
+	epoch := func(name string, seconds func(value.Value) decimal.Decimal) {
 		pure("extract(text, "+name+") numeric", func(a arguments) value.Value {
 			sqlerr.RefuseIf(!strings.EqualFold(a[0].S, "epoch"), "extracting anything but the epoch")
-			return value.Decimal(decimal.New(micros(a[1]), -6))
+			return value.Decimal(seconds(a[1]))
 		})
 	}
+	for _, name := range []string{"timestamptz", "timestamp"} {
+		epoch(name, func(v value.Value) decimal.Decimal { return decimal.New(v.N+value.Epoch, -6) })
+	}
+	epoch("date", func(v value.Value) decimal.Decimal { return decimal.NewFromInt(value.Date.Time(v, time.UTC).Unix()) })
+	epoch("interval", func(v value.Value) decimal.Decimal {
+		const beyondTwelveMonths = 5.25 * 86400 * value.Second // of a year
+		return decimal.New(v.Span()+int64(v.Months/12)*beyondTwelveMonths, -6)
+	})
 	define("pg_sleep(float8) void", always, 0, func(c *Context, a arguments) value.Value {
 		const longest = 1e9 // seconds
 		c.Txn.Sleep(time.Duration(min(a[0].Float(), longest) * float64(time.Second)))

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"holdfast/internal/minidb/sqlerr"
+	"holdfast/internal/minidb/store"
 	"holdfast/internal/minidb/value"
 )
 
@@ -54,10 +55,7 @@ func (c *compiler) operation(n *pg.A_Expr, sc *scope) *expr {
 		}, left, r).named("nullif")
 	case pg.A_Expr_Kind_AEXPR_IN:
 		list := append(c.expressions(n.Rexpr.GetList().Items, sc), l)
-		t := value.Unknown
-		for _, e := range list[:len(list)-1] {
-			t = comparedAs(op, value.Common(t, l.Type), e.Type)
-		}
+		t := listedAs(op, l, list[:len(list)-1])
 		for i, e := range list {
 			list[i] = c.coerce(e, t, value.Implicit)
 		}
@@ -96,6 +94,20 @@ func comparedAs(op string, l, r value.Type) value.Type {
 		return t
 	}
 	return value.Text
+}
+
+// listedAs gives the type in which IN compares. PostgreSQL converts a list of several
+// constants to the common type, and compares any other item as = would.
+func listedAs(op string, l *expr, items []*expr) value.Type {
+	t, common := value.Unknown, l.Type
+	for _, e := range items {
+		t, common = comparedAs(op, value.Common(t, l.Type), e.Type), value.Common(common, e.Type)
+	}
+	if common != value.Float4 || t == common || len(items) == 1 {
+		return t
+	}
+	sqlerr.RefuseIf(derived(t, nil, items...).varies > withStatement, "a list for IN that mixes real with other types and is not constant")
+	return common
 }
 
 func (c *compiler) comparable(op string, l, r *expr) (value.Type, *expr, *expr) {
@@ -229,8 +241,7 @@ func (c *compiler) timeArithmetic(op string, l, r *expr) *expr {
 		}
 		return binary(t, as(l, t), r, func(f *frame, a, b value.Value) value.Value { return t.Shift(f.Context, a, b) })
 	case l.Type == value.Interval && (op == "*" || op == "/") && value.Common(r.Type, value.Float8) != 0:
-		factor := c.arithmetic(op, constant(value.Float8, value.Float(1)), as(r, value.Float8))
-		return binary(value.Interval, l, factor, func(_ *frame, a, b value.Value) value.Value { return value.ScaleInterval(a, b.Float()) })
+		return binary(value.Interval, l, as(r, value.Float8), func(_ *frame, a, b value.Value) value.Value { return value.ScaleInterval(op[0], a, b.Float()) })
 	}
 	return nil
 }
@@ -245,12 +256,27 @@ func (c *compiler) like(op string, l, r *expr) *expr {
 	}
 	var last string
 	var matcher *regexp.Regexp
-	return binary(value.Bool, subject, pattern, func(_ *frame, s, p value.Value) value.Value {
+	return binary(value.Bool, subject, pattern, func(f *frame, s, p value.Value) value.Value {
 		if matcher == nil || p.S != last {
 			matcher, last = likePattern(p.S, strings.HasSuffix(op, "*")), p.S
 		}
+		const quickSteps = 1 << 20
+		if len(s.S)*len(p.S) > quickSteps {
+			return value.Boolean(matcher.MatchReader(interruptible{strings.NewReader(s.S), f.Txn}) != (op[0] == '!'))
+		}
 		return value.Boolean(matcher.MatchString(s.S) != (op[0] == '!'))
 	})
+}
+
+// interruptible is a text whose reading a cancel or a timeout ends.
+type interruptible struct {
+	*strings.Reader
+	txn *store.Txn
+}
+
+func (r interruptible) ReadRune() (rune, int, error) {
+	r.txn.CheckInterrupt()
+	return r.Reader.ReadRune()
 }
 
 func likePattern(pattern string, ignoreCase bool) *regexp.Regexp {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"iter"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -43,14 +44,16 @@ type use struct {
 type query struct {
 	columns    []Column
 	correlated bool // it reads rows of an enclosing query
+	writes     bool
 	run        func(outer *frame, emit func([]value.Value) bool)
 }
 
 // execution is one run of a Plan.
 type execution struct {
 	*Context
-	args []value.Value
-	memo map[any]any // results that cannot change within the run
+	args  []value.Value
+	memo  map[any]any // results that cannot change within the run
+	stops []func()    // of the queries that each has begun
 }
 
 // frame holds the current row of each source of one query.
@@ -93,14 +96,59 @@ func (q *query) rows(f *frame, limit int) [][]value.Value {
 
 const noLimit = -1
 
+// spool has the rows that a query has given so far.
+type spool struct {
+	rows [][]value.Value
+	next func() ([]value.Value, bool)
+}
+
+// each is rows for a reader that may stop early. Unless q writes, it runs only
+// as far as it is read, since a row can cost a lock or a sequence's value.
+func (q *query) each(f *frame, visit visitor) bool {
+	if q.writes {
+		return visitRows(q.rows(f, noLimit), visit)
+	}
+	more := true
+	if q.correlated {
+		q.run(f, func(row []value.Value) bool {
+			more = visit(store.Tuple{Values: row})
+			return more
+		})
+		return more
+	}
+	s := remember(f, q, func() *spool {
+		next, stop := iter.Pull(func(yield func([]value.Value) bool) { q.run(f, yield) })
+		f.stops = append(f.stops, stop)
+		return &spool{next: next}
+	})
+	for i := 0; more; i++ {
+		if i == len(s.rows) {
+			row, ok := s.next()
+			if !ok {
+				break
+			}
+			s.rows = append(s.rows, row)
+		}
+		more = visit(store.Tuple{Values: s.rows[i]})
+	}
+	return more
+}
+
+func (x *execution) end() {
+	for _, stop := range x.stops {
+		stop()
+	}
+}
+
 // compiler builds one Plan.
 type compiler struct {
 	*Context
-	plan        *Plan
-	takesParams bool
-	stored      bool     // it compiles a default or a constraint
-	advances    []uint32 // the sequences that those call nextval on
-	conditional int      // how many enclosing expressions may skip the one being compiled
+	plan          *Plan
+	takesParams   bool
+	stored        bool     // it compiles a default or a constraint
+	advances      []uint32 // the sequences that those call nextval on
+	volatileCalls int      // how many have been compiled
+	conditional   int      // how many enclosing expressions may skip the one being compiled
 }
 
 // Plannable reports whether a statement is one for Compile.
@@ -197,6 +245,7 @@ func (c *Context) Run(p *Plan, args []value.Value, emit func([]value.Value)) (co
 		}
 	}
 	f := &frame{execution: &execution{Context: c, args: args}}
+	defer f.end()
 	p.root.run(f, func(row []value.Value) bool {
 		if count++; p.Columns != nil {
 			emit(row)
@@ -214,6 +263,7 @@ func (c *Context) Run(p *Plan, args []value.Value, emit func([]value.Value)) (co
 func (c *Context) Evaluate(nodes []*pg.Node, types []value.Type) []value.Value {
 	args := make([]value.Value, len(nodes))
 	compiler, f := c.standalone()
+	defer f.end()
 	for i, n := range nodes {
 		e := compiler.expression(n, &scope{clause: "EXECUTE parameters"})
 		args[i] = compiler.assign(e, store.Column{Name: "parameter", Type: types[i], Modifier: value.NoModifier}).eval(f)

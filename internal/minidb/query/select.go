@@ -32,6 +32,7 @@ type selection struct {
 	visible       int
 	distinct      bool
 	order         []sortKey
+	late          []int // the volatile outputs that wait for the sort, as in PostgreSQL
 	offset, limit *expr
 	locking       *pg.LockingClause
 }
@@ -65,10 +66,16 @@ func (c *compiler) selection(n *pg.SelectStmt, outer *scope, hints []value.Type)
 		nullsFirst := by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || descending && by.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST
 		s.order = append(s.order, sortKey{c.sortPosition(by.Node, s), descending, nullsFirst})
 	}
+	for i, o := range s.outputs {
+		if o.varies == always && s.order != nil && !s.distinct && !slices.ContainsFunc(s.order, func(key sortKey) bool { return key.position == i }) {
+			s.late = append(s.late, i)
+		}
+	}
 	s.produce = c.group(n, s, sc.joined(s.where))
 	s.offset, s.limit = c.count("OFFSET", n.LimitOffset, sc), c.count("LIMIT", n.LimitCount, sc)
 	if n.LockingClause != nil {
 		sqlerr.RefuseIf(len(sc.sources) != 1 || sc.sources[0].table == nil || s.distinct || sc.grouping.active, "FOR UPDATE or FOR SHARE on anything but the rows of one table")
+		sqlerr.RefuseIf(len(n.LockingClause) > 1, "several locking clauses")
 		s.locking = n.LockingClause[0].GetLockingClause()
 		c.plan.uses = append(c.plan.uses, use{sc.sources[0].table, true})
 		c.plan.writes = cmp.Or(c.plan.writes, "SELECT FOR UPDATE")
@@ -232,13 +239,16 @@ func (c *compiler) sortPosition(n *pg.Node, s *selection) int {
 	if i := outputPosition("ORDER BY", n, s.outputs[:s.visible]); i >= 0 {
 		return i
 	}
+	if i := slices.IndexFunc(s.outputs, func(o output) bool { return sameExpression(o.node, n) }); i >= 0 {
+		return i
+	}
 	e := c.resolved(c.expression(n, s.scope))
 	if !s.distinct {
 		s.outputs = append(s.outputs, output{e, n})
 		return len(s.outputs) - 1
 	}
 	i := slices.IndexFunc(s.outputs, func(o output) bool {
-		return o.place != nil && e.place != nil && *o.place == *e.place || o.node != nil && deparse(o.node) == deparse(n)
+		return o.place != nil && e.place != nil && *o.place == *e.place
 	})
 	if i < 0 {
 		sqlerr.Raise("42P10", "for SELECT DISTINCT, ORDER BY expressions must appear in select list")
@@ -281,6 +291,7 @@ func rowKey(row []value.Value, outputs []output) string {
 type candidate struct {
 	values []value.Value
 	origin store.Tuple
+	frame  *frame // as it was, if there are late outputs
 }
 
 func (s *selection) run(outer *frame, emit func([]value.Value) bool) {
@@ -290,6 +301,9 @@ func (s *selection) run(outer *frame, emit func([]value.Value) bool) {
 		return
 	}
 	deliver := func(row candidate) bool {
+		for _, i := range s.late {
+			row.values[i] = s.outputs[i].eval(row.frame)
+		}
 		if s.locking != nil && !s.lock(f, &row) {
 			return true
 		}
@@ -305,7 +319,15 @@ func (s *selection) run(outer *frame, emit func([]value.Value) bool) {
 		seen = map[string]bool{}
 	}
 	s.produce(f, func() bool {
-		row := candidate{values: project(f, s.outputs)}
+		row := candidate{values: make([]value.Value, len(s.outputs))}
+		for i, o := range s.outputs {
+			if !slices.Contains(s.late, i) {
+				row.values[i] = o.eval(f)
+			}
+		}
+		if s.late != nil {
+			row.frame = &frame{f.execution, f.outer, slices.Clone(f.rows), slices.Clone(f.aggregates)}
+		}
 		if s.distinct {
 			key := rowKey(row.values, s.outputs)
 			if seen[key] {

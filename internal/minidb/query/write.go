@@ -19,8 +19,10 @@ type target struct {
 
 func (c *compiler) newTarget(r *store.Relation) *target {
 	t := &target{Relation: r}
-	for _, check := range r.Checks {
-		t.checks = append(t.checks, c.condition("CHECK", reparse(check.Condition), &scope{sources: []*source{tableSource(r)}}))
+	for i := range r.Checks {
+		t.checks = append(t.checks, c.withStored(&r.Checks[i].Condition, func(n *pg.Node) *expr {
+			return c.condition("CHECK", n, &scope{sources: []*source{tableSource(r)}})
+		}))
 	}
 	return t
 }
@@ -83,18 +85,20 @@ func targetName(n *pg.Node) string {
 	return n.GetResTarget().Name
 }
 
-func (c *compiler) defaultOf(column store.Column) *expr {
+func (c *compiler) defaultOf(column *store.Column) *expr {
 	if column.Default == "" {
 		return constant(column.Type, value.Null)
 	}
-	return c.assign(c.expression(reparse(column.Default), &scope{clause: "DEFAULT expressions"}), column)
+	return c.withStored(&column.Default, func(n *pg.Node) *expr {
+		return c.assign(c.expression(n, &scope{clause: "DEFAULT expressions"}), *column)
+	})
 }
 
 // withDefaults completes a row of expressions in place.
 func (c *compiler) withDefaults(t *target, row []*expr) []*expr {
 	for i, e := range row {
 		if e == nil {
-			row[i] = c.defaultOf(t.Columns[i])
+			row[i] = c.defaultOf(&t.Columns[i])
 		}
 	}
 	return row
@@ -115,7 +119,7 @@ func (c *compiler) assignments(list []*pg.Node, t *target, sc *scope) func(*fram
 		case changed[i] != nil:
 			sqlerr.Raise("42601", `multiple assignments to same column "%s"`, t.Columns[i].Name)
 		case given.GetSetToDefault() != nil:
-			changed[i] = c.defaultOf(t.Columns[i])
+			changed[i] = c.defaultOf(&t.Columns[i])
 		default:
 			requireAssignable(t.Columns[i])
 			changed[i] = c.assign(c.within("UPDATE", given, sc), t.Columns[i])
@@ -133,7 +137,7 @@ func (c *compiler) assignments(list []*pg.Node, t *target, sc *scope) func(*fram
 }
 
 func (c *compiler) returning(list []*pg.Node, sc *scope) (q *query, outputs []output) {
-	if q = (&query{}); list != nil {
+	if q = (&query{writes: true}); list != nil {
 		sc.clause = "RETURNING"
 		outputs = c.outputs(list, sc, nil)
 		q.columns = columnsOf(outputs)

@@ -72,9 +72,21 @@ func (s *Session) parseText(text []byte) []*pg.RawStmt {
 	return statements
 }
 
+// limitTime applies statement_timeout until stop. Compiling needs it too, since that waits for a table's lock.
+func (s *Session) limitTime() (stop func() bool) {
+	timeout := s.sql.Settings.StatementTimeout
+	if timeout <= 0 {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(timeout, func() {
+		s.sql.Txn.Interrupt(sqlerr.New("57014", "canceling statement due to statement timeout"))
+	}).Stop
+}
+
 func (s *Session) prepare(n *pg.Node, params []value.Type) *statement {
 	prepared := &statement{node: n, params: params}
 	if query.Plannable(n) {
+		defer s.limitTime()()
 		prepared.plan = s.sql.Compile(n, params)
 		prepared.params = prepared.plan.Params
 	} else if i := slices.Index(params, value.Unknown); i >= 0 {
@@ -103,6 +115,7 @@ func (s *Session) statement(name string) *statement {
 // columnsOf describes a statement's result as it would be now.
 func (s *Session) columnsOf(prepared *statement) []query.Column {
 	if prepared.plan != nil {
+		defer s.limitTime()()
 		s.sql.Refresh(prepared.plan)
 		return prepared.plan.Columns
 	}
@@ -132,11 +145,7 @@ func (s *Session) open(prepared *statement, args []value.Value) *portal {
 
 // run executes a portal's statement whole, and returns its command tag.
 func (s *Session) run(p *portal, emit func([]value.Value)) string {
-	if timeout := s.sql.Settings.StatementTimeout; timeout > 0 {
-		defer time.AfterFunc(timeout, func() {
-			s.sql.Txn.Interrupt(sqlerr.New("57014", "canceling statement due to statement timeout"))
-		}).Stop()
-	}
+	defer s.limitTime()()
 	defer func() { s.executed = s.phase != idle }()
 	plan, args := p.plan, p.args
 	if execute := p.node.GetExecuteStmt(); execute != nil {

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"holdfast/internal/minidb/wal"
 )
@@ -100,21 +103,49 @@ func (s *Store) loadCheckpoint() error {
 
 // Checkpoint writes the whole state beside the log, while transactions go on,
 // and removes the part of the log that is no longer needed.
-func (s *Store) Checkpoint() error { return s.checkpoint(true) }
-
-// checkpoint is due once the log has grown by the size of the last one, which
-// bounds both the time that recovery takes and the share of writes spent here.
-func (s *Store) checkpoint(force bool) error {
-	const leastGrowth = 64 << 20
+func (s *Store) Checkpoint() error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
-	if !force && s.Visible.Load()-s.checkpointed < max(leastGrowth, s.checkpointSize) {
-		return nil
+	return s.checkpoint()
+}
+
+// checkpointIfDue writes one once the log has grown by the size of the last, which bounds both
+// the time that recovery takes and the share of writes spent here. The log does without one that fails.
+func (s *Store) checkpointIfDue() {
+	const leastGrowth, retryPause = 64 << 20, 10 * time.Second
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	if s.Visible.Load()-s.checkpointed < max(leastGrowth, s.checkpointSize) || time.Now().Before(s.retryAt) {
+		return
 	}
+	if err := s.checkpoint(); err != nil && s.ctx.Err() == nil {
+		slog.Warn("cannot write a checkpoint", "error", err)
+		s.retryAt = time.Now().Add(retryPause)
+	}
+}
+
+// sparing writes to a file in dir, and fails before it has taken the room that the log needs meanwhile.
+type sparing struct {
+	io.Writer
+	dir string
+}
+
+func (w sparing) Write(p []byte) (int, error) {
+	const spared = 16 << 20
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(w.dir, &disk); err != nil {
+		return 0, err
+	} else if disk.Bavail*uint64(disk.Bsize) < uint64(len(p)+spared) {
+		return 0, syscall.ENOSPC
+	}
+	return w.Writer.Write(p)
+}
+
+func (s *Store) checkpoint() error {
 	var at wal.LSN
 	path := filepath.Join(s.dir, checkpointFile)
 	err := wal.WriteFile(path, func(w io.Writer) (err error) {
-		at, err = s.Dump(w)
+		at, err = s.Dump(sparing{w, s.dir})
 		return err
 	})
 	if err != nil {

@@ -27,7 +27,7 @@ type Column struct {
 	Type     value.Type
 	Modifier int32
 	NotNull  bool   `json:",omitempty"`
-	Default  string `json:",omitempty"` // a SELECT of one expression
+	Default  string `json:",omitempty"` // a parse tree
 	Always   bool   `json:",omitempty"` // GENERATED ALWAYS AS IDENTITY
 }
 
@@ -36,9 +36,10 @@ type Index struct {
 	Name            string
 	Columns         []int
 	Unique, Primary bool
+	Constraint      bool `json:",omitempty"` // it belongs to a UNIQUE constraint
 }
 
-// Check is a CHECK constraint. Its condition is a SELECT of one expression.
+// Check is a CHECK constraint. Its condition is a parse tree.
 type Check struct{ Name, Condition string }
 
 // Sequence holds the parameters of a sequence.
@@ -55,11 +56,12 @@ type Relation struct {
 	creator *stamp
 	garbage atomic.Int64 // rows and index entries that a vacuum would free
 
-	mu      sync.RWMutex
-	rows    []*row // by slot, which is how the log names a row
-	free    []*row
-	indexes []map[uint64]*entry
-	counter value.Value // a sequence's last value; NULL before the first
+	mu       sync.RWMutex
+	rows     []*row // by slot, which is how the log names a row
+	free     []*row
+	indexes  []map[uint64]*entry
+	relisted map[listing]bool // all that an index has of each row whose key in it has changed
+	counter  value.Value      // a sequence's last value; NULL before the first
 }
 
 type row struct {
@@ -81,7 +83,7 @@ func newRelation(def Definition, creator *stamp) *Relation {
 }
 
 func (r *Relation) clearIndexes() {
-	r.indexes = make([]map[uint64]*entry, len(r.Indexes))
+	r.indexes, r.relisted = make([]map[uint64]*entry, len(r.Indexes)), map[listing]bool{}
 	for i := range r.indexes {
 		r.indexes[i] = map[uint64]*entry{}
 	}
@@ -116,18 +118,22 @@ func (r *Relation) bucket(index int, hash uint64) *entry {
 	return r.indexes[index][hash]
 }
 
-// link adds a row to an index. The caller holds mu.
-func (r *Relation) link(index int, hash uint64, to *row, mayBeThere bool) {
-	if hash == 0 {
+// listing is a row's place in an index.
+type listing struct {
+	row   *row
+	index int
+	hash  uint64
+}
+
+// link adds a row to an index, unless it is there. Only a row with several versions can be. The caller holds mu.
+func (r *Relation) link(at listing, severalVersions bool) {
+	if at.hash == 0 || severalVersions && r.relisted[at] {
 		return
 	}
-	first := r.indexes[index][hash]
-	for e := first; mayBeThere && e != nil; e = e.next {
-		if e.row == to {
-			return
-		}
+	if severalVersions {
+		r.relisted[at] = true
 	}
-	r.indexes[index][hash] = &entry{to, first}
+	r.indexes[at.index][at.hash] = &entry{at.row, r.indexes[at.index][at.hash]}
 }
 
 // rowAt returns the row in a slot, and makes room for it. The caller holds mu.
@@ -160,8 +166,11 @@ func (r *Relation) put(to *row, values []value.Value, by view, horizon wal.LSN) 
 	to.push(values, by)
 	stale := values == nil
 	for i := range r.indexes {
-		if hash := r.hash(i, values); hash != r.hash(i, old) {
-			r.link(i, hash, to, head != nil)
+		if hash, former := r.hash(i, values), r.hash(i, old); hash != former {
+			if former != 0 {
+				r.relisted[listing{to, i, former}] = true
+			}
+			r.link(listing{to, i, hash}, head != nil)
 			stale = head != nil
 		}
 	}
@@ -193,7 +202,7 @@ func (r *Relation) vacuum(horizon wal.LSN) {
 			var newer uint64
 			for v := head; v != nil; v = v.older.Load() {
 				if hash := r.hash(i, v.data); hash != newer {
-					r.link(i, hash, each, v != head)
+					r.link(listing{each, i, hash}, head.older.Load() != nil)
 					newer = hash
 				}
 			}

@@ -64,6 +64,7 @@ type Store struct {
 	checkpointing  sync.Mutex
 	checkpointed   wal.LSN
 	checkpointSize uint64
+	retryAt        time.Time // after one that failed
 
 	crashPoint atomic.Pointer[CrashPoint]
 	withheld   atomic.Bool
@@ -89,10 +90,10 @@ func Open(ctx context.Context, dir string, options Options) (s *Store, err error
 }
 
 // Run flushes the log, frees old versions and writes checkpoints until the
-// store is closed or its disk fails.
+// store is closed or its log cannot be written.
 func (s *Store) Run() error {
 	group, ctx := errgroup.WithContext(s.ctx)
-	every := func(period time.Duration, work func() error) {
+	every := func(period time.Duration, work func()) {
 		group.Go(func() error {
 			for tick := time.Tick(period); ; {
 				select {
@@ -100,15 +101,13 @@ func (s *Store) Run() error {
 					return nil
 				case <-tick:
 				}
-				if err := work(); err != nil && ctx.Err() == nil {
-					return err
-				}
+				work()
 			}
 		})
 	}
 	group.Go(func() error { return s.Log.Run(ctx) })
-	every(50*time.Millisecond, func() error { s.vacuum(); return nil })
-	every(time.Second, func() error { return s.checkpoint(false) })
+	every(50*time.Millisecond, s.vacuum)
+	every(time.Second, s.checkpointIfDue)
 	return group.Wait()
 }
 

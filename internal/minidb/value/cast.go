@@ -3,6 +3,7 @@ package value
 import (
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/shopspring/decimal"
@@ -38,6 +39,8 @@ func Cast(from, to Type) (Conversion, Coercion) {
 		return nil, Implicit
 	case from.IsNumber() && to.IsNumber():
 		return func(_ Env, v Value) Value { return castNumber(from, to, v) }, within
+	case from == Date && to == Timestamp, from == Timestamp && to == Date:
+		return func(_ Env, v Value) Value { return to.FromTime(from.Time(v, time.UTC)) }, within
 	case from.IsTime() && to.IsTime():
 		return func(env Env, v Value) Value { return to.FromTime(from.Time(v, env.Zone())) }, within
 	case from.IsInteger() && to.isOID():

@@ -28,6 +28,9 @@ func Decimal(d decimal.Decimal) Value {
 func (v Value) Decimal() decimal.Decimal { return decimal.RequireFromString(v.S) }
 
 func parseNumeric(s string) (Value, error) {
+	if len(s) > 2*(maxWholeDigits+maxScale) { // reading takes quadratic time, and nothing interrupts it
+		sqlerr.Raise("22003", "value overflows numeric format")
+	}
 	d, err := decimal.NewFromString(s)
 	if err != nil {
 		f, err := strconv.ParseFloat(s, 64)

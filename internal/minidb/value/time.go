@@ -39,8 +39,21 @@ func (t Type) Time(v Value, zone *time.Location) time.Time {
 	if t == Timestamptz {
 		return at.In(zone)
 	}
-	at = at.UTC()
-	return time.Date(at.Year(), at.Month(), at.Day(), at.Hour(), at.Minute(), at.Second(), at.Nanosecond(), zone)
+	return onClock(at, zone)
+}
+
+// onClock gives the moment at which a clock in zone shows what wall shows in UTC. As in PostgreSQL,
+// an hour that is repeated has the offset from after the change, and one that is skipped the offset from before.
+func onClock(wall time.Time, zone *time.Location) time.Time {
+	offsetAt := func(at time.Time) time.Duration {
+		_, seconds := at.In(zone).Zone()
+		return time.Duration(seconds) * time.Second
+	}
+	offset := offsetAt(wall.Add(24 * time.Hour))
+	if offsetAt(wall.Add(-offset)) != offset {
+		offset = offsetAt(wall.Add(-24 * time.Hour))
+	}
+	return wall.Add(-offset).In(zone)
 }
 
 // FromTime makes a value of type t. A type without a zone takes at's wall clock.
@@ -101,7 +114,7 @@ func (t Type) parseTime(env Env, s string) Value {
 		sqlerr.Raise("22008", `date/time field value out of range: "%s"`, s)
 	}
 	nanos := int(math.RoundToEven(atof(m[7])*Second)) * 1000
-	return t.FromTime(time.Date(field(1), month, field(3), field(4), field(5), field(6), nanos, zone))
+	return t.FromTime(onClock(time.Date(field(1), month, field(3), field(4), field(5), field(6), nanos, time.UTC), zone))
 }
 
 // atof reads a number that a pattern has matched, or gives 0 for an empty group.
@@ -130,20 +143,27 @@ func (t Type) appendTime(env Env, dst []byte, v Value) []byte {
 // Span gives an interval's length in microseconds, with months of 30 days.
 func (v Value) Span() int64 { return v.N + (int64(v.Days)+daysInMonth*int64(v.Months))*day }
 
-// makeInterval carries fractions of months into days, and of days into time.
+// makeInterval takes whole months and days.
 func makeInterval(months, days float64, micros int64) Value {
 	const maxDays = 10_000_000 // keeps Span within 64 bits
-	months, fraction := math.Modf(months)
-	days, fraction = math.Modf(days + fraction*daysInMonth)
 	if !(math.Abs(months) <= math.MaxInt16 && math.Abs(days)+math.Abs(float64(micros/day)) <= maxDays) {
 		sqlerr.Raise("22008", "interval out of range")
 	}
-	return Value{Months: int16(months), Days: int32(days), N: micros + int64(math.Round(fraction*day)), Valid: true}
+	return Value{Months: int16(months), Days: int32(days), N: micros, Valid: true}
 }
 
-// ScaleInterval multiplies an interval.
-func ScaleInterval(v Value, by float64) Value {
-	return makeInterval(float64(v.Months)*by, float64(v.Days)*by, Int8.round(float64(v.N)*by).N)
+// ScaleInterval applies * or / to an interval. Fractions of months are carried into days, and
+// of days into time, each to a millionth as in PostgreSQL, so that no whole one falls just short.
+func ScaleInterval(op byte, v Value, by float64) Value {
+	scaled := func(n int64) float64 { return Float8.Arithmetic(op, Float(float64(n)), Float(by)).Float() }
+	tidy := func(f float64) float64 { return math.RoundToEven(f*1e6) / 1e6 }
+	const secondsInDay = day / Second
+	months, ofMonth := math.Modf(scaled(int64(v.Months)))
+	days, ofDay := math.Modf(scaled(int64(v.Days)))
+	carried, ofCarried := math.Modf(tidy(ofMonth * daysInMonth))
+	seconds := tidy((ofDay + ofCarried) * secondsInDay)
+	whole := makeInterval(months, days+carried+math.Trunc(seconds/secondsInDay), 0)
+	return addIntervals(whole, Int8.round(scaled(v.N)+math.Mod(seconds, secondsInDay)*Second))
 }
 
 func addIntervals(a, b Value) Value {
@@ -152,13 +172,18 @@ func addIntervals(a, b Value) Value {
 
 // Shift adds an interval to a timestamp of type t.
 func (t Type) Shift(env Env, v, by Value) Value {
-	if by.Months != 0 || by.Days != 0 {
-		at := t.Time(v, t.ZoneIn(env))
+	zone := t.ZoneIn(env)
+	wall := func() time.Time { return Timestamp.Time(Timestamp.FromTime(t.Time(v, zone)), time.UTC) }
+	if by.Months != 0 {
+		at := wall()
 		moved := at.AddDate(0, int(by.Months), 0)
 		if moved.Day() != at.Day() { // ran past the end of a shorter month
 			moved = moved.AddDate(0, 0, -moved.Day())
 		}
-		v = t.FromTime(moved.AddDate(0, 0, int(by.Days)))
+		v = t.FromTime(onClock(moved, zone))
+	}
+	if by.Days != 0 {
+		v = t.FromTime(onClock(wall().AddDate(0, 0, int(by.Days)), zone))
 	}
 	return t.checkTime(Int(v.N + by.N))
 }
@@ -166,7 +191,7 @@ func (t Type) Shift(env Env, v, by Value) Value {
 // Between gives the interval from timestamp b to timestamp a.
 func Between(a, b Value) Value { return makeInterval(0, float64((a.N-b.N)/day), (a.N-b.N)%day) }
 
-var intervalTerm = regexp.MustCompile(`^(?:([+-]?)(\d+):(\d+)(?::([\d.]+))?|([+-]?[\d.]+) *([a-z]*)) *`)
+var intervalTerm = regexp.MustCompile(`^(?:([+-]?)(\d+):(\d+)(?::(\d+\.?\d*))?|([+-]?(?:\d+\.?\d*|\.\d+)) *([a-z]*)) *`)
 
 var intervalUnits = func() map[string]Value {
 	units := map[string]Value{}
@@ -191,7 +216,10 @@ func parseInterval(s string) (sum Value) {
 			sqlerr.Raise("22007", `invalid input syntax for type interval: "%s"`, s)
 		}
 		count := atof(m[5]) + atof(m[1]+"1")*(atof(m[2])*3600+atof(m[3])*60+atof(m[4]))
-		sum, rest = addIntervals(sum, ScaleInterval(intervalUnits[m[6]], count)), rest[len(m[0]):]
+		unit := intervalUnits[m[6]]
+		sqlerr.RefuseIf(m[5] != "" && m[6] == "" && len(m[0]) < len(s), "a number without a unit in an interval of several parts")
+		sqlerr.RefuseIf(unit.Months == 12 && math.Mod(12*count, 1) != 0, "a fraction of a year that is not whole months")
+		sum, rest = addIntervals(sum, ScaleInterval('*', unit, count)), rest[len(m[0]):]
 	}
 	return sum
 }

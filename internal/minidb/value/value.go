@@ -65,6 +65,13 @@ func (t Type) Canonical(v Value) Value {
 			return Float(math.NaN())
 		}
 	}
+	if element := t.Element(); element != 0 {
+		elements := v.Elements()
+		for i, e := range elements {
+			elements[i] = element.Canonical(e)
+		}
+		return Array(elements)
+	}
 	return v
 }
 
