@@ -28,9 +28,6 @@ var ErrRestart = errors.New("the agent restarts")
 // stopPatience bounds each step of stopping.
 const stopPatience = 5 * time.Second
 
-// freezeTimeout outlasts a TCP segment that is lost and sent again.
-const freezeTimeout = 500 * time.Millisecond
-
 // Agent is one member of the cluster.
 type Agent struct {
 	cfg      Config
@@ -78,9 +75,6 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{}), notes: make(chan slog.Record, 1024)}
 	a.observe = make(chan struct{})
 	a.rules = cluster.Config{Self: cfg.self().listed(), Adopt: cfg.Adopt, Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
-	if cfg.FailureTimeout <= time.Second { // whoever has raised it expects hosts to pause
-		a.rules.FreezeTimeout = max(freezeTimeout, 10*a.rules.HeartbeatInterval())
-	}
 	for _, m := range cfg.Members {
 		a.rules.Founders = append(a.rules.Founders, m.listed())
 	}
@@ -268,15 +262,6 @@ func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 				a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Refused(now, member.Name) })
 			}
 		}()
-	}
-	if knock := out.Knock; knock != nil {
-		go func(began time.Time) {
-			if a.peers.ignores(ctx, knock.Member.SQLAddr, knock.Patience) {
-				a.post(func(n *cluster.Node, now time.Time) cluster.Output {
-					return n.Unanswered(now, began, knock.Member.Name)
-				})
-			}
-		}(time.Now())
 	}
 	if out.Observe {
 		a.observeNow()

@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgproto3"
-
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/wait"
@@ -134,22 +132,6 @@ func (p *peers) refuses(ctx context.Context, addr string) bool {
 		conn.Close()
 	}
 	return errors.Is(err, syscall.ECONNREFUSED)
-}
-
-// ignores reports whether a server says nothing for that long. Its kernel would take the connection
-// by itself, so it is asked for an encryption, which needs no login and leaves nothing in its log.
-func (p *peers) ignores(ctx context.Context, addr string, patience time.Duration) bool {
-	dialer := net.Dialer{Deadline: time.Now().Add(patience)}
-	conn, err := dialer.DialContext(ctx, "tcp", p.cfg.route(addr))
-	if err == nil {
-		defer conn.Close()
-		request, _ := new(pgproto3.GSSEncRequest).Encode(nil) // it has no fields
-		if _, err = conn.Write(request); err == nil && conn.SetReadDeadline(dialer.Deadline) == nil {
-			_, err = conn.Read(request[:1])
-		}
-	}
-	failure, ok := errors.AsType[net.Error](err)
-	return ok && failure.Timeout()
 }
 
 // receiveMessages is the other end of a link.

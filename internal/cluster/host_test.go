@@ -134,7 +134,7 @@ func (h *host) startAgent() {
 		return
 	}
 	w := h.w
-	cfg := cluster.Config{Self: h.member, Founders: w.initial, Adopt: h.adopt, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, FreezeTimeout: w.freezeTimeout, Lease: lease}
+	cfg := cluster.Config{Self: h.member, Founders: w.initial, Adopt: h.adopt, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, Lease: lease}
 	node := cluster.NewNode(h.clock(), cfg, h.disk.saved)
 	h.node = node
 	var repeat func(interval time.Duration, run func())
@@ -235,21 +235,6 @@ func (h *host) post(node *cluster.Node, event func(*cluster.Node, time.Time) clu
 			w.after(w.delay(5*ms), func() {
 				h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.DiskWorks(now, began) })
 			})
-		}
-		if knock, began := out.Knock, h.clock(); knock != nil {
-			target := w.host(knock.Member.Name)
-			silent := func() bool {
-				return target.server != nil && !target.answers() || w.cut[[2]*host{h, target}] || w.cut[[2]*host{target, h}]
-			}
-			if lost := w.lossy && w.chance(0.5); lost || silent() {
-				w.after(knock.Patience, func() {
-					if lost || silent() {
-						h.post(node, func(n *cluster.Node, now time.Time) cluster.Output {
-							return n.Unanswered(now, began, target.member.Name)
-						})
-					}
-				})
-			}
 		}
 		if out.Probe != nil {
 			// A firewall can refuse connections to a primary that is well.

@@ -14,7 +14,6 @@ type Config struct {
 	Boot     uint64   // random, so that nothing of an earlier life is mistaken for this one's
 
 	FailureTimeout time.Duration // silence after which the primary is replaced
-	FreezeTimeout  time.Duration // the same for one that gives no sign of life at all; zero for none
 	Lease          time.Duration
 }
 
@@ -52,7 +51,6 @@ type Output struct {
 	Op       *Op     // cancel the one before, and start this once that has returned
 	Update   *Update // apply to the stored record, and report to Updated
 	Probe    *Member // call Refused if both of its ports refuse connections
-	Knock    *Knock  // call Unanswered if it is
 	TestDisk bool    // write to the disk of the server's log, and call DiskWorks once that is durable
 	Observe  bool    // read the server's Status now, ahead of its interval
 	Notes    []string
@@ -72,8 +70,6 @@ type Node struct {
 	now  time.Time
 	out  Output
 	ids  uint64
-
-	dozed time.Time // when it last found that it had not run for a while
 
 	saved  Saved // as last handed to the driver
 	record Record
@@ -144,9 +140,6 @@ func (n *Node) step(now time.Time, event func()) Output {
 		// The silence was this node's own, and says nothing of anyone else.
 		n.note("this agent did not run for %s", pause.Round(time.Millisecond))
 		n.watch.heard, n.server.answered = now, now
-	}
-	if now.Sub(n.now) > n.cfg.overdue() {
-		n.dozed = now
 	}
 	n.now = now
 	event()

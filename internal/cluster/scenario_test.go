@@ -89,12 +89,8 @@ func TestNoNeedlessFailover(t *testing.T) {
 			p.killAgent()
 			w.after(200*ms, p.startAgent)
 		},
-		"the primary pauses for longer than its lease": func(w *world, p *host, _ []*host) {
-			if w.freezeTimeout != 0 { // a longer pause is then taken for a freeze
-				p.pause((lease + w.freezeTimeout) / 2)
-			} else {
-				p.pause(2 * lease)
-			}
+		"the primary pauses for longer than its lease": func(_ *world, p *host, _ []*host) {
+			p.pause(failureTimeout * 8 / 10)
 		},
 		"every host pauses at once": func(w *world, _ *host, _ []*host) {
 			for _, h := range w.hosts {
@@ -137,18 +133,16 @@ func TestNoNeedlessFailover(t *testing.T) {
 			}
 		},
 	} {
-		for agents, start := range map[string]func(*testing.T, int) (*world, *host, []*host){"calm": calm, "alert": alert} {
-			t.Run(name+"/"+agents, func(t *testing.T) {
-				w, primary, standbys := start(t, 3)
-				epoch := w.record.Epoch
-				fault(w, primary, standbys)
-				w.run(8 * time.Second)
-				before := len(w.acknowledged)
-				if w.run(time.Second); w.record.Claimed != epoch || w.primary() != primary || len(w.acknowledged) == before {
-					t.Errorf("epoch %d does not carry on: %+v", epoch, w.record)
-				}
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			w, primary, standbys := calm(t, 3)
+			epoch := w.record.Epoch
+			fault(w, primary, standbys)
+			w.run(8 * time.Second)
+			before := len(w.acknowledged)
+			if w.run(time.Second); w.record.Claimed != epoch || w.primary() != primary || len(w.acknowledged) == before {
+				t.Errorf("epoch %d does not carry on: %+v", epoch, w.record)
+			}
+		})
 	}
 }
 

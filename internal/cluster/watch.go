@@ -22,7 +22,6 @@ type watch struct {
 	beatAt  time.Time
 	granted time.Time // until when some primary may hold this node's lease
 	probeAt time.Time
-	pulse   pulse
 
 	caller string // who wants this node's vote
 	voted  *Vote  // what was last sent there
@@ -84,9 +83,6 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 		n.successor = beat.Successor
 		n.out.TestDisk = beat.Stall != "" && n.server.trusted
 		n.out.Observe = beat.Bulletin != nil && n.server.state == following
-		if w.beat != nil {
-			w.pulse.beat(n.since(w.beatAt))
-		}
 		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
 		if beat.Open && n.server.counted < n.promised {
 			n.server.spared = n.promised
@@ -135,7 +131,6 @@ func (n *Node) watchLeader() {
 	if w.reason == "" {
 		if leader, ok := n.record.Member(w.leader); ok && n.leaderIsLate() && n.due(&w.probeAt, pollInterval) {
 			n.out.Probe = &leader
-			n.knockIfOverdue(leader)
 		}
 		return
 	}

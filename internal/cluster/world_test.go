@@ -15,7 +15,6 @@ import (
 const (
 	ms             = time.Millisecond
 	failureTimeout = time.Second
-	freezeTimeout  = failureTimeout / 2
 	stallTimeout   = 3 * failureTimeout
 	streamInterval = 10 * ms
 	lease          = 300 * ms
@@ -31,8 +30,6 @@ type world struct {
 	hosts   []*host
 	initial []cluster.Member
 	flaws   flaws
-
-	freezeTimeout time.Duration // of the agents that start from now on
 
 	cut      map[[2]*host]bool // from, to
 	lossy    bool              // messages are also lost, repeated and held up at random
@@ -86,9 +83,6 @@ func (t *timeline) Pop() any {
 
 func newWorld(seed uint64, size int, flaws flaws) *world {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]*host]bool{}, opening: map[uint64]announcement{}, flaws: flaws}
-	if seed%3 != 1 { // or else it is off, as when the failure timeout has been raised
-		w.freezeTimeout = freezeTimeout
-	}
 	for range size {
 		w.initial = append(w.initial, w.addHost().member)
 	}
