@@ -50,6 +50,17 @@ func (v *vault) shell(script string) {
 	run(v.t, args[0], args[1:]...)
 }
 
+// found starts a cluster of one on what has been restored.
+func (v *vault) found() (addr string, stop func()) {
+	port := testkit.Ports(v.t, 4)
+	self := agent.Member{
+		Name: "seed", SQLAddr: testkit.Addr(port), AgentAddr: testkit.Addr(port + 1), EtcdPeerAddr: testkit.Addr(port + 2), EtcdClientAddr: testkit.Addr(port + 3),
+	}
+	return self.SQLAddr, runAgent(v.t, agent.Config{
+		Secret: "another cluster's secret", Name: "seed", Members: []agent.Member{self}, Dir: testkit.Dir(v.t), DataDir: v.path("restored"), Adopt: true, PGBin: v.bin,
+	})
+}
+
 // scripts returns the first few under a heading of the manual.
 func scripts(t *testing.T, heading string, n int) (found []string) {
 	text, err := os.ReadFile("../../docs/operations.md")
@@ -163,15 +174,9 @@ func TestABackupIsRestoredToTheLastRowAfterAFailover(t *testing.T) {
 		prepare, start := manual(t)
 
 		found := func() {
-			port := testkit.Ports(t, 4)
-			self := agent.Member{
-				Name: "seed", SQLAddr: testkit.Addr(port), AgentAddr: testkit.Addr(port + 1), EtcdPeerAddr: testkit.Addr(port + 2), EtcdClientAddr: testkit.Addr(port + 3),
-			}
-			stop := runAgent(t, agent.Config{
-				Secret: "another cluster's secret", Name: "seed", Members: []agent.Member{self}, Dir: testkit.Dir(t), DataDir: v.path("restored"), Adopt: true, PGBin: v.bin,
-			})
-			awaitAnswer(t, at(source.DSN, self.SQLAddr), "select count(*) from t where not pg_is_in_recovery()", rows)
-			direct(t, at(source.DSN, self.SQLAddr), "insert into t values (-1)")
+			addr, stop := v.found()
+			awaitAnswer(t, at(source.DSN, addr), "select count(*) from t where not pg_is_in_recovery()", rows)
+			direct(t, at(source.DSN, addr), "insert into t values (-1)")
 			stop()
 			v.shell("rm -r restored")
 		}
@@ -209,6 +214,21 @@ func TestADumpIsRestoredIntoAClusterThatThenFailsOver(t *testing.T) {
 	r.awaitEpochAfter(epoch)
 	r.powerOn(primary)
 	r.audit()
+}
+
+func TestAMajorUpgradeGoesAsTheManualSays(t *testing.T) {
+	r := newRig(t, 15, local.Options{Replicas: testkit.None})
+	r.write()
+	old, v := r.PrimaryNode(t), newVault(t, 18)
+	r.Stop()
+	t.Cleanup(func() { local.KillServer(old.DataDir) })
+	if os.Geteuid() != 0 { // the rule for the socket is peer, and the tests' user is not called postgres
+		testkit.Must(t, os.WriteFile(filepath.Join(old.DataDir, "pg_hba.conf"), []byte("local all all trust\n"), 0o600))
+	}
+	v.shell(fmt.Sprintf("OLD_BIN=%s OLD_DATA=%s NEW_BIN=%s; export PGPORTOLD=$PGPORT PGPORTNEW=$PGPORT\n", testkit.PGBin(t, 15), old.DataDir, v.bin) +
+		scripts(t, "### A major release", 1)[0])
+	addr, _ := v.found()
+	awaitAnswer(t, at(old.DSN, addr), "select count(*) from t where not pg_is_in_recovery()", "5")
 }
 
 // Debian's pgBackRest knows no later release than 15.

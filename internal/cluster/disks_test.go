@@ -183,6 +183,7 @@ func TestADiskFromAClusterOfOneWaitsForTheNodesThatAreListedNow(t *testing.T) {
 	for _, h := range w.hosts {
 		h.powerOff()
 	}
+	w.run(time.Second) // for the store's last news to be lost
 	first.restore(first.backups[0])
 	grown := w.record
 	w.record = first.disk.saved.Record // which its own store has
@@ -195,6 +196,35 @@ func TestADiskFromAClusterOfOneWaitsForTheNodesThatAreListedNow(t *testing.T) {
 		h.startAgent()
 	}
 	opensWhole(t, w)
+}
+
+func TestNobodyFollowsANodeThatHasGoneOnAloneFromAnOldDisk(t *testing.T) {
+	w, first, _ := calm(t, 1)
+	first.backUp()
+	others := []*host{w.addHost(), w.addHost()}
+	for _, h := range others {
+		h.startAgent()
+	}
+	opensWhole(t, w)
+	for _, h := range w.hosts {
+		h.powerOff()
+	}
+	w.run(time.Second) // for the store's last news to be lost
+	first.restore(first.backups[0])
+	w.record, w.acknowledged = first.disk.saved.Record, nil // its configuration is as old, so nothing can stop it
+	first.startAgent()
+	if !w.opensWithin(10 * time.Second) {
+		t.Fatal("it does not open alone")
+	}
+	held := others[0].disk.log
+	for _, h := range others {
+		w.cut[[2]*host{h, nil}] = true
+		h.startAgent()
+	}
+	w.run(5 * time.Second)
+	if saved := others[0].disk.saved; !slices.Equal(others[0].disk.log, held) || saved.Promised >= w.record.Epoch || saved.Record.Epoch >= w.record.Epoch {
+		t.Errorf("%s has taken epoch %d for the cluster's: %+v", others[0].member.Name, w.record.Epoch, saved)
+	}
 }
 
 func TestAnEmptyNodeIsNotSparedBecauseTheStoreForgotWithIt(t *testing.T) {

@@ -75,8 +75,11 @@ func (n *Node) onRecalled(m Message) {
 	if n.stamped(m.Opinion.Stamp).IsZero() {
 		return
 	}
-	if m.Opinion.Record != nil {
-		n.learn(*m.Opinion.Record)
+	if theirs := m.Opinion.Record; theirs != nil {
+		if theirs.Forks(n.record) {
+			return
+		}
+		n.learn(*theirs)
 	}
 	n.promise(m.Promised)
 	if n.recall.answers[m.From] = Trusted; m.Opinion.Unsure {

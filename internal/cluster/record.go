@@ -53,8 +53,9 @@ type Record struct {
 	Voters  []string // the members that quorums are drawn from
 	// Next is the set that is replacing Voters, if any. Commits may then rest
 	// on either, so a promotion needs a quorum of each.
-	Next    []string `json:",omitempty"`
-	Removed []string `json:",omitempty"` // these do not join again by themselves
+	Next       []string `json:",omitempty"`
+	Removed    []string `json:",omitempty"` // these do not join again by themselves
+	Readmitted []string `json:",omitempty"` // these were once removed
 
 	Failovers []Failover `json:",omitempty"`
 }
@@ -74,8 +75,24 @@ func (r Record) Apply(change Change) (Record, bool) {
 }
 
 // Newer orders records. A store that has forgotten an epoch can count its versions past those that had it.
-func (r Record) Newer(other Record) bool {
-	return cmp.Or(cmp.Compare(r.Claimed, other.Claimed), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version)) > 0
+func (r Record) Newer(other Record) bool { return r.compare(other) > 0 && !r.Ignores(other) }
+
+func (r Record) compare(other Record) int {
+	return cmp.Or(cmp.Compare(r.Claimed, other.Claimed), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version))
+}
+
+// Ignores reports whether this record has never heard of one of the other's voters, so that it cannot have come from it.
+func (r Record) Ignores(other Record) bool {
+	return r.Epoch > 0 && other.Epoch > 0 && slices.ContainsFunc(other.Voters, func(name string) bool { return !r.knows(name) })
+}
+
+// Forks reports whether this record has gone on from before the cluster grew to the other's voters. A node
+// does that if it comes back with a disk, and a configuration, from when it was alone. Its epochs are not the cluster's.
+func (r Record) Forks(other Record) bool { return r.compare(other) > 0 && r.Ignores(other) }
+
+func (r Record) knows(name string) bool {
+	_, listed := r.Member(name)
+	return listed || slices.Contains(r.Removed, name) || slices.Contains(r.Readmitted, name)
 }
 
 // ranks reports whether a log that ends in that timeline can be compared with others, once epochs up to claimed have been begun.
@@ -126,9 +143,11 @@ func (r *Record) Readmit(name string) bool {
 		r.put(member)
 		return true
 	}
-	before := len(r.Removed)
-	r.Removed = without(r.Removed, name)
-	return len(r.Removed) < before
+	if !slices.Contains(r.Removed, name) {
+		return false
+	}
+	r.Removed, r.Readmitted = without(r.Removed, name), append(without(r.Readmitted, name), name)
+	return true
 }
 
 func (r *Record) put(member Member) {

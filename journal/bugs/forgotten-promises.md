@@ -15,6 +15,9 @@ If no running voter vouches for the list of voters, it also asks the nodes that 
 Records are ordered by their claim first, since a forgetful etcd goes on counting versions. An etcd member whose data is from before a voter joined
 could be a majority by itself, so no answer of it is used, and it leaves and joins anew.
 
+If the configuration is as old as the disk, nothing can tell the node that it is not alone, and it serves. The others then refuse its record, which has never heard of them,
+so they keep their data and wait for the operator.
+
 **Ways not taken.** Keeping the promise in `/dev/shm` would spare a restart without a reboot, but is wrong for a disk that has been on another host meanwhile.
 Replacing the etcd member of every node that missed an election would weaken etcd after each ordinary failover.
 
@@ -22,5 +25,5 @@ Replacing the etcd member of every node that missed an election would weaken etc
 Nothing tells that restart from a snapshot taken before the two elected a primary. A restart of only the server, or only the agent, waits for nobody.
 
 **Tests.** `TestNoMinorityOfOldDisksLosesACommit` gives each simulated host a copy of the store on its disk, and fails at its seventh schedule on the old rule.
-Also `TestADiskFromAClusterOfOneWaitsForTheNodesThatAreListedNow`, `TestAnEmptyNodeIsNotSparedBecauseTheStoreForgotWithIt` and `TestAnEtcdFromBeforeTheClusterGrewIsNotUsed`.
+Also `TestADiskFromAClusterOfOneWaitsForTheNodesThatAreListedNow`, `TestNobodyFollowsANodeThatHasGoneOnAloneFromAnOldDisk`, `TestAnEmptyNodeIsNotSparedBecauseTheStoreForgotWithIt` and `TestAnEtcdFromBeforeTheClusterGrewIsNotUsed`.
 `old_disk_from_one_node` was run from a copy that also writes the proxy's credential.

@@ -33,6 +33,12 @@ func (s *Server) inspectData(ctx context.Context) (bool, error) {
 	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.opts.Adopt && s.isSeed(ctx) {
 		return true, s.adopt(ctx)
 	}
+	if err == nil && s.isBackup() { // in a cluster that has opened, it is only an old disk
+		var record cluster.Record
+		if record, err = s.opts.Record(ctx); err == nil && record.Epoch == 0 {
+			err = s.adoptBackup(ctx)
+		}
+	}
 	return true, err
 }
 
@@ -63,7 +69,8 @@ func (s *Server) adopt(ctx context.Context) error {
 // checkFounding keeps a database from being adopted beside the cluster's own, whose commits it may lack.
 func (s *Server) checkFounding(ctx context.Context) error {
 	record, err := s.opts.Record(ctx)
-	if err == nil && !mayFound(record) {
+	own := exists(s.dataPath(formatFile)) && !s.isBackup()
+	if err == nil && record.Epoch > 0 && (!own || !mayFound(record)) {
 		err = s.errFounded("cannot be adopted, since the cluster has a database already")
 	}
 	return err

@@ -146,3 +146,26 @@ func TestANewAgentTellsItsPredecessorsPromotionFromOneByHand(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupIsNeverServedWithoutItsRecovery(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newNode(t, version, "a"), newNode(t, version, "b")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		_, err := engine.Output(b.Command(b.ctx, "pg_basebackup", "-D", b.opts.DataDir, "-c", "fast", "--no-sync",
+			"-d", "postgres://"+engine.AgentRole+":"+a.opts.AgentPassword+"@"+a.opts.Listen))
+		testkit.Must(t, err)
+		b.wantFound(true) // beside the cluster's database, which it will follow
+		testkit.Must(t, b.Write(b.DataPath("recovery.signal"), nil))
+		b.wantRefusal("holds a backup")
+		b.opts.Adopt = true
+		b.wantRefusal("has a database already")
+
+		founding(b.opts)
+		testkit.Must(t, os.Rename(b.DataPath("recovery.signal"), b.DataPath("standby.signal")))
+		testkit.Must(t, b.Write(b.DataPath("postgresql.auto.conf"), []byte("restore_command = 'false'\n")))
+		b.wantRefusal("no recovery.signal")
+		b.opts.Adopt = false
+		b.wantRefusal("holds a backup")
+	})
+}

@@ -49,8 +49,8 @@ func (s *Server) takeBack(ctx context.Context) (bool, error) {
 }
 
 func (s *Server) errFounded(what string) error {
-	return fmt.Errorf("%s %s; to make it the cluster's database, empty agent.dir on every node and the data directory on the others, "+
-		"and to give it up, empty it", s.opts.DataDir, what)
+	return fmt.Errorf("%s %s; to make it the cluster's database, stop all agents, delete their agent.json and etcd, and empty the other nodes' data directories; "+
+		"to give it up, empty it", s.opts.DataDir, what)
 }
 
 // toldToLead reports whether the agent has promoted the running server, or has begun to.

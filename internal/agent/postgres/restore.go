@@ -13,10 +13,10 @@ func (s *Server) isBackup() bool {
 // hasRun reports whether an agent with this directory has ever started a server.
 func (s *Server) hasRun() bool { return exists(s.serverPath("role.conf")) }
 
-// isSeed reports whether a new agent has found a backup, or a server that was restored from one and stopped.
+// isSeed reports whether a new agent has found a server that was restored from a backup and stopped.
 func (s *Server) isSeed(ctx context.Context) bool {
 	if s.hasRun() || s.isBackup() {
-		return !s.hasRun()
+		return false
 	}
 	control, _ := s.controlData(ctx) // a start will say what is wrong
 	return control["Database cluster state"] == "shut down"
@@ -28,8 +28,6 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	switch {
 	case !s.opts.Adopt:
 		return fmt.Errorf("%s holds a backup; set adopt = true to found a cluster on it, or empty it", s.opts.DataDir)
-	case s.hasRun():
-		return fmt.Errorf("%s holds a backup, which can only found a new cluster; empty the agent's directory %s, on every node", s.opts.DataDir, s.opts.Dir)
 	case !exists(s.dataPath(recoverySignal)) && s.readOverrides()["restore_command"] != "":
 		return fmt.Errorf("%s holds a backup with a restore_command, but no %s", s.opts.DataDir, recoverySignal)
 	}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,12 +35,7 @@ var errOutgrown = errors.New("an etcd member has data from before the cluster gr
 
 // outgrown reports whether an embedded etcd has gone back to before some voter joined. Its members of
 // that time may then be a majority among themselves, beside the real one, so it cannot be mended by a write.
-func outgrown(stored, known cluster.Record) bool {
-	return stored.Epoch > 0 && known.Newer(stored) && slices.ContainsFunc(known.Voters, func(name string) bool {
-		_, listed := stored.Member(name)
-		return !listed
-	})
-}
+func outgrown(stored, known cluster.Record) bool { return known.Newer(stored) && stored.Ignores(known) }
 
 // Config says how to reach etcd.
 type Config struct {
@@ -142,7 +136,7 @@ func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Reco
 					return cluster.Record{}, err
 				}
 			}
-			if s.embedded && outgrown(stored, known) {
+			if stored.Forks(known) || s.embedded && outgrown(stored, known) {
 				return cluster.Record{}, errOutgrown
 			}
 			lost := known.Newer(stored)

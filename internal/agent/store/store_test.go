@@ -44,7 +44,7 @@ func TestAnEtcdFromBeforeTheClusterGrewIsNotUsed(t *testing.T) {
 	})
 	another := store.New(ctx, config)
 	another.Remember(grown)
-	testkit.Eventually(t, "an agent that knows better refuses its answer", func() error {
+	refuses := func() error {
 		_, err := another.Read(ctx)
 		if err == nil {
 			t.Fatal("it takes that etcd for the cluster's")
@@ -53,12 +53,19 @@ func TestAnEtcdFromBeforeTheClusterGrewIsNotUsed(t *testing.T) {
 			return nil
 		}
 		return err
+	}
+	testkit.Eventually(t, "an agent that knows better refuses its answer", refuses)
+	testkit.Eventually(t, "a claim is stored", func() error {
+		_, err := own.Update(ctx, func(r *cluster.Record) bool { r.Claimed = 3; return true })
+		return err
 	})
+	testkit.Eventually(t, "it refuses a later epoch from there too", refuses)
 	stop()
 	testkit.Must(t, testkit.Receive(t, done))
 
 	ctx, stop = context.WithCancel(testkit.Context(t))
 	own = store.New(ctx, config)
+	grown.Claimed = 4
 	own.Remember(grown)
 	member, done := run(ctx, own, self, other)
 	testkit.Eventually(t, "the member gives up its data", func() error {
