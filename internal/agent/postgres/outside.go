@@ -49,7 +49,7 @@ func (s *Server) takeBack(ctx context.Context) (bool, error) {
 }
 
 func (s *Server) errFounded(what string) error {
-	return fmt.Errorf("%s %s; to make it the cluster's database, stop all agents, delete their agent.json and etcd, and empty the other nodes' data directories; "+
+	return fmt.Errorf("%s %s; to make it the cluster's database, stop all agents, and delete everything else in every agent.dir and data_dir; "+
 		"to give it up, empty it", s.opts.DataDir, what)
 }
 
