@@ -1,6 +1,6 @@
 """A setting that a write has made is still the session's after a failover, or the client gets an error (P5).
 
-Steps: an INSERT waits for the lock of a direct connection that gives its table a trigger, which sets work_mem for
+Steps: an INSERT waits for the lock of a migration, which then gives its table a trigger, which sets work_mem for
 the session. The INSERT commits, and the primary dies before it replies.
 Expected: the session has the new work_mem, or gets an error.
 Today: the INSERT is acknowledged, and the setting is gone.
@@ -18,11 +18,12 @@ def steps(db):
     db.setup("CREATE TABLE t (n int)", "CREATE TABLE gate ()", "INSERT INTO t VALUES (0)",
              """CREATE FUNCTION tune() RETURNS trigger LANGUAGE plpgsql AS $$
                 BEGIN SET work_mem = '77MB'; PERFORM FROM gate; RETURN NEW; END $$""")
-    client, server, migration, gate = db.connect(), db.server(), db.server(), db.server()
+    client, server, migration, gate = db.connect(), db.server(), db.connect(proxy=1), db.server()
     gate.execute("BEGIN; LOCK gate")
-    migration.execute("BEGIN; CREATE TRIGGER tune BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION tune()")
+    migration.execute("BEGIN; LOCK t")
     write = background(ask, client, "INSERT INTO t VALUES (1)")
     backend = waiting("relation")
+    migration.execute("CREATE TRIGGER tune BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION tune()")
     migration.execute("COMMIT")
 
     senders = db.stall_replication()
