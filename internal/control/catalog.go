@@ -38,14 +38,12 @@ type Look struct {
 	Database string
 	At       effects.Changes
 	Doubted  []string `json:",omitempty"` // names that need no reading if it can vouch for all
-	Horizon  uint32   `json:",omitempty"` // the last that the asker was given, with which a new primary can
 }
 
 // Looked is the answer to a Look.
 type Looked struct {
 	Generation uint64 // which has what it found
 	All        bool   // that is every relation, function and type
-	Horizon    uint32 // the oldest xid whose work that may lack; zero unless the catalog is small, and has been read whole
 	Stirs      uint64 // if two looks have the same, no relation or function has changed between them
 }
 

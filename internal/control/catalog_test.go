@@ -79,6 +79,36 @@ func TestASchemaChangeThroughNoProxyIsNoticed(t *testing.T) {
 	})
 }
 
+// None of these changes leaves a new row among the tables or functions.
+func TestALookVouchesOnlyForWhatItHasRead(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
+		admin.run(t, `create sequence ids; create domain drawn as int default nextval('ids'); create domain bare as int;
+			create table retyped (n int); create table typed (n bare); create table uncovered (n drawn default 0);
+			create schema live; create table live.t (n int); create schema staged; create table staged.t (n serial)`)
+		c := catalogOf{Client: p.Client}
+		draws := func(table string) bool {
+			text := "insert into " + table + " default values"
+			c.writes(t, text)
+			return len(c.analyzer.Analyze([]byte(text), effects.Lexing{}).Statements[0].Sequences) > 0
+		}
+		for _, change := range [][2]string{
+			{"retyped", "alter table retyped alter n type drawn"},
+			{"typed", "alter domain bare set default nextval('ids')"},
+			{"uncovered", "alter table uncovered alter n drop default"},
+			{"live.t", "alter schema live rename to retired; alter schema staged rename to live"},
+		} {
+			before := draws(change[0])
+			admin.run(t, change[1])
+			looked, err := p.LookAtCatalog(testkit.Context(t), control.Look{Database: "app"})
+			if testkit.Must(t, err); before || !looked.All || !draws(change[0]) {
+				t.Errorf("%s: an INSERT drew before it: %t, and after %+v: %t", change[1], before, looked, draws(change[0]))
+			}
+		}
+	})
+}
+
 func TestNewsNamesOnlyTheDatabaseThatChanged(t *testing.T) {
 	t.Parallel()
 	h := startSolo(t, 15, 10)

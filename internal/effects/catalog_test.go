@@ -2,6 +2,7 @@ package effects_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -37,11 +38,9 @@ func (f *follower) read(t testing.TB, conn *pgconn.PgConn, c Changes) {
 
 var (
 	// onlyTakesAway is what need not be told by name, since statements can do less after it.
-	onlyTakesAway = regexp.MustCompile(`_fkey$|^drop (cast|operator)`)
+	onlyTakesAway = regexp.MustCompile(`_fkey$`)
 	// leavesNoRow is what a quick pass misses.
-	leavesNoRow = regexp.MustCompile(`^drop (table|trigger|function)|_fkey$|^alter schema|rename v to w|type int$|drop default$|no inherit|detach`)
-	// ofATypeAlone is what Stirred misses.
-	ofATypeAlone = regexp.MustCompile(`^alter domain .* (drop default|rename)`)
+	leavesNoRow = regexp.MustCompile(`^drop (table|trigger|function)|_fkey$|^alter schema|rename (v|id) to|type int$|drop default$|no inherit|detach`)
 )
 
 // Each change is followed in four ways: by a fresh load, by a full pass, by a quick one, and by the names in its text.
@@ -70,7 +69,7 @@ func TestChangesAreFollowed(t *testing.T) {
 				}
 				stirred()
 				execute(t, conn, sql)
-				if changes && !stirred() && !ofATypeAlone.MatchString(sql) {
+				if changes && !stirred() {
 					t.Errorf("%s: the catalog did not stir", sql)
 				}
 				snapshot := load(t, watcher)
@@ -113,7 +112,7 @@ func TestChangesAreFollowed(t *testing.T) {
 			"alter function pure set synchronous_commit = off", "alter function pure rename to impure",
 			"create or replace view simple_view as select * from plain where writer() = 1",
 			"alter table plain alter v set default now()", "alter table plain rename v to w", "alter table plain alter w drop default",
-			"alter table plain add n noisy", "alter table plain alter n type int", "alter table plain alter id add generated always as identity",
+			"alter table parents rename id to key", "alter table plain add n noisy", "alter table plain alter n type int", "alter table plain alter id add generated always as identity",
 			"alter table plain add check (notifier() = 1)", "create index on plain (liar(id)) where false",
 			"alter table audited disable trigger stamp", "alter table audited enable trigger stamp",
 			"create trigger late before update on parted for each row execute function stamp()", "drop trigger late on parted",
@@ -153,6 +152,23 @@ func TestABackendTellsWhatItHasChanged(t *testing.T) {
 		before := AnalyzerOf(t, load(t, conn)).TellsChanges()
 		if execute(t, conn, "revoke select on pg_proc from public"); !before || AnalyzerOf(t, load(t, conn)).TellsChanges() {
 			t.Error("TellsChanges does not follow the rights")
+		}
+	})
+}
+
+func TestABackendHearsOfANewOperator(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
+		backend := connect(t, dsn)
+		stirred := func() bool { return string(execute(t, backend, probe.Stirred)[0][0]) == "t" }
+		testkit.Eventually(t, "the backend is calm", func() error {
+			if stirred() {
+				return errors.New("it has heard of a change")
+			}
+			return nil
+		})
+		if execute(t, conn, "create operator ## (leftarg = int, rightarg = int, function = int4pl)"); !stirred() {
+			t.Error("it did not")
 		}
 	})
 }
@@ -357,20 +373,5 @@ func BenchmarkCatalog(b *testing.B) {
 				}
 			})
 		})
-	}
-}
-
-func TestANewStoreMendsWhatIsNewerThanAnothersHorizon(t *testing.T) {
-	conn, _ := fixtureFor(t, 15).newDatabase(t, "")
-	execute(t, conn, `create table t (n int); create unlogged table old (); create function f() returns int language sql as 'select 1'`)
-	var last follower
-	last.read(t, conn, Changes{All: true})
-	execute(t, conn, `create or replace function f() returns int language sql as 'insert into t values (1) returning n'`)
-	next := follower{analyzer: last.analyzer}
-	next.read(t, conn, Changes{Since: last.store.Horizon()})
-	for text, want := range map[string]Flags{"select f()": Writes, "table old": Unlogged, "table t": 0} {
-		if got := next.analyzer.Analyze([]byte(text), Lexing{}).Statements[0].Flags & (Writes | Unlogged); got != want {
-			t.Errorf("%s: got %b, want %b", text, got, want)
-		}
 	}
 }

@@ -11,8 +11,6 @@ import (
 type Changes struct {
 	Names []string `json:",omitempty"` // of relations, functions and types, in order
 	All   bool     `json:",omitempty"` // they cannot be told
-	// Since has a Store that is not whole read what is newer than another's Horizon, in place of any names.
-	Since uint32 `json:"-"`
 }
 
 // maxChanges is the most names that are worth more than a look at the whole catalog.

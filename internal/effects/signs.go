@@ -31,7 +31,9 @@ const (
  union all select hash_record_extended((oid, xmin), 3) from pg_operator where oid >= 16384
  union all select hash_record_extended((oid, xmin), 4) from pg_cast where oid >= 16384
  union all select hash_record_extended((oid, xmin), 5) from pg_amproc where oid >= 16384
- union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger) rows (hash)`
+ union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger
+ union all select hash_record_extended((oid, xmin), 7) from pg_type where oid >= 16384 and typrelid = 0 and typelem = 0) rows (hash)`
+	smallRow = `select 0, 0, sign from (` + smallCatalogs + `) small (sign)`
 )
 
 // stirState is what a connection keeps between calls of Stirred.
@@ -41,17 +43,15 @@ type stirState struct {
 }
 
 // Stirred reports whether the catalog of conn's database may have changed since the last call on conn,
-// which must be an idle superuser's connection, and keeps prepared statements. Its cost follows neither the writes nor the
-// number of tables and functions. It misses only a change to a type alone, such as a domain's default, and some edits by hand.
+// which must be an idle superuser's connection, and keeps prepared statements. Its cost follows the
+// number of types, and not the writes. It misses only some edits by hand.
 func Stirred(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 	last, known := conn.CustomData()[stirStatement].(stirState)
 	query := stirQuery
 	if !known {
-		// A new primary's first pass is waited for, so it is planned now.
-		query = "prepare " + stirStatement + " as " + smallCatalogs + ";" + query + ";" +
-			prepared(conn, recentStatement, recentQuery, true) + "explain execute " + recentStatement + " ('3')"
+		query = "prepare " + stirStatement + " as " + smallCatalogs + ";" + query
 	}
-	var rows [5][2]string
+	var rows [4][2]string
 	err := eachRow(ctx, conn, safeSettings+"set local enable_seqscan = off;"+query, func(result int, r row) {
 		rows[result] = [2]string{r.text(0), r.text(len(r) - 1)}
 	})
@@ -78,7 +78,7 @@ select 1, oid, relname::text from pg_class where `+notableRelation+` and oid = a
 union all select 2, oid, typname::text from pg_type where RECENT
 union all select 2, contypid, '' from pg_constraint where contypid >= 16384 and RECENT
 union all select 3, oid, proname::text from pg_proc where oid >= 16384 and RECENT
-union all select 0, 0, sign from (`+smallCatalogs+`) small (sign)`, "RECENT", "age(xmin) between 0 and (select age($1::xid))")
+union all `+smallRow, "RECENT", "age(xmin) between 0 and (select age($1::xid))")
 
 // horizonQuery gives the oldest transaction whose work the snapshot may lack.
 const horizonQuery = `select pg_snapshot_xmin(pg_current_snapshot())::xid`
@@ -99,6 +99,7 @@ var stampSources = []struct {
 	{ofRelation, "adrelid", "xidsend(xmin)", "pg_attrdef where true"},
 	{ofRelation, "conrelid", "xidsend(xmin)", "pg_constraint where contype = 'c'"},
 	{ofRelation, "indrelid", "oidsend(indexrelid)", "pg_index where (indexprs is not null or indpred is not null or indisprimary)"},
+	{ofRelation, "indrelid", "xidsend(a.xmin)", "pg_index join pg_attribute a on attrelid = indrelid and attnum = any(indkey) where indisprimary"},
 	{ofRelation, "inhparent", "oidsend(inhrelid)", "pg_inherits where true"},
 	{ofRelation, "inhrelid", "xidsend(xmin)", "pg_inherits where true"},
 	{ofRelation, "tgrelid", "xidsend(xmin)", "pg_trigger where true"},

@@ -31,7 +31,7 @@ type Store struct {
 	users    map[nodeID]int // of each function and body
 	builtins *builtins
 	horizon  string // see horizonQuery; as of the last pass
-	small    string // see smallCatalogs; as of the last quick one
+	small    string // see smallCatalogs; as of the last reading that was no full pass
 }
 
 type stored struct {
@@ -72,9 +72,6 @@ func (s *Store) Whole() bool {
 	defer s.mu.Unlock()
 	return s.whole
 }
-
-// Horizon returns the oldest xid whose work it may lack. It must not overlap a Read.
-func (s *Store) Horizon() uint32 { return parseOID([]byte(s.horizon)) }
 
 // Len returns the number of objects that it has.
 func (s *Store) Len() (n int) {
@@ -218,10 +215,8 @@ func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err e
 	err = eachRow(ctx, conn, "begin isolation level repeatable read read only;"+safeSettings+horizonQuery, func(_ int, r row) { horizon = r.text(0) })
 	switch {
 	case err != nil, c.All:
-	case c.Since != 0:
-		err, horizon = r.byAge(ctx, fmt.Sprint(c.Since)), s.horizon
 	case len(c.Names) == 0 && s.whole:
-		err = r.byAge(ctx, s.horizon)
+		err = r.byAge(ctx)
 	default:
 		err, horizon = r.byNames(ctx, c.Names), s.horizon
 	}
@@ -266,9 +261,10 @@ const namesQuery = `with recursive names (name) as (select convert_from(decode(u
   union select inhrelid from tables, lateral (select inhrelid from pg_inherits where inhparent = tables.oid offset 0) children),
  types as (select oid, typarray from pg_type where typname = any(array(table names))
   union all select oid, typarray from pg_type where oid = any(array(select reltype from pg_class where oid = any(array(table tables)))))
-select 1, oid from tables
-union all select 2, unnest(array[oid, typarray]) from types
-union all select 3, oid from pg_proc where proname = any(array(table names))`
+select 1, oid, '' from tables
+union all select 2, unnest(array[oid, typarray]), '' from types
+union all select 3, oid, '' from pg_proc where proname = any(array(table names))
+union all ` + smallRow
 
 func (r *reading) byNames(ctx context.Context, names []string) error {
 	var ids []nodeID
@@ -280,6 +276,10 @@ func (r *reading) byNames(ctx context.Context, names []string) error {
 		}
 	}
 	err := r.execute(ctx, "holdfast_names", namesQuery, "{"+strings.Join(list, ",")+"}", false, func(_ int, found row) {
+		if found.oid(0) == 0 {
+			ids = r.noteSmall(ids, found.text(2))
+			return
+		}
 		ids = append(ids, nodeOf(kind(found.oid(0)), found.oid(1), 0))
 	})
 	if err != nil {
@@ -288,15 +288,13 @@ func (r *reading) byNames(ctx context.Context, names []string) error {
 	return r.followChanged(ctx, ids)
 }
 
-func (r *reading) byAge(ctx context.Context, horizon string) error {
+func (r *reading) byAge(ctx context.Context) error {
 	var ids []nodeID
 	seen := map[string]bool{}
-	err := r.execute(ctx, recentStatement, recentQuery, horizon, true, func(_ int, found row) {
+	err := r.execute(ctx, recentStatement, recentQuery, r.horizon, true, func(_ int, found row) {
 		name := found.text(2)
 		if found.oid(0) == 0 {
-			if name != r.small && r.whole {
-				ids, r.small = append(ids, databaseUnit), name
-			}
+			ids = r.noteSmall(ids, name)
 			return
 		}
 		if ids = append(ids, nodeOf(kind(found.oid(0)), found.oid(1), 0)); !seen[name] {
@@ -310,6 +308,14 @@ func (r *reading) byAge(ctx context.Context, horizon string) error {
 		return r.byStamps(ctx)
 	}
 	return r.followChanged(ctx, ids)
+}
+
+// noteSmall adds the unit of operators, casts and the like, which no statement names, if their sign has changed.
+func (r *reading) noteSmall(ids []nodeID, sign string) []nodeID {
+	if sign != r.small && r.whole {
+		ids, r.small = append(ids, databaseUnit), sign
+	}
+	return ids
 }
 
 // followChanged is follow for those of the units that have another stamp than in the store.

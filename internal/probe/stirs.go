@@ -1,15 +1,17 @@
 package probe
 
 // A backend forgets that no relation has some file number when it hears that any relation has changed, and that no
-// function has some name when any function has. Asking again then costs an index scan, which it counts.
+// function or operator has some name when any has. Asking again then costs an index scan, which it counts.
 const (
-	scans   = `pg_catalog.pg_stat_get_xact_numscans('3455') operator(pg_catalog.+) pg_catalog.pg_stat_get_xact_numscans('2691')`
+	scans = `pg_catalog.pg_stat_get_xact_numscans('3455') operator(pg_catalog.+) pg_catalog.pg_stat_get_xact_numscans('2691')
+ operator(pg_catalog.+) pg_catalog.pg_stat_get_xact_numscans('2689')`
 	stirred = `(` + scans + `) is distinct from case when pg_catalog.pg_filenode_relation('0', '4294967294') is null
- and pg_catalog.to_regproc('pg_catalog.holdfast_none') is null and pg_catalog.current_setting('track_counts') operator(pg_catalog.=) 'on'
+ and pg_catalog.to_regproc('pg_catalog.holdfast_none') is null and pg_catalog.to_regoper('pg_catalog.@#@') is null
+ and pg_catalog.current_setting('track_counts') operator(pg_catalog.=) 'on'
  then ` + scans + ` end`
 )
 
-// Stirred tells whether the backend has heard of a change to any relation or function since it was last asked.
+// Stirred tells whether the backend has heard of a change to any relation, function or operator since it was last asked.
 const Stirred = `select ` + stirred
 
 // Unstirred fails where Stirred would be true. It then makes the setting that the text $1

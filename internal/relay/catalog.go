@@ -69,11 +69,10 @@ type looks struct {
 	failed        bool
 	answer        control.Looked // its generation ends the one under way, and is zero until it is known
 
-	all     uint64            // the last that vouched for every name
-	byName  map[string]uint64 // the last that read one
-	calm    uint64            // the first since which the catalog had not stirred, when the last began
-	stirs   uint64
-	horizon uint32
+	all    uint64            // the last that vouched for every name
+	byName map[string]uint64 // the last that read one
+	calm   uint64            // the first since which the catalog had not stirred, when the last began
+	stirs  uint64
 }
 
 // end takes the answer to the look under way.
@@ -132,9 +131,6 @@ func (db *database) askLook(at effects.Changes, doubted ...string) uint64 {
 func (r *Relay) advance(db *database) {
 	l := &db.looks
 	if l.answer.Generation != 0 && db.generation >= l.answer.Generation {
-		if db.whole {
-			l.horizon = l.answer.Horizon
-		}
 		l.end()
 	}
 	if r.now < db.retryAt || !r.serving() {
@@ -145,7 +141,7 @@ func (r *Relay) advance(db *database) {
 	}
 	if (l.begun == l.ended || l.failed) && l.due {
 		l.begun, l.asked, l.wanted, l.due, l.failed = l.begun+1, l.wanted, control.Look{}, false, false
-		l.asked.Database, l.asked.Horizon = db.name, l.horizon
+		l.asked.Database = db.name
 		r.world.LookAtCatalog(l.asked, func(answer control.Looked, err error) {
 			if l.answer = answer; err != nil {
 				// The next does for those who wait for this one too.
@@ -196,7 +192,7 @@ func (r *Relay) heardOf(db *database, err error) {
 		db.retryAt = r.now + catalogRetry
 	}
 	if errors.Is(err, control.ErrNoDatabase) {
-		db.looks.wanted, db.looks.due, db.looks.horizon = control.Look{}, false, 0
+		db.looks.wanted, db.looks.due = control.Look{}, false
 		r.endSessionsOf(db)
 		return
 	} else if err != nil {

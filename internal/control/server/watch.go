@@ -29,12 +29,10 @@ const (
 	longestRest, shortestIdleRest = 5 * time.Second, 2 * time.Second
 	// watchLifetime is how long a catalog is watched after a proxy last asked for it.
 	watchLifetime = 10 * time.Minute
-	// A quick pass over this many objects takes about as long as reading a few by name.
+	// A look reads a catalog of up to this many objects whole, and a larger one by name.
 	smallCatalog = 6000
 	// firstReadings is how many catalogs are read whole at once. A failover has all read, and needs connections itself.
 	firstReadings = 2
-	// A look commits a barrier for its horizon at most this often, and waits for it this long.
-	horizonEvery, horizonPatience = time.Second, 50 * time.Millisecond
 )
 
 // catalogs watches the databases that proxies use during one term.
@@ -61,11 +59,8 @@ type watch struct {
 	unseen   bool       // since the last of any kind
 	stirs    uint64     // counts the polls that found it so
 	early    []string   // the names that were read before the store was whole
-	skimmed  bool       // so were objects by their age
 	passedAt time.Time
 	passTook time.Duration
-	horizon  uint32 // see survivingHorizon
-	provenAt time.Time
 
 	// These are guarded by catalogs.mu.
 	asked     time.Time
@@ -158,52 +153,24 @@ func (w *watch) look(ctx context.Context, l control.Look) (reply control.Looked,
 // lookNow costs one poll if the catalog has not stirred, and nothing has been announced.
 func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) {
 	var names, doubted []string
-	var horizons []uint32
 	all := false
 	for _, l := range asked {
-		horizons = append(horizons, l.Horizon)
 		all, names, doubted = all || l.At.All, append(names, l.At.Names...), append(doubted, l.Doubted...)
 	}
 	w.work.Lock()
 	defer w.work.Unlock()
 	store := w.store.Load()
-	switch err = w.poll(); {
-	case err != nil:
-	case all && w.stirred:
+	if err = w.poll(); err == nil && w.stirred && (all || store.Whole() && store.Len() <= smallCatalog) {
 		err, names = w.read(store, effects.Changes{All: true}), nil
-	case w.unseen && store.Whole() && store.Len() <= smallCatalog:
-		err = w.read(store, effects.Changes{})
 	}
-	switch reply = (control.Looked{All: store.Whole() && !w.unseen, Stirs: w.stirs}); {
-	case reply.All && store.Len() <= smallCatalog:
-		reply.Horizon = w.survivingHorizon(store.Horizon())
-	case err == nil && !store.Whole() && !slices.Contains(horizons, 0):
-		// The proxies have the rest from the last primary.
-		for _, since := range slices.Compact(slices.Sorted(slices.Values(horizons))) {
-			err = errors.Join(err, w.read(store, effects.Changes{Since: since}))
-		}
-		reply.All = true
-	case !reply.All:
+	// Only a full pass vouches for every name. A quick one misses what has left no new row.
+	if reply = (control.Looked{All: store.Whole() && !w.stirred, Stirs: w.stirs}); !reply.All {
 		names = append(names, doubted...)
 	}
 	if err == nil && len(names) > 0 {
 		err = w.read(store, effects.Changes{Names: names})
 	}
 	return reply, err
-}
-
-// survivingHorizon returns the latest horizon, or an earlier one, or zero. A next primary hands out again the xids that
-// the quorum never saw, so only one that a barrier has followed is below all of its own. The caller holds work.
-func (w *watch) survivingHorizon(latest uint32) uint32 {
-	if latest != w.horizon && time.Since(w.provenAt) >= horizonEvery {
-		ctx, cancel := context.WithTimeout(w.term.ctx, horizonPatience)
-		defer cancel()
-		if _, err := w.term.evidence.Barrier(ctx); err == nil {
-			w.horizon = latest
-		}
-		w.provenAt = time.Now()
-	}
-	return w.horizon
 }
 
 // poll asks whether the catalog has stirred. The caller holds work.
@@ -226,7 +193,7 @@ func (w *watch) read(store *effects.Store, c effects.Changes) error {
 		return err
 	}
 	if !store.Whole() {
-		w.early, w.skimmed = append(w.early, c.Names...), w.skimmed || c.Since != 0
+		w.early = append(w.early, c.Names...)
 	}
 	if w.unseen = w.unseen && len(c.Names) > 0; c.All {
 		w.stirred, w.passedAt, w.passTook = false, time.Now(), time.Since(began)
@@ -264,7 +231,7 @@ func (w *watch) readWhole() error {
 	switch err := w.poll(); {
 	case err != nil:
 		return err
-	case w.stirred || w.skimmed || store.Len() <= smallCatalog:
+	case w.stirred || store.Len() <= smallCatalog:
 		return w.read(store, effects.Changes{All: true})
 	case len(w.early) > 0:
 		return w.read(store, effects.Changes{Names: slices.Compact(slices.Sorted(slices.Values(w.early)))})
