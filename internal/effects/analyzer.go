@@ -242,6 +242,17 @@ func (a *Analyzer) Inert(setting string) bool {
 	return dotted && !a.catalog.UnknownModule && !a.catalog.modulePrefixes[prefix]
 }
 
+// WithinReach returns the effects that bar a replay, as far as any object of the database has them.
+func (a *Analyzer) WithinReach() (flags Flags) {
+	if a.catalog.outside > 0 {
+		flags |= Outside
+	}
+	if a.catalog.unlogged > 0 {
+		flags |= Unlogged
+	}
+	return flags
+}
+
 // KnownSchemas returns a value of search_path without the names that lead to no
 // relation. Paths for which it gives the same most likely mean the same.
 func (a *Analyzer) KnownSchemas(path string) string {

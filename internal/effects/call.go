@@ -96,7 +96,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 		}
 	}
 	w.ownCall(n, schema, name, args)
-	w.readsSequence(name, args)
+	w.readsSequence(schema, name, args)
 	return args
 }
 
@@ -124,7 +124,7 @@ func (w *walker) function(schema, name string, args arguments) {
 	case len(w.routines[name]) > 0:
 	case w.inCatalog && !strings.Contains(name, hole) && !strings.HasPrefix(schema, "pg_temp"):
 		// It is a column written as f(row), or a branch for an extension that is absent.
-		w.Flags |= notProven
+		w.Flags |= notProven | unseen
 	case w.inDDL:
 		// A migration uses what it has just created, before any snapshot can.
 		w.lack(schema, name)
@@ -191,7 +191,7 @@ func (w *walker) callWith(name string, args arguments) {
 			if strings.Contains(text, hole) {
 				w.useType(hole)
 			} else {
-				w.dynamic([]string{"select null::" + text})
+				w.sqlBody("select null::"+text, nil)
 			}
 		}
 	case runsSQL:
@@ -227,6 +227,9 @@ func (w *walker) setConfig(args arguments) {
 		return
 	}
 	for _, setting := range args.texts(0) {
+		if setting == "" {
+			continue // an error
+		}
 		w.set(setting, local, false)
 		if strings.EqualFold(setting, "transaction_isolation") {
 			for _, level := range args.texts(1) {

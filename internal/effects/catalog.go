@@ -31,6 +31,9 @@ type catalog struct {
 	getters           map[string]int // how many units read each of gets
 	gets              []string       // see StoredGets
 	unloggedSequences int
+	readers           map[string]int // the same as getters, for reads
+	reads             []string       // see StoredReads
+	outside, unlogged int            // the units that have those effects
 }
 
 // named is all that one name stands for.
@@ -76,7 +79,7 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 		return nil, err
 	}
 	next := *c
-	next.serial, next.getters = c.history.serials.Add(1), maps.Clone(c.getters)
+	next.serial, next.getters, next.readers = c.history.serials.Add(1), maps.Clone(c.getters), maps.Clone(c.readers)
 	r := revision{catalog: &next, old: c, touched: map[string]*named{}}
 	doomed := c.coveredBy(h)
 	for line := range bytes.Lines(lines) {
@@ -205,10 +208,21 @@ func (r *revision) count(u *unit, step int) {
 	if u.Sequence && u.Unlogged {
 		r.unloggedSequences += step
 	}
+	if u.Unlogged {
+		r.unlogged += step
+	}
+	tally := func(counts map[string]int, name string) {
+		if counts[name] += step; counts[name] == 0 {
+			delete(counts, name)
+		}
+	}
 	for _, n := range u.Nodes {
-		for _, name := range n.storedGets() {
-			if r.getters[name] += step; r.getters[name] == 0 {
-				delete(r.getters, name)
+		if n.Flags&Outside != 0 && n.Flags&ServerUse.hidden() == 0 { // to reset statistics twice does no harm
+			r.outside += step
+		}
+		for name, lenient := range n.storedReads {
+			if tally(r.readers, name); !lenient && name != hole {
+				tally(r.getters, name)
 			}
 		}
 	}
@@ -232,7 +246,7 @@ func (r *revision) finish() {
 			delete(own(&r.telling, &ownTelling), name)
 		}
 	}
-	r.gets = slices.Sorted(maps.Keys(r.getters))
+	r.gets, r.reads = slices.Sorted(maps.Keys(r.getters)), slices.Sorted(maps.Keys(r.readers))
 	if u := r.unit(databaseUnit); u != r.old.unit(databaseUnit) {
 		r.indexDatabase(u.Database)
 		r.history.everything.Store(r.serial)
@@ -276,7 +290,7 @@ func indexOf(objects []object) map[string][]object {
 
 // emptyCatalog starts a history.
 func emptyCatalog() *catalog {
-	c := &catalog{history: &history{}, telling: map[string]bool{}, getters: map[string]int{}}
+	c := &catalog{history: &history{}, telling: map[string]bool{}, getters: map[string]int{}, readers: map[string]int{}}
 	for name := range argumentsMatter {
 		c.telling[name] = true
 	}

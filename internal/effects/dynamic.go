@@ -78,7 +78,9 @@ func (w *walker) withoutCasts(node *pg.Node) *pg.Node {
 func (w *walker) textsOfAny(nodes []*pg.Node) []string {
 	var texts []string
 	for _, node := range nodes {
-		if node != nil && !node.GetAConst().GetIsnull() {
+		if node == nil || node.GetAConst().GetIsnull() {
+			texts = append(texts, "") // what format and concat make of NULL
+		} else {
 			texts = append(texts, w.texts(node)...)
 		}
 	}
@@ -154,7 +156,8 @@ func (w *walker) format(format string, call *pg.FuncCall) []string {
 		piece := []string{"%"}
 		if verb := format[m[4]]; verb != '%' {
 			if position++; m[2] >= 0 {
-				position, _ = strconv.Atoi(format[m[2]:m[3]])
+				position, _ = strconv.Atoi(format[m[2]:m[3]]) // the largest int, if it overflows
+				position = min(position, len(call.Args))
 			}
 			piece = anyText
 			known := position < len(call.Args) && inOrder
@@ -213,15 +216,13 @@ func bounded(texts []string) []string {
 	return texts
 }
 
-// dynamic analyses SQL that is put together when the statement runs. A hole is
-// taken for a name, a constant or a clause, but not for a further statement or
-// for a call that changes the session.
+// dynamic analyses SQL that is put together when the statement runs. Its texts are only a forecast,
+// so it is never a proven read. A hole is taken for a name, a constant or a clause, but not for a
+// further statement or for a call that changes the session.
 func (w *walker) dynamic(skeletons []string) {
+	w.Flags |= notProven | unseen | TransactionTime
 	for _, skeleton := range skeletons {
 		w.within(len(skeleton), func(inner *walker) {
-			if strings.Contains(skeleton, hole) {
-				inner.Flags |= notProven | TransactionTime
-			}
 			s := inner.scan(skeleton)
 			for span, ok := s.statement(); ok; span, ok = s.statement() {
 				text := skeleton[span.Start:span.End]

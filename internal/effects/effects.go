@@ -77,6 +77,9 @@ const (
 const Unknown = Writes | PrimaryOnly | Outside | Opaque | Unlogged | ForceMarker | Holds | Acquires |
 	Schema | OwnTransaction | ReadsSequence | ReadsAnySetting | TransactionTime | Locks | SetsSequence | Exposes
 
+// Defines is the effects that all DDL has, also that of temporary objects.
+const Defines = Writes | PrimaryOnly | Holds | ReadsAnySetting | TransactionTime
+
 // Kind names the statements that the proxy must follow one by one.
 type Kind uint8
 
@@ -140,10 +143,13 @@ type Statement struct {
 	GetsAny   bool      // it may call current_setting with a name that is computed
 	SetsAny   bool      // it may change, and so make, a setting whose name is computed, if only locally
 	Fetches   bool      // it may run the query of a cursor further
-	Folds     bool      // a plan may keep a custom setting's value, which a function that is labelled IMMUTABLE reads
+	Unseen    bool      // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
+	MayCommit bool      // CALL or DO, which can commit before it fails
+	Compiles  bool      // a variable in its code has a type that the search path chooses, once for the life of the backend
 	Embeds    bool      // a plan may keep the body or the result of a user's function, as of the role and the time zone that made it
 	Secured   bool      // a policy applies to it, so the server plans it again for each role
 	Namesakes bool      // some of its Sequences share a name, so it most likely means only one of those
+	Overloads bool      // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ReadOnly  bool      // BEGIN READ ONLY
 	Footing   Footing   // of what it writes or locks
 	Isolation Isolation // from BEGIN, SET TRANSACTION or a change of transaction_isolation

@@ -337,7 +337,7 @@ func (l *loader) rule(r row) {
 	// A write to a view may go to any relation that it reads.
 	for _, base := range l.addTree(l.action(oid, actRead), r[2]) {
 		for _, a := range []action{actInsert, actUpdate, actDelete, actDefaults} {
-			if base != oid && base >= firstUserOID {
+			if base != oid {
 				l.link(l.action(oid, a), l.action(base, a))
 			}
 		}
@@ -346,7 +346,8 @@ func (l *loader) rule(r row) {
 	l.readsClock(l.action(oid, actRead), leans|wavers)
 }
 
-var policyActions = map[string]action{"*": actRead, "r": actRead, "a": actInsert, "w": actUpdate, "d": actDelete}
+// A read that locks its rows is subject to the policies for UPDATE too.
+var policyActions = map[string]action{"*": actRead, "r": actRead, "a": actInsert, "w": actRead, "d": actDelete}
 
 func (l *loader) policy(r row) {
 	node := l.action(r.oid(0), policyActions[r.text(1)])

@@ -98,6 +98,8 @@ func (w *walker) looseActions(s scanner, t token) []action {
 			w.Flags |= Acquires
 		case s.is(t, "lock"):
 			w.Flags |= Locks
+		case s.is(t, "table") && s.is(previous, "foreign"):
+			w.Flags |= Outside
 		case s.is(t, "unlogged"):
 			w.Flags |= Unlogged
 		}

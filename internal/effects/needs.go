@@ -59,6 +59,8 @@ const (
 	sourceColumns
 	// traps is a handler for the error that currval gives.
 	traps
+	// compiles stands for Statement.Compiles.
+	compiles
 )
 
 // hidden returns the flags that stand for these needs until finish takes them out.
@@ -147,7 +149,8 @@ func (w *walker) settleNeeds(s *Statement) {
 	if s.Hidden&sourceColumns == 0 {
 		s.Hidden &^= Sources
 	}
-	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps
+	s.Compiles = s.Hidden&compiles != 0
+	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles
 	if slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Name == probe.PIDSetting }) {
 		s.Needs |= PIDSetting
 	}

@@ -63,6 +63,11 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 		for _, name := range body.types {
 			inner.useType(name)
 		}
+		for _, name := range body.unqualified {
+			if found := inner.find(name); len(found.relations) > 1 || len(found.types) > 1 {
+				inner.Flags |= compiles.hidden()
+			}
+		}
 		for _, p := range body.pieces {
 			inner.assign(p)
 		}
@@ -114,6 +119,7 @@ type cutter struct {
 	types     []string
 	flags     Flags
 
+	unqualified    []string // those of types that the search path resolves
 	trapsUndefined bool
 }
 
@@ -280,9 +286,12 @@ func (c *cutter) declaration(tokens []token) {
 		return
 	}
 	typeName, value := c.assignedValue(tokens[1:])
-	for _, t := range typeName {
-		if t.isName() {
-			c.types = append(c.types, c.name(t))
+	for i, t := range typeName {
+		if !t.isName() {
+			continue
+		}
+		if c.types = append(c.types, c.name(t)); i == 0 || !c.is(typeName[i-1], ".") {
+			c.unqualified = append(c.unqualified, c.name(t))
 		}
 	}
 	if name := c.name(tokens[0]); c.variables[name] == nil {

@@ -33,7 +33,7 @@ func Rewrite(text []byte, lexing Lexing, stmts []Statement, met Needs, pid uint3
 			break
 		}
 		s := all.over(span)
-		if r.needs, r.sequences = st.Needs&met, st.Flags&ReadsSequence != 0 && s.storesNothing(); r.needs&Subscribes != 0 {
+		if r.needs, r.sequences = st.Needs&met, st.Flags&ReadsSequence != 0 && !st.Overloads && s.storesNothing(); r.needs&Subscribes != 0 {
 			copied = r.subscription(s, copied)
 		} else if r.needs != 0 || r.sequences {
 			copied = r.rewrite(s, copied, 0)

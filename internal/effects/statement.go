@@ -14,7 +14,7 @@ func (w *walker) statement(tree *pg.Node) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt,
 		*pg.Node_MergeStmt, *pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt:
 		if tree.GetCallStmt() != nil {
-			w.Flags |= runsCode
+			w.procedure()
 		}
 		w.use(w.catalog.Always)
 		w.visit(tree)
@@ -34,7 +34,7 @@ func (w *walker) statement(tree *pg.Node) {
 	case *pg.Node_CopyStmt:
 		w.copy(n.CopyStmt)
 	case *pg.Node_DoStmt:
-		w.Flags |= runsCode
+		w.procedure()
 		if w.code(w.options(n.DoStmt.Args), "plpgsql"); w.Flags&Unknown == Unknown {
 			w.Changes = append(w.Changes, hole) // this is how migrations run computed DDL
 		}
@@ -55,6 +55,13 @@ func (w *walker) statement(tree *pg.Node) {
 		if !w.sessionStatement(tree) && !w.maintenance(tree) {
 			w.definition(tree)
 		}
+	}
+}
+
+// procedure notes a CALL or a DO.
+func (w *walker) procedure() {
+	if w.Flags |= runsCode; w.top != nil {
+		w.top.MayCommit = true
 	}
 }
 
@@ -302,6 +309,8 @@ func (w *walker) definition(tree *pg.Node) {
 		}
 	case *pg.Node_AlterTableStmt:
 		w.alterTable(n.AlterTableStmt)
+	case *pg.Node_CreateForeignTableStmt, *pg.Node_ImportForeignSchemaStmt:
+		w.Flags |= outside // what follows may write there before any catalog shows it
 	case *pg.Node_CreateExtensionStmt, *pg.Node_AlterExtensionStmt:
 		w.Flags |= runsCode
 	case *pg.Node_AlterDomainStmt:

@@ -2,7 +2,6 @@ package effects
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -11,25 +10,25 @@ import (
 var settingRead = regexp.MustCompile(`(?i)(\b(?:nullif|coalesce)\s*\(\s*(?:pg_catalog\.)?)?\bcurrent_setting"?\s*\(\s*'+([^'\s.]+\.[^'\s]+)'+` +
 	`((?:::\w+)?\s*,\s*true\s*\)\s*,\s*(?:'')+(?:::\w+)?\s*\))?`)
 
-// storedGets returns the custom settings that a node's code reads by name, and can tell from ones that were never made.
-func (c *code) storedGets() (names []string) {
+// storedReads yields the custom settings that a node's code reads by name, and whether it takes one that
+// was never made for an empty one. An expression that computes the name gives a hole.
+func (c *code) storedReads(yield func(name string, lenient bool) bool) {
 	for _, call := range c.Calls {
-		if argumentsMatter[call.Name] != getsSetting || len(call.Args) == 0 || call.Lenient && constantArguments(call.Args).isTrue(1) {
+		if argumentsMatter[call.Name] != getsSetting {
 			continue
 		}
-		if name := call.Args[0]; strings.Contains(name, ".") && !strings.Contains(name, hole) {
-			names = append(names, lowerASCII(name))
+		args := constantArguments(call.Args)
+		if name := args.texts(0)[0]; (name == hole || strings.Contains(name, ".")) && !yield(lowerASCII(name), call.Lenient && args.isTrue(1)) {
+			return
 		}
 	}
 	if body := c.SQL + c.PLpgSQL; strings.Contains(strings.ToLower(body), "current_setting") {
 		for _, match := range settingRead.FindAllStringSubmatch(body, -1) {
-			if match[1] == "" || match[3] == "" {
-				names = append(names, lowerASCII(match[2]))
+			if !yield(lowerASCII(match[2]), match[1] != "" && match[3] != "") {
+				return
 			}
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
 }
 
 func lowerASCII(name string) string { return string(dialect{}.appendLower(nil, []byte(name))) }
@@ -37,6 +36,11 @@ func lowerASCII(name string) string { return string(dialect{}.appendLower(nil, [
 // StoredGets lists, in order, the custom settings that the database's own objects read by a
 // constant name, unless they take one that was never made for an empty one. Do not change the list.
 func (a *Analyzer) StoredGets() []string { return a.catalog.gets }
+
+// StoredReads is StoredGets with those too. all says that an expression of theirs computes a name.
+func (a *Analyzer) StoredReads() (names []string, all bool) {
+	return a.catalog.reads, a.catalog.readers[hole] > 0
+}
 
 // OfModule tells whether a known module owns the dotted setting, which then has a default once that is loaded.
 func (a *Analyzer) OfModule(setting string) bool {

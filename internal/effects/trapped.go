@@ -8,9 +8,13 @@ import (
 // On a backend that lacks the session's value, currval and lastval raise 55000.
 // Code that traps the error would go on as if the session had drawn nothing.
 
-// readsSequence notes a call, within code, that may be of currval or lastval.
-func (w *walker) readsSequence(function string, args arguments) {
-	if w.top != nil || function != "currval" && function != "lastval" {
+// readsSequence notes a call that may be of currval or lastval.
+func (w *walker) readsSequence(schema, function string, args arguments) {
+	if function != "currval" && function != "lastval" {
+		return
+	}
+	if w.top != nil {
+		w.top.Overloads = w.top.Overloads || schema == "" && w.catalog.Builtins != "" && len(w.find(function).functions) > 0
 		return
 	}
 	for _, text := range args.texts(0) {

@@ -18,6 +18,7 @@ const (
 	immutable  Flags = 1 << 26
 	inlinable  Flags = 1 << 25
 	secured    Flags = 1 << 24
+	unseen     Flags = 1 << 23
 )
 
 // Sets of flags that go together.
@@ -29,7 +30,7 @@ const (
 	opaque    = PrimaryOnly | Opaque
 	notProven = writes | ReadsAnySetting | runsCode | inlinable // what a relation that the snapshot lacks may do
 	// Any DDL may make or drop a temporary object, since the search path decides.
-	changesSchema = writes | Schema | Holds | ReadsAnySetting | TransactionTime
+	changesSchema = Defines | Schema
 	// anyWrite is code that is not understood, but that leaves the session alone.
 	anyWrite = Unknown &^ (Opaque | OwnTransaction | Acquires)
 )
@@ -39,7 +40,7 @@ const (
 	maxNesting = 16
 	// maxWork bounds the bytes of nested SQL that one analysis reads or puts together.
 	maxWork = 32 << 20
-	// maxSequences is the longest Statement.Sequences. Beyond it, OID 0 stands for all.
+	// maxSequences is the most names among Statement.Sequences. Beyond it, OID 0 stands for all.
 	maxSequences = 64
 )
 
@@ -209,7 +210,7 @@ func (w *walker) act(schema, name string, actions ...action) []*relation {
 	found, complete := w.relations(schema, name)
 	if !complete {
 		w.lack(schema, name)
-		w.Flags |= notProven
+		w.Flags |= notProven | unseen
 		if slices.Contains(actions, actInsert) || slices.Contains(actions, actDefaults) {
 			w.advanceUnknown()
 		}
@@ -247,31 +248,32 @@ func (w *walker) finish() Statement {
 	if s.Flags&heldCursor != 0 && (s.RunsCode || len(s.Sets) > 0) {
 		s.Flags |= Exposes // its query runs within the commit, and can turn synchronous_commit off
 	}
-	s.Fetches, s.Folds = s.Flags&fetches != 0, w.folds()
+	s.Fetches, s.Unseen = s.Flags&fetches != 0, s.Flags&unseen != 0
 	s.Embeds, s.Secured = s.Flags&(inlinable|immutable|Opaque) != 0, s.Flags&secured != 0
-	s.Flags &^= runsCode | heldCursor | getsAny | setsAny | fetches | immutable | inlinable | secured
+	s.Flags &^= runsCode | heldCursor | getsAny | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
 	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
 	slices.SortFunc(s.Sequences, cmp.Compare)
-	if s.Sequences = slices.Compact(s.Sequences); len(s.Sequences) > maxSequences {
+	s.Sequences = slices.Clone(slices.Compact(s.Sequences))
+	if names, shared := w.catalog.namesakes(s.Sequences); names > maxSequences {
 		s.Sequences = []uint32{0}
+	} else {
+		s.Namesakes = shared
 	}
-	s.Sequences, s.Namesakes = slices.Clone(s.Sequences), w.catalog.namesakes(s.Sequences)
 	return s
 }
 
-// namesakes reports whether some of the relations have one name, as in the schemas of tenants.
-func (c *catalog) namesakes(oids []uint32) bool {
-	var names []string
+// namesakes counts the names of the relations, and reports whether some have the same, as in the schemas of tenants.
+func (c *catalog) namesakes(oids []uint32) (names int, shared bool) {
+	seen := map[string]bool{}
 	for _, oid := range oids {
-		if u := c.unit(nodeOf(ofRelation, oid, 0)); u != nil {
-			if slices.Contains(names, u.Name) {
-				return true
-			}
-			names = append(names, u.Name)
+		if u := c.unit(nodeOf(ofRelation, oid, 0)); u == nil {
+			names++
+		} else {
+			shared, seen[u.Name] = shared || seen[u.Name], true
 		}
 	}
-	return false
+	return names + len(seen), shared
 }
 
 // distinct drops repeats, and keeps the order.

@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/login"
 	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -68,6 +69,9 @@ func (c consoleConn) Close() error { return c.dialogue.Close() }
 func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 	client := relay.Client{Address: address}
 	for _, setting := range c.Settings {
+		if earlier, has := client.Settings.Get(setting.Name); has && setting.Name == "datestyle" {
+			setting.Value = session.DateStyle(earlier, setting.Value)
+		}
 		client.Settings.Set(setting.Name, setting.Value)
 	}
 	s := p.relay.NewSession(&client)

@@ -58,8 +58,9 @@ type Backend struct {
 	seqOwner        *Session
 	seqUsed         bool
 	use             use
-	soiledBy        *Session        // whose code it has run since it was last scrubbed
-	folded          bool            // its plans may have that session's settings in them
+	soiledBy        *Session // whose code it has run since it was last scrubbed
+	ranUnseen       bool     // that may have prepared statements, or deallocated them
+	compiled        compiled
 	defined         map[string]bool // the custom settings that it may have come to know
 }
 

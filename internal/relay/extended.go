@@ -228,6 +228,10 @@ func (s *Session) describeStatement(msg, name []byte) {
 	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
 		w.pos += len(msg)
 		s.send(s.r.named(wire.Describe, 'S', alias), client)
+		if len(name) == 0 && st.Shape == 0 && hasOwnResult(q) { // the client now counts on its types, wherever it is bound
+			e := s.send(s.r.named(wire.Describe, 'S', ""), support)
+			e.reads, e.st = statementShape, st
+		}
 	}
 }
 

@@ -3,8 +3,10 @@ package relay
 import (
 	"cmp"
 	"encoding/binary"
+	"strings"
 	"time"
 
+	"holdfast/internal/control"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -29,8 +31,9 @@ func (s *Session) greet() {
 	r, w, c := s.r, s.w, s.class
 	w.began = cmp.Or(w.began, r.now)
 	s.inherit(c.bequest)
+	s.completeDateStyle()
 	key := s.startup.Hash()
-	if g := c.greetings[key]; w.params == nil && r.now < g.until {
+	if g := c.greetings[key]; w.params == nil && r.now < g.until && !s.needsRights() {
 		w.params = g.params
 	} else if w.params != nil {
 		remember(c.greetings, maxGreetings, key, greeting{w.params, r.now + greetingLife})
@@ -54,6 +57,33 @@ func (s *Session) greet() {
 	m = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(wire.Begin(m, wire.BackendKeyData), s.key.PID), s.key.Secret)
 	r.scratch = wire.AppendReady(wire.End(m, start), wire.Idle)
 	s.client.Announce(r.scratch)
+}
+
+// completeDateStyle keeps a partial one in the startup packet from taking the rest from a role's
+// or database's default. A server applies the packet first, to the value from its configuration.
+func (s *Session) completeDateStyle() {
+	const name = "datestyle"
+	if value, has := s.startup.Get(name); has && !s.w.started {
+		if d := findDefault(s.class.Outset.Defaults, name); d != nil && d.HasWithout {
+			value = session.DateStyle(string(d.Without), value)
+			s.startup.Set(name, value)
+			s.settings.Set(name, value)
+		}
+	}
+}
+
+// needsRights reports whether the startup packet has a setting that takes a right, which may have been
+// revoked since an earlier login. The server must then set it afresh, even on a backend that has it.
+func (s *Session) needsRights() bool {
+	a := s.class.db.analyzer
+	for name := range s.startup.All() {
+		anyones := lendable(name) || affectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
+			name == "client_min_messages" || name == control.IdleSessionTimeout || a != nil && a.Inert(name)
+		if !anyones || session.Identity(name) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Session) checkStartup() {

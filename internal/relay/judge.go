@@ -26,6 +26,8 @@ type judgement struct {
 	lookFor [2]int // the place of that statement in the input
 	stale   bool   // a statement depends on a change that is under way, and may read any setting
 
+	mayCommit bool // a procedure that is not understood may have committed, even if it then failed
+
 	relied       []relied
 	reliedRoom   [2]relied
 	lookAfter    uint64        // which it waits for since its last statement ran

@@ -76,7 +76,9 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		return false
 	}
 	// Those wait until all that was sent is answered, so a step that runs again must not have sent this.
-	s.lendIntrospection(needs, hidden, flags)
+	if s.lendIntrospection(needs, hidden, flags); slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
+		s.exposeStatements(false, false) // it may name one of another session's
+	}
 	if len(stmts) == 1 {
 		s.lendSequences(s.executes(&stmts[0]))
 	}

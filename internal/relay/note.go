@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"strings"
+
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
 	"holdfast/internal/wire"
@@ -25,9 +27,11 @@ func (s *Session) note(stmts []effects.Statement) {
 		if w.flags&effects.Schema != 0 {
 			s.backend.private = true // the catalog does not show what it may have left there
 		}
-		if st.RunsCode {
-			s.backend.soiledBy, s.backend.folded = s, s.backend.folded || st.Folds
+		if s.noteSoil(st); s.unseen(st) {
+			flags |= s.class.db.analyzer.WithinReach()
 		}
+		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0
+		s.noteSequences(st)
 		if w.flags |= flags; flags&effects.Opaque != 0 {
 			s.backend.doubtStatements()
 		}
@@ -39,11 +43,17 @@ func (s *Session) note(stmts []effects.Statement) {
 		}
 		w.commit.Run(risk)
 		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
-		s.noteSequences(st)
 	}
 	if why := w.barred(); why != "" {
 		s.listUnreplayable(why)
 	}
+}
+
+// unseen reports whether a statement may use objects that its analysis knows nothing of.
+// After DDL, and beside temporary objects, any name may mean one.
+func (s *Session) unseen(st *effects.Statement) bool {
+	redefined := s.w.flags&effects.Schema != 0 || s.w.flags&effects.Defines == effects.Defines || strings.Contains(s.pin, pinTemporary)
+	return st.Unseen || redefined && (takesSnapshot(st) || st.Flags&effects.Writes != 0)
 }
 
 // noteRun adds what statements that are being executed do to the session. A portal

@@ -11,6 +11,8 @@ import (
 const (
 	pinOpaque = "whatever a statement that is not understood, or a login trigger, left behind"
 	pinListen = "the channels that it listens on"
+
+	pinTemporary = "temporary tables" // among others
 )
 
 // nextPin says what will tie the session to its backend, by what the transaction is known to leave there.
@@ -19,7 +21,7 @@ func (s *Session) nextPin() string {
 	switch {
 	case s.hub != nil && w.executed:
 		pin = pinListen
-	case w.opaque, w.blind, pin == pinOpaque:
+	case w.opaque, w.blind, pin == pinOpaque, w.mayCommit && w.commit.ByItself():
 		pin = pinOpaque
 	case w.holdings == noHoldings:
 		pin = ""
@@ -49,7 +51,7 @@ func (s *Session) mayHaveAcquired() bool {
 
 func (w *work) gotHoldings(row *wire.Reader) {
 	var held []string
-	for _, what := range [...]string{"temporary tables", "advisory locks", "held cursors"} {
+	for _, what := range [...]string{pinTemporary, "advisory locks", "held cursors"} {
 		if isTrue(row.Value()) {
 			held = append(held, what)
 		}

@@ -78,6 +78,8 @@ func (a *asker) Rate(pb *pool.Backend) int {
 	}
 	own := s.settings.Len() > 0 || s.migrating
 	switch rating := s.spares(b); {
+	case !b.compiled.suits(s, nil):
+		return 0
 	case rating > 0:
 		return 1 + rating
 	case b.lastUser != s && !a.Warm(pb):

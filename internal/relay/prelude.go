@@ -16,6 +16,7 @@ var (
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
 	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.isSoiled()
+	soiled = soiled || s.told == nil && s.pin == "" && !s.ownsLogin() && s.needsRights()
 	if soiled {
 		b.settings, b.schemas = session.Settings{}, 0
 	}
@@ -56,7 +57,7 @@ func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *sessio
 		}
 	})
 	switch {
-	case all, s.pin != "", len(stmts) > 0 && stmts[0].RunsCode && stmts[0].Flags&effects.OwnTransaction != 0: // the last two could not run again for lack of one
+	case all, s.pin != "": // the latter could not run again for lack of one
 		return &s.settings
 	case more.Len() == 0:
 		return eager

@@ -133,8 +133,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		w.epilogue = failed
 		return
 	case e.role == optional:
-		if e.reads == sequenceValue && string(wire.Field(msg, 'C')) == codeLockTimeout {
-			s.missedSequence(e.oid)
+		if e.reads == sequenceValue {
+			s.missedSequence(e.oid, wire.Field(msg, 'C'))
 		}
 		return
 	case w.erred:
@@ -213,10 +213,7 @@ func errorPosition(msg []byte) (position int, ok bool) {
 	return position, err == nil && len(wire.Field(msg, 'C')) == 5
 }
 
-const (
-	codeReadOnly    = "25006"
-	codeLockTimeout = "55P03"
-)
+const codeReadOnly = "25006"
 
 // worthRetrying reports whether a read's error may be due to the standby, or
 // to the reads ahead of it, and not to the statement.

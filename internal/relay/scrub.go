@@ -14,7 +14,22 @@ var sqlScrub = [...]*session.Statement{
 	sqlResetAll, session.Own(probe.Disown), session.Own("CLOSE ALL"), session.Own("UNLISTEN *"), session.Own("DISCARD TEMP"), sqlDiscardSequences,
 }
 
-var sqlDiscardPlans = session.Own("DISCARD PLANS")
+var (
+	sqlDiscardPlans  = session.Own("DISCARD PLANS")
+	sqlDeallocateAll = session.Own("DEALLOCATE ALL")
+)
+
+// noteSoil follows a statement that is being sent.
+func (s *Session) noteSoil(st *effects.Statement) {
+	b, unseen := s.backend, s.unseen(st)
+	if st.RunsCode || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
+		b.soiledBy, b.ranUnseen = s, b.ranUnseen || unseen
+	}
+	// The server parses a statement again when a connection gets its first temporary table, and never for a later one.
+	if st.Flags&(effects.Defines|effects.Acquires|effects.Opaque) == effects.Defines|effects.Acquires {
+		b.private = true
+	}
+}
 
 // isSoiled reports whether the backend may hold anything that another session's code has left.
 // A change that came through no proxy is found late, and may have put code where none was seen.
@@ -38,7 +53,8 @@ func (s *Session) noteUse() {
 	}
 }
 
-// scrub opens a prelude with all of DISCARD ALL but the loss of statements, and of plans that are nobody's own.
+// scrub opens a prelude with what DISCARD ALL does. A plan can hold the settings and the time of whoever
+// had it made, also within a function. Statements stay unless code may have changed them.
 func (s *Session) scrub() {
 	b := s.backend
 	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, use{}, nil, false
@@ -46,8 +62,13 @@ func (s *Session) scrub() {
 	for _, st := range sqlScrub {
 		s.run(st, prelude)
 	}
-	if b.folded {
-		b.folded = false
-		s.run(sqlDiscardPlans, prelude)
+	if s.class.db.analyzer.Builtin() {
+		return // it has no plans, and no code that could prepare a statement
 	}
+	if b.ranUnseen {
+		b.ranUnseen = false
+		s.run(sqlDeallocateAll, prelude)
+		clear(b.statements)
+	}
+	s.run(sqlDiscardPlans, prelude)
 }

@@ -31,7 +31,7 @@ func (s *Session) claimSequences(stmts []effects.Statement, role role) {
 
 func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
-		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale {
+		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale || s.mayDrawUnseen(st) {
 			return !s.ownsSequences()
 		}
 	}
@@ -61,7 +61,10 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 		if stmts[i].Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped {
 			return // it must come first in its transaction
 		}
-		changed = s.sequences.Affected(changed, stmts[i].Sequences)
+		changed = s.sequences.Affected(changed, s.drawnBy(&stmts[i]))
+		if i < len(stmts)-1 && (s.mayDrawUnseen(&stmts[i]) || stmts[i].Flags&effects.Defines == effects.Defines) {
+			changed = s.sequences.Affected(changed, anySequence)
+		}
 	}
 	if oid := s.sequences.Last(); oid != 0 && !s.class.db.analyzer.HasSequence(oid) {
 		changed = append(changed, session.Lastval) // the server forgets it with its sequence
@@ -79,7 +82,7 @@ var errTrappedCurrval = explained(newError(codeNotRunnable, "currval and lastval
 	"Pass the value as an argument, or call the function in the transaction that calls nextval.")
 
 var errSequenceLost = explained(newError(codeNotRunnable, "the session's value of this sequence was %s", session.Lost),
-	"It could not be read after the transaction that drew it, because of a failure or of a lock on the sequence.", "Use RETURNING.")
+	"It could not be read after the transaction that drew it, because of a failure, a lock on the sequence or a missing right to it.", "Use RETURNING.")
 
 // quotesLost reports whether an error is a rewritten call's refusal to take session.Lost for a number.
 func quotesLost(msg []byte) bool {
@@ -112,12 +115,30 @@ func (s *Session) holdsTrapped(stmts []effects.Statement) bool {
 
 func (s *Session) noteSequences(st *effects.Statement) {
 	d := &s.w.delta
-	d.Advanced = s.sequences.Affected(d.Advanced, s.drawnBy(st))
+	// DDL seldom draws, so after that it is only an older value that must not stand.
+	if d.Advanced = s.sequences.Affected(d.Advanced, s.drawnBy(st)); s.mayDrawUnseen(st) && (len(s.sequences) > 0 || st.Flags&effects.Schema == 0) {
+		d.Advanced = s.sequences.Affected(d.Advanced, anySequence)
+	}
 }
+
+// mayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
+func (s *Session) mayDrawUnseen(st *effects.Statement) bool {
+	return (st.Flags&effects.Writes != 0 || st.RunsCode) && s.unseen(st)
+}
+
+// maxReadBack is the most sequences that are read by name after one statement.
+const maxReadBack = 64
 
 // drawnBy returns the sequences that are worth reading after a statement. With a schema for each
 // tenant its analysis has every tenant's, and to read one that was not drawn on is an error in the server's log.
 func (s *Session) drawnBy(st *effects.Statement) []uint32 {
+	if drawn := s.reachedBy(st); len(drawn) <= maxReadBack {
+		return drawn
+	}
+	return anySequence
+}
+
+func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 	if !st.Namesakes || s.w.delta.Touches(isPath) || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return isPath(set.Name) }) {
 		return st.Sequences
 	}
@@ -155,12 +176,11 @@ func (s *Session) searchPath() string {
 }
 
 // readSequences asks for the values that the transaction may have changed. One
-// that it did not is an error, which skips the rest, so each gets a Sync of its
-// own. But lastval can follow a lone sequence, without which it has not changed.
+// that it did not is an error, which skips the rest, so each gets a Sync of its own.
 func (s *Session) readSequences() {
 	advanced := s.w.delta.Advanced
 	for i, oid := range slices.Backward(advanced) {
-		if i < len(advanced)-1 && len(advanced) > 2 {
+		if i < len(advanced)-1 {
 			s.send(syncMessage, optional)
 		}
 		if !s.w.open {
@@ -187,11 +207,13 @@ func (s *Session) gotSequence(oid uint32, value []byte) {
 	s.w.delta.Capture(oid, text)
 }
 
-// missedSequence is gotSequence for one that was locked. The session must not go on with an older value.
-func (s *Session) missedSequence(oid uint32) {
-	d := &s.w.delta
-	if d.Capture(oid, session.Lost); len(d.Advanced) <= 2 {
-		d.Capture(session.Lastval, session.Lost) // it was skipped
+// missedSequence is gotSequence for an error. An older value stands only if the server says that it has none,
+// which for lastval it also does after a setval, and when the sequence is gone.
+func (s *Session) missedSequence(oid uint32, code []byte) {
+	w := s.w
+	unsure := oid == session.Lastval && w.flags&(effects.SetsSequence|effects.Holds) != 0 && s.sequences.Has(oid)
+	if string(code) != codeNotRunnable || unsure {
+		w.delta.Capture(oid, session.Lost)
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"holdfast/internal/wire"
 )
 
-// A custom setting can only matter to a statement that reads it, so a backend
-// is given one only then. It never keeps another session's value, though.
+// A statement that runs users' code gets all of its session's settings. Any other gets the custom ones that
+// it names, and those that any object of the database reads. A backend never keeps another session's value.
 
 // eagerSettings is the settings that a backend must have for any statement.
 type eagerSettings struct {
@@ -172,13 +172,20 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 // wanted calls want for each of the session's settings that the statements can
 // read, or can change without replacing. It stops and returns true if that is all of them.
 func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name string)) (all bool) {
+	stored, computed := s.class.db.analyzer.StoredReads()
 	for i := range stmts {
 		st := &stmts[i]
-		if st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || st.SetsAny || s.w.flags&effects.Schema != 0 || s.w.stale {
+		if st.RunsCode || st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || st.SetsAny || s.w.flags&effects.Schema != 0 || s.w.stale {
 			return true
 		}
-		if st.RunsCode && s.w.read && !s.w.replica {
-			return true // if its function has just been made to write, it cannot be run again with what it lacked
+		if takesSnapshot(st) {
+			if computed {
+				return true
+			}
+			for _, name := range stored {
+				want(name)
+			}
+			stored = nil
 		}
 		if i == 0 && s.onlyReplaces(stmts) {
 			return false

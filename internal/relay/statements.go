@@ -122,7 +122,7 @@ func (s *Session) reviseLater(st *session.Statement) {
 // not cost everybody the plan that the backend has made, so that is parsed beside it, as the unnamed one.
 func (s *Session) prepare(st *session.Statement, role role) {
 	b, name := s.backend, st.Alias
-	described := name != "" && st.Parsed != nil && hasOwnResult(st.Query)
+	described := (name != "" || st.Shape != 0) && st.Parsed != nil && hasOwnResult(st.Query)
 	if p := b.statements[name]; role == client && described && p.standsFor(st) && p.shape != 0 {
 		name, st.Beside = "", true
 	}
@@ -253,7 +253,9 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 	if !s.ensure(st, support) && st.Shape != 0 && st.Checked != s.class.db.changes {
 		// The client's own backend would refuse to change the result type under it.
 		// Until the description comes, nobody else may rely on this one either.
-		w.checking, s.backend.statements[st.Alias].shape = st, 0
+		if w.checking = st; st.Alias != "" {
+			s.backend.statements[st.Alias].shape = 0
+		}
 		return "", s.caughtUp()
 	}
 	return st.Alias, true
@@ -289,7 +291,9 @@ func (s *Session) described(e *expect, types, description []byte) {
 		st.Describe(types, description)
 	case st.Shape == shape:
 	case w.checking == st:
-		w.changedShape = st
+		if w.changedShape = st; s.backend.unnamed == st {
+			s.backend.unnamed = nil
+		}
 		return
 	default:
 		// The schema changed too lately for the catalog to show it, and the

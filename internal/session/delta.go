@@ -202,6 +202,7 @@ func (d *Delta) KeepSequences(in *Sequences) {
 	for _, c := range d.captured {
 		if c.value != "" {
 			in.Set(c.oid, c.value)
+			(*in)[len(*in)-1].held = true // even if it could not be read
 		}
 	}
 }

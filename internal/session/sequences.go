@@ -61,11 +61,11 @@ func (s Sequences) Last() uint32 {
 }
 
 // Text returns the values in the form of probe.SequenceSetting, but for those
-// that the running transaction may have changed.
+// that the running transaction may have changed, or that only its backend has.
 func (s Sequences) Text(changed []uint32) string {
 	text := []byte{','}
 	for _, v := range s {
-		if !slices.Contains(changed, v.oid) {
+		if !slices.Contains(changed, v.oid) && (v.value != Lost || !v.held) {
 			text = append(strconv.AppendUint(text, uint64(v.oid), 10), '=')
 			text = append(append(text, v.value...), ',')
 		}

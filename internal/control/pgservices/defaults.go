@@ -62,6 +62,9 @@ func (all serverSettings) complete(f *found) control.Role {
 		name, value, _ := strings.Cut(assignment, "=")
 		values[strings.ToLower(name)] = value
 	}
+	if taken, has := values["role"]; has {
+		fmt.Fprint(digest, slices.Contains(role.MemberOf, taken)) // only a login checks that
+	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		server, known := all[name]
 		d := control.Default{Name: name, Value: []byte(values[name]), Custom: server.custom || !known, Privileged: server.privileged && !role.Superuser}

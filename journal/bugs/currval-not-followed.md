@@ -1,0 +1,12 @@
+# currval gets 55000 after a draw by a bound name, and in a column's default
+
+Status: open
+Cases: `currval_with_many_tenants`
+
+**Found by** the tester of SQL, a model. `currval` gave 55000 with 65 tenants, after `nextval($1)`, and in a default. It is an error, and never a wrong value.
+
+**Cause.** More than 64 sequences, or a bound name, stood for "any", of which only lastval and the session's known ones are read back. A default's call cannot be rewritten.
+
+**Fixed in part.** The limit counts names, so any number of tenants works. The script "draws of many tenants" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol` shows it.
+
+**Left.** The bound name was not tried. No SQL gives another backend a session's currval, so a default needs the backend that drew, and only pinning every session that inserts would ensure that.

@@ -1,0 +1,233 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdfast/internal/session"
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// A script's steps each name their client, as in a transcript. A step that starts with ? may say that a sequence's value was lost.
+// A script's clients a and b are alice, and share her backends.
+var stateScripts = map[string]string{
+	"policy for update": `
+		a: Query create table jobs as select unnest('{a,b}'::text[]) tenant; alter table jobs enable row level security, force row level security
+		a: Query create policy reads on jobs for select using (true); create policy locks on jobs for update using (tenant = current_setting('app.tenant', true))
+		a: Query set app.tenant = a
+		a: Query select * from jobs for update`,
+	"domain of a parameter": `
+		a: Query create domain amount as int check (value <= nullif(current_setting('app.most', true), '')::int)
+		a: Query set app.most = 5
+		a: Parse - (DOMAIN) select $1 is null | Bind - - 9 | Execute - | Sync`,
+	"write from a variable": `
+		a: Query create function put(command text) returns text language plpgsql as $$ begin execute command; declare command text := 'select 1'; begin end; return pg_typeof(1); exception when others then return 'failed'; end $$
+		a: Query select put('insert into t values (1)')
+		a: Query select put('insert into t values (2)')
+		a: Query select count(*) from t`,
+	"optional local": `
+		a: Query create function take(local bool) returns void language plpgsql as $$ begin execute format('set %s role clerk', case when local then 'local' end); end $$
+		a: Query select take(false)
+		b: Query select current_user, txid_current() > 0
+		a: Query select current_user`,
+	"view of pg_settings": `
+		a: Query create view knobs as select name, setting from pg_settings
+		a: Query update knobs set setting = '12345' where name = 'lock_timeout'
+		b: Query show lock_timeout; select txid_current() > 0
+		a: Query show lock_timeout`,
+	"call that commits and fails": `
+		a: Query insert into t values (1, 'app.kept'); create procedure p() language plpgsql as $$ begin perform set_config(v, '7', false) from t; commit; raise 'no'; end $$
+		a: Query call p()
+		a: Query select current_setting('app.kept', true)`,
+	"function's literal": `
+		a: Query create function midnight() returns numeric language plpgsql as $$ begin return extract(epoch from timestamptz '2026-01-01'); end $$
+		b: Query set timezone = 'Asia/Tokyo'
+		a: Query select midnight(), txid_current() > 0
+		b: Query select midnight(), txid_current() > 0`,
+	"function's row type": `
+		r: Query create schema other authorization alice
+		a: Query create table other.orders as select 5::numeric(9, 0) amount; create table orders as select 5.75 amount
+		a: Query create function amount() returns numeric language plpgsql as $$ declare o orders%rowtype; begin select * into o from orders; return o.amount; end $$
+		a: Query set search_path = other, public
+		a: Query select amount(), txid_current() > 0
+		b: Query begin; insert into t values (1)
+		b: Query select amount(); commit
+		c: Query begin; set local search_path = other, public
+		c: Query select amount(); commit`,
+	"first temporary table": `
+		b: Query create temp table scratch (); discard temp
+		a: Parse count select count(*), txid_current() > 0 from t | Call count | Sync
+		a: Query create temp table t as select 1
+		a: Call count | Sync`,
+	"unnamed statement": `
+		a: Query insert into t values (1)
+		a: Parse - select id from t | Describe S - | Sync
+		b: Query alter table t alter id type bigint
+		a: Bind - - =>binary | Execute - | Sync
+		a: Bind - - =>binary | Execute - | Sync`,
+	"partial DateStyle": `
+		a: connect datestyle=ISO 'options=-c DateStyle=ISO,DMY'
+		a: Query select date '01/02/2020'
+		r: Query alter role bob set datestyle = 'ISO, DMY'
+		b: connect user=bob datestyle=ISO
+		b: Query select date '01/02/2020'`,
+	"revoked role": `
+		r: Query grant clerk to bob
+		a: connect user=bob role=clerk
+		a: Query select current_user, txid_current() > 0
+		r: Query revoke clerk from bob
+		b: connect user=bob role=clerk
+		b: Query select current_user`,
+	"revoked default role": `
+		r: Query grant clerk to bob; alter role bob set role = clerk
+		a: connect user=bob
+		a: Query select current_user, txid_current() > 0
+		r: Query revoke clerk from bob
+		b: connect user=bob
+		b: Query select current_user, txid_current() > 0`,
+	"currval without the right": `
+		r: Query create sequence ids; create sequence notes start 50; grant all on ids to clerk; grant all on notes to bob; grant clerk to bob; alter role bob noinherit; revoke clerk from bob; grant clerk to bob
+		a: connect user=bob
+		a: Query set role clerk; select nextval('ids')
+		a: Query reset role
+		a: Query begin; set local role clerk; select nextval('ids'); commit
+		a: ?Query set local role clerk; select currval('ids'), lastval()
+		r: Query alter role bob inherit`,
+	"draws after DDL": `
+		a: Query create sequence ids
+		a: Query select nextval('ids')
+		a: Query begin; alter table t alter id set default nextval('ids')
+		a: Query insert into t (v) values ('')
+		a: Query select currval('ids'), lastval(); commit
+		a: Query select currval('ids'), lastval()`,
+	"draws by a bound name, and setval": `
+		a: Query create sequence ids; create sequence more start 50
+		a: Query select nextval('ids')
+		b: Query select nextval('ids')
+		a: Run select nextval($1) <- more | Sync
+		a: Query select lastval()
+		b: Query select nextval('ids')
+		a: Query select setval('more', 900)
+		a: ?Query select lastval()`,
+	"draws of a temporary namesake": `
+		a: Query create sequence ids
+		a: Query select nextval('ids')
+		a: Query create temp table t (id int generated always as identity (start 70), v text)
+		a: Query insert into t (v) values ('')
+		a: Query select lastval()`,
+	"draws of many tenants": `
+		r: Query do $$ begin for i in 1..70 loop execute format('create schema t%s authorization alice create table many (id serial)', i); end loop; end $$
+		a: Query set search_path = t7
+		a: Query insert into many default values
+		b: Query create sequence ids; select nextval('ids')
+		a: Query select currval('many_id_seq')`,
+	"own currval": `
+		a: Query create function currval(text) returns int language sql as 'select 9'
+		a: Query select currval('invoices')`,
+	"huge position in format": `
+		a: Query select current_setting(format('%99999999999999999999$s%s', 'a'))`,
+}
+
+func TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		r := startRig(t, version)
+		for name, script := range stateScripts {
+			t.Run(name, func(t *testing.T) {
+				dsns := []string{r.direct, r.proxies[0]}
+				stages := []*pgtest.Stage{newStage(t, dsns[0]), newStage(t, dsns[1])}
+				for line := range strings.Lines(strings.TrimSpace(script)) {
+					client, text, _ := strings.Cut(strings.TrimSpace(line), ": ")
+					text, mayLose := strings.CutPrefix(text, "?")
+					var replies [2]pgtest.Replies
+					for i, stage := range stages {
+						step := pgtest.Step{Client: client, Text: text}
+						if strings.Contains(text, "DOMAIN") {
+							step.Text = strings.Replace(text, "DOMAIN", pgtest.Exec(t, dsns[i], "select 'amount'::regtype::oid")[0], 1)
+						}
+						replies[i] = do(t, stage, step)
+					}
+					want, got := replies[0], replies[1]
+					lost := slices.ContainsFunc(got, func(r pgtest.Reply) bool {
+						return strings.Contains(r.Detail, session.Lost) || strings.Contains(r.Detail, "not yet defined")
+					})
+					if !slices.Equal(got.Brief(), want.Brief()) && (!mayLose || !lost) {
+						t.Fatal(difference(pgtest.Step{Client: client, Text: text}, got, want))
+					}
+				}
+			})
+		}
+	})
+}
+
+// The function's text shows only a SELECT, so the analysis is wrong about every one of these.
+func TestAWrongAnalysisLeavesNothingForAStranger(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		_, _, dsn := startSmall(t, version, 20)
+		createRoles(t, dsn)
+		dsn = pgtest.As(t, dsn, "alice")
+		pgtest.Exec(t, dsn, "create function splice(more text) returns void language plpgsql as $$ begin execute 'select 1 order by 1, ' || more; end $$")
+		stranger := pgtest.Connect(t, dsn)
+		stranger.Exec(t, "set holdfast.pids = backend")
+		look := "Query " + strings.ReplaceAll(strangerView, "\n", "") + " | Query select lastval() | Query select splice('1; execute secret')"
+		clean, err := stranger.Do(look)
+		testkit.Must(t, err)
+		leaves := []string{"prepare secret as select 1"}
+		for _, hidden := range []string{
+			"set role clerk", "set work_mem = 4321", "set app.unseen = mine", "select pg_advisory_lock(1)", "create temp table hidden ()",
+			"declare hidden cursor with hold for select 1", "prepare secret as select 1", "create sequence ids; select nextval(''ids'')",
+		} {
+			leaves = append(leaves, fmt.Sprintf("select splice('1; %s')", hidden))
+		}
+		for _, sql := range leaves {
+			owner := pgtest.Connect(t, dsn)
+			owner.Exec(t, sql)
+			got, err := stranger.Do(look)
+			if testkit.Must(t, err); !slices.Equal(got, clean) {
+				t.Errorf("after %s a stranger sees\n%s\nand not\n%s", sql, got, clean)
+			}
+			owner.Close()
+		}
+	})
+}
+
+// None of these names what it must not be replayed with, as far as the catalog at hand shows.
+func TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt(t *testing.T) {
+	const purge = "create function purge(condition text) returns void language plpgsql as $$ begin execute 'insert into orders select 1 where ' || condition; end $$;"
+	const far = "create extension postgres_fdw; create server far foreign data wrapper postgres_fdw;"
+	cases := []struct{ schema, work, want string }{
+		{"", "select purge('true')", ""},
+		{"", "create table made (id int)|insert into made values (1)", ""},
+		{"create unlogged table keep as select 1", "select purge('not exists (table keep)')", notReplayed},
+		{"create unlogged table keep as select 1; create view listed as select 1", "create or replace view listed as table keep|select count(*) > 5 from listed", notReplayed},
+		{far + "create foreign table visit () server far", "select purge('true')", inDoubt},
+		{far, "create foreign table visit () server far", inDoubt},
+	}
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 40)
+		clients := make([]*pgtest.Client, len(cases))
+		for i, c := range cases {
+			pgtest.Exec(t, dsn, fmt.Sprint("create database d", i))
+			var err error
+			clients[i], err = pgtest.Dial(dsn, map[string]string{"database": fmt.Sprint("d", i)})
+			testkit.Must(t, err)
+			t.Cleanup(clients[i].Close)
+			clients[i].Exec(t, "create table orders (id int);"+purge+c.schema)
+		}
+		for i, c := range cases {
+			clients[i].Exec(t, strings.Split("begin|"+c.work, "|")...)
+		}
+		cluster.KillPrimary(t)
+		for i, c := range cases {
+			replies, err := clients[i].Do("Query select 1")
+			if testkit.Must(t, err); replies.Failure() != c.want {
+				t.Errorf("%s, after %q: want %q, got\n%s", c.work, c.schema, c.want, replies)
+			}
+		}
+	})
+}
