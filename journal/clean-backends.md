@@ -26,7 +26,7 @@ All changes to the session now count from the Execute, and all DDL is followed b
 | Run reads in a transaction that is rolled back | Only argued. That leaves advisory locks, and would silently undo a function that has begun to write |
 | **Scrub after a statement that can reach a function that is not built in** | Nothing for a statement without one |
 
-The scrub is `RESET ALL`, both roles, the advisory locks, cursors, channels, temporary objects and sequence values: `DISCARD ALL` without the loss of statements and plans. It opens the next session's prelude, so a
+The scrub is `RESET ALL`, both roles, the advisory locks, cursors, channels, temporary objects and sequence values: `DISCARD ALL` without the loss of statements, [unless code may have changed those](bugs/state-left-for-the-next-client.md). It opens the next session's prelude, so a
 session that gets its own backend back pays nothing, and a scrub that fails keeps the request from running.
 
 That left a table that is given its *first* trigger, policy or default by a direct connection, which [a check behind each request](direct-changes.md) now catches.

@@ -27,6 +27,9 @@ func (w *walker) visit(node any) {
 		w.withCTEs(n.WithClause, func() { w.insert(n) })
 		return
 	case *pg.UpdateStmt:
+		if n.Relation.GetRelname() == "pg_settings" && w.viewNeeds(n.Relation) != 0 {
+			w.Flags |= (Sources | sourceColumns).hidden() // no stand-in can be its target
+		}
 		w.withCTEs(n.WithClause, func() { w.modify(n, n.Relation, actUpdate) })
 		return
 	case *pg.DeleteStmt:

@@ -175,10 +175,15 @@ func (s *Session) notify() {
 		return
 	}
 	for msg := range wire.Messages(l.queue) {
-		if l.kept[string(channelOf(msg))] {
-			s.sawPrimary()
-			s.client.Announce(msg)
+		if !l.kept[string(channelOf(msg))] {
+			continue
 		}
+		if s.told.Lexing.Encoding != l.hub.key.encoding && !effects.IsASCII(msg[wire.HeaderSize+4:]) {
+			s.missNotifications() // the hub has the encoding of its first LISTEN
+			return
+		}
+		s.sawPrimary()
+		s.client.Announce(msg)
 	}
 	l.queue = nil
 }

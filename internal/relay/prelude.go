@@ -46,6 +46,10 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	return changed
 }
 
+// maxGivenWhole is the most settings that a backend is given whether or not anything is known to read
+// them. With 256 that leaves a twelfth of the speed: see journal/session-settings.md.
+const maxGivenWhole = 64
+
 // neededSettings returns the session's settings that a backend must have for the
 // statements. The result is valid until the next call.
 func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *session.Settings {
@@ -59,6 +63,9 @@ func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *sessio
 	switch {
 	case all, s.pin != "": // the latter could not run again for lack of one
 		return &s.settings
+	case s.settings.Len() <= maxGivenWhole && s.told != nil && (len(stmts) == 0 || !s.onlyReplaces(stmts)):
+		more.Merge(&s.settings) // a copy, which may be borrowed
+		return more
 	case more.Len() == 0:
 		return eager
 	}

@@ -12,8 +12,8 @@ import (
 	"holdfast/internal/wire"
 )
 
-// A statement that runs users' code gets all of its session's settings. Any other gets the custom ones that
-// it names, and those that any object of the database reads. A backend never keeps another session's value.
+// A backend gets all of its session's settings. If those are very many, a statement that runs no code of a user's gets only
+// the custom ones that it names, or that any object of the database reads. A backend never keeps another session's value.
 
 // eagerSettings is the settings that a backend must have for any statement.
 type eagerSettings struct {

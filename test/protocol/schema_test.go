@@ -153,7 +153,7 @@ func TestAStatementThatMeetsASchemaChange(t *testing.T) {
 		})
 
 		// It is sent before anybody knows of the change, and waits for something else.
-		t.Run("a statement that lacked a setting fails its transaction", func(t *testing.T) {
+		t.Run("a statement has the setting that its function has come to read", func(t *testing.T) {
 			named := strings.NewReplacer("@", "early").Replace
 			deploy.Exec(t, named(schemaBefore))
 			client, gate, answer := pgtest.Connect(t, dsn), pgtest.Connect(t, cluster.PrimaryNode(t).DSN), make(chan pgtest.Replies, 1)
@@ -166,9 +166,10 @@ func TestAStatementThatMeetsASchemaChange(t *testing.T) {
 			testkit.Eventually(t, "the statement waits", blocked)
 			deploy.Exec(t, named(replaceWith("return current_setting('app.other', true)")))
 			gate.Exec(t, "commit")
-			if replies := testkit.Receive(t, answer); replies.Failure() != notReplayed {
-				t.Errorf("got\n%s", replies)
+			if replies := testkit.Receive(t, answer); replies.Failure() != "" {
+				t.Fatalf("got\n%s", replies)
 			}
+			wantRows(t, client, named("Query table log@"), "4")
 			client.Exec(t, "rollback")
 		})
 

@@ -12,13 +12,19 @@ import (
 )
 
 // A script's steps each name their client, as in a transcript. A step that starts with ? may say that a sequence's value was lost.
-// A script's clients a and b are alice, and share her backends.
+// The clients a, b and c are alice and share her backends, r is a superuser, and SERVER goes around the proxy.
 var stateScripts = map[string]string{
 	"policy for update": `
 		a: Query create table jobs as select unnest('{a,b}'::text[]) tenant; alter table jobs enable row level security, force row level security
 		a: Query create policy reads on jobs for select using (true); create policy locks on jobs for update using (tenant = current_setting('app.tenant', true))
 		a: Query set app.tenant = a
 		a: Query select * from jobs for update`,
+	"domain changed on the server": `
+		a: Query create domain tenant as text; create table owned (owner tenant)
+		a: Query set app.tenant = a
+		a: Query insert into owned values ('a')
+		SERVER: Query alter domain tenant add check (value = current_setting('app.tenant', true))
+		a: Query insert into owned values ('b')`,
 	"domain of a parameter": `
 		a: Query create domain amount as int check (value <= nullif(current_setting('app.most', true), '')::int)
 		a: Query set app.most = 5
@@ -135,6 +141,21 @@ func TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		r := startRig(t, version)
+		t.Run("or else an error", func(t *testing.T) {
+			client, err := pgtest.Dial(r.proxies[0], map[string]string{"work_mem": "9MB", "client_encoding": "UTF8"})
+			testkit.Must(t, err)
+			defer client.Close()
+			got, err := client.Do("Query update pg_settings set setting = reset_val where name = 'work_mem'")
+			if testkit.Must(t, err); got.Failure() != "ERROR 0A000" {
+				t.Errorf("an update to the backend's reset_val got\n%s", got)
+			}
+			client.Exec(t, "listen news", "set client_encoding = latin1")
+			pgtest.Exec(t, r.proxies[1], "notify news, 'café'")
+			got, err = client.Do("until ErrorResponse")
+			if testkit.Must(t, err); got.Failure() != stateLost || got.Of("NotificationResponse") != nil {
+				t.Errorf("a listener that has changed its encoding got\n%s", got)
+			}
+		})
 		for name, script := range stateScripts {
 			t.Run(name, func(t *testing.T) {
 				dsns := []string{r.direct, r.proxies[0]}
@@ -142,6 +163,11 @@ func TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn(t *testing.T) {
 				for line := range strings.Lines(strings.TrimSpace(script)) {
 					client, text, _ := strings.Cut(strings.TrimSpace(line), ": ")
 					text, mayLose := strings.CutPrefix(text, "?")
+					if client == "SERVER" {
+						pgtest.Exec(t, r.direct, strings.TrimPrefix(text, "Query "))
+						pgtest.Exec(t, r.cluster.PrimaryNode(t).DSN, strings.TrimPrefix(text, "Query "))
+						continue
+					}
 					var replies [2]pgtest.Replies
 					for i, stage := range stages {
 						step := pgtest.Step{Client: client, Text: text}
