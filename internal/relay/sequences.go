@@ -211,7 +211,8 @@ func (s *Session) gotSequence(oid uint32, value []byte) {
 // which for lastval it also does after a setval, and when the sequence is gone.
 func (s *Session) missedSequence(oid uint32, code []byte) {
 	w := s.w
-	unsure := oid == session.Lastval && w.flags&(effects.SetsSequence|effects.Holds) != 0 && s.sequences.Has(oid)
+	unsure := oid == session.Lastval && s.sequences.Has(oid) &&
+		(w.flags&effects.Holds != 0 || w.flags&effects.SetsSequence != 0 && s.sequences.MayBeLast(w.delta.Advanced))
 	if string(code) != codeNotRunnable || unsure {
 		w.delta.Capture(oid, session.Lost)
 	}

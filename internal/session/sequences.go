@@ -60,6 +60,14 @@ func (s Sequences) Last() uint32 {
 	return 0
 }
 
+// MayBeLast reports whether lastval can be from one of these sequences.
+func (s Sequences) MayBeLast(oids []uint32) bool {
+	last := slices.IndexFunc(s, func(v sequenceValue) bool { return v.oid == Lastval })
+	return s.Last() == 0 || slices.ContainsFunc(s, func(v sequenceValue) bool {
+		return v.oid != Lastval && v.value == s[last].value && slices.Contains(oids, v.oid)
+	})
+}
+
 // Text returns the values in the form of probe.SequenceSetting, but for those
 // that the running transaction may have changed, or that only its backend has.
 func (s Sequences) Text(changed []uint32) string {
