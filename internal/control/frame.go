@@ -61,7 +61,7 @@ func AppendFrontier(dst []byte, f *Frontier) []byte {
 	} {
 		dst = binary.BigEndian.AppendUint64(dst, v)
 	}
-	dst = append(dst, packFlags(f.Hold, f.Replaying))
+	dst = append(dst, packFlags(f.Hold, f.Replaying, f.Wary))
 	for _, r := range f.Replicas {
 		dst = binary.BigEndian.AppendUint64(dst, uint64(r.Replayed))
 		dst = append(append(dst, byte(len(r.Name))), r.Name...) // a name has at most 63 bytes
@@ -88,7 +88,7 @@ func ParseFrontier(p []byte, f *Frontier) (n int, err error) {
 	f.Epoch, f.Fresh, f.Safe = number(0), LSN(number(1)), LSN(number(2))
 	f.Lease, f.Catalog, f.Written, f.AsyncBelow = time.Duration(number(3)), number(4), LSN(number(5)), LSN(number(6))
 	f.Inserted, f.Visible, f.Follows, f.Demand = LSN(number(7)), LSN(number(8)), number(9), number(10)
-	unpackFlags(p[replyHeaderSize-1], &f.Hold, &f.Replaying)
+	unpackFlags(p[replyHeaderSize-1], &f.Hold, &f.Replaying, &f.Wary)
 
 	rest := p[replyHeaderSize:n]
 	previous := f.Replicas

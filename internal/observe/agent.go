@@ -4,7 +4,8 @@
 // Patroni, in strict synchronous mode, keeps acknowledged commits. The agents
 // add what it lacks: an epoch for each life of a primary, opened only after a
 // barrier; a lease, granted by a majority of them, so that a deposed primary
-// answers nobody; and proof that a standby is on the primary's history.
+// answers nobody; proof that a standby is on the primary's history; and proof
+// that the standbys have a commit, for which the server's word is not enough.
 package observe
 
 import (
@@ -153,7 +154,8 @@ func New(cfg Config, log *slog.Logger) (*Agent, error) {
 	}
 	a.db = pgservices.NewAmended(admin, a.server.skipTriggers)
 	a.control = server.New(server.Config{
-		Node: cfg.Name, Host: a, Database: database{a.db, a}, Backends: cfg.Backends, Logger: log, ExposureDir: filepath.Join(cfg.Dir, "exposures"),
+		Node: cfg.Name, Host: a, Database: database{a.db, a}, Backends: cfg.Backends, Logger: log, Wary: true,
+		ExposureDir: filepath.Join(cfg.Dir, "exposures"),
 	})
 	a.update(func() {})
 	return a, nil
@@ -281,7 +283,9 @@ func (a *Agent) ask(ctx context.Context, n Node, req question) (r reply, err err
 func (a *Agent) serveGrant(_ context.Context, q question) (answer reply, err error) {
 	answer.Server, answer.Settings = *a.server.latest.Load(), a.settings.last()
 	answer.grant, err = a.grantor.answer(q.request, time.Now())
-	answer.Watermark = a.witness.hear(q.Watermark)
+	if err == nil {
+		answer.Watermark, err = a.witness.keep(q.Watermark)
+	}
 	if err != nil {
 		a.log.Error("cannot answer a request for an epoch", "error", err)
 		return answer, err

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdfast/internal/cluster"
@@ -30,6 +30,7 @@ type watermark struct {
 	Timeline      cluster.Fork
 	Safe          cluster.LSN // the end of a record that the synchronous standbys have
 	Rule          string      // synchronous_standby_names
+	RuledAt       uint64      // the Serial at which that changed
 }
 
 func newer(a, b watermark) watermark {
@@ -41,7 +42,7 @@ func newer(a, b watermark) watermark {
 
 // lossOn says how the node, with that history and a log up to end, fails the
 // watermark, or returns "". The position is a tenth of a second old, so it cannot
-// clear a successor that no commit had to wait for.
+// clear a successor that no commit had to wait for. One that the rule names has had all since.
 func (w watermark) lossOn(node string, history cluster.History, end cluster.LSN) string {
 	i, last := slices.Index(history, w.Timeline), len(history)-1
 	if i >= 0 && i < last {
@@ -59,47 +60,42 @@ func (w watermark) lossOn(node string, history cluster.History, end cluster.LSN)
 	return ""
 }
 
-var ruleWord = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()]+`)
-
 // names reports whether a value of synchronous_standby_names counts on the node.
 func names(rule, node string) bool {
-	return slices.ContainsFunc(ruleWord.FindAllString(ruleCount.ReplaceAllString(rule, ""), -1), func(word string) bool {
-		word = strings.ReplaceAll(strings.Trim(word, `"`), `""`, `"`)
-		return word == "*" || strings.EqualFold(word, node)
-	})
+	words := ruleWords(rule)
+	return slices.Contains(words, "*") || slices.Contains(words, strings.ToLower(node))
 }
 
 // safeRecord returns the end of a record that the quorum has, or zero. A flush
 // that ends with a page may end inside a record, which no promotion would keep.
 func safeRecord(p control.Positions) cluster.LSN {
 	const pageSize = 8192
-	var ends []control.LSN
-	for _, s := range p.Standbys {
-		if s.Flushed%pageSize == 0 {
-			s.Flushed = s.Replayed
+	return quorumHas(p, func(s control.Standby) control.LSN {
+		if s.Flushed%pageSize == 0 || s.Flushed > p.Flushed {
+			return s.Replayed
 		}
-		if s.Counts && s.Flushed <= p.Flushed {
-			ends = append(ends, s.Flushed)
-		}
-	}
-	slices.Sort(ends)
-	if quorum := quorumOf(p.Rule); quorum > 0 && quorum <= len(ends) {
-		return ends[len(ends)-quorum]
-	}
-	return 0
+		return s.Flushed
+	})
 }
 
-// raiseWatermark keeps the reign's watermark current until the reign ends.
+// noteSafe needs Agent.mu. A reading from a later life of the server has ended the reign.
+func (r *reign) noteSafe(safe cluster.LSN) {
+	if w := &r.watermark; safe > w.Safe && r.ctx.Err() == nil {
+		w.Serial, w.Safe = w.Serial+1, safe
+	}
+}
+
+// raiseWatermark keeps the reign's watermark current until the reign ends. Only it takes up
+// a new rule, since other readings can arrive out of order.
 func (r *reign) raiseWatermark() {
 	for ; r.ctx.Err() == nil; wait.Sleep(r.ctx, lookInterval) {
-		// A reading from a later life of the server has ended the reign.
-		if p, err := r.db.Positions(r.ctx); err == nil && r.ctx.Err() == nil {
-			r.mu.Lock()
-			if w, safe := &r.watermark, safeRecord(p); safe > w.Safe || p.Rule != w.Rule {
-				w.Serial, w.Safe, w.Rule = w.Serial+1, max(w.Safe, safe), p.Rule
+		p, err := database{r.db, r.Agent}.Positions(r.ctx)
+		r.update(func() {
+			if w := &r.watermark; err == nil && r.ctx.Err() == nil && p.Rule != w.Rule {
+				w.Serial, w.RuledAt, w.Rule = w.Serial+1, w.Serial+1, p.Rule
+				r.quorum, r.witnesses = required(p.Rule), map[string]bool{}
 			}
-			r.mu.Unlock()
-		}
+		})
 	}
 }
 
@@ -145,6 +141,9 @@ type witness struct {
 
 	mu     sync.Mutex
 	latest watermark
+
+	saving sync.Mutex
+	saved  atomic.Pointer[watermark]
 }
 
 type storedWatermark struct {
@@ -162,7 +161,9 @@ func loadWitness(path string, epoch uint64) (*witness, error) {
 	if stored.Watermark.Epoch > epoch {
 		stored.Watermark = watermark{}
 	}
-	return &witness{path: path, latest: stored.Watermark}, nil
+	w := &witness{path: path, latest: stored.Watermark}
+	w.saved.Store(&stored.Watermark)
+	return w, nil
 }
 
 // hear takes note of a watermark, and returns the newest.
@@ -173,16 +174,36 @@ func (w *witness) hear(told watermark) watermark {
 	return w.latest
 }
 
-// keepWatermark writes it down now and then, and once more when ctx has ended.
+// save writes down the newest watermark.
+func (w *witness) save() error {
+	w.saving.Lock()
+	defer w.saving.Unlock()
+	latest := w.hear(watermark{})
+	if latest == *w.saved.Load() {
+		return nil
+	}
+	err := store(w.path, storedWatermark{formatVersion, latest})
+	if err == nil {
+		w.saved.Store(&latest)
+	}
+	return err
+}
+
+// keep is hear, and returns once a new rule is on disk.
+func (w *witness) keep(told watermark) (watermark, error) {
+	latest, saved := w.hear(told), w.saved.Load()
+	if latest.Epoch == saved.Epoch && latest.RuledAt == saved.RuledAt {
+		return latest, nil
+	}
+	return latest, w.save()
+}
+
+// keepWatermark saves it now and then, and once more when ctx has ended.
 func (a *Agent) keepWatermark(ctx context.Context) {
-	var stored watermark
 	for ctx.Err() == nil {
 		wait.Sleep(ctx, watermarkInterval)
-		if latest := a.witness.hear(watermark{}); latest != stored {
-			if err := store(a.witness.path, storedWatermark{formatVersion, latest}); err != nil {
-				a.log.Warn("cannot save the watermark", "error", err)
-			}
-			stored = latest
+		if err := a.witness.save(); err != nil {
+			a.log.Warn("cannot save the watermark", "error", err)
 		}
 	}
 }

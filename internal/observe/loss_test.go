@@ -60,7 +60,7 @@ func TestSafeRecord(t *testing.T) {
 		{Flushed: 8192, Replayed: 8000, Counts: true}, // perhaps inside a record
 		{Flushed: 7000, Replayed: 10, Counts: true},
 	}
-	for rule, want := range map[string]cluster.LSN{"ANY 1 (a,b)": 8000, "2 (a,b)": 7000, "3 (a,b,c)": 0, "": 0} {
+	for rule, want := range map[string]cluster.LSN{"ANY 1 (a,b)": 7000, "2 (a,b)": 7000, "3 (a,b,c)": 0, "": 0} {
 		if got := safeRecord(control.Positions{Flushed: 9000, Standbys: standbys, Rule: rule}); got != want {
 			t.Errorf("%q: got %d, want %d", rule, got, want)
 		}

@@ -10,7 +10,6 @@ import (
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
-	"holdfast/internal/control/server"
 	"holdfast/internal/wait"
 )
 
@@ -36,7 +35,8 @@ type reign struct {
 	quorum     int
 	granted    map[string]time.Time // when each grantor was last asked with success
 	watermark  watermark
-	acceptLoss func() // while it waits for an operator
+	witnesses  map[string]bool // the agents that have stored its Rule
+	acceptLoss func()          // while it waits for an operator
 }
 
 // lead serves for as long as Patroni keeps the local server a primary that is safe to use.
@@ -46,7 +46,7 @@ func (a *Agent) lead(ctx context.Context) {
 		if !seen.Primary || a.obstacle(seen) != "" {
 			continue
 		}
-		r := &reign{Agent: a, server: seen, quorum: seen.quorum, granted: map[string]time.Time{}}
+		r := &reign{Agent: a, server: seen, quorum: required(seen.rule), witnesses: map[string]bool{}, granted: map[string]time.Time{}}
 		r.ctx, r.end = context.WithCancelCause(seen.life)
 		stop := context.AfterFunc(ctx, func() { r.end(ctx.Err()) })
 		a.update(func() { a.reign = r })
@@ -94,7 +94,9 @@ func (r *reign) run() (err error) {
 		opened.Failovers = append(last.Failovers[max(0, len(last.Failovers)+1-keptFailovers):], f)
 	}
 	first := watermark{Epoch: epoch, Primary: r.self.Name, Timeline: r.history[len(r.history)-1], Safe: safe, Rule: r.Agent.server.latest.Load().rule}
-	r.update(func() { r.epoch, r.follows, r.lastFailure, r.watermark = epoch, last.Epoch, "", first })
+	r.update(func() {
+		r.epoch, r.follows, r.lastFailure, r.watermark, r.quorum = epoch, last.Epoch, "", first, required(first.Rule)
+	})
 	r.log.Info("epoch opened", "epoch", epoch, "timeline", opened.Timeline, "took", time.Since(began))
 	var renewals sync.WaitGroup
 	for _, n := range r.cfg.Nodes {
@@ -109,8 +111,7 @@ func (r *reign) run() (err error) {
 // barrier puts all that the server has committed on its synchronous standbys.
 // That includes what a restart made visible without them.
 func (r *reign) barrier() (cluster.LSN, error) {
-	safe, err := r.db.Barrier(r.ctx)
-	return safe, err
+	return database{r.db, r.Agent}.Barrier(r.ctx)
 }
 
 // claim gets a new epoch from a majority, and waits out the leases that they know of.
@@ -177,7 +178,11 @@ func (r *reign) renew(n Node, req request) {
 		switch reply, err := r.ask(r.ctx, n, renewal); {
 		case err != nil:
 		case reply.Granted:
-			r.update(func() { r.granted[n.Name] = asked })
+			r.update(func() {
+				if r.granted[n.Name] = asked; renewal.Watermark.RuledAt == r.watermark.RuledAt {
+					r.witnesses[n.Name] = true
+				}
+			})
 		default:
 			r.end(fmt.Errorf("%s has promised epoch %d", n.Name, reply.Promised))
 		}
@@ -195,37 +200,4 @@ func (r *reign) lease() time.Duration {
 	}
 	slices.Sort(left)
 	return max(0, left[len(left)-r.majority()])
-}
-
-// database is the local server as the proxies' services see it.
-type database struct {
-	services
-	agent *Agent
-}
-
-type services interface {
-	server.Database
-	server.Auditor
-	server.Tallier
-	server.Reserver
-}
-
-// Positions takes the quorum from the same reading, since Patroni changes it unannounced.
-func (d database) Positions(ctx context.Context) (control.Positions, error) {
-	a := d.agent
-	p, err := d.services.Positions(ctx)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	r := a.reign
-	if err != nil || r == nil {
-		return p, err
-	}
-	a.markDrifted(p)
-	if quorum := quorumOf(p.Rule); quorum == 0 {
-		r.end(errNoWait)
-	} else if quorum != r.quorum {
-		r.quorum = quorum
-		a.publish()
-	}
-	return p, nil
 }

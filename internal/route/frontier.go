@@ -140,7 +140,7 @@ func (f *Frontier) NewEpoch() {
 	f.Disconnected()
 	f.answered, f.leaseEnd = 0, 0
 	f.safe, f.followed, f.followedTo = 0, 0, 0
-	f.Latest = control.Frontier{}
+	f.Latest = control.Frontier{Wary: f.Latest.Wary} // the old primary may still answer
 }
 
 // Live reports whether no other epoch can have opened by now.

@@ -12,19 +12,10 @@ func TestSettingsAreComparedAndSubscriptionsWait(t *testing.T) {
 	r, ctx := start(t), testkit.LongContext(t)
 	primary := r.primary()
 	app, admin := testkit.Connect(t, r.dsns[0]), testkit.Connect(t, primary.URL.String())
-	await := func(sql, want string) {
-		t.Helper()
-		testkit.Eventually(t, sql+" gives "+want, func() error {
-			if got := answer(ctx, admin, sql); got != want {
-				return errors.New(got)
-			}
-			return nil
-		})
-	}
 	r.run(app, "create table moment as select timestamptz '2026-01-01 20:00+00' as at")
 	r.run(app, "alter system set timezone = 'Etc/GMT+7'")
 	r.run(admin, "select pg_reload_conf()")
-	await("select current_setting('timezone')", "Etc/GMT+7")
+	r.await(admin, "select current_setting('timezone')", "Etc/GMT+7")
 	testkit.Connect(t, primary.URL.String()) // the postmaster takes a connection only when it has signalled every backend
 	wantHour := func() {
 		t.Helper()
@@ -48,5 +39,5 @@ func TestSettingsAreComparedAndSubscriptionsWait(t *testing.T) {
 	r.healthy()
 
 	r.run(admin, "create subscription feed connection '' publication feed with (connect = false)")
-	await("select subsynccommit from pg_subscription", "on")
+	r.await(admin, "select subsynccommit from pg_subscription", "on")
 }

@@ -30,6 +30,8 @@ type Config struct {
 	ModeFile string
 	// ExposureDir is where statements that need the fleet to hold are recorded, for the next agent of this server.
 	ExposureDir string
+	// Wary says that the server may end a commit's wait too soon. Only Positions and Barrier are believed.
+	Wary bool
 }
 
 // Server answers proxies. Every agent runs one for its whole life: each
@@ -38,6 +40,7 @@ type Server struct {
 	node      string
 	host      Host
 	db        Database
+	wary      bool
 	log       *slog.Logger
 	mux       *http.ServeMux
 	fleet     *fleet
@@ -70,7 +73,7 @@ type term struct {
 
 // New returns a Server that does nothing until Run.
 func New(cfg Config) *Server {
-	s := &Server{node: cfg.Node, host: cfg.Host, db: cfg.Database, log: cmp.Or(cfg.Logger, slog.Default()), mux: http.NewServeMux()}
+	s := &Server{node: cfg.Node, host: cfg.Host, db: cfg.Database, wary: cfg.Wary, log: cmp.Or(cfg.Logger, slog.Default()), mux: http.NewServeMux()}
 	s.fleet, s.record = newFleet(s, cfg.Backends), openModeRecord(cfg.ModeFile)
 	s.exposures = openExposures(cfg.ExposureDir, s.fleet.origin)
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathLink, s.fleet.serveLink)
