@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -41,6 +40,11 @@ func TestForcedFailoverServesNobodyUntilTheLossIsAccepted(t *testing.T) {
 	})
 	testkit.StopSenders(t, primary.URL.String(), "application_name = '"+behind.Name+"'")
 	r.run(app, "update note set text = 'acknowledged'")
+	// Patroni 3.0 may judge by a stopped standby's control file alone whether to rewind it. A restartpoint takes that past the fork.
+	admin, ahead := testkit.Connect(t, primary.URL.String()), testkit.Connect(t, standby.URL.String())
+	r.run(admin, "checkpoint")
+	r.await(ahead, "select (pg_last_wal_replay_lsn() >= '"+answer(testkit.Context(t), admin, "select pg_current_wal_flush_lsn()::text")+"')::text", "true")
+	r.run(ahead, "checkpoint")
 	standby.Kill()
 	primary.Kill()
 	r.expireLock()
@@ -50,9 +54,6 @@ func TestForcedFailoverServesNobodyUntilTheLossIsAccepted(t *testing.T) {
 		}
 		return r.rest(behind, http.MethodPost, "/failover", fmt.Sprintf(`{"candidate": %q}`, behind.Name))
 	})
-	// Its log is ahead of the fork, but its control file is not, and Patroni 3.0 may judge by
-	// that alone and never rewind it. So it is cloned.
-	testkit.Must(t, os.RemoveAll(standby.DataDir))
 	testkit.Must(t, standby.Start())
 	testkit.Eventually(t, "it to have a synchronous standby", func() error {
 		_, err := r.synchronous()
