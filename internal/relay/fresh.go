@@ -10,7 +10,7 @@ import (
 // A reply from a replica is held until two things are proven.
 //
 // It is fresh: before the read ran, the replica had replayed every commit that was
-// acknowledged when the read arrived . The primary's
+// acknowledged when the read arrived. The primary's
 // report of the replica shows that, or a probe ahead of the read. The read may be
 // sent before the proof is complete, and runs again if it fails.
 //
@@ -28,6 +28,8 @@ type proof struct {
 	replayed control.LSN   // by it before the read ran, at least
 	probe    uint32        // the number of the backend's last one ahead of the read
 	quorumAt time.Duration // when the quorum was first seen to have the position
+	// unprovable says that neither a report nor a probe can speak for its backend yet.
+	unprovable bool
 }
 
 // askFresh finds out which commits the session's read must see.
@@ -67,17 +69,20 @@ func (s *Session) needed() (control.LSN, bool) {
 func (s *Session) startProof(b *Backend) {
 	w, frontier := s.w, &s.r.frontier
 	w.node = b.id.Node
-	w.replayed, _ = frontier.Replayed(w.node)
+	reported := b.reportHolds()
+	if w.replayed = 0; reported {
+		w.replayed, _ = frontier.Replayed(w.node)
+	}
 	w.out.Claim.Fresh = false // it may have been given another replica's backend first
 	fresh, answered := s.mustSee()
 	switch {
 	case answered && w.replayed >= fresh:
 		s.checkFresh()
-	case frontier.Quiet(): // the report will most likely do
+	case reported && frontier.Quiet(): // the report will most likely do
 	case !b.probes.ahead:
 		b.probes.ahead = b.sendProbe()
 	}
-	w.probe = b.probes.sent
+	w.probe, w.unprovable = b.probes.sent, !reported && !b.probes.ahead
 }
 
 // checkFresh settles whether the read is fresh, if the position is known. If the
@@ -90,6 +95,10 @@ func (s *Session) checkFresh() bool {
 	}
 	// One that is no longer listed may have other settings than the primary had when the read arrived.
 	_, listed := r.frontier.Replayed(w.node)
+	if w.unprovable && fresh > 0 {
+		s.rerunAlone()
+		return false
+	}
 	w.out.Claim.Fresh = listed && w.replayed >= fresh
 	if r.frontier.Learn(w.replayed >= fresh, slowestFrontier+r.replicaWait()); w.out.Claim.Fresh {
 		return true

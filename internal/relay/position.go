@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ import (
 // probePause is how long a class does without probes after one has failed, as
 // they will if its user may not call the functions.
 const probePause = 10 * time.Second
+
+// reportLife is how long a primary may go on reporting a standby that has gone: its wal_sender_timeout, and a little more.
+const reportLife = 6 * time.Second
 
 const positionStatement = session.ReservedPrefix + "position"
 
@@ -32,6 +36,19 @@ type probes struct {
 	cancelled      uint32   // the last that a cancel may have hit
 	ahead          bool     // the stack that is being sent has one
 	behind         []waiter // reads that ended before the next one to be answered
+
+	abreast  bool          // see reportHolds
+	reported control.LSN   // of its replica, when the last was sent
+	oldAt    time.Duration // reportLife after its first read
+}
+
+// reportHolds tells whether the primary's report is of the server that this backend is on. One that has
+// just restarted replays its log again, while the primary may still report how far it had come before.
+// A probe shows when that is over. Where none may be sent, only time does.
+func (b *Backend) reportHolds() bool {
+	p := &b.probes
+	p.oldAt = cmp.Or(p.oldAt, b.r.now+reportLife)
+	return p.abreast || b.r.now < b.class.probeAt && b.r.now >= p.oldAt
 }
 
 // sendProbe reports whether it has sent one. No segment may be open.
@@ -39,7 +56,9 @@ func (b *Backend) sendProbe() bool {
 	if b.r.now < b.class.probeAt {
 		return false
 	}
-	b.probes.sent++
+	if b.probes.sent++; !b.probes.abreast {
+		b.probes.reported, _ = b.r.frontier.Replayed(b.id.Node)
+	}
 	// Like the messages of a client that has left, these can fail without harm to what follows their Sync.
 	e := expect{role: client, reads: replicaPosition, oid: b.probes.sent}
 	if !b.probes.prepared {
@@ -69,6 +88,7 @@ func (b *Backend) gotPosition(number uint32, msg []byte) {
 	row := wire.Body(msg)
 	row.Uint16()
 	receiving, received, replayed := isTrue(row.Value()), asLSN(row.Value()), asLSN(row.Value())
+	b.probes.abreast = b.probes.abreast || receiving && replayed >= b.probes.reported // it receives only once it has replayed all that it had
 
 	// A read that runs again leaves the list, so go from the end.
 	for i := len(b.users) - 1; i >= 0; i-- {

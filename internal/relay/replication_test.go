@@ -27,6 +27,7 @@ type replication struct {
 	woken control.LSN // if not zero, the primary shows only this much of what is safe
 
 	restoring     bool // the standby replays from an archive, past received
+	restarted     bool // it stands still, behind what was reported
 	probesRefused bool
 	writeRate     float64
 	quorumDelay   int // in turns, on average
@@ -52,7 +53,7 @@ func (l *replication) forkAtSafe() {
 }
 
 func (w *simulation) replicate() {
-	if w.down {
+	if w.down || w.restarted {
 		return
 	}
 	after := func(turns int) bool { return w.random.IntN(turns) == 0 }
