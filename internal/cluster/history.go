@@ -81,6 +81,22 @@ func (h History) Contains(p Position) bool {
 	return false
 }
 
+// shares bounds how much of this history a log has that ends at p. Both are zero if nothing is known.
+func (h History) shares(p Position) (least, most LSN) {
+	for i, fork := range h {
+		switch {
+		case fork.Epoch > p.Epoch:
+			return 0, fork.Start
+		case fork.Epoch == p.Epoch && i+1 < len(h):
+			p.LSN = min(p.LSN, h[i+1].Start)
+			fallthrough
+		case fork.Epoch == p.Epoch:
+			return p.LSN, p.LSN
+		}
+	}
+	return 0, 0
+}
+
 // Quorum says when a commit is safe: once Need of the Standbys have flushed
 // it. Need is zero only in a cluster of one.
 type Quorum struct {
@@ -122,6 +138,7 @@ func (o Overrides) Compare(other Overrides) int {
 // Found is what lies in a data directory, and what runs on it.
 type Found struct {
 	HasData bool // false also after an Init or a Rebuild that did not finish
+	Remains bool // there is no database to start, but its files may hold commits
 	// Instance identifies the running server and differs after any restart.
 	// It is empty if none runs.
 	Instance string
@@ -130,8 +147,8 @@ type Found struct {
 
 // Status is a running server's progress.
 type Status struct {
-	// Flushed is the end of the durable log. On a standby it is only valid
-	// while Streaming, and its epoch is the one being received.
+	// Flushed is the end of the durable log. On a standby it is only an estimate
+	// unless Streaming, and its epoch is the one being received.
 	Flushed   Position
 	Replayed  LSN  // standby only
 	Streaming bool // a standby is connected to its upstream
@@ -139,6 +156,8 @@ type Status struct {
 	Flushing  bool // primary only: log beyond Flushed is waiting for the disk
 	Delayed   bool // standby only: it has been told to replay late
 	Waiting   bool // standby only: it does not stream, and has log whose time has not come
+	// Senders is how far each standby that streams from a primary has flushed. It speaks for those that take no connections.
+	Senders map[string]LSN `json:",omitempty"`
 
 	// The rules only carry the rest from one engine to another.
 

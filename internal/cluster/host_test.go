@@ -25,6 +25,11 @@ type host struct {
 	adopt       bool
 	unstartable bool // for a reason other than its data
 
+	keeps    int  // entries of log, beyond what its quorum lacks; zero for all
+	broken   bool // its server does not start, and blames the data
+	disowned bool // it has a log, but no database to start
+	closed   bool // its standby takes no connections
+
 	server     *server
 	orphans    bool // backends of a killed server may still answer
 	node       *cluster.Node
@@ -72,6 +77,7 @@ type server struct {
 	acks      map[string]int
 	waiting   []commit
 	announced bool
+	oldest    int // entries before this are gone
 	brake     time.Duration
 	writeAt   time.Duration // the earliest time for the next commit
 }
@@ -113,7 +119,7 @@ func (h *host) stream() {
 		return
 	}
 	source, have := s.upstream, len(h.disk.log)
-	if s.streaming = h.w.connected(h, source); !s.streaming {
+	if s.streaming = h.w.connected(h, source) && have >= source.oldest(); !s.streaming {
 		return
 	}
 	if source.unheard || h.stalled {
@@ -173,6 +179,9 @@ func (h *host) observe(node *cluster.Node) {
 	status := &cluster.Status{
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
 		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0,
+	}
+	if status.Oldest, status.Senders = cluster.LSN(h.oldest())*entrySize, h.senders(); h.closed && h.server.epoch == 0 {
+		status = nil
 	}
 	h.w.after(1+h.w.upTo(ms), func() {
 		h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Observe(now, asked, status) })
@@ -301,7 +310,7 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 		if h.orphans = false; op.Kind == cluster.OpStop {
 			h.server = nil
 		}
-		r.Found.HasData = len(h.disk.log) > 0
+		r.Found.HasData, r.Found.Remains = len(h.disk.log) > 0 && !h.disowned, h.disowned
 		if h.server != nil {
 			r.Found.Instance, r.Found.Primary = h.server.instance, h.server.epoch != 0
 		}
@@ -313,6 +322,9 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 	case cluster.OpSurvey:
 		r.Diverged = len(h.disk.log) > 0 && !op.Upstream.History.Contains(h.position()) && h.w.chance(0.8) // an engine need not tell
 	case cluster.OpStart:
+		if h.broken {
+			return cluster.Result{Err: errStopped}
+		}
 		if h.unstartable {
 			return cluster.Result{Err: cluster.ErrNotTheData}
 		}
@@ -337,7 +349,8 @@ func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 		return errStopped
 	}
 	if *begun++; *begun == 1 {
-		h.server, h.disk.log = nil, nil
+		h.w.checkDiscard(h, upstream)
+		h.server, h.disk.log, h.broken, h.disowned = nil, nil, false, false
 	}
 	if *begun < 20 {
 		return errBusy

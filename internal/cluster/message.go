@@ -41,9 +41,11 @@ type Heartbeat struct {
 	// whether they are Fit. With Replace, those that are should take over.
 	Stall   string `json:",omitempty"`
 	Replace bool   `json:",omitempty"`
-	// Discard lets a diverged standby throw its log away although the epoch has
-	// not opened, because it cannot open without that standby.
+	// Leave is the Plea that has been granted. Discard lets a standby that cannot follow
+	// throw its log away without that, because the epoch cannot open without that standby.
+	Leave   uint64 `json:",omitempty"`
 	Discard bool
+	Streams bool   `json:",omitempty"` // see Status.Senders
 	Oldest  LSN    // see Status.Oldest
 	Trust   uint64 // the Ack.Run that has caught up, if any
 	// Archived is owed to the archive no longer: the log before it, and the histories up to its epoch.
@@ -80,6 +82,11 @@ type Report struct {
 
 	Settings Settings      `json:",omitzero"`
 	Uptime   time.Duration `json:",omitempty"` // since it caught up
+
+	Reaches LSN  `json:",omitempty"` // how far it has flushed the primary's history, if it can tell
+	Empty   bool `json:",omitempty"` // it has no database, or is being rebuilt
+	Closed  bool `json:",omitempty"` // it follows, and takes no connections
+	Plea    Plea `json:",omitzero"`
 }
 
 // Poll asks whether the primary should be replaced. It binds nobody, and keeps

@@ -35,6 +35,7 @@ type standby struct {
 	leaseEnd time.Time
 	streamed time.Time // when it last said that its server streams
 	catchUp  mark      // what report.Run must reach to be trusted
+	holding  holding
 	received progress
 	fitSince time.Time // zero unless report.Fit
 
@@ -125,8 +126,9 @@ func (n *Node) onAck(from string, ack *Ack) {
 	if ack.Run != s.report.Run {
 		s.catchUp, s.abreast = mark{after: n.now}, ack.Trusted
 	}
+	n.noteHolding(s, ack.Report, sent.After(s.heard))
 	s.report, s.heard = ack.Report, sent
-	n.noteProgress(s)
+	n.noteProgress(from, s)
 	if ack.Streaming {
 		s.streamed = n.now
 	}
@@ -174,7 +176,7 @@ func (n *Node) lead() {
 	if r.appointed == nil {
 		n.nameSuccessor()
 	}
-	needed, replace := n.neededDiverged(), n.judgeStall()
+	needed, replace := n.neededDiscards(), n.judgeStall()
 	for _, member := range n.record.Members {
 		if member.Name == n.name() {
 			continue
@@ -187,12 +189,14 @@ func (n *Node) lead() {
 			Starved:  n.since(r.leasedAt) > n.cfg.FailureTimeout/2,
 			Stall:    r.stall,
 			Replace:  replace,
+			Leave:    n.leaveFor(member.Name),
 			Discard:  slices.Contains(needed, member.Name),
 			Oldest:   n.server.status.Oldest,
 			Archived: n.server.status.Archived,
 
 			Successor: n.successor,
 		}
+		_, beat.Streams = n.server.status.Senders[member.Name]
 		if r.history == nil {
 			beat.Fork = n.server.settled.Position.LSN
 		}
@@ -204,27 +208,6 @@ func (n *Node) lead() {
 		}
 		n.send(member.Name, Message{Heartbeat: beat})
 	}
-}
-
-// neededDiverged picks as few diverged standbys as the barrier must have. Until
-// it has committed, their logs may be the only other copies of some commits.
-func (n *Node) neededDiverged() []string {
-	r := n.reign
-	if r.appointed == nil || n.since(r.appointedAt) < n.cfg.FailureTimeout/2 {
-		return nil
-	}
-	quorum := commitQuorum(r.voters, n.name())
-	var diverged []string
-	for _, name := range quorum.Standbys {
-		switch s := r.standby(name); {
-		case n.since(s.heard) > n.cfg.FailureTimeout:
-		case s.report.Diverged:
-			diverged = append(diverged, name)
-		case s.report.Problem == "" || s.report.Rebuilding: // it follows, or soon will
-			quorum.Need--
-		}
-	}
-	return diverged[:min(len(diverged), max(0, quorum.Need))]
 }
 
 func (n *Node) system() string {

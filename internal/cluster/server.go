@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"errors"
 	"time"
 )
@@ -57,13 +56,14 @@ type Result struct {
 }
 
 const (
-	// failedStarts in a row mark a database as damaged.
+	// failedStarts in a row are reason to ask for a rebuild.
 	failedStarts = 3
 	// maxRetryPause bounds the wait between attempts at what keeps failing.
 	maxRetryPause = 5 * time.Second
-	// standbyPatience is how long a standby may give no answer, or fail to
-	// connect to a live primary, before it is restarted.
+	// standbyPatience is how long a standby may give no answer before it is restarted.
 	standbyPatience = 10 * time.Second
+	// streamPatience is the same for one that neither replays nor connects to a live primary.
+	streamPatience = 3 * standbyPatience
 )
 
 type serverState int
@@ -93,15 +93,19 @@ type server struct {
 	expected  uint64 // the last that it has got ready for
 	// counted is the newest epoch in which a commit may have counted on this node.
 	counted uint64
-	// spared is an epoch that has opened and in which the node has had no part. A
-	// majority without it then holds every commit, so it has lost nothing that
+	// spared is an epoch that has opened and in which the node has had no part, or has been given
+	// leave to rebuild. A majority without it then holds every commit, so it has lost nothing that
 	// matters, whatever has become of its log.
 	spared uint64
-	// discarded is the epoch for whose sake it has thrown a diverged log away.
-	// Any log of that epoch holds all the commits that this one did.
+	// discarded is the epoch for whose sake it has thrown its log away.
+	// A majority without it, or else any log of that epoch, holds all the commits that this one did.
 	discarded uint64
 	surveyed  uint64 // the epoch for which its log has been read, since it last had a part in one
 	foreign   bool   // it holds some other cluster's database
+	remains   bool   // see Found.Remains
+	offCourse uint64 // the epoch whose history the survey found its log to leave
+	plea      Plea
+	pleadedAt time.Time
 
 	op      *Op
 	done    func(Result)
@@ -110,7 +114,9 @@ type server struct {
 	status   Status
 	answered time.Time
 	observed time.Time // when it last answered with a status
+	refused  time.Time // when it last answered with an error
 	streamed time.Time // when it was last seen streaming, or told to
+	stuck    int       // restarts since it last streamed, for not doing so
 	grew     time.Time // its log was last seen to have grown since then
 	replayed progress
 	odd      bool // see Vote.Odd
@@ -126,6 +132,11 @@ type server struct {
 }
 
 func (s *server) runs() bool { return s.state >= loose }
+
+// closed reports whether the server follows, but lets nobody in to ask how that goes.
+func (s *server) closed() bool {
+	return s.state == following && s.refused.After(later(s.observed, s.changed))
+}
 
 func (s *server) doing(kind OpKind) bool { return s.op != nil && s.op.Kind == kind }
 
@@ -181,7 +192,7 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		s := &n.server
 		s.answered = now
 		if status == nil {
-			s.streamed = now // it cannot be told
+			s.refused = now
 		}
 		if status == nil || !asked.After(s.changed) {
 			return
@@ -202,13 +213,17 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 			s.odd = status.Delayed || status.Settings.Differ
 		}
 		if status.Streaming {
-			s.streamed, s.failures, s.problem = now, 0, ""
+			s.streamed, s.stuck, s.failures, s.problem = now, 0, 0, ""
 		}
 		if r := n.reign; r != nil && r.history != nil {
 			s.failures, s.problem = 0, ""
 			r.flushed.observe(now, status.Flushed.LSN, status.Flushing)
-			for _, standby := range r.standbys {
+			for name, standby := range r.standbys {
 				standby.catchUp.observe(asked, *status)
+				standby.holding.pleaded.observe(asked, *status)
+				if _, streams := status.Senders[name]; streams && standby.report.Closed {
+					standby.streamed = now
+				}
 			}
 			if r.shift != nil {
 				r.shift.drain.observe(asked, *status)
@@ -249,7 +264,7 @@ func (n *Node) stopServer() {
 func (n *Node) foundStopped(found Found) {
 	switch s := &n.server; {
 	case !found.HasData:
-		s.state, s.foreign, s.settled = blank, false, Settled{}
+		s.state, s.foreign, s.settled, s.remains = blank, false, Settled{}, found.Remains
 	case s.failures >= failedStarts:
 		s.state = damaged
 	default:
@@ -323,7 +338,7 @@ func (n *Node) tendServer() {
 	case following:
 		n.keepFollowing()
 	case unknown, stopping, blank, damaged, stopped:
-		if !n.now.Before(s.retryAt) {
+		if !n.awaitsLeave() && !n.now.Before(s.retryAt) {
 			n.revive()
 		}
 	case primary:
@@ -346,13 +361,31 @@ func (n *Node) revive() {
 	case s.state == stopping:
 		n.stopServer()
 	case n.removed() || n.now.Before(s.startAt):
-	case beat != nil && (s.state == blank || s.state == damaged && beat.Open && !s.keepData):
-		n.rebuild(beat, "there is no usable database here")
+	case beat != nil && s.state == blank && !s.remains:
+		n.rebuild(beat, "there is no database here")
 	case n.wantsSurvey():
 		n.survey(beat)
 	case s.state != blank:
-		n.begin(Op{Kind: OpStart}, func(Result) { s.state, s.run = loose, n.newID() })
+		n.begin(Op{Kind: OpStart}, func(Result) { s.state, s.run, s.plea = loose, n.newID(), Plea{} })
 	}
+}
+
+// awaitsLeave asks for the rebuild of a stopped server that wants one, and reports whether to leave it at that for now.
+// If no leave comes, it is started again, since an election may need whatever it has.
+func (n *Node) awaitsLeave() bool {
+	s, beat := &n.server, n.upstream()
+	why := "the log goes off the surviving history"
+	switch {
+	case beat == nil || n.removed() || n.now.Before(s.startAt):
+		return false
+	case s.state == damaged && !s.keepData:
+		why = "the database does not start"
+	case s.state == blank && s.remains && !n.now.Before(s.retryAt):
+		why = "the database cannot be used"
+	case s.state != stopped || s.offCourse != n.promised || n.now.Before(s.retryAt):
+		return false
+	}
+	return n.giveUp(beat, 0, why) || n.since(s.pleadedAt) < n.cfg.Lease
 }
 
 // wantsSurvey spares a diverged server the replay of a log that it would only throw away.
@@ -365,16 +398,10 @@ func (n *Node) survey(beat *Heartbeat) {
 	s, epoch := &n.server, n.promised
 	s.surveyed = epoch
 	n.begin(Op{Kind: OpSurvey, Upstream: beat.Upstream, System: beat.System}, func(r Result) {
-		if beat := n.upstream(); r.Diverged && beat != nil && n.promised == epoch {
-			n.discard(beat, "the log goes off the surviving history")
+		if r.Diverged {
+			s.offCourse = epoch
 		}
 	})
-}
-
-func (n *Node) discard(beat *Heartbeat, why string) {
-	s := &n.server
-	s.discarded = cmp.Or(s.discarded, s.spared, n.promised)
-	n.rebuild(beat, why)
 }
 
 func (n *Node) createDatabase() {
@@ -394,7 +421,7 @@ func (n *Node) settle() {
 // primary's: one that is ahead of the fork would confirm commits that it lacks.
 func (n *Node) join() {
 	s, beat := &n.server, n.upstream()
-	system := n.record.System
+	system, at := n.record.System, s.settled.Position
 	if beat != nil {
 		system = beat.System
 	}
@@ -404,18 +431,30 @@ func (n *Node) join() {
 		s.problem = "the data directory holds another cluster's database; empty it to let this member join"
 	case beat == nil:
 		n.expect()
-	case beat.Upstream.History.Contains(s.settled.Position):
-		n.note("following %s in epoch %d from %s", beat.Upstream.Name, n.promised, s.settled.Position)
+	case !beat.Upstream.History.Contains(at):
+		n.replace(beat, "the log ends at "+at.String()+", off the surviving history")
+	case at.LSN < beat.Oldest:
+		n.replace(beat, tooFarBehind)
+	case s.stuck > 1 && n.since(s.changed) < n.cfg.FailureTimeout: // without leave it tries again
+		n.replace(beat, "the server cannot stream, and a restart has not helped")
+	default:
+		n.note("following %s in epoch %d from %s", beat.Upstream.Name, n.promised, at)
 		epoch := n.promised
 		s.state = loose
 		n.countOn()
 		n.begin(Op{Kind: OpFollow, Upstream: beat.Upstream}, func(Result) {
 			s.state, s.following, s.streamed = following, epoch, n.now
 		})
-	case (beat.Open || beat.Discard || s.spared != 0) && !n.now.Before(s.retryAt):
-		if why := "the log ends at " + s.settled.Position.String() + ", off the surviving history"; n.mayRebuild(why) {
-			n.discard(beat, why)
-		}
+	}
+}
+
+const tooFarBehind = "the primary no longer keeps the log that this standby needs"
+
+// replace is giveUp for a settled server.
+func (n *Node) replace(beat *Heartbeat, why string) {
+	if !n.now.Before(n.server.retryAt) && n.mayRebuild(why) {
+		_, ends := beat.Upstream.History.shares(n.server.settled.Position)
+		n.giveUp(beat, ends, why)
 	}
 }
 
@@ -430,7 +469,8 @@ func (n *Node) expect() {
 
 // countOn notes that commits of the promised epoch may rest on this node from now on.
 func (n *Node) countOn() {
-	n.server.counted, n.server.spared, n.server.discarded, n.server.surveyed = n.promised, 0, 0, 0
+	s := &n.server
+	s.counted, s.spared, s.discarded, s.surveyed, s.offCourse, s.plea = n.promised, 0, 0, 0, 0, Plea{}
 }
 
 func (n *Node) keepFollowing() {
@@ -438,17 +478,20 @@ func (n *Node) keepFollowing() {
 	switch {
 	case s.following < n.promised, n.watch.over && !s.status.Delayed: // a delay is given up only for an election
 		n.settle()
-	case beat == nil, n.holdsBack():
+	case beat == nil, n.holdsBack(), s.closed() && beat.Streams:
 		s.streamed = n.now
-	case n.since(s.streamed) > n.cfg.FailureTimeout && s.status.Replayed != 0 && s.status.Replayed < beat.Oldest:
-		if why := "the primary no longer keeps the log that this standby needs"; n.mayRebuild(why) {
-			n.rebuild(beat, why)
+	case n.since(s.streamed) <= n.cfg.FailureTimeout || !s.answered.After(s.changed):
+	case max(s.status.Flushed.LSN, s.settled.Position.LSN) < beat.Oldest:
+		if n.mayRebuild(tooFarBehind) {
+			n.settle() // which tells for certain where its log ends
 		}
-	case n.since(s.streamed) > standbyPatience:
-		n.fail("the server cannot stream from " + beat.Upstream.Name)
-		if s.streamed = n.now; s.failures >= failedStarts {
-			n.stopServer()
-		}
+	case s.closed(), n.since(later(s.streamed, s.replayed.moved)) < standbyPatience: // it connects once it has replayed what it holds
+	case n.since(later(s.streamed, s.replayed.moved)) < streamPatience:
+		s.problem = "the server cannot stream from " + beat.Upstream.Name
+	default:
+		n.note("restarting the server, which cannot stream from %s", beat.Upstream.Name)
+		s.stuck++
+		n.stopServer()
 	}
 }
 
@@ -456,6 +499,7 @@ func (n *Node) rebuild(beat *Heartbeat, why string) {
 	s := &n.server
 	n.note("rebuilding to follow %s: %s", beat.Upstream.Name, why)
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
+	s.plea, s.offCourse, s.stuck = Plea{}, 0, 0
 	upstream := beat.Upstream
 	if successor, named := n.record.Member(beat.Successor); named {
 		upstream.SuccessorAddr = successor.SQLAddr

@@ -99,6 +99,7 @@ func (n *Node) report() Report {
 		r.Warning = n.delayWarning()
 	}
 	r.Rebuilding, r.Diverged, r.Fit, r.Uptime = s.doing(OpRebuild), n.diverged(), n.fit(), n.uptime()
+	r.Reaches, r.Empty, r.Closed, r.Plea = n.reaches(), s.state == blank || r.Rebuilding, s.closed(), s.plea
 	if n.reign == nil {
 		r.Obstacle = n.obstacle()
 		r.Promotable = r.Obstacle == ""

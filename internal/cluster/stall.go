@@ -27,9 +27,11 @@ func (p *progress) observe(now time.Time, at LSN, expected bool) {
 }
 
 // noteProgress takes in what a standby has just reported.
-func (n *Node) noteProgress(s *standby) {
+func (n *Node) noteProgress(name string, s *standby) {
 	var at LSN
-	if s.report.Streaming && s.report.Flushed.Epoch == n.promised {
+	if s.report.Closed {
+		at = n.server.status.Senders[name]
+	} else if s.report.Streaming && s.report.Flushed.Epoch == n.promised {
 		at = s.report.Flushed.LSN
 	}
 	s.received.observe(n.now, at, n.reign.history != nil && (at == 0 || at < n.server.status.Flushed.LSN))

@@ -120,8 +120,8 @@ type Engine interface {
 	Init(ctx context.Context) error
 
 	// Start starts the server as a standby that follows nobody, whatever it was
-	// before, and returns once it answers queries. After three failures the
-	// database is rebuilt, unless the error wraps cluster.ErrNotTheData.
+	// before, and returns once it answers queries. After three failures the node
+	// asks for leave to rebuild, unless the error wraps cluster.ErrNotTheData.
 	Start(ctx context.Context) error
 
 	// Instance is Found.Instance for the server that runs now.

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,6 +50,9 @@ type Process struct {
 	sparedAt time.Time
 
 	hurried chan struct{}
+
+	// locked is the file that they inherit, opened apart. It still tells of them if somebody removes its name.
+	locked atomic.Pointer[os.File]
 
 	killed bool // Kill has succeeded, and nothing was started since; only ops use it
 }
@@ -141,30 +145,63 @@ func lastLines(output []byte) string {
 // lock returns the emptied lock file, unless an earlier process still holds it.
 func (p *Process) lock() (*os.File, error) {
 	p.killed = false
+	// A child that this process is forking shares its descriptors for a moment.
+	for range 20 {
+		gone, err := p.allGone()
+		if err != nil {
+			return nil, err
+		}
+		if gone {
+			return p.lockAnew()
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil, errors.New("processes of an earlier server still run")
+}
+
+func (p *Process) lockAnew() (*os.File, error) {
 	lock, err := os.OpenFile(p.lockPath, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	// A child that this process is forking shares its descriptors for a moment.
-	for range 20 {
-		if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-			return lock, lock.Truncate(0)
-		}
-		time.Sleep(time.Millisecond)
+	apart, err := os.Open(p.lockPath)
+	if err == nil {
+		_ = p.locked.Swap(apart).Close() // there may have been none
+		err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	}
-	lock.Close()
-	return nil, fmt.Errorf("processes of an earlier server still run: %w", err)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, lock.Truncate(0)
+}
+
+// lockFile is nil if no server has run here.
+func (p *Process) lockFile() (*os.File, error) {
+	if p.locked.Load() == nil {
+		file, err := os.Open(p.lockPath)
+		if errors.Is(err, os.ErrNotExist) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		p.locked.CompareAndSwap(nil, file)
+	}
+	return p.locked.Load(), nil
+}
+
+func (p *Process) lockInfo() (os.FileInfo, error) {
+	lock, err := p.lockFile()
+	if err != nil {
+		return nil, err
+	}
+	return lock.Stat() // an error for nil
 }
 
 func (p *Process) allGone() (bool, error) {
-	lock, err := os.Open(p.lockPath)
-	if err != nil {
-		if errors.Is(err, os.ErrNotExist) {
-			return true, nil
-		}
-		return false, err
+	lock, err := p.lockFile()
+	if lock == nil {
+		return err == nil, err
 	}
-	defer lock.Close()
 	if syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
 		return false, nil
 	}
@@ -325,7 +362,7 @@ func (p *Process) killAll(main *os.Process) bool {
 		doomed[main.Pid] = true
 		defer main.Kill() //nolint:errcheck // it took the first signal, so it can only be gone already
 	}
-	lock, err := os.Stat(p.lockPath)
+	lock, err := p.lockInfo()
 	// A process that was being forked during one pass is found by the next.
 	for pass, known := 0, 0; err == nil && (pass < 2 || len(doomed) > known); pass++ {
 		var entries []os.DirEntry
@@ -350,7 +387,7 @@ func (p *Process) killAll(main *os.Process) bool {
 }
 
 func (p *Process) owns(pid int) bool {
-	lock, err := os.Stat(p.lockPath)
+	lock, err := p.lockInfo()
 	return err == nil && readsFrom(pid, lock)
 }
 

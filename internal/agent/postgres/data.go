@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -78,24 +79,35 @@ func (s *Server) claimData(ctx context.Context, p progress) ([]os.DirEntry, erro
 	if err != nil {
 		return nil, err
 	}
-	if len(entries) > 0 && !exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()) {
+	if slices.ContainsFunc(entries, s.isContent) && !exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()) {
 		return nil, fmt.Errorf("%s is not empty, and holds no database of Holdfast's", s.opts.DataDir)
 	}
 	return entries, errors.Join(s.writeProgress(p), os.Chmod(s.opts.DataDir, 0o700))
 }
 
+// isContent is false for what the operator may leave in an empty data directory: an empty place for the log, and a disk's own directory.
+func (s *Server) isContent(entry os.DirEntry) bool {
+	if entry.Name() == "pg_wal" {
+		names, err := s.walFiles()
+		return err != nil || slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" })
+	}
+	return entry.Name() != "lost+found"
+}
+
 // clearData empties the data directory, which may be a mount point.
 func (s *Server) clearData(ctx context.Context) error {
+	if entries, _ := os.ReadDir(s.opts.DataDir); len(entries) > 0 && !exists(s.unfinishedPath()) {
+		return fmt.Errorf("%s is not empty, and holds no database of Holdfast's", s.opts.DataDir)
+	}
 	if _, err := s.claimData(ctx, progress{}); err != nil {
 		return err
 	}
-	return errors.Join(s.emptyTablespaces("*"), s.keepOnly(".", nil))
+	return s.keepOnly(".", nil)
 }
 
-// emptyTablespaces removes this database's files from those that match, whose links would leave them behind.
-func (s *Server) emptyTablespaces(pattern string) (err error) {
-	spaces, _ := filepath.Glob(s.dataPath("pg_tblspc", pattern, fmt.Sprintf("PG_%d_*", s.tools.version))) // fails only on a bad pattern
-	for _, path := range spaces {
+// emptyTablespace removes this database's files from one, whose link would leave them behind.
+func (s *Server) emptyTablespace(oid string) (err error) {
+	for _, path := range s.tablespaces(oid) {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err

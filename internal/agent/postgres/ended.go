@@ -7,7 +7,7 @@ import (
 	"regexp"
 )
 
-// errBadData is the only kind of failed start that a new copy of the database can cure.
+// errBadData is the only kind of failed start that a new copy of the database may cure. It is reason to ask for one, and proves nothing.
 var errBadData = errors.New("the database is damaged")
 
 // errEnded is a server that ended while it was starting.
@@ -17,12 +17,16 @@ var errEnded = errors.New("the server ended as it started")
 var badDataMessage = regexp.MustCompile(`startup process|control file|pg_control|not a valid data directory|could not open directory "(pg_|base|global)`)
 
 // notDataMessage matches the causes that end replay although the data is sound.
-var notDataMessage = regexp.MustCompile(`No space left|quota exceeded|Read-only file system|out of memory|Too many open files|insufficient parameter|signal 9`)
+var notDataMessage = regexp.MustCompile(`No space left|quota exceeded|Read-only file system|out of memory|Too many open files|insufficient parameter|signal 9|` +
+	`Permission denied|Create this directory for the tablespace|replication slot .* exists, but|too many replication slots`)
+
+// clientMessage matches what a plain log says on a client's behalf, which may quote anybody's words.
+var clientMessage = regexp.MustCompile(`(?m)^(client: |\t).*$`)
 
 // plainLog is a log that the agent can find and read.
 var plainLog = []string{
 	"-c", "logging_collector=off", "-c", "log_destination=stderr", "-c", "lc_messages=C",
-	"-c", "log_min_messages=warning", "-c", "log_error_verbosity=default", "-c", "log_line_prefix=",
+	"-c", "log_min_messages=warning", "-c", "log_error_verbosity=default", "-c", "log_line_prefix=%qclient: ",
 }
 
 // whyEnded has the server fail again with a plain log, since only its words say whether the data is to blame.
@@ -35,7 +39,7 @@ func (s *Server) whyEnded(ctx context.Context, source string) error {
 	if !errors.Is(err, errEnded) {
 		return errors.Join(errEnded, err, s.process.Stop(ctx))
 	}
-	if log := s.process.LogSince(offset); badDataMessage.Match(log) && !notDataMessage.Match(log) {
+	if log := clientMessage.ReplaceAll(s.process.LogSince(offset), nil); badDataMessage.Match(log) && !notDataMessage.Match(log) {
 		return fmt.Errorf("%w: %w", errBadData, s.process.Ended(offset))
 	}
 	return s.process.Ended(offset)

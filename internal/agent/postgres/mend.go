@@ -33,7 +33,7 @@ const (
 // A backup has these directories empty, and none of these files.
 var (
 	emptied = []string{"pg_dynshmem", "pg_notify", "pg_replslot", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
-	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", "pgsql_tmp", "lost+found"}
+	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", "pgsql_tmp", "lost+found", stampPrefix}
 )
 
 const listQuery = `select name, isdir, size, case when $1 = 'pg_tblspc' then pg_tablespace_location(substring(name from '^\d+$')::oid) end
@@ -61,25 +61,22 @@ type mender struct {
 	*Server
 	src           *source
 	dirs          []string      // that listFiles has been through
+	resumed       bool          // an earlier rebuild has left files here
 	sound         cluster.LSN   // see token
 	kept, fetched atomic.Uint64 // bytes
 }
 
-// mend compares every file. It returns the checkpoint to replay from.
-func (m *mender) mend(ctx context.Context, p *progress) (checkpoint, error) {
+// mend compares every file. It takes progress.Start, and returns the checkpoint to replay from.
+func (m *mender) mend(ctx context.Context, own checkpoint) (checkpoint, error) {
 	if err := m.src.flush(ctx, endless); err != nil {
 		return checkpoint{}, err
 	}
 	start := m.src.written
-	if !m.src.upstream.History.Contains(p.Start.At) {
-		p.Start = checkpoint{}
-	} else if start.Redo < p.Start.Redo { // what is fetched must keep the promise
-		p.Start = start
+	// Pages from an earlier source may have the hints of commits that have been lost since.
+	if m.src.checksums && !m.resumed && m.src.upstream.History.Contains(own.At) {
+		m.sound = min(own.Redo, start.Redo)
 	}
-	if m.src.checksums {
-		m.sound = p.Start.Redo
-	}
-	if err := m.writeProgress(*p); err != nil {
+	if err := m.keepDiverged(m.src.upstream.History, cluster.LSN(m.src.segmentSize)); err != nil {
 		return start, err
 	}
 	// pg_receivewal begins with the segment that it finds unfinished.
@@ -115,7 +112,7 @@ func (m *mender) mend(ctx context.Context, p *progress) (checkpoint, error) {
 
 // emptyLog keeps the directory, which may be a link to another disk.
 func (s *Server) emptyLog() error {
-	if err := errors.Join(s.makeDir(s.LogDir()), s.keepOnly("pg_wal", nil)); err != nil {
+	if err := errors.Join(s.makeDir(s.LogDir()), s.keepOnly("pg_wal", map[string]bool{divergedDir: true})); err != nil {
 		return err
 	}
 	return s.makeDir(s.dataPath("pg_wal", "archive_status"))
@@ -156,7 +153,7 @@ func (s *Server) keepOnly(dir string, wanted map[string]bool) error {
 			continue
 		}
 		if dir == "pg_tblspc" {
-			err = errors.Join(err, s.emptyTablespaces(entry.Name()))
+			err = errors.Join(err, s.emptyTablespace(entry.Name()))
 		}
 		err = errors.Join(err, os.RemoveAll(s.dataPath(dir, entry.Name())))
 	}
@@ -166,14 +163,15 @@ func (s *Server) keepOnly(dir string, wanted map[string]bool) error {
 func (m *mender) listFiles(ctx context.Context) (files []sourceFile, err error) {
 	err = m.src.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		m.dirs = nil
-		files, err = m.matchDir(ctx, conn, ".")
+		files, err = m.matchDir(ctx, conn, ".", false)
 		return err
 	})
 	return files, err
 }
 
 // matchDir makes a tree's directories the source's, and returns the files that belong in them.
-func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string) (files []sourceFile, err error) {
+// Linked is false for a tablespace whose link has only just been made.
+func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linked bool) (files []sourceFile, err error) {
 	var entries []sourceFile
 	m.dirs = append(m.dirs, dir)
 	if !slices.Contains(emptied, dir) {
@@ -191,6 +189,7 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string) (file
 		return !wanted[f.Name]
 	})
 	if !shared {
+		wanted[stampPrefix+m.opts.Name] = true
 		if err := m.keepOnly(dir, wanted); err != nil {
 			return nil, err
 		}
@@ -206,13 +205,15 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string) (file
 		case !entry.IsDir:
 			files = append(files, entry)
 			continue
+		case shared:
+			err = m.claimTablespace(ctx, conn, entry.Name, linked)
 		case notLink != nil && entry.Link != nil && filepath.IsAbs(*entry.Link):
 			err = errors.Join(m.makeDir(*entry.Link), os.RemoveAll(path), os.Symlink(*entry.Link, path))
 		default:
 			err = m.makeDir(path)
 		}
 		if err == nil {
-			below, err = m.matchDir(ctx, conn, entry.Name)
+			below, err = m.matchDir(ctx, conn, entry.Name, notLink == nil || entry.Link == nil || !filepath.IsAbs(*entry.Link))
 		}
 		if err != nil {
 			return nil, err
@@ -338,7 +339,7 @@ func (m *mender) matchPages(ctx context.Context, conn *pgx.Conn, name string, fi
 }
 
 // token stands for a page in the comparison. One that was written and one that was replayed differ in their hints, so where it can
-// it is the position of the last change. Before a checkpoint of the surviving history, that covers every hint that a lost commit could have left.
+// it is the position of the last change. Before progress.Start, no lost commit can have left a hint on it.
 func (m *mender) token(r relationFile, at int64, page []byte) []byte {
 	if r.main && int64(len(page)) == m.src.pageSize && pageLSN(page) != 0 && pageLSN(page) < m.sound && intact(page, uint32(r.part*m.src.pagesInFile+at/m.src.pageSize)) {
 		return slices.Clone(page[:pageLSNSize])

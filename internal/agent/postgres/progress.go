@@ -28,6 +28,9 @@ type progress struct {
 	// Own is this server's ALTER SYSTEM, since every way of rebuilding copies the source's file.
 	Own []byte
 
+	// Promoted marks a disowned database that has all that it had as a standby.
+	Promoted bool `json:",omitempty"`
+
 	Placed int64 `json:",omitempty"` // see placed
 	// Start, if known, is a checkpoint before which the files hold nothing but the history that it lies on.
 	Start checkpoint `json:",omitzero"`
@@ -71,5 +74,5 @@ func (s *Server) placed() int64 {
 
 func (s *Server) finishData() error {
 	// An earlier release kept the diverged log in undo.
-	return errors.Join(os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())), os.RemoveAll(s.serverPath("undo")))
+	return errors.Join(removeIfExists(s.stampsPath()), os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())), os.RemoveAll(s.serverPath("undo")))
 }

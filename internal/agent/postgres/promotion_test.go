@@ -285,7 +285,7 @@ func TestOperatorCannotWeakenTheQuorumOrPromoteByHand(t *testing.T) {
 			t.Fatal("a standby that was promoted by hand reports as usual")
 		}
 		testkit.Receive(t, b.exited)
-		if found, err := b.Inspect(b.ctx); err != nil || found != (cluster.Found{}) {
+		if found, err := b.Inspect(b.ctx); err != nil || found != (cluster.Found{Remains: true}) {
 			t.Fatalf("its data passes for a database: %+v, %v", found, err)
 		}
 		b.rebuild(up)

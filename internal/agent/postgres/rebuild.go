@@ -27,7 +27,7 @@ const (
 // Rebuild implements engine.Engine. It takes the cheapest way that is right for what
 // the data directory holds, and notes each stage, so that the next call can go on from there.
 func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
-	began := time.Now()
+	began, resumed := time.Now(), exists(s.unfinishedPath())
 	p, err := s.takeStock(ctx, upstream.History)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 			return fmt.Errorf("%s holds another cluster's database; empty it to let this member join", s.opts.DataDir)
 		}
 	}
-	m := &mender{Server: s, src: src}
+	m := &mender{Server: s, src: src, resumed: resumed}
 	// A failure is the data's fault only if the source is still there.
 	hopeless := func(err error) bool { return err != nil && !errors.Is(err, errNotStarted) && src.ask(ctx) == nil }
 	switch {
@@ -64,7 +64,7 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 		}
 	case p.Stage == replaying && upstream.History.Contains(p.Needs):
 		s.opts.Log.Info("going on with the replay of an interrupted rebuild")
-		err = s.dropOtherLog(ctx, upstream.History)
+		err = m.dropOtherLog(ctx, upstream.History)
 	default:
 		return m.copyData(ctx, p)
 	}
@@ -85,10 +85,11 @@ func (s *Server) takeStock(ctx context.Context, history cluster.History) (progre
 		return p, err
 	}
 	switch {
-	case resumed && p.Placed != s.placed():
+	case resumed && p.Placed != s.placed(), s.checkStamps() != nil:
 		return progress{Own: p.Own}, nil
 	case p.Stage == patching, !resumed && exists(s.dataPath(formatFile)):
 		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {
+			p.Start = checkpoint{}
 			s.opts.Log.Warn("the server cannot be rewound, so every file is compared with the source's", "error", err)
 		}
 	}
@@ -102,7 +103,7 @@ func (m *mender) report(what string, began time.Time) {
 
 // copyData makes the data directory a base backup of the source, and finishes the rebuild.
 func (m *mender) copyData(ctx context.Context, before progress) error {
-	began, p := time.Now(), progress{Own: before.Own, Start: before.Start}
+	began, p := time.Now(), progress{Own: before.Own}
 	if streams, err := m.streamsItsLog(ctx, m.src); err != nil {
 		return err
 	} else if !streams {
@@ -115,15 +116,19 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 	if err != nil {
 		return err
 	}
-	if len(entries) == 0 {
-		p.Start = checkpoint{}
+	// pg_basebackup wants every tablespace empty, and says where they are only when it has filled them.
+	var hasTablespaces bool
+	if err := m.src.row(ctx, "select exists (select from pg_ls_dir('pg_tblspc'))", &hasTablespaces); err != nil {
+		return err
+	}
+	if len(entries) == 0 && !hasTablespaces {
 		if _, err = m.process.Run(m.tools.command(ctx, "pg_basebackup", "-D", m.opts.DataDir, "-d", m.toolSource(m.src.addr),
 			"--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
 			p.Needs, err = m.src.reached(ctx)
 		}
 	} else {
 		var start checkpoint
-		if start, err = m.mend(ctx, &p); err == nil {
+		if start, err = m.mend(ctx, before.Start); err == nil {
 			m.report("the files equal the source's", began)
 			p.Needs, err = m.label(ctx, start)
 		}
@@ -138,27 +143,32 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 }
 
 // dropOtherLog removes the segments that reach beyond a history's forks, which replay would follow astray, and the files of other histories.
-func (s *Server) dropOtherLog(ctx context.Context, history cluster.History) error {
-	control, controlErr := s.controlData(ctx)
-	names, err := s.walFiles()
-	if err := errors.Join(controlErr, err); err != nil {
+func (m *mender) dropOtherLog(ctx context.Context, history cluster.History) error {
+	control, err := m.controlData(ctx)
+	if err != nil {
 		return err
 	}
 	segmentSize := cluster.LSN(control.number("Bytes per WAL segment"))
+	if err := m.keepDiverged(history, segmentSize); err != nil {
+		return err
+	}
+	names, err := m.walFiles()
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
-		start, isSegment := segmentStart(name, segmentSize)
-		other := isSegment && !history.Contains(cluster.Position{Epoch: timelineOf(name), LSN: start + segmentSize})
+		_, other := leaves(name, history, segmentSize)
 		if filepath.Ext(name) == ".history" {
-			own, _ := s.readHistory(timelineOf(name)) // one that cannot be read is replaced
+			own, _ := m.readHistory(timelineOf(name)) // one that cannot be read is replaced
 			i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timelineOf(name) })
 			isPlaceholder := len(own) == 1 && i < 0 && timelineOf(name) < history[len(history)-1].Epoch
 			other = !isPlaceholder && (i < 0 || !slices.Equal(own, history[:i+1]))
 		}
 		if other || strings.HasPrefix(name, "xlogtemp.") {
-			err = errors.Join(err, os.Remove(s.dataPath("pg_wal", name)), s.setStatus(name, ""))
+			err = errors.Join(err, os.Remove(m.dataPath("pg_wal", name)), m.setStatus(name, ""))
 		}
 	}
-	return errors.Join(err, syncDir(s.LogDir()))
+	return errors.Join(err, syncDir(m.LogDir()))
 }
 
 // errNotStarted is a rebuilt server that did not start for a reason other than its data. It would not after a copy either.

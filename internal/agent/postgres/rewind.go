@@ -13,6 +13,7 @@ import (
 
 // A rewind fetches the pages that the server's own log has changed since the fork, and then replays from a checkpoint before it.
 // That mends all else, torn pages and hints too: whatever has changed between the two has a whole image in the log.
+// A standby's hints have no record, but are only on pages that the lost transactions wrote. So the checkpoint precedes those too.
 //
 // What may be wrong is on the disk before anything is changed, and only ever grows. So after
 // any interruption the same is fetched again, from whichever history has survived.

@@ -39,6 +39,7 @@ type Server struct {
 	ops, status session
 	flusher     flusher     // belongs to Status
 	slots       slotKeeper  // likewise
+	stamper     stamper     // likewise
 	unpausedAt  time.Time   // likewise: when replay was last seen not to be paused
 	restoring   atomic.Bool // see restoreDatabase
 
@@ -111,6 +112,12 @@ func reachable(listen string) string {
 
 // Inspect implements engine.Engine.
 func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
+	found, err := s.inspect(ctx)
+	found.Remains = !found.HasData && (s.readProgress().Promoted || exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()))
+	return found, err
+}
+
+func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 	if err := s.process.Attach(ctx); err != nil {
 		return cluster.Found{}, err
 	}
@@ -154,6 +161,9 @@ func (s *Server) Instance() string { return s.process.Instance() }
 // Start implements engine.Engine.
 func (s *Server) Start(ctx context.Context) error {
 	err := s.process.Stop(ctx) // waits out what Stop has killed
+	if err == nil {
+		err = errors.Join(s.checkStamps(), s.markSlots())
+	}
 	if err == nil {
 		err = s.dropUnreachedTimelines(ctx)
 	}

@@ -22,8 +22,9 @@ import (
 // through a replication slot, which takes one sender at a time.
 //
 // Every server has a slot for every other member, so that a promotion need make
-// none. They are locks and no more: one that keeps anything for a standby that is
-// away or far behind is replaced by a new one, which keeps nothing until it is used.
+// none. One that keeps anything for a standby that is away or far behind is replaced
+// by a new one, which keeps nothing until it is used. But the slots of the standbys that
+// are furthest ahead stay, as many as a commit needs, since nobody else has that log.
 
 const (
 	slotPrefix   = "holdfast_standby_"
@@ -38,16 +39,24 @@ func slotName(node string) string {
 	return fmt.Sprintf("%s%.36s_%08x", slotPrefix, strings.ReplaceAll(node, "-", "_"), crc32.ChecksumIEEE([]byte(node)))
 }
 
-// slotsQuery lists the slots: all, those with no sender, those of them that have had one, and those
-// whose sender is further behind than the server could have kept its log without them.
+// slotsQuery lists the slots: all, those with no sender, and of those that the quorum can do without, the ones that
+// have had a sender and the ones whose sender is further behind the quorum than the server could have kept its log without them.
 const slotsQuery = `
+with slots as (
+  select *, wal_status <> 'lost' and strpos(quorum, '"' || member || '@') > 0 as votes, substring(quorum from '^ANY (\d+)')::int as need
+    from pg_replication_slots left join (select * from unnest(array[%s]::text[], array[%s]::text[])) named(member, slot) on slot = slot_name,
+         current_setting('synchronous_standby_names') quorum
+   where starts_with(slot_name, '` + slotPrefix + `')
+), needed as (
+  select slot_name, restart_lsn from slots where votes order by restart_lsn desc, active desc limit coalesce((select max(need) from slots), 0)
+)
 select array_agg(slot_name::text),
        array_agg(slot_name::text) filter (where not active),
-       array_agg(slot_name::text) filter (where not active and num_nonnulls(wal_status, xmin, catalog_xmin) > 0),
-       array_agg(slot_name::text) filter (where active and
-         case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn
+       array_agg(slot_name::text) filter (where spare and not active and num_nonnulls(wal_status, xmin, catalog_xmin) > 0),
+       array_agg(slot_name::text) filter (where spare and active and
+         coalesce((select min(restart_lsn) from needed), case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end) - restart_lsn
            > pg_size_bytes(current_setting('wal_keep_size')) + pg_size_bytes(current_setting('max_wal_size')))
-  from pg_replication_slots where starts_with(slot_name, '` + slotPrefix + `')`
+  from (select *, slot_name not in (select slot_name from needed) as spare from slots) judged`
 
 // slotKeeper is the state of the work on slots that Status starts.
 type slotKeeper struct {
@@ -64,15 +73,15 @@ func (s *Server) tendSlots(ctx context.Context, instance string) {
 		return
 	}
 	k.checkedAt, k.checkedFor = time.Now(), subject
-	var all, idle, used, behind, wanted []string
-	if err := s.status.row(ctx, slotsQuery, &all, &idle, &used, &behind); err != nil {
-		s.opts.Log.Debug("cannot list the replication slots", "error", err)
-		return
-	}
+	var all, idle, used, behind, wanted, names, slots []string
 	for _, member := range members {
 		if member != s.opts.Name {
-			wanted = append(wanted, slotName(member))
+			wanted, names, slots = append(wanted, slotName(member)), append(names, literal(member)), append(slots, literal(slotName(member)))
 		}
+	}
+	if err := s.status.row(ctx, fmt.Sprintf(slotsQuery, strings.Join(names, ","), strings.Join(slots, ",")), &all, &idle, &used, &behind); err != nil {
+		s.opts.Log.Debug("cannot list the replication slots", "error", err)
+		return
 	}
 	drop := slices.DeleteFunc(idle, func(slot string) bool { return slices.Contains(wanted, slot) && !slices.Contains(used, slot) })
 	create := slices.DeleteFunc(wanted, func(slot string) bool {

@@ -30,7 +30,12 @@ const (
 type checkpoint struct {
 	At   cluster.Position // of its record
 	Redo cluster.LSN
+	// NextXID, if known, and all later transactions have written nothing before Redo.
+	NextXID uint32 `json:",omitempty"`
 }
+
+// precedes reports whether replay from here brings all that the transaction wrote.
+func (c checkpoint) precedes(xid uint32) bool { return c.NextXID != 0 && int32(xid-c.NextXID) >= 0 }
 
 // layout is what all copies of a database share.
 type layout struct {
@@ -63,7 +68,7 @@ select system_identifier, bytes_per_wal_segment, database_block_size, blocks_per
             else starts_with(pg_walfile_name(pg_current_wal_lsn()), '%08[1]X') end,
        exists (select from pg_stat_wal_receiver where status = 'streaming' and latest_end_lsn - pg_last_wal_replay_lsn() < %[3]d)
          and current_setting('recovery_min_apply_delay') = '0',
-       timeline_id, (checkpoint_lsn - '0/0')::int8, (redo_lsn - '0/0')::int8,
+       timeline_id, (checkpoint_lsn - '0/0')::int8, (redo_lsn - '0/0')::int8, split_part(next_xid, ':', 2)::int8,
        (greatest(pg_last_wal_replay_lsn(), min_recovery_end_lsn) - '0/0')::int8
   from pg_control_system(), pg_control_init(), pg_control_checkpoint(), pg_control_recovery()`
 
@@ -77,7 +82,7 @@ func (src *source) ask(ctx context.Context) error {
 	up := src.upstream
 	if err := src.row(ctx, fmt.Sprintf(sourceQuery, up.Epoch, up.History[len(up.History)-1].Start, sourceLag),
 		&system, &src.segmentSize, &src.pageSize, &src.pagesInFile, &src.checksums, &started, &src.standby, &fit, &src.caughtUp,
-		&src.written.At.Epoch, (*uint64)(&src.written.At.LSN), (*uint64)(&src.written.Redo), (*uint64)(&src.replayed)); err != nil {
+		&src.written.At.Epoch, (*uint64)(&src.written.At.LSN), (*uint64)(&src.written.Redo), &src.written.NextXID, (*uint64)(&src.replayed)); err != nil {
 		return err
 	}
 	if !fit || !src.started.IsZero() && !started.Equal(src.started) {

@@ -20,7 +20,7 @@ const briefPause = time.Second
 // start of the segment.
 const statusQuery = `
 select pg_is_in_recovery(),
-       coalesce(case when pg_is_in_recovery() then greatest(r.flushed_lsn, pg_last_wal_replay_lsn()) else pg_current_wal_flush_lsn() end, '0/0')::text,
+       coalesce(case when pg_is_in_recovery() then greatest(coalesce(r.flushed_lsn, pg_last_wal_receive_lsn()), pg_last_wal_replay_lsn()) else pg_current_wal_flush_lsn() end, '0/0')::text,
        coalesce(pg_last_wal_replay_lsn(), '0/0')::text,
        coalesce(r.received_tli, 0),
        r.status is not distinct from 'streaming',
@@ -30,6 +30,8 @@ select pg_is_in_recovery(),
          then exists (select from pg_stat_activity where wait_event in ('RecoveryApplyDelay', 'RecoveryPause')) else false end,
        case when pg_is_in_recovery() then false else pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() end,
        pg_conf_load_time(), current_setting('archive_mode'), pg_size_bytes(current_setting('wal_segment_size')),
+       case when not pg_is_in_recovery() then (select json_object_agg(split_part(application_name, '@', 1), (flush_lsn - '0/0')::int8)
+         from pg_stat_replication where state = 'streaming' and sync_priority > 0 and flush_lsn is not null) end,
        exists (select from pg_subscription), ` + lockedOut + `, ` + ownVerifier + `
   from (select) one left join pg_stat_wal_receiver r on true`
 
@@ -45,7 +47,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	var loaded time.Time
 	var archiving archiving
 	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
-		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &subscribed, &barred, &verifier); err != nil {
+		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &status.Senders, &subscribed, &barred, &verifier); err != nil {
 		s.process.Hurry()
 		s.restoreDatabase(err)
 		return status, err
@@ -91,6 +93,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	s.tendSlots(ctx, instance)
 	s.tendSubscriptions(instance, subscribed, standby)
 	if !exists(s.unfinishedPath()) {
+		s.tendStamps()
 		s.tendArchive(&status, instance, standby, archiving)
 		s.tendSettings(&status, instance, standby, loaded)
 	}
@@ -124,6 +127,9 @@ func (s *Server) doChores(paused bool) {
 	}
 	if err := s.readmitSettings(context.Background()); err != nil {
 		s.opts.Log.Warn("cannot go back to the data directory's postgresql.conf", "error", err)
+	}
+	if err := s.dropStrandedSlots(context.Background()); err != nil {
+		s.opts.Log.Warn("cannot drop a former primary's logical slots", "error", err)
 	}
 	if paused && s.outgrown() {
 		s.opts.Log.Info("restarting the standby with the primary's larger limits")

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"holdfast/internal/cluster"
 )
@@ -65,7 +66,9 @@ func (s *Server) readOwnLog(ctx context.Context, history cluster.History) (*ownL
 	if err := cmp.Or(atErr, redoErr, endErr, s.dropUnreachedTimelines(ctx)); err != nil {
 		return nil, err
 	}
-	l.written, l.reaches = checkpoint{cluster.Position{Epoch: control.number("Latest checkpoint's TimeLineID"), LSN: at}, redo}, max(at+1, end)
+	_, nextXID, _ := strings.Cut(control["Latest checkpoint's NextXID"], ":")
+	l.written = checkpoint{cluster.Position{Epoch: control.number("Latest checkpoint's TimeLineID"), LSN: at}, redo, uint32(number([]byte(nextXID)))}
+	l.reaches = max(at+1, end)
 	l.history = cluster.History{{Epoch: 1}}
 	timelines, err := s.historyFiles()
 	if len(timelines) > 0 {
@@ -149,10 +152,11 @@ func (l *ownLog) dump(ctx context.Context, from, to cluster.LSN, visit func(line
 
 // A user's text can pass for a record in the tool's output. That adds to what is fetched, and can hide nothing.
 var (
-	recordPattern     = regexp.MustCompile(`^rmgr: (\S+) +len \(rec/tot\): +\d+/ *(\d+), tx: +\d+, lsn: (\w+/\w+), prev \w+/\w+, desc: `)
+	recordPattern     = regexp.MustCompile(`^rmgr: (\S+) +len \(rec/tot\): +\d+/ *(\d+), tx: +(\d+), lsn: (\w+/\w+), prev \w+/\w+, desc: `)
 	pagePattern       = regexp.MustCompile(`blkref #\d+: rel \d+/(\d+/\d+)( fork \w+)? blk (\d+)`)
 	storagePattern    = regexp.MustCompile(`^(?:CREATE|TRUNCATE) (\S+)(?: to (\d+) blocks)?`)
-	checkpointPattern = regexp.MustCompile(`^CHECKPOINT_\w+ redo (\w+/\w+); tli (\d+);`)
+	checkpointPattern = regexp.MustCompile(`^CHECKPOINT_\w+ redo (\w+/\w+); tli (\d+);.*? xid \d+:(\d+);`)
+	endPattern        = regexp.MustCompile(`^(?:COMMIT |(?:COMMIT|ABORT)_PREPARED (\d+):)`)
 )
 
 // record is the head of a line of the tool's.
@@ -160,6 +164,7 @@ type record struct {
 	kind        string
 	at          cluster.LSN
 	length      cluster.LSN
+	xid         uint32
 	description []byte
 }
 
@@ -168,8 +173,17 @@ func parseRecord(line []byte) record {
 	if m == nil {
 		return record{description: line}
 	}
-	at, _ := cluster.ParseLSN(string(m[3])) // zero if it is no record
-	return record{string(m[1]), at, cluster.LSN(number(m[2])), line[len(m[0]):]}
+	at, _ := cluster.ParseLSN(string(m[4])) // zero if it is no record
+	return record{string(m[1]), at, cluster.LSN(number(m[2])), uint32(number(m[3])), line[len(m[0]):]}
+}
+
+// decides returns the transaction, if any, that could end otherwise without this record.
+func (r record) decides() uint32 {
+	m := endPattern.FindSubmatch(r.description)
+	if m == nil || r.kind != "Transaction" {
+		return 0
+	}
+	return cmp.Or(uint32(number(m[1])), r.xid)
 }
 
 // number is zero for no digits.
@@ -190,16 +204,20 @@ func (l *ownLog) goesBeyond(ctx context.Context, fork cluster.LSN) (beyond bool,
 	return beyond, err
 }
 
-// collect adds what the log has changed from the fork on. It fails unless it has seen all of that.
-func (l *ownLog) collect(ctx context.Context, fork cluster.LSN, into *suspects) error {
+// collect adds what the log has changed from the fork on, and returns the oldest transaction that it
+// has decided, or zero. It fails unless it has seen all of that.
+func (l *ownLog) collect(ctx context.Context, fork cluster.LSN, into *suspects) (oldest uint32, err error) {
 	if fork == endless {
-		return nil
+		return 0, nil
 	}
 	var last record
 	if err := l.dump(ctx, fork, endless, func(line []byte) bool {
 		r := parseRecord(line)
 		if r.at > last.at {
 			last = r
+		}
+		if xid := r.decides(); xid != 0 && (oldest == 0 || int32(xid-oldest) < 0) {
+			oldest = xid
 		}
 		for _, m := range pagePattern.FindAllSubmatch(line, -1) {
 			into.addPage(string(m[1]), m[2] == nil, number(m[3]))
@@ -209,7 +227,7 @@ func (l *ownLog) collect(ctx context.Context, fork cluster.LSN, into *suspects) 
 		}
 		return true
 	}); err != nil {
-		return err
+		return 0, err
 	}
 	into.compact()
 	// The last record ends before this, with the headers of the pages that it crosses or the rest of a segment that it closes.
@@ -223,20 +241,22 @@ func (l *ownLog) collect(ctx context.Context, fork cluster.LSN, into *suspects) 
 		gap += l.segmentSize
 	}
 	if whole, err := l.endsBefore(gap); err != nil || !whole || l.reaches > end {
-		return cmp.Or(err, fmt.Errorf("part of the log after %s is missing", fork))
+		return 0, cmp.Or(err, fmt.Errorf("part of the log after %s is missing", fork))
 	}
-	return nil
+	return oldest, nil
 }
 
-// checkpointBefore finds the last one whose record precedes the fork.
-func (l *ownLog) checkpointBefore(ctx context.Context, fork cluster.LSN) (found checkpoint, err error) {
+// checkpointBefore finds the last one whose record precedes the fork, and that precedes the transaction, if one is given.
+func (l *ownLog) checkpointBefore(ctx context.Context, fork cluster.LSN, xid uint32) (found checkpoint, err error) {
 	for span, oldest := 4*l.segmentSize, l.oldestKept(); ; span *= 4 {
 		from := max(oldest, fork-min(fork, span))
 		err := l.dump(ctx, from, fork, func(line []byte) bool {
 			r := parseRecord(line)
 			if m := checkpointPattern.FindSubmatch(r.description); m != nil {
 				redo, _ := cluster.ParseLSN(string(m[1])) // the tool has printed it
-				found = checkpoint{cluster.Position{Epoch: uint64(number(m[2])), LSN: r.at}, redo}
+				if c := (checkpoint{cluster.Position{Epoch: uint64(number(m[2])), LSN: r.at}, redo, uint32(number(m[3]))}); xid == 0 || c.precedes(xid) {
+					found = c
+				}
 			}
 			return true
 		}, "--rmgr=XLOG")
@@ -244,13 +264,13 @@ func (l *ownLog) checkpointBefore(ctx context.Context, fork cluster.LSN) (found 
 			return found, err
 		}
 		if from == oldest {
-			return found, fmt.Errorf("the log has no checkpoint left from before %s", fork)
+			return found, fmt.Errorf("the log has no checkpoint left from before what was lost at %s", fork)
 		}
 	}
 }
 
 // survey notes in p what the server's files may have that the history has not, and from where they can be replayed.
-// The stage is patching if that is all known and there is something to undo. Start may be known after an error too.
+// The stage is patching if that is all known and there is something to undo.
 func (s *Server) survey(ctx context.Context, p *progress, history cluster.History, settled *cluster.Position) error {
 	resumed := p.Stage == patching
 	p.Stage = unknown
@@ -269,23 +289,22 @@ func (s *Server) survey(ctx context.Context, p *progress, history cluster.Histor
 		i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == own.Epoch })
 		switch {
 		case i >= 0 && history[i] != own:
-			p.Start = checkpoint{}
 			return fmt.Errorf("its timeline %d is not that epoch's", own.Epoch)
 		case i < 0 && resumed: // the log from before that fork may have been dropped since
 			return fmt.Errorf("it was being rewound for epoch %d, which has been abandoned", own.Epoch)
 		}
 	}
-	if p.Start.At.LSN >= fork {
-		if p.Start, err = l.checkpointBefore(ctx, fork); err != nil {
-			p.Start = checkpoint{}
-			return err
-		}
-	}
 	if diverged, err := l.goesBeyond(ctx, fork); err != nil || !diverged && !resumed {
 		return err
 	}
-	if err := l.collect(ctx, fork, &p.Suspects); err != nil {
+	lost, err := l.collect(ctx, fork, &p.Suspects)
+	if err != nil {
 		return err
+	}
+	if p.Start.At.LSN >= fork || lost != 0 && !p.Start.precedes(lost) {
+		if p.Start, err = l.checkpointBefore(ctx, min(fork, p.Start.At.LSN), lost); err != nil {
+			return err
+		}
 	}
 	p.Stage, p.History = patching, history
 	return nil

@@ -1,0 +1,47 @@
+package postgres
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"holdfast/internal/cluster"
+)
+
+// divergedDir, in the log's directory, has the segments that the latest rebuild of a diverged server took out of its log.
+// No client was told that their commits had succeeded, unless an operator has overruled an election.
+const divergedDir = "holdfast_diverged"
+
+// leaves reports whether a file of the log is a segment that reaches beyond what the history has of its timeline.
+func leaves(name string, history cluster.History, segmentSize cluster.LSN) (start cluster.LSN, other bool) {
+	start, isSegment := segmentStart(name, segmentSize)
+	return start, isSegment && !history.Contains(cluster.Position{Epoch: timelineOf(name), LSN: start + segmentSize})
+}
+
+// keepDiverged moves such segments aside. Those of an earlier rebuild make room for them.
+func (m *mender) keepDiverged(history cluster.History, segmentSize cluster.LSN) error {
+	names, _ := m.walFiles() // there may be no log
+	names = slices.DeleteFunc(names, func(name string) bool {
+		start, other := leaves(name, history, segmentSize)
+		if other {
+			_, other = m.readHeader(timelineOf(name), uint64(start), uint64(segmentSize)) // or else it is a spare
+		}
+		return !other
+	})
+	if len(names) == 0 {
+		return nil
+	}
+	dir := m.dataPath("pg_wal", divergedDir)
+	if !m.resumed {
+		if err := os.RemoveAll(dir); err != nil {
+			return err
+		}
+	}
+	err := m.makeDir(dir)
+	for _, name := range names {
+		if kept := m.dataPath("pg_wal", divergedDir, name); err == nil && !exists(kept) {
+			err = errors.Join(os.Rename(m.dataPath("pg_wal", name), kept), m.setStatus(name, ""))
+		}
+	}
+	return errors.Join(err, syncDir(dir))
+}

@@ -1,0 +1,161 @@
+package postgres_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
+	"holdfast/internal/testkit"
+)
+
+// The standby writes the page out, with its hints, at a restartpoint that is later than the page's last record.
+func TestARewoundStandbyKeepsNoHintOfALostCommit(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b, c, _ := newTrio(t, version)
+		a.exec(unswept, "insert into t select generate_series(1, 100)", "create table work ()", "vacuum freeze t", "checkpoint")
+		job := a.connect()
+		_, err := job.Exec(a.ctx, "begin; delete from t; truncate work")
+		testkit.Must(t, err)
+		a.exec("checkpoint")
+		a.awaitReplay(b, c)
+		b.settle()
+		_, err = job.Exec(a.ctx, "commit")
+		testkit.Must(t, err)
+		a.awaitReplay(c)
+		c.want("select count(*) from t", "0")
+		c.exec("checkpoint")
+		lost := a.text("select pg_walfile_name(pg_current_wal_lsn())")
+		testkit.Must(t, a.Stop(a.ctx))
+
+		up := b.promote(3)
+		b.exec("checkpoint")
+		c.settle()
+		c.rebuild(up)
+		if strings.Contains(c.log.String(), "equal the source's") {
+			t.Error("it was not rewound")
+		}
+		if sizeOf(c.DataPath("pg_wal/holdfast_diverged/"+lost)) == 0 {
+			t.Error("the diverged log was not kept")
+		}
+		b.awaitReplay(c)
+		c.promote(4)
+		c.want("select count(*) from t", "100")
+	})
+}
+
+func TestThePrimaryKeepsTheLogThatItsQuorumLacks(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b, c, up := newTrio(t, version)
+		a.exec("alter system set wal_keep_size = 0", "alter system set max_wal_size = '4MB'", "alter system set min_wal_size = '2MB'", "select pg_reload_conf()")
+		c.settle()
+		a.exec("select pg_switch_wal()", "insert into t values (0)")
+		b.settle()
+		for range 8 {
+			a.exec(locally, "insert into t values (1)", "select pg_switch_wal()")
+		}
+		a.tendUntil("select restart_lsn is null from pg_replication_slots where slot_name = '" + postgres.SlotName("c") + "'")
+		a.exec("checkpoint")
+		a.want("select wal_status in ('reserved', 'extended') from pg_replication_slots where slot_name = '"+postgres.SlotName("b")+"'", "true")
+		b.follow(up)
+		a.awaitReplay(b)
+		status, err := a.Status(a.ctx)
+		if _, listed := status.Senders["b"]; err != nil || !listed || len(status.Senders) != 1 {
+			t.Errorf("the primary's senders are %v (error: %v)", status.Senders, err)
+		}
+	})
+}
+
+func TestATablespaceIsNeitherSharedNorTrustedWhenItComesBackOld(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newNode(t, version, "a"), newNode(t, version, "b")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		up := a.promote(2)
+		space := filepath.Join(a.opts.Dir, "server", "space")
+		a.exec("copy (select where false) to program 'mkdir "+space+"'", "create tablespace space location '"+space+"'",
+			"create table t tablespace space as select 1 id", "checkpoint")
+		link := b.DataPath("pg_tblspc/" + a.text("select oid from pg_tablespace where spcname = 'space'"))
+		if err := b.Rebuild(b.ctx, up); err == nil || !strings.Contains(err.Error(), "not known to be this node's") {
+			t.Fatalf("a copy into another node's tablespace gives %v", err)
+		}
+		testkit.Must(t, os.Symlink(space, link))
+		if err := b.Rebuild(b.ctx, up); err == nil || !strings.Contains(err.Error(), "in the same directory") {
+			t.Fatalf("a copy into the source's own tablespace gives %v", err)
+		}
+
+		volume, snapshot := filepath.Join(b.opts.Dir, "server", "space"), filepath.Join(b.opts.Dir, "snapshot")
+		testkit.Must(t, errors.Join(os.Remove(link), os.Mkdir(volume, 0o700), os.Symlink(volume, link)))
+		b.rebuild(up)
+		noted := ""
+		awaitStamp := func() {
+			testkit.Eventually(t, "a new stamp", func() error {
+				_, err := b.Status(b.ctx)
+				if text, _ := os.ReadFile(filepath.Join(b.opts.Dir, "server", "tablespaces")); string(text) != noted {
+					noted = string(text)
+					return nil
+				}
+				return errors.Join(err, errors.New("there is none"))
+			})
+		}
+		awaitStamp()
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Start(b.ctx), exec.Command("cp", "-a", volume, snapshot).Run()))
+		b.follow(up)
+		a.exec("insert into t values (2)", "checkpoint")
+		a.awaitReplay(b)
+		b.exec("checkpoint")
+		awaitStamp()
+		awaitStamp() // the first may have been under way at the snapshot
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.Rename(volume, volume+".gone"), os.Rename(snapshot, volume)))
+		if err := b.Start(b.ctx); err == nil || errors.Is(err, cluster.ErrNotTheData) {
+			t.Fatalf("a start on the old disk gives %v", err)
+		}
+
+		// Only the tablespace is left, and the log has a disk of its own.
+		logs := filepath.Join(b.opts.Dir, "server", "logs")
+		b.rebuild(up)
+		b.want(ids, "1,2")
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.RemoveAll(b.opts.DataDir), os.Mkdir(b.opts.DataDir, 0o700),
+			os.MkdirAll(filepath.Join(logs, "lost+found"), 0o700), os.Symlink(logs, b.LogDir())))
+		a.exec("drop table t", "drop tablespace space")
+		b.rebuild(up)
+		if target, err := os.Readlink(b.LogDir()); target != logs {
+			t.Errorf("a fresh copy has dropped the link to the log's disk: %v", err)
+		}
+	})
+}
+
+func TestALogicalSlotNeitherCondemnsTheDataNorOutlivesItsPrimary(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version, func(o *engine.Options) { o.Settings["wal_level"] = "logical" })
+		a.exec("select pg_create_logical_replication_slot('feed', 'pgoutput')", "select pg_create_physical_replication_slot('mine')")
+		a.awaitReplay(b)
+		testkit.Must(t, a.Stop(a.ctx))
+		a.opts.Settings["wal_level"] = "replica"
+		if err := a.Start(a.ctx); !errors.Is(err, cluster.ErrNotTheData) {
+			t.Errorf("a start with too low a wal_level gives %v", err)
+		}
+		a.opts.Settings["wal_level"] = "logical"
+		testkit.Must(t, a.Start(a.ctx))
+		a.promote(3)
+		const slots = "(select string_agg(slot_name, ',' order by slot_name) from pg_replication_slots where slot_name !~ '^holdfast')"
+		a.want(slots, "feed,mine")
+
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+		a.opts.Leader = func() *cluster.Heartbeat { return &cluster.Heartbeat{Open: true} }
+		a.settle()
+		a.tendUntil(slots + " = 'mine'")
+	})
+}
+
+func TestAServerIsKilledThoughItsLockFileHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	a := newNode(t, testkit.Versions[0], "a")
+	testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx), os.Remove(filepath.Join(a.opts.Dir, "server.lock")), a.Stop(a.ctx)))
+	a.awaitGone()
+	testkit.Must(t, a.Start(a.ctx))
+}

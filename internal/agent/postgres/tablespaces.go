@@ -1,0 +1,147 @@
+package postgres
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A tablespace is on a disk of its own, which can come back old or empty under a data directory that is sound.
+// The server would not notice. So the agent stamps each with the time, and then notes that in its own directory.
+// A stamp is the time of change of an empty directory, since any file there would keep the tablespace from being dropped.
+
+const (
+	stampPrefix = "holdfast.stamp."
+	// The stamps are renewed this soon after a checkpoint, and otherwise with the chores.
+	stampInterval = 200 * time.Millisecond
+)
+
+// stamper is the state of the stamping that Status starts.
+type stamper struct {
+	busy    sync.Mutex
+	at      time.Time
+	changed [2]time.Time // the control file and the list of tablespaces, as of then
+}
+
+// tablespaces lists the directories that have this database's files, through their links.
+func (s *Server) tablespaces(pattern string) []string {
+	dirs, _ := filepath.Glob(s.dataPath("pg_tblspc", pattern, fmt.Sprintf("PG_%d_*", s.tools.version))) // fails only on a bad pattern
+	return dirs
+}
+
+func (s *Server) stampPath(dir string) string { return filepath.Join(dir, stampPrefix+s.opts.Name) }
+
+// stampsPath has the seconds of each stamp, by its tablespace's OID.
+func (s *Server) stampsPath() string { return s.serverPath("tablespaces") }
+
+func (s *Server) readStamps() map[string]int64 {
+	stamps := map[string]int64{}
+	text, _ := os.ReadFile(s.stampsPath()) // absent without tablespaces
+	_ = json.Unmarshal(text, &stamps)
+	return stamps
+}
+
+func changedAt(path string) time.Time {
+	info, err := os.Stat(path)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// tendStamps works beside Status, since it waits for the disks.
+func (s *Server) tendStamps() {
+	k := &s.stamper
+	changed := [2]time.Time{changedAt(s.dataPath(controlFile)), changedAt(s.dataPath("pg_tblspc"))}
+	due := changed[1] != k.changed[1] || time.Since(k.at) > choreInterval || changed != k.changed && time.Since(k.at) > stampInterval
+	if !due || !k.busy.TryLock() {
+		return
+	}
+	k.at, k.changed = time.Now(), changed
+	go func() {
+		defer k.busy.Unlock()
+		if err := s.stamp(); err != nil {
+			s.opts.Log.Warn("cannot stamp the tablespaces", "error", err)
+		}
+	}()
+}
+
+func (s *Server) stamp() (err error) {
+	if s.Instance() == "" || exists(s.unfinishedPath()) {
+		return nil
+	}
+	old := s.readStamps()
+	stamps := maps.Clone(old)
+	maps.DeleteFunc(stamps, func(oid string, _ int64) bool { return !s.hasLink(oid) })
+	for _, dir := range s.tablespaces("*") {
+		oid, path := filepath.Base(filepath.Dir(dir)), s.stampPath(dir)
+		at := max(time.Now().Unix(), old[oid]+1)
+		failure := errors.Join(s.makeStamp(dir), os.Chtimes(path, time.Time{}, time.Unix(at, 0)), syncDir(path))
+		if err = errors.Join(err, failure); failure == nil {
+			stamps[oid] = at
+		}
+	}
+	if maps.Equal(stamps, old) {
+		return err
+	}
+	text, _ := json.Marshal(stamps) // it has only numbers
+	return errors.Join(err, s.tools.write(s.stampsPath(), text))
+}
+
+// makeStamp does not bring back a tablespace that is being dropped.
+func (s *Server) makeStamp(dir string) error {
+	err := os.Mkdir(s.stampPath(dir), 0o700)
+	if errors.Is(err, os.ErrExist) {
+		return nil
+	}
+	return errors.Join(err, s.tools.own(s.stampPath(dir)), syncDir(dir))
+}
+
+func (s *Server) hasLink(oid string) bool {
+	_, err := os.Lstat(s.dataPath("pg_tblspc", oid))
+	return err == nil
+}
+
+// checkStamps is for a server that has stopped.
+func (s *Server) checkStamps() error {
+	s.stamper.busy.Lock()
+	defer s.stamper.busy.Unlock()
+	for oid, want := range s.readStamps() {
+		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || changedAt(s.stampPath(dirs[0])).Unix() < want) {
+			return fmt.Errorf("%w: the disk of the tablespace %s is missing, empty or older than the rest", errBadData, s.dataPath("pg_tblspc", oid))
+		}
+	}
+	return nil
+}
+
+// claimTablespace comes before a rebuild changes anything in dir, which is the source's name for a
+// tablespace's directory. If the link to it is new, whatever lies there may be somebody else's.
+func (m *mender) claimTablespace(ctx context.Context, conn *pgx.Conn, dir string, linked bool) error {
+	path := m.dataPath(dir)
+	place, _ := filepath.EvalSymlinks(path) // only for the message
+	if entries, _ := os.ReadDir(path); !linked && len(entries) > 0 && !exists(m.stampPath(path)) {
+		return errors.Join(fmt.Errorf("%s has files that are not known to be this node's; empty it", place), os.Remove(filepath.Dir(path)))
+	}
+	probe := filepath.Join(dir, stampPrefix+rand.Text())
+	if err := errors.Join(m.makeDir(path), os.Mkdir(m.dataPath(probe), 0o700)); err != nil {
+		return err
+	}
+	var shared bool
+	err := conn.QueryRow(ctx, "select (pg_stat_file($1, true)).size is not null", probe).Scan(&shared)
+	if err := errors.Join(err, os.Remove(m.dataPath(probe))); err != nil {
+		return err
+	}
+	if shared {
+		return fmt.Errorf("the server at %s has its tablespace in the same directory, %s", m.src.addr, place)
+	}
+	return m.makeStamp(path)
+}

@@ -1,0 +1,208 @@
+package cluster_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdfast/internal/cluster"
+)
+
+// oldest is where a primary's log begins. It keeps nothing for its quorum, as when max_slot_wal_keep_size is reached.
+func (h *host) oldest() int {
+	if h.keeps != 0 && h.server.epoch != 0 {
+		h.server.oldest = max(h.server.oldest, len(h.disk.log)-h.keeps)
+	}
+	return h.server.oldest
+}
+
+func (h *host) senders() map[string]cluster.LSN {
+	senders := map[string]cluster.LSN{}
+	for _, other := range h.w.hosts {
+		if s := other.server; s != nil && s.upstream == h && s.streaming && s.following == h.server.epoch {
+			senders[other.member.Name] = other.position().LSN
+		}
+	}
+	return senders
+}
+
+func (h *host) has(c commit) bool { return c.index < len(h.disk.log) && h.disk.log[c.index] == c.entry }
+
+// checkDiscard wants every commit to stay on a majority, but for disks that a fault has taken. It is for a cluster whose members stay.
+func (w *world) checkDiscard(h *host, upstream cluster.Upstream) {
+	if !w.guarded || upstream.Epoch > w.record.Epoch {
+		return
+	}
+	for _, c := range slices.Backward(w.acknowledged) {
+		if h.has(c) {
+			left := slices.DeleteFunc(slices.Clone(w.hosts), func(o *host) bool { return o == h || !o.has(c) && !o.forgot })
+			if len(left) < len(w.hosts)/2+1 {
+				w.violate("%s gives up commit %d, which is then on %d of %d nodes", h.member.Name, c.index, len(left), len(w.hosts))
+			}
+			return
+		}
+	}
+}
+
+// outrun writes more log at once than the primary keeps.
+func (h *host) outrun() {
+	if h.server != nil && h.server.epoch != 0 {
+		for range h.keeps + 50 {
+			h.append(h.server.epoch)
+		}
+	}
+}
+
+func (h *host) breakServer() {
+	h.broken = true
+	h.killServer()
+}
+
+func TestNoRebuildTakesACommitFromItsMajority(t *testing.T) {
+	rebuilds := []fault{
+		{"outrun the standbys", func(_ *world, h *host) func() { h.outrun(); return nil }},
+		{"keep a server from starting", func(w *world, h *host) func() {
+			h.breakServer()
+			return func() { w.after(w.upTo(6*time.Second), func() { h.broken = false }) }
+		}},
+		{"keep every standby from starting", func(w *world, _ *host) func() {
+			for _, h := range w.hosts {
+				if h != w.primary() {
+					h.breakServer()
+					w.after(w.upTo(6*time.Second), func() { h.broken = false })
+				}
+			}
+			return nil
+		}},
+	}
+	others := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == "add a member" || f.name == "remove" })
+	often := slices.Concat(others, slices.Repeat(rebuilds, 3))
+	_, err := sweep(*firstSeed, *schedules/5, func(seed uint64) *world {
+		w := newWorld(seed, []int{3, 3, 5, 3, 4, 7}[seed%6], flaws{})
+		w.guarded = true
+		for _, h := range w.hosts {
+			h.keeps = 100
+		}
+		return torment(w, often)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func guarded(t *testing.T, size int) (w *world, primary *host, standbys []*host) {
+	w, primary, standbys = calm(t, size)
+	w.guarded, primary.keeps = true, 100
+	return w, primary, standbys
+}
+
+func (w *world) wantRebuilds(t *testing.T, want int) {
+	t.Helper()
+	_, since, _ := strings.Cut(w.story(), "opened epoch")
+	if got := strings.Count(since, "rebuilding to follow") - strings.Count(since, "there is no database here"); got != want {
+		t.Errorf("%d databases were given up, want %d", got, want)
+	}
+}
+
+func TestStandbysThatAreOutrunAreRebuiltInTurn(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		w, primary, _ := guarded(t, size)
+		primary.outrun()
+		if w.run(2 * time.Second); !w.runUntil(10*time.Second, w.healthy) {
+			t.Errorf("%d members do not heal", size)
+		}
+		w.wantRebuilds(t, size-1)
+	}
+}
+
+func TestThePrimarysDiskMayBeLostWhileAStandbyIsRebuilt(t *testing.T) {
+	w, primary, standbys := guarded(t, 3)
+	standbys[0].breakServer()
+	if !w.runUntil(5*time.Second, func() bool { return len(standbys[0].disk.log) == 0 }) {
+		t.Fatal("the standby is not rebuilt")
+	}
+	primary.restore(disk{})
+	if primary.startAgent(); !w.opensWithin(5 * time.Second) {
+		t.Error("one lost disk keeps the cluster down")
+	}
+}
+
+func TestStandbysThatDoNotStartKeepTheirData(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	for _, h := range standbys {
+		h.breakServer()
+	}
+	w.run(time.Minute)
+	primary.killServer()
+	standbys[0].broken, standbys[1].broken = false, false
+	if !w.opensWithin(10 * time.Second) {
+		t.Error("the cluster does not open once they can start")
+	}
+	w.wantRebuilds(t, 0)
+}
+
+func TestAStandbyThatCannotStreamKeepsTheOnlyOtherCopy(t *testing.T) {
+	for _, size := range []int{2, 3} {
+		w, _, standbys := calm(t, size)
+		for _, h := range standbys[1:] {
+			h.powerOff()
+		}
+		w.run(time.Second)
+		w.every(streamInterval/2, func() {
+			if s := standbys[0].server; s != nil {
+				s.upstream, s.streaming = nil, false
+			}
+		})
+		w.run(3 * time.Minute)
+		w.wantRebuilds(t, 0)
+	}
+}
+
+func TestAStandbyThatWasPromotedByHandKeepsTheOnlyOtherCopy(t *testing.T) {
+	w, _, standbys := guarded(t, 3)
+	standbys[0].isolate(true)
+	w.run(time.Second)
+	standbys[1].disowned = true
+	standbys[1].killServer()
+	w.primary().keeps = 0
+	w.run(10 * time.Second)
+	w.wantRebuilds(t, 0)
+	standbys[0].isolate(false)
+	w.run(10 * time.Second)
+	w.wantRebuilds(t, 1)
+}
+
+func TestAStandbyFarBehindHealsWhileTheOtherIsDown(t *testing.T) {
+	w, _, standbys := guarded(t, 3)
+	standbys[0].isolate(true)
+	w.run(5 * time.Second)
+	standbys[1].powerOff()
+	standbys[0].isolate(false)
+	before := len(w.acknowledged)
+	if !w.runUntil(10*time.Second, func() bool { return len(w.acknowledged) > before+10 }) {
+		t.Error("nothing commits")
+	}
+	w.wantRebuilds(t, 1)
+}
+
+func TestClosedStandbysMakeAQuorum(t *testing.T) {
+	w, _, standbys := guarded(t, 3)
+	standbys[0].closed, standbys[1].closed = true, true
+	w.run(2 * time.Minute)
+	if p := w.primary(); p == nil || p.node.Snapshot().Self.Warning != "" {
+		t.Error("the primary does not serve, although its commits are acknowledged")
+	}
+	w.wantRebuilds(t, 0)
+}
+
+func TestAClosedStandbyThatIsTooFarBehindIsRebuilt(t *testing.T) {
+	w, _, standbys := guarded(t, 3)
+	away := standbys[0]
+	away.powerOff()
+	w.run(5 * time.Second)
+	away.closed = true
+	away.startAgent()
+	w.run(5 * time.Second)
+	w.wantRebuilds(t, 1)
+}
