@@ -11,6 +11,8 @@ Found by the tester of the operator's tools, a model. All three cases passed alr
 | Every promotion after a recovery to a point in time ended the server | The spent target in `postgresql.conf` counted again | The command line empties every target |
 | `pg_upgrade` could not log in, and its result was never adopted | The data directory's `pg_hba.conf` rejected everyone, and the agent's role existed | `initdb` writes ordinary rules, and adoption alters the role. The manual now has the commands |
 
+`adopt_after_pitr` was also run from a copy that writes the proxy's credential and demands that the cluster opens.
+
 **Cost.** None.
 
 **Tests.** `TestABackupIsRestoredToTheLastRowAfterAFailover` and `TestAMajorUpgradeGoesAsTheManualSays` run the manual's commands.

@@ -72,7 +72,7 @@ func (s *Server) restoreLogin(ctx context.Context) {
 		s.opts.Log.Debug("cannot restore the agents' login", "error", err)
 		return
 	}
-	s.opts.Log.Warn("undid a change that kept " + engine.AgentRole + " from logging in to the database postgres, since failover depends on that")
+	s.opts.Log.Warn("the login of " + engine.AgentRole + " was not as this agent sets it, and has been set again, since failover depends on it")
 }
 
 // restoreDatabase acts on a primary's refusal of a login, if that is because the database has been dropped or renamed.
