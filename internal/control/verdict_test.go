@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 )
 
@@ -223,4 +224,26 @@ func TestAFenceThatRacesTheCommitGivesTheRightVerdict(t *testing.T) {
 			delay += delay / 3
 		}
 	}
+}
+
+// Any role may write a logical message, and take any advisory lock in the agent's database.
+func TestAStrangerCannotSpoilOrBlockAVerdict(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		p := startStandIn(t, h.cfg, "p")
+		b, from := h.backend(t), p.dialFrontier(t).ask(t)
+		b.run(t, "create table t (token text)")
+		testkit.Must(t, b.commitMarked(testkit.Context(t), "kept"))
+		doubt := b.doubt("kept", from)
+		doubt.Finished = true
+		resolveAll(t, p, []control.Doubt{doubt}) // so that the agent has its connections
+
+		_, err := testkit.Connect(t, h.pg.URL("postgres")).Exec(testkit.Context(t), `
+			select pg_logical_emit_message(true, 'holdfast"; payload (1 bytes): z', '');
+			select pg_advisory_lock(`+probe.GuardClass+`, pid) from pg_stat_activity`)
+		testkit.Must(t, err)
+		if v := resolveAll(t, p, []control.Doubt{doubt})[0]; !v.Committed {
+			t.Errorf("the verdict is %+v", v)
+		}
+	})
 }

@@ -30,7 +30,7 @@ func (s *Session) rewind() {
 func (s *Session) reset() {
 	w := s.w
 	w.ran = w.ran || w.executed && w.attempts > 0
-	if w.read && w.cancelSent == w.began {
+	if w.cancelled() {
 		w.cancelOwed = w.began // the cancel has hit only the attempt that is thrown away
 	}
 
@@ -92,8 +92,8 @@ func (s *Session) fail(e *wire.Error) {
 
 func (s *Session) failFrozen(e *wire.Error) {
 	w := s.w
-	if s.partlyDone && e.Code != codeOutcomeUnknown && e != errCanceled {
-		e = errPartlyDone // anything else invites the application to run it all again
+	if e = s.forRequest(e); e.Code == codeOutcomeUnknown {
+		s.sawPrimary() // the client's next read may be to find out
 	}
 	if s.told == nil || s.client.Torn() || e.Severity == wire.SeverityFatal {
 		s.end(e)
@@ -113,7 +113,11 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.statements.Undo(0)
 		s.statements.Redo(w.known)
 	}
-	owed, asServer := w.owed, serverWouldGive(e) && !w.recovered && !w.started
+	ran := w.started || w.recovered
+	owed, asServer := w.owed, serverWouldGive(e) && !ran
+	if ran && w.onlyTidies() {
+		owed, w.live.script.next = false, 0
+	}
 
 	if w.commit.Phase() != replay.Proven {
 		w.params = cmp.Or(w.initial, w.params)
@@ -132,8 +136,11 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if asServer {
 		w.lost = nil // nothing of the block has run, so it has failed as it would directly
 	}
-	if owed || asServer || !w.block {
+	switch {
+	case owed, asServer, !w.block && (!ran || w.script.active || w.skip):
 		s.raise(e)
+	case !w.block:
+		w.lost = e
 	}
 	s.wake()
 }

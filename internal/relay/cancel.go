@@ -15,7 +15,7 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 	}
 	r.now = r.world.Now()
 	r.counters.Cancels++
-	if s.w != nil && s.midRequest && s.w.began != 0 && !s.w.skip { // the client of a replay may be idle
+	if w := s.w; w != nil && w.began != 0 && !w.skip && (s.midRequest || w.recovered || w.wait == forVerdict) {
 		s.cancel()
 	}
 	return true
@@ -25,9 +25,12 @@ func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	switch w.cancelOwed = 0; {
 	case w.wait == forNews: // it comes too late
+	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
+		w.cancelOwed = w.began // it may have committed, or the backend is still on its earlier statements
 	case w.seat.limited() && w.pending > 0:
 		w.cancelOwed = w.began // it ends in a moment, or runs again
 	case w.seat.followed():
+		w.cancelSent = w.began // it is too late, unless the backend is lost
 	case w.joined > 0:
 		s.fail(errCanceled)
 	case w.pending > 0 && b != nil && b.queue.front().s == s:
@@ -36,13 +39,33 @@ func (s *Session) cancel() {
 		w.cancelSent = w.began
 	case !w.started && w.wait == forRoom:
 		w.cancelOwed = w.began // its transaction may have committed, with only the Sync left to answer
-	case w.read && w.wait != forVerdict, !w.started && w.wait != forInput:
+	case w.read, !w.started && w.wait != forInput:
 		s.fail(errCanceled)
 	case w.pending > 0 && b != nil:
 		w.cancelOwed = w.began // it is behind another session's commit
 	case w.wait == forPin:
 		s.wakeToRefuse(errCanceled)
+	case w.wait == forPrimary:
+		w.cancelOwed = w.began // see stoppedByCancel
 	}
+}
+
+// cancelled reports whether the client has asked for the present request to stop. It is then never started afresh.
+func (w *work) cancelled() bool {
+	return w.began != 0 && (w.cancelOwed == w.began || w.cancelSent == w.began)
+}
+
+// stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
+func (s *Session) stoppedByCancel() bool {
+	w := s.w
+	if !w.started || w.read || w.began == 0 || w.cancelOwed != w.began || w.journal.Verifying() || w.seat != alone {
+		return false
+	}
+	if s.caughtUp() {
+		w.cancelOwed = 0
+		s.refuse(errCanceled)
+	}
+	return true
 }
 
 // onlyCancelled reports whether replies end in a cancel and show nothing of the data.

@@ -19,7 +19,7 @@ func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.A
 	r.now = r.world.Now()
 	a := control.Answer{
 		PIDs: map[string][]uint32{}, Sessions: r.Clients(), Moving: r.movedAt != 0 && r.now-r.movedAt < transit,
-		Claimed: q.Claimant != "" && q.Claimant != r.tokenPrefix && r.numbering.claims(q.From),
+		Claimed: q.Claimant != "" && q.Claimant != r.claimant && r.numbering.claims(q.From),
 	}
 	list := func(user string, pid uint32) {
 		if pid >= q.From && pid <= q.To {

@@ -41,6 +41,10 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
 			return true, false
 		}
+		if w.untold && w.script.tidies() {
+			s.complete(map[effects.Kind]string{effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE"}[st.Kind])
+			return true, true
+		}
 	}
 	return false, false
 }
@@ -185,10 +189,15 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 			w.warned = w.started
 		}
 	}
-	if st.Chain && w.status == wire.Failed && !w.inherited && !w.delta.HasSavepoint() {
+	if st.Chain && st.Kind == effects.Rollback && w.untold {
+		s.raise(w.lost) // what SET TRANSACTION chose has gone with the block
+		return false
+	}
+	if st.Chain && w.status == wire.Failed && w.lost == nil && !w.inherited && !w.delta.HasSavepoint() {
 		w.begin, w.beginFx = sqlBegin, plainBegin // the error has undone the options of BEGIN
 	}
 	if w.started {
+		w.atCommit = st.Kind == effects.Commit
 		return s.commit(st)
 	}
 	commits, failure := st.Kind == effects.Commit, w.lost

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"strconv"
-
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
@@ -36,6 +34,7 @@ const markable = effects.Writes | effects.ForceMarker | effects.Outside | effect
 type ending struct {
 	commit   replay.Commit
 	closedBy *effects.Statement // the client's COMMIT or ROLLBACK, if it is owed a tag
+	atCommit bool               // the client's COMMIT has been reached, and ends its block even if it cannot be sent
 	erred    bool               // in this segment
 	mustRoll bool               // an error has left the backend in a block that the client is out of
 	unbegun  bool               // an error, such as a cancel, has kept the backend from opening the client's block
@@ -68,7 +67,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
 	marked := commits && !w.commit.ByItself() && (w.block || w.flags&markable != 0)
 	// A replay must have matched, the lease must be live, and no row may be half passed on.
-	if commits && !w.read && !s.verified() || marked && (!s.admitted(false) || s.backend.rest > 0 && !s.caughtUp()) {
+	if commits && !w.read && !s.verified() || marked && (!s.admitted(false) || !s.betweenRows()) {
 		return false
 	}
 	if commits && !w.read && s.yieldsToReplays(nil) { // a new epoch begins with the fleet's replays
@@ -82,10 +81,8 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.park(forRoom)
 		return false
 	}
-	if st != nil && st.Chain && w.status != wire.Failed {
-		for _, name := range characteristics {
-			s.readSetting(name, closing)
-		}
+	if w.asksChain(st) {
+		s.readChain()
 	}
 	if commits && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
 		s.reviveChanges()
@@ -147,10 +144,6 @@ func (s *Session) mark() (opened bool) {
 	w.commit.Mark(replay.Marker{Token: r.serial, From: control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}, Async: async})
 	s.sendMarker()
 	return opened
-}
-
-func (r *Relay) appendToken(dst []byte, token uint64) []byte {
-	return strconv.AppendUint(append(dst, r.tokenPrefix...), token, 36)
 }
 
 // sendEpilogue asks what the transaction has left in the session. It follows
@@ -350,26 +343,4 @@ func (s *Session) acknowledge() {
 	s.settleListening()
 	s.endJournal()
 	s.wake()
-}
-
-// characteristics are what AND CHAIN hands on to the next transaction.
-var characteristics = [...]string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"}
-
-// rechain builds the BEGIN that stands for AND CHAIN.
-func (s *Session) rechain() {
-	w := s.w
-	level, _ := w.delta.Value(characteristics[0])
-	readOnly, _ := w.delta.Value(characteristics[1])
-	deferrable, _ := w.delta.Value(characteristics[2])
-	if level == nil || readOnly == nil || deferrable == nil {
-		return
-	}
-	text := "BEGIN ISOLATION LEVEL " + *level +
-		map[string]string{"on": " READ ONLY", "off": " READ WRITE"}[*readOnly] +
-		map[string]string{"on": " DEFERRABLE", "off": " NOT DEFERRABLE"}[*deferrable]
-	w.begin = s.r.control([]byte(text))
-	w.beginFx = &effects.Statement{Kind: effects.Begin, Isolation: effects.ReadCommitted, ReadOnly: *readOnly == "on"}
-	if isSnapshot(*level) {
-		w.beginFx.Isolation = effects.Snapshot
-	}
 }

@@ -8,6 +8,10 @@ import (
 // copyIn forwards the data of COPY FROM STDIN.
 func (s *Session) copyIn() {
 	w := s.w
+	if w.out.Offered() { // a client that never hears of the COPY sends no other Sync
+		s.awaitProof()
+		return
+	}
 	s.keepJournal()
 	msg := s.peek()
 	if msg == nil {

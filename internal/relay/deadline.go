@@ -109,8 +109,9 @@ func justShortOf(limit time.Duration) time.Duration { return limit - limit/20 }
 func (s *Session) checkDeadline(elapsed time.Duration) {
 	r, w := s.r, s.w
 	if w.cancelOwed != 0 && w.cancelOwed == w.began {
-		s.cancel()
-		return
+		if s.cancel(); s.closed || s.w != w || w.cancelOwed == 0 {
+			return
+		}
 	}
 	if s.outlastsBlock() {
 		return

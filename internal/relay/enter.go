@@ -34,6 +34,9 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.waitAtGate()
 		return false
 	}
+	if len(stmts) > 0 && s.stoppedByCancel() {
+		return false
+	}
 	if s.backend == nil {
 		s.route()
 		return false
@@ -119,8 +122,10 @@ func (s *Session) mayRun(stmts []effects.Statement) bool {
 			w.unstacked = true
 			s.rerun() // the catalog has changed, and what it has borrowed may no longer do
 			return false
-		case w.unmarked && st.Flags&effects.Writes != 0, w.journal.Verifying() && st.Flags&effects.Outside != 0:
+		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || w.journal.Verifying() && st.Flags&effects.Outside != 0):
 			s.fail(errEffectUnknown) // the live catalog shows that the first run was no mere read
+			return false
+		case s.flagsOf(st)&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 && !s.betweenRows():
 			return false
 		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
 			s.park(forPin)

@@ -64,11 +64,14 @@ var (
 	errEffectUnknown = explained(newError(codeOutcomeUnknown, "the outcome of the statement is unknown"),
 		"It may have committed: the connection to the server was lost while a statement that commits on its own, "+
 			"or acts outside its transaction, was at work.", checkBeforeRetry)
-	errPartlyDone = explained(newError(codeOutcomeUnknown, "the request was interrupted"),
-		"An earlier transaction in it did commit; the rest of it took no effect.", checkBeforeRetry)
 	errReplyLost = explained(newError(codeOutcomeUnknown, "the reply to the transaction was lost"),
 		"It did commit, but the connection to the server was lost before its results arrived.", "Do not run it again.")
 )
+
+func errPartlyDone(cause *wire.Error) *wire.Error {
+	return explained(newError(codeOutcomeUnknown, "the request was interrupted"),
+		"An earlier transaction in it did commit; the rest of it took no effect: "+cause.Message+".", checkBeforeRetry)
+}
 
 func errNotReplayed(why string) *wire.Error {
 	return explained(newError(codeSerialization, "could not serialize access due to the loss of the server connection"),

@@ -33,7 +33,7 @@ func (r *Relay) Resume(database string) {
 }
 
 // Kill ends the sessions of a database, or with "" all, and returns their number.
-// One whose commit is under way gets its answer first.
+// One that may have committed is first told the outcome.
 func (r *Relay) Kill(database string) int {
 	r.now = r.world.Now()
 	n := 0
@@ -42,7 +42,7 @@ func (r *Relay) Kill(database string) int {
 			continue
 		}
 		n++
-		s.dismiss(errShutdown)
+		s.terminated()
 	}
 	return n
 }

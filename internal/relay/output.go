@@ -45,6 +45,21 @@ func (s *Session) deliverPart(midMessage bool) bool {
 	return true
 }
 
+// betweenRows reports whether the client could be given an error, as it must be before anything
+// can take effect. If it has part of a row, the current step will run again when it has the rest.
+func (s *Session) betweenRows() bool {
+	switch w := s.w; {
+	case w.journal.Verifying():
+		return true
+	case (s.backend.rest > 0 || s.client.Torn()) && !s.caughtUp():
+	case !s.client.Torn():
+		return true
+	case (w.out.Offered() || s.deliver()) && s.client.Torn():
+		s.awaitProof()
+	}
+	return false
+}
+
 // deliver gives the client its held output, now or as soon as that is proven. In a replay it checks
 // the output instead, as far as the client has had it before; if that differs it fails the transaction and returns false.
 func (s *Session) deliver() bool { return s.offer(false) }

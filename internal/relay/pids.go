@@ -70,7 +70,7 @@ func (r *Relay) claimPIDs() {
 		return
 	}
 	n.claiming = true
-	q := control.Question{From: b.first, To: b.first + pidsInBlock - 1, Claimant: r.tokenPrefix}
+	q := control.Question{From: b.first, To: b.first + pidsInBlock - 1, Claimant: r.claimant}
 	r.world.Census(q, func(c *control.Census, err error) {
 		switch r.now, n.claiming = r.world.Now(), false; {
 		case err != nil:

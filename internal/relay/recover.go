@@ -115,9 +115,9 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		s.decide(nil)
 		return
 	}
-	if !r.serving() || r.servingSince > w.sentAt || cause != nil && !aimedAtSession(cause.Code) {
-		cause = nil // agents end the backends of a proxy that has been out of touch
-	} else if cause != nil && cause.Code == codeIdleInBlock && w.heldAt != 0 {
+	if cause != nil && !aimedAtSession(cause.Code) {
+		cause = nil
+	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)
@@ -192,9 +192,9 @@ func (s *Session) freeze() {
 	if w.journal.Verifying() {
 		return // it knows what it did when the replay began
 	}
-	w.owed = w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending() || !w.block)
+	w.owed = w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
 	w.live, w.known = w.cursor, s.statements.Changes(w.out.Told)
-	if w.closedBy != nil {
+	if w.closedBy != nil || w.atCommit {
 		w.live.block = false
 	} else if w.joined > 0 {
 		w.live = w.checkpoint // only its first request can fail
@@ -207,7 +207,7 @@ func (s *Session) decide(killed *wire.Error) {
 	w, c := s.w, &s.w.commit
 	c.GiveUp()
 	lost, barred := s.lostState(), cmp.Or(w.barred(), w.barredByLocks())
-	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil, StateLost: lost != "" || killed != nil, Barred: barred != "", Attempts: w.attempts})
+	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.lacksChain(), StateLost: lost != "" || killed != nil, Barred: barred != "", Attempts: w.attempts})
 	s.abandon()
 	switch { // a session that is doomed already stays so
 	case killed != nil:
@@ -234,6 +234,8 @@ func (s *Session) decide(killed *wire.Error) {
 	case action == replay.EndSession:
 		s.failFrozen(s.doom)
 	case s.overAnyway():
+	case w.cancelled():
+		s.failFrozen(errCanceled)
 	case action == replay.Replay:
 		w.attempts++
 		s.r.counters.Replays++
@@ -299,7 +301,7 @@ func (s *Session) lostState() string {
 func (s *Session) overAnyway() bool {
 	w := s.w
 	switch {
-	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() || w.flags&effects.SessionLock != 0:
+	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() || w.flags&effects.SessionLock != 0 || w.lacksChain():
 		return false
 	case w.closedBy != nil && w.commit.Failed():
 		s.loseSequences()

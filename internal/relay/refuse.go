@@ -1,6 +1,9 @@
 package relay
 
-import "holdfast/internal/wire"
+import (
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
 
 // Drivers send statements of their own and drop the replies. A server fails only
 // what is wrong in itself, so that is safe there, but an error of the proxy's can
@@ -9,9 +12,9 @@ import "holdfast/internal/wire"
 
 // raise fails the current request, which no backend is working on.
 func (s *Session) raise(e *wire.Error) {
-	w := s.w
-	s.r.count(e)
-	w.out.Add(e.Append(nil))
+	w, told := s.w, s.forRequest(e)
+	s.r.count(told)
+	w.out.Add(told.Append(nil))
 	s.skipRequest(w.script.active)
 	if w.untold = false; w.block {
 		if w.status = wire.Failed; w.lost == nil && !serverWouldGive(e) {
@@ -21,6 +24,49 @@ func (s *Session) raise(e *wire.Error) {
 	if s.deliver() && !w.journal.Verifying() {
 		s.endJournal()
 	}
+}
+
+// forRequest returns what the client may be told in place of an error of the proxy's.
+// Once part of its request has committed, any other would invite it to run all of it again.
+func (s *Session) forRequest(e *wire.Error) *wire.Error {
+	if !s.partlyDone || e.Code == codeOutcomeUnknown || serverWouldGive(e) {
+		return e
+	}
+	return errPartlyDone(e)
+}
+
+// raisesLoss gives the error of a lost implicit transaction to the first message that expects
+// a reply, and reports whether there was one. A driver takes an error that comes unasked for a notice.
+func (s *Session) raisesLoss() bool {
+	w, e := s.w, s.w.lost
+	if e == nil || w.block {
+		return false
+	}
+	w.lost = nil
+	s.raise(e)
+	return true
+}
+
+// onlyTidies reports whether all that the client of a lost block waits for is such a Query.
+func (w *work) onlyTidies() bool {
+	c := &w.live.script
+	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos
+}
+
+// tidies reports whether it is a Query that only drops statements, as drivers
+// do without a look at the reply. psqlODBC puts a savepoint around that.
+func (c *script) tidies() (drops bool) {
+	if !c.active || c.stopped || c.query == nil {
+		return false
+	}
+	for _, st := range c.query.Statements {
+		if st.Kind == effects.Deallocate || st.Kind == effects.DeallocateAll {
+			drops = true
+		} else if st.Kind != effects.Savepoint && st.Kind != effects.Release {
+			return false
+		}
+	}
+	return drops
 }
 
 // skipRequest drops the rest of the client's Query, or everything up to its Sync.
@@ -51,7 +97,7 @@ func (s *Session) refuse(e *wire.Error) {
 
 // sendRefusal aborts the backend's transaction with e, unless something already sent fails first.
 func (s *Session) sendRefusal(e *wire.Error) {
-	s.w.refusal = e
+	s.w.refusal = s.forRequest(e)
 	s.send(s.r.named(wire.Describe, 'S', noStatement), support).reads = refusal
 	s.endSegment()
 }

@@ -159,7 +159,8 @@ type Relay struct {
 
 	nextExpiry, nextLookups time.Duration
 
-	tokenPrefix  string
+	tokens       tokens
+	claimant     string // names it in the claims on PIDs
 	serial       uint64 // for marker tokens, and for statements that are not shared
 	scratch      []byte // for one outgoing message
 	sets         setBatch
@@ -176,17 +177,17 @@ type Relay struct {
 func New(cfg Config, world World, log *slog.Logger) *Relay {
 	return &Relay{
 		cfg: cfg, world: world, log: log,
-		sessions:    map[control.CancelKey]*Session{},
-		classes:     map[classKey]*class{},
-		databases:   map[string]*database{},
-		expiring:    map[*Session]expiry{},
-		hubs:        map[hubKey]*hub{},
-		reported:    map[uint64]*session.Parameters{},
-		controls:    map[string]*session.Statement{},
-		variants:    map[ownVariant]*session.Statement{},
-		paused:      map[string]bool{},
-		barred:      map[barredShape]uint64{},
-		tokenPrefix: rand.Text()[:13],
+		sessions:  map[control.CancelKey]*Session{},
+		classes:   map[classKey]*class{},
+		databases: map[string]*database{},
+		expiring:  map[*Session]expiry{},
+		hubs:      map[hubKey]*hub{},
+		reported:  map[uint64]*session.Parameters{},
+		controls:  map[string]*session.Statement{},
+		variants:  map[ownVariant]*session.Statement{},
+		paused:    map[string]bool{},
+		barred:    map[barredShape]uint64{},
+		claimant:  rand.Text()[:13], tokens: newTokens(),
 	}
 }
 

@@ -152,7 +152,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	}
 	w.commit.Fail()
-	w.erred, w.hadError, w.closedBy, w.overran = true, true, nil, e.role == loan
+	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == loan
 	if string(code) == codeCanceled {
 		w.overran = w.timed
 	}

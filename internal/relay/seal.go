@@ -61,6 +61,9 @@ func (c *seals) join() uint64 {
 
 func (s *Session) noteDraws(st *effects.Statement) {
 	w, sequences := s.w, st.Sequences
+	if lock := effects.Locks | effects.NeedsBlock; st.Flags&lock == lock {
+		w.unreadable, w.rowsSince = true, true // replicas learn of LOCK TABLE from the log too, and must have it before a later read
+	}
 	if st.Namesakes {
 		sequences = anySequence // to read another tenant's would lock it
 	}

@@ -287,8 +287,14 @@ func (s *server) execute(p bound) bool {
 	case verb == "INSERT":
 		s.rows = append(s.rows, text)
 		s.world.noteWrite(text)
+	case text == copyRows:
+		s.say(&pgproto3.CopyInResponse{})
+		s.flush()
+		return true
 	case text == lockRow:
 		s.world.rowHolder = s
+	case verb == "PREPARE":
+		s.statements[strings.Fields(text)[1]] = text
 	case verb == "SET":
 		var name, value string
 		_, _ = fmt.Sscanf(text, "set %s = %s", &name, &value)
@@ -339,6 +345,9 @@ func (s *server) overruns(chance float64) bool {
 
 // lockRow keeps other backends' lockRow waiting until its transaction ends.
 const lockRow = "update t set n = 1"
+
+// copyRows asks for data, and takes none.
+const copyRows = "copy t from stdin"
 
 // overrun is an error that no client may see.
 const overrun = "past the time limit of a stack"

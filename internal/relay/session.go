@@ -137,7 +137,9 @@ func (s *Session) end(e *wire.Error) {
 	if s.closed {
 		return
 	}
-	s.r.count(e)
+	if s.r.count(e); s.partlyDone && e.Code == codeSessionLost {
+		s.client.Interrupt(errPartlyDone(e))
+	}
 	if s.client.End(withSeverity(wire.SeverityFatal, e)) {
 		s.r.lingering = append(s.r.lingering, lingering{s.client, s.r.now})
 	}
@@ -171,7 +173,7 @@ func (s *Session) pump() {
 	switch {
 	case s.closed:
 		s.shed()
-	case w.wait == forInput && len(w.journal.In) == 0 && w.status == wire.Idle && !w.started && !w.skip && w.portals.empty() && w.params == nil:
+	case w.wait == forInput && len(w.journal.In) == 0 && w.status == wire.Idle && !w.started && !w.skip && w.lost == nil && w.portals.empty() && w.params == nil:
 		s.throttle()
 		s.deactivate()
 		s.becameIdle()
@@ -217,7 +219,9 @@ func (s *Session) step() {
 	if s.told == nil {
 		s.greet()
 	} else if w.script.active {
-		s.runScript()
+		if !s.raisesLoss() {
+			s.runScript()
+		}
 	} else if msg := s.peek(); msg != nil {
 		s.handle(msg)
 	}
@@ -258,7 +262,9 @@ func (s *Session) handle(msg []byte) {
 		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
 			w.began = s.r.now
 		}
-		s.dispatch(msg)
+		if kind == wire.Query || kind == wire.FunctionCall || kind == oversizedSimple || kind == wire.Flush || !s.raisesLoss() {
+			s.dispatch(msg)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // Barrier implements server.Database.
 func (s *Services) Barrier(ctx context.Context) (position control.LSN, err error) {
 	err = s.general.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
-		row, err := Confirm(ctx, pooled.Conn().PgConn(), probe.Barrier)
+		row, err := Confirm(ctx, pooled.Conn().PgConn(), flushQuery) // probe.Barrier waits for a lock that any role can take
 		if err == nil {
 			position = binaryLSN(row[len(row)-1])
 		}
@@ -65,7 +65,9 @@ func (s *Services) declareScanner(ctx context.Context, tx pgx.Tx) error {
 
 // markerDescription is how pg_walinspect begins to describe a marker. The
 // payload's length and its bytes in hex follow.
-const markerDescription = `transactional, prefix "` + probe.MarkerPrefix + `"; payload (`
+const markerDescription = `transactional, prefix "` + probe.MarkerPrefix + payloadDescription
+
+const payloadDescription = `"; payload (`
 
 const barrierDescription = markerDescription + "0 bytes)"
 
@@ -207,6 +209,9 @@ func readRecords(ctx context.Context, tx pgx.Tx, search control.Search, locks *c
 				clear(barriers)
 			}
 			return nil
+		}
+		if strings.Count(description, payloadDescription) > 1 {
+			return nil // it has another prefix, which pg_walinspect does not quote
 		}
 		complete, marked[e.xid] = complete || e.end >= search.To, true
 		if strings.HasPrefix(description, barrierDescription) {

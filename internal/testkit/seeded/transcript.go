@@ -88,9 +88,9 @@ func (c *Transcript) mask(msg []byte) {
 	}
 }
 
-// maskToken replaces the start of a marker's token, which is from crypto/rand.Text.
+// maskToken replaces a marker's token, which is enciphered under a random key.
 func maskToken(bind []byte) {
-	const mask = "ATOKENSPREFIX"
+	const mask = "ATOKENOFTWENTYSIXLETTERSXX"
 	run := 0
 	for i, b := range bind {
 		if run++; (b < 'A' || b > 'Z') && (b < '2' || b > '7') {
