@@ -150,6 +150,7 @@ type Statement struct {
 	Secured   bool      // a policy applies to it, so the server plans it again for each role
 	Namesakes bool      // some of its Sequences share a name, so it most likely means only one of those
 	Overloads bool      // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
+	ReadsRows bool      // it may read rows that it does not lock
 	ReadOnly  bool      // BEGIN READ ONLY
 	Footing   Footing   // of what it writes or locks
 	Isolation Isolation // from BEGIN, SET TRANSACTION or a change of transaction_isolation

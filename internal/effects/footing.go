@@ -2,6 +2,7 @@ package effects
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -28,13 +29,17 @@ const (
 const (
 	leans  Flags = 1 << 63 // it reads rows that it may not lock, or changes some without telling how many
 	wavers Flags = 1 << 62 // which rows those are can differ though the data does not
+	opens  Flags = 1 << 61 // it may leave a cursor, whose rows are read later under its snapshot
 )
 
 // takeFooting sums up the gathered flags, and takes them out.
 func (w *walker) takeFooting() Footing {
 	flags := w.Flags
-	switch w.Flags &^= leans | wavers; {
-	case flags&Writes == 0 && (flags&runsCode == 0 || len(w.Sets) == 0): // code can leave what it has read in a setting, for a later write
+	switch w.Flags &^= leans | wavers | opens; {
+	case flags&Writes == 0 && len(w.Sets) == 0: // a setting can keep what has been read, for a later write
+		if flags&(opens|leans) == opens|leans {
+			return OnData
+		}
 		return Firm
 	case flags&(leans|wavers) == leans|wavers:
 		return OnChance
@@ -50,7 +55,12 @@ func (w *walker) noteFooting(tree *pg.Node) {
 	case *pg.Node_PrepareStmt:
 		w.noteFooting(n.PrepareStmt.Query)
 	case *pg.Node_DeclareCursorStmt:
+		w.Flags |= opens
 		w.noteFooting(n.DeclareCursorStmt.Query)
+	case *pg.Node_LockStmt:
+		if n.LockStmt.Nowait && w.top == nil {
+			w.Flags |= wavers // a handler may take the error
+		}
 	case *pg.Node_CopyStmt:
 		w.Flags |= w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause)
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
@@ -133,6 +143,10 @@ func (c choice) usesMore() bool {
 // namesRows reports whether the text or the reply has the key of each row.
 func (w *walker) namesRows(c choice) bool {
 	var shown, given []*pg.ColumnRef
+	var assigned []string
+	for _, target := range c.values {
+		assigned = append(assigned, w.src.resolve(target.GetResTarget().GetName()))
+	}
 	for _, target := range c.shown {
 		shown = append(shown, target.GetResTarget().GetVal().GetColumnRef())
 	}
@@ -145,7 +159,9 @@ func (w *walker) namesRows(c choice) bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(c.tables, func(table *pg.Node) bool { return !w.hasKey(table.GetRangeVar(), slices.Concat(shown, given)) })
+	return !slices.ContainsFunc(c.tables, func(table *pg.Node) bool {
+		return !w.hasKey(table.GetRangeVar(), given, shown, assigned)
+	})
 }
 
 func isGiven(node *pg.Node) bool {
@@ -155,12 +171,27 @@ func isGiven(node *pg.Node) bool {
 	return node.GetAConst() != nil || node.GetParamRef() != nil
 }
 
-// hasKey reports whether the columns tell a table's rows apart. Rows that agree in all are as good as one another.
-func (w *walker) hasKey(table *pg.RangeVar, columns []*pg.ColumnRef) bool {
+// hasKey reports whether the columns that are given or shown tell a table's rows apart. Rows that
+// agree in all are as good as one another. What an UPDATE assigns is shown with its new value, which tells nothing.
+func (w *walker) hasKey(table *pg.RangeVar, given, shown []*pg.ColumnRef, assigned []string) bool {
 	if table == nil || len(table.Alias.GetColnames()) > 0 {
 		return false
 	}
-	called, names := table.Relname, []string{}
+	givenNames, _ := w.columnsOf(table, given)
+	shownNames, all := w.columnsOf(table, shown)
+	if all && len(assigned) == 0 {
+		return true
+	}
+	unknown := func(column string) bool {
+		return !slices.Contains(givenNames, column) && (!all && !slices.Contains(shownNames, column) || slices.Contains(assigned, column))
+	}
+	found, complete := w.relations(w.src.resolve(table.Schemaname), w.src.resolve(table.Relname))
+	return complete && !slices.ContainsFunc(found, func(r *relation) bool { return len(r.Key) == 0 || slices.ContainsFunc(r.Key, unknown) })
+}
+
+// columnsOf names those of the columns that may be the table's, and tells whether one is its star.
+func (w *walker) columnsOf(table *pg.RangeVar, columns []*pg.ColumnRef) (names []string, all bool) {
+	called := table.Relname
 	if table.Alias != nil {
 		called = table.Alias.Aliasname
 	}
@@ -168,21 +199,19 @@ func (w *walker) hasKey(table *pg.RangeVar, columns []*pg.ColumnRef) bool {
 		switch fields := column.GetFields(); {
 		case len(fields) == 0, len(fields) > 1 && fields[len(fields)-2].GetString_().GetSval() != called:
 		case fields[len(fields)-1].GetAStar() != nil:
-			return true
+			all = true
 		default:
 			_, name := w.qualified(fields)
 			names = append(names, name)
 		}
 	}
-	found, complete := w.relations(w.src.resolve(table.Schemaname), w.src.resolve(table.Relname))
-	return complete && !slices.ContainsFunc(found, func(r *relation) bool {
-		return len(r.Key) == 0 || slices.ContainsFunc(r.Key, func(column string) bool { return !slices.Contains(names, column) })
-	})
+	return names, all
 }
 
 // leaning gives the flags of some parts of a statement. Unless they are choosing rows, they only give values.
 func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 	var inserted *pg.RangeVar
+	shown := len(parts) == 1 && showsOnly(parts[0].GetSelectStmt())
 	var visit func(node any)
 	visit = func(node any) {
 		switch n := node.(type) {
@@ -192,7 +221,9 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 			}
 			return
 		case *pg.InsertStmt:
-			inserted = n.Relation
+			if inserted = n.Relation; skipsUnseen(n, choosing) {
+				flags |= leans
+			}
 		case *pg.RangeVar:
 			if n != inserted {
 				flags |= leans
@@ -208,7 +239,7 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 				flags |= w.leaning(true, slices.Concat(n.FromClause, []*pg.Node{n.WhereClause, n.HavingClause})...)
 			}
 		case *pg.LockingClause:
-			if skipsLocked(n) {
+			if skipsLocked(n) || n.WaitPolicy == pg.LockWaitPolicy_LockWaitError && w.top == nil {
 				flags |= wavers
 			}
 			return
@@ -219,7 +250,12 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 				flags |= wavers
 			}
 		case *pg.FuncCall:
-			if _, name := w.qualified(n.Funcname); choosing && mayVary(name) {
+			switch _, name := w.qualified(n.Funcname); {
+			case name == "lo_get", name == "loread":
+				flags |= leans
+			case strings.HasPrefix(name, "pg_try_advisory") && (w.top == nil || !shown):
+				flags |= leans | wavers
+			case choosing && mayVary(name):
 				flags |= wavers
 			}
 		}
@@ -229,6 +265,18 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 		visit(part)
 	}
 	return flags
+}
+
+// showsOnly reports whether a query only calls functions, and gives the client their results as they are.
+func showsOnly(n *pg.SelectStmt) bool {
+	return n != nil && n.WhereClause == nil && n.WithClause == nil && len(n.TargetList) > 0 &&
+		!slices.ContainsFunc(n.TargetList, func(target *pg.Node) bool { return target.GetResTarget().GetVal().GetFuncCall() == nil })
+}
+
+// skipsUnseen reports whether an INSERT may pass over a row, which it does not lock, without its reply telling which.
+func skipsUnseen(n *pg.InsertStmt, nested bool) bool {
+	return n.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING &&
+		(nested || n.SelectStmt != nil && len(n.SelectStmt.GetSelectStmt().GetValuesLists()) != 1)
 }
 
 // mayVary reports whether one of PostgreSQL's functions may give another value for the same arguments and data.

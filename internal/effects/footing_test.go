@@ -28,6 +28,11 @@ create function today() returns date language sql stable as 'select current_date
 create function enter() returns void language plpgsql as $$ begin perform set_config('app.tenant', max(state), true) from jobs; end $$;
 create function stamp_now() returns timestamptz language sql stable return now();
 create function retry(int) returns void language sql as 'update jobs set tries = 1 where id = $1';
+create function ensure(int) returns void language sql as 'insert into parts values ($1) on conflict do nothing';
+create function pay(int) returns void language plpgsql as $$ begin insert into parts values ($1); exception when unique_violation then null; end $$;
+create function nightly() returns void language plpgsql as $$ begin if pg_try_advisory_xact_lock(1) then insert into heap values (1); end if; end $$;
+create function hourly() returns void language plpgsql as $$ begin lock heap nowait; insert into heap values (1); exception when others then null; end $$;
+create function report(c refcursor) returns void language plpgsql as $$ begin open c for select * from jobs; end $$;
 create view first_job as select * from jobs limit 1;
 create view late as select * from jobs where due < now();
 create table tenants (like jobs including all); alter table tenants enable row level security;
@@ -58,6 +63,12 @@ var footings = map[Footing]string{
 		prepare p as delete from jobs where id = $1
 		copy heap from stdin
 		lock jobs
+		lock jobs nowait
+		select pg_try_advisory_xact_lock(1)
+		insert into parts values (1) on conflict do nothing
+		update jobs set id = 2 where id = 1 and exists (select from heap)
+		declare c cursor for select generate_series(1, 3)
+		select set_config('app.tenant', $1, true)
 		truncate heap
 		alter table jobs add column more int`,
 	OnData: `update jobs set state = 'x' where id = (select min(id) from jobs)
@@ -84,6 +95,17 @@ var footings = map[Footing]string{
 		select pg_advisory_xact_lock(id) from jobs
 		create table copied as select * from jobs
 		select enter()
+		select set_config('app.tenant', state, true) is null from jobs
+		select ensure(1)
+		select pay(1)
+		with x as (insert into parts values (1) on conflict do nothing) insert into heap values (1)
+		insert into parts values (1), (2) on conflict do nothing
+		insert into parts values (1), (2), (3), (4), (5), (6), (7), (8), (9) on conflict do nothing
+		update jobs set id = 99 where id = (select min(id) from jobs) returning id
+		update heap set id = 99 where id = (select min(id) from heap) returning *
+		insert into heap values (length(lo_get(1)))
+		declare c cursor for select * from jobs limit 5
+		select report('c')
 		select retry(1)
 		delete from jobs where id = newest()
 		insert into missing values (1)`,
@@ -106,6 +128,9 @@ var footings = map[Footing]string{
 		select state from jobs for update skip locked
 		select add(id) from jobs limit 1
 		select purge()
+		select nightly()
+		select hourly()
+		with x as (insert into heap select 1 where pg_try_advisory_xact_lock(2)) select 1
 		prepare p as delete from jobs where due < now()`,
 }
 

@@ -205,7 +205,10 @@ func (c *cutter) step(tokens []token) []token {
 		c.declaring = c.is(first, "declare")
 		return tokens[1:]
 	case c.declaring, c.isAssignment(tokens):
-	case c.is(first, "loop", "else", "exception", "then"):
+	case c.is(first, "exception"):
+		c.flags |= leans // whether a write fails can depend on rows that it does not lock
+		return tokens[1:]
+	case c.is(first, "loop", "else", "then"):
 		return tokens[1:]
 	case c.is(first, "if", "elsif", "elseif", "when", "while", "case"):
 		stop := cmp.Or(map[string]string{"while": "loop", "case": "when"}[c.name(first)], "then")
@@ -229,6 +232,9 @@ func (c *cutter) step(tokens []token) []token {
 	case c.isAssignment(statement):
 		c.assignment(statement)
 	default:
+		if c.is(first, "open") {
+			c.flags |= opens
+		}
 		c.simple(statement)
 	}
 	return drop(rest, 1)

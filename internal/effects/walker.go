@@ -239,6 +239,7 @@ func (w *walker) advanceUnknown() {
 func (w *walker) finish() Statement {
 	s := *w.top
 	w.gather()
+	s.ReadsRows = w.Flags&leans != 0
 	s.Footing = w.takeFooting()
 	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)
 	if s.Flags&anyWrite == anyWrite {

@@ -168,6 +168,7 @@ func (s *Session) bind(msg []byte) {
 		if !ok || !s.lendNeeds(q.Statements, msg) {
 			return
 		}
+		s.foreseeSuspension(q.Statements, len(portalName) > 0, w.unread()[len(msg):])
 		s.note(q.Statements)
 		if len(name) == 0 {
 			s.forward(msg)
@@ -270,7 +271,8 @@ func (s *Session) execute(msg []byte) {
 	}
 	w.pos += len(msg)
 	s.noteRun(stmts, bind)
-	s.send(msg, client).fx = stmts
+	e := s.send(msg, client)
+	e.fx, e.name = stmts, string(name)
 	s.afterExecute(stmts)
 	s.followIntrospection(stmts)
 	if len(stmts) == 0 {
@@ -310,6 +312,7 @@ func (s *Session) closeObject(msg []byte) {
 		s.statements.Put(string(name), nil)
 	} else {
 		w.portals.remove(name)
+		w.notePortalOver(string(name))
 	}
 	if !remote {
 		s.answer(wire.CloseComplete)

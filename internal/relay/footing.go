@@ -5,6 +5,7 @@ import (
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // The same reply does not show that a write did the same again, unless its footing is firm.
@@ -17,7 +18,7 @@ const longestSnapshot = 400
 
 var barredBy = [...]string{
 	effects.Firm:     barredLocks,
-	effects.OnData:   "another transaction may have changed rows that its writes depend on, or had its locks",
+	effects.OnData:   "another transaction may have changed what its writes, settings or cursors depend on, or had its locks",
 	effects.OnChance: "the rows that it wrote or locked were chosen by LIMIT, SKIP LOCKED, the time or chance",
 }
 
@@ -27,17 +28,26 @@ var sqlSnapshot = session.Own(probe.Snapshot)
 type ground struct {
 	sentFooting effects.Footing // the weakest
 	sight       control.Sight   // of the first that is not firm, or earlier
+
+	suspended    map[string]bool // the portals that have more rows of some table to give
+	suspendedIn  uint64          // the epoch of their backend
+	lastRowsOwed bool            // one has ended in the present request
 }
 
 func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 	w, named := s.w, st.Kind == effects.Execute
 	if body := s.executes(st); body != nil {
+		if st.ReadsRows && body[0].Flags&effects.Writes != 0 { // in its arguments
+			return max(body[0].Footing, effects.OnData)
+		}
 		st = &body[0]
 	}
 	switch own := &w.schema; {
 	case st.Kind == effects.Prepare:
 		return effects.Firm
-	case st.Flags&(effects.Writes|effects.Schema) != effects.Writes || w.flags&effects.Schema == 0:
+	case st.Flags&effects.Schema != 0:
+		return max(st.Footing, effects.OnData) // no lock holds what it has not found, as with IF EXISTS
+	case st.Flags&effects.Writes == 0 || w.flags&effects.Schema == 0:
 	case own.untold || named || w.query == nil || w.query.DependsOn(&own.changes):
 		return max(st.Footing, effects.OnData) // the catalog does not show what the transaction's own DDL has it set off
 	}
@@ -62,16 +72,66 @@ func (r *Relay) surelySeen() control.LSN {
 
 // askSnapshot comes ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
 func (s *Session) askSnapshot(next []effects.Statement) {
+	for i := range next {
+		if s.w.sight.To == 0 && s.footingOf(&next[i]) == effects.OnData {
+			s.takeSight(&next[0])
+		}
+	}
+}
+
+// takeSight notes which commits the next statement sees.
+func (s *Session) takeSight(next *effects.Statement) {
 	w := s.w
-	if w.sight.To != 0 || w.barred() != "" || !w.snapshotTaken && !takesSnapshot(&next[0]) {
+	if w.sight.To = s.r.surelySeen(); w.block && w.status != wire.Failed && w.barred() == "" && (w.snapshotTaken || takesSnapshot(next)) {
+		s.run(sqlSnapshot, support).reads = snapshotText
+	}
+}
+
+// A portal that is suspended has rows yet to give, under the snapshot of its Bind. No digest vouches for those.
+
+// foreseeSuspension comes ahead of a Bind, which the rest of the input follows.
+func (s *Session) foreseeSuspension(stmts []effects.Statement, named bool, rest []byte) {
+	if s.w.sight.To != 0 || len(stmts) != 1 || !stmts[0].ReadsRows {
 		return
 	}
-	for i := range next {
-		if s.footingOf(&next[i]) == effects.OnData {
-			w.sight.To = s.r.surelySeen()
-			s.run(sqlSnapshot, support).reads = snapshotText
-			return
+	for msg := range wire.Messages(rest) {
+		if body := wire.Body(msg); msg[0] == wire.Execute {
+			if body.String(); !named && (body.Int32() == 0 || stmts[0].Flags&effects.Writes != 0) {
+				return
+			}
 		}
+		if msg[0] != wire.Describe {
+			break
+		}
+	}
+	s.takeSight(&stmts[0])
+}
+
+// noteSuspended follows the PortalSuspended of an Execute.
+func (s *Session) noteSuspended(e *expect) {
+	if w := s.w; len(e.fx) == 1 && e.fx[0].ReadsRows {
+		if w.suspended == nil {
+			w.suspended = map[string]bool{}
+		}
+		w.suspended[e.name], w.suspendedIn = true, s.backend.id.Epoch
+	}
+}
+
+// notePortalOver follows the end of a portal, or of whatever has replaced the unnamed one.
+func (g *ground) notePortalOver(name string) {
+	if g.suspended[name] {
+		delete(g.suspended, name)
+		g.lastRowsOwed = true
+	}
+}
+
+// weighPortals comes when the attempt is thrown away. A client that may ask for more rows relies on the snapshot as on a lock.
+func (w *work) weighPortals() {
+	if len(w.suspended) == 0 && !w.lastRowsOwed || !w.journal.Told() || w.commit.Ending() && w.asked == 0 && !w.lastRowsOwed {
+		return
+	}
+	if w.footing, w.sight.To = max(w.footing, effects.OnData), max(w.sight.To, 1); w.lockState == unlocked {
+		w.lockState, w.lockEpoch = locked, w.suspendedIn
 	}
 }
 

@@ -103,7 +103,7 @@ func (t *tenure) noteAnswered() {
 func (w *work) noteReplyTo(e *expect) {
 	harmless := len(e.fx) > 0 && !w.stale && !w.distrust && !e.fx[0].RunsCode && e.fx[0].Kind != effects.Execute &&
 		(e.fx[0].Flags&(effects.Writes|effects.Opaque|effects.Unparsed) == 0 || e.fx[0].IsNotify)
-	w.showsLocks = w.flags&effects.Writes != 0 && (w.showsLocks || !harmless)
+	w.showsLocks = w.flags&effects.Writes != 0 && (w.showsLocks || !harmless) || w.sentFooting != effects.Firm && !w.read
 }
 
 // noteLocksShown follows output that a client has been given for the first time.

@@ -130,6 +130,7 @@ func (s *Session) ready() {
 		s.told, w.params = w.params, nil
 	}
 	s.r.reserve(&w.reserved, 0)
+	w.lastRowsOwed = false
 	if w.status == wire.Idle {
 		w.portals = portals{}
 		s.deliver()

@@ -192,6 +192,7 @@ func (s *Session) freeze() {
 	if w.journal.Verifying() {
 		return // it knows what it did when the replay began
 	}
+	w.weighPortals()
 	w.owed = w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
 	w.live, w.known = w.cursor, s.statements.Changes(w.out.Told)
 	if w.closedBy != nil || w.atCommit {

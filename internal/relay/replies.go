@@ -35,10 +35,14 @@ func (s *Session) reply(e *expect, msg []byte) {
 			w.sawRow = false
 			s.noteShown(e.fx)
 		}
+		w.notePortalOver(e.name)
 		w.out.MarkTag(len(msg))
 		w.before = risks{w.flags, w.commit.Risk()}
 		s.executed(e)
-	case wire.PortalSuspended, functionCallResponse:
+	case wire.PortalSuspended:
+		s.noteSuspended(e)
+		s.executed(e)
+	case functionCallResponse:
 		s.executed(e)
 	case wire.CopyInResponse:
 		if s.copiedAhead(e) || s.deliver() {

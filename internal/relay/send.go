@@ -109,7 +109,7 @@ type expect struct {
 	changes int32 // the length of the attempt's changes before it
 	oid     uint32
 
-	name string              // the statement that it prepares, or the settings that it reads
+	name string              // the statement that it prepares, the portal that it executes, or the settings that it reads
 	st   *session.Statement  // the statement that it prepares or describes
 	fx   []effects.Statement // what it executes
 }
