@@ -247,3 +247,13 @@ func TestAStrangerCannotSpoilOrBlockAVerdict(t *testing.T) {
 		}
 	})
 }
+
+func TestWhoeverHoldsAnothersGuardIsEnded(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		b, squatter := h.backend(t), h.backend(t)
+		b.run(t, "create table t (token text)")
+		squatter.run(t, "select pg_advisory_lock("+probe.GuardClass+", pid) from pg_stat_activity")
+		testkit.Must(t, b.commitMarked(testkit.Context(t), "kept"))
+	})
+}

@@ -304,8 +304,23 @@ func (f *facts) add(other *facts) {
 
 // gather adds the facts of all that the statement sets off.
 func (w *walker) gather() {
-	w.follow(w.Uses, func(_ *node, f *facts) { w.add(f) })
+	var late []nodeID
+	w.follow(w.Uses, func(_ *node, f *facts) {
+		if w.add(f); f.Flags&defersCode != 0 {
+			late = append(late, f.Uses...)
+		}
+	})
+	if w.Flags &^= defersCode; late != nil {
+		w.follow(late, func(_ *node, f *facts) {
+			if f.Flags&(Deferred|Opaque) != 0 {
+				w.Flags |= Exposes // what it defers in turn waits its turn only within the commit
+			}
+		})
+	}
 }
+
+// defersCode is gathered from a deferrable trigger that runs a user's function.
+const defersCode Flags = 1 << 60
 
 // follow is reach for the nodes' facts, with their code analysed.
 func (w *walker) follow(from []nodeID, visit func(*node, *facts)) {

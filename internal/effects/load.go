@@ -319,7 +319,9 @@ func (l *loader) trigger(r row) {
 			l.addTree(node, r[3])
 		}
 		if r.oid(1)&bit != 0 && r.flag(5) { // deferrable foreign keys and unique constraints have such triggers too
-			l.flag(node, Deferred)
+			if l.flag(node, Deferred); r.flag(4) {
+				l.flag(node, defersCode)
+			}
 		}
 	}
 }

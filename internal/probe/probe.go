@@ -51,6 +51,12 @@ const Barrier = waiting + `pg_catalog.pg_logical_emit_message(true, '` + MarkerP
 // LongCommit tells the agent that the guard may be held for long before the commit begins. No backend has this PID.
 const LongCommit = `select pg_catalog.pg_advisory_xact_lock_shared(` + GuardClass + `, 0)`
 
+// InterruptibleKey is the second key of the lock by which a backend lets the agent signal it although it holds its guard.
+const InterruptibleKey = "2147483647"
+
+// Interruptible takes that lock.
+const Interruptible = `select pg_catalog.pg_advisory_xact_lock_shared(` + GuardClass + `, ` + InterruptibleKey + `)`
+
 // LimitTime ends the transaction's later statements after 100 ms each. If the session's limit is shorter it does nothing, and gives no row.
 const LimitTime = `select pg_catalog.set_config('statement_timeout', '100', true)
  where pg_catalog.current_setting('statement_timeout') operator(pg_catalog.!~~) '_ms'

@@ -38,6 +38,7 @@ type Backend struct {
 	types      []byte // of the statement being described
 	status     byte
 	paused     bool
+	warned     bool // that another process has crashed
 	cancels    int  // on their way to it; until they land it gets nothing new
 	portalLeft bool // the proxy's own portal may still be open
 	usedTemp   bool // it may have had a temporary table
@@ -158,6 +159,7 @@ func (b *Backend) wakeBlocked() {
 // Closed says that the connection has ended.
 func (b *Backend) Closed() {
 	b.r.now = b.r.world.Now()
+	b.noteBreak()
 	b.lose(nil)
 	b.enter(pool.Gone)
 }

@@ -42,6 +42,7 @@ type ending struct {
 	refused  *wire.Error // the proxy's own, which has ended the client's block
 
 	epilogue  stage
+	noticed   int // bytes, by its commit
 	retries   int
 	rollbacks int
 	holdings  string
@@ -126,23 +127,30 @@ func (s *Session) closeBlock(st *session.Statement) {
 // It reports whether it has made a block of an implicit transaction.
 func (s *Session) mark() (opened bool) {
 	r, w := s.r, s.w
-	if w.triggersMaySet {
+	late := w.leavesDeferred()
+	if w.triggersMaySet && !late {
 		opened = s.fireDeferred() // or the values read next would not be the last
 		w.delta.Add(session.Localized, "statement_timeout")
 	}
 	s.endNotifications()
 	async := r.frontier.Latest.AsyncBelow != 0 && s.leavesNothing()
 	if (!async || r.logFallsBehind()) && (w.asked > 0 || w.delta.Any(session.Assigned)) {
-		s.readSettings(closing)
+		if !late || !w.triggersMaySet {
+			s.readSettings(closing)
+		}
 		s.flush()
 	}
-	if w.mayDefer() && !w.triggersMaySet {
+	if w.mayDefer() && !w.triggersMaySet && !late {
 		opened = s.fireDeferred()
 	}
 	s.excuseLongCommit()
 	r.serial++
 	w.commit.Mark(replay.Marker{Token: r.serial, From: control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}, Async: async})
-	s.sendMarker()
+	if late {
+		s.sendMarkerFirst()
+	} else {
+		s.sendMarker()
+	}
 	return opened
 }
 

@@ -4,13 +4,17 @@ import (
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // The marker settles how a commit waits for the standbys, so no code of the
 // client's should run after it. Deferred triggers are therefore fired ahead of it.
 // They also have the client's lock_timeout there, and can be cancelled.
 
-var sqlLongCommit = session.Own(probe.LongCommit)
+var (
+	sqlLongCommit    = session.Own(probe.LongCommit)
+	sqlInterruptible = session.Own(probe.Interruptible)
+)
 
 // mayDefer reports whether the commit may have triggers to run. The catalog
 // does not show those that the transaction itself has made.
@@ -26,10 +30,50 @@ func (s *Session) fireDeferred() (opened bool) {
 	return opened
 }
 
-// excuseLongCommit comes ahead of the marker if the commit may first have to run a WITH HOLD cursor to its end.
+// leavesDeferred reports whether the triggers are left to the commit itself. SET CONSTRAINTS also makes immediate
+// the checks that they queue in turn. A statement that may come to that runs while the fleet holds, which needs no such care.
+func (w *work) leavesDeferred() bool {
+	return w.exposure != nil && w.flags&effects.Exposes != 0 && w.flags&(effects.Deferred|effects.Opaque) != 0
+}
+
+// sendMarkerFirst is sendMarker for those, which keep the client's lock_timeout.
+func (s *Session) sendMarkerFirst() {
+	const name = "lock_timeout"
+	s.run(sqlCopy, closing, []byte(keptPrefix+name), []byte(name))
+	s.sendMarker()
+	s.run(sqlCopy, closing, []byte(name), []byte(keptPrefix+name))
+}
+
+// excuseLongCommit comes ahead of the marker if the commit may first have to run triggers, or a WITH HOLD cursor to its end.
+// A cancel may then land at any moment, provided that a wait which it cuts short shows nobody anything.
 func (s *Session) excuseLongCommit() {
 	const cursor = effects.Acquires | effects.ForceMarker
-	if s.w.flags&cursor == cursor {
-		s.run(sqlLongCommit, closing)
+	if w := s.w; w.flags&cursor == cursor || w.leavesDeferred() {
+		if s.run(sqlLongCommit, closing); w.exposure != nil || w.flags&effects.Writes == 0 {
+			s.run(sqlInterruptible, closing)
+		}
 	}
+}
+
+// maxCommitNotices bounds the bytes of a commit's notices, which are held until its outcome is known.
+const maxCommitNotices = 8 << 20
+
+var warnNoticesDropped = withSeverity(wire.SeverityWarning,
+	newError(codeWarning, "the notices of this commit exceed the proxy's limit of %d bytes, and the rest are dropped", maxCommitNotices))
+
+// commitNotice takes one of those.
+func (s *Session) commitNotice(msg []byte) {
+	w := s.w
+	if w.noticed > maxCommitNotices {
+		return
+	}
+	if w.noticed += len(msg); w.noticed > maxCommitNotices {
+		msg = warnNoticesDropped.Append(nil)
+	}
+	if w.wrapped {
+		w.out.AddBeforeTag(msg)
+	} else {
+		w.out.Add(msg)
+	}
+	s.heard()
 }

@@ -8,7 +8,7 @@ const (
 	// holdBack is how much of a reply is kept before the client gets any. A reply
 	// that the client has not seen can be replaced; one it has seen must be matched.
 	holdBack = 64 << 10
-	// holdBackUnproven is that for the primary's output, when each piece costs a wait for the quorum.
+	// holdBackUnproven is that for the primary's output, when each piece costs a wait for the quorum. It is also the most that a replica answers.
 	holdBackUnproven = 1 << 20
 )
 
@@ -24,7 +24,12 @@ func (s *Session) pass(p []byte, midMessage bool) {
 		if w.lone {
 			w.keepOutOfStacks() // there, nothing could slow it to its client's pace
 		}
-		if !w.seat.limited() && (w.replica || !w.out.Unproven() || held >= holdBackUnproven) {
+		switch untold := w.replica && !w.journal.Told() && !w.journal.Dropped(); {
+		case untold && held >= holdBackUnproven:
+			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
+			return
+		case untold:
+		case !w.seat.limited() && (w.replica || !w.out.Unproven() || held >= holdBackUnproven):
 			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
 				return
 			}

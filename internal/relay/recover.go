@@ -32,6 +32,24 @@ func (b *Backend) lose(cause *wire.Error) {
 	}
 }
 
+// breaks is where a transaction's connection last broke under a statement that the client was waiting for.
+type breaks struct {
+	request time.Duration // the value of began
+	node    string
+	crashes bool // that has happened to one request on two nodes, so it may be the cause
+}
+
+// noteBreak follows a connection's end for which the server gave no reason.
+func (b *Backend) noteBreak() {
+	if b.State >= pool.Closing || b.queue.len() == 0 || b.warned {
+		return
+	}
+	if s := b.served(); s != nil && s.w.began != 0 && !s.w.journal.Verifying() {
+		last := s.w.breaks
+		s.w.breaks = breaks{s.w.began, b.id.Node, last.crashes || last.request == s.w.began && last.node != b.id.Node}
+	}
+}
+
 // served returns the session that the backend is working or waiting for, if any.
 func (b *Backend) served() *Session {
 	switch {
@@ -262,6 +280,8 @@ func (w *work) barred() string {
 		return barredOverflow
 	case w.snapshot && w.executed && (!w.read || w.journal.Told()):
 		return barredSnapshot
+	case w.breaks.crashes:
+		return "two servers in a row failed while they ran it, and it may be the cause"
 	case w.read:
 	case !w.commit.Covered():
 		return "it commits on its own or acts outside the transaction"

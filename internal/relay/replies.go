@@ -110,15 +110,11 @@ func (s *Session) notice(e *expect, msg []byte) {
 		}
 	case w.targets != nil && s.askedForSignal(msg):
 	case code == codeAdminShutdown, code == codeCrashShutdown:
-		// The connection is about to end, and that is no part of the reply.
+		s.backend.warned = true // the connection is about to end, and that is no part of the reply
 	case e.role == closing && string(wire.Field(msg, 'R')) == "AtCleanup_Portals":
 		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
-	case e.role == closing && code != codeNoBlock && w.wrapped:
-		w.out.AddBeforeTag(msg)
-		s.heard()
 	case e.role == closing && code != codeNoBlock:
-		w.out.Add(msg)
-		s.heard()
+		s.commitNotice(msg)
 	case e.role == client:
 		b := s.backend
 		w.noteReplyTo(e)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/wire"
 )
 
 // exchange sends messages, lets 20 ms pass, and returns what pipe.answers does.
@@ -256,4 +258,29 @@ func TestOneTokenGivesAwayNoPartOfAnother(t *testing.T) {
 	if w := len(first) / 2; first[:w] == second[:w] || first[w:] == second[w:] || first != string(r.appendToken(nil, 1)) {
 		t.Errorf("the tokens are %s and %s", first, second)
 	}
+}
+
+func TestARequestThatCrashesItsServersIsNotTriedOnAThird(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient()
+	w.rowHolder = &server{}
+	w.want("the write", c.query(lockRow), noAnswer)
+	for range 2 {
+		w.crash()
+		w.wait(20 * time.Millisecond)
+		w.promote()
+		w.wait(time.Second)
+	}
+	w.want("the answer", c.answer(), codeSerialization)
+}
+
+func TestACommitsNoticesAreBounded(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	c.s.Receive(simpleQuery("commit"))
+	notice := withSeverity(wire.SeverityWarning, newError(codeWarning, "%s", strings.Repeat("x", 1<<20))).Append(nil)
+	for range 20 {
+		c.s.backend.Receive(notice)
+	}
+	w.want("the answer", c.exchange(), "NNNNNNNNCZ")
 }

@@ -88,6 +88,7 @@ type txn struct {
 
 	initial  *session.Parameters // as they stood when it began
 	attempts int
+	breaks   breaks
 	listed   bool // it has been counted as unreplayable
 	tooLarge bool // the proxy had no room for one of its replies
 

@@ -27,6 +27,10 @@ where backend_start = timestamptz '2000-01-01 00:00+00' + ($2::int8 || ' microse
 // its commit. Advisory locks are per database.
 const guardQuery = `select pg_try_advisory_lock(` + probe.GuardClass + `, $1)`
 
+// interruptibleQuery tells whether a backend's commit is one whose wait may be cut short without harm.
+const interruptibleQuery = `select exists (select from pg_locks
+where locktype = 'advisory' and classid = ` + probe.GuardClass + ` and objid = ` + probe.InterruptibleKey + ` and objsubid = 2 and pid = $1)`
+
 type backendState int
 
 const (
@@ -67,6 +71,11 @@ func (s *Services) signal(ctx context.Context, b control.Backend, signal syscall
 		var guarded bool // until the connection closes
 		if err := conn.QueryRow(ctx, guardQuery, b.PID).Scan(&guarded); err != nil {
 			return err
+		}
+		if !guarded {
+			if err := conn.QueryRow(ctx, interruptibleQuery, b.PID).Scan(&guarded); err != nil {
+				return err
+			}
 		}
 		// The state matters under the guard too: a statement that commits by itself takes none.
 		state, err := stateOf(ctx, conn, b)

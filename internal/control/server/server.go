@@ -146,6 +146,7 @@ func (s *Server) newTerm(ctx context.Context, state State) *term {
 	t.mode = newModeKeeper(t)
 	t.roles.Run = t.queryRoles
 	go t.tendExposures()
+	go t.evictSquatters()
 	return t
 }
 

@@ -299,7 +299,7 @@ var (
 // executeOwn runs a statement of the proxy's own, and reports whether the text is one.
 func (s *server) executeOwn(text string, args [][]byte) bool {
 	switch text {
-	case "", probe.LongCommit, "SET CONSTRAINTS ALL IMMEDIATE", "DISCARD SEQUENCES", "DISCARD PLANS":
+	case "", probe.LongCommit, probe.Interruptible, "SET CONSTRAINTS ALL IMMEDIATE", "DISCARD SEQUENCES", "DISCARD PLANS":
 	case probe.Marker, probe.AsyncMarker:
 		if s.xid != 0 {
 			s.mark(args)
