@@ -284,3 +284,23 @@ func TestACommitsNoticesAreBounded(t *testing.T) {
 	}
 	w.want("the answer", c.exchange(), "NNNNNNNNCZ")
 }
+
+func TestAClientThatWaitsForTheProxyIsNotEndedAsIdle(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	w.want("the answer that waits for a seal", c.query("lock t"), noAnswer)
+	c.s.backend.Receive(errIdleInBlock.Append(nil))
+	w.want("the answer", c.answer(), codeSerialization)
+}
+
+func TestALargeResultComesFromThePrimary(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	c := w.newClient()
+	for range 3 {
+		w.want("a small read", c.query(readCount), "")
+	}
+	before := w.relay.counters
+	w.want("the large one", c.exchange(simpleQuery(strings.Repeat(readMany+";", 10))), strings.Repeat("DDDC", 10)+"Z")
+	w.want("second runs", w.relay.counters.Reruns, before.Reruns+1)
+	w.want("reads on the primary", w.relay.counters.PrimaryReads, before.PrimaryReads+1)
+}
