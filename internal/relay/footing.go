@@ -18,7 +18,7 @@ const longestSnapshot = 400
 
 var barredBy = [...]string{
 	effects.Firm:     barredLocks,
-	effects.OnData:   "another transaction may have changed what its writes, settings or cursors depend on, or had its locks",
+	effects.OnData:   "another transaction may have changed rows that its writes depend on or that it has yet to fetch, or had its locks",
 	effects.OnChance: "the rows that it wrote or locked were chosen by LIMIT, SKIP LOCKED, the time or chance",
 }
 

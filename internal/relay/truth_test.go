@@ -288,8 +288,11 @@ func TestACommitsNoticesAreBounded(t *testing.T) {
 func TestAClientThatWaitsForTheProxyIsNotEndedAsIdle(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.doomed()
-	w.want("the answer that waits for a seal", c.query("lock t"), noAnswer)
+	w.deafUntil = w.now + 1100*time.Millisecond
+	w.wait(time.Second)
+	w.want("the answer without a lease", c.query(lockRow), noAnswer)
 	c.s.backend.Receive(errIdleInBlock.Append(nil))
+	w.wait(time.Second)
 	w.want("the answer", c.answer(), codeSerialization)
 }
 
@@ -300,7 +303,7 @@ func TestALargeResultComesFromThePrimary(t *testing.T) {
 		w.want("a small read", c.query(readCount), "")
 	}
 	before := w.relay.counters
-	w.want("the large one", c.exchange(simpleQuery(strings.Repeat(readMany+";", 10))), strings.Repeat("DDDC", 10)+"Z")
+	w.want("the large one", c.exchange(simpleQuery(readMany+strings.Repeat(";"+readMany, 9))), strings.Repeat("DDDC", 10)+"Z")
 	w.want("second runs", w.relay.counters.Reruns, before.Reruns+1)
 	w.want("reads on the primary", w.relay.counters.PrimaryReads, before.PrimaryReads+1)
 }
