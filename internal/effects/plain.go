@@ -74,7 +74,7 @@ type plainReader struct {
 var plainReaders = sync.Pool{New: func() any { return new(plainReader) }}
 
 // noEffects is the answer for most plain SELECTs, which they share.
-var noEffects = []Statement{{}}
+var noEffects, onlyReads = []Statement{{}}, []Statement{{ReadsRows: true}}
 
 // plainSelect analyses text if it is one plain SELECT, and otherwise returns nil.
 // If hurried, it also returns nil rather than read a function's body.
@@ -107,6 +107,9 @@ func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 	case r.gaveUp, st.Footing != Firm: // which rows it reads matters then
 		return nil, nil
 	case st.Flags == 0 && st.Hidden == 0 && !st.RunsCode && !st.Secured && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
+		if st.ReadsRows {
+			return onlyReads, r.basis()
+		}
 		return noEffects, r.basis()
 	default:
 		return []Statement{st}, r.basis()
