@@ -255,7 +255,7 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 				flags |= leans
 			case strings.HasPrefix(name, "pg_try_advisory") && (w.top == nil || !shown):
 				flags |= leans | wavers
-			case choosing && mayVary(name):
+			case choosing && (mayVary(name) || name == "nextval" && w.top != nil):
 				flags |= wavers
 			}
 		}

@@ -128,6 +128,7 @@ var footings = map[Footing]string{
 		select state from jobs for update skip locked
 		select add(id) from jobs limit 1
 		select purge()
+		delete from heap where id = nextval('jobs_id_seq')
 		select nightly()
 		select hourly()
 		with x as (insert into heap select 1 where pg_try_advisory_xact_lock(2)) select 1
