@@ -339,6 +339,7 @@ func (s *Session) acknowledge() {
 		return
 	}
 	r.counters.countOver(w)
+	s.noteResultSize()
 	if w.commit.Token != 0 || w.commit.ByItself() {
 		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.commit.Failed()
 	}

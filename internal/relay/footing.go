@@ -82,7 +82,7 @@ func (s *Session) askSnapshot(next []effects.Statement) {
 // takeSight notes which commits the next statement sees.
 func (s *Session) takeSight(next *effects.Statement) {
 	w := s.w
-	if w.sight.To = s.r.surelySeen(); w.block && w.status != wire.Failed && w.barred() == "" && (w.snapshotTaken || takesSnapshot(next)) {
+	if w.sight.To = s.r.surelySeen(); w.block && w.status != wire.Failed && w.barred() == "" && (w.snapshotTaken || next.ReadsRows || takesSnapshot(next)) {
 		s.run(sqlSnapshot, support).reads = snapshotText
 	}
 }

@@ -35,8 +35,22 @@ func (s *Session) pass(p []byte, midMessage bool) {
 			}
 		}
 	}
+	w.passed += len(p)
 	w.out.Add(p)
 	s.heard()
+}
+
+// noteResultSize follows a request that is over. A session that repeats a large read then spares the replica.
+func (s *Session) noteResultSize() {
+	if w := s.w; w.read && w.first != nil && w.passed >= holdBackUnproven {
+		s.largeShape = w.first.ShapeID
+	} else if s.expectsLargeResult() {
+		s.largeShape = 0
+	}
+}
+
+func (s *Session) expectsLargeResult() bool {
+	return s.largeShape != 0 && s.w.first != nil && s.w.first.ShapeID == s.largeShape
 }
 
 // deliverPart is deliver while the backend is still sending.

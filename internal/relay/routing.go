@@ -17,7 +17,7 @@ func (s *Session) route() {
 	if !w.surveyed && !s.survey() {
 		return
 	}
-	if w.read && !w.solo && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !s.readsAlone() {
+	if w.read && !w.solo && !s.expectsLargeResult() && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !s.readsAlone() {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return

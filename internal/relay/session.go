@@ -41,6 +41,7 @@ type Session struct {
 	listening  *listening
 	floor      route.Ticket // taken after the primary last told it anything
 	seen       seen
+	largeShape uint64 // of its last read that was too large for a replica
 
 	backend *Backend
 	pin     string      // what ties it to its backend between transactions

@@ -122,6 +122,7 @@ type attempt struct {
 	lending
 	exposure      *exposure
 	started       bool // the backend has been sent something of it
+	passed        int  // bytes of replies
 	pending       int  // messages that the backend has yet to answer
 	ahead         int  // requests among those that a replay has not waited for
 	asked         int  // of those, the client's own

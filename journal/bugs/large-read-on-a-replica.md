@@ -7,6 +7,6 @@ Cases: `big_read_meets_switchover`, `export_meets_vacuum`, `export_meets_add_col
 
 **Cause.** The client had the first rows, and a second run on another snapshot gave others.
 
-**Fix.** A replica's reply is held whole. One that passes 1 MiB is thrown away, and the read runs on the primary. So the primary carries all large results, each after 1 MiB of wasted work, and a slow read's first rows come later.
+**Fix.** A replica's reply is held whole. One that passes 1 MiB is thrown away, and the read runs on the primary. So the primary carries all large results, after 1 MiB of wasted work unless the session has just had one of that shape, and a slow read's first rows come later.
 
 **Test.** `TestALargeResultComesFromThePrimary` in `internal/relay`.
