@@ -51,11 +51,17 @@ func (w *walker) takeFooting() Footing {
 
 // noteFooting looks at a whole statement.
 func (w *walker) noteFooting(tree *pg.Node) {
+	if w.Flags&Holds != 0 && contains([]*pg.Node{tree}, seeksObjects) {
+		w.Flags |= leans
+	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_PrepareStmt:
 		w.noteFooting(n.PrepareStmt.Query)
 	case *pg.Node_DeclareCursorStmt:
-		w.Flags |= opens
+		const hold = 0x20 // CURSOR_OPT_HOLD
+		if n.DeclareCursorStmt.Options&hold == 0 {
+			w.Flags |= opens
+		}
 		w.noteFooting(n.DeclareCursorStmt.Query)
 	case *pg.Node_LockStmt:
 		if n.LockStmt.Nowait && w.top == nil {
@@ -71,6 +77,21 @@ func (w *walker) noteFooting(tree *pg.Node) {
 			w.Flags |= w.leaning(w.top == nil || tree.GetInsertStmt() == nil, tree)
 		}
 	}
+}
+
+// seeksObjects reports whether a part of some DDL acts on whatever it finds. No lock holds what it has not found.
+func seeksObjects(node any) bool {
+	switch n := node.(type) {
+	case interface{ GetMissingOk() bool }:
+		return n.GetMissingOk()
+	case interface{ GetIfNotExists() bool }:
+		return n.GetIfNotExists()
+	case *pg.GrantStmt:
+		return n.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA
+	case *pg.DropOwnedStmt, *pg.ReassignOwnedStmt, *pg.AlterTableMoveAllStmt:
+		return true
+	}
+	return false
 }
 
 // choice is a statement that changes or locks rows of some tables, and says how many.

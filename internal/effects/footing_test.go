@@ -95,6 +95,10 @@ var footings = map[Footing]string{
 		select pg_advisory_xact_lock(id) from jobs
 		create table copied as select * from jobs
 		select enter()
+		drop table if exists heap
+		create table if not exists fresh ()
+		alter table jobs drop column if exists tries
+		grant select on all tables in schema public to public
 		select set_config('app.tenant', state, true) is null from jobs
 		select ensure(1)
 		select pay(1)

@@ -45,9 +45,7 @@ func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 	switch own := &w.schema; {
 	case st.Kind == effects.Prepare:
 		return effects.Firm
-	case st.Flags&effects.Schema != 0:
-		return max(st.Footing, effects.OnData) // no lock holds what it has not found, as with IF EXISTS
-	case st.Flags&effects.Writes == 0 || w.flags&effects.Schema == 0:
+	case st.Flags&(effects.Writes|effects.Schema) != effects.Writes || w.flags&effects.Schema == 0:
 	case own.untold || named || w.query == nil || w.query.DependsOn(&own.changes):
 		return max(st.Footing, effects.OnData) // the catalog does not show what the transaction's own DDL has it set off
 	}

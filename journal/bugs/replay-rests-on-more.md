@@ -7,6 +7,10 @@ Cases: `drop_if_exists_replayed`, `setting_from_rows_replayed`, `skipped_insert_
 
 **Cause.** [The footing](../write-footing.md) covered only rows that a write reads. It missed what a statement did not find, what it skipped, what a setting or a cursor keeps, and a definition that is replaced.
 
-**Fix.** These are replayed only if nothing has been committed since: DDL, a setting that is taken from rows, a cursor or suspended portal over a table, a write in code with an exception handler, `DO NOTHING` whose count does not tell, a key that is shown only with its new value, and arguments or large objects that are read. A lock that is tried unseen is never replayed, and nor is a statement whose definitions have changed. On a busy cluster all of those now get 40001. The first such statement of a block costs a query for the snapshot.
+**Fix.** These are replayed only if nothing has been committed since: DDL that acts on whatever it finds, a setting that is taken from rows, a cursor or suspended portal over a table, a write in code with an exception handler, `DO NOTHING` whose count does not tell, a key that is shown only with its new value, and arguments or large objects that are read. A lock that is tried unseen is never replayed, and nor is a statement whose definitions have changed. On a busy cluster all of those now get 40001. The first such statement of a block costs a query for the snapshot.
+
+**Wrong guesses.** Treating all DDL so failed a Django migration beside other clients, for nothing.
+
+**Not covered.** A cursor `WITH HOLD` that its transaction has yet to commit still goes on under the replay's snapshot. PDO's scrollable cursors are such, and `TestClientsWorkAcrossAFailover` requires one to survive while other tables are written. To have both, the search of the log would have to tell which tables a commit changed.
 
 **Test.** `TestFootings` in `internal/effects`; `TestOpenTransactionIsReplayedOrRefused` and `TestMoreIsReplayedIfNothingHasBeenCommittedSince` in `test/commit`.
