@@ -86,6 +86,11 @@ func (a *Analyzer) ChangedSince(q *Query, v Version) bool {
 	return q.UsesCatalog() && a.catalog.changedSince(q.basis.Load(), uint32(v))
 }
 
+// NamesChangedSince is ChangedSince for just the objects that q names or reaches.
+func (a *Analyzer) NamesChangedSince(q *Query, v Version) bool {
+	return a.catalog.changedSince(&basis{names: q.Names()}, uint32(v))
+}
+
 // UsesCatalog reports whether any change of the schema could change what q does.
 func (q *Query) UsesCatalog() bool {
 	b := q.basis.Load()

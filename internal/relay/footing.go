@@ -52,6 +52,22 @@ func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 	return st.Footing
 }
 
+// runsOtherCode reports whether the replay of a write would call a function that may have been replaced. No lock prevents that.
+func (s *Session) runsOtherCode(q *effects.Query) bool {
+	w, analyzer := s.w, s.class.db.analyzer
+	if w.lone || w.journal.Dropped() || !runsCode(q) || provenReads(q.Statements) {
+		return false
+	}
+	if w.ranCode == nil {
+		w.ranCode = map[uint64]effects.Version{}
+	}
+	first, ran := w.ranCode[q.ShapeID]
+	if !ran {
+		w.ranCode[q.ShapeID] = analyzer.Version()
+	}
+	return ran && w.journal.Verifying() && analyzer.NamesChangedSince(q, first)
+}
+
 // noteFooting follows a statement that is being executed.
 func (s *Session) noteFooting(st *effects.Statement) {
 	w := s.w
