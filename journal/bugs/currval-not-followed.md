@@ -10,3 +10,5 @@ Cases: `currval_with_many_tenants`
 **Fixed in part.** The limit counts names, so any number of tenants works. The script "draws of many tenants" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol` shows it.
 
 **Left.** The bound name was not tried. No SQL gives another backend a session's currval, so a default needs the backend that drew, and only pinning every session that inserts would ensure that.
+
+**Test.** `currval_in_a_later_transaction` is an expected failure in `test/known`.

@@ -10,7 +10,7 @@ Cases: `query_without_sync`, `skipped_set_reads_empty`, `regrole_of_dropped_role
 | On PostgreSQL 18, a Query after an Execute with no Sync commits that Execute, although a later statement fails | The proxy ends the transaction there, as 15 does |
 | A custom setting reads `''` and not NULL after code that could have set it and did not | A backend that knew the name [cannot tell](../direct-changes.md#other-silent-differences) |
 | A statement with `'clerk'::regrole` gives the OID of a dropped role of that name | It is another session's copy, and the catalog that proxies follow has no roles |
-| On 18, a batch's first Execute counts as a later one, so `DECLARE` is accepted and `VACUUM` refused | A query of the proxy's went first, to lend a setting |
+| On 18, a batch's first Execute counts as a later one, so `DECLARE` is accepted and `VACUUM` refused | A query of the proxy's went first, to lend one of over 64 settings |
 | Describe of a prepared `EXECUTE s` gives the columns of a later `s` | Another backend parses it anew |
 | A deferred trigger's notice is lost if the commit's reply is cut off | Only the backend had it |
 
