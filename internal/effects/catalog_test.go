@@ -270,6 +270,15 @@ func TestNamesInOtherEncodings(t *testing.T) {
 	}
 }
 
+func TestAHugeFunctionIsLeftOutOfTheSnapshot(t *testing.T) {
+	conn, _ := fixtureFor(t, 15).newDatabase(t, "")
+	execute(t, conn, "create function f() returns int language sql as 'select 1 -- "+strings.Repeat("x", 5<<20)+"'")
+	snapshot := load(t, conn)
+	if flags := AnalyzerOf(t, snapshot).Analyze([]byte("select f()"), Lexing{}).Statements[0].Flags; len(snapshot) > 1<<20 || flags&Opaque == 0 {
+		t.Errorf("the snapshot has %d bytes, and a call has the flags %b", len(snapshot), flags)
+	}
+}
+
 func TestInert(t *testing.T) {
 	conn, _ := fixtureFor(t, 15).newDatabase(t, "")
 	execute(t, conn, "create extension pg_trgm")

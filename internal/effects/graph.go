@@ -137,6 +137,9 @@ func (l *loader) implyForTypes(function uint32, types ...uint32) {
 	}
 }
 
+// maxBody is the longest source of a function that is analysed. Every proxy is sent it, and its statements wait for that.
+const maxBody = 4 << 20
+
 func (l *loader) function(r row) {
 	u := l.newUnit(nodeOf(ofFunction, r.oid(0), functionCall), r.text(8))
 	language, volatile, aggregate := r.text(9), r.flag(10), r.flag(12)
@@ -147,6 +150,8 @@ func (l *loader) function(r row) {
 	case r[3] != nil:
 		l.addTree(u.ID, r[3])
 		l.readsClock(u.ID, wavers)
+	case len(r[1]) > maxBody:
+		l.flag(u.ID, Unknown)
 	case language == "sql":
 		body.SQL = source
 	case language == "plpgsql":

@@ -1,7 +1,9 @@
 package effects
 
 import (
+	"cmp"
 	"regexp"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 )
@@ -96,9 +98,10 @@ type rewriter struct {
 	sequences bool
 	pid       string
 	patches   []patch
+	unfit     []Span // the arguments of calls around the present token that have been left as they are
 }
 
-// maxStandInDepth bounds calls within the arguments of calls, which are copied several times.
+// maxStandInDepth bounds calls within the arguments of calls, which are scanned and copied several times.
 const maxStandInDepth = 4
 
 // rewrite patches what s is about to scan. The text is in the patches up to copied, as it is up to the result afterwards.
@@ -132,12 +135,14 @@ func (r *rewriter) replace(s scanner, previous, t token, copied int, wantsRelati
 		return r.replaceView(&s, before, previous, last, next, wantsRelation)
 	}
 	call, has := standInCalls[name]
-	if !has || !s.is(next, "(") || call.needs&r.needs == 0 && (call.needs != 0 || !r.sequences) || depth == maxStandInDepth ||
+	r.unfit = slices.DeleteFunc(r.unfit, func(in Span) bool { return t.start < in.Start || t.start >= in.End })
+	if !has || !s.is(next, "(") || call.needs&r.needs == 0 && (call.needs != 0 || !r.sequences) || depth+len(r.unfit) >= maxStandInDepth ||
 		s.is(previous, "into", "as", "with", "recursive", "copy", "prepare", "execute", "call") {
 		return 0
 	}
 	first, more, count, end := s.arguments(next)
 	if end == 0 || !call.takes(count) {
+		r.unfit = append(r.unfit, Span{next.end, cmp.Or(end, len(s.text))})
 		return 0
 	}
 	r.patches = append(r.patches, patch{before, " "})

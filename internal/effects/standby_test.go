@@ -93,6 +93,16 @@ func rewriteSequences(text string) *Rewritten {
 	return Rewrite([]byte(text), Lexing{}, []Statement{{Flags: ReadsSequence}}, 0, 0)
 }
 
+// To scan to the end of each would take hours.
+func TestNestedCallsAreNotScannedOverAndOver(t *testing.T) {
+	const depth = 300_000
+	nested, done := strings.Repeat("currval(", depth)+"1"+strings.Repeat(", 1)", depth), make(chan string, 1)
+	go func() { done <- string(rewriteSequences("select " + nested + ", lastval()").Text) }()
+	if text := testkit.Receive(t, done); !strings.Contains(text, nested) || !strings.Contains(text, "holdfast.sequences") {
+		t.Error("the calls that do not fit were changed, or the one after them was not")
+	}
+}
+
 func TestRewriteSequenceCalls(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")

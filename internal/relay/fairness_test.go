@@ -145,6 +145,24 @@ func TestASlowStatementThatPinsGivesUpItsPlaceAmongTheSlow(t *testing.T) {
 	w.checkAtRest()
 }
 
+func TestOpenTransactionsCountTowardsTheCapOnPins(t *testing.T) {
+	const share = 8
+	w := newSimulation(t, 1, share)
+	admitted := 0
+	for range share {
+		c := w.newClient()
+		c.query("begin")
+		code := c.query("do language plperl 'lock'")
+		for deadline := w.now + time.Second; code == noAnswer && w.now < deadline; {
+			code = c.answer()
+		}
+		if code == "" {
+			admitted++
+		}
+	}
+	w.want("transactions that will pin", admitted, pool.Most(share))
+}
+
 func TestOpenTransactionsMayHoldAllButOneBackend(t *testing.T) {
 	const share = 16
 	w := newSimulation(t, 1, share)

@@ -182,5 +182,15 @@ func (c *class) turnAway(each func(*Session)) {
 
 // mayPin reports whether the session may tie up its backend.
 func (s *Session) mayPin() bool {
-	return s.pin != "" || s.w.flags&pinning != 0 || s.r.pinned < pool.Most(s.r.view.Share)
+	return s.pin != "" || s.w.flags&pinning != 0 || s.r.pinned+s.r.aboutToPin() < pool.Most(s.r.view.Share)
+}
+
+// aboutToPin counts the sessions that the end of their transaction may pin.
+func (r *Relay) aboutToPin() (n int) {
+	for _, b := range r.backends {
+		if s := b.last(); s != nil && s.pin == "" && s.w.flags&pinning != 0 {
+			n++
+		}
+	}
+	return n
 }

@@ -155,7 +155,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 				w.delta.Add(session.Unsure, name)
 			}
 			if st.Assigns && w.script.active && !w.block {
-				// Looking for a repeat would be quadratic, and the text bounds how many there are.
+				// The text bounds how many repeats there are.
 				w.delta.Append(kind, name)
 			} else if set.Local {
 				w.delta.Add(kind, name)

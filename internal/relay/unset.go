@@ -41,8 +41,8 @@ func (b *Backend) define(name string) {
 func (s *Session) noteMade(e *expect, st *effects.Statement) {
 	w := s.w
 	made := func(name string) {
-		if s.backend.define(name); isCustom(name) && !s.settings.Has(name) && !slices.Contains(w.delta.Made, name) {
-			w.delta.Made = append(w.delta.Made, name)
+		if s.backend.define(name); isCustom(name) && !s.settings.Has(name) {
+			w.delta.Make(name)
 		}
 	}
 	if body := s.executes(st); body != nil {
@@ -80,9 +80,13 @@ func (s *Session) noteComputedNames() {
 // appendUnsure adds the names that the transaction may have made without leaving a value.
 // Code may have skipped them, and a backend that still lacks one shows that.
 func (s *Session) appendUnsure(names []string) []string {
+	listed := map[string]bool{}
+	for _, name := range names {
+		listed[name] = true
+	}
 	add := func(name string) {
-		if isCustom(name) && !s.settings.Has(name) && !slices.Contains(names, name) {
-			names = append(names, name)
+		if isCustom(name) && !s.settings.Has(name) && !listed[name] {
+			names, listed[name] = append(names, name), true
 		}
 	}
 	for c := range s.w.delta.Each(session.Localized) {
@@ -118,7 +122,7 @@ func (s *Session) resetTo(settings session.Settings) {
 // lacks reports whether a setting would be NULL on a connection of the session's own.
 func (s *Session) lacks(name string) bool {
 	_, isDefault := s.class.defaultOf(name)
-	return !isDefault && !s.settings.Has(name) && !s.computesNames && !slices.Contains(s.w.delta.Made, name) &&
+	return !isDefault && !s.settings.Has(name) && !s.computesNames && !s.w.delta.HasMade(name) &&
 		!s.w.delta.Has(session.Lent|session.Changed, name)
 }
 

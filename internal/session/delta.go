@@ -41,14 +41,29 @@ type Event struct {
 type Delta struct {
 	events []Event
 	kinds  Kind               // of those, and perhaps more; it spares most searches
+	places map[string][]int   // of the events of each name, once there are many; savepoints are left out
 	values map[string]*string // as read back; nil for a setting that is not defined
 
 	// Made is the custom settings that the session did not have. No rollback takes a name back.
 	Made []string
+	made map[string]bool
 	// Advanced is the sequences whose values it may have changed, which no rollback takes back either.
 	Advanced []uint32
 	captured []sequenceValue
 }
+
+// Make adds a name to Made, once.
+func (d *Delta) Make(name string) {
+	if d.made == nil {
+		d.made = map[string]bool{}
+	}
+	if !d.made[name] {
+		d.made[name], d.Made = true, append(d.Made, name)
+	}
+}
+
+// HasMade reports whether it is there.
+func (d *Delta) HasMade(name string) bool { return d.made[name] }
 
 // Len counts the events. It marks a place for Truncate, Before and the savepoint commands.
 func (d *Delta) Len() int { return len(d.events) }
@@ -56,6 +71,43 @@ func (d *Delta) Len() int { return len(d.events) }
 // Append notes an event.
 func (d *Delta) Append(kind Kind, name string) {
 	d.events, d.kinds = append(d.events, Event{kind, name}), d.kinds|kind
+	if d.places != nil && kind != Savepoint {
+		d.places[name] = append(d.places[name], len(d.events)-1)
+	}
+}
+
+// latest returns the place of the last event of one of the kinds with that name, or -1.
+func (d *Delta) latest(kinds Kind, name string) int {
+	const few = 64
+	matches := func(i int) bool { return d.events[i].Kind&kinds != 0 && d.events[i].Name == name }
+	switch {
+	case d.kinds&kinds == 0:
+	case len(d.events) <= few:
+		for i := range slices.Backward(d.events) {
+			if matches(i) {
+				return i
+			}
+		}
+	default:
+		for _, i := range slices.Backward(d.index()[name]) {
+			if matches(i) {
+				return i
+			}
+		}
+	}
+	return -1
+}
+
+func (d *Delta) index() map[string][]int {
+	if d.places == nil {
+		d.places = map[string][]int{}
+		for i, e := range d.events {
+			if e.Kind != Savepoint {
+				d.places[e.Name] = append(d.places[e.Name], i)
+			}
+		}
+	}
+	return d.places
 }
 
 // Add is Append, unless the event Stands.
@@ -66,7 +118,14 @@ func (d *Delta) Add(kind Kind, name string) {
 }
 
 // Truncate forgets the events of messages that the server has skipped.
-func (d *Delta) Truncate(mark int) { d.events = d.events[:min(len(d.events), mark)] }
+func (d *Delta) Truncate(mark int) {
+	for i := len(d.events) - 1; i >= mark && d.places != nil; i-- {
+		if name := d.events[i].Name; d.events[i].Kind != Savepoint {
+			d.places[name] = d.places[name][:len(d.places[name])-1]
+		}
+	}
+	d.events = d.events[:min(len(d.events), mark)]
+}
 
 // Before yields the events of some kinds that precede a mark, oldest first.
 func (d *Delta) Before(mark int, kinds Kind) iter.Seq[Event] {
@@ -90,22 +149,15 @@ func (d *Delta) some(kinds Kind, accept func(name string) bool) bool {
 func (d *Delta) Any(kinds Kind) bool { return d.some(kinds, func(string) bool { return true }) }
 
 // Has is Any for one name.
-func (d *Delta) Has(kinds Kind, name string) bool {
-	return d.some(kinds, func(other string) bool { return other == name })
-}
+func (d *Delta) Has(kinds Kind, name string) bool { return d.latest(kinds, name) >= 0 }
 
 // Stands is Has since any RESET ALL.
 func (d *Delta) Stands(kinds Kind, name string) bool {
-	for i := len(d.events) - 1; i >= 0 && d.kinds&kinds != 0 && d.events[i].Kind != ResetAll; i-- {
-		if d.events[i].Kind&kinds != 0 && d.events[i].Name == name {
-			return true
-		}
-	}
-	return false
+	return d.latest(kinds, name) > d.latest(ResetAll, "")
 }
 
 // Settled reports whether the transaction has given a setting its value on the backend.
-func (d *Delta) Settled(name string) bool { return d.Any(ResetAll) || d.Has(Lent|Changed, name) }
+func (d *Delta) Settled(name string) bool { return d.Has(ResetAll, "") || d.Has(Lent|Changed, name) }
 
 // Touches reports whether the client may have changed a setting whose name is accepted.
 func (d *Delta) Touches(accept func(name string) bool) bool {
@@ -147,14 +199,8 @@ func (d *Delta) Release(name string, mark int, last bool) {
 // NoteReset says whether the latest change of a setting was a RESET. After one the
 // session goes by the server's value again, also through a reload, until it makes another.
 func (d *Delta) NoteReset(name string, reset bool) {
-	for _, e := range slices.Backward(d.events) {
-		if e.Name != name || e.Kind&(Assigned|Defaulted) == 0 {
-			continue
-		}
-		if reset == (e.Kind == Assigned) {
-			d.Append(e.Kind^(Assigned|Defaulted), name)
-		}
-		return
+	if i := d.latest(Assigned|Defaulted, name); i >= 0 && reset == (d.events[i].Kind == Assigned) {
+		d.Append(d.events[i].Kind^(Assigned|Defaulted), name)
 	}
 }
 
@@ -189,6 +235,7 @@ func (d *Delta) Unread() string {
 // part. Only values that have been read back are known to stand.
 func (d *Delta) KeepOnlyReadBack() {
 	all := slices.Clone(d.events)
+	d.places = nil
 	d.events = slices.DeleteFunc(d.events, func(e Event) bool { return e.Kind != Assigned || slices.Contains(all, Event{Lent, e.Name}) })
 }
 
