@@ -11,4 +11,4 @@ Cases: `optional_word_write_runs_twice`, `dynamic_sql_variable_misread`, `option
 
 **Cost.** Such functions, `crosstab` and `query_to_xml` run on the primary.
 
-**Test.** `TestStatements` in `internal/effects`, and the scripts "write from a variable" and "optional local" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.
+**Test.** `TestStatements` in `internal/effects`, and the script "optional local" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

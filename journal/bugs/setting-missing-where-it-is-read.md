@@ -13,4 +13,4 @@ Cases: `for_update_policy_setting`, `domain_check_without_setting`, `computed_lo
 
 **Cost.** A checkout sets every custom setting that differs, at 0.4 to 2 µs each. The loss of throughput was not measured.
 
-**Test.** The scripts "policy for update", "domain of a parameter" and "domain changed on the server" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.
+**Test.** `TestStatements` in `internal/effects`, `TestSwitchingSettingsDoesNotAllocate` in `internal/relay`, and the scripts "domain of a parameter" and "domain changed on the server" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

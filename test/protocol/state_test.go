@@ -14,13 +14,9 @@ import (
 // A script's steps each name their client, as in a transcript. A step that starts with ? may say that a sequence's value was lost.
 // The clients a, b and c are alice and share her backends, r is a superuser, and SERVER goes around the proxy.
 var stateScripts = map[string]string{
-	"policy for update": `
-		a: Query create table jobs as select unnest('{a,b}'::text[]) tenant; alter table jobs enable row level security, force row level security
-		a: Query create policy reads on jobs for select using (true); create policy locks on jobs for update using (tenant = current_setting('app.tenant', true))
-		a: Query set app.tenant = a
-		a: Query select * from jobs for update`,
 	"domain changed on the server": `
-		a: Query create domain tenant as text; create table owned (owner tenant)
+		r: Query create domain tenant as text; create table owned (owner tenant); grant all on owned to alice
+		b: Query insert into owned values ('a')
 		a: Query set app.tenant = a
 		a: Query insert into owned values ('a')
 		SERVER: Query alter domain tenant add check (value = current_setting('app.tenant', true))
@@ -29,11 +25,6 @@ var stateScripts = map[string]string{
 		a: Query create domain amount as int check (value <= nullif(current_setting('app.most', true), '')::int)
 		a: Query set app.most = 5
 		a: Parse - (DOMAIN) select $1 is null | Bind - - 9 | Execute - | Sync`,
-	"write from a variable": `
-		a: Query create function put(command text) returns text language plpgsql as $$ begin execute command; declare command text := 'select 1'; begin end; return pg_typeof(1); exception when others then return 'failed'; end $$
-		a: Query select put('insert into t values (1)')
-		a: Query select put('insert into t values (2)')
-		a: Query select count(*) from t`,
 	"optional local": `
 		a: Query create function take(local bool) returns void language plpgsql as $$ begin execute format('set %s role clerk', case when local then 'local' end); end $$
 		a: Query select take(false)
@@ -55,8 +46,8 @@ var stateScripts = map[string]string{
 		b: Query select midnight(), txid_current() > 0`,
 	"function's row type": `
 		r: Query create schema other authorization alice
-		a: Query create table other.orders as select 5::numeric(9, 0) amount; create table orders as select 5.75 amount
-		a: Query create function amount() returns numeric language plpgsql as $$ declare o orders%rowtype; begin select * into o from orders; return o.amount; end $$
+		r: Query set role alice; create table other.orders as select 5::numeric(9, 0) amount; create table orders as select 5.75 amount
+		r: Query create function amount() returns numeric language plpgsql as $$ declare o orders%rowtype; begin select * into o from orders; return o.amount; end $$
 		a: Query set search_path = other, public
 		a: Query select amount(), txid_current() > 0
 		b: Query begin; insert into t values (1)
