@@ -50,13 +50,14 @@ type archiveKeeper struct {
 
 	mu        sync.Mutex
 	published cluster.Position
-	problem   string
+	problem   string // see fetchBacklog
+	dispute   string // see reportDisputes
 }
 
 func (k *archiveKeeper) fault() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.problem
+	return k.problem + "\n" + k.dispute
 }
 
 func (k *archiveKeeper) close() {
@@ -75,7 +76,7 @@ func (s *Server) tendArchive(status *cluster.Status, instance string, standby bo
 	k, seen := &s.archive, *status
 	k.mu.Lock()
 	if !standby && k.published.Epoch > 0 {
-		status.Archived, status.Warning = k.published, k.problem
+		status.Archived, status.Warning = k.published, cmp.Or(k.problem, k.dispute)
 	}
 	k.mu.Unlock()
 	if !k.work.TryLock() {
@@ -98,7 +99,7 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 		_, unread := fmt.Sscanf(string(text), "%X %X\n", &k.mark.Epoch, &k.mark.LSN)
 		k.known = unread == nil
 		k.mu.Lock()
-		k.published, k.problem = cluster.Position{}, ""
+		k.published, k.problem, k.dispute = cluster.Position{}, "", ""
 		k.mu.Unlock()
 	}
 	mark := k.mark

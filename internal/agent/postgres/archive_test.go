@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,6 +40,40 @@ func (n *node) awaitArchived(epoch uint64) {
 	})
 }
 
+func (n *node) awaitDispute(file string) {
+	n.t.Helper()
+	testkit.Eventually(n.t, "the refusal is reported", func() error {
+		status, err := n.Status(n.ctx)
+		if err == nil && (!strings.Contains(status.Warning, file) || !slices.Contains(n.Faults(), status.Warning)) {
+			err = fmt.Errorf("the warning is %q, and the faults are %q", status.Warning, n.Faults())
+		}
+		return err
+	})
+}
+
+func TestASegmentIsKeptForAsLongAsTheArchiveRefusesIt(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, archive := newArchiving(t, version, "test ! -e DIR/%f.unfit && cp %p DIR/%f")
+		a.promote(2)
+		a.awaitArchived(2)
+		name := a.text("select pg_walfile_name(pg_logical_emit_message(false, '', ''))")
+		unfit := filepath.Join(archive, name+".unfit")
+		testkit.Must(t, os.WriteFile(unfit, nil, 0o644))
+		a.exec("select pg_switch_wal()", "select pg_logical_emit_message(true, '', '')")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+		a.promote(3)
+		a.awaitDispute(name)
+		status, err := a.Status(a.ctx)
+		testkit.Must(t, err)
+		a.want("right(pg_walfile_name('"+status.Archived.LSN.String()+"'::pg_lsn + 1), 16)", name[8:])
+
+		testkit.Must(t, os.Remove(unfit))
+		a.awaitArchived(3)
+		_, err = os.Stat(filepath.Join(archive, name))
+		testkit.Must(t, err)
+	})
+}
+
 func TestSkippedEpochsAreArchivedAlsoWhereAnAbandonedOneHasLeftFiles(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a, archive := newArchiving(t, version, "test ! -f DIR/%f && cp %p DIR/%f")
@@ -48,6 +83,9 @@ func TestSkippedEpochsAreArchivedAlsoWhereAnAbandonedOneHasLeftFiles(t *testing.
 		abandoned := []byte("1\t0/1\tanother server's\n")
 		testkit.Must(t, os.WriteFile(filepath.Join(archive, "00000003.history"), abandoned, 0o644))
 		a.promote(5)
+		a.awaitDispute("00000003.history")
+		a.awaitArchived(2)
+		testkit.Must(t, a.Write(a.DataPath("pg_wal/archive_status/00000003.history.done"), nil))
 		a.awaitArchived(5)
 		if histories, _ := filepath.Glob(archive + "/*.history"); len(histories) != 4 {
 			t.Errorf("the archive has %v, want those of epochs 2 to 5", histories)
