@@ -22,6 +22,8 @@ const (
 	oneNode    = "\n[[node]]\nname = 'db1'\nsql = '127.0.0.1:1'\nagent = '127.0.0.1:2'\n"
 )
 
+const byteOrderMark = "\uFEFF"
+
 // load writes the configuration and the named files into a new folder.
 func load(t *testing.T, text string, others ...string) (*File, error) {
 	t.Helper()
@@ -120,6 +122,26 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 		if l := f.Proxy.Limits; f.Secret != testSecret || l.Message.Bytes != 1<<20 || l.QueueTimeout.Duration != 1500*time.Millisecond {
 			t.Errorf("%q was read as %v", saved, f.Entries())
 		}
+	}
+}
+
+func TestASecretInUTF16IsReadRightlyOrRefused(t *testing.T) {
+	const text = "secret = 'file:secret'" + oneNode
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		marked, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(testSecret + "\r\n")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if f := mustLoad(t, text, "secret", marked); f.Secret != testSecret {
+			t.Errorf("%q was read as %q", marked, f.Secret.Reveal())
+		}
+		if _, err := load(t, text, "secret", marked[2:]); err == nil || !strings.Contains(err.Error(), "not in UTF-8") {
+			t.Errorf("%q gave %v", marked[2:], err)
+		}
+	}
+	const random = "\x93\x00\xc1" + testSecret
+	if f := mustLoad(t, text, "secret", random); f.Secret != random {
+		t.Errorf("%q was read as %q", random, f.Secret.Reveal())
 	}
 }
 

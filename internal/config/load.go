@@ -20,8 +20,6 @@ const DefaultPath = "/etc/holdfast/holdfast.toml"
 // These two are kept apart in File.unread, since a host may have either.
 const keySecret, keyCredential = "secret", "proxy.credential"
 
-const byteOrderMark = "\uFEFF"
-
 // Load reads and checks a file. Secrets are resolved, and relative paths are
 // taken from the file's folder. An error lists every problem, one a line, and
 // quotes no secret.
@@ -63,9 +61,14 @@ func read(path string) (*File, *source, error) {
 	return f, src, nil
 }
 
-func decode(path string, raw []byte) (*File, *source, error) {
-	// Windows editors write a byte order mark, and some write UTF-16.
+// obeyByteOrderMark is for Windows editors, which write one, and some of which write UTF-16.
+func obeyByteOrderMark(raw []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
+	return text, err
+}
+
+func decode(path string, raw []byte) (*File, *source, error) {
+	text, err := obeyByteOrderMark(raw)
 	if err != nil || !utf8.Valid(text) {
 		return nil, nil, fmt.Errorf("%s: the file is not in UTF-8; save it in that encoding", path)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 )
@@ -33,11 +34,16 @@ func (s Secret) MarshalJSON() ([]byte, error) { return []byte(`"` + hidden + `"`
 // resolve replaces a reference by the value that it refers to.
 func (s *Secret) resolve(dir string) error {
 	if path, ok := strings.CutPrefix(string(*s), "file:"); ok {
-		text, err := os.ReadFile(within(dir, path))
+		raw, err := os.ReadFile(within(dir, path))
 		if err != nil {
 			return err
 		}
-		if *s = Secret(strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark))); *s == "" {
+		// Random bytes make a good secret. Text with zeros in it is UTF-16 that does not say so.
+		text, err := obeyByteOrderMark(raw)
+		if err != nil || utf8.Valid(text) && bytes.ContainsRune(text, 0) {
+			return fmt.Errorf("the file %s is not in UTF-8; save it in that encoding", path)
+		}
+		if *s = Secret(bytes.TrimSpace(text)); *s == "" {
 			return fmt.Errorf("the file %s is empty", path)
 		}
 	} else if name, ok := strings.CutPrefix(string(*s), "env:"); ok {
