@@ -140,6 +140,17 @@ func TestANewPrimaryConfirmsNothingToAPublisherBeforeItsBarrier(t *testing.T) {
 	})
 }
 
+func TestAStandbysTimeoutDoesNotBindAPrimarysSubscriptions(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		const timeout = "current_setting('wal_receiver_timeout')"
+		a := newNode(t, version, "a", func(o *engine.Options) { o.Settings["wal_receiver_timeout"] = "5min" })
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.want(timeout, "10s")
+		a.promote(2)
+		a.await(timeout + " = '5min'")
+	})
+}
+
 func TestAServerWithoutTheContribModulesDoesNotStart(t *testing.T) {
 	t.Parallel()
 	// Debian's programs find their other files from where they are.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,9 +14,12 @@ import (
 )
 
 const (
-	// sharedFile has the primary's overrides as this node last had them, so that it can tell a change there from one of its own.
+	// sharedFile has the primary's overrides as this node last heard them, whatever becomes of its data.
 	sharedFile = "shared.conf"
-	// editionLine heads that file, unless an older agent wrote it.
+	// baseFile has those that postgresql.auto.conf has been given, so that a change of the primary's can be told
+	// from one of this node's. It lies beside that file, so that a disk that comes back old has the one that fits.
+	baseFile = "holdfast.shared"
+	// editionLine heads both, unless an older agent wrote the file.
 	editionLine = "# epoch %d, serial %d\n"
 )
 
@@ -25,21 +29,52 @@ type edition struct {
 	text          []byte
 }
 
-// readShared fails on a node that has never heard from a primary.
-func (s *Server) readShared() (e edition, err error) {
-	e.text, err = os.ReadFile(s.serverPath(sharedFile))
+func (e edition) compare(other edition) int {
+	return cmp.Or(cmp.Compare(e.epoch, other.epoch), cmp.Compare(e.serial, other.serial))
+}
+
+func readEdition(path string) (e edition, err error) {
+	e.text, err = os.ReadFile(path)
 	if _, err := fmt.Sscanf(string(e.text), editionLine, &e.epoch, &e.serial); err == nil {
 		_, e.text, _ = bytes.Cut(e.text, []byte("\n"))
 	}
 	return e, err
 }
 
-func (s *Server) noteShared(e edition) error {
+func (s *Server) writeEdition(path string, e edition) error {
 	text := append(fmt.Appendf(nil, editionLine, e.epoch, e.serial), e.text...)
-	if old, err := os.ReadFile(s.serverPath(sharedFile)); err == nil && bytes.Equal(old, text) {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
 		return nil
 	}
-	return s.tools.write(s.serverPath(sharedFile), text)
+	return s.tools.write(path, text)
+}
+
+// readShared fails on a node that has never heard from a primary.
+func (s *Server) readShared() (edition, error) { return readEdition(s.serverPath(sharedFile)) }
+
+// readBase takes a data directory without the file to have none of the values that this node has heard of.
+func (s *Server) readBase() edition {
+	if base, err := readEdition(s.dataPath(baseFile)); err == nil {
+		return base
+	}
+	heard, _ := s.readShared() // a new node has none
+	unknown := parseOverrides(heard.text)
+	for name := range unknown {
+		unknown[name] = "?"
+	}
+	return edition{text: unknown.text()}
+}
+
+// noteShared follows the changes. Those that were refused stay out of the base, and so are tried again.
+func (s *Server) noteShared(e edition, refused []string) error {
+	before, base := parseOverrides(s.readBase().text), parseOverrides(e.text)
+	for _, name := range refused {
+		base.apply(overrides{name: before[name]})
+	}
+	if err := s.writeEdition(s.serverPath(sharedFile), e); err != nil {
+		return err
+	}
+	return s.writeEdition(s.dataPath(baseFile), edition{e.epoch, e.serial, base.text()})
 }
 
 func (s *Server) primaryEpoch() uint64 {
@@ -73,21 +108,20 @@ func (e edition) changesSince(before edition, p *profile) overrides {
 	return changes
 }
 
-func (s *Server) copyOverrides(e edition, p *profile) error {
+func (s *Server) copyOverrides(e edition, p *profile) (refused []string, err error) {
 	s.sharing.obeying.Lock()
 	defer s.sharing.obeying.Unlock()
 	s.mu.Lock()
 	promoted, following := s.epoch != 0, s.following
 	s.mu.Unlock()
 	if promoted {
-		return errors.New("the server is being promoted")
+		return nil, errors.New("the server is being promoted")
 	}
 	e.epoch = cmp.Or(e.epoch, following) // an older agent names none
-	before, _ := s.readShared()          // a new node has none
-	if err := s.alterSystem(e.changesSince(before, p)); err != nil {
-		return err
+	if refused, err = s.alterSystem(e.changesSince(s.readBase(), p)); err != nil {
+		return nil, err
 	}
-	return s.noteShared(e)
+	return refused, s.noteShared(e, refused)
 }
 
 // Overrides implements engine.Heir.
@@ -99,35 +133,55 @@ func (s *Server) Overrides() cluster.Overrides {
 // Inherit implements engine.Heir.
 func (s *Server) Inherit(o cluster.Overrides) { s.sharing.inherited = o }
 
-// catchUpOverrides makes the changes that reached another voter and not this one.
-func (s *Server) catchUpOverrides(p *profile) error {
-	newest := s.sharing.inherited
-	if newest.Compare(s.Overrides()) <= 0 {
-		return nil
-	}
-	text, err := base64.StdEncoding.DecodeString(newest.Text)
-	if err != nil {
-		return err
-	}
+// catchUpOverrides is copyOverrides for a server that may not answer. It takes
+// the edition that this node last heard instead, unless the offered one is newer.
+func (s *Server) catchUpOverrides(offered edition, p *profile) error {
 	s.sharing.obeying.Lock()
 	defer s.sharing.obeying.Unlock()
-	before, _ := s.readShared() // a new node has none
-	e := edition{newest.Epoch, newest.Serial, text}
-	if err := s.storeOverrides(e.changesSince(before, p)); err != nil {
+	e, err := s.readShared()
+	if offered.compare(e) > 0 {
+		e = offered
+	} else if err != nil {
+		return nil //nolint:nilerr // a new node has none
+	}
+	base := s.readBase()
+	if e.compare(base) < 0 {
+		return nil // it is the agent's directory that has come back old
+	}
+	var refused []string
+	changes, stored := e.changesSince(base, p), s.readOverrides()
+	for name, value := range changes {
+		if value == "" || value == stored[name] {
+			continue
+		}
+		// A value that ALTER SYSTEM would refuse keeps a server from starting.
+		if err := s.tools.checkValues(map[string]string{name: plain(value)}); err != nil {
+			s.opts.Log.Warn(refusedSetting, "setting", name, "error", err)
+			refused = append(refused, name)
+			delete(changes, name)
+		}
+	}
+	if err := s.storeOverrides(changes); err != nil {
 		return err
 	}
-	return s.noteShared(e)
+	return s.noteShared(e, refused)
+}
+
+// updateOverrides comes before a start, which may fail for just what the primary has since taken back.
+func (s *Server) updateOverrides() {
+	var b bulletin
+	var err error
+	if beat := s.opts.Leader(); beat != nil && beat.Bulletin != nil {
+		err = json.Unmarshal(beat.Bulletin.Body, &b)
+	}
+	if err := errors.Join(err, s.catchUpOverrides(b.edition(), &profile{})); err != nil {
+		s.opts.Log.Warn("the server starts without the primary's last ALTER SYSTEM", "error", err)
+	}
 }
 
 // storeOverrides is alterSystem for a server that may not answer.
 func (s *Server) storeOverrides(changes overrides) error {
-	return s.editOverrides(func(o overrides) {
-		for name, value := range changes {
-			if o[name] = value; value == "" {
-				delete(o, name)
-			}
-		}
-	})
+	return s.editOverrides(func(o overrides) { o.apply(changes) })
 }
 
 // takeOverSettings comes before a promotion, after which sessions must have the settings that they had.
@@ -136,10 +190,15 @@ func (s *Server) takeOverSettings() {
 	s.sharing.mu.Lock()
 	p := cmp.Or(s.sharing.profile, &profile{})
 	s.sharing.mu.Unlock()
-	if err := s.catchUpOverrides(p); err != nil {
+	newest := s.sharing.inherited
+	text, err := base64.StdEncoding.DecodeString(newest.Text)
+	if err == nil {
+		err = s.catchUpOverrides(edition{newest.Epoch, newest.Serial, text}, p)
+	}
+	if err != nil {
 		s.opts.Log.Error("cannot take over the old primary's last ALTER SYSTEM", "error", err)
 	}
-	e, err := s.readShared()
+	e, err := readEdition(s.dataPath(baseFile))
 	if err != nil {
 		return
 	}

@@ -19,12 +19,26 @@ const autoConf = "postgresql.auto.conf"
 // overrides is what ALTER SYSTEM has stored: by the lower-case name, the value as the file quotes it.
 type overrides map[string]string
 
+// storedName matches all that ALTER SYSTEM writes, which is more than the server reads back: see settingName.
+var storedName = regexp.MustCompile(`^[\w.$[:^ascii:]]+$`)
+
+// foldName lowers only the letters of ASCII, as the server does.
+func foldName(name string) string {
+	folded := []byte(name)
+	for i, c := range folded {
+		if 'A' <= c && c <= 'Z' {
+			folded[i] += 'a' - 'A'
+		}
+	}
+	return string(folded)
+}
+
 func parseOverrides(text []byte) overrides {
 	o := overrides{}
 	for line := range strings.Lines(string(text)) {
 		line = strings.TrimSpace(line)
-		if end := strings.IndexAny(line, "= \t"); end > 0 && settingName.MatchString(line[:end]) {
-			o[strings.ToLower(line[:end])] = strings.TrimLeft(line[end:], "= \t")
+		if end := strings.IndexAny(line, "= \t"); end > 0 && storedName.MatchString(line[:end]) {
+			o[foldName(line[:end])] = strings.TrimLeft(line[end:], "= \t")
 		}
 	}
 	return o
@@ -37,16 +51,28 @@ func (o overrides) text() (text []byte) {
 	return text
 }
 
+// apply resets the settings that have no value.
+func (o overrides) apply(changes overrides) {
+	for name, value := range changes {
+		if o[name] = value; value == "" {
+			delete(o, name)
+		}
+	}
+}
+
 // number is zero for a setting that is missing.
 func (o overrides) number(name string) uint64 {
 	n, _ := strconv.ParseUint(strings.Trim(o[name], "'"), 10, 64)
 	return n
 }
 
-// reserved names those that the user may not set.
+// outranked is what agent.settings may have but ALTER SYSTEM may not, since that would outrank the agent's own files: see hba and role.
+var outranked = []string{"ssl_ca_file", "wal_receiver_status_interval", "wal_receiver_timeout"}
+
+// reserved names those that the user may not set. With a name that it cannot read, the server would neither reload nor start.
 func (o overrides) reserved() (names []string) {
 	for name, value := range o {
-		if isReserved(name) || isMinimal(name, strings.Trim(value, "'")) || name == "ssl_ca_file" /* see hba */ {
+		if isReserved(name) || isMinimal(name, strings.Trim(value, "'")) || slices.Contains(outranked, name) || !settingName.MatchString(name) {
 			names = append(names, name)
 		}
 	}
@@ -105,14 +131,17 @@ func (s *Server) recordSizes(running map[string]uint64) error {
 			changes[name] = quote(strconv.FormatUint(size, 10))
 		}
 	}
-	return s.alterSystem(changes)
+	_, err := s.alterSystem(changes)
+	return err
 }
 
-// databaseObjects are the settings whose values ALTER SYSTEM looks for in its session's database, which the agent's may lack.
-var databaseObjects = []string{"default_text_search_config", "default_table_access_method"}
+// databaseObjects are the settings whose values ALTER SYSTEM looks for in the catalog. The agent's database may lack them, or replay be short of them.
+var databaseObjects = []string{"default_text_search_config", "default_table_access_method", "default_tablespace", "temp_tablespaces"}
+
+const refusedSetting = "this server refuses a setting that the primary has"
 
 // alterSystem resets the settings that have no value. One that this server refuses is left as it is.
-func (s *Server) alterSystem(changes overrides) error {
+func (s *Server) alterSystem(changes overrides) (refused []string, err error) {
 	conn := session{config: s.admin}
 	defer conn.close()
 	stored := s.readOverrides()
@@ -122,7 +151,7 @@ func (s *Server) alterSystem(changes overrides) error {
 		}
 		if value != "" && slices.Contains(databaseObjects, name) {
 			if err := s.editOverrides(func(o overrides) { o[name] = value }); err != nil {
-				return err
+				return nil, err
 			}
 			continue
 		}
@@ -137,13 +166,15 @@ func (s *Server) alterSystem(changes overrides) error {
 			err = conn.exec(ctx, "alter system set "+identifier(name)+" to "+action)
 		}
 		cancel()
-		if _, refused := errors.AsType[*pgconn.PgError](err); refused && conn.conn != nil {
-			s.opts.Log.Warn("this server refuses a setting that the primary has", "setting", name, "error", err)
+		if _, answered := errors.AsType[*pgconn.PgError](err); answered && conn.conn != nil {
+			s.opts.Log.Warn(refusedSetting, "setting", name, "error", err)
+			refused = append(refused, name)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	slices.Sort(refused)
+	return refused, nil
 }
 
 func identifier(setting string) string { return `"` + strings.ReplaceAll(setting, ".", `"."`) + `"` }
@@ -156,7 +187,7 @@ var (
 
 // arguments turns a value of the file back into what ALTER SYSTEM was given.
 func arguments(name, value string) string {
-	value = unquote(value, "'", `\\`, `\`)
+	value = plain(value)
 	elements := listElement.FindAllString(value, -1)
 	if !quotedList.MatchString(name) || elements == nil {
 		return literal(value)
@@ -166,6 +197,9 @@ func arguments(name, value string) string {
 	}
 	return strings.Join(elements, ", ")
 }
+
+// plain undoes the file's quoting of a value.
+func plain(value string) string { return unquote(value, "'", `\\`, `\`) }
 
 // unquote takes pairs of further escapes and their meanings.
 func unquote(text, mark string, escapes ...string) string {

@@ -31,7 +31,7 @@ select array(select lower(name) from pg_settings
               where (category like 'Client Connection Defaults%' or category like 'Version and Platform Compatibility%')
                 and context in ('user', 'superuser')
                 and name !~ '^(transaction_(isolation|read_only|deferrable)$|vacuum_|dynamic_library_path$|extension_control_path$|client_encoding$)'),
-       array(select distinct lower(name) from pg_file_settings where name like '%.%')`
+       array(select distinct lower(name collate "C") from pg_file_settings where name like '%.%')`
 
 // isCustom leaves out the modules that only watch or archive.
 func isCustom(name string) bool {
@@ -105,7 +105,7 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 	}
 	values := map[string]string{}
 	for _, row := range all[0].Rows {
-		values[strings.ToLower(string(row[0]))] = string(row[1])
+		values[foldName(string(row[0]))] = string(row[1])
 	}
 	for _, name := range p.custom {
 		const undefinedObject = "42704"

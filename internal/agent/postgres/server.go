@@ -76,7 +76,7 @@ func New(opts engine.Options) (*Server, error) {
 	}
 	settings := map[string]string{}
 	for name, value := range opts.Settings {
-		settings[strings.ToLower(name)] = value
+		settings[foldName(name)] = value
 	}
 	opts.Settings = settings
 	tools, err := findTools(opts)

@@ -40,9 +40,11 @@ var fixed = map[string]string{
 	// One failed connect costs a failover this long.
 	"wal_retrieve_retry_interval": "100ms",
 	// A silent standby's sender has let go of its slot before that standby gives up and needs it again.
-	"wal_sender_timeout":   "5s",
-	"wal_receiver_timeout": "10s",
+	"wal_sender_timeout": "5s",
 }
+
+// receiverTimeout is for standbys only. A primary's subscriptions would obey it too, and a busy publisher is silent for longer.
+const receiverTimeout = "10s"
 
 // managed is what the agent changes while the server runs, or derives from the node's addresses.
 var managed = []string{
@@ -63,10 +65,11 @@ var sizes = map[string]string{
 // spareConnections is for the agent, the proxies' services and operators.
 const spareConnections = 50
 
-var settingName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]*(\.[a-zA-Z_][a-zA-Z0-9_]*)*$`)
+// settingName matches what a settings file can name.
+var settingName = regexp.MustCompile(`^[a-zA-Z_[:^ascii:]][\w[:^ascii:]]*(\.[a-zA-Z_[:^ascii:]][\w[:^ascii:]]*)?$`)
 
 func isReserved(name string) bool {
-	name = strings.ToLower(name)
+	name = foldName(name)
 	_, isFixed := fixed[name]
 	return isFixed || slices.Contains(managed, name) || strings.HasPrefix(name, "recovery_target") || strings.HasPrefix(name, "include")
 }
@@ -178,6 +181,7 @@ func (s *Server) configure(ctx context.Context, r role) error {
 			return err
 		}
 	}
+	s.updateOverrides()
 	if err := errors.Join(s.dropReservedOverrides(), s.dropLowSizes(starting)); err != nil {
 		return err
 	}
@@ -240,6 +244,9 @@ func standbyName(node string, epoch uint64) string { return fmt.Sprintf("%s@%d",
 
 func (r role) text() string {
 	settings := map[string]string{"primary_conninfo": r.conninfo, "primary_slot_name": r.slot, "synchronous_standby_names": r.standbyNames()}
+	if r.quorum == nil {
+		settings["wal_receiver_timeout"] = receiverTimeout
+	}
 	if r.hushed {
 		settings["wal_receiver_status_interval"] = "0"
 	}

@@ -45,6 +45,8 @@ type bulletin struct {
 	Archives      bool
 }
 
+func (b bulletin) edition() edition { return edition{b.Epoch, b.Serial, b.Overrides} }
+
 // settingsKeeper is the state of the work on settings that Status starts.
 type settingsKeeper struct {
 	reloadedAt atomic.Pointer[time.Time] // by the agent
@@ -70,6 +72,7 @@ type settingsKeeper struct {
 	offered *cluster.Bulletin // to a standby
 	knows   string            // the last of those that it has acted on
 	leader  bulletin          // what that one said
+	refused []string          // the settings in it that this server would not store
 }
 
 func hasCode(err error, code string) bool {
@@ -158,13 +161,13 @@ func (s *Server) tendSettings(status *cluster.Status, instance string, standby b
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if instance != k.instance {
-		k.profile, k.digest = nil, ""
+		k.profile, k.digest, k.knows = nil, "", "" // the data may be other data
 	}
 	if instance != k.instance || !loaded.Equal(k.loaded) {
 		s.noteReload()
 	}
 	if standby != k.standby {
-		k.own, k.offered, k.knows, k.leader = nil, nil, "", bulletin{}
+		k.own, k.offered, k.knows, k.leader, k.refused = nil, nil, "", bulletin{}, nil
 	}
 	k.stale = k.stale || standby != k.standby
 	k.instance, k.standby, k.loaded = instance, standby, loaded
@@ -178,8 +181,18 @@ func (s *Server) tendSettings(status *cluster.Status, instance string, standby b
 	if standby {
 		drift := k.drift()
 		status.Settings = cluster.Settings{Digest: cmp.Or(k.digest, "unknown"), Knows: k.knows, Differ: drift != ""}
-		status.Warning = cmp.Or(drift, k.archiveDrift(), status.Warning)
+		status.Warning = cmp.Or(k.refusal(), drift, k.archiveDrift(), status.Warning)
+		if len(k.refused) > 0 { // so it counts towards no quorum for ALTER SYSTEM, and others are promoted first
+			status.Settings.Knows, status.Settings.Differ = "", true
+		}
 	}
+}
+
+func (k *settingsKeeper) refusal() string {
+	if len(k.refused) == 0 {
+		return ""
+	}
+	return "it refuses what ALTER SYSTEM has set on the primary: " + strings.Join(k.refused, ", ")
 }
 
 func (k *settingsKeeper) drift() string {
@@ -201,7 +214,7 @@ func (s *Server) Faults() []string {
 	k := &s.sharing
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return strings.FieldsFunc(k.drift()+"\n"+k.archiveDrift()+"\n"+s.archive.fault(), func(r rune) bool { return r == '\n' })
+	return strings.FieldsFunc(k.refusal()+"\n"+k.drift()+"\n"+k.archiveDrift()+"\n"+s.archive.fault(), func(r rune) bool { return r == '\n' })
 }
 
 // startSharing works beside Status, since that takes logins and writes. The caller holds the lock.
@@ -270,7 +283,7 @@ func (s *Server) publish(p *profile) error {
 	k.own = &cluster.Bulletin{ID: digest(map[string]string{"": string(body)}), Body: body}
 	k.mu.Unlock()
 	s.opts.Changed()
-	return errors.Join(s.noteShared(now), s.recordSizes(p.sizes))
+	return errors.Join(s.noteShared(now, nil), s.recordSizes(p.sizes))
 }
 
 // obey makes the primary's changes here. What was set on this standby alone stays, until the primary changes that setting.
@@ -279,7 +292,8 @@ func (s *Server) obey(offered *cluster.Bulletin, p *profile) error {
 	if err := json.Unmarshal(offered.Body, &b); err != nil {
 		return err
 	}
-	if err := s.copyOverrides(edition{b.Epoch, b.Serial, b.Overrides}, p); err != nil {
+	refused, err := s.copyOverrides(b.edition(), p)
+	if err != nil {
 		return err
 	}
 	k := &s.sharing
@@ -291,7 +305,7 @@ func (s *Server) obey(offered *cluster.Bulletin, p *profile) error {
 		k.offered = nil
 	}
 	if k.standby {
-		k.knows, k.leader = offered.ID, b
+		k.knows, k.leader, k.refused = offered.ID, b, refused
 	}
 	if reloaded {
 		defer k.reloadedAt.Store(nil) // this one is meant to change something
