@@ -30,9 +30,8 @@ An old mark only has more offered again, so it is not synced. A server that was 
 The mark is some 50 ms old, and a primary that is cut off goes on archiving. So the successor can offer a file twice, and a careful command
 refuses it for ever. The same goes for the history file and the `.partial` segment of an abandoned epoch, where even pgBackRest refuses, since the content differs.
 
-An exit status does not tell "already there" from "disk full", and the agent cannot look into the archive. The evidence that it uses: the file is of an earlier timeline, and it
-was refused in four rounds of the archiver's three tries, the last three each after another file had been taken, with no failure of a current file between. On an idle server the agent switches segments to get
-that other file. A test has one file fail eight times beside successes, and it is still archived. An archive that fails on one file alone, ten times, would be misjudged; the log names each such file.
+An exit status does not tell "already there" from "disk full", and the agent cannot look into the archive. It first took a file that was refused in four rounds, while others were taken, to be there.
+That [left a hole](bugs/archive-refusal-taken-as-success.md) in a nearly full archive. Now the file is set aside, kept and reported.
 
 Two more causes were found by reading, and removed. The history files that the agent wrote for followers had other bytes than the server's. And the agent killed the
 archive command with its server, at every switchover too, which can leave half a file that `test ! -f` then protects. The command now gets 3 s. A power loss can still do that.
