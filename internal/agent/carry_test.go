@@ -34,6 +34,13 @@ func TestAnAcknowledgedAlterSystemSurvivesACrash(t *testing.T) {
 			}
 		}
 
+		for _, name := range []string{"app.rate$eur", "app.rate.eur"} {
+			_, err := client.Exec(r.ctx(), "alter system set "+name+" = 5")
+			if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != "42602" {
+				t.Fatalf("%s, which no settings file can hold, got %v", name, err)
+			}
+		}
+
 		epoch, primary := r.epoch(), r.PrimaryNode(t)
 		_, err := client.Exec(r.ctx(), "alter system set work_mem = '33MB'")
 		r.powerOff(primary.Name)

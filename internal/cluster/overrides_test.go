@@ -27,3 +27,15 @@ func TestTheWinnerGetsOverridesThatOnlyAQuorumHad(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppedServerHearsThePrimary(t *testing.T) {
+	w, _, standbys := calm(t, 3)
+	h := standbys[0]
+	h.killServer()
+	if !w.runUntil(5000*ms, func() bool { return !h.node.Snapshot().Runs }) {
+		t.Fatal("its end was not noticed")
+	}
+	if h.node.Snapshot().Leader == nil {
+		t.Error("it would start without the primary's bulletin")
+	}
+}

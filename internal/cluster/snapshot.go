@@ -22,7 +22,7 @@ type Snapshot struct {
 	Opening uint64
 	// Follows is the last epoch that opened before Record.Epoch, if this process opened that one. Otherwise it is zero.
 	Follows uint64
-	// Leader is the latest heartbeat of the primary that the server follows, once its epoch has opened.
+	// Leader is the latest heartbeat of the primary that the server follows, or will once it runs. That epoch has opened.
 	Leader *Heartbeat
 
 	// The rest is set only on the primary of Record.Epoch.
@@ -46,7 +46,7 @@ func (n *Node) Snapshot() Snapshot {
 		s.Follows = n.reign.follows
 	}
 	if !n.isOpen() {
-		if beat := n.upstream(); beat != nil && beat.Open && n.server.following == n.promised {
+		if beat := n.upstream(); beat != nil && beat.Open && (n.server.following == n.promised || !s.Runs) {
 			s.Leader = beat
 		}
 		if n.reign != nil && n.reign.history != nil {

@@ -51,6 +51,8 @@ const (
 	Subscribes
 	// AltersSystem is ALTER SYSTEM, which the agents must pass on. Nothing is replaced for it.
 	AltersSystem
+	// SpoilsSettings is one with a name that the server writes to its file, and then cannot parse.
+	SpoilsSettings
 
 	// A stored tree needs ObjectUse if it has both of these. See selectsScans.
 	tableCounters

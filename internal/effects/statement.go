@@ -238,6 +238,9 @@ func (w *walker) maintenance(tree *pg.Node) bool {
 	case *pg.Node_AlterSystemStmt:
 		w.Flags |= outside | commits
 		w.need(AltersSystem)
+		if set := n.AlterSystemStmt.Setstmt; len(set.Args) > 0 && (strings.Contains(set.Name, "$") || strings.Count(set.Name, ".") > 1) {
+			w.need(SpoilsSettings)
+		}
 	case *pg.Node_CreateSubscriptionStmt, *pg.Node_AlterSubscriptionStmt:
 		if w.Flags |= outside | commits; w.top != nil {
 			w.top.Needs |= Subscribes

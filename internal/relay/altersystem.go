@@ -6,6 +6,9 @@ package relay
 var errNotCarried = explained(newError(codeOutcomeUnknown, "ALTER SYSTEM is not known to have reached the standbys"),
 	"It has run on the primary, but a failover may undo it, or may have.", "Run it again.")
 
+var errSpoilsSettings = explained(newError("42602", "ALTER SYSTEM cannot store a setting whose name has a dollar sign or more than one dot"),
+	"The statement did not run. The server could not read its settings file any more.", "Choose another name, or use ALTER DATABASE ... SET.")
+
 // carriedSettings reports whether the transaction may be acknowledged, and else parks the session.
 func (s *Session) carriedSettings() bool {
 	r, w := s.r, s.w

@@ -69,6 +69,10 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		return true
 	}
 	needs, hidden, flags := s.needsOf(stmts)
+	if needs&effects.SpoilsSettings != 0 {
+		s.refuse(errSpoilsSettings)
+		return false
+	}
 	if (needs|hidden)&effects.AltersSystem != 0 {
 		s.w.alteredIn = s.backend.id.Epoch
 	}

@@ -179,6 +179,33 @@ func (s *Server) updateOverrides() {
 	}
 }
 
+// ownOverrides is a node's autoConf and baseFile, since every way of rebuilding copies the source's.
+type ownOverrides struct {
+	Own  []byte
+	Base []byte `json:",omitempty"`
+}
+
+func (s *Server) saveOverrides() (o ownOverrides) {
+	o.Own, _ = os.ReadFile(s.dataPath(autoConf))  // it need not exist
+	o.Base, _ = os.ReadFile(s.dataPath(baseFile)) // likewise
+	return o
+}
+
+// restoreOverrides takes, for a node that had none, the source's as an old edition of the primary's. So what the primary lacks is reset.
+func (s *Server) restoreOverrides(o ownOverrides) error {
+	if o.Own == nil {
+		o.Own = s.readOverrides().shared().text()
+		o.Base = append(fmt.Appendf(nil, editionLine, 0, 0), o.Own...)
+	}
+	if err := s.tools.write(s.dataPath(autoConf), o.Own); err != nil {
+		return err
+	}
+	if o.Base == nil {
+		return removeIfExists(s.dataPath(baseFile))
+	}
+	return s.tools.write(s.dataPath(baseFile), o.Base)
+}
+
 // storeOverrides is alterSystem for a server that may not answer.
 func (s *Server) storeOverrides(changes overrides) error {
 	return s.editOverrides(func(o overrides) { o.apply(changes) })

@@ -84,6 +84,21 @@ func TestAStandbyStartsWithThePrimarysOverrides(t *testing.T) {
 	})
 }
 
+func TestACopyTakesNoOverridesOfItsSourcesOwn(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b, c, up := newTrio(t, version)
+		beat := listen(b, c)
+		a.exec("alter system set work_mem = '7MB'")
+		beat.tell(a, b)
+		b.exec("alter system set cluster_name = reports", "alter system set lock_timeout = '77s'", "alter system set work_mem = '8MB'")
+		b.await("exists (select from pg_stat_wal_receiver where status = 'streaming')")
+		testkit.Must(t, errors.Join(c.Quit(c.ctx), os.RemoveAll(c.opts.DataDir), os.Mkdir(c.opts.DataDir, 0o700)))
+		up.SQLAddr = b.opts.Listen // as if it had been chosen
+		testkit.Must(t, c.Rebuild(c.ctx, up))
+		c.want(settingsNamed("cluster_name,lock_timeout,work_mem"), "c 0 7MB")
+	})
+}
+
 func TestAStandbyThatRefusesAnOverrideDoesNotSayThatItHasIt(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a, b, _, _ := newTrio(t, version)

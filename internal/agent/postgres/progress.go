@@ -25,8 +25,7 @@ const (
 // progress is the content of the file at unfinishedPath, from which an interrupted rebuild goes on.
 type progress struct {
 	Stage stage
-	// Own is this server's ALTER SYSTEM, since every way of rebuilding copies the source's file.
-	Own []byte
+	ownOverrides
 
 	// Promoted marks a disowned database that has all that it had as a standby.
 	Promoted bool `json:",omitempty"`
@@ -50,8 +49,7 @@ func (s *Server) unfinishedPath() string { return s.serverPath("unfinished") }
 
 func (s *Server) readProgress() (p progress) {
 	if text, err := os.ReadFile(s.unfinishedPath()); err != nil || json.Unmarshal(text, &p) != nil {
-		own, _ := os.ReadFile(s.dataPath(autoConf)) // it need not exist
-		return progress{Own: own}
+		return progress{ownOverrides: s.saveOverrides()}
 	}
 	return p
 }

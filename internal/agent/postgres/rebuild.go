@@ -26,7 +26,7 @@ const (
 
 // Rebuild implements engine.Engine. It takes the cheapest way that is right for what
 // the data directory holds, and notes each stage, so that the next call can go on from there.
-func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
+func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) (err error) {
 	began, resumed := time.Now(), exists(s.unfinishedPath())
 	p, err := s.takeStock(ctx, upstream.History)
 	if err != nil {
@@ -49,6 +49,7 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 	m := &mender{Server: s, src: src, resumed: resumed}
 	// A failure is the data's fault only if the source is still there.
 	hopeless := func(err error) bool { return err != nil && !errors.Is(err, errNotStarted) && src.ask(ctx) == nil }
+	defer func() { s.noteSource(src, hopeless(err)) }()
 	switch {
 	case hasLog:
 		for attempt := 1; ; attempt++ {
@@ -86,7 +87,7 @@ func (s *Server) takeStock(ctx context.Context, history cluster.History) (progre
 	}
 	switch {
 	case resumed && p.Placed != s.placed(), s.checkStamps() != nil:
-		return progress{Own: p.Own}, nil
+		return progress{ownOverrides: p.ownOverrides}, nil
 	case p.Stage == patching, !resumed && exists(s.dataPath(formatFile)):
 		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {
 			p.Start = checkpoint{}
@@ -103,7 +104,7 @@ func (m *mender) report(what string, began time.Time) {
 
 // copyData makes the data directory a base backup of the source, and finishes the rebuild.
 func (m *mender) copyData(ctx context.Context, before progress) error {
-	began, p := time.Now(), progress{Own: before.Own}
+	began, p := time.Now(), progress{ownOverrides: before.ownOverrides}
 	if streams, err := m.streamsItsLog(ctx, m.src); err != nil {
 		return err
 	} else if !streams {
@@ -177,10 +178,8 @@ var errNotStarted = errors.New("the rebuilt server does not start")
 // replay runs the copy until it is consistent, and believes it only once it has been seen to lie on the upstream's history.
 func (m *mender) replay(ctx context.Context, p progress) error {
 	began, history := time.Now(), m.src.upstream.History
-	if p.Own != nil {
-		if err := m.tools.write(m.dataPath(autoConf), p.Own); err != nil {
-			return err
-		}
+	if err := m.restoreOverrides(p.ownOverrides); err != nil {
+		return err
 	}
 	if err := m.writeHistories(history, m.src.upstream.Epoch); err != nil {
 		return err

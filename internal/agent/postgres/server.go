@@ -54,6 +54,9 @@ type Server struct {
 
 	settled *cluster.Position // while the server is detached at that position
 	closed  bool              // see isClosed
+
+	failedSources []string // see noteSource
+
 	// For the spare segments, and a follower's start.
 	segmentSize uint64
 	carriedTo   uint64 // the epoch that Expect has given them to

@@ -174,6 +174,15 @@ func (s *Server) openSource(ctx context.Context, addr string, upstream cluster.U
 	return src, nil
 }
 
+// noteSource has the next rebuild pass over a standby from which one has failed. After the primary, each gets another turn.
+func (s *Server) noteSource(src *source, failed bool) {
+	if failed && src.standby {
+		s.failedSources = append(s.failedSources, src.addr)
+	} else {
+		s.failedSources = nil
+	}
+}
+
 // standbySources returns those that have caught up, the likeliest successor last.
 func (s *Server) standbySources(ctx context.Context, upstream cluster.Upstream) []*source {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
@@ -182,6 +191,7 @@ func (s *Server) standbySources(ctx context.Context, upstream cluster.Upstream) 
 	if slices.Reverse(addrs); upstream.SuccessorAddr != "" {
 		addrs = append(addrs, upstream.SuccessorAddr)
 	}
+	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return slices.Contains(s.failedSources, addr) })
 	for {
 		if found, late := s.probe(ctx, addrs, upstream); len(found) > 0 || !late || wait.Sleep(ctx, probePause) != nil {
 			return found
