@@ -15,6 +15,8 @@ And a copy kept the source's `postgresql.auto.conf` if the node had none.
 as given, so whatever the primary lacks is reset. Before each start the agent brings the file up to the primary's heartbeat, or else to `shared.conf`, and has PostgreSQL judge each new value first.
 `shared.conf` remains what a node votes with.
 
+**A fault of the fix.** An agent that was paused while its data directory was emptied could still write the new file there, and then refused to copy into a directory that was not empty. Its own notes no longer count as content.
+
 **Cost.** One more synced file for each change. A data directory without the new file takes all of the primary's values once, over its own for the same settings.
 
 **Tests.** `TestAStandbyStartsWithThePrimarysOverrides`, `TestACopyTakesNoOverridesOfItsSourcesOwn`, `TestAStoppedServerHearsThePrimary`.

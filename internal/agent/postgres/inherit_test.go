@@ -93,7 +93,8 @@ func TestACopyTakesNoOverridesOfItsSourcesOwn(t *testing.T) {
 		b.exec("alter system set cluster_name = reports", "alter system set lock_timeout = '77s'", "alter system set work_mem = '8MB'")
 		b.await("exists (select from pg_stat_wal_receiver where status = 'streaming')")
 		testkit.Must(t, errors.Join(c.Quit(c.ctx), os.RemoveAll(c.opts.DataDir), os.Mkdir(c.opts.DataDir, 0o700)))
-		up.SQLAddr = b.opts.Listen // as if it had been chosen
+		testkit.Must(t, c.Write(c.DataPath("holdfast.shared"), nil)) // as its agent may, before it sees that the server is gone
+		up.SQLAddr = b.opts.Listen                                   // as if it had been chosen
 		testkit.Must(t, c.Rebuild(c.ctx, up))
 		c.want(settingsNamed("cluster_name,lock_timeout,work_mem"), "c 0 7MB")
 	})
