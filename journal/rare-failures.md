@@ -82,7 +82,7 @@ The standby's Patroni was usually quicker than that, so it compared only once th
 
 "The database system is starting up" had misled us: it is the last line that the standby's agent logs, and it was so in each forced run, while the server had long been accepting connections.
 The stuck standby shows a row that the cluster has lost. Holdfast never listed it as readable, and none of 3,828 reads through a proxy had that row.
-The test keeps its clone, which leaves Patroni nothing to compare.
+The test runs that `CHECKPOINT`.
 
 ## Sleeps that missed their scenario
 

@@ -154,6 +154,7 @@ type Status struct {
 	Streaming bool // a standby is connected to its upstream
 	Oldest    LSN  // primary only: a standby whose log ends before this cannot catch up
 	Flushing  bool // primary only: log beyond Flushed is waiting for the disk
+	Stirring  bool // it is getting on with a large record, which Flushed does not show
 	Delayed   bool // standby only: it has been told to replay late
 	Waiting   bool // standby only: it does not stream, and has log whose time has not come
 	// Senders is how far each standby that streams from a primary has flushed. It speaks for those that take no connections.

@@ -38,6 +38,7 @@ type host struct {
 	restsUntil time.Time
 	frozen     bool
 	stalled    bool // its disk takes no write
+	stirring   bool // its server says that it is getting on with a large record
 	unheard    bool // its server's log reaches no standby, and they do not notice
 	backlog    []func()
 	delayed    bool    // its replay is slow on purpose
@@ -178,7 +179,7 @@ func (h *host) observe(node *cluster.Node) {
 	asked := h.clock()
 	status := &cluster.Status{
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
-		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0,
+		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0, Stirring: h.stirring,
 	}
 	if status.Oldest, status.Senders = cluster.LSN(h.oldest())*entrySize, h.senders(); h.closed && h.server.epoch == 0 {
 		status = nil

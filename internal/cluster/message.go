@@ -76,6 +76,7 @@ type Report struct {
 	Flushed    Position // valid while Streaming
 	Replayed   LSN
 	Delayed    bool   `json:",omitempty"` // see Status.Delayed
+	Stirring   bool   `json:",omitempty"` // see Status.Stirring
 	Fit        bool   `json:",omitempty"` // it could take over from a stalled primary
 	Promotable bool   `json:",omitempty"` // for operators, like the next
 	Obstacle   string `json:",omitempty"` // why it is not

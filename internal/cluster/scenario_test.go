@@ -110,6 +110,14 @@ func TestNoNeedlessFailover(t *testing.T) {
 				w.after(6*time.Second+time.Duration(i)*300*ms, func() { h.stalled = false })
 			}
 		},
+		"the primary writes one large record": func(w *world, p *host, _ []*host) {
+			p.stalled, p.stirring = true, true
+			w.after(7*time.Second, func() { p.stalled, p.stirring = false, false })
+		},
+		"the standbys receive one large record": func(w *world, p *host, standbys []*host) {
+			p.unheard, standbys[0].stirring = true, true
+			w.after(7*time.Second, func() { p.unheard, standbys[0].stirring = false, false })
+		},
 		"the standbys' disks stall": func(w *world, _ *host, standbys []*host) {
 			for _, h := range standbys {
 				h.stalled = true

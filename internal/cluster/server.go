@@ -217,7 +217,7 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		}
 		if r := n.reign; r != nil && r.history != nil {
 			s.failures, s.problem = 0, ""
-			r.flushed.observe(now, status.Flushed.LSN, status.Flushing)
+			r.flushed.observe(now, status.Flushed.LSN, status.Flushing && !status.Stirring)
 			for name, standby := range r.standbys {
 				standby.catchUp.observe(asked, *status)
 				standby.holding.pleaded.observe(asked, *status)

@@ -91,6 +91,7 @@ func (n *Node) Warn(now time.Time, warning string) Output {
 func (n *Node) report() Report {
 	s := &n.server
 	r := Report{Role: n.role(), Problem: s.problem, Warning: cmp.Or(n.warning, s.status.Warning), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r.Stirring = s.status.Stirring && n.since(s.answered) < n.cfg.FailureTimeout
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
 		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)

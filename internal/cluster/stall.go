@@ -34,7 +34,7 @@ func (n *Node) noteProgress(name string, s *standby) {
 	} else if s.report.Streaming && s.report.Flushed.Epoch == n.promised {
 		at = s.report.Flushed.LSN
 	}
-	s.received.observe(n.now, at, n.reign.history != nil && (at == 0 || at < n.server.status.Flushed.LSN))
+	s.received.observe(n.now, at, n.reign.history != nil && (at == 0 || at < n.server.status.Flushed.LSN && !s.report.Stirring))
 	if !s.report.Fit {
 		s.fitSince = time.Time{}
 	} else if s.fitSince.IsZero() {

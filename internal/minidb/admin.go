@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
@@ -38,6 +39,7 @@ type Status struct {
 func (a *Admin) Status(_ None, status *Status) error {
 	s := a.s
 	status.Flushed = s.position(s.store.Log.Flushed.Load())
+	status.Stirring = time.Since(s.store.Log.Stirred()) < time.Second
 	if status.Primary = s.store.Writable(); status.Primary {
 		status.Oldest = cluster.LSN(s.store.Log.Oldest())
 		status.Flushing = cluster.LSN(s.store.Log.End()) > status.Flushed.LSN

@@ -129,7 +129,9 @@ func (s *server) stream(ctx context.Context, upstream Upstream) error {
 		defer s.standby.streaming.Store(false)
 		group.Go(func() error { return s.acknowledge(ctx, conn, &s.store.Log.Flushed, answer.Flushed) })
 		group.Go(func() error { return s.acknowledge(ctx, conn, &s.store.Visible, answer.Flushed) })
-		return errors.Join(errors.New("the stream ended"), wal.NewScanner(in, from).Each(func(_ wal.LSN, record []byte) error {
+		records := wal.NewScanner(in, from)
+		records.Step = s.store.Log.Stir
+		return errors.Join(errors.New("the stream ended"), records.Each(func(_ wal.LSN, record []byte) error {
 			const mostUnflushed = 32 << 20
 			end := s.store.Log.End()
 			s.store.Receive(record)

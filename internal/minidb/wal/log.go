@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -35,6 +37,7 @@ type Log struct {
 	dir     string
 	wake    chan struct{}
 	oldest  atomic.Uint64
+	stirred atomic.Pointer[time.Time]
 	current *os.File // the last segment, which only Run writes
 
 	mu       sync.Mutex
@@ -221,12 +224,7 @@ func (l *Log) Run(ctx context.Context) error {
 		if end == l.Flushed.Load() {
 			continue
 		}
-		for _, part := range parts {
-			if _, err := l.current.Write(part); err != nil {
-				return err
-			}
-		}
-		if err := l.current.Sync(); err != nil {
+		if err := l.write(parts); err != nil {
 			return err
 		}
 		l.Flushed.Raise(end)
@@ -236,6 +234,34 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 	return err
 }
+
+// write syncs a large group step by step, so that a disk that works can be told from one that has stalled.
+func (l *Log) write(parts [][]byte) error {
+	const step = 4 * Large
+	unsynced := 0
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, step) {
+			if unsynced >= step {
+				if err := l.current.Sync(); err != nil {
+					return err
+				}
+				l.Stir()
+				unsynced = 0
+			}
+			if _, err := l.current.Write(chunk); err != nil {
+				return err
+			}
+			unsynced += len(chunk)
+		}
+	}
+	return l.current.Sync()
+}
+
+// Stir notes a step towards a large record, which no position shows.
+func (l *Log) Stir() { l.stirred.Store(new(time.Now())) }
+
+// Stirred is the time of the last such step.
+func (l *Log) Stirred() time.Time { return *cmp.Or(l.stirred.Load(), &time.Time{}) }
 
 // Trim removes the files that hold nothing at or after keep.
 func (l *Log) Trim(keep LSN) error {

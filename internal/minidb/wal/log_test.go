@@ -139,3 +139,20 @@ func TestDamageBeforeTheTailIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeRecordShowsProgressBeforeItIsWhole(t *testing.T) {
+	large := strings.Repeat("x", 9*wal.Large)
+	for record, want := range map[string]bool{"small": false, large: true} {
+		_, l, err := reopen(t.TempDir(), record)
+		testkit.Must(t, err)
+		if l.Stirred().IsZero() == want {
+			t.Errorf("writing %d bytes stirred the log at %v", len(record), l.Stirred())
+		}
+	}
+	steps, half := 0, wal.AppendRecord(nil, start, []byte(large))[:len(large)/2]
+	scanner := wal.NewScanner(bytes.NewReader(half), start)
+	scanner.Step = func() { steps++ }
+	if _, err := scanner.Next(); !errors.Is(err, wal.ErrTorn) || steps != 4 {
+		t.Errorf("half of it gave %d steps and %v", steps, err)
+	}
+}

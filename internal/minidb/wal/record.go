@@ -53,6 +53,8 @@ func appendFrame(dst []byte, start LSN, payload []byte) []byte {
 // Scanner reads records from a stream.
 type Scanner struct {
 	End LSN // of the last record read
+	// Step, if set, is called as each part of a Large payload has been read.
+	Step func()
 
 	source *bufio.Reader
 	frame  [frameSize]byte
@@ -83,10 +85,14 @@ func (s *Scanner) Next() ([]byte, error) {
 		s.buffer = slices.Grow(s.buffer, int(size))
 		payload = s.buffer[:size]
 	}
-	if _, err := io.ReadFull(s.source, payload); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, ErrTorn
-	} else if err != nil {
-		return nil, err
+	for part := range slices.Chunk(payload, Large) {
+		if _, err := io.ReadFull(s.source, part); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, ErrTorn
+		} else if err != nil {
+			return nil, err
+		} else if size > Large && s.Step != nil {
+			s.Step()
+		}
 	}
 	if checksum(s.End, payload) != binary.BigEndian.Uint32(s.frame[4:]) {
 		return nil, ErrTorn
