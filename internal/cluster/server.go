@@ -117,7 +117,6 @@ type server struct {
 	refused  time.Time // when it last answered with an error
 	streamed time.Time // when it was last seen streaming, or told to
 	stuck    int       // restarts since it last streamed, for not doing so
-	grew     time.Time // its log was last seen to have grown since then
 	replayed progress
 	odd      bool // see Vote.Odd
 
@@ -201,9 +200,6 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		news = news || s.state == following && status.Settings != s.status.Settings
 		if b, old := status.Bulletin, s.status.Bulletin; n.reign != nil && b != nil && old != nil && b.ID != old.ID {
 			n.reign.beatAt = now // a change of settings is lost if the primary is, until the standbys have it
-		}
-		if status.Flushed != s.status.Flushed {
-			s.grew = s.observed
 		}
 		if s.status, s.observed = *status, now; news {
 			n.ackAgain()
