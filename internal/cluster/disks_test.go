@@ -101,7 +101,6 @@ var diskFaults = []fault{
 		w.forget(rest[0])
 		rest[0].startAgent()
 		for _, h := range suspended {
-			h.backlog = nil
 			h.isolate(false)
 			h.thaw()
 		}

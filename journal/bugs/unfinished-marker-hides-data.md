@@ -11,7 +11,7 @@ An agent that restarted in its own promotion gave up the one log that had a comm
 **Cause.** One marker stood for an interrupted `initdb`, an interrupted copy and a promotion by hand, and a node with it counted as empty. If all were empty, the first created a database.
 And a new agent told a primary by `standby.signal`, which is still there while a promotion runs.
 
-**Fix.** No database is created while any node has `adopt = true`, and status says which one has none to adopt. A marker beside a database to adopt is reported, with its path.
+**Fix.** No database is created while any node has `adopt = true`, and status says which one has none to adopt. In a new cluster the marker covers only what `initdb` has begun and no server has used. Beside anything else it is reported, with its path.
 A promotion by hand is marked as such, and a new cluster is founded on that database. A running server is a primary if the agent's `role.conf` has made it one. That also finds a
 promotion by hand while no agent ran.
 
@@ -19,4 +19,4 @@ promotion by hand while no agent ran.
 
 **Cost.** None.
 
-**Tests.** `TestNoDatabaseIsCreatedInPlaceOfOneToAdopt`, `TestAdoptionKeepsEverythingOrRefuses`, `TestAServerThatRanWithoutItsAgentHasNoRank`, `TestANewAgentTellsItsPredecessorsPromotionFromOneByHand`.
+**Tests.** `TestNoDatabaseIsCreatedInPlaceOfOneToAdopt`, `TestAdoptionKeepsEverythingOrRefuses`, `TestOnlyItsOwnAttemptIsTakenForAnUnfinishedDatabase`, `TestAServerThatRanWithoutItsAgentHasNoRank`, `TestANewAgentTellsItsPredecessorsPromotionFromOneByHand`.

@@ -68,6 +68,9 @@ func TestAdoptionKeepsEverythingOrRefuses(t *testing.T) {
 		marker := filepath.Join(a.opts.Dir, "server", "unfinished") // of a first start with another data_dir
 		testkit.Must(t, a.Write(marker, nil))
 		a.wantRefusal("delete " + marker)
+		a.opts.Adopt = false
+		a.wantRefusal("delete " + marker)
+		a.opts.Adopt = true
 		testkit.Must(t, os.Remove(marker))
 
 		a.wantRefusal("unlogged")
@@ -167,5 +170,16 @@ func TestABackupIsNeverServedWithoutItsRecovery(t *testing.T) {
 		b.wantRefusal("no recovery.signal")
 		b.opts.Adopt = false
 		b.wantRefusal("holds a backup")
+	})
+}
+
+func TestOnlyItsOwnAttemptIsTakenForAnUnfinishedDatabase(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a", founding)
+		marker := filepath.Join(a.opts.Dir, "server", "unfinished")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Write(marker, nil)))
+		a.wantFound(false)
+		a.opts.DataDir = a.opts.Dir // a slip, and a directory with other things in it
+		a.wantRefusal("delete " + marker)
 	})
 }

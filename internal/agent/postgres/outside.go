@@ -68,17 +68,31 @@ func (s *Server) disown(why string) error {
 const promotedByHand = "the standby was promoted behind the agent's back"
 
 // inspectUnfinished lets a cluster be founded on a disowned database, which may be the last one.
+// A new cluster would create a database over anything else, so that must be what an earlier attempt has left.
 func (s *Server) inspectUnfinished(ctx context.Context) (cluster.Found, error) {
-	whole := s.readProgress().Stage == disowned
-	if err := s.Stop(ctx); err != nil || !exists(s.dataPath("PG_VERSION")) || !whole && !s.opts.Adopt {
+	if err := s.Stop(ctx); err != nil || s.isAttempt(ctx) {
 		return cluster.Found{}, err
 	}
 	switch record, err := s.opts.Record(ctx); {
-	case err != nil || record.Epoch > 0:
+	case err != nil:
 		return cluster.Found{}, err
-	case !whole:
-		return cluster.Found{}, fmt.Errorf("the agent was interrupted while it created or copied a database; if %s holds another one, which is to be adopted, delete %s",
-			s.opts.DataDir, s.unfinishedPath())
+	case record.Epoch == 0 && s.readProgress().Stage == disowned:
+		return cluster.Found{HasData: true}, errors.Join(s.strayServer(), s.finishData())
+	case record.Claimed == 0:
+		return cluster.Found{}, fmt.Errorf("the agent was interrupted while it created or copied a database; if %s is another directory, or holds another database now, delete %s; "+
+			"a copy that was not finished is of no use, and must be emptied", s.opts.DataDir, s.unfinishedPath())
 	}
-	return cluster.Found{HasData: true}, errors.Join(s.strayServer(), s.finishData())
+	return cluster.Found{}, nil
+}
+
+// isAttempt reports whether the data directory is empty, or has been begun by initdb and never used.
+func (s *Server) isAttempt(ctx context.Context) bool {
+	if entries, _ := os.ReadDir(s.opts.DataDir); !slices.ContainsFunc(entries, s.isContent) {
+		return true
+	}
+	if !exists(s.LogDir()) || exists(s.dataPath(lastStartFile)) || exists(s.dataPath(standbySignal)) || s.isBackup() {
+		return false
+	}
+	control, _ := s.controlData(ctx) // initdb writes it late
+	return control.number("Latest checkpoint's TimeLineID") <= 1 && !s.opts.Adopt
 }
