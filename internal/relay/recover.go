@@ -44,7 +44,7 @@ func (b *Backend) noteBreak() {
 	if b.State >= pool.Closing || b.queue.len() == 0 || b.warned {
 		return
 	}
-	if s := b.served(); s != nil && s.w.began != 0 && !s.w.journal.Verifying() {
+	if s := b.served(); s != nil && s.w.executed && s.w.began != 0 && !s.w.journal.Verifying() {
 		last := s.w.breaks
 		s.w.breaks = breaks{s.w.began, b.id.Node, last.crashes || last.request == s.w.began && last.node != b.id.Node}
 	}
