@@ -85,6 +85,9 @@ func (s *Session) fail(e *wire.Error) {
 	if e.Severity == wire.SeverityFatal {
 		fatal = e
 	}
+	if w := s.w; w.started && !w.replica && w.commit.Ending() && s.mayHaveWrittenUnmarked() {
+		w.commit.Run(replay.Risk{Reach: replay.Itself})
+	}
 	if s.withdraw(fatal) {
 		s.failFrozen(e)
 	}

@@ -21,7 +21,7 @@ func (s *Session) enqueue() {
 func (s *Session) ask(req pool.Request) {
 	r, w := s.r, s.w
 	switch req.Place = r.now; {
-	case w.short:
+	case w.mayShare(req.Line != &s.class.Primary):
 		req.Kind = pool.ShortRead
 	case w.read:
 		req.Kind = pool.Read

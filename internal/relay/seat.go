@@ -45,17 +45,18 @@ type placing struct {
 
 // routing is where an attempt may run, and does.
 type routing struct {
-	surveyed bool
-	stalled  bool // it has waited in a pool that does not move
-	read     bool // it is one batch of proven reads
-	short    bool // it may be stacked, as far as the survey can tell
-	lone     bool // the request is one plain write and nothing else
-	replica  bool
-	seat     seat
-	timed    bool // the server says that its timeout is a stack's
-	overran  bool // and that has ended it, or the server has refused its loan
-	sentAt   time.Duration
-	queued   time.Duration // for its backend
-	first    *effects.Query
-	shape    *pool.Shape // of that
+	surveyed  bool
+	stalled   bool // it has waited in a pool that does not move
+	read      bool // it is one batch of proven reads
+	short     bool // it may be stacked, as far as the survey can tell
+	callsCode bool // of a user's
+	lone      bool // the request is one plain write and nothing else
+	replica   bool
+	seat      seat
+	timed     bool // the server says that its timeout is a stack's
+	overran   bool // and that has ended it, or the server has refused its loan
+	sentAt    time.Duration
+	queued    time.Duration // for its backend
+	first     *effects.Query
+	shape     *pool.Shape // of that
 }

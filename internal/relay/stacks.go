@@ -7,7 +7,11 @@ import (
 )
 
 // stackable reports whether the request may share a backend. Its cost may have changed while it was queued.
-func (w *work) stackable() bool { return w.short && w.shape.Quick() }
+func (w *work) stackable() bool { return w.mayShare(w.replica) && w.shape.Quick() }
+
+// mayShare is false on the primary for a read that calls a function. One that leaves a stack
+// still runs there in its turn, and by then the function may have been made to write.
+func (w *work) mayShare(onReplica bool) bool { return w.short && (onReplica || !w.callsCode) }
 
 // attachAndStack gives a backend to a request, and if that is a short read to others that
 // are waiting anyway. They go out in one write and come back in few.

@@ -307,3 +307,19 @@ func TestALargeResultComesFromThePrimary(t *testing.T) {
 	w.want("second runs", w.relay.counters.Reruns, before.Reruns+1)
 	w.want("reads on the primary", w.relay.counters.PrimaryReads, before.PrimaryReads+1)
 }
+
+func TestReadsThatCallAFunctionAreNotStackedOnThePrimary(t *testing.T) {
+	for text, stacks := range map[string]bool{readCount: true, "select f()": false} {
+		w := newSimulation(t, 1, 1) // too few for replicas
+		clients := []simpleClient{w.newClient(), w.newClient(), w.newClient(), w.newClient()}
+		for range 50 {
+			for _, c := range clients {
+				c.s.Receive(simpleQuery(text))
+			}
+			for _, c := range clients {
+				w.want(text, c.answer(), "")
+			}
+		}
+		w.want("stacks of "+text, w.relay.counters.Stacked > 0, stacks)
+	}
+}

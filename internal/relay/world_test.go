@@ -54,7 +54,10 @@ type simulation struct {
 	errorLog    bytes.Buffer
 }
 
-var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, nil)
+// usersCode is the flag by which a catalog tells a user's function from a built-in one.
+const usersCode = 1 << 31
+
+var testCatalog = effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, []effects.Function{{Name: "f", Flags: usersCode}})
 
 func newSimulation(t testing.TB, seed uint64, share int) *simulation {
 	w := &simulation{

@@ -9,4 +9,4 @@ Cases: `cancel_after_commit`
 
 **Fix.** Such a cancel waits, and lapses with the request. That costs nothing.
 
-**Test.** `TestPromisesHoldForEveryKindOfTraffic` in `internal/relay/simulation`, whose slow clients cancel.
+**Test.** The scene "a slow client cancels what has committed" in `internal/relay/simulation`.

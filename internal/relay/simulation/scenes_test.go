@@ -82,20 +82,31 @@ var scenes = map[string]func(w *world, a, b *client, step int){
 }
 
 func TestPromisesHoldInRareScenes(t *testing.T) {
-	const steps = 24
 	for name, play := range scenes {
 		t.Run(name, func(t *testing.T) {
 			seeded.Each(t, max(1, *seeded.Schedules/4), nil, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
-				w := newWorld(t, seed, seen)
-				w.faults, w.share, w.tick, w.otherWriters = true, 8, time.Millisecond/2, 1000
-				w.start(1, 2)
-				w.calmDown()
-				w.tick = time.Millisecond / 2
-				play(w, w.clients[0], w.clients[1], int(seed%steps))
-				return w.finish()
+				return stage(t, seed, seen, play)
 			})
 		})
 	}
+}
+
+// In these schedules the call's reply is still held when its time runs out.
+func TestACallThatHasComeToWriteIsNotCalledHarmless(t *testing.T) {
+	for _, seed := range []uint64{182, 536, 539, 1017, 1910} {
+		stage(t, seed, seeded.Totals{}, scenes["a function comes to write under a call"])
+	}
+}
+
+func stage(t *testing.T, seed uint64, seen seeded.Totals, play func(w *world, a, b *client, step int)) uint64 {
+	const steps = 24
+	w := newWorld(t, seed, seen)
+	w.faults, w.share, w.tick, w.otherWriters = true, 8, time.Millisecond/2, 1000
+	w.start(1, 2)
+	w.calmDown()
+	w.tick = time.Millisecond / 2
+	play(w, w.clients[0], w.clients[1], int(seed%steps))
+	return w.finish()
 }
 
 // The scheduler sets such writers aside, and must not forget them.
