@@ -34,10 +34,14 @@ func (s *Server) dropStrandedSlots(ctx context.Context) (err error) {
 	}
 	marks, _ := filepath.Glob(s.dataPath("pg_replslot", "*", primaryMark)) // fails only on a bad pattern
 	for _, mark := range marks {
-		slot, dropped := filepath.Base(filepath.Dir(mark)), false
-		failure := once(ctx, s.admin, `select count(pg_drop_replication_slot(slot_name)::text) > 0 from pg_replication_slots
-			where pg_is_in_recovery() and slot_type = 'logical' and not active and slot_name = `+literal(slot), &dropped)
-		if dropped {
+		var physical, dropped bool
+		slot := filepath.Base(filepath.Dir(mark))
+		failure := once(ctx, s.admin, `select count(*) filter (where slot_type = 'physical') > 0,
+			count(case when slot_type = 'logical' and not active then pg_drop_replication_slot(slot_name)::text end) > 0
+			from pg_replication_slots where pg_is_in_recovery() and slot_name = `+literal(slot), &physical, &dropped)
+		if physical {
+			failure = removeIfExists(mark)
+		} else if dropped {
 			s.opts.Log.Warn("dropped a logical slot that was left from this node's time as the primary", "slot", slot)
 		}
 		err = errors.Join(err, failure)
