@@ -74,7 +74,7 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 	cfg = cfg.WithDefaults()
 	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{}), notes: make(chan slog.Record, 1024)}
 	a.observe = make(chan struct{})
-	a.rules = cluster.Config{Self: cfg.self().listed(), Adopt: cfg.Adopt, Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
+	a.rules = cluster.Config{Self: cfg.self().listed(), Host: engine.Host(), Adopt: cfg.Adopt, Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
 	for _, m := range cfg.Members {
 		a.rules.Founders = append(a.rules.Founders, m.listed())
 	}

@@ -90,7 +90,9 @@ func (p *published) refresh() {
 	}
 
 	for _, m := range s.Record.Members {
-		state.Nodes = append(state.Nodes, control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Successor: m.Name == s.Successor})
+		state.Nodes = append(state.Nodes, control.Node{
+			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Successor: m.Name == s.Successor, SharesFiles: s.SharesFiles,
+		})
 	}
 	if !reflect.DeepEqual(state, p.state) {
 		close(p.changed)

@@ -88,6 +88,8 @@ type Report struct {
 	Empty   bool `json:",omitempty"` // it has no database, or is being rebuilt
 	Closed  bool `json:",omitempty"` // it follows, and takes no connections
 	Plea    Plea `json:",omitzero"`
+
+	Host string `json:",omitempty"` // see Config.Host
 }
 
 // Poll asks whether the primary should be replaced. It binds nobody, and keeps

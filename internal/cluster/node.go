@@ -9,6 +9,7 @@ import (
 // Config is what a Node is born with.
 type Config struct {
 	Self     Member
+	Host     string   // equal for nodes to which a path means the same file; empty if not known
 	Founders []Member // the members of a cluster that does not exist yet
 	Adopt    bool     // such a cluster is to have an existing database, so none may be created
 	Boot     uint64   // random, so that nothing of an earlier life is mistaken for this one's

@@ -35,6 +35,7 @@ type Snapshot struct {
 	Successor string
 	// CanHandOver says that the standbys could elect a successor by themselves.
 	CanHandOver bool
+	SharesFiles bool              // two members have the same Config.Host
 	Braking     bool              // commits are being slowed
 	Reports     map[string]Report // from the members that are in touch
 }
@@ -79,8 +80,23 @@ func (n *Node) Snapshot() Snapshot {
 	}
 	present := func(name string) bool { return n.admits(name) && n.since(n.reign.standby(name).heard) < n.cfg.Lease }
 	s.CanHandOver = n.record.Next == nil && count(s.Quorum.Standbys, present) >= blocking(n.record.Voters)
-	s.Braking = n.reign.brake.delay > 0
+	s.Braking, s.SharesFiles = n.reign.brake.delay > 0, n.sharesFiles()
 	return s
+}
+
+func (n *Node) sharesFiles() bool {
+	host := func(m Member) string {
+		if m.Name == n.name() {
+			return n.cfg.Host
+		}
+		return n.reign.standby(m.Name).report.Host
+	}
+	for i, m := range n.record.Members {
+		if own := host(m); own != "" && slices.ContainsFunc(n.record.Members[:i], func(other Member) bool { return host(other) == own }) {
+			return true
+		}
+	}
+	return false
 }
 
 // Warn sets the text that the node passes on to operators. Empty clears it.
@@ -90,7 +106,7 @@ func (n *Node) Warn(now time.Time, warning string) Output {
 
 func (n *Node) report() Report {
 	s := &n.server
-	r := Report{Role: n.role(), Problem: s.problem, Warning: cmp.Or(n.warning, s.status.Warning), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: s.problem, Warning: cmp.Or(n.warning, s.status.Warning), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Stirring = s.status.Stirring && n.since(s.answered) < n.cfg.FailureTimeout
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {

@@ -21,6 +21,8 @@ type Node struct {
 	SQLAddr   string // host:port
 	AgentAddr string // host:port
 	Successor bool   `json:",omitempty"` // it will most likely be the next primary
+	// SharesFiles says that some of the cluster's nodes see the same files.
+	SharesFiles bool `json:",omitempty"`
 }
 
 // View is the cluster as a proxy needs to know it.

@@ -53,6 +53,8 @@ const (
 	AltersSystem
 	// SpoilsSettings is one with a name that the server writes to its file, and then cannot parse.
 	SpoilsSettings
+	// OwnDirectory is CREATE TABLESPACE, whose location every server will write to.
+	OwnDirectory
 
 	// A stored tree needs ObjectUse if it has both of these. See selectsScans.
 	tableCounters

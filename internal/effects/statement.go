@@ -234,7 +234,9 @@ func (w *walker) maintenance(tree *pg.Node) bool {
 		w.use(w.catalog.DDL)
 	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt,
 		*pg.Node_CreateTableSpaceStmt, *pg.Node_DropTableSpaceStmt, *pg.Node_DropSubscriptionStmt:
-		w.Flags |= outside | commits
+		if w.Flags |= outside | commits; tree.GetCreateTableSpaceStmt() != nil {
+			w.need(OwnDirectory)
+		}
 	case *pg.Node_AlterSystemStmt:
 		w.Flags |= outside | commits
 		w.need(AltersSystem)

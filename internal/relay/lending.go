@@ -73,6 +73,10 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		s.refuse(errSpoilsSettings)
 		return false
 	}
+	if needs&effects.OwnDirectory != 0 && s.r.nodesShareFiles() {
+		s.refuse(errSharedDirectory)
+		return false
+	}
 	if (needs|hidden)&effects.AltersSystem != 0 {
 		s.w.alteredIn = s.backend.id.Epoch
 	}
