@@ -30,14 +30,8 @@ once a look since then has vouched for its names, and until then the session wai
 | The agent's copy | A look | It vouches for |
 |---|---|---|
 | Has not stirred since the last pass | One poll, 0.2 to 1 ms | Every name |
-| Has, and is of up to 6,000 objects, or about 2,000 tables | A poll and a quick pass, 2 ms more | Every name |
-| Is a new primary's, not yet read | The same, for rows newer than the xid that the old primary last gave the proxy | Every name |
-| Is larger, until the background pass | The stamps of the statement's names | Those, and the names of earlier looks if nothing has stirred between |
-
-That xid was first the oldest that the agent's last pass could lack, which was wrong. Xids that reached no standby are handed out again, so the next primary's first changes could lie below it:
-staged, it was 1,769 while a standby would have gone on from 768. Checking its age on the new primary is not enough, as the xids may have passed it by then. The agent now gives only one that a barrier has followed,
-and commits at most one barrier a second for that. An older xid only makes the next primary read more. Two limits remain, both found by reading. Where a barrier always takes over 50 ms no xid is given, and the next primary reads by name.
-And if a failover loses a schema change (one that was forced, or a direct change with `synchronous_commit` off), the proxies go by that change until the new primary has read its catalog.
+| Has, and is of up to 6,000 objects, or about 2,000 tables | A poll and a full pass. [A quick one was wrong](bugs/direct-change-vouched-for-unread.md) | Every name |
+| Is larger, or a new primary's, until the background pass | The stamps of the statement's names | Those, and the names of earlier looks if nothing has stirred between |
 
 A new backend's first check is always true. So it is sent at the login, and on the primary its look runs while the backend is being confirmed.
 
@@ -96,12 +90,11 @@ A cost of some tens of milliseconds must be assumed.
 
 ## What it misses
 
-- **Operators, casts, event triggers and types alone.** They touch neither cache, or have no name in the analysis to look at. More caches could be asked, at a price for every request.
+- **Renamed schemas, casts, event triggers and types alone.** They touch neither cache, or have no name in the analysis to look at. More caches could be asked, at a price for every request.
 - **Computed names, in a large catalog.** The look would have to cover the catalog, 100 ms or more at 20,000 tables, after each `ANALYZE`. Such statements run users' code, so their backend is scrubbed anyway.
 - **A statement that fails** has its check skipped. The rollback undoes all but a session's advisory lock and its sequence values. If the settings differed, a look stands for the check, since the lack of one may be the cause.
 - **A change that is made and undone** between the statement and the look.
 - **A read on a replica that shows a change** while the primary, whose commit is stuck, does not.
-- **What leaves no new row,** such as a detached partition, until the next full pass. That only takes effects away.
 - **A notice** goes out before the check.
 
 ## Other silent differences

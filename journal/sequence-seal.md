@@ -69,6 +69,5 @@ The built-in database logged a sequence only with a commit, so the log of the ti
 
 ## What it does not cover
 
-- A value from a request that failed, or that rolled it back. The first rows of a large result are such values if the rest never comes.
 - Draws on a direct connection, and a sequence that is set back on purpose.
 - A sequence that the winner cannot draw from for 5 s, as when a prepared transaction has altered it. The epoch then opens with a warning, and the agent goes on trying.

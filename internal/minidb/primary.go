@@ -170,6 +170,7 @@ func (s *server) receiveAcks(name string, conn net.Conn, in *bufio.Reader) error
 }
 
 func (s *server) positions() control.Positions {
+	s.store.LogDraws()
 	p := &s.primary
 	p.mu.Lock()
 	defer p.mu.Unlock()

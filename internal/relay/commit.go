@@ -221,7 +221,9 @@ func (s *Session) settle() {
 	if w.unbegun = false; w.backendStatus == wire.Idle {
 		w.commit.Idle() // of a Query that needed no end of the proxy's
 	}
-	w.erred = false
+	if w.erred = false; w.commit.Phase() == replay.Void {
+		s.sealOutput() // no commit has waited for its values, which currval can still show
+	}
 	switch {
 	case s.crowded():
 		b.lose(nil)

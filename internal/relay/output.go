@@ -29,7 +29,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
 			return
 		case untold:
-		case !w.seat.limited() && (w.replica || !w.out.Unproven() || held >= holdBackUnproven):
+		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.drew || held >= holdBackUnproven):
 			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
 				return
 			}
@@ -84,6 +84,9 @@ func (s *Session) betweenRows() bool {
 func (s *Session) deliver() bool { return s.offer(false) }
 
 func (s *Session) offer(midMessage bool) bool {
+	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
+		s.sealOutput()
+	}
 	if s.w.out.Offer(s.confirmedStatements(), midMessage) {
 		return s.give()
 	}

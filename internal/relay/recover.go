@@ -322,10 +322,11 @@ func (s *Session) lostState() string {
 func (s *Session) overAnyway() bool {
 	w := s.w
 	switch {
-	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() || w.flags&effects.SessionLock != 0 || w.lacksChain():
+	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() && !w.showsNone || w.flags&effects.SessionLock != 0 || w.lacksChain():
 		return false
 	case w.closedBy != nil && w.commit.Failed():
 		s.loseSequences()
+		w.out.Outlived() // it was held for those values, if at all
 		s.conclude()
 	case w.status == wire.Failed && !w.owed && !w.delta.HasSavepoint():
 		s.loseSequences()

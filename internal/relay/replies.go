@@ -117,6 +117,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		s.commitNotice(msg)
 	case e.role == client:
 		b := s.backend
+		w.rowsSince = true
 		w.noteReplyTo(e)
 		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && (!w.commit.Ending() || w.asked > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress
@@ -152,6 +153,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	}
 	w.commit.Fail()
+	w.rowsSince, w.unreadable = true, w.unreadable || w.drew && e.role == closing // a deferred trigger may have drawn
 	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == loan
 	if string(code) == codeCanceled {
 		w.overran = w.timed

@@ -16,6 +16,7 @@ import (
 // new primary could issue again a value that an open transaction has been shown. The
 // proxy therefore reads how far each such sequence has come, and a reply that may show
 // the value waits until the quorum has the log of that time, unless a reservation covers it.
+// While the statement runs, or once it has failed or been rolled back, there is no reading, and the reply always waits.
 
 // maxReadAtOnce is the most sequences that are read after one request.
 const maxReadAtOnce = 8
@@ -29,9 +30,13 @@ var (
 type draws struct {
 	unasked    []uint32
 	byCursors  []uint32 // what a FETCH may draw on, for as long as the attempt lasts
+	unanswered int      // readings that have been asked for
 	unreadable bool     // the value of one cannot be read
+	drew       bool     // at any time
 	round      uint64   // that must be sealed before it shows a value; zero if none must
-	rowsSince  bool     // there have been rows since the first of them, which may show it
+	heldFor    uint64   // the round on which its unproven output rests
+	showsNone  bool     // that output is held only for the sake of currval
+	rowsSince  bool     // there have been rows, notices or errors since the first of them, which may show it
 }
 
 // sealRound is the draws of one stretch of time.
@@ -81,7 +86,7 @@ func (s *Session) noteDraws(st *effects.Statement) {
 		w.rowsSince = false
 	}
 	for _, oid := range sequences {
-		switch {
+		switch w.drew = true; {
 		case slices.Contains(w.unasked, oid):
 		case oid == 0 || len(w.unasked) == maxReadAtOnce:
 			w.unreadable = true
@@ -103,6 +108,7 @@ func (s *Session) takeStock() bool {
 	for _, oid := range w.unasked {
 		e := s.run(sqlLastValue, support, binary.BigEndian.AppendUint32(nil, oid))
 		e.reads, e.oid = lastValue, oid
+		w.unanswered++
 	}
 	w.unasked = w.unasked[:0]
 	return asked
@@ -110,6 +116,7 @@ func (s *Session) takeStock() bool {
 
 func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 	allowed, value := row.Value(), row.Value()
+	s.w.unanswered--
 	if len(value) != 8 {
 		s.w.unreadable = s.w.unreadable || allowed != nil && !isTrue(allowed)
 		return
@@ -124,19 +131,38 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 	}
 }
 
-// awaitsSeal reports whether the session must wait before it answers, and then parks it.
-func (s *Session) awaitsSeal() bool {
+// unsealed reports whether a failover could issue again a value that the attempt has drawn, and then hastens the round that prevents it.
+func (s *Session) unsealed(shown bool) bool {
 	r, w, c := s.r, s.w, &s.r.seals
-	if w.unreadable {
-		w.unreadable, w.round = false, c.join()
+	if w.unreadable || w.unanswered > 0 || len(w.unasked) > 0 {
+		if w.round = c.join(); w.pending == 0 { // or it may draw more
+			w.unreadable, w.unanswered, w.unasked = false, 0, w.unasked[:0]
+		}
 	}
-	if w.round <= c.sealed || !w.rowsSince || !w.started {
+	if w.round <= c.sealed || !shown || !w.started || w.replica {
 		return false
 	}
 	c.awaited = max(c.awaited, w.round)
 	r.closeRound()
+	return true
+}
+
+// awaitsSeal reports whether the session must wait before it answers, and then parks it.
+func (s *Session) awaitsSeal() bool {
+	if !s.unsealed(s.w.rowsSince) {
+		return false
+	}
 	s.waitAtGate()
 	return true
+}
+
+// sealOutput keeps the output so far from the client until its values are sealed.
+func (s *Session) sealOutput() {
+	if w := s.w; s.unsealed(true) {
+		w.showsNone = !w.rowsSince && (w.showsNone || !w.out.Unproven())
+		w.heldFor = w.round
+		w.out.Doubt(s.r.frontier.LazyTicket())
+	}
 }
 
 // tendSeals ends the closed round once it is safe, and closes the next.

@@ -1,6 +1,7 @@
 package pgtest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,10 +21,13 @@ type Draws struct {
 	answers atomic.Int64
 }
 
+const firstValue = "777001"
+
 type drawer struct {
 	create, draw string
-	cursor       bool // it draws as it is fetched
-	busy         bool // it has been in use, and so is reserved
+	cursor       bool   // it draws as it is fetched
+	busy         bool   // it has been in use, and so is reserved
+	once         string // a request that shows its one value before the proxy can have read it
 	client       *Client
 	shown        []string
 }
@@ -32,8 +36,18 @@ type drawer struct {
 func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
 	const insert, next = "insert into X default values returning id", "select nextval('X')"
 	d := &Draws{all: []*drawer{{create: "create table X (id serial)", draw: insert}, {create: "create sequence X increment 50", draw: next}}}
+	for _, once := range []string{
+		"select nextval('X'); rollback",
+		"select nextval('X'); select 1 / 0",
+		"select ('x' || nextval('X')::text)::int",
+		"select nextval('X'), repeat('x', 1500000)",
+		"select nextval('X'), repeat('x', 1000) from generate_series(1, 2000)",
+	} {
+		d.all = append(d.all, &drawer{create: "create sequence X start " + firstValue, draw: next, once: once})
+	}
 	if !builtin {
 		d.all = append(d.all,
+			&drawer{create: "create sequence X start " + firstValue, draw: next, once: "do $$ begin raise notice '%', nextval('X'); end $$"},
 			&drawer{create: "create table X (id serial)", draw: insert, busy: true},
 			&drawer{create: "create table X (id bigint generated always as identity)", draw: insert, busy: true},
 			&drawer{create: "create sequence X increment 50", draw: next, busy: true},
@@ -44,7 +58,7 @@ func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
 	admin := Connect(t, dsn)
 	for i, q := range d.all {
 		named := strings.NewReplacer("X", fmt.Sprint(name, i))
-		q.draw, q.client = named.Replace(q.draw), Connect(t, dsn)
+		q.draw, q.once, q.client = named.Replace(q.draw), named.Replace(q.once), Connect(t, dsn)
 		admin.Exec(t, named.Replace(q.create))
 	}
 	for _, q := range d.all {
@@ -94,6 +108,13 @@ func (d *Draws) Reserve(t *testing.T, primary, name string) {
 func (d *Draws) Start(t *testing.T) {
 	for _, q := range d.all {
 		d.running.Go(func() {
+			if q.once != "" {
+				replies, _ := q.client.Do("Query " + q.once) // the failover may end the connection inside a row
+				if strings.Contains(strings.Join(replies.Brief(), " ")+replies.String(), firstValue) {
+					q.shown = []string{firstValue}
+				}
+				return
+			}
 			for q.next() == nil {
 				d.answers.Add(1)
 			}
@@ -118,7 +139,7 @@ func (d *Draws) Check(t *testing.T, dsn string, end func()) {
 	d.running.Wait()
 	for i, q := range d.all {
 		if slices.Contains(q.shown, again[i]) {
-			t.Errorf("%q gave %s again, which an open transaction had among %d values", q.draw, again[i], len(q.shown))
+			t.Errorf("%q gave %s again, which an open transaction had among %d values", cmp.Or(q.once, q.draw), again[i], len(q.shown))
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (t *Txn) ScanLatest(r *Relation, visit func(Tuple) bool) {
 	r.scan(view{math.MaxUint64, t.view.own, math.MaxUint32}, visit)
 }
 
-// Nextval advances a sequence. Its counter is logged with the next commit of any
+// Nextval advances a sequence. Its counter is logged by LogDraws or the next commit of any
 // transaction, so no value that a commit can hold is ever issued again.
 func (t *Txn) Nextval(r *Relation) int64 {
 	t.useSequence(r)
@@ -159,6 +159,22 @@ func (t *Txn) LastValue(r *Relation) value.Value {
 		t.store.Log.Append(op.append(nil))
 	}
 	return op.values[0]
+}
+
+// LogDraws logs the counters that have advanced, so that the end of a primary's log covers every value so far.
+func (s *Store) LogDraws() {
+	if !s.Writable() {
+		return
+	}
+	s.logging.Lock()
+	defer s.logging.Unlock()
+	nobody := Txn{store: s}
+	for key := range s.drawn.Range {
+		s.drawn.Delete(key)
+		if r := key.(*Relation); nobody.relationAt(r.Name, math.MaxUint64) == r {
+			s.Log.Append(r.counterOperation().append(nil))
+		}
+	}
 }
 
 func (r *Relation) setCounter(v value.Value) {
