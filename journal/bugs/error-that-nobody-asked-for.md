@@ -9,4 +9,6 @@ Cases: `pipeline_error_taken_for_notice`, `asyncpg_idle_after_outage`
 
 **Fix.** The error is kept for the next message that expects a reply, Sync included. That costs nothing.
 
+In one run, psycopg 3.1.7 raised `IndexError` in place of the 40001. Its source expects one result for a Sync, and finds two if an error there comes very quickly. The application still gets an exception.
+
 **Test.** `TestAnErrorWaitsForAMessageThatExpectsAReply` in `internal/relay`.
