@@ -153,3 +153,16 @@ func TestFootings(t *testing.T) {
 		}
 	})
 }
+
+// A replay goes by that to know whether it would run other code.
+func TestAStoredBodyThatGivesAnotherValueIsAChange(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, "create function rate() returns int return 1")
+	before := AnalyzerOf(t, load(t, conn))
+	q := before.Analyze([]byte("select rate()"), Lexing{})
+	execute(t, conn, "create or replace function rate() returns int return 2")
+	after, err := before.Update(load(t, conn))
+	if testkit.Must(t, err); !after.NamesChangedSince(q, before.Version()) {
+		t.Error("the function counts as unchanged")
+	}
+}

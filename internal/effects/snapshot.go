@@ -139,6 +139,7 @@ type unit struct {
 	Defaults []object  `json:"d,omitempty"` // by column
 	Key      []string  `json:"k,omitempty"` // the columns of a table's primary key
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
+	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, so that it differs if they do
 	Sequence bool      `json:"q,omitempty"`
 	Unlogged bool      `json:"l,omitempty"`
 	Callable bool      `json:"c,omitempty"` // a type that can be written as a function: not a row's, or an array

@@ -170,6 +170,10 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		}
 		w.distrust = w.distrust || !w.replica && runsCode(q)
 	}
+	// No lock keeps a function as it is, and only a marker can tell afterwards whether it wrote.
+	if s.backend != nil && !w.replica && !w.block && runsCode(q) {
+		w.distrust = true
+	}
 	if !w.surveyed && db.analyzer.ChangedSince(q, db.spread.everywhere) {
 		w.solo = true
 	}

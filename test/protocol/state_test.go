@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -247,4 +248,51 @@ func TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+// No look at the catalog, before the call or after it, finds a definition that writes.
+func TestACallWhoseFunctionWroteForAMomentIsNotRunAgain(t *testing.T) {
+	t.Parallel()
+	cluster, tap, dsn := startSmall(t, 18, 20)
+	step := func(body string) string {
+		return "create or replace function step() returns int language plpgsql as $$ begin " + body + "; end $$"
+	}
+	pgtest.Exec(t, dsn, "create table t (); create table first (); create table second ()", step("return 0"),
+		"create function job() returns int language plpgsql as $$ declare n int; begin perform from first; n := step(); perform from second; return n; end $$")
+	primary := cluster.PrimaryNode(t).DSN
+	server, first, second := pgtest.Connect(t, primary), pgtest.Connect(t, primary), pgtest.Connect(t, primary)
+	waitsFor := func(table string) {
+		testkit.Eventually(t, "the call waits for "+table, func() error {
+			if server.Exec(t, "select 1 from pg_locks where not granted and relation = '"+table+"'::regclass") == nil {
+				return errors.New("it does not")
+			}
+			return nil
+		})
+	}
+	for _, call := range []string{"Query select job(), pg_is_in_recovery() -- %s", "Run select job(), pg_is_in_recovery() -- %s | Sync"} {
+		client, answer := pgtest.Connect(t, dsn), make(chan pgtest.Replies, 1)
+		client.Exec(t, "delete from t", "select job(), pg_is_in_recovery()")
+		first.Exec(t, "begin; lock first")
+		second.Exec(t, "begin; lock second")
+		cut := tap.CutTagged(pgtest.ToProxy, 0)
+		go func() {
+			replies, _ := client.Do(fmt.Sprintf(call, cut.Tag))
+			answer <- replies
+		}()
+		waitsFor("first")
+		first.Exec(t, step("insert into t default values; return 1"), "commit")
+		waitsFor("second")
+		server.Exec(t, step("return 0"))
+		second.Exec(t, "rollback")
+		testkit.Eventually(t, "the call commits", func() error {
+			if server.Exec(t, "select 1 from t") == nil {
+				return errors.New("there is no row")
+			}
+			return nil
+		})
+		cut.Sever()
+		if got := testkit.Receive(t, answer); got.Failure() == "" && !slices.Equal(got.Of("DataRow"), []string{"1 f"}) || got.Failure() == notReplayed {
+			t.Errorf("%s wrote a row, and got\n%s", call, got)
+		}
+	}
 }
