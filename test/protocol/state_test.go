@@ -16,7 +16,7 @@ import (
 // The clients a, b and c are alice and share her backends, r is a superuser, and SERVER goes around the proxy.
 var stateScripts = map[string]string{
 	"domain changed on the server": `
-		r: Query create domain tenant as text; create table owned (owner tenant); grant all on owned to alice
+		r: Query set role alice; create domain tenant as text; create table owned (owner tenant)
 		b: Query insert into owned values ('a')
 		a: Query set app.tenant = a
 		a: Query insert into owned values ('a')
