@@ -178,7 +178,7 @@ func (s *Session) ended() {
 	w := s.w
 	switch c := &w.commit; {
 	case !c.Logged:
-	case c.Async, w.exposure != nil:
+	case c.Async, w.exposure != nil, s.r.frontier.Latest.Wary:
 		w.out.Doubt(s.r.frontier.LazyTicket())
 	case !c.Risk().Barrier && !c.Failed():
 		w.out.Outlived()
@@ -189,7 +189,11 @@ func (s *Session) ended() {
 
 // passedBarrier takes its word that the barrier has waited for the standbys.
 func (s *Session) passedBarrier() {
-	s.w.out.Outlived()
+	if frontier := &s.r.frontier; frontier.Latest.Wary {
+		s.w.out.Doubt(frontier.LazyTicket())
+	} else {
+		s.w.out.Outlived()
+	}
 	s.w.commit.Idle()
 	s.w.commit.Barrier()
 	s.weighCommit()
