@@ -9,4 +9,4 @@ Cases: `builtin_index_update_stalls_failover`
 
 **Fix.** A set has the listings of rows whose key has changed. It costs about 50 bytes for each, until the next vacuum.
 
-**Test.** `TestManyRowsCanMoveToOneKey` in `internal/minidb`.
+**Test.** `TestARowMovesToAKeyWithoutSearchingItsList` in `internal/minidb/store`, and `TestARowIsFoundOnceWhateverKeysItHasHad` in `internal/minidb`.

@@ -124,7 +124,7 @@ func (t *Txn) ScanLatest(r *Relation, visit func(Tuple) bool) {
 // transaction, so no value that a commit can hold is ever issued again.
 func (t *Txn) Nextval(r *Relation) int64 {
 	t.useSequence(r)
-	defer t.store.drawn.Store(r, nil)
+	defer t.store.drawn.LoadOrStore(r, nil)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next := r.Sequence.Start
@@ -142,7 +142,7 @@ func (t *Txn) Nextval(r *Relation) int64 {
 func (t *Txn) Setval(r *Relation, last int64) {
 	t.useSequence(r)
 	r.setCounter(value.Int(last))
-	t.store.drawn.Store(r, nil)
+	t.store.drawn.LoadOrStore(r, nil)
 }
 
 // LastValue is the value that a sequence gave last, or NULL before the first. A primary
