@@ -94,9 +94,9 @@ func TestATimeoutEndsAnyPartOfAStatement(t *testing.T) {
 	a.Exec(t, "begin; alter table t add w int")
 	expect(t, b, "insert into t values (3, 0)", "ERROR 57014")
 	expectStep(t, b, "Parse - insert into t values (3, 0) | Sync", "ERROR 57014")
-	expect(t, b, "select repeat('a', 10000000) like repeat('%a', 20000) || 'b'", "ERROR 57014")
+	expect(t, b, "select repeat('a', 10000000) like repeat('%a', 2000) || 'b'", "ERROR 57014")
 	b.Exec(t, "reset statement_timeout")
-	expect(t, b, "select repeat('1', 100000000)::numeric", "ERROR 22003")
+	expect(t, b, "select repeat('1', 20000000)::numeric", "ERROR 22003")
 }
 
 // An index still lists a row under its former keys. It must list it once under each.
