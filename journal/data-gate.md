@@ -41,7 +41,7 @@ A node with leave holds nothing that matters, so its vote counts in full. Withou
 - **`Discard`.** A new primary that cannot open without a diverged or outrun standby has it rebuilt with no majority elsewhere. Its commits are then on the new primary, and on the old one unless that is the node being rebuilt.
   A disk lost in those seconds can lose them. The alternative is to stay down until a dead node returns. Copying beside the old data would close it, at twice the space; it was not built for PostgreSQL.
 - A primary whose agent restarts forgets how far an absent standby had come, so an outrun one waits for that standby or for the operator.
-- Two nodes have no majority without one of them, so a standby that is damaged waits for the operator.
+- Two nodes have no majority without one of them, so a standby that is damaged waits for the operator. One whose log ends before the open epoch gets leave, since it [must have lost its disk](bugs/old-disk-of-a-pair-never-heals.md).
 
 ## What it costs
 

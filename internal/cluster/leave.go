@@ -99,12 +99,21 @@ func (n *Node) leaveFor(name string) uint64 {
 		}
 	}
 	for _, voters := range n.record.voterSets() {
+		if len(voters) == 2 && n.lacksBarrier(plea) {
+			continue // the epoch could not open without it, so its disk has gone back in time and is as good as empty
+		}
 		if !commitQuorum(voters, n.name()).met(func(other string) bool { return other != name && holds(other) }) {
 			return 0
 		}
 	}
 	s.holding = holding{leave: plea.ID}
 	return plea.ID
+}
+
+// lacksBarrier reports whether the log of a node that pleads is known to end before this epoch opened.
+func (n *Node) lacksBarrier(plea Plea) bool {
+	history := n.reign.history
+	return n.isOpen() && plea.Ends != 0 && len(history) > 0 && plea.Ends <= history[len(history)-1].Start
 }
 
 // neededDiscards picks as few standbys as the barrier must have, of those that cannot follow as they are.
