@@ -181,7 +181,7 @@ func (s *Session) bind(msg []byte) {
 		}
 	}
 	w.pos += len(msg)
-	bound := portal{st: st, query: q, local: local}
+	bound := portal{st: st, query: q, local: local, replayed: w.journal.Verifying()}
 	if len(q.Statements) == 1 && len(q.Statements[0].Sets) > 0 {
 		bound.bind = msg
 	}
@@ -239,7 +239,8 @@ func (s *Session) describeStatement(msg, name []byte) {
 func (s *Session) execute(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	name := body.String()
-	if body.Int32(); !s.wellFormed(&body, name) {
+	limit := body.Int32()
+	if !s.wellFormed(&body, name) {
 		return
 	}
 	var stmts []effects.Statement
@@ -266,7 +267,7 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 	}
-	if !s.enter(nil, nil, nil) || !s.supply(stmts) {
+	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.mayFetch(name, limit) {
 		return
 	}
 	w.pos += len(msg)

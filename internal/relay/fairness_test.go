@@ -163,6 +163,18 @@ func TestOpenTransactionsCountTowardsTheCapOnPins(t *testing.T) {
 	w.want("transactions that will pin", admitted, pool.Most(share))
 }
 
+func TestATransactionThatMayHoldLocksDoesNotWaitForOthersThatMayPin(t *testing.T) {
+	const share = 8
+	w := newSimulation(t, 1, share)
+	holder := blockQueue(w)
+	for range pool.Most(share) {
+		c := w.newClient()
+		c.query("begin")
+		w.want("one that will pin", c.query("do language plperl 'lock'"), "")
+	}
+	w.want("the holder's", holder.query("do language plperl 'lock'"), "")
+}
+
 func TestOpenTransactionsMayHoldAllButOneBackend(t *testing.T) {
 	const share = 16
 	w := newSimulation(t, 1, share)

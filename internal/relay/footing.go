@@ -139,9 +139,34 @@ func (g *ground) notePortalOver(name string) {
 	}
 }
 
+// fetching is how a transaction's client has used its portals. Drivers ask the unnamed one for a single row when
+// they want no more. That does not hold up a replay, and only a request for its next row then fails.
+type fetching struct {
+	inParts   bool // it has asked for some rows in any other way
+	forfeited bool // a replay has not kept the snapshots of its portals
+}
+
+// mayFetch comes just before an Execute is sent.
+func (s *Session) mayFetch(name []byte, limit int) bool {
+	w, p := s.w, s.w.portals.get(name)
+	if p != nil && p.sent && p.replayed && w.forfeited {
+		s.fail(errNotReplayed(barredBy[effects.OnData]))
+		return false
+	}
+	w.inParts = w.inParts || p != nil && p.sent || limit > 0 && (limit > 1 || len(name) > 0)
+	if p != nil {
+		p.sent = true
+	}
+	return true
+}
+
 // weighPortals comes when the attempt is thrown away. A client that may ask for more rows relies on the snapshot as on a lock.
 func (w *work) weighPortals() {
 	if len(w.suspended) == 0 && !w.lastRowsOwed || !w.journal.Told() || w.commit.Ending() && w.asked == 0 && !w.lastRowsOwed {
+		return
+	}
+	if !w.inParts {
+		w.forfeited = true
 		return
 	}
 	if w.footing, w.sight.To = max(w.footing, effects.OnData), max(w.sight.To, 1); w.lockState == unlocked {

@@ -180,9 +180,14 @@ func (c *class) turnAway(each func(*Session)) {
 	}
 }
 
-// mayPin reports whether the session may tie up its backend.
+// mayPin reports whether the session may tie up its backend. One that has run a statement does not wait
+// for open transactions, since they may be waiting for its locks, and the server could not see that deadlock.
 func (s *Session) mayPin() bool {
-	return s.pin != "" || s.w.flags&pinning != 0 || s.r.pinned+s.r.aboutToPin() < pool.Most(s.r.view.Share)
+	if s.pin != "" || s.w.flags&pinning != 0 {
+		return true
+	}
+	room := pool.Most(s.r.view.Share) - s.r.pinned
+	return room > 0 && (s.w.executed || room > s.r.aboutToPin())
 }
 
 // aboutToPin counts the sessions that the end of their transaction may pin.

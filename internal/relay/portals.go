@@ -12,6 +12,9 @@ type portal struct {
 	bind  []byte // its Bind, if that may name a setting
 	done  bool   // a command that the proxy runs has been executed
 	local bool   // the backend does not know it
+
+	sent     bool // the backend has been sent an Execute of it
+	replayed bool // a replay has bound it again
 }
 
 // portals is those of a transaction. Nearly all have only the unnamed one.

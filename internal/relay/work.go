@@ -98,6 +98,7 @@ type txn struct {
 	ran      bool // an earlier attempt has executed statements
 	misfits  int  // backends that have refused the session's settings
 	unmarked bool // an attempt on the primary could commit without a marker
+	fetching
 
 	waits waits
 

@@ -200,11 +200,14 @@ func TestOpenTransactionIsReplayedOrRefused(t *testing.T) {
 
 // With no commit since, a write that reads other rows does the same again, and nobody can have had a lock.
 func TestMoreIsReplayedIfNothingHasBeenCommittedSince(t *testing.T) {
+	const firstRow = "Parse - select id from jobs order by id | Bind - - | Execute - 1 | Sync" // as asyncpg's fetchrow sends
 	eachRig(t, func(t *testing.T, r *rig) {
 		admin := pgtest.Connect(t, r.DSN(0))
 		admin.Exec(t, replaySchema)
 		cases := []interrupted{
 			{name: "lock, overtaken", want: notReplayed, before: []string{"Query begin; lock scratch_pad"}},
+			{name: "first row only, overtaken", want: replayed, before: []string{"Query begin", firstRow}},
+			{name: "first row and then the rest, overtaken", want: notReplayed, before: []string{"Query begin", firstRow}, next: "Execute - | Sync"},
 			{name: "notify", want: replayed, before: []string{"Query begin", "Query notify news"}, meanwhile: "insert into bulk values ('news')"},
 			{name: "copy", want: replayed, before: []string{"Query begin", "Query insert into prices select state, id from jobs where id = 15"},
 				next: "Query select item from prices where price = 15", wantRows: []string{"new"}},
