@@ -208,8 +208,8 @@ func TestLargeTransactionsReachStandbysAmongSmallOnes(t *testing.T) {
 	for i, rows := range []int{50_000, 1, 50_000} {
 		send(t, writers[i], fmt.Sprintf("insert into t (v) select repeat(md5(g::text), 3) from generate_series(1, %d) g", rows))
 	}
+	await(t, b, "select count(*), count(distinct v) from t", "100001 50000")
 	for _, writer := range writers {
 		expectStep(t, writer, collect, "")
 	}
-	await(t, b, "select count(*), count(distinct v) from t", "100001 50000")
 }

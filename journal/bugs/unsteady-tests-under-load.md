@@ -1,4 +1,4 @@
-# Two tests depended on the machine's speed
+# Three tests depended on the machine's speed
 
 Status: fixed
 Cases: `TestEachHazardCatchesItsMisdeed/setval`, `TestRestartedPrimaryShowsNothingUnreplicated`
@@ -9,4 +9,6 @@ Cases: `TestEachHazardCatchesItsMisdeed/setval`, `TestRestartedPrimaryShowsNothi
 
 **The Patroni test** connected straight to a server that it had crashed, which was still recovering. It now waits until the server takes connections. Both assert what they did.
 
-Three more tests of that run could not start their cluster in 90 s. The logs show `initdb` and the first copy taking over 40 s on a saturated disk.
+**In a later run,** `TestLargeTransactionsReachStandbysAmongSmallOnes` gave its writers 20 s for work that takes 5 s under the race detector. It now waits for the standby's rows first, and then reads the writers' replies.
+
+Three more tests of the first run could not start their cluster in 90 s. The logs show `initdb` and the first copy taking over 40 s on a saturated disk.
