@@ -42,3 +42,7 @@ tests is one conversation, and only four ran at once. From 32 cores it runs eigh
 `TestPromisesHoldUnderFaults` had once not finished after 10 minutes on two cores. It is slow, not stuck: there its seven drills run one after another, and a fault's length is set by timeouts.
 Under `taskset` it took 1,006 s, and 54 to 325 s a drill, while other work shared those cores. `scripts/test` allows 80 minutes; a bare `go test` allows 10.
 Five drills passed. In `wide` and `double`, at load averages of 100 to 330, statements waited up to 0.7 s beyond P7's limit. No answer was wrong.
+
+## The fuzzers left CI
+
+Their inputs are random, so CI's verdict on one commit could vary, and a find would refuse work that had nothing to do with it. Their seeds still run with the tests, and `scripts/fuzz` runs the rest on request.
