@@ -66,7 +66,7 @@ func (n *Node) noteHolding(s *standby, report Report, newer bool) {
 	if report.Plea.ID != s.report.Plea.ID {
 		h.pleaded = mark{after: n.now}
 	}
-	if newer && !report.Empty && report.Plea.ID != h.leave {
+	if newer && (!report.Empty || report.Plea.ID != 0) && report.Plea.ID != h.leave {
 		h.leave = 0
 	}
 	if report.Empty || h.leave != 0 {

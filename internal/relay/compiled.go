@@ -41,8 +41,10 @@ func (s *Session) pathForTypes(stmts []effects.Statement) uint64 {
 }
 
 // suits reports whether the session may run the functions that the backend has compiled.
+// One that is about to be pinned shares nobody's, since it may yet change its path and could not move then.
 func (c *compiled) suits(s *Session, stmts []effects.Statement) bool {
-	return c.path == 0 || c.only == s || c.path != unknownPath && c.path == s.pathForTypes(stmts)
+	pins := s.movable() && slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&pinning != 0 })
+	return c.path == 0 || c.only == s || !pins && c.path != unknownPath && c.path == s.pathForTypes(stmts)
 }
 
 // compilesItsOwn reports whether the statements may run on the session's backend. If not, the session

@@ -55,6 +55,15 @@ var stateScripts = map[string]string{
 		b: Query select amount(); commit
 		c: Query begin; set local search_path = other, public
 		c: Query select amount(); commit`,
+	"function's row type in a pinned session": `
+		r: Query create schema tenant authorization alice
+		r: Query set role alice; create table tenant.orders as select 5::numeric(9, 0) amount; create table orders as select 5.75 amount
+		r: Query create function amount() returns numeric language plpgsql as $$ declare o orders%rowtype; begin select * into o from orders; return o.amount; end $$
+		a: Query select amount(), txid_current() > 0
+		b: Query select pg_advisory_lock(4711)
+		b: Query set search_path = tenant, public
+		b: Query select amount()
+		b: Query select pg_advisory_unlock(4711)`,
 	"first temporary table": `
 		b: Query create temp table scratch (); discard temp
 		a: Parse count select count(*), txid_current() > 0 from t | Call count | Sync

@@ -103,6 +103,16 @@ func TestATablespaceIsNeitherSharedNorTrustedWhenItComesBackOld(t *testing.T) {
 			})
 		}
 		awaitStamp()
+		// A DROP TABLESPACE that is refused may have taken the stamp.
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx)))
+		stamps, err := filepath.Glob(filepath.Join(volume, "PG_*", "holdfast.stamp.*"))
+		if testkit.Must(t, err); len(stamps) != 1 {
+			t.Fatalf("the stamps are %q", stamps)
+		}
+		testkit.Must(t, errors.Join(os.Remove(stamps[0]), b.Start(b.ctx)))
+		b.follow(up)
+		awaitStamp()
+		awaitStamp() // the first may have been noted before the stop
 		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Start(b.ctx), exec.Command("cp", "-a", volume, snapshot).Run()))
 		b.follow(up)
 		a.exec("insert into t values (2)", "checkpoint")

@@ -116,11 +116,21 @@ func (s *Server) checkStamps() error {
 	s.stamper.busy.Lock()
 	defer s.stamper.busy.Unlock()
 	for oid, want := range s.readStamps() {
-		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || changedAt(s.stampPath(dirs[0])).Unix() < want) {
+		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || s.isOlder(dirs[0], want)) {
 			return fmt.Errorf("%w: the disk of the tablespace %s is missing, empty or older than the rest", errBadData, s.dataPath("pg_tblspc", oid))
 		}
 	}
 	return nil
+}
+
+// isOlder reports whether a tablespace lacks the stamp of that time. A DROP TABLESPACE that is
+// refused for the files in it may have removed the stamp first, so files with none at all pass.
+func (s *Server) isOlder(dir string, want int64) bool {
+	if exists(s.stampPath(dir)) {
+		return changedAt(s.stampPath(dir)).Unix() < want
+	}
+	files, _ := filepath.Glob(filepath.Join(dir, "*", "*")) // fails only on a bad pattern
+	return len(files) == 0
 }
 
 // claimTablespace comes before a rebuild changes anything in dir, which is the source's name for a
