@@ -10,6 +10,11 @@ failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions
 [`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. Those with `Status: open` are the
 README's [known issues](../README.md#known-issues), and [one file](bugs/not-bugs.md) has the reports that were no bug.
 
+## Bugs
+
+[`bugs`](bugs) has a file for each bug or kind of bug: 131 fixed and 21 open. The README's [known issues](../README.md#known-issues) list the open ones,
+and the corners that a fixed one's file names as left. [The gate](data-gate.md) lists every place that can destroy data.
+
 ## Commit and replay
 
 - [Which kind of failover transparency to build](replay-family.md)

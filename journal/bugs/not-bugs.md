@@ -1,6 +1,6 @@
 # Reports that are no bug
 
-Status: closed
+Status: no bug
 Cases: D20, D21, D24, D29, D36, D41, D42, D43, D45, D51, D52, D53, D54, D55
 
 These come from the developers' own notes on commit 3599dc4. Each was judged against the promises.
