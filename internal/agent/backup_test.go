@@ -153,7 +153,9 @@ func (r *rig) failOverWithBacklog(v *vault, push string) {
 	awaitAnswer(t, primary.DSN, "select bool_or(name = '"+last+".done') from pg_ls_archive_statusdir()", "true")
 	// A command that refuses what it has leaves it to the operator to look, and to say so.
 	testkit.Eventually(t, "the files that were there already are marked", func() error {
-		v.shell("cd " + primary.DataDir + "/pg_wal; for f in 00000002*; do if cmp -s $f $ARCHIVE/$f; then touch archive_status/$f.done; fi; done")
+		if strings.Contains(push, "test ! -f") {
+			v.shell("cd " + primary.DataDir + "/pg_wal; for f in 00000002*; do if cmp -s $f $ARCHIVE/$f; then touch archive_status/$f.done; fi; done")
+		}
 		kept, err := ask(t, primary.DSN, "select pg_walfile_name(restart_lsn + 1) from pg_replication_slots where slot_name = 'holdfast_archive'")
 		if err == nil && kept <= last {
 			err = fmt.Errorf("the log is kept from %s", kept)

@@ -108,6 +108,12 @@ func (b *Backend) desert() {
 	}
 }
 
+// outlastsCancel reports whether the session's read still runs although it was signalled. A server drops
+// a signal that overtakes the statement. A user's code may trap a cancel, and so gets only one.
+func (s *Session) outlastsCancel() bool {
+	return s != nil && s.w.read && !s.w.callsCode && s.w.began != 0 && s.w.cancelSent == s.w.began
+}
+
 // stopWastedReads cancels long reads whose result nobody will get. Only reads
 // are ever sent behind a read, so the cancel can hit nothing else.
 func (r *Relay) stopWastedReads() {
@@ -119,7 +125,7 @@ func (r *Relay) stopWastedReads() {
 		if s := b.queue.front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
 			s.checkFresh() // no more evidence can come
 		}
-		if b.State == pool.Busy && b.queue.len() > 0 && b.queue.front().wasted {
+		if b.State == pool.Busy && b.queue.len() > 0 && (b.queue.front().wasted || b.queue.front().s.outlastsCancel()) {
 			b.evict()
 			b.signal()
 			b.Progress = r.now

@@ -140,6 +140,18 @@ func TestALongReadThatIsTooEarlyIsCutShort(t *testing.T) {
 	}
 }
 
+func TestACancelThatOvertakesItsReadIsSentAgain(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	c := w.newClient()
+	w.want("a first read", c.query(readCount), "")
+	w.wakeDelay = map[string]time.Duration{"a": 10 * time.Millisecond, "b": 10 * time.Millisecond}
+	c.s.Receive(longQuery)
+	w.playUntil(func() bool { return c.s.w.pending > 0 })
+	w.relay.Cancel(c.s.key)
+	w.play(2 * longRead)
+	w.want("the answer", c.answer(), codeCanceled)
+}
+
 func TestThePrimaryServesALoneClientOnlyWhileItIsAloneAndHurries(t *testing.T) {
 	for name, c := range map[string]struct {
 		clients   int

@@ -1,6 +1,7 @@
 package testkit
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"os/user"
@@ -150,11 +151,28 @@ func StopSenders(t T, dsn, condition string) (resume func()) {
 	if len(senders) == 0 {
 		t.Fatalf("no sender of WAL has %s", condition)
 	}
-	signal := func(s syscall.Signal) {
-		for _, pid := range senders {
-			Must(t, syscall.Kill(pid, s))
+	// A sender may be on its way out, as after a restart of the agent. The one that replaces it must stop too.
+	for i, pid := range senders {
+		if err := syscall.Kill(pid, syscall.SIGSTOP); errors.Is(err, syscall.ESRCH) {
+			resumeAll(senders[:i])
+			Eventually(t, "the sender is replaced", func() error {
+				var n int
+				err := conn.QueryRow(Context(t), "select count(*) from pg_stat_replication where pid <> $1 and ("+condition+")", pid).Scan(&n)
+				if err == nil && n < len(senders) {
+					err = errors.New("it is not")
+				}
+				return err
+			})
+			return StopSenders(t, dsn, condition)
+		} else {
+			Must(t, err)
 		}
 	}
-	signal(syscall.SIGSTOP)
-	return func() { signal(syscall.SIGCONT) }
+	return func() { resumeAll(senders) }
+}
+
+func resumeAll(pids []int) {
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, syscall.SIGCONT) // one that was killed meanwhile needs none
+	}
 }
