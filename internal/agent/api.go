@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -79,6 +80,9 @@ func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error)
 	if !primary.Serving {
 		return primary.Record, errors.New("the cluster has no primary now")
 	}
+	if a.holdsLastEtcd(primary.Record, name) {
+		return primary.Record, fmt.Errorf("no other member embeds etcd, so the cluster cannot do without %s; add a node with etcd addresses first", name)
+	}
 	record, err := a.store.Update(ctx, func(r *cluster.Record) bool {
 		member, _ := r.Member(name)
 		return !member.Leaving && r.Remove(name, primary.Admitted) == nil
@@ -87,6 +91,17 @@ func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error)
 		return record, err
 	}
 	return record, record.Remove(name, primary.Admitted) // says why not
+}
+
+// holdsLastEtcd reports whether that node embeds etcd, and no other does that is to stay.
+func (a *Agent) holdsLastEtcd(record cluster.Record, name string) bool {
+	var embedding []string
+	for _, m := range a.cfg.Members {
+		if member, listed := record.Member(m.Name); m.EtcdPeerAddr != "" && listed && !member.Leaving {
+			embedding = append(embedding, m.Name)
+		}
+	}
+	return slices.Equal(embedding, []string{name})
 }
 
 func handle[Reply any](mux *http.ServeMux, path string, answer func(context.Context, request) (Reply, error)) {

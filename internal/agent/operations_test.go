@@ -310,3 +310,12 @@ func TestStateOfALaterVersionIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestTheLastNodeThatEmbedsEtcdIsNotRemoved(t *testing.T) {
+	r := newRig(t, 18, local.Options{Replicas: 1})
+	if r.PrimaryNode(t).Name == "db1" {
+		testkit.Must(t, r.Switchover(r.ctx(), "db2"))
+	}
+	r.Healthy(t)
+	r.wantRefusal("no other member embeds etcd", "member", "remove", "db1")
+}

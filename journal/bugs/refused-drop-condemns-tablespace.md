@@ -7,8 +7,8 @@ Cases: `refused_drop_condemns_tablespace`
 
 **Cause.** PostgreSQL removes each empty directory that it meets before it finds one with files, and so the stamp. The agent took a missing stamp for an old disk.
 
-**Fix.** A tablespace is condemned for an old stamp, or for having neither a stamp nor files.
+**Fix.** Without a stamp, the directory's own time counts, which removing the stamp has set. It costs nothing.
 
-**Cost.** A disk that comes back from before its first stamp, with files, passes.
+**A first try** let any files with no stamp pass, and so also a snapshot from before the first stamp.
 
 **Test.** `TestATablespaceIsNeitherSharedNorTrustedWhenItComesBackOld` in `internal/agent/postgres` removes the stamp before a start.

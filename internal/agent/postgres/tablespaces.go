@@ -124,13 +124,13 @@ func (s *Server) checkStamps() error {
 }
 
 // isOlder reports whether a tablespace lacks the stamp of that time. A DROP TABLESPACE that is
-// refused for the files in it may have removed the stamp first, so files with none at all pass.
+// refused for the files in it may have removed the stamp first, and has then set the directory's own time.
 func (s *Server) isOlder(dir string, want int64) bool {
 	if exists(s.stampPath(dir)) {
 		return changedAt(s.stampPath(dir)).Unix() < want
 	}
-	files, _ := filepath.Glob(filepath.Join(dir, "*", "*")) // fails only on a bad pattern
-	return len(files) == 0
+	entries, _ := os.ReadDir(dir)
+	return len(entries) == 0 || changedAt(dir).Unix() < min(want, changedAt(s.stampsPath()).Unix()) // a stamp may be ahead of the clock
 }
 
 // claimTablespace comes before a rebuild changes anything in dir, which is the source's name for a
