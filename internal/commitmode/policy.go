@@ -64,6 +64,7 @@ type Observation struct {
 	Logged  uint64        // bytes that have become safe
 	Barrier time.Duration // what a commit that needs no lock has lately taken; zero if unknown
 	Braking bool          // the primary slows commits, which it can do only to those that wait
+	Sending bool          // some statement has needed every commit to wait
 	Mode    Mode
 }
 
@@ -93,7 +94,7 @@ func (p *Policy) Observe(o Observation) {
 	if o.Mode == Sync || o.Mode == Opening {
 		p.best = max(p.best*fade(bestHalfLife), min(rate, 2*p.rate))
 	}
-	fits := rate >= leastRate && o.Commits >= commitsToBegin*o.delayed() && !o.Braking
+	fits := rate >= leastRate && o.Commits >= commitsToBegin*o.delayed() && !o.Braking && !o.Sending
 	p.curious = fits && !p.wanted
 	if p.wanted {
 		p.review(o)
@@ -128,7 +129,7 @@ func (p *Policy) begin(wait time.Duration) {
 // runs out. Whether writers would still queue without it cannot be seen, only tried.
 func (p *Policy) review(o Observation) {
 	switch {
-	case p.persists(o.Commits < commitsToGoOn*o.delayed(), o.Elapsed, endAfter), o.Braking,
+	case p.persists(o.Commits < commitsToGoOn*o.delayed(), o.Elapsed, endAfter), o.Braking, o.Sending,
 		o.delayed() > commitsToGoOn*o.Commits+leastRate: // no passing burst looks like that
 		p.wanted, p.streak = false, 0
 	case o.Mode != Async:

@@ -59,3 +59,20 @@ func TestTheMarkerLiftsTheTimeouts(t *testing.T) {
 		t.Errorf("%d of the two are off", n)
 	}
 }
+
+func TestCommitsWaitForAsLongAsAStatementSends(t *testing.T) {
+	onEachEngine(t, func(t *testing.T, r *modeRig) {
+		go r.reportTraffic()
+		sender, writer := r.backend(), r.backend()
+		writer.run(t, "create table t (token text)")
+		earlier, e := r.permit(), control.Exposure{Backend: sender.id, Serial: 1, Sends: true}
+		testkit.Must(t, r.Expose(testkit.Context(t), e))
+		if !writer.markAsync(t, "x", earlier.AsyncBelow) {
+			t.Error("a permit from before still holds")
+		}
+		writer.run(t, "commit")
+		r.staysFor(500*time.Millisecond, "a statement sends", func(f control.Frontier) bool { return f.AsyncBelow == 0 })
+		testkit.Must(t, r.EndExposure(testkit.Context(t), e))
+		r.permit()
+	})
+}

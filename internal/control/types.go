@@ -186,4 +186,7 @@ type Role struct {
 type Exposure struct {
 	Backend Backend
 	Serial  uint64 // differs from that of the backend's other exposures
+	// Sends says that the transaction instead passes on what it sees by itself, as through dblink.
+	// No reply is held for that. Every commit waits on the server while such a one is open.
+	Sends bool `json:",omitempty"`
 }

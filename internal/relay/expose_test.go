@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,5 +92,27 @@ func TestAStatementThatCommitsItselfWaitsForTheFleet(t *testing.T) {
 			}
 			w.checkAtRest()
 		})
+	}
+}
+
+func TestAStatementThatSendsWaitsForEveryCommitToWait(t *testing.T) {
+	const sends = "copy t to program 'mail'"
+	w := newSimulation(t, 1, 4)
+	s, _ := w.connect()
+	pass := func(d time.Duration) {
+		for end := w.now + d; w.now < end; w.now += time.Millisecond {
+			w.turn(1)
+		}
+	}
+	pass(time.Second)
+	w.slowToHold = true
+	s.Receive(encode(&pgproto3.Query{String: sends}))
+	pass(200 * time.Millisecond)
+	if asked := slices.Collect(maps.Keys(w.exposed)); s.w == nil || s.w.started || len(asked) != 1 || !asked[0].Sends {
+		t.Fatalf("it has run, or has not asked: %v", asked)
+	}
+	w.slowToHold = false
+	if pass(time.Second); len(w.exposed) != 0 {
+		t.Errorf("it has left %v", w.exposed)
 	}
 }

@@ -123,14 +123,15 @@ type attempt struct {
 	introspection
 	lending
 	exposure      *exposure
-	started       bool // the backend has been sent something of it
-	passed        int  // bytes of replies
-	pending       int  // messages that the backend has yet to answer
-	ahead         int  // requests among those that a replay has not waited for
-	asked         int  // of those, the client's own
-	open          bool // extended messages have been sent since the last ReadyForQuery
-	implicit      bool // and among them an Execute, whose transaction a Query may not end
-	drain         bool // nothing more is sent until pending is zero, and then step calls settle
+	sending       *exposure // one that sends
+	started       bool      // the backend has been sent something of it
+	passed        int       // bytes of replies
+	pending       int       // messages that the backend has yet to answer
+	ahead         int       // requests among those that a replay has not waited for
+	asked         int       // of those, the client's own
+	open          bool      // extended messages have been sent since the last ReadyForQuery
+	implicit      bool      // and among them an Execute, whose transaction a Query may not end
+	drain         bool      // nothing more is sent until pending is zero, and then step calls settle
 	copying       bool
 	wrapped       bool // it is in a block of the proxy's making
 	backendStatus byte

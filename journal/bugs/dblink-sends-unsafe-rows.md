@@ -1,12 +1,16 @@
-# A statement can send another server rows that a failover then loses
+# A statement could send another server rows that a failover then lost
 
-Status: open
+Status: fixed
 Cases: `dblink_sends_unsafe_rows`, D17
 
 **Found by** the developers, and since reproduced. Under a flood of single writes, a statement copied a table by dblink. After a failover the cluster lacked 23 of those rows.
 
 **Cause.** In the `async` [commit mode](../commit-mode.md) the primary shows a commit before the standbys have it. The proxies hold their replies, but not what a statement sends by itself.
 
-**Not tried.** A statement that acts outside its transaction could keep the mode at `sync` while it runs, as an [exposure](../cut-waits.md) keeps replies held.
+**Fix.** A statement that acts outside its transaction opens a second kind of [exposure](../cut-waits.md). The agent grants it once the mode is `sync`, and keeps it so until the transaction ends. No reply is held for it.
 
-**Test.** An expected failure in `test/known`.
+**Cost.** Each such transaction pays a round trip to the agent, and in `async` the closing of the mode. A cluster that uses foreign tables all the time stays in `sync`.
+
+**Not covered.** A commit whose wait somebody cuts short while the statement runs. To keep the two kinds of exposure apart would have a signal wait for the very statement that it is meant for.
+
+**Test.** `TestCommitsWaitForAsLongAsAStatementSends` in `internal/control`, and `TestAStatementThatSendsWaitsForEveryCommitToWait` in `internal/relay`.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,10 +27,16 @@ const (
 	endedFile = "ended"
 	// exposureFile is the name of an open one's file.
 	exposureFile = "%d_%d_%d"
+	// sendsSuffix ends that of one which Sends.
+	sendsSuffix = ".sends"
 )
 
 func fileOf(e control.Exposure) string {
-	return fmt.Sprintf(exposureFile, e.Backend.PID, e.Backend.Started, e.Serial)
+	name := fmt.Sprintf(exposureFile, e.Backend.PID, e.Backend.Started, e.Serial)
+	if e.Sends {
+		return name + sendsSuffix
+	}
+	return name
 }
 
 // exposures carries out commitmode.Demand. A statement can outlive a term, and
@@ -45,9 +52,11 @@ type exposures struct {
 	over     map[string]time.Time       // the same, and since when
 	broken   error                      // why the earlier agent's files could not be read
 
-	mu     sync.Mutex
-	demand *commitmode.Demand
-	quoted chan struct{} // is closed when a proxy next quotes the serial number; nil if nobody waits
+	mu      sync.Mutex
+	demand  *commitmode.Demand
+	quoted  chan struct{} // is closed when a proxy next quotes the serial number; nil if nobody waits
+	sending int           // open ones that send
+	sent    bool          // there has been one since takeSent
 }
 
 func openExposures(dir string, origin time.Time) *exposures {
@@ -75,14 +84,46 @@ func (x *exposures) inherit() {
 		return
 	}
 	for _, file := range files {
-		x.demand.Begin()
+		x.opened(file.Name())
 		var e control.Exposure
 		if _, err := fmt.Sscanf(file.Name(), exposureFile, &e.Backend.PID, &e.Backend.Started, &e.Serial); err == nil {
 			x.open[file.Name()] = e.Backend
 		} else {
-			x.demand.End()
+			x.closed(file.Name())
 		}
 	}
+}
+
+// opened and closed count an exposure by its file. They need mu.
+func (x *exposures) opened(file string) {
+	if strings.HasSuffix(file, sendsSuffix) {
+		x.sending, x.sent = x.sending+1, true
+	} else {
+		x.demand.Begin()
+	}
+}
+
+func (x *exposures) closed(file string) {
+	if strings.HasSuffix(file, sendsSuffix) {
+		x.sending--
+	} else {
+		x.demand.End()
+	}
+}
+
+// sends reports whether a transaction may be passing on what it sees.
+func (x *exposures) sends() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.sending > 0 || x.broken != nil
+}
+
+// takeSent reports whether one has since the last call.
+func (x *exposures) takeSent() (sent bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	sent, x.sent = x.sent, x.sending > 0
+	return sent
 }
 
 // stamp adds the demand to a frontier that has a lease and a mode.
@@ -111,6 +152,9 @@ func (t *term) expose(ctx context.Context, e control.Exposure) (struct{}, error)
 	if err := t.exposures.begin(e); err != nil {
 		t.log.Warn("cannot record a statement that commits by itself", "error", err)
 		return struct{}{}, err
+	}
+	if e.Sends {
+		return struct{}{}, t.mode.awaitSync(ctx)
 	}
 	wait, quoted := t.exposures.untilAllHold()
 	if wait > 0 {
@@ -153,7 +197,7 @@ func (x *exposures) begin(e control.Exposure) error {
 	x.open[fileOf(e)] = e.Backend
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.demand.Begin()
+	x.opened(fileOf(e))
 	return nil
 }
 
@@ -169,16 +213,23 @@ func (x *exposures) end(file string) error {
 		return x.broken
 	}
 	if x.dir != "" {
-		if err := os.Rename(filepath.Join(x.dir, file), filepath.Join(x.dir, endedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := x.retire(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	delete(x.open, file)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.demand.End()
+	x.closed(file)
 	wait.Nudge(x.wake)
 	return nil
+}
+
+func (x *exposures) retire(file string) error {
+	if strings.HasSuffix(file, sendsSuffix) {
+		return os.Remove(filepath.Join(x.dir, file))
+	}
+	return os.Rename(filepath.Join(x.dir, file), filepath.Join(x.dir, endedFile))
 }
 
 // tendExposures lets the proxies stop holding, once they may.

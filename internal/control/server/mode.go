@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -47,8 +48,31 @@ func (k *modeKeeper) resume() {
 		return
 	}
 	k.policy.Resume(k.term.fleet.lastHabit())
-	if task := k.agreement.Next(k.policy.Wanted()); task == commitmode.Record && k.do(task) == nil { // or else work tries again
+	if task := k.next(); task == commitmode.Record && k.do(task) == nil { // or else work tries again
 		k.agreement.Done(task)
+	}
+}
+
+// next returns the agreement's next task. It needs mu.
+func (k *modeKeeper) next() commitmode.Task {
+	return k.agreement.Next(k.policy.Wanted() && !k.term.exposures.sends())
+}
+
+// awaitSync follows the start of an exposure that sends. It returns once the primary shows no commit that has skipped the standbys.
+func (k *modeKeeper) awaitSync(ctx context.Context) error {
+	for {
+		k.mu.Lock()
+		task, mode := k.next(), k.agreement.Mode()
+		k.mu.Unlock()
+		if task != commitmode.None {
+			wait.Nudge(k.wake)
+		}
+		if mode == commitmode.Sync {
+			return nil
+		}
+		if err := wait.Sleep(ctx, taskPause); err != nil {
+			return err
+		}
 	}
 }
 
@@ -80,7 +104,7 @@ func (k *modeKeeper) observe() {
 	for last := time.Now(); wait.Sleep(t.ctx, commitmode.Interval) == nil; {
 		state, _ := t.host.State()
 		o := commitmode.Observation{Traffic: t.fleet.takeTraffic(), Elapsed: time.Since(last), Barrier: time.Duration(t.evidence.took.Load()), Braking: state.Braking}
-		last = last.Add(o.Elapsed)
+		last, o.Sending = last.Add(o.Elapsed), t.exposures.takeSent()
 
 		k.mu.Lock()
 		if o.Mode = k.agreement.Mode(); safe != 0 {
@@ -104,7 +128,7 @@ func (k *modeKeeper) work() {
 	logged, failure := commitmode.Sync, ""
 	for t.ctx.Err() == nil {
 		k.mu.Lock()
-		task, mode := k.agreement.Next(k.policy.Wanted()), k.agreement.Mode()
+		task, mode := k.next(), k.agreement.Mode()
 		k.mu.Unlock()
 		if mode != logged && (mode == commitmode.Sync || mode == commitmode.Async) {
 			logged = mode
