@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/zeebo/xxh3"
 
 	"holdfast/internal/probe"
 )
@@ -72,6 +73,9 @@ var steps = []step{
 		from pg_attribute left join pg_attrdef on adrelid = attrelid and adnum = attnum
 		where ` + notableColumn + ` and attrelid WANTED order by attrelid, attnum`,
 		(*loader).column},
+	{ofRelation, `select attrelid, sum(hash_record_extended((attname, atttypid, atttypmod, attcollation), attnum))
+		from pg_attribute where attnum > 0 and not attisdropped and attrelid WANTED group by attrelid`,
+		(*loader).columns},
 	{ofRelation, `select conrelid, conbin from pg_constraint where conrelid WANTED and conbin is not null order by conrelid, oid`,
 		(*loader).check},
 	{ofRelation, `select indrelid, concat(indexprs, ' ', indpred) from pg_index where indrelid WANTED and (indexprs is not null or indpred is not null)
@@ -270,6 +274,12 @@ func (l *loader) column(r row) {
 			l.link(node, userNode(ofType, dataType, typeDefault))
 		}
 		l.link(node, l.action(r.oid(5), actAdvance))
+	}
+}
+
+func (l *loader) columns(r row) {
+	if u := l.units[l.action(r.oid(0), actRead)]; u != nil {
+		u.Columns = xxh3.Hash(r[1])
 	}
 }
 

@@ -60,14 +60,7 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 		}
 		inner.Flags |= body.flags
 		inner.variables = body.variables
-		for _, name := range body.types {
-			inner.useType(name)
-		}
-		for _, name := range body.unqualified {
-			if found := inner.find(name); len(found.relations) > 1 || len(found.types) > 1 {
-				inner.Flags |= compiles.hidden()
-			}
-		}
+		inner.declares(&body)
 		for _, p := range body.pieces {
 			inner.assign(p)
 		}

@@ -95,11 +95,10 @@ var stampSources = []struct {
 	{ofFunction, "oid", "xidsend(xmin)", "pg_proc where " + lasting("pronamespace")},
 
 	{ofRelation, "c.oid", "int4send(hashname(nspname))", "pg_class c join pg_namespace n on n.oid = relnamespace where " + notableRelation},
-	{ofRelation, "attrelid", "xidsend(xmin)", "pg_attribute where " + notableColumn},
+	{ofRelation, "attrelid", "xidsend(xmin)", "pg_attribute where attnum > 0"},
 	{ofRelation, "adrelid", "xidsend(xmin)", "pg_attrdef where true"},
 	{ofRelation, "conrelid", "xidsend(xmin)", "pg_constraint where contype = 'c'"},
 	{ofRelation, "indrelid", "oidsend(indexrelid)", "pg_index where (indexprs is not null or indpred is not null or indisprimary)"},
-	{ofRelation, "indrelid", "xidsend(a.xmin)", "pg_index join pg_attribute a on attrelid = indrelid and attnum = any(indkey) where indisprimary"},
 	{ofRelation, "inhparent", "oidsend(inhrelid)", "pg_inherits where true"},
 	{ofRelation, "inhrelid", "xidsend(xmin)", "pg_inherits where true"},
 	{ofRelation, "tgrelid", "xidsend(xmin)", "pg_trigger where true"},

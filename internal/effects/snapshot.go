@@ -97,6 +97,8 @@ type facts struct {
 	Gets      []Setting `json:"g,omitempty"`
 	Sequences []uint32  `json:"q,omitempty"`
 	Currvals  []uint32  `json:"-"` // sequences whose values its text reads
+	Declares  []string  `json:"-"` // see Statement
+	Retypes   []string  `json:"-"`
 	Uses      []nodeID  `json:"u,omitempty"`
 	Changes   []string  `json:"x,omitempty"` // see walker.change
 }
@@ -138,6 +140,7 @@ type unit struct {
 
 	Defaults []object  `json:"d,omitempty"` // by column
 	Key      []string  `json:"k,omitempty"` // the columns of a table's primary key
+	Columns  uint64    `json:"t,omitempty"` // a hash of the names and types of a relation's columns
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
 	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, so that it differs if they do
 	Sequence bool      `json:"q,omitempty"`

@@ -343,6 +343,7 @@ func (w *walker) onTemporaryFunctions(tree *pg.Node) bool {
 
 func (w *walker) create(r *pg.RangeVar) {
 	w.change(r.GetRelname())
+	w.retypes(r.GetRelname())
 	flags := changesSchema
 	if r.GetRelpersistence() == "t" || strings.HasPrefix(r.GetSchemaname(), "pg_temp") {
 		flags = flags&^Schema | Acquires
@@ -361,6 +362,7 @@ func (w *walker) alterTable(n *pg.AlterTableStmt) {
 		case pg.AlterTableType_AT_AddColumn:
 			w.addColumn(c.Def.GetColumnDef())
 		case pg.AlterTableType_AT_AlterColumnType:
+			w.retypes(n.Relation.GetRelname())
 			w.visit(c.Def)
 		case pg.AlterTableType_AT_AddConstraint:
 			w.visit(c.Def.GetConstraint().GetRawExpr())

@@ -254,6 +254,7 @@ func (w *walker) finish() Statement {
 	s.Flags &^= runsCode | heldCursor | getsAny | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
 	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
+	s.Declares, s.Retypes = sortedOnce(w.Declares), sortedOnce(w.Retypes)
 	slices.SortFunc(s.Sequences, cmp.Compare)
 	s.Sequences = slices.Clone(slices.Compact(s.Sequences))
 	if names, shared := w.catalog.namesakes(s.Sequences); names > maxSequences {

@@ -59,6 +59,7 @@ type Session struct {
 	migrating  bool // its last transaction changed the schema
 
 	computesNames bool // it has made custom settings under names that the proxy cannot see
+	compilesAnew  bool // its next transaction takes no function that another session has compiled
 	partlyDone    bool // the current request has committed something
 }
 

@@ -1,12 +1,16 @@
-# A function compiled before a second tenant existed keeps the first one's types
+# A function compiled before a second tenant existed kept the first one's types
 
-Status: open
+Status: fixed
 Cases: `second_tenant_gets_first_ones_type`
 
 **Found by** the second tester of the proxy, a model. A value of 1.25 was committed as 1.00, with no error. 3599dc4 does the same, so it is a hole in [that fix](plan-of-another-session.md).
 
-**Cause.** A statement counts as compiling only once the type's name has several meanings. A backend that compiled the function before then suits every path.
+**Cause.** A statement counted as compiling only once the type's name had several meanings. A backend that had compiled the function before then suited every path. The same mistake gave a new session the old type after `ALTER COLUMN TYPE`, or in spite of a temporary table of that name.
 
-**Not tried.** A backend that has run a user's function could be replaced when the catalog gains a namesake. A run of new tenants would then cost many logins.
+**Fix.** A backend notes what each name in a variable's type meant when it may first have looked it up: the relations and types so named, and their columns. Once that differs, it starts no other session's transaction. A transaction that begins with DDL takes no function that another session has compiled.
 
-**Test.** The case is an expected failure in `test/known`.
+**Cost.** Such a change costs one login for each backend that had run the function. A transaction that cannot move gets 40001 once, if the name gains its second meaning meanwhile, or if it makes or retypes that table itself after other work. The agent's pass over the catalog covers every column.
+
+**Not covered.** A transaction that is under way when a column changes, or a pinned session, can keep the old type. So does a direct connection that has called the function before.
+
+**Test.** The scripts "function's type, and ..." of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

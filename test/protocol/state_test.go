@@ -64,6 +64,25 @@ var stateScripts = map[string]string{
 		b: Query set search_path = tenant, public
 		b: Query select amount()
 		b: Query select pg_advisory_unlock(4711)`,
+	"function's type, and a second tenant": `
+		r: Query create schema second authorization alice
+		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		a: Query select price(1.25), txid_current() > 0
+		r: Query set role alice; create table second.prices (n numeric(9, 2))
+		b: Query set search_path = second, public
+		b: Query select price(1.25), txid_current() > 0`,
+	"function's type, and a wider column": `
+		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		a: Query select price(1.25), txid_current() > 0
+		r: Query alter table prices alter n type numeric(9, 2)
+		b: Query select price(1.25), txid_current() > 0
+		c: Query begin; alter table prices alter n type numeric(9, 1)
+		c: Query select price(1.25); commit`,
+	"function's type, and a temporary namesake": `
+		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		a: Query select price(1.25), txid_current() > 0
+		b: Query create temp table prices (n numeric(9, 2))
+		b: Query select price(1.25)`,
 	"first temporary table": `
 		b: Query create temp table scratch (); discard temp
 		a: Parse count select count(*), txid_current() > 0 from t | Call count | Sync
