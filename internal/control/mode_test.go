@@ -3,9 +3,6 @@ package control_test
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -100,21 +97,6 @@ func (b backend) markAsync(t *testing.T, token string, permit control.LSN) (wait
 	return setting == "on"
 }
 
-// awaitStopped returns once no thread of the processes runs. Others go on until the one that got the signal has had its turn.
-func awaitStopped(t *testing.T, pids []int) {
-	for _, pid := range pids {
-		testkit.Eventually(t, "a process has stopped", func() error {
-			threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
-			for _, path := range threads {
-				if status, _ := os.ReadFile(path); regexp.MustCompile(`State:\s+[RSD]`).Match(status) {
-					return errors.New(path + " says that it runs")
-				}
-			}
-			return err
-		})
-	}
-}
-
 func TestTheFrontierCoversACommitThatDidNotWait(t *testing.T) {
 	onEachEngine(t, func(t *testing.T, r *modeRig) {
 		go r.reportTraffic()
@@ -130,7 +112,7 @@ func TestTheFrontierCoversACommitThatDidNotWait(t *testing.T) {
 		}
 		signalAll(standbys, freeze)
 		defer signalAll(standbys, thaw)
-		awaitStopped(t, standbys)
+		testkit.AwaitStopped(t, standbys...)
 		b.run(t, "commit")
 		if count(t, reader.Conn, "select count(*) from t") != 1 {
 			t.Fatal("the commit is not visible")

@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"holdfast/internal/config"
 	"holdfast/internal/local"
 )
 
@@ -140,8 +142,18 @@ func (p *Postgres) start(t T, settings []string) {
 	})
 }
 
+// AwaitSenders configures a cluster to wait for stopped senders of WAL for longer than a proxy holds
+// a statement. Otherwise a test that is slow to resume them meets a failover, or a new sender.
+func AwaitSenders(_ string, f *config.File) {
+	f.Agent.FailureTimeout.Duration = 5 * time.Second // the log may stand still for three times this
+	if f.Agent.Settings == nil {
+		f.Agent.Settings = map[string]any{}
+	}
+	f.Agent.Settings["wal_receiver_timeout"] = 0
+}
+
 // StopSenders stops the senders of WAL that match a condition on the
-// pg_stat_replication of the server at dsn, until resume.
+// pg_stat_replication of the server at dsn, until resume. See AwaitSenders.
 func StopSenders(t T, dsn, condition string) (resume func()) {
 	t.Helper()
 	conn := Connect(t, dsn)

@@ -89,9 +89,6 @@ func TestCutAtEveryMessageOfAnAsyncCommitWithThePrimaryDead(t *testing.T) {
 // strand keeps the log from the standbys, runs start, and returns once the primary itself shows the rows that start commits.
 func (r *rig) strand(t *testing.T, rows int, start func()) (resume func()) {
 	t.Helper()
-	for _, standby := range r.Standbys(t) { // or it would tire of the silence, and connect again
-		pgtest.Exec(t, standby.DSN, "alter system set wal_receiver_timeout = 0", "select pg_reload_conf()")
-	}
 	dsn := r.PrimaryNode(t).DSN
 	primary := pgtest.Connect(t, dsn)
 	r.awaitMode(t)
@@ -142,7 +139,7 @@ func TestVisibleCommitsAreAcknowledgedOnlyOnceTheyAreSafe(t *testing.T) {
 						t.Errorf("%s ended as %q", a.name, ending)
 					}
 				}
-			})
+			}, testkit.AwaitSenders)
 		})
 	}
 }
@@ -170,7 +167,7 @@ func TestAHeldReplyDoesNotEndItsSessionAsIdle(t *testing.T) {
 		if client.Exec(t, "rollback", "insert into ledger values ('third')"); !maps.Equal(r.rows(t), map[string]int{"third": 1}) {
 			t.Errorf("the table has %v", r.rows(t))
 		}
-	})
+	}, testkit.AwaitSenders)
 }
 
 // awaitHeld waits until the primary has answered what each client has sent since that time,
@@ -248,5 +245,5 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 		if replies, _ := loser.Do("Query select lastval()"); replies.Failure() == "" {
 			t.Errorf("lastval outlived the commit that drew it:\n%s", replies)
 		}
-	}, unstacked)
+	}, unstacked, testkit.AwaitSenders)
 }

@@ -380,9 +380,6 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 			t.Cleanup(a.connect(t, r, slot))
 			attempts = append(attempts, a)
 		}
-		for _, standby := range r.Standbys(t) { // or it would tire of the silence, and connect again
-			pgtest.Exec(t, standby.DSN, "alter system set wal_receiver_timeout = 0", "select pg_reload_conf()")
-		}
 		primary := pgtest.Connect(t, r.PrimaryNode(t).DSN)
 		(&scene{Cluster: r.Cluster}).strand(t)
 		// The one that commits itself goes last, since the others' replies are held from then on.
@@ -414,7 +411,7 @@ func TestCommitsThatNoStandbyHasAreNotAcknowledged(t *testing.T) {
 				t.Errorf("%s ended as %q, want %q", a.name, ending, want)
 			}
 		}
-	})
+	}, testkit.AwaitSenders)
 }
 
 // Half a row could only be followed by a closed connection, which hides the outcome and invites a retry.

@@ -80,7 +80,7 @@ func newPair(t *testing.T, c *testkit.Cluster, leaderStep, followerStep string) 
 func TestAWriteFollowsACommitOnItsBackend(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		c := testkit.StartCluster(t, local.Options{PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: 1})
+		c := testkit.StartCluster(t, local.Options{PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: 1, Configure: testkit.AwaitSenders})
 		pgtest.Exec(t, c.PrimaryNode(t).DSN, fmt.Sprintf(`create role writer login superuser password '%s';
 			create table signed (id serial, who text);
 			create table parents (id int primary key); insert into parents values (1);

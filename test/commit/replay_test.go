@@ -272,27 +272,32 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 		begin  = "Query begin; " + write
 		first  = " | until 100 DataRow"
 	)
-	cases := []struct {
+	type result struct {
 		name    string
 		steps   []string
 		written int
 		failure string
-	}{
+	}
+	// A replay that must get its locks back has a second from when other work begins to wait for it. So each
+	// group meets a fault of its own, and nothing of a group can wait while such a replay is behind.
+	groups := [][]result{{
 		{"read", []string{"Query " + steady + first}, 0, ""},
 		{"in a block that only reads", []string{"Query begin; " + steady + first}, 0, ""},
 		{"copy out in a block that only reads", []string{"Query begin; copy (" + steady + ") to stdout | until 100 CopyData"}, 0, ""},
 		{"diverging in a block that only reads", []string{"Query begin; " + random + first}, 0, notReplayed},
 		{"repeatable read that only reads", []string{"Query begin isolation level repeatable read; select 1", "Query " + steady + first}, 0, notReplayed},
-		{"in a block", []string{begin, "Query " + steady + first}, 1, ""},
-		{"extended", []string{"Run begin | Run " + write + " | Run " + steady + " | Sync" + first}, 1, ""},
-		{"copy out", []string{begin, "Query copy (" + steady + ") to stdout | until 100 CopyData"}, 1, ""},
-		{"second of a string", []string{"Query begin", "Query " + write + "; " + steady + "; select 1" + first}, 1, ""},
 		{"diverging read", []string{"Query " + random + first}, 0, notReplayed},
 		{"diverging", []string{begin, "Query " + random + first}, 0, notReplayed},
 		{"repeatable read", []string{"Query begin isolation level repeatable read; " + write, "Query " + steady + first}, 0, notReplayed},
-	}
+	}, {
+		{"in a block", []string{begin, "Query " + steady + first}, 1, ""},
+		{"extended", []string{"Run begin | Run " + write + " | Run " + steady + " | Sync" + first}, 1, ""},
+		{"copy out", []string{begin, "Query copy (" + steady + ") to stdout | until 100 CopyData"}, 1, ""},
+	}, {
+		{"second of a string", []string{"Query begin", "Query " + write + "; " + steady + "; select 1" + first}, 1, ""},
+	}}
 	rest := []string{"until ReadyForQuery", "Query commit"}
-	eachFault(t, func(t *testing.T, r *rig, kill bool) {
+	interrupt := func(t *testing.T, r *rig, kill bool, cases []result) {
 		run := func(client *pgtest.Client, steps []string, tag string) pgtest.Replies {
 			replies, err := runSteps(client, steps, tag)
 			testkit.Must(t, err)
@@ -300,6 +305,7 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 		}
 		var cuts []*pgtest.Cut
 		var checks []func()
+		var unread sync.WaitGroup
 		for slot, c := range cases {
 			if !kill && c.written > 0 { // the primary has freed its locks
 				c.written, c.failure = 0, notReplayed
@@ -318,8 +324,15 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 				cut = r.tap.CutTagged(pgtest.ToProxy, rows/2)
 				got = run(client, c.steps, cut.Tag)
 			}
+			unread.Add(1)
 			cuts, checks = append(cuts, cut), append(checks, func() {
-				got = append(got, run(client, rest, cut.Tag)...)
+				remainder, err := runSteps(client, rest[:1], cut.Tag)
+				unread.Done()
+				testkit.Must(t, err)
+				unread.Wait()
+				if got = append(got, remainder...); got.Failure() == "" {
+					got = append(got, run(client, rest[1:], cut.Tag)...)
+				}
 				written := r.rows(t)[cut.Tag]
 				if got.Failure() != c.failure || written != c.written || c.failure == "" && !slices.Equal(got, usual) {
 					t.Errorf("%s: %d rows written\n%s", c.name, written, got)
@@ -345,5 +358,11 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 			cut.Sever() // a read may be on a standby, which the kill leaves alone
 		}
 		reading.Wait()
+	}
+	eachFault(t, func(t *testing.T, r *rig, kill bool) {
+		for _, cases := range groups {
+			r.Healthy(t)
+			interrupt(t, r, kill, cases)
+		}
 	})
 }

@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
@@ -110,15 +110,29 @@ func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 			writers.Go(func() { writeEntries(t, client, fmt.Sprint(i), &stop, &done[i]) })
 		}
 		blocked, locker, rounds := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN), 0
-		var moved float64
+		followers := make([]*pgtest.Client, 8)
+		for i := range followers {
+			followers[i] = pgtest.Connect(t, r.DSN(0))
+		}
 		var overran [2]bool
 		testkit.Eventually(t, "a write of each protocol overruns in a stack", func() error {
 			rounds++
 			r.awaitMode(t)
 			key := fmt.Sprint("locked", rounds)
 			locker.Exec(t, "begin", "insert into entries (key) values ('"+key+"')")
-			answer := begin(blocked, entry(key))
-			time.Sleep(150 * time.Millisecond)
+			moved := r.counter(t, "writes_moved_total")
+			// The proxy finds them all at once, and queues them together. A shape that has been slow is not stacked, so each is new.
+			thaw := testkit.Freeze(t, r.Info().Proxies[0].PID)
+			for i, client := range append([]*pgtest.Client{blocked}, followers...) {
+				step := entry(strings.Repeat("behind", i) + key)
+				_, err := client.Do(strings.Replace(step, "returning id", fmt.Sprintf("returning id as id%d_%d", rounds, i), 1) + " | until nothing")
+				testkit.Must(t, err)
+			}
+			thaw()
+			for _, client := range followers {
+				_, err := client.Must("until ReadyForQuery")
+				testkit.Must(t, err)
+			}
 			for i := range done {
 				before := done[i].Load()
 				testkit.Eventually(t, "every other writer goes on", func() error {
@@ -128,11 +142,11 @@ func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 					return nil
 				})
 			}
-			if locker.Exec(t, "rollback"); answer() != "ok" {
+			if locker.Exec(t, "rollback"); begin(blocked, "until ReadyForQuery")() != "ok" {
 				t.Fatal("the write that waited has failed")
 			}
-			if n := r.counter(t, "writes_moved_total"); n > moved {
-				moved, overran[rounds%2] = n, true
+			if r.counter(t, "writes_moved_total") > moved {
+				overran[rounds%2] = true
 			}
 			if !overran[0] || !overran[1] {
 				return fmt.Errorf("%v have, of %v that were stacked", moved, r.counter(t, "writes_stacked_total"))
@@ -143,7 +157,7 @@ func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 			r.terminateInStacks(t, locker)
 		}
 		dismiss()
-		want := int64(rounds)
+		want := int64(rounds * (1 + len(followers)))
 		for i := range done {
 			want += done[i].Load()
 		}

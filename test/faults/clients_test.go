@@ -108,7 +108,19 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 		execute(t, conns[0], "CREATE TABLE counter (n int)", "INSERT INTO counter VALUES (0)")
 		standbys := cluster.Standbys(t)
 		late := testkit.Connect(t, standbys[0].DSN)
-		testkit.Eventually(t, "the table reaches the late replica", func() error {
+		const read = "SELECT n, current_setting('holdfast.node') FROM counter"
+		var seen int
+		var node string
+		for _, conn := range conns { // a proxy reads a new table on the primary until it knows that every replica has it
+			testkit.Eventually(t, "a replica serves the table", func() error {
+				testkit.Must(t, conn.QueryRow(testkit.Context(t), read).Scan(&seen, &node))
+				if node != standbys[0].Name && node != standbys[1].Name {
+					return errors.New(node + " does")
+				}
+				return nil
+			})
+		}
+		testkit.Eventually(t, "the row reaches the late replica", func() error {
 			return late.QueryRow(testkit.Context(t), "SELECT n FROM counter").Scan(new(int))
 		})
 		// A delay that the agent can see would keep all reads from it.
@@ -119,9 +131,7 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 		writes, byHealthy := 0, 0
 		for start := time.Now(); time.Since(start) < 3*time.Second; writes++ {
 			execute(t, conns[writes%proxies], "UPDATE counter SET n = n + 1")
-			var seen int
-			var node string
-			testkit.Must(t, conns[(writes+1)%proxies].QueryRow(testkit.Context(t), "SELECT n, current_setting('holdfast.node') FROM counter").Scan(&seen, &node))
+			testkit.Must(t, conns[(writes+1)%proxies].QueryRow(testkit.Context(t), read).Scan(&seen, &node))
 			if seen != writes+1 {
 				t.Fatalf("%s showed %d after write %d was acknowledged", node, seen, writes+1)
 			}

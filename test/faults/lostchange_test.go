@@ -15,7 +15,7 @@ import (
 func TestNoStatementGoesByASchemaChangeThatAFailoverLost(t *testing.T) {
 	t.Parallel()
 	const function = "create or replace function f() returns text language sql as $$ select %s $$"
-	cluster, dsn := startWorker(t, local.Options{PGBin: testkit.PGBin(t, 18)})
+	cluster, dsn := startWorker(t, local.Options{PGBin: testkit.PGBin(t, 18), Configure: testkit.AwaitSenders})
 	pgtest.Exec(t, cluster.DSN(0), fmt.Sprintf(function, "set_config('work_mem', '77MB', false)"),
 		`do $$ begin for i in 1..4000 loop execute format('create function f%s() returns int return %1$s', i); end loop; end $$`)
 	client, primary := pgtest.Connect(t, dsn), cluster.PrimaryNode(t).DSN

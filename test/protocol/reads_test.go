@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
+	"holdfast/internal/local"
 	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
@@ -66,8 +66,9 @@ func TestReplicasServeFreshReadsWithAndWithoutProbes(t *testing.T) {
 
 func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
 	t.Parallel()
-	cluster, _, dsn := startSmall(t, 18, 30)
-	keepWriting(t, dsn)
+	cluster, _ := pgtest.StartTapped(t, local.Options{PGBin: testkit.PGBin(t, 18), Proxies: 1, Backends: 30, Configure: testkit.AwaitSenders})
+	dsn, primary := cluster.DSN(0), cluster.PrimaryNode(t).DSN
+	keepWriting(t, primary+"?synchronous_commit=local")
 	client, sleepers := pgtest.Connect(t, dsn), countSleepers(t, cluster)
 	copies := func(want int) func() error {
 		return func() error {
@@ -81,10 +82,15 @@ func TestALongReadThatWasTooEarlyIsCancelledOnItsReplica(t *testing.T) {
 		if round == 1000 {
 			t.Fatal("too few reads were too early")
 		}
+		// The replicas have all that the quorum has, and can get no more.
+		cluster.Healthy(t)
+		resume := testkit.StopSenders(t, primary, "true")
+		pgtest.Exec(t, primary, "set synchronous_commit = local", "insert into noise values (2)")
 		// A new shape each time, since one that is known to be slow waits for proof.
 		_, err := client.Do("Query " + inSlot("select pg_sleep(600) as s@", round) + " | until nothing")
 		testkit.Must(t, err)
 		testkit.Eventually(t, "the read runs once", copies(1))
+		resume()
 		wantCancelled(t, dsn, client)
 		testkit.Eventually(t, "nothing of it is left", copies(0))
 	}
@@ -96,25 +102,34 @@ func TestALongReadThatNobodyWaitsForIsCancelledOnThePrimary(t *testing.T) {
 	cluster, _, dsn := startSmall(t, 18, 1)
 	sleepers := countSleepers(t, cluster)
 	holder, first, second := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
-	for round := 0; metric(t, cluster, "holdfast_reads_moved_total") == 0; round++ {
-		if round == 100 {
-			t.Fatal("the reads never shared the backend")
+	locker, console := pgtest.Connect(t, cluster.PrimaryNode(t).DSN), pgtest.Connect(t, strings.Replace(dsn, "/app", "/holdfast", 1))
+	holder.Exec(t, "create table gate ()", "begin", "select txid_current()")
+	locker.Exec(t, "begin", "lock gate")
+	for i, client := range []*pgtest.Client{first, second} {
+		_, err := client.Do("Query " + []string{"select from gate", "select pg_sleep(600)"}[i] + " | until nothing")
+		testkit.Must(t, err)
+		testkit.Eventually(t, "the read is queued", func() error {
+			if clients := strings.Join(console.Exec(t, "show clients"), "\n"); strings.Count(clients, "waiting for a backend") <= i {
+				return errors.New(clients)
+			}
+			return nil
+		})
+	}
+	holder.Exec(t, "commit")
+	testkit.Eventually(t, "the second read leaves the stack", func() error {
+		if metric(t, cluster, "holdfast_reads_moved_total") == 0 {
+			return errors.New("it has not")
 		}
-		holder.Exec(t, "begin", "select txid_current()")
-		for i, client := range []*pgtest.Client{first, second} {
-			_, err := client.Do("Query " + inSlot([]string{"select pg_sleep(0.2) as s@", "select pg_sleep(600) as long@"}[i], round) + " | until nothing")
-			testkit.Must(t, err)
-			time.Sleep(150 * time.Millisecond) // until it has given up on the replicas, and is queued
-		}
-		holder.Exec(t, "commit")
-		if replies, err := first.Do("until ReadyForQuery"); err != nil || replies.Failure() != "" {
-			t.Fatalf("%v\n%s", err, replies)
-		}
-		wantCancelled(t, dsn, second)
-		holder.Exec(t, "select txid_current()") // it needs the only backend
-		if sleepers() > 0 {
-			t.Fatal("the read still runs")
-		}
+		return nil
+	})
+	locker.Exec(t, "rollback")
+	if replies, err := first.Do("until ReadyForQuery"); err != nil || replies.Failure() != "" {
+		t.Fatalf("%v\n%s", err, replies)
+	}
+	wantCancelled(t, dsn, second)
+	holder.Exec(t, "select txid_current()") // it needs the only backend
+	if sleepers() > 0 {
+		t.Fatal("the read still runs")
 	}
 }
 
