@@ -15,6 +15,37 @@ type waits struct {
 	queued  time.Duration // of that, while there was a primary to serve it
 }
 
+// preamble is the wait of a request that ran nothing. A driver that prepares and
+// then executes makes two requests of one statement, and the limits are on both together.
+type preamble struct {
+	waited  time.Duration // by the last request, or zero if it was no preamble
+	waiting time.Duration // by the present one
+	whole   bool          // the present one runs something or has failed, and so is all of its statement
+}
+
+// noteMessage follows the client's messages.
+func (s *Session) noteMessage(kind byte) {
+	if w := s.w; !w.journal.Verifying() && (w.skip || kind == wire.Query || kind == wire.FunctionCall || kind == wire.Execute) {
+		s.preamble.whole = true
+	}
+}
+
+// end follows a request.
+func (p *preamble) end() {
+	if p.whole {
+		p.waiting = 0
+	}
+	*p = preamble{waited: p.waiting}
+}
+
+// waitedToPrepare is what the present request takes over from the last, if it has followed at once.
+func (s *Session) waitedToPrepare() time.Duration {
+	if began := s.w.began; began == 0 || began-s.readyAt >= s.r.longWait() {
+		return 0
+	}
+	return s.preamble.waited
+}
+
 // refusal is for a wait that ends with no primary. A lease that lapses for a moment,
 // as a starved proxy's does, must not make overload look like an outage.
 func (w waits) refusal() *wire.Error {
@@ -41,15 +72,16 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 		elapsed = max(now-max(start, w.waits.upTo), now-start-w.waits.total)
 	}
 	w.waits.total, w.waits.upTo = min(w.waits.total+elapsed, now-w.began), now
-	return w.waits.total
+	s.preamble.waiting = w.waits.total
+	return s.waitedSoFar()
 }
 
 // waitedSoFar is the total for the present request.
-func (w *work) waitedSoFar() time.Duration {
-	if w.waits.request != w.began {
-		return 0
+func (s *Session) waitedSoFar() time.Duration {
+	if w := s.w; w.waits.request == w.began {
+		return s.waitedToPrepare() + w.waits.total
 	}
-	return w.waits.total
+	return s.waitedToPrepare()
 }
 
 // queuedTooLong takes the total of the waits. Those for a primary do not count
@@ -78,7 +110,7 @@ func (s *Session) holdLeft() time.Duration {
 	if !s.r.serving() {
 		s.noteWait(0)
 	}
-	return max(s.r.holdLimit()-s.w.waitedSoFar(), s.r.cfg.Hold/40)
+	return max(s.r.holdLimit()-s.waitedSoFar(), s.r.cfg.Hold/40)
 }
 
 // limitRecovery sets the deadline of a session whose backend is gone.
@@ -98,7 +130,7 @@ func (s *Session) limitRecovery() {
 // leaves the last tenth of its time for a verdict, but first gives a lease that has only lapsed a moment.
 func (s *Session) givesUpReplyAt() time.Duration {
 	r, w := s.r, s.w
-	start, left := max(r.frontier.KeptUp(), w.began, w.waits.upTo), r.holdLimit()-w.waitedSoFar()
+	start, left := max(r.frontier.KeptUp(), w.began, w.waits.upTo), r.holdLimit()-s.waitedSoFar()
 	return max(start+left-r.cfg.Hold/10, r.frontier.Heard()+r.cfg.Hold/25)
 }
 

@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // All times in these tests are simulated.
@@ -52,6 +55,70 @@ func TestTimeInAQueueCountsTowardsTheWaitForAPrimary(t *testing.T) {
 				t.Errorf("it got %q", code)
 			}
 		})
+	}
+}
+
+// To its application the two requests are one statement.
+func TestTheWaitToPrepareCountsTowardsTheWaitToExecute(t *testing.T) {
+	prepare := encode(&pgproto3.Parse{Name: "s", Query: lockRow}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{})
+	for name, first := range map[string]struct {
+		request []byte
+		pause   time.Duration
+		counts  bool
+	}{
+		"at once":       {prepare, 0, true},
+		"after a pause": {prepare, 2 * time.Second, false},
+		"after a run":   {append(extendedRun(insertRow), prepare...), 0, false},
+	} {
+		for _, frozen := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", frozen: ", frozen), func(t *testing.T) {
+				w := newSimulation(t, 1, 1)
+				c := w.newClient()
+				holder, sent := blockQueue(w), w.now
+				c.s.Receive(first.request)
+				w.play(3 * time.Second)
+				holder.query("commit")
+				w.want("the first answer", c.await(sent), "")
+				if w.play(first.pause); !first.counts {
+					sent = w.now
+				}
+				if frozen {
+					w.rowHolder = &server{} // so that it is still running
+					c.query(lockRow)
+					w.down = true
+				} else {
+					w.crash()
+					c.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+				}
+				if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary || w.now-sent < 9*time.Second {
+					t.Errorf("it got %q after %v", code, w.now-sent)
+				}
+			})
+		}
+	}
+}
+
+func TestARefusedPrepareIsHeldAgainWhenItIsRepeated(t *testing.T) {
+	for _, sentFirst := range []bool{false, true} {
+		w := newSimulation(t, 1, 1)
+		c := w.newClient()
+		c.query(insertRow)
+		for try := range 2 {
+			sent := w.now
+			if try == 0 && !sentFirst {
+				w.crash()
+			}
+			c.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: lockRow}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}))
+			if try == 0 && sentFirst {
+				for !c.s.w.started {
+					w.turn(0.1)
+				}
+				w.crash()
+			}
+			if code := c.await(sent); code != codeNoPrimary || w.now-sent < 9*time.Second {
+				t.Errorf("try %d got %q after %v", try, code, w.now-sent)
+			}
+		}
 	}
 }
 

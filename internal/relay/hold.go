@@ -67,7 +67,7 @@ func (s *Session) askProof() {
 	r, w := s.r, s.w
 	if w.heldAt == 0 {
 		w.heldAt, w.holdFor = r.now, s.holdLeft()
-		if w.waitedBefore = w.waitedSoFar() >= r.longWait(); !w.replica {
+		if w.waitedBefore = s.waitedSoFar() >= r.longWait(); !w.replica {
 			r.counters.Held++
 		}
 	}

@@ -58,6 +58,7 @@ func (s *Session) boundAlias() string {
 // keepPlace notes the end of a request, before readyAt does.
 func (s *Session) keepPlace() {
 	r, w := s.r, s.w
+	s.preamble.end()
 	if s.place = r.sched.Place(w.began, s.place, s.readyAt); w.servedFor == w.began && w.request.Line == &s.class.Primary {
 		s.place = pool.AfterTurn(s.place, r.now)
 	}

@@ -30,6 +30,8 @@ type Session struct {
 	readyAt time.Duration // when its latest request ended
 	place   time.Duration // since when its client is taken to have waited for that
 
+	preamble preamble
+
 	startup    session.Settings // what RESET returns to
 	settings   session.Settings // as of the last transaction's end
 	eager      eagerSettings
@@ -271,6 +273,7 @@ func (s *Session) handle(msg []byte) {
 }
 
 func (s *Session) dispatch(msg []byte) {
+	s.noteMessage(msg[0])
 	switch msg[0] {
 	case wire.Query:
 		s.startQuery(msg)

@@ -11,7 +11,6 @@ Cases: D33, D34, D37, D46, D47, D48
 | Single waits of 10.5 to 11.1 s, at 400,000 sessions and on starved cores | Not known |
 | At 400,000 sessions, proxies opened 300 to 600 backends a second on a busy primary | [The scheduler](../scheduler.md) has since been replaced, and that load has not been run again |
 | With starved CPUs, 57P03 with no failover, or a needless failover | [Probably the lease](../failure-detection.md) |
-| A driver that prepares and then executes waited twice | The limit is on each request |
 | After one statement that logs gigabytes, a failover must first replay it all | [The brake](../replay-brake.md) slows only commits |
 
 **Tried.** A successor with warm backends cut the median of the longest wait from 7.3 s to 1.3 s, and [a queue now leaves its requests time to run](queue-served-at-its-deadline.md). The fleet has not been run since that.
