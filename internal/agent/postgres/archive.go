@@ -1,10 +1,12 @@
 package postgres
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -128,7 +130,8 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	err = errors.Join(s.saveMark(mark), s.keepLog(ctx, a))
 	if standby && a.mode == "always" && status.Streaming && k.noted < status.Flushed.Epoch {
 		k.noted = status.Flushed.Epoch
-		err = errors.Join(err, s.offerHistories(1, k.noted, false))
+		history, unread := s.readHistory(k.noted)
+		err = errors.Join(err, unread, s.offerHistories(lastForeign(history), k.noted, false))
 	}
 	if a.mode == "always" || !standby && a.mode != "off" {
 		err = errors.Join(err, s.watchArchiver(ctx, status.Flushed.Epoch, standby))
@@ -226,10 +229,19 @@ func (s *Server) advanceMark(mark, flushed cluster.Position, a archiving) cluste
 	return mark
 }
 
+// lastForeign returns the last timeline whose history file is not this cluster's to archive.
+// The archive may have the real one, where this cluster has a placeholder.
+func lastForeign(history cluster.History) uint64 { return max(1, history.FoundedOn()-1) }
+
 // offerHistories includes the placeholders, since a restore looks for the latest timeline only up to the first that is missing.
 func (s *Server) offerHistories(after, last uint64, again bool) (err error) {
 	for timeline := after + 1; timeline <= last; timeline++ {
-		if name := filepath.Base(s.historyPath(timeline)); exists(s.historyPath(timeline)) && (again || !s.isArchived(name)) {
+		name := filepath.Base(s.historyPath(timeline))
+		switch text, unread := os.ReadFile(s.historyPath(timeline)); {
+		case errors.Is(unread, fs.ErrNotExist):
+		case bytes.HasSuffix(text, []byte(format1Reason)):
+			err = errors.Join(err, s.setStatus(name, done))
+		case again || !s.isArchived(name):
 			err = errors.Join(err, s.setStatus(name, ready))
 		}
 	}
@@ -245,7 +257,7 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 		return k.mark, err
 	}
 	fork, oldest := a.floor(history[len(history)-1].Start), s.oldestKept()
-	mark := cluster.Position{Epoch: max(1, k.mark.Epoch), LSN: cmp.Or(k.mark.LSN, oldest)}
+	mark := cluster.Position{Epoch: max(lastForeign(history), k.mark.Epoch), LSN: cmp.Or(k.mark.LSN, oldest)}
 	if mark.Epoch < flushed.Epoch { // or else only the agent is new
 		mark.LSN = min(mark.LSN, fork)
 	}

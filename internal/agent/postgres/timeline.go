@@ -18,6 +18,10 @@ import (
 // in this history, so that timeline and epoch stay equal.
 const placeholder = "# This epoch is not an ancestor of the current one.\n"
 
+// format1Reason ends a history file that commit 3599dc4 wrote. That is not the
+// copy in the archive, which is the promoted server's, and an archive may refuse it.
+const format1Reason = "\tpromotion\n"
+
 const segmentNameLength = 24
 
 func (s *Server) historyPath(timeline uint64) string {
