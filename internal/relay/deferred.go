@@ -70,7 +70,7 @@ func (s *Session) commitNotice(msg []byte) {
 	if w.noticed += len(msg); w.noticed > maxCommitNotices {
 		msg = warnNoticesDropped.Append(nil)
 	}
-	if w.wrapped {
+	if w.commitsQuery() {
 		w.out.AddBeforeTag(msg)
 	} else {
 		w.out.Add(msg)

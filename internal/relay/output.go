@@ -153,7 +153,7 @@ func (s *Session) ready() {
 	}
 	s.r.reserve(&w.reserved, 0)
 	w.lastRowsOwed = false
-	if w.status == wire.Idle {
+	if w.reportedStatus() == wire.Idle {
 		w.portals = portals{}
 		s.deliver()
 		s.notify()

@@ -38,9 +38,11 @@ func (s *Session) reply(e *expect, msg []byte) {
 		w.notePortalOver(e.name)
 		w.out.MarkTag(len(msg))
 		w.before = risks{w.flags, w.commit.Risk()}
+		w.noteCompleted(e, msg)
 		s.executed(e)
 	case wire.PortalSuspended:
 		s.noteSuspended(e)
+		w.noteCompleted(e, msg)
 		s.executed(e)
 	case functionCallResponse:
 		s.executed(e)
@@ -166,7 +168,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	w.delta.Truncate(int(e.changes)) // the rest were skipped
 	if e.role == closing {
 		// The marker's error is the commit's, and a failed commit has no tag.
-		if w.mustRoll = true; w.wrapped {
+		if w.mustRoll = true; w.commitsQuery() {
 			w.out.DropTag()
 		}
 	}

@@ -74,6 +74,7 @@ func (s *Session) runScript() {
 		s.endScript()
 	case c.malformed != nil:
 		s.refuse(c.malformed)
+	case c.next == 0 && !s.joinsPipeline():
 	case len(c.query.Statements) == 0 && c.next == 0:
 		if s.caughtUp() {
 			c.next++
@@ -88,7 +89,7 @@ func (s *Session) runScript() {
 
 func (s *Session) endScript() {
 	switch w := s.w; {
-	case w.wrapped, w.open && !w.block:
+	case !w.staysOpen() && (w.wrapped || w.open && !w.block):
 		s.commit(nil)
 	case w.open, w.pending > 0:
 		s.endSegment()
@@ -162,7 +163,7 @@ func (s *Session) runPiece() {
 		s.closeScript()
 	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0:
 		s.endSegment()
-	case w.block:
+	case w.block, w.staysOpen():
 		s.takeStock()
 		s.endSegment()
 	case !last:

@@ -114,6 +114,7 @@ type txn struct {
 type attempt struct {
 	routing
 	train
+	pipeline
 	proof
 	quarantine
 	judgement
