@@ -99,7 +99,7 @@ type Update struct {
 	Primary string
 	Nodes   []Node
 	Echo    time.Duration // Clock of the latest report
-	Cancels []CancelKey   `json:",omitempty"`
+	Cancels []Cancel      `json:",omitempty"`
 	Polls   []Poll        `json:",omitempty"`
 	Catalog bool          `json:",omitempty"` // see Events.Catalog
 	// Cancelled counts the cancels that the agent has had for this proxy.
@@ -111,6 +111,14 @@ type Update struct {
 	Share int
 	Drain uint64           // numbers the present drain; zero if there is none
 	Habit commitmode.Habit `json:",omitzero"`
+}
+
+// Cancel is a CancelRequest that came to another proxy.
+type Cancel struct {
+	CancelKey
+	// By is the earliest time, as in Report.Clock, at which the agent stops waiting for the proxy to act. The client may
+	// then send its next request, which the cancel must spare. It is zero from an agent of an earlier release.
+	By time.Duration `json:",omitempty"`
 }
 
 // Outcome is the answer to one of many doubts.

@@ -24,12 +24,17 @@ import (
 type standIn struct {
 	*client.Client
 	stop    context.CancelFunc
-	cancels chan control.CancelKey
+	cancels chan passedCancel
 
 	mu     sync.Mutex
 	view   control.View
 	usage  control.Usage
 	viewed chan struct{} // has a token when the view may have changed
+}
+
+type passedCancel struct {
+	key control.CancelKey
+	by  time.Time
 }
 
 func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn {
@@ -38,12 +43,12 @@ func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn 
 	c, err := client.New(cfg)
 	testkit.Must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
-	p := &standIn{Client: c, stop: stop, viewed: make(chan struct{}, 1), cancels: make(chan control.CancelKey, 16)}
+	p := &standIn{Client: c, stop: stop, viewed: make(chan struct{}, 1), cancels: make(chan passedCancel, 16)}
 	var running sync.WaitGroup
 	running.Go(func() {
 		c.Run(ctx, client.Events{
 			View:   p.obey,
-			Cancel: func(key control.CancelKey) { p.cancels <- key },
+			Cancel: func(key control.CancelKey, by time.Time) { p.cancels <- passedCancel{key, by} },
 		})
 	})
 	t.Cleanup(running.Wait)

@@ -153,7 +153,7 @@ func TestCancel(t *testing.T) {
 	p, other := startStandIn(t, h.cfg, "p"), startStandIn(t, h.cfg, "other")
 	key := control.CancelKey{PID: 1, Secret: 2}
 	for range cap(other.cancels) { // so that it cannot act on the next one yet
-		other.cancels <- control.CancelKey{}
+		other.cancels <- passedCancel{}
 	}
 	broadcast := make(chan error, 1)
 	began := time.Now()
@@ -161,11 +161,16 @@ func TestCancel(t *testing.T) {
 	if testkit.Must(t, testkit.Receive(t, broadcast)); time.Since(began) < 400*time.Millisecond {
 		t.Error("the request ended without waiting for a proxy to act on it")
 	}
+	testkit.Must(t, p.BroadcastCancel(testkit.Context(t), key)) // the other reads this one only after its request has ended
+	closed := time.Now()
 	for range cap(other.cancels) {
 		<-other.cancels
 	}
-	if a, b := testkit.Receive(t, p.cancels), testkit.Receive(t, other.cancels); a != key || b != key {
+	if a, b := testkit.Receive(t, p.cancels), testkit.Receive(t, other.cancels); a.key != key || b.key != key {
 		t.Errorf("the proxies got %v and %v", a, b)
+	}
+	if late := testkit.Receive(t, other.cancels); late.by.After(closed) {
+		t.Errorf("a late cancel may hit what began up to %v after its request had ended", late.by.Sub(closed))
 	}
 
 	sleeper, observer := h.backend(t), h.backend(t)

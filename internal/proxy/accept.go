@@ -85,6 +85,11 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Outset: c.Role.Outset, Credentials: w})
 }
 
+// cancelFromAfar acts on a CancelRequest that another proxy has passed on.
+func (p *Proxy) cancelFromAfar(key control.CancelKey, by time.Time) {
+	onLoop(p, func() bool { return p.relay.CancelBegunBy(key, by.Sub(p.started)) })
+}
+
 // cancel acts on a CancelRequest, whichever proxy has the session.
 func (p *Proxy) cancel(key control.CancelKey) {
 	if onLoop(p, func() bool { return p.relay.Cancel(key) }) {

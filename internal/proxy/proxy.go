@@ -149,7 +149,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 	linked, p.leaveAgents = context.WithCancel(p.life)
 	go p.agents.Run(linked, client.Events{
 		View:     func(v control.View) { p.loop.Post(func() { p.setView(v) }) },
-		Cancel:   func(key control.CancelKey) { onLoop(p, func() bool { return p.relay.Cancel(key) }) },
+		Cancel:   p.cancelFromAfar,
 		Question: p.answer,
 		Catalog:  func() { p.loop.Post(p.relay.AskFrontier) },
 	})

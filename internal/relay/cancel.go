@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"holdfast/internal/control"
 	"holdfast/internal/pool"
 	"holdfast/internal/wire"
@@ -19,6 +21,14 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 		s.cancel()
 	}
 	return true
+}
+
+// CancelBegunBy is Cancel for one that may be late. It spares a request that began after that reading of World.Now.
+func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
+	if s := r.sessions[key]; s != nil && s.w != nil && s.w.began > by {
+		return true
+	}
+	return r.Cancel(key)
 }
 
 func (s *Session) cancel() {

@@ -1,13 +1,12 @@
 # A few replies differ from a direct connection's with no error
 
 Status: open
-Cases: `query_without_sync`, `skipped_set_reads_empty`, `regrole_of_dropped_role`, `first_execute_counts_as_later`, `describe_of_replaced_execute`, D22, D25, D26, D52 (the notice), R6
+Cases: `skipped_set_reads_empty`, `regrole_of_dropped_role`, `first_execute_counts_as_later`, `describe_of_replaced_execute`, D22, D25, D26, D52 (the notice), R6
 
 **Found by** the random sessions, the transcripts and the developers' reading.
 
 | How it shows | Cause |
 |---|---|
-| On PostgreSQL 18, a Query after an Execute with no Sync commits that Execute, although a later statement fails | The proxy ends the transaction there, as 15 does |
 | A custom setting reads `''` and not NULL after code that could have set it and did not | A backend that knew the name [cannot tell](../direct-changes.md#other-silent-differences) |
 | A statement with `'clerk'::regrole` gives the OID of a dropped role of that name | It is another session's copy, and the catalog that proxies follow has no roles |
 | On 18, a batch's first Execute counts as a later one, so `DECLARE` is accepted and `VACUUM` refused | A query of the proxy's went first, to lend one of over 64 settings |

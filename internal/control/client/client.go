@@ -27,7 +27,8 @@ type Events struct {
 	// View must be answered by a SetUsage that quotes its Grant.
 	View func(control.View)
 	// Cancel returns once it has acted. It also gets a key that this client broadcast.
-	Cancel func(control.CancelKey)
+	// It must spare a request that began after by.
+	Cancel func(key control.CancelKey, by time.Time)
 	// Question gets those of Census and Signal, from any client.
 	Question func(control.Question) control.Answer
 	// Catalog says that Frontier.Catalog has changed and someone waits for this

@@ -110,9 +110,13 @@ func (l *link) passCancels(u *control.Update) {
 	if len(u.Cancels) == 0 {
 		return
 	}
-	for _, key := range u.Cancels {
+	for _, cancel := range u.Cancels {
+		by := time.Now()
+		if cancel.By != 0 {
+			by = c.origin.Add(cancel.By)
+		}
 		if c.events.Cancel != nil {
-			c.events.Cancel(key)
+			c.events.Cancel(cancel.CancelKey, by)
 		}
 	}
 	c.mu.Lock()

@@ -61,11 +61,12 @@ type member struct {
 	wake           chan struct{}
 	deadline       time.Time // by which it must be heard again
 	last           control.Report
+	heard          time.Time // when that came
 	backends       []control.Backend
 
 	joined    bool // with the keeper
 	grant     budget.Grant
-	cancels   []control.CancelKey
+	cancels   []control.Cancel
 	cancelled uint64 // see Update.Cancelled
 	polls     []control.Poll
 	catalog   bool
@@ -289,7 +290,6 @@ func (f *fleet) detach(m *member, conn net.Conn) {
 		return
 	}
 	m.conn = nil
-	f.cancelsMoved.Broadcast()
 	if soon := time.Now().Add(control.RedialLimit); soon.Before(m.deadline) {
 		m.deadline = soon
 	}
@@ -308,7 +308,7 @@ func (f *fleet) hear(m *member, conn net.Conn, r control.Report) {
 		f.cancelsMoved.Broadcast()
 	}
 	m.last, m.deadline, f.sawShare = r, time.Now().Add(control.SilenceLimit), f.sawShare || r.Claim > 0
-	if f.keeper == nil && r.Claim > 0 { // one that has never had a share has heard from no keeper
+	if m.heard = time.Now(); f.keeper == nil && r.Claim > 0 { // one that has never had a share has heard from no keeper
 		f.habit = r.Habit
 	}
 	if r.Backends != nil {
@@ -368,12 +368,17 @@ func (f *fleet) tell(change func(*member)) {
 func (f *fleet) announceCatalog() { f.tell(func(m *member) { m.catalog = true }) }
 
 // broadcast returns once every proxy has acted on the key. Drivers send their next
-// statement when the cancel request ends, and a late cancel would hit that one.
+// statement when the cancel request ends, and a late cancel would hit that one. So a proxy
+// that is too slow is told when, by its own clock, the wait for it ended.
 func (f *fleet) broadcast(ctx context.Context, key control.CancelKey) (struct{}, error) {
 	owed := map[*member]uint64{}
 	f.tell(func(m *member) {
 		if len(m.cancels) < maxQueuedCancels {
-			m.cancels, m.cancelled = append(m.cancels, key), m.cancelled+1
+			cancel := control.Cancel{CancelKey: key}
+			if !m.heard.IsZero() {
+				cancel.By = m.last.Clock + time.Since(m.heard) + cancelPatience
+			}
+			m.cancels, m.cancelled = append(m.cancels, cancel), m.cancelled+1
 			owed[m] = m.cancelled
 		}
 	})
@@ -387,7 +392,7 @@ func (f *fleet) broadcast(ctx context.Context, key control.CancelKey) (struct{},
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for m, n := range owed {
-		for m.conn != nil && m.last.Cancelled < n && ctx.Err() == nil {
+		for m.last.Cancelled < n && ctx.Err() == nil {
 			f.cancelsMoved.Wait()
 		}
 	}
