@@ -189,3 +189,24 @@ func TestSharesOutlastAFailover(t *testing.T) {
 		t.Fatalf("the idle proxy still has %d", share)
 	}
 }
+
+func TestACancelGoesRoundASilentAgent(t *testing.T) {
+	t.Parallel()
+	c, first := startCluster(t, 15)
+	cfg := clientConfig(t, c)
+	cfg.Agents = []string{first.current().AgentAddr(c.Standbys(t)[0].Name)} // so that it surely has a link to that one
+	p := startStandIn(t, cfg, "other")
+	p.await(t, "it has a link to the primary's agent", func(v control.View) bool { return v.Grant != (control.View{}).Grant })
+	for secret := range uint32(4) {
+		if secret == 3 {
+			silent := c.PrimaryNode(t).AgentPID
+			testkit.Must(t, freeze(silent))
+			defer signalAll([]int{silent}, thaw)
+		}
+		key := control.CancelKey{PID: 1, Secret: secret}
+		testkit.Must(t, p.BroadcastCancel(testkit.Context(t), key))
+		if got := testkit.Receive(t, p.cancels); got.key != key {
+			t.Fatalf("the proxy acted on %v in place of %v", got.key, key)
+		}
+	}
+}

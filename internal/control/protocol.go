@@ -116,6 +116,8 @@ type Update struct {
 // Cancel is a CancelRequest that came to another proxy.
 type Cancel struct {
 	CancelKey
+	// ID is the same in the copies that come through different agents. It is empty from an earlier release.
+	ID string `json:",omitempty"`
 	// By is the earliest time, as in Report.Clock, at which the agent stops waiting for the proxy to act. The client may
 	// then send its next request, which the cancel must spare. It is zero from an agent of an earlier release.
 	By time.Duration `json:",omitempty"`

@@ -48,7 +48,10 @@ func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn 
 	running.Go(func() {
 		c.Run(ctx, client.Events{
 			View:   p.obey,
-			Cancel: func(key control.CancelKey, by time.Time) { p.cancels <- passedCancel{key, by} },
+			Cancel: func(key control.CancelKey, by time.Time) bool {
+				p.cancels <- passedCancel{key, by}
+				return true
+			},
 		})
 	})
 	t.Cleanup(running.Wait)

@@ -86,8 +86,8 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 }
 
 // cancelFromAfar acts on a CancelRequest that another proxy has passed on.
-func (p *Proxy) cancelFromAfar(key control.CancelKey, by time.Time) {
-	onLoop(p, func() bool { return p.relay.CancelBegunBy(key, by.Sub(p.started)) })
+func (p *Proxy) cancelFromAfar(key control.CancelKey, by time.Time) bool {
+	return onLoop(p, func() bool { return p.relay.CancelBegunBy(key, by.Sub(p.started)) })
 }
 
 // cancel acts on a CancelRequest, whichever proxy has the session.

@@ -56,23 +56,6 @@ func (c *Client) Cancel(ctx context.Context, b control.Backend) error {
 	return c.callNode(ctx, b.Node, control.PathCancel, b, &struct{}{})
 }
 
-// BroadcastCancel hands the key to every proxy, once. It goes through the
-// primary's agent or, while that cannot be dialled, through another.
-func (c *Client) BroadcastCancel(ctx context.Context, key control.CancelKey) error {
-	c.mu.Lock()
-	var addr string
-	for _, l := range c.links {
-		if l.toKeeper() || addr == "" && l.node != "" {
-			addr = l.addr
-		}
-	}
-	c.mu.Unlock()
-	if addr == "" {
-		return errors.New("no agent can be reached")
-	}
-	return c.call(ctx, addr, control.PathBroadcast, key, &struct{}{})
-}
-
 // Role returns what the primary says of a user, read after the call began. It
 // waits for a primary until ctx ends.
 func (c *Client) Role(ctx context.Context, user, database string) (control.Role, error) {

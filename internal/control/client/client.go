@@ -27,8 +27,8 @@ type Events struct {
 	// View must be answered by a SetUsage that quotes its Grant.
 	View func(control.View)
 	// Cancel returns once it has acted. It also gets a key that this client broadcast.
-	// It must spare a request that began after by.
-	Cancel func(key control.CancelKey, by time.Time)
+	// It must spare a request that began after by, and reports whether the session is this proxy's.
+	Cancel func(key control.CancelKey, by time.Time) bool
 	// Question gets those of Census and Signal, from any client.
 	Question func(control.Question) control.Answer
 	// Catalog says that Frontier.Catalog has changed and someone waits for this
@@ -51,6 +51,7 @@ type Client struct {
 	// that events keep their order. It is taken before mu.
 	announcing sync.Mutex
 	events     Events
+	cancels    actedOn
 
 	mu    sync.Mutex
 	view  control.View

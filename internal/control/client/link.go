@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"holdfast/internal/control"
-	"holdfast/internal/wait"
 )
 
 const (
@@ -102,27 +101,6 @@ func (l *link) converse(ctx context.Context) (heard bool, err error) {
 			go l.answer(ctx, p)
 		}
 	}
-}
-
-// passCancels acts on an update's cancels, and then tells the agent so.
-func (l *link) passCancels(u *control.Update) {
-	c := l.client
-	if len(u.Cancels) == 0 {
-		return
-	}
-	for _, cancel := range u.Cancels {
-		by := time.Now()
-		if cancel.By != 0 {
-			by = c.origin.Add(cancel.By)
-		}
-		if c.events.Cancel != nil {
-			c.events.Cancel(cancel.CancelKey, by)
-		}
-	}
-	c.mu.Lock()
-	l.cancelled = u.Cancelled
-	c.mu.Unlock()
-	wait.Nudge(l.wake)
 }
 
 func (l *link) broke() {

@@ -370,12 +370,11 @@ func (f *fleet) announceCatalog() { f.tell(func(m *member) { m.catalog = true })
 // broadcast returns once every proxy has acted on the key. Drivers send their next
 // statement when the cancel request ends, and a late cancel would hit that one. So a proxy
 // that is too slow is told when, by its own clock, the wait for it ended.
-func (f *fleet) broadcast(ctx context.Context, key control.CancelKey) (struct{}, error) {
+func (f *fleet) broadcast(ctx context.Context, cancel control.Cancel) (struct{}, error) {
 	owed := map[*member]uint64{}
 	f.tell(func(m *member) {
 		if len(m.cancels) < maxQueuedCancels {
-			cancel := control.Cancel{CancelKey: key}
-			if !m.heard.IsZero() {
+			if cancel.By = 0; !m.heard.IsZero() {
 				cancel.By = m.last.Clock + time.Since(m.heard) + cancelPatience
 			}
 			m.cancels, m.cancelled = append(m.cancels, cancel), m.cancelled+1
