@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"syscall"
 	"time"
@@ -304,6 +305,20 @@ func (k *epollLink) control(op int) error {
 
 // closeWrite makes a raw call, as close does: the scheduler would take the
 // loop's processor away while the kernel delivers the FIN.
+func (k *epollLink) tune(keepalive net.KeepAliveConfig, unacknowledged time.Duration) {
+	_ = setKeepAlive(k.fd, keepalive)
+	_ = unix.SetsockoptInt(k.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledged.Milliseconds()))
+}
+
+func setKeepAlive(fd int, keepalive net.KeepAliveConfig) error {
+	return errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(keepalive.Idle.Seconds())),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, int(keepalive.Interval.Seconds())),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPCNT, keepalive.Count),
+	)
+}
+
 func (k *epollLink) closeWrite() {
 	_, _, _ = unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(k.fd), unix.SHUT_WR, 0)
 }

@@ -54,13 +54,7 @@ func (e *epoll) listen(ln *listener, service Service) (stop func(), err error) {
 // setInherited sets the clients' options on a socket that is about to listen.
 // Linux copies them to each connection, which saves five system calls a client.
 func setInherited(fd int) error {
-	return errors.Join(
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(clientKeepAlive.Idle.Seconds())),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, int(clientKeepAlive.Interval.Seconds())),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPCNT, clientKeepAlive.Count),
-	)
+	return errors.Join(unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1), setKeepAlive(fd, clientKeepAlive))
 }
 
 func (k *epollListener) control(op int, events uint32) error {

@@ -47,6 +47,7 @@ type link interface {
 	// pause stops or restarts input. A link whose peer has hung up, or whose
 	// send has failed, delivers what it has and ends even while paused.
 	pause(paused bool)
+	tune(keepalive net.KeepAliveConfig, unacknowledged time.Duration)
 	closeWrite()
 	close(reset bool)
 }

@@ -146,6 +146,12 @@ func (k *portableLink) send(p []byte) (int, error) {
 	return n, nil
 }
 
+func (k *portableLink) tune(keepalive net.KeepAliveConfig, _ time.Duration) {
+	if tcp, ok := k.socket.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(keepalive)
+	}
+}
+
 func (k *portableLink) closeWrite() {
 	if s, ok := k.socket.(interface{ CloseWrite() error }); ok {
 		_ = s.CloseWrite() // a broken socket ends the reader

@@ -1,6 +1,7 @@
 package netloop
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -15,6 +16,23 @@ var (
 	clientKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
 	serverKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
 )
+
+// Keepalive is a client's own choice. Each zero stands for the default.
+type Keepalive = struct {
+	Idle, Interval time.Duration
+	Count          int
+	Unacknowledged time.Duration // the longest that output may be; only on Linux
+}
+
+// Tune changes when a silent client is dropped. Like a server, it ignores what the socket refuses.
+func (c *Conn) Tune(k Keepalive) {
+	if c.state == open {
+		c.link.tune(net.KeepAliveConfig{
+			Enable: true, Idle: cmp.Or(k.Idle, clientKeepAlive.Idle), Interval: cmp.Or(k.Interval, clientKeepAlive.Interval),
+			Count: cmp.Or(k.Count, clientKeepAlive.Count),
+		}, k.Unacknowledged)
+	}
+}
 
 // socket is a blocking connection that a Loop can adopt, or a Dialogue. A tls.Conn cannot be
 // given another transport, so it is built on this wrapper, whose Conn can change.

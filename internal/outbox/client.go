@@ -1,6 +1,10 @@
 package outbox
 
-import "holdfast/internal/wire"
+import (
+	"time"
+
+	"holdfast/internal/wire"
+)
 
 // Link is a connection. Its methods neither block nor call back.
 type Link interface {
@@ -19,6 +23,26 @@ type Client struct {
 	link   Link // nil once the client has left
 	paused bool
 	torn   bool // it has been given part of a message
+
+	keepalive *Keepalive // as last tuned; nil if never
+}
+
+// Keepalive says when a silent client is given up. Each zero stands for the proxy's default.
+type Keepalive = struct {
+	Idle, Interval time.Duration
+	Count          int
+	Unacknowledged time.Duration // TCP_USER_TIMEOUT
+}
+
+// Tune applies k, if the link is a socket.
+func (c *Client) Tune(k Keepalive) {
+	if c.keepalive == nil && k == (Keepalive{}) || c.keepalive != nil && k == *c.keepalive {
+		return
+	}
+	if socket, ok := c.link.(interface{ Tune(Keepalive) }); ok {
+		socket.Tune(k)
+	}
+	c.keepalive = new(k)
 }
 
 // To returns the client at the other end of a link.

@@ -74,7 +74,8 @@ var Activity = Qualified(`select @set_config('` + ActivitySetting + `', cast(@js
     'application_name', s.application_name, 'query', '<insufficient privilege>')
    || case when v.visible then s.state || '{"backend_type": "client backend"}' else '{}' end
    || coalesce(a.shows, '{}')
-   || case when not v.visible then '{}' when a.own then s.client || @jsonb_build_object('query', s.state -> 'query') else s.client end
+   || case when not v.visible then '{}' when a.own or @starts_with(a.shows ->> 'state', 'idle')
+    then s.client || @jsonb_build_object('query', s.state -> 'query') else s.client end
   end) as @text), true) is null
  from (select shown, pid = @pg_backend_pid(), @to_jsonb(a) || @jsonb_build_object('pid', shown, 'leader_pid', ` + Shown("leader_pid") + `)
    from @pg_stat_activity a, lateral (select ` + Shown("pid") + `) p (shown)) a (shown, own, shows)

@@ -164,7 +164,7 @@ func (s *Session) abandon() {
 	case s.pin != "":
 		b.tainted = true
 	case !started, w.seat.followed() && len(b.users) > 1:
-	case w.read:
+	case w.read, w.onlyPrepared():
 		s.endSegment()
 	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0:
 		b.tainted = true

@@ -72,6 +72,11 @@ func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
 		return a
 	}
 	state.State, state.Change, state.WaitType, state.Wait = "idle", at(max(s.readyAt, s.since)), "Client", "ClientRead"
+	if w != nil && w.executing != nil {
+		state.Query = printable(w.executing.Written(), ascii)
+	} else if w != nil {
+		state.Query = printable(w.lastQuery, ascii)
+	}
 	if w != nil && w.status == wire.InBlock {
 		state.State, state.Transaction = "idle in transaction", state.Change
 	} else if w != nil && w.status == wire.Failed {
@@ -93,13 +98,23 @@ func (w *work) running() []byte {
 	return nil
 }
 
-// printable cuts a client's text as the server does, and leaves in it only what the asker's database can hold.
+// keepQuery follows a Query. The backend's own last statement may be one of the proxy's.
+func (w *work) keepQuery() {
+	if w.executing = nil; w.reportedStatus() != wire.Idle {
+		text := w.script.text()
+		w.lastQuery = append(w.lastQuery[:0], text[:min(len(text), longestQuery)]...)
+	}
+}
+
+// longestQuery is where the server cuts the text of one.
+const longestQuery = 1023
+
+// printable cuts a client's text, and leaves in it only what the asker's database can hold.
 func printable(text []byte, ascii bool) string {
-	const longest = 1023
 	return strings.Map(func(c rune) rune {
 		if c == 0 || c == utf8.RuneError || ascii && c >= utf8.RuneSelf {
 			return '?'
 		}
 		return c
-	}, string(text[:min(len(text), longest)]))
+	}, string(text[:min(len(text), longestQuery)]))
 }

@@ -57,6 +57,7 @@ func (s *Session) greet() {
 	m = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(wire.Begin(m, wire.BackendKeyData), s.key.PID), s.key.Secret)
 	r.scratch = wire.AppendReady(wire.End(m, start), wire.Idle)
 	s.client.Announce(r.scratch)
+	s.tuneKeepalive()
 }
 
 // completeDateStyle keeps a partial one in the startup packet from taking the rest from a role's
@@ -75,15 +76,19 @@ func (s *Session) completeDateStyle() {
 // needsRights reports whether the startup packet has a setting that takes a right, which may have been
 // revoked since an earlier login. The server must then set it afresh, even on a backend that has it.
 func (s *Session) needsRights() bool {
-	a := s.class.db.analyzer
 	for name := range s.startup.All() {
-		anyones := lendable(name) || affectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
-			name == "client_min_messages" || name == control.IdleSessionTimeout || a != nil && a.Inert(name)
-		if !anyones || session.Identity(name) {
+		if !s.isAnyones(name) || session.Identity(name) {
 			return true
 		}
 	}
 	return false
+}
+
+// isAnyones reports whether a setting is known to take no right but, for a role, membership.
+func (s *Session) isAnyones(name string) bool {
+	a := s.class.db.analyzer
+	return lendable(name) || affectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
+		name == "client_min_messages" || name == control.IdleSessionTimeout || a != nil && a.Inert(name)
 }
 
 func (s *Session) checkStartup() {

@@ -21,6 +21,8 @@ const introspective = standbysUse | effects.ResetsUse | effects.Statements | eff
 type introspection struct {
 	tallying
 	exposed []namedStatement // the session's, when code that may change them was sent; nil once they have been read back
+
+	lastQuery []byte // the start of it, in a transaction that is still open
 }
 
 // needsOf sums up statements that are about to run, with what an EXECUTE among them runs.

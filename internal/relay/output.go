@@ -175,6 +175,7 @@ func (s *Session) ready() {
 		}
 	}
 	s.readyAt = s.r.now
+	s.tuneKeepalive()
 }
 
 // answer gives the client a reply that needed no backend. Nothing may be pending.

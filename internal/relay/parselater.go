@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"time"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
@@ -23,6 +24,26 @@ func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	return s.backend == nil && w.status != wire.Failed && !w.journal.Verifying() && bytes.HasPrefix(w.journal.In[w.pos+n:], syncMessage) &&
 		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 &&
 		(w.stalled || s.r.serving() && max(s.class.Primary.StillFor(s.r.now), w.request.StillFor(s.r.now)) > stalledAfter)
+}
+
+// onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.
+func (w *work) onlyPrepared() bool {
+	return w.started && w.open && w.pending == 0 && !w.block && !w.wrapped && !w.executed && !w.implicit && w.delta.Len() == 0
+}
+
+// leaveAfterPreparing frees the backend of a client that has had those replies by a Flush, and sends nothing more.
+// asyncpg's prepare does that. Its locks go, as they would at a Sync.
+func (s *Session) leaveAfterPreparing() {
+	const patience = 250 * time.Millisecond // for a Bind that is on its way
+	r, w := s.r, s.w
+	if !w.onlyPrepared() || s.pin != "" || w.out.Len() > 0 || w.journal.Verifying() {
+		return
+	}
+	if idle := r.now - w.since; idle >= patience || idle >= sweepEvery && s.class.Primary.First() != nil {
+		s.abandon()
+		s.endJournal()
+		s.wake()
+	}
 }
 
 // leaveStalledPool lets a session that waits for a backend go on, if it only prepares a statement.

@@ -278,7 +278,11 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	for i := len(r.active) - 1; i >= 0; i-- {
 		if i < len(r.active) {
 			s := r.active[i]
-			s.guarded(func() { s.checkDeadline(elapsed) })
+			s.guarded(func() {
+				if s.checkDeadline(elapsed); !s.closed && s.w != nil && s.w.wait == forInput {
+					s.leaveAfterPreparing()
+				}
+			})
 		}
 	}
 	if r.serving() {

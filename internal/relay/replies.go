@@ -70,6 +70,8 @@ func (s *Session) read(e *expect, msg []byte) {
 	switch row.Uint16(); e.reads {
 	case settingValue:
 		s.gotValues(e.name, &row)
+	case settingSource:
+		s.gotSource(e, &row)
 	case sequenceValue:
 		s.gotSequence(e.oid, row.Value())
 	case markerWritten:

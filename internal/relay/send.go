@@ -69,6 +69,7 @@ type reading uint8
 const (
 	nothing reading = iota
 	settingValue
+	settingSource
 	sequenceValue
 	holdings
 	changedNames

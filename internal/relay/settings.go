@@ -162,6 +162,9 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			} else {
 				s.assign(name, set.Reset)
 			}
+			if st.RunsCode && !set.Local {
+				s.noteSetByCode(name)
+			}
 			if name == "session_authorization" {
 				w.delta.Add(kind, "role")
 			}
@@ -310,6 +313,7 @@ func (s *Session) readSettings(role role) {
 	}
 	s.r.names = names
 	s.readValues(names, role)
+	s.readSources(role)
 	for c := range s.w.delta.Each(session.Assigned) {
 		if privileged(c.Name) && role == epilogue {
 			s.set("session_authorization", nil, true, role)
@@ -341,9 +345,7 @@ func (s *Session) keepChanges(held *session.Settings) {
 		case session.Assigned:
 			s.keepSetting(c.Name, held)
 		case session.Defaulted:
-			s.settings.Delete(c.Name)
-			held.Delete(c.Name)
-			s.eager = eagerSettings{}
+			s.dropSetting(c.Name, held)
 		case session.Listened, session.Unlistened:
 			s.keepListening(c)
 		}
@@ -356,7 +358,17 @@ func (s *Session) keepChanges(held *session.Settings) {
 	}
 }
 
+func (s *Session) dropSetting(name string, held *session.Settings) {
+	s.settings.Delete(name)
+	held.Delete(name)
+	s.eager = eagerSettings{}
+}
+
 func (s *Session) keepSetting(name string, held *session.Settings) {
+	if s.w.delta.AtDefault(name) {
+		s.dropSetting(name, held)
+		return
+	}
 	value, _ := s.w.delta.Value(name)
 	if value == nil {
 		return // a conditional change that did not happen

@@ -101,6 +101,7 @@ func (s *Session) endScript() {
 
 func (s *Session) closeScript() {
 	if s.w.script.msg[0] == wire.Query {
+		s.w.keepQuery()
 		s.statements.Put("", nil)
 	}
 	s.w.script = script{}

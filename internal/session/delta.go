@@ -16,6 +16,7 @@ const (
 	Localized                  // the same, until the end of the transaction
 	Unsure                     // an Assigned change may have been a Localized one
 	Defaulted                  // an Assigned change was a RESET, so the value is not the session's to keep
+	ByCode                     // an Assigned change may have been made with another role's rights
 	ResetAll
 	Savepoint
 	Listened
@@ -43,6 +44,7 @@ type Delta struct {
 	kinds  Kind               // of those, and perhaps more; it spares most searches
 	places map[string][]int   // of the events of each name, once there are many; savepoints are left out
 	values map[string]*string // as read back; nil for a setting that is not defined
+	unset  map[string]bool    // those whose value is the default's
 
 	// Made is the custom settings that the session did not have. No rollback takes a name back.
 	Made []string
@@ -211,6 +213,17 @@ func (d *Delta) Read(name string, value *string) {
 	}
 	d.values[name] = value
 }
+
+// ReadSource takes the server's word on whether a value is only the default.
+func (d *Delta) ReadSource(name string, atDefault bool) {
+	if d.unset == nil {
+		d.unset = map[string]bool{}
+	}
+	d.unset[name] = atDefault
+}
+
+// AtDefault reports whether that has said so.
+func (d *Delta) AtDefault(name string) bool { return d.unset[name] }
 
 // Value returns what was Read, and whether anything was.
 func (d *Delta) Value(name string) (*string, bool) {

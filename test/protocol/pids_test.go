@@ -187,6 +187,16 @@ var anyEngine = map[string]func(v venue){
 }
 
 var onlyPostgres = map[string]func(v venue){
+	"an idle transaction shows its last statement": func(v venue) {
+		const shown = "select query from pg_stat_activity where pid = $1"
+		a, operator := v.connect(v.near, ""), v.connect(v.far, "")
+		a.want("", "begin")
+		a.want("", "insert into marks select 1 where false")
+		operator.want("insert into marks select 1 where false", shown, a.pid)
+		a.want("", "delete from marks where $1", false)
+		operator.want("delete from marks where $1", shown, a.pid)
+		a.want("", "rollback")
+	},
 	"blockers are found and ended": func(v venue) {
 		holder, waiter, operator := v.connect(v.near, ""), v.connect(v.far, ""), v.connect(v.far, "")
 		holder.want("", "begin; lock marks")

@@ -47,6 +47,7 @@ func TestSessionStateHoldsNoBackend(t *testing.T) {
 		{"setting from a DO block", "Query do $$ begin set app.a = '@'; end $$", "Query show app.a"},
 		{"named statement", "Parse s select @ | Sync", "Call s | Sync"},
 		{"unnamed statement", "Parse - select @ | Sync", "Call - | Sync"},
+		{"described with no Sync", "Parse s select @ | Describe S s | Flush | until RowDescription", "Call s | Sync"},
 		{"PREPARE", "Query prepare q as select @", "Query execute q"},
 		{"lastval through a trigger", "Query insert into logged values (@)", "Query select who from log where id = lastval()"},
 		{"dropped temporary table", "Query create temp table scratch () | Query drop table scratch", "Query select @"},
