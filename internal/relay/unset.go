@@ -158,7 +158,9 @@ func (s *Session) misread(stmts []effects.Statement, bind []byte) (names []strin
 // transaction has made its settings and before it takes a lock or a pin that would keep it from moving.
 func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []string) {
 	w := s.w
-	onlySets := !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return len(st.Sets) == 0 || st.Flags&markable != 0 })
+	onlySets := !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		return len(st.Sets) == 0 && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&markable != 0
+	})
 	pins := anyOf(stmts, effects.Acquires)
 	endsAtOnce := !w.block && !pins && (w.read || w.lone || w.script.active && len(w.script.query.Statements) == 1)
 	if pins && !w.started || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st) }) {
