@@ -100,7 +100,7 @@ func (w *work) running() []byte {
 
 // keepQuery follows a Query. The backend's own last statement may be one of the proxy's.
 func (w *work) keepQuery() {
-	if w.executing = nil; w.reportedStatus() != wire.Idle {
+	if w.executing = nil; w.readyStatus() != wire.Idle {
 		text := w.script.text()
 		w.lastQuery = append(w.lastQuery[:0], text[:min(len(text), longestQuery)]...)
 	}

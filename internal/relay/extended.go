@@ -263,7 +263,6 @@ func (s *Session) execute(msg []byte) {
 			if done {
 				w.pos += len(msg)
 				p.done = !endsBlock(&stmts[0]) // which a replay runs again, without a new Bind
-				w.completed = w.started && p.done
 			}
 			return
 		}

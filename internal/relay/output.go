@@ -153,7 +153,7 @@ func (s *Session) ready() {
 	}
 	s.r.reserve(&w.reserved, 0)
 	w.lastRowsOwed = false
-	if w.reportedStatus() == wire.Idle {
+	if w.readyStatus() == wire.Idle {
 		w.portals = portals{}
 		s.deliver()
 		s.notify()
@@ -161,7 +161,7 @@ func (s *Session) ready() {
 	if s.midRequest, s.partlyDone = false, false; !w.started {
 		w.proof, w.missed = proof{}, 0 // it may have waited for a replica, and the next request must see more
 	}
-	w.out.Ready(w.reportedStatus())
+	w.out.Ready(w.readyStatus())
 	if s.deliver() && w.out.Len() > 0 {
 		s.diverged() // the first run's output ended here
 	}
@@ -186,6 +186,7 @@ func (s *Session) answer(kind byte) {
 
 // complete is answer for a command tag.
 func (s *Session) complete(tag string) {
+	s.w.completed = s.w.completed || s.w.started && !s.w.script.active
 	s.w.out.Complete(tag)
 	s.deliverLocal()
 }

@@ -54,5 +54,13 @@ func (s *Session) joinsPipeline() bool {
 // staysOpen reports whether the transaction goes on after the present script, though the client has begun no block.
 func (w *work) staysOpen() bool { return w.wrapped && w.piped }
 
+// readyStatus is for a ReadyForQuery.
+func (w *work) readyStatus() byte {
+	if w.staysOpen() {
+		return wire.InBlock
+	}
+	return w.reportedStatus()
+}
+
 // commitsQuery reports whether the end of the wrapper is part of a Query's last statement.
 func (w *work) commitsQuery() bool { return w.wrapped && !w.piped }

@@ -121,7 +121,7 @@ func serverWouldGive(e *wire.Error) bool {
 // reportedStatus hides a failure until the client has had its error. Some drivers roll
 // back by themselves when they find a failed block, and the application would never know.
 func (w *work) reportedStatus() byte {
-	if w.untold || w.staysOpen() {
+	if w.untold {
 		return wire.InBlock
 	}
 	return w.status
