@@ -47,7 +47,7 @@ func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn 
 	var running sync.WaitGroup
 	running.Go(func() {
 		c.Run(ctx, client.Events{
-			View:   p.obey,
+			View: p.obey,
 			Cancel: func(key control.CancelKey, by time.Time) bool {
 				p.cancels <- passedCancel{key, by}
 				return true
