@@ -18,6 +18,7 @@ import (
 type history struct {
 	serials    atomic.Uint32
 	everything atomic.Uint32
+	withdrawn  atomic.Uint32 // an operator, a cast or the like has gone
 	stamps     [1 << 14]atomic.Uint32
 }
 
@@ -71,8 +72,11 @@ func (c *catalog) knows(q *Query) bool {
 }
 
 func (c *catalog) changedSince(b *basis, serial uint32) bool {
-	return c.serial > serial && (c.history.everything.Load() > serial ||
-		slices.ContainsFunc(b.names, func(name string) bool { return name == hole || c.history.stamp(name).Load() > serial }))
+	return c.serial > serial && (c.history.everything.Load() > serial || c.history.stamped(b.names, serial))
+}
+
+func (h *history) stamped(names []string, since uint32) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return name == hole || h.stamp(name).Load() > since })
 }
 
 // Version numbers the states of an analyzer's catalog, in rising order.
@@ -88,7 +92,8 @@ func (a *Analyzer) ChangedSince(q *Query, v Version) bool {
 
 // NamesChangedSince is ChangedSince for just the objects that q names or reaches.
 func (a *Analyzer) NamesChangedSince(q *Query, v Version) bool {
-	return a.catalog.changedSince(&basis{names: q.Names()}, uint32(v))
+	h := a.catalog.history
+	return a.Version() > v && (h.withdrawn.Load() > uint32(v) || h.stamped(q.Names(), uint32(v)))
 }
 
 // UsesCatalog reports whether any change of the schema could change what q does.
@@ -292,7 +297,7 @@ func (c *catalog) analyse(n *node) *codeFacts {
 		}
 	}
 	w.sqlBody(n.SQL, nil)
-	w.plpgsqlBody(n.PLpgSQL, nil)
+	w.plpgsqlBody(n.PLpgSQL, unknownValues(n.Params))
 	w.Uses = append(w.Uses, n.Uses...)
 	done := &codeFacts{w.facts, w.basis()}
 	n.analysed.latest.Store(done)
@@ -311,7 +316,10 @@ func (f *facts) add(other *facts) {
 // gather adds the facts of all that the statement sets off.
 func (w *walker) gather() {
 	var late []nodeID
-	w.follow(w.Uses, func(_ *node, f *facts) {
+	w.follow(w.Uses, func(n *node, f *facts) {
+		if n.ID.kind() == ofFunction && w.catalog.definedByPrivileged(n.ID) {
+			w.Flags |= elevated.hidden()
+		}
 		if w.add(f); f.Flags&defersCode != 0 {
 			late = append(late, f.Uses...)
 		}

@@ -131,6 +131,10 @@ var libraryFlags = byName(map[Flags]string{
 	anyWrite:             `autoinc postgis_topology refint`,
 })
 
+// upkeepLibraries have functions that reach beyond the transaction only to the server's own caches, maps and counters.
+// A wrapper's reach further only for a foreign table, which counts by itself.
+var upkeepLibraries = setOf(`pg_stat_statements pg_buffercache pg_visibility file_fdw postgres_fdw`)
+
 // symbolFlags lists the functions of those libraries that do more than the rest,
 // by their C names.
 var symbolFlags = byName(map[Flags]string{

@@ -46,23 +46,21 @@ type arguments []argument
 
 type argument struct {
 	texts          func() []string // the values that it may have, with holes
+	tame           func() bool     // see splices.go
+	literal        bool            // it is constant text
 	param          int             // the bound parameter that it is, if any
 	null, constant bool
 }
 
-func (a arguments) texts(i int) []string {
+func (a arguments) at(i int) argument {
 	if i >= len(a) {
-		return []string{hole}
+		return constantArgument(hole)
 	}
-	return a[i].texts()
+	return a[i]
 }
 
-func (a arguments) param(i int) int {
-	if i >= len(a) {
-		return 0
-	}
-	return a[i].param
-}
+func (a arguments) texts(i int) []string { return a.at(i).texts() }
+func (a arguments) param(i int) int      { return a.at(i).param }
 
 // isTrue tells whether the argument is certainly true.
 func (a arguments) isTrue(i int) bool { return a.isAmong(i, "true", "t", "on", "yes", "1") }
@@ -76,9 +74,14 @@ func (a arguments) isAmong(i int, spellings ...string) bool {
 func constantArguments(texts []string) arguments {
 	args := make(arguments, len(texts))
 	for i, text := range texts {
-		args[i].texts, args[i].constant = func() []string { return []string{text} }, text != hole
+		args[i] = constantArgument(text)
 	}
 	return args
+}
+
+func constantArgument(text string) argument {
+	known := text != hole
+	return argument{texts: func() []string { return []string{text} }, tame: func() bool { return known }, literal: known, constant: known}
 }
 
 func (w *walker) call(n *pg.FuncCall) arguments {
@@ -86,6 +89,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 	args := make(arguments, len(n.Args))
 	for i, arg := range n.Args {
 		args[i].texts = func() []string { return w.texts(arg) }
+		args[i].tame, args[i].literal = func() bool { return w.taming().tame(arg) }, w.isLiteral(arg)
 		if name == "set_config" {
 			constant := w.withoutCasts(arg).GetAConst()
 			args[i].null, args[i].constant = constant.GetIsnull(), constant != nil
@@ -195,14 +199,14 @@ func (w *walker) callWith(name string, args arguments) {
 			}
 		}
 	case runsSQL:
-		w.dynamic(args.texts(0))
+		w.dynamic(args.at(0))
 	case runsSecondSQL:
 		if len(args) != 3 {
-			w.dynamic(args.texts(1))
+			w.dynamic(args.at(1))
 		}
 	case runsAllSQL:
-		if w.dynamic(args.texts(0)); len(args) > 1 {
-			w.dynamic(args.texts(1))
+		if w.dynamic(args.at(0)); len(args) > 1 {
+			w.dynamic(args.at(1))
 		}
 	}
 }

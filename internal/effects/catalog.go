@@ -34,6 +34,7 @@ type catalog struct {
 	readers           map[string]int // the same as getters, for reads
 	reads             []string       // see StoredReads
 	outside, unlogged int            // the units that have those effects
+	exporters         int            // see unit.Exports
 }
 
 // named is all that one name stands for.
@@ -211,13 +212,16 @@ func (r *revision) count(u *unit, step int) {
 	if u.Unlogged {
 		r.unlogged += step
 	}
+	if u.Exports {
+		r.exporters += step
+	}
 	tally := func(counts map[string]int, name string) {
 		if counts[name] += step; counts[name] == 0 {
 			delete(counts, name)
 		}
 	}
 	for _, n := range u.Nodes {
-		if n.Flags&Outside != 0 && n.Flags&ServerUse.hidden() == 0 { // to reset statistics twice does no harm
+		if n.Flags&Outside != 0 && !u.Upkeep {
 			r.outside += step
 		}
 		for name, lenient := range n.storedReads {
@@ -249,6 +253,7 @@ func (r *revision) finish() {
 	r.gets, r.reads = slices.Sorted(maps.Keys(r.getters)), slices.Sorted(maps.Keys(r.readers))
 	if u := r.unit(databaseUnit); u != r.old.unit(databaseUnit) {
 		r.indexDatabase(u.Database)
+		r.stampImplied(r.old.unit(databaseUnit), u)
 		r.history.everything.Store(r.serial)
 	}
 	if (r.unloggedSequences > 0) != (r.old.unloggedSequences > 0) {
@@ -260,6 +265,26 @@ func (r *revision) finish() {
 		}
 		if u.OfRow || u.ID.kind() == ofType && (u.Callable || len(u.Nodes) > 0) || u.ID.kind() == ofRelation && u.node(u.ID.at(actRow)) != nil {
 			r.history.stamp(anyWord).Store(r.serial)
+		}
+	}
+}
+
+// stampImplied notes which functions have come to run without being named, and whether any have ceased to.
+func (r *revision) stampImplied(was, is *unit) {
+	if was == nil {
+		return
+	}
+	for _, n := range was.Nodes {
+		if now := is.node(n.ID); now == nil || now.Flags != n.Flags || slices.ContainsFunc(n.Uses, func(id nodeID) bool { return !slices.Contains(now.Uses, id) }) {
+			r.history.withdrawn.Store(r.serial)
+		}
+	}
+	for _, n := range is.Nodes {
+		before := cmp.Or(was.node(n.ID), &node{})
+		for _, id := range n.Uses {
+			if u := r.unit(id); u != nil && !slices.Contains(before.Uses, id) {
+				r.history.stamp(u.Name).Store(r.serial)
+			}
 		}
 	}
 }

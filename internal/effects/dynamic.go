@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -147,27 +148,46 @@ func (w *walker) textsOfCall(call *pg.FuncCall) []string {
 
 var formatSpecifier = regexp.MustCompile(`%(?:(\d+)\$)?-?(?:\d+|\*(?:\d+\$)?)?([sIL%])`)
 
+type specifier struct {
+	Span
+	verb     byte
+	argument *pg.Node // nil if that is not known
+}
+
+// specifiers yields those of the format string of a call.
+func specifiers(format string, call *pg.FuncCall) iter.Seq[specifier] {
+	return func(yield func(specifier) bool) {
+		position, inOrder := 0, !call.FuncVariadic && !strings.Contains(format, "%*") && !strings.Contains(format, "%-*")
+		for _, m := range formatSpecifier.FindAllStringSubmatchIndex(format, -1) {
+			s := specifier{Span: Span{m[0], m[1]}, verb: format[m[4]]}
+			if s.verb != '%' {
+				if position++; m[2] >= 0 {
+					position, _ = strconv.Atoi(format[m[2]:m[3]]) // the largest int, if it overflows
+					position = min(position, len(call.Args))
+				}
+				if position < len(call.Args) && inOrder {
+					s.argument = call.Args[position]
+				}
+			}
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}
+
 // format fills in a format string as far as the call's arguments are known.
 func (w *walker) format(format string, call *pg.FuncCall) []string {
-	texts := []string{""}
-	copied, position := 0, 0
-	inOrder := !call.FuncVariadic && !strings.Contains(format, "%*") && !strings.Contains(format, "%-*")
-	for _, m := range formatSpecifier.FindAllStringSubmatchIndex(format, -1) {
-		piece := []string{"%"}
-		if verb := format[m[4]]; verb != '%' {
-			if position++; m[2] >= 0 {
-				position, _ = strconv.Atoi(format[m[2]:m[3]]) // the largest int, if it overflows
-				position = min(position, len(call.Args))
-			}
-			piece = anyText
-			known := position < len(call.Args) && inOrder
-			if known && (verb != 'L' || call.Args[position].GetAConst() != nil) {
-				piece = w.texts(call.Args[position])
-			}
-			piece = quoteAll(piece, verb)
+	texts, copied := []string{""}, 0
+	for s := range specifiers(format, call) {
+		piece := anyText
+		if s.verb == '%' {
+			piece = []string{"%"}
+		} else if s.argument != nil && (s.verb != 'L' || s.argument.GetAConst() != nil) {
+			piece = w.texts(s.argument)
 		}
-		texts = concatenate(concatenate(texts, []string{format[copied:m[0]]}), piece)
-		if copied, w.work = m[1], w.work+totalSize(texts); w.work > maxWork {
+		texts = concatenate(concatenate(texts, []string{format[copied:s.Start]}), quoteAll(piece, s.verb))
+		if copied, w.work = s.End, w.work+totalSize(texts); w.work > maxWork {
 			return anyText
 		}
 	}
@@ -216,11 +236,15 @@ func bounded(texts []string) []string {
 	return texts
 }
 
-// dynamic analyses SQL that is put together when the statement runs. Its texts are only a forecast,
-// so it is never a proven read. A hole is taken for a name, a constant or a clause, but not for a
-// further statement or for a call that changes the session.
-func (w *walker) dynamic(skeletons []string) {
-	w.Flags |= notProven | unseen | TransactionTime
+// dynamic analyses SQL that is put together when the statement runs. It is never a proven read, and unless
+// it is a literal its texts are only a forecast, in which a hole is taken for a name, a constant or a clause.
+func (w *walker) dynamic(sql argument) {
+	skeletons := sql.texts()
+	if w.Flags |= PrimaryOnly | ReadsAnySetting | TransactionTime | runsCode; !sql.literal || strings.Contains(skeletons[0], hole) {
+		if w.Flags |= notProven | unseen; w.Flags&splices.hidden() == 0 && !sql.tame() {
+			w.Flags |= splices.hidden()
+		}
+	}
 	for _, skeleton := range skeletons {
 		w.within(len(skeleton), func(inner *walker) {
 			s := inner.scan(skeleton)

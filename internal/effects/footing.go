@@ -141,10 +141,10 @@ func limits(n *pg.SelectStmt) bool {
 func skipsLocked(n *pg.LockingClause) bool { return n.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }
 
 func (w *walker) leaningOf(c choice) Flags {
-	ctes := c.with.GetCtes()
-	choosing := w.leaning(true, slices.Concat(ctes, c.joined, c.picks, []*pg.Node{c.where})...)
+	chooser := slices.Concat(c.with.GetCtes(), c.joined, c.picks, []*pg.Node{c.where})
+	choosing := w.leaning(true, chooser...)
 	rest := w.leaning(false, slices.Concat(c.values, c.shown)...)
-	if choosing == 0 && !contains([]*pg.Node{c.where}, w.callsCode) || w.namesRows(c) && !c.usesMore() {
+	if choosing == 0 && !contains([]*pg.Node{c.where}, w.callsCode) || w.namesRows(c) && !c.usesMore() && (choosing&leans == 0 || !contains(chooser, w.mayKeepArguments)) {
 		return rest
 	}
 	return choosing | rest | leans
@@ -314,6 +314,16 @@ func (w *walker) callsCode(node any) bool {
 	}
 	_, name := w.qualified(call.Funcname)
 	return slices.ContainsFunc(w.find(name).functions, func(f object) bool { return w.catalog.unit(f.Node).Varies })
+}
+
+// mayKeepArguments reports whether a node is a call that could store what it is given.
+func (w *walker) mayKeepArguments(node any) bool {
+	call, _ := node.(*pg.FuncCall)
+	if len(call.GetArgs()) == 0 {
+		return false
+	}
+	_, name := w.qualified(call.Funcname)
+	return w.callsCode(call) || builtinFlags[name]&(Writes|Locks) == Writes || name == "set_config"
 }
 
 func is[T any](node any) bool {

@@ -33,6 +33,10 @@ create function pay(int) returns void language plpgsql as $$ begin insert into p
 create function nightly() returns void language plpgsql as $$ begin if pg_try_advisory_xact_lock(1) then insert into heap values (1); end if; end $$;
 create function hourly() returns void language plpgsql as $$ begin lock heap nowait; insert into heap values (1); exception when others then null; end $$;
 create function report(c refcursor) returns void language plpgsql as $$ begin open c for select * from jobs; end $$;
+create function constant() returns void language plpgsql as $$ begin execute 'insert into heap ' || 'values ($1)' using 1; end $$;
+create function computed(t name) returns void language plpgsql as $$ begin execute format('insert into heap values (%L)', t); end $$;
+create function book(int) returns bool language sql as 'insert into heap values ($1) returning true';
+create domain latest int default newest();
 create view first_job as select * from jobs limit 1;
 create view late as select * from jobs where due < now();
 create table tenants (like jobs including all); alter table tenants enable row level security;
@@ -62,6 +66,7 @@ var footings = map[Footing]string{
 		select add(1), nextval('jobs_id_seq'), pg_advisory_xact_lock(1)
 		prepare p as delete from jobs where id = $1
 		copy heap from stdin
+		select constant()
 		lock jobs
 		lock jobs nowait
 		select pg_try_advisory_xact_lock(1)
@@ -95,6 +100,10 @@ var footings = map[Footing]string{
 		select pg_advisory_xact_lock(id) from jobs
 		create table copied as select * from jobs
 		select enter()
+		select computed('1')
+		delete from jobs where id = 1 and book((select max(v) from heap))
+		delete from jobs where id = 1 and set_config('app.tenant', (select max(state) from jobs), true) is not null
+		alter table heap add seen latest
 		drop table if exists heap
 		create table if not exists fresh ()
 		alter table jobs drop column if exists tries
@@ -152,6 +161,27 @@ func TestFootings(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAnExtensionThatAStatementMeetsIsAChange(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, `create function rate() returns int return 1; create function other(point, int) returns int return 2`)
+	a := AnalyzerOf(t, load(t, conn))
+	for _, step := range []struct {
+		sql     string
+		changes bool
+	}{
+		{"create extension tablefunc; create extension citext", false},
+		{"create operator + (leftarg = point, rightarg = int, function = other)", true},
+		{"drop operator + (point, int)", true},
+	} {
+		execute(t, conn, step.sql)
+		next, err := a.Update(load(t, conn))
+		if testkit.Must(t, err); next.NamesChangedSince(next.Analyze([]byte("select rate() + 1"), Lexing{}), a.Version()) != step.changes {
+			t.Errorf("%s: want a change: %v", step.sql, step.changes)
+		}
+		a = next
+	}
 }
 
 // A replay goes by that to know whether it would run other code.

@@ -186,6 +186,11 @@ func (l *loader) function(r row) {
 		l.flag(rest, inlinable)
 	}
 	l.link(u.ID, rest)
+	if mayWrap.MatchString(body.PLpgSQL) {
+		body.Params = parametersOf(r.text(16), r.text(17))
+	}
+	u.Definer = r.oid(15)
+	u.Exports = u.Definer != 0 && mayExport.MatchString(body.SQL+body.PLpgSQL)
 	l.link(u.ID, l.bodyNode(body))
 	if r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
 		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
@@ -205,7 +210,7 @@ func (l *loader) bodyNode(body code) nodeID {
 	if !body.hasCode() {
 		return 0
 	}
-	id := nodeID(xxh3.HashString(body.SQL+"\x00"+body.PLpgSQL))<<kindBits | nodeID(ofBody)
+	id := nodeID(xxh3.Hash(appendLine(nil, body)))<<kindBits | nodeID(ofBody)
 	l.newUnit(id, "")
 	l.node(id).code = body
 	return id
@@ -230,6 +235,7 @@ func (l *loader) defineCFunction(u *unit, volatile bool, library, symbol string)
 		flags = notProven // a user's own name for it
 	}
 	l.flag(u.ID, flags|symbolFlags[symbol])
+	u.Upkeep = upkeepLibraries[library]
 }
 
 func (l *loader) aggregate(r row) {

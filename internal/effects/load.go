@@ -112,7 +112,10 @@ var steps = []step{
 		case when pronargs > 0 and coalesce(proargmodes[:pronargs] <@ '{i}', true)
 			then array_to_string(coalesce(proargnames[:pronargs], array_fill(''::text, array[pronargs])), chr(1)) end,
 		proname, lanname, provolatile = 'v', pronargs > 0 and pronargs - pronargdefaults <= 1, prokind = 'a',
-		(select typtype in ('c', 'd', 'p') or typelem <> 0 and provariadic <> 0 from pg_type t where t.oid = proargtypes[0]), provolatile = 'i'
+		(select typtype in ('c', 'd', 'p') or typelem <> 0 and provariadic <> 0 from pg_type t where t.oid = proargtypes[0]), provolatile = 'i',
+		case when prosecdef then proowner end, array_to_string(proargnames, chr(1)),
+		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
+			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place))
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
 	{ofFunction, `select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,
@@ -130,6 +133,7 @@ var steps = []step{
 	{ofDatabase, `select amproc::oid, amproclefttype, amprocrighttype from pg_amproc a join pg_proc p on p.oid = amproc
 		where a.oid >= 16384 and prolang <> 13 order by a.oid`,
 		func(l *loader, r row) { l.implyForTypes(r.oid(0), r.oid(1), r.oid(2)) }},
+	{ofDatabase, privilegedQuery, func(l *loader, r row) { l.Privileged = append(l.Privileged, Role{r.oid(0), r.text(1)}) }},
 	{ofDatabase, `select evtfoid from pg_event_trigger where evtenabled <> 'D' and evtevent <> 'login' order by oid`,
 		func(l *loader, r row) { l.useFunction(l.DDL, r.oid(0)) }},
 	{ofDatabase, `select distinct lower(split_part(name, '.', 1)) from pg_settings where name like '%.%'`,

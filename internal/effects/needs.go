@@ -65,6 +65,10 @@ const (
 	traps
 	// compiles stands for Statement.Compiles.
 	compiles
+	// splices stands for Statement.Splices.
+	splices
+	// elevated is a SECURITY DEFINER function of a privileged role's.
+	elevated
 )
 
 // hidden returns the flags that stand for these needs until finish takes them out.
@@ -153,8 +157,10 @@ func (w *walker) settleNeeds(s *Statement) {
 	if s.Hidden&sourceColumns == 0 {
 		s.Hidden &^= Sources
 	}
-	s.Compiles = s.Hidden&compiles != 0
-	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles
+	if s.Compiles, s.Splices = s.Hidden&compiles != 0, s.Hidden&splices != 0; s.Splices && s.Hidden&elevated != 0 {
+		s.Flags |= Outside
+	}
+	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices | elevated
 	if slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Name == probe.PIDSetting }) {
 		s.Needs |= PIDSetting
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // PL/pgSQL is a thin layer of control flow around pieces of SQL. Since any piece
@@ -27,6 +29,10 @@ type variable struct {
 	earlier, latest []string
 	appended        bool
 	spoiled         bool // it is also set by other means than assignment
+
+	textual   bool        // its type is not among tameTypes
+	givenTame func() bool // of a parameter
+	sources   []piece     // all that are assigned to it
 }
 
 // settle gives a parameter its argument, which is not read until it is needed.
@@ -68,7 +74,7 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 			if !inner.sql(p.sql) {
 				inner.Flags |= Unknown
 			} else if p.executes {
-				inner.dynamic(inner.textsOfPiece(p))
+				inner.dynamic(inner.valueOf(p))
 			}
 		}
 	})
@@ -80,6 +86,7 @@ func (w *walker) assign(p piece) {
 		return
 	}
 	v.settle()
+	v.sources = append(v.sources, p)
 	earlier := slices.Concat(v.earlier, v.latest)
 	appended := v.appended || p.appends
 	if p.appends {
@@ -94,11 +101,23 @@ func (w *walker) assign(p piece) {
 	v.spoiled = len(earlier) > maxTexts || totalSize(earlier) > maxTextBytes
 }
 
-func (w *walker) textsOfPiece(p piece) []string {
+// inPiece looks at the tree of a piece, which is nil if it does not parse.
+func (w *walker) inPiece(p piece, look func(tree *pg.Node)) {
 	outer := w.src
 	w.src = newSource(w.scan(p.sql), w.catalog, nil)
 	defer func() { w.src = outer }()
-	return w.textsOfQuery(w.parse(w.src).GetSelectStmt())
+	look(w.parse(w.src))
+}
+
+func (w *walker) textsOfPiece(p piece) (texts []string) {
+	w.inPiece(p, func(tree *pg.Node) { texts = w.textsOfQuery(tree.GetSelectStmt()) })
+	return texts
+}
+
+func (w *walker) valueOf(p piece) argument {
+	value := argument{texts: func() []string { return w.textsOfPiece(p) }, tame: func() bool { return w.taming().tamePiece(p) }}
+	w.inPiece(p, func(tree *pg.Node) { value.literal = w.isLiteral(soleTarget(tree)) })
+	return value
 }
 
 // cutter cuts a PL/pgSQL body into pieces.
@@ -293,8 +312,15 @@ func (c *cutter) declaration(tokens []token) {
 			c.unqualified = append(c.unqualified, c.name(t))
 		}
 	}
-	if name := c.name(tokens[0]); c.variables[name] == nil {
+	name := c.name(tokens[0])
+	if c.variables[name] == nil {
 		c.variables[name] = &variable{}
+	}
+	if c.starts(typeName, "constant") {
+		typeName = typeName[1:]
+	}
+	if len(typeName) == 0 || !tameTypes[c.variableName(typeName[0])] || c.starts(typeName[1:], ".", "%") {
+		c.variables[name].textual = true
 	}
 	c.give(tokens[0], value)
 }

@@ -108,6 +108,7 @@ type code struct {
 	Calls   []storedCall `json:"c,omitempty"`
 	SQL     string       `json:"sql,omitempty"`
 	PLpgSQL string       `json:"pl,omitempty"`
+	Params  []parameter  `json:"p,omitempty"`
 }
 
 func (c *code) hasCode() bool { return c.Calls != nil || c.SQL != "" || c.PLpgSQL != "" }
@@ -143,6 +144,9 @@ type unit struct {
 	Columns  uint64    `json:"t,omitempty"` // a hash of the names and types of a relation's columns
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
 	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, so that it differs if they do
+	Definer  uint32    `json:"o,omitempty"` // the owner of a SECURITY DEFINER function
+	Exports  bool      `json:"x,omitempty"` // whose body may write a file or run a program
+	Upkeep   bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice
 	Sequence bool      `json:"q,omitempty"`
 	Unlogged bool      `json:"l,omitempty"`
 	Callable bool      `json:"c,omitempty"` // a type that can be written as a function: not a row's, or an array
@@ -169,6 +173,8 @@ type database struct {
 	Casts     []object `json:",omitempty"` // explicit ones, by the names of built-in types
 	Always    nodeID   `json:",omitempty"` // casts and comparisons that any expression may use
 	DDL       nodeID   `json:",omitempty"` // event triggers
+
+	Privileged []Role `json:",omitempty"` // see privilegedQuery
 
 	ModulePrefixes []string `json:",omitempty"` // of the settings that modules own
 	UnknownModule  bool     `json:",omitempty"` // a module may own any setting

@@ -380,6 +380,9 @@ func (w *walker) alterTable(n *pg.AlterTableStmt) {
 func (w *walker) addColumn(column *pg.ColumnDef) {
 	_, typeName := w.qualified(column.GetTypeName().GetNames())
 	w.useType(typeName)
+	for _, domain := range w.find(typeName).types {
+		w.use(domain.Node.at(typeDefault))
+	}
 	counts := strings.Contains(typeName, "serial")
 	for _, constraint := range column.GetConstraints() {
 		w.visit(constraint.GetConstraint().GetRawExpr())

@@ -53,7 +53,7 @@ func (w *walker) callFunction(f object, args arguments) {
 	}
 	params := variables{}
 	for i, name := range f.Wrapper.Params {
-		v := &variable{initial: func() []string { return args.texts(i) }}
+		v := &variable{initial: func() []string { return args.texts(i) }, givenTame: args.at(i).tame, textual: true}
 		params["$"+strconv.Itoa(i+1)] = v
 		if name != "" && !mayNameColumns.MatchString(f.Wrapper.SQL) {
 			params[name] = v

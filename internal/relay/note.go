@@ -30,6 +30,9 @@ func (s *Session) note(stmts []effects.Statement) {
 		if s.noteSoil(st); s.unseen(st) {
 			flags |= s.class.db.analyzer.WithinReach()
 		}
+		if s.class.db.analyzer.SplicesOutside(st, s.class.User) {
+			flags |= effects.Outside
+		}
 		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0
 		s.noteSequences(st)
 		if w.flags |= flags; flags&effects.Opaque != 0 {

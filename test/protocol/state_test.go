@@ -245,25 +245,40 @@ func TestAWrongAnalysisLeavesNothingForAStranger(t *testing.T) {
 func TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt(t *testing.T) {
 	const purge = "create function purge(condition text) returns void language plpgsql as $$ begin execute 'insert into orders select 1 where ' || condition; end $$;"
 	const far = "create extension postgres_fdw; create server far foreign data wrapper postgres_fdw;"
-	cases := []struct{ schema, work, want string }{
-		{"", "select purge('true')", ""},
-		{"", "create table made (id int)|insert into made values (1)", ""},
-		{"create unlogged table keep as select 1", "select purge('not exists (table keep)')", notReplayed},
-		{"create unlogged table keep as select 1; create view listed as select 1", "create or replace view listed as table keep|select count(*) > 5 from listed", notReplayed},
-		{far + "create foreign table visit () server far", "select purge('true')", inDoubt},
-		{far, "create foreign table visit () server far", inDoubt},
+	const quoted = "create function add(name text) returns void language plpgsql as $$ begin execute format('insert into %I values (1)', name); end $$;"
+	const definer = "alter function purge security definer;"
+	cases := []struct{ user, schema, work, want string }{
+		{"alice", "", "select purge('true')", ""},
+		{"", "", "select purge('true')", inDoubt},
+		{"bob", "", "select purge('true')", inDoubt},
+		{"alice", definer, "select purge('true')", inDoubt},
+		{"alice", definer + "alter function purge owner to alice", "select purge('true')", ""},
+		{"", quoted, "select add('orders')", ""},
+		{"", quoted + far + "create extension pg_buffercache", "alter table orders add more int|select add('orders')", ""},
+		{"", "", "create table made (id int)|insert into made values (1)", ""},
+		{"alice", "create unlogged table keep as select 1; grant all on keep to alice", "select purge('not exists (table keep)')", notReplayed},
+		{"", "create unlogged table keep as select 1; create view listed as select 1", "create or replace view listed as table keep|select count(*) > 5 from listed", notReplayed},
+		{"alice", far + "create foreign table visit () server far", "select purge('true')", inDoubt},
+		{"", far, "create foreign table visit () server far", inDoubt},
 	}
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, _, dsn := startSmall(t, version, 40)
+		createRoles(t, dsn)
+		pgtest.Exec(t, dsn, "grant pg_execute_server_program to bob")
 		clients := make([]*pgtest.Client, len(cases))
 		for i, c := range cases {
 			pgtest.Exec(t, dsn, fmt.Sprint("create database d", i))
-			var err error
-			clients[i], err = pgtest.Dial(dsn, map[string]string{"database": fmt.Sprint("d", i)})
-			testkit.Must(t, err)
-			t.Cleanup(clients[i].Close)
-			clients[i].Exec(t, "create table orders (id int);"+purge+c.schema)
+			dial := func(dsn string) *pgtest.Client {
+				client, err := pgtest.Dial(dsn, map[string]string{"database": fmt.Sprint("d", i)})
+				testkit.Must(t, err)
+				t.Cleanup(client.Close)
+				return client
+			}
+			clients[i] = dial(dsn)
+			if clients[i].Exec(t, "create table orders (id int); grant all on orders to public;"+purge+c.schema); c.user != "" {
+				clients[i] = dial(pgtest.As(t, dsn, c.user))
+			}
 		}
 		for i, c := range cases {
 			clients[i].Exec(t, strings.Split("begin|"+c.work, "|")...)

@@ -1,0 +1,47 @@
+package effects_test
+
+import (
+	"fmt"
+	"testing"
+
+	. "holdfast/internal/effects"
+	"holdfast/internal/testkit"
+)
+
+func TestOnlyFreeTextCountsAsSpliced(t *testing.T) {
+	bodies := map[string]bool{
+		`execute 'select ' || free`:                                                        true,
+		`execute 'select ' || $1`:                                                          true,
+		`execute format('select %L, %s', free, free)`:                                      true,
+		`execute format('select %2$s, %1$s', n, free)`:                                     true,
+		`execute 'select ' || replace(quote_ident(free), '"', '')`:                         true,
+		`for i in 1..2 loop execute 'select 1' || a; a := b; b := free; end loop`:          true,
+		`select v into a from plain; execute 'select ' || a`:                               true,
+		`perform query_to_xml('select ' || free, true, true, '')`:                          true,
+		`perform run('select ' || free)`:                                                   true,
+		`perform run('select ' || quote_literal(free))`:                                    false,
+		`execute 'select $1' using free`:                                                   false,
+		`execute format('select %L from %I', free, free)`:                                  false,
+		`execute format('select %s from %s', n, name)`:                                     false,
+		`select count(*) into k from plain; execute 'select ' || k || ', ' || free::int`:   false,
+		`a := tg_table_name || to_char(now(), '_YYYY'); execute 'table ' || a`:             false,
+		`select string_agg(quote_ident(v), ',') into a from plain; execute 'select ' || a`: false,
+	}
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		execute(t, conn, `create table plain (v text); create function run(sql text) returns void language plpgsql as 'begin execute sql; end'`)
+		calls := map[string]string{}
+		for body := range bodies {
+			name := fmt.Sprint("f", len(calls))
+			calls[body] = "select " + name + "('', 1, 'plain')"
+			execute(t, conn, "create function "+name+"(free text, n int, name regclass) returns void language plpgsql as $$"+
+				"declare a text := ''; b text := ''; k bigint; begin "+body+"; end $$")
+		}
+		a := AnalyzerOf(t, load(t, conn))
+		for body, want := range bodies {
+			if got := a.Analyze([]byte(calls[body]), Lexing{}).Statements[0].Splices; got != want {
+				t.Errorf("%s: Splices is %v", body, got)
+			}
+		}
+	})
+}
