@@ -9,4 +9,4 @@ Cases: `adoption_copy_interrupted`
 
 **Fix.** It is refused only until an epoch has been claimed. That change was made for another reason, while the tester was at work. It costs nothing.
 
-**Test.** The case passes. It has no Go test of its own.
+**Test.** `TestAnInterruptedCopyOfAnAdoptedDatabaseIsGivenUp` in `internal/agent/postgres`.

@@ -183,3 +183,14 @@ func TestOnlyItsOwnAttemptIsTakenForAnUnfinishedDatabase(t *testing.T) {
 		a.wantRefusal("delete " + marker)
 	})
 }
+
+// The first epoch cannot open without this standby, so it must not wait for that.
+func TestAnInterruptedCopyOfAnAdoptedDatabaseIsGivenUp(t *testing.T) {
+	t.Parallel()
+	_, b := newPair(t, 18)
+	testkit.Must(t, errors.Join(b.Quit(b.ctx), b.Write(filepath.Join(b.opts.Dir, "server", "unfinished"), nil)))
+	adopting(b.opts)
+	b.wantRefusal("interrupted")
+	b.opts.Record = func(context.Context) (cluster.Record, error) { return cluster.Record{Claimed: 2}, nil }
+	b.wantFound(false)
+}
