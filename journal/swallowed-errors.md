@@ -1,7 +1,7 @@
 # An error that cannot be missed
 
 **Decision.** An error of the proxy's own ends its block and comes again on every later statement, `ROLLBACK TO` and `COMMIT` included. It is never first
-delivered to a `DEALLOCATE`, and until it has been delivered the block is not reported as failed.
+delivered to a `DEALLOCATE` or [a savepoint command](bugs/driver-rolls-back-unheard.md), and until it has been delivered the block is not reported as failed.
 
 ## The problem
 

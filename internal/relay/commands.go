@@ -22,6 +22,9 @@ func endsBlock(st *effects.Statement) bool {
 // protocol. more says that a Query goes on after it. If it is handled but not
 // done, the session is waiting or the request has failed.
 func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool) (handled, done bool) {
+	if s.repeatsLoss(q) {
+		return true, false
+	}
 	if len(stmts) != 1 {
 		return false, false
 	}
@@ -41,8 +44,8 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
 			return true, false
 		}
-		if w.untold && w.script.tidies() {
-			s.complete(map[effects.Kind]string{effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE"}[st.Kind])
+		if w.untold {
+			s.complete(savepointTags[st.Kind])
 			return true, true
 		}
 	}
@@ -52,6 +55,8 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 var savepointCommands = map[effects.Kind]string{
 	effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE SAVEPOINT", effects.RollbackTo: "ROLLBACK TO SAVEPOINT",
 }
+
+var savepointTags = map[effects.Kind]string{effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE", effects.RollbackTo: "ROLLBACK"}
 
 // usable waits for earlier replies, and refuses a command in a failed block.
 func (s *Session) usable() bool {

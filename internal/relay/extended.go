@@ -25,6 +25,9 @@ func runsLocally(st *session.Statement, q *effects.Query) bool {
 // locally reports whether a message about st can be answered here and now.
 // Behind other messages it is cheaper to let the backend answer.
 func (s *Session) locally(st *session.Statement, q *effects.Query) bool {
+	if s.w.untold && len(q.Statements) == 1 && savepointCommands[q.Statements[0].Kind] != "" && bytes.Equal(st.Types, noParameters) {
+		return true
+	}
 	return s.w.pending == 0 && runsLocally(st, q) &&
 		(s.w.status != wire.Failed || len(q.Statements) == 0 || endsBlock(&q.Statements[0]))
 }
@@ -62,6 +65,7 @@ func (s *Session) parse(msg []byte) {
 	if q == nil {
 		return
 	}
+	s.notePrepared(q, len(msg))
 	draft := session.Statement{Text: text, Types: body.Rest}
 	local := s.locally(&draft, q)
 	if !local && !w.started && s.mayParseLater(len(msg), q) {
@@ -152,7 +156,7 @@ func (s *Session) bind(msg []byte) {
 		return
 	}
 	st, q := s.lookup(name)
-	if st == nil {
+	if st == nil || s.repeatsLoss(q) {
 		return
 	}
 	values := parameters(msg)
@@ -222,7 +226,7 @@ func (s *Session) describeStatement(msg, name []byte) {
 	if st == nil {
 		return
 	}
-	if s.locally(st, q) {
+	if s.notePrepared(q, len(msg)); s.locally(st, q) {
 		w.pos += len(msg)
 		w.out.Add(describeNoParameters)
 		s.answer(wire.NoData)

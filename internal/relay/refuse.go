@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"bytes"
+
 	"holdfast/internal/effects"
 	"holdfast/internal/wire"
 )
@@ -15,10 +17,15 @@ func (s *Session) raise(e *wire.Error) {
 	w, told := s.w, s.forRequest(e)
 	s.r.count(told)
 	w.out.Add(told.Append(nil))
+	looksUp := w.script.looksUp()
 	s.skipRequest(w.script.active)
 	if w.untold = false; w.block {
 		if w.status = wire.Failed; w.lost == nil && !serverWouldGive(e) {
 			w.lost = e
+		}
+		if w.lost != nil {
+			w.untold = looksUp
+			s.noteLoss(w.lost)
 		}
 	}
 	if s.deliver() && !w.journal.Verifying() {
@@ -53,20 +60,24 @@ func (w *work) onlyTidies() bool {
 	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos
 }
 
-// tidies reports whether it is a Query that only drops statements, as drivers
-// do without a look at the reply. psqlODBC puts a savepoint around that.
-func (c *script) tidies() (drops bool) {
+// tidies reports whether it is a Query that only drops statements or sets and leaves savepoints,
+// as drivers do without telling the application of a failure.
+func (c *script) tidies() bool {
 	if !c.active || c.stopped || c.query == nil {
 		return false
 	}
-	for _, st := range c.query.Statements {
-		if st.Kind == effects.Deallocate || st.Kind == effects.DeallocateAll {
-			drops = true
-		} else if st.Kind != effects.Savepoint && st.Kind != effects.Release {
+	for i := range c.query.Statements {
+		if kind := c.query.Statements[i].Kind; kind != effects.Deallocate && kind != effects.DeallocateAll && savepointCommands[kind] == "" {
 			return false
 		}
 	}
-	return drops
+	return len(c.query.Statements) > 0
+}
+
+// looksUp reports whether it may be a driver's own question, to the catalog or about a large object.
+// That has to fail, but the application may not hear of it. A wrong yes only keeps the status at "in a block".
+func (c *script) looksUp() bool {
+	return c.active && (c.msg[0] == wire.FunctionCall || c.msg[0] == wire.Query && bytes.Contains(c.text(), []byte("pg_catalog.")))
 }
 
 // skipRequest drops the rest of the client's Query, or everything up to its Sync.

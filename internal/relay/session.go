@@ -48,7 +48,8 @@ type Session struct {
 	backend *Backend
 	pin     string      // what ties it to its backend between transactions
 	doom    *wire.Error // ends it at its next request
-	hub     *hub        // set if it is the proxy's own, which listens for others
+	unheard *unheard
+	hub     *hub // set if it is the proxy's own, which listens for others
 
 	w      *work
 	toDrop int    // bytes still to come of a message that was too large

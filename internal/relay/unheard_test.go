@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/wire"
+)
+
+func runs(text string) []byte {
+	return encode(&pgproto3.Parse{Query: text}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
+}
+
+func TestSavepointsLeaveALostBlocksErrorForTheApplication(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	w.failOver()
+	w.want("psqlODBC's pair", c.exchange(simpleQuery("release x;savepoint x")), "CCZ")
+	w.want("psycopg's rollback", c.exchange(simpleQuery("rollback to x")), "CZ")
+	w.want("the same in a pipeline", c.exchange(runs("rollback to x")), "12CZ")
+	w.want("the COMMIT", c.query("commit"), codeSerialization)
+}
+
+func TestALostBlockLooksOpenAfterADriversLookup(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	w.failOver()
+	for _, step := range []struct {
+		text   string
+		status byte
+	}{{"select attnotnull from pg_catalog.pg_attribute", wire.InBlock}, {insertRow, wire.Failed}} {
+		w.want(step.text, c.query(step.text), codeSerialization)
+		w.want("the status", string(c.s.w.reportedStatus()), string(step.status))
+	}
+}
+
+func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
+	prepares := encode(&pgproto3.Parse{Query: insertRow}, &pgproto3.Describe{ObjectType: 'S'}, &pgproto3.Sync{})
+	for name, test := range map[string]struct {
+		failing    []byte
+		next, want string
+	}{
+		"the driver goes on":           {prepares, insertRow, codeSerialization},
+		"the application starts again": {prepares, readTenant, ""},
+		"the statement had been run":   {runs(insertRow), insertRow, ""},
+	} {
+		for _, sentFirst := range []bool{false, true} {
+			w := newSimulation(t, 1, 2)
+			c := w.doomed()
+			if !sentFirst {
+				w.failOver()
+			}
+			if c.s.Receive(test.failing); sentFirst {
+				w.failOver()
+			}
+			w.want(name, c.answer(), codeSerialization)
+			w.want(name, c.query("rollback")+c.query("begin"), "")
+			c.s.Receive(runs(test.next))
+			w.want(name, c.answer(), test.want)
+			w.want(name, c.query("rollback")+c.query(test.next), "")
+		}
+	}
+}
