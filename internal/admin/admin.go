@@ -30,6 +30,8 @@ type Proxy interface {
 	// Inspect calls f on the relay's goroutine and waits for it. It fails once
 	// ctx ends or the proxy has stopped, and f may then still run.
 	Inspect(ctx context.Context, f func(*relay.Relay)) error
+	// OrderOld passes an order to the processes that upgrades have left with sessions, if there are any.
+	OrderOld(ctx context.Context, o relay.Order) (relay.Outcome, error)
 	Status(ctx context.Context) (control.Status, error)
 	Role(ctx context.Context, user, database string) (control.Role, error)
 	// Reload reads the configuration file again.
@@ -49,6 +51,7 @@ type Admin struct {
 	settings      atomic.Pointer[settings]
 	loginFailures *prometheus.CounterVec
 	cluster       clusterCache
+	pausing       sync.Mutex // so that every process gets PAUSE and RESUME in one order
 
 	mu      sync.Mutex
 	history history

@@ -74,22 +74,25 @@ func (a *Admin) kill(ctx context.Context, database string) error {
 	if err := a.checkDatabase(ctx, database); err != nil {
 		return err
 	}
-	return a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Kill(database) })
+	_, err := a.proxy.OrderOld(ctx, relay.Order{Kill: true, Database: database}) // first, since its sessions move here
+	return errors.Join(err, a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Kill(database) }))
 }
 
 func (a *Admin) pause(ctx context.Context, database string) error {
 	if err := a.checkDatabase(ctx, database); err != nil {
 		return err
 	}
-	if paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool { return r.Pause(database) }); err != nil {
+	if err := a.beginPause(ctx, database); err != nil {
 		return err
-	} else if !paused {
-		return console.Errorf("55000", "the proxy is being upgraded, and its new process would not be paused; connect again when that is done")
 	}
 	for deadline := time.Now().Add(pauseLimit); ; time.Sleep(pausePoll) {
-		var busy int
+		old, err := a.proxy.OrderOld(ctx, relay.Order{Database: database})
+		if err != nil {
+			return err
+		}
+		busy := old.Busy
 		paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool {
-			busy = r.Busy(database)
+			busy += r.Busy(database)
 			return r.Paused(database)
 		})
 		switch {
@@ -105,7 +108,22 @@ func (a *Admin) pause(ctx context.Context, database string) error {
 	}
 }
 
+func (a *Admin) beginPause(ctx context.Context, database string) error {
+	a.pausing.Lock()
+	defer a.pausing.Unlock()
+	if paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool { return r.Pause(database) }); err != nil {
+		return err
+	} else if !paused {
+		return console.Errorf("55000", "the proxy is being upgraded, and its new process would not be paused; connect again when that is done")
+	}
+	_, err := a.proxy.OrderOld(ctx, relay.Order{Pause: true, Database: database})
+	return err
+}
+
 func (a *Admin) resume(ctx context.Context, database string) error {
+	a.pausing.Lock()
+	defer a.pausing.Unlock()
+	_, oldErr := a.proxy.OrderOld(ctx, relay.Order{Resume: true, Database: database})
 	paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool {
 		r.Resume(database)
 		return r.Paused(database)
@@ -113,7 +131,7 @@ func (a *Admin) resume(ctx context.Context, database string) error {
 	if paused {
 		return errors.New("every database is paused; use RESUME without a name")
 	}
-	return err
+	return errors.Join(oldErr, err)
 }
 
 func mapped[T, U any](items []T, f func(T) U) []U {

@@ -44,6 +44,7 @@ type clientRow struct {
 	Settings    int           `json:"settings"`
 	Statements  int           `json:"prepared_statements"`
 	Channels    int           `json:"channels"`
+	Old         bool          `json:"old_process"`
 }
 
 type serverRow struct {
@@ -174,7 +175,20 @@ func pools(s *relay.Snapshot) []poolRow {
 }
 
 func (a *Admin) clients(ctx context.Context) ([]clientRow, error) {
+	old, err := a.proxy.OrderOld(ctx, relay.Order{List: true})
+	if err != nil {
+		return nil, err
+	}
 	clients, err := inspect(ctx, a.proxy, (*relay.Relay).DescribeClients)
+	here := make(map[uint32]bool, len(clients))
+	for _, c := range clients {
+		here[c.PID] = true
+	}
+	for _, c := range old.Clients {
+		if c.Old = true; !here[c.PID] { // or it has just moved
+			clients = append(clients, c)
+		}
+	}
 	slices.SortFunc(clients, func(a, b relay.ClientInfo) int { return cmp.Compare(b.Age, a.Age) })
 	return mapped(clients, func(c relay.ClientInfo) clientRow { return clientRow(c) }), err
 }

@@ -28,8 +28,8 @@ type Channel struct {
 	decoder *gob.Decoder
 }
 
-// newChannel takes over one end of a SocketPair.
-func newChannel(end *os.File) (*Channel, error) {
+// NewChannel takes over one end of a SocketPair.
+func NewChannel(end *os.File) (*Channel, error) {
 	defer end.Close()
 	conn, err := net.FileConn(end)
 	if err != nil {

@@ -71,7 +71,7 @@ func Join() (*Process, error) {
 		return nil, fmt.Errorf("the running process hands over in format %s, and this release reads only up to %d; restart it instead", text, Format)
 	}
 	var err error
-	if p.Predecessor, err = newChannel(os.NewFile(channelFD, "predecessor")); err != nil {
+	if p.Predecessor, err = NewChannel(os.NewFile(channelFD, "predecessor")); err != nil {
 		return nil, fmt.Errorf("%s is set, but there is no process to take over from: %w", formatVariable, err)
 	}
 	var o offer
@@ -162,7 +162,7 @@ func start(ctx context.Context, newGroup bool, tether, baton *os.File, listeners
 		return nil, err
 	}
 	defer far.Close()
-	channel, err := newChannel(near)
+	channel, err := NewChannel(near)
 	if err != nil {
 		return nil, err
 	}

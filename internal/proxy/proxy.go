@@ -60,6 +60,7 @@ type Proxy struct {
 
 	// The rest is for upgrades.
 	process     *handover.Process
+	predecessor predecessor
 	listeners   map[string]syscall.Conn
 	accepted    chan struct{} // closed after the last connection has been accepted
 	receiving   atomic.Bool   // the predecessor may send more sessions
@@ -76,6 +77,9 @@ func New(f *config.File, path, version string, log *slog.Logger) (*Proxy, error)
 		return nil, err
 	}
 	if p.process, err = handover.Join(); err != nil {
+		return nil, err
+	}
+	if err = p.predecessor.join(p.process.Listener(ordersSocket)); err != nil {
 		return nil, err
 	}
 	if err = p.listen(&f.Proxy); err != nil {

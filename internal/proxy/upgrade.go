@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"holdfast/internal/handover"
 	"holdfast/internal/netloop"
 )
 
@@ -99,7 +101,7 @@ func (p *Proxy) upgrade() error {
 	}
 	ctx, cancel := context.WithTimeoutCause(p.open, successorPatience, fmt.Errorf("the new process was not ready within %v", successorPatience))
 	defer cancel()
-	successor, err := p.process.Upgrade(ctx, p.listeners)
+	successor, err := p.startSuccessor(ctx)
 	if err != nil {
 		p.loop.Post(p.relay.AllowPauses)
 		return err
@@ -113,6 +115,28 @@ func (p *Proxy) upgrade() error {
 	p.log.Info("a new process has taken over", "pid", successor.PID, "version", successor.Version, "sessions", p.sessions.Load())
 	go p.leave(startDepartures(p, successor))
 	return nil
+}
+
+// startSuccessor offers it the listeners, and takes its orders from then on.
+func (p *Proxy) startSuccessor(ctx context.Context) (*handover.Successor, error) {
+	near, far, err := handover.SocketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer far.Close()
+	orders, err := handover.NewChannel(near)
+	if err != nil {
+		return nil, err
+	}
+	offered := maps.Clone(p.listeners)
+	offered[ordersSocket] = far
+	successor, err := p.process.Upgrade(ctx, offered)
+	if err != nil {
+		orders.Close()
+		return nil, err
+	}
+	go p.obey(orders)
+	return successor, nil
 }
 
 // leave stops a process that has a successor, one part after another as each

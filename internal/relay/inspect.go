@@ -168,6 +168,7 @@ type ClientInfo struct {
 	BackendPID                           uint32
 	Pin                                  string // what ties it to that backend
 	Settings, Statements, Channels       int
+	Old                                  bool // an upgrade has left it in an earlier process
 }
 
 var (

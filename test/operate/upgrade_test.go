@@ -166,7 +166,7 @@ func TestUpgradeMovesTheWholeSession(t *testing.T) {
 			middle := in.upgradeFully(0)
 			in.upgradeFully(0)
 			ends(t, middle)
-			shows(t, console(t, in.Cluster), "show clients", fmt.Sprint("id=", conn.PgConn().PID()), "addr="+conn.PgConn().Conn().LocalAddr().String())
+			shows(t, console(t, in.Cluster), "show clients", "old_process=false", fmt.Sprint("id=", conn.PgConn().PID()), "addr="+conn.PgConn().Conn().LocalAddr().String())
 
 			execute := func(conn *pgx.Conn, name, want string) {
 				t.Helper()
@@ -247,10 +247,33 @@ func TestUpgradeKeepsWhatCannotMove(t *testing.T) {
 	run(t, pinned, "discard all")
 	run(t, listener, "unlisten *")
 	for _, conn := range []*pgx.Conn{open, pinned, listener} {
-		shows(t, console(t, in.Cluster), "show clients", fmt.Sprint("id=", conn.PgConn().PID()))
+		shows(t, console(t, in.Cluster), "show clients", "old_process=false", fmt.Sprint("id=", conn.PgConn().PID()))
 		if got := value(t, conn, "select sum(id) from loads"); got != "3" {
 			t.Errorf("the sum is %s", got)
 		}
+	}
+}
+
+func TestTheConsoleReachesSessionsInOldProcesses(t *testing.T) {
+	t.Parallel()
+	in := startInstallation(t, local.Options{Proxies: 1, Replicas: testkit.None})
+	pinned := testkit.Connect(t, in.url(0, "disable"))
+	run(t, pinned, "create temp table mine as select 5 as n")
+	in.upgrade(0)
+	in.upgrade(0)
+	admin, id := console(t, in.Cluster), fmt.Sprint("id=", pinned.PgConn().PID())
+	shows(t, admin, "show pinned", id, "old_process=true")
+
+	run(t, admin, "pause")
+	done := make(chan error, 1)
+	go func() { done <- pinned.PgConn().Exec(testkit.Context(t), "insert into mine values (6)").Close() }()
+	shows(t, admin, "show clients", id, "state=waiting for a primary")
+	run(t, admin, "resume")
+	testkit.Must(t, testkit.Receive(t, done))
+
+	run(t, admin, "kill app")
+	if _, err := pinned.PgConn().ReceiveMessage(testkit.Context(t)); sqlState(err) != "57P01" {
+		t.Errorf("after KILL the session got %v", err)
 	}
 }
 
@@ -262,7 +285,7 @@ func TestFailoverInTheMiddleOfAnUpgrade(t *testing.T) {
 	_, err := moved.Prepare(ctx, "add", "insert into loads values ($1)")
 	testkit.Must(t, err)
 	in.upgrade(0)
-	shows(t, console(t, in.Cluster), "show clients", fmt.Sprint("id=", moved.PgConn().PID()))
+	shows(t, console(t, in.Cluster), "show clients", "old_process=false", fmt.Sprint("id=", moved.PgConn().PID()))
 
 	// The old process must replay, and the new one has neither a catalog nor a backend yet.
 	in.KillPrimary(t)
@@ -381,7 +404,7 @@ func TestUpgradedProxyAnswersToItsSupervisor(t *testing.T) {
 		for _, sslmode := range sslmodes {
 			conn := testkit.Connect(t, in.url(0, sslmode))
 			pids = append(pids, in.upgrade(0))
-			shows(t, console(t, in.Cluster), "show clients", fmt.Sprint("id=", conn.PgConn().PID()))
+			shows(t, console(t, in.Cluster), "show clients", "old_process=false", fmt.Sprint("id=", conn.PgConn().PID()))
 			run(t, conn, "begin", "create table "+sslmode+"d ()")
 			conns = append(conns, conn)
 		}
