@@ -44,13 +44,16 @@ func TestACommitThatAWriteDidNotSeeCountsAgainstIt(t *testing.T) {
 func TestASessionsTidyingUpIsNoUseOfALock(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		services, b := bareServices(t, version)
-		b.run(t, "create table t (n int)")
+		b.run(t, "create table t (n int); create role keeper superuser; set role keeper") // like the agent's, it owns things by rows in pg_shdepend
 		for sql, counts := range map[string]bool{
-			"discard temp":                           false,
-			"insert into t values (1); discard temp": true,
-			"select pg_logical_emit_message(true, 'holdfast', 'token 1'); discard temp": true,
+			"discard temp": false,
+			"select pg_logical_emit_message(true, 'holdfast', '')":                                                                  false,
+			"insert into t values (1); select pg_logical_emit_message(true, 'holdfast', '')":                                        true,
+			"begin; savepoint s; insert into t values (1); release s; select pg_logical_emit_message(true, 'holdfast', ''); commit": true,
+			"insert into t values (1); discard temp":                                                                                true,
+			"select pg_logical_emit_message(true, 'holdfast', 'token 1'); discard temp":                                             true,
 		} {
-			b.run(t, "create function pg_temp.f(text) returns int language c strict as '$libdir/pageinspect', 'get_raw_page_1_9'")
+			b.run(t, "create or replace function pg_temp.f(text) returns int language c strict as '$libdir/pageinspect', 'get_raw_page_1_9'")
 			from, err := services.Barrier(t.Context())
 			testkit.Must(t, err)
 			seen := control.Sight{To: control.LSN(count(t, b.Conn, "select (pg_current_wal_insert_lsn() - '0/0')::int8"))}

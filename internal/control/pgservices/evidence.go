@@ -74,10 +74,16 @@ const barrierDescription = markerDescription + "0 bytes)"
 // recordsQuery gives the markers and barriers, in the log's order, and if $4 is true what a
 // control.LockWatch needs. It also tells the record that ends the range, as proof that the scan
 // got there. That record is a barrier, which shows that descriptions still have the form that we expect.
-const recordsQuery = `select record_type, xid::text::int8, (start_lsn - '0/0')::int8, (end_lsn - '0/0')::int8,
+// Anybody can write a barrier's message, so a commit also tells whether its transaction did more than that.
+const recordsQuery = `with records as materialized (
+  select resource_manager, record_type, xid, start_lsn, end_lsn, case when resource_manager in ('LogicalMessage', 'Transaction') then description end as description
+  from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn))
+select record_type, xid::text::int8, (start_lsn - '0/0')::int8, (end_lsn - '0/0')::int8,
   record_type = 'COMMIT' and description ~ 'inval msgs:( (catcache|snapshot) \d+)+$',
+  record_type = 'COMMIT' and (description ~ 'subxacts:|inval msgs:' or xid in (select xid from records
+    where resource_manager <> 'Transaction' and record_type !~ '^(FPI|PRUNE)' and starts_with(description, $3 || '0 bytes)') is not true)),
   case when resource_manager = 'LogicalMessage' then description else '' end
-from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)
+from records
 where resource_manager = 'LogicalMessage' and starts_with(description, $3)
   or $4 and (resource_manager = 'Transaction' or resource_manager = 'XLOG' and record_type in ('END_OF_RECOVERY', 'CHECKPOINT_SHUTDOWN'))`
 
@@ -128,7 +134,11 @@ func (s *Services) scan(ctx context.Context, search control.Search) (found contr
 			search.From = min(search.From, cmp.Or(h.Sight.To, search.From))
 		}
 	}
-	locks := control.NewLockWatch(search.Holders)
+	holders, err := excuseUntouched(ctx, tx, search)
+	if err != nil {
+		return found, err
+	}
+	locks := control.NewLockWatch(holders)
 	xids, err := readRecords(ctx, tx, search, locks)
 	if err != nil {
 		return found, err
@@ -194,12 +204,12 @@ func readRecords(ctx context.Context, tx pgx.Tx, search control.Search, locks *c
 	var e event
 	var events []event
 	var description string
-	var complete bool
+	var complete, worked bool
 	barriers, marked := map[uint32]bool{}, map[uint32]bool{}
 	rows, _ := tx.Query(ctx, recordsQuery, pgx.QueryExecModeExec, search.From.String(), search.To.String(), markerDescription, len(search.Holders) > 0)
-	_, err := pgx.ForEachRow(rows, []any{&e.kind, &e.xid, (*uint64)(&e.start), (*uint64)(&e.end), &e.suspect, &description}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&e.kind, &e.xid, (*uint64)(&e.start), (*uint64)(&e.end), &e.suspect, &worked, &description}, func() error {
 		if description == "" {
-			if e.suspect = e.suspect && !marked[e.xid]; e.kind == "ABORT" || !barriers[e.xid] {
+			if e.suspect = e.suspect && !marked[e.xid]; e.kind != "COMMIT" || worked || !barriers[e.xid] {
 				events = append(events, e)
 			}
 			switch e.kind {
