@@ -22,6 +22,7 @@ var sqlChanged = session.Own(probe.Changed)
 type schemaChange struct {
 	changes      effects.Changes
 	untold       bool // code that is not understood may change more
+	besideWrites bool // other statements write or run code, and may set off what it defines
 	asked        bool // the backend, which objects those are
 	announcement *announcement
 	publishing   bool // it is over, and its client waits for the fleet to know
@@ -37,6 +38,7 @@ type announcement struct {
 }
 
 func (c *schemaChange) add(st *effects.Statement) {
+	c.besideWrites = c.besideWrites || st.RunsCode || st.Kind == effects.Execute || st.Flags&(effects.Writes|effects.Schema) == effects.Writes
 	if st.Flags&effects.Schema == 0 {
 		return
 	}

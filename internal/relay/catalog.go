@@ -35,6 +35,7 @@ type schemas struct {
 	announcements []*announcement
 	rejudging     []waiter
 	looking       []*Backend // paused for a look
+	afterLoss     []func()   // see judgedAfterLoss
 }
 
 // database is what the relay knows of one database's catalog.

@@ -68,6 +68,22 @@ func (s *Session) mayExpose(stmts []effects.Statement) bool {
 	return (!exposes || s.awaitExposure(&s.w.exposure, false)) && (!sends || s.awaitExposure(&s.w.sending, true))
 }
 
+// mayExposeCommit is mayExpose for what only the whole transaction shows. The catalog does not say what its own DDL has
+// its deferred triggers defer in turn, so they are left to the commit. And a cursor WITH HOLD runs to its end
+// within the commit, where a cancel must reach it even if the transaction has written.
+func (s *Session) mayExposeCommit() bool {
+	w := s.w
+	switch {
+	case w.commit.ByItself() || w.erred || w.commit.Failed() || s.class.db.analyzer.Builtin():
+		return true
+	case w.flags&effects.Schema != 0 && w.schema.besideWrites:
+		w.flags |= effects.Exposes | effects.Deferred
+	case !w.mayHold || w.flags&effects.Writes == 0:
+		return true
+	}
+	return s.awaitExposure(&w.exposure, false)
+}
+
 // awaitExposure asks for one of the attempt's two, if it has yet to, and reports whether that is granted.
 func (s *Session) awaitExposure(slot **exposure, sends bool) bool {
 	if *slot == nil || (*slot).b != s.backend {

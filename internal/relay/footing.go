@@ -28,6 +28,7 @@ var sqlSnapshot = session.Own(probe.Snapshot)
 type ground struct {
 	sentFooting effects.Footing // the weakest
 	sight       control.Sight   // of the first that is not firm, or earlier
+	heldCursors
 
 	suspended    map[string]bool // the portals that have more rows of some table to give
 	suspendedIn  uint64          // the epoch of their backend
@@ -45,6 +46,8 @@ func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 	switch own := &w.schema; {
 	case st.Kind == effects.Prepare:
 		return effects.Firm
+	case holdsRows(st) && w.block:
+		return max(st.Footing, effects.OnData)
 	case st.Flags&(effects.Writes|effects.Schema) != effects.Writes || w.flags&effects.Schema == 0:
 	case own.untold || named || w.query == nil || w.query.DependsOn(&own.changes):
 		return max(st.Footing, effects.OnData) // the catalog does not show what the transaction's own DDL has it set off
@@ -70,8 +73,11 @@ func (s *Session) runsOtherCode(q *effects.Query) bool {
 
 // noteFooting follows a statement that is being executed.
 func (s *Session) noteFooting(st *effects.Statement) {
-	w := s.w
-	if w.sentFooting = max(w.sentFooting, s.footingOf(st)); w.sentFooting != effects.Firm && w.sight.To == 0 {
+	w, footing := s.w, s.footingOf(st)
+	if w.mayHold = w.mayHold || holdsCursor(st); footing != effects.Firm {
+		w.noteLeaning(st)
+	}
+	if w.sentFooting = max(w.sentFooting, footing); w.sentFooting != effects.Firm && w.sight.To == 0 {
 		w.sight.To = s.r.surelySeen()
 	}
 	if w.block && st.Footing != effects.Firm && st.Kind != effects.Prepare {
@@ -86,6 +92,7 @@ func (r *Relay) surelySeen() control.LSN {
 
 // askSnapshot comes ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
 func (s *Session) askSnapshot(next []effects.Statement) {
+	s.askWriters(next)
 	for i := range next {
 		if s.w.sight.To == 0 && s.footingOf(&next[i]) == effects.OnData {
 			s.takeSight(&next[0])
@@ -96,9 +103,15 @@ func (s *Session) askSnapshot(next []effects.Statement) {
 // takeSight notes which commits the next statement sees.
 func (s *Session) takeSight(next *effects.Statement) {
 	w := s.w
-	if w.sight.To = s.r.surelySeen(); w.block && w.status != wire.Failed && w.barred() == "" && (w.snapshotTaken || next.ReadsRows || takesSnapshot(next)) {
+	if w.sight.To = s.r.surelySeen(); s.mayQueryAhead(next) {
 		s.run(sqlSnapshot, support).reads = snapshotText
 	}
+}
+
+// mayQueryAhead reports whether a query for the sake of a replay may come before a statement.
+func (s *Session) mayQueryAhead(next *effects.Statement) bool {
+	w := s.w
+	return w.block && w.status != wire.Failed && w.barred() == "" && (w.snapshotTaken || next.ReadsRows || takesSnapshot(next))
 }
 
 // A portal that is suspended has rows yet to give, under the snapshot of its Bind. No digest vouches for those.
@@ -169,6 +182,7 @@ func (w *work) weighPortals() {
 		w.forfeited = true
 		return
 	}
+	w.restsOnMore = true
 	if w.footing, w.sight.To = max(w.footing, effects.OnData), max(w.sight.To, 1); w.lockState == unlocked {
 		w.lockState, w.lockEpoch = locked, w.suspendedIn
 	}
@@ -183,6 +197,8 @@ func (g *ground) gotSnapshot(text []byte) {
 // mustHaveSeen says which commits do not count against the transaction, if all others do.
 func (w *work) mustHaveSeen() control.Sight {
 	switch {
+	case w.footing != effects.Firm && w.xid != 0:
+		return w.narrow(w.sight)
 	case w.footing != effects.Firm:
 		return w.sight
 	case w.xid == 0: // the log does not show when it lost its locks, so any commit may have had them

@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -28,14 +29,15 @@ type judgement struct {
 
 	mayCommit bool // a procedure that is not understood may have committed, even if it then failed
 
-	relied       []relied
-	reliedRoom   [2]relied
-	lookAfter    uint64        // which it waits for since its last statement ran
-	check        uint64        // the number of the backend's check that covers its statements; zero once they are judged
-	unchecked    uint64        // the first look that can stand for that check, if it has no answer
-	behindLeaver bool          // a session ahead of it has left the backend unjudged
-	lookSince    time.Duration // zero unless it is waiting
-	suspects     []string      // settings that a statement may have changed, if it ran a new definition
+	relied        []relied
+	reliedRoom    [2]relied
+	lookAfter     uint64        // which it waits for since its last statement ran
+	check         uint64        // the number of the backend's check that covers its statements; zero once they are judged
+	unchecked     uint64        // the first look that can stand for that check, if it has no answer
+	behindLeaver  bool          // a session ahead of it has left the backend unjudged
+	lookSince     time.Duration // zero unless it is waiting
+	lookAfterLoss uint64        // which it waits for since its backend was lost
+	suspects      []string      // settings that a statement may have changed, if it ran a new definition
 }
 
 type relied struct {
@@ -289,6 +291,64 @@ func (r *Relay) wakeRejudging() {
 	}
 	r.looking = nil
 	wakeAll(&r.rejudging)
+	waiting := r.afterLoss
+	r.afterLoss = nil
+	for _, resume := range waiting {
+		resume()
+	}
+}
+
+// judgedAfterLoss is for a transaction that committed, and lost its backend before it was judged again. Any definition that it ran
+// has survived with it, so a look stands for its check. If that is yet to come it returns false, and decide runs again.
+func (s *Session) judgedAfterLoss() bool {
+	r, w, db := s.r, s.w, s.class.db
+	if w.check == 0 || w.commit.Phase() != replay.Proven {
+		return true
+	}
+	if w.lookAfterLoss == 0 {
+		var names []string
+		for _, on := range w.relied {
+			names = append(names, on.query.Names()...)
+		}
+		w.lookAfterLoss = db.askLook(effects.Changes{}, names...)
+	}
+	if r.catalogCurrent(db, w.lookAfterLoss) || r.now >= w.due {
+		return true
+	}
+	waiting := s.park(forVerdict)
+	r.afterLoss = append(r.afterLoss, func() {
+		if waiting.valid() {
+			s.guarded(func() { s.decide(nil) })
+		}
+	})
+	return false
+}
+
+// leftUnjudged follows that. It notes the sequences that new definitions may have drawn on, and reports whether they may have left more in the session.
+func (s *Session) leftUnjudged() bool {
+	w, db := s.w, s.class.db
+	if w.check == 0 || w.commit.Phase() == replay.Void {
+		return false
+	}
+	if db.looks.ended < w.lookAfterLoss {
+		return true
+	}
+	for _, on := range w.relied {
+		if !db.analyzer.ChangedSince(on.query, on.version) {
+			continue
+		}
+		q := db.analyzer.Quick(on.text, s.told.Lexing)
+		if q == nil {
+			return true
+		}
+		for _, st := range moreThan(on.query, q) {
+			if st.Flags&(effects.Acquires|effects.Opaque) != 0 || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local }) {
+				return true
+			}
+			s.noteSequences(&st)
+		}
+	}
+	return false
 }
 
 // misjudged acts on a text that may have done what is says. It reports whether the attempt goes on.

@@ -74,7 +74,9 @@ func (s *Session) askXID(next []effects.Statement) (asked bool) {
 	}
 	flags := w.flags
 	for i := range next {
-		flags |= s.flagsOf(&next[i])
+		if flags |= s.flagsOf(&next[i]); holdsRows(&next[i]) {
+			flags |= effects.Writes // it relies on its tables' locks
+		}
 	}
 	if flags&effects.Writes == 0 || w.barred() != "" || !w.snapshotTaken && (len(next) == 0 || !takesSnapshot(&next[0])) {
 		return false

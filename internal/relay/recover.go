@@ -224,6 +224,9 @@ func (s *Session) freeze() {
 // it ended the connection on purpose; the proxy does not undo that.
 func (s *Session) decide(killed *wire.Error) {
 	w, c := s.w, &s.w.commit
+	if killed == nil && !s.judgedAfterLoss() {
+		return
+	}
 	c.GiveUp()
 	lost, barred := s.lostState(), cmp.Or(w.barred(), w.barredByLocks())
 	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.lacksChain(), StateLost: lost != "" || killed != nil, Barred: barred != "", Attempts: w.attempts})
@@ -306,6 +309,8 @@ func (s *Session) lostState() string {
 		return "its temporary tables, advisory locks or held cursors"
 	case w.flags&effects.SessionLock != 0 && (w.journal.Dropped() || w.journal.Told()) && w.flags&effects.Opaque == 0:
 		return "its advisory locks"
+	case s.leftUnjudged():
+		return "whatever a definition that had just changed has left in it"
 	case w.commit.Phase() == replay.Proven:
 		if name := w.delta.Unread(); name != "" {
 			return "the setting " + name

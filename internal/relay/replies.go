@@ -82,6 +82,10 @@ func (s *Session) read(e *expect, msg []byte) {
 		}
 	case snapshotText:
 		w.gotSnapshot(row.Value())
+	case tableWriters:
+		w.gotWriters(row.Value())
+	case tablesRead:
+		w.gotTablesRead(row.Value())
 	case lastValue:
 		s.gotLastValue(e.oid, &row)
 	case isolationLevel:

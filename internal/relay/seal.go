@@ -104,6 +104,7 @@ func (s *Session) takeStock() bool {
 		return false
 	}
 	asked := s.askStirs(support)
+	asked = s.askTablesRead() || asked
 	asked = s.askXID(nil) || asked || len(w.unasked) > 0
 	for _, oid := range w.unasked {
 		e := s.run(sqlLastValue, support, binary.BigEndian.AppendUint32(nil, oid))

@@ -87,6 +87,8 @@ const (
 	isolationLevel
 	transactionID
 	snapshotText
+	tableWriters
+	tablesRead
 	lastValue
 	stirsChecked
 	requestEnded // on the last message of a request that a replay has not waited for

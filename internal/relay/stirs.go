@@ -20,7 +20,7 @@ import (
 
 var (
 	sqlStirred   = session.Own(probe.Stirred)
-	sqlUnstirred = session.Own(probe.Unstirred, oidText)
+	sqlUnstirred = session.Own(probe.Unstirred, oidText, oidText)
 
 	firstCheck = wire.AppendText(nil, wire.Query, probe.Stirred)
 
@@ -36,8 +36,9 @@ type stirs struct {
 	left                  bool   // a session has left ahead of its check's answer
 	gathering             bool   // reads are being sent, and one check will do for all
 
-	heard uint64 // the database's news when a statement was last judged there
-	look  uint64 // the first that began after it last said yes
+	schemas string // the last sum of their names
+	heard   uint64 // the database's news when a statement was last judged there
+	look    uint64 // the first that began after it last said yes
 
 	// A replica can show a commit before the primary does, so that look must wait for the ticket's position.
 	ticket   route.Ticket
@@ -100,7 +101,7 @@ func (s *Session) checkedForCommit(commits bool) bool {
 	case w.check == 0 || w.status == wire.Failed:
 		return true
 	case s.owesCheck() && commits && s.mayFailByCheck():
-		s.sendCheck(sqlUnstirred, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"stirred_"), int64(b.stirs.failures), 10))
+		s.sendCheck(sqlUnstirred, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"stirred_"), int64(b.stirs.failures), 10), []byte(b.stirs.schemas))
 		b.stirs.fatal = b.stirs.sent
 		return true
 	case !commits || w.flags&markable == 0 || w.commit.ByItself() || !s.differsInSettings():
@@ -207,7 +208,11 @@ func (s *Session) skipsCheck() bool {
 func (b *Backend) gotStirs(msg []byte) {
 	row, stirs := wire.Body(msg), &b.stirs
 	row.Uint16()
-	if isTrue(row.Value()) {
+	stirred := isTrue(row.Value())
+	if sum := row.Value(); len(sum) > 0 && string(sum) != stirs.schemas {
+		stirs.schemas, stirred = string(sum), true
+	}
+	if stirred {
 		b.stirred()
 	}
 	stirs.ended++
@@ -235,7 +240,7 @@ func (b *Backend) checkFailed(ran bool) {
 	const mostFailures = 1000 // each may leave a setting
 	stirs := &b.stirs
 	if stirs.ended++; ran {
-		stirs.failures++
+		stirs.failures, stirs.schemas = stirs.failures+1, "unknown"
 		b.tainted = b.tainted || stirs.failures > mostFailures
 		b.stirred()
 	}

@@ -9,6 +9,6 @@ Cases: `deferred_trigger_run_early`
 
 **Fix.** A statement whose deferrable trigger can reach another deferrable check, or code that is not understood, runs while the fleet holds replies. Its triggers are left to the commit. It pays two round trips for that, and others' reads on the primary wait meanwhile. If its reply is cut off, a setting that such a trigger may have changed is lost, with FATAL 08006.
 
-**Not covered.** A trigger that the same transaction has created is still fired ahead, since the catalog does not show it.
+A trigger that the same transaction has created has [a fix of its own](own-deferred-trigger-run-early.md).
 
 **Test.** The transcripts `defers-what-a-trigger-queues` and `what-a-trigger-queues-obeys-the-lock-timeout`.

@@ -9,6 +9,6 @@ Cases: `held_cursor_cannot_be_cancelled`
 
 **Fix.** A commit that has written nothing, or runs while the fleet holds, takes a second lock that allows the signal. That is one more statement in its packet.
 
-**Not covered.** A block that both writes and declares such a cursor, over a query that runs no user's code, can be cancelled at its COMMIT only while it waits for a lock.
+A block that both writes and declares such a cursor has the fleet hold for its commit, which costs it about two round trips.
 
-**Test.** The transcript `a-busy-held-cursor-is-cancelled`.
+**Test.** The transcripts `a-busy-held-cursor-is-cancelled` and `a-busy-held-cursor-is-cancelled-after-a-write`.

@@ -11,6 +11,6 @@ Cases: `drop_if_exists_replayed`, `setting_from_rows_replayed`, `skipped_insert_
 
 **Wrong guesses.** Treating all DDL so failed a Django migration beside other clients, for nothing.
 
-**Not covered.** A cursor `WITH HOLD` that its transaction has yet to commit still goes on under the replay's snapshot. PDO's scrollable cursors are such, and `TestClientsWorkAcrossAFailover` requires one to survive while other tables are written. To have both, the search of the log would have to tell which tables a commit changed.
+A cursor `WITH HOLD` has [a fix of its own](held-cursor-changes-snapshot.md).
 
 **Test.** `TestFootings` in `internal/effects`; `TestOpenTransactionIsReplayedOrRefused` and `TestMoreIsReplayedIfNothingHasBeenCommittedSince` in `test/commit`.

@@ -34,7 +34,7 @@ type scene struct {
 func eachScene(t *testing.T, test func(t *testing.T, s *scene, version int)) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		s := &scene{Cluster: testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 2})}
+		s := &scene{Cluster: testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 2, Configure: testkit.AwaitSenders})}
 		s.Healthy(t)
 		pgtest.Exec(t, s.DSN(0), cutters)
 		s.primary = pgtest.Connect(t, s.PrimaryNode(t).DSN)
@@ -117,6 +117,8 @@ func TestNoCommitIsShownWhoseWaitWasCutShort(t *testing.T) {
 			{tag: "dynamic", before: "set app.code = 'select store_hastily(''TAG'')'", step: "Query do $$ begin execute current_setting('app.code'); commit; end $$"},
 			{tag: "cursor", step: "Query declare c cursor with hold for select store_hastily('TAG')"},
 			{tag: "deferred-again", step: "Query insert into sly values ('TAG')"},
+			{tag: "deferred-new", step: "Query commit", before: `begin; create table fresh (tag text); create constraint trigger hurry after insert on fresh
+				deferrable initially deferred for each row execute function hurry(); insert into fresh values ('TAG')`},
 			{tag: "cancel", step: insert, signal: "pg_cancel_backend"},
 			{tag: "terminate", step: insert, signal: "pg_terminate_backend"},
 		} {
@@ -139,9 +141,7 @@ func TestNoCommitIsShownWhoseWaitWasCutShort(t *testing.T) {
 			"deferred":       {"", "Query insert into hasty values ('TAG')"},
 			"deferred-bound": {"", "Run insert into hasty values ($1) <- TAG | Sync"},
 			"deferred-block": {"begin; insert into hasty values ('TAG')", "Query commit"},
-			"deferred-new": {`begin; create table fresh (tag text); create constraint trigger hurry after insert on fresh deferrable initially deferred
-				for each row execute function hurry(); insert into fresh values ('TAG')`, "Query commit"},
-			"limits": {"begin; insert into ledger values ('TAG'); set local lock_timeout = 1; set local statement_timeout = 100", "Query commit"},
+			"limits":         {"begin; insert into ledger values ('TAG'); set local lock_timeout = 1; set local statement_timeout = 100", "Query commit"},
 		}
 		if version >= 17 {
 			waiting["lifetime"] = []string{"begin; insert into ledger values ('TAG'); set local transaction_timeout = 200", "Query commit"}

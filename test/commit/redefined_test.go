@@ -1,0 +1,93 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdfast/test/pgtest"
+)
+
+// The answer to the write's check for new definitions is lost with its backend.
+func TestASettingOfANewTriggerIsNotLostInSilence(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		client, migration, primary := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN), pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		client.Exec(t, "create function tune() returns trigger language plpgsql as $$ begin set work_mem = '77MB'; return new; end $$")
+		migration.Exec(t, "begin; lock ledger")
+		cut := r.tap.CutTagged(pgtest.ToProxy, 0)
+		ended := begin(client, "Query insert into ledger values ('"+cut.Tag+"')")
+		(&scene{primary: primary}).awaitBackend(t, "relation")
+		migration.Exec(t, "create trigger tune before insert on ledger for each row execute function tune()", "commit")
+		(&scene{primary: primary}).await(t, tagged(cut.Tag))
+		cut.Sever()
+		if got := ended(); got != inDoubt {
+			t.Errorf("the write got %q", got)
+		}
+		if replies, _ := client.Do("Query show work_mem"); !strings.Contains(replies.String(), "FATAL 08006") {
+			t.Errorf("the session went on:\n%s", replies)
+		}
+	})
+}
+
+func TestAStatementMeetsSchemasThatHaveSwappedNames(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		direct := pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		for i := range 3 {
+			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
+			client := pgtest.Connect(t, r.DSN(0))
+			client.Exec(t, named(`create schema live@; create schema staged@; create view live@.v as select 'old' as a;
+				create view staged@.v as select set_config('work_mem', '77MB', false) as a`), "begin", named("table live@.v"), "commit", "begin", "table ledger")
+			direct.Exec(t, named("alter schema live@ rename to retired@; alter schema staged@ rename to live@"))
+			client.Exec(t, named("table live@.v"), "commit")
+			stranger := pgtest.Connect(t, r.DSN(0)) // who takes the backend that was used last, and keeps it
+			const show = "begin; select current_setting('work_mem') = '77MB' from txid_current()"
+			if got := slices.Concat(stranger.Exec(t, show), client.Exec(t, show)); !slices.Equal(got, []string{"f", "t"}) {
+				t.Errorf("whether a stranger and the session have the view's setting: %v", got)
+			}
+		}
+	})
+}
+
+func TestWhatATransactionsOwnTriggerDefersWaitsItsTurn(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		client := pgtest.Connect(t, r.DSN(0))
+		client.Exec(t, `create table parent (id int primary key); create table child (id int references parent initially deferred);
+			create function adopt() returns trigger language plpgsql as $$ begin insert into child values (new.id); insert into parent values (new.id); return null; end $$`)
+		const define = "create table t@ (id int); create constraint trigger adopt after insert on t@ initially deferred for each row execute function adopt(); insert into t@ values (@)"
+		for i, form := range []string{"begin; %s; commit", "%s", "do $$ begin %s; end $$"} {
+			client.Exec(t, strings.ReplaceAll(fmt.Sprintf(form, define), "@", fmt.Sprint(i)))
+		}
+		if got := client.Exec(t, "select count(*) from child"); got[0] != "3" {
+			t.Errorf("%s triggers have fired", got[0])
+		}
+	})
+}
+
+func TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin, writer := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		cases := []struct{ name, pending, meanwhile, want string }{
+			{"another table", "", "insert into ledger values ('other')", replayed},
+			{"a new row", "", "insert into t@ values (3)", notReplayed},
+			{"a deleted row", "", "delete from t@ where id = 2", notReplayed},
+			{"an earlier write that commits", "insert into t@ values (3)", "", notReplayed},
+		}
+		var clients []*pgtest.Client
+		for i, c := range cases {
+			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
+			client := pgtest.Connect(t, r.DSN(0))
+			admin.Exec(t, named("create table t@ with (autovacuum_enabled = off) as select generate_series(1, 2) id; create view v@ as table t@"))
+			writer.Exec(t, "begin", named(c.pending))
+			client.Exec(t, "begin", named("declare c scroll cursor with hold for select id from v@ order by id"), "fetch c")
+			writer.Exec(t, named(c.meanwhile), "commit")
+			clients = append(clients, client)
+		}
+		r.KillPrimary(t)
+		for i, c := range cases {
+			t.Run(c.name, func(t *testing.T) {
+				interrupted{want: c.want, next: "Query fetch all c", wantRows: []string{"2"}}.finish(t, clients[i])
+			})
+		}
+	})
+}
