@@ -52,7 +52,6 @@ func (w *world) forget(h *host) {
 	if others >= (len(w.hosts)-1)/2 || w.record.Epoch == 0 {
 		return
 	}
-	w.mayStall = w.mayStall || slices.ContainsFunc(w.hosts, func(o *host) bool { return o != h && o.disk.saved.Discarded > w.record.Epoch })
 	old := append([]disk{{}}, h.backups...)
 	h.restore(old[w.rng.IntN(len(old))])
 	w.log("%s has an old disk", h.member.Name)

@@ -112,6 +112,8 @@ type Upstream struct {
 	History History // ends with Epoch
 	// SuccessorAddr is for a rebuild, which spares that standby's server if another will do.
 	SuccessorAddr string `json:"-"`
+	// Keep is for a rebuild too: the old database must outlast it, unless the new one becomes whole.
+	Keep bool `json:"-"`
 }
 
 // Settled describes a standby that is detached and has replayed all it holds.

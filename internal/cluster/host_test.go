@@ -351,7 +351,9 @@ func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 	}
 	if *begun++; *begun == 1 {
 		h.w.checkDiscard(h, upstream)
-		h.server, h.disk.log, h.broken, h.disowned = nil, nil, false, false
+		if h.server, h.broken, h.disowned = nil, false, false; !upstream.Keep {
+			h.disk.log = nil
+		}
 	}
 	if *begun < 20 {
 		return errBusy

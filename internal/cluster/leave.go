@@ -44,7 +44,7 @@ func (n *Node) giveUp(beat *Heartbeat, ends LSN, why string) bool {
 	if s.discarded = cmp.Or(s.discarded, s.spared, n.promised); granted && beat.Open {
 		s.spared = n.promised
 	}
-	n.rebuild(beat, why)
+	n.rebuild(beat, why, !granted)
 	return true
 }
 

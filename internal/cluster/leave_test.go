@@ -31,7 +31,7 @@ func (h *host) has(c commit) bool { return c.index < len(h.disk.log) && h.disk.l
 
 // checkDiscard wants every commit to stay on a majority, but for disks that a fault has taken. It is for a cluster whose members stay.
 func (w *world) checkDiscard(h *host, upstream cluster.Upstream) {
-	if !w.guarded || upstream.Epoch > w.record.Epoch {
+	if !w.guarded || upstream.Keep {
 		return
 	}
 	for _, c := range slices.Backward(w.acknowledged) {
@@ -125,6 +125,37 @@ func TestThePrimarysDiskMayBeLostWhileAStandbyIsRebuilt(t *testing.T) {
 	primary.restore(disk{})
 	if primary.startAgent(); !w.opensWithin(5 * time.Second) {
 		t.Error("one lost disk keeps the cluster down")
+	}
+}
+
+// The old primary and the winner have commits that the third node lacks. That one votes, and dies.
+func TestTheWinnersDiskMayBeLostWhileAStandbyThatItNeedsIsRebuilt(t *testing.T) {
+	for _, empty := range []bool{true, false} {
+		w, old, standbys := guarded(t, 3)
+		old.keeps = 0
+		winner := w.host(old.node.Snapshot().Successor)
+		third := standbys[1-slices.Index(standbys, winner)]
+		winner.backUp()
+		w.cut[[2]*host{third, old}] = true
+		w.run(200 * ms)
+		old.frozen = true
+		old.append(old.server.epoch)
+		if !w.runUntil(5*time.Second, func() bool { return winner.node.Snapshot().Self.Role == "promoting" }) {
+			t.Fatal("the successor is not promoted")
+		}
+		third.frozen = true
+		clear(w.cut)
+		old.thaw()
+		if !w.runUntil(10*time.Second, func() bool { return old.node.Snapshot().Self.Rebuilding }) {
+			t.Fatal("the old primary is not rebuilt")
+		}
+		if w.run(100 * ms); empty {
+			winner.backups[0] = disk{}
+		}
+		winner.restore(winner.backups[0])
+		winner.startAgent()
+		third.thaw()
+		opensWhole(t, w)
 	}
 }
 

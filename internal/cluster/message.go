@@ -42,7 +42,7 @@ type Heartbeat struct {
 	Stall   string `json:",omitempty"`
 	Replace bool   `json:",omitempty"`
 	// Leave is the Plea that has been granted. Discard lets a standby that cannot follow
-	// throw its log away without that, because the epoch cannot open without that standby.
+	// be rebuilt without that, because the epoch cannot open without it. See Upstream.Keep.
 	Leave   uint64 `json:",omitempty"`
 	Discard bool
 	Streams bool   `json:",omitempty"` // see Status.Senders

@@ -99,6 +99,7 @@ type server struct {
 	spared uint64
 	// discarded is the epoch for whose sake it has thrown its log away.
 	// A majority without it, or else any log of that epoch, holds all the commits that this one did.
+	// A database that starts is either the old one or a whole new one, which ends this.
 	discarded uint64
 	surveyed  uint64 // the epoch for which its log has been read, since it last had a part in one
 	foreign   bool   // it holds some other cluster's database
@@ -358,11 +359,11 @@ func (n *Node) revive() {
 		n.stopServer()
 	case n.removed() || n.now.Before(s.startAt):
 	case beat != nil && s.state == blank && !s.remains:
-		n.rebuild(beat, "there is no database here")
+		n.rebuild(beat, "there is no database here", false)
 	case n.wantsSurvey():
 		n.survey(beat)
 	case s.state != blank:
-		n.begin(Op{Kind: OpStart}, func(Result) { s.state, s.run, s.plea = loose, n.newID(), Plea{} })
+		n.begin(Op{Kind: OpStart}, func(Result) { s.state, s.run, s.plea, s.discarded = loose, n.newID(), Plea{}, 0 })
 	}
 }
 
@@ -491,12 +492,13 @@ func (n *Node) keepFollowing() {
 	}
 }
 
-func (n *Node) rebuild(beat *Heartbeat, why string) {
+func (n *Node) rebuild(beat *Heartbeat, why string, keep bool) {
 	s := &n.server
 	n.note("rebuilding to follow %s: %s", beat.Upstream.Name, why)
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
 	s.plea, s.offCourse, s.stuck = Plea{}, 0, 0
 	upstream := beat.Upstream
+	upstream.Keep = keep
 	if successor, named := n.record.Member(beat.Successor); named {
 		upstream.SuccessorAddr = successor.SQLAddr
 	}

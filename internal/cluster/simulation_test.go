@@ -93,9 +93,6 @@ var faults = []fault{
 			slices.ContainsFunc(w.record.Members, func(m cluster.Member) bool { return m.Leaving }) || w.record.Epoch == 0 {
 			return nil
 		}
-		// A log that was discarded to let an epoch open is a second one lost. The
-		// cluster may then have to wait for an operator, but must not lose a commit.
-		w.mayStall = w.mayStall || slices.ContainsFunc(w.hosts, func(o *host) bool { return o != h && o.disk.saved.Discarded > w.record.Epoch })
 		old := append([]disk{{}}, h.backups...)
 		h.restore(old[w.rng.IntN(len(old))])
 		return h.startAgent
@@ -168,9 +165,7 @@ func torment(w *world, faults []fault) *world {
 	w.run(3 * time.Second)
 	w.lossy = false
 	if !w.runUntil(time.Minute, w.healthy) {
-		if !w.mayStall {
-			w.violate("the cluster does not heal: %+v", w.record)
-		}
+		w.violate("the cluster does not heal: %+v", w.record)
 		return w
 	}
 	before := len(w.acknowledged)

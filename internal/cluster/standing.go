@@ -27,6 +27,9 @@ func (n *Node) standing() Standing {
 func (n *Node) ballot() Ballot {
 	s := &n.server
 	b := Ballot{Standing: n.standing(), Requires: s.discarded}
+	if s.doing(OpRebuild) && s.op.Upstream.Keep {
+		b.Requires = 0 // a claim would bring its log back
+	}
 	if s.runs() && !s.foreign {
 		b.Holds = max(s.settled.Position.Epoch, s.following)
 	}

@@ -40,7 +40,6 @@ type world struct {
 	opening      map[uint64]announcement // by epoch
 	acknowledged []commit
 	guarded      bool // see checkDiscard
-	mayStall     bool // more logs have been lost than the rules can do without
 	trace        []string
 	violation    error
 }

@@ -159,6 +159,7 @@ type Engine interface {
 	// log, or one too old to catch up) by a prefix of the upstream's history.
 	// The server may be running when it is called, and runs as a standby when it
 	// returns. It acknowledges nothing meanwhile. The agent settles it next.
+	// With upstream.Keep, Inspect finds the old database after an interruption.
 	Rebuild(ctx context.Context, upstream cluster.Upstream) error
 
 	// Status is polled about twenty times a second while the server runs. A

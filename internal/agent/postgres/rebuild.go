@@ -26,11 +26,26 @@ const (
 
 // Rebuild implements engine.Engine. It takes the cheapest way that is right for what
 // the data directory holds, and notes each stage, so that the next call can go on from there.
-func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) (err error) {
+func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
+	if err := s.resolveKept(ctx); err != nil {
+		return err
+	}
+	if err := s.rebuild(ctx, upstream); err != nil {
+		return err
+	}
+	return s.resolveKept(ctx)
+}
+
+func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err error) {
 	began, resumed := time.Now(), exists(s.unfinishedPath())
 	p, err := s.takeStock(ctx, upstream.History)
 	if err != nil {
 		return err
+	}
+	if upstream.Keep && !resumed {
+		if err := s.keepData(ctx); err != nil {
+			return err
+		}
 	}
 	var logFrom cluster.LSN
 	if p.Stage == patching {

@@ -124,6 +124,9 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 	if err := s.process.Attach(ctx); err != nil {
 		return cluster.Found{}, err
 	}
+	if err := s.resolveKept(ctx); err != nil {
+		return cluster.Found{}, err
+	}
 	if exists(s.unfinishedPath()) {
 		return s.inspectUnfinished(ctx)
 	}

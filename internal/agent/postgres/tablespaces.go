@@ -106,10 +106,7 @@ func (s *Server) makeStamp(dir string) error {
 	return errors.Join(err, s.tools.own(s.stampPath(dir)), syncDir(dir))
 }
 
-func (s *Server) hasLink(oid string) bool {
-	_, err := os.Lstat(s.dataPath("pg_tblspc", oid))
-	return err == nil
-}
+func (s *Server) hasLink(oid string) bool { return isThere(s.dataPath("pg_tblspc", oid)) }
 
 // checkStamps is for a server that has stopped.
 func (s *Server) checkStamps() error {
