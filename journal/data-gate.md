@@ -21,11 +21,12 @@ A node with leave holds nothing that matters, so its vote counts in full. Withou
 
 | Where | What it destroys | Its proof |
 |---|---|---|
-| `cluster`: `giveUp`, the one way to `OpRebuild` for a node with files | The database | Leave, or `Discard` (below) |
+| `cluster`: `giveUp`, the one way to `OpRebuild` for a node with files | The database | Leave. With `Discard`, [the old database is kept](bugs/discarded-standby-and-a-lost-disk.md) until the new one is whole |
 | `cluster`: `revive`, for a blank node | What an interrupted rebuild or creation has left | The `unfinished` marker, written only after the above. A [restored backup](bugs/unclaimed-timelines.md) counts as a lost disk |
 | `cluster`: `found`, `OpInit` | Nothing | No epoch has opened, every voter is blank, and none was to adopt |
 | `postgres`: `clearData` | A half-made database | The marker. Any other directory must be empty |
 | `postgres`: `claimData`, and `rewind`, `mend`, `keepOnly` and `emptyLog` behind it | Pages, files and log | `OpRebuild`; a source in the primary's epoch that has answered; the same system identifier; `holdfast.format` or the marker |
+| `postgres`: `resolveKept` | The kept copy, or a half-made database in its favour | No `unfinished` marker; or the marker, and the list that is written once the copy is on the disk |
 | `postgres`: `claimTablespace` | A tablespace's files | A link that was there, or this node's stamp, or no files. And a probe that the source must not see |
 | `postgres`: `emptyTablespace` | A tablespace that the source lacks | `OpRebuild`, and a link in this data directory |
 | `postgres`: `dropOtherLog`, `keepDiverged` | Log off the history | `OpRebuild`. Written segments are moved to `pg_wal/holdfast_diverged`, in place of the last rebuild's |
@@ -38,8 +39,6 @@ A node with leave holds nothing that matters, so its vote counts in full. Withou
 
 ## What is left
 
-- **`Discard`.** A new primary that cannot open without a diverged or outrun standby has it rebuilt with no majority elsewhere. Its commits are then on the new primary, and on the old one unless that is the node being rebuilt.
-  A disk lost in those seconds can lose them. The alternative is to stay down until a dead node returns. Copying beside the old data would close it, at twice the space; it was not built for PostgreSQL.
 - A primary whose agent restarts forgets how far an absent standby had come, so an outrun one waits for that standby or for the operator.
 - Two nodes have no majority without one of them, so a standby that is damaged waits for the operator. One whose log ends before the open epoch gets leave, since it [must have lost its disk](bugs/old-disk-of-a-pair-never-heals.md).
 

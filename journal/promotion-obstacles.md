@@ -44,6 +44,6 @@ was 214 and 199 ms before, and 217 and 157 ms after. The machine was shared, at 
 
 ## Not done
 
-- A standby frees only the locks of transactions older than the oldest running one. A prepared transaction that is older still keeps the dead ones' locks there until it ends.
+- A standby frees only the locks of transactions older than the oldest running one. A prepared transaction that is older still keeps the dead ones' locks there until it ends, and the standby [serves no reads](bugs/dead-locks-on-a-standby.md) meanwhile.
 - A lock on a system catalog that a dying `VACUUM FULL` leaves on the standbys can hold up the agent's own queries.
 - The agent cannot restore its role's password or `SUPERUSER`. The rehearsal shows either.

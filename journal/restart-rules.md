@@ -50,8 +50,7 @@ counts its old position as an acknowledgement. Standbys are now listed as `name@
 
 ## What is left
 
-If a standby is rebuilt before the opening and the winner's disk is then lost, the cluster stops and waits for an operator. The
-simulation excuses that stall, and still checks that nothing is lost. The rule has since been widened to [any minority of stale disks](bugs/stale-disks-outvote.md), and to [promises](bugs/forgotten-promises.md).
+A standby that is rebuilt before the opening now [keeps its old database](bugs/discarded-standby-and-a-lost-disk.md) meanwhile. The rule has since been widened to [any minority of stale disks](bugs/stale-disks-outvote.md), and to [promises](bugs/forgotten-promises.md).
 
 A trusted node is one that has not restarted, so a cluster of three whose standby and primary restart together waits for both.
 We could shorten that by asking the disk for proof of its age, but a snapshot taken a second ago passes any such test.

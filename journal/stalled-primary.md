@@ -61,6 +61,6 @@ The loop now hands its lines to another goroutine.
 
 ## What is left
 
-- A stalled volume that holds only tables, with the log on a healthy one, is not seen.
+- A stalled volume that holds only tables is [seen after 30 s](bugs/stalled-tables.md).
 - If replication is cut while nothing is written, the standbys take `wal_receiver_timeout` (10 s) to notice. The first write starts the clock sooner.
 - In 1+2 with a standby down, nobody can take over, as with any other failure.

@@ -44,7 +44,7 @@ A table's worker needs no restart: if a failover loses its copy, the state goes 
 
 - The gap before the agent acts, for a statement that no proxy has rewritten: a median of 6.6 ms and at most 18 ms in 50 changes, and up to 50 ms for a cluster's first subscription. The change itself has just reached the quorum, so
   replication must fail within the gap. In four tries that stalled it straight after the change, no row was lost. While tables are being synchronised, the gap lasts until the apply worker's transaction ends.
-- A worker that somebody terminates while it waits. Its successor confirms the local position.
+- A worker that somebody terminates in the first 40 ms of its wait. Its successor confirms the local position. [A later one is held back](bugs/terminated-worker-confirms.md).
 - A failover between the drop of a table's slot and the quorum's having state `s` hangs that table, as a crash does on a lone server. The new apply worker has passed over the table's rows by the time that anybody
   can tell, so the only cure is a new copy, which means deleting the user's rows. `holdfast check` names the table instead.
 

@@ -104,7 +104,8 @@ func (a *Agent) prepare() (err error) {
 		MaxConnections: a.cfg.Backends, Settings: a.cfg.Settings, BinDir: a.cfg.PGBin, RunAs: a.cfg.RunAs,
 		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
 		Peers: a.peerServers, Leader: func() *cluster.Heartbeat { return a.published.snapshot().Leader },
-		Record: a.published.record, Members: a.published.members, Changed: a.observeNow, Exited: func() { go a.post((*cluster.Node).Exited) },
+		SharesFiles: func() bool { return a.published.snapshot().SharesFiles },
+		Record:      a.published.record, Members: a.published.members, Changed: a.observeNow, Exited: func() { go a.post((*cluster.Node).Exited) },
 	})
 	if err != nil {
 		return err

@@ -35,7 +35,7 @@ func (m *managed) Positions(ctx context.Context) (control.Positions, error) {
 	reports := m.published.snapshot().Reports
 	for i, standby := range p.Standbys {
 		report := reports[standby.Name]
-		p.Standbys[i].Unreadable = report.Delayed || report.Settings.Digest != "" && report.Settings.Digest != digest
+		p.Standbys[i].Unreadable = report.Delayed || report.Locked || report.Settings.Digest != "" && report.Settings.Digest != digest
 	}
 	return p, nil
 }

@@ -2,11 +2,14 @@ package agent_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"sync"
 	"testing"
+	"time"
 
+	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -114,5 +117,45 @@ func TestRaisingASubscriptionsOptionHarmsNoWorker(t *testing.T) {
 		// A crash at that moment leaves this, which PostgreSQL never mends.
 		direct(t, primary.DSN, "alter subscription feed set (disable_on_error = false)", "update pg_subscription_rel set srsubstate = 'f'")
 		r.awaitCheck("the table public.t of the subscription feed was copied but is not catching up")
+	})
+}
+
+func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		const (
+			workers = " from pg_stat_activity where backend_type like 'logical%worker' and wait_event = "
+			held    = "select count(*) from pg_locks where relation = 'pg_replication_origin'::regclass and mode = 'AccessExclusiveLock' and granted"
+		)
+		publisher := testkit.StartPostgres(t, version, "wal_level=logical")
+		direct(t, publisher.DSN, "create table t (id bigint primary key)", "create publication feed for table t")
+		r := slotRig(t, version, local.Options{Configure: func(_ string, f *config.File) { f.Agent.FailureTimeout.Duration = time.Minute }})
+		r.Healthy(t)
+		primary := r.PrimaryNode(t)
+		direct(t, primary.DSN, "create subscription feed connection '"+publisher.DSN+"' publication feed with (synchronous_commit = on, copy_data = off)")
+		direct(t, publisher.DSN, "insert into t values (1)")
+		awaitAnswer(t, primary.DSN, "select count(*) from t", "1")
+
+		// A login would wait for the lock too, if the server had to rebuild its cache of the catalogs.
+		watcher := testkit.Connect(t, primary.DSN)
+		await := func(sql string) {
+			testkit.Eventually(t, sql, func() error {
+				var n int
+				if err := watcher.QueryRow(r.ctx(), sql).Scan(&n); err != nil || n == 1 {
+					return err
+				}
+				return errors.New("there is none")
+			})
+		}
+		resume := testkit.StopSenders(t, primary.DSN, "true")
+		direct(t, publisher.DSN, "insert into t values (2)")
+		await("select count(*)" + workers + "'SyncRep'")
+		await(held)
+		_, err := watcher.Exec(r.ctx(), "select pg_terminate_backend(pid)"+workers+"'SyncRep'")
+		testkit.Must(t, err)
+		await("select count(distinct pid) from pg_locks join pg_stat_subscription using (pid) where not granted")
+		resume()
+		direct(t, publisher.DSN, "insert into t values (3)")
+		awaitAnswer(t, primary.DSN, "select count(*) from t", "3")
 	})
 }

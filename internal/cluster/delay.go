@@ -29,7 +29,7 @@ func (n *Node) mayRebuild(why string) bool {
 	if s.status.Delayed {
 		s.problem = why + "; end its delay to let it be rebuilt"
 	}
-	return s.observed.After(s.changed) && !s.status.Delayed
+	return (s.observed.After(s.changed) || s.settled.Undelayed) && !s.status.Delayed
 }
 
 // holdsBack reports whether the server has log left that it may take its time over. It connects only after that.

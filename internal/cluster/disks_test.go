@@ -225,6 +225,46 @@ func TestNobodyFollowsANodeThatHasGoneOnAloneFromAnOldDisk(t *testing.T) {
 	}
 }
 
+func TestADiskAndAFileFromAClusterOfOneServeOnlyUntilALaterMemberIsHeard(t *testing.T) {
+	for _, othersFirst := range []bool{true, false} {
+		w, first, _ := calm(t, 1)
+		first.backUp()
+		others := []*host{w.addHost(), w.addHost()}
+		for _, h := range others {
+			h.startAgent()
+		}
+		opensWhole(t, w)
+		for _, h := range w.hosts {
+			h.powerOff()
+		}
+		w.run(time.Second) // for the store's last news to be lost
+		first.restore(first.backups[0])
+		w.record = first.disk.saved.Record
+		if first.startAgent(); !othersFirst {
+			w.acknowledged = nil // nothing can stop it
+			w.opensWithin(10 * time.Second)
+		}
+		for _, h := range others {
+			w.cut[[2]*host{h, nil}], w.cut[[2]*host{first, h}] = true, true // it has no address of theirs
+			h.startAgent()
+		}
+		w.run(time.Second)
+		before := len(w.acknowledged)
+		if w.run(10 * time.Second); len(w.acknowledged) > before || !strings.Contains(first.node.Snapshot().Self.Problem, "its disk is from before") {
+			t.Error("it serves alone, or does not say why not")
+		}
+	}
+}
+
+func TestAClusterThatIsFoundedAnewIgnoresItsFormerMembers(t *testing.T) {
+	w, survivor, _ := calm(t, 1)
+	former := cluster.Message{From: "db2", To: "db1", Founding: w.record.Founding + 1, Voter: true, Poll: &cluster.Poll{Recall: true}}
+	survivor.node.Receive(survivor.clock(), former)
+	if !survivor.node.Snapshot().Serving {
+		t.Error("it has stopped serving")
+	}
+}
+
 func TestAnEmptyNodeIsNotSparedBecauseTheStoreForgotWithIt(t *testing.T) {
 	w, primary, standbys := calm(t, 3)
 	emptied, record := standbys[0], w.record
@@ -286,5 +326,19 @@ func TestARemovalIsTakenBack(t *testing.T) {
 	}
 	if !w.record.Votes(live) || !slices.Equal(w.record.Removed, []string{dead}) {
 		t.Errorf("the record is %+v", w.record)
+	}
+}
+
+func TestAPrimaryWhoseTablesStallIsReplacedUnlessEverybodysDo(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	for _, h := range w.hosts {
+		h.jammedAt = w.now
+	}
+	if w.opensWithin(time.Minute) {
+		t.Fatal("a failover that cures nothing")
+	}
+	primary.jammedAt, standbys[0].jammedAt, standbys[1].jammedAt = w.now, 0, 0
+	if w.opensWithin(25*time.Second) || !w.opensWithin(10*time.Second) {
+		t.Error("it is not replaced after 30 s")
 	}
 }

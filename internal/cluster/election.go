@@ -136,23 +136,44 @@ func (n *Node) abandonIfHopeless(ballots tally) {
 
 func (n *Node) appoint(candidates []string) {
 	e := n.election
+	var overrides Overrides
+	for _, name := range candidates {
+		if theirs := e.votes[name].Overrides; theirs.Compare(overrides) > 0 {
+			overrides = theirs
+		}
+	}
+	// A node that does not have them in force may be unable to, as for a locale that its host lacks.
+	isHeir := func(name string) bool {
+		member, _ := e.record.Member(name)
+		theirs := e.votes[name].Overrides
+		return !member.Leaving && !theirs.Refused && theirs.Text == overrides.Text
+	}
+	heirs := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return !isHeir(name) })
 	merit := func(name string) int {
 		member, _ := e.record.Member(name)
 		switch {
 		case member.Leaving:
 			return 0
-		case name == n.favourite():
-			return int(Trusted) + 1
-		case e.votes[name].Odd:
+		case len(heirs) > 0 && !isHeir(name):
 			return 1
+		case name == n.favourite():
+			return int(Trusted) + 2
+		case e.votes[name].Odd:
+			return 2
 		}
-		return int(e.votes[name].Standing)
+		return int(e.votes[name].Standing) + 1
 	}
-	winner := slices.MaxFunc(candidates, func(a, b string) int {
+	better := func(a, b string) int {
 		return cmp.Or(e.votes[a].Position.Compare(e.votes[b].Position), cmp.Compare(merit(a), merit(b)),
 			cmp.Compare(e.votes[a].Uptime/sameAge, e.votes[b].Uptime/sameAge))
-	})
-	if n.awaitsFetch(winner) {
+	}
+	winner := slices.MaxFunc(candidates, better)
+	if len(heirs) > 0 && !isHeir(winner) {
+		n.askFetch(slices.MaxFunc(heirs, better), winner, heirPatience*n.cfg.FailureTimeout)
+	} else if len(heirs) == 0 || isHeir(n.favourite()) {
+		n.helpFavourite(winner)
+	}
+	if n.awaitsFetch() {
 		return
 	}
 	best := e.votes[winner]
@@ -167,12 +188,7 @@ func (n *Node) appoint(candidates []string) {
 	n.hear(winner)
 	n.watch.caller = ""
 	n.watch.appoint = &Appoint{
-		Run: best.Run, LeaseLeft: n.until(e.leaseEnd), Record: e.record, Reason: e.reason, Elapsed: n.since(e.since),
-	}
-	for _, name := range candidates {
-		if theirs := e.votes[name].Overrides; theirs.Compare(n.watch.appoint.Overrides) > 0 {
-			n.watch.appoint.Overrides = theirs
-		}
+		Run: best.Run, LeaseLeft: n.until(e.leaseEnd), Record: e.record, Reason: e.reason, Elapsed: n.since(e.since), Overrides: overrides,
 	}
 	n.watchLeader()
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // LSN is a place in the write-ahead log. It means nothing without an epoch.
@@ -123,6 +124,8 @@ type Settled struct {
 	// every copy.
 	System    string
 	Overrides Overrides `json:",omitzero"`
+	// Undelayed says of a server that takes no connections that it has not been told to replay late.
+	Undelayed bool `json:",omitempty"`
 }
 
 // Overrides is a primary's own changes of settings, as a node last had them. The log does not carry
@@ -130,6 +133,7 @@ type Settled struct {
 type Overrides struct {
 	Epoch, Serial uint64
 	Text          string // for the engine
+	Refused       bool   `json:",omitempty"` // the node's own server does not have them all
 }
 
 // Compare orders them by age.
@@ -159,6 +163,9 @@ type Status struct {
 	Stirring  bool // it is getting on with a large record, which Flushed does not show
 	Delayed   bool // standby only: it has been told to replay late
 	Waiting   bool // standby only: it does not stream, and has log whose time has not come
+	Locked    bool // standby only: a read may wait there for a transaction that died with an earlier primary
+	// Unwritten is how long a trial write to the tables' disks has been under way.
+	Unwritten time.Duration
 	// Senders is how far each standby that streams from a primary has flushed. It speaks for those that take no connections.
 	Senders map[string]LSN `json:",omitempty"`
 

@@ -37,9 +37,10 @@ type host struct {
 	expected   uint64 // the epoch of its last OpExpect
 	restsUntil time.Time
 	frozen     bool
-	stalled    bool // its disk takes no write
-	stirring   bool // its server says that it is getting on with a large record
-	unheard    bool // its server's log reaches no standby, and they do not notice
+	stalled    bool          // its disk takes no write
+	jammedAt   time.Duration // since when its tables' disk has taken no write; zero if it does
+	stirring   bool          // its server says that it is getting on with a large record
+	unheard    bool          // its server's log reaches no standby, and they do not notice
 	backlog    []func()
 	delayed    bool    // its replay is slow on purpose
 	hurried    int     // how often it was made to catch up all the same
@@ -180,6 +181,9 @@ func (h *host) observe(node *cluster.Node) {
 	status := &cluster.Status{
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
 		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0, Stirring: h.stirring,
+	}
+	if h.jammedAt != 0 {
+		status.Unwritten = h.w.now - h.jammedAt
 	}
 	if status.Oldest, status.Senders = cluster.LSN(h.oldest())*entrySize, h.senders(); h.closed && h.server.epoch == 0 {
 		status = nil
@@ -378,7 +382,7 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 		if s.backlog > 0 {
 			r.Err = errBusy
 		}
-		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides}
+		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides, Undelayed: h.closed && !h.delayed}
 	case cluster.OpFollow:
 		s.upstream, s.following = h.w.host(op.Upstream.Name), op.Upstream.Epoch
 	case cluster.OpFetch:

@@ -237,3 +237,20 @@ func TestAClosedStandbyThatIsTooFarBehindIsRebuilt(t *testing.T) {
 	w.run(5 * time.Second)
 	w.wantRebuilds(t, 1)
 }
+
+func TestAClosedStandbyWithoutAVoteIsRebuiltUnlessItIsDelayed(t *testing.T) {
+	for rebuilds, delayed := range []bool{true, false} {
+		w, _, standbys := guarded(t, 4)
+		away := standbys[0]
+		away.delayed = true
+		if !w.runUntil(5*time.Second, func() bool { return !w.record.Votes(away.member.Name) }) {
+			t.Fatal("it keeps its vote")
+		}
+		away.powerOff()
+		w.run(5 * time.Second)
+		away.closed, away.delayed = true, delayed
+		away.startAgent()
+		w.run(5 * time.Second)
+		w.wantRebuilds(t, rebuilds)
+	}
+}

@@ -10,6 +10,8 @@ type Message struct {
 	// Released is the newest opened epoch whose server is known to be gone, so
 	// that nobody need wait for its lease.
 	Released uint64
+	Founding uint64 `json:",omitempty"` // of the sender's record
+	Voter    bool   `json:",omitempty"` // by that record
 
 	Heartbeat *Heartbeat `json:",omitempty"`
 	Ack       *Ack       `json:",omitempty"`
@@ -76,6 +78,7 @@ type Report struct {
 	Flushed    Position // valid while Streaming
 	Replayed   LSN
 	Delayed    bool   `json:",omitempty"` // see Status.Delayed
+	Locked     bool   `json:",omitempty"` // see Status.Locked
 	Stirring   bool   `json:",omitempty"` // see Status.Stirring
 	Fit        bool   `json:",omitempty"` // it could take over from a stalled primary
 	Promotable bool   `json:",omitempty"` // for operators, like the next

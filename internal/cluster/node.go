@@ -76,10 +76,11 @@ type Node struct {
 	record Record
 	// promised never falls. Until informed, it may be lower than a promise made
 	// in an earlier life, so the node takes no part in anything.
-	promised uint64
-	informed bool
-	recall   recall
-	released uint64 // see Message.Released
+	promised  uint64
+	informed  bool
+	recall    recall
+	released  uint64   // see Message.Released
+	strangers []string // see noteStranger
 
 	successor  string // as the primary last named it
 	warning    string
@@ -162,7 +163,10 @@ func (n *Node) advance() {
 	}
 	member, listed := n.record.Member(n.name())
 	if moved := listed && !member.Leaving && member != n.cfg.Self; !n.informed && (!n.recall.stored || moved) || !listed && !n.removed() {
-		n.update(enrol(n.cfg.Self, n.cfg.Founders))
+		n.update(enrol(n.cfg.Self, n.cfg.Founders, n.cfg.Boot))
+	}
+	if why := n.outdated(); why != "" && n.reign != nil {
+		n.resign(why)
 	}
 	n.tendServer()
 	if !n.informed || n.removed() {
@@ -192,6 +196,7 @@ func (n *Node) deliverOwn() bool {
 }
 
 func (n *Node) receive(m Message) {
+	n.noteStranger(m)
 	switch {
 	case m.Poll != nil && m.Poll.Recall:
 		n.onRecall(m.From, m.Poll)
@@ -277,8 +282,8 @@ func (n *Node) update(change Change) {
 }
 
 func (n *Node) send(to string, m Message) {
-	m.From, m.To, m.Promised, m.Released = n.name(), to, n.promised, n.released
-	n.out.Messages = append(n.out.Messages, m)
+	m.Promised, m.Released = n.promised, n.released
+	n.out.Messages = append(n.out.Messages, n.sign(to, m))
 }
 
 // broadcast sends to every member, this one included.

@@ -28,6 +28,25 @@ func TestTheWinnerGetsOverridesThatOnlyAQuorumHad(t *testing.T) {
 	}
 }
 
+func TestAStandbyThatRefusesASettingHandsItsLongerLogToOneThatHasIt(t *testing.T) {
+	for _, ahead := range []int{0, 1, 100} {
+		for first := range 2 {
+			w, primary, standbys := calm(t, 3)
+			refuser, heir := standbys[first], standbys[1-first]
+			heir.overrides = cluster.Overrides{Epoch: 2, Serial: 1, Text: "new"}
+			refuser.overrides = cluster.Overrides{Epoch: 2, Serial: 1, Text: "new", Refused: true}
+			for range ahead {
+				primary.append(primary.server.epoch)
+			}
+			primary.powerOff()
+			refuser.disk.log = primary.disk.log
+			if !w.opensWithin(5000*ms) || w.record.Primary != heir.member.Name {
+				t.Errorf("%s has won, with the other %d entries ahead", w.record.Primary, ahead)
+			}
+		}
+	}
+}
+
 func TestAStoppedServerHearsThePrimary(t *testing.T) {
 	w, _, standbys := calm(t, 3)
 	h := standbys[0]

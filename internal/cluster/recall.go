@@ -31,7 +31,7 @@ func (n *Node) recallPromises() {
 	for _, name := range n.witnesses() {
 		if name != n.name() && r.answers[name] != Trusted {
 			// It names no epoch, or it would be taken for a primary's word that it has given up.
-			n.out.Messages = append(n.out.Messages, Message{From: n.name(), To: name, Poll: &Poll{Stamp: n.stamp(), Recall: true}})
+			n.out.Messages = append(n.out.Messages, n.sign(name, Message{Poll: &Poll{Stamp: n.stamp(), Recall: true}}))
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Record struct {
 	Format  int
 	Version uint64 // rises with every change; zero before the cluster is founded
 	System  string // see Settled.System; empty until an epoch has opened
+	// Founding tells this cluster from another that was founded on the same database. An earlier release left it zero.
+	Founding uint64 `json:",omitempty"`
 
 	// Claimed is the highest epoch that anyone has begun. No node has promised
 	// more, so it stands in for any promise that a restarted node has lost.
@@ -160,10 +162,10 @@ func (r *Record) put(member Member) {
 }
 
 // enrol founds the cluster, or makes sure that it lists self as it is now.
-func enrol(self Member, founders []Member) Change {
+func enrol(self Member, founders []Member, founding uint64) Change {
 	return func(r *Record) bool {
 		if r.Version == 0 {
-			r.Members = founders
+			r.Members, r.Founding = founders, founding
 			for _, m := range founders {
 				r.Voters = append(r.Voters, m.Name)
 			}

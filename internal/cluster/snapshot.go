@@ -24,6 +24,8 @@ type Snapshot struct {
 	Follows uint64
 	// Leader is the latest heartbeat of the primary that the server follows, or will once it runs. That epoch has opened.
 	Leader *Heartbeat
+	// SharesFiles says that two members have the same Config.Host. A node knows that from its appointment on.
+	SharesFiles bool
 
 	// The rest is set only on the primary of Record.Epoch.
 
@@ -35,7 +37,6 @@ type Snapshot struct {
 	Successor string
 	// CanHandOver says that the standbys could elect a successor by themselves.
 	CanHandOver bool
-	SharesFiles bool              // two members have the same Config.Host
 	Braking     bool              // commits are being slowed
 	Reports     map[string]Report // from the members that are in touch
 }
@@ -46,6 +47,7 @@ func (n *Node) Snapshot() Snapshot {
 	if n.reign != nil && n.record.Epoch == n.promised {
 		s.Follows = n.reign.follows
 	}
+	s.SharesFiles = n.reign != nil && n.sharesFiles()
 	if !n.isOpen() {
 		if beat := n.upstream(); beat != nil && beat.Open && (n.server.following == n.promised || !s.Runs) {
 			s.Leader = beat
@@ -80,7 +82,7 @@ func (n *Node) Snapshot() Snapshot {
 	}
 	present := func(name string) bool { return n.admits(name) && n.since(n.reign.standby(name).heard) < n.cfg.Lease }
 	s.CanHandOver = n.record.Next == nil && count(s.Quorum.Standbys, present) >= blocking(n.record.Voters)
-	s.Braking, s.SharesFiles = n.reign.brake.delay > 0, n.sharesFiles()
+	s.Braking = n.reign.brake.delay > 0
 	return s
 }
 
@@ -106,7 +108,7 @@ func (n *Node) Warn(now time.Time, warning string) Output {
 
 func (n *Node) report() Report {
 	s := &n.server
-	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: s.problem, Warning: cmp.Or(n.warning, s.status.Warning), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: cmp.Or(n.outdated(), s.problem), Warning: cmp.Or(n.warning, s.status.Warning), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Stirring = s.status.Stirring && n.since(s.answered) < n.cfg.FailureTimeout
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
@@ -121,7 +123,7 @@ func (n *Node) report() Report {
 		r.Obstacle = n.obstacle()
 		r.Promotable = r.Obstacle == ""
 	}
-	r.Replayed, r.Delayed, r.Settings = s.status.Replayed, s.status.Delayed, s.status.Settings
+	r.Replayed, r.Delayed, r.Locked, r.Settings = s.status.Replayed, s.status.Delayed, s.status.Locked, s.status.Settings
 	if n.isOpen() && n.reign.stall != "" {
 		r.Warning = "commits stand still: " + n.reign.stall
 	} else if n.isOpen() && n.reign.brake.delay > 0 {

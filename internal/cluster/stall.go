@@ -12,6 +12,9 @@ import "time"
 // longer than a heartbeat does.
 func (c Config) stallTimeout() time.Duration { return 3 * c.FailureTimeout }
 
+// tablesPatience is how many times longer a write to the tables' disks may take, since a checkpoint can keep them busy for seconds.
+const tablesPatience = 10
+
 // progress times a position that should move and does not.
 type progress struct {
 	at    LSN
@@ -52,6 +55,8 @@ func (n *Node) stalledFor(limit time.Duration) string {
 	switch {
 	case r.flushed.still >= limit, r.history == nil && n.since(later(r.appointedAt, n.server.diskWorked)) >= limit:
 		return "the disk of " + n.name() + " has stalled"
+	case n.server.status.Unwritten >= tablesPatience*limit:
+		return "a disk with the tables of " + n.name() + " has stalled"
 	case r.history != nil && !commitQuorum(r.voters, n.name()).met(flows):
 		return "the log of " + n.name() + " does not reach enough standbys"
 	}
@@ -89,6 +94,6 @@ func (n *Node) DiskWorks(now, began time.Time) Output {
 // makes no new one until it has replayed what it holds.
 func (n *Node) fit() bool {
 	s, recent := &n.server, n.cfg.FailureTimeout
-	return s.trusted && s.op == nil && s.state >= settled && !n.diverged() &&
+	return s.trusted && s.op == nil && s.state >= settled && !n.diverged() && s.status.Unwritten < recent &&
 		n.since(s.diskWorked) < recent && n.since(s.observed) < recent && (s.status.Streaming || s.replayed.still >= recent)
 }

@@ -18,6 +18,8 @@ const (
 	// fetchLimit and fetchPatience keep a fetch well below what a cold primary costs.
 	fetchLimit    = 8 << 20
 	fetchPatience = 200 * time.Millisecond
+	// heirPatience is in failure timeouts, and for a fetch without which a setting may be lost.
+	heirPatience = 5
 )
 
 // Fetch asks a voter to take more of the old epoch's log from another, without acknowledging any.
@@ -25,6 +27,8 @@ type Fetch struct {
 	Run   uint64 // from its vote
 	From  Member
 	Until Position
+	// Patience is how long the election waits. An earlier release leaves it zero.
+	Patience time.Duration `json:",omitempty"`
 }
 
 // uptime is how long this agent has known its server to be caught up, or zero if it is not.
@@ -75,17 +79,30 @@ func (n *Node) favourite() string {
 	return n.successor
 }
 
-// awaitsFetch reports whether the appointment should wait for the favourite to draw level with the best voter.
-func (n *Node) awaitsFetch(best string) bool {
+// helpFavourite lets it draw level with the best voter, if that is soon done.
+func (n *Node) helpFavourite(best string) {
 	e, name := n.election, n.favourite()
+	vote := e.votes[name]
+	if member, _ := n.record.Member(name); !member.Leaving && vote.Uptime > 0 && e.votes[best].Position.LSN-vote.Position.LSN <= fetchLimit {
+		n.askFetch(name, best, fetchPatience)
+	}
+}
+
+// askFetch has a voter take what it lacks of the best one's log.
+func (n *Node) askFetch(name, best string, patience time.Duration) {
+	e := n.election
 	vote, until := e.votes[name], e.votes[best].Position
-	if member, _ := n.record.Member(name); e.fetch == nil && !member.Leaving && vote.Uptime > 0 && vote.System == e.votes[best].System &&
-		vote.Position.Epoch == until.Epoch && vote.Position.LSN < until.LSN && until.LSN-vote.Position.LSN <= fetchLimit {
+	if e.fetch == nil && vote.System == e.votes[best].System && vote.Position.Epoch == until.Epoch && vote.Position.LSN < until.LSN {
 		from, _ := e.record.Member(best)
-		e.fetch, e.fetcher, e.fetchAt = &Fetch{Run: vote.Run, From: from, Until: until}, name, n.now
+		e.fetch, e.fetcher, e.fetchAt = &Fetch{Run: vote.Run, From: from, Until: until, Patience: patience}, name, n.now
 		n.send(name, Message{Call: &Call{Fetch: e.fetch}})
 	}
-	return e.fetch != nil && e.votes[e.fetcher].Run == e.fetch.Run && n.since(e.fetchAt) < fetchPatience
+}
+
+// awaitsFetch reports whether the appointment should wait for that voter to vote again.
+func (n *Node) awaitsFetch() bool {
+	e := n.election
+	return e.fetch != nil && e.votes[e.fetcher].Run == e.fetch.Run && n.since(e.fetchAt) < e.fetch.Patience
 }
 
 // fetch leaves the server to be settled again, however far it gets.
@@ -94,6 +111,6 @@ func (n *Node) fetch(f *Fetch) {
 		n.note("fetching the log from %s to %s from %s", s.settled.Position, f.Until, f.From.Name)
 		s.state = loose
 		upstream := Upstream{Name: f.From.Name, SQLAddr: f.From.SQLAddr, Epoch: f.Until.Epoch}
-		n.begin(Op{Kind: OpFetch, Upstream: upstream, Until: f.Until.LSN, Delay: fetchPatience}, func(Result) {})
+		n.begin(Op{Kind: OpFetch, Upstream: upstream, Until: f.Until.LSN, Delay: cmp.Or(f.Patience, fetchPatience)}, func(Result) {})
 	}
 }

@@ -175,7 +175,7 @@ func (n *Node) claim() {
 	if n.complains(w.since) {
 		n.note("no epoch is claimed yet: enough members agree %t: %s", possible, ballots)
 	}
-	if !possible {
+	if !possible || n.outdated() != "" {
 		return
 	}
 	// A primary that is still heard may serve again, if the store turns out to be down.

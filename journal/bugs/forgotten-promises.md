@@ -15,7 +15,7 @@ If no running voter vouches for the list of voters, it also asks the nodes that 
 Records are ordered by their claim first, since a forgetful etcd goes on counting versions. An etcd member whose data is from before a voter joined
 could be a majority by itself, so no answer of it is used, and it leaves and joins anew.
 
-If the configuration is as old as the disk, nothing can tell the node that it is not alone, and it serves. The others then refuse its record, which has never heard of them,
+If the configuration is as old as the disk, the node serves [until a later member reaches it](old-disk-and-file-serve-alone.md). The others then refuse its record, which has never heard of them,
 so they keep their data and wait for the operator.
 
 **Ways not taken.** Keeping the promise in `/dev/shm` would spare a restart without a reboot, but is wrong for a disk that has been on another host meanwhile.

@@ -12,6 +12,6 @@ A lead of the testers, who are models, from reading the code.
 **Fix.** While it refuses a setting, it reports no bulletin, so it counts towards no quorum for `ALTER SYSTEM` and takes no switchover. Elections prefer others, and `holdfast check` names the setting.
 It tries again at each change and each start. Tablespaces are stored without a check, since replay may be short of them.
 
-**Cost.** While too many standbys refuse one setting, every `ALTER SYSTEM` but its reset gets 08007. A standby that refuses is still promoted if its log is the longest, and the value that it cannot run with is then dropped.
+**Cost.** While too many standbys refuse one setting, every `ALTER SYSTEM` but its reset gets 08007. [Another fix](refusing-standby-wins.md) keeps it from winning an election.
 
 **Test.** `TestAStandbyThatRefusesAnOverrideDoesNotSayThatItHasIt`.

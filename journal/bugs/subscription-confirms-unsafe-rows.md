@@ -7,7 +7,7 @@ Cases: `terminated_apply_worker`, `first_table_sync_hangs`
 
 | How it shows | Cause |
 |---|---|
-| The apply worker is terminated while it waits for the standbys. After a failover its row is missing for good | Its successor confirms the local position to the publisher |
+| The apply worker is terminated in the first 40 ms of its wait for the standbys ([later is safe](terminated-worker-confirms.md)). After a failover its row is missing for good | Its successor confirms the local position to the publisher |
 | The primary dies as a table's first copy ends. That table gets no more rows | The slot is dropped on the publisher before the standbys have the table's new state |
 | A subscription is made or changed on a direct connection or in a function, and replication fails within 50 ms. Not reproduced in four tries | The agent has yet to raise its `synchronous_commit` |
 

@@ -11,7 +11,7 @@ Cases: none; a lead from reading the code
 
 **Turned down.** Giving a standby another directory afterwards is a race with its replay.
 
-**Left.** A direct connection is not refused. Nor is a directory that separate hosts or mount namespaces share.
+**Left.** Direct connections and separate hosts have [a fix of their own](tablespace-shared-directly.md).
 
 **Cost.** No tablespaces under `holdfast up` with standbys.
 

@@ -41,6 +41,8 @@ type Options struct {
 	Members func() []string
 	// Peers is the addresses of the other members' servers, in the order of their names.
 	Peers func() []string
+	// SharesFiles is cluster.Snapshot.SharesFiles.
+	SharesFiles func() bool
 	// Leader is cluster.Snapshot.Leader.
 	Leader func() *cluster.Heartbeat
 	// Changed asks, from any goroutine, for a call of Status ahead of its time. It does not block.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
 )
 
@@ -55,8 +56,9 @@ func (s *Server) settleClosed(ctx context.Context) (cluster.Settled, error) {
 		if err := s.Start(ctx); err != nil {
 			return cluster.Settled{}, err
 		}
+		delay, _ := engine.Output(s.tools.command(ctx, "postgres", append([]string{"-C", "recovery_min_apply_delay"}, s.serverArgs()...)...)) // or else it may have one
 		s.settled, s.segmentSize, s.startup = &at, after.number("Bytes per WAL segment"), 0
-		return cluster.Settled{Position: at, System: after["Database system identifier"]}, nil
+		return cluster.Settled{Position: at, System: after["Database system identifier"], Undelayed: string(delay) == "0\n"}, nil
 	}
 }
 

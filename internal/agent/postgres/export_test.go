@@ -28,6 +28,8 @@ func (s *Server) Command(ctx context.Context, program string, args ...string) *e
 	return s.tools.command(ctx, program, args...)
 }
 
+func (s *Server) Own(path string) error { return s.tools.own(path) }
+
 func (s *Server) Write(path string, content []byte) error { return s.tools.write(path, content) }
 
 func (s *Server) Reaches(ctx context.Context, timeline, segmentSize uint64) (bool, error) {

@@ -169,3 +169,23 @@ func TestAServerIsKilledThoughItsLockFileHasBeenRemoved(t *testing.T) {
 	a.awaitGone()
 	testkit.Must(t, a.Start(a.ctx))
 }
+
+func TestAStandbyStopsWhenAnotherNodeStampsItsTablespace(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version)
+		space := filepath.Join(testkit.Dir(t), "space")
+		testkit.Must(t, errors.Join(os.Mkdir(space, 0o700), os.Chmod(filepath.Dir(space), 0o755), a.Own(space)))
+		a.exec("create tablespace space location '" + space + "'")
+		testkit.Eventually(t, "the standby is to be stopped", func() error {
+			_, aErr := a.Status(a.ctx)
+			if _, bErr := b.Status(b.ctx); len(b.exited) == 0 {
+				return errors.Join(aErr, bErr, errors.New("it is not"))
+			}
+			return nil
+		})
+		testkit.Must(t, b.Stop(b.ctx))
+		if err := b.Start(b.ctx); !errors.Is(err, cluster.ErrNotTheData) || !strings.Contains(err.Error(), "in the same directory") || len(a.exited) > 0 {
+			t.Errorf("its start gives %v, and the primary was to be stopped %d times", err, len(a.exited))
+		}
+	})
+}

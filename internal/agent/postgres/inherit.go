@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"time"
 
@@ -127,7 +128,8 @@ func (s *Server) copyOverrides(e edition, p *profile) (refused []string, err err
 // Overrides implements engine.Heir.
 func (s *Server) Overrides() cluster.Overrides {
 	e, _ := s.readShared() // a new node has none
-	return cluster.Overrides{Epoch: e.epoch, Serial: e.serial, Text: base64.StdEncoding.EncodeToString(e.text)}
+	refused := !maps.Equal(parseOverrides(e.text), parseOverrides(s.readBase().text))
+	return cluster.Overrides{Epoch: e.epoch, Serial: e.serial, Text: base64.StdEncoding.EncodeToString(e.text), Refused: refused}
 }
 
 // Inherit implements engine.Heir.

@@ -58,8 +58,9 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		Record: func(context.Context) (cluster.Record, error) {
 			return cluster.Record{Epoch: 2, Claimed: 2, Members: make([]cluster.Member, 3)}, nil
 		},
-		Members: func() []string { return []string{"a", "b", "c"} },
-		Peers:   func() []string { return nil }, Leader: func() *cluster.Heartbeat { return nil }, Changed: func() {},
+		SharesFiles: func() bool { return false },
+		Members:     func() []string { return []string{"a", "b", "c"} },
+		Peers:       func() []string { return nil }, Leader: func() *cluster.Heartbeat { return nil }, Changed: func() {},
 		Log: slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
 	}
 	for _, f := range change {
@@ -80,9 +81,9 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 }
 
 // newTrio returns a primary in epoch 2 with an empty table t, and two standbys that have it.
-func newTrio(t *testing.T, version int) (a, b, c *node, up cluster.Upstream) {
+func newTrio(t *testing.T, version int, change ...func(*engine.Options)) (a, b, c *node, up cluster.Upstream) {
 	t.Helper()
-	a, b, c = newNode(t, version, "a"), newNode(t, version, "b"), newNode(t, version, "c")
+	a, b, c = newNode(t, version, "a", change...), newNode(t, version, "b", change...), newNode(t, version, "c", change...)
 	testkit.Must(t, a.Init(a.ctx))
 	testkit.Must(t, a.Start(a.ctx))
 	up = a.promote(2, "b", "c")

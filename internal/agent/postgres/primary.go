@@ -120,6 +120,7 @@ func (s *Server) Barrier(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
+		_ = s.barTablespaces(s.opts.SharesFiles()) // ahead of the first client; Status tries again, and reports
 		err = s.unhush()
 	}
 	return err

@@ -199,6 +199,13 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 	if err := m.writeHistories(history, m.src.upstream.Epoch); err != nil {
 		return err
 	}
+	from, err := m.replayStart(ctx)
+	if err != nil {
+		return err
+	}
+	if err := m.checkReplay(ctx, from, p); err != nil {
+		return err
+	}
 	if err := m.launch(ctx, m.src.addr); errors.Is(err, errBadData) {
 		return err
 	} else if err != nil {
@@ -210,6 +217,9 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 	}
 	if !history.Contains(settled.Position) {
 		return fmt.Errorf("the log still ends at %s, off the surviving history", settled.Position)
+	}
+	if err := m.checkReplay(ctx, from, p); err != nil { // the server has fetched the end of the log itself
+		return err
 	}
 	m.opts.Log.Info("replayed", "to", settled.Position.String(), "took", time.Since(began).Round(time.Millisecond))
 	return m.finishData()

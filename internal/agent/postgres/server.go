@@ -6,6 +6,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,11 +38,14 @@ type Server struct {
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status session
-	flusher     flusher     // belongs to Status
-	slots       slotKeeper  // likewise
-	stamper     stamper     // likewise
-	unpausedAt  time.Time   // likewise: when replay was last seen not to be paused
-	restoring   atomic.Bool // see restoreDatabase
+	flusher     flusher      // belongs to Status
+	slots       slotKeeper   // likewise
+	stamper     stamper      // likewise
+	oldLocks    oldLocks     // likewise
+	copies      copyKeeper   // likewise
+	unshared    sharingWatch // likewise
+	unpausedAt  time.Time    // likewise: when replay was last seen not to be paused
+	restoring   atomic.Bool  // see restoreDatabase
 
 	spares chan *pgx.Conn // see Rehearse
 
@@ -168,10 +172,13 @@ func (s *Server) Instance() string { return s.process.Instance() }
 func (s *Server) Start(ctx context.Context) error {
 	err := s.process.Stop(ctx) // waits out what Stop has killed
 	if err == nil {
-		err = errors.Join(s.checkStamps(), s.markSlots())
+		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(), s.markSlots()))
 	}
 	if err == nil {
 		err = s.dropUnreachedTimelines(ctx)
+	}
+	if err == nil {
+		err = s.checkRestart(ctx)
 	}
 	if err == nil {
 		err = s.launch(ctx, "")
@@ -208,7 +215,7 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	if err := removeIfExists(s.dataPath("postmaster.pid"), s.dataPath(recoverySignal), s.dataPath("promote")); err != nil {
 		return err
 	}
-	if err := s.tools.write(s.dataPath(standbySignal), nil); err != nil {
+	if err := errors.Join(s.tools.write(s.dataPath(standbySignal), nil), s.barTablespaces(false)); err != nil {
 		return err
 	}
 	args, err := s.makeRoomForSlots(ctx, append(s.serverArgs(), moreArgs...))
@@ -327,7 +334,7 @@ func (s *Server) Quit(ctx context.Context) error {
 	if err != nil || s.strayServer() != nil {
 		return err
 	}
-	return s.removeSlots()
+	return errors.Join(s.removeSlots(), s.barTablespaces(false))
 }
 
 // LogDir implements engine.Engine.

@@ -181,6 +181,9 @@ func TestClosedStandbysStillElectAndFollow(t *testing.T) {
 		if closed := b.settle(); closed != open {
 			t.Fatalf("the log ends at %s, and ended at %s before the restart", closed, open)
 		}
+		if settled, err := c.Settle(c.ctx); err != nil || !settled.Undelayed {
+			t.Fatalf("it is not known to have no delay (error: %v)", err)
+		}
 		up := b.promote(3, "a", "c")
 		done := b.wantStuck("insert into t values (4)")
 		for _, n := range []*node{a, c} {

@@ -32,7 +32,7 @@ select pg_is_in_recovery(),
        pg_conf_load_time(), current_setting('archive_mode'), pg_size_bytes(current_setting('wal_segment_size')),
        case when not pg_is_in_recovery() then (select json_object_agg(split_part(application_name, '@', 1), (flush_lsn - '0/0')::int8)
          from pg_stat_replication where state = 'streaming' and sync_priority > 0 and flush_lsn is not null) end,
-       exists (select from pg_subscription), ` + lockedOut + `, ` + ownVerifier + `
+       exists (select from pg_subscription), ` + lockedOut + `, ` + ownVerifier + `, ` + databaseList + `
   from (select) one left join pg_stat_wal_receiver r on true`
 
 // Status implements engine.Engine.
@@ -45,9 +45,10 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	var standby, paused, unflushed, subscribed, barred bool
 	var flushed, replayed, verifier string
 	var loaded time.Time
+	var databases int64
 	var archiving archiving
 	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
-		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &status.Senders, &subscribed, &barred, &verifier); err != nil {
+		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &status.Senders, &subscribed, &barred, &verifier, &databases); err != nil {
 		s.process.Hurry()
 		s.restoreDatabase(err)
 		return status, err
@@ -87,13 +88,20 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.unpausedAt = time.Now()
 	}
 	status.Delayed = status.Delayed || time.Since(s.unpausedAt) > briefPause
+	if status.Streaming {
+		if err := s.tendLocks(ctx, &status, instance); err != nil {
+			return status, err
+		}
+	}
 	if chores {
 		go s.doChores(paused)
 	}
 	s.tendSlots(ctx, instance)
 	s.tendSubscriptions(instance, subscribed, standby)
 	if !exists(s.unfinishedPath()) {
-		s.tendStamps()
+		status.Unwritten = s.tendStamps()
+		s.tendCopies(databases, standby)
+		s.tendUnshared(instance, standby)
 		s.tendArchive(&status, instance, standby, archiving)
 		s.tendSettings(&status, instance, standby, loaded)
 	}

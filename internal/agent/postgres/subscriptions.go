@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/wait"
 )
 
 // An apply worker confirms a commit to its publisher once this server has flushed it, and is
@@ -41,6 +43,15 @@ const restartWorkers = `select pg_sleep(0.002); select pg_terminate_backend(min(
   from pg_stat_subscription s left join pg_stat_activity a using (pid) where subid in (%s) and s.pid is not null group by subid
   having min(xact_start) < now() and not bool_or(relid is not null or wait_event is not distinct from 'SyncRep')`
 
+// A worker that is ended while it waits for the standbys has committed here, and its successor would confirm that at once.
+// A successor first reads pg_replication_origin. So while a worker's wait lasts, a commit that waits behind it has that catalog locked.
+const (
+	holdInterval = 20 * time.Millisecond
+	longWait     = `select exists (select from pg_stat_subscription join pg_stat_activity using (pid)
+  where wait_event = 'SyncRep' and xact_start < now() - interval '20 ms')`
+	holdSuccessors = `begin; set local synchronous_commit = on; lock pg_catalog.pg_replication_origin; ` + emptyCommit + `; commit`
+)
+
 // SubscriptionWatch keeps a primary's subscriptions waiting for the standbys.
 type SubscriptionWatch struct{ watching atomic.Bool }
 
@@ -53,6 +64,9 @@ func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger
 		defer w.watching.Store(false)
 		conn := localSession(admin())
 		defer conn.close()
+		watching, over := context.WithCancel(context.Background())
+		defer over()
+		go holdWorkers(watching, admin(), log)
 		for ; needed(); time.Sleep(subscriptionInterval) {
 			// It ends with the server at the latest.
 			if err := makeSubscriptionsWait(context.Background(), conn, log); err != nil && needed() {
@@ -61,6 +75,24 @@ func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger
 			}
 		}
 	}()
+}
+
+// holdWorkers leaves its commit waiting when ctx ends.
+func holdWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) {
+	conn := session{config: config}
+	defer conn.close()
+	for pause := holdInterval; wait.Sleep(ctx, pause) == nil; {
+		var waits bool
+		err := conn.row(ctx, longWait, &waits)
+		if waits {
+			err = conn.exec(ctx, holdSuccessors)
+		}
+		if pause = holdInterval; err != nil {
+			log.Debug("cannot hold back the successors of a subscription's workers", "error", err)
+			conn.close()
+			pause = slotRetry
+		}
+	}
 }
 
 // localSession does not wait for the standbys: this work matters most when they do not answer.

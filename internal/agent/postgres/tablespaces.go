@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,6 +29,7 @@ const (
 // stamper is the state of the stamping that Status starts.
 type stamper struct {
 	busy    sync.Mutex
+	working atomic.Bool
 	at      time.Time
 	changed [2]time.Time // the control file and the list of tablespaces, as of then
 }
@@ -58,21 +60,29 @@ func changedAt(path string) time.Time {
 	return info.ModTime()
 }
 
-// tendStamps works beside Status, since it waits for the disks.
-func (s *Server) tendStamps() {
+// tendStamps works beside Status, since it waits for the disks. It returns for how long it has been doing so.
+func (s *Server) tendStamps() time.Duration {
 	k := &s.stamper
+	if k.working.Load() {
+		return time.Since(k.at)
+	}
 	changed := [2]time.Time{changedAt(s.dataPath(controlFile)), changedAt(s.dataPath("pg_tblspc"))}
 	due := changed[1] != k.changed[1] || time.Since(k.at) > choreInterval || changed != k.changed && time.Since(k.at) > stampInterval
 	if !due || !k.busy.TryLock() {
-		return
+		return 0
 	}
+	k.working.Store(true)
 	k.at, k.changed = time.Now(), changed
 	go func() {
 		defer k.busy.Unlock()
+		defer k.working.Store(false)
 		if err := s.stamp(); err != nil {
 			s.opts.Log.Warn("cannot stamp the tablespaces", "error", err)
 		}
+		// This only shows whether the data directory's disk has stalled. One that refuses has not.
+		_ = errors.Join(os.Chtimes(s.dataPath(formatFile), time.Time{}, time.Now()), syncDir(s.dataPath(formatFile)))
 	}()
+	return 0
 }
 
 func (s *Server) stamp() (err error) {

@@ -1,0 +1,147 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"holdfast/internal/cluster"
+)
+
+// CREATE DATABASE with the strategy FILE_COPY, and ALTER DATABASE SET TABLESPACE, log only that a directory was copied.
+// Replay copies whatever that holds by then. A primary makes a checkpoint at once, and so never replays such a record
+// over later files. A standby may, after a crash, and so may a rebuild. The agent lets no such database count as whole.
+
+var (
+	copyPattern  = regexp.MustCompile(`^CREATE_FILE_COPY copy dir (\d+/(\d+)) to (\d+/\d+)`)
+	labelPattern = regexp.MustCompile(`^START WAL LOCATION: (\S+)`)
+
+	errRecopy = errors.New("replay would copy a database again from files that have since changed")
+)
+
+// fileCopy names directories as tablespace/database.
+type fileCopy struct {
+	from, database, to string
+	spoilt             bool
+}
+
+// checkCopies fails if the log from there copies a directory, and then changes the original. A copy that has not been made yet does no harm.
+func (l *ownLog) checkCopies(ctx context.Context, from cluster.LSN) error {
+	first := endless
+	if err := l.dump(ctx, from, endless, func(line []byte) bool {
+		if r := parseRecord(line); copyPattern.Match(r.description) {
+			first = r.at
+		}
+		return first == endless
+	}, "--rmgr=Database"); err != nil || first == endless {
+		return err
+	}
+	var copies []fileCopy
+	changed := func(relation string) {
+		database, _, _ := strings.Cut(relation, "/")
+		for i, c := range copies {
+			copies[i].spoilt = c.spoilt || c.database == database
+		}
+	}
+	err := l.dump(ctx, first, endless, func(line []byte) bool {
+		r := parseRecord(line)
+		if m := copyPattern.FindSubmatch(r.description); m != nil && r.kind == "Database" {
+			copies = append(copies, fileCopy{from: string(m[1]), database: string(m[2]), to: string(m[3])})
+		} else if bytes.HasPrefix(r.description, []byte("DROP ")) && r.kind == "Database" {
+			dropped := strings.Fields(string(r.description))
+			copies = slices.DeleteFunc(copies, func(c fileCopy) bool { return slices.Contains(dropped, c.to) })
+			for i, c := range copies {
+				copies[i].spoilt = c.spoilt || slices.Contains(dropped, c.from)
+			}
+		} else if m := storagePattern.FindSubmatch(r.description); m != nil && r.kind == "Storage" {
+			changed(parseRelationFile(string(m[1])).relation)
+		}
+		for _, m := range pagePattern.FindAllSubmatch(line, -1) {
+			changed(string(m[1]))
+		}
+		return true
+	})
+	for _, c := range copies {
+		if c.spoilt && l.hasDirectory(c.to) {
+			return fmt.Errorf("%w: %w (%s to %s)", errBadData, errRecopy, c.from, c.to)
+		}
+	}
+	return err
+}
+
+func (s *Server) hasDirectory(name string) bool {
+	const defaultTablespace = "1663"
+	tablespace, database, _ := strings.Cut(name, "/")
+	if tablespace == defaultTablespace {
+		return exists(s.dataPath("base", database))
+	}
+	return slices.ContainsFunc(s.tablespaces(tablespace), func(dir string) bool { return exists(dir + "/" + database) })
+}
+
+// checkRestart is checkCopies for a stopped server.
+func (s *Server) checkRestart(ctx context.Context) error {
+	l, err := s.readOwnLog(ctx, nil)
+	if err != nil {
+		return ctx.Err() // the start will say what is wrong
+	}
+	if err := l.checkCopies(ctx, l.written.Redo); errors.Is(err, errRecopy) {
+		return err
+	}
+	return ctx.Err() // likewise
+}
+
+// replayStart is where a rebuilt server will begin.
+func (m *mender) replayStart(ctx context.Context) (cluster.LSN, error) {
+	label, _ := os.ReadFile(m.dataPath("backup_label")) // gone once replay has begun
+	if match := labelPattern.FindSubmatch(label); match != nil {
+		return cluster.ParseLSN(string(match[1]))
+	}
+	control, err := m.controlData(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return cluster.ParseLSN(control["Latest checkpoint's REDO location"])
+}
+
+// checkReplay is checkCopies for a rebuild, which then has to begin again from a later checkpoint.
+func (m *mender) checkReplay(ctx context.Context, from cluster.LSN, p progress) error {
+	err := m.log().checkCopies(ctx, from)
+	if errors.Is(err, errRecopy) {
+		return errors.Join(err, m.writeProgress(progress{ownOverrides: p.ownOverrides}))
+	}
+	return ctx.Err() // replay will say if the log cannot be read
+}
+
+// databaseList changes when a database is created or moved.
+const databaseList = `(select sum(hashtext(oid || '/' || dattablespace)) from pg_database)`
+
+// copyKeeper belongs to Status.
+type copyKeeper struct {
+	databases int64
+	busy      atomic.Bool
+}
+
+// tendCopies has a standby put such a record behind it, as its primary has. The checkpoint precedes the commit.
+func (s *Server) tendCopies(databases int64, standby bool) {
+	k := &s.copies
+	if k.databases == 0 || !standby {
+		k.databases = databases
+	}
+	if databases == k.databases || !k.busy.CompareAndSwap(false, true) {
+		return
+	}
+	k.databases = databases
+	go func() {
+		defer k.busy.Store(false)
+		// It ends with the server at the latest.
+		if err := once(context.Background(), s.admin, "checkpoint"); err != nil {
+			s.opts.Log.Debug("cannot make a restartpoint behind a new database", "error", err)
+		}
+	}()
+}

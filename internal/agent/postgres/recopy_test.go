@@ -1,0 +1,79 @@
+package postgres_test
+
+import (
+	"errors"
+	"testing"
+
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
+	"holdfast/internal/testkit"
+)
+
+func (n *node) in(database, sql string) (value string) {
+	n.t.Helper()
+	config := n.Admin()
+	config.Database, config.RuntimeParams["search_path"] = database, "public"
+	conn, err := postgres.Connect(n.ctx, config)
+	testkit.Must(n.t, err)
+	defer conn.Close(n.ctx)
+	results, err := conn.PgConn().Exec(n.ctx, sql).ReadAll()
+	if testkit.Must(n.t, err); len(results[0].Rows) > 0 {
+		value = string(results[0].Rows[0][0])
+	}
+	return value
+}
+
+func TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		const count = "select count(*) from t"
+		a, b, c, up := newTrio(t, version)
+		a.exec("create database live")
+		a.in("live", "create table t with (autovacuum_enabled = off) as select generate_series(1, 100) id")
+		a.exec("checkpoint")
+		a.awaitReplay(b, c)
+		b.exec("checkpoint")
+		c.exec("checkpoint")
+		a.exec("create database january template live strategy file_copy")
+		a.in("live", "delete from t where id > 40")
+		a.exec("create database february template live strategy file_copy") // which writes the template's pages out
+		a.awaitReplay(b, c)
+
+		// A standby crashes with no restartpoint behind the copy.
+		testkit.Must(t, c.Stop(c.ctx))
+		if err := c.Start(c.ctx); err == nil || errors.Is(err, cluster.ErrNotTheData) {
+			t.Fatalf("its start gives %v", err)
+		}
+		c.rebuild(up)
+		a.awaitReplay(b, c)
+		if got := c.in("january", count); got != "100" {
+			t.Errorf("the rebuilt standby has %s rows of 100", got)
+		}
+
+		// A rewind would begin at its source's restartpoint, which is before the copy.
+		b.settle()
+		c.settle()
+		a.exec(locally, "insert into t values (1)")
+		testkit.Must(t, a.Stop(a.ctx))
+		up = c.promote(3)
+		b.follow(up)
+		c.awaitReplay(b)
+		a.readsFrom(b, never)
+		a.rebuild(up)
+		c.awaitReplay(a)
+		if got := a.in("january", count); got != "100" {
+			t.Errorf("the former primary has %s rows of 100", got)
+		}
+
+		// Its agent puts a copy behind a standby, which can then crash.
+		a.tendUntil("true")
+		c.exec("create database march template live strategy file_copy")
+		made := c.text("select redo_lsn from pg_control_checkpoint()")
+		c.in("live", "delete from t")
+		c.awaitReplay(a)
+		a.tendUntil("select redo_lsn >= '" + made + "' from pg_control_checkpoint()")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+		if got := a.in("march", count); got != "40" {
+			t.Errorf("the restarted standby has %s rows of 40", got)
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// A tablespace's location is in the log, so nodes that see the same directory there write over each other's files.
+
+// barTablespaces makes CREATE TABLESPACE fail before it has logged anything, since the server cannot make the link.
+// It does not if there is one already, which DROP TABLESPACE could then not remove.
+func (s *Server) barTablespaces(bar bool) error {
+	const writable = 0o200
+	dir := s.dataPath("pg_tblspc")
+	info, err := os.Stat(dir)
+	if err != nil {
+		return nil //nolint:nilerr // there is no database
+	}
+	mode := info.Mode() | writable
+	if links, _ := os.ReadDir(dir); bar && len(links) == 0 {
+		mode &^= writable
+	}
+	if mode == info.Mode() {
+		return nil
+	}
+	return os.Chmod(dir, mode)
+}
+
+// sharedPath has the path of another node's stamp, which has been seen to be written in one of this node's tablespaces.
+func (s *Server) sharedPath() string { return s.serverPath("shared-tablespace") }
+
+// sharingWatch is the state of the watch on the tablespaces that Status starts.
+type sharingWatch struct {
+	busy     sync.Mutex
+	instance string
+	foreign  map[string]time.Time // the stamps of other nodes, as last seen
+}
+
+// tendUnshared works beside Status, since it waits for the disks.
+func (s *Server) tendUnshared(instance string, standby bool) {
+	if !s.unshared.busy.TryLock() {
+		return
+	}
+	members := s.opts.Members()
+	go func() {
+		defer s.unshared.busy.Unlock()
+		if err := errors.Join(s.barTablespaces(!standby && s.opts.SharesFiles()), s.watchStamps(instance, standby, members)); err != nil {
+			s.opts.Log.Warn("cannot keep the tablespaces from being shared", "error", err)
+		}
+	}()
+}
+
+// watchStamps stops a standby in whose tablespace another node's agent is at work. A stamp that a copy has brought along stays as it is.
+func (s *Server) watchStamps(instance string, standby bool, members []string) error {
+	k, foreign := &s.unshared, map[string]time.Time{}
+	for _, dir := range s.tablespaces("*") {
+		for _, name := range members {
+			path := filepath.Join(dir, stampPrefix+name)
+			if at := changedAt(path); name != s.opts.Name && !at.IsZero() {
+				foreign[path] = at
+			}
+		}
+	}
+	before, watched := k.foreign, k.instance == instance
+	k.foreign, k.instance = foreign, instance
+	for path, at := range foreign {
+		if standby && watched && !at.Equal(before[path]) {
+			defer s.opts.Exited()
+			return s.tools.write(s.sharedPath(), []byte(path))
+		}
+	}
+	return nil
+}
+
+// checkUnshared is for a server that has stopped.
+func (s *Server) checkUnshared() error {
+	if path, err := os.ReadFile(s.sharedPath()); err == nil && exists(string(path)) {
+		place, _ := filepath.EvalSymlinks(filepath.Dir(filepath.Dir(string(path)))) // only for the message
+		return fmt.Errorf("another node has its tablespace in the same directory, %s; give this node an empty one of its own there, and empty %s", place, s.opts.DataDir)
+	}
+	return removeIfExists(s.sharedPath())
+}

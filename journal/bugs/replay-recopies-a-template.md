@@ -1,0 +1,21 @@
+# Replay copied a database again from its template's later files
+
+Status: fixed
+Cases: `rewind_recopies_template`, `standby_crash_recopies_template`, `rewind_empties_copied_database`
+
+**Found by** the testers of load and of the operator's tools, both models.
+
+**How it showed.** After a rewind, or a standby's crash, a database made with `STRATEGY FILE_COPY` had its template's later rows on that node. One moved to another tablespace was gone. The node served reads and could be promoted.
+
+**Cause.** The log says only that a directory was copied. A primary makes a checkpoint behind that record. A standby does not, and a rewind replays from an older checkpoint over files that it has fetched.
+
+**Fix.** `postgres/recopy.go`. Before any start, and before and after a rebuild's replay, the agent looks through the log to be replayed for such a copy whose original is changed or dropped later.
+A start then fails and the node asks to be rebuilt; a rebuild compares every file and replays from a later checkpoint.
+To keep that rare, a standby makes a restartpoint as soon as it sees a database appear or move.
+
+**Turned down.** Having the proxy ask for `WAL_LOG` misses direct connections and `SET TABLESPACE`. The control file's minimum recovery point would narrow the search, but dropping a directory does not advance it.
+
+**Cost.** Each start reads the log since its checkpoint once more, with `pg_waldump`. Each new database costs the standbys a restartpoint, if there is a checkpoint to make one at.
+If most standbys crash between such a copy and their restartpoint, with the template changed already, they wait for the operator. A copy of a node starts over if a template is cloned that way and changed during it.
+
+**Test.** `TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles`.

@@ -1,0 +1,17 @@
+# A direct connection, or a network file system, let nodes share a tablespace
+
+Status: fixed
+Cases: none
+
+**Found by** the developers: it is what [the proxy's refusal](tablespace-shared-by-nodes.md) left.
+
+**Cause.** No proxy sees a direct connection, and separate hosts can have the same directory mounted.
+
+**Fix.** `postgres/unshared.go`. Where nodes see the same mounts, the primary's `pg_tblspc` is read-only, so the statement fails before it logs anything.
+Elsewhere a standby stops when another member's stamp appears or is renewed in its tablespace, and does not start while that is there. A stamp that a copy brought along does not change, and is ignored.
+
+**Cost.** On one host, a base backup has a read-only `pg_tblspc`. If most standbys stop, commits wait for the operator.
+
+**Left.** On separate hosts a standby replays into the shared directory for about 0.1 s, or for as long as either agent is down. Nothing shows that a directory is shared before its path is known.
+
+**Tests.** `TestNodesOnOneHostGetNoTablespace` and `TestAStandbyStopsWhenAnotherNodeStampsItsTablespace`.
