@@ -29,6 +29,9 @@ func (s *Server) inspectData(ctx context.Context) (bool, error) {
 	if format, _ := strconv.Atoi(strings.TrimSpace(string(text))); format > dataFormat {
 		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.opts.DataDir, format)
 	}
+	if exists(s.dataPath(restoringFile)) && !s.isBackup() {
+		return true, s.resumeRestore(ctx)
+	}
 	// A backup of one cluster, which is to found another, has the file too.
 	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.opts.Adopt && s.isSeed(ctx) {
 		return true, s.adopt(ctx)

@@ -150,14 +150,31 @@ func TestANewAgentTellsItsPredecessorsPromotionFromOneByHand(t *testing.T) {
 	})
 }
 
+// newBackup returns a node that holds a base backup of another.
+func newBackup(t *testing.T, version int, change ...func(*engine.Options)) *node {
+	a, b := newNode(t, version, "a"), newNode(t, version, "b", change...)
+	testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+	a.promote(2)
+	_, err := engine.Output(b.Command(b.ctx, "pg_basebackup", "-D", b.opts.DataDir, "-c", "fast", "--no-sync",
+		"-d", "postgres://"+engine.AgentRole+":"+a.opts.AgentPassword+"@"+a.opts.Listen))
+	testkit.Must(t, err)
+	return b
+}
+
+// The server asks for one more history file after it has removed recovery.signal, and before its last checkpoint.
+func TestARecoveryThatDiesNearItsEndIsNotServed(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		b := newBackup(t, version, adopting)
+		testkit.Must(t, b.Write(b.DataPath("recovery.signal"), nil))
+		testkit.Must(t, b.Write(b.DataPath("postgresql.auto.conf"), []byte("restore_command = 'test -f recovery.signal || kill -9 $PPID; false'\n")))
+		b.wantRefusal("killed")
+		b.wantRefusal("restore the backup again")
+	})
+}
+
 func TestABackupIsNeverServedWithoutItsRecovery(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
-		a, b := newNode(t, version, "a"), newNode(t, version, "b")
-		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
-		a.promote(2)
-		_, err := engine.Output(b.Command(b.ctx, "pg_basebackup", "-D", b.opts.DataDir, "-c", "fast", "--no-sync",
-			"-d", "postgres://"+engine.AgentRole+":"+a.opts.AgentPassword+"@"+a.opts.Listen))
-		testkit.Must(t, err)
+		b := newBackup(t, version)
 		b.wantFound(true) // beside the cluster's database, which it will follow
 		testkit.Must(t, b.Write(b.DataPath("recovery.signal"), nil))
 		b.wantRefusal("holds a backup")

@@ -2,8 +2,14 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 )
+
+// restoringFile is in the data directory while a backup is being recovered. The server removes
+// its own signs of that before its last checkpoint, without which it has not stopped at its target.
+const restoringFile = "holdfast.restoring"
 
 // isBackup reports whether the data directory has yet to be recovered.
 func (s *Server) isBackup() bool {
@@ -39,5 +45,27 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := removeIfExists(s.dataPath(standbySignal)); err != nil {
 		return err
 	}
-	return s.install(ctx)
+	if err := s.tools.write(s.dataPath(restoringFile), nil); err != nil {
+		return err
+	}
+	return s.finishRestore(ctx)
+}
+
+// resumeRestore takes up a recovery that has passed its target.
+func (s *Server) resumeRestore(ctx context.Context) error {
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return err
+	}
+	if control["Database cluster state"] != "shut down" {
+		return fmt.Errorf("the recovery of %s was interrupted near its end, and could go past its target; unless a server is still at it, restore the backup again", s.opts.DataDir)
+	}
+	return s.finishRestore(ctx)
+}
+
+func (s *Server) finishRestore(ctx context.Context) error {
+	if err := s.install(ctx); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(s.dataPath(restoringFile)), syncDir(s.opts.DataDir))
 }
