@@ -219,7 +219,7 @@ func (b *Backend) take(p []byte) int {
 	case n <= len(p):
 		b.message(p[:n])
 		return n
-	case n >= streamFrom && isRow(p) && b.mayStream():
+	case n >= streamFrom && isRow(p) && b.mayStream() && !b.holdsWhole(n):
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)

@@ -164,7 +164,7 @@ func (s *Session) bind(msg []byte) {
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {
-		if !s.keepsStartup(q.Statements, msg) || !s.readyToIntrospect(q.Statements) {
+		if !s.comesFirst(q.Statements) || !s.keepsStartup(q.Statements, msg) || !s.readyToIntrospect(q.Statements) {
 			return
 		}
 		w.executing = st

@@ -82,6 +82,25 @@ func (b *Backend) roomForReply(size int) bool {
 	return false
 }
 
+// holdsWhole reports whether a row that could be passed on in parts waits for its end instead. No replay
+// could complete it, and a client that has half a row cannot be sent an error. It takes only room that is to spare.
+func (b *Backend) holdsWhole(size int) bool {
+	r, s := b.r, b.queue.front().s
+	switch {
+	case s == nil || !s.w.block || s.w.barred() == "":
+		return false
+	case size < largeMessage || b.reserved > 0:
+		return true
+	}
+	taken := r.large
+	for _, other := range r.backends {
+		if s := other.served(); s != nil && s.w != nil {
+			taken += s.w.out.Size() + s.client.Buffered()
+		}
+	}
+	return !r.tight && taken+copiesOfReply*size <= r.largeLimit()/2
+}
+
 func (r *Relay) errNoMemory() *wire.Error {
 	return explained(errLimit("the memory in bytes that its clients need", r.cfg.MaxMemory), "", "Raise proxy.limits.memory, or add proxies.")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -47,6 +48,23 @@ func (s *Session) joinsPipeline() bool {
 	}
 	if w.piped = w.completed; w.piped {
 		s.wrap()
+	}
+	return true
+}
+
+// comesFirst precedes the Bind of a statement that a block would change. If only a loan of the proxy's has run
+// ahead of it, the batch starts over without any. If it returns false, the session is waiting or has done that.
+func (s *Session) comesFirst(stmts []effects.Statement) bool {
+	w := s.w
+	if w.block || w.givenAll || !w.delta.Any(session.Lent) || !anyOf(stmts, effects.NeedsBlock|effects.OwnTransaction) {
+		return true
+	}
+	if !s.caughtUp() {
+		return false
+	}
+	if w.givenAll = !w.completed && w.commit.Covered() && s.movable(); w.givenAll {
+		s.rerun()
+		return false
 	}
 	return true
 }

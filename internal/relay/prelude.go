@@ -61,7 +61,7 @@ func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *sessio
 		}
 	})
 	switch {
-	case all, s.pin != "": // the latter could not run again for lack of one
+	case all, s.w.givenAll, s.pin != "": // the latter could not run again for lack of one
 		return &s.settings
 	case s.settings.Len() <= maxGivenWhole && s.told != nil && (len(stmts) == 0 || !s.onlyReplaces(stmts)):
 		more.Merge(&s.settings) // a copy, which may be borrowed

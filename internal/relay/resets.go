@@ -3,7 +3,9 @@ package relay
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
@@ -64,6 +66,34 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		s.fail(explained(errResetInCode(codeSerialization, sure), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again."))
 	}
 	return false
+}
+
+var (
+	plainName = regexp.MustCompile(`^[a-z_]+$`)
+	// plainValue is printable ASCII but for quotes and backslashes.
+	plainValue = regexp.MustCompile(`^[ -&(-\[\]-~]*$`)
+	// plainList is one that the server spells in the same way, unless a name in it is a keyword.
+	plainList = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}(, [a-z_][a-z0-9_]{0,62})*$`)
+)
+
+// setAgain puts a value from the startup packet back after a RESET. A query would take the snapshot, after which it is
+// too late to choose an isolation level, so SET does it if that can say the same. A custom value may be a secret, and stays out of the text.
+func (s *Session) setAgain(name, value string, local bool) {
+	w, literal := s.w, "'"+value+"'"
+	isList := name == "search_path" || name == "temp_tablespaces" || strings.HasSuffix(name, "_libraries")
+	if w.snapshotTaken || !w.block && w.script.active && !w.script.unfinished() || s.class.db.analyzer.Builtin() ||
+		!plainName.MatchString(name) || !plainValue.MatchString(value) || isList && !plainList.MatchString(value) {
+		s.set(name, &value, local, support)
+		return
+	}
+	if isList {
+		literal = strings.ReplaceAll(literal, ", ", "', '")
+	}
+	scope := "SESSION"
+	if local {
+		scope = "LOCAL"
+	}
+	s.run(s.r.control(fmt.Appendf(nil, `SET %s "%s" = %s`, scope, name, literal)), support)
 }
 
 func errResetInCode(code, name string) *wire.Error {

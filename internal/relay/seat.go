@@ -36,6 +36,7 @@ type placing struct {
 	avoids    []string // custom settings that its backend must never have had
 	opener    string   // the shape of the read with which its block began, if that bears on them
 	unstacked bool
+	givenAll  bool         // its backend gets every setting beforehand, however many there are
 	solo      bool         // it must run on the primary, alone
 	misjudged bool         // the survey took it for a read, and was wrong
 	distrust  bool         // a standby refused it, so it counts as a write

@@ -292,9 +292,9 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 	for name, value := range s.startup.All() {
 		i := slices.IndexFunc(st.Sets, func(set effects.Setting) bool { return set.Reset && set.Name == name })
 		if i >= 0 {
-			s.set(name, &value, st.Sets[i].Local, support)
+			s.setAgain(name, value, st.Sets[i].Local)
 		} else if st.Flags&effects.ResetsAll != 0 && !session.Identity(name) {
-			s.set(name, &value, false, support)
+			s.setAgain(name, value, false)
 			s.w.delta.Add(session.Assigned, name)
 		}
 	}

@@ -7,6 +7,9 @@ Cases: `large_row_cut_silently`, D50
 
 **Cause.** The client has the row's length and part of its bytes, and the protocol has no way to send an error before the rest.
 
-**Not tried.** Holding each row whole would fix it, and would cost the proxy that row's size in memory, up to 1 GB.
+**Narrowed.** A block that is known not to be replayable, as at repeatable read, now gets each row whole, and so 40001. That takes three copies of the row, from at most an eighth of the proxy's memory.
 
-**Test.** An expected failure in `test/known`.
+**Left.** A row for which there is no such room, one outside a block, and one whose replay fails. Outside a block nothing bounds how many slow clients would each hold a row, so the proxy would end sessions for lack of memory.
+To pad the row and then send the error would give a driver that streams a wrong value.
+
+**Test.** `TestABlockThatCannotBeReplayedGetsAnErrorInPlaceOfHalfARow` in `internal/relay`.

@@ -1,0 +1,14 @@
+# A batch's first Execute counted as a later one
+
+Status: fixed
+Cases: `first_execute_counts_as_later`
+
+**Found by** the random sessions. In a session with over 64 settings, after a Bind that read one, `DECLARE` was accepted outside a block on 18. `VACUUM` was refused, on 15 too.
+
+**Cause.** A query of the proxy's had gone first, to lend the setting.
+
+**Fix.** If such a command is bound when only loans have run, the batch starts over with every setting given beforehand.
+
+**Left.** The same, if the command is bound first and executed last.
+
+**Test.** `lent-setting-makes-no-pipeline` in `test/protocol/testdata/unsynced.txt`.
