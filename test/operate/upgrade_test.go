@@ -27,9 +27,7 @@ var sslmodes = []string{"disable", "require"}
 func TestRollingUpgradeFailsNoTransaction(t *testing.T) {
 	t.Parallel()
 	const backends, workers = 12, 8
-	in := startInstallation(t, local.Options{Backends: backends, Configure: func(_ string, f *config.File) {
-		f.Agent.FailureTimeout.Duration = 30 * time.Second // a busy machine must not turn an agent's upgrade into a failover
-	}})
+	in := startInstallation(t, local.Options{Backends: backends})
 	direct := testkit.Connect(t, in.PrimaryNode(t).DSN)
 	run(t, direct, "create table loads (id serial, worker int)", "create role shop superuser login password 'secret'")
 	pgbench := filepath.Join(in.Options.PGBin, "pgbench")
