@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
 
@@ -208,6 +209,9 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.checkLoginWait()
 		} else if s.queuedTooLong(s.noteWait(elapsed)) {
 			s.wakeToRefuse(errTooManyPins)
+		} else if !w.started && s.backend != nil && r.now-w.since >= pool.Stall && s.class.Primary.First() != nil {
+			s.release() // those who have the pins may need another backend to get on
+			w.servedFor = 0
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	if cause != nil && !aimedAtSession(cause.Code) {
 		cause = nil
-	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary) {
+	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.mustRoll || !w.block && !w.staysOpen()) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)

@@ -8,6 +8,6 @@ Cases: `private_function_pins_everyone`, `agent_upgrade_ends_relayed_session`
 | Case | Cause |
 |---|---|
 | `private_function_pins_everyone` | An operator on built-in types counts for every statement, whatever its schema and whoever may use it |
-| `agent_upgrade_ends_relayed_session` | The agent relays the backend of a role whose password has changed, and its restart breaks that |
+| `agent_upgrade_ends_relayed_session` | The agent relays the backend of a role whose password has changed, and its restart breaks that. The state of TLS cannot outlive the `exec`, so the relay would need a process of its own |
 
 **Not tried.** Each is an expected failure in `test/known`, whose text has the steps.
