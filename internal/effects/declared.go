@@ -3,6 +3,7 @@ package effects
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -46,6 +47,20 @@ func (a *Analyzer) Meaning(name string) Meaning {
 		m.Hash += xxh3.HashStringSeed("", uint64(t.Node))
 	}
 	return m
+}
+
+// RoleChooses reports whether the role can decide what a name means under a path from KnownSchemas:
+// by $user, or by its right to use one of several schemas there. The server's own path is empty.
+func (a *Analyzer) RoleChooses(name, path string) bool {
+	n, schemas, inPath := a.catalog.named(name), strings.Split(path, ","), 0
+	for _, r := range n.relations {
+		if _, ofRole := slices.BinarySearch(a.catalog.RoleSchemas, r.Schema); ofRole && (path == "" || slices.Contains(schemas, "$user")) {
+			return n.several()
+		} else if slices.Contains(schemas, r.Schema) || !IsASCII(r.Schema) {
+			inPath++
+		}
+	}
+	return inPath > 1 || n.several() && len(n.types) > len(n.relations) // the schemas of other types are not known
 }
 
 func sortedOnce(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

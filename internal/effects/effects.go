@@ -147,6 +147,9 @@ type Statement struct {
 	Splices   bool      // that SQL may have free text in it: see Analyzer.SplicesOutside
 	MayCommit bool      // CALL or DO, which can commit before it fails
 	Compiles  bool      // a variable in its code has a type that the search path chooses, once for the life of the backend
+	Validates bool      // it may create a function, which the backend compiles to check it, and keeps
+	Inert     bool      // DDL that adds nothing for an insert to set off
+	Into      string    // the table of an insert that is Firm, provided that the catalog or inert DDL tells all about that table
 	Embeds    bool      // a plan may keep the body or the result of a user's function, as of the role and the time zone that made it
 	Secured   bool      // a policy applies to it, so the server plans it again for each role
 	Namesakes bool      // some of its Sequences share a name, so it most likely means only one of those

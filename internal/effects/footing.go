@@ -34,8 +34,13 @@ const (
 
 // takeFooting sums up the gathered flags, and takes them out.
 func (w *walker) takeFooting() Footing {
-	flags := w.Flags
-	switch w.Flags &^= leans | wavers | opens; {
+	footing := w.footing()
+	w.Flags &^= leans | wavers | opens
+	return footing
+}
+
+func (w *walker) footing() Footing {
+	switch flags := w.Flags; {
 	case flags&Writes == 0 && len(w.Sets) == 0: // a setting can keep what has been read, for a later write
 		if flags&(opens|leans) == opens|leans {
 			return OnData

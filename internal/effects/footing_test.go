@@ -163,6 +163,26 @@ func TestFootings(t *testing.T) {
 	})
 }
 
+func TestWhatAnInsertIntoANewTableRestsOn(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, footingSchema)
+	a := AnalyzerOf(t, load(t, conn))
+	for text, want := range map[string]bool{
+		"create table t (id serial primary key, job int references jobs, at timestamptz default now(), v varchar(9) check (v <> ''))": true,
+		"create index on t (lower(v))": true, "alter table t add more numeric(9, 2)": true,
+		"create table t (id int default newest())": false, "create table t (id latest)": false, "create table t (id unheard_of)": false,
+		"create table t (like priced including all)": false, "create table t () inherits (elder)": false,
+		"create table t (id int default nextval('jobs_id_seq'))": false, "alter table t enable row level security": false,
+		"create trigger t before insert on t for each row execute function price()": false,
+		"insert into t values (1, now())":                                           true, "copy t from stdin": true, "insert into t values (newest())": false,
+		"insert into t table t": false, "insert into t values (nextval($1))": false, "insert into priced default values": false,
+	} {
+		if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; (st.Inert || st.Into != "") != want {
+			t.Errorf("%s: Inert is %v, and Into %q", text, st.Inert, st.Into)
+		}
+	}
+}
+
 func TestOnlyAnExtensionThatAStatementMeetsIsAChange(t *testing.T) {
 	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
 	execute(t, conn, `create function rate() returns int return 1; create function other(point, int) returns int return 2`)

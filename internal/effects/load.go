@@ -124,6 +124,7 @@ var steps = []step{
 
 	{ofDatabase, `select 1`, (*loader).beginDatabase},
 	{ofDatabase, probe.MayAskChanged, func(l *loader, r row) { l.TellsChanges = r.flag(0) }},
+	{ofDatabase, probe.MayDo, func(l *loader, r row) { l.RunsDo = r.flag(0) }},
 	{ofDatabase, `select oprname, oprcode::oid, oprleft, oprright, oid from pg_operator where oid >= 16384 and ` + lasting("oprnamespace") + ` order by oid`,
 		(*loader).operator},
 	{ofDatabase, `select castfunc, castsource, casttarget, castcontext = 'e' and casttarget <> 114, typname, c.oid from pg_cast c
@@ -134,6 +135,9 @@ var steps = []step{
 		where a.oid >= 16384 and prolang <> 13 order by a.oid`,
 		func(l *loader, r row) { l.implyForTypes(r.oid(0), r.oid(1), r.oid(2)) }},
 	{ofDatabase, privilegedQuery, func(l *loader, r row) { l.Privileged = append(l.Privileged, Role{r.oid(0), r.text(1)}) }},
+	{ofDatabase, `select sum(hash_record_extended((oid, rolname), 0)) from pg_authid`, (*loader).roles},
+	{ofDatabase, `select nspname from pg_namespace join pg_authid on rolname = nspname order by 1`,
+		func(l *loader, r row) { l.RoleSchemas = append(l.RoleSchemas, r.text(0)) }},
 	{ofDatabase, `select evtfoid from pg_event_trigger where evtenabled <> 'D' and evtevent <> 'login' order by oid`,
 		func(l *loader, r row) { l.useFunction(l.DDL, r.oid(0)) }},
 	{ofDatabase, `select distinct lower(split_part(name, '.', 1)) from pg_settings where name like '%.%'`,
@@ -204,6 +208,10 @@ func (l *loader) beginDatabase(row) {
 	l.newUnit(databaseUnit, "")
 	l.Always, l.DDL = databaseUnit.at(databaseAlways), databaseUnit.at(databaseDDL)
 }
+
+// roles makes any change of their names an edit, on which no analysis rests. A statement
+// that is prepared afterwards then takes no older copy, in which a constant may be a role's OID.
+func (l *loader) roles(r row) { l.newUnit(nodeOf(ofBody, uint32(0), 0), "").Source = xxh3.Hash(r[0]) }
 
 func (l *loader) builtin(r row) {
 	f := function{name: r.text(1), volatile: r.flag(2)}

@@ -300,18 +300,12 @@ func (c *cutter) declaration(tokens []token) {
 		c.alias(tokens[0], drop(query, 1))
 		return
 	} else if c.starts(head, "cursor", "scroll", "no") && len(query) > 0 {
+		c.noteTypes(head) // of its arguments
 		c.query(query[1:])
 		return
 	}
 	typeName, value := c.assignedValue(tokens[1:])
-	for i, t := range typeName {
-		if !t.isName() {
-			continue
-		}
-		if c.types = append(c.types, c.name(t)); i == 0 || !c.is(typeName[i-1], ".") {
-			c.unqualified = append(c.unqualified, c.name(t))
-		}
-	}
+	c.noteTypes(typeName)
 	name := c.name(tokens[0])
 	if c.variables[name] == nil {
 		c.variables[name] = &variable{}
@@ -323,6 +317,18 @@ func (c *cutter) declaration(tokens []token) {
 		c.variables[name].textual = true
 	}
 	c.give(tokens[0], value)
+}
+
+// noteTypes takes each name for that of a type.
+func (c *cutter) noteTypes(tokens []token) {
+	for i, t := range tokens {
+		if !t.isName() {
+			continue
+		}
+		if c.types = append(c.types, c.name(t)); i == 0 || !c.is(tokens[i-1], ".") {
+			c.unqualified = append(c.unqualified, c.name(t))
+		}
+	}
 }
 
 func (c *cutter) alias(name token, of []token) {

@@ -32,6 +32,12 @@ func ReadsClockWhenParsed(text []byte, lexing Lexing) bool {
 	return false
 }
 
+// MayNameRole tells whether text may have a constant that stands for whichever role had a name at the time of its Parse.
+func MayNameRole(text []byte) bool {
+	text = bytes.ToLower(text)
+	return bytes.Contains(text, []byte("regrole")) || bytes.Contains(text, []byte("aclitem"))
+}
+
 // MayHaveTimes tells whether text has a constant that could be read as a date, a time or an interval.
 // Without one, it means the same in every time zone and style.
 func MayHaveTimes(text []byte, lexing Lexing) bool {

@@ -99,6 +99,7 @@ type facts struct {
 	Currvals  []uint32  `json:"-"` // sequences whose values its text reads
 	Declares  []string  `json:"-"` // see Statement
 	Retypes   []string  `json:"-"`
+	Validates bool      `json:"-"`
 	Uses      []nodeID  `json:"u,omitempty"`
 	Changes   []string  `json:"x,omitempty"` // see walker.change
 }
@@ -174,10 +175,12 @@ type database struct {
 	Always    nodeID   `json:",omitempty"` // casts and comparisons that any expression may use
 	DDL       nodeID   `json:",omitempty"` // event triggers
 
-	Privileged []Role `json:",omitempty"` // see privilegedQuery
+	RoleSchemas []string `json:",omitempty"` // those that $user can stand for, in order
+	Privileged  []Role   `json:",omitempty"` // see privilegedQuery
 
 	ModulePrefixes []string `json:",omitempty"` // of the settings that modules own
 	UnknownModule  bool     `json:",omitempty"` // a module may own any setting
+	RunsDo         bool     `json:",omitempty"` // see Analyzer.RunsDo
 	TellsChanges   bool     `json:",omitempty"` // see Analyzer.TellsChanges
 }
 

@@ -268,7 +268,9 @@ func (w *walker) definition(tree *pg.Node) {
 	outer := w.inDDL
 	w.inDDL = true
 	defer func() { w.inDDL = outer }()
-	w.defines(tree)
+	if w.defines(tree); w.top != nil {
+		w.top.Inert = w.isInert(tree)
+	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_CreateStmt:
 		w.create(n.CreateStmt.Relation)
@@ -294,6 +296,7 @@ func (w *walker) definition(tree *pg.Node) {
 		}
 		w.routines[name] = append(w.routines[name], routine{w.src, n.CreateFunctionStmt})
 		w.storesAll(n.CreateFunctionStmt.Options)
+		w.Validates = true
 	case *pg.Node_AlterFunctionStmt:
 		w.storesAll(n.AlterFunctionStmt.Actions)
 	case *pg.Node_CreateTrigStmt:
@@ -317,7 +320,7 @@ func (w *walker) definition(tree *pg.Node) {
 	case *pg.Node_CreateForeignTableStmt, *pg.Node_ImportForeignSchemaStmt:
 		w.Flags |= outside // what follows may write there before any catalog shows it
 	case *pg.Node_CreateExtensionStmt, *pg.Node_AlterExtensionStmt:
-		w.Flags |= runsCode
+		w.Flags, w.Validates = w.Flags|runsCode, true
 	case *pg.Node_AlterDomainStmt:
 		w.Flags |= runsCode // it may validate a check
 		w.visit(n.AlterDomainStmt.Def.GetConstraint().GetRawExpr())

@@ -50,6 +50,9 @@ func (w *walker) noteTrap(body *cutter, calls int) {
 	}
 }
 
+// RunsDo tells whether any user may run a DO block.
+func (a *Analyzer) RunsDo() bool { return a.catalog.RunsDo }
+
 // HasSequence tells whether the catalog has a sequence of this OID.
 func (a *Analyzer) HasSequence(oid uint32) bool {
 	return a.Builtin() || a.catalog.unit(nodeOf(ofRelation, oid, 0)) != nil

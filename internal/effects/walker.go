@@ -91,6 +91,7 @@ type walker struct {
 	variables variables
 	called    map[string]bool // routines of the text that this statement has reached
 
+	target      target
 	inDDL       bool
 	fillsTable  bool           // that DDL is CREATE TABLE AS
 	shownPIDs   int            // calls of pg_backend_pid() that are not just compared
@@ -116,6 +117,9 @@ func (w *walker) run(src *source) bool {
 	}
 	tree := w.parse(src)
 	if tree != nil {
+		if w.top != nil {
+			w.target.name = src.resolve(targetOf(tree).GetRelname())
+		}
 		w.statement(tree)
 		w.noteFooting(tree)
 		w.settleColumns()
@@ -208,7 +212,10 @@ func (w *walker) relations(schema, name string) (found []*relation, complete boo
 // act notes these uses of a relation, and returns what the name may stand for.
 func (w *walker) act(schema, name string, actions ...action) []*relation {
 	found, complete := w.relations(schema, name)
-	if !complete {
+	if !complete && w.target.name != "" && name == w.target.name {
+		w.lack(schema, name)
+		w.target.lacked = true
+	} else if !complete {
 		w.lack(schema, name)
 		w.Flags |= notProven | unseen
 		if slices.Contains(actions, actInsert) || slices.Contains(actions, actDefaults) {
@@ -239,6 +246,7 @@ func (w *walker) advanceUnknown() {
 func (w *walker) finish() Statement {
 	s := *w.top
 	w.gather()
+	w.settleTarget(&s)
 	s.ReadsRows = w.Flags&leans != 0
 	s.Footing = w.takeFooting()
 	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)
@@ -254,7 +262,7 @@ func (w *walker) finish() Statement {
 	s.Flags &^= runsCode | heldCursor | getsAny | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
 	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
-	s.Declares, s.Retypes = sortedOnce(w.Declares), sortedOnce(w.Retypes)
+	s.Declares, s.Retypes, s.Validates = sortedOnce(w.Declares), sortedOnce(w.Retypes), w.Validates
 	slices.SortFunc(s.Sequences, cmp.Compare)
 	s.Sequences = slices.Clone(slices.Compact(s.Sequences))
 	if names, shared := w.catalog.namesakes(s.Sequences); names > maxSequences {

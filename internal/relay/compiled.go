@@ -11,12 +11,14 @@ import (
 // PL/pgSQL looks up the types of a function's variables at its first call, and no SQL makes a backend
 // forget them. Where the search path chooses among several, as with a table for each tenant,
 // the backend then serves only that path, and is replaced for a session that has another.
-// It is also replaced once a name that it has looked up has come to mean something else.
+// It is also replaced once a name that it has looked up has come to mean something else, and for a session
+// that has other values of the settings by which a function's text is read.
 
 // compiled is what a backend has done of that.
 type compiled struct {
-	path uint64   // under which it has chosen among several; zero if it has not
-	only *Session // nil if there have been several
+	path    choice // among several types of a name
+	role    choice // where that has a say in it
+	dialect choice // see Session.dialect
 
 	meanings map[string]effects.Meaning // of the names, when it may first have looked them up
 	declarer *Session                   // nil if there have been several
@@ -25,39 +27,97 @@ type compiled struct {
 	misleads bool // and in such a way that a transaction which is under way cannot go on with it either
 }
 
-// unknownPath is one that a transaction has changed, or several.
-const unknownPath = 1
+// choice is what a backend's functions were compiled under.
+type choice struct {
+	hash uint64   // zero if none has been
+	only *Session // by whom; nil if there have been several
+}
 
-var errCompiledForAnother = explained(newError(codeSerialization, "a function has been compiled under another search path or definition"),
-	"The types of its variables depend on those, and the transaction is tied to that server connection.", "Run the transaction again, or connect again.")
+// unknownChoice is one that a transaction has changed, or several.
+const unknownChoice = 1
 
-// pathForTypes identifies the schemas in which the session finds a type.
-func (s *Session) pathForTypes(stmts []effects.Statement) uint64 {
-	matters := func(name string) bool { return isPath(name) || session.Identity(name) }
+func (c *choice) isFreeFor(s *Session) bool { return c.hash == 0 || c.only == s }
+func (c *choice) is(hash uint64) bool       { return c.hash == hash && hash != unknownChoice }
+
+func (c *choice) note(s *Session, hash uint64) {
+	if c.hash == 0 {
+		*c = choice{hash, s}
+	}
+	if c.only != s {
+		c.only = nil
+	}
+	if c.hash != hash {
+		c.hash = unknownChoice
+	}
+}
+
+// compileSettings are those that PL/pgSQL reads only then, beside standard_conforming_strings.
+var compileSettings = []string{"plpgsql.variable_conflict", "plpgsql.print_strict_params"}
+
+// dialect identifies the session's values of all of those.
+func (s *Session) dialect() (hash uint64) {
+	if s.w.delta.Touches(func(name string) bool { return slices.Contains(compileSettings, name) }) {
+		return unknownChoice
+	}
+	for _, name := range compileSettings {
+		if value, _ := s.settings.Get(name); value != "" && value != session.Blank {
+			hash += session.HashPair(name, value)
+		}
+	}
+	if s.reported().Lexing.BackslashEscapes {
+		hash += 4
+	}
+	return hash | 2
+}
+
+func (c *compiled) speaks(s *Session) bool {
+	return c.dialect.isFreeFor(s) || s.told == nil || c.dialect.is(s.dialect())
+}
+
+var errCompiledForAnother = explained(newError(codeSerialization, "a function has been compiled under other settings or another definition"),
+	"Its meaning depends on those, and the transaction is tied to that server connection.", "Run the transaction again, or connect again.")
+
+// choiceBy identifies the session's values of some settings, as the statements will find them.
+func (s *Session) choiceBy(matters func(name string) bool, values string, stmts []effects.Statement) uint64 {
 	if s.w.delta.Touches(matters) || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return matters(set.Name) })
 	}) {
-		return unknownPath
+		return unknownChoice
 	}
-	path := s.searchPath()
-	for _, name := range identity {
-		role, _ := s.settings.Get(name)
-		path += "," + s.class.db.analyzer.KnownSchemas(`"`+role+`"`)
-	}
-	return session.HashPair("search_path", path) | 2
+	return session.HashPair("", values) | 2
+}
+
+func (s *Session) pathForTypes(stmts []effects.Statement) uint64 {
+	return s.choiceBy(isPath, s.searchPath(), stmts)
+}
+
+func (s *Session) roleForTypes(stmts []effects.Statement) uint64 {
+	user, _ := s.settings.Get("session_authorization")
+	role, _ := s.settings.Get("role")
+	return s.choiceBy(session.Identity, user+"\x00"+role, stmts)
+}
+
+// roleChooses reports whether the session's role has a say in what the names mean.
+func (s *Session) roleChooses(names []string) bool {
+	analyzer := s.class.db.analyzer
+	path := analyzer.KnownSchemas(s.searchPath())
+	return slices.ContainsFunc(names, func(name string) bool { return analyzer.RoleChooses(name, path) })
 }
 
 // suits reports whether the session may run the functions that the backend has compiled.
 // One that is about to be pinned shares nobody's, since it may yet change its path and could not move then.
 func (c *compiled) suits(s *Session, stmts []effects.Statement) bool {
 	pins := s.movable() && slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&pinning != 0 })
-	return c.path == 0 || c.only == s || !pins && c.path != unknownPath && c.path == s.pathForTypes(stmts)
+	return c.path.isFreeFor(s) || !pins && c.path.is(s.pathForTypes(stmts)) && (c.role.hash == 0 || c.role.is(s.roleForTypes(stmts)))
 }
 
 // isCurrent reports whether the types that other sessions have left in the backend's functions are good for this one.
 // A change that comes in the midst of its transaction may go unnoticed, as on a connection of its own that had called them before.
 // One that defines something starts afresh, since it may give a name another meaning and could not move then.
 func (c *compiled) isCurrent(s *Session, stmts []effects.Statement) bool {
+	if s.compilesAnew && !s.w.started && s.pin == "" && !c.dialect.isFreeFor(s) {
+		return false
+	}
 	if len(c.meanings) == 0 || c.declarer == s {
 		return true
 	}
@@ -71,7 +131,7 @@ func (c *compiled) isCurrent(s *Session, stmts []effects.Statement) bool {
 	if s.w.started || s.pin != "" {
 		return !c.misleads
 	}
-	return !c.outdated && !s.compilesAnew && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
+	return !c.outdated && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
 }
 
 // noteRetyped comes ahead of statements whose changes no catalog shows yet.
@@ -109,21 +169,27 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 		return true
 	}
 	var declares []string
-	compiles, foresees := false, !w.started && !w.read && s.pin == "" && s.told != nil
+	compiles, runsCode, foresees := false, false, !w.started && !w.read && s.pin == "" && s.told != nil
 	for i := range stmts {
 		st := &stmts[i]
 		if body := s.executes(st); body != nil {
-			compiles, declares = compiles || body[0].Compiles, append(declares, body[0].Declares...)
+			compiles, runsCode, declares = compiles || body[0].Compiles, runsCode || body[0].RunsCode, append(declares, body[0].Declares...)
 		}
-		compiles, declares = compiles || st.Compiles, append(declares, st.Declares...)
+		compiles, runsCode, declares = compiles || st.Compiles, runsCode || st.RunsCode, append(declares, st.Declares...)
 	}
 	c.noteRetyped(s, stmts)
 	switch {
-	case (foresees || len(declares) > 0) && !c.isCurrent(s, stmts):
+	case (foresees || len(declares) > 0) && !c.isCurrent(s, stmts), (foresees && w.block || runsCode) && !c.speaks(s):
 		s.compilesAnew = s.compilesAnew || w.started
 	case !foresees && !compiles || c.suits(s, stmts):
 		if c.noteDeclared(s, declares); compiles {
-			c.note(s, s.pathForTypes(stmts))
+			if c.path.note(s, s.pathForTypes(stmts)); s.roleChooses(declares) {
+				c.role.note(s, s.roleForTypes(stmts))
+			}
+		}
+		if runsCode {
+			c.dialect.note(s, s.dialect())
+			b.private = b.private || w.unreported && w.delta.Touches(isLexing)
 		}
 		s.compilesAnew = s.compilesAnew && !foresees
 		return true
@@ -141,13 +207,4 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	return false
 }
 
-func (c *compiled) note(s *Session, path uint64) {
-	switch {
-	case c.path == 0:
-		c.path, c.only = path, s
-	case c.only != s:
-		c.only = nil
-	case c.path != path:
-		c.path = unknownPath
-	}
-}
+func isLexing(name string) bool { return name == "standard_conforming_strings" }

@@ -24,10 +24,10 @@ func (s *Session) note(stmts []effects.Statement) {
 		case w.distrust:
 			flags |= effects.Writes
 		}
-		if w.flags&effects.Schema != 0 {
+		if w.flags&effects.Schema != 0 || st.Validates {
 			s.backend.private = true // the catalog does not show what it may have left there
 		}
-		if s.noteSoil(st); s.unseen(st) {
+		if s.noteSoil(st); s.unseen(st) && (s.pin != "" || !w.made.isPlain(st)) {
 			flags |= s.class.db.analyzer.WithinReach()
 		}
 		if s.class.db.analyzer.SplicesOutside(st, s.class.User) {
@@ -35,6 +35,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		}
 		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0
 		s.noteSequences(st)
+		w.made.add(st)
 		if w.flags |= flags; flags&effects.Opaque != 0 {
 			s.backend.doubtStatements()
 		}
@@ -77,7 +78,9 @@ func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
 		s.noteLateSets(st)
 		s.needCheck(st)
 		s.noteDraws(st)
-		s.noteFooting(st)
+		if !w.made.takesPlainly(st) {
+			s.noteFooting(st)
+		}
 		if st.SetsAny {
 			s.noteComputedNames()
 		}

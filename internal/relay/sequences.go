@@ -56,12 +56,16 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	if len(s.sequences) == 0 && !w.lentSequences || !readsSequence(stmts) {
 		return
 	}
-	changed := slices.Clone(w.delta.Advanced)
+	var changed []uint32
 	for i := range stmts {
 		if stmts[i].Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped {
 			return // it must come first in its transaction
 		}
-		changed = s.sequences.Affected(changed, s.drawnBy(&stmts[i]))
+		if st := &stmts[i]; st.Unseen && w.made.takesPlainly(st) {
+			changed = s.sequences.Affected(append(changed, session.Lastval), st.Sequences[1:]) // the first stands for its table's
+		} else {
+			changed = s.sequences.Affected(changed, s.drawnBy(st))
+		}
 		if i < len(stmts)-1 && (s.mayDrawUnseen(&stmts[i]) || stmts[i].Flags&effects.Defines == effects.Defines) {
 			changed = s.sequences.Affected(changed, anySequence)
 		}
@@ -69,13 +73,22 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	if oid := s.sequences.Last(); oid != 0 && !s.class.db.analyzer.HasSequence(oid) {
 		changed = append(changed, session.Lastval) // the server forgets it with its sequence
 	}
-	text := s.sequences.Text(changed)
+	text := s.sequences.Text(slices.Concat(changed, w.delta.Advanced))
+	if w.flags&(effects.Holds|effects.SetsSequence) != 0 {
+		changed = append(changed, session.Lastval) // see missedSequence
+	}
+	doubted := s.sequences.Doubted(w.delta.Advanced, changed)
 	if w.opaque || s.pin == pinOpaque {
-		text = "," // only the backend knows
+		text, doubted = ",", "" // only the backend knows
 	}
 	w.lentSequences = true
-	s.set(probe.SequenceSetting, &text, true, support)
+	if s.set(probe.SequenceSetting, &text, true, support); doubted != "" && s.class.db.analyzer.RunsDo() {
+		s.set(probe.DoubtedSetting, &doubted, true, support)
+		s.run(sqlSettleDoubted, support)
+	}
 }
+
+var sqlSettleDoubted = session.Own(probe.SettleDoubted)
 
 var errTrappedCurrval = explained(newError(codeNotRunnable, "currval and lastval cannot give this session's value within a function"),
 	"The statement did not run. The value was drawn on another server connection, and the function would trap that error and go on without it.",

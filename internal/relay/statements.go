@@ -60,7 +60,8 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 	}
 	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.changes
 	context := st.Parsed.ParseHash + s.eagerSettings().context
-	if s.w.delta.Touches(affectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute || s.readsClockWhenParsed(st) {
+	if s.w.delta.Touches(affectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute ||
+		s.readsClockWhenParsed(st) || effects.MayNameRole(st.Written()) {
 		s.r.serial++
 		context += s.r.serial // what it means cannot be told from here, so it is not shared
 	} else if st.Loose = parsed && len(q.Statements) == 1 && !embeds(q); st.Loose {

@@ -119,6 +119,7 @@ type attempt struct {
 	quarantine
 	judgement
 	schema schemaChange
+	made   made
 	tenure
 	draws
 	introspection

@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Lastval is the key of lastval() among the OIDs of Sequences.
@@ -71,9 +72,21 @@ func (s Sequences) MayBeLast(oids []uint32) bool {
 // Text returns the values in the form of probe.SequenceSetting, but for those
 // that the running transaction may have changed, or that only its backend has.
 func (s Sequences) Text(changed []uint32) string {
+	return s.list(func(v sequenceValue) bool { return !slices.Contains(changed, v.oid) && (v.value != Lost || !v.held) })
+}
+
+// Doubted returns, in the form of probe.DoubtedSetting, the values that the backend was not
+// left with, of the sequences that may have been advanced. It leaves out those that are about to change.
+func (s Sequences) Doubted(advanced, changing []uint32) string {
+	return strings.Trim(s.list(func(v sequenceValue) bool {
+		return !v.held && slices.Contains(advanced, v.oid) && !slices.Contains(changing, v.oid)
+	}), ",")
+}
+
+func (s Sequences) list(wanted func(sequenceValue) bool) string {
 	text := []byte{','}
 	for _, v := range s {
-		if !slices.Contains(changed, v.oid) && (v.value != Lost || !v.held) {
+		if wanted(v) {
 			text = append(strconv.AppendUint(text, uint64(v.oid), 10), '=')
 			text = append(append(text, v.value...), ',')
 		}

@@ -88,6 +88,8 @@ var replays = []interrupted{
 		admin: `create table fresh (v text); grant all on fresh to public; create function look() returns trigger language plpgsql as
 			$$ begin select state into new.v from jobs where id = 13; return new; end $$`,
 		before: []string{"Query begin; create trigger look before insert on fresh for each row execute function look()", "Query insert into fresh values ('')"}},
+	{name: "it-filled-a-plain-table-of-its-own", want: replayed, admin: "grant create on schema public to ROLE",
+		before: []string{"Query begin; create table staged (id int primary key, at timestamptz default now())", "Query insert into staged values (1)"}},
 	{name: "a-drop-would-find-a-table", want: notReplayed, forbidden: true, meanwhile: "create table report ()",
 		before: []string{"Query begin; set local client_min_messages = warning; drop table if exists report"}},
 	{name: "a-setting-would-take-later-data", want: notReplayed, forbidden: true, meanwhile: "update jobs set state = 'later' where id = 12",

@@ -83,6 +83,33 @@ var stateScripts = map[string]string{
 		a: Query select price(1.25), txid_current() > 0
 		b: Query create temp table prices (n numeric(9, 2))
 		b: Query select price(1.25)`,
+	"function's type in a cursor, and at its creation": `
+		r: Query create schema third authorization alice
+		r: Query set role alice; create table third.prices (n numeric(9, 0)); create table prices (n numeric(9, 2))
+		a: Query set search_path = third, public
+		a: Query create function public.price(x numeric) returns numeric language plpgsql as $$ declare c cursor (p prices.n%type) for select p; begin open c(x); fetch c into x; return x; end $$
+		b: Query select price(1.25), txid_current() > 0
+		c: Query set search_path = third, public
+		c: Query select price(1.25), txid_current() > 0`,
+	"function's settings": `
+		r: Query set role alice; create function tab() returns text language plpgsql as $$ begin raise 'a\tb'; end $$
+		r: Query create function both_ids(id int) returns int language plpgsql as $$ begin return (select count(*) from (values (1), (2)) v (id) where id = $1); end $$
+		a: Query set standard_conforming_strings = off; set escape_string_warning = off
+		a: Query select txid_current() > 0, tab()
+		b: Query select txid_current() > 0, tab()
+		r2: connect user=boss
+		r2: Query set plpgsql.variable_conflict = use_variable
+		r2: Query select txid_current() > 0, both_ids(1)
+		r3: connect user=boss
+		r3: Query select txid_current() > 0, both_ids(1)`,
+	"function's type under a local role": `
+		r: Query create schema fourth authorization clerk; create table fourth.prices (n numeric(9, 0)); grant all on t to clerk
+		a: Query create table prices (n numeric(9, 2)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		b: Query select price(1.25), txid_current() > 0
+		c: Query select price(1.25), txid_current() > 0
+		b: Query begin isolation level repeatable read; insert into t values (1)
+		b: Query set local role clerk
+		b: Query select price(1.25); commit`,
 	"first temporary table": `
 		b: Query create temp table scratch (); discard temp
 		a: Parse count select count(*), txid_current() > 0 from t | Call count | Sync
@@ -129,6 +156,27 @@ var stateScripts = map[string]string{
 		a: Query insert into t (v) values ('')
 		a: Query select currval('ids'), lastval(); commit
 		a: Query select currval('ids'), lastval()`,
+	"currval after dynamic SQL and DDL": `
+		a: Query create sequence ids; create function add(v text) returns void language plpgsql as $$ begin execute 'select ' || v; end $$
+		a: Query select nextval('ids')
+		b: Query select nextval('ids')
+		a: Query begin; select add('1')
+		a: Query select currval('ids'), lastval()
+		a: Query create table staged (id serial, parent int)
+		a: Query insert into staged (parent) values (currval('ids')) returning *
+		a: Run insert into staged (parent) values (currval('ids')) returning * | Sync
+		a: Query select add('nextval(''ids'')')
+		a: Query select currval('ids'), lastval(), current_setting('lock_timeout'); commit`,
+	"lastval of a dropped temporary sequence": `
+		a: Query create temp table scratch (id serial)
+		a: Query insert into scratch default values
+		a: Query drop table scratch
+		a: ?Query select lastval()
+		b: Query create temp table scratch (id serial); insert into scratch default values
+		b: Query discard temp
+		b: ?Query select lastval()
+		c: Query begin; create temp table scratch (id serial) on commit drop; insert into scratch default values; commit
+		c: ?Query select lastval()`,
 	"draws by a bound name, and setval": `
 		a: Query create sequence ids; create sequence more start 50
 		a: Query select nextval('ids')
@@ -150,6 +198,14 @@ var stateScripts = map[string]string{
 		a: Query insert into many default values
 		b: Query create sequence ids; select nextval('ids')
 		a: Query select currval('many_id_seq')`,
+	"role in a prepared statement": `
+		r: Query create role passing
+		a: Parse s select 'passing'::regrole::text, txid_current() > 0 | Call s | Sync
+		a: Call s | Sync
+		r: Query drop role passing; create role passing
+		b: Parse s select 'passing'::regrole::text, txid_current() > 0 | Call s | Sync
+		b: Call s | Sync
+		r: Query drop role passing`,
 	"own currval": `
 		a: Query create function currval(text) returns int language sql as 'select 9'
 		a: Query select currval('invoices')`,
