@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/control"
@@ -50,9 +51,11 @@ type tenure struct {
 	heldAbove  control.LSN // the same, for the latest that has been answered
 
 	// An error frees the locks that were taken since the latest savepoint.
-	inFlight   bool // a statement has been sent since the last answer
-	takenSince bool // there may be such locks, if all that has been sent succeeds
-	atRisk     bool // the client knows of some that an error could free
+	inFlight    bool // a statement has been sent since the last answer
+	takenSince  bool // there may be such locks, if all that has been sent succeeds
+	atRisk      bool // the client knows of some that an error could free
+	inSavepoint bool // one was open at the last answer, though its release may have been sent since
+	mayBeFreed  bool // such an error may have come, and the client will never hear of it
 }
 
 // turns is the relay's part in letting replays go first.
@@ -97,8 +100,11 @@ func (t *tenure) noteSent(st *effects.Statement, flags effects.Flags) {
 }
 
 // noteAnswered follows the last reply to what has been sent, if the transaction is still open.
-func (t *tenure) noteAnswered() {
-	t.xidAsked, t.heldAbove, t.inFlight, t.atRisk = false, t.sentAbove, false, t.takenSince
+// An error leaves the risk as it was, since that answer may yet be withheld from the client.
+func (w *work) noteAnswered() {
+	if w.xidAsked, w.heldAbove, w.inFlight = false, w.sentAbove, false; w.backendStatus != wire.Failed {
+		w.atRisk, w.inSavepoint = w.takenSince, w.delta.HasSavepoint()
+	}
 }
 
 // noteReplyTo follows a reply to the client's statement. One that comes ahead of the first write tells of no lock.
@@ -128,6 +134,8 @@ func (s *Session) doubtLocks() {
 	case w.footing == effects.OnChance || w.barred() != "":
 		w.lockState = forfeit
 	default:
+		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
+		w.mayBeFreed = errorLost && w.atRisk && (w.inSavepoint || w.delta.HasSavepoint())
 		w.lockState, s.r.replays = doubted, append(s.r.replays, s)
 	}
 }
@@ -136,8 +144,11 @@ func (s *Session) doubtLocks() {
 func (s *Session) askAboutLocks(d *control.Doubt) {
 	if w := s.w; w.lockState == doubted {
 		d.XID, d.Held = w.xid, control.Position{Epoch: w.lockEpoch, LSN: w.heldAbove}
-		d.Sight = w.mustHaveSeen()
-		d.Savepoint = w.asked > 0 && w.atRisk && w.delta.HasSavepoint() // an error that was lost may have freed some
+		d.Sight, d.Savepoint = w.mustHaveSeen(), w.mayBeFreed
+		// A subtransaction that has only such locks has no xid, so the log does not show its end. Any commit may have had them.
+		if w.mayBeFreed && w.flags&effects.Locks != 0 {
+			d.Sight = control.Sight{To: min(w.heldAbove, cmp.Or(d.Sight.To, w.heldAbove)), Snapshot: d.Sight.Snapshot}
+		}
 	}
 }
 

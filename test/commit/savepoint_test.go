@@ -1,0 +1,41 @@
+package commit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"holdfast/test/pgtest"
+)
+
+// An error under a savepoint frees a lock, and a rival takes that and commits. The error is on its way to the proxy, or
+// has reached it without its ReadyForQuery, when the primary dies. By then its cause is gone, so a replay would succeed.
+func TestALockThatAnUnseenErrorFreedIsNotTakenBack(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		rival := pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		var answers []func() string
+		var names []string
+		for _, lock := range []string{"update t@ set n = n", "select pg_advisory_xact_lock(@)", "lock t@"} {
+			for _, c := range []struct {
+				passed int
+				then   string
+			}{{3, ""}, {0, ""}, {0, " | Run release s"}} {
+				named := strings.NewReplacer("@", fmt.Sprint(len(answers))).Replace
+				client := pgtest.Connect(t, r.DSN(0))
+				client.Exec(t, named("create table t@ as select 1 n; create table d@ as select 0 n"),
+					"begin", "insert into ledger values ('first')", "savepoint s", named(lock))
+				cut := r.tap.CutTagged(pgtest.ToProxy, c.passed)
+				answers = append(answers, begin(client, named("Parse - select 1 / n, '"+cut.Tag+"' from d@ | Bind - - | Execute -"+c.then+" | Sync")))
+				names = append(names, fmt.Sprint(lock, c))
+				rival.Exec(t, named("begin; "+lock+"; update d@ set n = 1; commit"))
+				<-cut.Fired
+			}
+		}
+		r.KillPrimary(t)
+		for i, answer := range answers {
+			if got := answer(); got != notReplayed {
+				t.Errorf("%s: the statement got %q", names[i], got)
+			}
+		}
+	})
+}
