@@ -103,5 +103,5 @@ A cost of some tens of milliseconds must be assumed.
 |---|---|
 | A computed `set_config` that is NULL, after a write, for a setting from the startup packet | 40001, after which that session and its like get backends that log in with their value. It is also raised when the value is not NULL, which cannot be known beforehand. `application_name` is left out, or each client would get a pool |
 | `pg_settings.source` or `reset_val` in a view or function | 0A000. A backend that logged in with the session's values would not do: the proxy's own startup values would show as the client's |
-| A skipped `set_config`, or computed names, on a backend that knew the name | Still `''` for NULL. Such a backend is in the same state whether the code skipped the call, set `''`, or set a value and rolled back, so only a backend that never had the name can tell. That is a new one for each connection that calls a login function. Reading the value straight after the statement would spare most of those, and was not built. An error at the next strict read would hit each trigger that sets a flag and clears it |
+| A skipped `set_config`, or computed names, on a backend that knew the name | Still `''` for NULL. Such a backend is in the same state whether the code skipped the call, set `''`, or set a value and rolled back, so only a backend that never had the name can tell. That is a new one for each connection that calls a login function. The value is now [read straight after the statement](bugs/skipped-setting-reads-empty.md), which settles it for a transaction that can start over. An error at the next strict read would hit each trigger that sets a flag and clears it |
 | A Query after an Execute with no Sync, on 18 | Unchanged: it commits, as on 15, and its ReadyForQuery says so |

@@ -75,7 +75,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.waitAtGate()
 		return false
 	}
-	if !s.checkedForCommit(commits) || commits && (!s.mayCommitSchema() || !s.mayExposeCommit()) {
+	if w.status != wire.Failed && !s.knowsWhatItMade() || !s.checkedForCommit(commits) || commits && (!s.mayCommitSchema() || !s.mayExposeCommit()) {
 		return false
 	}
 	if s.backend.cancels > 0 { // one that landed in the commit would cut its wait short

@@ -46,7 +46,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.release()
 		return false
 	}
-	if !s.readsItsOwn(stmts, bind) || !s.compilesItsOwn(stmts) {
+	if !s.knowsWhatItMade() || !s.readsItsOwn(stmts, bind) || !s.compilesItsOwn(stmts) {
 		return false
 	}
 	if s.backend.link.Buffered() > highWater || s.backend.cancels > 0 {

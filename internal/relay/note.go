@@ -74,6 +74,7 @@ func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
 			s.noteRun(body, nil)
 		}
 		w.snapshotTaken = w.snapshotTaken || takesSnapshot(st)
+		s.noteSkippable(st)
 		s.noteSettings(st, bind)
 		s.noteLateSets(st)
 		s.needCheck(st)

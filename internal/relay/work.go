@@ -115,6 +115,7 @@ type attempt struct {
 	routing
 	train
 	pipeline
+	skippable skips
 	proof
 	quarantine
 	judgement

@@ -214,6 +214,12 @@ func (d *Delta) Read(name string, value *string) {
 	d.values[name] = value
 }
 
+// Take returns what was read back, and forgets it.
+func (d *Delta) Take(name string) *string {
+	defer delete(d.values, name)
+	return d.values[name]
+}
+
 // ReadSource takes the server's word on whether a value is only the default.
 func (d *Delta) ReadSource(name string, atDefault bool) {
 	if d.unset == nil {

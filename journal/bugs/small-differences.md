@@ -1,13 +1,12 @@
 # A few replies differ from a direct connection's with no error
 
 Status: open
-Cases: `skipped_set_reads_empty`, `first_execute_counts_as_later`, `describe_of_replaced_execute`, D22, D25, D26, D52 (the notice), R6
+Cases: `first_execute_counts_as_later`, `describe_of_replaced_execute`, D22, D25, D26, D52 (the notice), R6
 
 **Found by** the random sessions, the transcripts and the developers' reading.
 
 | How it shows | Cause |
 |---|---|
-| A custom setting reads `''` and not NULL after code that could have set it and did not | A backend that knew the name [cannot tell](../direct-changes.md#other-silent-differences) |
 | On 18, a batch's first Execute counts as a later one, so `DECLARE` is accepted and `VACUUM` refused | A query of the proxy's went first, to lend one of over 64 settings |
 | Describe of a prepared `EXECUTE s` gives the columns of a later `s` | Another backend parses it anew |
 | A deferred trigger's notice is lost if the commit's reply is cut off | Only the backend had it |

@@ -31,6 +31,25 @@ var stateScripts = map[string]string{
 		a: Query select take(false)
 		b: Query select current_user, txid_current() > 0
 		a: Query select current_user`,
+	"skipped setting": `
+		a: Query create function enter(v text) returns void language plpgsql as $$ begin if v is not null then perform set_config('app.skipped', v, false); end if; end $$
+		a: Query select enter('a')
+		b: Query select enter(null)
+		b: Query select current_setting('app.skipped', true) is null
+		a: Query select enter('a')
+		b: Run select enter(null) | Sync
+		b: Query select current_setting('app.skipped', true) is null
+		a: Query select enter('a')
+		b: Query begin
+		b: Query select enter(null)
+		b: Query select current_setting('app.skipped', true) is null; commit
+		a: Query select enter('a')
+		b: Query begin; select enter(null)
+		b: Query rollback
+		b: Query select current_setting('app.skipped', true) is null
+		a: Query select enter('a')
+		b: Query insert into t select 1 from enter('')
+		b: Query select current_setting('app.skipped', true) is null, count(*) from t`,
 	"view of pg_settings": `
 		a: Query create view knobs as select name, setting from pg_settings
 		a: Query update knobs set setting = '12345' where name = 'lock_timeout'
