@@ -28,6 +28,7 @@ type host struct {
 	keeps    int  // entries of log, beyond what its quorum lacks; zero for all
 	broken   bool // its server does not start, and blames the data
 	disowned bool // it has a log, but no database to start
+	refused  bool // its requests for log are, until it is rebuilt
 	closed   bool // its standby takes no connections
 
 	server     *server
@@ -124,7 +125,7 @@ func (h *host) stream() {
 	if s.streaming = h.w.connected(h, source) && have >= source.oldest(); !s.streaming {
 		return
 	}
-	if source.unheard || h.stalled {
+	if source.unheard || h.stalled || h.refused {
 		return
 	}
 	if have <= len(source.disk.log) && source.disk.log[have-1] == h.disk.log[have-1] && h.w.chance(0.7) {
@@ -355,7 +356,7 @@ func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 	}
 	if *begun++; *begun == 1 {
 		h.w.checkDiscard(h, upstream)
-		if h.server, h.broken, h.disowned = nil, false, false; !upstream.Keep {
+		if h.server, h.broken, h.disowned, h.refused = nil, false, false, false; !upstream.Keep {
 			h.disk.log = nil
 		}
 	}

@@ -254,3 +254,18 @@ func TestAClosedStandbyWithoutAVoteIsRebuiltUnlessItIsDelayed(t *testing.T) {
 		w.wantRebuilds(t, rebuilds)
 	}
 }
+
+func TestAStandbyThatOnlySeemsToStreamAnEarlierEpochIsRebuilt(t *testing.T) {
+	w, primary, standbys := calm(t, 5)
+	away := standbys[0]
+	away.powerOff()
+	w.run(time.Second)
+	if primary.killServer(); !w.opensWithin(5 * time.Second) {
+		t.Fatal("there is no failover")
+	}
+	away.refused = true
+	away.startAgent()
+	if !w.runUntil(90*time.Second, w.healthy) {
+		t.Error("it does not rejoin")
+	}
+}

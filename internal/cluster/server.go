@@ -202,6 +202,8 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		if b, old := status.Bulletin, s.status.Bulletin; n.reign != nil && b != nil && old != nil && b.ID != old.ID {
 			n.reign.beatAt = now // a change of settings is lost if the primary is, until the standbys have it
 		}
+		// A receiver counts as streaming until its request is refused, as one for an earlier epoch's log may be again and again.
+		streams := status.Streaming && (status.Flushed.Epoch == s.following || s.status.Flushed.LSN != 0 && status.Flushed.LSN > s.status.Flushed.LSN)
 		if s.status, s.observed = *status, now; news {
 			n.ackAgain()
 		}
@@ -209,7 +211,7 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		if s.state == following {
 			s.odd = status.Delayed || status.Settings.Differ
 		}
-		if status.Streaming {
+		if streams {
 			s.streamed, s.stuck, s.failures, s.problem = now, 0, 0, ""
 		}
 		if r := n.reign; r != nil && r.history != nil {

@@ -12,7 +12,7 @@ A database with tablespaces is copied by comparing files. That takes over a dire
 
 **Wrong guesses.** A file as the stamp would keep `DROP TABLESPACE` from working. Comparing it with the checkpoint would condemn every node after a power loss just behind one.
 
-**Left.** A snapshot that is younger than the last stamp passes, as while the agent is down and its server runs. That matters only if a checkpoint came in between.
+**Left.** A snapshot that is younger than the last stamp has [a check of its own](tablespace-old-since-last-stamp.md).
 
 **Cost.** Three flushes every 2 s, and up to five times a second on a busy standby, only where there are tablespaces.
 

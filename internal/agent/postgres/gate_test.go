@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -188,4 +189,50 @@ func TestAStandbyStopsWhenAnotherNodeStampsItsTablespace(t *testing.T) {
 			t.Errorf("its start gives %v, and the primary was to be stopped %d times", err, len(a.exited))
 		}
 	})
+}
+
+func TestATablespaceFromAfterItsLastStampIsJudgedByItsPages(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		space, snapshot := filepath.Join(a.opts.Dir, "server", "space"), filepath.Join(a.opts.Dir, "snapshot")
+		a.exec("copy (select where false) to program 'mkdir "+space+"'", "create tablespace space location '"+space+"'",
+			"create table t (id int primary key) with (autovacuum_enabled = off) tablespace space", "insert into t values (1)", "checkpoint")
+		testkit.Eventually(t, "a stamp", func() error {
+			_, err := a.Status(a.ctx)
+			_, missing := os.Stat(filepath.Join(a.opts.Dir, "server", "tablespaces"))
+			return errors.Join(err, missing)
+		})
+		// From here on the agent is away. The start waits for a stamp that is under way.
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx), exec.Command("cp", "-a", space, snapshot).Run()))
+		a.settle()
+		_, err := a.Promote(a.ctx, 3, cluster.Quorum{})
+		testkit.Must(t, err)
+		a.exec("insert into t values (2)", "set default_tablespace = space", "create table dropped as select 1 id", "create table cut as select generate_series(1, 1000) id",
+			"create database gone tablespace space", "checkpoint", "drop table dropped", "delete from cut", "vacuum cut")
+		a.in("gone", "create table t as select 1 id")
+		a.exec("checkpoint", "drop database gone", "insert into t values (3)")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), os.Rename(space, space+".gone"), os.Rename(snapshot, space)))
+		if err := a.Start(a.ctx); err == nil || !strings.Contains(err.Error(), "older than the rest") {
+			t.Fatalf("a start on the old disk gives %v", err)
+		}
+	})
+}
+
+func TestASingleUserServerOfAnotherAgentIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	a := newNode(t, testkit.Versions[0], "a")
+	testkit.Must(t, a.Init(a.ctx))
+	stray := exec.CommandContext(a.ctx, "cat")
+	stray.Dir = a.opts.DataDir
+	input, err := stray.StdinPipe()
+	testkit.Must(t, errors.Join(err, stray.Start()))
+	testkit.Must(t, a.Write(a.DataPath("postmaster.pid"), fmt.Appendf(nil, "-%d\n", stray.Process.Pid)))
+	if _, err := a.Inspect(a.ctx); err == nil || !strings.Contains(err.Error(), "did not start") {
+		t.Errorf("the inspection gives %v", err)
+	}
+	testkit.Must(t, errors.Join(input.Close(), stray.Wait()))
 }

@@ -101,7 +101,7 @@ func (s *Server) takeStock(ctx context.Context, history cluster.History) (progre
 		return p, err
 	}
 	switch {
-	case resumed && p.Placed != s.placed(), s.checkStamps() != nil:
+	case resumed && p.Placed != s.placed(), s.checkStamps(ctx) != nil:
 		return progress{ownOverrides: p.ownOverrides}, nil
 	case p.Stage == patching, !resumed && exists(s.dataPath(formatFile)):
 		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {

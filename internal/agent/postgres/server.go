@@ -172,7 +172,7 @@ func (s *Server) Instance() string { return s.process.Instance() }
 func (s *Server) Start(ctx context.Context) error {
 	err := s.process.Stop(ctx) // waits out what Stop has killed
 	if err == nil {
-		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(), s.markSlots()))
+		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(ctx), s.markSlots()))
 	}
 	if err == nil {
 		err = s.dropUnreachedTimelines(ctx)
@@ -236,7 +236,8 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	if err := line.tie(s.process.PID()); err != nil {
 		s.opts.Log.Warn("if this postmaster alone is killed, its backends may briefly show a commit that no standby has", "reason", err)
 	}
-	return errors.Join(s.writeRole(role{}), s.reload())
+	// The server does not flush that file, and one that a power loss had emptied would pass for somebody else's; see ranOutside.
+	return errors.Join(s.writeRole(role{}), s.reload(), syncDir(s.dataPath(lastStartFile)))
 }
 
 // awaitStandby returns once a standby that has just been started answers, or has turned out closed.
@@ -297,6 +298,7 @@ func (s *Server) awaitStart(ctx context.Context, ready func() (bool, error)) err
 func (s *Server) strayServer() error {
 	text, _ := os.ReadFile(s.dataPath("postmaster.pid")) // absent after a clean stop
 	pid, _, _ := strings.Cut(string(text), "\n")
+	pid = strings.TrimPrefix(pid, "-") // a single-user server's
 	if number, err := strconv.Atoi(pid); err != nil || s.process.Started(number) {
 		return nil
 	}

@@ -89,7 +89,7 @@ func (s *Server) stamp() (err error) {
 	if s.Instance() == "" || exists(s.unfinishedPath()) {
 		return nil
 	}
-	old := s.readStamps()
+	old, redo := s.readStamps(), s.readRedo()
 	stamps := maps.Clone(old)
 	maps.DeleteFunc(stamps, func(oid string, _ int64) bool { return !s.hasLink(oid) })
 	for _, dir := range s.tablespaces("*") {
@@ -98,6 +98,11 @@ func (s *Server) stamp() (err error) {
 		failure := errors.Join(s.makeStamp(dir), os.Chtimes(path, time.Time{}, time.Unix(at, 0)), syncDir(path))
 		if err = errors.Join(err, failure); failure == nil {
 			stamps[oid] = at
+		}
+	}
+	if len(stamps) > 0 {
+		if stamps[stampedRedo] = old[stampedRedo]; err == nil && redo != 0 {
+			stamps[stampedRedo] = redo
 		}
 	}
 	if maps.Equal(stamps, old) {
@@ -119,15 +124,19 @@ func (s *Server) makeStamp(dir string) error {
 func (s *Server) hasLink(oid string) bool { return isThere(s.dataPath("pg_tblspc", oid)) }
 
 // checkStamps is for a server that has stopped.
-func (s *Server) checkStamps() error {
+func (s *Server) checkStamps(ctx context.Context) error {
 	s.stamper.busy.Lock()
 	defer s.stamper.busy.Unlock()
 	for oid, want := range s.readStamps() {
 		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || s.isOlder(dirs[0], want)) {
-			return fmt.Errorf("%w: the disk of the tablespace %s is missing, empty or older than the rest", errBadData, s.dataPath("pg_tblspc", oid))
+			return s.errOldTablespace(oid)
 		}
 	}
-	return nil
+	return s.checkUnstamped(ctx)
+}
+
+func (s *Server) errOldTablespace(oid string) error {
+	return fmt.Errorf("%w: the disk of the tablespace %s is missing, empty or older than the rest", errBadData, s.dataPath("pg_tblspc", oid))
 }
 
 // isOlder reports whether a tablespace lacks the stamp of that time. A DROP TABLESPACE that is

@@ -1,0 +1,19 @@
+# A tablespace's disk went back to a time after its last stamp
+
+Status: fixed
+Cases: none
+
+**Found by** the developers: it is what [the stamps](tablespace-disk-forgets.md) left.
+
+**Cause.** A server goes on making checkpoints while its agent is down. A snapshot from then has the newest stamp, and replay begins after what it lacks.
+
+**Fix.** `postgres/unstamped.go`. The agent notes the checkpoint with its stamps. If there has been a later one, a start first reads the log between the two.
+Each page of a table or B-tree that this changes in a tablespace must be at least that new on the disk, unless its file is later cut or dropped. Otherwise the node asks to be rebuilt.
+
+**Turned down.** Distrusting every checkpoint without a stamp would condemn all nodes after a reboot that follows the agents' end.
+
+**Cost.** That read, only after such a checkpoint.
+
+**Left.** It sees no change whose log has been removed since, and none that touched only other kinds of index.
+
+**Test.** `TestATablespaceFromAfterItsLastStampIsJudgedByItsPages`.
