@@ -7,8 +7,8 @@ import (
 
 // A driver may prepare a statement only to learn its types, and drop the error that a lost
 // block gives it. psqlODBC then rolls back by itself, and runs the statement as the first of a
-// new transaction, which would commit the second half of the lost one. No client that had
-// heard would start there, so that statement gets the error again.
+// new block, which would commit the second half of the lost one. A client that has heard
+// seldom starts there, so that statement gets the error again.
 
 // unheard is a statement that was prepared, and not run, in a block that had begun its work.
 type unheard struct {
@@ -46,7 +46,7 @@ func (s *Session) repeatsLoss(q *effects.Query) bool {
 	if u == nil || s.w.journal.Verifying() || u.loss != nil && len(q.Statements) == 1 && q.Statements[0].Kind != effects.Plain {
 		return false
 	}
-	if u.loss == nil || u.shape != q.ShapeID || s.w.lost != nil {
+	if u.loss == nil || u.shape != q.ShapeID || s.w.lost != nil || !s.w.block {
 		s.unheard = nil
 		return false
 	}

@@ -38,12 +38,13 @@ func TestALostBlockLooksOpenAfterADriversLookup(t *testing.T) {
 func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
 	prepares := encode(&pgproto3.Parse{Query: insertRow}, &pgproto3.Describe{ObjectType: 'S'}, &pgproto3.Sync{})
 	for name, test := range map[string]struct {
-		failing    []byte
-		next, want string
+		failing           []byte
+		opens, next, want string
 	}{
-		"the driver goes on":           {prepares, insertRow, codeSerialization},
-		"the application starts again": {prepares, readTenant, ""},
-		"the statement had been run":   {runs(insertRow), insertRow, ""},
+		"the driver goes on":           {prepares, "begin", insertRow, codeSerialization},
+		"the application starts again": {prepares, "begin", readTenant, ""},
+		"it runs the statement alone":  {prepares, "", insertRow, ""},
+		"the statement had been run":   {runs(insertRow), "begin", insertRow, ""},
 	} {
 		for _, sentFirst := range []bool{false, true} {
 			w := newSimulation(t, 1, 2)
@@ -55,7 +56,7 @@ func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
 				w.failOver()
 			}
 			w.want(name, c.answer(), codeSerialization)
-			w.want(name, c.query("rollback")+c.query("begin"), "")
+			w.want(name, c.query("rollback")+c.query(test.opens), "")
 			c.s.Receive(runs(test.next))
 			w.want(name, c.answer(), test.want)
 			w.want(name, c.query("rollback")+c.query(test.next), "")

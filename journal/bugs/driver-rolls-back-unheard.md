@@ -11,9 +11,11 @@ Cases: `half_commit_odbc`, `half_commit_perl_nullable`, `nested_rollback_loses_o
 |---|---|
 | psqlODBC's `RELEASE; SAVEPOINT`, and psycopg's `ROLLBACK TO` | Savepoint commands succeed until the error has been told |
 | DBD::Pg's query on `pg_catalog`, or a call on a large object | It fails, but the block goes on looking open, so the driver does not roll back |
-| The Parse behind `SQLDescribeParam`, whose failure pyodbc ignores | If the next transaction starts with that very statement, it gets the error again |
+| The Parse behind `SQLDescribeParam`, whose failure pyodbc ignores | If the next block starts with that very statement, it gets the error again |
 
 **Cost.** An application that heard the error at a Parse, and starts its retry with the same statement, gets one more 40001.
+
+**Wrong guess.** The first form repeated the error outside a block too. The drill's lib/pq sessions run one read both ways, and their autocommit reads got 40001.
 
 **Considered.** Giving every next transaction the error after any Parse would cost PDO and lib/pq a second 40001 each time, perhaps for another borrower of the connection.
 Describing the statement outside the block would miss the block's own DDL and settings. Never reporting a lost block as failed would change what every driver sees.

@@ -49,7 +49,7 @@ var replays = []interrupted{
 		next:   "Query select current_setting('app.a'), current_setting('app.b'), current_setting('work_mem')", wantRows: []string{"1 3 9MB"}},
 	{name: "errors-and-savepoints", want: replayed,
 		before: []string{"Query begin; savepoint s", "Query select 1/0", "Query rollback to s", "Query do $$ begin raise notice 'once'; end $$"},
-		next:   "Query release s"},
+		next:   "Query select 1; release s", wantRows: []string{"1"}},
 	{name: "statements", want: replayed,
 		before: []string{"Parse s select 1 | Sync", "Query begin", "Call s | Close S s | Parse s select 2 | Sync", "Query prepare q as select 3"},
 		next:   "Call s | Run execute q | Sync", wantRows: []string{"2", "3"}},
