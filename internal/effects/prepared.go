@@ -49,3 +49,22 @@ func MayHaveTimes(text []byte, lexing Lexing) bool {
 	}
 	return false
 }
+
+// PreparedBody returns a PREPARE command with blanks in place of all before the statement that it prepares,
+// so that an error has the same position in both. It returns nil if the text is no such command.
+func PreparedBody(text []byte, lexing Lexing) []byte {
+	s := scanner{text: text, dialect: lexing.dialect()}
+	t := s.code()
+	for s.is(t, ";") {
+		t = s.code()
+	}
+	if !s.is(t, "prepare") {
+		return nil
+	}
+	for t.kind != tokenEnd { // AS is reserved, so neither the name nor a type has it
+		if t = s.code(); s.is(t, "as") {
+			return append(bytes.Repeat([]byte{' '}, s.characters(text[:t.end])), text[t.end:]...)
+		}
+	}
+	return nil
+}

@@ -93,6 +93,7 @@ func (s *Session) parse(msg []byte) {
 		s.statements.Put("", nil) // a Parse that fails drops the old one too
 	}
 	s.prepare(st, client)
+	s.noteColumns(st)
 	s.statements.Put(string(name), st)
 	for queue, i := &s.backend.queue, s.backend.queue.len()-1; queue.at(i).role != client; i-- {
 		queue.at(i).undo = int32(s.statements.Mark()) // what fails after its ParseComplete does not take it back
@@ -232,7 +233,9 @@ func (s *Session) describeStatement(msg, name []byte) {
 		s.answer(wire.NoData)
 	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
 		w.pos += len(msg)
-		s.send(s.r.named(wire.Describe, 'S', alias), client)
+		if e := s.send(s.r.named(wire.Describe, 'S', alias), client); st.Columns != nil {
+			e.reads, e.st, e.name = firstColumns, st, alias
+		}
 		if len(name) == 0 && st.Shape == 0 && hasOwnResult(q) { // the client now counts on its types, wherever it is bound
 			e := s.send(s.r.named(wire.Describe, 'S', ""), support)
 			e.reads, e.st = statementShape, st

@@ -12,6 +12,9 @@ import (
 // reply takes a reply to one of the session's messages, other than an error, a
 // notice or a ReadyForQuery.
 func (s *Session) reply(e *expect, msg []byte) {
+	if e.reads == firstColumns {
+		msg = asFirstDescribed(e.st, msg)
+	}
 	if e.role != client {
 		s.read(e, msg)
 		return

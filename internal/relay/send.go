@@ -95,6 +95,7 @@ const (
 
 	barrierDone
 	statementShape
+	firstColumns
 	replicaPosition // on every message of a probe, whose number is in oid
 	transactionOver // on the message whose ReadyForQuery follows a commit
 )

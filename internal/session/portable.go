@@ -43,6 +43,7 @@ type PortableStatement struct {
 	// Results is nil unless it is known to have rows.
 	Results *[]byte
 	Loose   bool
+	Columns []byte
 }
 
 // Portable copies the state.
@@ -57,7 +58,7 @@ func (s *State) Portable() Portable {
 	}
 	p.Greeted, p.Told = place(s.Greeted), place(s.Told)
 	add := func(name string, st *Statement) {
-		to := PortableStatement{name, st.Text, st.Types, st.SQL, place(st.Parsed), st.Shape, st.Alias, st.Source, flatten(&st.Quiet), st.Made, st.Within, nil, st.Loose}
+		to := PortableStatement{name, st.Text, st.Types, st.SQL, place(st.Parsed), st.Shape, st.Alias, st.Source, flatten(&st.Quiet), st.Made, st.Within, nil, st.Loose, st.Columns}
 		if st.ResultTypes() != nil {
 			to.Results = new([]byte(st.results.Value()))
 		}
@@ -97,7 +98,7 @@ func (r *Restorer) Restore(p *Portable) *State {
 	}
 	s := &State{Startup: unflatten(p.Startup), Settings: unflatten(p.Settings), Greeted: listed[p.Greeted], Told: listed[p.Told]}
 	for _, from := range p.Statements {
-		st := &Statement{Text: from.Text, Source: from.Source, Types: from.Types, SQL: from.SQL, Parsed: listed[from.Parsed], Shape: from.Shape, Loose: from.Loose, Analyzer: r.analyzer}
+		st := &Statement{Text: from.Text, Source: from.Source, Types: from.Types, SQL: from.SQL, Parsed: listed[from.Parsed], Shape: from.Shape, Loose: from.Loose, Columns: from.Columns, Analyzer: r.analyzer}
 		if st.Quiet, st.Made, st.Within = unflatten(from.Quiet), from.Made, from.Within; from.Results != nil {
 			st.results = unique.Make(string(*from.Results))
 		}

@@ -44,6 +44,8 @@ type Statement struct {
 	// Shape identifies the parameter and result types that the client was
 	// promised, or is zero if they are not known.
 	Shape uint64
+	// Columns is the RowDescription or NoData that it first had, if it is an EXECUTE.
+	Columns []byte
 	// Beside says that a backend has first parsed it under no name, having another under its Alias.
 	Beside bool
 	// Since is the count of changes to the catalog when the client prepared it, and Checked that at which Shape was last seen to hold.
