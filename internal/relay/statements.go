@@ -156,12 +156,12 @@ func (s *Session) parseAs(name string, st *session.Statement, role role) {
 		s.set(name, parsedUnder(st, name), true, support)
 	}
 	var e *expect
-	if st.SQL {
+	if text := parsedText(st); st.SQL && text == nil {
 		e = s.run(session.Own(string(st.Text)), role)
 	} else {
-		head := wire.EndBefore(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Parse), name), len(st.Text)+1+len(st.Types))
+		head := wire.EndBefore(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Parse), name), len(text)+1+len(st.Types))
 		m := append(append(head, 0), st.Types...)
-		e = s.sendAround(head, st.Text, m[len(head):], role)
+		e = s.sendAround(head, text, m[len(head):], role)
 		s.r.scratch = small(m)
 	}
 	e.st, e.name = st, name
