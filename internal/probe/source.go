@@ -1,6 +1,7 @@
 package probe
 
-// Source reads, for the setting named by the text $1, whether the backend has the value that RESET would give it,
-// and whether the session's user could not set it. It gives no row for one that the server does not list.
-var Source = Qualified(`select source <> 'session', case when context = 'superuser' then not @has_parameter_privilege(session_user, name, 'set') else false end
- from @pg_show_all_settings() where @lower(name) = $1`)
+// Source reads, for the setting named by the text $1, whether the session can do without a value of its own, and whether its user
+// could not set one. The former also holds if such a value is the default's. It gives no row for a setting that the server does not list.
+var Source = Qualified(`select (source <> 'session') or forbidden and (setting = reset_val), forbidden
+ from (select *, case when context = 'superuser' then not @has_parameter_privilege(session_user, name, 'set') else false end as forbidden
+  from @pg_show_all_settings() where @lower(name) = $1) s`)

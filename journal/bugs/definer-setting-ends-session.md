@@ -9,6 +9,8 @@ Cases: `definer_setting_ends_session`
 
 **Fix.** Where code may have changed a setting that can take a right, the proxy also reads its source. It keeps none that is at its default. If the value was left changed, and the user could not set it, the session keeps its backend.
 
+**A bug of that fix.** The tester of sessions, a model, put the value back with `SET ... = origin` (`definer_restores_by_value`). That pinned the callers, and ended those past the cap. A value that equals the default now counts as none.
+
 **Cost.** Such a call reads `pg_settings` up to twice for each of those settings. A session that leaves one changed is pinned, and gets 08006 as before if no more may be.
 
 **Test.** `TestADefinerMayChangeASuperusersSetting` in `test/protocol`.
