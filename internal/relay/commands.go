@@ -22,7 +22,7 @@ func endsBlock(st *effects.Statement) bool {
 // protocol. more says that a Query goes on after it. If it is handled but not
 // done, the session is waiting or the request has failed.
 func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool) (handled, done bool) {
-	if s.repeatsLoss(q) {
+	if s.repeatsLoss(q, stmts) {
 		return true, false
 	}
 	if len(stmts) != 1 {

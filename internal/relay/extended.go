@@ -157,7 +157,7 @@ func (s *Session) bind(msg []byte) {
 		return
 	}
 	st, q := s.lookup(name)
-	if st == nil || s.repeatsLoss(q) {
+	if st == nil || s.repeatsLoss(q, q.Statements) {
 		return
 	}
 	values := parameters(msg)

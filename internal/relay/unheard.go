@@ -8,7 +8,8 @@ import (
 // A driver may prepare a statement only to learn its types, and drop the error that a lost
 // block gives it. psqlODBC then rolls back by itself, and runs the statement as the first of a
 // new block, which would commit the second half of the lost one. A client that has heard
-// seldom starts there, so that statement gets the error again.
+// seldom starts there, so that statement gets the error again. So does any Query there, since
+// the driver may have written the values into it.
 
 // unheard is a statement that was prepared, and not run, in a block that had begun its work.
 type unheard struct {
@@ -41,12 +42,12 @@ func (s *Session) noteLoss(e *wire.Error) {
 }
 
 // repeatsLoss follows statements that are about to run, and reports whether it has refused them.
-func (s *Session) repeatsLoss(q *effects.Query) bool {
+func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool {
 	u := s.unheard
-	if u == nil || s.w.journal.Verifying() || u.loss != nil && len(q.Statements) == 1 && q.Statements[0].Kind != effects.Plain {
+	if u == nil || s.w.journal.Verifying() || u.loss != nil && len(stmts) == 1 && stmts[0].Kind != effects.Plain {
 		return false
 	}
-	if u.loss == nil || u.shape != q.ShapeID || s.w.lost != nil || !s.w.block {
+	if u.loss == nil || u.shape != q.ShapeID && !s.w.script.active || s.w.lost != nil || !s.w.block {
 		s.unheard = nil
 		return false
 	}

@@ -63,3 +63,13 @@ func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryInPlaceOfThePreparedStatementGetsTheErrorAgain(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	w.failOver()
+	c.s.Receive(encode(&pgproto3.Parse{Query: readTenant}, &pgproto3.Sync{}))
+	w.want("the Parse", c.answer(), codeSerialization)
+	w.want("the driver's ROLLBACK", c.query("rollback"), "")
+	w.want("the Query", c.query("begin;"+insertRow), codeSerialization)
+}
