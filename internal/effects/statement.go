@@ -49,11 +49,23 @@ func (w *walker) statement(tree *pg.Node) {
 		}
 	case *pg.Node_LockStmt:
 		w.Flags |= writes | NeedsBlock | Locks
+		w.locksTables(n.LockStmt)
 	case *pg.Node_ConstraintsSetStmt:
 		w.Flags |= writes | NeedsBlock // it runs the deferred triggers
 	default:
 		if !w.sessionStatement(tree) && !w.maintenance(tree) {
 			w.definition(tree)
+		}
+	}
+}
+
+// locksTables takes the lock of a system catalog for a change of the schema that names nothing.
+// Nobody else can read that catalog meanwhile, so the transaction must not wait for a look at it.
+func (w *walker) locksTables(n *pg.LockStmt) {
+	for _, table := range n.Relations {
+		if r := table.GetRangeVar(); strings.HasPrefix(w.src.resolve(r.GetRelname()), "pg_") {
+			w.Flags |= Schema | ReadsAnySetting
+			w.change("")
 		}
 	}
 }

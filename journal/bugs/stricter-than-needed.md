@@ -7,6 +7,5 @@ Cases: none
 
 | How it shows | Cause |
 |---|---|
-| A fast stop of the primary, beside one running insert, gives idle open writes 40001 | Not traced |
 
 **Not tried.** It has no case yet. [Six more](stricter-than-the-release.md) are fixed.

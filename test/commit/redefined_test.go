@@ -91,3 +91,9 @@ func TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockThatHasLockedACatalogGoesOn(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		pgtest.Connect(t, r.DSN(0)).Exec(t, "insert into ledger values ('a')", "begin", "lock pg_proc", "analyze ledger", "table ledger", "commit")
+	})
+}
