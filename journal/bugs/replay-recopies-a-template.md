@@ -1,7 +1,7 @@
 # Replay copied a database again from its template's later files
 
 Status: fixed
-Cases: `rewind_recopies_template`, `standby_crash_recopies_template`, `rewind_empties_copied_database`
+Cases: `rewind_recopies_template`, `standby_crash_recopies_template`, `rewind_empties_copied_database`, `restart_empties_moved_database`, `power_loss_during_database_copy`
 
 **Found by** the testers of load and of the operator's tools, both models.
 
@@ -13,9 +13,12 @@ Cases: `rewind_recopies_template`, `standby_crash_recopies_template`, `rewind_em
 A start then fails and the node asks to be rebuilt; a rebuild compares every file and replays from a later checkpoint.
 To keep that rare, a standby makes a restartpoint as soon as it sees a database appear or move.
 
-**Turned down.** Having the proxy ask for `WAL_LOG` misses direct connections and `SET TABLESPACE`. The control file's minimum recovery point would narrow the search, but dropping a directory does not advance it.
+**Turned down.** Having the proxy ask for `WAL_LOG` misses direct connections and `SET TABLESPACE`.
+
+**A first try** counted every change in the log, and every copy. A tester showed that a power loss during the standbys' own copy, or after a cancelled move, then kept a sound cluster down.
+Now only a copy that has committed counts, and on a standby only changes before its minimum recovery point. Dropping a directory does not advance that, but the commit before it does.
 
 **Cost.** Each start reads the log since its checkpoint once more, with `pg_waldump`. Each new database costs the standbys a restartpoint, if there is a checkpoint to make one at.
-If most standbys crash between such a copy and their restartpoint, with the template changed already, they wait for the operator. A copy of a node starts over if a template is cloned that way and changed during it.
+If most standbys crash between such a copy and their restartpoint, with the original changed on their disks or moved, they wait for the operator. A copy of a node starts over if a template is cloned that way and changed during it.
 
-**Test.** `TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles`.
+**Tests.** `TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles` and `TestAStandbyStartsIfItsTemplateHasChangedOnlyInTheLog`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,11 +29,17 @@ var (
 // fileCopy names directories as tablespace/database.
 type fileCopy struct {
 	from, database, to string
+	awaits             uint32 // the transaction without whose commit nobody uses the copy
+	passed             bool   // replay may have gone on from it
 	spoilt             bool
 }
 
-// checkCopies fails if the log from there copies a directory, and then changes the original. A copy that has not been made yet does no harm.
-func (l *ownLog) checkCopies(ctx context.Context, from cluster.LSN) error {
+// moves is true of ALTER DATABASE. The original is in use afterwards only if that has failed.
+func (c fileCopy) moves() bool { return strings.HasSuffix(c.to, "/"+c.database) }
+
+// checkCopies fails if the log from there copies a directory, and then changes the original.
+// The files have no change from reaches on, except that replay drops a directory without noting how far it has come.
+func (l *ownLog) checkCopies(ctx context.Context, from, reaches cluster.LSN) error {
 	first := endless
 	if err := l.dump(ctx, from, endless, func(line []byte) bool {
 		if r := parseRecord(line); copyPattern.Match(r.description) {
@@ -42,37 +49,45 @@ func (l *ownLog) checkCopies(ctx context.Context, from cluster.LSN) error {
 	}, "--rmgr=Database"); err != nil || first == endless {
 		return err
 	}
-	var copies []fileCopy
-	changed := func(relation string) {
-		database, _, _ := strings.Cut(relation, "/")
-		for i, c := range copies {
-			copies[i].spoilt = c.spoilt || c.database == database
-		}
-	}
+	l.copies.owed.Store(true)
+	var copies []*fileCopy
 	err := l.dump(ctx, first, endless, func(line []byte) bool {
 		r := parseRecord(line)
-		if m := copyPattern.FindSubmatch(r.description); m != nil && r.kind == "Database" {
-			copies = append(copies, fileCopy{from: string(m[1]), database: string(m[2]), to: string(m[3])})
-		} else if bytes.HasPrefix(r.description, []byte("DROP ")) && r.kind == "Database" {
-			dropped := strings.Fields(string(r.description))
-			copies = slices.DeleteFunc(copies, func(c fileCopy) bool { return slices.Contains(dropped, c.to) })
-			for i, c := range copies {
-				copies[i].spoilt = c.spoilt || slices.Contains(dropped, c.from)
-			}
-		} else if m := storagePattern.FindSubmatch(r.description); m != nil && r.kind == "Storage" {
-			changed(parseRelationFile(string(m[1])).relation)
+		var dropped []string
+		if bytes.HasPrefix(r.description, []byte("DROP ")) && r.kind == "Database" {
+			dropped = strings.Fields(string(r.description))
 		}
-		for _, m := range pagePattern.FindAllSubmatch(line, -1) {
-			changed(string(m[1]))
+		copies = slices.DeleteFunc(copies, func(c *fileCopy) bool { return slices.Contains(dropped, c.to) })
+		changed, decided := r.databases(line), r.decides()
+		for _, c := range copies {
+			if c.awaits == decided {
+				c.awaits = 0
+			}
+			c.passed = c.passed || r.at < reaches
+			c.spoilt = c.spoilt || c.passed && slices.Contains(dropped, c.from) || r.at < reaches && !c.moves() && slices.Contains(changed, c.database)
+		}
+		if m := copyPattern.FindSubmatch(r.description); m != nil && r.kind == "Database" {
+			copies = append(copies, &fileCopy{from: string(m[1]), database: string(m[2]), to: string(m[3]), awaits: r.xid})
 		}
 		return true
 	})
 	for _, c := range copies {
-		if c.spoilt && l.hasDirectory(c.to) {
+		if c.spoilt && c.awaits == 0 && l.hasDirectory(c.to) {
 			return fmt.Errorf("%w: %w (%s to %s)", errBadData, errRecopy, c.from, c.to)
 		}
 	}
 	return err
+}
+
+// databases lists those whose files the record changes.
+func (r record) databases(line []byte) (changed []string) {
+	if m := storagePattern.FindSubmatch(r.description); m != nil && r.kind == "Storage" {
+		changed = append(changed, path.Dir(parseRelationFile(string(m[1])).relation))
+	}
+	for _, m := range pagePattern.FindAllSubmatch(line, -1) {
+		changed = append(changed, path.Dir(string(m[1])))
+	}
+	return changed
 }
 
 func (s *Server) hasDirectory(name string) bool {
@@ -90,7 +105,12 @@ func (s *Server) checkRestart(ctx context.Context) error {
 	if err != nil {
 		return ctx.Err() // the start will say what is wrong
 	}
-	if err := l.checkCopies(ctx, l.written.Redo); errors.Is(err, errRecopy) {
+	// Only a standby notes how far its files have come.
+	control, _ := s.controlData(ctx) // it has just been read
+	if state := control["Database cluster state"]; state != "in archive recovery" && state != "shut down in recovery" {
+		l.reaches = endless
+	}
+	if err := l.checkCopies(ctx, l.written.Redo, l.reaches); errors.Is(err, errRecopy) {
 		return err
 	}
 	return ctx.Err() // likewise
@@ -111,7 +131,7 @@ func (m *mender) replayStart(ctx context.Context) (cluster.LSN, error) {
 
 // checkReplay is checkCopies for a rebuild, which then has to begin again from a later checkpoint.
 func (m *mender) checkReplay(ctx context.Context, from cluster.LSN, p progress) error {
-	err := m.log().checkCopies(ctx, from)
+	err := m.log().checkCopies(ctx, from, endless)
 	if errors.Is(err, errRecopy) {
 		return errors.Join(err, m.writeProgress(progress{ownOverrides: p.ownOverrides}))
 	}
@@ -125,6 +145,7 @@ const databaseList = `(select sum(hashtext(oid || '/' || dattablespace)) from pg
 type copyKeeper struct {
 	databases int64
 	busy      atomic.Bool
+	owed      atomic.Bool // a start has found such a record ahead of it
 }
 
 // tendCopies has a standby put such a record behind it, as its primary has. The checkpoint precedes the commit.
@@ -133,10 +154,11 @@ func (s *Server) tendCopies(databases int64, standby bool) {
 	if k.databases == 0 || !standby {
 		k.databases = databases
 	}
-	if databases == k.databases || !k.busy.CompareAndSwap(false, true) {
+	if !standby || databases == k.databases && !k.owed.Load() || !k.busy.CompareAndSwap(false, true) {
 		return
 	}
 	k.databases = databases
+	k.owed.Store(false)
 	go func() {
 		defer k.busy.Store(false)
 		// It ends with the server at the latest.

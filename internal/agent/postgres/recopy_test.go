@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"holdfast/internal/agent/postgres"
@@ -74,6 +75,26 @@ func TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles(t *testing.T) {
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
 		if got := a.in("march", count); got != "40" {
 			t.Errorf("the restarted standby has %s rows of 40", got)
+		}
+	})
+}
+
+func TestAStandbyStartsIfItsTemplateHasChangedOnlyInTheLog(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version)
+		a.exec("create database live")
+		a.in("live", "create table t with (autovacuum_enabled = off) as select generate_series(1, 100) id")
+		a.awaitReplay(b)
+		b.exec("select pg_wal_replay_pause()")
+		b.await("pg_get_wal_replay_pause_state() = 'paused'")
+		a.exec("create database january template live strategy file_copy")
+		a.in("live", "delete from t where id > 40")
+		// As if the power had gone in the middle of the copy.
+		begun := b.DataPath("base/" + a.text("select oid from pg_database where datname = 'january'"))
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), os.Mkdir(begun, 0o700), b.Own(begun), b.Start(b.ctx)))
+		b.settle()
+		if got := b.in("january", "select count(*) from t"); got != "100" {
+			t.Errorf("it has %s rows of 100", got)
 		}
 	})
 }
