@@ -1,7 +1,7 @@
 # A connection closes with no error in the middle of a large row
 
 Status: open
-Cases: `large_row_cut_silently`, D50
+Cases: `large_row_cut_silently` (passes), `large_row_outside_a_block`, D50
 
 **Found by** the independent checker. The server was lost while a row of over 32 KiB was being passed on, and the transaction could not be replayed. Nothing has committed then.
 

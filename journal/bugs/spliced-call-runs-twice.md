@@ -1,7 +1,7 @@
 # A statement that was spliced into dynamic SQL could run twice
 
 Status: fixed
-Cases: `spliced_call_runs_twice`, D10
+Cases: `spliced_call_runs_twice`, D10; `spliced_message_sent_twice` shows what is left
 
 **Found by** the developers, as an assumption, and since reproduced. A function ran `EXECUTE 'SELECT ' || rest`, and the rest held a `COPY TO PROGRAM`. The block was replayed, and the program ran twice.
 
