@@ -113,12 +113,8 @@ func (c *compiled) suits(s *Session, stmts []effects.Statement) bool {
 
 // isCurrent reports whether the types that other sessions have left in the backend's functions are good for this one.
 // A change that comes in the midst of its transaction may go unnoticed, as on a connection of its own that had called them before.
-// One that defines something starts afresh, since it may give a name another meaning and could not move then.
-func (c *compiled) isCurrent(s *Session, stmts []effects.Statement) bool {
-	if s.compilesAnew && !s.w.started && s.pin == "" && !c.dialect.isFreeFor(s) {
-		return false
-	}
-	if len(c.meanings) == 0 || c.declarer == s {
+func (c *compiled) isCurrent(s *Session) bool {
+	if !c.hasOthersTypes(s) {
 		return true
 	}
 	if analyzer := s.class.db.analyzer; c.checked != analyzer.Version() {
@@ -131,7 +127,21 @@ func (c *compiled) isCurrent(s *Session, stmts []effects.Statement) bool {
 	if s.w.started || s.pin != "" {
 		return !c.misleads
 	}
-	return !c.outdated && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
+	return !c.outdated
+}
+
+func (c *compiled) hasOthersTypes(s *Session) bool { return len(c.meanings) > 0 && c.declarer != s }
+
+// isFreeFor reports whether no other session has left the backend a compiled function.
+func (c *compiled) isFreeFor(s *Session) bool { return c.dialect.isFreeFor(s) && !c.hasOthersTypes(s) }
+
+// mayRetype reports whether the session may go on to give a name another meaning, and can move now but not then.
+// Once it has begun, it is not moved on a mere chance.
+func (c *compiled) mayRetype(s *Session, stmts []effects.Statement) bool {
+	return c.hasOthersTypes(s) && slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		migrates := st.Flags&effects.Schema != 0 && !st.RunsCode || st.Flags&effects.SessionLock != 0
+		return c.misleads && len(st.Retypes) > 0 || migrates && !s.w.started
+	}) && s.movable()
 }
 
 // noteRetyped comes ahead of statements whose changes no catalog shows yet.
@@ -179,8 +189,10 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	}
 	c.noteRetyped(s, stmts)
 	switch {
-	case (foresees || len(declares) > 0) && !c.isCurrent(s, stmts), (foresees && w.block || runsCode) && !c.speaks(s):
-		s.compilesAnew = s.compilesAnew || w.started
+	case (foresees || len(declares) > 0) && !c.isCurrent(s):
+		b.tainted, s.compilesAnew = true, true
+	case c.mayRetype(s, stmts), (foresees && w.block || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
+		s.compilesAnew = true
 	case !foresees && !compiles || c.suits(s, stmts):
 		if c.noteDeclared(s, declares); compiles {
 			if c.path.note(s, s.pathForTypes(stmts)); s.roleChooses(declares) {
@@ -191,10 +203,12 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 			c.dialect.note(s, s.dialect())
 			b.private = b.private || w.unreported && w.delta.Touches(isLexing)
 		}
-		s.compilesAnew = s.compilesAnew && !foresees
+		s.compilesAnew = s.compilesAnew && !foresees && (w.started || !runsCode)
 		return true
+	default:
+		b.tainted = true
 	}
-	switch b.tainted = true; {
+	switch {
 	case !s.movable():
 		s.refuse(errCompiledForAnother)
 	case !w.started:

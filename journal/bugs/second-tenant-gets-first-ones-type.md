@@ -7,9 +7,9 @@ Cases: `second_tenant_gets_first_ones_type`
 
 **Cause.** A statement counted as compiling only once the type's name had several meanings. A backend that had compiled the function before then suited every path. The same mistake gave a new session the old type after `ALTER COLUMN TYPE`, or in spite of a temporary table of that name.
 
-**Fix.** A backend notes what each name in a variable's type meant when it may first have looked it up: the relations and types so named, and their columns. Once that differs, it starts no other session's transaction. A transaction that begins with DDL takes no function that another session has compiled.
+**Fix.** A backend notes what each name in a variable's type meant when it may first have looked it up: the relations and types so named, and their columns. Once that differs, it starts no other session's transaction. A transaction that begins with DDL or a session's advisory lock, as migrations do, seeks a backend on which no other session has compiled such a function.
 
-**Cost.** Such a change costs one login for each backend that had run the function. A transaction that cannot move gets 40001 once, if the name gains its second meaning meanwhile, or if it makes or retypes that table itself after other work. The agent's pass over the catalog covers every column.
+**Cost.** Such a change costs one login for each backend that had run the function, and such a transaction may cost one. A transaction that cannot move gets 40001 once, if the name gains its second meaning meanwhile, or if it makes or retypes that table itself after other work. The agent's pass over the catalog covers every column.
 
 **Not covered.** A transaction that is under way when a column changes, or a pinned session, can keep the old type. So does a direct connection that has called the function before.
 

@@ -97,6 +97,12 @@ var stateScripts = map[string]string{
 		b: Query select price(1.25), txid_current() > 0
 		c: Query begin; alter table prices alter n type numeric(9, 1)
 		c: Query select price(1.25); commit`,
+	"function's type, and a migration under a lock": `
+		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		c: Query select price(1.25), txid_current() > 0
+		b: Query select pg_advisory_lock(4712)
+		b: Query alter table prices alter n type numeric(9, 2)
+		b: Query select price(1.25), pg_advisory_unlock(4712)`,
 	"function's type, and a temporary namesake": `
 		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
 		a: Query select price(1.25), txid_current() > 0
