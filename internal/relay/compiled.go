@@ -188,10 +188,11 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 		compiles, runsCode, declares = compiles || st.Compiles, runsCode || st.RunsCode, append(declares, st.Declares...)
 	}
 	c.noteRetyped(s, stmts)
+	onlySets := !w.block && len(stmts) > 0 && stmts[0].Assigns && stmts[len(stmts)-1].Assigns // it may be about to change its dialect
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
 		b.tainted, s.compilesAnew = true, true
-	case c.mayRetype(s, stmts), (foresees && w.block || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
+	case c.mayRetype(s, stmts), (foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
 		s.compilesAnew = true
 	case !foresees && !compiles || c.suits(s, stmts):
 		if c.noteDeclared(s, declares); compiles {

@@ -121,6 +121,10 @@ var stateScripts = map[string]string{
 		r: Query create function both_ids(id int) returns int language plpgsql as $$ begin return (select count(*) from (values (1), (2)) v (id) where id = $1); end $$
 		a: Query set standard_conforming_strings = off; set escape_string_warning = off
 		a: Query select txid_current() > 0, tab()
+		c: Query select pg_advisory_lock(4713)
+		c: Query select txid_current() > 0, tab()
+		c: Query select pg_advisory_unlock(4713)
+		a: Query select txid_current() > 0, tab()
 		b: Query select txid_current() > 0, tab()
 		r2: connect user=boss
 		r2: Query set plpgsql.variable_conflict = use_variable
