@@ -7,6 +7,7 @@ Cases: `connection_limit_counts_backends`, D43 (the limit)
 
 **Cause.** The server counts backends, and no proxy counts a role's clients across the fleet.
 
-**Not tried.** A login of such a role could take a census first.
+**Left on purpose.** A login of such a role could take a census first. But commit 3599dc4 documents that the limit counts server connections.
+A role with a limit of 20 and a thousand pooled clients works today, as behind PgBouncer, and would then be locked out.
 
 **Test.** An expected failure in `test/known`.
