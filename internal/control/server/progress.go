@@ -88,7 +88,8 @@ func (p *progress) observe(now time.Time, state State, reading control.Positions
 	p.safe = max(p.safe, min(proven, reading.Flushed))
 	s.safe = p.safe
 	s.transit = p.time(now, reading.Flushed)
-	s.quorumLost = p.quorum.stalled(now, p.safe, !enough || p.safe < reading.Flushed)
+	// A commit is judged from the safe position before it, so none may be sent until there is one.
+	s.quorumLost = p.quorum.stalled(now, p.safe, !enough || p.safe < reading.Flushed) || p.safe == 0
 
 	if reading.Flushed != p.fresh {
 		p.fresh, p.freshSince = reading.Flushed, now

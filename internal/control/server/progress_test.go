@@ -43,6 +43,11 @@ func TestProgress(t *testing.T) {
 			{stallLimit, 90, []control.Standby{at("a", 90, 90)}, 90, 1, true, false},
 			{0, 90, []control.Standby{at("a", 90, 90), at("c", 90, 90)}, 90, 2, false, false},
 		},
+		"there is no quorum until some position is safe": {
+			{0, 90, []control.Standby{at("a", 90, 90)}, 0, 1, true, false},
+			{0, 90, []control.Standby{at("a", 90, 90), at("b", 0, 0)}, 0, 2, true, false},
+			{0, 90, []control.Standby{at("a", 90, 90), at("b", 90, 90)}, 90, 2, false, false},
+		},
 		"a stall inside a record gets one barrier": {
 			{0, page, []control.Standby{at("a", page, page-8), at("b", page, page-8)}, page, 2, false, false},
 			{midRecordPatience, page, []control.Standby{at("a", page, page-8), at("b", page, page-8)}, page, 2, false, true},
