@@ -139,6 +139,10 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if _, err := engine.Output(cmd); err != nil {
 		return err
 	}
+	// The overrides that it has now are the cluster's, whatever an earlier primary shared.
+	if err := errors.Join(removeIfExists(s.serverPath(sharedFile)), removeIfExists(s.dataPath(baseFile))); err != nil {
+		return err
+	}
 	return errors.Join(removeIfExists(s.dataPath(lastStartFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
 		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }

@@ -89,6 +89,24 @@ func TestAdoptionKeepsEverythingOrRefuses(t *testing.T) {
 	})
 }
 
+func TestAdoptionKeepsWhatAlterSystemDidOutsideTheCluster(t *testing.T) {
+	t.Parallel()
+	a, b, _, _ := newTrio(t, 18)
+	a.exec("alter system set app.changed = old", "alter system set app.kept = old")
+	listen(b).tell(a, b)
+
+	// Its data is restored elsewhere, and runs there as a plain server.
+	restored := newNode(t, 18, "restored")
+	testkit.Must(t, errors.Join(b.Quit(b.ctx), os.RemoveAll(restored.opts.DataDir), os.Rename(b.opts.DataDir, restored.opts.DataDir)))
+	testkit.Must(t, os.Remove(restored.DataPath("standby.signal")))
+	restored.runPlain("", "alter system set app.changed = new", "alter system set app.added = new")
+	adopting(restored.opts)
+	restored.wantFound(true)
+	testkit.Must(t, restored.Start(restored.ctx))
+	restored.promote(3)
+	restored.want(settingsNamed("app.kept,app.changed,app.added"), "old new new")
+}
+
 func TestAServerThatRanWithoutItsAgentHasNoRank(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a, b := newPair(t, version)
