@@ -56,6 +56,8 @@ func (w watermark) lossOn(node string, history cluster.History, end cluster.LSN)
 		return fmt.Sprintf("acknowledged commits may be lost: the log of %s was safe up to %s, and %s has it only up to %s", w.Primary, w.Safe, node, end)
 	case i == last-1 && node != w.Primary && !names(w.Rule, node):
 		return fmt.Sprintf("acknowledged commits may be lost: %s was promoted, but the commits of %s waited for %s", node, w.Primary, w.Rule)
+	case i < last-1: // a history does not say who was promoted, and a rewind takes from a named node what it had
+		return fmt.Sprintf("acknowledged commits may be lost: servers were promoted more than once since %s served, and the first may not have been in %s", w.Primary, w.Rule)
 	}
 	return ""
 }

@@ -30,7 +30,9 @@ func TestWhichSuccessorsMeetAWatermark(t *testing.T) {
 		"that standby on an old disk":         {"b", after(cluster.Fork{Epoch: 3, Start: 499}), 900, "only up to"},
 		"another standby that was behind":     {"c", after(cluster.Fork{Epoch: 3, Start: 400}), 900, "only up to"},
 		"another standby that may have been":  {"c", after(cluster.Fork{Epoch: 3, Start: 600}), 900, "waited for b"},
-		"the successor's successor":           {"c", after(cluster.Fork{Epoch: 3, Start: 600}, cluster.Fork{Epoch: 4, Start: 700}), 900, ""},
+		"the successor's successor":           {"c", after(cluster.Fork{Epoch: 3, Start: 600}, cluster.Fork{Epoch: 4, Start: 700}), 900, "more than once"},
+		"the synchronous standby, rewound":    {"b", after(cluster.Fork{Epoch: 3, Start: 600}, cluster.Fork{Epoch: 4, Start: 700}), 900, "more than once"},
+		"the same server, rewound":            {"a", after(cluster.Fork{Epoch: 3, Start: 600}, cluster.Fork{Epoch: 4, Start: 700}), 900, "more than once"},
 		"a successor that had lost commits":   {"b", after(cluster.Fork{Epoch: 3, Start: 400}, cluster.Fork{Epoch: 4, Start: 700}), 900, "only up to"},
 		"a rival timeline of the same number": {"b", cluster.History{{Epoch: 1}, {Epoch: 2, Start: 90}}, 900, "not in the history"},
 	} {
