@@ -34,9 +34,12 @@ const (
 
 // appendKey appends the key of the scanner's text. It fails on a broken text.
 func appendKey(key []byte, s *scanner) ([]byte, bool) {
-	mode := byte(s.charset) << 1
+	mode := byte(s.charset) << 2
 	if s.backslash {
 		mode++
+	}
+	if s.verbatim {
+		mode += 2
 	}
 	key = append(key, mode)
 	copied := 0

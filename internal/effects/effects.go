@@ -184,6 +184,7 @@ type Query struct {
 type Lexing struct {
 	BackslashEscapes bool   // standard_conforming_strings is off
 	Encoding         string // client_encoding, as the server reports it
+	Verbatim         bool   // the server takes text as it comes, with no conversion
 }
 
 // Span is the place of one statement in a text, without its semicolon.

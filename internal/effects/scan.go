@@ -40,11 +40,12 @@ const (
 // dialect is Lexing in the form that the scanner uses.
 type dialect struct {
 	backslash bool
+	verbatim  bool
 	charset   charset
 }
 
 func (l Lexing) dialect() dialect {
-	d := dialect{backslash: l.BackslashEscapes}
+	d := dialect{backslash: l.BackslashEscapes, verbatim: l.Verbatim}
 	switch l.Encoding {
 	case "UTF8", "":
 	case "SJIS", "SHIFT_JIS_2004":

@@ -36,8 +36,8 @@ func (w *walker) settingName(written string) (string, bool) {
 	if current, ok := formerNames[name]; ok {
 		return current, true
 	}
-	// Stored code is in the database's encoding, which the client may not share.
-	return name, !strings.Contains(name, hole) && (IsASCII(name) || w.top != nil || w.catalog.UTF8)
+	// A name is kept in the database's encoding, which the client may not share.
+	return name, !strings.Contains(name, hole) && (IsASCII(name) || w.comparable() || w.top != nil && w.src.verbatim)
 }
 
 // get notes that the statement reads a setting.

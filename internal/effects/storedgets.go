@@ -18,20 +18,21 @@ func (c *code) storedReads(yield func(name string, lenient bool) bool) {
 			continue
 		}
 		args := constantArguments(call.Args)
-		if name := args.texts(0)[0]; (name == hole || strings.Contains(name, ".")) && !yield(lowerASCII(name), call.Lenient && args.isTrue(1)) {
+		if name := args.texts(0)[0]; (name == hole || strings.Contains(name, ".")) && !yield(LowerASCII(name), call.Lenient && args.isTrue(1)) {
 			return
 		}
 	}
 	if body := c.SQL + c.PLpgSQL; strings.Contains(strings.ToLower(body), "current_setting") {
 		for _, match := range settingRead.FindAllStringSubmatch(body, -1) {
-			if !yield(lowerASCII(match[2]), match[1] != "" && match[3] != "") {
+			if !yield(LowerASCII(match[2]), match[1] != "" && match[3] != "") {
 				return
 			}
 		}
 	}
 }
 
-func lowerASCII(name string) string { return string(dialect{}.appendLower(nil, []byte(name))) }
+// LowerASCII folds a setting's name as the server does.
+func LowerASCII(name string) string { return string(dialect{}.appendLower(nil, []byte(name))) }
 
 // StoredGets lists, in order, the custom settings that the database's own objects read by a
 // constant name, unless they take one that was never made for an empty one. Do not change the list.

@@ -71,7 +71,7 @@ func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
 		"drop table g; select to_regclass('g_id_seq')",
 	}
 	steps := []string{
-		"Run " + probe.Set(1, false) + " <- f work_mem 0x" + hex.EncodeToString([]byte("8MB")) + " | Run " + probe.Get(1) + " <- work_mem | Sync",
+		"Run " + probe.Set(1, false) + " <- f 0x" + hex.EncodeToString([]byte("work_mem")) + " 0x" + hex.EncodeToString([]byte("8MB")) + " | Run " + probe.Get(1) + " <- work_mem | Sync",
 		"Run " + probe.Set(2, true) + " <- t work_mem NULL app.other NULL | Run " + probe.Get(2) + " <- app.nothing transaction_isolation | Sync",
 		"Run select nextval('s') | Run " + probe.Currval + " <- s | Run " + probe.Lastval + " | Sync",
 		"Parse - (25) " + oneLine(probe.Marker) + " | Describe S - | Bind - - token | Execute - | Sync",

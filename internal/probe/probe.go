@@ -67,33 +67,45 @@ const LiftLimit = `set local statement_timeout = 0`
 
 // Set returns the statement that changes n settings, in order, and gives no row.
 // $1 is a boolean that makes the changes local. Each setting has two more
-// parameters: its name as text, and its value, or NULL to reset it. Values are
+// parameters: its name, and its value, or NULL to reset it. They are
 // text if all are ASCII, which no client encoding changes. Otherwise they are
 // bytea in the database's encoding, and cost the server twice as much.
 func Set(n int, ascii bool) string {
 	calls := make([]string, n)
 	for i := range calls {
-		value := fmt.Sprint("$", 2*i+3)
-		if !ascii {
-			value = "pg_catalog.convert_from(" + value + ", pg_catalog.getdatabaseencoding())"
-		}
-		calls[i] = fmt.Sprintf("pg_catalog.set_config($%d, %s, $1) is null", 2*i+2, value)
+		calls[i] = fmt.Sprintf("pg_catalog.set_config(%s, %s, $1) is null", textParameter(2*i+2, ascii), textParameter(2*i+3, ascii))
 	}
 	return "select where " + strings.Join(calls, " or ")
 }
 
+// textParameter gives the text of a parameter that is ASCII, or else bytea in the database's encoding.
+func textParameter(number int, ascii bool) string {
+	if ascii {
+		return fmt.Sprint("$", number)
+	}
+	return fmt.Sprintf("pg_catalog.convert_from($%d, pg_catalog.getdatabaseencoding())", number)
+}
+
 // Get returns the statement that reads the n settings that its text parameters
 // name, as bytea in the database's encoding.
-func Get(n int) string {
+func Get(n int) string { return get(n, true) }
+
+// GetEncoded is Get for names that are bytea in the database's encoding.
+func GetEncoded(n int) string { return get(n, false) }
+
+func get(n int, ascii bool) string {
 	calls := make([]string, n)
 	for i := range calls {
-		calls[i] = fmt.Sprintf("pg_catalog.convert_to(pg_catalog.current_setting($%d, true), pg_catalog.getdatabaseencoding())", i+1)
+		calls[i] = fmt.Sprintf("pg_catalog.convert_to(pg_catalog.current_setting(%s, true), pg_catalog.getdatabaseencoding())", textParameter(i+1, ascii))
 	}
 	return "select " + strings.Join(calls, ", ")
 }
 
 // Copy gives the setting named by the text $1, until the end of the transaction, the value of that named by $2.
 const Copy = `select pg_catalog.set_config($1, pg_catalog.current_setting($2), true)`
+
+// CopyEncoded is Copy for names that are bytea in the database's encoding.
+var CopyEncoded = `select pg_catalog.set_config(` + textParameter(1, false) + `, pg_catalog.current_setting(` + textParameter(2, false) + `), true)`
 
 // briefly keeps a read that follows a commit from waiting for a migration that has locked the sequence.
 const briefly = ` where pg_catalog.set_config('lock_timeout', '50', true) is not null`

@@ -102,7 +102,7 @@ func (s *Session) unlikeSetting(stmts []effects.Statement, bind []byte) string {
 			// After a change of the schema, what a statement reads is not known.
 			return (st.Flags|s.w.flags&effects.Schema)&(effects.ReadsAnySetting|effects.Opaque|effects.Schema) != 0 && !onlyObserves(name) ||
 				slices.ContainsFunc(st.Gets, func(get effects.Setting) bool {
-					got, known := settingName(get, bind)
+					got, known := s.settingName(get, bind)
 					return got == name && (!get.Lenient || onlyObserves(name)) || !known
 				})
 		}

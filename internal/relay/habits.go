@@ -19,7 +19,7 @@ func (s *Session) withoutOwn(names []string, stmts []effects.Statement, bind []b
 	w := s.w
 	for i := range stmts {
 		for _, set := range stmts[i].Sets {
-			if own, _ := settingName(set, bind); stmts[i].Kind != effects.Prepare {
+			if own, _ := s.settingName(set, bind); stmts[i].Kind != effects.Prepare {
 				names = slices.DeleteFunc(names, func(name string) bool { return name == own })
 			}
 		}

@@ -40,7 +40,7 @@ func (s *Session) lendBeneath(stmts []effects.Statement, bind []byte) {
 			continue
 		}
 		for _, set := range stmts[i].Sets {
-			name, _ := settingName(set, bind)
+			name, _ := s.settingName(set, bind)
 			if set.Reset || withBoundScope(set, bind).Local || !w.delta.Stands(session.Localized, name) ||
 				w.delta.Any(session.ResetAll) || w.delta.Has(session.Lent|session.Assigned, name) {
 				continue
@@ -49,9 +49,9 @@ func (s *Session) lendBeneath(stmts []effects.Statement, bind []byte) {
 			if have, _ := s.backend.settings.Get(name); !has || value == have || value == session.Blank {
 				continue
 			}
-			s.run(sqlCopy, support, []byte(keptPrefix+name), []byte(name))
+			s.copySetting(keptPrefix+name, name)
 			s.set(name, &value, false, support)
-			s.run(sqlCopy, support, []byte(name), []byte(keptPrefix+name))
+			s.copySetting(name, keptPrefix+name)
 			w.delta.Append(session.Lent, name)
 		}
 	}

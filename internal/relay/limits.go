@@ -60,7 +60,7 @@ func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
 	}
 	for i := range stmts {
 		for _, set := range stmts[i].Sets {
-			if name, _ := settingName(set, bind); !set.Local {
+			if name, _ := s.settingName(set, bind); !set.Local {
 				add(name)
 			}
 		}

@@ -119,7 +119,7 @@ func (s *Session) eachReset(stmts []effects.Statement, bind []byte, yield func(n
 				value, _ := boundValue(bind, set.ValueParam)
 				surely = value == nil
 			}
-			if name, known := settingName(set, bind); known && (surely || set.MayBeNull) {
+			if name, known := s.settingName(set, bind); known && (surely || set.MayBeNull) {
 				yield(name, surely || name != "application_name")
 			}
 		}

@@ -15,14 +15,17 @@ import (
 const atOnce = 16
 
 // The statements for each number of settings.
-var sqlSetASCII, sqlSet, sqlGet = func() (setASCII, set, get [atOnce + 1]*session.Statement) {
+var sqlSetASCII, sqlSet, sqlGet, sqlGetEncoded = func() (setASCII, set, get, getEncoded [atOnce + 1]*session.Statement) {
 	for n := 1; n <= atOnce; n++ {
 		setASCII[n] = session.Own(probe.Set(n, true), append([]uint32{oidBool}, slices.Repeat([]uint32{oidText, oidText}, n)...)...)
-		set[n] = session.Own(probe.Set(n, false), append([]uint32{oidBool}, slices.Repeat([]uint32{oidText, oidBytea}, n)...)...)
+		set[n] = session.Own(probe.Set(n, false), append([]uint32{oidBool}, slices.Repeat([]uint32{oidBytea, oidBytea}, n)...)...)
 		get[n] = session.Own(probe.Get(n), slices.Repeat([]uint32{oidText}, n)...)
+		getEncoded[n] = session.Own(probe.GetEncoded(n), slices.Repeat([]uint32{oidBytea}, n)...)
 	}
-	return setASCII, set, get
+	return setASCII, set, get, getEncoded
 }()
+
+var sqlCopyEncoded = session.Own(probe.CopyEncoded, oidBytea, oidBytea)
 
 // setBatch collects changes of settings for a backend. The relay has one, so
 // each must be sent before the next is begun.
@@ -78,6 +81,15 @@ func (s *Session) set(name string, value *string, local bool, role role) {
 	b.send()
 }
 
+// copySetting gives one setting the value of another, until the end of the transaction.
+func (s *Session) copySetting(to, from string) {
+	st := sqlCopy
+	if !effects.IsASCII(to) || !effects.IsASCII(from) {
+		st = sqlCopyEncoded
+	}
+	s.run(st, support, []byte(to), []byte(from))
+}
+
 // nameSeparator joins the names of the settings that one statement reads.
 const nameSeparator = "\x00"
 
@@ -88,8 +100,12 @@ func (s *Session) readValues(names []string, role role) {
 		for i, name := range some {
 			args[i] = []byte(name)
 		}
-		e := s.run(sqlGet[len(some)], role, args...)
-		e.reads, e.name = settingValue, strings.Join(some, nameSeparator)
+		st, joined := sqlGet[len(some)], strings.Join(some, nameSeparator)
+		if !effects.IsASCII(joined) {
+			st = sqlGetEncoded[len(some)]
+		}
+		e := s.run(st, role, args...)
+		e.reads, e.name = settingValue, joined
 	}
 }
 

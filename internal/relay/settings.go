@@ -78,7 +78,7 @@ func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
 var notYetBound = []byte{}
 
 // settingName returns the name of a setting, which may be a bound value.
-func settingName(set effects.Setting, bind []byte) (name string, known bool) {
+func (s *Session) settingName(set effects.Setting, bind []byte) (name string, known bool) {
 	if set.Param == 0 {
 		return set.Name, true
 	}
@@ -86,7 +86,10 @@ func settingName(set effects.Setting, bind []byte) (name string, known bool) {
 		return "", bind != nil
 	}
 	value, _ := boundValue(bind, set.Param)
-	return strings.ToLower(string(value)), true
+	if !effects.IsASCII(value) && !s.reported().Lexing.Verbatim {
+		return "", false // a name is kept in the database's encoding
+	}
+	return effects.LowerASCII(string(value)), true
 }
 
 // boundValue returns a parameter, counted from 1, or nil if the Bind will fail for lack of it.
@@ -132,7 +135,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 		w.unreported = true
 	}
 	for _, set := range st.Sets {
-		name, known := settingName(set, bind)
+		name, known := s.settingName(set, bind)
 		switch {
 		case !known:
 			w.flags, w.blind = w.flags|effects.Opaque, true
@@ -198,7 +201,7 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 		}
 		for _, list := range [...][]effects.Setting{st.Gets, st.Sets} {
 			for _, set := range list {
-				name, known := settingName(set, bind)
+				name, known := s.settingName(set, bind)
 				if !known {
 					return true
 				}

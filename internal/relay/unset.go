@@ -141,7 +141,7 @@ func (s *Session) misread(stmts []effects.Statement, bind []byte) (names []strin
 			continue
 		}
 		for _, get := range stmts[i].Gets {
-			if name, known := settingName(get, bind); known && !get.Lenient {
+			if name, known := s.settingName(get, bind); known && !get.Lenient {
 				add(name, stmts[:i])
 			}
 		}
@@ -231,7 +231,7 @@ func (s *Session) movable() bool {
 func (s *Session) noteUnsetReads(stmts []effects.Statement, bind []byte) {
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
-			if name, _ := settingName(get, bind); !get.Lenient && isCustom(name) && s.lacks(name) {
+			if name, _ := s.settingName(get, bind); !get.Lenient && isCustom(name) && s.lacks(name) {
 				s.r.noteReadUnset(name)
 			}
 		}
@@ -268,7 +268,7 @@ func (b *Backend) knowsAny(names []string) bool { return slices.ContainsFunc(nam
 func (s *Session) assumeMade(stmts []effects.Statement, bind []byte) {
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
-			name, _ := settingName(get, bind)
+			name, _ := s.settingName(get, bind)
 			if _, checked := slices.BinarySearch(s.class.db.analyzer.StoredGets(), name); !checked && !get.Lenient {
 				s.keepNames([]string{name})
 			}

@@ -32,9 +32,11 @@ func NewParameters(reported *Settings) *Parameters {
 	for _, name := range ParseTime {
 		p.ParseHash += HashPair(name, p.Get(name))
 	}
+	client, server := p.Get("client_encoding"), p.Get("server_encoding")
 	p.Lexing = effects.Lexing{
 		BackslashEscapes: p.Get("standard_conforming_strings") == "off",
-		Encoding:         p.Get("client_encoding"),
+		Encoding:         client,
+		Verbatim:         client == server || client == "SQL_ASCII" || server == "SQL_ASCII",
 	}
 	return p
 }
