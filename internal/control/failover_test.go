@@ -190,6 +190,22 @@ func TestSharesOutlastAFailover(t *testing.T) {
 	}
 }
 
+func TestACancelWaitsForAnAgentAndForTheSessionsProxy(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, 15)
+	// Neither has a link yet, as when no agent is up.
+	owner, other := newStandIn(t, clientConfig(t, c), "owner"), newStandIn(t, clientConfig(t, c), "other")
+	key, passed := control.CancelKey{PID: 1, Secret: 2}, make(chan error, 1)
+	go func() { passed <- other.BroadcastCancel(testkit.Context(t), key) }()
+	other.start(t)
+	testkit.Must(t, testkit.Receive(t, passed))
+	next := time.Now() // the client may send another request
+	owner.start(t)
+	if got := testkit.Receive(t, owner.cancels); got.key != key || got.by.After(next) {
+		t.Errorf("the proxy acted on %v, for requests until %s after the cancel had ended", got.key, got.by.Sub(next))
+	}
+}
+
 func TestACancelGoesRoundASilentAgent(t *testing.T) {
 	t.Parallel()
 	c, first := startCluster(t, 15)

@@ -118,6 +118,8 @@ type Cancel struct {
 	CancelKey
 	// ID is the same in the copies that come through different agents. It is empty from an earlier release.
 	ID string `json:",omitempty"`
+	// Age is how long that proxy has tried in vain to pass it on. The client may not have waited so long.
+	Age time.Duration `json:",omitempty"`
 	// By is the earliest time, as in Report.Clock, at which the agent stops waiting for the proxy to act. The client may
 	// then send its next request, which the cancel must spare. It is zero from an agent of an earlier release.
 	By time.Duration `json:",omitempty"`

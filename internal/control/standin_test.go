@@ -39,14 +39,26 @@ type passedCancel struct {
 
 func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn {
 	t.Helper()
+	p := newStandIn(t, cfg, name)
+	p.start(t)
+	return p
+}
+
+func newStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn {
+	t.Helper()
 	cfg.Name, cfg.Logger = name, slog.New(slog.DiscardHandler)
 	c, err := client.New(cfg)
 	testkit.Must(t, err)
+	return &standIn{Client: c, viewed: make(chan struct{}, 1), cancels: make(chan passedCancel, 16)}
+}
+
+func (p *standIn) start(t testing.TB) {
+	t.Helper()
 	ctx, stop := context.WithCancel(t.Context())
-	p := &standIn{Client: c, stop: stop, viewed: make(chan struct{}, 1), cancels: make(chan passedCancel, 16)}
+	p.stop = stop
 	var running sync.WaitGroup
 	running.Go(func() {
-		c.Run(ctx, client.Events{
+		p.Run(ctx, client.Events{
 			View: p.obey,
 			Cancel: func(key control.CancelKey, by time.Time) bool {
 				p.cancels <- passedCancel{key, by}
@@ -56,7 +68,6 @@ func startStandIn(t testing.TB, cfg control.ClientConfig, name string) *standIn 
 	})
 	t.Cleanup(running.Wait)
 	p.await(t, "a view arrives", func(v control.View) bool { return v.Epoch > 0 })
-	return p
 }
 
 func clientConfig(t testing.TB, c *testkit.Cluster) control.ClientConfig {

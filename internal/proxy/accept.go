@@ -95,7 +95,7 @@ func (p *Proxy) cancel(key control.CancelKey) {
 	if onLoop(p, func() bool { return p.relay.Cancel(key) }) {
 		return
 	}
-	ctx, stop := context.WithTimeout(p.life, callTimeout)
+	ctx, stop := context.WithTimeout(p.life, hold) // the request waits no longer for an agent
 	defer stop()
 	if err := p.agents.BroadcastCancel(ctx, key); err != nil {
 		p.log.Warn("cannot pass on a cancel request", "error", err)

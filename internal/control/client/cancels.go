@@ -11,13 +11,22 @@ import (
 	"holdfast/internal/wait"
 )
 
-// BroadcastCancel hands the key to every proxy. It goes through every agent, since
-// any may have fallen silent or lost its link to the session's proxy, which acts only once.
+// BroadcastCancel hands the key to every proxy. It keeps trying while no agent takes it.
 func (c *Client) BroadcastCancel(ctx context.Context, key control.CancelKey) error {
+	came := time.Now()
+	for cancel := (control.Cancel{CancelKey: key, ID: rand.Text()}); ; cancel.Age = time.Since(came) {
+		if err := c.offerCancel(ctx, cancel); err == nil || wait.Sleep(ctx, firstRedial) != nil {
+			return err
+		}
+	}
+}
+
+// offerCancel goes through every agent, since any may have fallen silent
+// or lost its link to the session's proxy, which acts only once.
+func (c *Client) offerCancel(ctx context.Context, cancel control.Cancel) error {
 	const stragglers = time.Second // how long the others get once one has answered
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithTimeout(ctx, control.SilenceLimit)
 	defer stop()
-	cancel := control.Cancel{CancelKey: key, ID: rand.Text()}
 	c.mu.Lock()
 	asked, answers := 0, make(chan error, len(c.links))
 	for _, l := range c.links {

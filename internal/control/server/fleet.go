@@ -26,8 +26,6 @@ const (
 	sweepTimeout = 10 * time.Second
 	// maxQueuedCancels bounds what a frozen proxy can make an agent keep.
 	maxQueuedCancels = 4096
-	// cancelPatience bounds how long a frozen proxy can delay the end of a cancel request.
-	cancelPatience = 500 * time.Millisecond
 )
 
 // fleet is the proxies that are linked to this agent. On the primary it also keeps the budget.
@@ -48,6 +46,7 @@ type fleet struct {
 	keptSince time.Time
 	// cancelsMoved wakes those who wait for proxies to act on a cancel.
 	cancelsMoved *sync.Cond
+	keptCancels  []keptCancel
 	traffic      control.Traffic  // that the proxies have reported since it was last taken
 	habit        commitmode.Habit // the keeper's own, or else the last that a proxy has passed on
 }
@@ -61,7 +60,7 @@ type member struct {
 	wake           chan struct{}
 	deadline       time.Time // by which it must be heard again
 	last           control.Report
-	heard          time.Time // when that came
+	heard          time.Time // when that came, if on this link
 	backends       []control.Backend
 
 	joined    bool // with the keeper
@@ -260,7 +259,7 @@ func (f *fleet) attach(id, name string, conn net.Conn) (*member, <-chan struct{}
 	if m.conn != nil {
 		control.HangUp(m.conn)
 	}
-	m.name, m.addr, m.conn, m.wake = name, conn.RemoteAddr().String(), conn, make(chan struct{}, 1)
+	m.name, m.addr, m.conn, m.wake, m.heard = name, conn.RemoteAddr().String(), conn, make(chan struct{}, 1), time.Time{}
 	wait.Nudge(m.wake)
 	return m, m.wake
 }
@@ -308,7 +307,11 @@ func (f *fleet) hear(m *member, conn net.Conn, r control.Report) {
 		f.cancelsMoved.Broadcast()
 	}
 	m.last, m.deadline, f.sawShare = r, time.Now().Add(control.SilenceLimit), f.sawShare || r.Claim > 0
-	if m.heard = time.Now(); f.keeper == nil && r.Claim > 0 { // one that has never had a share has heard from no keeper
+	first := m.heard.IsZero()
+	if m.heard = time.Now(); first {
+		f.passKeptCancels(m)
+	}
+	if f.keeper == nil && r.Claim > 0 { // one that has never had a share has heard from no keeper
 		f.habit = r.Habit
 	}
 	if r.Backends != nil {
@@ -366,37 +369,6 @@ func (f *fleet) tell(change func(*member)) {
 }
 
 func (f *fleet) announceCatalog() { f.tell(func(m *member) { m.catalog = true }) }
-
-// broadcast returns once every proxy has acted on the key. Drivers send their next
-// statement when the cancel request ends, and a late cancel would hit that one. So a proxy
-// that is too slow is told when, by its own clock, the wait for it ended.
-func (f *fleet) broadcast(ctx context.Context, cancel control.Cancel) (struct{}, error) {
-	owed := map[*member]uint64{}
-	f.tell(func(m *member) {
-		if len(m.cancels) < maxQueuedCancels {
-			if cancel.By = 0; !m.heard.IsZero() {
-				cancel.By = m.last.Clock + time.Since(m.heard) + cancelPatience
-			}
-			m.cancels, m.cancelled = append(m.cancels, cancel), m.cancelled+1
-			owed[m] = m.cancelled
-		}
-	})
-	ctx, stop := context.WithTimeout(ctx, cancelPatience)
-	defer stop()
-	defer context.AfterFunc(ctx, func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.cancelsMoved.Broadcast()
-	})()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for m, n := range owed {
-		for m.last.Cancelled < n && ctx.Err() == nil {
-			f.cancelsMoved.Wait()
-		}
-	}
-	return struct{}{}, nil
-}
 
 func (f *fleet) takeTraffic() (t control.Traffic) {
 	f.mu.Lock()

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"holdfast/internal/control"
+)
+
+const (
+	// cancelPatience bounds how long a frozen proxy can delay the end of a cancel request.
+	cancelPatience = 500 * time.Millisecond
+	// maxKeptCancels is how many of the latest a proxy gets when it links, as it does to an agent that has just started.
+	maxKeptCancels = 256
+)
+
+// keptCancel is for a request that began before it came to its first proxy.
+type keptCancel struct {
+	control.Cancel
+	came time.Time
+}
+
+// broadcast returns once every proxy has acted on the key. Drivers send their next
+// statement when the cancel request ends, and a late cancel would hit that one. So a proxy
+// that is too slow is told when, by its own clock, the wait for it ended.
+func (f *fleet) broadcast(ctx context.Context, cancel control.Cancel) (struct{}, error) {
+	by := time.Now().Add(-cancel.Age)
+	if cancel.ID != "" { // or else a proxy could act on it twice
+		f.mu.Lock()
+		f.keptCancels = append(f.keptCancels[max(0, len(f.keptCancels)+1-maxKeptCancels):], keptCancel{cancel, by})
+		f.mu.Unlock()
+	}
+	if cancel.Age == 0 {
+		by = by.Add(cancelPatience)
+	}
+	owed := map[*member]uint64{}
+	f.tell(func(m *member) {
+		if m.queueCancel(cancel, by) {
+			owed[m] = m.cancelled
+		}
+	})
+	ctx, stop := context.WithTimeout(ctx, cancelPatience)
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.cancelsMoved.Broadcast()
+	})()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for m, n := range owed {
+		for m.last.Cancelled < n && ctx.Err() == nil {
+			f.cancelsMoved.Wait()
+		}
+	}
+	return struct{}{}, nil
+}
+
+// passKeptCancels follows a link's first report. The caller holds f.mu.
+func (f *fleet) passKeptCancels(m *member) {
+	for _, kept := range f.keptCancels {
+		m.queueCancel(kept.Cancel, kept.came)
+	}
+}
+
+// queueCancel reports whether the proxy will get it. That takes a reading of its clock, and one that ran by then.
+func (m *member) queueCancel(cancel control.Cancel, by time.Time) bool {
+	if cancel.By = m.last.Clock + by.Sub(m.heard); m.heard.IsZero() || cancel.By <= 0 || len(m.cancels) >= maxQueuedCancels {
+		return false
+	}
+	m.cancels, m.cancelled = append(m.cancels, cancel), m.cancelled+1
+	return true
+}
