@@ -38,7 +38,7 @@ func onEachEngine(t *testing.T, test func(*testing.T, *modeRig)) {
 	for _, engine := range []string{"postgres", "builtin"} {
 		t.Run(engine, func(t *testing.T) {
 			t.Parallel()
-			c := testkit.StartCluster(t, local.Options{Engine: engine, Proxies: testkit.None})
+			c := testkit.StartCluster(t, local.Options{Engine: engine, Proxies: testkit.None, Configure: testkit.Patient})
 			c.Healthy(t)
 			r := newModeRig(t, clientConfig(t, c))
 			r.Cluster = c

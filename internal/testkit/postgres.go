@@ -142,10 +142,13 @@ func (p *Postgres) start(t T, settings []string) {
 	})
 }
 
+// Patient configures a cluster not to replace its primary over a pause that a busy machine makes longer, such as an agent's restart.
+func Patient(_ string, f *config.File) { f.Agent.FailureTimeout.Duration = 5 * time.Second }
+
 // AwaitSenders configures a cluster to wait for stopped senders of WAL for longer than a proxy holds
 // a statement. Otherwise a test that is slow to resume them meets a failover, or a new sender.
-func AwaitSenders(_ string, f *config.File) {
-	f.Agent.FailureTimeout.Duration = 5 * time.Second // the log may stand still for three times this
+func AwaitSenders(member string, f *config.File) {
+	Patient(member, f) // the log may stand still for three times as long
 	if f.Agent.Settings == nil {
 		f.Agent.Settings = map[string]any{}
 	}

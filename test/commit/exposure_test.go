@@ -144,7 +144,8 @@ func TestNoCommitIsShownWhoseWaitWasCutShort(t *testing.T) {
 			"limits":         {"begin; insert into ledger values ('TAG'); set local lock_timeout = 1; set local statement_timeout = 100", "Query commit"},
 		}
 		if version >= 17 {
-			waiting["lifetime"] = []string{"begin; insert into ledger values ('TAG'); set local transaction_timeout = 200", "Query commit"}
+			// Its time runs from the SET, which must not wait for the senders to be stopped.
+			waiting["lifetime"] = []string{"begin; insert into ledger values ('TAG')", "Query set local transaction_timeout = 200; commit"}
 		}
 		for tag, steps := range waiting {
 			t.Run(tag, func(t *testing.T) {

@@ -156,6 +156,7 @@ func (r *fleetRig) shownValues(t *testing.T, name string, paused bool) {
 		}
 	}
 	delayLog(time.Minute)
+	testkit.Must(t, draws.ShowReserved())
 	draws.Start(t)
 	resume := func() {}
 	if paused {

@@ -1,7 +1,7 @@
 package patroni
 
 import (
-	"strconv"
+	"errors"
 	"syscall"
 	"testing"
 
@@ -37,11 +37,21 @@ func TestShownValuesAreNotIssuedAgain(t *testing.T) {
 	primary, epoch := r.primary(), r.healthy().Epoch
 	draws := pgtest.OpenDraws(t, r.dsns[0], "ids", false)
 	draws.Reserve(t, primary.URL.String(), "ids")
-	for _, sender := range pgtest.Exec(t, primary.URL.String(), "select pid from pg_stat_replication") {
-		pid, err := strconv.Atoi(sender)
-		testkit.Must(t, err)
-		testkit.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
-	}
+	// Under Patroni every reply waits for what has been flushed, so the draw must come before the next flush.
+	direct := pgtest.Connect(t, primary.URL.String())
+	testkit.Eventually(t, "a reserved value is shown while the standbys get nothing", func() error {
+		resume, shown := testkit.StopSenders(t, primary.URL.String(), "true"), make(chan error, 1)
+		go func() { shown <- draws.ShowReserved() }()
+		for len(shown) == 0 {
+			if direct.Exec(t, "select pid from pg_stat_replication where flush_lsn < pg_current_wal_flush_lsn()") != nil {
+				resume()
+				testkit.Must(t, <-shown)
+				return errors.New("the log was flushed first")
+			}
+		}
+		testkit.Must(t, <-shown)
+		return nil
+	})
 	draws.Start(t)
 	proxy := r.processes["proxy1"]
 	proxy.Signal(syscall.SIGSTOP)

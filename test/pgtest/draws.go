@@ -2,12 +2,10 @@ package pgtest
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 type Draws struct {
 	all     []*drawer
 	running sync.WaitGroup
-	answers atomic.Int64
 }
 
 const firstValue = "777001"
@@ -103,8 +100,15 @@ func (d *Draws) Reserve(t *testing.T, primary, name string) {
 	}
 }
 
-// Start has each transaction draw for as long as it is answered, and gives them a moment.
-// The standbys must be stalled, which a reserved value does not wait for.
+// ShowReserved draws a reserved value, if there are any. That does not wait for stalled standbys.
+func (d *Draws) ShowReserved() error {
+	if i := slices.IndexFunc(d.all, func(q *drawer) bool { return q.busy }); i >= 0 {
+		return d.all[i].next()
+	}
+	return nil
+}
+
+// Start has each transaction draw for as long as it is answered, and gives them a moment. The standbys must be stalled.
 func (d *Draws) Start(t *testing.T) {
 	for _, q := range d.all {
 		d.running.Go(func() {
@@ -116,16 +120,10 @@ func (d *Draws) Start(t *testing.T) {
 				return
 			}
 			for q.next() == nil {
-				d.answers.Add(1)
+				continue
 			}
 		})
 	}
-	testkit.Eventually(t, "a reserved value is shown", func() error {
-		if d.answers.Load() == 0 && slices.ContainsFunc(d.all, func(q *drawer) bool { return q.busy }) {
-			return errors.New("none is")
-		}
-		return nil
-	})
 	time.Sleep(200 * time.Millisecond)
 }
 
