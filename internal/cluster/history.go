@@ -114,7 +114,8 @@ type Upstream struct {
 	// SuccessorAddr is for a rebuild, which spares that standby's server if another will do.
 	SuccessorAddr string `json:"-"`
 	// Keep is for a rebuild too: the old database must outlast it, unless the new one becomes whole.
-	Keep bool `json:"-"`
+	// With IfRoom that only spares the cluster a wait, since a majority without this node has every commit.
+	Keep, IfRoom bool `json:"-"`
 }
 
 // Settled describes a standby that is detached and has replayed all it holds.

@@ -29,6 +29,7 @@ type host struct {
 	broken   bool // its server does not start, and blames the data
 	disowned bool // it has a log, but no database to start
 	refused  bool // its requests for log are, until it is rebuilt
+	cramped  bool // its disk has no room for a second database
 	closed   bool // its standby takes no connections
 
 	server     *server
@@ -354,9 +355,12 @@ func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 	if !source.answers() || source.server.epoch != upstream.Epoch || h.w.cut[[2]*host{h, source}] {
 		return errStopped
 	}
+	if h.cramped && upstream.Keep && !upstream.IfRoom {
+		return errStopped
+	}
 	if *begun++; *begun == 1 {
 		h.w.checkDiscard(h, upstream)
-		if h.server, h.broken, h.disowned, h.refused = nil, false, false, false; !upstream.Keep {
+		if h.server, h.broken, h.disowned, h.refused = nil, false, false, false; !upstream.Keep || upstream.IfRoom && h.cramped {
 			h.disk.log = nil
 		}
 	}

@@ -48,6 +48,13 @@ func (n *Node) giveUp(beat *Heartbeat, ends LSN, why string) bool {
 	return true
 }
 
+// primariesSuffice reports whether the winner and the last primary, which both have every commit, are a majority without this node.
+func (n *Node) primariesSuffice(winner string) bool {
+	r := n.record
+	holds := func(name string) bool { return name == r.Primary && name != n.name() }
+	return r.Claimed == n.promised && r.Next == nil && commitQuorum(r.Voters, winner).met(holds)
+}
+
 // reaches is Report.Reaches.
 func (n *Node) reaches() LSN {
 	switch s, beat := &n.server, n.upstream(); {

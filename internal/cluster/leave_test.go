@@ -31,7 +31,7 @@ func (h *host) has(c commit) bool { return c.index < len(h.disk.log) && h.disk.l
 
 // checkDiscard wants every commit to stay on a majority, but for disks that a fault has taken. It is for a cluster whose members stay.
 func (w *world) checkDiscard(h *host, upstream cluster.Upstream) {
-	if !w.guarded || upstream.Keep {
+	if !w.guarded || upstream.Keep && !upstream.IfRoom {
 		return
 	}
 	for _, c := range slices.Backward(w.acknowledged) {
@@ -268,4 +268,17 @@ func TestAStandbyThatOnlySeemsToStreamAnEarlierEpochIsRebuilt(t *testing.T) {
 	if !w.runUntil(90*time.Second, w.healthy) {
 		t.Error("it does not rejoin")
 	}
+}
+
+func TestAStandbyFarBehindNeedsNoRoomBesideTwoPrimaries(t *testing.T) {
+	w, primary, standbys := guarded(t, 3)
+	away := standbys[0]
+	away.cramped, away.frozen, standbys[1].keeps = true, true, 100
+	w.run(5 * time.Second)
+	primary.powerOff()
+	away.thaw()
+	if !w.opensWithin(10 * time.Second) {
+		t.Error("the cluster stays down")
+	}
+	w.wantRebuilds(t, 1)
 }

@@ -500,7 +500,7 @@ func (n *Node) rebuild(beat *Heartbeat, why string, keep bool) {
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
 	s.plea, s.offCourse, s.stuck = Plea{}, 0, 0
 	upstream := beat.Upstream
-	upstream.Keep = keep
+	upstream.Keep, upstream.IfRoom = keep, keep && n.primariesSuffice(upstream.Name)
 	if successor, named := n.record.Member(beat.Successor); named {
 		upstream.SuccessorAddr = successor.SQLAddr
 	}

@@ -1,7 +1,7 @@
 # A standby was rebuilt in place while it had the only other copy of a commit
 
 Status: fixed
-Cases: D32
+Cases: D32, `half_full_disk_stops_failover`
 
 **Found by** the developers, in the simulation and by reading.
 
@@ -16,8 +16,10 @@ Whoever finds that note beside an unfinished rebuild renames the old files back.
 Letting the standby win instead only makes the winner the diverged one.
 
 **Cost.** The cluster stays down for one local copy of the database more, which is quick where the file system shares blocks. Without the room for it, it waits for a dead node or the operator.
+A tester showed that this stopped the commonest case, a third node that is far behind. There the winner and the last primary are a majority with every commit, so the copy is left out if there is no room.
+If the winner's disk is lost just then, the cluster waits for the operator, and the last primary has the commits.
 An interrupted rebuild of this kind starts over. No other rebuild pays anything.
 
 **Left.** The built-in database has no identity for the moment of its swap. A crash just then, with the primary's disk lost too, stops the cluster.
 
-**Tests.** `TestTheWinnersDiskMayBeLostWhileAStandbyThatItNeedsIsRebuilt`, and the random schedules, which no longer excuse a stall. `TestAKeptDatabaseOutlastsARebuildThatIsCutShort` cuts a real one.
+**Tests.** `TestTheWinnersDiskMayBeLostWhileAStandbyThatItNeedsIsRebuilt`, and the random schedules, which no longer excuse a stall. `TestAStandbyFarBehindNeedsNoRoomBesideTwoPrimaries` has the exception. `TestAKeptDatabaseOutlastsARebuildThatIsCutShort` cuts a real one.

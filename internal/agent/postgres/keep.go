@@ -28,6 +28,8 @@ const (
 	keptSlack = 64 << 20
 )
 
+var errNoRoom = errors.New("there is no room")
+
 // keptPart is a directory that may be on a disk of its own.
 type keptPart struct {
 	Dir, Copy string
@@ -108,7 +110,7 @@ func checkRoom(parts []keptPart) error {
 			return err
 		}
 		if need := needs[disk.Fsid] + keptSlack; disk.Bavail*uint64(disk.Bsize) < need {
-			return fmt.Errorf("the disk of %s needs %s free", part.Dir, humanize.IBytes(need))
+			return fmt.Errorf("%w: the disk of %s needs %s free", errNoRoom, part.Dir, humanize.IBytes(need))
 		}
 	}
 	return nil

@@ -43,7 +43,9 @@ func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err er
 		return err
 	}
 	if upstream.Keep && !resumed {
-		if err := s.keepData(ctx); err != nil {
+		if err := s.keepData(ctx); upstream.IfRoom && errors.Is(err, errNoRoom) {
+			s.opts.Log.Warn("there is no room to keep the old database, whose commits a majority has without it")
+		} else if err != nil {
 			return err
 		}
 	}
