@@ -69,6 +69,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		if isHeir {
 			heir.Inherit(op.Overrides)
 		}
+		a.control.HoldWorkers()
 		r.History, r.Err = a.engine.Promote(ctx, op.Epoch, op.Quorum)
 	case cluster.OpSetQuorum:
 		r.Err = a.engine.SetQuorum(ctx, op.Quorum)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
@@ -157,5 +159,36 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 		resume()
 		direct(t, publisher.DSN, "insert into t values (3)")
 		awaitAnswer(t, primary.DSN, "select count(*) from t", "3")
+	})
+}
+
+func TestNoReplayCommitsAfterASubscriptionHasHadItsRow(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		const table = "create table counter (id int primary key, n int)"
+		publisher := testkit.StartPostgres(t, version, "wal_level=logical")
+		direct(t, publisher.DSN, table, "insert into counter values (1, 0)", "create publication feed for table counter")
+		r := slotRig(t, version, local.Options{Configure: patient})
+		r.Healthy(t)
+		r.exec(table)
+		r.exec("create subscription feed connection '" + publisher.DSN + "' publication feed")
+		awaitAnswer(t, r.PrimaryNode(t).DSN, "select srsubstate::text from pg_subscription_rel", "r")
+		client := testkit.Connect(t, r.DSN(0))
+		for _, sql := range []string{"begin", "update counter set n = n + 1 where id = 1"} {
+			_, err := client.Exec(r.ctx(), sql)
+			testkit.Must(t, err)
+		}
+		direct(t, publisher.DSN, "update counter set n = 100")
+		awaitAnswer(t, r.PrimaryNode(t).DSN, "select count(*) from pg_locks where not granted and locktype = 'transactionid'", "1")
+
+		epoch, thaw := r.epoch(), testkit.Freeze(t, r.Info().Proxies[0].PID)
+		r.KillPrimary(t)
+		r.awaitEpochAfter(epoch)
+		awaitAnswer(t, r.PrimaryNode(t).DSN, "select n from counter", "100")
+		thaw()
+		_, err := client.Exec(r.ctx(), "commit")
+		if e, ok := errors.AsType[*pgconn.PgError](err); !ok || e.Code != "40001" {
+			t.Errorf("the commit got %v", err)
+		}
 	})
 }

@@ -70,6 +70,7 @@ type services interface {
 	server.Auditor
 	server.Tallier
 	server.Reserver
+	server.Subscriber
 }
 
 // Positions counts the named standbys. In an open epoch, none counts until a majority of

@@ -42,6 +42,12 @@ func (g *gate) stands() bool {
 	return !g.lifted
 }
 
+func (g *gate) lift() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lifted = true
+}
+
 // decide completes an answer to a request that arrived while the gate stood. Proxies
 // has those that are not given up for lost, and says of each whether it is linked. If this answer
 // lifts the gate, it returns how long work has waited.
@@ -94,8 +100,21 @@ func (t *term) gated(proxy string, answer func(control.FrontierRequest) control.
 	return func(asked control.FrontierRequest) (control.Frontier, bool) {
 		early := t.gate.stands()
 		reply := answer(asked)
-		if early && reply.Lease > 0 {
+		if !early || reply.Lease == 0 {
+			return reply, true
+		}
+		switch overtaken, err := t.overtaken(); {
+		case err != nil:
+			t.log.Warn("cannot tell whether a subscription has come before the replays", "error", err)
+			time.Sleep(voidPause)
+			reply = control.Frontier{Epoch: reply.Epoch, Catalog: reply.Catalog}
+		case overtaken:
+			t.log.Info("a subscription has come before the replays, and those that are left fail", "epoch", t.epoch)
+			t.gate.lift()
+			t.releaseWorkers()
+		default:
 			if waited, lifts := t.gate.decide(&reply, proxy, asked, t.fleet.linked(), time.Now()); lifts {
+				t.releaseWorkers()
 				t.log.Info("the replays are over", "epoch", t.epoch, "other_work_waited", waited.Round(100*time.Microsecond))
 			}
 		}

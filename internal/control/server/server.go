@@ -48,8 +48,9 @@ type Server struct {
 	exposures *exposures
 	term      atomic.Pointer[term] // nil unless this node is the primary
 	prologue  prologue
-	warden    Warden // from Guard
-	seal      *seal  // belongs to Run
+	workers   atomic.Pointer[context.CancelFunc] // ends the hold on them
+	warden    Warden                             // from Guard
+	seal      *seal                              // belongs to Run
 }
 
 // term is the time for which this node is the primary of one epoch.
@@ -59,9 +60,12 @@ type term struct {
 	ctx   context.Context // ends with the term
 	end   context.CancelFunc
 
-	gate       *gate
-	sealed     <-chan struct{} // see seal.first
-	opener     *atomic.Uint64  // see seal.barrier
+	gate   *gate
+	sealed <-chan struct{} // see seal.first
+	opener *atomic.Uint64  // see seal.barrier
+
+	unsubscribed atomic.Bool // no subscription ran as it began
+
 	reserved   *reservations
 	frontier   *frontier
 	evidence   *evidence
