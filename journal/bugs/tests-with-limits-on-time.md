@@ -1,0 +1,18 @@
+# Some tests have limits that a starved machine can miss
+
+Status: open
+Cases: the tests below
+
+**Found by** runs of the tests beside other work. None saw a wrong answer, and no limit was changed.
+
+| Test | Limit | Seen |
+|---|---|---|
+| `TestPgxSuiteAgreesWithADirectRun` | pgx's `TestDeadlineContextWatcherHandler` gives a read of 250 ms no more than 600 ms | Failed once, at a load average of 250 on 32 cores |
+| `TestRollingUpgradeFailsNoTransaction` | An agent must restart within the default `failure_timeout` of 1 s | Passed 20 of 20 at over 100. In another test a restart took 1.1 s, at about 300 |
+
+**Tried.** We timed that read through a proxy, beside writes, at a load average of about 200. Among quick reads, the slowest of 435 took 367 ms.
+Among only slow ones, at least 15 of 402 took 540 to 790 ms. The likely cause is in `stopWastedReads`: it looks whether a read was too early only after
+four times the typical read, so such a read can run to its end and then again. Whether the failing run met this is not known.
+
+**Not seen again.** A stall in the drill's `kill-voter` (119 failovers), a failure of `TestRehearsalNamesWhatIsWrongAndThePrimaryKeepsItsLogin` (30 runs on one core),
+and a 40001 at seeds 86 and 666 of `TestPromisesHoldForEveryKindOfTraffic` (seeds 0 to 1999). Their causes were not found.
