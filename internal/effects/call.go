@@ -182,7 +182,9 @@ func (w *walker) callWith(name string, args arguments) {
 			w.get(setting)
 		}
 	case advancesSequence:
-		w.Flags |= sequenceFlags(name)
+		if w.Flags |= sequenceFlags(name); args.param(0) > 0 {
+			w.top.Draws = append(w.top.Draws, args.param(0))
+		}
 		for _, sequence := range args.texts(0) {
 			w.advance(sequence)
 		}

@@ -3,6 +3,7 @@ package effects
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -111,8 +112,28 @@ func (w *walker) standInView(r *pg.RangeVar) bool {
 	if has = has && (r.Schemaname == "" || r.Schemaname == "pg_catalog") && r.Catalogname == ""; has {
 		w.Flags |= PrimaryOnly | TransactionTime
 		w.need(w.viewNeeds(r))
+		for _, namesake := range w.find(r.Relname).relations {
+			if namesake.Schema != "pg_catalog" && r.Schemaname == "" {
+				w.use(namesake.Actions[actRead])
+			}
+		}
 	}
 	return has
+}
+
+// Shadowed returns the needs of the views whose names lead to a user's relation under this search path.
+func (a *Analyzer) Shadowed(path string) (needs Needs) {
+	if !strings.Contains(strings.ToLower(path), "pg_catalog") {
+		return 0 // it comes first
+	}
+	schemas := strings.Split(a.KnownSchemas(path), ",")
+	ahead := schemas[:max(0, slices.Index(schemas, "pg_catalog"))]
+	for name, view := range standInViews {
+		if slices.ContainsFunc(a.catalog.named(name).relations, func(r *relation) bool { return slices.Contains(ahead, r.Schema) }) {
+			needs |= view.needs
+		}
+	}
+	return needs
 }
 
 // ownCall is function for a call that is written out.

@@ -2,6 +2,7 @@ package effects
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -48,6 +49,23 @@ func (w *walker) noteTrap(body *cutter, calls int) {
 	if len(w.Currvals) > calls && slices.ContainsFunc(body.tokens[handler:], draws) {
 		w.Flags |= Opaque
 	}
+}
+
+// Drawing returns the Sequences of a nextval with this name or OID, as far as the catalog has that.
+func (a *Analyzer) Drawing(sequence string, lexing Lexing) (st Statement) {
+	if oid, err := strconv.ParseUint(sequence, 10, 32); err == nil {
+		if u := a.catalog.unit(nodeOf(ofRelation, oid, 0)); u != nil && u.Sequence {
+			st.Sequences = []uint32{uint32(oid)}
+		}
+	} else if schema, name, ok := splitQualified(sequence, lexing.dialect()); ok {
+		for _, r := range a.catalog.named(name).relations {
+			if id := r.Actions[actAdvance]; id != 0 && (schema == "" || r.Schema == "" || schema == r.Schema) {
+				st.Sequences = append(st.Sequences, a.catalog.unit(id).node(id).Sequences...)
+			}
+		}
+	}
+	st.Namesakes = len(st.Sequences) > 1
+	return st
 }
 
 // RunsDo tells whether any user may run a DO block.

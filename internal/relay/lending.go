@@ -55,7 +55,7 @@ func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewri
 	if !readsSequence(stmts) && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs != 0 }) {
 		return nil
 	}
-	met := s.met()
+	met := s.met() &^ s.class.db.analyzer.Shadowed(s.searchPath())
 	if s.class.db.analyzer.Builtin() {
 		met &= effects.OwnPID
 	}
@@ -90,7 +90,9 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	if len(stmts) == 1 {
 		s.lendSequences(s.executes(&stmts[0]))
 	}
-	s.lendSequences(stmts)
+	if s.lendSequences(stmts); len(stmts) == 1 && stmts[0].Kind == effects.Plain {
+		s.noteBoundDraws(&stmts[0], bind)
+	}
 	return true
 }
 

@@ -134,6 +134,21 @@ func (s *Session) noteSequences(st *effects.Statement) {
 	}
 }
 
+// noteBoundDraws adds the sequences that a statement's parameters name to those that are read back.
+func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
+	for i := 0; i < len(st.Draws) && len(bind) > 0; i++ {
+		value, isBinary := boundValue(bind, st.Draws[i])
+		names := []string{string(value)}
+		if isBinary && len(value) == 4 { // it may be a regclass
+			names = append(names, strconv.FormatUint(uint64(binary.BigEndian.Uint32(value)), 10))
+		}
+		for _, name := range names {
+			named := s.class.db.analyzer.Drawing(name, s.told.Lexing)
+			s.w.delta.Advanced = s.sequences.Affected(s.w.delta.Advanced, s.drawnBy(&named))
+		}
+	}
+}
+
 // mayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
 func (s *Session) mayDrawUnseen(st *effects.Statement) bool {
 	return (st.Flags&effects.Writes != 0 || st.RunsCode) && s.unseen(st)

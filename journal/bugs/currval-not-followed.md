@@ -1,4 +1,4 @@
-# currval gets 55000 after a draw by a bound name, and in a column's default
+# currval gets 55000 in a column's default
 
 Status: open
 Cases: `currval_with_many_tenants`
@@ -7,8 +7,8 @@ Cases: `currval_with_many_tenants`
 
 **Cause.** More than 64 sequences, or a bound name, stood for "any", of which only lastval and the session's known ones are read back. A default's call cannot be rewritten.
 
-**Fixed in part.** The limit counts names, so any number of tenants works. The script "draws of many tenants" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol` shows it.
+**Fixed in part.** The limit counts names, so any number of tenants works, and a bound name is looked up in the catalog. The scripts "draws of many tenants" and "draw by a bound name" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol` show it.
 
-**Left.** The bound name was not tried. No SQL gives another backend a session's currval, so a default needs the backend that drew, and only pinning every session that inserts would ensure that.
+**Left.** No SQL gives another backend a session's currval, so a default needs the backend that drew, and only pinning every session that inserts would ensure that.
 
 **Test.** `currval_in_a_later_transaction` is an expected failure in `test/known`.

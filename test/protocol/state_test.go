@@ -235,6 +235,16 @@ var stateScripts = map[string]string{
 		b: Parse s select 'passing'::regrole::text, txid_current() > 0 | Call s | Sync
 		b: Call s | Sync
 		r: Query drop role passing`,
+	"own pg_locks": `
+		a: Query create table public.pg_locks as select 'mine' as pid
+		a: Query set search_path = public, pg_catalog
+		a: Query select * from pg_locks
+		a: Query delete from pg_locks`,
+	"draw by a bound name": `
+		a: Query create sequence ids
+		a: Run select nextval($1) <- ids | Sync
+		b: Query select nextval('ids')
+		a: Query select currval('ids')`,
 	"own currval": `
 		a: Query create function currval(text) returns int language sql as 'select 9'
 		a: Query select currval('invoices')`,

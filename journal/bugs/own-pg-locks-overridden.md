@@ -1,0 +1,14 @@
+# A user's table named like a system view gave the view's rows
+
+Status: fixed
+Cases: none
+
+**Found by** a tester's reading, a model. With `search_path = public, pg_catalog`, a query of a table `public.pg_locks` listed the server's locks.
+
+**Cause.** The proxy replaces `pg_locks` and its like in a client's text, and took the bare name for PostgreSQL's own.
+
+**Fix.** The name is left alone if the session's path has a relation so named ahead of `pg_catalog`. Such a session then gets the server's own PIDs from `pg_catalog.pg_locks` and the views like it.
+
+**Not covered.** A temporary table of such a name, and a path that the same transaction has set.
+
+**Test.** The script "own pg_locks" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.
