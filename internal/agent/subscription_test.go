@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -127,7 +129,7 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		const (
 			workers = " from pg_stat_activity where backend_type like 'logical%worker' and wait_event = "
-			held    = "select count(*) from pg_locks where relation = 'pg_replication_origin'::regclass and mode = 'AccessExclusiveLock' and granted"
+			held    = "select count(*) from pg_locks where classid = 'pg_subscription'::regclass and mode = 'AccessExclusiveLock' and granted"
 		)
 		publisher := testkit.StartPostgres(t, version, "wal_level=logical")
 		direct(t, publisher.DSN, "create table t (id bigint primary key)", "create publication feed for table t")
@@ -138,7 +140,6 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 		direct(t, publisher.DSN, "insert into t values (1)")
 		awaitAnswer(t, primary.DSN, "select count(*) from t", "1")
 
-		// A login would wait for the lock too, if the server had to rebuild its cache of the catalogs.
 		watcher := testkit.Connect(t, primary.DSN)
 		await := func(sql string) {
 			testkit.Eventually(t, sql, func() error {
@@ -156,6 +157,10 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 		_, err := watcher.Exec(r.ctx(), "select pg_terminate_backend(pid)"+workers+"'SyncRep'")
 		testkit.Must(t, err)
 		await("select count(distinct pid) from pg_locks join pg_stat_subscription using (pid) where not granted")
+
+		// A login that has to make the cache of the catalogs anew opens them all.
+		testkit.Must(t, os.RemoveAll(filepath.Join(primary.DataDir, "global", "pg_internal.init")))
+		awaitAnswer(t, primary.DSN, "select 1", "1")
 		resume()
 		direct(t, publisher.DSN, "insert into t values (3)")
 		awaitAnswer(t, primary.DSN, "select count(*) from t", "3")

@@ -1,7 +1,7 @@
 # Replay copied a database again from its template's later files
 
 Status: fixed
-Cases: `rewind_recopies_template`, `standby_crash_recopies_template`, `rewind_empties_copied_database`, `restart_empties_moved_database`, `power_loss_during_database_copy`
+Cases: `rewind_recopies_template`, `standby_crash_recopies_template`, `rewind_empties_copied_database`, `restart_empties_moved_database`, `power_loss_during_database_copy`, `restart_wipes_delayed_standby`
 
 **Found by** the testers of load and of the operator's tools, both models.
 
