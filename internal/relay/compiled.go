@@ -56,7 +56,7 @@ var compileSettings = []string{"plpgsql.variable_conflict", "plpgsql.print_stric
 
 // dialect identifies the session's values of all of those.
 func (s *Session) dialect() (hash uint64) {
-	if s.w.delta.Touches(func(name string) bool { return slices.Contains(compileSettings, name) }) {
+	if slices.ContainsFunc(compileSettings, s.hasChanged) {
 		return unknownChoice
 	}
 	for _, name := range compileSettings {
@@ -202,7 +202,7 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 		}
 		if runsCode {
 			c.dialect.note(s, s.dialect())
-			b.private = b.private || w.unreported && w.delta.Touches(isLexing)
+			b.private = b.private || w.unreported && s.hasChanged("standard_conforming_strings")
 		}
 		s.compilesAnew = s.compilesAnew && !foresees && (w.started || !runsCode)
 		return true
@@ -222,4 +222,7 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	return false
 }
 
-func isLexing(name string) bool { return name == "standard_conforming_strings" }
+// hasChanged reports whether the transaction may have given a setting another value. RESET ALL leaves one that the session has not made.
+func (s *Session) hasChanged(name string) bool {
+	return s.w.delta.Has(session.Changed, name) || s.w.delta.Any(session.ResetAll) && s.settings.Has(name)
+}

@@ -116,6 +116,11 @@ var stateScripts = map[string]string{
 		b: Query select price(1.25), txid_current() > 0
 		c: Query set search_path = third, public
 		c: Query select price(1.25), txid_current() > 0`,
+	"code after RESET ALL": `
+		b: Query do $$ begin perform txid_current(); end $$
+		a: Query begin; insert into t values (1)
+		a: Query reset all
+		a: Query do $$ begin end $$; commit`,
 	"function's settings": `
 		r: Query set role alice; create function tab() returns text language plpgsql as $$ begin raise 'a\tb'; end $$
 		r: Query create function both_ids(id int) returns int language plpgsql as $$ begin return (select count(*) from (values (1), (2)) v (id) where id = $1); end $$
