@@ -7,7 +7,7 @@ Cases: `private_function_pins_everyone`, `agent_upgrade_ends_relayed_session`
 
 | Case | Cause |
 |---|---|
-| `private_function_pins_everyone` | An operator on built-in types counts for every statement, whatever its schema and whoever may use it |
+| `private_function_pins_everyone` | An operator on built-in types counts for every statement, whatever its schema and whoever may use it. To go by the rights on that schema would not do, since its owner can grant them to all. It takes an analysis for each search path, which was not built |
 | `agent_upgrade_ends_relayed_session` | The agent relays the backend of a role whose password has changed, and its restart breaks that. The state of TLS cannot outlive the `exec`, so the relay would need a process of its own |
 
 **Not tried.** Each is an expected failure in `test/known`, whose text has the steps.
