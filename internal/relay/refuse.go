@@ -55,9 +55,11 @@ func (s *Session) raisesLoss() bool {
 }
 
 // onlyTidies reports whether all that the client of a lost block waits for is such a Query.
+// In a block that the client knows to have failed, a server would let it succeed only by way of a savepoint.
 func (w *work) onlyTidies() bool {
 	c := &w.live.script
-	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos
+	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos &&
+		(w.live.status != wire.Failed || c.query.Statements[0].Kind == effects.RollbackTo && w.delta.HasSavepoint())
 }
 
 // tidies reports whether it is a Query that only drops statements or sets and leaves savepoints,

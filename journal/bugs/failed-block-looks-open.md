@@ -1,0 +1,15 @@
+# A block that had failed could look open again
+
+Status: fixed
+Cases: seeds 200, 334 and 506 of `TestPromisesHoldForEveryKindOfTraffic`
+
+**Found by** a run of 1,000 seeds, where CI runs 150. No release had it.
+
+**Cause.** A lost block [keeps its error from savepoint commands](driver-rolls-back-unheard.md), and looks open until its client has heard. It did so too if the client already
+knew that the block had failed, so `SAVEPOINT`, or `ROLLBACK TO` with no savepoint, succeeded there. Nothing could commit.
+
+**Fix.** Such a block hides its loss only if it has a savepoint to go back to. That costs nothing.
+
+**Left.** In seeds 391 and 487 a lost block reports the settings from before it, and a savepoint command then succeeds. The simulation's client does not expect that.
+
+**Test.** `TestABlockThatIsKnownToHaveFailedNeverLooksOpenAgain` in `internal/relay`.
