@@ -10,6 +10,7 @@ knew that the block had failed, so `SAVEPOINT`, or `ROLLBACK TO` with no savepoi
 
 **Fix.** Such a block hides its loss only if it has a savepoint to go back to. That costs nothing.
 
-**Left.** In seeds 391 and 487 a lost block reports the settings from before it, and a savepoint command then succeeds. The simulation's client does not expect that.
+**Left.** In a lost block that still looks open, `ROLLBACK TO` or `RELEASE` of a savepoint that does not exist seems to succeed. The comparisons with a direct connection accept that if the next statement gets 40001.
+In seeds 391 and 487 a lost block reports the settings from before it, and a savepoint command then succeeds. The simulation's client does not expect that.
 
 **Test.** `TestABlockThatIsKnownToHaveFailedNeverLooksOpenAgain` in `internal/relay`.
