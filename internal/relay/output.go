@@ -146,7 +146,7 @@ func (s *Session) ready() {
 	if w.params != nil && w.journal.Verifying() && !repeated && !s.deliver() { // that catches up with the client, who can then be told
 		return
 	}
-	if w.params != nil && !w.journal.Verifying() {
+	if w.params != nil && !w.journal.Verifying() && !w.untold { // what a lost block had set goes with its error
 		s.deliver()
 		s.client.Announce(w.params.AppendChanges(nil, s.told))
 		s.told, w.params = w.params, nil

@@ -1,16 +1,17 @@
 # A block that had failed could look open again
 
 Status: fixed
-Cases: seeds 200, 334 and 506 of `TestPromisesHoldForEveryKindOfTraffic`
+Cases: seeds 200, 334, 391, 487 and 506 of `TestPromisesHoldForEveryKindOfTraffic`
 
-**Found by** a run of 1,000 seeds, where CI runs 150. No release had it.
+**Found by** a run of 1,000 seeds, where CI ran 150. No release had it.
 
 **Cause.** A lost block [keeps its error from savepoint commands](driver-rolls-back-unheard.md), and looks open until its client has heard. It did so too if the client already
 knew that the block had failed, so `SAVEPOINT`, or `ROLLBACK TO` with no savepoint, succeeded there. Nothing could commit.
+A block that looked open also reported the settings from before it.
 
-**Fix.** Such a block hides its loss only if it has a savepoint to go back to. That costs nothing.
+**Fix.** Such a block hides its loss only if it has a savepoint to go back to, and the settings are reported with the error. That costs nothing.
 
 **Left.** In a lost block that still looks open, `ROLLBACK TO` or `RELEASE` of a savepoint that does not exist seems to succeed. The comparisons with a direct connection accept that if the next statement gets 40001.
-In seeds 391 and 487 a lost block reports the settings from before it, and a savepoint command then succeeds. The simulation's client does not expect that.
+`lost_block_accepts_any_savepoint` in `test/known` shows it.
 
-**Test.** `TestABlockThatIsKnownToHaveFailedNeverLooksOpenAgain` in `internal/relay`.
+**Test.** `TestABlockThatIsKnownToHaveFailedNeverLooksOpenAgain` in `internal/relay`, and the simulation, which now runs 600 seeds.

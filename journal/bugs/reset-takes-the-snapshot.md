@@ -10,5 +10,6 @@ Cases: `reset_then_begin`
 **Fix.** While the snapshot may yet be taken, it uses `SET`.
 
 **Left.** Values that `SET` would spell otherwise, and custom settings, whose values may be secrets and so stay out of a statement's text.
+`reset_path_then_begin` in `test/known` shows it, as the tester of the sessions, a model, found it.
 
 **Test.** `reset-leaves-the-isolation-level-open` in `test/protocol/testdata/unsynced.txt`.

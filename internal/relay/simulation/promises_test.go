@@ -21,7 +21,7 @@ func TestPromisesHoldForEveryKindOfTraffic(t *testing.T) {
 			wanted = append(wanted, "ran "+name)
 		}
 	}
-	seeded.Each(t, max(1, *seeded.Schedules/2), wanted, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+	seeded.Each(t, *seeded.Schedules*2, wanted, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
 		w := newWorld(t, seed, seen)
 		w.start(w.pick(1, 1, 2), max(8, w.share*3/2))
 		for range 1500 {
