@@ -295,3 +295,15 @@ The client says PASS only if it has met every kind of event, and did so in the r
 Those two aim at the `async` commit mode, which came and went and was on for only some of their faults. These machines never tear a 4 KiB block, and any fsync saves all renames, so a missing sync of a directory would not show.
 
 Once, after all nodes had lost power, the winner warned seven times in 0.3 s that it could not move a sequence in a read-only transaction. The agent retries that, and no value was shown twice.
+
+## After the last fixes
+
+Commit 5af23d3, on one machine, beside the whole test suite. The tester of the load, a model, had added old and empty disks on a whole minority, and cut links, to the independent checker. One who had written some of the fixes ran it.
+
+| Nodes | Faults | Failovers | Acknowledged writes | Result |
+|---|---|---|---|---|
+| 3 | 47 | 36 | 376,086 | No violation |
+| 7 | 40 | 33 | 162,691 | No lost or doubled write and no stale read. Five requests of several transactions took 10.5 to 14.0 s, and [two errors](bugs/errors-seen-once-under-load.md) were not due |
+
+The staged scenarios were left out, so nine checks met no case on three nodes. The probe for the route now judges only reads between faults, which a second model found weaker than before.
+A cluster of commit 3599dc4 was upgraded by the changelog's steps on each engine, live and stopped, under 15,529 acknowledged writes. None was lost, and the live upgrades gave no error.
