@@ -157,7 +157,7 @@ func TestALogicalSlotNeitherCondemnsTheDataNorOutlivesItsPrimary(t *testing.T) {
 		a.want(slots, "feed,mine")
 
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
-		a.opts.Leader = func() *cluster.Heartbeat { return &cluster.Heartbeat{Open: true} }
+		listen(a).Store(&cluster.Heartbeat{Open: true})
 		a.settle()
 		a.tendUntil(slots + " = 'mine'")
 	})

@@ -22,7 +22,7 @@ type heartbeats struct {
 func listen(standbys ...*node) *heartbeats {
 	beat := &heartbeats{}
 	for _, n := range standbys {
-		n.opts.Leader = beat.Load
+		n.beats.Store(beat)
 	}
 	return beat
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,10 @@ type node struct {
 	ctx    context.Context
 	exited chan struct{}
 	log    logBuffer
+
+	// The server's background work reads these.
+	beats          atomic.Pointer[heartbeats]
+	members, peers atomic.Pointer[[]string]
 }
 
 type logBuffer struct {
@@ -50,6 +55,9 @@ func (b *logBuffer) String() string {
 func newNode(t *testing.T, version int, name string, change ...func(*engine.Options)) *node {
 	t.Helper()
 	n := &node{t: t, ctx: testkit.Context(t), exited: make(chan struct{}, 8)}
+	n.beats.Store(&heartbeats{})
+	n.members.Store(&[]string{"a", "b", "c"})
+	n.peers.Store(new([]string))
 	dir := testkit.Dir(t)
 	opts := engine.Options{
 		Name: name, Dir: dir, DataDir: filepath.Join(dir, "data"), Listen: testkit.Addr(testkit.Ports(t, 1)),
@@ -59,8 +67,8 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 			return cluster.Record{Epoch: 2, Claimed: 2, Members: make([]cluster.Member, 3)}, nil
 		},
 		SharesFiles: func() bool { return false },
-		Members:     func() []string { return []string{"a", "b", "c"} },
-		Peers:       func() []string { return nil }, Leader: func() *cluster.Heartbeat { return nil }, Changed: func() {},
+		Members:     func() []string { return *n.members.Load() },
+		Peers:       func() []string { return *n.peers.Load() }, Leader: func() *cluster.Heartbeat { return n.beats.Load().Load() }, Changed: func() {},
 		Log: slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
 	}
 	for _, f := range change {

@@ -186,7 +186,7 @@ func TestInterruptedCopyKeepsWhatIsRight(t *testing.T) {
 func TestARebuildGoesOnToThePrimaryAfterAStandbyThatCannotBeRead(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		_, b, c, up := newTrio(t, version)
-		c.opts.Peers = func() []string { return []string{b.opts.Listen} }
+		c.peers.Store(&[]string{b.opts.Listen})
 		testkit.Must(t, os.WriteFile(b.DataPath("postgresql.conf.bak"), []byte("# old\n"), 0))
 		testkit.Must(t, errors.Join(c.Quit(c.ctx), os.RemoveAll(c.opts.DataDir), os.Mkdir(c.opts.DataDir, 0o700)))
 		if err := c.Rebuild(c.ctx, up); err != nil { // unless the standby was too slow to be chosen

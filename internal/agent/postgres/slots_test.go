@@ -111,7 +111,7 @@ func TestSlotsKeepNothingForAStandbyThatIsAwayOrFarBehind(t *testing.T) {
 		a.want(needed, "false")
 
 		long := strings.Repeat("d-", 24)
-		a.opts.Members = func() []string { return []string{"a", "b", long + "1", long + "2"} }
+		a.members.Store(&[]string{"a", "b", long + "1", long + "2"})
 		a.tendUntil("not " + slot("c", "true") + " and " + slot(long+"1", unused) + " and " + slot(long+"2", unused))
 		a.want("select count(*) from pg_replication_slots where active or slot_name = 'mine'", "2")
 
