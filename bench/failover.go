@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/drill/check"
 	"holdfast/internal/drill/report"
 	"holdfast/internal/drill/traffic"
 	"holdfast/internal/local"
@@ -118,11 +117,10 @@ func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inj
 	return failureRow(report.Build(record)), nil
 }
 
-var failureColumns = []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations of P1 to P6"}
+var failureColumns = []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations"}
 
-// violations leaves out P7, which overload or a slow failover breaks with every wait over 10 s.
 func violations(r *report.Report) (n int) {
-	for _, v := range r.Verdicts[:check.P6] {
+	for _, v := range r.Verdicts {
 		n += v.Violations
 	}
 	return n

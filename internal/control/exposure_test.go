@@ -12,7 +12,7 @@ import (
 )
 
 func TestRepliesAreHeldForAsLongAsAnExposureLasts(t *testing.T) {
-	onEachEngine(t, func(t *testing.T, r *modeRig) {
+	onEachEngine(t, testkit.Patient, func(t *testing.T, r *modeRig) {
 		b := primaryBackend(t, r.Cluster, r.standIn)
 		holds := func(f control.Frontier) bool { return f.Hold && f.Demand != 0 && f.Written >= f.Fresh }
 
@@ -61,7 +61,7 @@ func TestTheMarkerLiftsTheTimeouts(t *testing.T) {
 }
 
 func TestCommitsWaitForAsLongAsAStatementSends(t *testing.T) {
-	onEachEngine(t, func(t *testing.T, r *modeRig) {
+	onEachEngine(t, nil, func(t *testing.T, r *modeRig) {
 		go r.reportTraffic()
 		sender, writer := r.backend(), r.backend()
 		writer.run(t, "create table t (token text)")

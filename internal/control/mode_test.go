@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"holdfast/internal/commitmode"
+	"holdfast/internal/config"
 	"holdfast/internal/control"
 	"holdfast/internal/local"
 	"holdfast/internal/probe"
@@ -33,12 +34,12 @@ func newModeRig(t *testing.T, cfg control.ClientConfig) *modeRig {
 	return r
 }
 
-func onEachEngine(t *testing.T, test func(*testing.T, *modeRig)) {
+func onEachEngine(t *testing.T, configure func(string, *config.File), test func(*testing.T, *modeRig)) {
 	t.Parallel()
 	for _, engine := range []string{"postgres", "builtin"} {
 		t.Run(engine, func(t *testing.T) {
 			t.Parallel()
-			c := testkit.StartCluster(t, local.Options{Engine: engine, Proxies: testkit.None, Configure: testkit.Patient})
+			c := testkit.StartCluster(t, local.Options{Engine: engine, Proxies: testkit.None, Configure: configure})
 			c.Healthy(t)
 			r := newModeRig(t, clientConfig(t, c))
 			r.Cluster = c
@@ -98,7 +99,7 @@ func (b backend) markAsync(t *testing.T, token string, permit control.LSN) (wait
 }
 
 func TestTheFrontierCoversACommitThatDidNotWait(t *testing.T) {
-	onEachEngine(t, func(t *testing.T, r *modeRig) {
+	onEachEngine(t, nil, func(t *testing.T, r *modeRig) {
 		go r.reportTraffic()
 		b, reader := r.backend(), r.backend()
 		b.run(t, "create table t (token text)")
@@ -135,7 +136,7 @@ func TestTheFrontierCoversACommitThatDidNotWait(t *testing.T) {
 func TestRepliesAreHeldUntilNoPermitCanBeUsed(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
-			onEachEngine(t, func(t *testing.T, r *modeRig) {
+			onEachEngine(t, testkit.Patient, func(t *testing.T, r *modeRig) {
 				go r.reportTraffic()
 				b := r.backend()
 				b.run(t, "create table t (token text)")
@@ -172,7 +173,7 @@ func TestRepliesAreHeldUntilNoPermitCanBeUsed(t *testing.T) {
 }
 
 func TestEpochBeginsInTheModeThatTheLastOneHad(t *testing.T) {
-	onEachEngine(t, func(t *testing.T, r *modeRig) {
+	onEachEngine(t, nil, func(t *testing.T, r *modeRig) {
 		go r.reportTraffic()
 		failOver := func() control.Frontier {
 			time.Sleep(commitmode.LongestTrust) // the proxy passes the mode on, and no agent is new

@@ -1,7 +1,7 @@
 # One large transaction made the built-in database fail over
 
 Status: fixed
-Cases: `builtin_large_commit_fails_over`
+Cases: `builtin_large_commit_fails_over`, D40
 
 **Found by** the tester of the built-in database, a model. With no fault, a commit of 800 MB had the healthy primary replaced, for a stalled disk or a log that reached nobody.
 

@@ -1,7 +1,7 @@
 # Another backend settled anew what a statement's first preparing had
 
 Status: fixed
-Cases: `sql_prepare_infers_types_again`, `describe_of_replaced_execute`
+Cases: `sql_prepare_infers_types_again`, `describe_of_replaced_execute`, D26
 
 **Found by** the tester of the drivers, a model, and by the transcripts. After a change of `search_path`, the same `EXECUTE` stored 07:00 on one backend and 12:00 on another.
 And Describe of a prepared `EXECUTE s` gave the columns of a later `s`.

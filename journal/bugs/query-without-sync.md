@@ -1,7 +1,7 @@
 # On PostgreSQL 18, a Query committed an Execute that had no Sync
 
 Status: fixed
-Cases: `query_without_sync`
+Cases: `query_without_sync`, D22
 
 **Found by** the transcripts. An INSERT by Execute, a simple Query, and then an Execute that failed left the row committed. Directly it is rolled back.
 
