@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 
 	"holdfast/internal/agent"
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
@@ -181,7 +182,7 @@ type ownEtcd struct {
 func (e *ownEtcd) start() {
 	e.process = exec.Command("etcd", "--data-dir", filepath.Join(e.dir, "data"), "--listen-client-urls", e.url, "--advertise-client-urls", e.url,
 		"--listen-peer-urls", e.peer, "--initial-advertise-peer-urls", e.peer, "--initial-cluster", "default="+e.peer)
-	e.process.SysProcAttr = local.ChildAttributes(syscall.SIGKILL)
+	e.process.SysProcAttr = engine.ChildAttributes(syscall.SIGKILL)
 	if err := e.process.Start(); err != nil {
 		e.t.Fatalf("%v; scripts/setup.sh installs etcd", err)
 	}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"holdfast/internal/agent/engine"
 )
 
 const (
@@ -65,7 +67,7 @@ func (c *Cluster) launch(m *member) error {
 		argv = slices.Concat(c.opts.Wrap(m.name), argv)
 	}
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, ChildAttributes(syscall.SIGINT)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, engine.ChildAttributes(syscall.SIGINT)
 	if c.handle != nil && m.isNode() {
 		cmd.ExtraFiles = []*os.File{c.handle}
 	}

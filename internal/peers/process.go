@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/local"
+	"holdfast/internal/agent/engine"
 )
 
 // startLimit bounds each wait for a program to become ready.
@@ -73,7 +73,7 @@ func start(log string, credential *syscall.Credential, argv []string) (*Process,
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Dir = filepath.Dir(log)
 	cmd.Stdout, cmd.Stderr = output, output
-	cmd.SysProcAttr = local.ChildAttributes(syscall.SIGKILL)
+	cmd.SysProcAttr = engine.ChildAttributes(syscall.SIGKILL)
 	cmd.SysProcAttr.Credential = credential
 	if err := cmd.Start(); err != nil {
 		return nil, err

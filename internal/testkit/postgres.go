@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/config"
 	"holdfast/internal/local"
 )
@@ -90,7 +91,7 @@ func serverUser(t T) *syscall.Credential {
 
 // asServer makes cmd run as the server's user.
 func asServer(t T, cmd *exec.Cmd) *exec.Cmd {
-	cmd.Dir, cmd.SysProcAttr = "/", local.ChildAttributes(syscall.SIGQUIT)
+	cmd.Dir, cmd.SysProcAttr = "/", engine.ChildAttributes(syscall.SIGQUIT)
 	cmd.SysProcAttr.Credential = serverUser(t)
 	return cmd
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -47,7 +48,7 @@ func start(t *testing.T, args ...string) *process {
 	log, err := os.Create(p.log)
 	testkit.Must(t, err)
 	defer log.Close()
-	p.Stdout, p.Stderr, p.SysProcAttr = log, log, local.ChildAttributes(syscall.SIGINT)
+	p.Stdout, p.Stderr, p.SysProcAttr = log, log, engine.ChildAttributes(syscall.SIGINT)
 	testkit.Must(t, p.Start())
 	go func() {
 		_ = p.Wait() // ProcessState says it all

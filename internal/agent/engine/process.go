@@ -130,6 +130,11 @@ func Output(cmd *exec.Cmd) ([]byte, error) {
 		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	}
 	cmd.WaitDelay = 10 * time.Second
+	return Collect(cmd)
+}
+
+// Collect is Output for a command that has its own way of being stopped.
+func Collect(cmd *exec.Cmd) ([]byte, error) {
 	output, err := cmd.CombinedOutput()
 	if err != nil {
 		return output, fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, lastLines(output))

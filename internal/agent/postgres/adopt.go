@@ -30,7 +30,7 @@ func (s *Server) inspectData(ctx context.Context) (bool, error) {
 		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.opts.DataDir, format)
 	}
 	if exists(s.dataPath(restoringFile)) && !s.isBackup() {
-		return true, s.resumeRestore(ctx)
+		return true, s.finishRestore(ctx)
 	}
 	// A backup of one cluster, which is to found another, has the file too.
 	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.opts.Adopt && s.isSeed(ctx) {
@@ -79,12 +79,17 @@ func (s *Server) checkFounding(ctx context.Context) error {
 	return err
 }
 
-// singleUser returns the arguments for a server that nobody can connect to. It has the operator's settings,
+// privateArgs returns the arguments for a server that nobody can connect to. It has the operator's settings,
 // and room for whatever the control file says that the database may hold.
-func (s *Server) singleUser(ctx context.Context) ([]string, error) {
+func (s *Server) privateArgs(ctx context.Context) ([]string, error) {
 	control, err := s.controlData(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if !exists(s.dataPath("postgresql.conf")) { // Debian keeps it in /etc
+		if err := s.tools.write(s.dataPath("postgresql.conf"), nil); err != nil {
+			return nil, err
+		}
 	}
 	path := s.serverPath("single.conf")
 	if err := s.tools.writeQuickly(path, s.usersInclude()+formatSettings(s.opts.Settings)); err != nil {
@@ -100,7 +105,6 @@ func (s *Server) singleUser(ctx context.Context) ([]string, error) {
 		"exit_on_error=on", "log_min_error_statement=panic", "log_statement=none", "password_encryption=scram-sha-256",
 		"wal_level=" + level, "max_prepared_transactions=" + control[sizes["max_prepared_transactions"]],
 		"synchronous_standby_names=", "default_transaction_read_only=off",
-		"hot_standby=off", "recovery_target_action=promote", // for a backup
 	} {
 		args = append(args, "-c", setting)
 	}
@@ -125,12 +129,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 		"DO $$BEGIN IF to_regrole('"+engine.AgentRole+"') IS NULL THEN CREATE ROLE "+engine.AgentRole+"; END IF; END$$",
 		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(verifier),
 		raiseSubscriptions)
-	if !exists(s.dataPath("postgresql.conf")) { // Debian keeps it in /etc
-		if err := s.tools.write(s.dataPath("postgresql.conf"), nil); err != nil {
-			return err
-		}
-	}
-	args, err := s.singleUser(ctx)
+	args, err := s.privateArgs(ctx)
 	if err != nil {
 		return err
 	}

@@ -185,7 +185,7 @@ func TestARecoveryThatDiesNearItsEndIsNotServed(t *testing.T) {
 		b := newBackup(t, version, adopting)
 		testkit.Must(t, b.Write(b.DataPath("recovery.signal"), nil))
 		testkit.Must(t, b.Write(b.DataPath("postgresql.auto.conf"), []byte("restore_command = 'test -f recovery.signal || kill -9 $PPID; false'\n")))
-		b.wantRefusal("killed")
+		b.wantRefusal("Killed")
 		b.wantRefusal("restore the backup again")
 	})
 }

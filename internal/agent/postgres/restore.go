@@ -2,9 +2,16 @@ package postgres
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/wait"
 )
 
 // restoringFile is in the data directory while a backup is being recovered. The server removes
@@ -40,6 +47,13 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := s.checkFounding(ctx); err != nil {
 		return err
 	}
+	if exists(s.dataPath(restoringFile)) && !exists(s.dataPath("backup_label")) { // an earlier attempt has begun to replay
+		if err := s.checkRestart(ctx); errors.Is(err, errRecopy) {
+			return fmt.Errorf("the recovery of %s was interrupted, and %w; restore the backup again", s.opts.DataDir, errRecopy)
+		} else if err != nil {
+			return err
+		}
+	}
 	s.opts.Log.Info("recovering the backup", "data_dir", s.opts.DataDir)
 	// A backup of a standby has this file.
 	if err := removeIfExists(s.dataPath(standbySignal)); err != nil {
@@ -48,22 +62,67 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := s.tools.write(s.dataPath(restoringFile), nil); err != nil {
 		return err
 	}
+	if err := s.recoverBackup(ctx); err != nil {
+		return err
+	}
 	return s.finishRestore(ctx)
 }
 
-// resumeRestore takes up a recovery that has passed its target.
-func (s *Server) resumeRestore(ctx context.Context) error {
-	control, err := s.controlData(ctx)
+// recoverBackup runs a server that admits nobody and starts no work of its own, and stops it once it has recovered.
+// A single-user server would make no restartpoints, and so keep the whole archive in pg_wal.
+func (s *Server) recoverBackup(ctx context.Context) error {
+	args, err := s.privateArgs(ctx)
 	if err != nil {
 		return err
 	}
-	if control["Database cluster state"] != "shut down" {
-		return fmt.Errorf("the recovery of %s was interrupted near its end, and could go past its target; unless a server is still at it, restore the backup again", s.opts.DataDir)
+	rules := s.serverPath("restore_hba.conf")
+	if err := s.tools.writeQuickly(rules, "local all all reject\n"); err != nil {
+		return err
 	}
-	return s.finishRestore(ctx)
+	settings := []string{
+		"listen_addresses=", "unix_socket_directories=@holdfast-" + rand.Text(), "hba_file=" + rules, "ssl=off",
+		"logging_collector=off", "log_destination=stderr", "restart_after_crash=off",
+		"hot_standby=off", "recovery_target_action=promote", "checkpoint_completion_target=0",
+		"autovacuum=off", "max_worker_processes=0", "max_logical_replication_workers=0",
+		"archive_mode=on", "archive_command=", "archive_library=", // the new timeline's files wait for the cluster's archive
+	}
+	if s.tools.version >= 17 {
+		settings = append(settings, "summarize_wal=off") // which would keep the log, and does not run in such a recovery
+	}
+	for _, setting := range settings {
+		args = append(args, "-c", setting)
+	}
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		defer stop()
+		for (s.isBackup() || !s.takesConnections()) && wait.Sleep(running, 20*time.Millisecond) == nil {
+		}
+	}()
+	cmd := s.tools.command(running, "postgres", args...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGINT) }
+	// It stops in the same way if the agent is killed. The kernel goes by the thread that started it.
+	cmd.SysProcAttr = engine.ChildAttributes(syscall.SIGINT)
+	cmd.SysProcAttr.Credential = s.tools.owner
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if _, err := engine.Collect(cmd); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return ctx.Err()
 }
 
+// finishRestore adopts a backup whose recovery has passed its target.
 func (s *Server) finishRestore(ctx context.Context) error {
+	control, err := s.controlData(ctx)
+	switch {
+	case err != nil:
+		return err
+	case s.isBackup():
+		return fmt.Errorf("the server that was recovering %s has been stopped", s.opts.DataDir)
+	case control["Database cluster state"] != "shut down":
+		return fmt.Errorf("the recovery of %s was interrupted near its end, and could go past its target; unless a server is still at it, restore the backup again", s.opts.DataDir)
+	}
 	if err := s.install(ctx); err != nil {
 		return err
 	}
