@@ -94,6 +94,7 @@ func (a *Admin) onPrimary(work func(*store.Txn)) error {
 // Barrier commits a record and waits for the quorum.
 func (a *Admin) Barrier(_ None, safe *control.LSN) error {
 	return a.onPrimary(func(t *store.Txn) {
+		a.s.upgrade.Do(a.s.upgradeTables)
 		t.Emit(probe.MarkerPrefix, "")
 		t.Commit(false)
 		*safe = control.LSN(a.s.store.Confirmed.Load())

@@ -55,6 +55,7 @@ type server struct {
 	primary  primary
 	switches switches
 	changing sync.Mutex // held while the node changes its role
+	upgrade  sync.Once  // see upgradeTables
 
 	// current is set once the node has been promoted, or has caught up with a
 	// primary. Before that its data may be old or never committed, so it takes no clients.
@@ -139,6 +140,7 @@ func (s *server) listen() error {
 		if err := s.promote(s.store.Epoch()+1, cluster.Quorum{}); err != nil {
 			return err
 		}
+		s.upgrade.Do(s.upgradeTables)
 	}
 	listener, err := net.Listen("tcp", s.config.Listen)
 	if err != nil {

@@ -13,7 +13,7 @@ Cases: `builtin_constraints_not_kept`, `builtin_copy_misreads_data`, `builtin_li
 |---|---|
 | A check or default was kept as deparsed text, which drops parentheses. Grouped expressions were compared so too | The parse tree is kept and compared. Text from an earlier release is still read, with whatever it has lost |
 | A time in a default or check was read anew in each session's zone | It is fixed when the table is defined |
-| Equal arrays had different hashes. `DROP INDEX` removed a constraint | Elements are made canonical. It gives 2BP01, though not for a `UNIQUE` constraint that an earlier release made |
+| Equal arrays had different hashes. `DROP INDEX` removed a constraint | Elements are made canonical. It gives 2BP01, and [for an earlier release's tables too](builtin-old-tables.md) |
 | A subquery ran to its end under a `LIMIT`, and volatile outputs ran before the sort | A subquery runs as far as it is read, and those outputs wait for the sort |
 | A sort key that is also an output was evaluated twice. So was a grouping key | It is evaluated once. A volatile grouping key gets 0A000 |
 | `IN` on `real` compared as double precision. `abs(real)` and `extract` of a date fell back on other forms, in a map's order | PostgreSQL's rule, and forms of their own |

@@ -23,9 +23,12 @@ func encode(n *pg.Node) string {
 	return string(text)
 }
 
+// isText is true of an expression as an earlier release wrote it.
+func isText(stored string) bool { return strings.HasPrefix(stored, "SELECT ") }
+
 // decode is the inverse of encode.
 func decode(text string) *pg.Node {
-	if strings.HasPrefix(text, "SELECT ") { // as an earlier release wrote it
+	if isText(text) {
 		return Parse(text)[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val
 	}
 	n := &pg.Node{}

@@ -96,8 +96,8 @@ func (s *Store) apply(end wal.LSN, record []byte) error {
 			r.put(r.rowAt(op.slot), values, by, s.horizon.Load())
 			r.mu.Unlock()
 		case opDefine:
-			var def Definition
-			if err := json.Unmarshal([]byte(value.Unpack(nil, op.packed)[0].S), &def); err != nil {
+			def, err := readDefinition([]byte(value.Unpack(nil, op.packed)[0].S))
+			if err != nil {
 				return err
 			}
 			s.replayed[op.id] = newRelation(def, by.own)

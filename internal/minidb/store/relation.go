@@ -36,7 +36,7 @@ type Index struct {
 	Name            string
 	Columns         []int
 	Unique, Primary bool
-	Constraint      bool `json:",omitempty"` // it belongs to a UNIQUE constraint
+	Constraint      bool // it belongs to a UNIQUE constraint
 }
 
 // Check is a CHECK constraint. Its condition is a parse tree.

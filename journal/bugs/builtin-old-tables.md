@@ -1,0 +1,19 @@
+# Tables of the built-in database from commit 3599dc4 kept two of its wrong answers
+
+Status: fixed
+Cases: none
+
+**Found by** the developers: it is what [the fixes for new tables](builtin-wrong-answers.md) left.
+
+**How it showed.** On data from that release, `DROP INDEX` removed a `UNIQUE` constraint, and a default of `'now'` gave each row a new time.
+
+**Cause.** That release stored a constraint as a plain index, and a default as its text.
+
+**Fix.** `store/upgrade.go` takes an old unique index with a constraint's generated name for a constraint. `upgrade.go` has a primary define anew, before its first barrier commits, each table whose default has a time that is not fixed yet. That goes through the log, so all nodes get the same time.
+
+**No fix is possible** for what was never stored. A constraint that the user named has the same bytes as `CREATE UNIQUE INDEX` with that name, and a checkpoint does not say when a table was made. So `'now'` is the time of the upgrade.
+A check that names `'now'` stays as it was, since stored rows could break the fixed one.
+
+**Cost.** Such a table is copied once, in the first failover or start of the new release, and the old release cannot write to it afterwards. An old index that the user named `TABLE_COLUMNS_key` cannot be dropped.
+
+**Tests.** `TestAnEarlierReleasesConstraintsOutlastDropIndex` and `TestAnEarlierReleasesDefaultOfNowBecomesOneTimeOnEveryNode`, on files that the release wrote.
