@@ -12,6 +12,6 @@ Elsewhere a standby stops when another member's stamp appears or is renewed in i
 
 **Cost.** On one host, a base backup has a read-only `pg_tblspc`. If most standbys stop, commits wait for the operator.
 
-**Left.** On separate hosts a standby replays into the shared directory for about 0.1 s, or for as long as either agent is down. Nothing shows that a directory is shared before its path is known.
+**Left.** The stamps are too late for separate hosts, which have [a fix of their own](tablespace-shared-by-hosts.md).
 
 **Tests.** `TestNodesOnOneHostGetNoTablespace` and `TestAStandbyStopsWhenAnotherNodeStampsItsTablespace`.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -39,4 +40,16 @@ func exiting(pid int) bool {
 	}
 	flags, _ := strconv.ParseUint(fields[flagsField], 10, 64) // digits
 	return flags&pfExiting != 0
+}
+
+// Child returns a process's oldest child that has such a command line, or zero.
+func Child(parent int, title *regexp.Regexp) int {
+	children, _ := os.ReadFile("/proc/" + strconv.Itoa(parent) + "/task/" + strconv.Itoa(parent) + "/children")
+	for child := range strings.FieldsSeq(string(children)) {
+		if line, _ := os.ReadFile("/proc/" + child + "/cmdline"); title.Match(line) {
+			pid, _ := strconv.Atoi(child) // digits
+			return pid
+		}
+	}
+	return 0
 }

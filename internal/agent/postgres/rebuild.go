@@ -208,6 +208,9 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 	if err := m.checkReplay(ctx, from, p); err != nil {
 		return err
 	}
+	if err := m.log().checkNewTablespaces(ctx, from); err != nil {
+		return fmt.Errorf("%w: %w", errNotStarted, err)
+	}
 	if err := m.launch(ctx, m.src.addr); errors.Is(err, errBadData) {
 		return err
 	} else if err != nil {

@@ -99,11 +99,14 @@ func (s *Server) hasDirectory(name string) bool {
 	return slices.ContainsFunc(s.tablespaces(tablespace), func(dir string) bool { return exists(dir + "/" + database) })
 }
 
-// checkRestart is checkCopies for a stopped server.
+// checkRestart is checkNewTablespaces and checkCopies for a stopped server.
 func (s *Server) checkRestart(ctx context.Context) error {
 	l, err := s.readOwnLog(ctx, nil)
 	if err != nil {
 		return ctx.Err() // the start will say what is wrong
+	}
+	if err := l.checkNewTablespaces(ctx, l.written.Redo); err != nil {
+		return err
 	}
 	// Only a standby notes how far its files have come.
 	control, _ := s.controlData(ctx) // it has just been read

@@ -48,6 +48,7 @@ type Server struct {
 	restoring   atomic.Bool  // see restoreDatabase
 
 	spares chan *pgx.Conn // see Rehearse
+	hold   replayHold
 
 	archive       archiveKeeper
 	sharing       settingsKeeper
@@ -148,7 +149,9 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 	if found.Primary = s.toldToLead(); !found.Primary && !exists(s.dataPath(standbySignal)) {
 		return cluster.Found{}, errors.Join(s.disown(promotedByHand), s.Stop(ctx))
 	}
-	s.closed = !s.takesConnections()
+	if s.closed = !s.takesConnections(); !found.Primary {
+		s.holdReplay()
+	}
 	if found.Primary {
 		timelines, err := s.historyFiles()
 		if err != nil || len(timelines) == 0 {
@@ -202,7 +205,10 @@ func (s *Server) launch(ctx context.Context, source string) error {
 func (s *Server) launchWith(ctx context.Context, source string, moreArgs []string) error {
 	s.setRole(0, 0)
 	s.settled, s.closed = nil, false
-	bell, err := newDoorbell(ctx)
+	if err := s.checkUnshared(); err != nil { // the last attempt may have found that
+		return err
+	}
+	bell, err := newDoorbell(ctx, s.holdReplay)
 	if err != nil {
 		return err
 	}
@@ -233,6 +239,7 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	if err := s.awaitStandby(ctx, bell, source != ""); err != nil {
 		return err
 	}
+	s.holdReplay()
 	if err := line.tie(s.process.PID()); err != nil {
 		s.opts.Log.Warn("if this postmaster alone is killed, its backends may briefly show a commit that no standby has", "reason", err)
 	}
@@ -347,6 +354,7 @@ func (s *Server) Close() {
 	s.ops.close()
 	s.status.close()
 	s.archive.close()
+	s.hold.close()
 	s.dropSpares()
 }
 

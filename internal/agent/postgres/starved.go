@@ -30,12 +30,13 @@ type doorbell struct {
 	net.Listener
 	host  string
 	rings atomic.Int64
+	heard func() // called before the server goes on to its real primary
 }
 
 const doorbellPort = "1"
 
-func newDoorbell(ctx context.Context) (_ *doorbell, err error) {
-	d := &doorbell{host: "@holdfast-" + rand.Text()}
+func newDoorbell(ctx context.Context, heard func()) (_ *doorbell, err error) {
+	d := &doorbell{host: "@holdfast-" + rand.Text(), heard: heard}
 	if d.Listener, err = new(net.ListenConfig).Listen(ctx, "unix", d.host+"/.s.PGSQL."+doorbellPort); err != nil {
 		return nil, err
 	}
@@ -56,6 +57,7 @@ func (d *doorbell) answer(conn net.Conn) {
 	if _, err := caller.ReceiveStartupMessage(); err != nil {
 		return
 	}
+	d.heard()
 	d.rings.Add(1)
 	caller.Send(&pgproto3.ErrorResponse{Severity: "FATAL", Code: cannotConnectNow, Message: "the agent has noted that this server wants more log"})
 	_ = caller.Flush() // the caller tries again

@@ -5,11 +5,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 )
 
 // A tablespace's location is in the log, so nodes that see the same directory there write over each other's files.
+
+var errShared = errors.New("another node has its tablespace in the same directory")
+
+func sharedError(place string) error {
+	return fmt.Errorf("%w, %s; give this node an empty one of its own there", errShared, place)
+}
 
 // barTablespaces makes CREATE TABLESPACE fail before it has logged anything, since the server cannot make the link.
 // It does not if there is one already, which DROP TABLESPACE could then not remove.
@@ -30,7 +37,7 @@ func (s *Server) barTablespaces(bar bool) error {
 	return os.Chmod(dir, mode)
 }
 
-// sharedPath has the path of another node's stamp, which has been seen to be written in one of this node's tablespaces.
+// sharedPath has the path of something in one of this node's tablespaces that has shown it to be shared.
 func (s *Server) sharedPath() string { return s.serverPath("shared-tablespace") }
 
 // sharingWatch is the state of the watch on the tablespaces that Status starts.
@@ -80,7 +87,11 @@ func (s *Server) watchStamps(instance string, standby bool, members []string) er
 func (s *Server) checkUnshared() error {
 	if path, err := os.ReadFile(s.sharedPath()); err == nil && exists(string(path)) {
 		place, _ := filepath.EvalSymlinks(filepath.Dir(filepath.Dir(string(path)))) // only for the message
-		return fmt.Errorf("another node has its tablespace in the same directory, %s; give this node an empty one of its own there, and empty %s", place, s.opts.DataDir)
+		// A path through the link shows that the directory has been in use.
+		if strings.HasPrefix(string(path), s.dataPath("pg_tblspc")) {
+			return fmt.Errorf("%w, and empty %s", sharedError(place), s.opts.DataDir)
+		}
+		return sharedError(place)
 	}
 	return removeIfExists(s.sharedPath())
 }
