@@ -108,9 +108,12 @@ func TestRaisingASubscriptionsOptionHarmsNoWorker(t *testing.T) {
 		testkit.Must(t, testkit.Receive(t, locked))
 		direct(t, publisher.DSN, "insert into t values (3)")
 		awaitAnswer(t, primary.DSN, waiting+"'relation'", "1")
+		hasty, err := ask(t, primary.DSN, workers)
+		testkit.Must(t, err)
 		_, err = blocker.Exec(r.ctx(), "rollback to s")
 		testkit.Must(t, err)
 		r.awaitLog(primary.Name, raised, 2)
+		awaitAnswer(t, primary.DSN, waiting+"'relation' and pid <> "+hasty, "1") // a new worker starts only while the standbys answer
 		resume := testkit.StopSenders(t, primary.DSN, "true")
 		_, err = blocker.Exec(r.ctx(), "rollback")
 		testkit.Must(t, err)
@@ -129,7 +132,7 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		const (
 			workers = " from pg_stat_activity where backend_type like 'logical%worker' and wait_event = "
-			held    = "select count(*) from pg_locks where classid = 'pg_subscription'::regclass and mode = 'AccessExclusiveLock' and granted"
+			barred  = "select count(distinct objid) from pg_locks where classid = 'pg_subscription'::regclass and mode = 'AccessExclusiveLock'"
 		)
 		publisher := testkit.StartPostgres(t, version, "wal_level=logical")
 		direct(t, publisher.DSN, "create table t (id bigint primary key)", "create publication feed for table t")
@@ -150,12 +153,17 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 				return errors.New("there is none")
 			})
 		}
+		// An agent that stands still has no time to react.
+		await(barred)
+		thaw := testkit.Freeze(t, primary.AgentPID)
 		resume := testkit.StopSenders(t, primary.DSN, "true")
 		direct(t, publisher.DSN, "insert into t values (2)")
 		await("select count(*)" + workers + "'SyncRep'")
-		await(held)
 		_, err := watcher.Exec(r.ctx(), "select pg_terminate_backend(pid)"+workers+"'SyncRep'")
 		testkit.Must(t, err)
+		await("select count(distinct pid) from pg_locks join pg_stat_subscription using (pid) where not granted")
+		thaw()
+		await("select count(*) from pg_stat_activity where application_name = 'holdfast turnstile' and wait_event = 'SyncRep'")
 		await("select count(distinct pid) from pg_locks join pg_stat_subscription using (pid) where not granted")
 
 		// A login that has to make the cache of the catalogs anew opens them all.
@@ -164,6 +172,11 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 		resume()
 		direct(t, publisher.DSN, "insert into t values (3)")
 		awaitAnswer(t, primary.DSN, "select count(*) from t", "3")
+
+		direct(t, primary.DSN, "begin", "comment on subscription feed is 'old'", `alter subscription feed rename to "it's fed"`, "commit")
+		await(barred)
+		direct(t, primary.DSN, `alter subscription "it's fed" refresh publication`, `drop subscription "it's fed"`)
+		awaitAnswer(t, primary.DSN, "select count(*) from pg_stat_activity where application_name = 'holdfast turnstile'", "0")
 	})
 }
 

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"holdfast/internal/wait"
 )
 
 // An apply worker confirms a commit to its publisher once this server has flushed it, and is
@@ -43,18 +41,6 @@ const restartWorkers = `select pg_sleep(0.002); select pg_terminate_backend(min(
   from pg_stat_subscription s left join pg_stat_activity a using (pid) where subid in (%s) and s.pid is not null group by subid
   having min(xact_start) < now() and not bool_or(relid is not null or wait_event is not distinct from 'SyncRep')`
 
-// A worker that is ended while it waits for the standbys has committed here, and its successor would confirm that at once.
-// A successor first locks its subscription. So while a worker's wait lasts, the agent has an ALTER SUBSCRIPTION open that it never commits.
-const (
-	holdInterval   = 20 * time.Millisecond
-	locksIfWaiting = `select json_object_agg(datname, statements) from (
-  select datname, string_agg(format('alter subscription %I set (synchronous_commit = on)', subname), ';') statements
-    from pg_subscription join pg_database d on d.oid = subdbid where subenabled group by 1) locks
-  where exists (select from pg_stat_subscription join pg_stat_activity using (pid) where wait_event = 'SyncRep' and xact_start < now() - interval '20 ms')`
-	// The role keeps event triggers out. The timeout is below deadlock_timeout, so that no user's statement is the one to fail.
-	beginHold = `begin; set local session_replication_role = replica; set local lock_timeout = 50; `
-)
-
 // SubscriptionWatch keeps a primary's subscriptions waiting for the standbys.
 type SubscriptionWatch struct{ watching atomic.Bool }
 
@@ -69,7 +55,7 @@ func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger
 		defer conn.close()
 		watching, over := context.WithCancel(context.Background())
 		defer over()
-		go watchWaits(watching, admin(), log)
+		go guardWorkers(watching, admin(), log)
 		for ; needed(); time.Sleep(subscriptionInterval) {
 			// It ends with the server at the latest.
 			if err := makeSubscriptionsWait(context.Background(), conn, log); err != nil && needed() {
@@ -78,34 +64,6 @@ func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger
 			}
 		}
 	}()
-}
-
-func watchWaits(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) {
-	conn := &session{config: config}
-	defer conn.close()
-	for pause := holdInterval; wait.Sleep(ctx, pause) == nil; {
-		var locks map[string]string
-		err := conn.row(ctx, locksIfWaiting, &locks)
-		if len(locks) > 0 {
-			// It ends with the server at the latest. A worker can outlive the postmaster, and so the watch.
-			err = holdSuccessors(context.WithoutCancel(ctx), conn, locks)
-		}
-		if pause = holdInterval; err != nil {
-			log.Debug("cannot hold back the successors of a subscription's workers", "error", err)
-			pause = slotRetry
-		}
-	}
-}
-
-// holdSuccessors runs each database's statements in a transaction that it abandons once the standbys have all that is in the log.
-func holdSuccessors(ctx context.Context, conn *session, locks map[string]string) (err error) {
-	for database, statements := range locks {
-		holder := session{config: conn.config.Copy()}
-		holder.config.Database = database
-		defer holder.close()
-		err = errors.Join(err, holder.exec(ctx, beginHold+statements))
-	}
-	return errors.Join(err, conn.exec(ctx, "begin; set local synchronous_commit = on; "+emptyCommit+"; commit"))
 }
 
 // localSession does not wait for the standbys: this work matters most when they do not answer.

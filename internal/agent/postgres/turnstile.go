@@ -1,0 +1,211 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/wait"
+)
+
+// A worker that is ended while it waits for the standbys has committed here, and its successor would confirm that at once.
+// Every worker begins with a shared lock on its subscription. So the agent keeps a request for the exclusive one waiting, behind
+// a shared one of its own. Whoever queues behind that goes on once the standbys have all that was in the log, and the next such
+// pair is in the queue by then. The pair writes nothing and has no xid.
+
+const (
+	turnInterval = 20 * time.Millisecond
+	// turnstileLife bounds the age of the waiting request's snapshot.
+	turnstileLife = time.Second
+
+	// A turnstile takes two connections, so only as many stand as a server has workers by default. The rest get one for a long wait.
+	guardedQuery = `select json_agg(s) from (
+  select datname as database, subname as name, row_number() over (order by s.oid) <= 4 or s.oid in (select subid from pg_stat_subscription
+    join pg_stat_activity using (pid) where wait_event = 'SyncRep' and xact_start < now() - interval '20 ms') as guarded
+  from pg_subscription s join pg_database d on d.oid = subdbid where subenabled) s where guarded`
+
+	shareSubscription = `begin; select pg_get_object_address('subscription', array[%s], '{}')`
+	// It locks before it does anything else, and would then fail, since the name is taken.
+	barSubscription = `alter subscription %[1]s rename to %[1]s`
+	awaitsLock      = `select pg_stat_clear_snapshot(); select from pg_stat_get_activity(%d) where wait_event_type = 'Lock'`
+	queuedBehind    = `select pg_stat_clear_snapshot(); select from pg_stat_get_activity(null)
+  where case when wait_event = 'object' and application_name <> '` + turnstileName + `' then %d = any (pg_blocking_pids(pid)) end`
+
+	turnstileName = "holdfast turnstile"
+)
+
+// turnstileSettings keep event triggers out, and the routine waits and cancels out of the server's log.
+var turnstileSettings = map[string]string{
+	"application_name": turnstileName, "session_replication_role": "replica", "log_min_messages": "panic", "log_min_error_statement": "panic",
+}
+
+type subscription struct{ Database, Name string }
+
+// guardWorkers keeps a turnstile before the subscriptions until ctx ends.
+func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) {
+	conn := session{config: config}
+	defer conn.close()
+	type guard struct {
+		dismiss context.CancelFunc
+		done    chan struct{}
+	}
+	guards := map[subscription]guard{}
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
+		var wanted []subscription
+		if pause = turnInterval; conn.row(ctx, guardedQuery, &wanted) != nil {
+			pause = slotRetry // the watch beside this one reports it
+			continue
+		}
+		unwanted := maps.Clone(guards)
+		for _, sub := range wanted {
+			delete(unwanted, sub)
+			if g, found := guards[sub]; found && !isDone(g.done) {
+				continue
+			}
+			duty, dismiss := context.WithCancel(ctx)
+			done := make(chan struct{})
+			guards[sub] = guard{dismiss, done}
+			go func() {
+				defer close(done)
+				defer dismiss()
+				if err := sub.guard(duty, config); err != nil {
+					log.Debug("cannot hold back the successors of a subscription's workers", "subscription", sub.Name, "error", err)
+					_ = wait.Sleep(duty, slotRetry) // if it is dismissed, there is nothing to try again
+				}
+			}()
+		}
+		for sub, g := range unwanted {
+			if g.dismiss(); isDone(g.done) {
+				delete(guards, sub)
+			}
+		}
+	}
+}
+
+func isDone(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
+
+// guard replaces one turnstile with the next while it has that duty.
+func (sub subscription) guard(duty context.Context, config *pgx.ConnConfig) error {
+	// Its waits end with the server at the latest. A worker can outlive the postmaster, and so the duty.
+	ctx := context.WithoutCancel(duty)
+	config = config.Copy()
+	config.Database = sub.Database
+	maps.Copy(config.RuntimeParams, turnstileSettings)
+	t, err := sub.enqueue(ctx, config, nil)
+	for t != nil {
+		var next *turnstile
+		if err = t.stand(ctx, duty); err == nil && duty.Err() == nil {
+			next, err = sub.enqueue(ctx, config, t)
+		}
+		t.open(ctx, next == nil)
+		t = next
+	}
+	return err
+}
+
+// request is a connection that asks for a lock. It is never opened again, since the lock would be gone.
+type request struct {
+	conn *pgx.Conn
+	done chan struct{} // once it has been answered, with err
+	err  error
+}
+
+func (r *request) send(ctx context.Context, sql string) {
+	r.done = make(chan struct{})
+	go func() {
+		defer close(r.done)
+		_, r.err = r.conn.Exec(ctx, sql)
+	}()
+}
+
+// any reports whether the last of the statements returns a row.
+func (r *request) any(ctx context.Context, format string, about *request) (bool, error) {
+	tag, err := r.conn.Exec(ctx, fmt.Sprintf(format, about.conn.PgConn().PID()))
+	return tag.RowsAffected() > 0, err
+}
+
+// awaitQueued returns once the other has been answered or waits for a lock.
+func (r *request) awaitQueued(ctx context.Context, other *request) error {
+	for ; !isDone(other.done); time.Sleep(time.Millisecond) {
+		if queued, err := r.any(ctx, awaitsLock, other); queued || err != nil {
+			return err
+		}
+	}
+	return other.err
+}
+
+type turnstile struct{ share, bar request }
+
+// enqueue puts a turnstile behind all who wait at the last one, if there is one.
+func (sub subscription) enqueue(ctx context.Context, config *pgx.ConnConfig, last *turnstile) (_ *turnstile, err error) {
+	t := &turnstile{}
+	var logins sync.WaitGroup
+	for _, r := range []*request{&t.share, &t.bar} {
+		logins.Go(func() { r.conn, r.err = connect(ctx, config) })
+	}
+	logins.Wait()
+	if err = errors.Join(t.share.err, t.bar.err); err == nil {
+		t.share.send(ctx, fmt.Sprintf(shareSubscription, literal(sub.Name)))
+		err = t.bar.awaitQueued(ctx, &t.share)
+	}
+	if err == nil {
+		if t.bar.send(ctx, fmt.Sprintf(barSubscription, pgx.Identifier{sub.Name}.Sanitize())); last != nil {
+			err = last.share.awaitQueued(ctx, &t.bar)
+		}
+	}
+	if err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// stand returns when the turnstile is to be replaced. An ALTER SUBSCRIPTION that is ahead of it stands in for it meanwhile.
+func (t *turnstile) stand(ctx, duty context.Context) error {
+	if <-t.share.done; t.share.err != nil {
+		return t.share.err
+	}
+	for began := time.Now(); time.Since(began) < turnstileLife && wait.Sleep(duty, turnInterval) == nil; {
+		if isDone(t.bar.done) {
+			return t.bar.err
+		}
+		if queued, err := t.share.any(ctx, queuedBehind, &t.bar); queued || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// open lets through those who wait, after a barrier. The last one has a barrier for those who are yet to come.
+// Whatever fails here has cost the connection its lock already.
+func (t *turnstile) open(ctx context.Context, last bool) {
+	defer t.close()
+	if queued, err := t.share.any(ctx, queuedBehind, &t.bar); err == nil && (queued || last) {
+		_, _ = t.share.conn.Exec(ctx, emptyCommit+"; commit")
+	}
+	// The request would otherwise wait for every worker that has the lock, and all others would wait behind it.
+	if !isDone(t.bar.done) {
+		_, _ = t.share.any(ctx, "select pg_cancel_backend(%d)", &t.bar)
+	}
+}
+
+func (t *turnstile) close() {
+	for _, conn := range []*pgx.Conn{t.share.conn, t.bar.conn} {
+		if conn != nil {
+			conn.PgConn().Conn().Close()
+		}
+	}
+}
