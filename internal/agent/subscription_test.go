@@ -127,7 +127,7 @@ func TestRaisingASubscriptionsOptionHarmsNoWorker(t *testing.T) {
 	})
 }
 
-func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
+func TestASignalMakesNoWorkerConfirmAheadOfTheStandbys(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		const (
@@ -172,6 +172,20 @@ func TestATerminatedWorkersSuccessorWaitsForTheStandbys(t *testing.T) {
 		resume()
 		direct(t, publisher.DSN, "insert into t values (3)")
 		awaitAnswer(t, primary.DSN, "select count(*) from t", "3")
+
+		// After a cancel the same worker would go on. It reaches the agent's barrier too.
+		resume = testkit.StopSenders(t, primary.DSN, "true")
+		direct(t, publisher.DSN, "insert into t values (4)")
+		const barrier = " from pg_stat_activity where application_name = 'holdfast agent' and wait_event = 'SyncRep'"
+		await("select count(*)" + barrier)
+		var cancelled string
+		testkit.Must(t, watcher.QueryRow(r.ctx(), "select backend_xid::text"+barrier).Scan(&cancelled))
+		_, err = watcher.Exec(r.ctx(), "select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep' and application_name in ('', 'holdfast agent')")
+		testkit.Must(t, err)
+		await("select count(*)" + barrier + " and backend_xid::text <> '" + cancelled + "'")
+		await("select count(*)" + workers + "'SyncRep'")
+		resume()
+		awaitAnswer(t, primary.DSN, "select count(*) from t", "4")
 
 		direct(t, primary.DSN, "begin", "comment on subscription feed is 'old'", `alter subscription feed rename to "it's fed"`, "commit")
 		await(barred)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"sync"
 	"time"
@@ -20,15 +19,8 @@ import (
 // pair is in the queue by then. The pair writes nothing and has no xid.
 
 const (
-	turnInterval = 20 * time.Millisecond
 	// turnstileLife bounds the age of the waiting request's snapshot.
 	turnstileLife = time.Second
-
-	// A turnstile takes two connections, so only as many stand as a server has workers by default. The rest get one for a long wait.
-	guardedQuery = `select json_agg(s) from (
-  select datname as database, subname as name, row_number() over (order by s.oid) <= 4 or s.oid in (select subid from pg_stat_subscription
-    join pg_stat_activity using (pid) where wait_event = 'SyncRep' and xact_start < now() - interval '20 ms') as guarded
-  from pg_subscription s join pg_database d on d.oid = subdbid where subenabled) s where guarded`
 
 	shareSubscription = `begin; select pg_get_object_address('subscription', array[%s], '{}')`
 	// It locks before it does anything else, and would then fail, since the name is taken.
@@ -47,60 +39,8 @@ var turnstileSettings = map[string]string{
 
 type subscription struct{ Database, Name string }
 
-// guardWorkers keeps a turnstile before the subscriptions until ctx ends.
-func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) {
-	conn := session{config: config}
-	defer conn.close()
-	type guard struct {
-		dismiss context.CancelFunc
-		done    chan struct{}
-	}
-	guards := map[subscription]guard{}
-	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
-		var wanted []subscription
-		if pause = turnInterval; conn.row(ctx, guardedQuery, &wanted) != nil {
-			pause = slotRetry // the watch beside this one reports it
-			continue
-		}
-		unwanted := maps.Clone(guards)
-		for _, sub := range wanted {
-			delete(unwanted, sub)
-			if g, found := guards[sub]; found && !isDone(g.done) {
-				continue
-			}
-			duty, dismiss := context.WithCancel(ctx)
-			done := make(chan struct{})
-			guards[sub] = guard{dismiss, done}
-			go func() {
-				defer close(done)
-				defer dismiss()
-				if err := sub.guard(duty, config); err != nil {
-					log.Debug("cannot hold back the successors of a subscription's workers", "subscription", sub.Name, "error", err)
-					_ = wait.Sleep(duty, slotRetry) // if it is dismissed, there is nothing to try again
-				}
-			}()
-		}
-		for sub, g := range unwanted {
-			if g.dismiss(); isDone(g.done) {
-				delete(guards, sub)
-			}
-		}
-	}
-}
-
-func isDone(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return false
-	}
-}
-
-// guard replaces one turnstile with the next while it has that duty.
-func (sub subscription) guard(duty context.Context, config *pgx.ConnConfig) error {
-	// Its waits end with the server at the latest. A worker can outlive the postmaster, and so the duty.
-	ctx := context.WithoutCancel(duty)
+// keepTurnstile replaces one with the next while it has that duty.
+func (sub subscription) keepTurnstile(ctx, duty context.Context, config *pgx.ConnConfig) error {
 	config = config.Copy()
 	config.Database = sub.Database
 	maps.Copy(config.RuntimeParams, turnstileSettings)
@@ -178,7 +118,7 @@ func (t *turnstile) stand(ctx, duty context.Context) error {
 	if <-t.share.done; t.share.err != nil {
 		return t.share.err
 	}
-	for began := time.Now(); time.Since(began) < turnstileLife && wait.Sleep(duty, turnInterval) == nil; {
+	for began := time.Now(); time.Since(began) < turnstileLife && wait.Sleep(duty, guardInterval) == nil; {
 		if isDone(t.bar.done) {
 			return t.bar.err
 		}

@@ -30,35 +30,45 @@ var stilling sync.Mutex
 // could wake and commit between a look and a signal, so its process is stopped
 // for both. When it goes on, it acts on the signal before anything else.
 func signalStill(ctx context.Context, conn *pgx.Conn, b control.Backend, signal syscall.Signal) (sent bool, err error) {
+	stilling.Lock()
+	defer stilling.Unlock()
+	err = WhileStill(ctx, conn, int(b.PID), func(look context.Context, process *os.Process) error {
+		if state, err := stateOf(look, conn, b); err != nil || state != blocked {
+			return err
+		}
+		sent = true
+		return process.Signal(signal)
+	})
+	return sent, err
+}
+
+// WhileStill runs f while that process of conn's server is stopped, or does nothing if it cannot be stopped.
+// Before look ends, f must find it in a wait or return.
+func WhileStill(ctx context.Context, conn *pgx.Conn, pid int, f func(look context.Context, process *os.Process) error) error {
 	var postmaster int
 	if err := conn.QueryRow(ctx, postmasterQuery).Scan(&postmaster); err != nil {
-		return false, err
+		return err
 	}
-	process, err := os.FindProcess(int(b.PID)) // a handle, which a reused PID does not fool
+	process, err := os.FindProcess(pid) // a handle, which a reused PID does not fool
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer process.Release() //nolint:errcheck // it only closes the handle
 	if stat, err := statOf(process); err != nil || stat.PPID != postmaster {
-		return false, nil // it has gone, or the server's processes are out of our sight
+		return nil // it has gone, or the server's processes are out of our sight
 	}
-	stilling.Lock()
-	defer stilling.Unlock()
 	thaw, err := freeze(process)
 	if err != nil {
-		return false, nil // it has gone, or is not ours to stop
+		return nil // it has gone, or is not ours to stop
 	}
 	defer thaw()
 
 	ctx, cancel := context.WithTimeout(ctx, stillLimit)
 	defer cancel()
 	if err := awaitStopped(ctx, process); err != nil {
-		return false, err
+		return err
 	}
-	if state, err := stateOf(ctx, conn, b); err != nil || state != blocked {
-		return false, err
-	}
-	return true, process.Signal(signal)
+	return f(ctx, process)
 }
 
 // freeze stops a process until thaw is called or this process ends, however that comes about.
