@@ -151,6 +151,18 @@ func TestAStandbysTimeoutDoesNotBindAPrimarysSubscriptions(t *testing.T) {
 	})
 }
 
+func TestOnlyAStandbysSenderHasTheShortTimeout(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b, _, _ := newTrio(t, version)
+		a.want("current_setting('wal_sender_timeout')", "1min")
+		asStandby := b.text("select current_setting('primary_conninfo')")
+		psql := exec.Command(filepath.Join(a.opts.BinDir, "psql"), "-XAt", "-c", "SHOW wal_sender_timeout", asStandby+" replication=true passfile='' password=agent-password")
+		if output, err := psql.CombinedOutput(); string(output) != "5s\n" {
+			t.Fatalf("a standby's sender has %s (error: %v)", output, err)
+		}
+	})
+}
+
 func TestAServerWithoutTheContribModulesDoesNotStart(t *testing.T) {
 	t.Parallel()
 	// Debian's programs find their other files from where they are.

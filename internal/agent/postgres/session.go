@@ -42,7 +42,7 @@ func (s *Server) connConfig(addr string) (*pgx.ConnConfig, error) {
 
 // toolSource is conninfo for one of PostgreSQL's programs, with the settings of the agent's own sessions.
 func (s *Server) toolSource(addr string) string {
-	var options []string
+	options := []string{senderTimeout}
 	for _, name := range slices.Sorted(maps.Keys(s.admin.RuntimeParams)) {
 		if name != "application_name" {
 			options = append(options, "-c", name+"="+strings.ReplaceAll(s.admin.RuntimeParams[name], " ", `\ `))

@@ -39,9 +39,11 @@ var fixed = map[string]string{
 	"track_activities":         "on",
 	// One failed connect costs a failover this long.
 	"wal_retrieve_retry_interval": "100ms",
-	// A silent standby's sender has let go of its slot before that standby gives up and needs it again.
-	"wal_sender_timeout": "5s",
 }
+
+// senderTimeout is asked for by each standby, since the server's own would bind the user's subscribers too.
+// A silent standby's sender has let go of its slot before that standby gives up and needs it again.
+const senderTimeout = "-c wal_sender_timeout=5s"
 
 // receiverTimeout is for standbys only. A primary's subscriptions would obey it too, and a busy publisher is silent for longer.
 const receiverTimeout = "10s"
@@ -281,8 +283,8 @@ func (s *Server) conninfo(addr, name string) string {
 	if s.encrypts(addr) {
 		security = "sslmode=require channel_binding=require" // the password proves who the server is
 	}
-	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres passfile=%s application_name=%s connect_timeout=5 tcp_user_timeout=10000 %s",
-		word(host), port, engine.AgentRole, word(s.serverPath("pgpass")), word(name), security)
+	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres passfile=%s application_name=%s connect_timeout=5 tcp_user_timeout=10000 options=%s %s",
+		word(host), port, engine.AgentRole, word(s.serverPath("pgpass")), word(name), word(senderTimeout), security)
 }
 
 // word quotes a value in conninfo.
