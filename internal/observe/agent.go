@@ -82,6 +82,7 @@ type Agent struct {
 
 	settings      settingsReader
 	subscriptions postgres.SubscriptionWatch
+	locks         lockWatch
 
 	excused uint64 // the epoch whose lost commits an operator has accepted; it belongs to lead
 
@@ -105,11 +106,13 @@ type reply struct {
 	Server    sighting
 	Settings  postgres.Answers `json:",omitzero"` // zero from an older agent
 	Watermark watermark
+	Unlocked  uint64 // see lockWatch
 }
 
 type report struct {
 	sighting
 	settings postgres.Answers
+	unlocked uint64
 	asked    time.Time
 }
 
@@ -213,6 +216,7 @@ func (a *Agent) watch(ctx context.Context) {
 	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, lookInterval) {
 		seen := a.server.look()
 		obstacle := a.obstacle(seen)
+		a.watchLocks(seen)
 		a.subscriptions.Start(a.server.admin, a.log, func() bool { return ctx.Err() == nil && a.servesSubscriptions() })
 		var trouble string
 		a.update(func() {
@@ -276,12 +280,12 @@ func (a *Agent) ask(ctx context.Context, n Node, req question) (r reply, err err
 	if err := httpjson.Call(ctx, a.peerClient, http.MethodPost, "https://"+a.route(n.AgentAddr)+grantPath, req, &r); err != nil {
 		return r, err
 	}
-	a.update(func() { a.reports[n.Name] = report{r.Server, r.Settings, asked} })
+	a.update(func() { a.reports[n.Name] = report{r.Server, r.Settings, r.Unlocked, asked} })
 	return r, nil
 }
 
 func (a *Agent) serveGrant(_ context.Context, q question) (answer reply, err error) {
-	answer.Server, answer.Settings = *a.server.latest.Load(), a.settings.last()
+	answer.Server, answer.Settings, answer.Unlocked = *a.server.latest.Load(), a.settings.last(), a.locks.unlocked.Load()
 	answer.grant, err = a.grantor.answer(q.request, time.Now())
 	if err == nil {
 		answer.Watermark, err = a.witness.keep(q.Watermark)
@@ -363,6 +367,9 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 			node.Role, node.Detail = own.role(), a.trouble(own, obstacle)
 		case heard:
 			node.Role, node.Detail = s.role(), cmp.Or(s.Unsafe+s.Detail, a.drift(n.Name))
+			if node.Detail == "" && s.Timeline > 0 && a.locked(n.Name) {
+				node.Detail = postgres.LockedWarning
+			}
 		case a.reign != nil && a.reign.epoch > 0:
 			node.Role, node.Detail = "down", "its agent does not answer"
 		}

@@ -80,7 +80,7 @@ func (d database) Positions(ctx context.Context) (control.Positions, error) {
 	p, err := d.services.Positions(ctx)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.markDrifted(p)
+	a.markUnreadable(p)
 	countNamed(p, p.Rule)
 	switch r := a.reign; {
 	case err != nil:

@@ -69,11 +69,11 @@ func (a *Agent) readSettings(ctx context.Context) {
 	}
 }
 
-// markDrifted needs a.mu. A reload of the primary shows in the very reading that a read waits for.
-func (a *Agent) markDrifted(p control.Positions) {
+// markUnreadable needs a.mu. A reload of the primary shows in the very reading that a read waits for.
+func (a *Agent) markUnreadable(p control.Positions) {
 	own := a.settings.digest(p.Reloaded)
 	for i, standby := range p.Standbys {
-		if theirs := a.reports[standby.Name].settings.Digest; theirs != "" && theirs != own {
+		if theirs := a.reports[standby.Name].settings.Digest; theirs != "" && theirs != own || a.locked(standby.Name) {
 			p.Standbys[i].Unreadable = true
 		}
 	}

@@ -28,7 +28,7 @@ const lookQuery = `with t as (
     else ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int end as timeline)
 select not standby, coalesce(timeline, 0),
   coalesce((select system_identifier from pg_control_system()) || '/' || timeline || '/' || md5(ancestry), ''),
-  ancestry, case when standby then '0/0' else pg_current_wal_flush_lsn() end::text,
+  ancestry, case when standby then '0/0' else pg_current_wal_flush_lsn() end::text, coalesce(pg_last_wal_replay_lsn(), '0/0')::text,
   current_setting('synchronous_standby_names'),
   case when $1 then exists (select from pg_stat_activity where wait_event in ('CheckpointerMain', 'CheckpointWriteDelay')) else false end,
   case when current_setting('fsync') = 'off' then 'fsync is off, so a power loss can destroy acknowledged commits'
@@ -36,7 +36,7 @@ select not standby, coalesce(timeline, 0),
     when current_setting('server_version_num')::int < 150000 then 'the server is older than PostgreSQL 15'
     when not current_setting('is_superuser')::bool then 'agent.patroni_user is not a superuser'
     else '' end,
-  exists (select from pg_subscription),
+  exists (select from pg_subscription), current_setting('max_prepared_transactions') <> '0',
   concat(pg_conf_load_time(), array(select xmin from pg_db_role_setting where setrole in (0, to_regrole(quote_ident(session_user)))))
 from t, coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '') ancestry`
 
@@ -47,9 +47,11 @@ type sighting struct {
 	History     string
 	Unsafe      string // a setting that breaks a promise
 	Detail      string // why it is not Up
+	Prepares    bool   // it allows prepared transactions
 
 	ancestry   []byte      // the timeline's history file
 	flushed    cluster.LSN // of a primary
+	replayed   cluster.LSN // of a standby
 	rule       string
 	quorum     int
 	subscribed bool
@@ -98,12 +100,15 @@ func (s *lookout) query(ctx context.Context) (_ *sighting, err error) {
 		s.life, s.end = context.WithCancelCause(context.Background())
 	}
 	before, seen := s.latest.Load(), &sighting{Up: true, life: s.life}
-	var flushed string
+	var flushed, replayed string
 	var slept bool
 	err = s.conn.QueryRow(ctx, lookQuery, before.quorum > 0 && !before.waits).
-		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.loaded)
+		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &replayed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.Prepares, &seen.loaded)
 	if err == nil {
 		seen.flushed, err = cluster.ParseLSN(flushed)
+	}
+	if err == nil {
+		seen.replayed, err = cluster.ParseLSN(replayed)
 	}
 	seen.quorum = quorumOf(seen.rule)
 	seen.waits = seen.quorum > 0 && (before.waits || slept)

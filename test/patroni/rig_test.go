@@ -50,14 +50,18 @@ type rig struct {
 	links     links
 }
 
-func start(t *testing.T) *rig {
+func start(t *testing.T) *rig { return startWith(t, peers.Object{}) }
+
+// startWith takes settings for the servers.
+func startWith(t *testing.T, parameters peers.Object) *rig {
 	t.Parallel()
+	parameters["wal_keep_size"] = "1GB"
 	r := &rig{T: t, dir: testkit.Dir(t), binary: testkit.Binary(t), processes: map[string]*peers.Process{}}
 	port := testkit.Ports(t, 20)
 	var err error
 	r.patroni, err = peers.Patroni{
 		Program: *program, PGBin: testkit.PGBin(t, *release), Dir: r.dir, Port: port, Members: members,
-		Dynamic: peers.Object{"synchronous_mode": *mode}, Parameters: peers.Object{"wal_keep_size": "1GB"},
+		Dynamic: peers.Object{"synchronous_mode": *mode}, Parameters: parameters,
 	}.Start(testkit.Context(t))
 	testkit.Must(t, err)
 	t.Cleanup(r.patroni.Stop)

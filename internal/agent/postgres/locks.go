@@ -13,12 +13,36 @@ import (
 const heldLocks = `select array(select database || '/' || relation from pg_locks
   where locktype = 'relation' and mode = 'AccessExclusiveLock' and granted and current_setting('max_prepared_transactions') <> '0')`
 
+// OldLocks are those that one life of a standby has brought into one epoch.
+type OldLocks struct {
+	complete bool // replay has reached the epoch
+	held     []string
+}
+
+// Gone reports whether there are none, and can be none again.
+func (k *OldLocks) Gone() bool { return k.complete && len(k.held) == 0 }
+
+// Update runs a query on the standby, whose replay had reached the epoch before the call, or not.
+func (k *OldLocks) Update(ctx context.Context, reached bool, row func(ctx context.Context, sql string, into ...any) error) error {
+	var held []string
+	if err := row(ctx, heldLocks, &held); err != nil {
+		return err
+	}
+	if k.complete {
+		held = slices.DeleteFunc(held, func(lock string) bool { return !slices.Contains(k.held, lock) })
+	}
+	k.held, k.complete = held, k.complete || reached
+	return nil
+}
+
+// LockedWarning is for the status of a standby that has some.
+const LockedWarning = "it serves no reads while it has table locks from before this epoch, which a prepared transaction may be keeping"
+
 // oldLocks belongs to Status.
 type oldLocks struct {
+	OldLocks
 	instance string
 	epoch    uint64
-	complete bool // replay has passed the fork
-	held     []string
 }
 
 func (s *Server) tendLocks(ctx context.Context, status *cluster.Status, instance string) error {
@@ -26,20 +50,15 @@ func (s *Server) tendLocks(ctx context.Context, status *cluster.Status, instance
 	if k.instance != instance || k.epoch != status.Flushed.Epoch {
 		*k = oldLocks{instance: instance, epoch: status.Flushed.Epoch}
 	}
-	if k.complete && len(k.held) == 0 {
+	if k.Gone() {
 		return nil
 	}
-	var held []string
-	if err := s.status.row(ctx, heldLocks, &held); err != nil {
+	history, unread := s.readHistory(k.epoch)
+	if err := k.Update(ctx, unread != nil || status.Replayed > history[len(history)-1].Start, s.status.row); err != nil {
 		return err
 	}
-	if k.complete {
-		held = slices.DeleteFunc(held, func(lock string) bool { return !slices.Contains(k.held, lock) })
-	} else if history, err := s.readHistory(k.epoch); err != nil || status.Replayed > history[len(history)-1].Start {
-		k.complete = true
-	}
-	if k.held = held; len(held) > 0 {
-		status.Locked, status.Warning = true, "it serves no reads while it has table locks from before this epoch, which a prepared transaction may be keeping"
+	if len(k.held) > 0 {
+		status.Locked, status.Warning = true, LockedWarning
 	}
 	return nil
 }
