@@ -1,4 +1,4 @@
-# Three things that the agent does not guard against
+# Two things that the agent does not guard against
 
 Status: open
 Cases: `idle_connections_starve_agent`
@@ -8,9 +8,8 @@ Cases: `idle_connections_starve_agent`
 | How it shows | Cause | What a fix would take |
 |---|---|---|
 | Idle connections to an embedded etcd's ports use up the agent's descriptors | etcd opens its own listeners, and takes any number of connections that have not shown a certificate | etcd on a Unix socket, behind a listener of ours that keeps only the newest strangers |
-| A logical subscriber that is silent for 5 s is disconnected, unless its connection has `options='-c wal_sender_timeout=60s'` | The standbys' timeout is set for the whole server | Standbys that ask for it themselves. Those of an earlier release do not, and fresh reads rest on it |
 | A copy of a cluster that is given the same `cluster` name and the same outside etcd changes the members' addresses in its source's record | A member may move, and is known only by its name | Asking at the old address first, which a firewall defeats |
 
-**Not tried.** Any of these.
+**Not tried.** Either of these.
 
 **Test.** The case is an expected failure in `test/known`.

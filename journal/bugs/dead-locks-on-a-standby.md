@@ -11,6 +11,6 @@ Cases: `prepared_transaction_keeps_dead_locks`
 
 **Cost.** The primary takes those reads, also when the lock is a live prepared transaction's, since `pg_locks` does not say whose it is.
 
-**Left.** The agent that observes Patroni does not do this.
+**Under Patroni,** `observe/locks.go` does the same for each of the agents' epochs, since a restart in place leaves such locks too. There a standby serves no reads until it has said that it has none.
 
-**Test.** `TestAStandbySaysSoWhileItHasADeadTransactionsLock`.
+**Test.** `TestAStandbySaysSoWhileItHasADeadTransactionsLock`, and `TestAStandbyWithADeadTransactionsLockServesNoReads` in `test/patroni`.

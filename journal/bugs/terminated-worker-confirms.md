@@ -1,22 +1,28 @@
 # A terminated apply worker's successor confirmed a commit that no standby had
 
 Status: fixed
-Cases: `terminated_apply_worker`, with a pause of 0.2 s before the signal; `subscription_lock_blocks_rebuild`
+Cases: `terminated_apply_worker`, `subscription_lock_blocks_rebuild`
 
 **Found by** the developers, by reading, and since reproduced.
 
 **Cause.** The worker has committed locally when it waits for the standbys. Its successor confirms the local position to the publisher.
 
-**Fix.** A new worker first locks its subscription, as tested on 15.18 and 18. Every 20 ms the agent looks for a worker that has waited that long. It then begins an `ALTER SUBSCRIPTION` of each, commits a barrier beside that, and abandons it.
+**Fix.** `postgres/turnstile.go`. A new worker first takes a shared lock on its subscription, as tested on 15.18 and 18. One session of the agent has that lock too, and another waits for the exclusive one, so every worker queues behind it.
+The agent then puts a second pair in the queue, commits a barrier and withdraws the first. The lock is never free, so the agent need not be quick.
 
-**A first try** locked `pg_replication_origin`. A tester showed that a login which rebuilds the cache of the catalogs waits for that too, so a standby that had to be rebuilt before it could confirm never was.
-A second let go when the postmaster died, and the waiting worker confirmed before the agent had killed it.
+**Wrong guesses.**
 
-**Turned down.** A standing lock would close [the first 40 ms](subscription-confirms-unsafe-rows.md) too, but needs a transaction that is always open.
-With `wal_receiver_status_interval = 0` a worker confirms only every half minute, which keeps the publisher's log and stalls a synchronous one.
+| Try | What was wrong |
+|---|---|
+| A lock on `pg_replication_origin` | A login that rebuilds the cache of the catalogs waits for that too, so a standby that had to be rebuilt before it could confirm never was |
+| Letting go when the postmaster died | The waiting worker confirmed before the agent had killed it |
+| An open `ALTER SUBSCRIPTION`, begun once a worker had waited 20 ms | It left the first 40 ms open |
+| The same, standing (argued) | It has an xid, which keeps `Frontier.Visible` back, and fails when the user's own `ALTER` commits first. A request that only waits has neither fault |
+| `wal_receiver_status_interval = 0` (argued) | A worker confirms only every half minute, which keeps the publisher's log and stalls a synchronous one |
 
-**Cost.** One session and 50 queries a second while a subscription exists, and a login to each subscribing database for each long wait.
+**Cost.** Two sessions, two logins a second and 50 queries a second for each enabled subscription, and vacuum's horizon is up to 1 s old. On PostgreSQL 18, at a load of about 60 on 32 cores, in one run each:
+the first copy of 100 small tables went from 1.6 to 8.6 s, and an `ALTER SUBSCRIPTION` from 13 to 47 ms. Applying rows does not touch the lock.
 
-**Left.** The lock goes with the agent's connection.
+**Left.** The lock goes with the agent's connections. To spare those, the fifth subscription and later ones get a turnstile only for a wait of over 20 ms. [A cancel](cancelled-worker-confirms.md) needs no successor.
 
-**Test.** `TestATerminatedWorkersSuccessorWaitsForTheStandbys`.
+**Test.** `TestASignalMakesNoWorkerConfirmAheadOfTheStandbys` in `internal/agent`, which stops the agent for the signal.
