@@ -139,7 +139,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 		return err
 	}
 	// The overrides that it has now are the cluster's, whatever an earlier primary shared.
-	if err := errors.Join(removeIfExists(s.serverPath(sharedFile)), removeIfExists(s.dataPath(baseFile))); err != nil {
+	if err := errors.Join(removeIfExists(s.serverPath(sharedFile)), removeIfExists(s.dataPath(baseFile)), s.forgetLogStamp()); err != nil {
 		return err
 	}
 	return errors.Join(removeIfExists(s.dataPath(lastStartFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
@@ -125,6 +126,9 @@ func (s *Server) copyPart(ctx context.Context, part keptPart) error {
 	group.SetLimit(syncsAtOnce)
 	err := part.walk(func(from, to string, info fs.FileInfo) error {
 		switch {
+		case strings.HasPrefix(info.Name(), stampPrefix):
+			dirs = append(dirs, to)
+			return errors.Join(s.makeDir(to), os.Chtimes(to, time.Time{}, info.ModTime()))
 		case info.IsDir():
 			dirs = append(dirs, to)
 			return s.makeDir(to)

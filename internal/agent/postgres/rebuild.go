@@ -227,5 +227,8 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 		return err
 	}
 	m.opts.Log.Info("replayed", "to", settled.Position.String(), "took", time.Since(began).Round(time.Millisecond))
+	if err := m.forgetLogStamp(); err != nil {
+		return err
+	}
 	return m.finishData()
 }

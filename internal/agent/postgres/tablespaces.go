@@ -77,10 +77,8 @@ func (s *Server) tendStamps() time.Duration {
 		defer k.busy.Unlock()
 		defer k.working.Store(false)
 		if err := s.stamp(); err != nil {
-			s.opts.Log.Warn("cannot stamp the tablespaces", "error", err)
+			s.opts.Log.Warn("cannot stamp the disks", "error", err)
 		}
-		// This only shows whether the data directory's disk has stalled. One that refuses has not.
-		_ = errors.Join(os.Chtimes(s.dataPath(formatFile), time.Time{}, time.Now()), syncDir(s.dataPath(formatFile)))
 	}()
 	return 0
 }
@@ -92,12 +90,15 @@ func (s *Server) stamp() (err error) {
 	old, redo := s.readStamps(), s.readRedo()
 	stamps := maps.Clone(old)
 	maps.DeleteFunc(stamps, func(oid string, _ int64) bool { return !s.hasLink(oid) })
+	at := max(time.Now().Unix(), s.stampOf(s.LogDir())+1, s.tablesStamp()+1)
+	if err := s.setStamp(s.LogDir(), at); err != nil {
+		return err
+	}
+	err = s.setStamp(s.opts.DataDir, at)
 	for _, dir := range s.tablespaces("*") {
-		oid, path := filepath.Base(filepath.Dir(dir)), s.stampPath(dir)
-		at := max(time.Now().Unix(), old[oid]+1)
-		failure := errors.Join(s.makeStamp(dir), os.Chtimes(path, time.Time{}, time.Unix(at, 0)), syncDir(path))
+		failure := s.setStamp(dir, at)
 		if err = errors.Join(err, failure); failure == nil {
-			stamps[oid] = at
+			stamps[filepath.Base(filepath.Dir(dir))] = at
 		}
 	}
 	if len(stamps) > 0 {
@@ -131,6 +132,9 @@ func (s *Server) checkStamps(ctx context.Context) error {
 		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || s.isOlder(dirs[0], want)) {
 			return s.errOldTablespace(oid)
 		}
+	}
+	if err := s.checkLogStamp(); err != nil {
+		return err
 	}
 	return s.checkUnstamped(ctx)
 }

@@ -1,0 +1,57 @@
+package postgres_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"holdfast/internal/cluster"
+	"holdfast/internal/testkit"
+)
+
+// awaitStamps returns once the agent has stamped the disks from the first to the last.
+func (n *node) awaitStamps() {
+	n.t.Helper()
+	seen := map[int64]bool{}
+	testkit.Eventually(n.t, "the disks are stamped", func() error {
+		_, err := n.Status(n.ctx)
+		if info, missing := os.Stat(n.DataPath("holdfast.stamp." + n.opts.Name)); missing == nil && info.ModTime().Nanosecond() == 0 {
+			seen[info.ModTime().Unix()] = true
+		}
+		if len(seen) < 3 { // the second may have been under way
+			return errors.Join(err, errors.New("not yet"))
+		}
+		return nil
+	})
+}
+
+func TestAFormerPrimaryWhoseLogComesBackOldIsCopiedAfresh(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version)
+		a.exec("insert into t values (1), (2)", "checkpoint")
+		a.awaitStamps()
+		a.awaitReplay(b)
+		b.settle()
+		snapshot, control := filepath.Join(a.opts.Dir, "snapshot"), a.DataPath("global/pg_control")
+		testkit.Must(t, exec.Command("cp", "-a", a.DataPath("pg_wal"), snapshot).Run())
+		before, err := os.ReadFile(control)
+		testkit.Must(t, err)
+
+		// The pages are on the disk, and the checkpoint has not ended.
+		a.exec(locally, "delete from t", "checkpoint")
+		a.awaitStamps()
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), a.Write(control, before)))
+		testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("pg_wal")), os.Rename(snapshot, a.DataPath("pg_wal"))))
+		up := b.promote(3)
+
+		if err := a.Start(a.ctx); err == nil || errors.Is(err, cluster.ErrNotTheData) {
+			t.Fatalf("its start gives %v", err)
+		}
+		a.rebuild(up)
+		b.awaitReplay(a)
+		a.want("(select count(*) from t)", "2")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+	})
+}
