@@ -105,6 +105,8 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 			return errors.New("the cluster has no standby")
 		case to != "" && s.Reports[to].Delayed:
 			unfit = fmt.Errorf("the replay of %s is delayed or paused", to)
+		case to != "" && s.Reports[to].Jammed:
+			unfit = fmt.Errorf("a disk with the tables of %s has stalled", to)
 		case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)):
 			unfit = fmt.Errorf("%s has not caught up with the primary", to)
 		case !s.CanHandOver:

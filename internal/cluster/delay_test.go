@@ -55,3 +55,22 @@ func TestPromisesHoldWhileDelaysComeAndGo(t *testing.T) {
 		}
 	}
 }
+
+func TestADelayedStandbyThatDoesNotStartKeepsItsDataUntilTheDelayEnds(t *testing.T) {
+	w, _, standbys := guarded(t, 4)
+	late := standbys[0]
+	late.delayed = true
+	if !w.runUntil(5*time.Second, func() bool { return !w.record.Votes(late.member.Name) }) {
+		t.Fatal("it keeps its vote")
+	}
+	late.broken = true
+	late.killServer()
+	w.run(time.Minute)
+	if !late.broken {
+		t.Fatal("it has been rebuilt")
+	}
+	late.delayed = false
+	if !w.runUntil(time.Minute, w.healthy) {
+		t.Error("it does not heal")
+	}
+}

@@ -342,3 +342,34 @@ func TestAPrimaryWhoseTablesStallIsReplacedUnlessEverybodysDo(t *testing.T) {
 		t.Error("it is not replaced after 30 s")
 	}
 }
+
+func TestAStandbyWhoseTablesStallWinsNoElection(t *testing.T) {
+	for _, ahead := range []bool{false, true} {
+		w, primary, standbys := calm(t, 3)
+		jammed, other := standbys[0], standbys[1]
+		jammed.jammedAt = w.now
+		w.run(stallTimeout + time.Second)
+		if !jammed.node.Snapshot().Self.Jammed {
+			t.Error("it does not report that")
+		}
+		other.stalled = ahead
+		w.run(100 * ms)
+		other.stalled = false
+		primary.post(primary.node, func(n *cluster.Node, now time.Time) cluster.Output {
+			return n.Resign(now, "switchover", jammed.member.Name)
+		})
+		if !w.opensWithin(time.Second) || w.violation != nil {
+			t.Errorf("%s\nno other has opened an epoch: %v", w.story(), w.violation)
+		}
+	}
+}
+
+func TestAWinnerWhoseTablesHaveJustStalledIsSoonReplaced(t *testing.T) {
+	w, primary, _ := calm(t, 5)
+	w.run(time.Second)
+	w.host(primary.node.Snapshot().Successor).jammedAt = w.now
+	primary.killServer()
+	if !w.opensWithin(2 * stallTimeout) {
+		t.Errorf("%s\nno other has opened an epoch", w.story())
+	}
+}

@@ -56,7 +56,7 @@ func (n *Node) offerVote() {
 	if w.caller == "" {
 		return
 	}
-	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted), Odd: s.odd, Uptime: n.uptime()}
+	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted), Odd: s.odd, Jammed: s.jammed, Uptime: n.uptime()}
 	if s.op == nil && s.state == settled && !s.foreign {
 		vote.Ballot, vote.Settled = n.ballot(), s.settled
 	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != 0 && !s.runs() {
@@ -143,12 +143,16 @@ func (n *Node) appoint(candidates []string) {
 		}
 	}
 	// A node that does not have them in force may be unable to, as for a locale that its host lacks.
-	isHeir := func(name string) bool {
+	heirs := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
 		member, _ := e.record.Member(name)
 		theirs := e.votes[name].Overrides
-		return !member.Leaving && !theirs.Refused && theirs.Text == overrides.Text
+		return member.Leaving || theirs.Refused || theirs.Text != overrides.Text
+	})
+	// A winner that hangs cannot be replaced without its vote, if another voter has restarted.
+	if sound := slices.DeleteFunc(slices.Clone(heirs), func(name string) bool { return e.votes[name].Jammed }); len(sound) > 0 {
+		heirs = sound
 	}
-	heirs := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return !isHeir(name) })
+	isHeir := func(name string) bool { return slices.Contains(heirs, name) }
 	merit := func(name string) int {
 		member, _ := e.record.Member(name)
 		switch {

@@ -309,7 +309,7 @@ func (h *host) schedule(node *cluster.Node, op cluster.Op, wait time.Duration) {
 }
 
 func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
-	if h.stalled && op.Kind != cluster.OpStop && op.Kind != cluster.OpInspect {
+	if h.stalled && op.Kind != cluster.OpStop && op.Kind != cluster.OpInspect || h.jammedAt != 0 && op.Kind == cluster.OpPromote {
 		return cluster.Result{Err: errBusy}
 	}
 	switch op.Kind {
@@ -329,6 +329,9 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 	case cluster.OpSurvey:
 		r.Diverged = len(h.disk.log) > 0 && !op.Upstream.History.Contains(h.position()) && h.w.chance(0.8) // an engine need not tell
 	case cluster.OpStart:
+		if h.broken && h.delayed {
+			return cluster.Result{Err: cluster.ErrDelayed}
+		}
 		if h.broken {
 			return cluster.Result{Err: errStopped}
 		}

@@ -80,6 +80,7 @@ type Report struct {
 	Delayed    bool   `json:",omitempty"` // see Status.Delayed
 	Locked     bool   `json:",omitempty"` // see Status.Locked
 	Stirring   bool   `json:",omitempty"` // see Status.Stirring
+	Jammed     bool   `json:",omitempty"` // as in a Vote
 	Fit        bool   `json:",omitempty"` // it could take over from a stalled primary
 	Promotable bool   `json:",omitempty"` // for operators, like the next
 	Obstacle   string `json:",omitempty"` // why it is not
@@ -129,6 +130,7 @@ type Vote struct {
 	Run       uint64
 	LeaseLeft time.Duration // of any lease that the sender has granted
 	Odd       bool          `json:",omitempty"` // it is delayed, or its settings are not the primary's
+	Jammed    bool          `json:",omitempty"` // a disk with its tables has stalled, so its promotion would hang
 	Uptime    time.Duration `json:",omitempty"` // as in a Report
 }
 

@@ -28,6 +28,8 @@ func (n *Node) obstacle() string {
 		return "it is " + role
 	case !n.record.Votes(n.name()):
 		return "it has no vote"
+	case s.jammed:
+		return "a disk with its tables has stalled"
 	case s.rehearsal.at.IsZero():
 		return "it has not been checked yet"
 	case n.since(s.rehearsal.at) > rehearsalLife:

@@ -45,6 +45,9 @@ type Op struct {
 // cure, such as a full disk or a port in use.
 var ErrNotTheData = errors.New("the database is kept")
 
+// ErrDelayed marks a failed start of a standby that is set to replay late.
+var ErrDelayed = errors.New("its replay is delayed")
+
 // Result is the outcome of an Op.
 type Result struct {
 	Err      error
@@ -120,6 +123,7 @@ type server struct {
 	stuck    int       // restarts since it last streamed, for not doing so
 	replayed progress
 	odd      bool // see Vote.Odd
+	jammed   bool // see Vote.Jammed
 
 	diskWorked time.Time // see DiskWorks
 	rehearsal  rehearsal
@@ -129,6 +133,7 @@ type server struct {
 	failures int // in a row
 	problem  string
 	keepData bool // the last start failed for a reason other than the data
+	delayed  bool // it failed with ErrDelayed
 }
 
 func (s *server) runs() bool { return s.state >= loose }
@@ -152,7 +157,7 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 			s.answered = now
 		}
 		if kind == OpStart {
-			s.keepData = errors.Is(result.Err, ErrNotTheData)
+			s.keepData, s.delayed = errors.Is(result.Err, ErrNotTheData), errors.Is(result.Err, ErrDelayed)
 		}
 		if result.Err == nil {
 			s.instance = result.Instance
@@ -208,6 +213,7 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 			n.ackAgain()
 		}
 		s.replayed.observe(now, status.Replayed, true)
+		s.jammed = status.Unwritten >= n.cfg.stallTimeout()
 		if s.state == following {
 			s.odd = status.Delayed || status.Settings.Differ
 		}
@@ -375,7 +381,7 @@ func (n *Node) awaitsLeave() bool {
 	s, beat := &n.server, n.upstream()
 	why := "the log goes off the surviving history"
 	switch {
-	case beat == nil || n.removed() || n.now.Before(s.startAt):
+	case beat == nil || n.removed() || n.now.Before(s.startAt), s.state == damaged && s.delayed && n.excused(): // see mayRebuild
 		return false
 	case s.state == damaged && !s.keepData:
 		why = "the database does not start"

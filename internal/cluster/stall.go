@@ -55,7 +55,7 @@ func (n *Node) stalledFor(limit time.Duration) string {
 	switch {
 	case r.flushed.still >= limit, r.history == nil && n.since(later(r.appointedAt, n.server.diskWorked)) >= limit:
 		return "the disk of " + n.name() + " has stalled"
-	case n.server.status.Unwritten >= tablesPatience*limit:
+	case n.server.status.Unwritten >= tablesPatience*limit, r.history == nil && min(n.server.status.Unwritten, n.since(r.appointedAt)) >= limit:
 		return "a disk with the tables of " + n.name() + " has stalled"
 	case r.history != nil && !commitQuorum(r.voters, n.name()).met(flows):
 		return "the log of " + n.name() + " does not reach enough standbys"

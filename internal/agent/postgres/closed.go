@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 
 	"holdfast/internal/agent/engine"
@@ -56,10 +57,18 @@ func (s *Server) settleClosed(ctx context.Context) (cluster.Settled, error) {
 		if err := s.Start(ctx); err != nil {
 			return cluster.Settled{}, err
 		}
-		delay, _ := engine.Output(s.tools.command(ctx, "postgres", append([]string{"-C", "recovery_min_apply_delay"}, s.serverArgs()...)...)) // or else it may have one
 		s.settled, s.segmentSize, s.startup = &at, after.number("Bytes per WAL segment"), 0
-		return cluster.Settled{Position: at, System: after["Database system identifier"], Undelayed: string(delay) == "0\n"}, nil
+		return cluster.Settled{Position: at, System: after["Database system identifier"], Undelayed: s.setDelay(ctx) == "0"}, nil
 	}
+}
+
+// setDelay is the recovery_min_apply_delay of the settings files, or empty if they cannot be read.
+func (s *Server) setDelay(ctx context.Context) string {
+	delay, err := engine.Output(s.tools.command(ctx, "postgres", append([]string{"-C", "recovery_min_apply_delay"}, s.serverArgs()...)...))
+	if err != nil {
+		return ""
+	}
+	return strings.TrimSpace(string(delay))
 }
 
 // promoteClosed does what pg_ctl does.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"holdfast/internal/agent/engine"
@@ -235,4 +236,41 @@ func TestASingleUserServerOfAnotherAgentIsLeftAlone(t *testing.T) {
 		t.Errorf("the inspection gives %v", err)
 	}
 	testkit.Must(t, errors.Join(input.Close(), stray.Wait()))
+}
+
+func TestACrashInDropDatabaseDoesNotPassForAnOldDisk(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		space := filepath.Join(a.opts.Dir, "server", "space")
+		a.exec("copy (select where false) to program 'mkdir "+space+"'", "create tablespace space location '"+space+"'", "create database gone tablespace space")
+		testkit.Eventually(t, "a stamp", func() error {
+			_, err := a.Status(a.ctx)
+			_, missing := os.Stat(filepath.Join(a.opts.Dir, "server", "tablespaces"))
+			return errors.Join(err, missing)
+		})
+		a.in("gone", "create table t as select 1 id")
+		// The statement waits for every backend between its checkpoint and its last record.
+		frozen := a.connect()
+		testkit.Must(t, syscall.Kill(int(frozen.PgConn().PID()), syscall.SIGSTOP))
+		a.begin("drop database gone")
+		a.await("exists (select from pg_stat_activity where wait_event = 'ProcSignalBarrier')")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+	})
+}
+
+func TestAFailedStartSaysWhetherTheStandbyIsDelayed(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		_, b := newPair(t, version)
+		b.exec("alter system set recovery_min_apply_delay = '1h'")
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.Remove(b.DataPath("global/pg_control"))))
+		if err := b.Start(b.ctx); !errors.Is(err, cluster.ErrDelayed) {
+			t.Errorf("with a delay, its start gives %v", err)
+		}
+		testkit.Must(t, b.Write(b.DataPath("postgresql.auto.conf"), nil))
+		if err := b.Start(b.ctx); err == nil || errors.Is(err, cluster.ErrDelayed) || errors.Is(err, cluster.ErrNotTheData) {
+			t.Errorf("without one, its start gives %v", err)
+		}
+	})
 }

@@ -189,7 +189,17 @@ func (s *Server) Start(ctx context.Context) error {
 	if err != nil && !errors.Is(err, errBadData) {
 		return fmt.Errorf("%w (%w)", err, cluster.ErrNotTheData)
 	}
+	if err != nil && s.keepsDelay(ctx) {
+		return fmt.Errorf("%w (%w, so without a vote it is not rebuilt; end the delay, or empty %s)", err, cluster.ErrDelayed, s.opts.DataDir)
+	}
 	return err
+}
+
+// keepsDelay is for a server that may have failed before its settings were written.
+func (s *Server) keepsDelay(ctx context.Context) bool {
+	_ = s.configure(ctx, role{}) // those of its last start will have to do
+	delay := s.setDelay(ctx)
+	return delay != "" && delay != "0"
 }
 
 // launch starts the server as a standby and waits until it answers. It fetches log

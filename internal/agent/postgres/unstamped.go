@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"holdfast/internal/cluster"
@@ -26,6 +27,8 @@ const (
 
 var (
 	firstPagePattern = regexp.MustCompile(`blkref #0: rel (\d+)/(\d+)/(\d+) blk (\d+)`)
+	// Of the shared catalogs, only pg_database is changed in place.
+	sharedRowPattern = regexp.MustCompile(`INPLACE off:? (\d+).*blkref #0: rel 1664/0/(\d+) blk (\d+)`)
 	pathPattern      = regexp.MustCompile(`pg_tblspc/(\d+)/PG_[^/]+/(\d+/\d+)`)
 )
 
@@ -55,8 +58,14 @@ func (s *Server) checkUnstamped(ctx context.Context) error {
 		dirs[filepath.Base(filepath.Dir(dir))] = dir
 	}
 	stale := map[string]bool{} // by tablespace/database/file number
+	forget := func(gone func(database string) bool) {
+		maps.DeleteFunc(stale, func(relation string, _ bool) bool { return gone(filepath.Dir(relation)) })
+	}
 	if err := l.dump(ctx, max(cluster.LSN(stamped), l.oldestKept()), endless, func(line []byte) bool {
 		r := parseRecord(line)
+		if oid := s.beingDropped(r, line, pageSize); oid != "" {
+			forget(func(database string) bool { return filepath.Base(database) == oid })
+		}
 		switch r.kind {
 		case "Heap", "Heap2", "Btree":
 			m := firstPagePattern.FindStringSubmatch(string(line))
@@ -77,9 +86,13 @@ func (s *Server) checkUnstamped(ctx context.Context) error {
 			}
 		case "Database":
 			dropped := strings.Fields(string(r.description))
-			maps.DeleteFunc(stale, func(relation string, _ bool) bool {
-				return len(dropped) > 0 && dropped[0] == "DROP" && slices.Contains(dropped, filepath.Dir(relation))
+			forget(func(database string) bool {
+				return len(dropped) > 0 && dropped[0] == "DROP" && slices.Contains(dropped, database)
 			})
+			// A move removes the original before it logs that.
+			if m := copyPattern.FindStringSubmatch(string(r.description)); m != nil && (fileCopy{database: m[2], to: m[3]}).moves() {
+				forget(func(database string) bool { return database == m[1] })
+			}
 		}
 		return r.at < l.written.Redo || len(stale) > 0
 	}); err != nil || len(stale) == 0 {
@@ -87,6 +100,31 @@ func (s *Server) checkUnstamped(ctx context.Context) error {
 	}
 	oid, _, _ := strings.Cut(slices.Min(slices.Collect(maps.Keys(stale))), "/")
 	return s.errOldTablespace(oid)
+}
+
+// beingDropped returns the OID of the database that this record marks invalid, if any. DROP DATABASE then discards
+// its pages, makes a checkpoint and removes its files, and logs that only at the end. The record does not name it, but the row does.
+func (s *Server) beingDropped(r record, line []byte, pageSize int64) string {
+	const pageHeader, itemSize, itemOffset, headerLength, connLimit, invalid = 24, 4, 1<<15 - 1, 22, 80, -2
+	if r.kind != "Heap" || !bytes.HasPrefix(r.description, []byte("INPLACE")) {
+		return ""
+	}
+	m := sharedRowPattern.FindSubmatch(line)
+	if m == nil {
+		return ""
+	}
+	catalog, _ := os.ReadFile(s.dataPath("global", string(m[2]))) // one that is missing shows nothing
+	at := func(offset int64) uint32 {
+		if offset += number(m[3]) * pageSize; offset+4 <= int64(len(catalog)) {
+			return binary.NativeEndian.Uint32(catalog[offset:])
+		}
+		return 0
+	}
+	row := int64(at(pageHeader+(number(m[1])-1)*itemSize) & itemOffset)
+	if row += int64(uint8(at(row + headerLength))); int32(at(row+connLimit)) != invalid {
+		return ""
+	}
+	return strconv.FormatUint(uint64(at(row)), 10)
 }
 
 // lastChange is zero for a page that is missing.
