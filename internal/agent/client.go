@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"holdfast/internal/cluster"
@@ -19,6 +20,8 @@ import (
 const (
 	dialTimeout = 2 * time.Second
 	awaitPause  = 50 * time.Millisecond
+	// growthPatience covers the restart of the agents with a new list of nodes, and the moments in which their etcd takes in a member.
+	growthPatience = 20 * time.Second
 )
 
 // Client gives the agents an operator's orders.
@@ -131,8 +134,15 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 
 // Add lets the named agent join even if it is leaving or was removed, and waits until it votes.
 func (c *Client) Add(ctx context.Context, name string) error {
-	if _, err := c.callAny(ctx, readmitPath, name); err != nil {
-		return err
+	for began := time.Now(); ; {
+		_, err := c.callAny(ctx, readmitPath, name)
+		if err == nil {
+			break
+		}
+		_, refused := errors.AsType[*httpjson.Refusal](err)
+		if passing := refused || errors.Is(err, syscall.ECONNREFUSED); !passing || time.Since(began) > growthPatience || wait.Sleep(ctx, awaitPause) != nil {
+			return err
+		}
 	}
 	return c.await(ctx, func(r cluster.Record) bool {
 		member, _ := r.Member(name)

@@ -116,6 +116,8 @@ type Upstream struct {
 	// Keep is for a rebuild too: the old database must outlast it, unless the new one becomes whole.
 	// With IfRoom that only spares the cluster a wait, since a majority without this node has every commit.
 	Keep, IfRoom bool `json:"-"`
+	// Direct has a rebuild read from this primary, since no standby may have all that the node has acknowledged.
+	Direct bool `json:"-"`
 }
 
 // Settled describes a standby that is detached and has replayed all it holds.

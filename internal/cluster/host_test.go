@@ -22,8 +22,9 @@ type host struct {
 	backups []disk
 	forgot  bool // it has lost data, and has not been trusted since
 
-	adopt       bool
-	unstartable bool // for a reason other than its data
+	adopt        bool
+	unstartable  bool // for a reason other than its data
+	unreplayable bool // it does not start until a rebuild has finished
 
 	keeps    int  // entries of log, beyond what its quorum lacks; zero for all
 	broken   bool // its server does not start, and blames the data
@@ -329,6 +330,9 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 	case cluster.OpSurvey:
 		r.Diverged = len(h.disk.log) > 0 && !op.Upstream.History.Contains(h.position()) && h.w.chance(0.8) // an engine need not tell
 	case cluster.OpStart:
+		if h.unreplayable {
+			return cluster.Result{Err: cluster.ErrUnreplayable}
+		}
 		if h.broken && h.delayed {
 			return cluster.Result{Err: cluster.ErrDelayed}
 		}
@@ -370,7 +374,7 @@ func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 	if *begun < 20 {
 		return errBusy
 	}
-	h.disk.log = slices.Clip(source.disk.log)
+	h.disk.log, h.unreplayable = slices.Clip(source.disk.log), false
 	h.server = &server{instance: strconv.Itoa(h.w.unique())}
 	return nil
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 )
 
@@ -25,7 +26,7 @@ type holding struct {
 	leave   uint64 // the plea that has been granted, until the node has gone on from it
 }
 
-// giveUp is the only way to a rebuild for a node that has a database. It reports whether that has begun.
+// giveUp is the only way to a rebuild for a node that has a database, but for copyBeside. It reports whether that has begun.
 func (n *Node) giveUp(beat *Heartbeat, ends LSN, why string) bool {
 	s := &n.server
 	if s.plea.ID == 0 || s.plea.Ends != ends {
@@ -44,7 +45,22 @@ func (n *Node) giveUp(beat *Heartbeat, ends LSN, why string) bool {
 	if s.discarded = cmp.Or(s.discarded, s.spared, n.promised); granted && beat.Open {
 		s.spared = n.promised
 	}
-	n.rebuild(beat, why, !granted)
+	upstream := beat.Upstream
+	upstream.Keep, upstream.IfRoom = !granted, !granted && n.primariesSuffice(upstream.Name)
+	n.rebuild(beat, why, upstream)
+	return true
+}
+
+// copyBeside is for a node that gets no leave, because the others cannot start either. It gives up nothing:
+// its old database stays until it has a whole copy of the primary's, which has every commit. It reports whether that has begun.
+func (n *Node) copyBeside(beat *Heartbeat, why string) bool {
+	s := &n.server
+	if s.state != damaged || !errors.Is(s.startErr, ErrUnreplayable) || !beat.Open || n.since(s.pleadedAt) < 2*n.cfg.FailureTimeout {
+		return false
+	}
+	upstream := beat.Upstream
+	upstream.Keep, upstream.Direct = true, true
+	n.rebuild(beat, why, upstream)
 	return true
 }
 

@@ -282,3 +282,38 @@ func TestAStandbyFarBehindNeedsNoRoomBesideTwoPrimaries(t *testing.T) {
 	}
 	w.wantRebuilds(t, 1)
 }
+
+func TestStandbysThatAllCannotReplayAreCopiedBesideTheirOldData(t *testing.T) {
+	for _, size := range []int{2, 3, 5} {
+		w, _, standbys := guarded(t, size)
+		for _, h := range standbys {
+			h.unreplayable = true
+			h.killServer()
+		}
+		if w.run(time.Second); !w.runUntil(20*time.Second, w.healthy) || w.violation != nil {
+			t.Errorf("%d members do not heal: %v", size, w.violation)
+		}
+	}
+}
+
+func TestNoCopyBesideTheOldDataLosesACommit(t *testing.T) {
+	crash := fault{"leave most standbys unable to replay", func(w *world, _ *host) func() {
+		for _, h := range w.hosts {
+			if h != w.primary() && w.chance(0.8) {
+				h.unreplayable = true
+				h.killServer()
+				w.after(w.upTo(10*time.Second), func() { h.unreplayable = false })
+			}
+		}
+		w.run(w.upTo(3 * time.Second))
+		return nil
+	}}
+	others := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == "add a member" || f.name == "remove" })
+	if _, err := sweep(*firstSeed, *schedules/10, func(seed uint64) *world {
+		w := newWorld(seed, []int{3, 5, 3, 4}[seed%4], flaws{})
+		w.guarded = true
+		return torment(w, slices.Concat(others, slices.Repeat([]fault{crash}, 6)))
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -48,6 +48,10 @@ var ErrNotTheData = errors.New("the database is kept")
 // ErrDelayed marks a failed start of a standby that is set to replay late.
 var ErrDelayed = errors.New("its replay is delayed")
 
+// ErrUnreplayable marks a failed start whose log is sound, but cannot be replayed over these files.
+// An ordinary crash can leave any number of standbys so at once.
+var ErrUnreplayable = errors.New("its log cannot be replayed")
+
 // Result is the outcome of an Op.
 type Result struct {
 	Err      error
@@ -132,8 +136,8 @@ type server struct {
 	retryAt  time.Time
 	failures int // in a row
 	problem  string
-	keepData bool // the last start failed for a reason other than the data
-	delayed  bool // it failed with ErrDelayed
+	keepData bool  // the last start failed for a reason other than the data
+	startErr error // of the last start
 }
 
 func (s *server) runs() bool { return s.state >= loose }
@@ -157,7 +161,7 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 			s.answered = now
 		}
 		if kind == OpStart {
-			s.keepData, s.delayed = errors.Is(result.Err, ErrNotTheData), errors.Is(result.Err, ErrDelayed)
+			s.keepData, s.startErr = errors.Is(result.Err, ErrNotTheData), result.Err
 		}
 		if result.Err == nil {
 			s.instance = result.Instance
@@ -367,7 +371,7 @@ func (n *Node) revive() {
 		n.stopServer()
 	case n.removed() || n.now.Before(s.startAt):
 	case beat != nil && s.state == blank && !s.remains:
-		n.rebuild(beat, "there is no database here", false)
+		n.rebuild(beat, "there is no database here", beat.Upstream)
 	case n.wantsSurvey():
 		n.survey(beat)
 	case s.state != blank:
@@ -381,7 +385,7 @@ func (n *Node) awaitsLeave() bool {
 	s, beat := &n.server, n.upstream()
 	why := "the log goes off the surviving history"
 	switch {
-	case beat == nil || n.removed() || n.now.Before(s.startAt), s.state == damaged && s.delayed && n.excused(): // see mayRebuild
+	case beat == nil || n.removed() || n.now.Before(s.startAt), s.state == damaged && errors.Is(s.startErr, ErrDelayed) && n.excused(): // see mayRebuild
 		return false
 	case s.state == damaged && !s.keepData:
 		why = "the database does not start"
@@ -390,7 +394,7 @@ func (n *Node) awaitsLeave() bool {
 	case s.state != stopped || s.offCourse != n.promised || n.now.Before(s.retryAt):
 		return false
 	}
-	return n.giveUp(beat, 0, why) || n.since(s.pleadedAt) < n.cfg.Lease
+	return n.giveUp(beat, 0, why) || n.copyBeside(beat, why) || n.since(s.pleadedAt) < n.cfg.Lease
 }
 
 // wantsSurvey spares a diverged server the replay of a log that it would only throw away.
@@ -500,13 +504,11 @@ func (n *Node) keepFollowing() {
 	}
 }
 
-func (n *Node) rebuild(beat *Heartbeat, why string, keep bool) {
+func (n *Node) rebuild(beat *Heartbeat, why string, upstream Upstream) {
 	s := &n.server
 	n.note("rebuilding to follow %s: %s", beat.Upstream.Name, why)
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
 	s.plea, s.offCourse, s.stuck = Plea{}, 0, 0
-	upstream := beat.Upstream
-	upstream.Keep, upstream.IfRoom = keep, keep && n.primariesSuffice(upstream.Name)
 	if successor, named := n.record.Member(beat.Successor); named {
 		upstream.SuccessorAddr = successor.SQLAddr
 	}

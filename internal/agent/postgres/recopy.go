@@ -23,7 +23,7 @@ var (
 	copyPattern  = regexp.MustCompile(`^CREATE_FILE_COPY copy dir (\d+/(\d+)) to (\d+/\d+)`)
 	labelPattern = regexp.MustCompile(`^START WAL LOCATION: (\S+)`)
 
-	errRecopy = errors.New("replay would copy a database again from files that have since changed")
+	errRecopy = fmt.Errorf("%w, since that would copy a database again from files that have since changed", cluster.ErrUnreplayable)
 )
 
 // fileCopy names directories as tablespace/database.

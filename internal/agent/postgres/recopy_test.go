@@ -41,7 +41,7 @@ func TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles(t *testing.T) {
 
 		// A standby crashes with no restartpoint behind the copy.
 		testkit.Must(t, c.Stop(c.ctx))
-		if err := c.Start(c.ctx); err == nil || errors.Is(err, cluster.ErrNotTheData) {
+		if err := c.Start(c.ctx); !errors.Is(err, cluster.ErrUnreplayable) || errors.Is(err, cluster.ErrNotTheData) {
 			t.Fatalf("its start gives %v", err)
 		}
 		c.rebuild(up)

@@ -226,7 +226,10 @@ func (s *Server) probe(ctx context.Context, addrs []string, upstream cluster.Ups
 // chooseSource takes the primary only if no standby will do. If logFrom is given,
 // it looks for one that still has the log from there, and reports whether it has found one.
 func (s *Server) chooseSource(ctx context.Context, upstream cluster.Upstream, logFrom cluster.LSN) (chosen *source, hasLog bool, err error) {
-	sources := s.standbySources(ctx, upstream)
+	var sources []*source
+	if !upstream.Direct {
+		sources = s.standbySources(ctx, upstream)
+	}
 	defer func() {
 		for _, src := range sources {
 			if src != chosen {
