@@ -252,7 +252,7 @@ func (a *Agent) carryOut(ctx context.Context, out cluster.Output) {
 	}
 	if update := out.Update; update != nil {
 		go func() {
-			record, err := a.store.Update(ctx, update.Change)
+			record, err := a.store.UpdateAs(ctx, a.rules.Self, update.Change)
 			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Updated(now, update.ID, record, err) })
 		}()
 	}

@@ -86,6 +86,13 @@ func (a *Agent) followRecord(ctx context.Context, fail func(error)) {
 	}
 	a.store.Watch(ctx, learn)
 	go a.watchEtcd(ctx)
+	if len(a.cfg.Etcd.Endpoints) > 0 {
+		go func() {
+			if err := a.store.Attend(ctx, a.rules.Self); err != nil {
+				a.log.Error("this node stays out; give a copy of a cluster an etcd.cluster of its own, or stop the other agent and restart this one", "reason", err)
+			}
+		}()
+	}
 	const tolerated = 3 // failures in a row; fewer are an election or a start
 	for failures := 0; wait.Sleep(ctx, rereadInterval) == nil; {
 		record, err := a.store.Read(ctx)

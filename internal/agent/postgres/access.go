@@ -32,23 +32,31 @@ alter role ` + engine.AgentRole + ` login valid until 'infinity' password `
 
 // rescueAddress is one that only the agent connects from, and only once its password has been refused.
 // The primary may have been lost before it could undo that, and its successor has to be promoted first.
-var rescueAddress = netip.AddrFrom4([4]byte{127, 104, 102, 2})
+// IPv6 has no such address, but no other login of the agents comes from its loopback with TLS.
+var rescueAddress, rescueAddress6 = netip.AddrFrom4([4]byte{127, 104, 102, 2}), netip.IPv6Loopback()
 
 func (s *Server) rescueRules() []string {
 	if _, err := s.authority(); err != nil {
 		return nil
 	}
-	return []string{"hostssl all,replication " + engine.AgentRole + " " + rescueAddress.String() + "/32 cert"}
+	const rule = "hostssl all,replication " + engine.AgentRole + " "
+	return []string{rule + rescueAddress.String() + "/32 cert", rule + rescueAddress6.String() + "/128 cert"}
 }
 
 // rescueConfig logs in to this server by a certificate. It is nil if the server would take none.
 func (s *Server) rescueConfig() *pgx.ConnConfig {
 	authority, err := s.authority()
-	if server, _ := netip.ParseAddrPort(reachable(s.opts.Listen)); err != nil || server.Addr().Is6() {
+	if err != nil {
 		return nil
 	}
 	config := s.Admin()
-	config.DialFunc = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(rescueAddress, 0))}).DialContext
+	config.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		from := rescueAddress
+		if server, _ := netip.ParseAddrPort(addr); server.Addr().Is6() { // a name has been resolved
+			from = rescueAddress6
+		}
+		return (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))}).DialContext(ctx, network, addr)
+	}
 	config.TLSConfig = &tls.Config{
 		InsecureSkipVerify: true, //nolint:gosec // it is on this host, where the usual login has no TLS at all
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {

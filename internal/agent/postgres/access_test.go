@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"holdfast/internal/agent/engine"
@@ -12,10 +13,19 @@ import (
 )
 
 func TestAStandbyIsPromotedThoughTheAgentsPasswordHasChanged(t *testing.T) {
+	promoteLockedOut(t, "127.0.0.1")
+}
+
+func TestAStandbyOnIPv6IsPromotedThoughTheAgentsPasswordHasChanged(t *testing.T) {
+	promoteLockedOut(t, "[::1]")
+}
+
+func promoteLockedOut(t *testing.T, host string) {
 	eachVersion(t, func(t *testing.T, version int) {
 		identity, err := control.NewIdentity("0123456789abcdef")
 		testkit.Must(t, err)
 		a, b := newPair(t, version, func(o *engine.Options) {
+			o.Listen = strings.Replace(o.Listen, "127.0.0.1", host, 1)
 			o.CertFile, o.KeyFile, err = identity.WriteFiles(o.Dir)
 			testkit.Must(t, err)
 		})

@@ -167,6 +167,16 @@ func (e *Embedded) runOnce(ctx context.Context) error {
 			return err
 		}
 	}
+	peerGate, err := newGate(ctx, e.cfg.Listen.PeerAddr, config.PeerTLSInfo)
+	if err != nil {
+		return err
+	}
+	defer peerGate.Close()
+	clientGate, err := newGate(ctx, e.cfg.Listen.ClientAddr, config.ClientTLSInfo)
+	if err != nil {
+		return err
+	}
+	defer clientGate.Close()
 	etcd, err := embed.StartEtcd(config)
 	e.entering.Store(false)
 	if err != nil {
@@ -175,6 +185,8 @@ func (e *Embedded) runOnce(ctx context.Context) error {
 		}
 		return err
 	}
+	go peerGate.serve(etcd.Peers[0].Addr())
+	go clientGate.serve(etcd.Clients[0].Addr())
 	e.etcd.Store(etcd)
 	defer func() {
 		e.etcd.Store(nil)
@@ -452,8 +464,8 @@ func (e *Embedded) config() *embed.Config {
 	}
 	c := embed.NewConfig()
 	c.Name, c.Dir, c.InitialCluster = e.cfg.Self.Name, e.cfg.Dir, e.cfg.Self.Name+"="+address(e.cfg.Self.PeerAddr)
-	c.ListenPeerUrls, c.AdvertisePeerUrls = urls(e.cfg.Listen.PeerAddr), urls(e.cfg.Self.PeerAddr)
-	c.ListenClientUrls, c.AdvertiseClientUrls = urls(e.cfg.Listen.ClientAddr), urls(e.cfg.Self.ClientAddr)
+	c.ListenPeerUrls, c.AdvertisePeerUrls = urls(innerAddr), urls(e.cfg.Self.PeerAddr)
+	c.ListenClientUrls, c.AdvertiseClientUrls = urls(innerAddr), urls(e.cfg.Self.ClientAddr)
 	c.PeerTLSInfo, c.ClientTLSInfo, c.EnableGRPCGateway = tls, tls, false
 	c.TickMs, c.ElectionMs = tickMs, electionMs
 	c.MaxLearners = maxLearners

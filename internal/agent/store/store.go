@@ -53,6 +53,7 @@ type Store struct {
 	embedded  bool
 	endpoints []*endpoint
 	preferred atomic.Int32 // the endpoint that answered last
+	mayMove   atomic.Bool  // see UpdateAs
 
 	mu    sync.Mutex
 	known cluster.Record // the newest seen
