@@ -21,7 +21,8 @@ A node with leave holds nothing that matters, so its vote counts in full. Withou
 
 | Where | What it destroys | Its proof |
 |---|---|---|
-| `cluster`: `giveUp`, the one way to `OpRebuild` for a node with files | The database | Leave. With `Discard`, [the old database is kept](bugs/discarded-standby-and-a-lost-disk.md) until the new one is whole |
+| `cluster`: `giveUp`, the way to `OpRebuild` for a node with files | The database | Leave, and no [delay](bugs/delayed-standby-rebuilt-after-failed-start.md) on a node without a vote. With `Discard`, [the old database is kept](bugs/discarded-standby-and-a-lost-disk.md) until the new one is whole |
+| `cluster`: `copyBeside`, the only other | A database that [cannot replay its log](bugs/standbys-cannot-replay-a-copy.md) | A whole copy of the open epoch's primary, until which the old one is kept |
 | `cluster`: `revive`, for a blank node | What an interrupted rebuild or creation has left | The `unfinished` marker, written only after the above. A [restored backup](bugs/unclaimed-timelines.md) counts as a lost disk |
 | `cluster`: `found`, `OpInit` | Nothing | No epoch has opened, every voter is blank, and none was to adopt |
 | `postgres`: `clearData` | A half-made database | The marker. Any other directory must be empty |
@@ -29,12 +30,20 @@ A node with leave holds nothing that matters, so its vote counts in full. Withou
 | `postgres`: `resolveKept` | The kept copy, or a half-made database in its favour | No `unfinished` marker; or the marker, and the list that is written once the copy is on the disk |
 | `postgres`: `claimTablespace` | A tablespace's files | A link that was there, or this node's stamp, or no files. And a probe that the source must not see |
 | `postgres`: `emptyTablespace` | A tablespace that the source lacks | `OpRebuild`, and a link in this data directory |
+| `postgres`: `vetLinks` | A link in `pg_tblspc`, and no file behind it | Replay has just made it, and is held there |
+| `postgres`: `sealMend` | An unfinished segment | The rebuild has fetched it, and the server fetches it again |
+| `postgres`: `recoverBackup` | A backup's files, by replay, and its `standby.signal` | `adopt = true`, and a cluster that may be founded |
+| `postgres`: `editOverrides`, `alterSystem` | Values of `ALTER SYSTEM` | The setting is the agent's own or too low to start with, or the cluster has a newer value |
 | `postgres`: `dropOtherLog`, `keepDiverged` | Log off the history | `OpRebuild`. Written segments are moved to `pg_wal/holdfast_diverged`, in place of the last rebuild's |
 | `postgres`: `dropUnreachedTimelines` | A history file | `pg_waldump` finds no record of that timeline |
 | `postgres`: `capTornRecord`, `carrySpares` | A segment | Its header shows that it has not been written |
 | `postgres`: `tendSlots`, `removeSlots` | Log that a standby may want | The quorum is ahead of that standby; or the agent ends for good |
+| `postgres`: `keepLog` | Log that the archive may want | The archive has it, archiving is off, or the slot has lost it already |
 | `postgres`: `dropStrandedSlots` | A logical slot | It was there while this node was the primary, another's epoch has opened, and nobody uses it |
 | `minidb`: `Clone` | The database | `OpRebuild`. It copies beside the old one, and swaps when the copy is whole |
+| `minidb`: `Log.recover`, `Log.Trim` | A torn tail; old log | It is the end of the last file; a checkpoint that has all of it is on the disk |
+| `minidb`: `upgradeTables` | The text of a default | It is [replaced in one transaction](bugs/builtin-old-tables.md), with every row |
+| `holdfast drill` | Its cluster | It has made that temporary directory itself |
 | `agent/store`: an embedded member's data | The node's copy of the record | It joins the other members anew. No commit is there |
 
 ## What is left
@@ -56,3 +65,15 @@ It failed the old rules, and three drafts of the new:
 | Two nodes may rebuild on the primary's copy alone | The primary's disk was lost during the copy, and with it everything |
 | A diverged log counts for nothing, and needs all that the primary has | It and two outrun standbys waited for each other |
 | Leave ends when the node reports that it is rebuilding | Two answers to one heartbeat came in the wrong order, and the node counted again |
+
+`scripts/old-rules` puts one old rule back at a time, and runs the random schedules. Each fails within a hundred seeds:
+
+| Old rule | The fault that shows it | What fails |
+|---|---|---|
+| Old etcd data is believed | A store on the nodes' own disks, which go back in time | A deposed primary answers under its lease |
+| At most one disk is stale | Any minority forgets | A commit is lost |
+| A node that cannot start votes as empty | Starts that fail for a while | A commit is lost |
+| A rebuild needs no leave | Servers that break, or are outrun, at any moment | A commit is left on a minority |
+| A rebuild before the opening keeps nothing | The same, during a promotion | A commit is left on a minority |
+
+The model's store is a majority's newest record. It has no Raft, so it cannot show logs of etcd that part.

@@ -19,6 +19,6 @@ To keep that rare, a standby makes a restartpoint as soon as it sees a database 
 Now only a copy that has committed counts, and on a standby only changes before its minimum recovery point. Dropping a directory does not advance that, but the commit before it does.
 
 **Cost.** Each start reads the log since its checkpoint once more, with `pg_waldump`. Each new database costs the standbys a restartpoint, if there is a checkpoint to make one at.
-If most standbys crash between such a copy and their restartpoint, with the original changed on their disks or moved, they wait for the operator. A copy of a node starts over if a template is cloned that way and changed during it.
+It can [stop most standbys at once](standbys-cannot-replay-a-copy.md), and [keep a node's copy from ending](copy-never-ends-beside-clones.md).
 
 **Tests.** `TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles` and `TestAStandbyStartsIfItsTemplateHasChangedOnlyInTheLog`.

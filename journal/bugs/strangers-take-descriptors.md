@@ -10,6 +10,6 @@ Cases: `agent_port_takes_descriptors`, `status_port_takes_descriptors`
 **Fix.** Package `httplimit` keeps the newest 48 on the status port, and the newest 512 that have not finished their handshake on an agent's. A listener that stops accepting at a limit was the other way,
 and lost by argument: the stranger would then keep out the peers, whose handshakes take milliseconds.
 
-**Cost.** None below those limits. The ports of an embedded etcd are etcd's own listeners, and have no such bound.
+**Cost.** None below those limits. The ports of an embedded etcd have [a bound of their own](etcd-ports-take-descriptors.md).
 
 **Tests.** `TestIdleStrangersHoldFewOfAProcesssDescriptors` in `test/operate`, and `TestOnlyTheNewestOfTheCountedConnectionsStay`.

@@ -1,0 +1,18 @@
+# A standby whose data disk had stalled won an election, and the cluster stayed down
+
+Status: fixed
+Cases: `stalled_successor_stops_cluster`
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it showed.** A switchover in a quiet cluster of three chose that standby. Its promotion hung for as long as the disk did.
+
+**Cause.** The trial write to the tables' disks bore on neither the successor nor the vote. And the old primary had restarted, so no other election was possible without the winner.
+
+**Fix.** A standby whose trial write has taken three failure timeouts is not promotable, is refused as a switchover's target, and says so in its vote. Another voter then wins, and first fetches its log if that is longer. A winner whose promotion and trial write both take that long is replaced where the votes allow it.
+
+**Cost.** None measured. A standby with a very busy disk stops being the successor.
+
+**Left.** Of three nodes, one whose disk stalls within about 5 s before it wins, or during its promotion, still holds the cluster up until the disk answers.
+
+**Tests.** `TestAStandbyWhoseTablesStallWinsNoElection` and `TestAWinnerWhoseTablesHaveJustStalledIsSoonReplaced`.
