@@ -95,8 +95,12 @@ func (s *Session) fail(e *wire.Error) {
 
 func (s *Session) failFrozen(e *wire.Error) {
 	w := s.w
-	if e = s.forRequest(e); e.Code == codeOutcomeUnknown {
+	told := s.forRequest(e) // later requests get e itself, since they have committed nothing
+	if told.Code == codeOutcomeUnknown {
 		s.sawPrimary() // the client's next read may be to find out
+	}
+	if e.Severity == wire.SeverityFatal && told != e {
+		s.doom, e = e, told
 	}
 	if s.told == nil || s.client.Torn() || e.Severity == wire.SeverityFatal {
 		s.end(e)

@@ -349,6 +349,7 @@ func (s *Session) acknowledge() {
 	if w.commit.Token != 0 || w.commit.ByItself() {
 		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.commit.Failed()
 	}
+	s.partlyDone = s.partlyDone || w.commit.Risk().Reach == replay.Outside // which no rollback undoes
 	if w.refused != nil {
 		w.status, w.lost, w.portals = wire.Failed, w.refused, portals{}
 	} else {

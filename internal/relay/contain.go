@@ -50,6 +50,7 @@ func (s *Session) endAfterPanic(b *Backend) {
 	// Some drivers run a statement again after a FATAL alone.
 	if w := s.w; !s.closed && s.told != nil && w != nil && w.began != 0 && !w.read {
 		s.client.Interrupt(errCommitUnknown)
+		s.partlyDone = false // it has had its 08007
 	}
 	s.end(errBroken)
 	for _, other := range others {

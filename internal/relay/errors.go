@@ -20,6 +20,7 @@ const (
 	codeBlockTimeout     = "25P04"
 	codeNoStatement      = "26000"
 	codeSerialization    = "40001"
+	codeNoRights         = "42501"
 	codeReservedName     = "42939"
 	codeDuplicatePrepare = "42P05"
 	codeTooMany          = "53300"
@@ -70,7 +71,7 @@ var (
 
 func errPartlyDone(cause *wire.Error) *wire.Error {
 	return explained(newError(codeOutcomeUnknown, "the request was interrupted"),
-		"An earlier transaction in it did commit; the rest of it took no effect: "+cause.Message+".", checkBeforeRetry)
+		"An earlier transaction in it did commit, or may have acted outside the database; the rest of it took no effect: "+cause.Message+".", checkBeforeRetry)
 }
 
 func errNotReplayed(why string) *wire.Error {
@@ -121,6 +122,13 @@ func errNoStatement(name string) *wire.Error {
 		return newError(codeNoStatement, "unnamed prepared statement does not exist")
 	}
 	return newError(codeNoStatement, `prepared statement "%s" does not exist`, name)
+}
+
+// errPortalDone names the server's routine, which sets it apart from the proxy's own errors with that code.
+func errPortalDone(name []byte) *wire.Error {
+	e := newError(codeNotRunnable, `portal "%s" cannot be run`, name)
+	e.Routine = "MarkPortalActive"
+	return e
 }
 
 func errDuplicateStatement(name string) *wire.Error {

@@ -262,7 +262,7 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 		if p.done {
-			s.refuse(newError(codeNotRunnable, `portal "%s" cannot be run`, name))
+			s.refuse(errPortalDone(name))
 			return
 		}
 		w.executing = p.st

@@ -36,7 +36,8 @@ func (s *Session) raise(e *wire.Error) {
 // forRequest returns what the client may be told in place of an error of the proxy's.
 // Once part of its request has committed, any other would invite it to run all of it again.
 func (s *Session) forRequest(e *wire.Error) *wire.Error {
-	if !s.partlyDone || e.Code == codeOutcomeUnknown || serverWouldGive(e) {
+	ownState := e.Code == codeNotRunnable && e.Routine == "" // it fails a block as a server's error would, but no server gives it
+	if !s.partlyDone || e.Code == codeOutcomeUnknown || serverWouldGive(e) && !ownState {
 		return e
 	}
 	return errPartlyDone(e)
@@ -110,7 +111,7 @@ func (s *Session) refuse(e *wire.Error) {
 
 // sendRefusal aborts the backend's transaction with e, unless something already sent fails first.
 func (s *Session) sendRefusal(e *wire.Error) {
-	s.w.refusal = s.forRequest(e)
+	s.w.refusal = e
 	s.send(s.r.named(wire.Describe, 'S', noStatement), support).reads = refusal
 	s.endSegment()
 }
@@ -125,7 +126,7 @@ func (s *Session) wakeToRefuse(e *wire.Error) {
 // serverWouldGive reports whether the proxy raises an error only in the server's place.
 func serverWouldGive(e *wire.Error) bool {
 	switch e.Code {
-	case codeProtocol, codeFailedBlock, codeNoBlock, codeNoStatement, codeDuplicatePrepare, codeNotRunnable, codeCanceled:
+	case codeProtocol, codeFailedBlock, codeNoBlock, codeNoStatement, codeNoRights, codeDuplicatePrepare, codeNotRunnable, codeCanceled:
 		return true
 	}
 	return e == errResultChanged

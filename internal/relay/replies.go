@@ -191,17 +191,18 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	switch {
 	case e.reads == refusal:
-		s.r.count(w.refusal)
-		if msg = w.refusal.Append(nil); w.block && !serverWouldGive(w.refusal) {
+		told := s.forRequest(w.refusal)
+		s.r.count(told)
+		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
 			w.refused, w.mustRoll = w.refusal, true
 		}
 	case w.targets != nil && w.targets.refusal != nil:
-		msg, w.targets.refusal = w.targets.refusal.Append(nil), nil
+		msg, w.targets.refusal = s.forRequest(w.targets.refusal).Append(nil), nil
 	case string(code) == codeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
 		msg = errFailedBlock.Append(nil)
 	case w.flags&effects.ReadsSequence != 0 && quotesLost(msg):
-		msg = errSequenceLost.Append(nil)
+		msg = s.forRequest(errSequenceLost).Append(nil)
 	case e.sent == wire.Bind && string(code) == codeProtocol:
 		msg = s.withOwnName(msg, e.name)
 	case placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:

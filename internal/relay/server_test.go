@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/probe"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -269,6 +270,8 @@ func (s *server) execute(p bound) bool {
 		s.status = wire.InBlock
 	case strings.Contains(text, "1/0"):
 		return s.fail("22012")
+	case strings.Contains(text, probe.SequenceSetting) && strings.HasSuffix(text, "as lost"):
+		return s.failWith("22P02", session.Lost)
 	case verb == "INSERT" && s.standby:
 		s.world.t.Errorf("a standby was sent %q", text)
 	case text == probe.LimitTime && s.world.ownTimeout:

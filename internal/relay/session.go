@@ -142,7 +142,7 @@ func (s *Session) end(e *wire.Error) {
 	if s.closed {
 		return
 	}
-	if s.r.count(e); s.partlyDone && e.Code == codeSessionLost {
+	if s.r.count(e); s.partlyDone && !aimedAtSession(e.Code) {
 		s.client.Interrupt(errPartlyDone(e))
 	}
 	if s.client.End(withSeverity(wire.SeverityFatal, e)) {

@@ -98,7 +98,7 @@ func (t *targets) refuses(signal control.Signal) *wire.Error {
 	if signal.Terminate {
 		action, allowed = "terminate process", t.mayTerminate
 	}
-	denied := newError("42501", "permission denied to %s", action)
+	denied := newError(codeNoRights, "permission denied to %s", action)
 	switch user, listed := t.UserOf[signal.PID]; {
 	case !listed:
 		return explained(newError(codeUnsupported, "PID %d is that of a server process which sessions share", signal.PID),
