@@ -122,7 +122,8 @@ func (s *Session) failFrozen(e *wire.Error) {
 	}
 	ran := w.started || w.recovered
 	owed, asServer := w.owed, serverWouldGive(e) && !ran
-	over := w.live.status == wire.Failed && !w.untold && !w.delta.HasSavepoint() // as its client knows
+	w.failedBefore = w.takenForFailed(w.live.status)
+	over := w.failedBefore && w.live.savepoint == nil // as its client knows
 	if ran && w.onlyTidies() {
 		owed, w.live.script.next = false, 0
 	}
@@ -139,7 +140,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.leaveBlock(false)
 	}
 	if w.block {
-		w.status, w.lost, w.untold = wire.Failed, e, !owed && !w.skip && !over // or it has had an error already
+		w.status, w.lost, w.untold = wire.Failed, e, !w.skip && !over // or it has had an error already
 	}
 	if asServer {
 		w.lost = nil // nothing of the block has run, so it has failed as it would directly

@@ -45,18 +45,11 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 			return true, false
 		}
 		if w.untold {
-			s.complete(savepointTags[st.Kind])
-			return true, true
+			return true, s.savepointInLostBlock(st)
 		}
 	}
 	return false, false
 }
-
-var savepointCommands = map[effects.Kind]string{
-	effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE SAVEPOINT", effects.RollbackTo: "ROLLBACK TO SAVEPOINT",
-}
-
-var savepointTags = map[effects.Kind]string{effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE", effects.RollbackTo: "ROLLBACK"}
 
 // usable waits for earlier replies, and refuses a command in a failed block.
 func (s *Session) usable() bool {
@@ -227,7 +220,7 @@ func commandTag(commits bool) string {
 // leaveBlock ends the client's block, and with chain starts another like it.
 func (s *Session) leaveBlock(chain bool) {
 	w := s.w
-	w.portals, w.lost, w.untold, w.inherited = portals{}, nil, false, chain
+	w.portals, w.savepoint, w.lost, w.untold, w.inherited = portals{}, nil, nil, false, chain
 	if w.block, w.status = chain, wire.InBlock; !chain {
 		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
 	}
@@ -237,7 +230,7 @@ func (s *Session) leaveBlock(chain bool) {
 func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {
 	w, all := s.w, st.Kind == effects.DeallocateAll
 	// Drivers send it when they please and ignore its reply, so it must not be the first to hear of a failure.
-	if !w.untold && !s.usable() {
+	if !w.looksOpen() && !s.usable() {
 		return false
 	}
 	if !all && s.statements.Get([]byte(st.Name)) == nil {
@@ -304,7 +297,10 @@ func (s *Session) executed(e *expect) {
 		w.opaque = true
 	}
 	switch st.Kind {
+	case effects.Savepoint:
+		w.follow(st)
 	case effects.Release, effects.RollbackTo:
+		w.follow(st)
 		s.followSavepoint(st, int(e.changes))
 	case effects.DiscardAll:
 		s.discardAll()

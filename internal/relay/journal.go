@@ -8,7 +8,7 @@ func (s *Session) keepJournal() {
 	between, dropped := !w.started && !w.journal.Verifying(), w.journal.Dropped()
 	if between || dropped {
 		w.journal.Trim(w.pos)
-		w.pos = 0
+		w.pos, w.answeredTo = 0, w.answeredTo-w.pos
 	}
 	if between {
 		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()

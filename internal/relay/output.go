@@ -166,7 +166,7 @@ func (s *Session) ready() {
 		s.diverged() // the first run's output ended here
 	}
 	if !w.journal.Verifying() && !repeated { // or the client's next request would lose the time that it has waited
-		w.due, w.answeredTo = 0, w.pos
+		w.due, w.answeredTo, w.answeredIn = 0, w.pos, w.savepoint
 		s.r.counters.Requests++
 		if w.began > 0 {
 			s.r.counters.Latency.add(s.r.now - w.began)

@@ -213,6 +213,9 @@ func (s *Session) freeze() {
 	w.weighPortals()
 	w.owed = w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
 	w.live, w.known = w.cursor, s.statements.Changes(w.out.Told)
+	if w.owed {
+		w.live.savepoint = w.answeredIn
+	}
 	if w.closedBy != nil || w.atCommit {
 		w.live.block = false
 	} else if w.joined > 0 {

@@ -17,14 +17,14 @@ func (s *Session) raise(e *wire.Error) {
 	w, told := s.w, s.forRequest(e)
 	s.r.count(told)
 	w.out.Add(told.Append(nil))
-	looksUp := w.script.looksUp()
+	looksUp := w.script.looksUp() && !w.takenForFailed(w.status)
 	s.skipRequest(w.script.active)
 	if w.untold = false; w.block {
 		if w.status = wire.Failed; w.lost == nil && !serverWouldGive(e) {
 			w.lost = e
 		}
 		if w.lost != nil {
-			w.untold = looksUp
+			w.untold, w.failedBefore = looksUp, false
 			s.noteLoss(w.lost)
 		}
 	}
@@ -56,11 +56,9 @@ func (s *Session) raisesLoss() bool {
 }
 
 // onlyTidies reports whether all that the client of a lost block waits for is such a Query.
-// In a block that the client knows to have failed, a server would let it succeed only by way of a savepoint.
 func (w *work) onlyTidies() bool {
 	c := &w.live.script
-	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos &&
-		(w.live.status != wire.Failed || c.query.Statements[0].Kind == effects.RollbackTo && w.delta.HasSavepoint())
+	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos
 }
 
 // tidies reports whether it is a Query that only drops statements or sets and leaves savepoints,
@@ -135,7 +133,7 @@ func serverWouldGive(e *wire.Error) bool {
 // reportedStatus hides a failure until the client has had its error. Some drivers roll
 // back by themselves when they find a failed block, and the application would never know.
 func (w *work) reportedStatus() byte {
-	if w.untold {
+	if w.looksOpen() {
 		return wire.InBlock
 	}
 	return w.status

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -15,6 +16,7 @@ func runs(text string) []byte {
 func TestSavepointsLeaveALostBlocksErrorForTheApplication(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.doomed()
+	c.query("savepoint x")
 	w.failOver()
 	w.want("psqlODBC's pair", c.exchange(simpleQuery("release x;savepoint x")), "CCZ")
 	w.want("psycopg's rollback", c.exchange(simpleQuery("rollback to x")), "CZ")
@@ -72,4 +74,57 @@ func TestAQueryInPlaceOfThePreparedStatementGetsTheErrorAgain(t *testing.T) {
 	w.want("the Parse", c.answer(), codeSerialization)
 	w.want("the driver's ROLLBACK", c.query("rollback"), "")
 	w.want("the Query", c.query("begin;"+insertRow), codeSerialization)
+}
+
+func TestALostBlockKeepsItsSavepoints(t *testing.T) {
+	const lost = "E40001Z"
+	for _, test := range []struct{ before, request, want string }{
+		{"", "rollback to a", lost},
+		{"savepoint a", "release b", lost},
+		{"savepoint a", "release a;rollback to a", "C" + lost},
+		{"savepoint a", "savepoint b;release b;rollback to a;release a", "CCCCZ"},
+		{"savepoint a;savepoint b;rollback to a", "release b", lost},
+		{"savepoint a;savepoint b;release a", "rollback to b", lost},
+		{"savepoint a;savepoint a;release a", "release a", "CZ"},
+		{"savepoint a;commit;begin;" + readClock, "release a", lost},
+		{"savepoint a;select 1/0", "savepoint b", lost},
+		{"savepoint a;select 1/0", "release a", lost},
+		{"savepoint a;select 1/0", "deallocate all", lost},
+		{"savepoint a;select 1/0", "rollback to a;release a", "CCZ"},
+	} {
+		for _, sentFirst := range []bool{false, true} {
+			w := newSimulation(t, 1, 2)
+			c := w.doomed()
+			c.knows(test.before, test.request)
+			c.query(test.before)
+			if !sentFirst {
+				w.failOver()
+			}
+			if c.s.Receive(simpleQuery(test.request)); sentFirst {
+				w.failOver()
+			}
+			w.want(fmt.Sprint(test, sentFirst), c.exchange(), test.want)
+		}
+	}
+}
+
+func TestALookupDoesNotReopenABlockWhoseErrorHasBeenHeard(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	w.failOver()
+	for _, text := range []string{insertRow, "select attnotnull from pg_catalog.pg_attribute", "savepoint a"} {
+		w.want(text, c.query(text), codeSerialization)
+	}
+}
+
+func TestASavepointUnderWayLeavesTheErrorAlsoOnceTheJournalIsDropped(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	for c.query("savepoint x"); w.relay.counters.JournalOverflows == 0; {
+		w.want("a write", c.query(insertRow), "")
+	}
+	c.s.Receive(simpleQuery("release x;savepoint x"))
+	w.failOver()
+	w.want("psqlODBC's pair", c.exchange(), "CCZ")
+	w.want("the COMMIT", c.query("commit"), codeSerialization)
 }

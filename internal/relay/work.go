@@ -54,14 +54,15 @@ type work struct {
 	txn
 	attempt
 
-	portals   portals
-	lost      *wire.Error         // why the client's block is gone from the server, if it is
-	untold    bool                // and the client has yet to hear of it
-	oversized *wire.Error         // why the latest message that was dropped was too large
-	params    *session.Parameters // to report with the next ReadyForQuery
-	blockAt   time.Duration       // when the client began its block
-	analyzed  analysis
-	singly    int // requests to come that may not form a train
+	portals      portals
+	lost         *wire.Error         // why the client's block is gone from the server, if it is
+	untold       bool                // and the client has yet to hear of it
+	failedBefore bool                // but has had an error of the server's, from which a savepoint could save the block
+	oversized    *wire.Error         // why the latest message that was dropped was too large
+	params       *session.Parameters // to report with the next ReadyForQuery
+	blockAt      time.Duration       // when the client began its block
+	analyzed     analysis
+	singly       int // requests to come that may not form a train
 }
 
 // cursor is a place in the conversation with the client.
@@ -77,14 +78,16 @@ type cursor struct {
 	beginFx   *effects.Statement
 	inherited bool // its options came by AND CHAIN
 
+	savepoint *savepoint // by the replies so far
 }
 
 // txn is what holds for a transaction across all attempts to run it.
 type txn struct {
 	placing
 	locks
-	hadError   bool // a server has given its client one
-	answeredTo int  // the place in the input up to which the client has had whole answers
+	hadError   bool       // a server has given its client one
+	answeredTo int        // the place in the input up to which the client has had whole answers
+	answeredIn *savepoint // its innermost there
 
 	initial  *session.Parameters // as they stood when it began
 	attempts int

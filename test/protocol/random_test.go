@@ -127,9 +127,6 @@ func (p trial) run(t *testing.T) (ending, problem string) {
 			return stateLost, ""
 		}
 		failure, ok := faultError(got, want, p.allowedIn(began, i, want.Failure() != "" && !strings.Contains(want.Failure(), "25P02"))...)
-		if !ok && len(p.allowed) > 0 && putOffALoss(proxied, step, got) {
-			return notReplayed, ""
-		}
 		if !ok {
 			return "", fmt.Sprintf("step %d, %s", i+1, difference(step, got, want))
 		}

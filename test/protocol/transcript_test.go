@@ -3,7 +3,6 @@ package protocol
 import (
 	"math"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -199,26 +198,12 @@ func (m *comparison) playWithFault(t *testing.T, c *pgtest.Case, stage *pgtest.S
 			}
 			return failure
 		}
-		if putOffALoss(stage.Client(step.Client), step, got) {
-			return notReplayed
-		}
 		if c.Has(pinsTag) && anotherLostItsState(stage, step.Client) {
 			return stateLost
 		}
 		t.Fatalf("step %d, %s", i+1, difference(step, got, want))
 	}
 	return ""
-}
-
-var savepointCommand = regexp.MustCompile(`^(Query|Run) (savepoint|release|rollback to) [\w ]+( \| Sync)?$`)
-
-// putOffALoss explains why a savepoint command has not failed: a lost block answers those, and gives its error to the next statement.
-func putOffALoss(client *pgtest.Client, step pgtest.Step, got pgtest.Replies) bool {
-	if !savepointCommand.MatchString(step.Text) || got.Failure() != "" {
-		return false
-	}
-	replies, err := client.Do("Query select 1")
-	return err == nil && replies.Failure() == notReplayed
 }
 
 // anotherLostItsState explains why a client may find a lock free: its holder has been told that it is gone.
