@@ -17,7 +17,7 @@ func (s *Session) carriedSettings() bool {
 	}
 
 	waiting := s.park(forTask)
-	r.world.Carry(w.alteredIn, r.cfg.Hold, func(carried bool) {
+	r.world.Carry(w.alteredIn, s.holdLeft(), func(carried bool) {
 		if r.now = r.world.Now(); !waiting.valid() {
 			return
 		}

@@ -7,13 +7,26 @@ import (
 	"holdfast/internal/wire"
 )
 
-// waits is how long the proxy has kept a transaction waiting in one request. A
-// read can pass through several queues, and the limits are on all of them together.
+// waits is how long the proxy has kept a request waiting. It can hold several
+// transactions, and pass through several queues, and the limits are on all of them together.
 type waits struct {
 	request time.Duration // the value of began
-	total   time.Duration
+	waited
 	upTo    time.Duration // when that was last added to
-	queued  time.Duration // of that, while there was a primary to serve it
+	earlier waited        // the part of its transactions that are over
+}
+
+type waited struct {
+	total  time.Duration
+	queued time.Duration // of that, while there was a primary to serve it
+}
+
+// endTransaction forgets a wait that was brief, or a script of thousands of transactions could not run on a busy pool.
+func (w *waits) endTransaction(brief time.Duration) {
+	if w.total-w.earlier.total < brief {
+		w.waited = w.earlier
+	}
+	w.earlier = w.waited
 }
 
 // preamble is the wait of a request that ran nothing. A driver that prepares and
@@ -119,7 +132,7 @@ func (s *Session) limitRecovery() {
 	r, w := s.r, s.w
 	if !r.serving() && w.began != 0 && (w.owed || w.journal.Verifying()) {
 		w.due = r.now + r.holdLimit() - s.noteWait(0)
-	} else if due := r.now + s.holdLeft(); w.due == 0 || w.began != 0 && due < w.due { // one set at the gate does not count earlier waits
+	} else if due := r.now + s.holdLeft(); w.due == 0 || w.began != 0 && due < w.due {
 		w.due = due
 	}
 	if w.heldAt != 0 {
@@ -192,6 +205,9 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	case forHub:
 		s.checkSubscription(elapsed)
 	case forReplies, forRoom:
+		if w.commit.Ending() && w.asked == 0 && !r.serving() {
+			s.noteWait(0) // its commit may yet be answered, and more of the request may follow
+		}
 		// A replay may meet a lock that its first run did not, and its client cannot know.
 		switch {
 		case s.backend != nil && w.pending > 0 && !r.serving() && r.now >= s.givesUpReplyAt():

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -196,4 +198,59 @@ func TestAReplyThatIsHeldAfterALongWaitIsRefusedInTime(t *testing.T) {
 	w.lagBy(5*time.Second, func() bool { return c.s.w == nil || c.s.w.wait == forInput })
 	w.want("the answer", c.answer(), codeOutcomeUnknown)
 	w.want("it came in time", w.now-sent <= w.relay.cfg.Hold, true)
+}
+
+func TestTheTransactionsOfARequestShareItsTime(t *testing.T) {
+	const text = "begin;" + insertRow + ";commit;" + lockRow
+	for name, delay := range map[string]func(*simulation, simpleClient){
+		"an outage": func(w *simulation, c simpleClient) {
+			w.crash()
+			c.query(text)
+			w.play(6 * time.Second)
+			w.promote()
+		},
+		"a queue": func(w *simulation, c simpleClient) {
+			holder := blockQueue(w)
+			c.query(text)
+			w.play(6 * time.Second)
+			holder.query("commit")
+		},
+		"a commit that stands still": func(w *simulation, c simpleClient) {
+			for c.s.Receive(simpleQuery(text)); c.s.w.commit.Token == 0; {
+				w.turn(0.5)
+			}
+			c.s.backend.pause()
+			w.down = true
+			w.play(6 * time.Second)
+			w.down = false
+			c.s.backend.resume()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSimulation(t, 1, 1)
+			c := w.newClient()
+			c.knows(text)
+			w.rowHolder = &server{} // so that the second is still running
+			sent := w.now
+			delay(w, c)
+			w.play(time.Second)
+			w.want("the first has committed", c.s.partlyDone, true)
+			w.crash()
+			w.want("the answer", c.await(sent+time.Second), codeOutcomeUnknown) // a wait for a row does not count
+		})
+	}
+}
+
+func TestAScriptIsNotRefusedForManyBriefWaits(t *testing.T) {
+	const transactions, wait = 300, 60 * time.Millisecond
+	text := strings.Repeat("begin;"+insertRow+";commit;", transactions)
+	w := newSimulation(t, 1, 1)
+	c, rival := w.newClient(), w.newClient()
+	c.knows(text)
+	sent := w.now
+	for c.s.Receive(simpleQuery(text)); c.s.midRequest; w.play(wait) {
+		rival.s.Receive(slices.Concat(simpleQuery("rollback"), simpleQuery("begin"), simpleQuery(lockRow)))
+	}
+	w.want("the answer", c.answer(), "")
+	w.want("it has waited for long in all", w.now-sent > w.relay.cfg.Hold*3/2, true)
 }

@@ -103,7 +103,7 @@ func (s *Session) waitAtGate() {
 		s.release()
 	}
 	if w.due == 0 {
-		w.due = r.now + r.holdLimit()
+		w.due = r.now + s.holdLeft()
 	}
 	r.gated = append(r.gated, s.park(forPrimary))
 }

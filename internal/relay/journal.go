@@ -48,5 +48,6 @@ func (s *Session) endJournal() {
 
 	s.keepNames(w.delta.Made)
 	s.noteHabits(w.delta.Made, true)
+	w.waits.endTransaction(s.r.cfg.Hold / 100)
 	w.txn, w.attempt = txn{}, attempt{}
 }

@@ -29,6 +29,7 @@ type queuing struct {
 	request   pool.Request  // its latest
 	alias     string        // of the statement that this binds, if any
 	servedFor time.Duration // the value of began when it last got a backend
+	waits     waits
 }
 
 // placing is where the attempts of a transaction may not run, after what the earlier ones met.

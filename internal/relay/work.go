@@ -103,8 +103,6 @@ type txn struct {
 	unmarked bool // an attempt on the primary could commit without a marker
 	fetching
 
-	waits waits
-
 	// What the client knew when the backend was lost.
 	live      cursor
 	known     []session.Change
