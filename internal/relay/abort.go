@@ -73,7 +73,14 @@ func (s *Session) rerunAlone() {
 	s.rerun()
 }
 
+// diverged follows a replay that has not given what its client saw. One that the session's own
+// timeout has cut short proves nothing, and starts over if it holds no lock that its client counts on.
 func (s *Session) diverged() {
+	if w := s.w; w.cutShort && w.journal.Verifying() && w.cutShorts < replay.MaxAttempts && w.lockState == unlocked && s.movable() && !w.cancelled() {
+		w.cutShorts++
+		s.rerun()
+		return
+	}
 	s.r.counters.Diverged++
 	s.listUnreplayable("its replay gave other results")
 	s.fail(errNotReplayed("its replay gave other results than the client had seen"))

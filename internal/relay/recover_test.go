@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -160,5 +161,17 @@ func TestAReplaySendsItsRequestsTogether(t *testing.T) {
 	}
 	if w.want("the COMMIT", c.query("commit"), ""); turns > requests/3 || len(w.rows) != requests {
 		t.Errorf("the replay took %d turns, and %d rows are stored", turns, len(w.rows))
+	}
+}
+
+// A block also runs again with no fault, when it must move to another backend.
+func TestAReplayThatATimeoutCutsShortStartsOver(t *testing.T) {
+	for timeouts, want := range map[int]string{1: "", replay.MaxAttempts: "", replay.MaxAttempts + 1: codeSerialization} {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient()
+		w.want("the block", c.query("begin")+c.query(readTenant)+c.query(readTenant), "")
+		w.slowReads = timeouts
+		w.failOver()
+		w.want(fmt.Sprint("its write after ", timeouts), c.query(insertRow), want)
 	}
 }

@@ -139,14 +139,15 @@ func (s *Session) notice(e *expect, msg []byte) {
 // failedOn takes the error that the backend gave for e.
 func (s *Session) failedOn(e *expect, msg []byte) {
 	w := s.w
-	w.copying, w.drain = false, true
+	code := wire.Field(msg, 'C')
+	w.copying, w.drain, w.cutShort = false, true, w.cutShort || string(code) == codeCanceled
 	switch {
 	case e.role == epilogue:
 		w.epilogue = failed
 		return
 	case e.role == optional:
 		if e.reads == sequenceValue {
-			s.missedSequence(e.oid, wire.Field(msg, 'C'))
+			s.missedSequence(e.oid, code)
 		}
 		return
 	case w.erred:
@@ -157,7 +158,6 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.diverged()
 		return
 	}
-	code := wire.Field(msg, 'C')
 	if (w.replica || w.seat.shared()) && worthRetrying(code) {
 		w.distrust = w.distrust || string(code) == codeReadOnly
 		s.rerunAlone()

@@ -272,6 +272,9 @@ func (s *server) execute(p bound) bool {
 		return s.fail("22012")
 	case strings.Contains(text, probe.SequenceSetting) && strings.HasSuffix(text, "as lost"):
 		return s.failWith("22P02", session.Lost)
+	case text == readTenant && s.world.slowReads > 0:
+		s.world.slowReads--
+		return s.fail(codeCanceled)
 	case verb == "INSERT" && s.standby:
 		s.world.t.Errorf("a standby was sent %q", text)
 	case text == probe.LimitTime && s.world.ownTimeout:

@@ -98,9 +98,10 @@ type txn struct {
 	firstJudged effects.Version            // of the catalog
 	ranCode     map[uint64]effects.Version // under which each shape of write that runs code was first sent
 
-	ran      bool // an earlier attempt has executed statements
-	misfits  int  // backends that have refused the session's settings
-	unmarked bool // an attempt on the primary could commit without a marker
+	ran       bool // an earlier attempt has executed statements
+	cutShorts int  // replays that have started over after a timeout
+	misfits   int  // backends that have refused the session's settings
+	unmarked  bool // an attempt on the primary could commit without a marker
 	fetching
 
 	// What the client knew when the backend was lost.
@@ -137,6 +138,7 @@ type attempt struct {
 	implicit      bool      // and among them an Execute, whose transaction a Query may not end
 	drain         bool      // nothing more is sent until pending is zero, and then step calls settle
 	copying       bool
+	cutShort      bool // by a timeout or a cancel
 	wrapped       bool // it is in a block of the proxy's making
 	backendStatus byte
 

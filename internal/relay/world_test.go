@@ -26,6 +26,7 @@ type simulation struct {
 
 	longOutage    time.Duration // until when there can be none
 	commitTrouble float64       // how likely a marker is to fail, or a wait for standbys to be cut short
+	slowReads     int           // how many more of readTenant pass the session's timeout
 	crashAtCommit float64       // how likely the primary is to die between a commit and its reply
 
 	topology
