@@ -303,7 +303,7 @@ Commit 5af23d3, on one machine, beside the whole test suite. The tester of the l
 | Nodes | Faults | Failovers | Acknowledged writes | Result |
 |---|---|---|---|---|
 | 3 | 47 | 36 | 376,086 | No violation |
-| 7 | 40 | 33 | 162,691 | No lost or doubled write and no stale read. Five requests of several transactions took 10.5 to 14.0 s, and [two errors](bugs/errors-seen-once-under-load.md) were not due |
+| 7 | 40 | 33 | 162,691 | No lost or doubled write and no stale read. Five requests of several transactions took 10.5 to 14.0 s, and two errors were not due: [55000](bugs/error-after-a-commit-says-undone.md) and [40001](bugs/timeout-fails-a-moved-block.md) |
 
 The staged scenarios were left out, so nine checks met no case on three nodes. The probe for the route now judges only reads between faults, which a second model found weaker than before.
 A cluster of commit 3599dc4 was upgraded by the changelog's steps on each engine, live and stopped, under 15,529 acknowledged writes. None was lost, and the live upgrades gave no error.

@@ -33,6 +33,7 @@ type parcel struct {
 	Age                     time.Duration
 	SnapshotDefault         bool
 	State                   session.Portable
+	Unheard                 *relay.Unheard
 	Unsent                  []byte // output that the client has yet to be sent
 }
 
@@ -41,7 +42,7 @@ func pack(m relay.Moving, unsent []byte) *parcel {
 	return &parcel{
 		User: m.Who.User, Database: m.Who.Database, Profile: m.Who.Profile, Outset: m.Who.Outset, Credentials: w.Portable(), Pass: w.pass.Load().text,
 		PID: m.Key.PID, Secret: m.Key.Secret, Address: m.Address, Age: m.Age, SnapshotDefault: m.SnapshotDefault,
-		State: m.State.Portable(), Unsent: unsent,
+		State: m.State.Portable(), Unheard: m.Unheard, Unsent: unsent,
 	}
 }
 
@@ -60,7 +61,7 @@ func (p *parcel) unpack(restorer *session.Restorer) relay.Moving {
 	return relay.Moving{
 		Who: relay.Identity{User: p.User, Database: p.Database, Profile: p.Profile, Outset: p.Outset, Credentials: w},
 		Key: control.CancelKey{PID: p.PID, Secret: p.Secret}, Address: p.Address, Age: p.Age, SnapshotDefault: p.SnapshotDefault,
-		State: restorer.Restore(&p.State),
+		State: restorer.Restore(&p.State), Unheard: p.Unheard,
 	}
 }
 

@@ -65,7 +65,7 @@ func (s *Session) parse(msg []byte) {
 	if q == nil {
 		return
 	}
-	s.notePrepared(q, len(msg))
+	s.notePrepared(q, text, len(msg))
 	draft := session.Statement{Text: text, Types: body.Rest}
 	local := s.locally(&draft, q)
 	if !local && !w.started && s.mayParseLater(len(msg), q) {
@@ -227,7 +227,7 @@ func (s *Session) describeStatement(msg, name []byte) {
 	if st == nil {
 		return
 	}
-	if s.notePrepared(q, len(msg)); s.locally(st, q) {
+	if s.notePrepared(q, st.Written(), len(msg)); s.locally(st, q) {
 		w.pos += len(msg)
 		w.out.Add(describeNoParameters)
 		s.answer(wire.NoData)

@@ -29,6 +29,7 @@ type ground struct {
 	sentFooting effects.Footing // the weakest
 	sight       control.Sight   // of the first that is not firm, or earlier
 	heldCursors
+	namesUnsure bool // a replay has sent writes since keptItsNames
 
 	suspended    map[string]bool // the portals that have more rows of some table to give
 	suspendedIn  uint64          // the epoch of their backend
@@ -38,6 +39,9 @@ type ground struct {
 func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 	w, named := s.w, st.Kind == effects.Execute
 	if body := s.executes(st); body != nil {
+		if st.Flags&effects.Schema != 0 { // CREATE TABLE AS, whose rows no reply shows and whose query was judged as a read
+			return effects.OnChance
+		}
 		if st.ReadsRows && body[0].Flags&effects.Writes != 0 { // in its arguments
 			return max(body[0].Footing, effects.OnData)
 		}
@@ -55,25 +59,61 @@ func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 	return st.Footing
 }
 
-// runsOtherCode reports whether the replay of a write would call a function that may have been replaced. No lock prevents that.
+// No lock keeps a function as it is, or keeps a table's name from coming to mean another, or a table from gaining a partition.
+
+// firstRun is a statement other than a proven read, and the catalog under which its transaction first sent it.
+type firstRun struct {
+	query   *effects.Query
+	version effects.Version
+}
+
+// runsOtherCode notes a statement that is being sent, and reports whether its replay may mean other objects.
 func (s *Session) runsOtherCode(q *effects.Query) bool {
-	w, analyzer := s.w, s.class.db.analyzer
-	if w.lone || w.journal.Dropped() || !runsCode(q) || provenReads(q.Statements) {
+	w := s.w
+	if w.lone || w.journal.Dropped() || provenReads(q.Statements) {
 		return false
 	}
 	if w.ranCode == nil {
-		w.ranCode = map[uint64]effects.Version{}
+		w.ranCode = map[uint64]firstRun{}
 	}
 	first, ran := w.ranCode[q.ShapeID]
 	if !ran {
-		w.ranCode[q.ShapeID] = analyzer.Version()
+		w.ranCode[q.ShapeID] = firstRun{q, s.class.db.analyzer.Version()}
 	}
-	return ran && w.journal.Verifying() && analyzer.NamesChangedSince(q, first)
+	if !ran || !w.journal.Verifying() {
+		return false
+	}
+	w.namesUnsure = true
+	return s.meansOther(firstRun{q, first.version})
+}
+
+func (s *Session) meansOther(first firstRun) bool {
+	return (s.w.lockState != unlocked || runsCode(first.query)) && s.class.db.analyzer.NamesChangedSince(first.query, first.version)
+}
+
+// keptItsNames asks that again once a replay's statements have been judged again, since a new
+// primary finds some changes only then. If it returns false, the transaction has failed.
+func (s *Session) keptItsNames() bool {
+	w := s.w
+	if !w.namesUnsure {
+		return true
+	}
+	w.namesUnsure = false
+	for _, first := range w.ranCode {
+		if s.meansOther(first) {
+			s.fail(errNotReplayed("a definition that it uses has changed since"))
+			return false
+		}
+	}
+	return true
 }
 
 // noteFooting follows a statement that is being executed.
 func (s *Session) noteFooting(st *effects.Statement) {
 	w, footing := s.w, s.footingOf(st)
+	if s.executes(st) != nil {
+		s.runsOtherCode(s.statements.Get([]byte(st.Name)).Query) // keptItsNames acts on it
+	}
 	if w.mayHold = w.mayHold || holdsCursor(st); footing != effects.Firm {
 		w.noteLeaning(st)
 	}

@@ -92,8 +92,10 @@ func (s *Session) askXID(next []effects.Statement) (asked bool) {
 // noteSent follows a statement that is being executed.
 func (t *tenure) noteSent(st *effects.Statement, flags effects.Flags) {
 	if st.Kind == effects.Savepoint || st.Kind == effects.RollbackTo {
-		t.takenSince, t.atRisk = false, t.atRisk && t.inFlight
-	} else if st.Kind == effects.Release || flags&effects.Writes != 0 {
+		t.takenSince, t.atRisk = false, (t.atRisk || t.takenSince) && t.inFlight
+	} else if st.Kind == effects.Release {
+		t.takenSince, t.atRisk = true, true // an error now ends an outer savepoint, perhaps before the next answer
+	} else if flags&effects.Writes != 0 {
 		t.takenSince = true
 	}
 	t.inFlight = true
@@ -116,7 +118,11 @@ func (w *work) noteReplyTo(e *expect) {
 
 // noteLocksShown follows output that a client has been given for the first time.
 func (s *Session) noteLocksShown() {
-	switch w := s.w; {
+	w := s.w
+	if w.inFlight && w.takenSince { // by a Flush, or in the first part of a result
+		w.atRisk, w.inSavepoint = true, w.inSavepoint || w.delta.HasSavepoint()
+	}
+	switch {
 	case w.status == wire.Failed && w.out.Len() == 0 && w.lockState == locked && !w.delta.HasSavepoint():
 		w.lockState, w.showsLocks = unlocked, false // it knows that the error has freed them all
 	case w.showsLocks && w.lockState == unlocked:

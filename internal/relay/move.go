@@ -21,6 +21,7 @@ type Moving struct {
 	Age             time.Duration
 	SnapshotDefault bool // of its class
 	State           *session.State
+	Unheard         *Unheard
 }
 
 // BeginMoving has the relay note its sessions as they become able to move.
@@ -47,7 +48,7 @@ func (r *Relay) Move(n int, take func(Link, Moving) bool) {
 		state := &session.State{
 			Startup: s.startup, Settings: s.settings, Greeted: s.greeted, Told: s.told, Statements: s.statements, Sequences: s.sequences,
 		}
-		if take(s.client.Link(), Moving{s.class.Identity, s.key, s.address, r.now - s.since, s.class.snapshotDefault, state}) {
+		if take(s.client.Link(), Moving{s.class.Identity, s.key, s.address, r.now - s.since, s.class.snapshotDefault, state, s.unheard}) {
 			r.movedAt = r.world.Now()
 			s.close()
 		} else {
@@ -70,7 +71,7 @@ func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Sessio
 	s := &Session{
 		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, floor: r.frontier.LazyTicket(),
 		startup: state.Startup, settings: state.Settings, greeted: state.Greeted, told: state.Told,
-		statements: state.Statements, sequences: state.Sequences,
+		statements: state.Statements, sequences: state.Sequences, unheard: m.Unheard,
 	}
 	link, err := attach(s)
 	if err != nil {

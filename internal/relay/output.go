@@ -130,7 +130,7 @@ func (s *Session) confirmedStatements() int {
 // matched; if not, the session is waiting for replies or has failed.
 func (s *Session) verified() bool {
 	w := s.w
-	if !w.journal.Verifying() {
+	if !w.journal.Verifying() && !w.namesUnsure {
 		return true
 	}
 	if s.caughtUp() && s.mayAnswer() && s.deliver() && w.journal.Verifying() {

@@ -48,7 +48,7 @@ type Session struct {
 	backend *Backend
 	pin     string      // what ties it to its backend between transactions
 	doom    *wire.Error // ends it at its next request
-	unheard *unheard
+	unheard *Unheard
 	hub     *hub // set if it is the proxy's own, which listens for others
 
 	w      *work

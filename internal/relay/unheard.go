@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"bytes"
+
 	"holdfast/internal/effects"
 	"holdfast/internal/wire"
 )
@@ -10,15 +12,21 @@ import (
 // new block, which would commit the second half of the lost one. A client that has heard
 // seldom starts there, so that statement gets the error again. So does any Query there, since
 // the driver may have written the values into it.
+//
+// With autocommit on, the driver runs it outside any block. An application that has heard may well
+// write there, so a Query must begin as the statement does. A read is answered, and leaves the error to the next write.
 
-// unheard is a statement that was prepared, and not run, in a block that had begun its work.
-type unheard struct {
-	shape uint64
-	loss  *wire.Error // which its preparation was given
+// Unheard is a statement that was prepared, and not run, in a block that had begun its work. It moves with its session.
+type Unheard struct {
+	Shape  string
+	Start  []byte      // of its text, up to any parameter
+	Loss   *wire.Error // which its preparation was given
+	WentOn bool        // it was a read, and has since run outside a block
 }
 
 // notePrepared follows the Parse or Describe at the cursor, of size n.
-func (s *Session) notePrepared(q *effects.Query, n int) {
+func (s *Session) notePrepared(q *effects.Query, text []byte, n int) {
+	const longestStart = 64
 	w := s.w
 	if !w.untold && (!w.block || !w.executed && !w.ran || w.lost != nil || w.journal.Verifying()) {
 		return
@@ -27,33 +35,42 @@ func (s *Session) notePrepared(q *effects.Query, n int) {
 	if size := wire.Size(rest); size > 0 && size < len(rest) && rest[0] == wire.Describe {
 		rest = rest[size:]
 	}
-	if s.unheard == nil || s.unheard.loss == nil {
+	if s.unheard == nil || s.unheard.Loss == nil {
 		if s.unheard = nil; len(rest) == 0 || rest[0] != wire.Bind {
-			s.unheard = &unheard{shape: q.ShapeID}
+			start, _, _ := bytes.Cut(text[:min(len(text), longestStart)], []byte("$"))
+			s.unheard = &Unheard{Shape: q.Shape, Start: bytes.Clone(bytes.TrimSpace(start))}
 		}
 	}
 }
 
 // noteLoss follows the error that ends a block.
 func (s *Session) noteLoss(e *wire.Error) {
-	if s.unheard != nil && s.unheard.loss == nil {
-		s.unheard.loss = e
+	if s.unheard != nil && s.unheard.Loss == nil {
+		s.unheard.Loss = e
 	}
 }
 
 // repeatsLoss follows statements that are about to run, and reports whether it has refused them.
 func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool {
-	u := s.unheard
-	if u == nil || s.w.journal.Verifying() || u.loss != nil && len(stmts) == 1 && stmts[0].Kind != effects.Plain {
+	u, w := s.unheard, s.w
+	if u == nil || w.journal.Verifying() || u.Loss != nil && len(stmts) == 1 && stmts[0].Kind != effects.Plain {
 		return false
 	}
-	if u.loss == nil || u.shape != q.ShapeID && !s.w.script.active || s.w.lost != nil || !s.w.block {
+	goesOn := u.Shape == q.Shape || w.script.active && (w.block || w.script.msg[0] == wire.Query && bytes.Contains(w.script.text(), u.Start))
+	if u.WentOn {
+		goesOn = !w.block
+	}
+	switch {
+	case u.Loss == nil || w.lost != nil || !goesOn:
 		s.unheard = nil
+		return false
+	case !w.block && !anyOf(stmts, effects.Writes):
+		u.WentOn = true
 		return false
 	}
 	if s.caughtUp() {
 		s.unheard = nil
-		s.refuse(u.loss)
+		s.refuse(u.Loss)
 	}
 	return true
 }

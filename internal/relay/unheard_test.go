@@ -45,7 +45,8 @@ func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
 	}{
 		"the driver goes on":           {prepares, "begin", insertRow, codeSerialization},
 		"the application starts again": {prepares, "begin", readTenant, ""},
-		"it runs the statement alone":  {prepares, "", insertRow, ""},
+		"it runs the statement alone":  {prepares, "", insertRow, codeSerialization},
+		"it runs another alone":        {prepares, "", lockRow, ""},
 		"the statement had been run":   {runs(insertRow), "begin", insertRow, ""},
 	} {
 		for _, sentFirst := range []bool{false, true} {
@@ -127,4 +128,42 @@ func TestASavepointUnderWayLeavesTheErrorAlsoOnceTheJournalIsDropped(t *testing.
 	w.failOver()
 	w.want("psqlODBC's pair", c.exchange(), "CCZ")
 	w.want("the COMMIT", c.query("commit"), codeSerialization)
+}
+
+func TestADriverThatGoesOnInAutocommitGetsTheErrorAtItsFirstWrite(t *testing.T) {
+	const twoWrites = insertRow + ";" + lockRow
+	for _, test := range []struct {
+		prepared string
+		then     []string
+		want     string // for the last
+	}{
+		{"insert into t values ($1)", []string{twoWrites}, codeSerialization},
+		{readTenant, []string{readTenant, readCount, insertRow}, codeSerialization},
+		{readTenant, []string{readTenant, "begin", insertRow}, ""},
+		{readTenant, []string{insertRow}, ""},
+	} {
+		w := newSimulation(t, 1, 2)
+		c := w.doomed()
+		c.knows(test.prepared, twoWrites)
+		w.failOver()
+		c.s.Receive(encode(&pgproto3.Parse{Query: test.prepared}, &pgproto3.Sync{}))
+		w.want("the Parse, and the driver's ROLLBACK", c.answer()+c.query("rollback"), codeSerialization)
+		c = c.moved()
+		last := len(test.then) - 1
+		for _, text := range test.then[:last] {
+			w.want(text, c.query(text), "")
+		}
+		w.want(fmt.Sprint(test), c.query(test.then[last]), test.want)
+	}
+}
+
+// moved takes the session out of its relay and in again, as an upgrade does.
+func (c simpleClient) moved() simpleClient {
+	var moving Moving
+	r, analyzer := c.w.relay, c.s.class.db.analyzer
+	r.BeginMoving()
+	r.Move(1, func(_ Link, m Moving) bool { moving = m; return true })
+	c.link = &pipe{}
+	c.w.want("the arrival", r.Arrive(moving, analyzer, func(s *Session) (Link, error) { c.s = s; return c.link, nil }), nil)
+	return c
 }

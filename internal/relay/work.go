@@ -95,8 +95,8 @@ type txn struct {
 	listed   bool // it has been counted as unreplayable
 	tooLarge bool // the proxy had no room for one of its replies
 
-	firstJudged effects.Version            // of the catalog
-	ranCode     map[uint64]effects.Version // under which each shape of write that runs code was first sent
+	firstJudged effects.Version     // of the catalog
+	ranCode     map[uint64]firstRun // by shape
 
 	ran       bool // an earlier attempt has executed statements
 	cutShorts int  // replays that have started over after a timeout

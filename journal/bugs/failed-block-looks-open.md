@@ -11,7 +11,4 @@ A block that looked open also reported the settings from before it.
 
 **Fix.** Such a block hides its loss only if it has a savepoint to go back to, and the settings are reported with the error. That costs nothing.
 
-**Left.** In a lost block that still looks open, `ROLLBACK TO` or `RELEASE` of a savepoint that does not exist seems to succeed. The comparisons with a direct connection accept that if the next statement gets 40001.
-`lost_block_accepts_any_savepoint` in `test/known` shows it.
-
 **Test.** `TestABlockThatIsKnownToHaveFailedNeverLooksOpenAgain` in `internal/relay`, and the simulation, which now runs 600 seeds.

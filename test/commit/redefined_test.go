@@ -71,6 +71,7 @@ func TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged(t *testing.T) {
 			{"another table", "", "insert into ledger values ('other')", replayed},
 			{"a new row", "", "insert into t@ values (3)", notReplayed},
 			{"a deleted row", "", "delete from t@ where id = 2", notReplayed},
+			{"a new child", "", "create table child@ () inherits (t@); insert into child@ values (3)", notReplayed},
 			{"an earlier write that commits", "insert into t@ values (3)", "", notReplayed},
 		}
 		var clients []*pgtest.Client
@@ -88,6 +89,36 @@ func TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged(t *testing.T) {
 			t.Run(c.name, func(t *testing.T) {
 				interrupted{want: c.want, next: "Query fetch all c", wantRows: []string{"2"}}.finish(t, clients[i])
 			})
+		}
+	})
+}
+
+func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin, direct := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		cases := []struct {
+			write, meanwhile, want string
+			by                     *pgtest.Client
+		}{
+			{"insert into t@ values (1)", "create table front.other ()", replayed, admin},
+			{"insert into t@ values (1)", "create table front.t@ (id int)", notReplayed, admin},
+			{"execute put", "create table front.t@ (id int)", notReplayed, admin},
+			{"create table copied as execute get", "insert into t@ values (1)", notReplayed, admin},
+			{"insert into t@ values (1)", "create table front.t@ (id int)", notReplayed, direct},
+		}
+		admin.Exec(t, "create schema front")
+		var clients []*pgtest.Client
+		for i, c := range cases {
+			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
+			client := pgtest.Connect(t, r.DSN(0))
+			client.Exec(t, named("create table public.t@ (id int)"), "set search_path = front, public",
+				named("prepare put as insert into t@ values (1)"), named("prepare get as select max(id) from t@"), "begin", named(c.write))
+			c.by.Exec(t, named(c.meanwhile))
+			clients = append(clients, client)
+		}
+		r.KillPrimary(t)
+		for i, c := range cases {
+			t.Run(c.write, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[i]) })
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
 
@@ -17,15 +18,21 @@ func TestALockThatAnUnseenErrorFreedIsNotTakenBack(t *testing.T) {
 		var names []string
 		for _, lock := range []string{"update t@ set n = n", "select pg_advisory_xact_lock(@)", "lock t@"} {
 			for _, c := range []struct {
-				passed int
-				then   string
-			}{{3, ""}, {0, ""}, {0, " | Run release s"}} {
+				passed      int
+				first, then string
+				flushed     bool
+			}{{passed: 3}, {}, {then: " | Run release s"}, {first: "Run release inner_ | "}, {flushed: true}} {
 				named := strings.NewReplacer("@", fmt.Sprint(len(answers))).Replace
 				client := pgtest.Connect(t, r.DSN(0))
 				client.Exec(t, named("create table t@ as select 1 n; create table d@ as select 0 n"),
-					"begin", "insert into ledger values ('first')", "savepoint s", named(lock))
+					"begin", "insert into ledger values ('first')", "savepoint s")
+				_, err := client.Must(named(map[bool]string{false: "Query " + lock, true: "Run " + lock + " | Flush"}[c.flushed]))
+				testkit.Must(t, err)
+				if c.first != "" {
+					client.Exec(t, "savepoint inner_")
+				}
 				cut := r.tap.CutTagged(pgtest.ToProxy, c.passed)
-				answers = append(answers, begin(client, named("Parse - select 1 / n, '"+cut.Tag+"' from d@ | Bind - - | Execute -"+c.then+" | Sync")))
+				answers = append(answers, begin(client, named(c.first+"Parse - select 1 / n, '"+cut.Tag+"' from d@ | Bind - - | Execute -"+c.then+" | Sync")))
 				names = append(names, fmt.Sprint(lock, c))
 				rival.Exec(t, named("begin; "+lock+"; update d@ set n = 1; commit"))
 				<-cut.Fired
