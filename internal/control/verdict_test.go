@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"holdfast/internal/control"
 	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
@@ -250,6 +252,21 @@ func TestAStrangerCannotSpoilOrBlockAVerdict(t *testing.T) {
 		if v := resolveAll(t, p, []control.Doubt{doubt})[0]; !v.Committed {
 			t.Errorf("the verdict is %+v", v)
 		}
+	})
+}
+
+func TestACommitDoesNotWaitForAPreparedTransactionThatHoldsItsGuard(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10, "max_prepared_transactions=1")
+		b, squatter := h.backend(t), h.backend(t)
+		b.run(t, "create table t (token text)")
+		squatter.run(t, "begin; select pg_advisory_xact_lock("+probe.GuardClass+", pid) from pg_stat_activity; prepare transaction 'kept'")
+		var ended *pgconn.PgError
+		if err := b.commitMarked(testkit.Context(t), "lost"); !errors.As(err, &ended) || ended.Code != "57P01" {
+			t.Fatalf("the commit got %v", err)
+		}
+		testkit.Must(t, h.backend(t).commitMarked(testkit.Context(t), "kept"))
+		squatter.run(t, "commit prepared 'kept'")
 	})
 }
 

@@ -196,6 +196,7 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 	}
 	if w.started {
 		w.atCommit = st.Kind == effects.Commit
+		w.out.KeepTag() // the commit is no part of the statement before it
 		return s.commit(st)
 	}
 	commits, failure := st.Kind == effects.Commit, w.lost

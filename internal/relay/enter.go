@@ -69,7 +69,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.failBlock()
 			return false
 		}
-		if w.ran && w.snapshot && !w.read {
+		if w.ran && w.snapshot && !w.onlyReads {
 			s.fail(errNotReplayed(barredSnapshot)) // the server's default has changed
 			return false
 		}

@@ -284,7 +284,7 @@ func (w *work) barred() string {
 	switch {
 	case w.journal.Dropped(), w.tooLarge:
 		return barredOverflow
-	case w.snapshot && w.executed && (!w.read || w.journal.Told()):
+	case w.snapshot && w.executed && (!w.onlyReads || w.journal.Told()):
 		return barredSnapshot
 	case w.breaks.crashes:
 		return "two servers in a row failed while they ran it, and it may be the cause"

@@ -175,3 +175,18 @@ func TestAReplayThatATimeoutCutsShortStartsOver(t *testing.T) {
 		w.want(fmt.Sprint("its write after ", timeouts), c.query(insertRow), want)
 	}
 }
+
+func TestALoneReadThatCallsAFunctionRunsAgainAtAnyLevel(t *testing.T) {
+	const text = "select f()"
+	w := newSimulation(t, 1, 1)
+	c := w.newClient()
+	c.knows(text)
+	c.s.settings.Set("default_transaction_isolation", "serializable")
+	c.s.eager = eagerSettings{}
+	for c.s.Receive(simpleQuery(text)); !c.s.w.executed; {
+		w.turn(0.5)
+	}
+	w.want("it is serializable, and sent as a write", c.s.w.snapshot && !c.s.w.read, true)
+	w.failOver()
+	w.want("the answer", c.answer(), "")
+}

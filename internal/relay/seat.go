@@ -49,7 +49,8 @@ type placing struct {
 type routing struct {
 	surveyed  bool
 	stalled   bool // it has waited in a pool that does not move
-	read      bool // it is one batch of proven reads
+	onlyReads bool // it is one batch of proven reads
+	read      bool // and is not distrusted
 	short     bool // it may be stacked, as far as the survey can tell
 	callsCode bool // of a user's
 	lone      bool // the request is one plain write and nothing else

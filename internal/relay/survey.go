@@ -15,7 +15,7 @@ func (s *Session) survey() bool {
 	if w.first != nil {
 		w.shape = s.class.Shape(w.first.ShapeID)
 	}
-	v := surveyor{s: s, read: !w.block && s.told != nil && s.hub == nil && !w.distrust && !w.misjudged, short: true}
+	v := surveyor{s: s, read: !w.block && s.told != nil && s.hub == nil && !w.misjudged, short: !w.distrust}
 	switch {
 	case !v.read:
 	case w.script.active:
@@ -24,7 +24,8 @@ func (s *Session) survey() bool {
 	case !v.batch() || !v.train():
 		return false
 	}
-	w.surveyed, w.read = true, v.read && v.count > 0
+	w.surveyed, w.onlyReads = true, v.read && v.count > 0
+	w.read = w.onlyReads && !w.distrust
 	w.lone = !w.read && s.isLoneWrite()
 	w.short = w.read && v.short && !w.unstacked && s.r.cfg.StackDepth > 1
 	return true
