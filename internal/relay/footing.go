@@ -67,18 +67,21 @@ type firstRun struct {
 	version effects.Version
 }
 
+// keptRuns is the most for which room is kept after the transaction.
+const keptRuns = 8
+
 // runsOtherCode notes a statement that is being sent, and reports whether its replay may mean other objects.
 func (s *Session) runsOtherCode(q *effects.Query) bool {
 	w := s.w
 	if w.lone || w.journal.Dropped() || provenReads(q.Statements) {
 		return false
 	}
-	if w.ranCode == nil {
-		w.ranCode = map[uint64]firstRun{}
+	if w.firstRuns == nil {
+		w.firstRuns = map[uint64]firstRun{}
 	}
-	first, ran := w.ranCode[q.ShapeID]
+	first, ran := w.firstRuns[q.ShapeID]
 	if !ran {
-		w.ranCode[q.ShapeID] = firstRun{q, s.class.db.analyzer.Version()}
+		w.firstRuns[q.ShapeID] = firstRun{q, s.class.db.analyzer.Version()}
 	}
 	if !ran || !w.journal.Verifying() {
 		return false
@@ -99,7 +102,7 @@ func (s *Session) keptItsNames() bool {
 		return true
 	}
 	w.namesUnsure = false
-	for _, first := range w.ranCode {
+	for _, first := range w.firstRuns {
 		if s.meansOther(first) {
 			s.fail(errNotReplayed("a definition that it uses has changed since"))
 			return false

@@ -48,6 +48,10 @@ func (s *Session) endJournal() {
 
 	s.keepNames(w.delta.Made)
 	s.noteHabits(w.delta.Made, true)
+	if len(w.firstRuns) > keptRuns {
+		w.firstRuns = nil
+	}
+	clear(w.firstRuns)
 	w.waits.endTransaction(s.r.cfg.Hold / 100)
 	w.txn, w.attempt = txn{}, attempt{}
 }

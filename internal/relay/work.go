@@ -43,9 +43,10 @@ type work struct {
 	sawRow     bool          // since the last CommandComplete
 	due        time.Duration // when to stop waiting for a primary; zero if not waiting
 
-	journal  replay.Journal // what lies before the cursor is kept for a replay
-	reserved int            // of the relay's memory, for a large message
-	out      outbox.Outbox
+	journal   replay.Journal // what lies before the cursor is kept for a replay
+	reserved  int            // of the relay's memory, for a large message
+	out       outbox.Outbox
+	firstRuns map[uint64]firstRun // of the transaction, by shape
 
 	queuing
 	cursor
@@ -95,8 +96,7 @@ type txn struct {
 	listed   bool // it has been counted as unreplayable
 	tooLarge bool // the proxy had no room for one of its replies
 
-	firstJudged effects.Version     // of the catalog
-	ranCode     map[uint64]firstRun // by shape
+	firstJudged effects.Version // of the catalog
 
 	ran       bool // an earlier attempt has executed statements
 	cutShorts int  // replays that have started over after a timeout
@@ -203,7 +203,7 @@ func (s *Session) deactivate() {
 	r, w := s.r, s.w
 	s.endJournal()
 	w.request.Cancel()
-	*w = work{index: w.index, reserved: w.reserved, out: w.out.Recycle(), journal: w.journal.Recycle(&r.journals)}
+	*w = work{index: w.index, reserved: w.reserved, firstRuns: w.firstRuns, out: w.out.Recycle(), journal: w.journal.Recycle(&r.journals)}
 	r.reserve(&w.reserved, 0)
 	last := len(r.active) - 1
 	r.active[w.index] = r.active[last]
