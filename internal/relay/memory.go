@@ -25,6 +25,8 @@ type memory struct {
 	large int  // bytes promised to large messages
 	freed int  // bytes of the sessions that the last collection has ended
 	tight bool // logins are refused
+
+	rowHolders []*Session // that may have large rows, which a slow client can keep long after its backend
 }
 
 func (r *Relay) largeLimit() int { return r.cfg.MaxMemory / 4 }
@@ -82,23 +84,37 @@ func (b *Backend) roomForReply(size int) bool {
 	return false
 }
 
-// holdsWhole reports whether a row that could be passed on in parts waits for its end instead. No replay
-// could complete it, and a client that has half a row cannot be sent an error. It takes only room that is to spare.
+// mostHeldWhole is the largest row that is held whole although a replay might complete it.
+const mostHeldWhole = 16 << 20
+
+// holdsWhole reports whether a row that could be passed on in parts waits for its end instead, since
+// a client that has half a row cannot be sent an error. It takes only room that is to spare.
 func (b *Backend) holdsWhole(size int) bool {
 	r, s := b.r, b.queue.front().s
-	switch {
-	case s == nil || !s.w.block || s.w.barred() == "":
+	if s == nil || s.w.replica && !s.w.journal.Told() { // its client gets nothing before the end
 		return false
-	case size < largeMessage || b.reserved > 0:
+	}
+	barred := s.w.block && s.w.barred() != ""
+	switch {
+	case b.reserved > 0, barred && size < largeMessage:
 		return true
+	case r.tight, !barred && size > mostHeldWhole:
+		return false
 	}
 	taken := r.large
-	for _, other := range r.backends {
-		if s := other.served(); s != nil && s.w != nil {
-			taken += s.w.out.Size() + s.client.Buffered()
+	r.rowHolders = slices.DeleteFunc(r.rowHolders, func(holder *Session) bool {
+		if holder.closed {
+			return true
 		}
-	}
-	return !r.tight && taken+copiesOfReply*size <= r.largeLimit()/2
+		held := holder.client.Buffered()
+		if holder.w != nil {
+			held += holder.w.out.Size()
+		}
+		taken += held
+		return holder == s || holder.backend == nil && held <= highWater
+	})
+	r.rowHolders = append(r.rowHolders, s)
+	return taken+copiesOfReply*size <= r.largeLimit()/2
 }
 
 func (r *Relay) errNoMemory() *wire.Error {

@@ -209,6 +209,7 @@ func TestKillStopsAWriteThatIsRunning(t *testing.T) {
 func TestNoCommitIsSentWhileTheClientHasPartOfARow(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c, torn := w.doomed(), false
+	w.relay.tight = true // so that no row is held whole
 	c.s.Receive(simpleQuery(readMany + "; commit"))
 	s := w.servers[len(w.servers)-1]
 	s.runUntil(func() bool { return len(s.out) == 0 })
