@@ -9,6 +9,6 @@ Cases: `forged_marker`, `unreadable_marker`, `guard_lock_blocks_verdicts`, `guar
 
 **Fix.** A token is the counter enciphered under a key of the proxy's, which adds about 10 bytes to a marker. A record with a prefix that only looks like ours is passed over. The agent's barrier takes no lock. Each second the primary's agent ends any session that holds another's guard while somebody waits.
 
-**Not covered.** A role that takes the locks again and again delays commits by a second each time, and one that [keeps them in a prepared transaction](prepared-guard-stops-commits.md) is not ended.
+**Not covered.** A role that takes the locks again and again delays commits by a second each time, and one that [keeps them in a prepared transaction](prepared-guard-stops-commits.md) costs the waiting client its session.
 
 **Test.** `TestOneTokenGivesAwayNoPartOfAnother` in `internal/relay`; `TestAStrangerCannotSpoilOrBlockAVerdict` and `TestWhoeverHoldsAnothersGuardIsEnded` in `internal/control`.

@@ -1,7 +1,7 @@
 # A lost block let any savepoint command succeed
 
 Status: fixed
-Cases: `lost_block_accepts_any_savepoint`
+Cases: `lost_block_accepts_any_savepoint`, `failed_block_reported_open`
 
 **Found by** the comparisons with a direct connection, which had then been eased to accept it. `ROLLBACK TO` a savepoint that did not exist seemed to succeed.
 
