@@ -309,6 +309,7 @@ func (f *facts) add(other *facts) {
 	f.Flags, f.Isolation = f.Flags|other.Flags, max(f.Isolation, other.Isolation)
 	f.Sets, f.Gets = append(f.Sets, other.Sets...), append(f.Gets, other.Gets...)
 	f.Currvals, f.Validates = append(f.Currvals, other.Currvals...), f.Validates || other.Validates
+	f.Spliced = append(f.Spliced, other.Spliced...)
 	f.Declares, f.Retypes = append(f.Declares, other.Declares...), append(f.Retypes, other.Retypes...)
 	f.Sequences, f.Changes = append(f.Sequences, other.Sequences...), append(f.Changes, other.Changes...)
 }
@@ -316,14 +317,20 @@ func (f *facts) add(other *facts) {
 // gather adds the facts of all that the statement sets off.
 func (w *walker) gather() {
 	var late []nodeID
+	var free [][]string
 	w.follow(w.Uses, func(n *node, f *facts) {
-		if n.ID.kind() == ofFunction && w.catalog.definedByPrivileged(n.ID) {
-			w.Flags |= elevated.hidden()
+		if n.Free != nil {
+			free = append(free, n.Free)
 		}
 		if w.add(f); f.Flags&defersCode != 0 {
 			late = append(late, f.Uses...)
 		}
 	})
+	for _, field := range sortedOnce(w.Spliced) {
+		if slices.ContainsFunc(free, func(fields []string) bool { return slices.Contains(fields, field) }) {
+			w.Flags |= splices.hidden()
+		}
+	}
 	if w.Flags &^= defersCode; late != nil {
 		w.follow(late, func(_ *node, f *facts) {
 			if f.Flags&(Deferred|Opaque) != 0 {

@@ -34,7 +34,6 @@ type catalog struct {
 	readers           map[string]int // the same as getters, for reads
 	reads             []string       // see StoredReads
 	outside, unlogged int            // the units that have those effects
-	exporters         int            // see unit.Exports
 }
 
 // named is all that one name stands for.
@@ -211,9 +210,6 @@ func (r *revision) count(u *unit, step int) {
 	}
 	if u.Unlogged {
 		r.unlogged += step
-	}
-	if u.Exports {
-		r.exporters += step
 	}
 	tally := func(counts map[string]int, name string) {
 		if counts[name] += step; counts[name] == 0 {

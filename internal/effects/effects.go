@@ -144,7 +144,7 @@ type Statement struct {
 	SetsAny   bool      // it may change, and so make, a setting whose name is computed, if only locally
 	Fetches   bool      // it may run the query of a cursor further
 	Unseen    bool      // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
-	Splices   bool      // that SQL may have free text in it: see Analyzer.SplicesOutside
+	Splices   bool      // that SQL may have free text in it, and so act outside the transaction
 	MayCommit bool      // CALL or DO, which can commit before it fails
 	Compiles  bool      // a variable in its code has a type that the search path chooses, once for the life of the backend
 	Validates bool      // it may create a function, which the backend compiles to check it, and keeps

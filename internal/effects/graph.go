@@ -187,10 +187,10 @@ func (l *loader) function(r row) {
 	}
 	l.link(u.ID, rest)
 	if mayWrap.MatchString(body.PLpgSQL) {
-		body.Params = parametersOf(r.text(16), r.text(17))
+		if body.Params = parametersOf(r.text(16), r.text(17)); r.flag(15) {
+			body.Params = triggerParameters
+		}
 	}
-	u.Definer = r.oid(15)
-	u.Exports = u.Definer != 0 && mayExport.MatchString(body.SQL+body.PLpgSQL)
 	l.link(u.ID, l.bodyNode(body))
 	if r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
 		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}

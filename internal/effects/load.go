@@ -3,6 +3,7 @@ package effects
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
@@ -90,7 +91,8 @@ var steps = []step{
 		where tgrelid WANTED and contype = 'f' and confrelid = tgrelid`,
 		(*loader).foreignKey},
 	{ofRelation, childQuery + ` where inhparent WANTED union ` + childQuery + ` where inhrelid WANTED order by 2, 1`, (*loader).child},
-	{ofRelation, `select tgrelid, tgtype, tgfoid, tgqual, not tgisinternal or tgfoid >= 16384, tgdeferrable from pg_trigger
+	{ofRelation, `select tgrelid, tgtype, tgfoid, tgqual, not tgisinternal or tgfoid >= 16384, tgdeferrable,
+		` + freeColumns + `, encode(tgargs, 'hex') from pg_trigger
 		where tgrelid WANTED and tgenabled <> 'D' and (not tgisinternal or tgfoid >= 16384 or tgdeferrable) order by tgrelid, oid`,
 		(*loader).trigger},
 	{ofRelation, `select ev_class, ev_type, concat(ev_action, ' ', ev_qual) from pg_rewrite where ev_class WANTED and ev_enabled <> 'D' order by ev_class, oid`,
@@ -113,7 +115,7 @@ var steps = []step{
 			then array_to_string(coalesce(proargnames[:pronargs], array_fill(''::text, array[pronargs])), chr(1)) end,
 		proname, lanname, provolatile = 'v', pronargs > 0 and pronargs - pronargdefaults <= 1, prokind = 'a',
 		(select typtype in ('c', 'd', 'p') or typelem <> 0 and provariadic <> 0 from pg_type t where t.oid = proargtypes[0]), provolatile = 'i',
-		case when prosecdef then proowner end, array_to_string(proargnames, chr(1)),
+		prorettype = 'trigger'::regtype, array_to_string(proargnames, chr(1)),
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
 			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place))
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
@@ -134,7 +136,6 @@ var steps = []step{
 	{ofDatabase, `select amproc::oid, amproclefttype, amprocrighttype from pg_amproc a join pg_proc p on p.oid = amproc
 		where a.oid >= 16384 and prolang <> 13 order by a.oid`,
 		func(l *loader, r row) { l.implyForTypes(r.oid(0), r.oid(1), r.oid(2)) }},
-	{ofDatabase, privilegedQuery, func(l *loader, r row) { l.Privileged = append(l.Privileged, Role{r.oid(0), r.text(1)}) }},
 	{ofDatabase, `select sum(hash_record_extended((oid, rolname), 0)) from pg_authid`, (*loader).roles},
 	{ofDatabase, `select nspname from pg_namespace join pg_authid on rolname = nspname order by 1`,
 		func(l *loader, r row) { l.RoleSchemas = append(l.RoleSchemas, r.text(0)) }},
@@ -334,11 +335,13 @@ func (l *loader) child(r row) {
 var triggerEvents = [actionCount]uint32{actInsert: 4, actDelete: 8, actUpdate: 16, actTruncate: 32}
 
 func (l *loader) trigger(r row) {
+	arguments, _ := hex.AppendDecode(nil, r[7]) // the server made it
 	for a, bit := range triggerEvents {
 		node := l.action(r.oid(0), action(a))
 		if r.oid(1)&bit != 0 && r.flag(4) {
 			l.useFunction(node, r.oid(2))
 			l.addTree(node, r[3])
+			l.node(node).Free = sortedOnce(append(l.node(node).Free, freeFields(r.text(6), string(arguments))...))
 		}
 		if r.oid(1)&bit != 0 && r.flag(5) { // deferrable foreign keys and unique constraints have such triggers too
 			if l.flag(node, Deferred); r.flag(4) {

@@ -68,8 +68,6 @@ const (
 	compiles
 	// splices stands for Statement.Splices.
 	splices
-	// elevated is a SECURITY DEFINER function of a privileged role's.
-	elevated
 )
 
 // hidden returns the flags that stand for these needs until finish takes them out.
@@ -178,10 +176,8 @@ func (w *walker) settleNeeds(s *Statement) {
 	if s.Hidden&sourceColumns == 0 {
 		s.Hidden &^= Sources
 	}
-	if s.Compiles, s.Splices = s.Hidden&compiles != 0, s.Hidden&splices != 0; s.Splices && s.Hidden&elevated != 0 {
-		s.Flags |= Outside
-	}
-	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices | elevated
+	s.Compiles, s.Splices = s.Hidden&compiles != 0, s.Hidden&splices != 0
+	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices
 	if slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Name == probe.PIDSetting }) {
 		s.Needs |= PIDSetting
 	}

@@ -31,6 +31,7 @@ type variable struct {
 	spoiled         bool // it is also set by other means than assignment
 
 	textual   bool        // its type is not among tameTypes
+	ofTrigger bool        // it is one of triggerParameters
 	givenTame func() bool // of a parameter
 	sources   []piece     // all that are assigned to it
 }
@@ -310,6 +311,7 @@ func (c *cutter) declaration(tokens []token) {
 	if c.variables[name] == nil {
 		c.variables[name] = &variable{}
 	}
+	c.variables[name].ofTrigger = false
 	if c.starts(typeName, "constant") {
 		typeName = typeName[1:]
 	}

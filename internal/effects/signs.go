@@ -32,8 +32,7 @@ const (
  union all select hash_record_extended((oid, xmin), 4) from pg_cast where oid >= 16384
  union all select hash_record_extended((oid, xmin), 5) from pg_amproc where oid >= 16384
  union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger
- union all select hash_record_extended((oid, rolname, rolsuper, rolreplication), 8) from pg_authid
- union all select hash_record_extended((roleid, member), 9) from pg_auth_members
+ union all select hash_record_extended((oid, rolname), 8) from pg_authid
  union all select hash_record_extended((oid, xmin), 10) from pg_language
  union all select hash_record_extended((oid, xmin), 7) from pg_type where oid >= 16384 and typrelid = 0 and typelem = 0) rows (hash)`
 	smallRow = `select 0, 0, sign from (` + smallCatalogs + `) small (sign)`

@@ -99,6 +99,7 @@ type facts struct {
 	Currvals  []uint32  `json:"-"` // sequences whose values its text reads
 	Declares  []string  `json:"-"` // see Statement
 	Retypes   []string  `json:"-"`
+	Spliced   []string  `json:"-"` // the fields of a trigger's that go unquoted into dynamic SQL
 	Validates bool      `json:"-"`
 	Uses      []nodeID  `json:"u,omitempty"`
 	Changes   []string  `json:"x,omitempty"` // see walker.change
@@ -126,6 +127,7 @@ type node struct {
 	ID nodeID `json:"id"`
 	facts
 	code
+	Free     []string `json:"e,omitempty"` // those fields of its triggers that may hold free text
 	analysed analysedCode
 }
 
@@ -145,8 +147,6 @@ type unit struct {
 	Columns  uint64    `json:"t,omitempty"` // a hash of the names and types of a relation's columns
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
 	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, so that it differs if they do
-	Definer  uint32    `json:"o,omitempty"` // the owner of a SECURITY DEFINER function
-	Exports  bool      `json:"x,omitempty"` // whose body may write a file or run a program
 	Upkeep   bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice
 	Sequence bool      `json:"q,omitempty"`
 	Unlogged bool      `json:"l,omitempty"`
@@ -176,7 +176,6 @@ type database struct {
 	DDL       nodeID   `json:",omitempty"` // event triggers
 
 	RoleSchemas []string `json:",omitempty"` // those that $user can stand for, in order
-	Privileged  []Role   `json:",omitempty"` // see privilegedQuery
 
 	ModulePrefixes []string `json:",omitempty"` // of the settings that modules own
 	UnknownModule  bool     `json:",omitempty"` // a module may own any setting

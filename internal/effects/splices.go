@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -9,16 +10,20 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// Free text that is spliced into dynamic SQL can be a further statement, and do whatever its role may.
+// Free text that is spliced into dynamic SQL can be a further statement, and any role may signal its
+// own backends or emit a logical message. So it acts outside the transaction.
 // A value is tame if it cannot: it is made of the code's own constants, of what has been quoted, and of numbers, dates and the like.
 
 var (
 	// tameTypes have no value that reads as more than a name or a constant.
 	tameTypes = setOf(`smallint int2 int integer int4 bigint int8 numeric decimal real float4 float8 double bool boolean date time timetz
 		timestamp timestamptz interval uuid oid regclass regtype regproc regprocedure regnamespace regrole`)
-	// tameResults are tame whatever their arguments, and joinsArguments if those are.
-	tameResults    = setOf(`quote_ident quote_literal quote_nullable md5 length count now date_trunc date_part extract nextval`)
-	joinsArguments = setOf(`concat concat_ws string_agg array_to_string lower upper btrim format`)
+	// tameResults are tame whatever their arguments, and so are quotes. joinsArguments are if those are, and cutsArguments if they are without quotes.
+	tameResults = setOf(`md5 length count now clock_timestamp date_trunc date_part extract nextval to_date to_timestamp to_hex
+		abs mod div floor ceil ceiling round trunc hashtext ascii width_bucket`)
+	quotes         = setOf(`quote_ident quote_literal quote_nullable`)
+	joinsArguments = setOf(`concat concat_ws string_agg array_to_string lower upper format`)
+	cutsArguments  = setOf(`btrim ltrim rtrim replace translate substr substring left right lpad rpad split_part timezone`)
 	// triggerNames are variables of every trigger function.
 	triggerNames = setOf(`tg_name tg_when tg_level tg_op tg_relid tg_relname tg_table_name tg_table_schema`)
 )
@@ -35,10 +40,16 @@ func (w *walker) isLiteral(node *pg.Node) bool {
 // taming follows one expression through the variables of its body.
 type taming struct {
 	*walker
-	seen map[*variable]bool
+	seen map[tamed]bool
+	cut  bool // the value may lose its quotes
 }
 
-func (w *walker) taming() taming { return taming{w, map[*variable]bool{}} }
+type tamed struct {
+	*variable
+	cut bool
+}
+
+func (w *walker) taming() taming { return taming{walker: w, seen: map[tamed]bool{}} }
 
 func (t taming) all(nodes ...*pg.Node) bool {
 	return !slices.ContainsFunc(nodes, func(node *pg.Node) bool { return node != nil && !t.tame(node) })
@@ -46,8 +57,14 @@ func (t taming) all(nodes ...*pg.Node) bool {
 
 func (t taming) tame(node *pg.Node) bool {
 	switch n := node.GetNode().(type) {
-	case *pg.Node_AConst, *pg.Node_SqlvalueFunction:
+	case *pg.Node_AConst:
+		text := n.AConst.GetSval()
+		return text == nil || !namesOutside(t.src.resolve(text.Sval))
+	case *pg.Node_SqlvalueFunction:
 		return true
+	case *pg.Node_AIndirection:
+		name := t.namesOf(n.AIndirection.Arg.GetColumnRef())
+		return slices.Equal(name, []string{triggerArguments}) && t.tameField(triggerArguments, triggerArguments)
 	case *pg.Node_TypeCast:
 		_, name := t.qualified(n.TypeCast.TypeName.Names)
 		return tameTypes[name] || t.tame(n.TypeCast.Arg)
@@ -64,11 +81,39 @@ func (t taming) tame(node *pg.Node) bool {
 	case *pg.Node_FuncCall:
 		return t.tameCall(n.FuncCall)
 	case *pg.Node_ColumnRef:
-		return len(n.ColumnRef.Fields) == 1 && t.tameVariable(t.src.resolve(n.ColumnRef.Fields[0].GetString_().GetSval()))
+		name := t.namesOf(n.ColumnRef)
+		return len(name) == 1 && t.tameVariable(name[0]) || len(name) == 2 && t.tameField(name[0], name[1])
 	case *pg.Node_ParamRef:
 		return t.tameVariable("$" + strconv.Itoa(int(n.ParamRef.Number)))
 	}
 	return false
+}
+
+var word = regexp.MustCompile(`\w+`)
+
+// namesOutside reports whether a constant has the name of a function that acts outside the transaction.
+// The forecast of a text does not follow it through every function that tame does.
+func namesOutside(text string) bool {
+	return slices.ContainsFunc(word.FindAllString(strings.ToLower(text), -1), func(name string) bool {
+		return builtinFlags[name]&Outside != 0 || argumentsMatter[name] == emitsMessage
+	})
+}
+
+func (w *walker) namesOf(column *pg.ColumnRef) (names []string) {
+	for _, field := range column.GetFields() {
+		names = append(names, w.src.resolve(field.GetString_().GetSval()))
+	}
+	return names
+}
+
+// tameField leaves a part of what a trigger is given for gather to judge, which knows the triggers.
+func (t taming) tameField(record, field string) bool {
+	v := t.variables[record]
+	if v == nil || !v.ofTrigger || field == "" || !IsASCII(field) {
+		return false
+	}
+	t.Spliced = append(t.Spliced, field)
+	return true
 }
 
 // soleTarget returns the one value that a query gives, or nil.
@@ -83,7 +128,7 @@ func (t taming) tameCall(call *pg.FuncCall) bool {
 	switch _, name := t.qualified(call.Funcname); {
 	case name == "to_char" && len(call.Args) == 2:
 		return t.tame(call.Args[1])
-	case name == "format" && len(call.Args) > 0 && t.isLiteral(call.Args[0]):
+	case name == "format" && len(call.Args) > 0 && t.isLiteral(call.Args[0]) && !t.cut:
 		format := t.texts(call.Args[0])[0]
 		for specifier := range specifiers(format, call) {
 			if specifier.verb == 's' && (specifier.argument == nil && !t.all(call.Args...) || !t.all(specifier.argument)) {
@@ -91,8 +136,11 @@ func (t taming) tameCall(call *pg.FuncCall) bool {
 			}
 		}
 		return !strings.Contains(format, hole)
+	case cutsArguments[name]:
+		t.cut = true
+		return t.all(call.Args...)
 	default:
-		return tameResults[name] || joinsArguments[name] && t.all(call.Args...)
+		return tameResults[name] || quotes[name] && !t.cut || (quotes[name] || joinsArguments[name]) && t.all(call.Args...)
 	}
 }
 
@@ -101,12 +149,12 @@ func (t taming) tameVariable(name string) bool {
 	switch {
 	case v == nil:
 		return triggerNames[name]
-	case !v.textual || t.seen[v]:
+	case !v.textual || t.seen[tamed{v, t.cut}]:
 		return true
-	case v.spoiled || v.givenTame != nil && !v.givenTame():
+	case v.spoiled || v.givenTame != nil && (t.cut || !v.givenTame()):
 		return false
 	}
-	t.seen[v] = true
+	t.seen[tamed{v, t.cut}] = true
 	return !slices.ContainsFunc(v.sources, func(p piece) bool { return !t.tamePiece(p) })
 }
 
@@ -119,8 +167,9 @@ func (t taming) tamePiece(p piece) (tame bool) {
 
 // A parameter is one of a stored function's that may run dynamic SQL.
 type parameter struct {
-	Name string `json:"n,omitempty"`
-	Tame bool   `json:"t,omitempty"`
+	Name      string `json:"n,omitempty"`
+	Tame      bool   `json:"t,omitempty"`
+	OfTrigger bool   `json:"g,omitempty"`
 }
 
 // parametersOf reads the names and the types of a function's parameters, as load lists them.
@@ -138,7 +187,7 @@ func parametersOf(names, types string) (params []parameter) {
 func unknownValues(params []parameter) variables {
 	values := variables{}
 	for i, p := range params {
-		v := &variable{spoiled: true, textual: !p.Tame}
+		v := &variable{spoiled: true, textual: !p.Tame, ofTrigger: p.OfTrigger}
 		if values["$"+strconv.Itoa(i+1)] = v; p.Name != "" {
 			values[p.Name] = v
 		}
@@ -146,31 +195,24 @@ func unknownValues(params []parameter) variables {
 	return values
 }
 
-// privilegedQuery lists the roles that can have the server write a file, run a program or move a slot, also after SET ROLE.
-const privilegedQuery = `with recursive privileged (oid) as (
-		select oid from pg_authid where rolsuper or rolreplication or rolname in ('pg_execute_server_program', 'pg_write_server_files')
-			or has_function_privilege(oid, 'lo_export(oid, text)', 'execute')
-		union select member from pg_auth_members, privileged where roleid = privileged.oid)
-	select oid, rolname from pg_authid join privileged using (oid) order by oid`
+// triggerParameters are what a trigger's function is given.
+var triggerParameters = []parameter{{Name: "new", OfTrigger: true}, {Name: "old", OfTrigger: true}, {Name: triggerArguments, OfTrigger: true}}
 
-// A Role is one of those.
-type Role struct {
-	OID  uint32
-	Name string
-}
+// triggerArguments stands among the columns of a trigger's row for all of its arguments.
+const triggerArguments = "tg_argv"
 
-// mayExport finds the bodies that may do the first two.
-var mayExport = regexp.MustCompile(`(?i)\bcopy\b[^;]*\b(program\b|to\s*['%])|\blo_export\b`)
+// freeColumns gives, in a query of pg_trigger, the columns of the row that may hold free text.
+var freeColumns = `(select string_agg(attname, chr(1) order by attnum) from pg_attribute join pg_type t on t.oid = atttypid
+	where attrelid = tgrelid and attnum > 0 and not attisdropped and tgtype & 1 = 1 and not tgisinternal
+		and (t.oid >= 16384 or typname <> all('{` + strings.Join(slices.Sorted(maps.Keys(tameTypes)), ",") + `}')))`
 
-// definedByPrivileged reports whether a node is of a function that runs as such a role.
-func (c *catalog) definedByPrivileged(id nodeID) bool {
-	u := c.unit(id)
-	return u != nil && u.Definer != 0 && slices.ContainsFunc(c.Privileged, func(r Role) bool { return r.OID == u.Definer })
-}
+var bareNames = regexp.MustCompile(`^[\w.\x00]*$`)
 
-// SplicesOutside reports whether what a statement splices could act outside the transaction, in a session that logged in as user.
-func (a *Analyzer) SplicesOutside(st *Statement, user string) bool {
-	return st.Splices && (a.catalog.exporters > 0 || slices.ContainsFunc(a.catalog.Privileged, func(r Role) bool {
-		return r.Name == user || !IsASCII(r.Name) && !IsASCII(user)
-	}))
+// freeFields takes those and the trigger's arguments, each of which ends with a zero.
+func freeFields(columns, arguments string) []string {
+	fields := strings.FieldsFunc(columns, func(r rune) bool { return r == 1 })
+	if !bareNames.MatchString(arguments) {
+		fields = append(fields, triggerArguments)
+	}
+	return slices.DeleteFunc(fields, func(name string) bool { return !IsASCII(name) })
 }

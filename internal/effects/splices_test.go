@@ -19,6 +19,9 @@ func TestOnlyFreeTextCountsAsSpliced(t *testing.T) {
 		`select v into a from plain; execute 'select ' || a`:                               true,
 		`perform query_to_xml('select ' || free, true, true, '')`:                          true,
 		`perform run('select ' || free)`:                                                   true,
+		`execute 'select ' || btrim(quote_ident(free), '"')`:                               true,
+		`execute 'select ' || lower('PG_CANCEL_BACKEND(1)')`:                               true,
+		`select 'select ' || new.v into a from plain new; execute a`:                       true,
 		`perform run('select ' || quote_literal(free))`:                                    false,
 		`execute 'select $1' using free`:                                                   false,
 		`execute format('select %L from %I', free, free)`:                                  false,
@@ -41,6 +44,36 @@ func TestOnlyFreeTextCountsAsSpliced(t *testing.T) {
 		for body, want := range bodies {
 			if got := a.Analyze([]byte(calls[body]), Lexing{}).Statements[0].Splices; got != want {
 				t.Errorf("%s: Splices is %v", body, got)
+			}
+		}
+	})
+}
+
+func TestATriggerSplicesOnlyWhatItsRowAndArgumentsMayHold(t *testing.T) {
+	cases := []struct {
+		suffix, arguments string
+		free              bool
+	}{
+		{`new.id % 4`, ``, false},
+		{`replace(new.day::text, '-', '_') || lpad(old.id::text, 2, '0')`, ``, false},
+		{`quote_ident(new.region)`, ``, false},
+		{`tg_argv[0]`, `'all', 'the.rest'`, false},
+		{`tg_argv[0]`, `'all where f()'`, true},
+		{`new.region`, ``, true},
+		{`new`, ``, true},
+	}
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		for i, c := range cases {
+			execute(t, conn, fmt.Sprintf(`create table t%[1]d (id int, day date, region text);
+				create function f%[1]d() returns trigger language plpgsql as $$ declare name text := 'part_' || %s;
+					begin execute 'insert into ' || name || ' select ($1).*' using new; return null; end $$;
+				create trigger route before update on t%[1]d for each row execute function f%[1]d(%[3]s)`, i, c.suffix, c.arguments))
+		}
+		a := AnalyzerOf(t, load(t, conn))
+		for i, c := range cases {
+			if got := a.Analyze(fmt.Appendf(nil, "update t%d set id = 1", i), Lexing{}).Statements[0].Splices; got != c.free {
+				t.Errorf("%s with (%s): Splices is %v", c.suffix, c.arguments, got)
 			}
 		}
 	})

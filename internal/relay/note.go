@@ -30,7 +30,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		if s.noteSoil(st); s.unseen(st) && (s.pin != "" || !w.made.isPlain(st)) {
 			flags |= s.class.db.analyzer.WithinReach()
 		}
-		if s.class.db.analyzer.SplicesOutside(st, s.class.User) {
+		if st.Splices {
 			flags |= effects.Outside
 		}
 		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0

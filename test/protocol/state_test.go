@@ -346,26 +346,25 @@ func TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt(t *testing.T) {
 	const purge = "create function purge(condition text) returns void language plpgsql as $$ begin execute 'insert into orders select 1 where ' || condition; end $$;"
 	const far = "create extension postgres_fdw; create server far foreign data wrapper postgres_fdw;"
 	const quoted = "create function add(name text) returns void language plpgsql as $$ begin execute format('insert into %I values (1)', name); end $$;"
-	const definer = "alter function purge security definer;"
+	const routed = `create table parts (id int); create table parts_1 (id int); grant all on parts, parts_1 to public;
+		create function route() returns trigger language plpgsql as $$ begin execute 'insert into parts_' || new.id % 2 || ' select ($1).*' using new; return null; end $$;
+		create trigger route before insert on parts for each row execute function route()`
 	cases := []struct{ user, schema, work, want string }{
-		{"alice", "", "select purge('true')", ""},
+		{"alice", "", "select purge('pg_logical_emit_message(false, ''once'', ''x'') is null')", inDoubt},
 		{"", "", "select purge('true')", inDoubt},
-		{"bob", "", "select purge('true')", inDoubt},
-		{"alice", definer, "select purge('true')", inDoubt},
-		{"alice", definer + "alter function purge owner to alice", "select purge('true')", ""},
+		{"alice", routed, "insert into parts values (3)", ""},
 		{"", quoted, "select add('orders')", ""},
 		{"", quoted + far + "create extension pg_buffercache", "alter table orders add more int|select add('orders')", ""},
 		{"", "", "create table made (id int)|insert into made values (1)", ""},
-		{"alice", "create unlogged table keep as select 1; grant all on keep to alice", "select purge('not exists (table keep)')", notReplayed},
+		{"alice", quoted + "create unlogged table keep (id int); grant all on keep to alice", "select add('keep')", notReplayed},
 		{"", "create unlogged table keep as select 1; create view listed as select 1", "create or replace view listed as table keep|select count(*) > 5 from listed", notReplayed},
-		{"alice", far + "create foreign table visit () server far", "select purge('true')", inDoubt},
+		{"alice", quoted + far + "create foreign table visit () server far", "select add('orders')", inDoubt},
 		{"", far, "create foreign table visit () server far", inDoubt},
 	}
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, _, dsn := startSmall(t, version, 40)
 		createRoles(t, dsn)
-		pgtest.Exec(t, dsn, "grant pg_execute_server_program to bob")
 		clients := make([]*pgtest.Client, len(cases))
 		for i, c := range cases {
 			pgtest.Exec(t, dsn, fmt.Sprint("create database d", i))
