@@ -90,7 +90,7 @@ A cost of some tens of milliseconds must be assumed.
 
 ## What it misses
 
-- **Casts, event triggers and types alone.** ([Renamed schemas](bugs/swapped-schema-hides-setting.md) are noticed.) They touch neither cache, or have no name in the analysis to look at. More caches could be asked, at a price for every request.
+- **Operator classes,** and a domain's default in a large catalog. [Renamed schemas](bugs/swapped-schema-hides-setting.md) and [casts, types and event triggers](bugs/schema-changes-that-escape.md) are noticed by sums.
 - **Computed names, in a large catalog.** The look would have to cover the catalog, 100 ms or more at 20,000 tables, after each `ANALYZE`. Such statements run users' code, so their backend is scrubbed anyway.
 - **A statement that fails** has its check skipped. The rollback undoes all but a session's advisory lock and its sequence values. If the settings differed, a look stands for the check, since the lack of one may be the cause.
 - **A change that is made and undone** between the statement and the look.

@@ -173,6 +173,42 @@ func TestABackendHearsOfANewOperator(t *testing.T) {
 	})
 }
 
+func TestABackendSumsTheCastsAndTypesThatItMayHaveUsed(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
+		execute(t, conn, `create type mood as enum ('calm'); create domain amount as int; create table t (m mood, n amount);
+			create function f(mood) returns text language sql as 'select 1'; create function g() returns event_trigger language plpgsql as 'begin end'`)
+		backend := connect(t, dsn)
+		const use = "insert into t values ('calm') returning m::text; create temp table x (); drop table x"
+		sum := func() string { return string(execute(t, backend, probe.Stirred)[0][2]) }
+		last := sum()
+		for _, change := range []string{
+			"create cast (mood as text) with function f", "alter domain amount set default 1", "alter domain amount add check (value > 0) not valid",
+			"create event trigger e on ddl_command_end execute function g()",
+		} {
+			for i, around := range []string{"begin; %s", "%s; select pg_stat_force_next_flush()"} {
+				if execute(t, backend, use); i == 0 {
+					execute(t, backend, "begin")
+					sum()
+					execute(t, conn, change)
+				}
+				execute(t, backend, fmt.Sprintf(around, use))
+				if now := sum(); now == "" || (now == last) != (i == 1) {
+					t.Errorf("after %s and %q, the sum went from %q to %q", change, around, last, now)
+				} else {
+					last = now
+				}
+				execute(t, backend, "rollback")
+			}
+		}
+		execute(t, backend, "select pg_stat_force_next_flush()")
+		execute(t, backend, "begin")
+		if first, second := sum(), sum(); first != last || second != "" {
+			t.Errorf("with no change the sums were %q and %q, after %q", first, second, last)
+		}
+	})
+}
+
 func TestWritesDoNotStirTheCatalog(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")

@@ -114,6 +114,7 @@ func (w *walker) looseActions(s scanner, t token) []action {
 
 // looseOperator notes the operators that a run of operator characters may hold.
 func (w *walker) looseOperator(run []byte) {
+	w.usesUnnamed()
 	w.useAll(w.catalog.operators[string(run)])
 	if trimmed := bytes.TrimRight(run, "+-"); len(trimmed) < len(run) {
 		w.useAll(w.catalog.operators[string(trimmed)])

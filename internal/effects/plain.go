@@ -126,6 +126,9 @@ func (r *plainReader) read() bool {
 	t := r.token
 	switch c := r.text[t.start]; {
 	case t.isName():
+		if r.is(t, "cast") {
+			r.usesUnnamed()
+		}
 		return r.readName(place)
 	case (c == '(' || c == '[') && r.wantsRelation && !r.is(r.ahead, "select"):
 		r.places = append(r.places, inFrom)
@@ -145,6 +148,8 @@ func (r *plainReader) read() bool {
 		return r.ahead.kind == tokenEnd
 	case c == '.' && t.kind == tokenPunct:
 		return r.before.isName() // otherwise it may call a function on a scalar
+	case c == ':':
+		r.usesUnnamed()
 	case t.kind == tokenOperator:
 		r.looseOperator(r.bytes(t))
 	case t.kind == tokenString && r.mayMeanNow(t):

@@ -104,6 +104,7 @@ func (w *walker) expression(node any) {
 
 func (w *walker) operator(parts []*pg.Node) {
 	if _, name := w.qualified(parts); name != "" {
+		w.usesUnnamed()
 		w.useAll(w.catalog.operators[name])
 	}
 }

@@ -245,7 +245,9 @@ func (w *walker) advanceUnknown() {
 // finish follows the graph from what the statement names, and sums up.
 func (w *walker) finish() Statement {
 	s := *w.top
-	w.gather()
+	if w.gather(); w.Flags&Defines == Defines {
+		w.usesUnnamed()
+	}
 	w.settleTarget(&s)
 	s.ReadsRows = w.Flags&leans != 0
 	s.Footing = w.takeFooting()

@@ -34,6 +34,7 @@ type judgement struct {
 	lookAfter     uint64        // which it waits for since its last statement ran
 	check         uint64        // the number of the backend's check that covers its statements; zero once they are judged
 	unchecked     uint64        // the first look that can stand for that check, if it has no answer
+	owesLook      bool          // in place of a check
 	behindLeaver  bool          // a session ahead of it has left the backend unjudged
 	lookSince     time.Duration // zero unless it is waiting
 	lookAfterLoss uint64        // which it waits for since its backend was lost
@@ -223,6 +224,10 @@ func (s *Session) judgedAgain() bool {
 	if w.lookAfter == 0 && !db.changing.Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(&db.changing) }) {
 		w.lookAfter = db.askLook(db.changing)
 	}
+	if w.owesLook && !w.commit.Failed() && r.serving() {
+		s.askLooks(db.looks.begun + 1)
+	}
+	w.owesLook = false
 	// More of its statements are to come, and then their check.
 	early := s.owesCheck() && !w.commit.Failed() && w.backendStatus == wire.InBlock
 	if w.check != 0 && !early && !s.lookForStirs() {

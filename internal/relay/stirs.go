@@ -20,7 +20,7 @@ import (
 
 var (
 	sqlStirred   = session.Own(probe.Stirred)
-	sqlUnstirred = session.Own(probe.Unstirred, oidText, oidText)
+	sqlUnstirred = session.Own(probe.Unstirred, oidText, oidText, oidText)
 
 	firstCheck = wire.AppendText(nil, wire.Query, probe.Stirred)
 
@@ -37,6 +37,7 @@ type stirs struct {
 	gathering             bool   // reads are being sent, and one check will do for all
 
 	schemas string // the last sum of their names
+	types   string // the same for casts, types and event triggers; empty if it is not known
 	heard   uint64 // the database's news when a statement was last judged there
 	look    uint64 // the first that began after it last said yes
 
@@ -51,7 +52,11 @@ func (s *Session) needCheck(st *effects.Statement) {
 	w, db := s.w, s.class.db
 	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || st.Assigns || st.Shows || len(st.Sets) > 0 && st.Sets[0].Reset
 	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.analyzer.Builtin() ||
-		w.flags&(effects.Schema|effects.Opaque) != 0 || s.pin == pinOpaque { // those have every setting, and the backend to themselves
+		w.flags&effects.Opaque != 0 || s.pin == pinOpaque { // those keep the backend
+		return
+	}
+	if w.flags&effects.Schema != 0 {
+		w.owesLook = true // its own DDL would set a check off
 		return
 	}
 	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
@@ -101,7 +106,7 @@ func (s *Session) checkedForCommit(commits bool) bool {
 	case w.check == 0 || w.status == wire.Failed:
 		return true
 	case s.owesCheck() && commits && s.mayFailByCheck():
-		s.sendCheck(sqlUnstirred, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"stirred_"), int64(b.stirs.failures), 10), []byte(b.stirs.schemas))
+		s.sendCheck(sqlUnstirred, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"stirred_"), int64(b.stirs.failures), 10), []byte(b.stirs.schemas), []byte(b.stirs.types))
 		b.stirs.fatal = b.stirs.sent
 		return true
 	case !commits || w.flags&markable == 0 || w.commit.ByItself() || !s.differsInSettings():
@@ -117,7 +122,8 @@ func (s *Session) mayFailByCheck() bool {
 	const crowd = 32 // sessions, none of which can expect a sequence's values to have no gap
 	w, db := s.w, s.class.db
 	able := w.lone && !w.unstacked && !w.recovered && w.shape.Quick() && (len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
-	return (w.seat.limited() || able && s.differsInSettings()) && s.backend.stirs.heard == db.news() && s.vouched() && s.leavesNothing()
+	return (w.seat.limited() || able && s.differsInSettings()) && s.backend.stirs.heard == db.news() && s.backend.stirs.types != "" &&
+		s.vouched() && s.leavesNothing()
 }
 
 // news changes whenever the proxy learns of something that will set its backends' checks off.
@@ -209,8 +215,10 @@ func (b *Backend) gotStirs(msg []byte) {
 	row, stirs := wire.Body(msg), &b.stirs
 	row.Uint16()
 	stirred := isTrue(row.Value())
-	if sum := row.Value(); len(sum) > 0 && string(sum) != stirs.schemas {
-		stirs.schemas, stirred = string(sum), true
+	for _, last := range [...]*string{&stirs.schemas, &stirs.types} {
+		if sum := row.Value(); len(sum) > 0 && string(sum) != *last {
+			*last, stirred = string(sum), true
+		}
 	}
 	if stirred {
 		b.stirred()
@@ -240,7 +248,7 @@ func (b *Backend) checkFailed(ran bool) {
 	const mostFailures = 1000 // each may leave a setting
 	stirs := &b.stirs
 	if stirs.ended++; ran {
-		stirs.failures, stirs.schemas = stirs.failures+1, "unknown"
+		stirs.failures, stirs.schemas, stirs.types = stirs.failures+1, "unknown", ""
 		b.tainted = b.tainted || stirs.failures > mostFailures
 		b.stirred()
 	}

@@ -1,15 +1,19 @@
-# Some schema changes escape the check
+# A changed cast, type or event trigger escaped the check
 
-Status: open
+Status: fixed
 Cases: `new_cast_hides_setting`, R8
 
-**Found by** the developers, by reading, and since reproduced. For about 0.1 s after a type alone, a cast or an event trigger is changed on a direct connection, a statement may go by the old one. A setting that the new one makes is then lost.
+**Found by** the developers, by reading, and since reproduced. For about 0.1 s after a type alone, a cast or an event trigger was changed on a direct connection, a statement could go by the old one. A setting that the new one made was then lost.
 
-**Cause.** The check asks only about relations, functions, operators and [schemas](swapped-schema-hides-setting.md).
+**Cause.** The check asked only about relations, functions, operators and [schemas](swapped-schema-hides-setting.md). A statement that named nothing had no check, and nor had a transaction with DDL.
 
-`domain_changed_directly` passes since backends are [given all of their session's settings](setting-missing-where-it-is-read.md). A session with over 64 can still lack one that only a domain's new check or default reads.
+**Fix.** A backend that uses a changed row of those catalogs must fetch it by an index, and counts the scan. The check sums the rows' versions while the backend has such a count, and once after it has published its counters, which may have taken one away. Under an old snapshot the count alone asks for a look. Any operator or cast now gets a check, and a transaction with DDL gets a look in place of one.
 
-**Considered.** No cache of a backend's that SQL can ask is dropped whole for those catalogs, and nor are the plans. What is left is a sum over `pg_type`, `pg_constraint` and `pg_cast` behind every request.
+**Options that lost.** No cache that SQL can ask is dropped whole for those catalogs. The count alone is not enough, since it can be published between a Query and its check. A sum behind every request would scan `pg_type` each time.
+
+**Cost.** One sum for each busy backend and second, and one after each miss in its caches of types and casts. A poll of the agent for each request of a transaction with DDL, and of a repeatable read block that has had such a miss. A block can hold read locks on those four catalogs.
+
+**Not covered.** A `pg_type` of over 1 MB is left out of the sum, so a domain's new default is still found only by the poll there. So is a new operator class, and everything for a role that may not read those catalogs.
 [The note on direct changes](../direct-changes.md#what-it-misses) lists what else it misses.
 
-**Test.** An expected failure in `test/known`.
+**Test.** `TestASettingIsKeptWhateverUnnamedObjectMadeIt` in `test/protocol`, and `TestABackendSumsTheCastsAndTypesThatItMayHaveUsed` in `internal/effects`.

@@ -35,6 +35,36 @@ func TestSchemaChangeMadeDirectlyIsSeenAtOnce(t *testing.T) {
 	})
 }
 
+// Nothing that these statements name has changed, and their functions are older.
+func TestASettingIsKeptWhateverUnnamedObjectMadeIt(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		direct, stranger := pgtest.Connect(t, cluster.PrimaryNode(t).DSN), pgtest.Connect(t, dsn)
+		const cast = "create cast (mood@ as text) with function tune@"
+		for i, c := range []struct{ before, change, statement string }{
+			{"", cast, "select m::text from t@"},
+			{"", cast, "select 'calm'::mood@::text"},
+			{"begin isolation level repeatable read; table t@", cast, "select m::text from t@"},
+			{"", "alter domain note@ set default tune@('calm')", "insert into t@ (m) values (null)"},
+			{"", "alter domain note@ add check (tune@('calm') <> value) not valid", "insert into t@ values (null, '')"},
+			{"", "create event trigger e on ddl_command_end execute function fire@()", "grant select on t@ to public"},
+		} {
+			named, client := strings.NewReplacer("@", fmt.Sprint(i)).Replace, pgtest.Connect(t, dsn)
+			client.Exec(t, named(`create type mood@ as enum ('calm'); create domain note@ as text; create table t@ (m mood@, n note@); insert into t@ values ('calm');
+				create function tune@(mood@) returns text language sql as $$ select set_config('work_mem', '77MB', false) $$;
+				create function fire@() returns event_trigger language plpgsql as $$ begin set work_mem = '77MB'; end $$`))
+			client.Exec(t, "begin", named(c.statement), "commit", named(c.statement), named(c.before))
+			direct.Exec(t, named(c.change))
+			client.Exec(t, named(c.statement), "commit")
+			stranger.Exec(t, "select txid_current()")
+			if got := client.Exec(t, "show work_mem"); got[0] != "77MB" {
+				t.Errorf("after %s, %s left a work_mem of %s", c.change, c.statement, got)
+			}
+		}
+	})
+}
+
 // schemaForms are changes after which a statement does more than it did. In each, @ is a name of its own.
 // The statement then answers "new", and the check tells that the session has what it did.
 var schemaForms = []struct{ name, change, statement, check string }{
