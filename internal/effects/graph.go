@@ -199,6 +199,7 @@ func (l *loader) function(r row) {
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
 		if name, _, _ := strings.Cut(strings.ToLower(clause), "="); routineSetting(name) {
 			l.addSetting(rest, Setting{Name: name, Local: true})
+			l.flag(rest, undoes.hidden())
 		}
 	}
 	for oid := range strings.FieldsSeq(r.text(6)) {

@@ -68,6 +68,8 @@ const (
 	compiles
 	// splices stands for Statement.Splices.
 	splices
+	// undoes stands for Statement.Undoes.
+	undoes
 )
 
 // hidden returns the flags that stand for these needs until finish takes them out.
@@ -176,8 +178,8 @@ func (w *walker) settleNeeds(s *Statement) {
 	if s.Hidden&sourceColumns == 0 {
 		s.Hidden &^= Sources
 	}
-	s.Compiles, s.Splices = s.Hidden&compiles != 0, s.Hidden&splices != 0
-	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices
+	s.Compiles, s.Splices, s.Undoes = s.Hidden&compiles != 0, s.Hidden&splices != 0, s.Hidden&undoes != 0
+	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices | undoes
 	if slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Name == probe.PIDSetting }) {
 		s.Needs |= PIDSetting
 	}

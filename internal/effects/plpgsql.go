@@ -219,7 +219,7 @@ func (c *cutter) step(tokens []token) []token {
 		return tokens[1:]
 	case c.declaring, c.isAssignment(tokens):
 	case c.is(first, "exception"):
-		c.flags |= leans // whether a write fails can depend on rows that it does not lock
+		c.flags |= leans | undoes.hidden() // whether a write fails can depend on rows that it does not lock
 		return tokens[1:]
 	case c.is(first, "loop", "else", "then"):
 		return tokens[1:]

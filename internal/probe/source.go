@@ -5,3 +5,6 @@ package probe
 var Source = Qualified(`select (source <> 'session') or forbidden and (setting = reset_val), forbidden
  from (select *, case when context = 'superuser' then not @has_parameter_privilege(session_user, name, 'set') else false end as forbidden
   from @pg_show_all_settings() where @lower(name) = $1) s`)
+
+// Swap gives the setting named by the text $1 the value $3 until the end of the transaction, if it has the value $2.
+var Swap = Qualified(`select @set_config($1, $3, true) where @current_setting($1, true) = $2`)

@@ -11,7 +11,7 @@ import (
 // Many first look their user up. After nothing but reads a transaction can still be moved,
 // at the risk that they give other rows, so it is left in place if its like have gone on to make them.
 
-// habit is a setting, and the shape of the read with which transactions begin.
+// habit is a setting, and the shape of the read with which transactions begin. With no shape, it is one that code has skipped and then missed.
 type habit struct{ opener, name string }
 
 // withoutOwn takes out the names that the transaction makes itself. If some only may be, it must be asked again.
@@ -19,7 +19,7 @@ func (s *Session) withoutOwn(names []string, stmts []effects.Statement, bind []b
 	w := s.w
 	for i := range stmts {
 		for _, set := range stmts[i].Sets {
-			if own, _ := s.settingName(set, bind); stmts[i].Kind != effects.Prepare {
+			if own, _ := s.settingName(set, bind); stmts[i].Kind != effects.Prepare && (!stmts[i].RunsCode || !s.class.db.habits[habit{name: own}]) {
 				names = slices.DeleteFunc(names, func(name string) bool { return name == own })
 			}
 		}
@@ -47,17 +47,18 @@ func (s *Session) onlyLooksUp(stmts []effects.Statement) bool {
 
 // noteHabits takes the names that a transaction has made, or has had to be moved for. One move settles it.
 func (s *Session) noteHabits(names []string, made bool) {
-	const most = 4096
 	db, opener := s.class.db, s.w.opener
-	if opener == "" {
-		return
+	for _, name := range names {
+		if _, known := db.habits[habit{opener, name}]; opener != "" && (!known || !made) {
+			db.noteHabit(habit{opener, name}, made)
+		}
 	}
+}
+
+func (db *database) noteHabit(h habit, holds bool) {
+	const most = 4096
 	if db.habits == nil || len(db.habits) >= most {
 		db.habits = map[habit]bool{}
 	}
-	for _, name := range names {
-		if _, known := db.habits[habit{opener, name}]; !known || !made {
-			db.habits[habit{opener, name}] = made
-		}
-	}
+	db.habits[h] = holds
 }

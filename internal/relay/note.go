@@ -63,6 +63,12 @@ func (s *Session) unseen(st *effects.Statement) bool {
 // noteRun adds what statements that are being executed do to the session. A portal
 // can be executed long after its Bind, or never, and the order of these changes matters.
 func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
+	s.noteSkippable(stmts)
+	s.noteRan(stmts, bind)
+}
+
+// noteRan is the part of that which also does for statements that have run.
+func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 	w := s.w
 	for i := range stmts {
 		st := &stmts[i]
@@ -71,10 +77,9 @@ func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
 		}
 		if body := s.executes(st); body != nil {
 			s.note(body)
-			s.noteRun(body, nil)
+			s.noteRan(body, nil)
 		}
 		w.snapshotTaken = w.snapshotTaken || takesSnapshot(st)
-		s.noteSkippable(st)
 		s.noteSettings(st, bind)
 		s.noteLateSets(st)
 		s.needCheck(st)

@@ -136,7 +136,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 	}
 	for _, set := range st.Sets {
 		name, known := s.settingName(set, bind)
-		switch {
+		switch w.delta.Unskip(name); {
 		case !known:
 			w.flags, w.blind = w.flags|effects.Opaque, true
 		case name == "transaction_isolation":
@@ -373,7 +373,7 @@ func (s *Session) keepSetting(name string, held *session.Settings) {
 		return
 	}
 	value, _ := s.w.delta.Value(name)
-	if value == nil {
+	if value == nil || *value == "" && s.w.delta.Skipped(name) {
 		return // a conditional change that did not happen
 	}
 	if a := s.eager.analyzer; a != nil && !a.Inert(name) {

@@ -4,53 +4,85 @@ import (
 	"slices"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/probe"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
-// Code may skip a set_config, and the setting must then stay NULL. On a backend that knew the name it reads
-// as empty, just as if the code had made it so. The transaction then starts over on one that can tell.
+// Code may skip a set_config, and the setting must then stay NULL. On a backend that knew the name it reads as empty,
+// just as if the code had made it so. So for one statement it is given the value session.Untouched. If the
+// code could see that, or take its own change back, a transaction that has shown nothing starts over on a backend that can tell.
+
+var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
 
 // skips is the settings that an attempt's code may have been the first to make, on a backend that knew them.
 type skips struct {
-	names []string
-	asked bool
+	marked, unmarked []string
+	asked            bool
 }
 
-// noteSkippable follows a statement that is being executed.
-func (s *Session) noteSkippable(st *effects.Statement) {
+// noteSkippable comes ahead of statements that are executed together.
+func (s *Session) noteSkippable(stmts []effects.Statement) {
 	w := s.w
-	for _, set := range st.Sets {
-		name := set.Name
-		if _, isDefault := s.class.defaultOf(name); st.RunsCode && !set.Local && !isDefault && !s.settings.Has(name) && !s.computesNames &&
-			s.backend.knows(name) && !w.delta.Has(session.Changed, name) && !slices.Contains(w.avoids, name) {
-			w.skippable.names = append(w.skippable.names, name)
+	k := &w.skippable
+	for i := range stmts {
+		if stmts[i].Fetches || stmts[i].SetsAny {
+			w.delta.ForgetSkipped()
+		}
+		for _, set := range stmts[i].Sets {
+			switch name := set.Name; {
+			case !stmts[i].RunsCode || w.skips(&stmts[i]) || !s.backend.knows(name) || !s.lacks(name) || slices.Contains(k.marked, name):
+			case s.mayMark(name, stmts):
+				k.marked = append(k.marked, name)
+				s.run(sqlSwap, support, []byte(name), []byte{}, []byte(session.Untouched))
+			case !set.Local && !slices.Contains(w.avoids, name):
+				k.unmarked = append(k.unmarked, name)
+			}
 		}
 	}
+}
+
+// mayMark reports whether statements cannot read a setting, and leave it as they last made it by the time that they end.
+func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
+	const unsure = effects.ReadsAnySetting | effects.Opaque | effects.OwnTransaction | effects.Deferred | effects.NeedsBlock | effects.Acquires
+	w := s.w
+	return (w.block || w.wrapped || !w.script.active) && takesSnapshot(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+			return st.Kind != effects.Plain || st.Flags&unsure != 0 || st.GetsAny || st.Undoes || s.unseen(&st) ||
+				slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Name == name || get.Param != 0 })
+		})
 }
 
 // knowsWhatItMade comes ahead of the next statement, or of the commit. If it returns false, the session is waiting or starts over.
 func (s *Session) knowsWhatItMade() bool {
 	w := s.w
 	k := &w.skippable
-	if len(k.names) == 0 {
+	if len(k.marked)+len(k.unmarked) == 0 {
 		return true
 	}
-	// A replay that gave the client's earlier replies otherwise would fail ordinary work.
-	repeats := !w.journal.Told() || w.flags&(markable|effects.TransactionTime) == 0
-	moves := repeats && w.status != wire.Failed && !w.erred && !w.journal.Verifying() && w.barred() == "" && s.movable()
-	if moves && !k.asked {
-		k.asked = true
-		s.readValues(k.names, support)
+	if !k.asked && w.status != wire.Failed && !w.erred {
+		// A second run could give the client's earlier replies otherwise.
+		if w.journal.Told() || w.journal.Verifying() || w.barred() != "" || !s.movable() {
+			k.unmarked = nil
+		}
+		s.readValues(slices.Concat(k.marked, k.unmarked), support)
+		for _, name := range k.marked {
+			s.run(sqlSwap, support, []byte(name), []byte(session.Untouched), []byte{})
+		}
+		k.asked = len(k.marked)+len(k.unmarked) > 0
 	}
 	if k.asked && !s.caughtUp() {
 		return false
 	}
-	empty := slices.DeleteFunc(k.names, func(name string) bool {
+	for _, name := range k.marked {
+		w.delta.Take(name)
+	}
+	empty := slices.DeleteFunc(k.unmarked, func(name string) bool {
 		value := w.delta.Take(name)
 		return value == nil || *value != "" || w.delta.Masked(name)
 	})
-	if *k = (skips{}); !moves || len(empty) == 0 {
+	moves := k.asked && len(empty) > 0 && w.status != wire.Failed && !w.erred && !w.journal.Told()
+	if *k = (skips{}); !moves {
 		return true
 	}
 	w.avoids = slices.Compact(slices.Sorted(slices.Values(append(w.avoids, empty...))))

@@ -102,7 +102,7 @@ func (s *Session) appendUnsure(names []string) []string {
 // session that keeps its backend for good leaves that to the backend.
 func (s *Session) keepNames(names []string) {
 	for _, name := range names {
-		if value, read := s.w.delta.Value(name); (!read || value != nil) && isCustom(name) && !s.settings.Has(name) && s.pin != pinOpaque {
+		if value, read := s.w.delta.Value(name); (!read || value != nil) && !s.w.delta.Skipped(name) && isCustom(name) && !s.settings.Has(name) && s.pin != pinOpaque {
 			s.settings.Set(name, session.Blank)
 			s.eager = eagerSettings{}
 		}
@@ -122,8 +122,8 @@ func (s *Session) resetTo(settings session.Settings) {
 // lacks reports whether a setting would be NULL on a connection of the session's own.
 func (s *Session) lacks(name string) bool {
 	_, isDefault := s.class.defaultOf(name)
-	return !isDefault && !s.settings.Has(name) && !s.computesNames && !s.w.delta.HasMade(name) &&
-		!s.w.delta.Has(session.Lent|session.Changed, name)
+	d := &s.w.delta
+	return !isDefault && !s.settings.Has(name) && !s.computesNames && (d.Skipped(name) || !d.HasMade(name) && !d.Has(session.Lent|session.Changed, name))
 }
 
 // misread returns the settings that the statements would find on the backend, and should not.
@@ -248,7 +248,9 @@ func (r *Relay) noteReadUnset(name string) {
 // refuseMisread also sees to it that a second try begins on a backend that will do.
 func (s *Session) refuseMisread(names []string) {
 	for _, name := range names {
-		s.r.noteReadUnset(name)
+		if s.r.noteReadUnset(name); s.w.delta.Skipped(name) {
+			s.class.db.noteHabit(habit{name: name}, true)
+		}
 	}
 	code, hint := codeSerialization, "Run the transaction again."
 	if s.pin != "" {

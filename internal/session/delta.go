@@ -47,8 +47,9 @@ type Delta struct {
 	unset  map[string]bool    // those whose value is the default's
 
 	// Made is the custom settings that the session did not have. No rollback takes a name back.
-	Made []string
-	made map[string]bool
+	Made    []string
+	made    map[string]bool
+	skipped map[string]bool
 	// Advanced is the sequences whose values it may have changed, which no rollback takes back either.
 	Advanced []uint32
 	captured []sequenceValue
@@ -206,8 +207,26 @@ func (d *Delta) NoteReset(name string, reset bool) {
 	}
 }
 
+// Untouched stands in for the empty value of a setting that the session lacks, while code runs that may make it.
+const Untouched = "holdfast: untouched"
+
+// Skipped reports whether a setting has been read as Untouched, so that the events which name it have come to nothing.
+func (d *Delta) Skipped(name string) bool { return d.skipped[name] }
+
+// Unskip comes before a setting may be changed again.
+func (d *Delta) Unskip(name string) { delete(d.skipped, name) }
+
+// ForgetSkipped is Unskip for every setting.
+func (d *Delta) ForgetSkipped() { d.skipped = nil }
+
 // Read takes a setting's value from the server.
 func (d *Delta) Read(name string, value *string) {
+	if value != nil && *value == Untouched {
+		if value = new(""); d.skipped == nil {
+			d.skipped = map[string]bool{}
+		}
+		d.skipped[name] = true
+	}
 	if d.values == nil {
 		d.values = make(map[string]*string, len(d.events))
 	}

@@ -1,16 +1,18 @@
 # A setting that code had skipped read as empty, and not as NULL
 
 Status: open
-Cases: `skipped_set_reads_empty` (passes), `skipped_set_after_a_write`
+Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fails_reading_block` and `cleared_setting_fails_block` pass; `skipped_set_beside_a_handler` shows what is left
 
 **Found by** the developers' reading. A function set `app.tenant` only if asked to. A session that had not asked then read `''`.
 
 **Cause.** On a backend that knew the name, a skipped call leaves what a call with `''` does. The proxy guessed that the name had been made.
 
-**Fixed in part.** The first time that a session's code may make a name which its backend knows, the value is read before the next statement or the commit. If it is empty, the transaction starts over on a backend that has never had the name.
+**Fixed in part.** While the session lacks such a name, the proxy gives it a marker as its local value for the one statement whose code may make it. If the marker is still there, the code skipped it. That works after a write, in a pinned session and for local changes, and nothing runs twice.
 
-**Cost.** One round trip for each session and name. If the value is empty, the statement also runs twice, which can skip a sequence's value, and may cost a login.
+**Wrong guess.** The first fix started the transaction over on a backend that had never had the name. Two testers, both models, found that a block which had read before then got 40001 with no fault, since its reads differed. Only a transaction whose client has seen nothing starts over now, and only where no marker can be used.
 
-**Left.** The guess stands in a pinned session, for local or computed names, and in a block that has written or read the time once its client has had a reply. To start that block over would fail ordinary work, such as an insert that returns its id and whose trigger sets a flag and clears it. The guess gives `''`, on which a policy shows less than on NULL.
+**Cost.** One round trip for each such statement, until the session has made the name. A block that has written, has skipped a name and then reads it gets 40001 once, as for any name that it never made.
 
-**Test.** The script "skipped setting" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.
+**Left.** Code that could read the marker must not be given it, and an exception handler or a `SET` clause can bring it back after a change. For such code the guess stands once the client has had a reply, as it does for computed names and after an error. A backend is in the same state either way, so only a new one for each session could tell. The guess gives `''`, on which a policy shows less than on NULL.
+
+**Test.** The scripts "skipped setting", "skipped setting after a write" and "setting cleared after a read" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

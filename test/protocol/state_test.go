@@ -50,6 +50,27 @@ var stateScripts = map[string]string{
 		a: Query select enter('a')
 		b: Query insert into t select 1 from enter('')
 		b: Query select current_setting('app.skipped', true) is null, count(*) from t`,
+	"skipped setting after a write": `
+		a: Query create table visits (id serial); create function enter(v text, local bool) returns void language plpgsql as $$ begin if v is null then elsif local then perform set_config('app.brief', v, true); else perform set_config('app.late', v, false); end if; end $$
+		a: Query select enter('a', false), enter('a', true)
+		b: Query begin; insert into visits default values returning id
+		b: Query select enter(null, false), enter(null, true)
+		b: Run select enter(null, false) | Run select enter(null, false) | Sync
+		b: Query select nullif(current_setting('app.late', true), ''); commit
+		b: Query select current_setting('app.late', true) is null, current_setting('app.brief', true) is null
+		a: Query select enter('a', false), enter('a', true)
+		c: Query begin; insert into visits default values returning id
+		c: Query select enter(null, false)
+		c: Query select enter('', false)
+		c: Query select current_setting('app.late', true) is null; commit
+		c: Query select current_setting('app.late', true) is null, current_setting('app.brief', true) is null`,
+	"setting cleared after a read": `
+		a: Query create function enter(v text) returns void language plpgsql as $$ begin perform set_config('app.cleared', v, false); exception when others then null; end $$
+		a: Query select enter('a')
+		b: Query begin; select count(*) from t
+		r: Query insert into t values (1)
+		b: Query select enter('')
+		b: Query select current_setting('app.cleared', true); commit`,
 	"view of pg_settings": `
 		a: Query create view knobs as select name, setting from pg_settings
 		a: Query update knobs set setting = '12345' where name = 'lock_timeout'
