@@ -1,10 +1,12 @@
 package effects
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
-	"strconv"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/zeebo/xxh3"
 )
 
@@ -19,6 +21,11 @@ func (w *walker) declares(body *cutter) {
 			w.Declares = append(w.Declares, name)
 		}
 	}
+	for _, column := range body.columns {
+		if table, _, _ := strings.Cut(column, columnSeparator); len(w.find(table).relations) > 0 {
+			w.Declares = append(w.Declares, column)
+		}
+	}
 	if slices.ContainsFunc(body.unqualified, func(name string) bool { return w.find(name).several() }) {
 		w.Flags |= compiles.hidden()
 	}
@@ -27,21 +34,61 @@ func (w *walker) declares(body *cutter) {
 // retypes notes DDL after which a name may give a variable another type.
 func (w *walker) retypes(name string) { w.Retypes = append(w.Retypes, w.src.resolve(name)) }
 
+// retypesColumn is the same for one column. A %ROWTYPE follows such a change by itself.
+func (w *walker) retypesColumn(table *pg.RangeVar, column string) {
+	w.retypes(columnOf(w.src.resolve(table.GetRelname()), w.src.resolve(column)))
+}
+
+// mayFindExisting reports whether CREATE TABLE IF NOT EXISTS most likely makes nothing.
+func (w *walker) mayFindExisting(n *pg.CreateStmt) bool {
+	found, _ := w.relations(w.src.resolve(n.Relation.GetSchemaname()), w.src.resolve(n.Relation.GetRelname()))
+	return n.IfNotExists && n.Relation.GetRelpersistence() != "t" && len(found) > 0
+}
+
+const columnSeparator = "\x00"
+
+// columnOf returns the name of a column among Statement.Declares and Retypes.
+func columnOf(table, column string) string { return table + columnSeparator + column }
+
+const shortHashSize = 3
+
+func shortHash(text string) []byte {
+	return binary.BigEndian.AppendUint64(nil, xxh3.HashString(text))[:shortHashSize]
+}
+
 func (n *named) several() bool { return len(n.relations) > 1 || len(n.types) > 1 }
 
 // Meaning is all that a name can give a variable.
 type Meaning struct {
 	Hash    uint64
 	Several bool // the search path chooses
+
+	types map[string][]byte // of a column, by schema
+}
+
+// Misleads reports whether a variable that was given an earlier meaning may have the wrong type.
+func (m Meaning) Misleads(earlier Meaning) bool {
+	for schema, was := range earlier.types {
+		if is, exists := m.types[schema]; exists && !bytes.Equal(is, was) {
+			return true
+		}
+	}
+	return m.Several && !earlier.Several
 }
 
 // Meaning returns that of one of Statement.Declares.
 func (a *Analyzer) Meaning(name string) Meaning {
-	n := a.catalog.named(name)
-	m := Meaning{Several: n.several()}
+	name, column, isColumn := strings.Cut(name, columnSeparator)
+	n, wanted := a.catalog.named(name), shortHash(column)
+	m := Meaning{Several: n.several(), types: map[string][]byte{}}
 	for _, r := range n.relations {
 		u := a.catalog.unit(r.Actions[actRead])
-		m.Hash += xxh3.HashStringSeed(u.Schema+" "+strconv.FormatUint(u.Columns, 10), uint64(u.ID))
+		m.Hash += xxh3.HashStringSeed(u.Schema+" "+string(u.Columns), uint64(u.ID))
+		for entry := range slices.Chunk(u.Columns, 2*shortHashSize) {
+			if dataType, found := bytes.CutPrefix(entry, wanted); found && isColumn {
+				m.types[u.Schema] = dataType
+			}
+		}
 	}
 	for _, t := range n.types {
 		m.Hash += xxh3.HashStringSeed("", uint64(t.Node))

@@ -164,8 +164,8 @@ type Statement struct {
 	Trapped   []uint32  // OIDs of the sequences whose currval its code may read, trapping the error; 0 for lastval or any
 	Sequences []uint32  // OIDs of the sequences that it may advance or set
 	Draws     []int     // the bound parameters that name more of those
-	Declares  []string  // the relations and types from which variables in its code take their types, in order
-	Retypes   []string  // the relations that it makes, or whose columns it gives other types
+	Declares  []string  // the relations, columns and types from which variables in its code take their types, in order
+	Retypes   []string  // the relations that it makes, and the columns that it gives other types
 	Changes   *Changes  // with Schema, if it has DDL that is understood
 }
 

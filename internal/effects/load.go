@@ -74,7 +74,7 @@ var steps = []step{
 		from pg_attribute left join pg_attrdef on adrelid = attrelid and adnum = attnum
 		where ` + notableColumn + ` and attrelid WANTED order by attrelid, attnum`,
 		(*loader).column},
-	{ofRelation, `select attrelid, sum(hash_record_extended((attname, atttypid, atttypmod, attcollation), attnum))
+	{ofRelation, `select attrelid, string_agg(concat(atttypid, ',', atttypmod, ',', attcollation, ' ', attname), chr(1) order by attnum)
 		from pg_attribute where attnum > 0 and not attisdropped and attrelid WANTED group by attrelid`,
 		(*loader).columns},
 	{ofRelation, `select conrelid, conbin from pg_constraint where conrelid WANTED and conbin is not null order by conrelid, oid`,
@@ -292,7 +292,10 @@ func (l *loader) column(r row) {
 
 func (l *loader) columns(r row) {
 	if u := l.units[l.action(r.oid(0), actRead)]; u != nil {
-		u.Columns = xxh3.Hash(r[1])
+		for column := range strings.SplitSeq(r.text(1), "\x01") {
+			dataType, name, _ := strings.Cut(column, " ")
+			u.Columns = append(append(u.Columns, shortHash(name)...), shortHash(dataType)...)
+		}
 	}
 }
 

@@ -132,6 +132,7 @@ type cutter struct {
 	types     []string
 	flags     Flags
 
+	columns        []string // those that %TYPE names, by columnOf
 	unqualified    []string // those of types that the search path resolves
 	trapsUndefined bool
 }
@@ -326,6 +327,9 @@ func (c *cutter) noteTypes(tokens []token) {
 	for i, t := range tokens {
 		if !t.isName() {
 			continue
+		}
+		if rest := tokens[i+1:]; len(rest) > 3 && c.is(rest[0], ".") && rest[1].isName() && c.is(rest[2], "%") && c.is(rest[3], "type") {
+			c.columns = append(c.columns, columnOf(c.name(t), c.name(rest[1])))
 		}
 		if c.types = append(c.types, c.name(t)); i == 0 || !c.is(tokens[i-1], ".") {
 			c.unqualified = append(c.unqualified, c.name(t))

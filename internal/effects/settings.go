@@ -178,7 +178,7 @@ func (w *walker) storesAll(options []*pg.Node) {
 }
 
 // routineSetting tells whether a routine's SET clause matters after the routine
-// has returned. A custom setting stays defined, with an empty value.
+// has returned. A custom setting stays defined, with an empty value. Those of PL/pgSQL are not custom.
 func routineSetting(name string) bool {
-	return name == "synchronous_commit" || strings.Contains(name, ".")
+	return name == "synchronous_commit" || strings.Contains(name, ".") && !strings.HasPrefix(name, "plpgsql.")
 }

@@ -144,7 +144,7 @@ type unit struct {
 
 	Defaults []object  `json:"d,omitempty"` // by column
 	Key      []string  `json:"k,omitempty"` // the columns of a table's primary key
-	Columns  uint64    `json:"t,omitempty"` // a hash of the names and types of a relation's columns
+	Columns  []byte    `json:"T,omitempty"` // the shortHash of the name and of the type of each of a relation's columns
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
 	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, so that it differs if they do
 	Upkeep   bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice

@@ -285,7 +285,10 @@ func (w *walker) definition(tree *pg.Node) {
 	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_CreateStmt:
-		w.create(n.CreateStmt.Relation)
+		retypes := w.Retypes
+		if w.create(n.CreateStmt.Relation); w.mayFindExisting(n.CreateStmt) {
+			w.Retypes = retypes
+		}
 		w.visitAll(n.CreateStmt.Partbound.GetListdatums())
 		w.visitAll(n.CreateStmt.Partbound.GetLowerdatums())
 		w.visitAll(n.CreateStmt.Partbound.GetUpperdatums())
@@ -377,8 +380,10 @@ func (w *walker) alterTable(n *pg.AlterTableStmt) {
 		case pg.AlterTableType_AT_AddColumn:
 			w.addColumn(c.Def.GetColumnDef())
 		case pg.AlterTableType_AT_AlterColumnType:
-			w.retypes(n.Relation.GetRelname())
+			w.retypesColumn(n.Relation, c.Name)
 			w.visit(c.Def)
+		case pg.AlterTableType_AT_DropColumn:
+			w.retypesColumn(n.Relation, c.Name) // another may take its name
 		case pg.AlterTableType_AT_AddConstraint:
 			w.visit(c.Def.GetConstraint().GetRawExpr())
 		case pg.AlterTableType_AT_SetUnLogged:

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
@@ -23,8 +24,9 @@ type compiled struct {
 	meanings map[string]effects.Meaning // of the names, when it may first have looked them up
 	declarer *Session                   // nil if there have been several
 	checked  effects.Version
-	outdated bool // one of them has changed
-	misleads bool // and in such a way that a transaction which is under way cannot go on with it either
+	outdated bool   // one of them has changed
+	opener   string // the shape with which the present transaction began
+	misleads bool   // and in such a way that a transaction which is under way cannot go on with it either
 }
 
 // choice is what a backend's functions were compiled under.
@@ -112,7 +114,7 @@ func (c *compiled) suits(s *Session, stmts []effects.Statement) bool {
 }
 
 // isCurrent reports whether the types that other sessions have left in the backend's functions are good for this one.
-// A change that comes in the midst of its transaction may go unnoticed, as on a connection of its own that had called them before.
+// A session that is tied to the backend is stopped only by a change that gives a variable another type.
 func (c *compiled) isCurrent(s *Session) bool {
 	if !c.hasOthersTypes(s) {
 		return true
@@ -121,7 +123,7 @@ func (c *compiled) isCurrent(s *Session) bool {
 		c.checked = analyzer.Version()
 		for name, then := range c.meanings {
 			now := analyzer.Meaning(name)
-			c.outdated, c.misleads = c.outdated || now != then, c.misleads || now.Several && !then.Several
+			c.outdated, c.misleads = c.outdated || now.Hash != then.Hash, c.misleads || now.Misleads(then)
 		}
 	}
 	if s.w.started || s.pin != "" {
@@ -135,11 +137,18 @@ func (c *compiled) hasOthersTypes(s *Session) bool { return len(c.meanings) > 0 
 // isFreeFor reports whether no other session has left the backend a compiled function.
 func (c *compiled) isFreeFor(s *Session) bool { return c.dialect.isFreeFor(s) && !c.hasOthersTypes(s) }
 
+// retyping is how a migration began that has had to be refused. Its tool will most likely try again, in a new session.
+type retyping struct {
+	opener string
+	until  time.Duration
+}
+
 // mayRetype reports whether the session may go on to give a name another meaning, and can move now but not then.
 // Once it has begun, it is not moved on a mere chance.
 func (c *compiled) mayRetype(s *Session, stmts []effects.Statement) bool {
+	retry := s.class.db.retyping
 	return c.hasOthersTypes(s) && slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		migrates := st.Flags&effects.Schema != 0 && !st.RunsCode || st.Flags&effects.SessionLock != 0
+		migrates := st.Flags&effects.Schema != 0 && !st.RunsCode || st.Flags&effects.SessionLock != 0 || s.w.block && retry.opener == c.opener && s.r.now < retry.until
 		return c.misleads && len(st.Retypes) > 0 || migrates && !s.w.started
 	}) && s.movable()
 }
@@ -187,7 +196,9 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 		}
 		compiles, runsCode, declares = compiles || st.Compiles, runsCode || st.RunsCode, append(declares, st.Declares...)
 	}
-	c.noteRetyped(s, stmts)
+	if c.noteRetyped(s, stmts); !w.started && w.query != nil {
+		c.opener = w.query.Shape
+	}
 	onlySets := !w.block && len(stmts) > 0 && stmts[0].Assigns && stmts[len(stmts)-1].Assigns // it may be about to change its dialect
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
@@ -200,6 +211,9 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 				c.role.note(s, s.roleForTypes(stmts))
 			}
 		}
+		if retry := &s.class.db.retyping; retry.opener == c.opener && w.flags&effects.Schema != 0 && len(declares) > 0 {
+			*retry = retyping{}
+		}
 		if runsCode {
 			c.dialect.note(s, s.dialect())
 			b.private = b.private || w.unreported && s.hasChanged("standard_conforming_strings")
@@ -211,6 +225,9 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	}
 	switch {
 	case !s.movable():
+		if w.flags&effects.Schema != 0 {
+			s.class.db.retyping = retyping{c.opener, s.r.now + 10*time.Minute}
+		}
 		s.refuse(errCompiledForAnother)
 	case !w.started:
 		w.seat, w.unstacked, w.short = alone, true, false

@@ -11,6 +11,6 @@ Cases: `second_tenant_gets_first_ones_type`
 
 **Cost.** Such a change costs one login for each backend that had run the function, and such a transaction may cost one. A transaction that cannot move gets 40001 once, if the name gains its second meaning meanwhile, or if it makes or retypes that table itself after other work. The agent's pass over the catalog covers every column.
 
-**Not covered.** A transaction that is under way when a column changes, or a pinned session, can keep the old type. So does a direct connection that has called the function before.
+[A transaction that was under way, or a pinned session,](old-type-in-a-tied-session.md) kept the old type even so.
 
 **Test.** The scripts "function's type, and ..." of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

@@ -124,6 +124,23 @@ var stateScripts = map[string]string{
 		b: Query select pg_advisory_lock(4712)
 		b: Query alter table prices alter n type numeric(9, 2)
 		b: Query select price(1.25), pg_advisory_unlock(4712)`,
+	"function's type, and a wider column during a block": `
+		a: Query create table prices (id int, n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		a: Query select price(1.25), txid_current() > 0
+		b: Query begin; select 1
+		r: Query alter table prices alter n type numeric(9, 2)
+		b: Query select price(1.25); commit`,
+	"function's type, and a migration of other columns": `
+		a: Query create table prices (id int, n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		a: Query select price(1.25), txid_current() > 0
+		b: Query begin; lock t
+		b: Query create table if not exists prices (); alter table prices alter id type bigint, add note text
+		b: Query select price(1.25); commit`,
+	"function's SET clause for PL/pgSQL": `
+		r: Query create function note() returns void language plpgsql set plpgsql.variable_conflict = use_column as $$ begin insert into t values (1); end $$
+		a: Query do $$ begin perform txid_current(); end $$
+		b: Query begin; select note()
+		b: Query do $$ begin end $$; commit`,
 	"function's type, and a temporary namesake": `
 		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
 		a: Query select price(1.25), txid_current() > 0
@@ -327,6 +344,41 @@ func TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+// Only another session has called the function on the backend, which cannot forget the type.
+func TestASessionThatCannotMoveIsNotGivenAnOldType(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		_, _, dsn := startSmall(t, version, 10)
+		deploy := pgtest.As(t, dsn, "boss")
+		createRoles(t, dsn)
+		pgtest.Exec(t, deploy, `create table prices (n numeric(9, 0)); create table versions ();
+			create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$`)
+		const price = "select price(1.11111) where txid_current() > 0"
+		afterAnother := func(steps ...string) *pgtest.Client {
+			pgtest.Exec(t, dsn, price)
+			client := pgtest.Connect(t, dsn)
+			client.Exec(t, steps...)
+			return client
+		}
+		rightOrRefused := func(client *pgtest.Client, want string) {
+			got, err := client.Do("Query " + price)
+			if testkit.Must(t, err); got.Failure() != notReplayed && !slices.Equal(got.Of("DataRow"), []string{want}) {
+				t.Errorf("want %s, got\n%s", want, got)
+			}
+			client.Close()
+		}
+		pinned := afterAnother("create temp table scratch ()")
+		pgtest.Exec(t, deploy, "alter table prices add note text")
+		wantRows(t, pinned, "Query "+price, "1")
+		pgtest.Exec(t, deploy, "alter table prices alter n type numeric(9, 1)")
+		rightOrRefused(pinned, "1.1")
+
+		migration := []string{"begin", "lock versions", "alter table prices alter n type numeric(9, 2)"}
+		rightOrRefused(afterAnother(migration...), "1.11")
+		wantRows(t, afterAnother(migration...), "Query "+price, "1.11")
 	})
 }
 

@@ -1,0 +1,18 @@
+# A session that could not move kept a column's old type
+
+Status: fixed
+Cases: `migration_never_commits`, `set_clause_fails_block`
+
+**Found by** the developers' reading. Another session had called a function with a `%TYPE` variable. After `ALTER COLUMN TYPE`, a pinned session or an open transaction on that backend still rounded by the old type.
+
+**Cause.** The proxy knew only that the table had changed. To stop a tied session for any change would have failed it at each `ADD COLUMN`, so it let all through.
+
+**Fix.** The catalog has a hash of each column's name and type, and a backend notes the columns that `%TYPE` names. If one of those changes, a transaction that can move starts over elsewhere, and one that cannot gets 40001.
+
+**The same coarseness gave needless errors,** which the tester of commits, a model, found. A migration that had taken a lock got 40001 at every run if it retyped any column of such a table, or said `CREATE TABLE IF NOT EXISTS`. Now only the named column counts. After a refusal, the next transaction that begins alike gets a backend that has compiled nothing, whatever its session. A function's `SET plpgsql.variable_conflict` no longer counts as a change of the session's.
+
+**Cost.** Eight bytes for each column in the catalog that proxies are sent. A pinned session gets 40001 from such functions until it connects again.
+
+**Not covered.** A call in the 0.1 s after a direct connection has changed the type, or one that waits for that change's lock, can still have the old one. So can a first call after `CREATE TABLE IF NOT EXISTS` has made a namesake in the same transaction.
+
+**Test.** `TestASessionThatCannotMoveIsNotGivenAnOldType`, and the scripts "function's type, and ..." and "function's SET clause for PL/pgSQL" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, in `test/protocol`.
