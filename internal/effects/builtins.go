@@ -10,7 +10,7 @@ import (
 var builtinFlags = byName(map[Flags]string{
 	0: `amvalidate array_sample array_shuffle bernoulli clock_timestamp gen_random_uuid
 		pg_partition_ancestors pg_partition_tree pg_sleep pg_sleep_for pg_sleep_until random random_normal
-		system timeofday uuidv4 uuidv7 lo_get suppress_redundant_updates_trigger tsvector_update_trigger
+		system timeofday uuidv4 uuidv7 suppress_redundant_updates_trigger tsvector_update_trigger
 		tsvector_update_trigger_column unique_key_recheck set_config nextval setval pg_logical_emit_message
 		query_to_xml query_to_xml_and_xmlschema query_to_xmlschema ts_rewrite ts_stat pg_get_wait_events
 		pg_get_wal_resource_managers`,
@@ -43,7 +43,10 @@ var builtinFlags = byName(map[Flags]string{
 		pg_sequence_last_value pg_show_all_file_settings pg_show_replication_origin_status pg_table_size
 		pg_tablespace_databases pg_tablespace_location pg_tablespace_size pg_total_relation_size
 		pg_wal_summary_contents pg_walfile_name pg_walfile_name_offset pg_xact_commit_timestamp
-		pg_xact_commit_timestamp_origin pg_xact_status txid_status lo_close lo_lseek lo_lseek64 lo_tell lo_tell64 loread`,
+		pg_xact_commit_timestamp_origin pg_xact_status txid_status lo_close lo_lseek lo_lseek64 lo_tell lo_tell64`,
+
+	leans:               `lo_get`,
+	PrimaryOnly | leans: `loread`,
 
 	writes: `txid_current pg_current_xact_id lo_creat lo_create lo_from_bytea lo_open lo_put lo_truncate
 		lo_truncate64 lo_unlink lowrite brin_desummarize_range

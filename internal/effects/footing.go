@@ -277,8 +277,6 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 			}
 		case *pg.FuncCall:
 			switch _, name := w.qualified(n.Funcname); {
-			case name == "lo_get", name == "loread":
-				flags |= leans
 			case strings.HasPrefix(name, "pg_try_advisory") && (w.top == nil || !shown):
 				flags |= leans | wavers
 			case choosing && (mayVary(name) || name == "nextval" && w.top != nil):

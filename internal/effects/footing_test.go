@@ -175,6 +175,7 @@ func TestWhatAnInsertIntoANewTableRestsOn(t *testing.T) {
 		"create table t (id int default nextval('jobs_id_seq'))": false, "alter table t enable row level security": false,
 		"create trigger t before insert on t for each row execute function price()": false,
 		"insert into t values (1, now())":                                           true, "copy t from stdin": true, "insert into t values (newest())": false,
+		"create table t of jobs": false, "create table t (b bytea default lo_get(1))": false,
 		"insert into t table t": false, "insert into t values (nextval($1))": false, "insert into priced default values": false,
 	} {
 		if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; (st.Inert || st.Into != "") != want {

@@ -14,7 +14,7 @@ import (
 func (w *walker) isInert(tree *pg.Node) bool {
 	switch n := tree.Node.(type) {
 	case *pg.Node_CreateStmt:
-		if len(n.CreateStmt.InhRelations) > 0 || n.CreateStmt.IfNotExists {
+		if len(n.CreateStmt.InhRelations) > 0 || n.CreateStmt.IfNotExists || n.CreateStmt.OfTypename != nil {
 			return false
 		}
 	case *pg.Node_CreateSchemaStmt:
