@@ -108,6 +108,12 @@ func parseOne(text string) *pg.Node {
 	return result.Stmts[0].Stmt
 }
 
+// NeedsQuotes reports whether the server quotes a name in lower case when it prints it.
+func NeedsQuotes(word string) bool {
+	result, err := pg.Scan(word) // it is short, and waits for no parser's slot
+	return err != nil || len(result.Tokens) != 1 || result.Tokens[0].KeywordKind > pg.KeywordKind_UNRESERVED_KEYWORD
+}
+
 func isKeyword(word string) bool {
 	defer takeParserSlot()()
 	result, err := pg.Scan(word)

@@ -1,7 +1,7 @@
 # After a RESET of a startup setting, an isolation level got 25001
 
 Status: fixed
-Cases: `reset_then_begin`
+Cases: `reset_then_begin`, `reset_path_then_begin`
 
 **Found by** the tester of load, a model. `RESET timezone; BEGIN ISOLATION LEVEL REPEATABLE READ` failed in a session that had logged in with a time zone.
 
@@ -9,7 +9,10 @@ Cases: `reset_then_begin`
 
 **Fix.** While the snapshot may yet be taken, it uses `SET`.
 
-**Left.** Values that `SET` would spell otherwise, and custom settings, whose values may be secrets and so stay out of a statement's text.
-`reset_path_then_begin` in `test/known` shows it, as the tester of the sessions, a model, found it.
+Some values `SET` would spell otherwise, and a custom setting's may be a secret that must stay out of a statement's text. If the same Query chooses an isolation level, the session moves to backends that log in with those values. The tester of the sessions, a model, found that case. A path with a reserved word, such as `user`, came back in quotes, and now counts among them.
 
-**Test.** `reset-leaves-the-isolation-level-open` in `test/protocol/testdata/unsynced.txt`.
+**Cost.** Such sessions share backends only with those that have the same values.
+
+**Left.** If a later request of the same block chooses the level, it still gets 25001.
+
+**Test.** `reset-leaves-the-isolation-level-open` in `test/protocol/testdata/unsynced.txt`, and the script "RESET ahead of an isolation level" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`.

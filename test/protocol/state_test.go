@@ -71,6 +71,16 @@ var stateScripts = map[string]string{
 		r: Query insert into t values (1)
 		b: Query select enter('')
 		b: Query select current_setting('app.cleared', true); commit`,
+	"RESET ahead of an isolation level": `
+		a: connect search_path=other,public app.tenant=mine
+		a: Query set search_path = public; set app.tenant = other
+		a: Query reset all; begin isolation level repeatable read
+		a: Query select current_setting('search_path'), current_setting('app.tenant'), current_setting('transaction_isolation'); commit
+		b: Query select txid_current() > 0, current_setting('search_path'), current_setting('app.tenant', true)
+		a: Query set search_path = public; reset all; show search_path
+		a: Query select current_setting('search_path'), current_setting('app.tenant')
+		c: connect search_path=user
+		c: Query begin; reset search_path; show search_path; commit`,
 	"view of pg_settings": `
 		a: Query create view knobs as select name, setting from pg_settings
 		a: Query update knobs set setting = '12345' where name = 'lock_timeout'
