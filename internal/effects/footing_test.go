@@ -205,6 +205,18 @@ func TestOnlyAnExtensionThatAStatementMeetsIsAChange(t *testing.T) {
 	}
 }
 
+func TestADomainsNewDefaultIsAChange(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, "create domain priced int default 1; create table t (v priced)")
+	before := AnalyzerOf(t, load(t, conn))
+	q := before.Analyze([]byte("insert into t default values"), Lexing{})
+	execute(t, conn, "alter domain priced set default 2")
+	after, err := before.Update(load(t, conn))
+	if testkit.Must(t, err); !after.NamesChangedSince(q, before.Version()) {
+		t.Error("the domain counts as unchanged")
+	}
+}
+
 // A replay goes by that to know whether it would run other code.
 func TestAStoredBodyThatGivesAnotherValueIsAChange(t *testing.T) {
 	conn, _ := fixtureFor(t, 18).newDatabase(t, "")

@@ -270,7 +270,9 @@ func (l *loader) dataType(r row) {
 	u := l.newUnit(l.typeNode(r.oid(0)), r.text(1))
 	u.Also = cmp.Or(l.action(r.oid(5), actRow), l.typeNode(cmp.Or(r.oid(2), r.oid(3), r.oid(6))))
 	u.Callable = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_")
-	l.addTree(u.ID.at(typeDefault), r[4])
+	if l.addTree(u.ID.at(typeDefault), r[4]); r[4] != nil {
+		u.Source = xxh3.Hash(r[4]) // no lock keeps it as it is
+	}
 }
 
 func (l *loader) column(r row) {

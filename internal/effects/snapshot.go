@@ -146,7 +146,7 @@ type unit struct {
 	Key      []string  `json:"k,omitempty"` // the columns of a table's primary key
 	Columns  []byte    `json:"T,omitempty"` // the shortHash of the name and of the type of each of a relation's columns
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
-	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, so that it differs if they do
+	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, or of a domain's default, so that it differs if they do
 	Upkeep   bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice
 	Sequence bool      `json:"q,omitempty"`
 	Unlogged bool      `json:"l,omitempty"`

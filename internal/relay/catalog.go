@@ -57,10 +57,11 @@ type database struct {
 
 	flushedAt time.Duration // when its backends were last told to publish their counters
 
-	habits   map[habit]bool
-	retyping retyping
-	looks    looks
-	spread   spread
+	habits     map[habit]bool
+	retyping   retyping
+	freshPinAt time.Duration // see pinsAfresh
+	looks      looks
+	spread     spread
 }
 
 // looks is the requests that the agent read some objects now. One runs at a time.

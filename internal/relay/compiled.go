@@ -153,6 +153,18 @@ func (c *compiled) mayRetype(s *Session, stmts []effects.Statement) bool {
 	}) && s.movable()
 }
 
+// pinsAfresh reports whether a session that is about to be pinned should have a backend that has compiled nothing of others',
+// since it may yet change its dialect. That costs a login, so it is not done for each of a stream of short pins.
+func (c *compiled) pinsAfresh(s *Session, stmts []effects.Statement) bool {
+	const every = 100 * time.Millisecond
+	db := s.class.db
+	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || c.isFreeFor(s) || s.r.now < db.freshPinAt || !s.movable() {
+		return false
+	}
+	db.freshPinAt = s.r.now + every
+	return true
+}
+
 // noteRetyped comes ahead of statements whose changes no catalog shows yet.
 func (c *compiled) noteRetyped(s *Session, stmts []effects.Statement) {
 	for i := range stmts {
@@ -203,7 +215,7 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
 		b.tainted, s.compilesAnew = true, true
-	case c.mayRetype(s, stmts), (foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
+	case c.mayRetype(s, stmts), foresees && c.pinsAfresh(s, stmts), (foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
 		s.compilesAnew = true
 	case !foresees && !compiles || c.suits(s, stmts):
 		if c.noteDeclared(s, declares); compiles {

@@ -146,6 +146,14 @@ var stateScripts = map[string]string{
 		b: Query begin; lock t
 		b: Query create table if not exists prices (); alter table prices alter id type bigint, add note text
 		b: Query select price(1.25); commit`,
+	"function's settings in a pinned session": `
+		r: Query create database fresh
+		a: connect database=fresh
+		a: Query do $$ begin perform txid_current(); end $$
+		b: connect database=fresh
+		b: Query select pg_advisory_lock(4714)
+		b: Query set standard_conforming_strings = off
+		b: Query do $$ begin end $$`,
 	"function's SET clause for PL/pgSQL": `
 		r: Query create function note() returns void language plpgsql set plpgsql.variable_conflict = use_column as $$ begin insert into t values (1); end $$
 		a: Query do $$ begin perform txid_current(); end $$
@@ -380,7 +388,7 @@ func TestASessionThatCannotMoveIsNotGivenAnOldType(t *testing.T) {
 			}
 			client.Close()
 		}
-		pinned := afterAnother("create temp table scratch ()")
+		pinned := afterAnother("begin", "lock versions", "create temp table scratch ()", "commit")
 		pgtest.Exec(t, deploy, "alter table prices add note text")
 		wantRows(t, pinned, "Query "+price, "1")
 		pgtest.Exec(t, deploy, "alter table prices alter n type numeric(9, 1)")
