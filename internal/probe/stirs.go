@@ -39,6 +39,9 @@ var (
 	missesUnderSnapshot = misses + Qualified(` and @current_setting('transaction_isolation') <> 'read committed'`)
 )
 
+// SummedCatalogs are those that Stirred reads, in order.
+var SummedCatalogs = []string{"pg_cast", "pg_constraint", "pg_event_trigger", "pg_namespace", "pg_type"}
+
 // Stirred tells whether the backend has heard of a change to any relation, function or operator since it was last asked. Its other
 // columns are a sum of the schemas' names, and one of the casts, types and event triggers. Each is NULL if it is as it was last given.
 var Stirred = `select ` + stirred + ` or ` + missesUnderSnapshot + `, ` + schemas + `, ` + types

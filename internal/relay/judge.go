@@ -224,10 +224,11 @@ func (s *Session) judgedAgain() bool {
 	if w.lookAfter == 0 && !db.changing.Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(&db.changing) }) {
 		w.lookAfter = db.askLook(db.changing)
 	}
-	if w.owesLook && !w.commit.Failed() && r.serving() {
-		s.askLooks(db.looks.begun + 1)
+	if w.owesLook && w.backendStatus == wire.Idle && !w.open { // until then it may have locked a catalog
+		if w.owesLook = false; !w.commit.Failed() && r.serving() {
+			s.askLooks(db.looks.begun + 1)
+		}
 	}
-	w.owesLook = false
 	// More of its statements are to come, and then their check.
 	early := s.owesCheck() && !w.commit.Failed() && w.backendStatus == wire.InBlock
 	if w.check != 0 && !early && !s.lookForStirs() {
