@@ -22,7 +22,7 @@ var (
 	tameResults = setOf(`md5 length count now clock_timestamp date_trunc date_part extract nextval to_date to_timestamp to_hex
 		abs mod div floor ceil ceiling round trunc hashtext ascii width_bucket`)
 	quotes         = setOf(`quote_ident quote_literal quote_nullable`)
-	joinsArguments = setOf(`concat concat_ws string_agg array_to_string lower upper format`)
+	joinsArguments = setOf(`concat concat_ws array_to_string lower upper format`)
 	cutsArguments  = setOf(`btrim ltrim rtrim replace translate substr substring left right lpad rpad split_part timezone`)
 	// triggerNames are variables of every trigger function.
 	triggerNames = setOf(`tg_name tg_when tg_level tg_op tg_relid tg_relname tg_table_name tg_table_schema`)
@@ -41,12 +41,18 @@ func (w *walker) isLiteral(node *pg.Node) bool {
 type taming struct {
 	*walker
 	seen map[tamed]bool
-	cut  bool // the value may lose its quotes
+	handling
+}
+
+// handling is what becomes of a value on its way into the text.
+type handling struct {
+	cut    bool // it may lose its quotes
+	hidden bool // the forecast of the text has a hole in its place, so nothing has analysed its constants
 }
 
 type tamed struct {
 	*variable
-	cut bool
+	handling
 }
 
 func (w *walker) taming() taming { return taming{walker: w, seen: map[tamed]bool{}} }
@@ -58,8 +64,11 @@ func (t taming) all(nodes ...*pg.Node) bool {
 func (t taming) tame(node *pg.Node) bool {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_AConst:
-		text := n.AConst.GetSval()
-		return text == nil || !namesOutside(t.src.resolve(text.Sval))
+		if !t.hidden || n.AConst.GetSval() == nil {
+			return true
+		}
+		text := strings.ToLower(t.src.resolve(n.AConst.GetSval().Sval))
+		return oneWord.MatchString(text) && strings.Trim(text, " \t\r\n,") != "copy"
 	case *pg.Node_SqlvalueFunction:
 		return true
 	case *pg.Node_AIndirection:
@@ -67,8 +76,11 @@ func (t taming) tame(node *pg.Node) bool {
 		return slices.Equal(name, []string{triggerArguments}) && t.tameField(triggerArguments, triggerArguments)
 	case *pg.Node_TypeCast:
 		_, name := t.qualified(n.TypeCast.TypeName.Names)
+		t.hidden = t.hidden || t.withoutCasts(node) == node
 		return tameTypes[name] || t.tame(n.TypeCast.Arg)
 	case *pg.Node_AExpr:
+		_, operator := t.qualified(n.AExpr.Name)
+		t.hidden = t.hidden || operator != "||" || n.AExpr.Kind != pg.A_Expr_Kind_AEXPR_OP
 		return t.all(n.AExpr.Lexpr, n.AExpr.Rexpr)
 	case *pg.Node_CoalesceExpr:
 		return t.all(n.CoalesceExpr.Args...)
@@ -89,15 +101,8 @@ func (t taming) tame(node *pg.Node) bool {
 	return false
 }
 
-var word = regexp.MustCompile(`\w+`)
-
-// namesOutside reports whether a constant has the name of a function that acts outside the transaction.
-// The forecast of a text does not follow it through every function that tame does.
-func namesOutside(text string) bool {
-	return slices.ContainsFunc(word.FindAllString(strings.ToLower(text), -1), func(name string) bool {
-		return builtinFlags[name]&Outside != 0 || argumentsMatter[name] == emitsMessage
-	})
-}
+// oneWord is a constant that cannot be a call or a statement, wherever it ends up.
+var oneWord = regexp.MustCompile(`^[\s,]*[\w%.:/-]*[\s,]*$`)
 
 func (w *walker) namesOf(column *pg.ColumnRef) (names []string) {
 	for _, field := range column.GetFields() {
@@ -127,6 +132,7 @@ func soleTarget(query *pg.Node) *pg.Node {
 func (t taming) tameCall(call *pg.FuncCall) bool {
 	switch _, name := t.qualified(call.Funcname); {
 	case name == "to_char" && len(call.Args) == 2:
+		t.hidden = false // it is a pattern
 		return t.tame(call.Args[1])
 	case name == "format" && len(call.Args) > 0 && t.isLiteral(call.Args[0]) && !t.cut:
 		format := t.texts(call.Args[0])[0]
@@ -135,11 +141,14 @@ func (t taming) tameCall(call *pg.FuncCall) bool {
 				return false
 			}
 		}
-		return !strings.Contains(format, hole)
+		return !strings.Contains(format, hole) && t.tame(call.Args[0])
 	case cutsArguments[name]:
-		t.cut = true
+		t.handling = handling{true, true}
 		return t.all(call.Args...)
+	case name == "string_agg" && len(call.Args) == 2:
+		return t.tame(call.Args[0]) && taming{t.walker, t.seen, handling{t.cut, true}}.tame(call.Args[1])
 	default:
+		t.hidden = t.hidden || name != "concat" && name != "format"
 		return tameResults[name] || quotes[name] && !t.cut || (quotes[name] || joinsArguments[name]) && t.all(call.Args...)
 	}
 }
@@ -149,12 +158,12 @@ func (t taming) tameVariable(name string) bool {
 	switch {
 	case v == nil:
 		return triggerNames[name]
-	case !v.textual || t.seen[tamed{v, t.cut}]:
+	case !v.textual || t.seen[tamed{v, t.handling}]:
 		return true
-	case v.spoiled || v.givenTame != nil && (t.cut || !v.givenTame()):
+	case v.spoiled || v.givenTame != nil && (t.handling != handling{} || !v.givenTame()):
 		return false
 	}
-	t.seen[tamed{v, t.cut}] = true
+	t.seen[tamed{v, t.handling}] = true
 	return !slices.ContainsFunc(v.sources, func(p piece) bool { return !t.tamePiece(p) })
 }
 
