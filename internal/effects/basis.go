@@ -322,7 +322,11 @@ func (f *facts) add(other *facts) {
 func (w *walker) gather() {
 	var late []nodeID
 	var free [][]string
+	var switching []*node
 	w.follow(w.Uses, func(n *node, f *facts) {
+		if n.Switches != 0 {
+			switching = append(switching, n)
+		}
 		if n.Free != nil {
 			free = append(free, n.Free)
 		}
@@ -330,6 +334,9 @@ func (w *walker) gather() {
 			late = append(late, f.Uses...)
 		}
 	})
+	if switching != nil {
+		w.switched = w.switchedBeneath(switching)
+	}
 	for _, field := range sortedOnce(w.Spliced) {
 		if slices.ContainsFunc(free, func(fields []string) bool { return slices.Contains(fields, field) }) {
 			w.Flags |= splices.hidden()

@@ -63,7 +63,7 @@ type Meaning struct {
 	Hash    uint64
 	Several bool // the search path chooses
 
-	types map[string][]byte // of a column, by schema
+	types map[string][]byte // by schema
 }
 
 // Misleads reports whether a variable that was given an earlier meaning may have the wrong type.
@@ -91,7 +91,10 @@ func (a *Analyzer) Meaning(name string) Meaning {
 		}
 	}
 	for _, t := range n.types {
-		m.Hash += xxh3.HashStringSeed("", uint64(t.Node))
+		schema := a.catalog.unit(t.Node).Schema
+		if m.Hash += xxh3.HashStringSeed(schema, uint64(t.Node)); schema != "" && !isColumn {
+			m.types[schema] = binary.BigEndian.AppendUint64(nil, uint64(t.Node))
+		}
 	}
 	return m
 }

@@ -195,9 +195,12 @@ func (l *loader) function(r row) {
 	if r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
 		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
 	}
-	l.addTree(rest, r[4])
+	if l.addTree(rest, r[4]); r.flag(18) {
+		l.node(u.ID).Switches |= SwitchesRole
+	}
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
-		if name, _, _ := strings.Cut(strings.ToLower(clause), "="); routineSetting(name) {
+		name, _, _ := strings.Cut(strings.ToLower(clause), "=")
+		if l.node(u.ID).Switches |= switchOf(name); routineSetting(name) {
 			l.addSetting(rest, Setting{Name: name, Local: true})
 			l.flag(rest, undoes.hidden())
 		}

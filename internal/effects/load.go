@@ -103,7 +103,8 @@ var steps = []step{
 
 	{ofType, `select oid, typname, typbasetype, typelem, typdefaultbin, typrelid, case typtype
 			when 'r' then (select rngsubtype from pg_range where rngtypid = t.oid)
-			when 'm' then (select rngtypid from pg_range where rngmultitypid = t.oid) end
+			when 'm' then (select rngtypid from pg_range where rngmultitypid = t.oid) end,
+		(select nspname from pg_namespace n where n.oid = typnamespace and typrelid = 0 and typelem = 0)
 		from pg_type t where oid WANTED and ` + lasting("typnamespace"),
 		(*loader).dataType},
 	{ofType, `select contypid, conbin from pg_constraint where contypid WANTED and conbin is not null order by contypid, oid`,
@@ -117,7 +118,7 @@ var steps = []step{
 		(select typtype in ('c', 'd', 'p') or typelem <> 0 and provariadic <> 0 from pg_type t where t.oid = proargtypes[0]), provolatile = 'i',
 		prorettype = 'trigger'::regtype, array_to_string(proargnames, chr(1)),
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
-			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place))
+			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
 	{ofFunction, `select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,
@@ -269,7 +270,7 @@ func (l *loader) systemRelation(u *unit, kind byte) {
 func (l *loader) dataType(r row) {
 	u := l.newUnit(l.typeNode(r.oid(0)), r.text(1))
 	u.Also = cmp.Or(l.action(r.oid(5), actRow), l.typeNode(cmp.Or(r.oid(2), r.oid(3), r.oid(6))))
-	u.Callable = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_")
+	u.Callable, u.Schema = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_"), r.text(7)
 	if l.addTree(u.ID.at(typeDefault), r[4]); r[4] != nil {
 		u.Source = xxh3.Hash(r[4]) // no lock keeps it as it is
 	}

@@ -106,6 +106,7 @@ var stampSources = []struct {
 	{ofRelation, "tgrelid", "xidsend(xmin)", "pg_trigger where true"},
 	{ofRelation, "ev_class", "xidsend(xmin)", "pg_rewrite where true"},
 	{ofRelation, "polrelid", "xidsend(xmin)", "pg_policy where true"},
+	{ofType, "t.oid", "int4send(hashname(nspname))", "pg_type t join pg_namespace n on n.oid = typnamespace where typrelid = 0 and typelem = 0"},
 	{ofType, "contypid", "xidsend(xmin)", "pg_constraint where true"},
 }
 

@@ -128,6 +128,7 @@ type node struct {
 	facts
 	code
 	Free     []string `json:"e,omitempty"` // those fields of its triggers that may hold free text
+	Switches Switches `json:"w,omitempty"` // of a function
 	analysed analysedCode
 }
 
@@ -137,7 +138,7 @@ func (n *node) acts() bool { return n.Flags != 0 || n.hasCode() }
 type unit struct {
 	ID     nodeID  `json:"id"`
 	Name   string  `json:"n,omitempty"`
-	Schema string  `json:"s,omitempty"` // of a relation
+	Schema string  `json:"s,omitempty"` // of a relation, or of a type that is no row's or array
 	Nodes  []*node `json:"N,omitempty"` // in order; those that do nothing are left out
 	// Also is what a read of a relation, or a value of a type, sets off. Most need no node but for it.
 	Also nodeID `json:"a,omitempty"`

@@ -92,6 +92,7 @@ type walker struct {
 	called    map[string]bool // routines of the text that this statement has reached
 
 	target      target
+	switched    Switches
 	inDDL       bool
 	fillsTable  bool           // that DDL is CREATE TABLE AS
 	shownPIDs   int            // calls of pg_backend_pid() that are not just compared
@@ -259,7 +260,7 @@ func (w *walker) finish() Statement {
 	if s.Flags&heldCursor != 0 && (s.RunsCode || len(s.Sets) > 0) {
 		s.Flags |= Exposes // its query runs within the commit, and can turn synchronous_commit off
 	}
-	s.Fetches, s.Unseen = s.Flags&fetches != 0, s.Flags&unseen != 0
+	s.Fetches, s.Unseen, s.Switched = s.Flags&fetches != 0, s.Flags&unseen != 0, w.switched
 	s.Embeds, s.Secured = s.Flags&(inlinable|immutable|Opaque) != 0, s.Flags&secured != 0
 	s.Flags &^= runsCode | heldCursor | getsAny | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)

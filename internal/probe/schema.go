@@ -16,7 +16,8 @@ var Changed = strings.NewReplacer(
  union select relname from pg_catalog.pg_class where not relpersistence = 't' and exists (select from pg_catalog.pg_namespace where oid USERS and FRESH)
   and relnamespace = any(array(select oid from pg_catalog.pg_namespace where oid USERS and FRESH))
  union select proname from pg_catalog.pg_proc where oid USERS and FRESH
- union select typname from pg_catalog.pg_type where typrelid = 0::pg_catalog.oid and typelem = 0::pg_catalog.oid and FRESH
+ union select typname from pg_catalog.pg_type where typrelid = 0::pg_catalog.oid and typelem = 0::pg_catalog.oid
+  and (FRESH or typnamespace = any(array(select oid from pg_catalog.pg_namespace where oid USERS and FRESH)))
  union select typname from pg_catalog.pg_type where oid = any(array(select contypid from pg_catalog.pg_constraint where contypid USERS and FRESH))
  union select '' from pg_catalog.pg_operator where oid USERS and FRESH
  union select '' from pg_catalog.pg_cast where oid USERS and FRESH

@@ -53,10 +53,10 @@ func (c *choice) note(s *Session, hash uint64) {
 	}
 }
 
-// compileSettings are those that PL/pgSQL reads only then, beside standard_conforming_strings.
-var compileSettings = []string{"plpgsql.variable_conflict", "plpgsql.print_strict_params"}
+// compileSettings are the dialect's that no server reports.
+var compileSettings = effects.DialectSettings[1:]
 
-// dialect identifies the session's values of all of those.
+// dialect identifies the session's values of effects.DialectSettings.
 func (s *Session) dialect() (hash uint64) {
 	if slices.ContainsFunc(compileSettings, s.hasChanged) {
 		return unknownChoice
@@ -208,6 +208,7 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 		}
 		compiles, runsCode, declares = compiles || st.Compiles, runsCode || st.RunsCode, append(declares, st.Declares...)
 	}
+	switches := runsCode && s.switchesUnseen(stmts, declares)
 	if c.noteRetyped(s, stmts); !w.started && w.query != nil {
 		c.opener = w.query.Shape
 	}
@@ -215,7 +216,8 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
 		b.tainted, s.compilesAnew = true, true
-	case c.mayRetype(s, stmts), foresees && c.pinsAfresh(s, stmts), (foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
+	case c.mayRetype(s, stmts), foresees && (switches && !c.isFreeFor(s) && s.movable() || c.pinsAfresh(s, stmts)),
+		(foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
 		s.compilesAnew = true
 	case !foresees && !compiles || c.suits(s, stmts):
 		if c.noteDeclared(s, declares); compiles {
@@ -228,7 +230,7 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 		}
 		if runsCode {
 			c.dialect.note(s, s.dialect())
-			b.private = b.private || w.unreported && s.hasChanged("standard_conforming_strings")
+			b.private = b.private || switches || w.unreported && s.hasChanged("standard_conforming_strings")
 		}
 		s.compilesAnew = s.compilesAnew && !foresees && (w.started || !runsCode)
 		return true
@@ -249,6 +251,17 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 		s.rerun()
 	}
 	return false
+}
+
+// switchesUnseen reports whether statements may compile a function under settings that are theirs alone, and that no choice records.
+func (s *Session) switchesUnseen(stmts []effects.Statement, declares []string) bool {
+	return slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		if body := s.executes(&st); body != nil {
+			st = body[0]
+		}
+		return st.Switched&^effects.SwitchesRole != 0 || st.Switched != 0 && s.roleChooses(declares) ||
+			slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(effects.DialectSettings, set.Name) })
+	})
 }
 
 // hasChanged reports whether the transaction may have given a setting another value. RESET ALL leaves one that the session has not made.

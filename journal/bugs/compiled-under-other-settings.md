@@ -11,6 +11,6 @@ Cases: `function_compiled_under_others_settings`, `cursor_argument_gets_other_te
 
 **Cost.** A login after each `CREATE FUNCTION`, and whenever a backend passes between sessions that differ in those settings. A transaction that changes one after a write can get 40001 once.
 
-**Not covered.** A request that changes `standard_conforming_strings` and then calls a function can find it compiled under the earlier value. What it compiles itself reaches nobody else.
+[A request that changed those settings itself](compiled-under-a-switched-setting.md) was missed.
 
 **Test.** The scripts "function's settings" and "function's type in a cursor, and at its creation" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

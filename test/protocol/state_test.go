@@ -154,6 +154,25 @@ var stateScripts = map[string]string{
 		b: Query select pg_advisory_lock(4714)
 		b: Query set standard_conforming_strings = off
 		b: Query do $$ begin end $$`,
+	"function's settings from the same request": `
+		a: Query create function tab() returns text language plpgsql as $$ begin perform txid_current(); raise 'a\tb'; end $$
+		a: Query create function legacy() returns text language sql set standard_conforming_strings = off set escape_string_warning = off return tab()
+		b: Query set escape_string_warning = off; set standard_conforming_strings = off; select tab()
+		c: Query select tab()
+		a: Query select legacy()
+		d: connect user=alice
+		d: Query select tab()`,
+	"function's type beneath a definer, and after a swap": `
+		r: Query create schema bob authorization bob; create table bob.prices (n numeric(9, 0)); create table prices (n numeric(9, 2))
+		r: Query create function price() returns numeric language plpgsql as $$ declare v prices.n%type := 1.25; begin perform txid_current(); return v; end $$
+		r: Query create function bobs() returns numeric security definer return price(); alter function bobs owner to bob
+		a: Query select bobs()
+		b: Query select price()
+		r: Query drop schema bob cascade; create schema live; create schema next; grant usage on schema live, next to public; create domain live.sum numeric(9, 0); create domain next.sum numeric(9, 2)
+		r: Query create function total() returns numeric language plpgsql as $$ declare v live.sum := 1.25; begin perform txid_current(); return v; end $$
+		b: Query select total()
+		r: Query alter schema live rename to spare; alter schema next rename to live
+		c: Query select total()`,
 	"function's SET clause for PL/pgSQL": `
 		r: Query create function note() returns void language plpgsql set plpgsql.variable_conflict = use_column as $$ begin insert into t values (1); end $$
 		a: Query do $$ begin perform txid_current(); end $$
