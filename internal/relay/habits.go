@@ -8,7 +8,7 @@ import (
 
 // An application that connects for each request would use up a backend with each, if every
 // transaction had to begin on one that lacks the settings which it is about to make itself.
-// Many first look their user up. After nothing but reads a transaction can still be moved,
+// Many first look their user up, or compute a setting. After only those a transaction can still be moved,
 // at the risk that they give other rows, so it is left in place if its like have gone on to make them.
 
 // habit is a setting, and the shape of the read with which transactions begin. With no shape, it is one that code has skipped and then missed.
@@ -38,7 +38,9 @@ func (s *Session) withoutOwn(names []string, stmts []effects.Statement, bind []b
 // onlyLooksUp reports whether the block can be run again after the statements.
 func (s *Session) onlyLooksUp(stmts []effects.Statement) bool {
 	w := s.w
-	if !w.block || w.query == nil || w.snapshot || !provenReads(stmts) {
+	if !w.block || w.query == nil || w.snapshot || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		return !provenRead(&st) && (len(st.Sets) == 0 || st.Flags&markable != 0)
+	}) {
 		return false
 	}
 	level := w.beginFx.Isolation

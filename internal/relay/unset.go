@@ -159,7 +159,7 @@ func (s *Session) misread(stmts []effects.Statement, bind []byte) (names []strin
 func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []string) {
 	w := s.w
 	onlySets := !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return len(st.Sets) == 0 && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&markable != 0
+		return !setsAsTold(&st) && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&markable != 0
 	})
 	pins := anyOf(stmts, effects.Acquires)
 	endsAtOnce := !w.block && !pins && (w.read || w.lone || w.script.active && len(w.script.query.Statements) == 1)
@@ -172,6 +172,12 @@ func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []st
 	names = append(s.lacking(s.class.db.analyzer.StoredGets()), s.lacking(s.r.readUnset)...)
 	names, w.foreseen = s.withoutOwn(names, stmts, bind)
 	return names
+}
+
+// setsAsTold reports whether a statement gives settings the values that it names, and so has the same reply if it runs again.
+func setsAsTold(st *effects.Statement) bool {
+	return len(st.Sets) > 0 && !st.RunsCode && !st.ReadsRows && st.Flags&effects.TransactionTime == 0 &&
+		!slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.MayBeNull })
 }
 
 // lacking returns those of the names that the backend may know, and the session has never made.

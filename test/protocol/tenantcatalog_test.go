@@ -32,7 +32,11 @@ func TestAConnectionForEachRequestDoesNotUseUpBackends(t *testing.T) {
 		pgtest.Exec(t, r.proxies[0], "create table visits (who text); create view visitor as select current_setting('app.visitor') as who")
 		const set, write = "set local app.visitor = 'v'", "insert into visits select * from visitor"
 		server := pgtest.Connect(t, r.cluster.PrimaryNode(t).DSN)
-		for _, request := range [][]string{{"begin; " + set + "; " + write + "; commit"}, {"begin", "select count(*) from visits", set, write, "commit"}} {
+		for _, request := range [][]string{
+			{"begin; " + set + "; " + write + "; commit"},
+			{"begin", "select count(*) from visits", set, write, "commit"},
+			{"begin", "select set_config('app.request', random()::text, true)", set, write, "commit"},
+		} {
 			const requests = 20
 			since, opened := server.Exec(t, "select now()")[0], map[string]bool{}
 			for range requests {
@@ -68,5 +72,14 @@ func TestATriggerMadeOnTheServerLeavesNothingOnceItIsFound(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// The backend knows a name that the session lacks and a view reads, so the block must not stay there. Its reply cannot be given twice.
+func TestABlockThatBeginsWithAComputedSettingIsNotRunAgain(t *testing.T) {
+	eachProgramRig(t, func(t *testing.T, r *rig) {
+		pgtest.Exec(t, r.proxies[0], "create table events (); create view mine as select current_setting('app.owner', true)")
+		pgtest.Exec(t, r.proxies[0], "set app.owner = a", "select txid_current()")
+		pgtest.Exec(t, r.proxies[0], "begin", "select set_config('app.request', gen_random_uuid()::text, true)", "insert into events default values", "commit")
 	})
 }
