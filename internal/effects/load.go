@@ -92,7 +92,8 @@ var steps = []step{
 		(*loader).foreignKey},
 	{ofRelation, childQuery + ` where inhparent WANTED union ` + childQuery + ` where inhrelid WANTED order by 2, 1`, (*loader).child},
 	{ofRelation, `select tgrelid, tgtype, tgfoid, tgqual, not tgisinternal or tgfoid >= 16384, tgdeferrable,
-		` + freeColumns + `, encode(tgargs, 'hex') from pg_trigger
+		` + freeColumns + `, encode(tgargs, 'hex'),
+		tgnargs > 0 and (select prosrc ~* 'nextval[[:space:]]*[(][[:space:]]*[a-z]' and prosrc ~* 'tg_argv' from pg_proc p where p.oid = tgfoid) from pg_trigger
 		where tgrelid WANTED and tgenabled <> 'D' and (not tgisinternal or tgfoid >= 16384 or tgdeferrable) order by tgrelid, oid`,
 		(*loader).trigger},
 	{ofRelation, `select ev_class, ev_type, concat(ev_action, ' ', ev_qual) from pg_rewrite where ev_class WANTED and ev_enabled <> 'D' order by ev_class, oid`,
@@ -347,6 +348,11 @@ func (l *loader) trigger(r row) {
 		if r.oid(1)&bit != 0 && r.flag(4) {
 			l.useFunction(node, r.oid(2))
 			l.addTree(node, r[3])
+			if r.flag(8) { // so that the sequence's value is read back
+				for name := range strings.SplitSeq(strings.TrimSuffix(string(arguments), "\x00"), "\x00") {
+					l.node(node).Calls = append(l.node(node).Calls, storedCall{Name: "nextval", Args: []string{name}})
+				}
+			}
 			l.node(node).Free = sortedOnce(append(l.node(node).Free, freeFields(r.text(6), string(arguments))...))
 		}
 		if r.oid(1)&bit != 0 && r.flag(5) { // deferrable foreign keys and unique constraints have such triggers too

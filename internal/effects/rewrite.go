@@ -81,6 +81,9 @@ func (d dialect) characters(text []byte) int {
 func (s *scanner) storesNothing() bool {
 	ahead := *s
 	t := ahead.code()
+	if s.is(t, "create") {
+		return ahead.fillsTable()
+	}
 	if !s.is(t, "select", "insert", "update", "delete", "merge", "with", "values", "(",
 		"call", "execute", "prepare", "declare", "copy", "explain") {
 		return false
@@ -91,6 +94,25 @@ func (s *scanner) storesNothing() bool {
 		}
 	}
 	return true
+}
+
+// fillsTable tells whether what follows a CREATE is that of CREATE TABLE AS.
+func (s *scanner) fillsTable() bool {
+	t := s.code()
+	for s.is(t, "global", "local", "temp", "temporary", "unlogged") {
+		t = s.code()
+	}
+	for depth, table := 0, s.is(t, "table"); table && t.kind != tokenEnd; t = s.code() {
+		switch {
+		case s.is(t, "("):
+			depth++
+		case s.is(t, ")"):
+			depth--
+		case depth == 0 && s.is(t, "as"):
+			return true
+		}
+	}
+	return false
 }
 
 type rewriter struct {

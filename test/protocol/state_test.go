@@ -325,6 +325,15 @@ var stateScripts = map[string]string{
 		a: Run select nextval($1) <- ids | Sync
 		b: Query select nextval('ids')
 		a: Query select currval('ids')`,
+	"draw by a trigger's argument, and currval in a new table": `
+		a: Query create sequence ids; create function number() returns trigger language plpgsql as $$ begin new.id := nextval(tg_argv[0]); return new; end $$
+		a: Query create trigger number before insert on t for each row execute function number('ids')
+		a: Query insert into t (v) values ('')
+		b: Query select nextval('ids')
+		a: Query select currval('ids')
+		b: Query select nextval('ids')
+		a: Query create table copied as select currval('ids'), lastval()
+		a: Query table copied`,
 	"own currval": `
 		a: Query create function currval(text) returns int language sql as 'select 9'
 		a: Query select currval('invoices')`,
