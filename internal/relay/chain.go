@@ -38,9 +38,9 @@ func (w *work) asksChain(st *effects.Statement) bool {
 }
 
 // readChain comes ahead of the transaction's end.
-func (s *Session) readChain() {
-	if s.w.status == wire.Failed {
-		s.closeBlock(sqlRollbackAndChain) // a failed block answers no query
+func (s *Session) readChain(commits bool) {
+	if !commits && s.w.delta.HasSavepoint() {
+		s.closeBlock(sqlRollbackAndChain) // a failed block answers no query, and a savepoint's choices do not outlast it
 	}
 	s.readValues(characteristics[:], closing)
 	s.flush() // the commit may be the last that the backend does

@@ -83,7 +83,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 		return false
 	}
 	if w.asksChain(st) {
-		s.readChain()
+		s.readChain(commits)
 	}
 	if commits && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
 		s.reviveChanges()

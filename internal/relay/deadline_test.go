@@ -254,3 +254,24 @@ func TestAScriptIsNotRefusedForManyBriefWaits(t *testing.T) {
 	w.want("the answer", c.answer(), "")
 	w.want("it has waited for long in all", w.now-sent > w.relay.cfg.Hold*3/2, true)
 }
+
+func TestAListenIsNotRefusedForTheWaitOfAnother(t *testing.T) {
+	for _, hubIsGreeted := range []bool{false, true} {
+		w := newSimulation(t, 1, 3)
+		first, second := w.newClient(), w.newClient()
+		first.knows("listen a", `LISTEN "a"`)
+		if first.s.Receive(simpleQuery("listen a")); hubIsGreeted {
+			for hub := first.s.listening.hub; hub.session.told == nil; {
+				w.turn(1)
+			}
+		}
+		w.crash()
+		sent := w.now
+		w.play(8 * time.Second)
+		second.query("listen a")
+		w.want("the first", first.await(sent), codeNoPrimary)
+		w.play(2 * time.Second)
+		w.promote()
+		w.want("the second", second.await(w.now), "")
+	}
+}

@@ -86,6 +86,10 @@ func (s *Session) subscribe(name string) bool {
 		h.channels[name] = c
 		h.ask("LISTEN", c, c)
 	}
+	if c.failure != nil && c.failure.Code == codeNoPrimary { // the hub's time is up, but each listener has its own
+		c.failure = nil
+		h.ask("LISTEN", c, c)
+	}
 	c.listeners[s] = true
 	l.channels[name] = struct{}{}
 	switch {
@@ -323,7 +327,7 @@ func (h *hub) fail() {
 		switch w.s.stopListening(); {
 		case w.s.doom != nil:
 			w.s.fail(w.s.doom)
-		case h.session.told != nil:
+		case h.session.told != nil, h.failure != nil && h.failure.Code == codeNoPrimary && !h.r.serving():
 			w.wake() // it has missed nothing, and starts another hub
 		default:
 			w.s.wakeToRefuse(cmp.Or(h.failure, errNoPrimary))
