@@ -1,7 +1,7 @@
 # A standby replayed into a directory that its host shares with the primary's
 
-Status: open
-Cases: `tablespace_shared_by_hosts`, which passes with `AGENT=up`
+Status: fixed
+Cases: `tablespace_shared_by_hosts`
 
 **Found by** the developers: it is what [the stamps](tablespace-shared-directly.md) left. Staged with a mount namespace for each node.
 
@@ -9,14 +9,15 @@ Cases: `tablespace_shared_by_hosts`, which passes with `AGENT=up`
 
 **Cause.** The agent looked for other nodes' stamps every 50 ms, and replay did not wait for that.
 
-**Fix.** `postgres/held.go`. The agent asks the kernel (`F_NOTIFY`) to send the process that replays `SIGSTOP` when `pg_tblspc` gets an entry, so it stops within that call.
+**Fix.** `postgres/held.go`. The agent asks the kernel (inotify with `F_SETSIG`) to send the process that replays `SIGSTOP` when `pg_tblspc` gets an entry, so it stops within that call. The request lies in the server's lifeline, and outlasts the agent.
 It goes on if the directory is empty and the primary does not see a stamp made there. Otherwise the server is ended, and the link removed. A start checks the log that the server already has.
 
 **Turned down.** A read-only `pg_tblspc` on standbys restarts them all for each tablespace, keeps dropped links, and breaks a plain base backup. A check in the proxy misses direct connections and standbys that are down.
 
-**Cost.** Replay waits up to 50 ms and one query at each new tablespace, while commits go on. A start reads the log since its checkpoint once more. A standby refuses a location that has leftover files, as a primary does.
+**Cost.** One inotify instance for each server. Replay waits up to 50 ms and one query at each new tablespace, while commits go on. A start reads the log since its checkpoint once more. A standby refuses a location that has leftover files, as a primary does.
 
-**Still open.** The kernel drops the request with the process that made it, so a standby whose agent is dead at that moment replays as before. A directory that only standbys share is caught, since the first one stamps it.
-Closing that takes a process that lives as long as the server, or one that makes the request and then becomes the postmaster. Neither was tried.
+**A first try** used `F_NOTIFY`, which the kernel drops with the process that asked. The case still lost its rows while the standby's agent was dead.
 
-**Tests.** `TestAStandbyReplaysNothingIntoADirectoryThatItsPrimaryUses` and `TestAStandbyGoesOnThroughATablespaceOfItsOwn`.
+**Left.** A server that an earlier release started is held only while its agent runs. A directory that comes to be shared later, by a mount, is caught only by the stamps.
+
+**Tests.** `TestAStandbyReplaysNothingIntoADirectoryThatItsPrimaryUses`, `TestReplayWaitsAtANewTablespaceUntilTheAgentIsBack` and `TestAStandbyGoesOnThroughATablespaceOfItsOwn`.

@@ -37,7 +37,9 @@ var (
 type replayHold struct {
 	mu       sync.Mutex
 	instance string
+	watch    *os.File
 	end      context.CancelFunc
+	watching sync.WaitGroup
 }
 
 func (h *replayHold) close() {
@@ -45,6 +47,16 @@ func (h *replayHold) close() {
 	defer h.mu.Unlock()
 	if h.end != nil {
 		h.end()
+	}
+	h.watching.Wait()
+}
+
+// keepIn has replay held even while there is no agent. It goes on when the next one has looked.
+func (h *replayHold) keepIn(line lifeline) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if raw, err := h.watch.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = line.keep(int(fd)) }) // holdReplay and tie report what would make this fail
 	}
 }
 
@@ -79,9 +91,8 @@ func (s *Server) holdReplay() {
 	if instance == "" || instance == h.instance {
 		return
 	}
-	h.instance = instance
 	pid, before := engine.Child(s.process.PID(), startupTitle), s.links()
-	dir, err := stopAtNewEntry(s.dataPath("pg_tblspc"), pid)
+	watch, err := stopAtNewEntry(s.dataPath("pg_tblspc"), pid)
 	if err != nil {
 		s.opts.Log.Warn("if a new tablespace's directory is shared with another node, this standby may write there before it notices", "reason", err)
 		return
@@ -95,10 +106,10 @@ func (s *Server) holdReplay() {
 		})
 	}
 	ctx, end := context.WithCancel(context.Background())
-	h.end = end
-	go func() {
+	h.instance, h.watch, h.end = instance, watch, end
+	h.watching.Go(func() {
 		defer end()
-		defer dir.Close()
+		defer watch.Close()
 		for wait.Sleep(ctx, linkInterval) == nil && s.Instance() == instance && engine.State(pid) != 0 {
 			links := s.links()
 			if !held && maps.Equal(links, known) {
@@ -113,26 +124,29 @@ func (s *Server) holdReplay() {
 				_ = syscall.Kill(pid, syscall.SIGCONT) // it may have ended
 			}
 		}
-	}()
+	})
 }
 
-// stopAtNewEntry lasts until the file is closed.
+// stopAtNewEntry lasts until the file is closed, in whatever process or socket has it.
 func stopAtNewEntry(path string, pid int) (*os.File, error) {
-	const dnCreate, dnMultishot = 0x4, -0x80000000
 	if pid == 0 {
 		return nil, errNoSuchProcess
 	}
-	dir, err := os.Open(path)
+	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("inotify: %w", err)
 	}
-	// In another order the signal could go to the agent.
-	for _, call := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(syscall.SIGSTOP)}, {unix.F_NOTIFY, dnCreate | dnMultishot}} {
-		if _, err := unix.FcntlInt(dir.Fd(), call[0], call[1]); err != nil {
-			return nil, errors.Join(fmt.Errorf("the kernel gives no notice of changes to %s: %w", path, err), dir.Close())
-		}
+	for _, call := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(syscall.SIGSTOP)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		_, failure := unix.FcntlInt(uintptr(fd), call[0], call[1])
+		err = errors.Join(err, failure)
 	}
-	return dir, nil
+	if err == nil {
+		_, err = unix.InotifyAddWatch(fd, path, unix.IN_CREATE)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("inotify on %s: %w", path, err), unix.Close(fd))
+	}
+	return os.NewFile(uintptr(fd), "inotify"), nil
 }
 
 // vetLinks fails with errShared, or else with a reason to try again.

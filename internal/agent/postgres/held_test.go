@@ -4,9 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/cluster"
 	"holdfast/internal/testkit"
 )
@@ -64,6 +67,38 @@ func TestAStandbyGoesOnThroughATablespaceOfItsOwn(t *testing.T) {
 			b.settle()
 			b.want("select id from placed", "1")
 			testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Start(b.ctx)))
+		}
+	})
+}
+
+func TestReplayWaitsAtANewTablespaceUntilTheAgentIsBack(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		for _, shared := range []bool{true, false} {
+			a, b := newPair(t, version)
+			space := filepath.Join(testkit.Dir(t), "space")
+			testkit.Must(t, errors.Join(os.Mkdir(space, 0o700), os.Chmod(filepath.Dir(space), 0o755), a.Own(space)))
+			startup, err := strconv.Atoi(b.text("select pid from pg_stat_activity where backend_type = 'startup'"))
+			testkit.Must(t, err)
+			b.Close()
+			a.exec("create tablespace space location '" + space + "'")
+			testkit.Eventually(t, "replay is held", func() error {
+				if engine.State(startup) != 'T' {
+					return errors.New("it is not")
+				}
+				return nil
+			})
+			if shared {
+				a.exec("create table placed () tablespace space")
+			}
+			next, err := postgres.New(*b.opts)
+			testkit.Must(t, err)
+			defer next.Close()
+			_, err = next.Inspect(b.ctx)
+			if testkit.Must(t, err); shared {
+				testkit.Receive(t, b.exited)
+			} else {
+				b.await("exists (select from pg_tablespace where spcname = 'space')")
+			}
 		}
 	})
 }

@@ -46,7 +46,12 @@ func (l lifeline) tie(postmaster int) error {
 	if pipes == nil {
 		return errors.New("its pipes cannot be opened through /proc")
 	}
-	return syscall.Sendmsg(l[0], []byte{0}, syscall.UnixRights(pipes...), nil, 0)
+	return l.keep(pipes...)
+}
+
+// keep holds files open for as long as any process of the server lives.
+func (l lifeline) keep(files ...int) error {
+	return syscall.Sendmsg(l[0], []byte{0}, syscall.UnixRights(files...), nil, 0)
 }
 
 // close lets go of the agent's own share.

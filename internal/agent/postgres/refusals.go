@@ -153,6 +153,6 @@ func (s *Server) reportDisputes() {
 	defer k.mu.Unlock()
 	if k.dispute = ""; len(names) > 0 {
 		k.dispute = fmt.Sprintf("the archive takes other files but refuses %s (1 of %d such), so a restore may end there; "+
-			"make room, or if the archive has that file, create %s", names[0], len(names), s.statusPath(names[0], done))
+			"make room, or if the archive has that file with the same content, create %s", names[0], len(names), s.statusPath(names[0], done))
 	}
 }

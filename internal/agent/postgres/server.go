@@ -250,6 +250,7 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 		return err
 	}
 	s.holdReplay()
+	s.hold.keepIn(line)
 	if err := line.tie(s.process.PID()); err != nil {
 		s.opts.Log.Warn("if this postmaster alone is killed, its backends may briefly show a commit that no standby has", "reason", err)
 	}
