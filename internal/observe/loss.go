@@ -31,6 +31,7 @@ type watermark struct {
 	Safe          cluster.LSN // the end of a record that the synchronous standbys have
 	Rule          string      // synchronous_standby_names
 	RuledAt       uint64      // the Serial at which that changed
+	Unarchived    unarchived  `json:",omitzero"`
 }
 
 func newer(a, b watermark) watermark {

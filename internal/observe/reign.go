@@ -37,6 +37,8 @@ type reign struct {
 	watermark  watermark
 	witnesses  map[string]bool // the agents that have stored its Rule
 	acceptLoss func()          // while it waits for an operator
+
+	archiveFindings []control.Finding
 }
 
 // lead serves for as long as Patroni keeps the local server a primary that is safe to use.
@@ -94,6 +96,7 @@ func (r *reign) run() (err error) {
 		opened.Failovers = append(last.Failovers[max(0, len(last.Failovers)+1-keptFailovers):], f)
 	}
 	first := watermark{Epoch: epoch, Primary: r.self.Name, Timeline: r.history[len(r.history)-1], Safe: safe, Rule: r.Agent.server.latest.Load().rule}
+	first.Unarchived = known.Watermark.Unarchived
 	r.update(func() {
 		r.epoch, r.follows, r.lastFailure, r.watermark, r.quorum = epoch, last.Epoch, "", first, required(first.Rule)
 	})
@@ -102,6 +105,7 @@ func (r *reign) run() (err error) {
 	for _, n := range r.cfg.Nodes {
 		renewals.Go(func() { r.renew(n, request{epoch, opened.Timeline, &opened}) })
 	}
+	renewals.Go(func() { r.keepArchive(first.Unarchived) })
 	r.raiseWatermark()
 	renewals.Wait()
 	r.log.Warn("epoch ended", "epoch", epoch, "reason", context.Cause(r.ctx))

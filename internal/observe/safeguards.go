@@ -12,8 +12,8 @@ import (
 	"holdfast/internal/wait"
 )
 
-// Patroni owns the servers' settings and files, so these agents neither pass ALTER SYSTEM on nor
-// mend the archive. They do keep reads off a standby that would answer by other settings, and
+// Patroni owns the servers' settings and files, so these agents do not pass ALTER SYSTEM on.
+// They do keep reads off a standby that would answer by other settings, and
 // make subscriptions wait for the standbys, which is a matter of the catalog.
 
 // settingsReader has the local server's settings that bear on answers.
@@ -102,12 +102,11 @@ func (a *Agent) servesSubscriptions() bool {
 func (d database) Audit(ctx context.Context, backends int) ([]control.Finding, error) {
 	a := d.agent
 	findings, err := d.services.Audit(ctx, backends)
-	if a.settings.last().ArchiveMode == "on" {
-		findings = append(findings, control.Finding{Text: "archive_mode is on, so log that a lost primary had not archived leaves a hole in the archive; " +
-			"take a base backup after each failover, or use always, with a command that accepts a file twice"})
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.reign != nil {
+		findings = append(findings, a.reign.archiveFindings...)
+	}
 	for _, n := range a.cfg.Nodes {
 		if drift := a.drift(n.Name); drift != "" {
 			findings = append(findings, control.Finding{Severe: true, Text: "the standby " + n.Name + " serves no reads, since " + drift})

@@ -199,15 +199,19 @@ func (s *Server) setStatus(name, status string) error {
 	return err
 }
 
-// segmentName is that of the file from which a restore along the history takes that place in the log.
 func (s *Server) segmentName(history cluster.History, at cluster.LSN, a archiving) string {
-	timeline := history[0].Epoch
+	return ArchivedName(history, at, a.segmentSize)
+}
+
+// ArchivedName is that of the file from which a restore along the history takes that place in the log.
+func ArchivedName(history cluster.History, at cluster.LSN, segmentSize uint64) string {
+	timeline, a := history[0].Epoch, archiving{segmentSize: segmentSize}
 	for _, fork := range history {
 		if a.floor(fork.Start) <= at {
 			timeline = fork.Epoch
 		}
 	}
-	return filepath.Base(s.segmentPath(timeline, at, a.segmentSize))
+	return segmentName(timeline, uint64(at), segmentSize)
 }
 
 // isArchived must be asked only of a segment that is complete.

@@ -56,8 +56,7 @@ type Answers struct {
 	Digest string
 	Values map[string]string
 
-	ArchiveMode string `json:"-"`
-	custom      []string
+	custom []string
 }
 
 // Reread logs in with just those startup parameters. The user may have no right to a replication
@@ -67,7 +66,7 @@ func (a Answers) Reread(ctx context.Context, admin *pgx.ConnConfig, startup map[
 	if err := p.read(ctx, admin, startup, a.custom); err != nil {
 		return a, err
 	}
-	return Answers{digest(p.answers), p.answers, p.archiveMode, p.custom}, nil
+	return Answers{digest(p.answers), p.answers, p.custom}, nil
 }
 
 // Drift is for operators, and empty if the primary's are the same.

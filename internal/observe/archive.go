@@ -1,0 +1,219 @@
+package observe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
+	"holdfast/internal/wait"
+)
+
+// With archive_mode = on, a standby takes all that it has received to be archived. So a primary's watermark says
+// what the archive may lack, and its successor has the server run archive_command for those files. That goes past
+// the archiver, which would stop for good at a file that a careful command refuses because it is there already.
+
+const (
+	archiveInterval = 250 * time.Millisecond
+	longestRefusal  = 5 * time.Minute // between two offers of a file
+
+	// The position is read first, since a segment is ready before the position passes it.
+	archiverQuery = `select pg_current_wal_flush_lsn()::text, pg_size_bytes(current_setting('wal_segment_size')),
+  current_setting('archive_mode') = 'on', current_setting('archive_library') <> '', current_setting('archive_command'),
+  array(select left(name, -6) from pg_ls_dir('pg_wal/archive_status') name where name ~ '^(\w{24}|\w{8}\.history)\.ready$' order by name collate "C"),
+  coalesce((select last_failed_wal from pg_stat_archiver), '')`
+)
+
+// unarchived is what the archive may lack. It is zero if nobody keeps count.
+type unarchived struct {
+	Timeline uint64      // the history files after this one
+	From     cluster.LSN // the log from this segment on
+	Files    string      // and these, between spaces
+}
+
+var walFile = regexp.MustCompile(`^[0-9A-F]{8}([0-9A-F]{16}|\.history)$`)
+
+// before lists those files that precede the last timeline of the history.
+func (u unarchived) before(history cluster.History, segmentSize uint64) []string {
+	if u.Timeline == 0 {
+		return nil
+	}
+	files := slices.DeleteFunc(strings.Fields(u.Files), func(name string) bool { return !walFile.MatchString(name) })
+	last := len(history) - 1
+	for _, fork := range history[:last] {
+		if fork.Epoch > u.Timeline {
+			files = append(files, fmt.Sprintf("%08X.history", fork.Epoch))
+		}
+	}
+	for at, size := u.From, cluster.LSN(segmentSize); at+size <= history[last].Start; at += size {
+		files = append(files, postgres.ArchivedName(history, at, segmentSize))
+	}
+	return files
+}
+
+// archivist belongs to one reign.
+type archivist struct {
+	*reign
+	conn      *pgx.Conn
+	inherited unarchived
+	debts     []string // what that comes to
+	owed      []string // those of them that are left to this agent
+	refused   []string // likewise, until they are offered again
+	lost      []string
+	pause     time.Duration
+	resume    time.Time
+}
+
+// keepArchive works until the reign ends.
+func (r *reign) keepArchive(inherited unarchived) {
+	k := &archivist{reign: r, inherited: inherited, pause: time.Second}
+	defer k.disconnect()
+	for pause := time.Duration(0); wait.Sleep(r.ctx, pause) == nil; {
+		err := k.step(r.ctx)
+		switch pause = archiveInterval; {
+		case err != nil && r.ctx.Err() == nil:
+			r.log.Warn("cannot look after the archive", "error", err)
+			k.disconnect()
+			pause = lookLimit
+		case k.conn == nil:
+			return
+		case len(k.owed) > 0:
+			pause = 0
+		}
+	}
+}
+
+func (k *archivist) disconnect() {
+	if k.conn != nil {
+		k.conn.PgConn().Conn().Close()
+		k.conn = nil
+	}
+}
+
+// step offers at most one file. It disconnects if there will never be work.
+func (k *archivist) step(ctx context.Context) (err error) {
+	if k.conn == nil {
+		if k.conn, err = pgx.ConnectConfig(ctx, k.Agent.server.admin()); err != nil {
+			return err
+		}
+	}
+	var position, command, failed string
+	var size uint64
+	var on, library bool
+	var ready []string
+	if err := k.conn.QueryRow(ctx, archiverQuery).Scan(&position, &size, &on, &library, &command, &ready, &failed); err != nil {
+		return err
+	}
+	if !on { // until a restart
+		k.disconnect()
+		k.report(unarchived{}, nil)
+		return nil
+	}
+	flushed, err := cluster.ParseLSN(position)
+	if err != nil {
+		return err
+	}
+	if k.debts == nil {
+		k.owed = k.inherited.before(k.history, size)
+		k.debts = append([]string{}, k.owed...)
+	}
+	if len(k.owed) == 0 && time.Now().After(k.resume) {
+		k.owed = slices.Clone(k.refused)
+	}
+	// A former primary's archiver may still have them on its list.
+	k.owed = slices.DeleteFunc(k.owed, func(name string) bool { return slices.Contains(ready, name) })
+
+	now := unarchived{Timeline: uint64(k.server.Timeline), From: flushed - flushed%cluster.LSN(size)}
+	files := slices.Concat(k.owed, k.refused)
+	for _, name := range ready {
+		var timeline, high, low uint64
+		switch n, _ := fmt.Sscanf(name, "%8X%8X%8X", &timeline, &high, &low); {
+		case n == 3 && timeline == now.Timeline:
+			now.From = min(now.From, cluster.LSN(high<<32+low*size))
+		case timeline == now.Timeline || k.inherited.Timeline == 0 || slices.Contains(k.debts, name):
+			files = append(files, name)
+		case name == failed: // another primary has archived it since, and the archiver would get no further
+			err = k.shell(ctx, fmt.Sprintf("cd pg_wal/archive_status && mv %[1]s.ready %[1]s.done", name))
+		}
+	}
+	slices.Sort(files)
+	now.Files = strings.Join(slices.Compact(files), " ")
+	k.report(now, k.findings(library))
+	if err != nil || len(k.owed) == 0 {
+		return err
+	}
+	return k.offer(ctx, command, !library && command != "")
+}
+
+// offer takes the first that is owed.
+func (k *archivist) offer(ctx context.Context, command string, runs bool) error {
+	name := k.owed[0]
+	var kept, taken bool
+	if err := k.conn.QueryRow(ctx, `select size is not null from pg_stat_file('pg_wal/' || $1, true)`, name).Scan(&kept); err != nil {
+		return err
+	}
+	if kept && runs {
+		err := k.shell(ctx, strings.NewReplacer("%%", "%", "%p", "pg_wal/"+name, "%f", name).Replace(command))
+		if _, refused := errors.AsType[*pgconn.PgError](err); err != nil && !refused {
+			return err
+		}
+		taken = err == nil
+	}
+	k.owed, k.refused = k.owed[1:], slices.DeleteFunc(k.refused, func(other string) bool { return other == name })
+	switch {
+	case taken:
+		k.log.Info("archived a file that an earlier primary may have left", "file", name)
+	case kept:
+		k.refused = append(k.refused, name)
+	default:
+		k.lost = append(k.lost, name)
+	}
+	if len(k.owed) == 0 {
+		k.resume, k.pause = time.Now().Add(k.pause), min(2*k.pause, longestRefusal)
+		if len(k.lost) > 0 && !kept {
+			k.log.Error("the archive may lack log that this server does not have; take a base backup", "from", slices.Min(k.lost))
+		}
+	}
+	return nil
+}
+
+// shell runs a command as the archiver would: in the data directory, as the server's user.
+func (k *archivist) shell(ctx context.Context, command string) error {
+	quoted, err := k.conn.PgConn().EscapeString(command)
+	if err == nil {
+		_, err = k.conn.Exec(ctx, "copy (select where false) to program '"+quoted+"'")
+	}
+	return err
+}
+
+func (k *archivist) findings(library bool) (findings []control.Finding) {
+	note := func(files []string, text string) {
+		if len(files) > 0 {
+			findings = append(findings, control.Finding{Text: fmt.Sprintf("an earlier primary may not have archived %s (1 of %d such), and %s", slices.Min(files), len(files), text)})
+		}
+	}
+	note(k.refused, "the archive has not taken it; if it is not there, a restore ends before it")
+	note(k.lost, "this one does not have it; take a base backup")
+	if library {
+		findings = append(findings, control.Finding{Text: "archive_library is not offered the log that a lost primary had not archived; " +
+			"take a base backup after each failover, or set archive_mode to always"})
+	}
+	return findings
+}
+
+func (k *archivist) report(now unarchived, findings []control.Finding) {
+	k.update(func() {
+		if k.archiveFindings = findings; now != k.watermark.Unarchived && k.ctx.Err() == nil {
+			k.watermark.Serial, k.watermark.Unarchived = k.watermark.Serial+1, now
+		}
+	})
+}
