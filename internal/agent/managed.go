@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,7 @@ func (m *managed) Positions(ctx context.Context) (control.Positions, error) {
 		m.server.Reloaded()
 		m.reloaded.Store(p.Reloaded)
 	}
+	p.Miscounts = need(p) > 1
 	digest := m.server.Digest()
 	reports := m.published.snapshot().Reports
 	for i, standby := range p.Standbys {
@@ -38,6 +41,26 @@ func (m *managed) Positions(ctx context.Context) (control.Positions, error) {
 		p.Standbys[i].Unreadable = report.Delayed || report.Locked || report.Settings.Digest != "" && report.Settings.Digest != digest
 	}
 	return p, nil
+}
+
+// need is how many senders a commit waits for. One that is on its way out has freed its
+// standby's slot and still counts, so with more than one the server's word is not enough.
+func need(p control.Positions) (n int) {
+	_, _ = fmt.Sscanf(p.Rule, "ANY %d", &n) // zero without standbys
+	return n
+}
+
+// Barrier implements server.Database. It counts the standbys by name.
+func (m *managed) Barrier(ctx context.Context) (control.LSN, error) {
+	position, err := m.Services.Barrier(ctx)
+	for ; err == nil && m.published.snapshot().Quorum.Need > 1; err = wait.Sleep(ctx, time.Millisecond) {
+		p, err := m.Services.Positions(ctx)
+		have := slices.DeleteFunc(p.Standbys, func(s control.Standby) bool { return !s.Counts || s.Flushed < position })
+		if err != nil || len(have) >= need(p) {
+			return position, err
+		}
+	}
+	return position, err
 }
 
 // Audit implements server.Auditor.

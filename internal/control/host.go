@@ -32,6 +32,8 @@ type Positions struct {
 	// The transactions before OldestXID have ended, and none from NextXID on had begun when Inserted
 	// was read. Both are zero if the server shows each commit as soon as the quorum has it.
 	OldestXID, NextXID uint64
+	// Miscounts says that the server may take one standby for two, and so end a commit's wait too soon.
+	Miscounts bool
 }
 
 // Standby is what a standby last told the primary.

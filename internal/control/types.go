@@ -62,7 +62,7 @@ type Frontier struct {
 	// Hold says that the primary may show commits that the quorum lacks, before
 	// the lease is over. What it says must then be kept from clients until it is safe.
 	Hold bool
-	// Wary comes with Hold, and says that a commit is no safer for having waited on the server.
+	// Wary says that a commit is no safer for having waited on the server.
 	Wary bool
 	// Written comes with Hold. Every commit that the primary has shown is at or below it.
 	Written LSN

@@ -21,7 +21,7 @@ func (f *Frontier) Proves(c Claim) (shown control.LSN, proven bool) {
 		return 0, false
 	case c.Replica && c.Shown != 0 && c.Shown <= f.Latest.Safe:
 		return c.Shown, true
-	case !c.Replica && answered && !f.Latest.Hold:
+	case !c.Replica && answered && !f.Latest.Hold && !f.Latest.Wary:
 		return 0, true // Hold ends only when the quorum has all that was shown under it
 	}
 	return min(flushed, f.Latest.Safe), f.Safe(c.Ticket)
