@@ -47,7 +47,7 @@ recovers it, in the single-user run that sets the agent's password. That run tur
 ## Under Patroni
 
 None of this applies. It takes renaming status files in a data directory that is Patroni's, before and after a promotion that the agent does not make, and a slot on each standby, where Patroni drops those that it does not know.
-SQL can create a `.ready` file with `COPY`, but cannot retire one that the archive refuses as a duplicate, which would jam the archive for good. So `holdfast check` warns of `archive_mode = on` there. This was only argued.
+SQL can create a `.ready` file with `COPY`, but one that the archive refuses as a duplicate would jam the archiver for good. So the agent [runs the command itself](bugs/archive-hole-under-patroni.md).
 
 ## The cost
 

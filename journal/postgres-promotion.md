@@ -109,7 +109,7 @@ stream for 0.2 s asks its primary where that setting came from, and does without
 What is left, from the source of 15.18 and 18.6. A sender takes its slot before it can count. But on its way out it frees the slot first, in `ReplicationSlotShmemExit`,
 and stops counting a little later, in `WalSndKill`. Likewise the count reads the senders one after another, so a process that is held up in that loop could read the old one and then the new.
 Neither waits for a disk, the network or an agent. Each needs one process of the primary to stand still at that spot while a standby reconnects, which a pause of
-the whole node does not give. Only a count by name would close them. `TestAStandbyThatReconnectsCountsOnce` holds the rule.
+the whole node does not give. Only [a count by name](bugs/standby-counts-twice.md) closes them. `TestAStandbyThatReconnectsCountsOnce` holds the rule.
 
 ## Smaller ones
 

@@ -62,7 +62,7 @@ A client that bypasses the proxies can turn `synchronous_commit` off for its own
 ## Under Patroni
 
 The option is in the catalog, which Patroni does not manage, so the observing agent runs the same watch, and the proxy's rewrite needs no agent. The watch starts only once the epoch has opened: a primary that is refused for an old
-disk must not be written to. Silencing a new primary's workers takes a setting at its promotion, and that is Patroni's.
+disk must not be written to. Silencing a new primary's workers takes a setting at its promotion, and that is Patroni's. [It is not needed there](bugs/archive-hole-under-patroni.md#two-quick-failovers-and-a-subscription-no-bug).
 
 ## The cost
 

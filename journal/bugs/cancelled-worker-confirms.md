@@ -7,7 +7,7 @@ Cases: `cancelled_apply_worker`
 
 **How it showed.** While the standbys stalled, `pg_cancel_backend` on a direct connection reached the apply worker. After a failover its row was missing for good. A proxy refuses that call.
 
-**Cause.** A cancel only ends the wait, and the same worker reports its position at once. So does one that sees its postmaster die, which under Patroni nothing prevents.
+**Cause.** A cancel only ends the wait, and the same worker reports its position at once. So does one that sees its postmaster die, which under Patroni nothing prevents: there a killed postmaster alone lost the row.
 
 **Fixed for a wait of over 40 ms.** `stillWaiter` in `postgres/workers.go` stops the worker's process, checks that it still waits, and lets it go on after a barrier. If the server ends first, the worker is terminated.
 The kernel lets it go on if the agent dies. That costs a login and a commit for each such wait. Under Patroni it needs an agent that may signal the server's processes.

@@ -1,0 +1,26 @@
+# A WAL sender that stands still on its way out counts beside its successor
+
+Status: open
+Cases: `standby_counts_twice`, D6
+
+**Found by** the developers, by reading. It takes no debugger: a terminated sender that is let run for 20 µs at a time can be stopped at the spot. On five nodes and PostgreSQL 15, a commit that one standby had was then acknowledged in 3 runs of 3.
+
+**Cause.** [A sender frees its slot before it stops counting](../postgres-promotion.md#one-standby-that-counts-as-two), and the server counts senders.
+
+**Fixed: the acknowledgement.** Where a commit needs two standbys or more, the frontier says `Wary` without `Hold`. A commit's reply then waits until the agent has counted the standbys by name. The barriers of the proxies' services do too.
+
+**Cost.** With four nodes or more, a round trip to the agent for each commit. On 1+4 with PostgreSQL 18, on one machine at a load of 120 to 160, as medians of three alternating runs of 3 s:
+
+| Mean latency, ms | Before | After |
+|---|---|---|
+| One `INSERT`, one client | 0.68 | 1.36 |
+| The same, 16 clients | 1.9 | 4.3 |
+| `pgbench -N`, one client | 1.6 | 2.8 |
+| The same, eight clients | 3.3 | 4.4 |
+
+**Turned down.** Doubting only a commit that has taken longer than a reconnection would be nearly free, but rests on a guess at how fast that can be.
+
+**Left.** The server has ended the wait, so another transaction on the primary can see that commit, and a subscription's worker confirms it. To lose it, the primary and that standby must both die before a second standby has it.
+Holding every reply would close the first, and [was tried and not kept](direct-connections-cut-waits.md).
+
+**Test.** `TestACommitThatTheServerMiscountsIsNotAcknowledged` in `internal/agent`. The case shows what is left, and is an expected failure.
