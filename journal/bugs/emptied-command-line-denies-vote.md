@@ -11,4 +11,4 @@ Cases: none; a lead from reading the code
 
 **Cost.** One flush.
 
-**Test.** None. It takes a real loss of power.
+**Test.** `TestAStartFlushesTheServersCommandLine`, in which that file refuses a flush. No power was cut.

@@ -25,4 +25,4 @@ the first copy of 100 small tables went from 1.6 to 8.6 s, and an `ALTER SUBSCRI
 
 **Left.** The lock goes with the agent's connections. To spare those, the fifth subscription and later ones get a turnstile only for a wait of over 20 ms. [A cancel](cancelled-worker-confirms.md) needs no successor.
 
-**Test.** `TestASignalMakesNoWorkerConfirmAheadOfTheStandbys` in `internal/agent`, which stops the agent for the signal.
+**Test.** `TestASignalMakesNoWorkerConfirmAheadOfTheStandbys` in `internal/agent`, which stops the agent for the signal, and `TestAStandbyIsRebuiltWhileASubscriptionsWorkerIsHeldBack` in `internal/agent/postgres`.
