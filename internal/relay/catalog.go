@@ -59,7 +59,7 @@ type database struct {
 
 	habits     map[habit]bool
 	retyping   retyping
-	freshPinAt time.Duration // see pinsAfresh
+	freshPinAt time.Duration // see wouldLikeFresh
 	looks      looks
 	spread     spread
 }

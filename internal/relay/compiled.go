@@ -143,26 +143,34 @@ type retyping struct {
 	until  time.Duration
 }
 
-// mayRetype reports whether the session may go on to give a name another meaning, and can move now but not then.
-// Once it has begun, it is not moved on a mere chance.
-func (c *compiled) mayRetype(s *Session, stmts []effects.Statement) bool {
-	retry := s.class.db.retyping
-	return c.hasOthersTypes(s) && slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		migrates := st.Flags&effects.Schema != 0 && !st.RunsCode || st.Flags&effects.SessionLock != 0 || s.w.block && retry.opener == c.opener && s.r.now < retry.until
-		return c.misleads && len(st.Retypes) > 0 || migrates && !s.w.started
-	}) && s.movable()
+// mustRetype reports whether the session is about to give a name another meaning, and can move now but not afterwards.
+func (c *compiled) mustRetype(s *Session, stmts []effects.Statement) bool {
+	return c.hasOthersTypes(s) && c.misleads && slices.ContainsFunc(stmts, func(st effects.Statement) bool { return len(st.Retypes) > 0 }) && s.movable()
 }
 
-// pinsAfresh reports whether a session that is about to be pinned should have a backend that has compiled nothing of others',
-// since it may yet change its dialect. That costs a login, so it is not done for each of a stream of short pins.
-func (c *compiled) pinsAfresh(s *Session, stmts []effects.Statement) bool {
-	const every = 100 * time.Millisecond
-	db := s.class.db
-	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || c.isFreeFor(s) || s.r.now < db.freshPinAt || !s.movable() {
+// wouldLikeFresh reports whether a transaction had better begin on a backend that has compiled nothing of others'. A migration
+// may go on to change a type, and a pinned session its dialect too. That costs a login, so it is not done for each of a stream of pins.
+func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
+	const every = 250 * time.Millisecond
+	w, db := s.w, s.class.db
+	if w.likesFresh || c.isFreeFor(s) || !s.movable() {
+		return false
+	}
+	retries := w.block && db.retyping.opener == c.opener && s.r.now < db.retyping.until
+	if c.hasOthersTypes(s) && (retries || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Schema != 0 && !st.RunsCode })) {
+		return true
+	}
+	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || s.r.now < db.freshPinAt {
 		return false
 	}
 	db.freshPinAt = s.r.now + every
 	return true
+}
+
+// seeksFresh reports whether only such a backend will do. One that it would merely like is not worth a login that fails.
+func (s *Session) seeksFresh() bool {
+	c := s.class
+	return s.compilesAnew || s.w.likesFresh && c.failedAt < s.w.began && c.planLogin().obstacle == ""
 }
 
 // noteRetyped comes ahead of statements whose changes no catalog shows yet.
@@ -216,9 +224,11 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
 		b.tainted, s.compilesAnew = true, true
-	case c.mayRetype(s, stmts), foresees && (switches && !c.isFreeFor(s) && s.movable() || c.pinsAfresh(s, stmts)),
+	case c.mustRetype(s, stmts), foresees && switches && !c.isFreeFor(s) && s.movable(),
 		(foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
 		s.compilesAnew = true
+	case foresees && c.wouldLikeFresh(s, stmts):
+		w.likesFresh = true
 	case !foresees && !compiles || c.suits(s, stmts):
 		if c.noteDeclared(s, declares); compiles {
 			if c.path.note(s, s.pathForTypes(stmts)); s.roleChooses(declares) {

@@ -36,7 +36,7 @@ func (s *Session) ask(req pool.Request) {
 	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}
-	req.Owner, req.Shape, req.Urgent = (*asker)(s), w.shape, w.recovered || len(w.avoids) > 0 || s.compilesAnew
+	req.Owner, req.Shape, req.Urgent = (*asker)(s), w.shape, w.recovered || len(w.avoids) > 0 || s.seeksFresh()
 	s.park(forBackend)
 	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
 		s.fail(errNoBackend)
@@ -74,7 +74,7 @@ func (a *asker) Warm(pb *pool.Backend) bool {
 // Rate prefers the backend that the session used last, which needs no change at all, and then one that has its statement.
 func (a *asker) Rate(pb *pool.Backend) int {
 	s, b := (*Session)(a), backendOf(pb)
-	if len(s.w.avoids) > 0 && (b.knowsAny(s.w.avoids) || b.private && b.lastUser != s) || s.compilesAnew && !b.compiled.isFreeFor(s) {
+	if len(s.w.avoids) > 0 && (b.knowsAny(s.w.avoids) || b.private && b.lastUser != s) || s.seeksFresh() && !b.compiled.isFreeFor(s) {
 		return -1
 	}
 	own := s.settings.Len() > 0 || s.migrating

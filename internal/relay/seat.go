@@ -34,15 +34,16 @@ type queuing struct {
 
 // placing is where the attempts of a transaction may not run, after what the earlier ones met.
 type placing struct {
-	avoids    []string // custom settings that its backend must never have had
-	opener    string   // the shape of the read with which its block began, if that bears on them
-	unstacked bool
-	givenAll  bool         // its backend gets every setting beforehand, however many there are
-	solo      bool         // it must run on the primary, alone
-	misjudged bool         // the survey took it for a read, and was wrong
-	distrust  bool         // a standby refused it, so it counts as a write
-	missed    route.Ticket // the proof's, of an attempt that ran on a replica too early or was evicted
-	evicted   bool         // from behind a slow read
+	likesFresh bool     // see wouldLikeFresh
+	avoids     []string // custom settings that its backend must never have had
+	opener     string   // the shape of the read with which its block began, if that bears on them
+	unstacked  bool
+	givenAll   bool         // its backend gets every setting beforehand, however many there are
+	solo       bool         // it must run on the primary, alone
+	misjudged  bool         // the survey took it for a read, and was wrong
+	distrust   bool         // a standby refused it, so it counts as a write
+	missed     route.Ticket // the proof's, of an attempt that ran on a replica too early or was evicted
+	evicted    bool         // from behind a slow read
 }
 
 // routing is where an attempt may run, and does.

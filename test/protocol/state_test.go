@@ -422,6 +422,13 @@ func TestASessionThatCannotMoveIsNotGivenAnOldType(t *testing.T) {
 		pgtest.Exec(t, deploy, "alter table prices alter n type numeric(9, 1)")
 		rightOrRefused(pinned, "1.1")
 
+		pgtest.Exec(t, deploy, "create database quiet")
+		worker := strings.Replace(pgtest.As(t, dsn, "alice"), "/app", "/quiet", 1)
+		one, other := pgtest.Connect(t, worker), pgtest.Connect(t, worker)
+		other.Exec(t, "do $$ begin perform txid_current(); end $$")
+		pgtest.Exec(t, deploy, "alter role alice nologin")
+		one.Exec(t, "select pg_advisory_lock(1)", "select pg_advisory_unlock(1)") // it can have no other backend
+
 		migration := []string{"begin", "lock versions", "alter table prices alter n type numeric(9, 2)"}
 		rightOrRefused(afterAnother(migration...), "1.11")
 		wantRows(t, afterAnother(migration...), "Query "+price, "1.11")
