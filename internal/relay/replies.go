@@ -170,7 +170,9 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		w.overran = w.timed
 	}
 	if len(e.fx) > 0 && string(code) != codeFailedBlock {
-		s.noteMade(e, &e.fx[0])
+		if !e.fx[0].Assigns { // a SET that fails has made nothing
+			s.noteMade(e, &e.fx[0])
+		}
 		s.keepNamesBefore(len(e.fx))
 	}
 	s.statements.Undo(int(e.undo))

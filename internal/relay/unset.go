@@ -163,7 +163,7 @@ func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []st
 	})
 	pins := anyOf(stmts, effects.Acquires)
 	endsAtOnce := !w.block && !pins && (w.read || w.lone || w.script.active && len(w.script.query.Statements) == 1)
-	if pins && !w.started || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st) }) {
+	if pins && !w.started || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st, bind) }) {
 		return s.lacking(slices.Collect(maps.Keys(s.backend.defined))) // it will keep the backend, and may read anything
 	}
 	if w.foreseen || onlySets || endsAtOnce || !w.script.active && len(bind) == 0 {
@@ -190,10 +190,17 @@ func (s *Session) lacking(names []string) (lacked []string) {
 	return lacked
 }
 
-// setsBlindly reports whether SQL's EXECUTE gives a setting's name, which the proxy cannot see.
-func (s *Session) setsBlindly(st *effects.Statement) bool {
-	body := s.executes(st)
-	return body != nil && slices.ContainsFunc(body[0].Sets, func(set effects.Setting) bool { return set.Param != 0 })
+// setsBlindly reports whether a setting's name is one that the proxy cannot see, or cannot spell: SQL's EXECUTE gives it, or the server converts it.
+func (s *Session) setsBlindly(st *effects.Statement, bind []byte) bool {
+	if body := s.executes(st); body != nil {
+		st, bind = &body[0], nil
+	} else if len(bind) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
+		_, known := s.settingName(set, bind)
+		return !known
+	})
 }
 
 // readsItsOwn reports whether the statements may run on the session's backend. If
@@ -213,7 +220,9 @@ func (s *Session) readsItsOwn(stmts []effects.Statement, bind []byte) bool {
 		}
 		return len(names) == 0
 	}
-	names = append(names, s.mayMisread(stmts, bind)...)
+	if !w.journal.Dropped() { // it could not start over, and is not failed on a mere chance
+		names = append(names, s.mayMisread(stmts, bind)...)
+	}
 	if len(names) == 0 && (w.started || !b.knowsAny(w.avoids)) {
 		return true
 	}

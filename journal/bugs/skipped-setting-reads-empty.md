@@ -11,8 +11,10 @@ Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fail
 
 **Wrong guess.** The first fix started the transaction over on a backend that had never had the name. Two testers, both models, found that a block which had read before then got 40001 with no fault, since its reads differed. Only a transaction whose client has seen nothing starts over now, and only where no marker can be used.
 
+**Elsewhere.** A `SET` that failed counted as making its name, and no longer does. A session that bound a name which the server converts was pinned without first leaving a backend that knew others' names; the tester of the sessions, a model, found that (`latin1_name_defines_others`).
+
 **Cost.** One round trip for each such statement, until the session has made the name. A block that has written, has skipped a name and then reads it gets 40001 once, as for any name that it never made.
 
 **Left.** Code that could read the marker must not be given it, and an exception handler or a `SET` clause can bring it back after a change. For such code the guess stands once the client has had a reply, as it does for computed names and after an error. A backend is in the same state either way, so only a new one for each session could tell. The guess gives `''`, on which a policy shows less than on NULL.
 
-**Test.** The scripts "skipped setting", "skipped setting after a write" and "setting cleared after a read" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.
+**Test.** The scripts "skipped setting", "skipped setting after a write", "SET that fails", "setting whose bound name is converted" and "setting cleared after a read" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

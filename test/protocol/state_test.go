@@ -81,6 +81,15 @@ var stateScripts = map[string]string{
 		a: Query select current_setting('search_path'), current_setting('app.tenant')
 		c: connect search_path=user
 		c: Query begin; reset search_path; show search_path; commit`,
+	"SET that fails": `
+		a: Query set app.refused = a; select txid_current() > 0
+		b: Query set app.refused = 1, 2
+		b: Query select current_setting('app.refused', true) is null`,
+	"setting whose bound name is converted": `
+		a: Query set app.theirs = a; select txid_current() > 0
+		b: connect client_encoding=latin1
+		b: Run select set_config($1, '1', false) <- app.année | Sync
+		b: Query select current_setting('app.theirs', true) is null`,
 	"view of pg_settings": `
 		a: Query create view knobs as select name, setting from pg_settings
 		a: Query update knobs set setting = '12345' where name = 'lock_timeout'
