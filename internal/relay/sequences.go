@@ -182,7 +182,7 @@ func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 				return true
 			}
 		}
-		return bytes.Contains(s.w.running(), []byte(schema))
+		return qualifiesWith(s.w.running(), schema)
 	})
 	for _, oid := range st.Sequences {
 		if s.sequences.Has(oid) && !slices.Contains(drawn, oid) {
@@ -190,6 +190,16 @@ func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 		}
 	}
 	return drawn
+}
+
+// qualifiesWith reports whether a text may give a name that schema.
+func qualifiesWith(text []byte, schema string) bool {
+	for found := true; found && schema != ""; {
+		if _, text, found = bytes.Cut(text, []byte(schema)); bytes.HasPrefix(bytes.TrimLeft(text, "\" \t\r\n"), []byte(".")) {
+			return true
+		}
+	}
+	return false
 }
 
 func isPath(name string) bool { return name == "search_path" || name == "" }

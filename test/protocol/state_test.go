@@ -343,6 +343,11 @@ var stateScripts = map[string]string{
 		b: Query select nextval('ids')
 		a: Query create table copied as select currval('ids'), lastval()
 		a: Query table copied`,
+	"draw beside a namesake": `
+		r: Query create schema archive authorization alice; set role alice; create table archive.bills (id serial); create table bills (id serial, archived bool)
+		a: Query insert into bills (archived) values (false)
+		b: Query create sequence ids; select nextval('ids')
+		a: Query select currval('bills_id_seq')`,
 	"own currval": `
 		a: Query create function currval(text) returns int language sql as 'select 9'
 		a: Query select currval('invoices')`,
