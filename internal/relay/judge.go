@@ -46,6 +46,9 @@ type relied struct {
 	text    []byte
 	version effects.Version
 	fresh   bool // it has been sent since it was last judged again
+
+	now   *effects.Query // see analysisAfterLoss
+	nowAt effects.Version
 }
 
 // analyze returns what text does, by the catalog that is at hand; enter makes
@@ -162,7 +165,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if !q.UsesCatalog() || !db.loaded {
 		return
 	}
-	w.rely(relied{q, text, db.analyzer.Version(), true})
+	w.rely(relied{query: q, text: text, version: db.analyzer.Version(), fresh: true})
 	if !db.coming.Empty() && !w.seat.shared() && q.DependsOn(&db.coming) {
 		w.stale, w.unstacked = true, w.unstacked || !w.surveyed
 	}
@@ -251,7 +254,7 @@ func (s *Session) judgedAgain() bool {
 		if q == nil {
 			return false
 		}
-		if w.relied[i] = (relied{q, on.text, version, on.fresh}); !s.misjudged(on, q) {
+		if w.relied[i] = (relied{query: q, text: on.text, version: version, fresh: on.fresh}); !s.misjudged(on, q) {
 			return false
 		}
 		return s.judgedAgain() // it may rest on other names now
@@ -318,16 +321,40 @@ func (s *Session) judgedAfterLoss() bool {
 		}
 		w.lookAfterLoss = db.askLook(effects.Changes{}, names...)
 	}
-	if r.catalogCurrent(db, w.lookAfterLoss) || r.now >= w.due {
+	current, a, late := r.catalogCurrent(db, w.lookAfterLoss), db.analyzer, -1
+	for i := 0; current && late < 0 && i < len(w.relied); i++ {
+		if on := &w.relied[i]; a.ChangedSince(on.query, on.version) && s.analysisAfterLoss(on) == nil {
+			late = i
+		}
+	}
+	if current && late < 0 || r.now >= w.due {
 		return true
 	}
 	waiting := s.park(forVerdict)
-	r.afterLoss = append(r.afterLoss, func() {
+	resume := func() {
 		if waiting.valid() {
 			s.guarded(func() { s.decide(nil) })
 		}
+	}
+	if !current {
+		r.afterLoss = append(r.afterLoss, resume)
+		return false
+	}
+	r.world.Analyze(a, bytes.Clone(w.relied[late].text), s.told.Lexing, func(q *effects.Query) {
+		if r.now = r.world.Now(); waiting.valid() && q != nil {
+			w.relied[late].now, w.relied[late].nowAt = q, a.Version()
+			resume()
+		}
 	})
 	return false
+}
+
+// analysisAfterLoss returns what a text does by now, or nil if that takes time to find out.
+func (s *Session) analysisAfterLoss(on *relied) *effects.Query {
+	if a := s.class.db.analyzer; on.now == nil || a.ChangedSince(on.now, on.nowAt) {
+		on.now, on.nowAt = a.Quick(on.text, s.told.Lexing), a.Version()
+	}
+	return on.now
 }
 
 // leftUnjudged follows that. It notes the sequences that new definitions may have drawn on, and reports whether they may have left more in the session.
@@ -343,7 +370,7 @@ func (s *Session) leftUnjudged() bool {
 		if !db.analyzer.ChangedSince(on.query, on.version) {
 			continue
 		}
-		q := db.analyzer.Quick(on.text, s.told.Lexing)
+		q := s.analysisAfterLoss(&on)
 		if q == nil {
 			return true
 		}

@@ -578,3 +578,29 @@ func TestACallWhoseFunctionWroteForAMomentIsNotRunAgain(t *testing.T) {
 		}
 	}
 }
+
+// The commit stands, and the function must be analysed afresh to show that it has left nothing.
+func TestASessionOutlivesALostCommitWhoseFunctionHasChanged(t *testing.T) {
+	t.Parallel()
+	cluster, tap, dsn := startSmall(t, 18, 20)
+	define := func(n int) string {
+		return fmt.Sprintf("create or replace function step() returns int language plpgsql as $$ begin insert into t values (%d); return 1; end $$", n)
+	}
+	pgtest.Exec(t, dsn, "create table t (n int)", define(1))
+	server, client, answer := pgtest.Connect(t, cluster.PrimaryNode(t).DSN), pgtest.Connect(t, dsn), make(chan error, 1)
+	cut := tap.CutTagged(pgtest.ToProxy, 0)
+	go func() {
+		_, err := client.Do("Run select step() -- " + cut.Tag + " | Sync")
+		answer <- err
+	}()
+	testkit.Eventually(t, "the call commits", func() error {
+		if server.Exec(t, "select 1 from t") == nil {
+			return errors.New("there is no row")
+		}
+		return nil
+	})
+	server.Exec(t, define(2))
+	cut.Sever()
+	testkit.Must(t, testkit.Receive(t, answer))
+	wantRows(t, client, "Query table t", "1")
+}
