@@ -149,7 +149,8 @@ func (c *compiled) mustRetype(s *Session, stmts []effects.Statement) bool {
 }
 
 // wouldLikeFresh reports whether a transaction had better begin on a backend that has compiled nothing of others'. A migration
-// may go on to change a type, and a pinned session its dialect too. That costs a login, so it is not done for each of a stream of pins.
+// may go on to change a type, and a pinned session its dialect too. That costs a login, so it is not done for each of a stream of
+// locks. A temporary table uses a backend up anyway.
 func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 	const every = 250 * time.Millisecond
 	w, db := s.w, s.class.db
@@ -160,7 +161,8 @@ func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 	if c.hasOthersTypes(s) && (retries || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Schema != 0 && !st.RunsCode })) {
 		return true
 	}
-	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || s.r.now < db.freshPinAt {
+	temporary := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
+	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || s.r.now < db.freshPinAt && !temporary {
 		return false
 	}
 	db.freshPinAt = s.r.now + every
