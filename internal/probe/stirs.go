@@ -39,7 +39,7 @@ var (
 	missesUnderSnapshot = misses + Qualified(` and @current_setting('transaction_isolation') <> 'read committed'`)
 )
 
-// SummedCatalogs are those that Stirred reads, in order.
+// SummedCatalogs are those that Stirred reads.
 var SummedCatalogs = []string{"pg_cast", "pg_constraint", "pg_event_trigger", "pg_namespace", "pg_type"}
 
 // Stirred tells whether the backend has heard of a change to any relation, function or operator since it was last asked. Its other

@@ -118,7 +118,7 @@ func (s *Session) noteFooting(st *effects.Statement) {
 		s.runsOtherCode(s.statements.Get([]byte(st.Name)).Query) // keptItsNames acts on it
 	}
 	if w.mayHold = w.mayHold || holdsCursor(st); footing != effects.Firm {
-		w.noteLeaning(st)
+		w.noteLeaning(st, w.query)
 	}
 	if w.sentFooting = max(w.sentFooting, footing); w.sentFooting != effects.Firm && w.sight.To == 0 {
 		w.sight.To = s.r.surelySeen()

@@ -51,7 +51,7 @@ var stateScripts = map[string]string{
 		b: Query insert into t select 1 from enter('')
 		b: Query select current_setting('app.skipped', true) is null, count(*) from t`,
 	"skipped setting after a write": `
-		a: Query create table visits (id serial); create function enter(v text, local bool) returns void language plpgsql as $$ begin if v is null then elsif local then perform set_config('app.brief', v, true); else perform set_config('app.late', v, false); end if; end $$
+		r: Query set role alice; create table visits (id serial); create function enter(v text, local bool) returns void language plpgsql as $$ begin if v is null then elsif local then perform set_config('app.brief', v, true); else perform set_config('app.late', v, false); end if; end $$
 		a: Query select enter('a', false), enter('a', true)
 		b: Query begin; insert into visits default values returning id
 		b: Query select enter(null, false), enter(null, true)
@@ -65,7 +65,7 @@ var stateScripts = map[string]string{
 		c: Query select current_setting('app.late', true) is null; commit
 		c: Query select current_setting('app.late', true) is null, current_setting('app.brief', true) is null`,
 	"setting cleared after a read": `
-		a: Query create function enter(v text) returns void language plpgsql as $$ begin perform set_config('app.cleared', v, false); exception when others then null; end $$
+		r: Query set role alice; create function enter(v text) returns void language plpgsql as $$ begin perform set_config('app.cleared', v, false); exception when others then null; end $$
 		a: Query select enter('a')
 		b: Query begin; select count(*) from t
 		r: Query insert into t values (1)
@@ -144,13 +144,13 @@ var stateScripts = map[string]string{
 		b: Query alter table prices alter n type numeric(9, 2)
 		b: Query select price(1.25), pg_advisory_unlock(4712)`,
 	"function's type, and a wider column during a block": `
-		a: Query create table prices (id int, n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		r: Query set role alice; create table prices (id int, n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
 		a: Query select price(1.25), txid_current() > 0
 		b: Query begin; select 1
 		r: Query alter table prices alter n type numeric(9, 2)
 		b: Query select price(1.25); commit`,
 	"function's type, and a migration of other columns": `
-		a: Query create table prices (id int, n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		r: Query set role alice; create table prices (id int, n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
 		a: Query select price(1.25), txid_current() > 0
 		b: Query begin; lock t
 		b: Query create table if not exists prices (); alter table prices alter id type bigint, add note text
@@ -164,8 +164,8 @@ var stateScripts = map[string]string{
 		b: Query set standard_conforming_strings = off
 		b: Query do $$ begin end $$`,
 	"function's settings from the same request": `
-		a: Query create function tab() returns text language plpgsql as $$ begin perform txid_current(); raise 'a\tb'; end $$
-		a: Query create function legacy() returns text language sql set standard_conforming_strings = off set escape_string_warning = off return tab()
+		r: Query set role alice; create function tab() returns text language plpgsql as $$ begin perform txid_current(); raise 'a\tb'; end $$
+		r: Query set role alice; create function legacy() returns text language sql set standard_conforming_strings = off set escape_string_warning = off return tab()
 		b: Query set escape_string_warning = off; set standard_conforming_strings = off; select tab()
 		c: Query select tab()
 		a: Query select legacy()
@@ -184,9 +184,10 @@ var stateScripts = map[string]string{
 		c: Query select total()`,
 	"function's SET clause for PL/pgSQL": `
 		r: Query create function note() returns void language plpgsql set plpgsql.variable_conflict = use_column as $$ begin insert into t values (1); end $$
-		a: Query do $$ begin perform txid_current(); end $$
-		b: Query begin; select note()
-		b: Query do $$ begin end $$; commit`,
+		a: Query select note()
+		b: Query begin
+		b: Query select note()
+		b: Query select note(); commit`,
 	"function's type, and a temporary namesake": `
 		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
 		a: Query select price(1.25), txid_current() > 0
