@@ -13,4 +13,4 @@ Cases: `setting_in_same_request_compiles_for_others`, `function_keeps_other_sche
 
 **Not covered.** In the midst of a transaction, such a request can still find the inner function as other sessions have compiled it. What it compiles itself reaches nobody else.
 
-**Test.** The scripts "function's settings from the same request" and "function's type beneath a definer, and after a swap" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.
+**Test.** `TestASessionThatFollowsAnotherOnItsBackend`, and the script "function's type beneath a definer, and after a swap" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

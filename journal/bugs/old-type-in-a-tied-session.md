@@ -15,4 +15,4 @@ Cases: `migration_never_commits`, `set_clause_fails_block`, `pinned_session_runs
 
 **Not covered.** A call in the 0.1 s after a direct connection has changed the type, or one that waits for that change's lock, can still have the old one. So can a first call after `CREATE TABLE IF NOT EXISTS` has made a namesake in the same transaction.
 
-**Test.** `TestASessionThatCannotMoveIsNotGivenAnOldType`, and the scripts "function's type, and ..." and "function's SET clause for PL/pgSQL" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, in `test/protocol`.
+**Test.** `TestASessionThatCannotMoveIsNotGivenAnOldType`, `TestASessionThatFollowsAnotherOnItsBackend`, and the scripts "function's type, and ..." of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, in `test/protocol`.

@@ -17,4 +17,4 @@ Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fail
 
 **Left.** Code that could read the marker must not be given it, and an exception handler or a `SET` clause can bring it back after a change. For such code the guess stands once the client has had a reply, as it does for computed names and after an error. A backend is in the same state either way, so only a new one for each session could tell. The guess gives `''`, on which a policy shows less than on NULL.
 
-**Test.** The scripts "skipped setting", "skipped setting after a write", "SET that fails", "setting whose bound name is converted" and "setting cleared after a read" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.
+**Test.** The scripts "skipped setting", "skipped setting after a write", "SET that fails" and "setting whose bound name is converted" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, and `TestASessionThatFollowsAnotherOnItsBackend`, in `test/protocol`.

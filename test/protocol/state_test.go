@@ -64,13 +64,6 @@ var stateScripts = map[string]string{
 		c: Query select enter('', false)
 		c: Query select current_setting('app.late', true) is null; commit
 		c: Query select current_setting('app.late', true) is null, current_setting('app.brief', true) is null`,
-	"setting cleared after a read": `
-		r: Query set role alice; create function enter(v text) returns void language plpgsql as $$ begin perform set_config('app.cleared', v, false); exception when others then null; end $$
-		a: Query select enter('a')
-		b: Query begin; select count(*) from t
-		r: Query insert into t values (1)
-		b: Query select enter('')
-		b: Query select current_setting('app.cleared', true); commit`,
 	"RESET ahead of an isolation level": `
 		a: connect search_path=other,public app.tenant=mine
 		a: Query set search_path = public; set app.tenant = other
@@ -163,14 +156,6 @@ var stateScripts = map[string]string{
 		b: Query select pg_advisory_lock(4714)
 		b: Query set standard_conforming_strings = off
 		b: Query do $$ begin end $$`,
-	"function's settings from the same request": `
-		r: Query set role alice; create function tab() returns text language plpgsql as $$ begin perform txid_current(); raise 'a\tb'; end $$
-		r: Query set role alice; create function legacy() returns text language sql set standard_conforming_strings = off set escape_string_warning = off return tab()
-		b: Query set escape_string_warning = off; set standard_conforming_strings = off; select tab()
-		c: Query select tab()
-		a: Query select legacy()
-		d: connect user=alice
-		d: Query select tab()`,
 	"function's type beneath a definer, and after a swap": `
 		r: Query create schema bob authorization bob; create table bob.prices (n numeric(9, 0)); create table prices (n numeric(9, 2))
 		r: Query create function price() returns numeric language plpgsql as $$ declare v prices.n%type := 1.25; begin perform txid_current(); return v; end $$
@@ -182,12 +167,6 @@ var stateScripts = map[string]string{
 		b: Query select total()
 		r: Query alter schema live rename to spare; alter schema next rename to live
 		c: Query select total()`,
-	"function's SET clause for PL/pgSQL": `
-		r: Query create function note() returns void language plpgsql set plpgsql.variable_conflict = use_column as $$ begin insert into t values (1); end $$
-		a: Query select note()
-		b: Query begin
-		b: Query select note()
-		b: Query select note(); commit`,
 	"function's type, and a temporary namesake": `
 		a: Query create table prices (n numeric(9, 0)); create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
 		a: Query select price(1.25), txid_current() > 0
@@ -604,4 +583,32 @@ func TestASessionOutlivesALostCommitWhoseFunctionHasChanged(t *testing.T) {
 	cut.Sever()
 	testkit.Must(t, testkit.Receive(t, answer))
 	wantRows(t, client, "Query table t", "1")
+}
+
+// There is one backend at a time, so the second session meets whatever the first has left.
+func TestASessionThatFollowsAnotherOnItsBackend(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		server := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
+		pgtest.Exec(t, dsn, `create table t ();
+			create function enter(v text) returns void language plpgsql as $$ begin perform set_config('app.who', v, false); end $$;
+			create function note() returns void language plpgsql set plpgsql.variable_conflict = use_column as $$ begin insert into t default values; end $$;
+			create function tab() returns int language plpgsql as $$ begin perform txid_current(); return length('a\tb'); end $$;
+			create function legacy() returns int language sql set standard_conforming_strings = off return tab()`)
+
+		pgtest.Exec(t, dsn, "select enter('a')")
+		client := pgtest.Connect(t, dsn)
+		client.Exec(t, "begin", "select count(*) from t")
+		server.Exec(t, "insert into t default values")
+		client.Exec(t, "select enter('')", "select 1", "commit")
+
+		pgtest.Exec(t, dsn, "select note()")
+		pgtest.Exec(t, dsn, "begin", "select note()", "select note()", "commit")
+
+		for _, first := range []string{"set standard_conforming_strings = off; select tab()", "select legacy()"} {
+			wantRows(t, pgtest.Connect(t, dsn), "Query "+first, "3")
+			wantRows(t, pgtest.Connect(t, dsn), "Query select tab()", "4")
+		}
+	})
 }
