@@ -349,8 +349,8 @@ func TestAStandbyWhoseTablesStallWinsNoElection(t *testing.T) {
 		jammed, other := standbys[0], standbys[1]
 		jammed.jammedAt = w.now
 		w.run(stallTimeout + time.Second)
-		if !jammed.node.Snapshot().Self.Jammed {
-			t.Error("it does not report that")
+		if primary.node.Snapshot().CanHandOver {
+			t.Error("a switchover would count on its vote")
 		}
 		other.stalled = ahead
 		w.run(100 * ms)

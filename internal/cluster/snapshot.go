@@ -80,7 +80,11 @@ func (n *Node) Snapshot() Snapshot {
 	if slices.Contains(s.Admitted, n.successor) {
 		s.Successor = n.successor
 	}
-	present := func(name string) bool { return n.admits(name) && n.since(n.reign.standby(name).heard) < n.cfg.Lease }
+	// An agent whose own files are on a stalled disk never votes.
+	present := func(name string) bool {
+		standby := n.reign.standby(name)
+		return n.admits(name) && n.since(standby.heard) < n.cfg.Lease && !standby.report.Jammed
+	}
 	s.CanHandOver = n.record.Next == nil && count(s.Quorum.Standbys, present) >= blocking(n.record.Voters)
 	s.Braking = n.reign.brake.delay > 0
 	return s

@@ -1,7 +1,7 @@
 # A standby whose data disk had stalled won an election, and the cluster stayed down
 
 Status: fixed
-Cases: `stalled_successor_stops_cluster`
+Cases: `stalled_successor_stops_cluster`, `switchover_beside_stalled_disk`
 
 **Found by** the tester of the operator's tools, a model.
 
@@ -11,7 +11,9 @@ Cases: `stalled_successor_stops_cluster`
 
 **Fix.** A standby whose trial write has taken three failure timeouts is not promotable, is refused as a switchover's target, and says so in its vote. Another voter then wins, and first fetches its log if that is longer. A winner whose promotion and trial write both take that long is replaced where the votes allow it.
 
-**Cost.** None measured. A standby with a very busy disk stops being the successor.
+**A first try** still counted on that standby's vote in a switchover to another. The tester of the cluster, a model, showed that it never comes if the agent's files are on the same disk. Now it does not count.
+
+**Cost.** Of three nodes, a switchover is refused while one has stalled. A standby with a very busy disk stops being the successor.
 
 **Left.** Of three nodes, one whose disk stalls within about 5 s before it wins, or during its promotion, still holds the cluster up until the disk answers.
 
