@@ -31,6 +31,11 @@ func (a *Admin) commands(log *slog.Logger) []console.Command {
 			return nil, run(ctx, database)
 		}}
 	}
+	shutdown := func(name, help string, patient bool) console.Command {
+		c := action(name, "", help, func(context.Context, string) error { return nil })
+		c.After = func() { a.proxy.Shutdown(patient) } // or the process could end before it has answered
+		return c
+	}
 	var all []console.Command
 	all = append(a.views(),
 		console.View("SHOW HELP", "This list", func(context.Context) ([]helpRow, error) {
@@ -42,17 +47,10 @@ func (a *Admin) commands(log *slog.Logger) []console.Command {
 		action("RELOAD", "", "Read the configuration, the rules and the certificates again", func(context.Context, string) error {
 			return a.proxy.Reload()
 		}),
-		action("SHUTDOWN WAIT_FOR_CLIENTS", "", "Take no more connections, and exit once the clients have left", a.shutdown(true)),
-		action("SHUTDOWN", "", "End each session between two transactions and exit, as SIGTERM does", a.shutdown(false)),
+		shutdown("SHUTDOWN WAIT_FOR_CLIENTS", "Take no more connections, and exit once the clients have left", true),
+		shutdown("SHUTDOWN", "End each session between two transactions and exit, as SIGTERM does", false),
 	)
 	return all
-}
-
-func (a *Admin) shutdown(patient bool) func(context.Context, string) error {
-	return func(context.Context, string) error {
-		a.proxy.Shutdown(patient)
-		return nil
-	}
 }
 
 // checkDatabase catches a misspelt name. One that cannot be looked up passes,

@@ -263,6 +263,9 @@ func (d *Dialogue) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// Flush returns once the loop has been given what the script has written.
+func (d *Dialogue) Flush() { d.move(d.aside) }
+
 // SetDeadline bounds every wait.
 func (d *Dialogue) SetDeadline(t time.Time) error {
 	if d.alarm != nil {

@@ -66,6 +66,12 @@ type consoleConn struct {
 
 func (c consoleConn) Close() error { return c.dialogue.Close() }
 
+// Write keeps nothing back for the next wait, which may come after a SHUTDOWN has taken effect.
+func (c consoleConn) Write(p []byte) (int, error) {
+	defer c.dialogue.Flush()
+	return c.Conn.Write(p)
+}
+
 func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 	client := relay.Client{Address: address}
 	for _, setting := range c.Settings {

@@ -420,9 +420,7 @@ func TestUpgradedProxyAnswersToItsSupervisor(t *testing.T) {
 	for name, end := range map[string]func(t *testing.T, first, serving int){
 		"the first is killed":   func(t *testing.T, first, _ int) { testkit.Must(t, syscall.Kill(first, syscall.SIGKILL)) },
 		"the serving is killed": func(t *testing.T, _, serving int) { testkit.Must(t, syscall.Kill(serving, syscall.SIGKILL)) },
-		"SHUTDOWN": func(t *testing.T, _, _ int) {
-			_, _ = console(t, in.Cluster).Exec(testkit.Context(t), "shutdown") // the process may end before it answers
-		},
+		"SHUTDOWN":              func(t *testing.T, _, _ int) { run(t, console(t, in.Cluster), "shutdown") },
 	} {
 		t.Run("all end when "+name, func(t *testing.T) {
 			pids := []int{first(), in.upgradeFully(0)}

@@ -20,6 +20,8 @@ type Command struct {
 	Columns  []Column // nil if it returns no rows
 	// Run returns one value a column in each row. A *wire.Error is sent as it is.
 	Run func(ctx context.Context, argument string) ([][]any, error)
+	// After, if set, is called once the request has been answered, or its client has left.
+	After func()
 }
 
 // Column describes one column of a result.

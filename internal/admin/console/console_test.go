@@ -71,6 +71,29 @@ func TestViewInEveryProtocolMode(t *testing.T) {
 	}
 }
 
+func TestACommandsSequelWaitsForItsWholeAnswer(t *testing.T) {
+	for name, request := range map[string][]pgproto3.FrontendMessage{
+		"simple":   {&pgproto3.Query{String: "stop"}},
+		"extended": {&pgproto3.Parse{Query: "stop"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}},
+	} {
+		var in, out bytes.Buffer
+		client := pgproto3.NewFrontend(nil, &in)
+		for _, msg := range request {
+			client.Send(msg)
+		}
+		testkit.Must(t, client.Flush())
+		var sent []string
+		stop := Command{Name: "STOP", Run: func(context.Context, string) ([][]any, error) { return nil, nil }, After: func() { sent = append(sent, out.String()) }}
+		testkit.Must(t, Serve(t.Context(), struct {
+			io.Reader
+			io.Writer
+		}{&in, &out}, []Command{stop}))
+		if len(sent) != 1 || !strings.HasSuffix(sent[0], "STOP\x00Z\x00\x00\x00\x05I") {
+			t.Errorf("%s: it ran after %q", name, sent)
+		}
+	}
+}
+
 func TestErrorsLeaveTheSessionUsable(t *testing.T) {
 	conn := connect(t)
 	for text, want := range map[string]string{

@@ -53,6 +53,8 @@ type session struct {
 	portals    map[string]*portal
 	status     byte
 	skipping   bool // until Sync, after an error
+	isReady    bool // the last reply is a ReadyForQuery
+	after      []func()
 }
 
 // Serve runs a session on a connection that has been sent AuthenticationOk,
@@ -68,9 +70,13 @@ func Serve(ctx context.Context, conn io.ReadWriter, commands []Command) error {
 	}
 	s.Send(&pgproto3.BackendKeyData{SecretKey: make([]byte, 4)})
 	s.ready()
+	defer s.answered()
 	for {
 		if err := s.Flush(); err != nil {
 			return err
+		}
+		if s.isReady {
+			s.answered()
 		}
 		msg, err := s.Receive()
 		if _, left := msg.(*pgproto3.Terminate); left || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -83,7 +89,15 @@ func Serve(ctx context.Context, conn io.ReadWriter, commands []Command) error {
 	}
 }
 
+func (s *session) answered() {
+	for _, f := range s.after {
+		f()
+	}
+	s.after = nil
+}
+
 func (s *session) handle(msg pgproto3.FrontendMessage) {
+	s.isReady = false
 	if _, ok := msg.(*pgproto3.Sync); ok {
 		s.skipping = false
 		s.ready()
@@ -96,7 +110,7 @@ func (s *session) handle(msg pgproto3.FrontendMessage) {
 }
 
 func (s *session) ready() {
-	if s.status == wire.Idle {
+	if s.isReady = true; s.status == wire.Idle {
 		clear(s.portals)
 	}
 	s.Send(&pgproto3.ReadyForQuery{TxStatus: s.status})
@@ -233,6 +247,9 @@ func (s *session) execute(p *portal, limit int) (err error) {
 		p.ran = true
 		if p.rows, err = p.Run(s.ctx, p.argument); err != nil {
 			return err
+		}
+		if p.After != nil {
+			s.after = append(s.after, p.After)
 		}
 	}
 	for sent := 1; len(p.rows) > 0; sent++ {
