@@ -146,11 +146,11 @@ func TestABacklogOpensOnlyWhatTheUsualLoadCallsFor(t *testing.T) {
 		steady.perTurn = float64(usual)
 		w.play(2*time.Second, steady)
 		steady.perTurn = 0
-		w.play(50*time.Millisecond, steady)
+		w.play(50*time.Millisecond, steady) // a write under way would rightly get 08007
 		w.crash()
 		w.promote()
-		backlog.perTurn = 100
-		w.play(300*time.Millisecond, backlog)
+		steady.perTurn, backlog.perTurn = float64(usual), 100
+		w.play(500*time.Millisecond, steady, backlog)
 		if open := len(w.openOn("b")); open < want[0] || open > want[1] {
 			t.Errorf("%d backends are open for what were %d writers", open, usual)
 		}

@@ -318,7 +318,10 @@ func TestResultIsCutInTheMiddle(t *testing.T) {
 			got := run(client, c.steps, cut.Tag)
 			// A read that went ahead of the frontier is run again if a write beat it,
 			// before its client has any of it. The cut would hit the abandoned run.
-			for tries := 0; tries < 5 && c.written == 0 && len(c.steps) == 1 && cut.Carriers() > 1; tries++ {
+			for deadline := time.Now().Add(pgtest.Patience); c.written == 0 && len(c.steps) == 1 && cut.Carriers() > 1; {
+				if time.Now().After(deadline) {
+					t.Fatalf("%s: every run was abandoned, so none could be cut", c.name)
+				}
 				if _, fired := cut.Disarm(); fired {
 					cut.Sever()
 				}

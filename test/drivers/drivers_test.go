@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -260,7 +261,10 @@ func TestDumpAndRestoreAcrossAFailover(t *testing.T) {
 			t.Fatalf("an interrupted dump must be whole or end with an ERROR: %v", err)
 		}
 		cluster.Healthy(t)
-		want = dumpDirectly() // a promotion moves sequences on
+		before, positions := want, regexp.MustCompile(`(?m)^(SELECT pg_catalog.setval\('[^']+'),.*$`)
+		if want = dumpDirectly(); positions.ReplaceAllString(want, "$1") != positions.ReplaceAllString(before, "$1") {
+			t.Fatal("the promotion has changed more than the positions of sequences")
+		}
 		checkDump("after a failover")
 
 		archive := filepath.Join(t.TempDir(), "archive")
