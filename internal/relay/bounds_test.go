@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
 	"holdfast/internal/session"
 )
 
@@ -32,4 +34,29 @@ func TestAListenCostsTheSameBesideManyChannels(t *testing.T) {
 	if len(l.kept) != 1 {
 		t.Errorf("%d channels outlast UNLISTEN *", len(l.kept)-1)
 	}
+}
+
+func TestUnreplayableShapesPastTheLimitShareARow(t *testing.T) {
+	r := newSimulation(t, 1, 2).relay
+	for i := range 10_000 {
+		r.noteBarred(&effects.Query{Shape: strconv.Itoa(i)}, "why")
+	}
+	if others := r.barred[barredShape{"(others)", "why"}]; len(r.barred) != 1001 || others != 9000 {
+		t.Errorf("%d rows, and %d others", len(r.barred), others)
+	}
+}
+
+// vastFleet is a World whose proxies have ten times the sessions that can be listed.
+type vastFleet struct{ *simulation }
+
+func (w vastFleet) Census(_ control.Question, done func(*control.Census, error)) {
+	w.later(func() { done(&control.Census{Sessions: 10 * control.MaxActivity}, nil) })
+}
+
+func TestTooManySessionsAreNotListed(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient()
+	w.relay.world = vastFleet{w}
+	w.want("the list", c.query("select count(*) from pg_stat_activity"), codeLimit)
+	w.want("a write", c.query(insertRow), "")
 }

@@ -54,7 +54,7 @@ func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
 	}
 	added := map[string]bool{}
 	add := func(name string) {
-		if value, has := s.settings.Get(name); (!has || value == session.Blank) && name != "" && session.Lasting(name) {
+		if value, _ := s.settings.Get(name); !session.Valued(value) && name != "" && session.Lasting(name) {
 			added[name] = true
 		}
 	}

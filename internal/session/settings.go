@@ -189,12 +189,15 @@ func Lasting(name string) bool {
 // one that was never made it is not NULL, and a backend gets it by a reset.
 const Blank = "\x00"
 
+// Valued reports whether a setting's value is more than what RESET or a rollback leaves of a custom one.
+func Valued(value string) bool { return value != Blank && value != "" }
+
 // Count is what the limit on a session's settings applies to: those that have a
-// value, or half of all, if most are Blank.
+// value, or half of all, if most have none.
 func (s *Settings) Count() int {
 	valued := 0
 	for _, p := range s.pairs {
-		if p.value != Blank {
+		if Valued(p.value) {
 			valued++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -34,10 +35,10 @@ func wantRefusal(t *testing.T, client *pgtest.Client, step, failure, words strin
 }
 
 func TestPastALimitTheProxyRefuses(t *testing.T) {
-	const clients, backends = 40, 6
+	const clients, backends, kept = 40, 6, 50
 	t.Parallel()
 	dsn := start(t, backends, func(l *config.Limits) {
-		l.Clients, l.Settings, l.Statements, l.Message.Bytes = clients, 300, 100, 1<<20
+		l.Clients, l.Settings, l.Statements, l.BackendStatements, l.Message.Bytes = clients, 300, 100, kept, 1<<20
 		l.LoginTimeout.Duration, l.QueueTimeout.Duration = 3*time.Second, 3*time.Second
 	}).DSN(0)
 	pgtest.Exec(t, dsn, "create table t (v text)")
@@ -50,6 +51,33 @@ func TestPastALimitTheProxyRefuses(t *testing.T) {
 		wantRefusal(t, client, "Run insert into t values ($1) <- <2000000*x> | Sync", "ERROR 54000", "1048576")
 		if rows := client.Exec(t, "table t"); rows != nil {
 			t.Errorf("a refused insert took effect")
+		}
+	})
+
+	t.Run("size of a CopyData", func(t *testing.T) {
+		client := pgtest.Connect(t, dsn)
+		_, err := client.Must("Query copy t from stdin | until CopyInResponse")
+		testkit.Must(t, err)
+		wantRefusal(t, client, "CopyData row<0a> | Raw d<00><a0><00><00> | until EOF", "FATAL 54000", "1048576")
+		if rows := pgtest.Exec(t, dsn, "table t"); rows != nil {
+			t.Errorf("a refused COPY took effect")
+		}
+	})
+
+	t.Run("statements on a backend", func(t *testing.T) {
+		client := pgtest.Connect(t, dsn)
+		client.Exec(t, "begin")
+		for i := range 10 * kept {
+			step := fmt.Sprintf("Close S s%d | Parse s%[1]d select %d | Call s%[1]d | Sync", i%100, i)
+			_, err := client.Must(step)
+			testkit.Must(t, err)
+		}
+		if replies, err := client.Must("Call s0 | Sync"); err != nil || replies.Of("DataRow")[0] != "400" {
+			t.Errorf("an old statement gave %v\n%s", err, replies)
+		}
+		const plans = "select count(*) from pg_backend_memory_contexts where name = 'CachedPlanSource'"
+		if n, _ := strconv.Atoi(client.Exec(t, plans)[0]); n == 0 || n > kept+1 { // and the unnamed one
+			t.Errorf("the backend has %d statements", n)
 		}
 	})
 
@@ -70,6 +98,24 @@ func TestPastALimitTheProxyRefuses(t *testing.T) {
 		}
 		wantRefusal(t, client, "Query set app.extra = 1", "ERROR 54000", "settings")
 		client.Exec(t, "set app.s0 = 2", "show app.s299", "discard all", "set app.extra = 1")
+	})
+
+	t.Run("settings that have been reset", func(t *testing.T) {
+		client := pgtest.Connect(t, dsn)
+		for i := range 2*300 - 1 {
+			client.Exec(t, fmt.Sprintf("set app.r%d = 1; reset app.r%[1]d", i))
+		}
+		wantRefusal(t, client, "Query set app.extra = 1", "ERROR 54000", "settings")
+	})
+
+	t.Run("settings at login", func(t *testing.T) {
+		settings := map[string]string{}
+		for i := range 301 {
+			settings[fmt.Sprint("app.s", i)] = "1"
+		}
+		if _, err := pgtest.Dial(dsn, settings); err == nil || !strings.Contains(err.Error(), "54000") {
+			t.Errorf("one setting too many got %v", err)
+		}
 	})
 
 	t.Run("wait for a backend", func(t *testing.T) {
@@ -110,4 +156,14 @@ func TestPastALimitTheProxyRefuses(t *testing.T) {
 		}
 		first.Exec(t, "select 1")
 	})
+}
+
+func TestAListenerThatDoesNotReadIsEnded(t *testing.T) {
+	t.Parallel()
+	dsn := start(t, 6, defaults).DSN(0)
+	deaf, sender := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+	deaf.Exec(t, "listen news", "begin", "select 1") // a block holds its notifications back, so none wait in the socket
+	sender.Exec(t, "select count(pg_notify('news', n || repeat('x', 7900))) from generate_series(1, 3000) n")
+	wantRefusal(t, deaf, "Query rollback | until EOF", "FATAL 08006", "missed notifications")
+	sender.Exec(t, "notify news")
 }
