@@ -118,7 +118,7 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 		s.set(probe.PIDSetting, new(strconv.Itoa(int(s.key.PID))), true, support)
 	}
 	if needs&effects.Notifies != 0 || hidden&effects.Notifies != 0 && s.listening != nil {
-		s.signNotifications()
+		s.signNotifications(stmts)
 	}
 	return true
 }

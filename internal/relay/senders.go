@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"strconv"
 
 	"holdfast/internal/effects"
@@ -19,10 +20,17 @@ import (
 var sqlSign = session.Own(probe.Sign, oidText)
 
 // signNotifications comes before each statement that may notify, since a savepoint can undo it. The server drops repeats.
-func (s *Session) signNotifications() {
-	if !s.class.db.analyzer.Builtin() {
-		s.w.signed = true
-		s.run(sqlSign, support, strconv.AppendUint(nil, uint64(s.key.PID), 10))
+// A query would take the snapshot, so NOTIFY does it while the client could still choose an isolation level.
+func (s *Session) signNotifications(stmts []effects.Statement) {
+	if s.class.db.analyzer.Builtin() {
+		return
+	}
+	w, pid := s.w, strconv.AppendUint(nil, uint64(s.key.PID), 10)
+	lone := !w.block && !w.wrapped && w.script.active && len(w.script.query.Statements) == 1
+	if w.signed = true; w.snapshotTaken || lone || takesSnapshot(&stmts[0]) {
+		s.run(sqlSign, support, pid)
+	} else {
+		s.run(s.r.control(fmt.Appendf(nil, `NOTIFY "%s", '%s'`, probe.SenderChannel, pid)), support)
 	}
 }
 

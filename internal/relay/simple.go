@@ -197,10 +197,17 @@ func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bo
 	case !last, several && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
 		return true
 	case st.Kind == effects.DiscardAll, st.Kind == effects.PrepareTransaction,
+		!several && (s.flagsOf(st)&effects.OwnTransaction != 0 || failsOutsideBlock(w.script.query)), // even behind an Execute with no Sync
 		w.flags&markable == 0 && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
 		return false
 	}
 	return flags&markable != 0 || w.distrust || s.undoesStartup(st)
+}
+
+// failsOutsideBlock reports whether a Query's one statement is LOCK, or DECLARE without HOLD. The others that need a block only warn.
+func failsOutsideBlock(q *effects.Query) bool {
+	flags := q.Statements[0].Flags
+	return flags&effects.NeedsBlock != 0 && flags&effects.Unparsed == 0 && (startsWith(q, "lock") || startsWith(q, "declare"))
 }
 
 func (s *Session) wrap() {

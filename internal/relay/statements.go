@@ -143,9 +143,11 @@ func (s *Session) prepare(st *session.Statement, role role) {
 // hasOwnResult is false for FETCH and EXECUTE, whose columns are those of
 // whatever they name at the moment. The server lets them change.
 func hasOwnResult(q *effects.Query) bool {
-	const fetch = "fetch"
-	return !strings.EqualFold(q.Shape[:min(len(q.Shape), len(fetch))], fetch) &&
-		(len(q.Statements) != 1 || q.Statements[0].Kind != effects.Execute)
+	return !startsWith(q, "fetch") && (len(q.Statements) != 1 || q.Statements[0].Kind != effects.Execute)
+}
+
+func startsWith(q *effects.Query, word string) bool {
+	return strings.EqualFold(q.Shape[:min(len(q.Shape), len(word))], word)
 }
 
 // parseAs sends a Parse under the settings that the statement was first parsed under.
