@@ -32,6 +32,9 @@ func (s *Session) locally(st *session.Statement, q *effects.Query) bool {
 		(s.w.status != wire.Failed || len(q.Statements) == 0 || endsBlock(&q.Statements[0]))
 }
 
+// failedOnServer reports whether the client's block has failed as it would have on a connection of its own.
+func (w *work) failedOnServer() bool { return w.status == wire.Failed && w.lost == nil }
+
 func reserved(name []byte) bool { return bytes.HasPrefix(name, []byte(session.ReservedPrefix)) }
 
 // wellFormed refuses a message that is cut short or names something of the proxy's.
@@ -162,6 +165,10 @@ func (s *Session) bind(msg []byte) {
 	}
 	values := parameters(msg)
 	local := s.locally(st, q) && len(portalName) == 0 && values.Uint16() == 0 && !values.Short
+	if local && len(q.Statements) == 0 && w.failedOnServer() {
+		s.refuse(errFailedBlock)
+		return
+	}
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {
@@ -231,6 +238,12 @@ func (s *Session) describeStatement(msg, name []byte) {
 		w.pos += len(msg)
 		w.out.Add(describeNoParameters)
 		s.answer(wire.NoData)
+	} else if w.failedOnServer() && (st.HasNoRows() || runsLocally(st, q)) { // a backend that lacks it could not prepare it now
+		if s.caughtUp() {
+			w.pos += len(msg)
+			w.out.Add(wire.End(append(wire.Begin(nil, wire.ParameterDescription), st.Types...), 0))
+			s.answer(wire.NoData)
+		}
 	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
 		w.pos += len(msg)
 		if e := s.send(s.r.named(wire.Describe, 'S', alias), client); st.Columns != nil {

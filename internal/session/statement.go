@@ -148,6 +148,9 @@ func (st *Statement) Describe(types, description []byte) {
 	st.results = unique.Make(string(oids))
 }
 
+// HasNoRows reports whether it has been described, as a statement without a result.
+func (st *Statement) HasNoRows() bool { return st.Shape != 0 && st.results == unique.Handle[string]{} }
+
 // ParameterTypes returns their OIDs.
 func (st *Statement) ParameterTypes() []uint32 { return oidsOf(st.Types[min(2, len(st.Types)):]) }
 

@@ -21,7 +21,8 @@ type interrupted struct {
 	login     map[string]string
 	before    []string
 	meanwhile string // runs in another session, just before the fault
-	next      string // the first step after the fault
+	releases  string // a savepoint, first thing after the fault, which succeeds in a lost block too
+	next      string // the first step after that
 	wantRows  []string
 	want      string // replayed or notReplayed
 	forbidden bool   // a replay must not even be tried
@@ -48,8 +49,8 @@ var replays = []interrupted{
 		before: []string{"Query set app.b = '2'", "Query begin", "Query select current_setting('app.b')", "Query set app.b = '3'; set local work_mem = '9MB'"},
 		next:   "Query select current_setting('app.a'), current_setting('app.b'), current_setting('work_mem')", wantRows: []string{"1 3 9MB"}},
 	{name: "errors-and-savepoints", want: replayed,
-		before: []string{"Query begin; savepoint s", "Query select 1/0", "Query rollback to s", "Query do $$ begin raise notice 'once'; end $$"},
-		next:   "Query select 1; release s", wantRows: []string{"1"}},
+		before:   []string{"Query begin; savepoint s", "Query select 1/0", "Query rollback to s", "Query do $$ begin raise notice 'once'; end $$"},
+		releases: "s"},
 	{name: "statements", want: replayed,
 		before: []string{"Parse s select 1 | Sync", "Query begin", "Call s | Close S s | Parse s select 2 | Sync", "Query prepare q as select 3"},
 		next:   "Call s | Run execute q | Sync", wantRows: []string{"2", "3"}},
@@ -242,6 +243,11 @@ func TestMoreIsReplayedIfNothingHasBeenCommittedSince(t *testing.T) {
 func (c interrupted) finish(t *testing.T, client *pgtest.Client) {
 	if c.next == "" {
 		c.next, c.wantRows = "Query select 'on'", []string{"on"}
+	}
+	if c.releases != "" {
+		if replies, err := client.Do("Query release " + c.releases); err != nil || !slices.Equal(replies.Brief(), []string{"CommandComplete RELEASE", "ReadyForQuery T"}) {
+			t.Fatalf("RELEASE: %v\n%s", err, replies)
+		}
 	}
 	replies, err := client.Do(c.next)
 	testkit.Must(t, err)

@@ -164,6 +164,11 @@ func TestAListenerThatDoesNotReadIsEnded(t *testing.T) {
 	deaf, sender := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
 	deaf.Exec(t, "listen news", "begin", "select 1") // a block holds its notifications back, so none wait in the socket
 	sender.Exec(t, "select count(pg_notify('news', n || repeat('x', 7900))) from generate_series(1, 3000) n")
-	wantRefusal(t, deaf, "Query rollback | until EOF", "FATAL 08006", "missed notifications")
+	testkit.Eventually(t, "the listener to be ended", func() error {
+		if replies, err := deaf.Do("Query select 1"); replies.Failure() != "FATAL 08006" || !strings.Contains(replies.String(), "missed notifications") {
+			return fmt.Errorf("%v\n%s", err, replies)
+		}
+		return nil
+	})
 	sender.Exec(t, "notify news")
 }

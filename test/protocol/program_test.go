@@ -182,7 +182,11 @@ func (g generator) extended() string {
 		return g.fill("Run select set_config($1, $2, $3) <- {app.a|app.b|application_name} b# {t|f}")
 	case 7:
 		return g.fill("{Close S " + name + "|Close P p|Bind p {s|q}|Execute p {0|1}}")
-	case 8: // the first statement keeps it out of a failed block, where it is a known difference
+	case 8:
+		if name == "s" || name == "q" {
+			return "Describe S " + name
+		}
+		// The first statement keeps the others out of a failed block, where the proxy may not know their columns.
 		return "Close S d | Parse d select 1 | Describe S " + name
 	}
 	return "Call " + name
