@@ -17,12 +17,4 @@ four times the typical read, so such a read can run to its end and then again. W
 **Not seen again.** A stall in the drill's `kill-voter` (119 failovers), a failure of `TestRehearsalNamesWhatIsWrongAndThePrimaryKeepsItsLogin` (30 runs on one core),
 and a 40001 at seeds 86 and 666 of `TestPromisesHoldForEveryKindOfTraffic` (seeds 0 to 1999). Their causes were not found.
 
-**Narrower than before.** Other models read the tests that were changed to force their races. They found them as strict, except in these ways.
-
-| Test | What it no longer shows |
-|---|---|
-| `TestResultIsCutInTheMiddle` | Replays that retake locks beside other work |
-| The tests of the commit mode in `internal/control` | The default `failure_timeout`. Only one of them needs the 5 s |
-| The comparisons that use `putOffALoss` | The tag and status of a savepoint command in a lost block |
-| `errors-and-savepoints`, after a cut | A lone `RELEASE`, which only the relay's own tests now send to a lost block |
-| `deferred-new` of `TestNoCommitIsShownWhoseWaitWasCutShort` | That a direct connection does not see the commit early. It now can |
+**Narrower than before.** [The table of loosened tests](../loosened-tests.md) has those that were changed to force their races, and what they no longer show.

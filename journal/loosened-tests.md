@@ -1,0 +1,53 @@
+# Promises that were narrowed, and tests that were eased
+
+A model that wrote none of them read each change against the code. *Restored* means that the strict form is back. *As strict* means that the old form was wrong, or that nothing was given up.
+*Narrower* means that something is still not promised or not tested.
+
+| Commit | What was eased | Verdict | Why |
+|---|---|---|---|
+| c39706a to 51a8830 | P7 needs a proxy and a network that are under 0.5 s behind | Narrower | A process that does not run cannot refuse in time. The drill holds to exactly 10 s, and the README's known issues have [the misses](../README.md#known-issues) |
+| eee83ca | P7 counted for each transaction of a request | Restored | They share the 10 s. A wait of under 0.1 s does not count against the next |
+| 0a679e0 | Under overload, P7 is checked only with drivers that send one request for a statement | Narrower | The drill times a driver's call, and P7 is about a request. A Parse and its Execute share the limit, but a call can hold more than those |
+| 4fb29fa | 53300 after a failover, while nodes are being copied | As strict | A refusal in time keeps P7 |
+| 276fb3d | 53300 if the primary was lost for under a tenth of the wait | As strict | It and 57P03 both say that nothing ran |
+| 2234201 | A silent proxy's clients wait for their TCP timeouts, and the check was rerun at a quarter of the rate | Narrower | Nothing can answer for a dead host. That run was not repeated at the old rate, since one machine cannot cut a proxy's power |
+| 515e069, a628642, 8d974ce | A standby can count twice | Narrower in one of three ways | [Old servers](bugs/left-by-the-first-release.md) and [Patroni](bugs/patroni-servers-word.md) are fixed. [A WAL sender that stands still](bugs/what-the-promises-assume.md) is assumed away |
+| fc0c8a3, b43ff34 | The agent may read its server's entries in `/proc` | As strict | Killing both agent and postmaster is tested. An agent that runs as the server's user or as root meets the assumption |
+| b43ff34 | Under Patroni, a copy of a disk that is under 0.15 s old | Narrower | The agents' record of what was safe is that old |
+| 8bf327b | 08007 after a request's earlier commit; a lone read is rerun at any level | As strict | 08007 is then the only true answer. A read of which the client has seen nothing is no replay |
+| 8bf327b | The connection closes in the middle of a large row | Narrower | The protocol has no error within a message. [It takes over 16 MiB](bugs/large-row-cut-silently.md), or a shortage of memory |
+| dea3c98, dd9f01a | The README's wait grew to seconds, and the promises are for the proxies' clients | Narrower | It gives what was measured near capacity. A direct connection gets PostgreSQL's own word |
+| 3dc1b12 | An older session's `READ ONLY` level | Restored | [Fixed](bugs/replica-shows-through.md), and gone from the manual |
+| 539eaa0 | NULL after `RESET ALL` | Restored | [Fixed](bugs/null-or-empty-setting.md), and no longer an expected difference |
+| 1ea5518 | A first Execute counts as a later one on 18 | Narrower in two rare forms | [The usual form is fixed](bugs/first-execute-counts-as-later.md). The manual has the rest |
+| 21850d9 | The proxy answers a lone Parse while the pool stands still | Narrower | The error comes at the first use. The alternative is that a program with one thread waits for itself |
+| 51dc367 | A deferred trigger's notice is lost with its commit's reply | Narrower | [Only the backend had it](bugs/small-differences.md) |
+| 1a68384 | The 2 s limit for 2,000 sessions, and the share of reads on a replica | Restored | Both are in the tests |
+| 8204770, 3f76f73, 57168fb | Tests with limits on waits run alone | As strict | The limits are the same, and are not promised on a starved machine. Below 16 cores the rate is lower |
+| d9f0afc | The rolling upgrade's `failure_timeout` of 30 s | Restored | It has the default |
+| d9f0afc | The budget counts backends that two looks show | As strict | One look can list both a backend and its successor. An excess that lasts less than a round trip goes unseen, as it nearly always did between looks |
+| d9f0afc | `SHUTDOWN` may go unanswered | Restored | [The product was wrong](bugs/shutdown-goes-unanswered.md) |
+| 6462e26 | A commit with no ParameterStatus, if 08006 follows | As strict | The old test wanted a value that was lost. The new one requires all else to match, and a FATAL that names a setting |
+| a25bdec | The diverged standby's data was deleted under Patroni | Restored | It keeps its data. A restartpoint past the fork comes first, since Patroni 3.0 may judge by the control file alone |
+| 3328eca | No literals that depend on `DateStyle` in random sessions | Narrower | The old test was wrong, since the direct side gave two answers. `keeps-the-settings-it-was-parsed-under` has such literals, but not in random company |
+| b2dce59 | No Describe in a failed block | Restored for two names of four | [The product was wrong](bugs/bind-and-describe-in-a-failed-block.md). The other two can be the unnamed statement, an `EXECUTE` or a `FETCH` |
+| aea29df | Random programs of 30 steps | Narrower | They had 40 |
+| a2da1ba | P2 does not blame a reply that the driver rejects | As strict | P7 blames it, so the run still fails |
+| a14a6fd | The benchmark did not count P7 | Restored | It counts all seven |
+| 3b1a937 | Clients work off their backlog before the next fault | Narrower | The old figure charged one fault with another's wait. A backlog that does not clear fails the run, but no fault now starts in one |
+| 95cbcb2 | The demo's rate follows the cores | As strict | It is the same from eight cores up |
+| 5f0e4bd | A newcomer has its even share in 1.5 s, not 0.5 s | Narrower | [A trade](budget.md) for shares that do not swing. The test also requires a floor within 0.1 s |
+| 3599dc4 | Pauses kept the fork test's reads on the standbys | As strict | The old test was wrong, since the primary rightly serves a lone client. It now has 16 readers and no pause |
+| 3c083c2, 919b449 | The cut in a result is aimed five times at most | Restored | It is aimed until it hits the run that the client sees, and the test fails if it never does |
+| 89ca027 | The brake's test stops the replayer first | As strict | The old one hoped that the writer would win. The checks are the same, and the brake must also come off |
+| 2f92f34 | The steady writers ended before the crash | As strict | The old test forbade the 08007 that a write under way rightly gets. They now go on after the promotion, for the old 500 ms |
+| a02c0d1 | A client must pause three times as long to lose its place | As strict | The rule changed, to a tenth of its wait. The pause is one and a half times that |
+| 895b50e | The reference dump is taken again after a promotion | Restored | It must equal the first, but for the positions of sequences |
+| 0e20b8c | `EXPLAIN` has `buffers off` | As strict | Those counts depend on the backend's caches, directly too |
+| c88f3ed | 15 of pgx's tests differ, and one is not run | Narrower in two | One wants protocol 3.2. `TestListenNotifyWhileBusyIsSafe` takes minutes and is still not run |
+| None | The independent check ran at lower rates, allowed the close in a large row, and restarted the servers in an upgrade | Narrower | The close is a known issue. The restart is a step of the changelog's. That check is not in this repository, and its rates were not compared |
+| 0cdb5d2 | `TestResultIsCutInTheMiddle` has no other work beside its replays | Narrower | The old test was wrong: such a replay may rightly get 40001 after a second. `TestReplaysAcrossTheFleet` has other work, but no cut result |
+| None | The mode tests' `failure_timeout` of 5 s | Restored but for two | Those restart an agent. Several tests in `internal/agent` that forbid a failover have the 5 s too |
+| None | `putOffALoss` | Restored | It is gone, since a lost block keeps its savepoints |
+| ac1669f | No lone `RELEASE` in `errors-and-savepoints` | Restored | It must succeed, and the next statement must get the 40001 |
+| None | In `deferred-new`, a direct connection can see the commit early | Narrower | The trigger itself turns the wait off. To fire it earlier [gave wrong errors](bugs/own-deferred-trigger-run-early.md). No client of a proxy sees it |
