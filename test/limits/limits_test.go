@@ -3,6 +3,7 @@
 package limits
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -166,7 +167,7 @@ func TestAListenerThatDoesNotReadIsEnded(t *testing.T) {
 	sender.Exec(t, "select count(pg_notify('news', n || repeat('x', 7900))) from generate_series(1, 3000) n")
 	testkit.Eventually(t, "the listener to be ended", func() error {
 		if replies, err := deaf.Do("Query select 1"); replies.Failure() != "FATAL 08006" || !strings.Contains(replies.String(), "missed notifications") {
-			return fmt.Errorf("%v\n%s", err, replies)
+			return errors.Join(err, errors.New(replies.String()))
 		}
 		return nil
 	})
