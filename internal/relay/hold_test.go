@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -356,4 +357,25 @@ func TestACommitBehindAHeldNoticeIsNeverCalledUndone(t *testing.T) {
 	s.out, w.safe = nil, safe
 	w.wait(9900 * time.Millisecond)
 	w.want("the answer", c.answer(), codeOutcomeUnknown)
+}
+
+// serverOf returns the model of the client's backend, once that has run all that it was sent.
+func (w *simulation) serverOf(c simpleClient) *server {
+	s := w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.backend == c.s.backend })]
+	s.runUntil(func() bool { return len(s.out) == 0 })
+	return s
+}
+
+func TestAHeldNoticeTellsOfNoLockThatCameAfterIt(t *testing.T) {
+	w := newAsyncSimulation(t)
+	c := w.newClient()
+	c.knows(readWarns)
+	w.want("the block", c.query("begin")+c.query(readTenant), "")
+	c.s.Receive(slices.Concat(extendedRun(readWarns), runs(insertRow)))
+	s := w.serverOf(c)
+	s.backend.Receive(s.flushed[:len(s.flushed)-1])
+	s.flushed = nil
+	w.want("what has been proven", c.exchange(), "12N")
+	w.cut(s)
+	w.want("the rest", c.exchange(), "C12CZ")
 }

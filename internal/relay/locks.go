@@ -44,11 +44,12 @@ type locks struct {
 // tenure is what an attempt knows of its locks.
 type tenure struct {
 	ground
-	showsLocks bool // its replies tell of a statement that may have taken some
-	xidAsked   bool
-	xid        uint64
-	sentAbove  control.LSN // the safe position when its latest statement was sent
-	heldAbove  control.LSN // the same, for the latest that has been answered
+	showsLocks  bool // its replies tell of a statement that may have taken some
+	offersLocks bool // so do those that are set aside for its client, which may wait for a proof while more come
+	xidAsked    bool
+	xid         uint64
+	sentAbove   control.LSN // the safe position when its latest statement was sent
+	heldAbove   control.LSN // the same, for the latest that has been answered
 
 	// An error frees the locks that were taken since the latest savepoint.
 	inFlight    bool // a statement has been sent since the last answer
@@ -124,11 +125,11 @@ func (s *Session) noteLocksShown() {
 	}
 	switch {
 	case w.status == wire.Failed && w.out.Len() == 0 && w.lockState == locked && !w.delta.HasSavepoint():
-		w.lockState, w.showsLocks = unlocked, false // it knows that the error has freed them all
-	case w.showsLocks && w.lockState == unlocked:
+		w.lockState, w.showsLocks, w.offersLocks = unlocked, false, false // it knows that the error has freed them all
+	case w.offersLocks && w.lockState == unlocked:
 		w.lockState, w.lockEpoch = locked, s.r.view.Epoch
 		fallthrough
-	case w.showsLocks:
+	case w.offersLocks:
 		w.footing = max(w.footing, w.sentFooting)
 	}
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -12,8 +11,7 @@ func cutInARow(c simpleClient) (torn bool) {
 	for c.s.Receive(simpleQuery(readMany)); c.s.backend == nil; {
 		w.relay.Turn()
 	}
-	s := w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.backend == c.s.backend })]
-	s.runUntil(func() bool { return len(s.out) == 0 })
+	s := w.serverOf(c)
 	for len(s.flushed) > 16<<10 {
 		s.backend.Receive(s.flushed[:8<<10])
 		s.flushed, torn = s.flushed[8<<10:], torn || c.s.client.Torn()
@@ -42,4 +40,14 @@ func TestAReadOutsideABlockGetsItsRowsWholeWhileThereIsRoom(t *testing.T) {
 		w.want("a row was passed on in parts", cutInARow(c), torn)
 		w.want("the answer", c.answer(), "")
 	}
+}
+
+func TestARowInPartsTellsOfItsLock(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	w.relay.cfg.MaxMemory = 1 << 19
+	c := w.newClient()
+	w.want("the block", c.query("begin")+c.query(readTenant), "")
+	c.s.w.distrust = true // so the read counts as a write
+	w.want("a row was passed on in parts", cutInARow(c), true)
+	w.want("replays", w.relay.counters.Replays, uint64(0))
 }

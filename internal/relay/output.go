@@ -87,7 +87,7 @@ func (s *Session) offer(midMessage bool) bool {
 	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
 		s.sealOutput()
 	}
-	if s.w.out.Offer(s.confirmedStatements(), midMessage) {
+	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage) {
 		return s.give()
 	}
 	if s.w.pending > 0 {

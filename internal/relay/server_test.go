@@ -323,6 +323,8 @@ func (s *server) execute(p bound) bool {
 		row(s.setting(string(p.args[0])))
 	case text == readTenant:
 		row(s.setting("app.tenant"))
+	case text == readWarns:
+		s.say(&pgproto3.NoticeResponse{Severity: "WARNING", Code: codeWarning})
 	case text == readClock:
 		row([]byte(s.world.now.String()))
 	case text == probe.Position && s.world.probesRefused:
@@ -367,5 +369,6 @@ const (
 	readClock  = "select clock_timestamp()" // which no replay can match
 	readCount  = "select count(*) from t"
 	readCounts = "select n from t" // readCount, in rows too large to hold
+	readWarns  = "select pi()"
 	readMany   = "select * from t"
 )
