@@ -15,6 +15,7 @@ func TestALockThatAnUnseenErrorFreedIsNotTakenBack(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		rival := pgtest.Connect(t, r.PrimaryNode(t).DSN)
 		var answers []func() string
+		var failures []func() // each starts its client's time limit, so they come after all else
 		var names []string
 		for _, lock := range []string{"update t@ set n = n", "select pg_advisory_xact_lock(@)", "lock t@"} {
 			for _, c := range []struct {
@@ -22,7 +23,7 @@ func TestALockThatAnUnseenErrorFreedIsNotTakenBack(t *testing.T) {
 				first, then string
 				flushed     bool
 			}{{passed: 3}, {}, {then: " | Run release s"}, {first: "Run release inner_ | "}, {flushed: true}} {
-				named := strings.NewReplacer("@", fmt.Sprint(len(answers))).Replace
+				named := strings.NewReplacer("@", fmt.Sprint(len(names))).Replace
 				client := pgtest.Connect(t, r.DSN(0))
 				client.Exec(t, named("create table t@ as select 1 n; create table d@ as select 0 n"),
 					"begin", "insert into ledger values ('first')", "savepoint s")
@@ -31,13 +32,19 @@ func TestALockThatAnUnseenErrorFreedIsNotTakenBack(t *testing.T) {
 				if c.first != "" {
 					client.Exec(t, "savepoint inner_")
 				}
-				cut := r.tap.CutTagged(pgtest.ToProxy, c.passed)
-				answers = append(answers, begin(client, named(c.first+"Parse - select 1 / n, '"+cut.Tag+"' from d@ | Bind - - | Execute -"+c.then+" | Sync")))
 				names = append(names, fmt.Sprint(lock, c))
-				rival.Exec(t, named("begin; "+lock+"; update d@ set n = 1; commit"))
-				<-cut.Fired
+				failures = append(failures, func() {
+					cut := r.tap.CutTagged(pgtest.ToProxy, c.passed)
+					answers = append(answers, begin(client, named(c.first+"Parse - select 1 / n, '"+cut.Tag+"' from d@ | Bind - - | Execute -"+c.then+" | Sync")))
+					rival.Exec(t, named("begin; set local synchronous_commit = local; "+lock+"; update d@ set n = 1; commit"))
+					<-cut.Fired
+				})
 			}
 		}
+		for _, fail := range failures {
+			fail()
+		}
+		rival.Exec(t, "insert into ledger values ('the standbys have it all')")
 		r.KillPrimary(t)
 		for i, answer := range answers {
 			if got := answer(); got != notReplayed {
