@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -192,6 +193,55 @@ func TestASignalMakesNoWorkerConfirmAheadOfTheStandbys(t *testing.T) {
 		direct(t, primary.DSN, `alter subscription "it's fed" refresh publication`, `drop subscription "it's fed"`)
 		awaitAnswer(t, primary.DSN, "select count(*) from pg_stat_activity where application_name = 'holdfast turnstile'", "0")
 	})
+}
+
+// The primary dies once the table's worker has dropped its slot. By then the subscription has confirmed more than the table's copy had.
+func TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []bool{false, true} {
+		t.Run(fmt.Sprint("missed=", missed), func(t *testing.T) {
+			testkit.EachVersion(t, func(t *testing.T, version int) {
+				publisher := testkit.StartPostgres(t, version, "wal_level=logical")
+				direct(t, publisher.DSN, "create table t (id bigint primary key)", "insert into t values (1)", "create publication feed for table t")
+				publish := func(sql string) {
+					direct(t, publisher.DSN, sql)
+					position, err := ask(t, publisher.DSN, "select pg_current_wal_lsn()::text")
+					testkit.Must(t, err)
+					awaitAnswer(t, publisher.DSN, "select count(*) from pg_replication_slots where slot_name = 'feed' and confirmed_flush_lsn >= '"+position+"'", "1")
+				}
+				addr, release := holdReplies(t, publisher.Addr, "DROP_REPLICATION_SLOT")
+				r := slotRig(t, version, local.Options{Configure: patient})
+				r.Healthy(t)
+				primary := r.PrimaryNode(t)
+				blocker := testkit.Connect(t, primary.DSN)
+				_, err := blocker.Exec(r.ctx(), "begin; insert into t values (1)")
+				testkit.Must(t, err)
+				direct(t, primary.DSN, "create subscription feed connection '"+at(publisher.DSN, addr)+"' publication feed with (synchronous_commit = on)")
+				awaitAnswer(t, primary.DSN, "select count(distinct locktype) from pg_locks where not granted and locktype in ('transactionid', 'object')", "2")
+				publish("create table other ()")
+				_, err = blocker.Exec(r.ctx(), "rollback")
+				testkit.Must(t, err)
+				awaitAnswer(t, publisher.DSN, "select count(*) from pg_replication_slots", "1")
+				if missed {
+					direct(t, primary.DSN, "select pg_terminate_backend(pid) from pg_stat_subscription where relid is not null")
+					publish("insert into t values (2)")
+				}
+
+				epoch := r.epoch()
+				r.KillPrimary(t)
+				release()
+				r.awaitEpochAfter(epoch)
+				if primary = r.PrimaryNode(t); missed {
+					r.awaitLog(primary.Name, "copy the table again", 1)
+					awaitAnswer(t, publisher.DSN, "select count(*) from pg_replication_slots", "1")
+					awaitAnswer(t, primary.DSN, "select srsubstate::text from pg_subscription_rel", "f")
+					return
+				}
+				publish("insert into t values (2)")
+				awaitAnswer(t, primary.DSN, "select count(*) from t", "2")
+			})
+		})
+	}
 }
 
 func TestNoReplayCommitsAfterASubscriptionHasHadItsRow(t *testing.T) {

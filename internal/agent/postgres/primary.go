@@ -121,7 +121,7 @@ func (s *Server) Barrier(ctx context.Context) error {
 	})
 	if err == nil {
 		_ = s.barTablespaces(s.opts.SharesFiles()) // ahead of the first client; Status tries again, and reports
-		err = s.unhush()
+		s.unhush()
 	}
 	return err
 }

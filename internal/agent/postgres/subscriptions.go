@@ -137,14 +137,24 @@ func (s *Server) raiseWhileHushed(ctx context.Context) {
 	_ = makeSubscriptionsWait(ctx, conn, s.opts.Log) // the watch tries again and reports, and a failover must go on
 }
 
-// unhush follows a barrier.
-func (s *Server) unhush() error {
-	hushed := s.subscriptions.hushed.Swap(nil)
+// unhush follows a barrier. It works beside the ops, since it may wait for a publisher.
+func (s *Server) unhush() {
+	hushed, instance := s.subscriptions.hushed.Swap(nil), s.Instance()
 	if hushed == nil {
-		return nil
+		return
 	}
-	r := *hushed
-	r.hushed = false
-	_, err := s.swapRole(*hushed, r)
-	return errors.Join(err, s.reload())
+	go func() {
+		if err := mendSlots(context.Background(), s.Admin(), s.opts.Log); err != nil && instance == s.Instance() {
+			s.opts.Log.Warn("cannot look for subscriptions' tables that have lost their slot", "error", err)
+		}
+		r := *hushed
+		r.hushed = false
+		for ; instance == s.Instance(); time.Sleep(slotRetry) {
+			_, err := s.swapRole(*hushed, r)
+			if err = errors.Join(err, s.reload()); err == nil {
+				return
+			}
+			s.opts.Log.Warn("cannot let the subscriptions report to their publishers", "error", err)
+		}
+	}()
 }

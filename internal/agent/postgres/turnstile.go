@@ -134,6 +134,9 @@ func (t *turnstile) stand(ctx, duty context.Context) error {
 func (t *turnstile) open(ctx context.Context, last bool) {
 	defer t.close()
 	if queued, err := t.share.any(ctx, queuedBehind, &t.bar); err == nil && (queued || last) {
+		if _, err := t.share.any(ctx, noteCaughtUp, &t.bar); err != nil {
+			_, _ = t.share.conn.Exec(ctx, "rollback to note")
+		}
 		_, _ = t.share.conn.Exec(ctx, emptyCommit+"; commit")
 	}
 	// The request would otherwise wait for every worker that has the lock, and all others would wait behind it.
