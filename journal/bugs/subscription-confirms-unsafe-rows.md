@@ -1,15 +1,14 @@
-# A subscription can still lose rows, or a table, in a failover
+# A subscription that is made around the proxies runs for a moment without waiting
 
 Status: open
-Cases: `first_table_sync_hangs`
+Cases: none
 
-**Found by** the developers, by reading, and since reproduced.
+**Found by** the developers, by reading. It was not reproduced in four tries.
 
-| How it shows | Cause |
-|---|---|
-| The primary dies as a table's first copy ends. That table gets no more rows | The slot is dropped on the publisher before the standbys have the table's new state |
-| A subscription is made or changed on a direct connection or in a function, and replication fails within 50 ms. Not reproduced in four tries | The agent has yet to raise its `synchronous_commit` |
+**How it would show.** A subscription is made or changed on a direct connection or in a function, and replication fails within 50 ms. A failover then loses its rows.
 
-**Tried.** [The note on subscriptions](../subscriptions.md#what-is-left) goes through each hold that an agent could have on a worker. Only relaying the publisher's stream would close both, and that was not built.
+**Cause.** The agent has yet to raise its `synchronous_commit`.
 
-**Test.** The case is an expected failure in `test/known`.
+**Tried.** [The note on subscriptions](../subscriptions.md#what-is-left) goes through each hold that an agent could have on a worker. Only relaying the publisher's stream would close the gap, and that was not built.
+
+**Test.** None.

@@ -7,6 +7,6 @@ Cases: `subscription_loses_rows`, K3, R2
 
 **Cause.** An apply worker commits without waiting, unless its subscription says otherwise. The first fix ended every worker to have it read the new option, also one that had just dropped its table's slot.
 
-**Fix.** The proxy and the agent [raise that option](../subscriptions.md), and only a leader is ended, while no table is being copied. A subscription now applies about 700 small transactions a second, where it did 40,000. [Three gaps](subscription-confirms-unsafe-rows.md) are left.
+**Fix.** The proxy and the agent [raise that option](../subscriptions.md), and only a leader is ended, while no table is being copied. A subscription now applies about 700 small transactions a second, where it did 40,000. [Some gaps](../subscriptions.md#what-is-left) are left.
 
 **Test.** `TestASubscriptionLosesNoRowInAFailover` and `TestRaisingASubscriptionsOptionHarmsNoWorker` in `internal/agent`.

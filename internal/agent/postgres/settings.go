@@ -158,7 +158,8 @@ func (s *Server) configure(ctx context.Context, r role) error {
 		user["ssl_cert_file"], user["ssl_ca_file"] = s.serverPath("server.crt"), s.serverPath("server.crt")
 	}
 	maps.Copy(user, s.opts.Settings)
-	least := map[string]uint64{"max_connections": uint64(s.opts.MaxConnections + spareConnections), "max_wal_senders": 40}
+	connections := s.opts.MaxConnections + spareConnections + turnstileRoom(user["max_logical_replication_workers"])
+	least := map[string]uint64{"max_connections": uint64(connections), "max_wal_senders": 40}
 	starting := map[string]uint64{}
 	for name, label := range sizes {
 		asked, _ := strconv.ParseUint(user[name], 10, 64) // zero if not given

@@ -70,10 +70,11 @@ func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) er
 
 func (t copiedTable) mendSlot(ctx context.Context, log *slog.Logger) error {
 	config, err := pgconn.ParseConfig(t.Publisher)
-	if err != nil {
+	if err != nil || config.RuntimeParams["hostaddr"] != "" {
 		return fmt.Errorf("the agent cannot read the connection string by which %s is subscribed", t.Table) // the error may quote it
 	}
-	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", "holdfast agent"
+	// The driver would take libpq's other keywords, such as keepalives, for settings.
+	config.RuntimeParams = map[string]string{"replication": "database", "application_name": "holdfast agent"}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return err

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,15 +41,29 @@ var turnstileSettings = map[string]string{
 
 type subscription struct{ Database, Name string }
 
+// crowd is the number of turnstiles.
+type crowd struct{ atomic.Int64 }
+
+// stretch lengthens a turnstile's interval, so that many cost no more logins and queries than a few.
+func (c *crowd) stretch(interval time.Duration) time.Duration {
+	return interval * time.Duration(max(c.Load(), usualWorkers)) / usualWorkers
+}
+
+// turnstileRoom is the connections that they take beyond spareConnections, given max_logical_replication_workers. Each is two, and four as it is replaced.
+func turnstileRoom(setting string) int {
+	workers, _ := strconv.Atoi(setting) // zero if not given
+	return 4 * max(0, workers-usualWorkers)
+}
+
 // keepTurnstile replaces one with the next while it has that duty.
-func (sub subscription) keepTurnstile(ctx, duty context.Context, config *pgx.ConnConfig) error {
+func (sub subscription) keepTurnstile(ctx, duty context.Context, config *pgx.ConnConfig, crowd *crowd) error {
 	config = config.Copy()
 	config.Database = sub.Database
 	maps.Copy(config.RuntimeParams, turnstileSettings)
 	t, err := sub.enqueue(ctx, config, nil)
 	for t != nil {
 		var next *turnstile
-		if err = t.stand(ctx, duty); err == nil && duty.Err() == nil {
+		if err = t.stand(ctx, duty, crowd); err == nil && duty.Err() == nil {
 			next, err = sub.enqueue(ctx, config, t)
 		}
 		t.open(ctx, next == nil)
@@ -114,11 +130,11 @@ func (sub subscription) enqueue(ctx context.Context, config *pgx.ConnConfig, las
 }
 
 // stand returns when the turnstile is to be replaced. An ALTER SUBSCRIPTION that is ahead of it stands in for it meanwhile.
-func (t *turnstile) stand(ctx, duty context.Context) error {
+func (t *turnstile) stand(ctx, duty context.Context, crowd *crowd) error {
 	if <-t.share.done; t.share.err != nil {
 		return t.share.err
 	}
-	for began := time.Now(); time.Since(began) < turnstileLife && wait.Sleep(duty, guardInterval) == nil; {
+	for began := time.Now(); time.Since(began) < crowd.stretch(turnstileLife) && wait.Sleep(duty, crowd.stretch(guardInterval)) == nil; {
 		if isDone(t.bar.done) {
 			return t.bar.err
 		}

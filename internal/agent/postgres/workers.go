@@ -21,13 +21,13 @@ import (
 const (
 	guardInterval = 20 * time.Millisecond
 
-	// A turnstile takes two connections, so only as many stand as a server has workers by default. The rest get one for a long wait.
-	wardsQuery = `with waiters as (
-  select subid, pid from pg_stat_subscription join pg_stat_activity using (pid) where wait_event = 'SyncRep' and xact_start < now() - interval '20 ms')
-select json_agg(ward) from (
-  select json_build_object('database', datname, 'name', subname) ward, row_number() over (order by s.oid) <= 4 or s.oid in (select subid from waiters) wanted
-    from pg_subscription s join pg_database d on d.oid = subdbid where subenabled
-  union all select json_build_object('waiter', pid), true from waiters) wards where wanted`
+	// usualWorkers is PostgreSQL's default of max_logical_replication_workers.
+	usualWorkers = 4
+
+	wardsQuery = `select json_agg(ward), count(*) filter (where lasts) from (
+  select json_build_object('database', datname, 'name', subname), true from pg_subscription join pg_database d on d.oid = subdbid where subenabled
+  union all select json_build_object('waiter', pid), false from pg_stat_subscription join pg_stat_activity using (pid)
+    where wait_event = 'SyncRep' and xact_start < now() - interval '20 ms') wards (ward, lasts)`
 
 	awaitsStandbys = `select exists (select from pg_stat_get_activity($1) where wait_event = 'SyncRep')`
 )
@@ -47,12 +47,15 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger)
 		done    chan struct{}
 	}
 	guards := map[ward]guard{}
+	var crowd crowd
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		var wards []ward
-		if pause = guardInterval; conn.row(ctx, wardsQuery, &wards) != nil {
+		var subscriptions int64
+		if pause = guardInterval; conn.row(ctx, wardsQuery, &wards, &subscriptions) != nil {
 			pause = slotRetry // the watch beside this one reports it
 			continue
 		}
+		crowd.Store(subscriptions)
 		idle := maps.Clone(guards)
 		for _, w := range wards {
 			delete(idle, w)
@@ -65,7 +68,7 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger)
 			go func() {
 				defer close(done)
 				defer dismiss()
-				if err := w.guard(duty, config); err != nil {
+				if err := w.guard(duty, config, &crowd); err != nil {
 					log.Debug("cannot keep a subscription's workers from confirming too early", "ward", w, "error", err)
 					_ = wait.Sleep(duty, slotRetry) // once it is dismissed, there is nothing to try again
 				}
@@ -80,11 +83,11 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger)
 }
 
 // guard's own waits end with the server at the latest. A worker can outlive the postmaster, and so the duty.
-func (w ward) guard(duty context.Context, config *pgx.ConnConfig) error {
+func (w ward) guard(duty context.Context, config *pgx.ConnConfig, crowd *crowd) error {
 	if w.Waiter != 0 {
 		return stillWaiter(context.WithoutCancel(duty), config, w.Waiter)
 	}
-	return w.keepTurnstile(context.WithoutCancel(duty), duty, config)
+	return w.keepTurnstile(context.WithoutCancel(duty), duty, config, crowd)
 }
 
 // stillWaiter keeps a worker stopped, and so deaf to signals, until the standbys have its commit.

@@ -3,10 +3,26 @@ package postgres_test
 import (
 	"errors"
 	"os"
+	"strconv"
 	"testing"
 
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/testkit"
 )
+
+func TestEverySubscriptionHasATurnstileAndRoomForIt(t *testing.T) {
+	t.Parallel()
+	a := newNode(t, 18, "a", func(o *engine.Options) { o.MaxConnections, o.Settings["max_logical_replication_workers"] = 100, "6" })
+	testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+	a.promote(2)
+	a.want("current_setting('max_connections')", strconv.Itoa(a.opts.MaxConnections+postgres.SpareConnections+8))
+	for i := range 6 {
+		name := "feed" + strconv.Itoa(i)
+		a.exec("create subscription "+name+" connection 'host=/nowhere' publication feed with (connect = false)", "alter subscription "+name+" enable")
+	}
+	a.tendUntil("(select count(distinct objid) from pg_locks where classid = 'pg_subscription'::regclass and mode = 'AccessExclusiveLock') = 6")
+}
 
 // Nothing commits until a standby is back, so what holds the workers meanwhile must not hold its rebuild.
 func TestAStandbyIsRebuiltWhileASubscriptionsWorkerIsHeldBack(t *testing.T) {
