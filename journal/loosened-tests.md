@@ -31,7 +31,7 @@ A model that wrote none of them read each change against the code. *Restored* me
 | a25bdec | The diverged standby's data was deleted under Patroni | Restored | It keeps its data. A restartpoint past the fork comes first, since Patroni 3.0 may judge by the control file alone |
 | 3328eca | No literals that depend on `DateStyle` in random sessions | Narrower | The old test was wrong, since the direct side gave two answers. `keeps-the-settings-it-was-parsed-under` has such literals, but not in random company |
 | b2dce59 | No Describe in a failed block | Restored for two names of four | [The product was wrong](bugs/bind-and-describe-in-a-failed-block.md). The other two can be the unnamed statement, an `EXECUTE` or a `FETCH` |
-| aea29df | Random programs of 30 steps | Narrower | They had 40 |
+| aea29df | Random programs of 30 steps | Restored | They have 40 again |
 | a2da1ba | P2 does not blame a reply that the driver rejects | As strict | P7 blames it, so the run still fails |
 | a14a6fd | The benchmark did not count P7 | Restored | It counts all seven |
 | 3b1a937 | Clients work off their backlog before the next fault | Narrower | The old figure charged one fault with another's wait. A backlog that does not clear fails the run, but no fault now starts in one |

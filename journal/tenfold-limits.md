@@ -1,22 +1,22 @@
 # Each stated limit, at ten times its size
 
 [`tenfold.py`](../experiments/safety-costs) asks one proxy for ten times each limit, with `memory = "1GiB"`, while a light client reads every 2 ms. The rows marked * were one-off runs of the same kind.
-These are single runs on PostgreSQL 18, on 8 of a machine's 32 cores, at a load average near 100. The light client never got an error, and the proxy never passed 794 MiB.
+These are single runs on PostgreSQL 18, on 8 of a machine's 32 cores, at load averages of 100 to 300. The light client never got an error, and the proxy never passed 794 MiB.
 The cap is the proxy's own, held against its peak resident size. No cgroup enforced it.
 
 | Limit | Asked for | Got | After, s | The light client's longest wait, ms | Test |
 |---|---|---|---|---|---|
 | `clients`, set to 200 | 2,000 | 53300 for the excess | 0.014 each | 78 | `TestPastALimitTheProxyRefuses` |
-| `login_timeout`, set to 3 s | A login of 30 s | A FATAL | 3.0 | 5 | The same |
+| `login_timeout`, set to 3 s | A login of 30 s | 57014 | 3.0 | 5 | The same |
 | `queue_timeout` | 190 transactions of 12 s for 100 backends | 53300 for 92 | Within it | 39 | The same |
 | `message_size` | A value of 2,000 MiB | 54000 | 0.0 | 2 | The same |
 | | A CopyData of 2,000 MiB | FATAL 54000 | 0.0 | 13 | The same |
 | `settings` | 40,960, one by one or in one Query | 54000 | 0.8 | 34 | The same |
-| | 81,920, each reset | 54000, [but too soon](bugs/reset-settings-count-in-full.md) | 2.3 | 20 | The same |
+| | 81,920, each reset | 54000, [at first too soon](bugs/reset-settings-count-in-full.md) | 2.3 | 20 | The same |
 | | 40,960 by computed names | Its answer. They stay on its pinned backend | 0.1 | 4 | |
 | `statements` | 163,840 by Parse | 54000 | 0.3 | 29 | The same |
 | | By `PREPARE` | 54000 | 8.2 | 15 | The same |
-| | By `PREPARE`, in one Query | 54000 | 75 | 73 | |
+| | By `PREPARE`, in one Query | 54000 | [75, and since a fix 21](bugs/long-query-costs-its-square.md) | 106 | `TestAPieceCostsTheSameInALongQuery` |
 | `backend_statements` | 5,000, each run twice | Their answers | 0.1 | 21 | `TestPastALimitTheProxyRefuses` |
 | `journal_size`, `journal_total` | A transaction of 1,875 MiB | Its answers | 27 | 33 | `TestThousandTransactionsPastTheJournalCap` |
 | `memory` | 100 values of 50 MiB at once | 54000 for 94 | 1.1 | 29 | `TestAProxyKeepsWithinItsBoundOnMemory` |

@@ -60,3 +60,19 @@ func TestTooManySessionsAreNotListed(t *testing.T) {
 	w.want("the list", c.query("select count(*) from pg_stat_activity"), codeLimit)
 	w.want("a write", c.query(insertRow), "")
 }
+
+// If each piece walked the statements, this would take hours.
+func TestAPieceCostsTheSameInALongQuery(t *testing.T) {
+	const many = 500_000
+	c := newSimulation(t, 1, 2).newClient()
+	c.query(insertRow)
+	c.s.activate()
+	c.s.backend = &Backend{}
+	q := c.s.class.db.analyzer.Analyze([]byte("select n as long_query from t"), c.s.told.Lexing)
+	if q.Statements = make([]effects.Statement, many); !q.UsesCatalog() {
+		t.Fatal("it would not be weighed")
+	}
+	for range many {
+		c.s.weigh(q, nil)
+	}
+}

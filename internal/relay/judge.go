@@ -27,6 +27,9 @@ type judgement struct {
 	lookFor [2]int // the place of that statement in the input
 	stale   bool   // a statement depends on a change that is under way, and may read any setting
 
+	searched *effects.Query // for code, last
+	hasCode  bool
+
 	mayCommit bool // a procedure that is not understood may have committed, even if it then failed
 
 	relied        []relied
@@ -120,6 +123,14 @@ func runsCode(q *effects.Query) bool {
 	return slices.ContainsFunc(q.Statements, func(st effects.Statement) bool { return st.RunsCode })
 }
 
+// runsCode is the same for a Query that is weighed at each of its pieces, which may be very many.
+func (j *judgement) runsCode(q *effects.Query) bool {
+	if j.searched != q {
+		j.searched, j.hasCode = q, runsCode(q)
+	}
+	return j.hasCode
+}
+
 // judged reports whether the catalog is good for statements that are about to be sent, and the
 // fleet knows what it must of them. q is nil if they have been here before. If not, the session is parked or starts over.
 func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
@@ -174,10 +185,10 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		if at, w.stale = db.changing, !w.seat.shared(); !w.surveyed && !w.started {
 			w.distrust, w.unstacked = true, true // so it has a marker, and the backend to itself
 		}
-		w.distrust = w.distrust || !w.replica && runsCode(q)
+		w.distrust = w.distrust || !w.replica && w.runsCode(q)
 	}
 	// No lock keeps a function as it is, and only a marker can tell afterwards whether it wrote.
-	if s.backend != nil && !w.replica && !w.block && runsCode(q) {
+	if s.backend != nil && !w.replica && !w.block && w.runsCode(q) {
 		w.distrust = true
 	}
 	if !w.surveyed && db.analyzer.ChangedSince(q, db.spread.everywhere) {
@@ -191,7 +202,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		at = at.Add(effects.Changes{Names: lacks})
 	}
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
-	if w.recovered && !db.whole && (w.unmarked || runsCode(q)) {
+	if w.recovered && !db.whole && (w.unmarked || w.runsCode(q)) {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	programLength = 30
+	programLength = 40
 	slots         = 24 // programs that can run at once
 )
 
