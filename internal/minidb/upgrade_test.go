@@ -3,6 +3,7 @@ package minidb_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"holdfast/internal/control"
@@ -46,4 +47,17 @@ func TestAnEarlierReleasesDefaultOfNowBecomesOneTimeOnEveryNode(t *testing.T) {
 	expect(t, c, times, "3 1 3")
 	expect(t, c, "select count(due) from events", "1")
 	expect(t, c, "insert into items (id, tag) values (2, default)", "ERROR 23505")
+}
+
+func TestAnEarlierReleasesTableIsNotCopiedForAFixedTime(t *testing.T) {
+	a := startOld(t, false)
+	a.promote(t, 3, 0)
+	call[control.LSN](t, a, "Barrier", none)
+	logs, err := filepath.Glob(filepath.Join(a.dir, "store", "*.log"))
+	testkit.Must(t, err)
+	log, err := os.ReadFile(logs[0])
+	testkit.Must(t, err)
+	if n := strings.Count(string(log), `"Name":"leases"`); n != 1 {
+		t.Errorf("the log defines the table %d times", n)
+	}
 }

@@ -1,7 +1,7 @@
 # Tables of the built-in database from commit 3599dc4 kept two of its wrong answers
 
 Status: fixed
-Cases: none
+Cases: `builtin_upgrade_rewrites_table`
 
 **Found by** the developers: it is what [the fixes for new tables](builtin-wrong-answers.md) left.
 
@@ -9,11 +9,13 @@ Cases: none
 
 **Cause.** That release stored a constraint as a plain index, and a default as its text.
 
-**Fix.** `store/upgrade.go` takes an old unique index with a constraint's generated name for a constraint. `upgrade.go` has a primary define anew, before its first barrier commits, each table whose default has a time that is not fixed yet. That goes through the log, so all nodes get the same time.
+**Fix.** `store/upgrade.go` takes an old unique index with a constraint's generated name for a constraint. `upgrade.go` has a primary define anew, before its first barrier commits, each table with a default of `'now'`. That goes through the log, so all nodes get the same time.
 
 **No fix is possible** for what was never stored. A constraint that the user named has the same bytes as `CREATE UNIQUE INDEX` with that name, and a checkpoint does not say when a table was made. So `'now'` is the time of the upgrade.
 A check that names `'now'` stays as it was, since stored rows could break the fixed one.
 
-**Cost.** Such a table is copied once, in the first failover or start of the new release, and the old release cannot write to it afterwards. An old index that the user named `TABLE_COLUMNS_key` cannot be dropped.
+**A first try** also fixed times without a zone. The tester of the cluster, a model, showed that this copied ordinary tables, and held a switchover for 18 s at 3.5 million rows. Such a time goes by the session's zone, as it did in that release.
 
-**Tests.** `TestAnEarlierReleasesConstraintsOutlastDropIndex` and `TestAnEarlierReleasesDefaultOfNowBecomesOneTimeOnEveryNode`, on files that the release wrote.
+**Cost.** A table with `'now'` is copied once, at that pace, in the first failover or start of the new release, and the old release cannot write to it afterwards. An old index that the user named `TABLE_COLUMNS_key` cannot be dropped.
+
+**Tests.** `TestAnEarlierReleasesConstraintsOutlastDropIndex`, `TestAnEarlierReleasesTableIsNotCopiedForAFixedTime` and `TestAnEarlierReleasesDefaultOfNowBecomesOneTimeOnEveryNode`, on files that the release wrote.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -8,8 +9,10 @@ import (
 	"holdfast/internal/minidb/store"
 )
 
-// FixDefaults gives the times in a table's defaults the value that they have now, as a definition does.
-// An earlier release kept their text, so that 'now' or a time without a zone meant something else in each session.
+// namesNow finds the one time that changes. Any other is best left to the session's zone, since that of its author is not known.
+var namesNow = regexp.MustCompile(`(?i)'[^']*\bnow\b[^']*'`)
+
+// FixDefaults gives 'now' in a table's defaults the value that it has now, as a definition does. An earlier release kept its text.
 // The rows are copied unchecked, since they stay as they are.
 func (c *Context) FixDefaults(table *store.Relation) {
 	c.Txn.Snapshot()
@@ -32,7 +35,7 @@ func (c *Context) fixedDefaults(table *store.Relation) (fixed *store.Definition)
 	compiler.stored = true
 	def := editable(table)
 	for i, column := range table.Columns {
-		if !isText(column.Default) {
+		if !isText(column.Default) || !namesNow.MatchString(column.Default) {
 			continue
 		}
 		if compiler.defaultOf(&def.Columns[i]); !sameExpression(decode(column.Default), decode(def.Columns[i].Default)) {
