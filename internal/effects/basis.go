@@ -19,6 +19,7 @@ type history struct {
 	serials    atomic.Uint32
 	everything atomic.Uint32
 	withdrawn  atomic.Uint32 // an operator, a cast or the like has gone
+	moved      atomic.Uint32 // a relation or a type has changed schemas
 	stamps     [1 << 14]atomic.Uint32
 }
 

@@ -256,6 +256,9 @@ func (r *revision) finish() {
 		r.history.everything.Store(r.serial)
 	}
 	for _, u := range r.changed {
+		if was := r.old.unit(u.ID); was != nil && was.Schema != u.Schema {
+			r.history.moved.Store(r.serial)
+		}
 		if u.Name != "" { // a body changes with its function
 			r.history.stamp(u.Name).Store(r.serial)
 		}

@@ -61,10 +61,13 @@ func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 
 // No lock keeps a function as it is, or keeps a table's name from coming to mean another, or a table from gaining a partition.
 
-// firstRun is a statement other than a proven read, and the catalog under which its transaction first sent it.
+// firstRun is a statement other than a proven read, as its transaction first sent it.
 type firstRun struct {
-	query   *effects.Query
-	version effects.Version
+	query    *effects.Query
+	text     []byte
+	analyzer *effects.Analyzer
+	anyPath  bool            // it may have run under another search path than the session's
+	found    effects.Version // the latest in which its names are known to find the same tables
 }
 
 // keptRuns is the most for which room is kept after the transaction.
@@ -72,6 +75,13 @@ const keptRuns = 8
 
 // runsOtherCode notes a statement that is being sent, and reports whether its replay may mean other objects.
 func (s *Session) runsOtherCode(q *effects.Query) bool {
+	if s.w.script.active {
+		return s.noteFirstRun(q, s.w.script.text())
+	}
+	return s.noteFirstRun(q, s.w.text)
+}
+
+func (s *Session) noteFirstRun(q *effects.Query, text []byte) bool {
 	w := s.w
 	if w.lone || w.journal.Dropped() || provenReads(q.Statements) {
 		return false
@@ -81,17 +91,31 @@ func (s *Session) runsOtherCode(q *effects.Query) bool {
 	}
 	first, ran := w.firstRuns[q.ShapeID]
 	if !ran {
-		w.firstRuns[q.ShapeID] = firstRun{q, s.class.db.analyzer.Version()}
+		first = firstRun{query: q, text: text, analyzer: s.class.db.analyzer}
 	}
-	if !ran || !w.journal.Verifying() {
+	first.anyPath = first.anyPath || w.delta.Touches(func(name string) bool { return isPath(name) || session.Identity(name) })
+	if w.firstRuns[q.ShapeID] = first; !ran || !w.journal.Verifying() {
 		return false
 	}
-	w.namesUnsure = true
-	return s.meansOther(firstRun{q, first.version})
+	w.namesUnsure, first.query = true, q
+	return s.meansOther(first)
 }
 
 func (s *Session) meansOther(first firstRun) bool {
-	return (s.w.lockState != unlocked || runsCode(first.query)) && s.class.db.analyzer.NamesChangedSince(first.query, first.version)
+	w, a := s.w, s.class.db.analyzer
+	if (runsCode(first.query) || w.footing != effects.Firm) && a.NamesChangedSince(first.query, first.analyzer.Version()) {
+		return true
+	}
+	if w.lockState == unlocked || first.found == a.Version() {
+		return false
+	}
+	onPath := func(schema string) bool { return first.anyPath || s.searchPath() == "" || s.onPath(schema) }
+	if a.FindsOthers(first.query, first.text, first.analyzer, onPath) {
+		return true
+	}
+	first.found = a.Version()
+	w.firstRuns[first.query.ShapeID] = first
+	return false
 }
 
 // keptItsNames asks that again once a replay's statements have been judged again, since a new
@@ -114,8 +138,16 @@ func (s *Session) keptItsNames() bool {
 // noteFooting follows a statement that is being executed.
 func (s *Session) noteFooting(st *effects.Statement) {
 	w, footing := s.w, s.footingOf(st)
-	if s.executes(st) != nil {
-		s.runsOtherCode(s.statements.Get([]byte(st.Name)).Query) // keptItsNames acts on it
+	// These may rest on no name of their own, and so have not come by runsOtherCode. keptItsNames acts on them.
+	switch {
+	case s.executes(st) != nil:
+		target := s.statements.Get([]byte(st.Name))
+		s.noteFirstRun(target.Query, target.Written())
+	case st.Flags&effects.Schema == 0:
+	case w.script.active:
+		s.noteFirstRun(w.script.query, w.script.text())
+	case w.executing != nil:
+		s.noteFirstRun(w.executing.Query, w.executing.Written())
 	}
 	if w.mayHold = w.mayHold || holdsCursor(st); footing != effects.Firm {
 		w.noteLeaning(st, w.query)

@@ -170,19 +170,8 @@ func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 	if !st.Namesakes || s.w.delta.Touches(isPath) || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return isPath(set.Name) }) {
 		return st.Sequences
 	}
-	path := s.searchPath()
-	if strings.Contains(path, "$user") {
-		role, _ := s.settings.Get("role")
-		user, _ := s.settings.Get("session_authorization")
-		path += "," + role + "," + user + "," + s.class.User
-	}
 	drawn := s.class.db.analyzer.Reachable(st.Sequences, func(schema string) bool {
-		for entry := range strings.SplitSeq(path, ",") {
-			if strings.EqualFold(strings.Trim(entry, `" `), schema) {
-				return true
-			}
-		}
-		return qualifiesWith(s.w.running(), schema)
+		return s.onPath(schema) || qualifiesWith(s.w.running(), schema)
 	})
 	for _, oid := range st.Sequences {
 		if s.sequences.Has(oid) && !slices.Contains(drawn, oid) {
@@ -190,6 +179,24 @@ func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 		}
 	}
 	return drawn
+}
+
+// onPath reports whether the session's own search path may lead to a schema.
+func (s *Session) onPath(schema string) bool {
+	path := s.searchPath()
+	if strings.Contains(path, "$user") {
+		role, _ := s.settings.Get("role")
+		user, _ := s.settings.Get("session_authorization")
+		if strings.EqualFold(role, schema) || strings.EqualFold(user, schema) || strings.EqualFold(s.class.User, schema) {
+			return true
+		}
+	}
+	for entry := range strings.SplitSeq(path, ",") {
+		if strings.EqualFold(strings.Trim(entry, `" `), schema) {
+			return true
+		}
+	}
+	return false
 }
 
 // qualifiesWith reports whether a text may give a name that schema.

@@ -14,7 +14,7 @@ import (
 // the driver may have written the values into it.
 //
 // With autocommit on, the driver runs it outside any block. An application that has heard may well
-// write there, so a Query must begin as the statement does. A read is answered, and leaves the error to the next write.
+// write there, so a Query must begin as the statement does. A read is answered, and leaves the error to the next write or COMMIT.
 
 // Unheard is a statement that was prepared, and not run, in a block that had begun its work. It moves with its session.
 type Unheard struct {
@@ -53,7 +53,11 @@ func (s *Session) noteLoss(e *wire.Error) {
 // repeatsLoss follows statements that are about to run, and reports whether it has refused them.
 func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool {
 	u, w := s.unheard, s.w
-	if u == nil || w.journal.Verifying() || u.Loss != nil && len(stmts) == 1 && stmts[0].Kind != effects.Plain {
+	if u == nil || w.journal.Verifying() {
+		return false
+	}
+	commits := u.WentOn && !w.block && len(stmts) == 1 && stmts[0].Kind == effects.Commit // the application takes its block for open
+	if u.Loss != nil && len(stmts) == 1 && stmts[0].Kind != effects.Plain && !commits {
 		return false
 	}
 	goesOn := u.Shape == q.Shape || w.script.active && (w.block || w.script.msg[0] == wire.Query && bytes.Contains(w.script.text(), u.Start))
@@ -64,7 +68,7 @@ func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool 
 	case u.Loss == nil || w.lost != nil || !goesOn:
 		s.unheard = nil
 		return false
-	case !w.block && !anyOf(stmts, effects.Writes):
+	case !w.block && !commits && !anyOf(stmts, effects.Writes):
 		u.WentOn = true
 		return false
 	}

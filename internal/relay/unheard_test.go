@@ -140,6 +140,7 @@ func TestADriverThatGoesOnInAutocommitGetsTheErrorAtItsFirstWrite(t *testing.T) 
 		{"insert into t values ($1)", []string{twoWrites}, codeSerialization},
 		{readTenant, []string{readTenant, readCount, insertRow}, codeSerialization},
 		{readTenant, []string{readTenant, "begin", insertRow}, ""},
+		{readTenant, []string{readTenant, "commit"}, codeSerialization},
 		{readTenant, []string{insertRow}, ""},
 	} {
 		w := newSimulation(t, 1, 2)

@@ -13,8 +13,23 @@ Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14
 - `pgbench -N` took 11 to 25 ms in place of 2.4 to 4.0 with one client, and 21 to 47 in place of 6.2 to 8.2 with eight. Those are four runs of 2 s each, on PostgreSQL 18 and a shared machine at a load of about 150. A calmer one had [doubled it](../cut-waits.md).
 
 Nothing cheaper is exact. The server keeps no trace of a cut wait, so under load no query can tell such a commit from one that waited. To hold only while a direct connection exists misses one that logs in and signals within a lease.
-What is left to try is to hold always, and have the agent search a stalled log for commits that the primary already shows, so that replies go out if there is none.
 The same gap lets [a statement that sends rows elsewhere](dblink-sends-unsafe-rows.md) pass on such a commit.
+
+**Tried again.** Replies are always held, but once the standbys have stalled for 50 ms the agent searches the log that they lack for commits that the primary already shows. If there is none, replies go out.
+A held result leaves in pieces of 64 KiB. The patch is `experiments/visible-commits/always-hold.patch`.
+
+- The case passed, and so did the first two of those tests. The third showed [a bug of its own](locks-shown-by-the-wrong-output.md).
+- Four tests of `internal/control` failed, since they require that holding ends with the `async` mode or an exposure. A flag of its own in the frontier would be needed, which older proxies would not know.
+- `test/commit` had not finished after 1,000 s, at a load of 400, where it takes 600 s at a load of 130. The tests of faults were not run.
+- It still misses a direct connection's own `synchronous_commit = off`, whose commit is shown before it is flushed.
+
+| `pgbench -M prepared`, latency in ms | Without | With |
+|---|---|---|
+| `-N`, one client | 2.1, 3.4, 2.2 | 7.7, 16.1, 12.8 |
+| `-N`, eight | 6.8, 9.5, 11.8 | 13.4, 21.0, 46.1 |
+| The default script, eight on four branches | 12.4, 15.8, 14.2 | 43.7, 77.8, 55.8 |
+
+Those are three alternating runs of 3 s, on PostgreSQL 18 and a shared machine at a load of 130 to 160. So a fix is possible for a cancel. It was not kept, since every transaction would hold its locks and its backend several times as long, and it was not shown that a loaded cluster then still rides through a failover.
 
 **Not tried.** For the second, [nothing of ours runs](../server-settings.md#an-acknowledgement-that-holds) before the answer.
 

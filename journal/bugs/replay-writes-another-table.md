@@ -1,7 +1,7 @@
 # A replay wrote to another table than its first run
 
 Status: fixed
-Cases: `replay_writes_other_table`, `held_cursor_sees_new_partition`, `replay_fills_table_from_later_data`
+Cases: `replay_writes_other_table`, `held_cursor_sees_new_partition`, `replay_fills_table_from_later_data`, `replay_drops_other_table`, `other_tenants_ddl_bars_replay`
 
 **Found by** the tester of commits, a model. A block had been answered for a write. Another client swapped two schemas, or made a table of that name earlier in the path. After a failover the write committed in the other table.
 A cursor `WITH HOLD` likewise gave the rows of a partition that had been attached since.
@@ -9,9 +9,14 @@ A cursor `WITH HOLD` likewise gave the rows of a partition that had been attache
 **Cause.** The block's locks keep a table as it is, but not its name's meaning or its children. The proxy looked for changed definitions only if the statement ran a user's code.
 And `CREATE TABLE AS EXECUTE` was judged by its query, which is a read.
 
-**Fix.** No statement but a proven read is replayed, in a block that holds locks, if a name that it rests on has changed. That is asked again after the replay's statements have run, by when the new primary has looked at those names. It covers the statement behind an `EXECUTE`.
-`CREATE TABLE AS EXECUTE` is never replayed.
+**Fix.** A block that holds locks is not replayed if the name of a table that it writes now finds another, in a schema that the statement's text or the search path reaches.
+For a cursor, and a statement that runs code, any change under one of its names bars it. DDL goes by every word of its text, and by whether any table has changed schemas.
+That is asked again after the replay's statements have run, by when the new primary has looked at those names. It covers the statement behind an `EXECUTE`. `CREATE TABLE AS EXECUTE` is never replayed.
 
-**Cost.** A block gets 40001 if a failover follows DDL on any object that shares a name with one of its own.
+**Wrong guess.** The first form barred any change under a name. A second tester showed that a new tenant then failed every other tenant's blocks, and that most DDL looks no name up, so that a replayed `DROP TABLE` still hit the other table.
+
+**Cost.** If the session has no search path of its own, a new table in any schema bars a write that names its namesake without one.
+
+**Left.** [Changes that the catalog does not show](replay-follows-a-new-grant.md).
 
 **Test.** `TestAWriteIsNotReplayedIntoAnotherTable` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.

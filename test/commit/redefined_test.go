@@ -102,11 +102,15 @@ func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
 		}{
 			{"insert into t@ values (1)", "create table front.other ()", replayed, admin},
 			{"insert into t@ values (1)", "create table front.t@ (id int)", notReplayed, admin},
+			{"insert into t@ values (1)", "create table tenant.t@ (id int)", replayed, admin},
+			{"insert into public.t@ values (1)", "create table front.t@ (id int)", replayed, admin},
+			{"drop table t@", "create table tenant.t@ (id int)", replayed, admin},
+			{"drop table t@", "create table front.t@ (id int)", notReplayed, admin},
 			{"execute put", "create table front.t@ (id int)", notReplayed, admin},
-			{"create table copied as execute get", "insert into t@ values (1)", notReplayed, admin},
+			{"create table copied@ as execute get", "insert into t@ values (1)", notReplayed, admin},
 			{"insert into t@ values (1)", "create table front.t@ (id int)", notReplayed, direct},
 		}
-		admin.Exec(t, "create schema front")
+		admin.Exec(t, "create schema front; create schema tenant")
 		var clients []*pgtest.Client
 		for i, c := range cases {
 			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace

@@ -1,0 +1,74 @@
+package effects
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// A statement's locks keep its tables as they are, but do not keep its names from coming to mean other tables.
+
+// FindsOthers reports whether a text may now name other objects than it did for an earlier analyzer. Unlike
+// NamesChangedSince it covers DDL, and passes over relations of schemas that are neither in the text nor on the path.
+func (a *Analyzer) FindsOthers(q *Query, text []byte, earlier *Analyzer, onPath func(schema string) bool) bool {
+	h, since := a.catalog.history, earlier.catalog.serial
+	if a.catalog.serial <= since {
+		return false
+	}
+	names, lower := q.Names(), LowerASCII(string(text))
+	if slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.Flags&Schema != 0 }) { // its analysis looks few names up
+		if h.moved.Load() > since {
+			return true
+		}
+		names = slices.Concat(names, strings.FieldsFunc(lower, endsWord), strings.Split(string(text), `"`))
+	}
+	return h.withdrawn.Load() > since || slices.ContainsFunc(names, func(name string) bool {
+		reaches := func(schema string) bool {
+			return !isWord(name) || !isWord(schema) || bytes.Contains(text, []byte(`&"`)) ||
+				strings.Contains(lower, LowerASCII(schema)) || standsBare(lower, LowerASCII(name)) && onPath(schema)
+		}
+		return h.stamp(name).Load() > since && (a.catalog.hasMoreThanRelations(name) || earlier.catalog.hasMoreThanRelations(name) ||
+			!slices.Equal(a.catalog.relationsIn(name, reaches), earlier.catalog.relationsIn(name, reaches)))
+	})
+}
+
+func endsWord(c rune) bool {
+	return c < utf8.RuneSelf && c != '_' && c != '$' && (c < '0' || c > '9') && (c|' ' < 'a' || c|' ' > 'z')
+}
+
+func isWord(name string) bool {
+	return name != "" && IsASCII(name) && !strings.ContainsFunc(name, endsWord)
+}
+
+// standsBare reports whether a text has a name anywhere but after a dot.
+func standsBare(text, name string) bool {
+	for {
+		before, after, found := strings.Cut(text, name)
+		if !found || !strings.HasSuffix(strings.TrimSuffix(before, `"`), ".") {
+			return found
+		}
+		text = after
+	}
+}
+
+// hasMoreThanRelations reports whether a name is also a function's, or a type's that is no row's.
+func (c *catalog) hasMoreThanRelations(name string) bool {
+	n := c.named(name)
+	return len(n.functions) > 0 || slices.ContainsFunc(n.types, func(t object) bool { return t.Callable })
+}
+
+// relationsIn lists those of a name in some schemas, in a form that can be compared between catalogs.
+func (c *catalog) relationsIn(name string, schemas func(string) bool) (found []placed) {
+	for _, r := range c.named(name).relations {
+		if schemas(r.Schema) {
+			found = append(found, placed{r.Actions[actRead], r.Schema})
+		}
+	}
+	return found
+}
+
+type placed struct {
+	id     nodeID
+	schema string
+}
