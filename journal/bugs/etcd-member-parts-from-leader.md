@@ -1,18 +1,21 @@
 # After an old disk had come back, the loss of one node stopped failovers
 
 Status: fixed
-Cases: `old_disk_splits_etcd`
+Cases: `old_disk_splits_etcd`, `stalled_etcd_leader`
 
 **Found by** the tester who records load under faults, a model. The cluster looked whole, and when the primary lost power, etcd did not answer.
 
 **Cause.** The restored node's etcd member and the former primary's were a majority, and committed other entries in the places of those that the restored one had forgotten.
 The third member had committed the first ones, which Raft never takes back. It accepted no entry again, and since it had a leader, its agent was content.
 
-**Fix.** After each change of leader, a member compares what it has applied with the leader's, through the agents. One that stands still and apart for five looks, a second from each other, leaves and joins anew.
+**Fix.** Every 5 s a member compares what it has applied with the others', through the agents. One that stands still, and apart from a majority under its own leader, for five looks, a second from each other, leaves and joins anew.
 That also covers a member that has skipped entries and gone on from another state.
 
-**A wrong guess.** The test first passed without the fix. Both logs had as many writes, so the states met again by chance.
+**Wrong guesses.** The first fix compared with whoever said that it led. The tester of that fix, a model, stalled the leader's disk. It went on saying so, and all four sound members threw their data away.
+The second asked for the same term, and missed the diverged member, since etcd reports the term of the last entry that it has applied.
 
-**Cost.** For those 5 s the cluster cannot lose another node. A member whose etcd port alone is cut off for that long is replaced too.
+The test first passed without the fix. Both logs had as many writes, so the states met again by chance.
 
-**Test.** `TestAMemberWhoseLogHasPartedFromTheLeadersJoinsAnew` in `internal/agent/store`.
+**Cost.** For those 5 to 10 s the cluster cannot lose another node.
+
+**Tests.** `TestAMemberWhoseLogHasPartedFromTheLeadersJoinsAnew` and `TestOnlyAWorkingMajorityOutvotesAMember` in `internal/agent/store`.

@@ -17,17 +17,26 @@ import (
 
 const (
 	lookInterval = time.Second
-	// divergedLooks is how often a member must have stood still, and apart from the leader, to count as diverged.
+	// restInterval follows a look that has found it like most.
+	restInterval = 5 * time.Second
+	// divergedLooks is how often a member must have stood still, and apart from a majority, to count as diverged.
 	divergedLooks = 5
 )
 
-var errDiverged = errors.New("its data differs from the leader's and does not catch up")
+var errDiverged = errors.New("its data differs from the others' and does not catch up")
 
-// state sums up what a member has applied. It is empty if the member cannot say.
-func (e *Embedded) state(ctx context.Context, server *etcdserver.EtcdServer) string {
+// State is what a member has applied. It is zero if the member has no leader, or cannot say.
+type State struct {
+	Term   uint64 // of the last entry
+	Leader uint64
+	Sum    string
+}
+
+func (e *Embedded) state(ctx context.Context, server *etcdserver.EtcdServer) State {
 	got, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(e.store.key), Serializable: true})
-	if err != nil {
-		return ""
+	leader := server.Leader()
+	if err != nil || leader == 0 {
+		return State{}
 	}
 	sum := sha256.New()
 	for _, kv := range got.Kvs {
@@ -36,34 +45,43 @@ func (e *Embedded) state(ctx context.Context, server *etcdserver.EtcdServer) str
 	for _, member := range server.Cluster().Members() { // in order
 		fmt.Fprintln(sum, member.ID)
 	}
-	return fmt.Sprintf("%d %d %x", server.AppliedIndex(), got.Header.Revision, sum.Sum(nil))
+	return State{server.Term(), uint64(leader), fmt.Sprintf("%d %d %x", server.AppliedIndex(), got.Header.Revision, sum.Sum(nil))}
 }
 
-// agreement is what a member has found by comparing itself with the leader.
+// common returns the state that a majority of so many members has, under this one's leader. They can do without any other.
+func (own State) common(states []State, members int) (State, bool) {
+	counts := map[State]int{}
+	for _, s := range states {
+		if counts[s]++; counts[s] > members/2 && s.Term >= own.Term && s.Leader == own.Leader {
+			return s, true
+		}
+	}
+	return State{}, false
+}
+
+// agreement is what a member has found by comparing itself with the others.
 type agreement struct {
-	term   uint64 // in which they were alike
-	looked time.Time
-	own    string
-	apart  int // looks in a row
+	due   time.Time
+	own   State
+	apart int // looks in a row
 }
 
-// diverged is for a member that does not lead. Logs can part only at a change of leader, so one likeness holds for a term.
-func (e *Embedded) diverged(ctx context.Context, server *etcdserver.EtcdServer, a *agreement) bool {
-	term := server.Term()
-	if server.Leader() != 0 && a.term == term || time.Since(a.looked) < lookInterval || !e.Holding().Joined {
+// diverged is for a member that does not lead.
+func (e *Embedded) diverged(ctx context.Context, own State, a *agreement) bool {
+	if own.Leader == 0 || time.Now().Before(a.due) || !e.Holding().Joined {
 		return false
 	}
-	leaders, own := e.survey(ctx).leaders, e.state(ctx, server)
-	switch {
-	case leaders == "" || own == "":
+	pause := lookInterval
+	switch theirs, found := own.common(e.survey(ctx).states, len(e.cfg.Peers)); {
+	case !found:
 		a.apart = 0
-	case leaders == own:
-		a.term, a.apart = term, 0
+	case theirs == own:
+		pause, a.apart = restInterval, 0
 	case own != a.own:
 		a.apart = 1
 	default:
 		a.apart++
 	}
-	a.looked, a.own = time.Now(), own
+	a.due, a.own = time.Now().Add(pause), own
 	return a.apart >= divergedLooks
 }

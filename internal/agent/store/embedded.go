@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,8 +61,7 @@ type Holding struct {
 	Record cluster.Record
 	// Entering means that it is starting without data; see Embedded.takeTurn.
 	Entering bool
-	// Leading is its state while it is the leader; see Embedded.diverged.
-	Leading string
+	State    State // as it last was, if its disk has stalled
 }
 
 // EmbeddedConfig describes this agent's member.
@@ -84,14 +82,14 @@ type EmbeddedConfig struct {
 
 // Embedded is an etcd member that looks after itself. Raft cannot tolerate a
 // member that forgets, so one whose disk is old, empty or broken, or whose log
-// has parted from the leader's, leaves the cluster and joins it anew.
+// has parted from the others', leaves the cluster and joins it anew.
 type Embedded struct {
 	cfg      EmbeddedConfig
 	store    *Store
 	broken   chan string
 	etcd     atomic.Pointer[embed.Etcd]
 	entering atomic.Bool
-	leading  atomic.Value // a string
+	applied  atomic.Value // a State
 }
 
 // NewEmbedded starts nothing. The store must have every member's endpoint.
@@ -112,7 +110,7 @@ const (
 func (e *Embedded) Holding() Holding {
 	addr, _ := os.ReadFile(e.path(usableMarker)) // absent on an empty disk
 	h := Holding{Record: e.store.Remember(cluster.Record{}), Entering: e.entering.Load()}
-	h.Leading, _ = e.leading.Load().(string) // unset at first
+	h.State, _ = e.applied.Load().(State) // unset at first
 	h.Data = string(addr) == e.cfg.Self.PeerAddr && wal.Exist(filepath.Join(e.cfg.Dir, "member", "wal"))
 	_, err := os.Stat(e.path(joinedMarker))
 	h.Joined = h.Data && err == nil
@@ -213,7 +211,7 @@ func (e *Embedded) checkRoom() error {
 // census is what the members hold, as far as their agents answer.
 type census struct {
 	data, joined, silent []string
-	leaders              string // the leader's state, if there is one
+	states               []State
 }
 
 // survey also remembers the newest record that any member has.
@@ -230,7 +228,7 @@ func (e *Embedded) survey(ctx context.Context) (c census) {
 			continue
 		}
 		e.store.Remember(holding.Record)
-		c.leaders = cmp.Or(c.leaders, holding.Leading)
+		c.states = append(c.states, holding.State)
 		if holding.Data {
 			c.data = append(c.data, peer.Name)
 		}
@@ -335,7 +333,7 @@ func (e *Embedded) reenter(ctx context.Context, members []*etcdserverpb.Member, 
 func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 	server, ready, led := etcd.Server, etcd.Server.ReadyNotify(), time.Now()
 	var found agreement
-	defer e.leading.Store("")
+	defer e.applied.Store(State{})
 	for turn := 0; ; turn++ {
 		changed, rest := server.LeaderChangedNotify(), tendInterval
 		if leader := server.Leader(); leader != 0 && leader != server.MemberID() {
@@ -362,20 +360,17 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 		case <-changed:
 		case <-time.After(rest):
 		}
-		leads := server.Leader() == server.MemberID()
-		if !leads {
-			e.leading.Store("")
-		}
+		own := e.state(ctx, server)
+		e.applied.Store(own)
 		switch {
-		case leads:
-			led, found = time.Now(), agreement{}
-			e.leading.Store(e.state(ctx, server))
+		case server.Leader() == server.MemberID():
+			led = time.Now()
 			if turn%10 == 0 && e.outgrown(ctx, etcd) {
 				e.discard()
 				return errOutgrown
 			}
 			e.leaderChores(ctx, etcd, turn)
-		case e.diverged(ctx, server, &found):
+		case e.diverged(ctx, own, &found):
 			e.discard()
 			return errDiverged
 		case server.Leader() != 0:
