@@ -68,9 +68,9 @@ func (l *listener) Accept() (net.Conn, error) {
 
 // Close stops the listening. Under Serve, that is complete when Serve returns.
 func (l *listener) Close() error {
-	l.close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.close() // under mu, or the loop could close the socket first
 	if l.taken {
 		return nil
 	}

@@ -33,7 +33,7 @@ func TestNoStatementGoesByASchemaChangeThatAFailoverLost(t *testing.T) {
 	}
 	cluster.Healthy(t)
 	for _, node := range cluster.Info().Nodes {
-		pgtest.Exec(t, node.DSN, "select pg_terminate_backend(pid, 60000) from pg_stat_activity where usename = 'worker'")
+		pgtest.Connect(t, node.DSN).Terminate(t, "from pg_stat_activity where usename = 'worker'")
 	}
 	if got := client.Exec(t, "show work_mem")[0]; got != "77MB" {
 		t.Errorf("on another backend the session has a work_mem of %s", got)

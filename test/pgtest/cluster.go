@@ -1,6 +1,7 @@
 package pgtest
 
 import (
+	"fmt"
 	"net/url"
 	"os"
 	"regexp"
@@ -86,4 +87,17 @@ func Exec(t testkit.T, dsn string, texts ...string) []string {
 	testkit.Must(t, err)
 	defer client.Close()
 	return client.Exec(t, texts...)
+}
+
+// Terminate ends the backends that a FROM clause finds, and waits until they are gone.
+// The server's own wait goes by a process number, which another user's process may have by then.
+func (c *Client) Terminate(t testkit.T, from string) {
+	t.Helper()
+	pids := strings.Join(c.Exec(t, "with found as materialized (select pid "+from+") select pid from found where pg_terminate_backend(pid)"), ",")
+	testkit.Eventually(t, "the backends have ended", func() error {
+		if left := c.Exec(t, "select pid from pg_stat_activity where pid = any ('{"+pids+"}')"); len(left) > 0 {
+			return fmt.Errorf("%s are left", left)
+		}
+		return nil
+	})
 }

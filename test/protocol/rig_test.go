@@ -166,7 +166,7 @@ func (n *neighbours) reset(t *testing.T) {
 		for len(n.holding) > 0 {
 			n.release(t)
 		}
-		n.observer.Exec(t, "select pg_terminate_backend(pid, 10000) "+alicesIdle)
+		n.observer.Terminate(t, alicesIdle)
 	}
 	if len(n.holding) == 0 {
 		n.hold(t)
