@@ -14,12 +14,14 @@ import (
 // the driver may have written the values into it.
 //
 // With autocommit on, the driver runs it outside any block. An application that has heard may well
-// write there, so a Query must begin as the statement does. A read is answered, and leaves the error to the next write or COMMIT.
+// write there, so this is only for a Parse or Describe that came as psqlODBC's do, and a Query must begin
+// as the statement does. A read is answered, and leaves the error to the next write or COMMIT.
 
 // Unheard is a statement that was prepared, and not run, in a block that had begun its work. It moves with its session.
 type Unheard struct {
 	Shape  string
 	Start  []byte      // of its text, up to any parameter
+	Alone  bool        // in its request, as libpq sends it
 	Loss   *wire.Error // which its preparation was given
 	WentOn bool        // it was a read, and has since run outside a block
 }
@@ -32,13 +34,17 @@ func (s *Session) notePrepared(q *effects.Query, text []byte, n int) {
 		return
 	}
 	rest := w.unread()[n:]
+	alone := len(rest) == 0 || rest[0] == wire.Sync
+	if u := s.unheard; u != nil && u.Shape == q.Shape && w.unread()[0] == wire.Describe {
+		alone = alone && u.Alone // it has followed its Parse
+	}
 	if size := wire.Size(rest); size > 0 && size < len(rest) && rest[0] == wire.Describe {
 		rest = rest[size:]
 	}
 	if s.unheard == nil || s.unheard.Loss == nil {
 		if s.unheard = nil; len(rest) == 0 || rest[0] != wire.Bind {
 			start, _, _ := bytes.Cut(text[:min(len(text), longestStart)], []byte("$"))
-			s.unheard = &Unheard{Shape: q.Shape, Start: bytes.Clone(bytes.TrimSpace(start))}
+			s.unheard = &Unheard{Shape: q.Shape, Start: bytes.Clone(bytes.TrimSpace(start)), Alone: alone}
 		}
 	}
 }
@@ -65,7 +71,7 @@ func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool 
 		goesOn = !w.block
 	}
 	switch {
-	case u.Loss == nil || w.lost != nil || !goesOn:
+	case u.Loss == nil || w.lost != nil || !goesOn || !w.block && !u.Alone:
 		s.unheard = nil
 		return false
 	case !w.block && !commits && !anyOf(stmts, effects.Writes):

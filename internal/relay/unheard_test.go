@@ -45,7 +45,7 @@ func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
 	}{
 		"the driver goes on":           {prepares, "begin", insertRow, codeSerialization},
 		"the application starts again": {prepares, "begin", readTenant, ""},
-		"it runs the statement alone":  {prepares, "", insertRow, codeSerialization},
+		"it runs the statement alone":  {prepares, "", insertRow, ""},
 		"it runs another alone":        {prepares, "", lockRow, ""},
 		"the statement had been run":   {runs(insertRow), "begin", insertRow, ""},
 	} {

@@ -10,7 +10,9 @@ And a session that moved to a new process, in an upgrade, left that note behind.
 
 **Fix.** The note moves with the session. Outside a block, the same statement gets the error too, and so does a Query with the same text up to the first parameter. If that is a read it is answered, and the next write or `COMMIT` outside a block gets the error. The second tester of commits found the `COMMIT` missing.
 
-**Cost.** An application that heard the error at a Parse, and next runs that very statement in autocommit, gets one more 40001.
+**Wrong guess.** At first this held for any driver, and a pooled asyncpg connection then failed a later borrower's write (`heard_error_fails_later_write`). Now the Parse or Describe must have been a request by itself, as libpq sends it. A time limit would have let a slow application commit its half.
+
+**Cost.** An application on libpq that heard the error at a Parse, and next runs that very statement in autocommit, gets one more 40001.
 
 **Considered.** Any Query counts in a block, but outside one that would fail an application that logs the error to a table. To fail the read itself was tried before, and failed reads of the drill.
 
