@@ -32,11 +32,15 @@ type proxy struct {
 
 func (w *world) newProxy(share int) *proxy {
 	p := &proxy{w: w, share: share}
-	p.relay = relay.New(relay.Config{
+	cfg := relay.Config{
 		ReplicaReads: true, ReplicaWait: 10 * time.Millisecond, StackDepth: w.pick(4, 16), Hold: hold, QueueTimeout: hold,
 		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 256, BackendStatements: w.pick(16, 64),
 		MaxJournal: w.pick(4<<10, 4<<20), MaxJournals: 1 << 28, MaxMemory: 1 << 30,
-	}, p, slog.New(slog.NewTextHandler(&p.errorLog, &slog.HandlerOptions{Level: slog.LevelError})))
+	}
+	if cfg.StackDepth == 4 && cfg.MaxJournal == 4<<10 {
+		cfg.MaxMemory = 1 << 19 // too little to hold large rows whole
+	}
+	p.relay = relay.New(cfg, p, slog.New(slog.NewTextHandler(&p.errorLog, &slog.HandlerOptions{Level: slog.LevelError})))
 	return p
 }
 
