@@ -202,7 +202,7 @@ func TestABackendSumsTheCastsAndTypesThatItMayHaveUsed(t *testing.T) {
 			}
 		}
 		execute(t, backend, "select pg_stat_force_next_flush()")
-		execute(t, backend, "begin")
+		execute(t, backend, "begin isolation level repeatable read; select from pg_type where oid = 23")
 		if first, second := sum(), sum(); first != last || second != "" {
 			t.Errorf("with no change the sums were %q and %q, after %q", first, second, last)
 		}

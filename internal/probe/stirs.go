@@ -20,11 +20,13 @@ const schemas = `case when 'now'::pg_catalog.timestamptz operator(pg_catalog.=) 
 
 // Nor does a cast, a type or an event trigger. But a backend that uses a changed one must read it by an index, and counts that
 // until it next publishes its counters, which is between transactions and about once a second. So their rows' versions are
-// summed while it has such a count, and once after it has published, which the sum's own scan of pg_cast tells.
+// summed whenever a transaction meets a new count, and once after it has published, which the sum's own scan of pg_cast tells.
 // A large pg_type is left out.
 var (
-	misses = Qualified(`(@pg_stat_get_xact_numscans('2661') + @pg_stat_get_xact_numscans('2703') + @pg_stat_get_xact_numscans('3467') <> 0)`)
-	types  = Qualified(`case when case when ` + misses + ` then @pg_stat_force_next_flush() is not null
+	missCount = Qualified(`@concat(@pg_stat_get_xact_numscans('2661') + @pg_stat_get_xact_numscans('2703') + @pg_stat_get_xact_numscans('3467'))`)
+	misses    = `(` + missCount + Qualified(` <> all(array['0', coalesce(@current_setting('holdfast.summed', true), '')]))`)
+	types     = Qualified(`case when case when ` + misses + ` then @pg_stat_force_next_flush() is not null
+   and @set_config('holdfast.summed', ` + missCount + `, true) is not null
   else @pg_stat_get_xact_numscans('2605') + @pg_stat_get_xact_numscans('2660') = 0 end
  then case when @has_table_privilege('2605'::@oid, 'select') and @has_table_privilege('2606'::@oid, 'select')
   and @has_table_privilege('3466'::@oid, 'select') and @has_table_privilege('1247'::@oid, 'select')

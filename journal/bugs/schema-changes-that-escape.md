@@ -7,11 +7,11 @@ Cases: `new_cast_hides_setting`, R8
 
 **Cause.** The check asked only about relations, functions, operators and [schemas](swapped-schema-hides-setting.md). A statement that named nothing had no check, and nor had a transaction with DDL.
 
-**Fix.** A backend that uses a changed row of those catalogs must fetch it by an index, and counts the scan. The check sums the rows' versions while the backend has such a count, and once after it has published its counters, which may have taken one away. Under an old snapshot the count alone asks for a look. Any operator or cast now gets a check, and a transaction with DDL gets a look in place of one, once it is over and holds no catalog's lock.
+**Fix.** A backend that uses a changed row of those catalogs must fetch it by an index, and counts the scan. The check sums the rows' versions whenever a transaction meets a new count, and once after it has published its counters, which may have taken one away. Under an old snapshot a new count alone asks for a look. At first any count did, and since none is published within a block, the tester of the sessions, a model, found a look at each of its statements (`snapshot_block_waits_for_looks`). Any operator or cast now gets a check, and a transaction with DDL gets a look in place of one, once it is over and holds no catalog's lock.
 
 **Options that lost.** No cache that SQL can ask is dropped whole for those catalogs. The count alone is not enough, since it can be published between a Query and its check. A sum behind every request would scan `pg_type` each time.
 
-**Cost.** One sum for each busy backend and second, and one after each miss in its caches of types and casts. A poll of the agent for each transaction with DDL, and for each request of a repeatable read block that has had such a miss. A block can hold read locks on those four catalogs.
+**Cost.** One sum for each busy backend and second, and one after each miss in its caches of types and casts. A poll of the agent for each transaction with DDL, and for each such miss in a repeatable read block. A block can hold read locks on those four catalogs.
 
 **Not covered.** A `pg_type` of over 1 MB is left out of the sum, so a domain's new default is still found only by the poll there. So is a new operator class, and everything for a role that may not read those catalogs.
 [The note on direct changes](../direct-changes.md#what-it-misses) lists what else it misses.
