@@ -77,12 +77,14 @@ func (m Meaning) Misleads(earlier Meaning) bool {
 }
 
 // Meaning returns that of one of Statement.Declares.
-func (a *Analyzer) Meaning(name string) Meaning {
+func (a *Analyzer) Meaning(name string) Meaning { return a.catalog.meaning(name) }
+
+func (c *catalog) meaning(name string) Meaning {
 	name, column, isColumn := strings.Cut(name, columnSeparator)
-	n, wanted := a.catalog.named(name), shortHash(column)
+	n, wanted := c.named(name), shortHash(column)
 	m := Meaning{Several: n.several(), types: map[string][]byte{}}
 	for _, r := range n.relations {
-		u := a.catalog.unit(r.Actions[actRead])
+		u := c.unit(r.Actions[actRead])
 		m.Hash += xxh3.HashStringSeed(u.Schema+" "+string(u.Columns), uint64(u.ID))
 		for entry := range slices.Chunk(u.Columns, 2*shortHashSize) {
 			if dataType, found := bytes.CutPrefix(entry, wanted); found && isColumn {
@@ -91,7 +93,7 @@ func (a *Analyzer) Meaning(name string) Meaning {
 		}
 	}
 	for _, t := range n.types {
-		schema := a.catalog.unit(t.Node).Schema
+		schema := c.unit(t.Node).Schema
 		if m.Hash += xxh3.HashStringSeed(schema, uint64(t.Node)); schema != "" && !isColumn {
 			m.types[schema] = binary.BigEndian.AppendUint64(nil, uint64(t.Node))
 		}

@@ -18,6 +18,7 @@ type piece struct {
 	sql      string
 	executes bool   // its value is run as SQL
 	assigns  string // the variable that gets its value, if any
+	place    int    // among its body's, from 1
 	appends  bool   // the value starts with that variable's
 }
 
@@ -31,6 +32,7 @@ type variable struct {
 	spoiled         bool // it is also set by other means than assignment
 
 	textual   bool        // its type is not among tameTypes
+	column    string      // whose %TYPE it has, by columnOf
 	ofTrigger bool        // it is one of triggerParameters
 	givenTame func() bool // of a parameter
 	sources   []piece     // all that are assigned to it
@@ -68,7 +70,8 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 		inner.Flags |= body.flags
 		inner.variables = body.variables
 		inner.declares(&body)
-		for _, p := range body.pieces {
+		for i, p := range body.pieces {
+			p.place = i + 1
 			inner.assign(p)
 		}
 		for _, p := range body.pieces {
@@ -307,10 +310,13 @@ func (c *cutter) declaration(tokens []token) {
 		return
 	}
 	typeName, value := c.assignedValue(tokens[1:])
+	known := len(c.columns)
 	c.noteTypes(typeName)
 	name := c.name(tokens[0])
-	if c.variables[name] == nil {
-		c.variables[name] = &variable{}
+	if v := c.variables[name]; v != nil {
+		v.column = ""
+	} else if c.variables[name] = (&variable{}); len(c.columns) > known {
+		c.variables[name].column = c.columns[known]
 	}
 	c.variables[name].ofTrigger = false
 	if c.starts(typeName, "constant") {
@@ -354,6 +360,9 @@ func (c *cutter) loop(head []token, overArray bool) {
 	}
 	switch low, high := c.until(source, ".."); {
 	case overArray || len(high) > 0:
+		if len(targets) == 1 && !overArray && c.variables[c.variableName(targets[0])] == nil {
+			c.variables[c.variableName(targets[0])] = &variable{spoiled: true} // a counter
+		}
 		high, stride := c.until(drop(high, 1), "by")
 		c.expression(low)
 		c.expression(high)

@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"bytes"
 	"maps"
 	"regexp"
 	"slices"
@@ -20,7 +21,7 @@ var (
 		timestamp timestamptz interval uuid oid regclass regtype regproc regprocedure regnamespace regrole`)
 	// tameResults are tame whatever their arguments, and so are quotes. joinsArguments are if those are, and cutsArguments if they are without quotes.
 	tameResults = setOf(`md5 length count now clock_timestamp date_trunc date_part extract nextval to_date to_timestamp to_hex
-		abs mod div floor ceil ceiling round trunc hashtext ascii width_bucket`)
+		abs mod div floor ceil ceiling round trunc hashtext ascii width_bucket current_schema current_database`)
 	quotes         = setOf(`quote_ident quote_literal quote_nullable`)
 	joinsArguments = setOf(`concat concat_ws array_to_string lower upper format`)
 	cutsArguments  = setOf(`btrim ltrim rtrim replace translate substr substring left right lpad rpad split_part timezone`)
@@ -40,7 +41,8 @@ func (w *walker) isLiteral(node *pg.Node) bool {
 // taming follows one expression through the variables of its body.
 type taming struct {
 	*walker
-	seen map[tamed]bool
+	seen  map[tamed]bool
+	place int // of the assignment that is being followed, if any
 	handling
 }
 
@@ -67,8 +69,7 @@ func (t taming) tame(node *pg.Node) bool {
 		if !t.hidden || n.AConst.GetSval() == nil {
 			return true
 		}
-		text := strings.ToLower(t.src.resolve(n.AConst.GetSval().Sval))
-		return oneWord.MatchString(text) && strings.Trim(text, " \t\r\n,") != "copy"
+		return cannotAct(t.src.resolve(n.AConst.GetSval().Sval))
 	case *pg.Node_SqlvalueFunction:
 		return true
 	case *pg.Node_AIndirection:
@@ -84,6 +85,9 @@ func (t taming) tame(node *pg.Node) bool {
 		return t.all(n.AExpr.Lexpr, n.AExpr.Rexpr)
 	case *pg.Node_CoalesceExpr:
 		return t.all(n.CoalesceExpr.Args...)
+	case *pg.Node_MinMaxExpr:
+		t.hidden = true
+		return t.all(n.MinMaxExpr.Args...)
 	case *pg.Node_CaseExpr:
 		return t.all(n.CaseExpr.Args...) && t.all(n.CaseExpr.Defresult)
 	case *pg.Node_CaseWhen:
@@ -101,8 +105,12 @@ func (t taming) tame(node *pg.Node) bool {
 	return false
 }
 
-// oneWord is a constant that cannot be a call or a statement, wherever it ends up.
-var oneWord = regexp.MustCompile(`^[\s,]*[\w%.:/-]*[\s,]*$`)
+// cannotAct reports whether a constant is no call or COPY wherever it ends up, and leaves the quotes around it as they are.
+func cannotAct(text string) bool {
+	return !strings.ContainsAny(text, `(;$\`) && !copyWord.MatchString(text) && strings.Count(text, `'`)%2 == 0 && strings.Count(text, `"`)%2 == 0
+}
+
+var copyWord = regexp.MustCompile(`(?i)\bcopy\b`)
 
 func (w *walker) namesOf(column *pg.ColumnRef) (names []string) {
 	for _, field := range column.GetFields() {
@@ -114,11 +122,41 @@ func (w *walker) namesOf(column *pg.ColumnRef) (names []string) {
 // tameField leaves a part of what a trigger is given for gather to judge, which knows the triggers.
 func (t taming) tameField(record, field string) bool {
 	v := t.variables[record]
-	if v == nil || !v.ofTrigger || field == "" || !IsASCII(field) {
+	if v == nil || !v.ofTrigger && !t.copiesRow(v) || field == "" || !IsASCII(field) {
 		return false
 	}
 	t.Spliced = append(t.Spliced, field)
 	return true
+}
+
+// copiesRow reports whether a variable is only ever given a trigger's row.
+func (t taming) copiesRow(v *variable) bool {
+	return !v.spoiled && len(v.sources) > 0 && !slices.ContainsFunc(v.sources, func(p piece) bool {
+		row := t.variables[strings.TrimPrefix(strings.ToLower(p.sql), "select ")]
+		return row == nil || !row.ofTrigger
+	})
+}
+
+// tameColumnTypes are those of tameTypes that a column has with no modifier, as shortHash gives them.
+var tameColumnTypes = func() (hashes [][]byte) {
+	for oid := range strings.FieldsSeq("16 20 21 23 26 700 701 1082 1083 1114 1184 1700 2950") {
+		hashes = append(hashes, shortHash(oid+",-1,0"))
+	}
+	return hashes
+}()
+
+// tameColumn reports whether every column that a %TYPE may mean has one of those.
+func (t taming) tameColumn(column string) bool {
+	if column == "" {
+		return false
+	}
+	types := t.catalog.meaning(column).types // declares has noted the table's name
+	for _, dataType := range types {
+		if !slices.ContainsFunc(tameColumnTypes, func(tame []byte) bool { return bytes.Equal(tame, dataType) }) {
+			return false
+		}
+	}
+	return len(types) > 0
 }
 
 // soleTarget returns the one value that a query gives, or nil.
@@ -132,7 +170,7 @@ func soleTarget(query *pg.Node) *pg.Node {
 func (t taming) tameCall(call *pg.FuncCall) bool {
 	switch _, name := t.qualified(call.Funcname); {
 	case name == "to_char" && len(call.Args) == 2:
-		t.hidden = false // it is a pattern
+		t.hidden = true
 		return t.tame(call.Args[1])
 	case name == "format" && len(call.Args) > 0 && t.isLiteral(call.Args[0]) && !t.cut:
 		format := t.texts(call.Args[0])[0]
@@ -146,7 +184,7 @@ func (t taming) tameCall(call *pg.FuncCall) bool {
 		t.handling = handling{true, true}
 		return t.all(call.Args...)
 	case name == "string_agg" && len(call.Args) == 2:
-		return t.tame(call.Args[0]) && taming{t.walker, t.seen, handling{t.cut, true}}.tame(call.Args[1])
+		return t.tame(call.Args[0]) && taming{t.walker, t.seen, t.place, handling{t.cut, true}}.tame(call.Args[1])
 	default:
 		t.hidden = t.hidden || name != "concat" && name != "format"
 		return tameResults[name] || quotes[name] && !t.cut || (quotes[name] || joinsArguments[name]) && t.all(call.Args...)
@@ -158,13 +196,17 @@ func (t taming) tameVariable(name string) bool {
 	switch {
 	case v == nil:
 		return triggerNames[name]
-	case !v.textual || t.seen[tamed{v, t.handling}]:
+	case !v.textual || t.tameColumn(v.column) || t.seen[tamed{v, t.handling}]:
 		return true
 	case v.spoiled || v.givenTame != nil && (t.handling != handling{} || !v.givenTame()):
 		return false
 	}
 	t.seen[tamed{v, t.handling}] = true
-	return !slices.ContainsFunc(v.sources, func(p piece) bool { return !t.tamePiece(p) })
+	return !slices.ContainsFunc(v.sources, func(p piece) bool {
+		source := t
+		source.hidden, source.place = t.hidden || t.place != 0 && p.place > t.place, p.place // only a loop's next turn brings it there
+		return !source.tamePiece(p)
+	})
 }
 
 func (t taming) tamePiece(p piece) (tame bool) {
