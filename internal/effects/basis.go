@@ -325,7 +325,7 @@ func (w *walker) gather() {
 	var free [][]string
 	var switching []*node
 	w.follow(w.Uses, func(n *node, f *facts) {
-		if n.Switches != 0 {
+		if n.Switches != nil {
 			switching = append(switching, n)
 		}
 		if n.Free != nil {

@@ -157,7 +157,7 @@ type Statement struct {
 	Overloads bool      // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ReadsRows bool      // it may read rows that it does not lock
 	ReadOnly  bool      // BEGIN READ ONLY
-	Switched  Switches  // under which one function may have the backend compile another
+	Switched  []Switch  // under which one function may have the backend compile another
 	Footing   Footing   // of what it writes or locks
 	Isolation Isolation // from BEGIN, SET TRANSACTION or a change of transaction_isolation
 	Sets      []Setting // SET NAMES, SET TIME ZONE and the like are given by their settings' names

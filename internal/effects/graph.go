@@ -196,11 +196,12 @@ func (l *loader) function(r row) {
 		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
 	}
 	if l.addTree(rest, r[4]); r.flag(18) {
-		l.node(u.ID).Switches |= SwitchesRole
+		l.node(u.ID).noteSwitch("role", "")
 	}
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
-		name, _, _ := strings.Cut(strings.ToLower(clause), "=")
-		if l.node(u.ID).Switches |= switchOf(name); routineSetting(name) {
+		name, value, _ := strings.Cut(clause, "=")
+		name = strings.ToLower(name)
+		if l.node(u.ID).noteSwitch(name, value); routineSetting(name) {
 			l.addSetting(rest, Setting{Name: name, Local: true})
 			l.flag(rest, undoes.hidden())
 		}

@@ -128,7 +128,7 @@ type node struct {
 	facts
 	code
 	Free     []string `json:"e,omitempty"` // those fields of its triggers that may hold free text
-	Switches Switches `json:"w,omitempty"` // of a function
+	Switches []Switch `json:"W,omitempty"` // of a function
 	analysed analysedCode
 }
 

@@ -92,7 +92,7 @@ type walker struct {
 	called    map[string]bool // routines of the text that this statement has reached
 
 	target      target
-	switched    Switches
+	switched    []Switch
 	inDDL       bool
 	fillsTable  bool           // that DDL is CREATE TABLE AS
 	shownPIDs   int            // calls of pg_backend_pid() that are not just compared

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"holdfast/internal/effects"
@@ -21,6 +23,7 @@ type compiled struct {
 	role    choice // where that has a say in it
 	dialect choice // see Session.dialect
 
+	found    map[string]choice          // see lookups
 	meanings map[string]effects.Meaning // of the names, when it may first have looked them up
 	declarer *Session                   // nil if there have been several
 	checked  effects.Version
@@ -226,13 +229,14 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
 		b.tainted, s.compilesAnew = true, true
-	case c.mustRetype(s, stmts), foresees && switches && !c.isFreeFor(s) && s.movable(),
+	case c.mustRetype(s, stmts), compiles && c.suits(s, stmts) && c.findsOthers(s, stmts), foresees && switches && !c.isFreeFor(s) && s.movable(),
 		(foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
 		s.compilesAnew = true
 	case foresees && c.wouldLikeFresh(s, stmts):
 		w.likesFresh = true
 	case !foresees && !compiles || c.suits(s, stmts):
 		if c.noteDeclared(s, declares); compiles {
+			c.noteFound(s, stmts)
 			if c.path.note(s, s.pathForTypes(stmts)); s.roleChooses(declares) {
 				c.role.note(s, s.roleForTypes(stmts))
 			}
@@ -265,15 +269,73 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 	return false
 }
 
-// switchesUnseen reports whether statements may compile a function under settings that are theirs alone, and that no choice records.
+// switchesUnseen reports whether statements may compile a function under a dialect or a role that is theirs alone, and that no choice records.
 func (s *Session) switchesUnseen(stmts []effects.Statement, declares []string) bool {
+	matters := func(to effects.Switch) bool {
+		switch to.Name {
+		case "role":
+			return s.roleChooses(declares)
+		case "standard_conforming_strings":
+			return to.Value != "on" || s.reported().Lexing.BackslashEscapes
+		}
+		return !isPath(to.Name)
+	}
 	return slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		if body := s.executes(&st); body != nil {
 			st = body[0]
 		}
-		return st.Switched&^effects.SwitchesRole != 0 || st.Switched != 0 && s.roleChooses(declares) ||
+		return slices.ContainsFunc(st.Switched, matters) ||
 			slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(effects.DialectSettings, set.Name) })
 	})
+}
+
+// lookups yields the names in the types of the statements' variables, each with where it is found. That is by a caller's SET clause, if one has any.
+func (s *Session) lookups(stmts []effects.Statement) iter.Seq2[string, uint64] {
+	analyzer := s.class.db.analyzer
+	return func(yield func(string, uint64) bool) {
+		for i := range stmts {
+			st := &stmts[i]
+			if body := s.executes(st); body != nil {
+				st = &body[0]
+			}
+			for j := 0; st.Compiles && j < len(st.Declares); j++ {
+				var schemas []string
+				for _, to := range st.Switched {
+					if isPath(to.Name) {
+						schemas = append(schemas, analyzer.SchemaOf(st.Declares[j], to.Value))
+					}
+				}
+				if schemas == nil {
+					schemas = []string{analyzer.SchemaOf(st.Declares[j], s.searchPath())}
+				}
+				slices.Sort(schemas)
+				if !yield(st.Declares[j], session.HashPair("", strings.Join(slices.Compact(schemas), ","))|2) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findsOthers reports whether another session has had the backend find one of those names elsewhere, under the same path of its own.
+func (c *compiled) findsOthers(s *Session, stmts []effects.Statement) bool {
+	for name, where := range s.lookups(stmts) {
+		if earlier := c.found[name]; !earlier.isFreeFor(s) && !earlier.is(where) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *compiled) noteFound(s *Session, stmts []effects.Statement) {
+	if c.found == nil {
+		c.found = map[string]choice{}
+	}
+	for name, where := range s.lookups(stmts) {
+		found := c.found[name]
+		found.note(s, where)
+		c.found[name] = found
+	}
 }
 
 // hasChanged reports whether the transaction may have given a setting another value. RESET ALL leaves one that the session has not made.

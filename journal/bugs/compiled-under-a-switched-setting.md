@@ -7,10 +7,12 @@ Cases: `setting_in_same_request_compiles_for_others`, `function_keeps_other_sche
 
 **Cause.** A backend records the session's settings from before the request. The request itself could change them first, and so could a function that called the other, by a `SET` clause or as `SECURITY DEFINER`. And a type's meaning left out its schema, so a swap of two schemas changed nothing.
 
-**Fix.** The analysis finds the PL/pgSQL that runs beneath such a function. A request that has any, or that changes the dialect beside code, begins on a backend that has compiled nothing of others', and that backend then goes to no other session. The path counts only for a variable whose type has namesakes, and the role only if it chooses among them. A type now has its schema in the catalog.
+**Fix.** The analysis finds the PL/pgSQL that runs beneath such a function. A backend notes in which schema each name of a variable's type was found, by the clause's path or else the session's, and serves no other session that would find it elsewhere. A request that switches the dialect, or a role that chooses among namesakes, begins on a backend that has compiled nothing of others', and that backend then goes to no other session. A type now has its schema in the catalog.
 
-**Cost.** A login whenever such a backend would have changed hands. A function's own clause costs nothing.
+**Wrong guess.** At first every switch kept the backend to its session, whatever its value. The tester of the sessions, a model, found a login for each call of an ordinary definer function (`definer_call_costs_a_login`).
 
-**Not covered.** In the midst of a transaction, such a request can still find the inner function as other sessions have compiled it. What it compiles itself reaches nobody else.
+**Cost.** A login whenever such a backend would have changed hands. A transaction that is tied to one that found a name elsewhere gets 40001 once. A function's own clause costs nothing.
+
+**Not covered.** In the midst of a transaction, a request that switches the dialect or the role can still find the inner function as other sessions have compiled it. A path that only the server's configuration gives is taken for `public`.
 
 **Test.** `TestASessionThatFollowsAnotherOnItsBackend`, and the script "function's type beneath a definer, and after a swap" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

@@ -606,6 +606,19 @@ func TestASessionThatFollowsAnotherOnItsBackend(t *testing.T) {
 		pgtest.Exec(t, dsn, "select note()")
 		pgtest.Exec(t, dsn, "begin", "select note()", "select note()", "commit")
 
+		pgtest.Exec(t, dsn, `create table prices (n numeric(9, 2)); create schema api; create table api.prices (n numeric(9, 0));
+			create function price() returns numeric language plpgsql as $$ declare v prices.n%type := 1.25; begin perform txid_current(); return v; end $$;
+			create function rounded() returns numeric language sql set search_path = api set standard_conforming_strings = on return price()`)
+		backends := map[string]bool{}
+		for range 5 {
+			wantRows(t, pgtest.Connect(t, dsn), "Query select rounded()", "1")
+			backends[pgtest.Exec(t, dsn, "set holdfast.pids = backend", "select pg_backend_pid() where rounded() > 0")[0]] = true
+		}
+		if len(backends) == 5 {
+			t.Error("callers that switch alike each had a new backend")
+		}
+		wantRows(t, pgtest.Connect(t, dsn), "Query select price()", "1.25")
+
 		for _, first := range []string{"set standard_conforming_strings = off; select tab()", "select legacy()"} {
 			wantRows(t, pgtest.Connect(t, dsn), "Query "+first, "3")
 			wantRows(t, pgtest.Connect(t, dsn), "Query select tab()", "4")
