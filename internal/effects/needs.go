@@ -121,19 +121,19 @@ func (w *walker) standInView(r *pg.RangeVar) bool {
 	return has
 }
 
-// Shadowed returns the needs of the views whose names lead to a user's relation under this search path.
-func (a *Analyzer) Shadowed(path string) (needs Needs) {
+// Shadowed returns the views whose names lead to a user's relation under this search path.
+func (a *Analyzer) Shadowed(path string) (views []string) {
 	if !strings.Contains(strings.ToLower(path), "pg_catalog") {
-		return 0 // it comes first
+		return nil // it comes first
 	}
 	schemas := strings.Split(a.KnownSchemas(path), ",")
 	ahead := schemas[:max(0, slices.Index(schemas, "pg_catalog"))]
-	for name, view := range standInViews {
+	for name := range standInViews {
 		if slices.ContainsFunc(a.catalog.named(name).relations, func(r *relation) bool { return slices.Contains(ahead, r.Schema) }) {
-			needs |= view.needs
+			views = append(views, name)
 		}
 	}
-	return needs
+	return views
 }
 
 // ownCall is function for a call that is written out.

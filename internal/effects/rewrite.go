@@ -23,11 +23,12 @@ type patch struct {
 }
 
 // Rewrite replaces, in the text of these statements, each lastval() and currval(x), whose x may then be
-// computed twice, and what has those of their Needs that are among met. pid is the session's.
+// computed twice, and what has those of their Needs that are among met. pid is the session's, and the
+// shadowed views are replaced only where their schema is given.
 // It leaves alone expressions that are stored, as by DDL, and returns nil if there is nothing to replace.
-func Rewrite(text []byte, lexing Lexing, stmts []Statement, met Needs, pid uint32) *Rewritten {
+func Rewrite(text []byte, lexing Lexing, stmts []Statement, met Needs, pid uint32, shadowed ...string) *Rewritten {
 	all := scanner{text: text, dialect: lexing.dialect()}
-	r := rewriter{pid: strconv.Itoa(int(pid))}
+	r := rewriter{pid: strconv.Itoa(int(pid)), shadowed: shadowed}
 	copied := 0
 	for _, st := range stmts {
 		span, ok := all.statement()
@@ -119,6 +120,7 @@ type rewriter struct {
 	needs     Needs
 	sequences bool
 	pid       string
+	shadowed  []string
 	patches   []patch
 	unfit     []Span // the arguments of calls around the present token that have been left as they are
 }
@@ -153,7 +155,7 @@ func (r *rewriter) replace(s scanner, previous, t token, copied int, wantsRelati
 		return 0
 	}
 	name, next := s.name(last), s.code()
-	if view := standInViews[name]; view.needs&r.needs != 0 && !s.is(next, "(") {
+	if view := standInViews[name]; view.needs&r.needs != 0 && !s.is(next, "(") && (last != t || !slices.Contains(r.shadowed, name)) {
 		return r.replaceView(&s, before, previous, last, next, wantsRelation)
 	}
 	call, has := standInCalls[name]

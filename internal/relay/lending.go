@@ -55,11 +55,11 @@ func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewri
 	if !readsSequence(stmts) && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs != 0 }) {
 		return nil
 	}
-	met := s.met() &^ s.class.db.analyzer.Shadowed(s.searchPath())
+	met := s.met()
 	if s.class.db.analyzer.Builtin() {
 		met &= effects.OwnPID
 	}
-	return effects.Rewrite(text, s.told.Lexing, stmts, met, s.key.PID)
+	return effects.Rewrite(text, s.told.Lexing, stmts, met, s.key.PID, s.class.db.analyzer.Shadowed(s.searchPath())...)
 }
 
 // lendNeeds comes between enter and the statements. bind is their Bind, if they

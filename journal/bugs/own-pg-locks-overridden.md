@@ -11,4 +11,6 @@ Cases: none
 
 **Not covered.** A temporary table of such a name, and a path that the same transaction has set.
 
+**Wrong guess.** The first fix replaced no view that shares a need with a shadowed one, whatever schema the statement gave. The tester of the sessions, a model, found real PIDs in `pg_locks` under a monitoring tool's path (`own_view_spoils_catalog_views`). Only the shadowed name is now left alone, and only without its schema.
+
 **Test.** The script "own pg_locks" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

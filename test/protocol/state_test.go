@@ -308,6 +308,8 @@ var stateScripts = map[string]string{
 		a: Query create table public.pg_locks as select 'mine' as pid
 		a: Query set search_path = public, pg_catalog
 		a: Query select * from pg_locks
+		a: Query select count(*) > 0 from pg_catalog.pg_locks where pid = pg_backend_pid()
+		a: Query select count(*) from pg_stat_activity where pid = pg_backend_pid()
 		a: Query delete from pg_locks`,
 	"draw by a bound name": `
 		a: Query create sequence ids
