@@ -201,6 +201,12 @@ func TestABackendSumsTheCastsAndTypesThatItMayHaveUsed(t *testing.T) {
 				execute(t, backend, "rollback")
 			}
 		}
+		execute(t, backend, "set enable_seqscan = off")
+		_, query, _ := strings.Cut(probe.Stirred[strings.LastIndex(probe.Stirred, "query_to_xml"):], "'")
+		query, _, _ = strings.Cut(strings.ReplaceAll(query, "''", "'"), "', false")
+		if plan := fmt.Sprintf("%s", execute(t, backend, "explain "+query)); strings.Contains(plan, "Seq Scan") {
+			t.Errorf("the sum needs a scan that the session has made dear: %s", plan)
+		}
 		execute(t, backend, "select pg_stat_force_next_flush()")
 		execute(t, backend, "begin isolation level repeatable read; select from pg_type where oid = 23")
 		if first, second := sum(), sum(); first != last || second != "" {

@@ -21,7 +21,7 @@ const schemas = `case when 'now'::pg_catalog.timestamptz operator(pg_catalog.=) 
 // Nor does a cast, a type or an event trigger. But a backend that uses a changed one must read it by an index, and counts that
 // until it next publishes its counters, which is between transactions and about once a second. So their rows' versions are
 // summed whenever a transaction meets a new count, and once after it has published, which the sum's own scan of pg_cast tells.
-// A large pg_type is left out.
+// A large pg_type is left out. Each part can use an index that is not counted, or enable_seqscan = off would have it compiled by JIT.
 var (
 	missCount = Qualified(`@concat(@pg_stat_get_xact_numscans('2661') + @pg_stat_get_xact_numscans('2703') + @pg_stat_get_xact_numscans('3467'))`)
 	misses    = `(` + missCount + Qualified(` <> all(array['0', coalesce(@current_setting('holdfast.summed', true), '')]))`)
@@ -33,9 +33,9 @@ var (
  then @md5(@query_to_xml('select @sum(@hashtextextended(@concat(xmin), oid::@int8))::@text from (
   select oid, xmin from @pg_cast where oid >= 16384::@oid
   union all select oid, xmin from @pg_constraint where contypid >= 16384::@oid
-  union all select oid, xmin from @pg_event_trigger
+  union all select oid, xmin from @pg_event_trigger where oid >= 0::@oid
   union all select oid, xmin from @pg_type where (select @pg_relation_size(1247) <= 1000000)
-   and typrelid = 0::@oid and typelem = 0::@oid and oid::@int8 >= 16384) versions', false, true, '')::@text) else 'hidden' end end`)
+   and typname >= ''''::@name and typrelid = 0::@oid and typelem = 0::@oid and oid::@int8 >= 16384) versions', false, true, '')::@text) else 'hidden' end end`)
 
 	// An old snapshot hides the change from the sum, but then the count has not been published either.
 	missesUnderSnapshot = misses + Qualified(` and @current_setting('transaction_isolation') <> 'read committed'`)
