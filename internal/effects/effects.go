@@ -145,7 +145,7 @@ type Statement struct {
 	Fetches   bool      // it may run the query of a cursor further
 	Unseen    bool      // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
 	Splices   bool      // that SQL may have free text in it, and so act outside the transaction
-	Undoes    bool      // its code may change a setting and take that back, by an exception handler or a SET clause
+	Undoes    bool      // its code may change a setting and take that back, by an exception handler or a SET clause, or use one through a cursor
 	MayCommit bool      // CALL or DO, which can commit before it fails
 	Compiles  bool      // a variable in its code has a type that the search path chooses, once for the life of the backend
 	Validates bool      // it may create a function, which the backend compiles to check it, and keeps

@@ -113,6 +113,18 @@ func (s *Session) alone(st *effects.Statement) bool {
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
 }
 
+// awaitsOutcome reports whether the rest of a Query needs to know which settings a piece has made, or which sequences it has drawn on.
+func (s *Session) awaitsOutcome(piece, rest []effects.Statement) bool {
+	last, next := &piece[len(piece)-1], &rest[0]
+	if s.maySkipNew(last) && slices.ContainsFunc(rest, func(st effects.Statement) bool { return len(st.Gets) > 0 || st.GetsAny }) {
+		return true
+	}
+	return readsSequence(rest[:1]) && len(next.Sequences) == 0 && len(s.sequences) > 0 &&
+		slices.ContainsFunc(piece, func(st effects.Statement) bool {
+			return s.mayDrawUnseen(&st) || st.Flags&effects.Defines == effects.Defines
+		})
+}
+
 func (s *Session) runPiece() {
 	w := s.w
 	c := &w.script
@@ -120,7 +132,7 @@ func (s *Session) runPiece() {
 	if c.sets != nil {
 		end = len(all)
 	}
-	for end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) {
+	for end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) && !s.awaitsOutcome(all[c.next:end], all[end:]) {
 		end++
 	}
 	stmts, last := all[c.next:end], end == len(all)

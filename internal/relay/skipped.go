@@ -26,7 +26,7 @@ func (s *Session) noteSkippable(stmts []effects.Statement) {
 	w := s.w
 	k := &w.skippable
 	for i := range stmts {
-		if stmts[i].Fetches || stmts[i].SetsAny {
+		if stmts[i].SetsAny {
 			w.delta.ForgetSkipped()
 		}
 		for _, set := range stmts[i].Sets {
@@ -42,13 +42,18 @@ func (s *Session) noteSkippable(stmts []effects.Statement) {
 	}
 }
 
+// maySkipNew reports whether a statement's code may be the first to make a setting. What follows it must wait to know.
+func (s *Session) maySkipNew(st *effects.Statement) bool {
+	return st.RunsCode && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return isCustom(set.Name) && s.lacks(set.Name) })
+}
+
 // mayMark reports whether statements cannot read a setting, and leave it as they last made it by the time that they end.
 func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 	const unsure = effects.ReadsAnySetting | effects.Opaque | effects.OwnTransaction | effects.Deferred | effects.NeedsBlock | effects.Acquires
 	w := s.w
 	return (w.block || w.wrapped || !w.script.active) && takesSnapshot(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-			return st.Kind != effects.Plain || st.Flags&unsure != 0 || st.GetsAny || st.Undoes || s.unseen(&st) ||
+			return st.Kind != effects.Plain || st.Flags&unsure != 0 || st.GetsAny || st.Fetches || st.Undoes || s.unseen(&st) ||
 				slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Name == name || get.Param != 0 })
 		})
 }

@@ -7,7 +7,7 @@ Cases: `currval_with_many_tenants`
 
 **Cause.** More than 64 sequences, or a bound name, stood for "any", of which only lastval and the session's known ones are read back. A default's call cannot be rewritten.
 
-**Fixed in part.** The limit counts names, so any number of tenants works, and a bound name is looked up in the catalog. A schema counts as named by a statement only ahead of a dot, and not as part of any word (`currval_with_namesake`). A trigger whose function draws by its arguments has those sequences read back, and `CREATE TABLE AS` has its calls rewritten. The scripts "draws of many tenants", "draw by a trigger's argument, ..." and "draw by a bound name" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol` show it.
+**Fixed in part.** The limit counts names, so any number of tenants works, and a bound name is looked up in the catalog. A schema counts as named by a statement only ahead of a dot, and not as part of any word (`currval_with_namesake`). A Query is cut ahead of a `currval` that follows DDL or code that may draw unseen (`currval_beside_temp_table`). A trigger whose function draws by its arguments has those sequences read back, and `CREATE TABLE AS` has its calls rewritten. The scripts "draws of many tenants", "draw by a trigger's argument, ..." and "draw by a bound name" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol` show it.
 
 **Left.** No SQL gives another backend a session's currval, so a default needs the backend that drew, and only pinning every session that inserts would ensure that. `currval` also gets 55000 within an insert into a table that no catalog shows, such as a temporary one or one from `CREATE TABLE AS` in the same block. That table's defaults could draw first, and the older value must not stand.
 

@@ -11,7 +11,7 @@ Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fail
 
 **Wrong guess.** The first fix started the transaction over on a backend that had never had the name. Two testers, both models, found that a block which had read before then got 40001 with no fault, since its reads differed. Only a transaction whose client has seen nothing starts over now, and only where no marker can be used.
 
-**Elsewhere.** A `SET` that failed counted as making its name, and no longer does. A session that bound a name which the server converts was pinned without first leaving a backend that knew others' names; the tester of the sessions, a model, found that (`latin1_name_defines_others`).
+**Elsewhere.** A Query is cut behind such a statement if the rest reads a setting, and code that uses a cursor gets no marker, since the cursor's query could read it (`skipped_set_in_one_query`). A `SET` that failed counted as making its name, and no longer does. A session that bound a name which the server converts was pinned without first leaving a backend that knew others' names; the tester of the sessions, a model, found that (`latin1_name_defines_others`).
 
 **Cost.** One round trip for each such statement, until the session has made the name. A block that has written, has skipped a name and then reads it gets 40001 once, as for any name that it never made.
 

@@ -74,6 +74,21 @@ var stateScripts = map[string]string{
 		a: Query select current_setting('search_path'), current_setting('app.tenant')
 		c: connect search_path=user
 		c: Query begin; reset search_path; show search_path; commit`,
+	"skipped setting within a Query, and beside cursors": `
+		r: Query set role alice; create function enter(v text) returns void language plpgsql as $$ begin if v is not null then perform set_config('app.passed', v, true); end if; end $$
+		r: Query create function next_of(c refcursor, v text) returns text language plpgsql as $$ begin perform enter(v); fetch c into v; return v; end $$
+		a: Query select enter('a')
+		b: Query select enter(null); select current_setting('app.passed', true) is null
+		a: Query select enter('a')
+		c: Query begin; select enter(null)
+		c: Query declare c cursor for select nullif(current_setting('app.passed', true), '') from generate_series(1, 2)
+		c: Query fetch c
+		c: Query select next_of('c', null); rollback`,
+	"currval behind code and DDL in its Query": `
+		a: Query create sequence ids; create function one() returns int language plpgsql as $$ begin return 1; end $$
+		a: Query select nextval('ids')
+		b: Query select nextval('ids')
+		a: Query create temp table scratch (); select one(); select currval('ids')`,
 	"SET that fails": `
 		a: Query set app.refused = a; select txid_current() > 0
 		b: Query set app.refused = 1, 2
