@@ -153,7 +153,7 @@ func (c *compiled) mustRetype(s *Session, stmts []effects.Statement) bool {
 
 // wouldLikeFresh reports whether a transaction had better begin on a backend that has compiled nothing of others'. A migration
 // may go on to change a type, and a pinned session its dialect too. That costs a login, so it is not done for each of a stream of
-// locks. A temporary table uses a backend up anyway.
+// locks, but a session's first may be a migration's. A temporary table uses a backend up anyway.
 func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 	const every = 250 * time.Millisecond
 	w, db := s.w, s.class.db
@@ -165,10 +165,10 @@ func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 		return true
 	}
 	temporary := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
-	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || s.r.now < db.freshPinAt && !temporary {
+	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || s.r.now < db.freshPinAt && !temporary && (s.pinnedBefore || !c.hasOthersTypes(s)) {
 		return false
 	}
-	db.freshPinAt = s.r.now + every
+	db.freshPinAt, s.pinnedBefore = s.r.now+every, true
 	return true
 }
 

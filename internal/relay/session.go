@@ -63,6 +63,7 @@ type Session struct {
 
 	computesNames bool // it has made custom settings under names that the proxy cannot see
 	compilesAnew  bool // its next transaction takes no function that another session has compiled
+	pinnedBefore  bool // see wouldLikeFresh
 	partlyDone    bool // the current request has committed something
 }
 

@@ -11,7 +11,7 @@ Cases: `migration_never_commits`, `set_clause_fails_block`, `pinned_session_runs
 
 **The same coarseness gave needless errors,** which the tester of commits, a model, found. A migration that had taken a lock got 40001 at every run if it retyped any column of such a table, or said `CREATE TABLE IF NOT EXISTS`. Now only the named column counts. After a refusal, the next transaction that begins alike gets a backend that has compiled nothing, whatever its session. A function's `SET plpgsql.variable_conflict` no longer counts as a change of the session's. A transaction that begins by pinning its session gets a backend that has compiled nothing of others', so that it can still change such a setting. That is only a wish: the tester of the sessions, a model, found a login for each advisory lock, and 53300 for a role that could no longer log in.
 
-**Cost.** Eight bytes for each column in the catalog that proxies are sent. Up to four logins a second, for each proxy and database, for sessions that a lock or a cursor pins. One that could not be given such a backend gets 40001 from those functions until it connects again.
+**Cost.** Eight bytes for each column in the catalog that proxies are sent. Up to four logins a second, for each proxy and database, for sessions that a lock or a cursor pins, and one for each session's first lock where such types are in use, since a job queue would otherwise take every turn from a migration (`migration_beside_job_locks`). One that could not be given such a backend gets 40001 from those functions until it connects again.
 
 **Not covered.** A call in the 0.1 s after a direct connection has changed the type, or one that waits for that change's lock, can still have the old one. So can a first call after `CREATE TABLE IF NOT EXISTS` has made a namesake in the same transaction.
 

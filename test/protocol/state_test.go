@@ -440,6 +440,11 @@ func TestASessionThatCannotMoveIsNotGivenAnOldType(t *testing.T) {
 		pgtest.Exec(t, deploy, "alter role alice nologin")
 		one.Exec(t, "select pg_advisory_lock(1)", "select pg_advisory_unlock(1)") // it can have no other backend
 
+		afterAnother("select pg_advisory_lock(1)").Close()
+		tool := afterAnother("select pg_advisory_lock(2)", "begin", "alter table prices alter n type numeric(9, 3)")
+		wantRows(t, tool, "Query "+price, "1.111")
+		tool.Exec(t, "commit")
+
 		migration := []string{"begin", "lock versions", "alter table prices alter n type numeric(9, 2)"}
 		rightOrRefused(afterAnother(migration...), "1.11")
 		wantRows(t, afterAnother(migration...), "Query "+price, "1.11")
