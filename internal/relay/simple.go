@@ -115,12 +115,13 @@ func (s *Session) alone(st *effects.Statement) bool {
 
 // awaitsOutcome reports whether the rest of a Query needs to know which settings a piece has made, or which sequences it has drawn on.
 func (s *Session) awaitsOutcome(piece, rest []effects.Statement) bool {
+	const far = 64 // statements, so that a long Query costs no more than its length
 	last, next := &piece[len(piece)-1], &rest[0]
-	if s.maySkipNew(last) && slices.ContainsFunc(rest, func(st effects.Statement) bool { return len(st.Gets) > 0 || st.GetsAny }) {
+	if s.maySkipNew(last) && (len(rest) > far || slices.ContainsFunc(rest, func(st effects.Statement) bool { return len(st.Gets) > 0 || st.GetsAny })) {
 		return true
 	}
 	return readsSequence(rest[:1]) && len(next.Sequences) == 0 && len(s.sequences) > 0 &&
-		slices.ContainsFunc(piece, func(st effects.Statement) bool {
+		slices.ContainsFunc(piece[max(0, len(piece)-far):], func(st effects.Statement) bool {
 			return s.mayDrawUnseen(&st) || st.Flags&effects.Defines == effects.Defines
 		})
 }
