@@ -215,6 +215,17 @@ func TestABackendSumsTheCastsAndTypesThatItMayHaveUsed(t *testing.T) {
 	})
 }
 
+// An earlier build has a number under "t", and reads "T" as that too.
+func TestASnapshotPassesBetweenBuilds(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, "create table t (n int)")
+	snapshot := string(load(t, conn))
+	if strings.Contains(strings.ToLower(snapshot), `,"t":"`) {
+		t.Error("an earlier build could not read it")
+	}
+	AnalyzerOf(t, []byte(strings.Replace(snapshot, `"n":"t",`, `"n":"t","t":7,`, 1)))
+}
+
 func TestWritesDoNotStirTheCatalog(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")

@@ -127,14 +127,15 @@ type node struct {
 	ID nodeID `json:"id"`
 	facts
 	code
-	Free     []string `json:"e,omitempty"` // those fields of its triggers that may hold free text
-	Switches []Switch `json:"W,omitempty"` // of a function
+	Free     []string `json:"e,omitempty"`  // those fields of its triggers that may hold free text
+	Switches []Switch `json:"sw,omitempty"` // of a function
 	analysed analysedCode
 }
 
 // acts reports whether the node does anything beside setting others off.
 func (n *node) acts() bool { return n.Flags != 0 || n.hasCode() }
 
+// Keys match whatever their case, and none may change its type while proxies and agents of two builds run together. "t" has been a number.
 type unit struct {
 	ID     nodeID  `json:"id"`
 	Name   string  `json:"n,omitempty"`
@@ -145,7 +146,7 @@ type unit struct {
 
 	Defaults []object  `json:"d,omitempty"` // by column
 	Key      []string  `json:"k,omitempty"` // the columns of a table's primary key
-	Columns  []byte    `json:"T,omitempty"` // the shortHash of the name and of the type of each of a relation's columns
+	Columns  []byte    `json:"m,omitempty"` // the shortHash of the name and of the type of each of a relation's columns
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
 	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, or of a domain's default, so that it differs if they do
 	Upkeep   bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice
