@@ -12,7 +12,7 @@ README's [known issues](../README.md#known-issues), and [one file](bugs/not-bugs
 
 ## Bugs
 
-[`bugs`](bugs) has a file for each bug or kind of bug: 206 found, 187 fixed and 19 open. The README's [known issues](../README.md#known-issues) list the open ones,
+[`bugs`](bugs) has a file for each bug or kind of bug: 251 found, 225 fixed and 26 open. The README's [known issues](../README.md#known-issues) list the open ones,
 and the corners that a fixed one's file names as left. [The gate](data-gate.md) lists every place that can destroy data.
 
 ## Commit and replay
@@ -96,6 +96,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 ## Testing
 
 - [The checker](checker.md)
+- [Tests and promises that had been eased](loosened-tests.md)
+- [Each limit at ten times its size](tenfold-limits.md)
 - [Testing against a direct connection](differential-testing.md)
 - [Simulating the relay from the clients' side](simulation.md)
 - [Rare failures of the tests](rare-failures.md)

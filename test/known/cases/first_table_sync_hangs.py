@@ -1,9 +1,9 @@
 """A subscription's table catches up after a failover that falls at the end of its first copy.
 
-Steps: subscribe through a relay that stalls the cluster's replication when it sees the table's slot being
+Steps: subscribe, as an owner who is no superuser, through a relay that stalls the cluster's replication when it sees the table's slot being
 dropped on the publisher. Fail over, and publish row 2.
 Expected: rows 1 and 2 arrive.
-Today: the new primary asks for the dropped slot for ever, and the table gets no more rows.
+Today: the new primary asks for the dropped slot for ever. The agent replaces it only for a superuser's subscription.
 """
 
 import socket
@@ -41,8 +41,11 @@ def steps(db):
     with db.plain_server(db.shared / "publisher", "wal_level = logical") as login, dial(**login) as publisher:
         publisher.execute(f"{TABLE}; INSERT INTO t VALUES (1); CREATE PUBLICATION feed FOR TABLE t")
         background(relay, socket.create_server(("127.0.0.1", SPARE_PORT + 1)), look)
-        db.setup(TABLE)
-        background(db.once, f"CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={SPARE_PORT + 1} user=postgres' PUBLICATION feed")
+        db.role("feeder")
+        db.setup(TABLE, "ALTER TABLE t OWNER TO feeder", "GRANT CREATE ON DATABASE app TO feeder",
+                 f"CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={SPARE_PORT + 1} user=postgres' PUBLICATION feed "
+                 "WITH (enabled = off, password_required = off)", "ALTER SUBSCRIPTION feed OWNER TO feeder")
+        background(db.once, "ALTER SUBSCRIPTION feed ENABLE")
         need(stalled.wait(15), "the first copy did not end")
         need(within(2, lambda: ask(publisher, SLOTS) == 1), "the slot was not dropped")
         db.fail_over(senders)

@@ -1,17 +1,20 @@
-"""A subscription loses no row in a failover, also if its worker was terminated just before (P1).
+"""A subscription loses no row in a failover, also if its worker was cancelled just before (P1).
 
-Steps: subscribe to a table on a plain server. Stall the cluster's replication and publish row 2. Terminate
-the apply worker while it waits for the standbys, and let its successor report. Fail over, and publish row 3.
+Steps: subscribe to a table on a plain server. Stall the cluster's replication and publish row 2. Cancel
+the apply worker as soon as it waits for the standbys, and let it report. Fail over, and publish row 3.
 Expected: rows 1, 2 and 3 arrive.
-Today: 1 and 3. The next worker confirms row 2 to the publisher, though no standby has it.
+Today: 1 and 3. The worker confirms row 2 to the publisher, though no standby has it. After 40 ms the cancel is harmless.
 """
 
 import os
 
-from lib import ask, case, dial, need, within
+from lib import ask, background, case, dial, failed, need, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY)"
-WAITING = "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type LIKE 'logical%'"
+CANCEL = """SET statement_timeout = '2s'; DO $$ BEGIN LOOP
+  PERFORM pg_stat_clear_snapshot();
+  PERFORM pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type LIKE 'logical%';
+  EXIT WHEN found; END LOOP; END $$"""
 
 
 def steps(db):
@@ -28,11 +31,10 @@ def steps(db):
 
         server = db.server()
         senders = db.stall_replication()
-        publisher.execute("INSERT INTO t VALUES (2)")
+        cancelled = background(ask, server, "SELECT 1" if os.environ.get("CONTROL") else CANCEL)
+        publisher.execute("SELECT pg_sleep(0.05); INSERT INTO t VALUES (2)")
         position = ask(publisher, "SELECT pg_current_wal_lsn()")
-        need(within(2, lambda: ask(server, f"SELECT count(*) {WAITING}") == 1), "the worker did not wait")
-        if not os.environ.get("CONTROL"):
-            ask(server, f"SELECT pg_terminate_backend(pid) {WAITING}")
+        need(not failed(cancelled.result()), "the worker did not wait")
         within(2, lambda: ask(publisher, f"SELECT confirmed_flush_lsn >= '{position}' FROM pg_replication_slots"))
         db.fail_over(senders)
 
