@@ -12,7 +12,7 @@ Cases: `cancelled_apply_worker`
 **Fixed for a wait of over 40 ms.** `stillWaiter` in `postgres/workers.go` stops the worker's process, checks that it still waits, and lets it go on after a barrier. If the server ends first, the worker is terminated.
 The kernel lets it go on if the agent dies. That costs a login and a commit for each such wait. Under Patroni it needs an agent that may signal the server's processes.
 
-**Left: the first 40 ms.** Between the signal and the report the worker takes no lock, and reads no setting that binds it. A shorter interval only narrows the gap. Two ways would close it, and both were argued and turned down:
+**Left: the first 40 ms.** Between the signal and the report the worker takes no lock, and reads no setting that binds it. It needs no stall: with a signal several times a second on a starved machine, 2 of 96 failovers lost a row, each just after a cancel. A shorter interval only narrows the gap. Two ways would close it, and both were argued and turned down:
 
 | Way | Why not |
 |---|---|

@@ -12,6 +12,8 @@ Cases: `first_table_sync_hangs`
 **Wrong guess.** A copy made without a check, after one more row had been confirmed, gave a table that was ready and lacked that row. So the copy must not begin after the position up to which the table is known to be whole.
 Its origin gives one, which is enough on a quiet publisher. For a busy one, the finishing worker's own position is written to `srsublsn` in the barrier of [the turnstile](terminated-worker-confirms.md), which it passes just before it drops the slot.
 
+**A leak.** In a run of failovers during the first copy of 100 tables, two finished on the new primary while the agent looked, and got slots that nobody dropped. It now locks each table's row meanwhile, which a worker changes before the drop.
+
 **Cost.** After a failover during a first copy, one login to the publisher for each such table. If that hangs, the subscriptions report nothing for up to 30 s.
 
 **Left.** In each of these the table stays as before, and `holdfast check` names it:
@@ -24,4 +26,4 @@ Its origin gives one, which is enough on a quiet publisher. For a busy one, the 
 | Under Patroni | Nothing hushes the workers |
 | The worker is terminated just after the drop | The apply worker goes on, as on a lone server |
 
-**Test.** `TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows` in `internal/agent`.
+**Test.** `TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows` in `internal/agent`, and `TestATableThatIsFinishingGetsNoSlot` in `internal/agent/postgres`.

@@ -18,6 +18,7 @@ var (
 	Connect        = connect
 	FormatSettings = formatSettings
 	SlotName       = slotName
+	MendSlots      = mendSlots
 )
 
 func (s *Server) Options() *engine.Options    { return &s.opts }

@@ -29,12 +29,13 @@ const (
 	syncingQuery = `select array(select distinct datname::text from pg_subscription s join pg_database d on d.oid = subdbid
   join pg_replication_origin on starts_with(roname, format('pg_%s_', s.oid)) where subenabled)`
 
+	// A worker changes its row before it drops its slot. Without the lock, a table that has just finished would get a slot that nobody drops.
 	// The agent would log in with its own files, which only a superuser may have it do.
 	copiedQuery = `select json_agg(t) from (
   select srrelid::regclass::text as table, subconninfo as publisher, subslotname as source, greatest(remote_lsn, srsublsn) as whole,
          format('pg_%s_sync_%s_%s', srsubid, srrelid, (system_identifier + 2::numeric ^ 64)::numeric(20) % (2::numeric ^ 64)::numeric(20)) as slot
-    from pg_subscription_rel join pg_subscription s on s.oid = srsubid join pg_roles r on r.oid = subowner, pg_control_system(), pg_replication_origin_status
-   where srsubstate = 'f' and subenabled and rolsuper and external_id = format('pg_%s_%s', srsubid, srrelid)) t`
+    from pg_subscription_rel sr join pg_subscription s on s.oid = srsubid join pg_roles r on r.oid = subowner, pg_control_system(), pg_replication_origin_status
+   where srsubstate = 'f' and subenabled and rolsuper and external_id = format('pg_%s_%s', srsubid, srrelid) for share of sr) t`
 
 	// The first copy stands still, so that it can be judged.
 	copySlot = `select pg_catalog.pg_copy_logical_replication_slot(%[1]s, %[3]s, true)
@@ -57,13 +58,19 @@ func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) er
 	var databases []string
 	err := once(ctx, config, syncingQuery, &databases)
 	for _, database := range databases {
-		config := config.Copy()
-		config.Database = database
-		var tables []copiedTable
-		err = errors.Join(err, once(ctx, config, copiedQuery, &tables))
-		for _, t := range tables {
-			err = errors.Join(err, t.mendSlot(ctx, log))
-		}
+		locker := session{config: config.Copy()}
+		locker.config.Database = database
+		err = errors.Join(err, locker.use(ctx, func(uncut context.Context, conn *pgx.Conn) (err error) {
+			var tables []copiedTable
+			if _, err = conn.Exec(uncut, "begin"); err == nil {
+				err = conn.QueryRow(uncut, copiedQuery).Scan(&tables)
+			}
+			for _, t := range tables {
+				err = errors.Join(err, t.mendSlot(ctx, log))
+			}
+			return err
+		}))
+		locker.close()
 	}
 	return err
 }
