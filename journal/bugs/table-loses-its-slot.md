@@ -23,6 +23,7 @@ Its origin gives one, which is enough on a quiet publisher. For a busy one, the 
 | The owner is no superuser, which the case shows | The agent would log in with its own files and identity, wherever that owner says |
 | The agent cannot log in, as with `hostaddr` or a key file that only the server can read | It does not use the server's libpq |
 | On a busy publisher: in a subscription's first 0.1 s, or with `disable_on_error` | No turnstile stands yet, or a failing worker would pass for a finishing one |
+| On a busy publisher, the worker finishes after its postmaster alone has died. Seen once, in runs of repeated failovers during first copies | The last turnstile has opened, since no next one can log in. Keeping it shut until the server's processes are killed would close this, and was not built |
 | Under Patroni | Nothing hushes the workers |
 | The worker is terminated just after the drop | The apply worker goes on, as on a lone server |
 
