@@ -31,9 +31,6 @@ A held result leaves in pieces of 64 KiB. The patch is `experiments/visible-comm
 
 Those are three alternating runs of 3 s, on PostgreSQL 18 and a shared machine at a load of 130 to 160. So a fix is possible for a cancel. It was not kept, since every transaction would hold its locks and its backend several times as long, and it was not shown that a loaded cluster then still rides through a failover.
 
-**Not tried.** For the second, [nothing of ours runs](../server-settings.md#an-acknowledgement-that-holds) before the answer.
-
-**No fix is possible for the second.** When the server answers, the value is in one file on one host, and in no log. If that host is lost then, no other has anything to go by.
-Only refusing the statement would help. `allow_alter_system` does that from PostgreSQL 17 on, but for the proxies' clients too.
+**The second** has [an entry of its own](direct-alter-system-lost.md).
 
 **Test.** Both cases are expected failures in `test/known`.
