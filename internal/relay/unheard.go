@@ -11,10 +11,10 @@ import (
 // block gives it. psqlODBC then rolls back by itself, and runs the statement as the first of a
 // new block, which would commit the second half of the lost one. A client that has heard
 // seldom starts there, so that statement gets the error again. So does any Query there, since
-// the driver may have written the values into it.
+// the driver may have written the values into it, if the Parse came by itself as psqlODBC's do.
 //
 // With autocommit on, the driver runs it outside any block. An application that has heard may well
-// write there, so this is only for a Parse or Describe that came as psqlODBC's do, and a Query must begin
+// write there, so this is only for such a Parse, and a Query must begin
 // as the statement does. A read is answered, and leaves the error to the next write or COMMIT.
 
 // Unheard is a statement that was prepared, and not run, in a block that had begun its work. It moves with its session.
@@ -66,7 +66,7 @@ func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool 
 	if u.Loss != nil && len(stmts) == 1 && stmts[0].Kind != effects.Plain && !commits {
 		return false
 	}
-	goesOn := u.Shape == q.Shape || w.script.active && (w.block || w.script.msg[0] == wire.Query && bytes.Contains(w.script.text(), u.Start))
+	goesOn := u.Shape == q.Shape || u.Alone && w.script.active && (w.block || w.script.msg[0] == wire.Query && bytes.Contains(w.script.text(), u.Start))
 	if u.WentOn {
 		goesOn = !w.block
 	}

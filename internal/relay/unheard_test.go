@@ -13,6 +13,15 @@ func runs(text string) []byte {
 	return encode(&pgproto3.Parse{Query: text}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
 }
 
+func TestAQueryDoesNotGetTheErrorOfAParseThatCameWithItsDescribe(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.doomed()
+	w.failOver()
+	c.s.Receive(encode(&pgproto3.Parse{Query: readTenant}, &pgproto3.Describe{ObjectType: 'S'}, &pgproto3.Sync{}))
+	w.want("the Parse", c.answer(), codeSerialization)
+	w.want("the next block", c.query("rollback")+c.query("begin")+c.query(insertRow), "")
+}
+
 func TestSavepointsLeaveALostBlocksErrorForTheApplication(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.doomed()

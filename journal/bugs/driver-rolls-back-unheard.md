@@ -18,6 +18,8 @@ Cases: `half_commit_odbc`, `half_commit_odbc_two_statements`, `half_commit_perl_
 **Wrong guess.** The first form repeated the error outside a block too. The drill's lib/pq sessions run one read both ways, and their autocommit reads got 40001.
 It also asked for the same text, and a second tester showed that psqlODBC sends a call of two statements as a Query with the values written in.
 
+A Query now counts only after a Parse that was a request by itself, as libpq sends it. The checker had seen a client of pgx get 57P03 at once.
+
 **Considered.** Giving every next transaction the error after any Parse would cost PDO and lib/pq a second 40001 each time, perhaps for another borrower of the connection.
 Describing the statement outside the block would miss the block's own DDL and settings. Never reporting a lost block as failed would change what every driver sees.
 
