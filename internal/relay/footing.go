@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
@@ -93,13 +95,17 @@ func (s *Session) noteFirstRun(q *effects.Query, text []byte) bool {
 	if !ran {
 		first = firstRun{query: q, text: text, analyzer: s.class.db.analyzer}
 	}
-	first.anyPath = first.anyPath || w.delta.Touches(func(name string) bool { return isPath(name) || session.Identity(name) })
+	first.anyPath = first.anyPath || w.delta.Touches(bearsOnPath) || !ran && slices.ContainsFunc(q.Statements, func(st effects.Statement) bool {
+		return st.SetsAny || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return bearsOnPath(set.Name) })
+	})
 	if w.firstRuns[q.ShapeID] = first; !ran || !w.journal.Verifying() {
 		return false
 	}
 	w.namesUnsure, first.query = true, q
 	return s.meansOther(first)
 }
+
+func bearsOnPath(name string) bool { return isPath(name) || session.Identity(name) }
 
 func (s *Session) meansOther(first firstRun) bool {
 	w, a := s.w, s.class.db.analyzer

@@ -192,7 +192,7 @@ func (s *Session) onPath(schema string) bool {
 		}
 	}
 	for entry := range strings.SplitSeq(path, ",") {
-		if strings.EqualFold(strings.Trim(entry, `" `), schema) {
+		if strings.EqualFold(strings.Trim(entry, "\" \t\n\r\f\v"), schema) {
 			return true
 		}
 	}

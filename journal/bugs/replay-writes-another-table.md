@@ -1,7 +1,7 @@
 # A replay wrote to another table than its first run
 
 Status: fixed
-Cases: `replay_writes_other_table`, `held_cursor_sees_new_partition`, `replay_fills_table_from_later_data`, `replay_drops_other_table`, `other_tenants_ddl_bars_replay`
+Cases: `replay_writes_other_table`, `held_cursor_sees_new_partition`, `replay_fills_table_from_later_data`, `replay_drops_other_table`, `other_tenants_ddl_bars_replay`, `replay_misreads_search_path`
 
 **Found by** the tester of commits, a model. A block had been answered for a write. Another client swapped two schemas, or made a table of that name earlier in the path. After a failover the write committed in the other table.
 A cursor `WITH HOLD` likewise gave the rows of a partition that had been attached since.
@@ -14,6 +14,7 @@ For a cursor, and a statement that runs code, any change under one of its names 
 That is asked again after the replay's statements have run, by when the new primary has looked at those names. It covers the statement behind an `EXECUTE`. `CREATE TABLE AS EXECUTE` is never replayed.
 
 **Wrong guess.** The first form barred any change under a name. A second tester showed that a new tenant then failed every other tenant's blocks, and that most DDL looks no name up, so that a replayed `DROP TABLE` still hit the other table.
+A third found that the second form missed a schema after a line break in the path, and a path that the same Query had set.
 
 **Cost.** If the session has no search path of its own, a new table in any schema bars a write that names its namesake without one.
 

@@ -106,6 +106,7 @@ func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
 			{"insert into public.t@ values (1)", "create table front.t@ (id int)", replayed, admin},
 			{"drop table t@", "create table tenant.t@ (id int)", replayed, admin},
 			{"drop table t@", "create table front.t@ (id int)", notReplayed, admin},
+			{"select set_config('search_path', 'tenant, public', true); insert into t@ values (1)", "create table tenant.t@ (id int)", notReplayed, admin},
 			{"execute put", "create table front.t@ (id int)", notReplayed, admin},
 			{"create table copied@ as execute get", "insert into t@ values (1)", notReplayed, admin},
 			{"insert into t@ values (1)", "create table front.t@ (id int)", notReplayed, direct},
@@ -115,7 +116,7 @@ func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
 		for i, c := range cases {
 			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
 			client := pgtest.Connect(t, r.DSN(0))
-			client.Exec(t, named("create table public.t@ (id int)"), "set search_path = front, public",
+			client.Exec(t, named("create table public.t@ (id int)"), "select set_config('search_path', E'\\nfront, public', false)",
 				named("prepare put as insert into t@ values (1)"), named("prepare get as select max(id) from t@"), "begin", named(c.write))
 			c.by.Exec(t, named(c.meanwhile))
 			clients = append(clients, client)
