@@ -11,7 +11,7 @@ A model that wrote none of them read each change against the code. *Restored* me
 | 4fb29fa | 53300 after a failover, while nodes are being copied | As strict | A refusal in time keeps P7 |
 | 276fb3d | 53300 if the primary was lost for under a tenth of the wait | As strict | It and 57P03 both say that nothing ran |
 | 2234201 | A silent proxy's clients wait for their TCP timeouts, and the check was rerun at a quarter of the rate | Narrower | Nothing can answer for a dead host. That run was not repeated at the old rate, since one machine cannot cut a proxy's power |
-| 515e069, a628642, 8d974ce | A standby can count twice | Narrower in one of three ways | [Old servers](bugs/left-by-the-first-release.md) and [Patroni](bugs/patroni-servers-word.md) are fixed. [A WAL sender that stands still](bugs/what-the-promises-assume.md) is assumed away |
+| 515e069, a628642, 8d974ce | A standby can count twice | Narrower in one of three ways | [Old servers](bugs/left-by-the-first-release.md) and [Patroni](bugs/patroni-servers-word.md) are fixed. [A WAL sender that stands still](bugs/standby-counts-twice.md) can still show a commit early |
 | fc0c8a3, b43ff34 | The agent may read its server's entries in `/proc` | As strict | Killing both agent and postmaster is tested. An agent that runs as the server's user or as root meets the assumption |
 | b43ff34 | Under Patroni, a copy of a disk that is under 0.15 s old | Narrower | The agents' record of what was safe is that old |
 | 8bf327b | 08007 after a request's earlier commit; a lone read is rerun at any level | As strict | 08007 is then the only true answer. A read of which the client has seen nothing is no replay |

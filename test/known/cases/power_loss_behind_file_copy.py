@@ -6,52 +6,10 @@ Expected: a write succeeds within 20 s.
 Today: neither standby can replay that log again, and a node that does not start has no vote.
 """
 
-import contextlib
 import os
 import signal
-import subprocess
-from pathlib import Path
 
-import lib
-from lib import ask, case, need, send_signal, within
-
-
-class Hosts:
-    """Runs the agents of a cluster that has been stopped."""
-
-    def __init__(self, db):
-        self.db, self.agents = db, {}
-        db.cleanup.callback(lambda: self.power_off(*self.agents))
-
-    def power_on(self, *nodes):
-        for node in nodes:
-            with (self.db.root / f"{node}.log").open("a") as log:
-                self.agents[node] = subprocess.Popen([lib.HOLDFAST, "agent", "--config", self.db.dir / "conf" / f"{node}.toml"], stdout=log, stderr=log)
-
-    def pids(self, node):
-        pids = [self.agents[node].pid] if self.agents[node].poll() is None else []
-        for process in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if os.readlink(process / "fd/0").startswith(f"{self.db.dir / node}/"):
-                    pids.append(int(process.name))
-        return pids
-
-    def power_off(self, *nodes):
-        for number in signal.SIGSTOP, signal.SIGKILL:
-            send_signal(number, [pid for node in nodes for pid in self.pids(node)])
-        need(within(10, lambda: not any(self.pids(node) for node in nodes)), "a node did not stop")
-        for node in nodes:
-            with contextlib.suppress(OSError, IndexError):  # a real host's shared memory would go too
-                memory = Path(self.db.nodes[node]["data_dir"], "postmaster.pid").read_text().split("\n")[6].split()[1]
-                subprocess.run(["ipcrm", "-m", memory], capture_output=True)
-
-
-def write(db, sql):
-    """Tries a statement on the primary, for a few seconds."""
-    try:
-        return ask(db.server(options="-c statement_timeout=3s"), sql) if db.status().get("serving") else "no primary"
-    except (lib.psycopg.OperationalError, lib.CannotRun) as error:
-        return str(error)
+from lib import Hosts, ask, case, need, send_signal, within, write
 
 
 def steps(db):
