@@ -110,6 +110,7 @@ func (s *Session) closeScript() {
 // alone reports whether a statement must be a piece of its own.
 func (s *Session) alone(st *effects.Statement) bool {
 	return st.Kind != effects.Plain || st.Needs&^constantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
+		st.Isolation != effects.DefaultIsolation || // what the proxy sends ahead of the next may take the snapshot
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
 }
 
