@@ -31,7 +31,10 @@ func (s *Session) claimSequences(stmts []effects.Statement, role role) {
 
 func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
-		if st := &stmts[i]; len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale || s.mayDrawUnseen(st) {
+		st := &stmts[i]
+		// SET TRANSACTION draws nothing, whatever has changed, and must come before the snapshot that clearing takes.
+		unsure := s.w.stale && (st.Isolation == effects.DefaultIsolation || st.RunsCode || st.Flags&effects.Writes != 0)
+		if len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || unsure || s.mayDrawUnseen(st) {
 			return !s.ownsSequences()
 		}
 	}

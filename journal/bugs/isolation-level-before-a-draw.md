@@ -9,4 +9,6 @@ Cases: `isolation_before_first_draw`
 
 **Fix.** A statement that chooses a level is a piece of its own. That costs such a Query a round trip.
 
-**Test.** The transcript `isolation-level-ahead-of-a-draw` in `test/protocol`.
+**A wrong guess.** That this was all. The new transcript then failed with its connection cut: while a schema change is under way, any statement was taken to draw, `SET TRANSACTION` too.
+
+**Tests.** `TestASessionThatFollowsAnotherOnItsBackend` for the first, and the transcript `isolation-level-ahead-of-a-draw` for the second, in `test/protocol`.

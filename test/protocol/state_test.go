@@ -625,6 +625,10 @@ func TestASessionThatFollowsAnotherOnItsBackend(t *testing.T) {
 		server.Exec(t, "insert into t default values")
 		client.Exec(t, "select enter('')", "select 1", "commit")
 
+		pgtest.Exec(t, dsn, "create table drawn (id serial)")
+		pgtest.Exec(t, dsn, "insert into drawn default values")
+		pgtest.Exec(t, dsn, "begin; set transaction isolation level serializable; insert into drawn default values; commit")
+
 		pgtest.Exec(t, dsn, "select note()")
 		pgtest.Exec(t, dsn, "begin", "select note()", "select note()", "commit")
 
