@@ -307,3 +307,13 @@ Commit 5af23d3, on one machine, beside the whole test suite. The tester of the l
 
 The staged scenarios were left out, so nine checks met no case on three nodes. The probe for the route now judges only reads between faults, which a second model found weaker than before.
 A cluster of commit 3599dc4 was upgraded by the changelog's steps on each engine, live and stopped, under 15,529 acknowledged writes. None was lost, and the live upgrades gave no error.
+
+Commit f48a90b was checked likewise, beside other tests, by one who had written some of the fixes. A second tester of the load, a model, had made the probe for the route as strict as at first, and had added more kinds of work.
+
+| Nodes | Faults | Failovers | Acknowledged writes | Result |
+|---|---|---|---|---|
+| 3, with four scenarios | 79 | 57 | 317,387 | [One cancel was lost](bugs/cancel-lost-in-agent-restart.md) |
+| 3, with cuts and old disks | 31 | 26 | 116,688 | No violation. [One session was ended](bugs/plain-session-ended-under-load.md) |
+| 7, with cuts and old disks | 42 | 37 | 234,002 | No violation |
+
+The tester of the late fixes, a model, upgraded six clusters of commits 3599dc4 and b491d47 under 40,854 commits. None was lost, doubled or refused.
