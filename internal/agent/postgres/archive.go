@@ -185,11 +185,19 @@ func (s *Server) statusPath(name, status string) string {
 	return s.dataPath("pg_wal", "archive_status", name+status)
 }
 
+func (s *Server) addStatus(name, status string) error {
+	path := s.statusPath(name, status)
+	if exists(path) {
+		return nil
+	}
+	return errors.Join(os.WriteFile(path, nil, 0o600), s.tools.own(path))
+}
+
 // setStatus takes "" for none, with which the server keeps the file and does not archive it yet.
 func (s *Server) setStatus(name, status string) error {
 	var err error
-	if status != "" && !exists(s.statusPath(name, status)) {
-		err = errors.Join(os.WriteFile(s.statusPath(name, status), nil, 0o600), s.tools.own(s.statusPath(name, status)))
+	if status != "" {
+		err = s.addStatus(name, status)
 	}
 	for _, other := range []string{done, ready} {
 		if other != status && err == nil {

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,5 +48,18 @@ func TestAHistoryFileOfFormat1IsNotOfferedAgain(t *testing.T) {
 	offered, _ := offeredBy(t, cluster.History{{Epoch: 1}, {Epoch: 2, Start: 10}, {Epoch: 4, Start: 20}}, false, map[uint64]string{2: "1\t0/A\tpromotion\n"})
 	if !slices.Equal(offered, []uint64{3}) {
 		t.Errorf("it offers %v, want only the placeholder", offered)
+	}
+}
+
+// The operator's mark comes after the agent has looked for one.
+func TestAnOfferLeavesTheOperatorsMarkAlone(t *testing.T) {
+	const name = "00000003.history"
+	s := &Server{opts: engine.Options{DataDir: t.TempDir()}}
+	s.archive.refusals.files = map[string]*refusal{name: {aside: true, disputed: true}}
+	if err := errors.Join(os.MkdirAll(s.dataPath("pg_wal", "archive_status"), 0o700), s.setStatus(name, done), s.offerAgain(name)); err != nil {
+		t.Fatal(err)
+	}
+	if !exists(s.statusPath(name, done)) {
+		t.Error("the mark is gone")
 	}
 }

@@ -129,7 +129,7 @@ func (s *Server) offerAgain(name string) error {
 	r := &s.archive.refusals
 	file := r.files[name]
 	file.aside, file.offers, r.wake = false, file.offers+1, true
-	return s.setStatus(name, ready)
+	return s.addStatus(name, ready) // the operator may just have marked it as done
 }
 
 // due returns the disputed file whose turn it is, if any.
