@@ -136,7 +136,7 @@ func (s *Server) copyPart(ctx context.Context, part keptPart) error {
 			group.Go(func() error { return s.copyFile(from, to, info.Mode()) })
 		case info.Mode()&fs.ModeSymlink != 0:
 			target, err := os.Readlink(from)
-			return errors.Join(err, os.Symlink(target, to))
+			return errors.Join(err, s.tools.link(target, to))
 		}
 		return ctx.Err()
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"holdfast/internal/agent/postgres"
@@ -60,4 +61,23 @@ func TestAKeptDatabaseOutlastsARebuildThatIsCutShort(t *testing.T) {
 			}
 		}
 	})
+}
+
+// An agent that runs as root makes them, and pgBackRest restores over no file of another user's.
+func TestATablespacesLinkBelongsToTheServersUser(t *testing.T) {
+	t.Parallel()
+	a, b := newNode(t, 18, "a"), newNode(t, 18, "b")
+	testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+	up := a.promote(2)
+	space := filepath.Join(a.opts.Dir, "server", "space")
+	a.exec("copy (select where false) to program 'mkdir "+space+"'", "create tablespace space location '"+space+"'")
+	name := "pg_tblspc/" + a.text("select oid from pg_tablespace where spcname = 'space'")
+	if b.Rebuild(b.ctx, up) == nil { // which it finds out through the link
+		t.Fatal("it has copied into the other node's tablespace")
+	}
+	var servers, agents syscall.Stat_t
+	testkit.Must(t, errors.Join(syscall.Lstat(a.DataPath(name), &servers), syscall.Lstat(b.DataPath(name), &agents)))
+	if agents.Uid != servers.Uid || agents.Gid != servers.Gid {
+		t.Errorf("it belongs to %d:%d", agents.Uid, agents.Gid)
+	}
 }

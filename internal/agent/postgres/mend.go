@@ -208,7 +208,7 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		case shared:
 			err = m.claimTablespace(ctx, conn, entry.Name, linked)
 		case notLink != nil && entry.Link != nil && filepath.IsAbs(*entry.Link):
-			err = errors.Join(m.makeDir(*entry.Link), os.RemoveAll(path), os.Symlink(*entry.Link, path))
+			err = errors.Join(m.makeDir(*entry.Link), os.RemoveAll(path), m.tools.link(*entry.Link, path))
 		default:
 			err = m.makeDir(path)
 		}

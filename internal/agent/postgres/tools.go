@@ -94,6 +94,14 @@ func (t tools) own(path string) error {
 	return os.Chown(path, int(t.owner.Uid), int(t.owner.Gid))
 }
 
+// link gives the link itself to the server's user, since pgBackRest restores no file of another's.
+func (t tools) link(target, path string) error {
+	if err := os.Symlink(target, path); err != nil || t.owner == nil {
+		return err
+	}
+	return os.Lchown(path, int(t.owner.Uid), int(t.owner.Gid))
+}
+
 // write replaces a file in one step, and durably.
 func (t tools) write(path string, content []byte) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
