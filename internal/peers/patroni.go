@@ -234,6 +234,7 @@ listen primary
 func (c *PatroniCluster) Stop() {
 	for _, m := range c.Members {
 		m.Kill()
+		local.FreeSegment(m.DataDir)
 	}
 	for _, p := range c.helpers {
 		p.Kill()

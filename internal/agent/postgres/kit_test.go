@@ -84,6 +84,7 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		}
 		testkit.Must(t, n.Quit(context.Background()))
 		n.Close()
+		local.FreeSegment(opts.DataDir) // if it was killed
 	})
 	return n
 }
