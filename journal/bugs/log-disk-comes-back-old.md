@@ -11,10 +11,7 @@ A primary's control file does not say how far its pages have come, and the stamp
 
 **Fix.** The log's directory and the data directory are stamped too, the log's first. A server with any stamp that is newer than the log's does not start, and is compared file by file with the primary.
 
-**Ways not taken.** Reading every page's position takes as long as a copy, and misses lost commits in `pg_xact` and dropped files.
-
-**Left.** A snapshot of the log that is younger than the last stamp: it was taken in the last 2 s before the crash, or while the agent was down. PostgreSQL leaves nothing else beside the tables that would show it.
-The tester of this fix, a model, showed that with `log_disk_loses_last_second`, an expected failure in `test/known`.
+**Left.** [A snapshot that is younger than the last stamp](log-disk-loses-last-second.md).
 
 **Cost.** One more flush every 2 s. Snapshots of a node's volumes that were not taken at one moment are refused, unless the log's is the latest.
 

@@ -74,7 +74,7 @@ type Fetcher interface {
 
 // Surveyor is an Engine that can tell a diverged log without replaying it.
 type Surveyor interface {
-	// Diverged is true only of a stopped copy of that database whose log is no prefix of the history.
+	// Diverged is true only of a stopped copy of that database whose log is no prefix of the history, or whose pages are from beyond the fork.
 	Diverged(ctx context.Context, system string, history cluster.History) bool
 }
 

@@ -1,10 +1,17 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
+
+	"holdfast/internal/cluster"
 )
 
 // The log may be on a disk of its own too. If that comes back old, the tables may have pages of lost commits
@@ -41,4 +48,62 @@ func (s *Server) checkLogStamp() error {
 // forgetLogStamp is for a database that has been put together from others' files.
 func (s *Server) forgetLogStamp() error {
 	return errors.Join(removeIfExists(s.stampPath(s.LogDir())), syncDir(s.LogDir()))
+}
+
+// recentBytes is how much of the tables is read after a failover, the files that changed last first.
+const recentBytes = 2 << 30
+
+// notePages finds what a log has lost since its last stamp. It must go as far as any page does. The pages of
+// an index that was being built may be ahead of a sound log too, so this never keeps a server from starting.
+func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) {
+	if fork == endless {
+		return
+	}
+	chunk, left := make([]byte, 128*l.pageSize), int64(recentBytes)
+	for _, table := range l.recentTables() {
+		if left <= 0 || ctx.Err() != nil {
+			return
+		}
+		left -= table.Size()
+		if newest := l.newestPage(table.path, chunk); newest > fork {
+			l.reaches = max(l.reaches, newest)
+		}
+	}
+}
+
+type tableFile struct {
+	fs.FileInfo
+	path string
+}
+
+// recentTables leaves out what cannot be read, which shows nothing.
+func (l *ownLog) recentTables() (files []tableFile) {
+	for _, dir := range append(l.tablespaces("*"), l.dataPath("base"), l.dataPath("global")) {
+		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
+			if name, _ := filepath.Rel(l.opts.DataDir, path); parseRelationFile(name).main {
+				if info, err := entry.Info(); err == nil {
+					files = append(files, tableFile{info, path})
+				}
+			}
+			return nil
+		})
+	}
+	slices.SortFunc(files, func(a, b tableFile) int { return b.ModTime().Compare(a.ModTime()) })
+	return files
+}
+
+func (l *ownLog) newestPage(path string, chunk []byte) (newest cluster.LSN) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	for err == nil {
+		var n int
+		n, err = io.ReadFull(file, chunk)
+		for at := 0; at+pageLSNSize <= n; at += int(l.pageSize) {
+			newest = max(newest, pageLSN(chunk[at:]))
+		}
+	}
+	return newest
 }

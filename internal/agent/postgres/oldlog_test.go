@@ -2,11 +2,13 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
 	"holdfast/internal/testkit"
 )
@@ -54,4 +56,42 @@ func TestAFormerPrimaryWhoseLogComesBackOldIsCopiedAfresh(t *testing.T) {
 		a.want("(select count(*) from t)", "2")
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
 	})
+}
+
+// No stamp is made, as in the time between two.
+func TestPagesShowWhatALogHasLostSinceItsLastStamp(t *testing.T) {
+	for _, diverges := range []bool{false, true} {
+		t.Run(fmt.Sprint("the old log diverges=", diverges), func(t *testing.T) {
+			eachVersion(t, func(t *testing.T, version int) {
+				a, b := newPair(t, version, func(o *engine.Options) { o.Settings["autovacuum"] = "off" })
+				a.exec("insert into t values (1), (2)", "checkpoint")
+				a.awaitReplay(b)
+				b.exec("checkpoint") // or else a rewind's replay would write the page anew
+				system := a.text("select system_identifier from pg_control_system()")
+				if diverges {
+					b.settle()
+					a.exec(locally, "create table lost ()")
+				}
+				snapshot, control := filepath.Join(a.opts.Dir, "snapshot"), a.DataPath("global/pg_control")
+				before, err := os.ReadFile(control)
+				testkit.Must(t, errors.Join(err, exec.Command("cp", "-a", a.DataPath("pg_wal"), snapshot).Run()))
+				if !diverges {
+					a.exec("create table kept ()")
+					a.awaitReplay(b)
+					b.settle()
+				}
+
+				a.exec(locally, "delete from t", "checkpoint")
+				testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), a.Write(control, before)))
+				testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("pg_wal")), os.Rename(snapshot, a.DataPath("pg_wal"))))
+				up := b.promote(3)
+				if !a.Diverged(a.ctx, system, up.History) {
+					t.Fatal("it would follow as it is")
+				}
+				a.rebuild(up)
+				b.awaitReplay(a)
+				a.want("(select count(*) from t)", "2")
+			})
+		})
+	}
 }

@@ -41,9 +41,10 @@ type ownLog struct {
 	*Server
 	history     cluster.History
 	segmentSize cluster.LSN
+	pageSize    int64
 	// By the control file: where replay would begin, and how far the log must go.
 	written checkpoint
-	reaches cluster.LSN
+	reaches cluster.LSN // see notePages too
 	system  string
 }
 
@@ -54,7 +55,8 @@ func (s *Server) readOwnLog(ctx context.Context, history cluster.History) (*ownL
 		return nil, err
 	}
 	l := &ownLog{Server: s, history: history, segmentSize: cluster.LSN(control.number("Bytes per WAL segment")), system: control["Database system identifier"]}
-	if _, corrupt := control["WARNING"]; corrupt || l.segmentSize == 0 {
+	l.pageSize = int64(control.number("Database block size"))
+	if _, corrupt := control["WARNING"]; corrupt || l.segmentSize == 0 || l.pageSize == 0 {
 		return nil, errors.New("the control file is damaged")
 	}
 	if history != nil {
@@ -284,6 +286,7 @@ func (s *Server) survey(ctx context.Context, p *progress, history cluster.Histor
 	fork := forkFrom(l.history, history)
 	if !resumed {
 		p.Start, p.Fork = l.written, fork
+		l.notePages(ctx, fork)
 	}
 	for _, own := range l.history {
 		i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == own.Epoch })
@@ -319,7 +322,9 @@ func (s *Server) Diverged(ctx context.Context, system string, history cluster.Hi
 	if err != nil || l.system != system {
 		return false
 	}
-	diverged, _ := l.goesBeyond(ctx, forkFrom(l.history, history)) // a start will tell otherwise
+	fork := forkFrom(l.history, history)
+	l.notePages(ctx, fork)
+	diverged, _ := l.goesBeyond(ctx, fork) // a start will tell otherwise
 	return diverged
 }
 
