@@ -201,6 +201,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() { a.lead(ctx) })
 	group.Go(func() { a.readSettings(ctx) })
 	group.Go(func() { a.keepWatermark(ctx) })
+	group.Go(func() { a.keepLog(ctx) })
 	group.Go(func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, patroniInterval) {
 			a.askPatroni(ctx)

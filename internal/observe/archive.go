@@ -21,6 +21,7 @@ import (
 // With archive_mode = on, a standby takes all that it has received to be archived. So a primary's watermark says
 // what the archive may lack, and its successor has the server run archive_command for those files. That goes past
 // the archiver, which would stop for good at a file that a careful command refuses because it is there already.
+// Only the archiver can call archive_library, so there the files go on its list, and come off it again if it fails at them.
 
 const (
 	archiveInterval = 250 * time.Millisecond
@@ -30,7 +31,7 @@ const (
 	archiverQuery = `select pg_current_wal_flush_lsn()::text, pg_size_bytes(current_setting('wal_segment_size')),
   current_setting('archive_mode') = 'on', current_setting('archive_library') <> '', current_setting('archive_command'),
   array(select left(name, -6) from pg_ls_dir('pg_wal/archive_status') name where name ~ '^(\w{24}|\w{8}\.history)\.ready$' order by name collate "C"),
-  coalesce((select last_failed_wal from pg_stat_archiver), '')`
+  coalesce(last_failed_wal, ''), failed_count, archived_count from pg_stat_archiver`
 )
 
 // unarchived is what the archive may lack. It is zero if nobody keeps count.
@@ -38,6 +39,7 @@ type unarchived struct {
 	Timeline uint64      // the history files after this one
 	From     cluster.LSN // the log from this segment on
 	Files    string      // and these, between spaces
+	Keep     cluster.LSN `json:",omitempty"` // see keepLog
 }
 
 var walFile = regexp.MustCompile(`^[0-9A-F]{8}([0-9A-F]{16}|\.history)$`)
@@ -71,11 +73,17 @@ type archivist struct {
 	lost      []string
 	pause     time.Duration
 	resume    time.Time
+
+	failures, successes int64            // the archiver's
+	listedAt            int64            // its failures when a file was last put on its list
+	refusedAt           map[string]int64 // its successes when each was last refused
+	// unwanted files have been refused again after the archive took others. It probably has them, so no log is kept for them.
+	unwanted map[string]bool
 }
 
 // keepArchive works until the reign ends.
 func (r *reign) keepArchive(inherited unarchived) {
-	k := &archivist{reign: r, inherited: inherited, pause: time.Second}
+	k := &archivist{reign: r, inherited: inherited, pause: time.Second, refusedAt: map[string]int64{}, unwanted: map[string]bool{}}
 	defer k.disconnect()
 	for pause := time.Duration(0); wait.Sleep(r.ctx, pause) == nil; {
 		err := k.step(r.ctx)
@@ -110,7 +118,7 @@ func (k *archivist) step(ctx context.Context) (err error) {
 	var size uint64
 	var on, library bool
 	var ready []string
-	if err := k.conn.QueryRow(ctx, archiverQuery).Scan(&position, &size, &on, &library, &command, &ready, &failed); err != nil {
+	if err := k.conn.QueryRow(ctx, archiverQuery).Scan(&position, &size, &on, &library, &command, &ready, &failed, &k.failures, &k.successes); err != nil {
 		return err
 	}
 	if !on { // until a restart
@@ -135,45 +143,64 @@ func (k *archivist) step(ctx context.Context) (err error) {
 	now := unarchived{Timeline: uint64(k.server.Timeline), From: flushed - flushed%cluster.LSN(size)}
 	files := slices.Concat(k.owed, k.refused)
 	for _, name := range ready {
-		var timeline, high, low uint64
-		switch n, _ := fmt.Sscanf(name, "%8X%8X%8X", &timeline, &high, &low); {
-		case n == 3 && timeline == now.Timeline:
-			now.From = min(now.From, cluster.LSN(high<<32+low*size))
-		case timeline == now.Timeline || k.inherited.Timeline == 0 || slices.Contains(k.debts, name):
+		switch timeline, start, isSegment := parseName(name, size); {
+		case isSegment && timeline == now.Timeline:
+			now.From = min(now.From, start)
+		case timeline == now.Timeline || k.inherited.Timeline == 0:
 			files = append(files, name)
+		case slices.Contains(k.debts, name):
+			if files = append(files, name); name == failed && k.failures != k.listedAt {
+				k.refuse(name)
+				err = k.mark(ctx, name, "ready", "done")
+			}
 		case name == failed: // another primary has archived it since, and the archiver would get no further
-			err = k.shell(ctx, fmt.Sprintf("cd pg_wal/archive_status && mv %[1]s.ready %[1]s.done", name))
+			err = k.mark(ctx, name, "ready", "done")
 		}
 	}
 	slices.Sort(files)
-	now.Files = strings.Join(slices.Compact(files), " ")
-	k.report(now, k.findings(library))
+	now.Files, now.Keep = strings.Join(slices.Compact(files), " "), now.From
+	for _, name := range files {
+		if _, start, isSegment := parseName(name, size); isSegment && !k.unwanted[name] {
+			now.Keep = min(now.Keep, start)
+		}
+	}
+	k.report(now, k.findings())
 	if err != nil || len(k.owed) == 0 {
 		return err
 	}
-	return k.offer(ctx, command, !library && command != "")
+	return k.offer(ctx, command, library)
+}
+
+func parseName(name string, segmentSize uint64) (timeline uint64, start cluster.LSN, isSegment bool) {
+	var high, low uint64
+	n, _ := fmt.Sscanf(name, "%8X%8X%8X", &timeline, &high, &low)
+	return timeline, cluster.LSN(high<<32 + low*segmentSize), n == 3
 }
 
 // offer takes the first that is owed.
-func (k *archivist) offer(ctx context.Context, command string, runs bool) error {
+func (k *archivist) offer(ctx context.Context, command string, library bool) error {
 	name := k.owed[0]
 	var kept, taken bool
-	if err := k.conn.QueryRow(ctx, `select size is not null from pg_stat_file('pg_wal/' || $1, true)`, name).Scan(&kept); err != nil {
+	err := k.conn.QueryRow(ctx, `select size is not null from pg_stat_file('pg_wal/' || $1, true)`, name).Scan(&kept)
+	if err != nil {
 		return err
 	}
-	if kept && runs {
-		err := k.shell(ctx, strings.NewReplacer("%%", "%", "%p", "pg_wal/"+name, "%f", name).Replace(command))
-		if _, refused := errors.AsType[*pgconn.PgError](err); err != nil && !refused {
-			return err
-		}
+	if kept && library {
+		k.listedAt, err = k.failures, k.mark(ctx, name, "done", "ready")
 		taken = err == nil
+	} else if kept && command != "" {
+		err = k.shell(ctx, strings.NewReplacer("%%", "%", "%p", "pg_wal/"+name, "%f", name).Replace(command))
+		taken = err == nil
+	}
+	if _, refused := errors.AsType[*pgconn.PgError](err); err != nil && !refused {
+		return err
 	}
 	k.owed, k.refused = k.owed[1:], slices.DeleteFunc(k.refused, func(other string) bool { return other == name })
 	switch {
 	case taken:
-		k.log.Info("archived a file that an earlier primary may have left", "file", name)
+		k.log.Info("passed on to the archive a file that an earlier primary may have left", "file", name)
 	case kept:
-		k.refused = append(k.refused, name)
+		k.refuse(name)
 	default:
 		k.lost = append(k.lost, name)
 	}
@@ -186,6 +213,20 @@ func (k *archivist) offer(ctx context.Context, command string, runs bool) error 
 	return nil
 }
 
+func (k *archivist) refuse(name string) {
+	if before, again := k.refusedAt[name]; again && k.successes > before {
+		k.unwanted[name] = true
+	}
+	if k.refusedAt[name] = k.successes; !slices.Contains(k.refused, name) {
+		k.refused = append(k.refused, name)
+	}
+}
+
+// mark changes the archiver's account of a file.
+func (k *archivist) mark(ctx context.Context, name, from, to string) error {
+	return k.shell(ctx, fmt.Sprintf("cd pg_wal/archive_status && { mv %[1]s.%[2]s %[1]s.%[3]s || touch %[1]s.%[3]s; }", name, from, to))
+}
+
 // shell runs a command as the archiver would: in the data directory, as the server's user.
 func (k *archivist) shell(ctx context.Context, command string) error {
 	quoted, err := k.conn.PgConn().EscapeString(command)
@@ -195,7 +236,7 @@ func (k *archivist) shell(ctx context.Context, command string) error {
 	return err
 }
 
-func (k *archivist) findings(library bool) (findings []control.Finding) {
+func (k *archivist) findings() (findings []control.Finding) {
 	note := func(files []string, text string) {
 		if len(files) > 0 {
 			findings = append(findings, control.Finding{Text: fmt.Sprintf("an earlier primary may not have archived %s (1 of %d such), and %s", slices.Min(files), len(files), text)})
@@ -203,10 +244,6 @@ func (k *archivist) findings(library bool) (findings []control.Finding) {
 	}
 	note(k.refused, "the archive has not taken it; if it is not there, a restore ends before it")
 	note(k.lost, "this one does not have it; take a base backup")
-	if library {
-		findings = append(findings, control.Finding{Text: "archive_library is not offered the log that a lost primary had not archived; " +
-			"take a base backup after each failover, or set archive_mode to always"})
-	}
 	return findings
 }
 

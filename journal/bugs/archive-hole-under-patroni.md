@@ -1,7 +1,7 @@
 # Under Patroni, a failover left a hole in the archive
 
 Status: fixed
-Cases: K2 and K3, under Patroni
+Cases: K2 and K3, under Patroni; `patroni_backlog_outlives_agent` shows what is left
 
 **Found by** the developers, by reading, and since reproduced.
 
@@ -10,11 +10,16 @@ Cases: K2 and K3, under Patroni
 **Fix.** `observe/archive.go`. The primary's watermark says what the archive may lack. Its successor runs `archive_command` for each such file through `COPY ... TO PROGRAM`, as the server's user and in its data directory, and hands on what is still refused.
 That goes past the archiver, which a refused duplicate would stop for good. A former primary that is promoted again may still have such a file on its list, and the agent takes it off once the archiver has failed at it.
 
-**Cost.** One session and four queries a second on a primary that archives. A file that the last primary archived in its last 0.4 s is offered again, and if the command refuses that, `holdfast check` warns.
+`archive_library` cannot be called from SQL, so there the agent puts the files on the archiver's list. One at which the archiver fails comes off it, and goes back later.
+`observe/keep.go` has every server keep the backlog, through a temporary slot. Log is no longer kept for a file that was refused twice while the archive took others, or once the watermark is 1 GiB behind: either could otherwise fill a disk for good.
 
-**Left.** `archive_library` cannot be called from SQL. A backlog beyond `wal_keep_size` is gone, and is reported. A primary that archives a file and dies before it has said so, followed by the one that first had that file, leaves a duplicate before the archiver.
+**Cost.** One session and four queries a second on a primary that archives. On each server one more session and one slot, and while the archive is down a standby keeps as much log as the primary.
+A file that the last primary archived in its last 0.4 s is offered again, and if that is refused, `holdfast check` warns.
 
-**Test.** `TestANewPrimaryArchivesWhatTheLastHadNot` in `test/patroni`.
+**Left.** The slot ends with its agent or server, and a new one cannot begin before the last restartpoint. So such a restart, behind a backlog beyond `wal_keep_size`, still leaves a hole at the next failover, which is reported.
+Patroni drops a lasting slot unless its own configuration says otherwise, and a standby with `archive_mode = on` removes a segment whatever its mark in `archive_status`. Copying the backlog aside was not tried.
+
+**Tests.** `TestANewPrimaryArchivesWhatTheLastHadNot` and `TestALibraryArchivesABacklogBeyondWalKeepSize` in `test/patroni`.
 
 ## Two quick failovers and a subscription: no bug
 

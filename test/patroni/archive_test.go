@@ -10,11 +10,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"holdfast/internal/cluster"
 	"holdfast/internal/local"
 	"holdfast/internal/peers"
 	"holdfast/internal/testkit"
 )
+
+func (r *rig) fillSegment(app *pgx.Conn, primary *peers.PatroniMember) string {
+	r.run(app, "insert into t values (1)")
+	name := answer(testkit.Context(r), testkit.Connect(r, primary.URL.String()), "select pg_walfile_name(pg_switch_wal())")
+	r.run(app, "insert into t values (2)")
+	return name
+}
 
 func TestANewPrimaryArchivesWhatTheLastHadNot(t *testing.T) {
 	archive := testkit.Dir(t)
@@ -25,21 +34,9 @@ func TestANewPrimaryArchivesWhatTheLastHadNot(t *testing.T) {
 	})
 	app := testkit.Connect(t, r.dsns[0])
 	r.run(app, "create table t (id int)")
-	fillSegment := func(primary *peers.PatroniMember) string {
-		r.run(app, "insert into t values (1)")
-		name := answer(testkit.Context(t), testkit.Connect(t, primary.URL.String()), "select pg_walfile_name(pg_switch_wal())")
-		r.run(app, "insert into t values (2)")
-		return name
-	}
-	awaitArchived := func(name string) {
-		testkit.Eventually(t, "the archive to have "+name, func() error {
-			_, err := os.Stat(filepath.Join(archive, name))
-			return err
-		})
-	}
 
 	old, epoch := r.primary(), r.healthy().Epoch
-	first := fillSegment(old)
+	first := r.fillSegment(app, old)
 	position, err := cluster.ParseLSN(answer(testkit.Context(t), testkit.Connect(t, old.URL.String()), "select pg_current_wal_lsn()::text"))
 	testkit.Must(t, err)
 	for _, m := range r.patroni.Members {
@@ -55,7 +52,7 @@ func TestANewPrimaryArchivesWhatTheLastHadNot(t *testing.T) {
 		})
 	}
 	testkit.Must(t, os.WriteFile(full, nil, 0o644))
-	left := []string{fillSegment(old), fillSegment(old)}
+	left := []string{r.fillSegment(app, old), r.fillSegment(app, old)}
 	local.KillServer(old.DataDir)
 	r.awaitEpochAfter(epoch)
 	heir := r.primary()
@@ -73,11 +70,60 @@ func TestANewPrimaryArchivesWhatTheLastHadNot(t *testing.T) {
 			testkit.Must(t, os.WriteFile(filepath.Join(m.DataDir, "pg_wal", "archive_status", first+".ready"), nil, 0o644))
 		}
 	}
-	left, epoch = append(left, fillSegment(heir)), r.healthy().Epoch
+	left, epoch = append(left, r.fillSegment(app, heir)), r.healthy().Epoch
 	testkit.Must(t, r.rest(heir, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q}`, heir.Name)))
 	r.awaitEpochAfter(epoch)
 	testkit.Must(t, os.Remove(full))
-	for _, name := range append(left, fillSegment(r.primary()), "00000002.history") {
-		awaitArchived(name)
+	for _, name := range append(left, r.fillSegment(app, r.primary()), "00000002.history") {
+		testkit.Eventually(t, "the archive to have "+name, func() error {
+			_, err := os.Stat(filepath.Join(archive, name))
+			return err
+		})
+	}
+}
+
+func TestALibraryArchivesABacklogBeyondWalKeepSize(t *testing.T) {
+	archive := testkit.Dir(t)
+	testkit.Must(t, os.Chmod(archive, 0o777))
+	r := startWith(t, peers.Object{"archive_mode": "on", "archive_library": "basic_archive", "basic_archive.archive_directory": archive, "wal_keep_size": "16MB"})
+	old, epoch := r.primary(), r.healthy().Epoch
+	app := testkit.Connect(t, r.dsns[0])
+	r.run(app, "create table t (id int)")
+	servers := map[*peers.PatroniMember]*pgx.Conn{}
+	for _, m := range r.patroni.Members {
+		servers[m] = testkit.Connect(t, m.URL.String())
+		r.await(servers[m], "select count(*)::text from pg_replication_slots where slot_name = 'holdfast_archive'", "1")
+	}
+
+	// The archive refuses the next segment for good, which stops this archiver and must not stop its successor.
+	r.run(app, "insert into t values (0)")
+	refused := answer(testkit.Context(t), servers[old], "select pg_walfile_name(pg_current_wal_lsn())")
+	testkit.Must(t, os.WriteFile(filepath.Join(archive, refused), nil, 0o644))
+	var left []string
+	for range 4 {
+		left = append(left, r.fillSegment(app, old))
+	}
+	r.run(servers[old], "checkpoint")
+	end := answer(testkit.Context(t), servers[old], "select pg_current_wal_flush_lsn()::text")
+	r.run(app, "insert into t values (3)")
+	for m, conn := range servers {
+		if m != old {
+			r.await(conn, "select (pg_last_wal_replay_lsn() >= '"+end+"')::text", "true")
+			r.run(conn, "checkpoint")
+		}
+	}
+	testkit.Must(t, r.rest(old, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q}`, old.Name)))
+	r.awaitEpochAfter(epoch)
+
+	heir := r.primary()
+	admin := testkit.Connect(t, heir.URL.String())
+	for _, name := range append(left, r.fillSegment(app, heir)) {
+		testkit.Eventually(t, "the archive to have "+name, func() error {
+			_, err := os.Stat(filepath.Join(archive, name))
+			if err != nil {
+				r.run(admin, "select pg_reload_conf()") // or else the archiver looks only once a minute
+			}
+			return err
+		})
 	}
 }

@@ -55,7 +55,7 @@ func start(t *testing.T) *rig { return startWith(t, peers.Object{}) }
 // startWith takes settings for the servers.
 func startWith(t *testing.T, parameters peers.Object) *rig {
 	t.Parallel()
-	parameters["wal_keep_size"] = "1GB"
+	parameters["wal_keep_size"] = cmp.Or(parameters["wal_keep_size"], "1GB")
 	r := &rig{T: t, dir: testkit.Dir(t), binary: testkit.Binary(t), processes: map[string]*peers.Process{}}
 	port := testkit.Ports(t, 20)
 	var err error

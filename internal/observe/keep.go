@@ -1,0 +1,58 @@
+package observe
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/wait"
+)
+
+const (
+	keepInterval = time.Second
+	// outdatedBy is how far the log may get ahead of the watermark before no agent is taken to keep count any more.
+	outdatedBy = 1 << 30
+
+	// The slot is temporary, so Patroni leaves it alone and it ends with the agent. It leaves Patroni room for its own.
+	keepQuery = `select pg_create_physical_replication_slot('holdfast_archive', true, true)
+  where not exists (select from pg_replication_slots where slot_name = 'holdfast_archive')
+    and (select count(*) from pg_replication_slots) + %d <= current_setting('max_replication_slots')::int;
+select pg_replication_slot_advance(slot_name, goal) from pg_replication_slots,
+    least('%s', case when pg_is_in_recovery() then pg_last_wal_replay_lsn() end) goal
+  where slot_name = 'holdfast_archive' and restart_lsn < goal`
+)
+
+// keepLog has the local server keep the log that the archive may lack, up to max_slot_wal_keep_size, in case it is promoted.
+func (a *Agent) keepLog(ctx context.Context) {
+	var conn *pgx.Conn
+	release := func() {
+		if conn != nil {
+			conn.PgConn().Conn().Close()
+			conn = nil
+		}
+	}
+	defer release()
+	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, keepInterval) {
+		seen, w := a.server.latest.Load(), a.witness.hear(watermark{})
+		if w.Unarchived.Keep == 0 || max(seen.flushed, seen.replayed) > w.Safe+outdatedBy {
+			release()
+			continue
+		}
+		var err error
+		if conn == nil && seen.Up {
+			conn, err = pgx.ConnectConfig(ctx, a.server.admin())
+		}
+		if conn != nil {
+			_, err = conn.Exec(ctx, fmt.Sprintf(keepQuery, len(a.cfg.Nodes), w.Unarchived.Keep))
+		}
+		if err == nil {
+			continue
+		}
+		if release(); err.Error() != logged && ctx.Err() == nil {
+			logged = err.Error()
+			a.log.Warn("cannot keep the log that the archive lacks", "error", err)
+		}
+	}
+}
