@@ -113,6 +113,11 @@ type Update struct {
 	Habit commitmode.Habit `json:",omitzero"`
 }
 
+// Hello is an agent's answer to PathHello.
+type Hello struct {
+	Clock time.Duration // its own, to be echoed
+}
+
 // Cancel is a CancelRequest that came to another proxy.
 type Cancel struct {
 	CancelKey
@@ -120,6 +125,8 @@ type Cancel struct {
 	ID string `json:",omitempty"`
 	// Age is how long that proxy has tried in vain to pass it on. The client may not have waited so long.
 	Age time.Duration `json:",omitempty"`
+	// Offered is from the agent's Hello just before, since the cancel may lie in its socket for long. It is zero from an earlier release.
+	Offered time.Duration `json:",omitempty"`
 	// By is the earliest time, as in Report.Clock, at which the agent stops waiting for the proxy to act. The client may
 	// then send its next request, which the cancel must spare. It is zero from an agent of an earlier release.
 	By time.Duration `json:",omitempty"`

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ type soloHost struct {
 	pg  *testkit.Postgres
 	cfg control.ClientConfig
 
+	before atomic.Pointer[func(*http.Request)] // the agent reads a request
+
 	mu      sync.Mutex
 	state   server.State
 	changed chan struct{}
@@ -54,7 +57,7 @@ func startSolo(t testing.TB, version, backends int, settings ...string) *soloHos
 	h.Server = server.New(server.Config{
 		Node: node, Host: h, Database: services, Backends: backends, Logger: slog.New(quiet), ModeFile: filepath.Join(t.TempDir(), "mode"),
 	})
-	web := server.NewHTTPServer(t.Context(), h.Server, slog.New(quiet))
+	web := server.NewHTTPServer(t.Context(), h, slog.New(quiet))
 	var running sync.WaitGroup
 	running.Go(func() { h.Run(t.Context()) })
 	running.Go(func() { _ = web.Serve(listener) })
@@ -64,6 +67,13 @@ func startSolo(t testing.TB, version, backends int, settings ...string) *soloHos
 		services.Close()
 	})
 	return h
+}
+
+func (h *soloHost) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if before := h.before.Load(); before != nil {
+		(*before)(r)
+	}
+	h.Server.ServeHTTP(w, r)
 }
 
 func (h *soloHost) State() (server.State, <-chan struct{}) {

@@ -32,7 +32,7 @@ func (c *Client) offerCancel(ctx context.Context, cancel control.Cancel) error {
 	for _, l := range c.links {
 		if l.node != "" {
 			asked++
-			go func() { answers <- c.call(ctx, l.addr, control.PathBroadcast, cancel, &struct{}{}) }()
+			go func() { answers <- c.offerCancelTo(ctx, l.addr, cancel) }()
 		}
 	}
 	c.mu.Unlock()
@@ -45,6 +45,15 @@ func (c *Client) offerCancel(ctx context.Context, cancel control.Cancel) error {
 		}
 	}
 	return failure
+}
+
+func (c *Client) offerCancelTo(ctx context.Context, addr string, cancel control.Cancel) error {
+	var hello control.Hello
+	if err := c.call(ctx, addr, control.PathHello, struct{}{}, &hello); err != nil {
+		return err
+	}
+	cancel.Offered = hello.Clock
+	return c.call(ctx, addr, control.PathBroadcast, cancel, &struct{}{})
 }
 
 // passCancels acts on an update's cancels, and then tells the agent so.

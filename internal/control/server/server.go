@@ -84,7 +84,9 @@ func New(cfg Config) *Server {
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathFrontier, s.serveFrontier)
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathRoleStream, s.serveRoles)
 	s.mux.HandleFunc(control.PathPrefix, control.RefuseVersion)
-	handle(s, control.PathHello, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	handle(s, control.PathHello, func(context.Context, struct{}) (control.Hello, error) {
+		return control.Hello{Clock: time.Since(s.fleet.origin)}, nil
+	})
 	handle(s, control.PathAudit, s.audit)
 	handle(s, control.PathTally, s.tally)
 	handle(s, control.PathStatus, s.status)
