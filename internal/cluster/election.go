@@ -26,9 +26,11 @@ type election struct {
 	leaseEnd time.Time // when the last lease granted by a voter runs out
 	quorumAt time.Time
 
-	fetch   *Fetch // at most one in an election
-	fetcher string
-	fetchAt time.Time
+	fetch     *Fetch // at most one at a time
+	fetcher   string
+	fetchFrom LSN
+	fetchEnd  time.Time // of the wait for it
+	vainTries int
 }
 
 func (n *Node) beginElection() {
@@ -173,7 +175,7 @@ func (n *Node) appoint(candidates []string) {
 	}
 	winner := slices.MaxFunc(candidates, better)
 	if len(heirs) > 0 && !isHeir(winner) {
-		n.askFetch(slices.MaxFunc(heirs, better), winner, heirPatience*n.cfg.FailureTimeout)
+		n.helpHeir(slices.MaxFunc(heirs, better), winner)
 	} else if len(heirs) == 0 || isHeir(n.favourite()) {
 		n.helpFavourite(winner)
 	}

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"testing"
+	"time"
 
 	"holdfast/internal/cluster"
 )
@@ -43,6 +44,32 @@ func TestAStandbyThatRefusesASettingHandsItsLongerLogToOneThatHasIt(t *testing.T
 			if !w.opensWithin(5000*ms) || w.record.Primary != heir.member.Name {
 				t.Errorf("%s has won, with the other %d entries ahead", w.record.Primary, ahead)
 			}
+		}
+	}
+}
+
+func TestAFetchForASettingGoesOnWhileItGetsFurther(t *testing.T) {
+	// The spells without log are in failure timeouts, and a little comes after each. Two fetches in vain end the wait.
+	for spells, heirWins := range map[[2]int]bool{{7}: true, {3, 8}: true, {30}: false} {
+		w, primary, standbys := calm(t, 3)
+		refuser, heir := standbys[0], standbys[1]
+		heir.overrides = cluster.Overrides{Epoch: 2, Serial: 1, Text: "new"}
+		refuser.overrides = cluster.Overrides{Epoch: 2, Serial: 1, Text: "new", Refused: true}
+		for range 100 {
+			primary.append(primary.server.epoch)
+		}
+		primary.powerOff()
+		refuser.disk.log = primary.disk.log
+		epoch := w.record.Epoch
+		for _, spell := range spells {
+			heir.refused = true
+			w.run(time.Duration(spell) * failureTimeout)
+			heir.refused = false
+			had := len(heir.disk.log)
+			w.runUntil(failureTimeout, func() bool { return len(heir.disk.log) > had })
+		}
+		if !w.runUntil(20*failureTimeout, func() bool { return w.record.Epoch > epoch }) || (w.record.Primary == heir.member.Name) != heirWins {
+			t.Errorf("%s\nafter spells of %d, %s is the primary", w.story(), spells, w.record.Primary)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	fetchPatience = 200 * time.Millisecond
 	// heirPatience is in failure timeouts, and for a fetch without which a setting may be lost.
 	heirPatience = 5
+	// heirTries is how many such fetches may get nothing.
+	heirTries = 2
 )
 
 // Fetch asks a voter to take more of the old epoch's log from another, without acknowledging any.
@@ -84,17 +86,31 @@ func (n *Node) helpFavourite(best string) {
 	e, name := n.election, n.favourite()
 	vote := e.votes[name]
 	if member, _ := n.record.Member(name); !member.Leaving && vote.Uptime > 0 && e.votes[best].Position.LSN-vote.Position.LSN <= fetchLimit {
-		n.askFetch(name, best, fetchPatience)
+		n.askFetch(name, best, fetchPatience, 0)
 	}
 }
 
-// askFetch has a voter take what it lacks of the best one's log.
-func (n *Node) askFetch(name, best string, patience time.Duration) {
+// helpHeir has it go on fetching for as long as that gets it further.
+func (n *Node) helpHeir(name, best string) {
+	e, patience := n.election, heirPatience*n.cfg.FailureTimeout
+	if vote := e.votes[e.fetcher]; e.fetch != nil && vote.Run != e.fetch.Run {
+		if e.fetch = nil; vote.Position.LSN <= e.fetchFrom {
+			e.vainTries++
+		}
+	}
+	if e.vainTries < heirTries {
+		n.askFetch(name, best, patience, patience)
+	}
+}
+
+// askFetch has a voter take what it lacks of the best one's log. The election allows for its replay too.
+func (n *Node) askFetch(name, best string, patience, replay time.Duration) {
 	e := n.election
 	vote, until := e.votes[name], e.votes[best].Position
 	if e.fetch == nil && vote.System == e.votes[best].System && vote.Position.Epoch == until.Epoch && vote.Position.LSN < until.LSN {
 		from, _ := e.record.Member(best)
-		e.fetch, e.fetcher, e.fetchAt = &Fetch{Run: vote.Run, From: from, Until: until, Patience: patience}, name, n.now
+		e.fetch, e.fetcher = &Fetch{Run: vote.Run, From: from, Until: until, Patience: patience}, name
+		e.fetchFrom, e.fetchEnd = vote.Position.LSN, n.now.Add(patience+replay)
 		n.send(name, Message{Call: &Call{Fetch: e.fetch}})
 	}
 }
@@ -102,7 +118,7 @@ func (n *Node) askFetch(name, best string, patience time.Duration) {
 // awaitsFetch reports whether the appointment should wait for that voter to vote again.
 func (n *Node) awaitsFetch() bool {
 	e := n.election
-	return e.fetch != nil && e.votes[e.fetcher].Run == e.fetch.Run && n.since(e.fetchAt) < e.fetch.Patience
+	return e.fetch != nil && e.votes[e.fetcher].Run == e.fetch.Run && n.now.Before(e.fetchEnd)
 }
 
 // fetch leaves the server to be settled again, however far it gets.

@@ -8,11 +8,12 @@ Cases: `refusing_standby_wins`
 **Cause.** The longest log wins. Only the successor could fetch what it lacked, and only 8 MB within 0.2 s.
 
 **Fixed where the log can be fetched.** A vote says whether the node's server has all of the newest overrides. If the best one's has not, a voter that has them fetches the log, of any length, and wins the tie.
-The statement was acknowledged on a quorum that has them, so there is such a voter.
+The statement was acknowledged on a quorum that has them, so there is such a voter. It fetches again for as long as that gets it further, so a slow link or one broken connection loses nothing.
 
-**Cost.** That failover takes up to five failure timeouts longer.
+**Cost.** That failover takes as long as the fetch, and ten failure timeouts longer if that gets nothing.
 
-**Left.** If the fetch fails or takes longer, or that voter's log ends in an earlier epoch, the longest log wins without the value. The case stages that with a `max_stack_depth` above one standby's limit, and a stopped WAL sender.
-Only that node has the last commits, and its server cannot run with the value. So the one other choice is to wait, for ever if the fetch never works, and keep the cluster down for a setting.
+**Left.** If two fetches get nothing, or that voter's log ends in an earlier epoch, the longest log wins without the value. The case stages that with a `max_stack_depth` above one standby's limit, and two stopped WAL senders.
+Only that node has the last commits, and its server cannot run with the value. Waiting without end would keep the cluster down for good if that node has died, or no longer has the log that the other needs.
+The winner could pass the value on without running with it. But `ALTER SYSTEM RESET` would then leave no trace in its file, so an acknowledged reset would be lost instead.
 
-**Test.** `TestAStandbyThatRefusesASettingHandsItsLongerLogToOneThatHasIt`. The case is an expected failure.
+**Tests.** `TestAStandbyThatRefusesASettingHandsItsLongerLogToOneThatHasIt` and `TestAFetchForASettingGoesOnWhileItGetsFurther`. The case is an expected failure.
