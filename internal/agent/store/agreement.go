@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,10 +18,12 @@ import (
 
 const (
 	lookInterval = time.Second
-	// restInterval follows a look that has found it like most.
+	// restInterval follows a look that has found no reason to leave.
 	restInterval = 5 * time.Second
 	// divergedLooks is how often a member must have stood still, and apart from a majority, to count as diverged.
 	divergedLooks = 5
+	// doubtfulLooks is the same for a leader, and for one that is apart from its leader where there is no majority.
+	doubtfulLooks = 8
 )
 
 var errDiverged = errors.New("its data differs from the others' and does not catch up")
@@ -48,15 +51,27 @@ func (e *Embedded) state(ctx context.Context, server *etcdserver.EtcdServer) Sta
 	return State{server.Term(), uint64(leader), fmt.Sprintf("%d %d %x", server.AppliedIndex(), got.Header.Revision, sum.Sum(nil))}
 }
 
-// common returns the state that a majority of so many members has, under this one's leader. They can do without any other.
-func (own State) common(states []State, members int) (State, bool) {
+// looksApart is how often a member must stand still among these others before it leaves, or zero if it has no reason to.
+func (own State) looksApart(c census, leads bool, members int) int {
 	counts := map[State]int{}
-	for _, s := range states {
-		if counts[s]++; counts[s] > members/2 && s.Term >= own.Term && s.Leader == own.Leader {
-			return s, true
+	for _, s := range c.states {
+		if counts[s]++; counts[s] <= members/2 || s.Leader != own.Leader {
+			continue
 		}
+		switch {
+		case s == own:
+		case leads: // they would not keep it in office if they had merely stalled
+			return doubtfulLooks
+		case s.Term >= own.Term: // they can do without any other
+			return divergedLooks
+		}
+		return 0
 	}
-	return State{}, false
+	// No majority is alike. If one that leaves cannot join again, another follows it, and etcd is founded again.
+	if c.silent == nil && !leads && slices.ContainsFunc(c.leaders, func(s State) bool { return s.Leader == own.Leader && s != own }) {
+		return doubtfulLooks
+	}
+	return 0
 }
 
 // agreement is what a member has found by comparing itself with the others.
@@ -66,16 +81,13 @@ type agreement struct {
 	apart int // looks in a row
 }
 
-// diverged is for a member that does not lead.
 func (e *Embedded) diverged(ctx context.Context, own State, a *agreement) bool {
 	if own.Leader == 0 || time.Now().Before(a.due) || !e.Holding().Joined {
 		return false
 	}
-	pause := lookInterval
-	switch theirs, found := own.common(e.survey(ctx).states, len(e.cfg.Peers)); {
-	case !found:
-		a.apart = 0
-	case theirs == own:
+	pause, needed := lookInterval, own.looksApart(e.survey(ctx), e.Leads(), len(e.cfg.Peers))
+	switch {
+	case needed == 0:
 		pause, a.apart = restInterval, 0
 	case own != a.own:
 		a.apart = 1
@@ -83,5 +95,5 @@ func (e *Embedded) diverged(ctx context.Context, own State, a *agreement) bool {
 		a.apart++
 	}
 	a.due, a.own = time.Now().Add(pause), own
-	return a.apart >= divergedLooks
+	return needed > 0 && a.apart >= needed
 }

@@ -6,16 +6,39 @@ func TestOnlyAWorkingMajorityOutvotesAMember(t *testing.T) {
 	own, other, stalled := State{3, 7, "own"}, State{4, 7, "other"}, State{2, 5, "other"}
 	for name, c := range map[string]struct {
 		states []State
-		want   State
+		want   int
 	}{
-		"a former leader has stalled": {[]State{stalled, own, own, own, own}, own},
-		"a majority has stalled":      {[]State{stalled, stalled, stalled, own, own}, State{}},
-		"two of five answer alike":    {[]State{other, other, own}, State{}},
-		"a majority has no leader":    {[]State{{}, {}, {}, own, other}, State{}},
-		"a majority has gone on":      {[]State{other, other, other, own}, other},
+		"a former leader has stalled": {[]State{stalled, own, own, own, own}, 0},
+		"a majority has stalled":      {[]State{stalled, stalled, stalled, own, own}, 0},
+		"two of five answer alike":    {[]State{other, other, own}, 0},
+		"a majority has no leader":    {[]State{{}, {}, {}, own, other}, 0},
+		"a majority has gone on":      {[]State{other, other, other, own}, divergedLooks},
 	} {
-		if got, _ := own.common(c.states, 5); got != c.want {
-			t.Errorf("%s: the common state is %v, want %v", name, got, c.want)
+		if got := own.looksApart(census{states: c.states}, false, 5); got != c.want {
+			t.Errorf("%s: it leaves after %d looks, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestSomebodyLeavesIfNoMajorityIsLikeTheLeader(t *testing.T) {
+	leader, stuck, skipped, former := State{9, 7, "leader"}, State{3, 7, "stuck"}, State{9, 7, "skipped"}, State{2, 5, "former"}
+	led := func(states ...State) census { return census{states: states, leaders: states[:1]} }
+	for name, c := range map[string]struct {
+		census census
+		own    State
+		leaves bool
+	}{
+		"the leader of two that are stuck":     {led(leader, stuck, stuck), leader, true},
+		"one of those two":                     {led(leader, stuck, stuck), stuck, false},
+		"the leader of a majority":             {led(leader, leader, stuck), leader, false},
+		"the leader of three that differ":      {led(leader, stuck, skipped), leader, false},
+		"a follower of those":                  {led(leader, stuck, skipped), stuck, true},
+		"the other, if the first cannot join":  {led(leader, State{}, skipped), skipped, true},
+		"one that etcd needs while one's down": {census{states: []State{leader, skipped}, leaders: []State{leader}, silent: []string{"c"}}, skipped, false},
+		"one beside a stalled former leader":   {led(former, stuck, skipped), skipped, false},
+	} {
+		if got := c.own.looksApart(c.census, c.own == leader, 3); got > 0 != c.leaves {
+			t.Errorf("%s leaves after %d looks", name, got)
 		}
 	}
 }

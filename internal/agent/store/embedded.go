@@ -62,6 +62,7 @@ type Holding struct {
 	// Entering means that it is starting without data; see Embedded.takeTurn.
 	Entering bool
 	State    State // as it last was, if its disk has stalled
+	Leads    bool  `json:",omitempty"`
 }
 
 // EmbeddedConfig describes this agent's member.
@@ -109,7 +110,7 @@ const (
 // Holding describes this member's disk.
 func (e *Embedded) Holding() Holding {
 	addr, _ := os.ReadFile(e.path(usableMarker)) // absent on an empty disk
-	h := Holding{Record: e.store.Remember(cluster.Record{}), Entering: e.entering.Load()}
+	h := Holding{Record: e.store.Remember(cluster.Record{}), Entering: e.entering.Load(), Leads: e.Leads()}
 	h.State, _ = e.applied.Load().(State) // unset at first
 	h.Data = string(addr) == e.cfg.Self.PeerAddr && wal.Exist(filepath.Join(e.cfg.Dir, "member", "wal"))
 	_, err := os.Stat(e.path(joinedMarker))
@@ -211,7 +212,7 @@ func (e *Embedded) checkRoom() error {
 // census is what the members hold, as far as their agents answer.
 type census struct {
 	data, joined, silent []string
-	states               []State
+	states, leaders      []State
 }
 
 // survey also remembers the newest record that any member has.
@@ -229,6 +230,9 @@ func (e *Embedded) survey(ctx context.Context) (c census) {
 		}
 		e.store.Remember(holding.Record)
 		c.states = append(c.states, holding.State)
+		if holding.Leads {
+			c.leaders = append(c.leaders, holding.State)
+		}
 		if holding.Data {
 			c.data = append(c.data, peer.Name)
 		}
@@ -363,6 +367,9 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 		own := e.state(ctx, server)
 		e.applied.Store(own)
 		switch {
+		case e.diverged(ctx, own, &found):
+			e.discard()
+			return errDiverged
 		case server.Leader() == server.MemberID():
 			led = time.Now()
 			if turn%10 == 0 && e.outgrown(ctx, etcd) {
@@ -370,9 +377,6 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 				return errOutgrown
 			}
 			e.leaderChores(ctx, etcd, turn)
-		case e.diverged(ctx, own, &found):
-			e.discard()
-			return errDiverged
 		case server.Leader() != 0:
 			led = time.Now()
 		case time.Since(led) > leaderlessPatience:
