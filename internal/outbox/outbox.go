@@ -49,8 +49,10 @@ func (o *Outbox) Add(p []byte) { o.held = append(o.held, p...) }
 // Reply adds a message that has no body.
 func (o *Outbox) Reply(kind byte) { o.held = wire.Begin(o.held, kind) }
 
-// Complete adds a CommandComplete.
-func (o *Outbox) Complete(tag string) { o.held = wire.AppendText(o.held, wire.CommandComplete, tag) }
+// Complete adds a CommandComplete, and marks it as MarkTag does.
+func (o *Outbox) Complete(tag string) {
+	o.held, o.tagAt = wire.AppendText(o.held, wire.CommandComplete, tag), len(o.held)+1
+}
 
 // Ready adds a ReadyForQuery.
 func (o *Outbox) Ready(status byte) { o.held, o.tagAt = wire.AppendReady(o.held, status), 0 }
@@ -107,8 +109,15 @@ func (o *Outbox) Outlived() { o.unproven, o.offered.unproven = 0, 0 }
 
 // Offer sets aside all that is held for Release, and reports whether that may come at once.
 // If not, it must wait for Prove. told is the mark in the session's statements that it lets the client know of.
-func (o *Outbox) Offer(told int, midMessage bool) bool {
-	o.offered, o.tagAt = portion{len(o.held), told, midMessage, o.unproven}, 0
+// With keepTag it stops short of a marked tag, which can then still be withdrawn.
+func (o *Outbox) Offer(told int, midMessage, keepTag bool) bool {
+	size := len(o.held)
+	if keepTag && o.tagAt > 0 {
+		size = o.tagAt - 1
+	} else {
+		o.tagAt = 0
+	}
+	o.offered = portion{size, told, midMessage, o.unproven}
 	return o.unproven == 0
 }
 

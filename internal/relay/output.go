@@ -55,7 +55,7 @@ func (s *Session) expectsLargeResult() bool {
 
 // deliverPart is deliver while the backend is still sending.
 func (s *Session) deliverPart(midMessage bool) bool {
-	if !s.offer(midMessage) {
+	if !s.offer(midMessage, false) {
 		return false
 	}
 	if s.client.Buffered() > highWater {
@@ -73,7 +73,7 @@ func (s *Session) betweenRows() bool {
 	case (s.backend.rest > 0 || s.client.Torn()) && !s.caughtUp():
 	case !s.client.Torn():
 		return true
-	case (w.out.Offered() || s.deliver()) && s.client.Torn():
+	case (w.out.Offered() || s.deliverAhead()) && s.client.Torn():
 		s.awaitProof()
 	}
 	return false
@@ -81,13 +81,17 @@ func (s *Session) betweenRows() bool {
 
 // deliver gives the client its held output, now or as soon as that is proven. In a replay it checks
 // the output instead, as far as the client has had it before; if that differs it fails the transaction and returns false.
-func (s *Session) deliver() bool { return s.offer(false) }
+func (s *Session) deliver() bool { return s.offer(false, false) }
 
-func (s *Session) offer(midMessage bool) bool {
+// deliverAhead is deliver for when a commit may come next. One that is part of
+// a Query's last statement keeps that statement's tag back, since it may fail.
+func (s *Session) deliverAhead() bool { return s.offer(false, s.w.script.active && s.w.commitsQuery()) }
+
+func (s *Session) offer(midMessage, keepTag bool) bool {
 	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
 		s.sealOutput()
 	}
-	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage) {
+	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
 		return s.give()
 	}
 	if s.w.pending > 0 {
@@ -133,7 +137,7 @@ func (s *Session) verified() bool {
 	if !w.journal.Verifying() && !w.namesUnsure {
 		return true
 	}
-	if s.caughtUp() && s.mayAnswer() && s.deliver() && w.journal.Verifying() {
+	if s.caughtUp() && s.mayAnswer() && s.deliverAhead() && w.journal.Verifying() {
 		s.diverged()
 	}
 	return false
