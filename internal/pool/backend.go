@@ -51,6 +51,7 @@ type Node struct {
 
 	open, busy              int
 	fastestLogin, restUntil time.Duration
+	barred                  bool // the next login is likely to fail as the last did
 }
 
 // NewClass returns a class, which lasts until Forget.
@@ -72,7 +73,10 @@ func (c *Class) Node(name string) *Node {
 }
 
 // Rest puts off dialling the node.
-func (n *Node) Rest(until time.Duration) { n.restUntil = until }
+func (n *Node) Rest(until time.Duration) { n.restUntil, n.barred = until, false }
+
+// Bar is Rest for a node that is known not to admit another login.
+func (n *Node) Bar(until time.Duration) { n.restUntil, n.barred = until, true }
 
 // Count returns the number of backends in a state.
 func (s *Scheduler) Count(state State) int { return s.census[state] }

@@ -53,6 +53,7 @@ type Line struct {
 	passed         queue // their shapes were hoarding when their turn came
 	expected       int   // requests that wait for a new primary to serve
 	listed         bool  // in Scheduler.hungry
+	stuck          bool
 
 	idle          []*Backend // the most recently used last
 	open, opening int        // backends that are not closing, and of those the ones that are logging in
@@ -77,6 +78,9 @@ func (l *Line) Open() int { return l.open }
 
 // First returns a request that is at the front, or nil.
 func (l *Line) First() *Request { return cmp.Or(l.urgent.first(), l.normal.first(), l.passed.first()) }
+
+// Stuck reports whether the last turn left a primary's queue waiting with no login under way, or about to be tried again.
+func (l *Line) Stuck() bool { return l.stuck }
 
 // StillFor returns how long no backend has come free for the queue. It is zero while a login may yet move it.
 func (l *Line) StillFor(now time.Duration) time.Duration {
@@ -103,7 +107,7 @@ func (s *Scheduler) Enqueue(r *Request, now time.Duration) bool {
 		return false
 	}
 	if l.Waiting() == 0 {
-		l.movedAt = now
+		l.movedAt, l.stuck = now, false
 	}
 	if now-l.askedAt > recently {
 		s.plannedAt = min(s.plannedAt, now-brief) // it needs a target

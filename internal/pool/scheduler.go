@@ -110,9 +110,14 @@ func (s *Scheduler) Next() Decision {
 	}
 	s.hungry = slices.DeleteFunc(s.hungry, func(l *Line) bool {
 		l.listed = l.Waiting()+l.expected > 0
+		l.stuck = s.facts.Serving && l.isPrimary() && l.Waiting() > 0 && l.opening == 0 && !s.willRedial(l.class.Node(s.primary))
 		return !l.listed
 	})
 	return nil
+}
+
+func (s *Scheduler) willRedial(n *Node) bool {
+	return s.facts.Now < n.restUntil && !n.barred && len(s.backends) < s.facts.Share
 }
 
 // Hungry reports whether anybody is left waiting after a turn.

@@ -23,7 +23,7 @@ func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	w := s.w
 	return s.backend == nil && w.status != wire.Failed && !w.journal.Verifying() && bytes.HasPrefix(w.journal.In[w.pos+n:], syncMessage) &&
 		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 &&
-		(w.stalled || s.r.serving() && max(s.class.Primary.StillFor(s.r.now), w.request.StillFor(s.r.now)) > stalledAfter)
+		(w.stalled || s.r.serving() && s.class.Primary.Stuck() && max(s.class.Primary.StillFor(s.r.now), w.request.StillFor(s.r.now)) > stalledAfter)
 }
 
 // onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.

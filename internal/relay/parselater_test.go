@@ -1,10 +1,14 @@
 package relay
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/control"
+	"holdfast/internal/pool"
 )
 
 func TestAParseDoesNotWaitForItsOwnProgramWhileOthersPassIt(t *testing.T) {
@@ -20,6 +24,48 @@ func TestAParseDoesNotWaitForItsOwnProgramWhileOthersPassIt(t *testing.T) {
 		w.want("another's transaction", other.query("begin")+other.query(readCount)+other.query("commit"), "")
 		if w.now-began > time.Second {
 			t.Fatal("it still waits")
+		}
+	}
+}
+
+// failingLogins fails every dial with its error, unless that is nil.
+type failingLogins struct {
+	*simulation
+	err error
+}
+
+func (w *failingLogins) Dial(b *Backend, node control.Node, who Identity) func() {
+	if err := w.err; err != nil {
+		w.later(func() { b.DialFailed(err) })
+		return func() {}
+	}
+	return w.simulation.Dial(b, node, who)
+}
+
+func TestAParseWaitsForTheServerWhileThePoolCanGrow(t *testing.T) {
+	for name, c := range map[string]struct {
+		err     error
+		starved time.Duration
+		early   bool
+	}{
+		"logins break":         {err: io.ErrUnexpectedEOF},
+		"the proxy is starved": {starved: 3 * stalledAfter},
+		"the server is full":   {err: newError(codeTooMany, "sorry, too many clients already"), early: true},
+	} {
+		w := &failingLogins{simulation: newSimulation(t, 1, 16)}
+		w.relay.world = w
+		preparer := w.newClient()
+		for blockQueue(w.simulation); preparer.s.class.Primary.Open() > w.relay.sched.Count(pool.Busy); {
+			blockQueue(w.simulation)
+		}
+		w.err = c.err
+		preparer.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: insertRow}, &pgproto3.Sync{}))
+		w.now += c.starved
+		w.play(5 * stalledAfter)
+		w.err = nil
+		w.want(name, preparer.answer(), "")
+		if early := preparer.s.statements.Get([]byte("s")).Shape == 0; early != c.early {
+			t.Errorf("%s: answered without a server: %t", name, early)
 		}
 	}
 }

@@ -83,6 +83,10 @@ func (r *Relay) dial(n *pool.Node) {
 	c := n.Class.Owner.(*class)
 	node, known := r.node(n.Name)
 	login, who, ok := r.prepareLogin(c, n.Name)
+	if !ok && login.obstacle != "" {
+		n.Bar(r.now + dialRetry)
+		return
+	}
 	if !known || !ok {
 		n.Rest(r.now + dialRetry)
 		return
@@ -115,6 +119,7 @@ func (b *Backend) DialFailed(err error) {
 	}
 	b.Node.Rest(r.now + dialRetry)
 	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) {
+		b.Node.Bar(r.now + dialRetry)
 		b.refused(refusal)
 	}
 }
