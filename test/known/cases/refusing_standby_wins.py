@@ -1,9 +1,9 @@
 """An acknowledged ALTER SYSTEM survives a failover, also if one standby refuses its value.
 
 Steps: restart one standby's server with a smaller stack, and set a max_stack_depth that only the others accept. Stall the
-other standby, and commit. Lose the primary, and stop the WAL sender through which the other could fetch that commit.
+other standby, and commit. Lose the primary, and stop both WAL senders through which the other tries to fetch that commit.
 Expected: the new primary has the value.
-Today: the standby that refuses it has the longest log and wins, and the value is gone.
+Today: the standby that refuses it has the longest log and wins, and the value is gone. With CONTROL=1 only the first sender stops.
 """
 
 import contextlib
@@ -32,11 +32,13 @@ def steps(db):
     db.setup("CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
 
     def stop_fetcher(postmaster):
-        while not over.wait(0.001) and not os.environ.get("CONTROL"):
+        stopped = []
+        while not over.wait(0.001) and len(stopped) < (1 if os.environ.get("CONTROL") else 2):
             for pid in Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split():
                 with contextlib.suppress(OSError):  # it may have ended
-                    if re.search("walsender.*(START_REPLICATION|streaming)", Path(f"/proc/{pid}/cmdline").read_text()):
-                        return db.freeze([int(pid)])
+                    if pid not in stopped and re.search("walsender.*(START_REPLICATION|streaming)", Path(f"/proc/{pid}/cmdline").read_text()):
+                        stopped.append(pid)
+                        db.freeze([int(pid)])
 
     stopping = background(stop_fetcher, db.postmaster(refuser))
     db.freeze([db.nodes[primary]["agent_pid"]])  # or else its server would come back, and win

@@ -1,11 +1,11 @@
-"""A former primary whose log's disk has lost only its last second never shows what a failover has lost.
+"""A former primary whose log's disk has lost its last second never shows what a failover has lost, whenever it returns.
 
-Steps: the volume of a primary's log comes back as it was under 2 s before the host died, as a disk does that lies about
-its cache, or one that is replicated asynchronously. A large DELETE was waiting for the standbys, and had pushed its pages out of the buffers.
+Steps: the volume of a primary's log comes back as it was under 2 s before the host died. A large DELETE was waiting for the
+standbys, and had pushed its pages out of the buffers. The node starts again while it cannot reach the others.
 Expected (F18): the node is rebuilt or kept out, and the table has all its acknowledged rows.
 Today: it follows with no rewind, and after a switchover to it most rows are gone for every client.
-Cause: the disks are stamped every 2 s (tendStamps in internal/agent/postgres/tablespaces.go), so both have the same stamp, and checkLogStamp (oldlog.go) passes.
-With CONTROL=1 the snapshot is 5 s older, and the node is rebuilt.
+Cause: only a stopped server's pages are held against the fork (notePages in internal/agent/postgres/oldlog.go), and with no primary in sight it is started.
+With CONTROL=1 it reaches the others at once, and is rebuilt.
 """
 
 import contextlib
@@ -81,7 +81,6 @@ def steps(db):
     before = stamp()
     within(3, lambda: stamp() != before)  # only to make the outcome the same each time
     subprocess.run(["cp", "-a", log, snapshot], check=True)
-    time.sleep(5 if os.environ.get("CONTROL") else 0)
     writer, admin = db.server(), db.server()
     db.stall_replication()
     lib.background(writer.execute, "DELETE FROM t")
@@ -92,7 +91,11 @@ def steps(db):
     need(db.once("SELECT count(*) FROM t") == ROWS, "the DELETE has survived")
     shutil.rmtree(log)
     snapshot.rename(log)
+    others = [] if os.environ.get("CONTROL") else [node["agent_pid"] for name, node in db.nodes.items() if name != old]
+    db.freeze(others)
     db.power_on(old)
+    time.sleep(4)
+    db.thaw(others)
     if not within(30, db.healthy):
         return need(not os.environ.get("CONTROL"), "the node did not come back")
     time.sleep(2)
