@@ -267,7 +267,7 @@ func (b *Backend) message(msg []byte) {
 	case kind == wire.NotificationResponse:
 		b.notified(msg)
 	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
-		b.lose(wire.ParseError(msg))
+		b.endedWith(wire.ParseError(msg))
 	case kind == wire.NoticeResponse:
 		if b.queue.len() > 0 && b.queue.front().s != nil {
 			b.queue.front().s.notice(b.queue.front(), msg)

@@ -62,7 +62,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !w.started {
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
 		w.queued = r.now - w.since
-		if !s.prelude(stmts, bind) {
+		if s.knock(); !s.prelude(stmts, bind) {
 			s.limitTime(stmts)
 		}
 		if s.openBlock(); w.status == wire.Failed {

@@ -23,7 +23,11 @@ func TestARestartedStandbyIsNotJudgedByItsOldReport(t *testing.T) {
 				}
 			}
 		}
-		if w.restarted = false; l.run(500, 1) == 0 || !w.probesRefused && w.relay.counters.ReplicaReads == 0 {
+		// The model chooses by chance when it catches up, and when it begins to receive.
+		for w.restarted = false; w.restoring || min(w.replayed, w.reported) < w.safe; {
+			l.run(500, 1)
+		}
+		if l.run(500, 1) == 0 || !w.probesRefused && w.relay.counters.ReplicaReads == 0 {
 			t.Error("the standby serves no reads once it has caught up")
 		}
 		return w.recorder.Digest()

@@ -94,6 +94,13 @@ func (s *server) flush() {
 	}
 }
 
+// terminate is pg_terminate_backend. The replies that it has kept go out ahead of the FATAL.
+func (s *server) terminate() {
+	s.kept = errShutdown.Append(s.kept)
+	s.flush()
+	s.dead = true
+}
+
 // step handles one message, and reports whether there was one.
 func (s *server) step() bool {
 	if s.waitsForRow() || s.takesTime() {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -150,7 +151,7 @@ func TestATerminatedWriteStaysTerminatedAfterALapseOfTheLease(t *testing.T) {
 	w.deafUntil = w.now + 700*time.Millisecond
 	w.wait(time.Second)
 	w.rowHolder = nil
-	c.s.backend.Receive(errShutdown.Append(nil))
+	w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.backend == c.s.backend })].terminate()
 	w.want("the answer", c.exchange(), "E57P01")
 }
 

@@ -161,9 +161,8 @@ func TestATerminateEndsOnlyTheSessionThatWasRunning(t *testing.T) {
 	k := newStack(t)
 	k.send()
 	s := k.w.servers[0]
-	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeAdminShutdown})
-	s.flush()
-	s.dead = true
+	s.step() // it has begun
+	s.terminate()
 	k.want(noAnswer, "", "")
 	k.w.want("the first session has ended", k.clients[0].s.closed, true)
 }

@@ -33,7 +33,7 @@ func TestNoStatementGoesByASchemaChangeThatAFailoverLost(t *testing.T) {
 	}
 	cluster.Healthy(t)
 	for _, node := range cluster.Info().Nodes {
-		pgtest.Connect(t, node.DSN).Terminate(t, "from pg_stat_activity where usename = 'worker'")
+		pgtest.Connect(t, node.DSN).Terminate(t, cluster, "from pg_stat_activity where usename = 'worker'")
 	}
 	if got := client.Exec(t, "show work_mem")[0]; got != "77MB" {
 		t.Errorf("on another backend the session has a work_mem of %s", got)

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"holdfast/internal/config"
@@ -89,15 +90,29 @@ func Exec(t testkit.T, dsn string, texts ...string) []string {
 	return client.Exec(t, texts...)
 }
 
-// Terminate ends the backends that a FROM clause finds, and waits until they are gone.
+// Terminate ends the backends that a FROM clause finds, and waits until they are gone, and no proxy lists them.
 // The server's own wait goes by a process number, which another user's process may have by then.
-func (c *Client) Terminate(t testkit.T, from string) {
+func (c *Client) Terminate(t testkit.T, cluster *testkit.Cluster, from string) {
 	t.Helper()
-	pids := strings.Join(c.Exec(t, "with found as materialized (select pid "+from+") select pid from found where pg_terminate_backend(pid)"), ",")
+	ended := c.Exec(t, "with found as materialized (select pid "+from+") select pid from found where pg_terminate_backend(pid)")
+	pids := strings.Join(ended, ",")
 	testkit.Eventually(t, "the backends have ended", func() error {
 		if left := c.Exec(t, "select pid from pg_stat_activity where pid = any ('{"+pids+"}')"); len(left) > 0 {
 			return fmt.Errorf("%s are left", left)
 		}
 		return nil
 	})
+	for _, proxy := range cluster.Info().Proxies {
+		console, err := Dial(strings.Replace(proxy.DSN, "/app", "/holdfast", 1), nil)
+		testkit.Must(t, err)
+		testkit.Eventually(t, proxy.Name+" has noticed", func() error {
+			for _, row := range console.Exec(t, "show servers") {
+				if slices.Contains(ended, strings.Fields(row)[1]) {
+					return fmt.Errorf("it lists %s", row)
+				}
+			}
+			return nil
+		})
+		console.Close()
+	}
 }

@@ -127,6 +127,7 @@ func difference(step fmt.Stringer, got, want pgtest.Replies) string {
 // under test they take the one that it used, and give up another that is full
 // of their own state, under the names that the tests use.
 type neighbours struct {
+	cluster  *testkit.Cluster
 	dsn      string
 	observer *pgtest.Client // on the primary itself
 	holding  []*pgtest.Client
@@ -147,7 +148,7 @@ const (
 )
 
 func (r *rig) startNeighbours(t *testing.T) *neighbours {
-	n := &neighbours{dsn: r.proxies[0], observer: pgtest.Connect(t, r.cluster.PrimaryNode(t).DSN)}
+	n := &neighbours{cluster: r.cluster, dsn: r.proxies[0], observer: pgtest.Connect(t, r.cluster.PrimaryNode(t).DSN)}
 	t.Cleanup(n.leave)
 	return n
 }
@@ -166,7 +167,7 @@ func (n *neighbours) reset(t *testing.T) {
 		for len(n.holding) > 0 {
 			n.release(t)
 		}
-		n.observer.Terminate(t, alicesIdle)
+		n.observer.Terminate(t, n.cluster, alicesIdle)
 	}
 	if len(n.holding) == 0 {
 		n.hold(t)

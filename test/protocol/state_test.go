@@ -615,15 +615,21 @@ func TestASessionThatFollowsAnotherOnItsBackend(t *testing.T) {
 		server := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
 		pgtest.Exec(t, dsn, `create table t ();
 			create function enter(v text) returns void language plpgsql as $$ begin perform set_config('app.who', v, false); end $$;
+			create function try(v text) returns void language plpgsql as $$ begin perform set_config('app.cleared', v, false); exception when others then null; end $$;
 			create function note() returns void language plpgsql set plpgsql.variable_conflict = use_column as $$ begin insert into t default values; end $$;
 			create function tab() returns int language plpgsql as $$ begin perform txid_current(); return length('a\tb'); end $$;
 			create function legacy() returns int language sql set standard_conforming_strings = off return tab()`)
 
-		pgtest.Exec(t, dsn, "select enter('a')")
-		client := pgtest.Connect(t, dsn)
-		client.Exec(t, "begin", "select count(*) from t")
-		server.Exec(t, "insert into t default values")
-		client.Exec(t, "select enter('')", "select 1", "commit")
+		// The function with a handler can be given no marker.
+		for function, name := range map[string]string{"enter": "app.who", "try": "app.cleared"} {
+			pgtest.Exec(t, dsn, "select "+function+"('a')")
+			client, isEmpty := pgtest.Connect(t, dsn), "Query select current_setting('"+name+"', true) = ''"
+			client.Exec(t, "begin", "select count(*) from t")
+			server.Exec(t, "insert into t default values")
+			client.Exec(t, "select "+function+"('')")
+			wantRows(t, client, isEmpty+"; commit", "t")
+			wantRows(t, client, isEmpty, "t")
+		}
 
 		pgtest.Exec(t, dsn, "create table drawn (id serial)")
 		pgtest.Exec(t, dsn, "insert into drawn default values")

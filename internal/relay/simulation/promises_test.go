@@ -78,7 +78,9 @@ func (w *world) checkAtRest() {
 		}
 	}
 	w.tick = 100 * time.Millisecond
-	for i := 0; i < 300 && (i < 20 || len(w.servers) > 0); i++ {
+	// A write whose client has left is still carried out, and may be waiting for a lease with no backend open.
+	hasSessions := func(p *proxy) bool { return p.relay.Snapshot().Sessions > 0 }
+	for i := 0; i < 300 && (i < 20 || len(w.servers) > 0 || slices.ContainsFunc(w.proxies, hasSessions)); i++ {
 		w.turn(false)
 	}
 	for _, p := range w.proxies {
