@@ -10,7 +10,10 @@ import (
 // A SECURITY DEFINER function may change a setting that the session's user could not give to another backend.
 // So the session keeps none that code has left at its default, and keeps its backend for one that code has changed.
 
-var sqlSource = session.Own(probe.Source, oidText)
+var (
+	sqlSource  = session.Own(probe.Source, oidText)
+	sqlVisible = session.Own(probe.Visible, oidText)
+)
 
 // noteSetByCode follows a statement whose code may change a setting.
 func (s *Session) noteSetByCode(name string) {
@@ -30,6 +33,26 @@ func (s *Session) readSources(role role) {
 func (s *Session) gotSource(e *expect, row *wire.Reader) {
 	w, atDefault, forbidden := s.w, isTrue(row.Value()), isTrue(row.Value())
 	if w.delta.ReadSource(e.name, atDefault); !atDefault && forbidden && e.role == epilogue {
-		w.opaque = w.opaque || s.pin != "" || s.r.pinned < pool.Most(s.r.view.Share)
+		w.opaque = w.opaque || s.hasRoomToPin()
+	}
+}
+
+func (s *Session) hasRoomToPin() bool { return s.pin != "" || s.r.pinned < pool.Most(s.r.view.Share) }
+
+// readPrivileged asks, in the epilogue, for a setting that not every user may read.
+func (s *Session) readPrivileged(name string) {
+	e := s.run(sqlVisible, epilogue, []byte(name))
+	e.reads, e.name = privilegedValue, name
+}
+
+// gotPrivileged leaves a value that cannot be read to the backend, which the session must then keep.
+func (s *Session) gotPrivileged(name string, value []byte) {
+	switch w := s.w; {
+	case value != nil:
+		w.delta.Read(name, new(s.r.shareText(value)))
+	case w.opaque || s.hasRoomToPin():
+		w.opaque = true
+	default:
+		w.epilogue = failed
 	}
 }

@@ -73,6 +73,8 @@ func (s *Session) read(e *expect, msg []byte) {
 	switch row.Uint16(); e.reads {
 	case settingValue:
 		s.gotValues(e.name, &row)
+	case privilegedValue:
+		s.gotPrivileged(e.name, row.Value())
 	case settingSource:
 		s.gotSource(e, &row)
 	case sequenceValue:
@@ -169,8 +171,11 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if string(code) == codeCanceled {
 		w.overran = w.timed
 	}
+	position, placed := errorPosition(msg)
+	mistake := placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 // in the text: none of it ran
 	if len(e.fx) > 0 && string(code) != codeFailedBlock {
-		if !e.fx[0].Assigns { // a SET that fails has made nothing
+		// A SET that fails has made nothing. But DDL may find a mistake in one part after it has run another, and so may a cast to regtype.
+		if st := &e.fx[0]; !st.Assigns && (!mistake || st.Flags&effects.Schema != 0 || len(wire.Field(msg, 'W')) > 0) {
 			s.noteMade(e, &e.fx[0])
 		}
 		s.keepNamesBefore(len(e.fx))
@@ -186,9 +191,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if e.role == support {
 		msg = wire.ReplaceField(msg, 'W', "") // the context can quote the parameters, and a census holds others' queries
 	}
-	position, placed := errorPosition(msg)
-	if placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 && e.fx[0].Flags&effects.Opaque != 0 {
-		w.flags = w.before.flags // a mistake in the text: none of it ran
+	if mistake && e.fx[0].Flags&effects.Opaque != 0 {
+		w.flags = w.before.flags
 		w.commit.NotRun(w.before.Risk)
 	}
 	switch {

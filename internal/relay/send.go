@@ -70,6 +70,7 @@ const (
 	nothing reading = iota
 	settingValue
 	settingSource
+	privilegedValue
 	sequenceValue
 	holdings
 	changedNames

@@ -321,7 +321,7 @@ func (s *Session) readSettings(role role) {
 		if privileged(c.Name) && role == epilogue {
 			s.set("session_authorization", nil, true, role)
 			s.set("role", nil, true, role)
-			s.readSetting(c.Name, role)
+			s.readPrivileged(c.Name)
 		}
 	}
 }
@@ -330,8 +330,6 @@ func (s *Session) readSettings(role role) {
 func privileged(name string) bool {
 	return name == "dynamic_library_path" || name == "extension_control_path" || name == "session_preload_libraries"
 }
-
-func (s *Session) readSetting(name string, role role) { s.readValues([]string{name}, role) }
 
 // keepChanges makes a committed transaction's changes the session's. held is
 // the backend's settings, if it is still there.

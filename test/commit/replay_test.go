@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/config"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -237,7 +238,7 @@ func TestMoreIsReplayedIfNothingHasBeenCommittedSince(t *testing.T) {
 		for i, c := range cases {
 			t.Run(c.name, func(t *testing.T) { c.finish(t, clients[i]) })
 		}
-	})
+	}, func(_ string, f *config.File) { f.Agent.Settings = map[string]any{"autovacuum": "off"} }) // whose ANALYZE commits too
 }
 
 func (c interrupted) finish(t *testing.T, client *pgtest.Client) {

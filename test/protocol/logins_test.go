@@ -67,13 +67,15 @@ func (l *logins) direct(t *testing.T, user string, pairs ...string) *pgtest.Clie
 // dropBackends ends the proxy's backends that meet a condition, on every node.
 func (l *logins) dropBackends(t *testing.T, where string) {
 	for _, node := range l.Info().Nodes {
-		pgtest.Exec(t, node.DSN, "select pg_terminate_backend(pid) from pg_stat_activity where application_name = '' and pid <> pg_backend_pid() and "+where)
+		server, from := pgtest.Connect(t, node.DSN), "from pg_stat_activity where application_name = '' and pid <> pg_backend_pid() and "+where
 		testkit.Eventually(t, "they have ended", func() error {
-			if left := pgtest.Exec(t, node.DSN, "select pid from pg_stat_activity where application_name = '' and pid <> pg_backend_pid() and "+where); len(left) > 0 {
-				return fmt.Errorf("%s are left", left)
+			server.Terminate(t, l.Cluster, from)
+			if left := server.Exec(t, "select pid "+from); len(left) > 0 {
+				return fmt.Errorf("%s were still logging in", left)
 			}
 			return nil
 		})
+		server.Close()
 	}
 }
 
@@ -283,6 +285,11 @@ func TestALoginTriggerFiresOnceForEachClient(t *testing.T) {
 	l.role(t, "web_early")
 	l.role(t, "web_boss", "alter role @ superuser")
 	early, boss := l.proxied(t, "web_early"), l.proxied(t, "web_boss")
+	var canaries []*pgtest.Client
+	for i := range 2 {
+		l.role(t, fmt.Sprint("canary", i))
+		canaries = append(canaries, l.proxied(t, fmt.Sprint("canary", i)))
+	}
 	const trigger = `create table logins (who text); create table banned (pattern text); grant all on logins, banned to public;
 create function on_login() returns event_trigger language plpgsql as $$ begin
   if exists (select from public.banned where session_user like pattern and session_user <> 'postgres') then raise exception 'no entry'; end if;
@@ -305,7 +312,10 @@ create event trigger gate on login execute function on_login(); alter event trig
 	wantRows(t, l.admin, "Query select count(*) from logins where who = 'web'", "22")
 
 	// A session from before the trigger cannot be given a new backend, unless its role may skip the trigger.
-	l.admin.Exec(t, "select pg_sleep(2.5)") // until the proxy has looked at their classes again
+	for i, canary := range canaries { // each is ended by a round of the proxy's routine lookups, so one whole round has seen the trigger
+		l.admin.Exec(t, fmt.Sprint("drop role canary", i))
+		wantEnd(t, canary, "until EOF", "08006")
+	}
 	l.dropBackends(t, "usename like 'web\\_%'")
 	wantEnd(t, early, who, "08006")
 	boss.Exec(t, "discard all")

@@ -631,6 +631,14 @@ func TestASessionThatFollowsAnotherOnItsBackend(t *testing.T) {
 			wantRows(t, client, isEmpty, "t")
 		}
 
+		pgtest.Exec(t, dsn, "select enter('a')")
+		mistaken := pgtest.Connect(t, dsn)
+		replies, err := mistaken.Do("Query select enter('b') from nowhere")
+		if testkit.Must(t, err); replies.Failure() != "ERROR 42P01" {
+			t.Fatalf("a statement with a mistake got\n%s", replies)
+		}
+		wantRows(t, mistaken, "Query select current_setting('app.who', true) is null", "t")
+
 		pgtest.Exec(t, dsn, "create table drawn (id serial)")
 		pgtest.Exec(t, dsn, "insert into drawn default values")
 		pgtest.Exec(t, dsn, "begin; set transaction isolation level serializable; insert into drawn default values; commit")
