@@ -137,6 +137,8 @@ type Statement struct {
 	Assigns   bool      // SET, not LOCAL, of Sets[0] to constants
 	Shows     bool      // SHOW, which looks its setting up when it is parsed
 	IsNotify  bool      // NOTIFY, which takes neither a snapshot nor a lock
+	IsLock    bool      // LOCK TABLE, which takes no snapshot
+	IsSet     bool      // any form of SET or RESET, which takes none either
 	RunsCode  bool      // it may run a function that is not built in, which could do more than is known of it
 	Needs     Needs     // of its own text
 	Hidden    Needs     // of what Rewrite cannot reach, such as views and functions

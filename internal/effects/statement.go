@@ -25,7 +25,9 @@ func (w *walker) statement(tree *pg.Node) {
 	case *pg.Node_TransactionStmt:
 		w.transaction(n.TransactionStmt)
 	case *pg.Node_VariableSetStmt:
-		w.setStatement(n.VariableSetStmt)
+		if w.setStatement(n.VariableSetStmt); w.top != nil {
+			w.top.IsSet = true
+		}
 	case *pg.Node_VariableShowStmt:
 		w.get(w.dottedName(n.VariableShowStmt.Name))
 		if w.top != nil {
@@ -49,7 +51,9 @@ func (w *walker) statement(tree *pg.Node) {
 		}
 	case *pg.Node_LockStmt:
 		w.Flags |= writes | NeedsBlock | Locks
-		w.locksTables(n.LockStmt)
+		if w.locksTables(n.LockStmt); w.top != nil {
+			w.top.IsLock = true
+		}
 	case *pg.Node_ConstraintsSetStmt:
 		w.Flags |= writes | NeedsBlock // it runs the deferred triggers
 	default:

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"strings"
 
 	"holdfast/internal/effects"
@@ -97,6 +98,15 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 // and in a failed block it is refused, or it is ROLLBACK TO.
 func (w *work) skips(st *effects.Statement) bool {
 	return st.Kind == effects.Prepare || w.status == wire.Failed && st.Flags&effects.Unparsed == 0
+}
+
+// isBare reports whether a statement evaluates nothing, whatever the schema is. The server takes no snapshot for it, so neither may the proxy.
+func isBare(st *effects.Statement) bool { return st.IsLock || st.IsSet || st.IsNotify || st.Shows }
+
+// precedesSnapshot reports whether a statement fails, or protects less, once the snapshot has been taken.
+func precedesSnapshot(st *effects.Statement) bool {
+	return st.IsLock || st.Isolation != effects.DefaultIsolation ||
+		st.IsSet && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(characteristics[:], set.Name) })
 }
 
 // takesSnapshot reports whether it is surely too late for SET TRANSACTION after a statement.

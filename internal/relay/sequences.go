@@ -32,9 +32,8 @@ func (s *Session) claimSequences(stmts []effects.Statement, role role) {
 func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
 		st := &stmts[i]
-		// SET TRANSACTION draws nothing, whatever has changed, and must come before the snapshot that clearing takes.
-		unsure := s.w.stale && (st.Isolation == effects.DefaultIsolation || st.RunsCode || st.Flags&effects.Writes != 0)
-		if len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || unsure || s.mayDrawUnseen(st) {
+		// Clearing takes the snapshot.
+		if len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale && !isBare(st) || s.mayDrawUnseen(st) {
 			return !s.ownsSequences()
 		}
 	}
@@ -154,7 +153,7 @@ func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 
 // mayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
 func (s *Session) mayDrawUnseen(st *effects.Statement) bool {
-	return (st.Flags&effects.Writes != 0 || st.RunsCode) && s.unseen(st)
+	return (st.Flags&effects.Writes != 0 || st.RunsCode) && !isBare(st) && s.unseen(st)
 }
 
 // maxReadBack is the most sequences that are read by name after one statement.

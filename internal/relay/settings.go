@@ -181,6 +181,9 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 	stored, computed := s.class.db.analyzer.StoredReads()
 	for i := range stmts {
 		st := &stmts[i]
+		if st.IsLock && st.Flags&effects.Schema == 0 {
+			continue // a loan would take the snapshot
+		}
 		if st.RunsCode || st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || st.SetsAny || s.w.flags&effects.Schema != 0 || s.w.stale {
 			return true
 		}

@@ -110,21 +110,26 @@ func (s *Session) closeScript() {
 // alone reports whether a statement must be a piece of its own.
 func (s *Session) alone(st *effects.Statement) bool {
 	return st.Kind != effects.Plain || st.Needs&^constantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
-		st.Isolation != effects.DefaultIsolation || // what the proxy sends ahead of the next may take the snapshot
+		precedesSnapshot(st) || // what the proxy sends ahead of the next may take it
+		s.maySkipNew(st) || // its neighbours could keep it from having a marker
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
 }
 
-// awaitsOutcome reports whether the rest of a Query needs to know which settings a piece has made, or which sequences it has drawn on.
+// awaitsOutcome reports whether the rest of a Query needs to know which sequences a piece has drawn on, or would keep it from its own values.
 func (s *Session) awaitsOutcome(piece, rest []effects.Statement) bool {
 	const far = 64 // statements, so that a long Query costs no more than its length
-	last, next := &piece[len(piece)-1], &rest[0]
-	if s.maySkipNew(last) && (len(rest) > far || slices.ContainsFunc(rest, func(st effects.Statement) bool { return len(st.Gets) > 0 || st.GetsAny })) {
+	if len(s.sequences) == 0 {
+		return false
+	}
+	piece, next := piece[max(0, len(piece)-far):], &rest[0]
+	drawsUnseen := func(st effects.Statement) bool {
+		return s.mayDrawUnseen(&st) || st.Flags&effects.Defines == effects.Defines
+	}
+	// A piece is lent no value that any of its statements may change.
+	if (drawsUnseen(*next) || slices.ContainsFunc(next.Sequences, func(oid uint32) bool { return !slices.Contains(s.w.delta.Advanced, oid) })) && readsSequence(piece) {
 		return true
 	}
-	return readsSequence(rest[:1]) && len(next.Sequences) == 0 && len(s.sequences) > 0 &&
-		slices.ContainsFunc(piece[max(0, len(piece)-far):], func(st effects.Statement) bool {
-			return s.mayDrawUnseen(&st) || st.Flags&effects.Defines == effects.Defines
-		})
+	return readsSequence(rest[:1]) && len(next.Sequences) == 0 && slices.ContainsFunc(piece, drawsUnseen)
 }
 
 func (s *Session) runPiece() {

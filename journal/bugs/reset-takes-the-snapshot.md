@@ -13,6 +13,6 @@ Some values `SET` would spell otherwise, and a custom setting's may be a secret 
 
 **Cost.** Such sessions share backends only with those that have the same values.
 
-**Left.** If a later request of the same block chooses the level, it still gets 25001.
+**Left.** [A later request of the same block](reset-then-set-transaction.md) that chooses the level still gets 25001.
 
 **Test.** `reset-leaves-the-isolation-level-open` in `test/protocol/testdata/unsynced.txt`, and the script "RESET ahead of an isolation level" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`.

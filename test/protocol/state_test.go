@@ -643,6 +643,30 @@ func TestASessionThatFollowsAnotherOnItsBackend(t *testing.T) {
 		pgtest.Exec(t, dsn, "insert into drawn default values")
 		pgtest.Exec(t, dsn, "begin; set transaction isolation level serializable; insert into drawn default values; commit")
 
+		// The backend has last drawn for another session, and clearing that takes the snapshot.
+		for _, requests := range [][]string{
+			{"begin read only", "set transaction read write; insert into drawn default values"},
+			{"create temp table mine ()", "begin", "notify news", "lock drawn", "set transaction isolation level serializable"},
+		} {
+			pgtest.Exec(t, dsn, "insert into drawn default values")
+			pgtest.Exec(t, dsn, requests...)
+		}
+
+		pgtest.Exec(t, dsn, "create function maybe(v text) returns void language plpgsql as $$ begin if v is not null then perform set_config('app.maybe', v, true); end if; end $$")
+		for _, neighbour := range []string{"set local lock_timeout = '1h'", "lock t"} {
+			pgtest.Exec(t, dsn, "select maybe('a')")
+			skipper := pgtest.Connect(t, dsn)
+			skipper.Exec(t, "begin; "+neighbour+"; select maybe(null); commit")
+			wantRows(t, skipper, "Query select current_setting('app.maybe', true) is null", "t")
+		}
+
+		for _, call := range []string{"currval('drawn_id_seq')", "lastval()"} {
+			drawer := pgtest.Connect(t, dsn)
+			id := drawer.Exec(t, "insert into drawn default values returning id")
+			pgtest.Exec(t, dsn, "insert into drawn default values")
+			wantRows(t, drawer, "Query select "+call+"; select 1 where false; insert into drawn default values", id...)
+		}
+
 		pgtest.Exec(t, dsn, "select note()")
 		pgtest.Exec(t, dsn, "begin", "select note()", "select note()", "commit")
 
