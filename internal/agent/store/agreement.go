@@ -35,8 +35,25 @@ type State struct {
 	Sum    string
 }
 
+// read keeps a server that stops by itself, as a removed one does, from closing its files under the request.
+func read(ctx context.Context, server *etcdserver.EtcdServer, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+	var got *etcdserverpb.RangeResponse
+	done := make(chan error, 1)
+	server.GoAttach(func() {
+		var err error
+		got, err = server.Range(ctx, request)
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return got, err
+	case <-server.StoppingNotify():
+		return nil, errors.New("etcd is stopping")
+	}
+}
+
 func (e *Embedded) state(ctx context.Context, server *etcdserver.EtcdServer) State {
-	got, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(e.store.key), Serializable: true})
+	got, err := read(ctx, server, &etcdserverpb.RangeRequest{Key: []byte(e.store.key), Serializable: true})
 	leader := server.Leader()
 	if err != nil || leader == 0 {
 		return State{}
@@ -52,10 +69,10 @@ func (e *Embedded) state(ctx context.Context, server *etcdserver.EtcdServer) Sta
 }
 
 // looksApart is how often a member must stand still among these others before it leaves, or zero if it has no reason to.
-func (own State) looksApart(c census, leads bool, members int) int {
+func (own State) looksApart(c census, leads bool) int {
 	counts := map[State]int{}
 	for _, s := range c.states {
-		if counts[s]++; counts[s] <= members/2 || s.Leader != own.Leader {
+		if counts[s]++; counts[s] <= len(c.members)/2 || s.Leader != own.Leader {
 			continue
 		}
 		switch {
@@ -85,7 +102,7 @@ func (e *Embedded) diverged(ctx context.Context, own State, a *agreement) bool {
 	if own.Leader == 0 || time.Now().Before(a.due) || !e.Holding().Joined {
 		return false
 	}
-	pause, needed := lookInterval, own.looksApart(e.survey(ctx), e.Leads(), len(e.cfg.Peers))
+	pause, needed := lookInterval, own.looksApart(e.survey(ctx), e.Leads())
 	switch {
 	case needed == 0:
 		pause, a.apart = restInterval, 0

@@ -152,3 +152,22 @@ func (e *trio) status(of store.Peer) (index, term uint64) {
 	testkit.Must(e.t, err)
 	return status.RaftIndex, status.RaftTerm
 }
+
+func TestAServerThatHasStoppedIsNotRead(t *testing.T) {
+	e := newTrio(t)
+	e.peers = e.peers[:1]
+	stop := e.start(e.peers...)
+	e.claim(e.peers[0], 1)
+	member, _ := e.running.Load("a")
+	testkit.Eventually(t, "the member is tended", func() error {
+		if !member.(*store.Embedded).Works() {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	state := member.(*store.Embedded).StateReader()
+	stop()
+	if got := state(t.Context()); got != (store.State{}) {
+		t.Errorf("its state is %v", got)
+	}
+}

@@ -1,6 +1,13 @@
 package store
 
-import "testing"
+import (
+	"context"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"holdfast/internal/cluster"
+)
 
 func TestOnlyAWorkingMajorityOutvotesAMember(t *testing.T) {
 	own, other, stalled := State{3, 7, "own"}, State{4, 7, "other"}, State{2, 5, "other"}
@@ -14,7 +21,7 @@ func TestOnlyAWorkingMajorityOutvotesAMember(t *testing.T) {
 		"a majority has no leader":    {[]State{{}, {}, {}, own, other}, 0},
 		"a majority has gone on":      {[]State{other, other, other, own}, divergedLooks},
 	} {
-		if got := own.looksApart(census{states: c.states}, false, 5); got != c.want {
+		if got := own.looksApart(census{members: make([]Peer, 5), states: c.states}, false); got != c.want {
 			t.Errorf("%s: it leaves after %d looks, want %d", name, got, c.want)
 		}
 	}
@@ -37,8 +44,25 @@ func TestSomebodyLeavesIfNoMajorityIsLikeTheLeader(t *testing.T) {
 		"one that etcd needs while one's down": {census{states: []State{leader, skipped}, leaders: []State{leader}, silent: []string{"c"}}, skipped, false},
 		"one beside a stalled former leader":   {led(former, stuck, skipped), skipped, false},
 	} {
-		if got := c.own.looksApart(c.census, c.own == leader, 3); got > 0 != c.leaves {
+		c.census.members = make([]Peer, 3)
+		if got := c.own.looksApart(c.census, c.own == leader); got > 0 != c.leaves {
 			t.Errorf("%s leaves after %d looks", name, got)
 		}
+	}
+}
+
+func TestRemovedMembersThatStillAnswerDoNotCount(t *testing.T) {
+	peers := []Peer{{"a", "a:1", ""}, {"b", "b:1", ""}, {"c", "c:1", ""}, {"gone", "gone:1", ""}, {"gone too", "gone:2", ""}}
+	hasData := true
+	e := NewEmbedded(EmbeddedConfig{Dir: t.TempDir(), Self: peers[0], Peers: peers, Ask: func(_ context.Context, name string) (Holding, error) {
+		return Holding{Data: hasData && len(name) == 1, Record: cluster.Record{Version: 1, Removed: []string{"gone", "gone too"}}}, nil
+	}}, New(t.Context(), Config{}))
+	if e.survey(t.Context()).mostHaveLostData() {
+		t.Error("two of three are no majority")
+	}
+	hasData = false
+	var config embed.Config
+	if err := e.enter(t.Context(), &config); err != nil || config.InitialCluster != "a=https://a:1,b=https://b:1,c=https://c:1" {
+		t.Errorf("etcd is founded with %s (error: %v)", config.InitialCluster, err)
 	}
 }

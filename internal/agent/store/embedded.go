@@ -51,6 +51,8 @@ func init() { wal.SegmentSizeBytes = 4 << 20 } // the record is small
 // recover from. The member's data has been marked for replacement.
 var ErrBroken = errors.New("the embedded etcd has failed")
 
+var errRemoved = errors.New("this member has been removed")
+
 // Peer is one member of the embedded etcd.
 type Peer struct{ Name, PeerAddr, ClientAddr string }
 
@@ -149,7 +151,7 @@ func (e *Embedded) Run(ctx context.Context) error {
 func (e *Embedded) runOnce(ctx context.Context) error {
 	if slices.Contains(e.store.Remember(cluster.Record{}).Removed, e.cfg.Self.Name) {
 		e.discard()
-		return errors.New("this member has been removed")
+		return errRemoved
 	}
 	if !e.Holding().Data {
 		if err := os.RemoveAll(e.cfg.Dir); err != nil {
@@ -211,12 +213,16 @@ func (e *Embedded) checkRoom() error {
 
 // census is what the members hold, as far as their agents answer.
 type census struct {
+	members              []Peer // without the removed ones, which the configuration may still list
 	data, joined, silent []string
 	states, leaders      []State
 }
 
+func (c census) mostHaveLostData() bool { return c.silent == nil && len(c.data) <= len(c.members)/2 }
+
 // survey also remembers the newest record that any member has.
 func (e *Embedded) survey(ctx context.Context) (c census) {
+	holdings := map[Peer]Holding{}
 	for _, peer := range e.cfg.Peers {
 		holding, err := e.Holding(), error(nil)
 		if peer != e.cfg.Self {
@@ -224,11 +230,19 @@ func (e *Embedded) survey(ctx context.Context) (c census) {
 			holding, err = e.cfg.Ask(asking, peer.Name)
 			cancel()
 		}
-		if err != nil {
+		if err == nil {
+			holdings[peer] = holding
+			e.store.Remember(holding.Record)
+		}
+	}
+	removed := e.store.Remember(cluster.Record{}).Removed
+	c.members = slices.DeleteFunc(slices.Clone(e.cfg.Peers), func(peer Peer) bool { return slices.Contains(removed, peer.Name) })
+	for _, peer := range c.members {
+		holding, answered := holdings[peer]
+		if !answered {
 			c.silent = append(c.silent, peer.Name)
 			continue
 		}
-		e.store.Remember(holding.Record)
 		c.states = append(c.states, holding.State)
 		if holding.Leads {
 			c.leaders = append(c.leaders, holding.State)
@@ -247,6 +261,9 @@ func (e *Embedded) survey(ctx context.Context) (c census) {
 // says that it has none, and otherwise in the existing one, under a new identity.
 func (e *Embedded) enter(ctx context.Context, config *embed.Config) error {
 	c := e.survey(ctx)
+	if !slices.Contains(c.members, e.cfg.Self) {
+		return errRemoved
+	}
 	if c.joined == nil && c.silent != nil {
 		return fmt.Errorf("waiting for %s", strings.Join(c.silent, ", "))
 	}
@@ -257,7 +274,7 @@ func (e *Embedded) enter(ctx context.Context, config *embed.Config) error {
 		return e.join(ctx, config)
 	}
 	var initial []string
-	for _, peer := range e.cfg.Peers {
+	for _, peer := range c.members {
 		initial = append(initial, peer.Name+"="+address(peer.PeerAddr))
 	}
 	config.InitialCluster = strings.Join(initial, ",")
@@ -381,7 +398,7 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 			led = time.Now()
 		case time.Since(led) > leaderlessPatience:
 			led = time.Now()
-			if c := e.survey(ctx); c.silent == nil && len(c.data) <= len(e.cfg.Peers)/2 {
+			if e.survey(ctx).mostHaveLostData() {
 				e.discard()
 				return errors.New("most members have lost their data, so etcd is founded again from the agents' copies of the record")
 			}
@@ -394,7 +411,7 @@ func (e *Embedded) outgrown(ctx context.Context, etcd *embed.Etcd) bool {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	known := e.store.Remember(cluster.Record{})
-	got, err := etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(e.store.key)})
+	got, err := read(ctx, etcd.Server, &etcdserverpb.RangeRequest{Key: []byte(e.store.key)})
 	if err != nil || len(got.Kvs) == 0 {
 		return false
 	}
