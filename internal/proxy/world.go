@@ -9,10 +9,12 @@ import (
 	"holdfast/internal/effects"
 	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
+	"holdfast/internal/wait"
 )
 
 const (
 	callTimeout = 5 * time.Second
+	cancelPause = 25 * time.Millisecond
 	// feedTimeout is short, because a connection that is slow to come is better tried again.
 	feedTimeout = time.Second
 )
@@ -111,6 +113,9 @@ func (w world) Carry(epoch uint64, within time.Duration, done func(carried bool)
 func (w world) Cancel(b control.Backend, done func(error)) {
 	w.call(callTimeout, func(ctx context.Context) func() {
 		err := w.agents.Cancel(ctx, b)
+		if err != nil {
+			_ = wait.Sleep(ctx, cancelPause) // the relay asks again at once
+		}
 		return func() { done(err) }
 	})
 }

@@ -98,12 +98,24 @@ func (b *Backend) signal() {
 	b.r.world.Cancel(b.id, func(err error) {
 		b.r.now = b.r.world.Now()
 		if b.cancels--; err != nil {
-			b.r.log.Warn("cannot cancel a statement", "node", b.id.Node, "pid", b.id.PID, "error", err)
-			b.tainted = true // the signal may yet come
+			b.signalFailed(err)
 		}
 		b.wakeBlocked()
 		b.offer()
 	})
+}
+
+// signalFailed has the client's cancel tried again, for as long as its request lasts.
+func (b *Backend) signalFailed(err error) {
+	if !b.tainted {
+		b.r.log.Warn("cannot cancel a statement yet", "node", b.id.Node, "pid", b.id.PID, "error", err)
+	}
+	b.tainted = true // the signal may yet come
+	for _, s := range b.users {
+		if w := s.w; w != nil && w.cancelled() && !w.skip {
+			w.cancelOwed = w.began
+		}
+	}
 }
 
 // desert hangs up on a backend that is working for nobody, and stops any client's statement there.
@@ -114,8 +126,17 @@ func (b *Backend) desert() {
 		running = running || e.role == client && e.reads != replicaPosition
 	}
 	if b.retire(); running {
-		b.r.world.Cancel(b.id, func(error) {})
+		b.r.stopDeserted(b.id, b.r.now+b.r.cfg.Hold)
 	}
+}
+
+// stopDeserted keeps trying until then, as the agent may be restarting.
+func (r *Relay) stopDeserted(id control.Backend, until time.Duration) {
+	r.world.Cancel(id, func(err error) {
+		if err != nil && r.world.Now() < until {
+			r.stopDeserted(id, until)
+		}
+	})
 }
 
 // outlastsCancel reports whether the session's read still runs although it was signalled. A server drops

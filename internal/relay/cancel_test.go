@@ -18,3 +18,18 @@ func TestALateCancelSparesALaterRequest(t *testing.T) {
 		w.want("the answer", c.answer(), want)
 	}
 }
+
+func TestASignalThatFailedIsSentAgain(t *testing.T) {
+	for name, stop := range map[string]func(*Relay, *Session){
+		"a cancel": func(r *Relay, s *Session) { r.Cancel(s.key) },
+		"a hangup": func(_ *Relay, s *Session) { s.Closed() },
+	} {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient()
+		w.rowHolder, w.failedSignals = &server{}, 3
+		w.want("the blocked write", c.query("begin")+c.query(lockRow), noAnswer)
+		stop(w.relay, c.s)
+		w.wait(time.Second)
+		w.want("the signals that reached the write after "+name, w.signals, 1)
+	}
+}

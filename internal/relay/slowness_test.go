@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,7 +20,12 @@ var longQuery = encode(&pgproto3.Query{String: readLong})
 type slowness struct {
 	wakeDelay map[string]time.Duration // by node: until an idle backend gets a core
 	longTime  time.Duration            // spent on readLong
+
+	failedSignals int // how many of the next calls for one fail
+	signals       int // that have been sent
 }
+
+var errAgentDown = errors.New("the agent is down")
 
 // effort is one server's part of that.
 type effort struct {
@@ -57,6 +63,7 @@ func (s *server) endLong() {
 
 // interrupt cancels the long read of a backend, if it is running one.
 func (w *simulation) interrupt(pid uint32) {
+	w.signals++
 	for _, s := range w.servers {
 		if s.id.PID == pid && s.longEndsAt != 0 {
 			s.endLong()

@@ -165,6 +165,11 @@ func (w *simulation) Signal([]control.Signal, func(error))                  {}
 
 func (w *simulation) Cancel(b control.Backend, done func(error)) {
 	w.later(func() {
+		if w.failedSignals > 0 {
+			w.failedSignals--
+			done(errAgentDown)
+			return
+		}
 		w.interrupt(b.PID)
 		done(nil)
 	})
