@@ -41,6 +41,7 @@ type judgement struct {
 	behindLeaver  bool          // a session ahead of it has left the backend unjudged
 	lookSince     time.Duration // zero unless it is waiting
 	lookAfterLoss uint64        // which it waits for since its backend was lost
+	overtime      bool          // it has been given a moment more to be judged after that
 	suspects      []string      // settings that a statement may have changed, if it ran a new definition
 }
 
@@ -318,27 +319,34 @@ func (r *Relay) wakeRejudging() {
 	}
 }
 
-// judgedAfterLoss is for a transaction that committed, and lost its backend before it was judged again. Any definition that it ran
-// has survived with it, so a look stands for its check. If that is yet to come it returns false, and decide runs again.
+// judgedAfterLoss is for a transaction that may have committed, and lost its backend before it was judged again. If it did commit, any
+// definition that it ran has survived with it, so a look stands for its check. While that or an analysis is to come it returns false, and decide runs again.
 func (s *Session) judgedAfterLoss() bool {
 	r, w, db := s.r, s.w, s.class.db
-	if w.check == 0 || w.commit.Phase() != replay.Proven {
+	proven := w.commit.Phase() == replay.Proven
+	if w.check == 0 || w.commit.Phase() == replay.Void || !proven && s.backend != nil {
 		return true
 	}
-	if w.lookAfterLoss == 0 {
+	if proven && w.lookAfterLoss == 0 {
 		var names []string
 		for _, on := range w.relied {
 			names = append(names, on.query.Names()...)
 		}
 		w.lookAfterLoss = db.askLook(effects.Changes{}, names...)
 	}
-	current, a, late := r.catalogCurrent(db, w.lookAfterLoss), db.analyzer, -1
+	current, a, late := !proven || r.catalogCurrent(db, w.lookAfterLoss), db.analyzer, -1
 	for i := 0; current && late < 0 && i < len(w.relied); i++ {
 		if on := &w.relied[i]; a.ChangedSince(on.query, on.version) && s.analysisAfterLoss(on) == nil {
 			late = i
 		}
 	}
-	if current && late < 0 || r.now >= w.due {
+	if current && late < 0 {
+		return true
+	}
+	if !w.overtime && (current || r.serving()) { // the wait for the verdict may have used up its time
+		w.overtime, w.due = true, max(w.due, r.now+r.cfg.Hold/40)
+	}
+	if r.now >= w.due {
 		return true
 	}
 	waiting := s.park(forVerdict)
