@@ -45,10 +45,13 @@ var builtinFlags = byName(map[Flags]string{
 		pg_wal_summary_contents pg_walfile_name pg_walfile_name_offset pg_xact_commit_timestamp
 		pg_xact_commit_timestamp_origin pg_xact_status txid_status lo_close lo_lseek lo_lseek64 lo_tell lo_tell64`,
 
-	leans:               `lo_get`,
-	PrimaryOnly | leans: `loread`,
+	// Like a user's code, these read a table that the statement has not locked beforehand.
+	leans | runsCode:               `lo_get`,
+	PrimaryOnly | leans | runsCode: `loread`,
 
-	writes: `txid_current pg_current_xact_id lo_creat lo_create lo_from_bytea lo_open lo_put lo_truncate
+	writes | leans: `lo_open`, // later reads go by its snapshot
+
+	writes: `txid_current pg_current_xact_id lo_creat lo_create lo_from_bytea lo_put lo_truncate
 		lo_truncate64 lo_unlink lowrite brin_desummarize_range
 		brin_summarize_new_values brin_summarize_range gin_clean_pending_list pg_clear_attribute_stats
 		pg_clear_relation_stats pg_restore_attribute_stats pg_restore_relation_stats pg_import_system_collations

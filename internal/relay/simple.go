@@ -42,17 +42,23 @@ func (s *Session) startQuery(msg []byte) {
 
 var (
 	largeObjectCall = &effects.Query{Confirmed: true, Shape: "large object call", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly}}}
+	largeObjectOpen = &effects.Query{Confirmed: true, Shape: "large object open", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly, Footing: effects.OnData}}}
 	unknownCall     = &effects.Query{Confirmed: true, Shape: "function call", Statements: []effects.Statement{{Flags: effects.Unknown &^ effects.OwnTransaction, RunsCode: true}}}
 
-	// largeObjectFunctions are what drivers use FunctionCall for.
-	largeObjectFunctions = []int{715, 952, 953, 954, 955, 956, 957, 958, 964, 1004, 3170, 3171, 3172, 3457, 3458, 3459, 3460}
+	// largeObjectFunctions are what drivers use FunctionCall for, with loOpen.
+	largeObjectFunctions = []int{715, 953, 954, 955, 956, 957, 958, 964, 1004, 3170, 3171, 3172, 3457, 3458, 3459, 3460}
 )
+
+// loOpen takes the snapshot under which its object is read later.
+const loOpen = 952
 
 func (s *Session) startCall(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	w.script = script{active: true, msg: msg, query: unknownCall}
 	w.pos += len(msg)
-	if slices.Contains(largeObjectFunctions, body.Int32()) {
+	if oid := body.Int32(); oid == loOpen {
+		w.script.query = largeObjectOpen
+	} else if slices.Contains(largeObjectFunctions, oid) {
 		w.script.query = largeObjectCall
 	}
 }

@@ -9,8 +9,7 @@ Cases: `replay_reads_later_default`, `replay_fills_table_from_later_data`
 
 **Fix.** `CREATE TABLE ... OF` may add code, and `lo_get` and `loread` read rows wherever they are called. A domain's new default counts as a change of its name, even if it is a constant.
 
-**Left.** The first case also has a held cursor over `lo_get`, which is still replayed with later data. Its replay goes by the locks that it holds after `DECLARE`, and `lo_get` takes its own only at the `FETCH`.
-That part was missed until the cases were run again, and is an expected failure in `test/known`.
+**Missed at first.** The first case also has [a held cursor over `lo_get`](replay-reads-a-later-large-object.md).
 
 **Cost.** Such inserts are replayed only if nothing has been committed since.
 
