@@ -33,7 +33,9 @@ const anyWord = "\x00"
 
 // usesUnnamed notes a use of operators, casts or event triggers, which have no names among the units.
 // It gives the analysis a name to be looked at, and any look reads those.
-func (a *analysis) usesUnnamed() { a.names = append(a.names, "pg_operator") }
+func (a *analysis) usesUnnamed() { a.names = append(a.names, unnamed) }
+
+const unnamed = "pg_operator"
 
 // basis is what one analysis rests on. Only checked and looked change.
 type basis struct {

@@ -122,6 +122,8 @@ func TestChangesAreFollowed(t *testing.T) {
 			"do $$ begin create table missing (id int); end $$", "drop function stamp cascade",
 			"alter table children drop constraint children_parent_fkey", "alter domain numbered drop default",
 			"alter domain numbered add check (notifier() = 1)", "alter domain noisier rename to loud", "alter sequence counter set unlogged",
+			"create type side as enum ('left')", "alter type side rename value 'left' to 'right'", "grant usage on schema another to public",
+			"alter function impure set schema another",
 			"drop cast (int as wrapped)", "drop operator ### (int, int)", "create extension cube",
 			"create function on_ddl() returns event_trigger language plpgsql as 'begin notify ddl; end'",
 			"create event trigger on_ddl on ddl_command_end execute function on_ddl()", "alter event trigger on_ddl disable")

@@ -144,9 +144,7 @@ func (l *loader) function(r row) {
 	u := l.newUnit(nodeOf(ofFunction, r.oid(0), functionCall), r.text(8))
 	language, volatile, aggregate := r.text(9), r.flag(10), r.flag(12)
 	u.Unary, u.OfRow, u.Varies = r.flag(11), r.flag(11) && r.flag(13), !r.flag(14)
-	if len(r[3])+len(r[4])+len(r[5]) > 0 {
-		u.Source = xxh3.HashString(r.text(3) + r.text(4) + r.text(5))
-	}
+	u.Source = xxh3.HashString(r.text(3) + r.text(4) + r.text(5) + r.text(19))
 	var body code
 	switch source := r.text(1); {
 	case aggregate:

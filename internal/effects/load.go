@@ -119,12 +119,14 @@ var steps = []step{
 		(select typtype in ('c', 'd', 'p') or typelem <> 0 and provariadic <> 0 from pg_type t where t.oid = proargtypes[0]), provolatile = 'i',
 		prorettype = 'trigger'::regtype, array_to_string(proargnames, chr(1)),
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
-			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef
+			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef, pronamespace
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
 	{ofFunction, `select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,
 		aggmtransfn::oid, aggminvtransfn::oid, aggmfinalfn::oid from pg_aggregate where aggfnoid::oid WANTED`,
 		(*loader).aggregate},
+
+	{bindingsUnit.kind(), bindingsQuery + ` order by 1, 2`, (*loader).binding},
 
 	{ofDatabase, `select 1`, (*loader).beginDatabase},
 	{ofDatabase, probe.MayAskChanged, func(l *loader, r row) { l.TellsChanges = r.flag(0) }},
@@ -138,7 +140,6 @@ var steps = []step{
 	{ofDatabase, `select amproc::oid, amproclefttype, amprocrighttype from pg_amproc a join pg_proc p on p.oid = amproc
 		where a.oid >= 16384 and prolang <> 13 order by a.oid`,
 		func(l *loader, r row) { l.implyForTypes(r.oid(0), r.oid(1), r.oid(2)) }},
-	{ofDatabase, `select sum(hash_record_extended((oid, rolname), 0)) from pg_authid`, (*loader).roles},
 	{ofDatabase, `select nspname from pg_namespace join pg_authid on rolname = nspname order by 1`,
 		func(l *loader, r row) { l.RoleSchemas = append(l.RoleSchemas, r.text(0)) }},
 	{ofDatabase, `select evtfoid from pg_event_trigger where evtenabled <> 'D' and evtevent <> 'login' order by oid`,
@@ -211,10 +212,6 @@ func (l *loader) beginDatabase(row) {
 	l.newUnit(databaseUnit, "")
 	l.Always, l.DDL = databaseUnit.at(databaseAlways), databaseUnit.at(databaseDDL)
 }
-
-// roles makes any change of their names an edit, on which no analysis rests. A statement
-// that is prepared afterwards then takes no older copy, in which a constant may be a role's OID.
-func (l *loader) roles(r row) { l.newUnit(nodeOf(ofBody, uint32(0), 0), "").Source = xxh3.Hash(r[0]) }
 
 func (l *loader) builtin(r row) {
 	f := function{name: r.text(1), volatile: r.flag(2)}

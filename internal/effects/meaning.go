@@ -17,16 +17,27 @@ func (a *Analyzer) FindsOthers(q *Query, text []byte, earlier *Analyzer, onPath 
 		return false
 	}
 	names, lower := q.Names(), LowerASCII(string(text))
-	if slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.Flags&Schema != 0 }) { // its analysis looks few names up
-		if h.moved.Load() > since {
+	defines := slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.Flags&Schema != 0 })
+	runsCode := slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.RunsCode })
+	spells := func(schema string) bool {
+		return !isWord(schema) || bytes.Contains(text, []byte(`&"`)) || strings.Contains(lower, LowerASCII(schema))
+	}
+	rebound := a.catalog.rebindingSince(earlier.catalog, func(schema string) bool { return runsCode || spells(schema) || onPath(schema) })
+	if rebound.renamed || rebound.regranted && slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.Secured }) {
+		return true
+	}
+	if defines { // its analysis looks few names up, and what it makes goes to the first schema that it may use
+		if h.moved.Load() > since || rebound.regranted || slices.ContainsFunc(rebound.added, onPath) {
 			return true
 		}
 		names = slices.Concat(names, strings.FieldsFunc(lower, endsWord), strings.Split(string(text), `"`))
 	}
 	return h.withdrawn.Load() > since || slices.ContainsFunc(names, func(name string) bool {
 		reaches := func(schema string) bool {
-			return !isWord(name) || !isWord(schema) || bytes.Contains(text, []byte(`&"`)) ||
-				strings.Contains(lower, LowerASCII(schema)) || standsBare(lower, LowerASCII(name)) && onPath(schema)
+			return !isWord(name) || spells(schema) || standsBare(lower, LowerASCII(name)) && onPath(schema)
+		}
+		if rebound.regranted && a.catalog.isAmbiguous(name, func(schema string) bool { return runsCode || reaches(schema) }) {
+			return true
 		}
 		return h.stamp(name).Load() > since && (a.catalog.hasMoreThanRelations(name) || earlier.catalog.hasMoreThanRelations(name) ||
 			!slices.Equal(a.catalog.relationsIn(name, reaches), earlier.catalog.relationsIn(name, reaches)))
@@ -56,6 +67,21 @@ func standsBare(text, name string) bool {
 func (c *catalog) hasMoreThanRelations(name string) bool {
 	n := c.named(name)
 	return len(n.functions) > 0 || slices.ContainsFunc(n.types, func(t object) bool { return t.Callable })
+}
+
+// isAmbiguous reports whether the right to use a schema can decide which object a name finds. Only relations' schemas are known.
+func (c *catalog) isAmbiguous(name string, schemas func(string) bool) bool {
+	n := c.named(name)
+	callable := len(n.functions)
+	for _, t := range n.types {
+		if t.Callable {
+			callable++
+		}
+	}
+	if _, builtin := c.builtins[name]; builtin {
+		callable++
+	}
+	return callable > 1 || len(c.relationsIn(name, schemas)) > 1 || name == unnamed && len(c.operators) > 0
 }
 
 // relationsIn lists those of a name in some schemas, in a form that can be compared between catalogs.

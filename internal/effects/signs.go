@@ -26,13 +26,12 @@ const (
 	stirStatement   = "holdfast_stirred"
 	recentStatement = "holdfast_recent"
 	smallCatalogs   = `select concat_ws(' ', count(*), sum(hash), ` + sessionLibraries + `), current_setting('track_counts') from (
- select hash_record_extended((oid, xmin), 1) from pg_namespace where oid >= 16384 and nspname !~ '^pg_(toast_)?temp_'
+ select hash_record_extended(bindings, 1) from (` + bindingsQuery + `) bindings
  union all select hash_record_extended((oid, xmin), 2) from pg_constraint where contypid >= 16384
  union all select hash_record_extended((oid, xmin), 3) from pg_operator where oid >= 16384
  union all select hash_record_extended((oid, xmin), 4) from pg_cast where oid >= 16384
  union all select hash_record_extended((oid, xmin), 5) from pg_amproc where oid >= 16384
  union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger
- union all select hash_record_extended((oid, rolname), 8) from pg_authid
  union all select hash_record_extended((oid, xmin), 10) from pg_language
  union all select hash_record_extended((oid, xmin), 7) from pg_type where oid >= 16384 and typrelid = 0 and typelem = 0) rows (hash)`
 	smallRow = `select 0, 0, sign from (` + smallCatalogs + `) small (sign)`

@@ -148,7 +148,7 @@ type unit struct {
 	Key      []string  `json:"k,omitempty"` // the columns of a table's primary key
 	Columns  []byte    `json:"m,omitempty"` // the shortHash of the name and of the type of each of a relation's columns
 	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
-	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees and settings, or of a domain's default, so that it differs if they do
+	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees, settings and schema, or of a domain's default, so that it differs if they do
 	Upkeep   bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice
 	Sequence bool      `json:"q,omitempty"`
 	Unlogged bool      `json:"l,omitempty"`
@@ -157,6 +157,7 @@ type unit struct {
 	OfRow    bool      `json:"r,omitempty"`
 	Wrapper  *wrapper  `json:"w,omitempty"`
 	Database *database `json:"D,omitempty"`
+	Bindings []binding `json:"b,omitempty"` // by OID
 
 	hash uint64 // of its encoding
 }

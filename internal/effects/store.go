@@ -31,7 +31,7 @@ type Store struct {
 	users    map[nodeID]int // of each function and body
 	builtins *builtins
 	horizon  string // see horizonQuery; as of the last pass
-	small    string // see smallCatalogs; as of the last reading that was no full pass
+	small    string // see smallCatalogs; as of the last reading, unless that was a full pass
 }
 
 type stored struct {
@@ -310,13 +310,19 @@ func (r *reading) byAge(ctx context.Context) error {
 	return r.followChanged(ctx, ids)
 }
 
-// noteSmall adds the unit of operators, casts and the like, which no statement names, if their sign has changed.
+// noteSmall adds the units of operators, casts, schemas and the like, which no analysis names, if their sign has changed.
 func (r *reading) noteSmall(ids []nodeID, sign string) []nodeID {
-	if sign != r.small && r.whole {
-		ids, r.small = append(ids, databaseUnit), sign
+	if sign == r.small {
+		return ids
 	}
-	return ids
+	if r.small = sign; r.whole {
+		ids = append(ids, databaseUnit)
+	}
+	return append(ids, bindingsUnit)
 }
+
+// unstamped reports whether a unit is one of those.
+func unstamped(id nodeID) bool { return id == databaseUnit || id == bindingsUnit }
 
 // followChanged is follow for those of the units that have another stamp than in the store.
 func (r *reading) followChanged(ctx context.Context, ids []nodeID) error {
@@ -333,7 +339,7 @@ func (r *reading) followChanged(ctx context.Context, ids []nodeID) error {
 		err = r.follow(ctx, slices.DeleteFunc(ids, func(id nodeID) bool {
 			old := r.get(id)
 			stamp, exists := now[id]
-			return id != databaseUnit && (old == nil && !exists || old != nil && exists && old.stamp == stamp)
+			return !unstamped(id) && (old == nil && !exists || old != nil && exists && old.stamp == stamp)
 		}))
 	}
 	r.stamp(now)
@@ -343,7 +349,7 @@ func (r *reading) followChanged(ctx context.Context, ids []nodeID) error {
 // follow loads some units, and those that they use if the store may have missed a change there.
 func (r *reading) follow(ctx context.Context, ids []nodeID) error {
 	// PostgreSQL's own relations come only with the whole catalog.
-	for ids = slices.DeleteFunc(ids, func(id nodeID) bool { return id != databaseUnit && id.key() < firstUserOID }); len(ids) > 0; {
+	for ids = slices.DeleteFunc(ids, func(id nodeID) bool { return !unstamped(id) && id.key() < firstUserOID }); len(ids) > 0; {
 		slices.Sort(ids)
 		ids = slices.Compact(ids)
 		l, err := r.load(ctx, ids)
@@ -412,11 +418,12 @@ func (r *reading) leavesDangling() bool {
 
 func (r *reading) byStamps(ctx context.Context) error {
 	stamps := stamps{}
+	r.small = "" // they may change, and change back to what the last sign says
 	err := eachRow(ctx, r.conn, "set local enable_seqscan = on;"+stampQuery(">= 16384"), stamps.add)
 	if err != nil {
 		return err
 	}
-	ids := []nodeID{databaseUnit}
+	ids := []nodeID{databaseUnit, bindingsUnit}
 	for id, stamp := range stamps {
 		if old := r.get(id); old == nil || old.stamp != stamp {
 			ids = append(ids, id)

@@ -31,7 +31,8 @@ type ground struct {
 	sentFooting effects.Footing // the weakest
 	sight       control.Sight   // of the first that is not firm, or earlier
 	heldCursors
-	namesUnsure bool // a replay has sent writes since keptItsNames
+	namesUnsure bool   // a replay has sent writes since keptItsNames
+	namesLook   uint64 // see awaitsNames
 
 	suspended    map[string]bool // the portals that have more rows of some table to give
 	suspendedIn  uint64          // the epoch of their backend
@@ -125,11 +126,14 @@ func (s *Session) meansOther(first firstRun) bool {
 }
 
 // keptItsNames asks that again once a replay's statements have been judged again, since a new
-// primary finds some changes only then. If it returns false, the transaction has failed.
+// primary finds some changes only then. If it returns false, the session is waiting, or the transaction has failed.
 func (s *Session) keptItsNames() bool {
 	w := s.w
 	if !w.namesUnsure {
 		return true
+	}
+	if s.awaitsNames() {
+		return false
 	}
 	w.namesUnsure = false
 	for _, first := range w.firstRuns {
@@ -139,6 +143,22 @@ func (s *Session) keptItsNames() bool {
 		}
 	}
 	return true
+}
+
+// awaitsNames has a new primary look at its schemas and roles, if it may not have yet. No check follows DDL to bring that about.
+func (s *Session) awaitsNames() bool {
+	w, db := s.w, s.class.db
+	if w.lockState == unlocked || w.flags&effects.Schema == 0 || db.whole || db.analyzer.Builtin() {
+		return false
+	}
+	if w.namesLook == 0 {
+		w.namesLook = db.askLook(effects.Changes{}, "pg_namespace") // a look at any name will do
+	}
+	if w.lookAfter = max(w.lookAfter, w.namesLook); !s.r.catalogCurrent(db, w.namesLook) {
+		return s.awaitsCatalog()
+	}
+	w.lookSince = 0
+	return false
 }
 
 // noteFooting follows a statement that is being executed.

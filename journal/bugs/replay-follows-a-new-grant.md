@@ -1,12 +1,26 @@
-# A `GRANT` on a schema can lead a replay to another table
+# A `GRANT` on a schema led a replay to another table
 
-Status: open
+Status: fixed
 Cases: `replay_follows_new_grant`
 
 **Found by** the second tester of commits, a model. Two schemas of a role's search path had a table of one name, and the role could use only the second. It was granted the first while its block was open. After a failover, the block's insert committed in the first.
 
-**Cause.** A replay is barred when [a name finds another table](replay-writes-another-table.md), by the proxy's copy of the catalog. That has no rights. It has no schemas of functions or indexes either, so replayed DDL on a function is not barred when two schemas without tables swap names.
+**Cause.** A replay is barred when [a name finds another table](replay-writes-another-table.md), by the proxy's copy of the catalog. That had only relations, types and functions, and no function's schema. So it also missed a renamed role, swapped enum labels, two schemas of functions that swapped names, and a new schema that takes a replayed `CREATE TABLE`.
 
-**Only argued.** To bar every write whose name is twice on its path would fail the usual layout of a tenant's schema ahead of `public`. To compare the tables that each run has locked takes a read of `pg_locks` behind every write. To copy the schemas' rights and the roles' memberships would do.
+**Fix.** The copy has one more unit, with the OID, name and rights of each schema, role, enum label, collation, tablespace, and text search configuration and dictionary. A new primary reads it at its first look, and a replay of DDL waits for one. The unit is compared with that of the first run:
 
-**Test.** An expected failure in `test/known`.
+| What differs | What is not replayed |
+|---|---|
+| A name | Any write |
+| A schema's rights or owner, or a role's memberships | DDL, a write under a policy, and one with a name that can mean several objects |
+| A new schema on the path | DDL |
+
+A schema counts only if the statement spells it, has it on its path, or runs code. Whatever else is added or dropped bars nothing.
+
+**Not taken.** To bar every write whose name is twice on its path would fail the usual layout of a tenant's schema ahead of `public`. To compare the tables that each run has locked takes a read of `pg_locks` behind every write, and covers only tables.
+
+**Cost.** Those blocks get 40001 if the change and a failover both fall within them. The agent's poll of a catalog also sums its enum labels and the roles' memberships.
+
+**Not covered.** By reading, and not staged: DDL that names an index, a foreign server, a publication or an operator class, when another has taken that name since. A direct change on the new primary while the replay runs is found only by the next poll.
+
+**Test.** `TestWhatGivesAStatementAnotherMeaning` in `internal/effects`, and `TestAReplayDoesNotFollowANewGrant` in `test/commit`.

@@ -18,6 +18,6 @@ A third found that the second form missed a schema after a line break in the pat
 
 **Cost.** If the session has no search path of its own, a new table in any schema bars a write that names its namesake without one.
 
-**Left.** [Changes that the catalog does not show](replay-follows-a-new-grant.md).
+**Missed at first.** [Changes that the catalog did not show](replay-follows-a-new-grant.md).
 
 **Test.** `TestAWriteIsNotReplayedIntoAnotherTable` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.

@@ -128,6 +128,45 @@ func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
 	})
 }
 
+func TestAReplayDoesNotFollowANewGrant(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		pgtest.Connect(t, r.DSN(0)).Exec(t, `create role clerk; create schema front; create table front.note (id int); create table note (id int);
+			grant all on schema public to clerk; grant all on front.note, note to clerk`)
+		blocks := map[string]string{"insert into note values (1)": notReplayed, "create table made ()": notReplayed, "insert into ledger values ('a')": replayed}
+		clients := map[string]*pgtest.Client{}
+		for write := range blocks {
+			clients[write] = pgtest.Connect(t, r.DSN(0))
+			clients[write].Exec(t, "set role clerk", "set search_path = front, public", "begin", write)
+		}
+		pgtest.Connect(t, r.PrimaryNode(t).DSN).Exec(t, "grant all on schema front to clerk")
+		r.KillPrimary(t)
+		for write, want := range blocks {
+			t.Run(write, func(t *testing.T) { interrupted{want: want}.finish(t, clients[write]) })
+		}
+	})
+}
+
+func TestALargeObjectIsNotReplayedWithLaterData(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin := pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, "select lo_from_bytea(777, '1'); create table one with (autovacuum_enabled = off) as select; create view content as select lo_get(777) from one")
+		clients := map[string]*pgtest.Client{}
+		for _, step := range []string{"Query declare c cursor with hold for select lo_get(777) from one", "Query declare c cursor with hold for table content",
+			"Query select lo_open(777, 262144)", "FunctionCall 952 777 262144"} {
+			clients[step] = pgtest.Connect(t, r.DSN(0))
+			clients[step].Exec(t, "begin")
+			if replies, err := clients[step].Do(step); err != nil || replies.Failure() != "" {
+				t.Fatalf("%s: %v\n%s", step, err, replies)
+			}
+		}
+		admin.Exec(t, "select lo_put(777, 0, '2')")
+		r.KillPrimary(t)
+		for step, client := range clients {
+			t.Run(step, func(t *testing.T) { interrupted{want: notReplayed}.finish(t, client) })
+		}
+	})
+}
+
 func TestABlockThatHasLockedACatalogGoesOn(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		pgtest.Connect(t, r.DSN(0)).Exec(t, "insert into ledger values ('a')", "begin", "lock pg_proc", "analyze ledger", "table ledger", "commit")
