@@ -125,7 +125,7 @@ func (s *Session) gotStatements(list []byte) {
 		}
 		st := &session.Statement{Text: text, Within: source, SQL: true, Parsed: s.reported(), Query: unknownCall, Made: s.r.world.Clock().UnixMicro()}
 		s.statements.Put(name, st)
-		b.statements[name] = &prepared{st: st, used: b.uses}
+		s.keepUnderOwnName(name, st)
 	}
 }
 

@@ -331,7 +331,17 @@ func (s *Session) mirror(name string) {
 	s.makeRoom(name, support)
 	if delete(b.statements, name); st != nil {
 		s.parseAs(name, st, support)
-		b.statements[name] = &prepared{st: st, used: b.uses}
+		s.keepUnderOwnName(name, st)
+	}
+}
+
+// keepUnderOwnName notes that the backend has a statement under the client's name for it. One
+// that is not ASCII reads differently in another session's encoding, so it is scrubbed away first.
+func (s *Session) keepUnderOwnName(name string, st *session.Statement) {
+	b := s.backend
+	b.statements[name] = &prepared{st: st, used: b.uses}
+	if !effects.IsASCII(name) {
+		b.soiledBy, b.ranUnseen = s, true
 	}
 }
 
@@ -405,7 +415,7 @@ func (s *Session) definedBySQL(name string) {
 	e := b.queue.at(b.queue.len() - 1)
 	e.st, e.name = st, name
 	s.statements.Put(name, st)
-	b.statements[name] = &prepared{st: st, used: b.uses}
+	s.keepUnderOwnName(name, st)
 	e = s.send(s.r.named(wire.Describe, 'S', name), support) // for pg_prepared_statements
 	e.reads, e.st, e.name = statementShape, st, name
 	s.noteParsing(st)
