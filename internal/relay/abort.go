@@ -134,6 +134,11 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if ran && w.onlyTidies() {
 		owed, w.live.script.next = false, 0
 	}
+	w.lostReads = e.Code == codeSerialization && !w.live.block && !w.acted && !w.snapshot
+	if ran && w.live.onlyCloses() && (w.live.block || w.lostReads) {
+		owed, w.live.pos = false, w.live.pos-w.live.closes
+	}
+	w.live.closes = 0
 
 	if w.commit.Phase() != replay.Proven {
 		w.params = cmp.Or(w.initial, w.params)

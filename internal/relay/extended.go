@@ -278,7 +278,7 @@ func (s *Session) execute(msg []byte) {
 			s.refuse(errPortalDone(name))
 			return
 		}
-		w.executing = p.st
+		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteFooting
 		if handled, done := s.command(p.query, stmts, false); handled {
 			if done {
 				w.pos += len(msg)
@@ -322,7 +322,9 @@ func (s *Session) closeObject(msg []byte) {
 	if remote && !s.enter(nil, nil, nil) {
 		return
 	}
-	w.pos += len(msg)
+	if w.pos += len(msg); w.started && (w.closes > 0 || w.asked == 0 && w.out.Len() == 0) {
+		w.closes += len(msg)
+	}
 	switch {
 	case remote && kind == 'P':
 		s.send(msg, client)

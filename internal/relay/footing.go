@@ -164,6 +164,7 @@ func (s *Session) awaitsNames() bool {
 // noteFooting follows a statement that is being executed.
 func (s *Session) noteFooting(st *effects.Statement) {
 	w, footing := s.w, s.footingOf(st)
+	w.acted = w.acted || !provenRead(st) || st.RunsCode
 	// These may rest on no name of their own, and so have not come by runsOtherCode. keptItsNames acts on them.
 	switch {
 	case s.executes(st) != nil:

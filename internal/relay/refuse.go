@@ -45,12 +45,15 @@ func (s *Session) forRequest(e *wire.Error) *wire.Error {
 
 // raisesLoss gives the error of a lost implicit transaction to the first message that expects
 // a reply, and reports whether there was one. A driver takes an error that comes unasked for a notice.
-func (s *Session) raisesLoss() bool {
+// One that has only read has nothing to commit, so a client that wants no more of it need not hear.
+func (s *Session) raisesLoss(kind byte) bool {
 	w, e := s.w, s.w.lost
-	if e == nil || w.block {
+	if e == nil || w.block || w.lostReads && kind == wire.Close {
 		return false
 	}
-	w.lost = nil
+	if w.lost = nil; w.lostReads && kind == wire.Sync {
+		return false
+	}
 	s.raise(e)
 	return true
 }
@@ -60,6 +63,9 @@ func (w *work) onlyTidies() bool {
 	c := &w.live.script
 	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos
 }
+
+// onlyCloses reports whether all that a client waits for is the replies to Close messages that are still at hand.
+func (c *cursor) onlyCloses() bool { return c.closes > 0 && c.closes <= c.pos && !c.skip }
 
 // tidies reports whether it is a Query that only drops statements or sets and leaves savepoints,
 // as drivers do without telling the application of a failure.

@@ -225,7 +225,7 @@ func (s *Session) step() {
 	if s.told == nil {
 		s.greet()
 	} else if w.script.active {
-		if !s.raisesLoss() {
+		if !s.raisesLoss(wire.Query) {
 			s.runScript()
 		}
 	} else if msg := s.peek(); msg != nil {
@@ -268,14 +268,16 @@ func (s *Session) handle(msg []byte) {
 		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
 			w.began = s.r.now
 		}
-		if kind == wire.Query || kind == wire.FunctionCall || kind == oversizedSimple || kind == wire.Flush || !s.raisesLoss() {
+		if kind == wire.Query || kind == wire.FunctionCall || kind == oversizedSimple || kind == wire.Flush || !s.raisesLoss(kind) {
 			s.dispatch(msg)
 		}
 	}
 }
 
 func (s *Session) dispatch(msg []byte) {
-	s.noteMessage(msg[0])
+	if s.noteMessage(msg[0]); msg[0] != wire.Close && msg[0] != wire.Flush && msg[0] != wire.Sync {
+		s.w.closes = 0
+	}
 	switch msg[0] {
 	case wire.Query:
 		s.startQuery(msg)
@@ -298,7 +300,7 @@ func (s *Session) dispatch(msg []byte) {
 		s.closeObject(msg)
 	case wire.Flush:
 		if s.takeStock(); s.caughtUp() && s.mayAnswer() {
-			s.w.pos += len(msg)
+			s.w.pos, s.w.closes = s.w.pos+len(msg), 0
 			s.deliver()
 		}
 	case wire.Sync:
@@ -318,12 +320,12 @@ func (s *Session) sync(msg []byte) {
 	case w.open && s.runsAhead(w.pos+len(msg)):
 		s.sendClose('S', noStatement, support)
 		s.runAhead()
-		w.pos += len(msg)
+		w.pos, w.closes = w.pos+len(msg), 0
 	case w.open, w.pending > 0:
 		s.takeStock()
 		s.endSegment()
 	case s.mayAnswer() && s.hasNews():
-		w.pos += len(msg)
+		w.pos, w.closes = w.pos+len(msg), 0
 		w.skip, w.singly = false, max(0, w.singly-1)
 		s.ready()
 	}

@@ -177,3 +177,45 @@ func (c simpleClient) moved() simpleClient {
 	c.w.want("the arrival", r.Arrive(moving, analyzer, func(s *Session) (Link, error) { c.s = s; return c.link, nil }), nil)
 	return c
 }
+
+func TestACloseLeavesALostBlocksErrorForTheApplication(t *testing.T) {
+	for _, kind := range []byte("PS") {
+		for _, sentFirst := range []bool{false, true} {
+			w := newSimulation(t, 1, 2)
+			c := w.doomed()
+			c.exchange(encode(&pgproto3.Parse{Name: "a", Query: readTenant}, &pgproto3.Bind{DestinationPortal: "a", PreparedStatement: "a"}, &pgproto3.Execute{Portal: "a"}, &pgproto3.Flush{}))
+			if !sentFirst {
+				w.failOver()
+			}
+			if c.s.Receive(encode(&pgproto3.Close{ObjectType: kind, Name: "a"}, &pgproto3.Close{ObjectType: 'P'}, &pgproto3.Sync{})); sentFirst {
+				w.failOver()
+			}
+			w.want("the Close", c.exchange(), "33Z")
+			w.want("the COMMIT", c.query("commit"), codeSerialization)
+			w.want("whether the statement is gone", c.s.statements.Get([]byte("a")) == nil, kind == 'S')
+		}
+	}
+}
+
+func TestOnlyALostWriteFailsTheCloseOfItsPortal(t *testing.T) {
+	for _, writes := range []bool{false, true} {
+		for _, sentFirst := range []bool{false, true} {
+			w := newSimulation(t, 1, 2)
+			c := w.newClient()
+			batch, want := []pgproto3.FrontendMessage{&pgproto3.Parse{Query: readClock}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Flush{}}, "3Z"
+			c.exchange(encode(batch...))
+			if writes {
+				batch[0], want = &pgproto3.Parse{Query: insertRow}, "E40001Z"
+				c.exchange(encode(batch...))
+			}
+			if !sentFirst {
+				w.failOver()
+			}
+			if c.s.Receive(encode(&pgproto3.Close{ObjectType: 'P'}, &pgproto3.Sync{})); sentFirst {
+				w.failOver()
+			}
+			w.want(fmt.Sprint("the Close ", writes, sentFirst), c.exchange(), want)
+			w.want("the next request", c.query(readCount), "")
+		}
+	}
+}

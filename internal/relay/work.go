@@ -58,6 +58,7 @@ type work struct {
 	portals      portals
 	lost         *wire.Error         // why the client's block is gone from the server, if it is
 	untold       bool                // and the client has yet to hear of it
+	lostReads    bool                // what is gone is no block, and has only read
 	failedBefore bool                // but has had an error of the server's, from which a savepoint could save the block
 	oversized    *wire.Error         // why the latest message that was dropped was too large
 	params       *session.Parameters // to report with the next ReadyForQuery
@@ -80,6 +81,7 @@ type cursor struct {
 	inherited bool // its options came by AND CHAIN
 
 	savepoint *savepoint // by the replies so far
+	closes    int        // the length of the Close messages just before pos, if the client awaits no other reply
 }
 
 // txn is what holds for a transaction across all attempts to run it.
@@ -99,6 +101,7 @@ type txn struct {
 	firstJudged effects.Version // of the catalog
 
 	ran       bool // an earlier attempt has executed statements
+	acted     bool // some attempt has executed one that may be more than a read
 	cutShorts int  // replays that have started over after a timeout
 	misfits   int  // backends that have refused the session's settings
 	unmarked  bool // an attempt on the primary could commit without a marker
