@@ -115,11 +115,11 @@ func (s *Server) stamp() (err error) {
 
 // makeStamp does not bring back a tablespace that is being dropped.
 func (s *Server) makeStamp(dir string) error {
-	err := os.Mkdir(s.stampPath(dir), 0o700)
+	err := os.Mkdir(s.stampPath(dir), 0o755) // a backup may read it while it is still root's
 	if errors.Is(err, os.ErrExist) {
 		return nil
 	}
-	return errors.Join(err, s.tools.own(s.stampPath(dir)), syncDir(dir))
+	return errors.Join(err, s.tools.own(s.stampPath(dir)), os.Chmod(s.stampPath(dir), 0o700), syncDir(dir))
 }
 
 func (s *Server) hasLink(oid string) bool { return isThere(s.dataPath("pg_tblspc", oid)) }

@@ -15,8 +15,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/google/renameio/v2"
-
 	"holdfast/internal/agent/engine"
 )
 
@@ -102,20 +100,21 @@ func (t tools) link(target, path string) error {
 	return os.Lchown(path, int(t.owner.Uid), int(t.owner.Gid))
 }
 
+// tempPrefix has backups pass over a file, which they could not read while it is still root's.
+const tempPrefix = "pgsql_tmp"
+
 // write replaces a file in one step, and durably.
 func (t tools) write(path string, content []byte) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	file, err := os.CreateTemp(filepath.Dir(path), tempPrefix+"."+filepath.Base(path)+".")
 	if err != nil {
 		return err
 	}
-	defer file.Cleanup() //nolint:errcheck // nothing is left to clean up after a success
-	if _, err := file.Write(content); err != nil {
-		return err
+	_, err = file.Write(content)
+	if err = cmp.Or(err, t.own(file.Name()), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
 	}
-	if err := t.own(file.Name()); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err != nil {
+		_ = os.Remove(file.Name()) // it only takes room
 		return err
 	}
 	return syncDir(filepath.Dir(path))
