@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"holdfast/internal/cluster"
@@ -54,7 +55,7 @@ func (s *Server) forgetLogStamp() error {
 const recentBytes = 2 << 30
 
 // notePages finds what a log has lost since its last stamp. It must go as far as any page does. The pages of
-// an index that was being built may be ahead of a sound log too, so this never keeps a server from starting.
+// a table that was being rewritten may be ahead of a sound log too, so this never keeps a server from starting.
 func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) {
 	if fork == endless {
 		return
@@ -65,7 +66,7 @@ func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) {
 			return
 		}
 		left -= table.Size()
-		if newest := l.newestPage(table.path, chunk); newest > fork {
+		if newest := l.newestPage(table.path, fork, chunk); newest > fork {
 			l.reaches = max(l.reaches, newest)
 		}
 	}
@@ -92,7 +93,11 @@ func (l *ownLog) recentTables() (files []tableFile) {
 	return files
 }
 
-func (l *ownLog) newestPage(path string, chunk []byte) (newest cluster.LSN) {
+// newestPage passes over a new index, whose pages do not wait for their records. Its first page is written last.
+func (l *ownLog) newestPage(path string, fork cluster.LSN, chunk []byte) (newest cluster.LSN) {
+	first, _, _ := strings.Cut(filepath.Base(path), ".")
+	begun := lastChange(filepath.Join(filepath.Dir(path), first), 0)
+	isNew := begun == 0 || begun > fork
 	file, err := os.Open(path)
 	if err != nil {
 		return 0
@@ -101,8 +106,10 @@ func (l *ownLog) newestPage(path string, chunk []byte) (newest cluster.LSN) {
 	for err == nil {
 		var n int
 		n, err = io.ReadFull(file, chunk)
-		for at := 0; at+pageLSNSize <= n; at += int(l.pageSize) {
-			newest = max(newest, pageLSN(chunk[at:]))
+		for page := range slices.Chunk(chunk[:n-n%int(l.pageSize)], int(l.pageSize)) {
+			if !isNew || isHeap(page) {
+				newest = max(newest, pageLSN(page))
+			}
 		}
 	}
 	return newest

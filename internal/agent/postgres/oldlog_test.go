@@ -95,3 +95,22 @@ func TestPagesShowWhatALogHasLostSinceItsLastStamp(t *testing.T) {
 		})
 	}
 }
+
+func TestANewIndexDoesNotPassForLostLog(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version, func(o *engine.Options) { o.Settings["autovacuum"], o.Settings["bgwriter_lru_maxpages"] = "off", "0" })
+		system := a.text("select system_identifier from pg_control_system()")
+		a.exec("create table filled as select generate_series(1, 1000) id", "checkpoint")
+		// The log is put back, as if its last records had not been flushed.
+		snapshot := filepath.Join(a.opts.Dir, "snapshot")
+		testkit.Must(t, exec.Command("cp", "-a", a.DataPath("pg_wal"), snapshot).Run())
+		a.awaitReplay(b)
+		b.settle()
+		_, err := a.connect().Exec(a.ctx, "begin; create index on t (id); create index on filled (id)")
+		testkit.Must(t, errors.Join(err, a.Stop(a.ctx), a.Process().Stop(a.ctx)))
+		testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("pg_wal")), os.Rename(snapshot, a.DataPath("pg_wal"))))
+		if a.Diverged(a.ctx, system, b.promote(3).History) {
+			t.Error("it would be rebuilt")
+		}
+	})
+}

@@ -13,6 +13,12 @@ func pageLSN(page []byte) cluster.LSN {
 	return cluster.LSN(binary.NativeEndian.Uint32(page))<<32 | cluster.LSN(binary.NativeEndian.Uint32(page[4:]))
 }
 
+// isHeap tells a table's page from an index's, which has a part of its own at the end.
+func isHeap(page []byte) bool {
+	const specialOffset = 16
+	return int(binary.NativeEndian.Uint16(page[specialOffset:])) == len(page)
+}
+
 // checksumSeeds are part of PostgreSQL's format. The checksum is FNV-1a with a shift, in one lane for each.
 var checksumSeeds = [...]uint32{
 	0x5b1f36e9, 0xb8525960, 0x02ab50aa, 0x1de66d2a, 0x79ff467a, 0x9bb9f8a3, 0x217e7cd2, 0x83e13d2c,
