@@ -26,6 +26,7 @@ import (
 const (
 	archiveInterval = 250 * time.Millisecond
 	longestRefusal  = 5 * time.Minute // between two offers of a file
+	mostSpurns      = 5
 
 	// The position is read first, since a segment is ready before the position passes it.
 	archiverQuery = `select pg_current_wal_flush_lsn()::text, pg_size_bytes(current_setting('wal_segment_size')),
@@ -74,16 +75,46 @@ type archivist struct {
 	pause     time.Duration
 	resume    time.Time
 
-	failures, successes int64            // the archiver's
-	listedAt            int64            // its failures when a file was last put on its list
-	refusedAt           map[string]int64 // its successes when each was last refused
-	// unwanted files have been refused again after the archive took others. It probably has them, so no log is kept for them.
-	unwanted map[string]bool
+	failures, successes int64 // the archiver's
+	listedAt            int64 // its failures when a file was last put on its list
+	refusals            refusals
 }
+
+// refusals tells a file that the archive has already from one that keeps meeting an outage.
+type refusals struct {
+	after  map[string]int64 // the archiver's successes when each was last refused
+	spurns map[string]int   // how often that followed a new success, since the backlog last shrank
+	left   int
+}
+
+// unwanted files are in the archive, it seems, so no log is kept for them.
+func (r *refusals) unwanted(name string) bool { return r.spurns[name] >= mostSpurns }
+
+// due reports whether the archive has shown since the last refusal that it works.
+func (r *refusals) due(name string, successes int64) bool {
+	before, refused := r.after[name]
+	return refused && successes > before && !r.unwanted(name)
+}
+
+func (r *refusals) add(name string, successes int64) {
+	if r.due(name, successes) {
+		r.spurns[name]++
+	}
+	r.after[name] = successes
+}
+
+func (r *refusals) noteBacklog(files int) {
+	if files < r.left {
+		clear(r.spurns)
+	}
+	r.left = files
+}
+
+func newRefusals() refusals { return refusals{after: map[string]int64{}, spurns: map[string]int{}} }
 
 // keepArchive works until the reign ends.
 func (r *reign) keepArchive(inherited unarchived) {
-	k := &archivist{reign: r, inherited: inherited, pause: time.Second, refusedAt: map[string]int64{}, unwanted: map[string]bool{}}
+	k := &archivist{reign: r, inherited: inherited, pause: time.Second, refusals: newRefusals()}
 	defer k.disconnect()
 	for pause := time.Duration(0); wait.Sleep(r.ctx, pause) == nil; {
 		err := k.step(r.ctx)
@@ -134,7 +165,8 @@ func (k *archivist) step(ctx context.Context) (err error) {
 		k.owed = k.inherited.before(k.history, size)
 		k.debts = append([]string{}, k.owed...)
 	}
-	if len(k.owed) == 0 && time.Now().After(k.resume) {
+	works := len(ready) == 0 && slices.ContainsFunc(k.refused, func(name string) bool { return k.refusals.due(name, k.successes) })
+	if len(k.owed) == 0 && (works || time.Now().After(k.resume)) {
 		k.owed = slices.Clone(k.refused)
 	}
 	// A former primary's archiver may still have them on its list.
@@ -158,9 +190,11 @@ func (k *archivist) step(ctx context.Context) (err error) {
 		}
 	}
 	slices.Sort(files)
-	now.Files, now.Keep = strings.Join(slices.Compact(files), " "), now.From
+	files = slices.Compact(files)
+	k.refusals.noteBacklog(len(files))
+	now.Files, now.Keep = strings.Join(files, " "), now.From
 	for _, name := range files {
-		if _, start, isSegment := parseName(name, size); isSegment && !k.unwanted[name] {
+		if _, start, isSegment := parseName(name, size); isSegment && !k.refusals.unwanted(name) {
 			now.Keep = min(now.Keep, start)
 		}
 	}
@@ -214,10 +248,7 @@ func (k *archivist) offer(ctx context.Context, command string, library bool) err
 }
 
 func (k *archivist) refuse(name string) {
-	if before, again := k.refusedAt[name]; again && k.successes > before {
-		k.unwanted[name] = true
-	}
-	if k.refusedAt[name] = k.successes; !slices.Contains(k.refused, name) {
+	if k.refusals.add(name, k.successes); !slices.Contains(k.refused, name) {
 		k.refused = append(k.refused, name)
 	}
 }

@@ -11,7 +11,9 @@ Cases: K2 and K3, under Patroni; `patroni_backlog_outlives_agent` shows what is 
 That goes past the archiver, which a refused duplicate would stop for good. A former primary that is promoted again may still have such a file on its list, and the agent takes it off once the archiver has failed at it.
 
 `archive_library` cannot be called from SQL, so there the agent puts the files on the archiver's list. One at which the archiver fails comes off it, and goes back later.
-`observe/keep.go` has every server keep the backlog, through a temporary slot. Log is no longer kept for a file that was refused twice while the archive took others, or once the watermark is 1 GiB behind: either could otherwise fill a disk for good.
+`observe/keep.go` has every server keep the backlog, through a temporary slot. Log is no longer kept for a file that was refused five times, each just after the archive took another and with the backlog no shorter, or once the watermark is 1 GiB behind: either could otherwise fill a disk for good.
+
+**A first try** gave up on a file at the first such refusal, and offered it only after a pause. The tester of that fix, a model, lost a backlog to two outages in a row: `patroni_archive_fails_twice`.
 
 **Cost.** One session and four queries a second on a primary that archives. On each server one more session and one slot, and while the archive is down a standby keeps as much log as the primary.
 A file that the last primary archived in its last 0.4 s is offered again, and if that is refused, `holdfast check` warns.
@@ -19,7 +21,7 @@ A file that the last primary archived in its last 0.4 s is offered again, and if
 **Left.** The slot ends with its agent or server, and a new one cannot begin before the last restartpoint. So such a restart, behind a backlog beyond `wal_keep_size`, still leaves a hole at the next failover, which is reported.
 Patroni drops a lasting slot unless its own configuration says otherwise, and a standby with `archive_mode = on` removes a segment whatever its mark in `archive_status`. Copying the backlog aside was not tried.
 
-**Tests.** `TestANewPrimaryArchivesWhatTheLastHadNot` and `TestALibraryArchivesABacklogBeyondWalKeepSize` in `test/patroni`.
+**Tests.** `TestANewPrimaryArchivesWhatTheLastHadNot` and `TestALibraryArchivesABacklogBeyondWalKeepSize` in `test/patroni`, and `TestLogIsKeptForAFileThatMeetsOutageAfterOutage` in `internal/observe`.
 
 ## Two quick failovers and a subscription: no bug
 

@@ -19,7 +19,7 @@ The second asked for the same term, and missed the diverged member, since etcd r
 
 The test first passed without the fix. Both logs had as many writes, so the states met again by chance.
 
-**Cost.** For those 5 to 15 s the cluster cannot lose another node, and may have no etcd.
+**Cost.** For those 5 to 15 s the cluster cannot lose another node, and may have no etcd. A sound leader leaves too if its followers answer it for 8 s but apply nothing; they have its log, and it joins them again.
 
 **Left.** Raft can end such a leader's agent with "need non-empty snapshot", a panic that cannot be caught. Its supervisor has to start it again.
 

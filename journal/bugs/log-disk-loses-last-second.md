@@ -14,7 +14,7 @@ If a page is from beyond both the fork and the end of the log, every file is com
 
 **A first try** counted every page. The tester of that fix, a model, showed with `open_truncate_costs_full_comparison` that any open transaction that had made an index then cost a comparison. An index whose first page is empty or from beyond the fork is now passed over.
 
-**Left.** A node that starts while it sees no primary, pages in files that changed earlier than those, and a lost truncation with no such page.
+**Left.** A node that starts while it sees no primary, pages in files that changed earlier than those, a lost truncation with no such page, and a loss that shows only in an old index whose first page it has changed, which passes for a new one.
 The check cannot come before every start, as that of the stamps does. PostgreSQL writes the pages of a new index or a rewritten table without flushing their records first, so an ordinary crash can fail it too.
 A node that refused to start would give no vote, and after a power loss three nodes need all three. Reading all pages would make every return as slow as a copy.
 

@@ -10,7 +10,7 @@ Cases: `refusing_standby_wins`
 **Fixed where the log can be fetched.** A vote says whether the node's server has all of the newest overrides. If the best one's has not, a voter that has them fetches the log, of any length, and wins the tie.
 The statement was acknowledged on a quorum that has them, so there is such a voter. It fetches again for as long as that gets it further, so a slow link or one broken connection loses nothing.
 
-**Cost.** That failover takes as long as the fetch, and ten failure timeouts longer if that gets nothing.
+**Cost.** That failover takes as long as the fetch, and ten failure timeouts longer if that gets nothing, as when its source dies.
 
 **Left.** If two fetches get nothing, or that voter's log ends in an earlier epoch, the longest log wins without the value. The case stages that with a `max_stack_depth` above one standby's limit, and two stopped WAL senders.
 Only that node has the last commits, and its server cannot run with the value. Waiting without end would keep the cluster down for good if that node has died, or no longer has the log that the other needs.
