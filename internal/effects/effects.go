@@ -138,7 +138,7 @@ type Statement struct {
 	Shows     bool      // SHOW, which looks its setting up when it is parsed
 	IsNotify  bool      // NOTIFY, which takes neither a snapshot nor a lock
 	IsLock    bool      // LOCK TABLE, which takes no snapshot
-	IsSet     bool      // any form of SET or RESET, which takes none either
+	IsSet     bool      // any form of SET or RESET, even SET CONSTRAINTS, which takes none either
 	RunsCode  bool      // it may run a function that is not built in, which could do more than is known of it
 	Needs     Needs     // of its own text
 	Hidden    Needs     // of what Rewrite cannot reach, such as views and functions

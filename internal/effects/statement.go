@@ -55,7 +55,9 @@ func (w *walker) statement(tree *pg.Node) {
 			w.top.IsLock = true
 		}
 	case *pg.Node_ConstraintsSetStmt:
-		w.Flags |= writes | NeedsBlock // it runs the deferred triggers
+		if w.Flags |= writes | NeedsBlock; w.top != nil { // it runs the deferred triggers, whose effects are reported where they are queued
+			w.top.IsSet = true
+		}
 	default:
 		if !w.sessionStatement(tree) && !w.maintenance(tree) {
 			w.definition(tree)

@@ -100,7 +100,7 @@ func (w *work) skips(st *effects.Statement) bool {
 	return st.Kind == effects.Prepare || w.status == wire.Failed && st.Flags&effects.Unparsed == 0
 }
 
-// isBare reports whether a statement evaluates nothing, whatever the schema is. The server takes no snapshot for it, so neither may the proxy.
+// isBare reports whether a statement evaluates nothing of its own, whatever the schema is. The server takes no snapshot for it, so neither may the proxy.
 func isBare(st *effects.Statement) bool { return st.IsLock || st.IsSet || st.IsNotify || st.Shows }
 
 // precedesSnapshot reports whether a statement fails, or protects less, once the snapshot has been taken.

@@ -71,7 +71,7 @@ func (s *Session) mayFollowQuery(st *session.Statement) bool {
 		alone |= effects.NeedsBlock // from PostgreSQL 18, an earlier statement in the batch makes a block
 	}
 	return s.w.status != wire.Failed && !slices.ContainsFunc(st.Query.Statements, func(fx effects.Statement) bool {
-		return fx.Flags&alone != 0 || fx.Isolation != effects.DefaultIsolation ||
+		return fx.Flags&alone != 0 || fx.Isolation != effects.DefaultIsolation || isBare(&fx) && !s.w.snapshotTaken ||
 			fx.Kind != effects.Plain && fx.Kind != effects.Prepare && fx.Kind != effects.Execute
 	})
 }

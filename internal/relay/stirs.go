@@ -50,7 +50,7 @@ type stirs struct {
 // needCheck follows a statement that is being executed. A check would take the snapshot after one that does not.
 func (s *Session) needCheck(st *effects.Statement) {
 	w, db := s.w, s.class.db
-	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || st.Assigns || st.Shows || len(st.Sets) > 0 && st.Sets[0].Reset
+	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || isBare(st) || len(st.Sets) > 0 && st.Sets[0].Reset
 	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.analyzer.Builtin() ||
 		w.flags&effects.Opaque != 0 || s.pin == pinOpaque { // those keep the backend
 		return

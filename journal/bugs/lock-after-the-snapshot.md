@@ -9,6 +9,8 @@ Cases: `lock_after_snapshot`, `lock_beside_temp_table`, `read_write_before_first
 
 **Fix.** `LOCK` and every form of `SET TRANSACTION` are pieces of their own. `LOCK`, `SET`, `SHOW` and `NOTIFY` never count as drawing, and no setting is lent ahead of a `LOCK`.
 
+**A wrong guess.** That only the clearing could come first. The tester of the relay, a model, found three more ways (`lock_behind_bare_statement`): the check for new definitions followed a `NOTIFY`, which the cut had made a piece; `SET CONSTRAINTS` was taken to draw; and after `RESET ALL`, settings were read behind the Parse of the `LOCK`. All now go by the same rule.
+
 **Cost.** A round trip for each of those in a Query of several statements.
 
 **Test.** `TestALeadingLockSeesWhatItsLastHolderCommitted` and `TestASessionThatFollowsAnotherOnItsBackend` in `test/protocol`.

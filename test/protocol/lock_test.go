@@ -20,6 +20,10 @@ func TestALeadingLockSeesWhatItsLastHolderCommitted(t *testing.T) {
 		for i, c := range []struct{ before, step string }{
 			{"", "Query lock invoices; " + number + " | until nothing"},
 			{"", "Query set local lock_timeout = '1h'; lock invoices; " + number + " | until nothing"},
+			{"", "Query notify news; lock invoices; " + number + " | until nothing"},
+			{"", "Query set work_mem = '5MB'; savepoint s; lock invoices; " + number + " | until nothing"},
+			{"", "Run reset all | Sync | Run lock invoices | Sync | Run " + number + " | Sync | until nothing"},
+			{"create temp table basket ()", "Query set constraints all deferred | Query lock invoices | Query " + number + " | until nothing"},
 			{"create temp table basket ()", "Query lock invoices | Query " + number + " | until nothing"},
 		} {
 			pgtest.Exec(t, dsn, "insert into invoices (n) values (0)")
