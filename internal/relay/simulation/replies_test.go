@@ -161,7 +161,7 @@ func (c *client) completed(x *exchange, tag string) {
 	st := c.current(x)
 	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, readState: 1, readRow: 1, call: 1}[st.shape]
 	switch {
-	case c.misnamed && st.shape != rollback:
+	case c.misnamed && st.shape != rollback && st.shape != rollbackTo: // a lost block takes both, and the name is judged again after them
 		c.failf("was last told the wrong name, %q", c.name)
 	case x.rows != rows:
 		c.failf("got %d rows of %v", x.rows, st)
