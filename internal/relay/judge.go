@@ -8,7 +8,6 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
-	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -41,7 +40,6 @@ type judgement struct {
 	behindLeaver  bool          // a session ahead of it has left the backend unjudged
 	lookSince     time.Duration // zero unless it is waiting
 	lookAfterLoss uint64        // which it waits for since its backend was lost
-	overtime      bool          // it has been given a moment more to be judged after that
 	suspects      []string      // settings that a statement may have changed, if it ran a new definition
 }
 
@@ -51,7 +49,7 @@ type relied struct {
 	version effects.Version
 	fresh   bool // it has been sent since it was last judged again
 
-	now   *effects.Query // see analysisAfterLoss
+	now   *effects.Query // see firstUnanalysed
 	nowAt effects.Version
 }
 
@@ -136,6 +134,9 @@ func (j *judgement) runsCode(q *effects.Query) bool {
 // fleet knows what it must of them. q is nil if they have been here before. If not, the session is parked or starts over.
 func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	w, db := s.w, s.class.db
+	if s.unjudged != nil && !s.judgedLate() {
+		return false
+	}
 	if q != nil && w.script.active {
 		s.weigh(q, w.script.text())
 	} else if q != nil {
@@ -317,90 +318,6 @@ func (r *Relay) wakeRejudging() {
 	for _, resume := range waiting {
 		resume()
 	}
-}
-
-// judgedAfterLoss is for a transaction that may have committed, and lost its backend before it was judged again. If it did commit, any
-// definition that it ran has survived with it, so a look stands for its check. While that or an analysis is to come it returns false, and decide runs again.
-func (s *Session) judgedAfterLoss() bool {
-	r, w, db := s.r, s.w, s.class.db
-	proven := w.commit.Phase() == replay.Proven
-	if w.check == 0 || w.commit.Phase() == replay.Void || !proven && s.backend != nil {
-		return true
-	}
-	if proven && w.lookAfterLoss == 0 {
-		var names []string
-		for _, on := range w.relied {
-			names = append(names, on.query.Names()...)
-		}
-		w.lookAfterLoss = db.askLook(effects.Changes{}, names...)
-	}
-	current, a, late := !proven || r.catalogCurrent(db, w.lookAfterLoss), db.analyzer, -1
-	for i := 0; current && late < 0 && i < len(w.relied); i++ {
-		if on := &w.relied[i]; a.ChangedSince(on.query, on.version) && s.analysisAfterLoss(on) == nil {
-			late = i
-		}
-	}
-	if current && late < 0 {
-		return true
-	}
-	if !w.overtime && (current || r.serving()) { // the wait for the verdict may have used up its time
-		w.overtime, w.due = true, max(w.due, r.now+r.cfg.Hold/40)
-	}
-	if r.now >= w.due {
-		return true
-	}
-	waiting := s.park(forVerdict)
-	resume := func() {
-		if waiting.valid() {
-			s.guarded(func() { s.decide(nil) })
-		}
-	}
-	if !current {
-		r.afterLoss = append(r.afterLoss, resume)
-		return false
-	}
-	r.world.Analyze(a, bytes.Clone(w.relied[late].text), s.told.Lexing, func(q *effects.Query) {
-		if r.now = r.world.Now(); waiting.valid() && q != nil {
-			w.relied[late].now, w.relied[late].nowAt = q, a.Version()
-			resume()
-		}
-	})
-	return false
-}
-
-// analysisAfterLoss returns what a text does by now, or nil if that takes time to find out.
-func (s *Session) analysisAfterLoss(on *relied) *effects.Query {
-	if a := s.class.db.analyzer; on.now == nil || a.ChangedSince(on.now, on.nowAt) {
-		on.now, on.nowAt = a.Quick(on.text, s.told.Lexing), a.Version()
-	}
-	return on.now
-}
-
-// leftUnjudged follows that. It notes the sequences that new definitions may have drawn on, and reports whether they may have left more in the session.
-func (s *Session) leftUnjudged() bool {
-	w, db := s.w, s.class.db
-	if w.check == 0 || w.commit.Phase() == replay.Void {
-		return false
-	}
-	if db.looks.ended < w.lookAfterLoss {
-		return true
-	}
-	for _, on := range w.relied {
-		if !db.analyzer.ChangedSince(on.query, on.version) {
-			continue
-		}
-		q := s.analysisAfterLoss(&on)
-		if q == nil {
-			return true
-		}
-		for _, st := range moreThan(on.query, q) {
-			if st.Flags&(effects.Acquires|effects.Opaque) != 0 || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local }) {
-				return true
-			}
-			s.noteSequences(&st)
-		}
-	}
-	return false
 }
 
 // misjudged acts on a text that may have done what is says. It reports whether the attempt goes on.

@@ -313,7 +313,7 @@ func (s *Session) lostState() string {
 	case w.flags&effects.SessionLock != 0 && (w.journal.Dropped() || w.journal.Told()) && w.flags&effects.Opaque == 0:
 		return "its advisory locks"
 	case s.leftUnjudged():
-		return "whatever a definition that had just changed has left in it"
+		return lostToDefinition
 	case w.commit.Phase() == replay.Proven:
 		if name := w.delta.Unread(); name != "" {
 			return "the setting " + name

@@ -45,11 +45,12 @@ type Session struct {
 	seen       seen
 	largeShape uint64 // of its last read that was too large for a replica
 
-	backend *Backend
-	pin     string      // what ties it to its backend between transactions
-	doom    *wire.Error // ends it at its next request
-	unheard *Unheard
-	hub     *hub // set if it is the proxy's own, which listens for others
+	backend  *Backend
+	pin      string      // what ties it to its backend between transactions
+	doom     *wire.Error // ends it at its next request
+	unheard  *Unheard
+	unjudged *unjudged
+	hub      *hub // set if it is the proxy's own, which listens for others
 
 	w      *work
 	toDrop int    // bytes still to come of a message that was too large
