@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/control"
@@ -33,11 +34,20 @@ type ground struct {
 	heldCursors
 	namesUnsure bool   // a replay has sent writes since keptItsNames
 	namesLook   uint64 // see awaitsNames
+	serverPath
 
 	suspended    map[string]bool // the portals that have more rows of some table to give
 	suspendedIn  uint64          // the epoch of their backend
 	lastRowsOwed bool            // one has ended in the present request
 }
+
+// serverPath is the search path of a session that has none of its own. A replay asks for it only if a change makes it matter.
+type serverPath struct {
+	pathWanted, pathAsked bool
+	path                  string // empty if it is not known
+}
+
+var sqlSearchPath = session.Own("SHOW search_path")
 
 func (s *Session) footingOf(st *effects.Statement) effects.Footing {
 	w, named := s.w, st.Kind == effects.Execute
@@ -116,12 +126,21 @@ func (s *Session) meansOther(first firstRun) bool {
 	if w.lockState == unlocked || first.found == a.Version() {
 		return false
 	}
-	onPath := func(schema string) bool { return first.anyPath || s.searchPath() == "" || s.onPath(schema) }
+	onPath := func(schema string) bool {
+		path := cmp.Or(s.searchPath(), w.path)
+		if path == "" && !first.anyPath {
+			w.pathWanted = true
+			return w.pathAsked // until then keptItsNames is still to come
+		}
+		return first.anyPath || s.leadsTo(path, schema)
+	}
 	if a.FindsOthers(first.query, first.text, first.analyzer, onPath) {
 		return true
 	}
-	first.found = a.Version()
-	w.firstRuns[first.query.ShapeID] = first
+	if w.pathAsked || !w.pathWanted {
+		first.found = a.Version()
+		w.firstRuns[first.query.ShapeID] = first
+	}
 	return false
 }
 
@@ -135,13 +154,19 @@ func (s *Session) keptItsNames() bool {
 	if s.awaitsNames() {
 		return false
 	}
-	w.namesUnsure = false
 	for _, first := range w.firstRuns {
 		if s.meansOther(first) {
 			s.fail(errNotReplayed("a definition that it uses has changed since"))
 			return false
 		}
 	}
+	if w.pathWanted && !w.pathAsked {
+		if w.pathAsked = true; w.started && w.block && w.backendStatus == wire.InBlock && !w.erred && !w.commit.Ending() && !w.delta.Touches(bearsOnPath) {
+			s.run(sqlSearchPath, support).reads = shownPath
+		}
+		return s.caughtUp() && s.keptItsNames()
+	}
+	w.namesUnsure = false
 	return true
 }
 

@@ -90,6 +90,7 @@ const (
 	snapshotText
 	tableWriters
 	tablesRead
+	shownPath
 	lastValue
 	stirsChecked
 	knocked      // on the message that goes ahead of all that an attempt sends

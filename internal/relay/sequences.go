@@ -184,10 +184,14 @@ func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 }
 
 // onPath reports whether the session's own search path may lead to a schema.
-func (s *Session) onPath(schema string) bool {
-	path := s.searchPath()
+func (s *Session) onPath(schema string) bool { return s.leadsTo(s.searchPath(), schema) }
+
+func (s *Session) leadsTo(path, schema string) bool {
 	if strings.Contains(path, "$user") {
-		role, _ := s.settings.Get("role")
+		role, has := s.settings.Get("role")
+		if !has {
+			role, _ = s.class.loginValue("role")
+		}
 		user, _ := s.settings.Get("session_authorization")
 		if strings.EqualFold(role, schema) || strings.EqualFold(user, schema) || strings.EqualFold(s.class.User, schema) {
 			return true

@@ -16,8 +16,10 @@ That is asked again after the replay's statements have run, by when the new prim
 **Wrong guess.** The first form barred any change under a name. A second tester showed that a new tenant then failed every other tenant's blocks, and that most DDL looks no name up, so that a replayed `DROP TABLE` still hit the other table.
 A third found that the second form missed a schema after a line break in the path, and a path that the same Query had set.
 
-**Cost.** If the session has no search path of its own, a new table in any schema bars a write that names its namesake without one.
+The next form took every schema to be on the path of a session that has none of its own, so a new tenant still gave its blocks a needless 40001. The replay now asks its backend for the path, when a change makes that matter.
+
+**Cost.** A block that changes its search path or role is barred by a new namesake in any schema.
 
 **Missed at first.** [Changes that the catalog did not show](replay-follows-a-new-grant.md).
 
-**Test.** `TestAWriteIsNotReplayedIntoAnotherTable` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.
+**Test.** `TestAWriteIsNotReplayedIntoAnotherTable`, `TestANewTenantDoesNotBarAReplayUnderTheServersPath` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.

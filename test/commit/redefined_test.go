@@ -128,6 +128,27 @@ func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
 	})
 }
 
+func TestANewTenantDoesNotBarAReplayUnderTheServersPath(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin := pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, "create role clerk; create table note (id int); grant all on note to clerk; create schema clerk authorization clerk")
+		blocks := []struct{ role, write, want string }{
+			{"none", "insert into note values (1)", replayed}, {"none", "create table made ()", replayed}, {"clerk", "insert into note values (1)", notReplayed},
+		}
+		var clients []*pgtest.Client
+		for _, b := range blocks {
+			client := pgtest.Connect(t, r.DSN(0))
+			client.Exec(t, "set role "+b.role, "begin", b.write)
+			clients = append(clients, client)
+		}
+		admin.Exec(t, "create schema tenant create table note (id int); set local role clerk; create table clerk.note (id int)")
+		r.KillPrimary(t)
+		for i, b := range blocks {
+			t.Run(b.write, func(t *testing.T) { interrupted{want: b.want}.finish(t, clients[i]) })
+		}
+	})
+}
+
 func TestAReplayDoesNotFollowANewGrant(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		pgtest.Connect(t, r.DSN(0)).Exec(t, `create role clerk; create schema front; create table front.note (id int); create table note (id int);
