@@ -1,7 +1,7 @@
 # Under Patroni, a failover left a hole in the archive
 
 Status: fixed
-Cases: K2 and K3, under Patroni; `patroni_backlog_outlives_agent` shows what is left
+Cases: K2 and K3, under Patroni; `patroni_archive_fails_twice`
 
 **Found by** the developers, by reading, and since reproduced.
 
@@ -18,8 +18,7 @@ That goes past the archiver, which a refused duplicate would stop for good. A fo
 **Cost.** One session and four queries a second on a primary that archives. On each server one more session and one slot, and while the archive is down a standby keeps as much log as the primary.
 A file that the last primary archived in its last 0.4 s is offered again, and if that is refused, `holdfast check` warns.
 
-**Left.** The slot ends with its agent or server, and a new one cannot begin before the last restartpoint. So such a restart, behind a backlog beyond `wal_keep_size`, still leaves a hole at the next failover, which is reported.
-Patroni drops a lasting slot unless its own configuration says otherwise, and a standby with `archive_mode = on` removes a segment whatever its mark in `archive_status`. Copying the backlog aside was not tried.
+**Left.** [A restart behind a long backlog](patroni-backlog-outlives-its-agent.md).
 
 **Tests.** `TestANewPrimaryArchivesWhatTheLastHadNot` and `TestALibraryArchivesABacklogBeyondWalKeepSize` in `test/patroni`, and `TestLogIsKeptForAFileThatMeetsOutageAfterOutage` in `internal/observe`.
 

@@ -15,7 +15,6 @@ Cases: `stalled_successor_stops_cluster`, `switchover_beside_stalled_disk`
 
 **Cost.** Of three nodes, a switchover is refused while one has stalled. A standby with a very busy disk stops being the successor.
 
-**Left.** Of three nodes, one whose disk stalls within about 5 s before it wins, or during its promotion, still holds the cluster up until the disk answers. `winner_with_stalled_disk` is an expected failure.
-The former primary has restarted, so only the winner's vote can show that no commit is lost, and only its disk may have the last. No fix was tried.
+**Left.** [A disk that stalls just as its node wins](winner-with-a-stalled-disk.md).
 
 **Tests.** `TestAStandbyWhoseTablesStallWinsNoElection` and `TestAWinnerWhoseTablesHaveJustStalledIsSoonReplaced`.
