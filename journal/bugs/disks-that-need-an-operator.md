@@ -1,7 +1,7 @@
 # Thinly provisioned disks can fill, and stop the cluster until an operator acts
 
 Status: open
-Cases: D30
+Cases: `thin_disks_fill`, D30
 
 **Found by** the runs on separate machines, where [all seven nodes filled at once](../fleet.md). It loses no data.
 
@@ -9,4 +9,4 @@ Cases: D30
 
 **Not tried.** Nothing inside the machine shows how much is really there.
 
-**Test.** None. It needs a block device that lies.
+**Test.** An expected failure in `test/known`, on loop devices over sparse files. Disks that state their real size pass it.

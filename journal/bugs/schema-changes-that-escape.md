@@ -15,7 +15,7 @@ That tester also found the sum compiled by JIT under `enable_seqscan = off`, at 
 
 **Cost.** One sum for each busy backend and second, and one after each miss in its caches of types and casts. A poll of the agent for each transaction with DDL, and for each such miss in a repeatable read block. A block can hold read locks on those four catalogs.
 
-**Not covered.** A `pg_type` of over 1 MB is left out of the sum, so a domain's new default is still found only by the poll there. So is a new operator class, and everything for a role that may not read those catalogs.
+**Not covered.** A `pg_type` of over 1 MB is left out of the sum, so a domain's new default is still found [only by the poll](direct-ddl-is-known-late.md) there. So is a new operator class, and everything for a role that may not read those catalogs.
 [The note on direct changes](../direct-changes.md#what-it-misses) lists what else it misses.
 
 **Test.** `TestASettingIsKeptWhateverUnnamedObjectMadeIt` in `test/protocol`, and `TestABackendSumsTheCastsAndTypesThatItMayHaveUsed` in `internal/effects`.

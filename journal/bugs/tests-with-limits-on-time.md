@@ -3,7 +3,7 @@
 Status: open
 Cases: the tests below
 
-**Found by** runs of the tests beside other work. None saw a wrong answer, and no limit was changed.
+**Found by** runs of the tests beside other work. None saw a wrong answer, and no limit was changed. What a user sees of starvation is in [the waits past the limit](waits-past-the-limit.md), which has the known issue and its case.
 
 | Test | Limit | Seen |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Under overload, a statement can wait for more than 10 s
 
 Status: open
-Cases: D33, D34, D37, D46, D47, D48
+Cases: `starved_proxy_refuses_late`, D33, D34, D37, D46, D47, D48
 
 **Found by** the runs on separate machines, and by drills on starved cores.
 
@@ -15,4 +15,4 @@ Cases: D33, D34, D37, D46, D47, D48
 
 **Tried.** A successor with warm backends cut the median of the longest wait from 7.3 s to 1.3 s, and [a queue now leaves its requests time to run](queue-served-at-its-deadline.md). The fleet has not been run since that.
 
-**Test.** None. Each takes a fleet or a saturated machine, beside which no other test could run.
+**Test.** An expected failure in `test/known` starves one proxy by signals, and gets 57P03 after 10.9 s with no failover. The other rows take a fleet, a saturated machine or gigabytes of log, beside which no other test could run.
