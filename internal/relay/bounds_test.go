@@ -4,10 +4,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 func TestALongBeginIsNotKept(t *testing.T) {
@@ -74,5 +76,21 @@ func TestAPieceCostsTheSameInALongQuery(t *testing.T) {
 	}
 	for range many {
 		c.s.weigh(q, nil)
+	}
+}
+
+// If each piece counted the characters before it, this would take hours.
+func TestAPieceIsPlacedWithoutCountingALongQueryAgain(t *testing.T) {
+	const many, each = 500_000, "select 'ééééé';"
+	c := newSimulation(t, 1, 2).newClient()
+	c.query(insertRow)
+	c.s.activate()
+	w := c.s.w
+	w.script = script{msg: wire.AppendText(nil, wire.Query, []byte(strings.Repeat(each, many))), query: &effects.Query{Statements: make([]effects.Statement, many)}}
+	for i := range many + 2 {
+		piece := i % many // and then from the start again
+		if c.s.pieceMessage(piece, piece+1); w.shift != piece*utf8.RuneCountInString(each) {
+			t.Fatalf("piece %d is %d characters into its Query", piece, w.shift)
+		}
 	}
 }

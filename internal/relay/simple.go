@@ -21,6 +21,8 @@ type script struct {
 	spans     []effects.Span // only once a piece needs them
 	next      int
 	sets      *dividedSets // if the proxy does some of its SETs, and a backend the rest
+
+	counted, characters int // see charactersBefore
 }
 
 func (c *script) stop() { c.stopped = true }
@@ -30,6 +32,15 @@ func (c *script) unfinished() bool {
 
 // text is empty for a FunctionCall that is.
 func (c *script) text() []byte { return c.msg[wire.HeaderSize:max(wire.HeaderSize, len(c.msg)-1)] }
+
+// charactersBefore takes the offset of a statement. It counts on from the last, since there may be very many.
+func (c *script) charactersBefore(offset int) int {
+	if offset < c.counted {
+		c.counted, c.characters = 0, 0
+	}
+	c.counted, c.characters = offset, c.characters+utf8.RuneCount(c.text()[c.counted:offset])
+	return c.characters
+}
 
 func (s *Session) startQuery(msg []byte) {
 	w, body := s.w, wire.Body(msg)
@@ -253,7 +264,7 @@ func (s *Session) pieceMessage(start, end int) []byte {
 	}
 	text, stmts := s.pieceText(start, end), c.query.Statements[start:end]
 	if start > 0 {
-		w.shift = utf8.RuneCount(c.text()[:c.spans[start].Start])
+		w.shift = c.charactersBefore(c.spans[start].Start)
 	}
 	if w.rewritten = s.rewrite(text, stmts); w.rewritten != nil {
 		text = w.rewritten.Text

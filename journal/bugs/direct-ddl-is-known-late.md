@@ -8,6 +8,7 @@ Cases: `direct_retype_rounds_by_old_type`
 **Cause.** The backend had [compiled the function for another session](old-type-in-a-tied-session.md). A proxy replaces such a backend when it hears of the change, which for a direct connection is at the agent's next poll.
 [The check behind a request](../direct-changes.md) comes after the function has run. It also [misses an operator class, and a domain's default in a large catalog](schema-changes-that-escape.md).
 
-**Not tried.** To close the gap takes a look at the catalog ahead of every such call, or an event trigger in the user's database.
+**Only argued.** The second judgement could ask whether the backend's compiled types are still right, and run the transaction again. But a write's check rides with its commit, so each write that calls such a function
+on a shared backend would need a round trip before it, and stacks and large results would need the same. That was not built. On a direct connection, a session that has called the function keeps the old type for good.
 
 **Test.** An expected failure in `test/known`, for the column's type. The other two forms have not been reproduced.
