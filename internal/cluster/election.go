@@ -82,15 +82,31 @@ func (n *Node) onVote(from string, vote *Vote) {
 	e.leaseEnd = later(e.leaseEnd, n.now.Add(vote.LeaseLeft))
 }
 
+func (e *election) ballots() tally {
+	ballots := tally{}
+	for name, vote := range e.votes {
+		ballots[name] = vote.Ballot
+	}
+	return ballots
+}
+
+// canDoWithoutOldLogs counts the voters whose tables are ahead of their logs among those that have forgotten, as they have.
+func (e *election) canDoWithoutOldLogs() bool {
+	ballots := e.ballots()
+	for name, vote := range e.votes {
+		if vote.Ahead != 0 {
+			ballots[name] = Ballot{Standing: Damaged}
+		}
+	}
+	return e.record.canPromote(ballots)
+}
+
 func (n *Node) elect() {
 	e := n.election
 	if n.due(&e.callAt, n.cfg.HeartbeatInterval()) {
 		n.broadcast(Message{Call: &Call{}})
 	}
-	ballots := tally{}
-	for name, vote := range e.votes {
-		ballots[name] = vote.Ballot
-	}
+	ballots := e.ballots()
 	if !e.record.canPromote(ballots) {
 		if n.complains(e.began) {
 			n.note("epoch %d lacks votes: %s", n.promised, ballots)
@@ -145,11 +161,15 @@ func (n *Node) appoint(candidates []string) {
 		}
 	}
 	// A node that does not have them in force may be unable to, as for a locale that its host lacks.
-	heirs := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
+	whole := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return e.votes[name].Ahead != 0 })
+	heirs := slices.DeleteFunc(slices.Clone(whole), func(name string) bool {
 		member, _ := e.record.Member(name)
 		theirs := e.votes[name].Overrides
 		return member.Leaving || theirs.Refused || theirs.Text != overrides.Text
 	})
+	if len(heirs) == 0 && len(whole) < len(candidates) {
+		heirs = whole
+	}
 	// A winner that hangs cannot be replaced without its vote, if another voter has restarted.
 	if sound := slices.DeleteFunc(slices.Clone(heirs), func(name string) bool { return e.votes[name].Jammed }); len(sound) > 0 {
 		heirs = sound
@@ -181,6 +201,9 @@ func (n *Node) appoint(candidates []string) {
 	}
 	if n.awaitsFetch() {
 		return
+	}
+	if e.votes[winner].Ahead != 0 && e.canDoWithoutOldLogs() {
+		winner = slices.MaxFunc(whole, better)
 	}
 	best := e.votes[winner]
 	if i := slices.IndexFunc(candidates, func(name string) bool { return e.votes[name].System != best.System }); i >= 0 {

@@ -129,7 +129,12 @@ type Settled struct {
 	Overrides Overrides `json:",omitzero"`
 	// Undelayed says of a server that takes no connections that it has not been told to replay late.
 	Undelayed bool `json:",omitempty"`
+	// Ahead is the newest change in its tables, if the log has lost that with an old disk.
+	Ahead LSN `json:",omitempty"`
 }
+
+// reach is how far a history must go for the server to follow it as it is.
+func (s Settled) reach() Position { return Position{s.Position.Epoch, max(s.Position.LSN, s.Ahead)} }
 
 // Overrides is a primary's own changes of settings, as a node last had them. The log does not carry
 // them, so any voter may have the newest. The election finds those, and the winner takes them over.

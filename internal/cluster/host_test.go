@@ -12,6 +12,7 @@ import (
 // host is one machine: a disk, perhaps a server, and perhaps an agent.
 type host struct {
 	overrides cluster.Overrides
+	pages     cluster.LSN // the newest change in its tables, if its log has lost that
 
 	w      *world
 	member cluster.Member
@@ -374,7 +375,7 @@ func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 	if *begun < 20 {
 		return errBusy
 	}
-	h.disk.log, h.unreplayable = slices.Clip(source.disk.log), false
+	h.disk.log, h.unreplayable, h.pages = slices.Clip(source.disk.log), false, 0
 	h.server = &server{instance: strconv.Itoa(h.w.unique())}
 	return nil
 }
@@ -395,6 +396,9 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 			r.Err = errBusy
 		}
 		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides, Undelayed: h.closed && !h.delayed}
+		if h.pages > h.position().LSN {
+			r.Settled.Ahead = h.pages
+		}
 	case cluster.OpFollow:
 		s.upstream, s.following = h.w.host(op.Upstream.Name), op.Upstream.Epoch
 	case cluster.OpFetch:

@@ -442,6 +442,8 @@ func (n *Node) join() {
 		n.expect()
 	case !beat.Upstream.History.Contains(at):
 		n.replace(beat, "the log ends at "+at.String()+", off the surviving history")
+	case !beat.Upstream.History.Contains(s.settled.reach()):
+		n.replace(beat, "its tables have changes that its log has lost, and that have not survived")
 	case at.LSN < beat.Oldest:
 		n.replace(beat, tooFarBehind)
 	case s.stuck > 1 && n.since(s.changed) < n.cfg.FailureTimeout: // without leave it tries again

@@ -141,7 +141,7 @@ func (n *Node) report() Report {
 
 func (n *Node) diverged() bool {
 	s, beat := &n.server, n.upstream()
-	return beat != nil && s.state == settled && !s.foreign && !beat.Upstream.History.Contains(s.settled.Position)
+	return beat != nil && s.state == settled && !s.foreign && !beat.Upstream.History.Contains(s.settled.reach())
 }
 
 func (n *Node) role() string {

@@ -1,21 +1,32 @@
 # A former primary whose log had lost its last second kept the pages of a lost commit
 
 Status: open
-Cases: `log_disk_loses_last_second`, which passes, and `old_log_disk_starts_alone`
+Cases: `log_disk_loses_last_second` and `old_log_disk_starts_alone`, which both pass
 
 **Found by** the tester of [an earlier fix](log-disk-comes-back-old.md), a model. After a switchover to that node, most of 60,000 acknowledged rows were gone.
 
 **Cause.** The disks are stamped every 2 s, and not while the agent is down. A log that comes back with the tables' stamp passes for whole.
 
-**Fixed where the node returns to a primary that serves.** After a failover, the agent reads the last 2 GiB of table files to have changed, before it starts the server.
+**Fixed where the node returns to a primary that serves.** After a failover, the agent reads the last 2 GiB of table files to have changed, and all that changed after the log's last write, before it starts the server.
 If a page is from beyond both the fork and the end of the log, every file is compared with the primary's.
 
-**Cost.** A node that returns after a failover reads that much, and again if it is rewound. A crash during `CLUSTER`, `VACUUM FULL` or `SET TABLESPACE` can cost a comparison in place of a rewind.
+**Fixed where it starts first.** The list of those files is stored before the start, and they are read once the log has been replayed. A page from beyond its end is reported in the node's vote.
+Another voter then fetches that log and wins. If it cannot, the log counts as one of the minority that may be old. The node follows only a history that has its newest page, and is compared otherwise.
+
+**Turned down.** Refusing the start. PostgreSQL writes the pages of a new index or a rewritten table without flushing their records first, so an ordinary crash can leave pages ahead of a sound log, and after a power loss three nodes need all three votes.
+A server that has started can be asked, so such files are passed over if its catalog does not have them. If it does not answer within 2 s, they count.
+
+**Cost.** A former primary reads those files before it votes, and up to twice more if it returns after a failover. After a power loss, and in a cluster of one or two, that adds to the outage.
+A crash during `CLUSTER`, `VACUUM FULL` or `SET TABLESPACE` can cost a comparison in place of a rewind. A vote has one more field, which an earlier release ignores.
 
 **A first try** counted every page. The tester of that fix, a model, showed with `open_truncate_costs_full_comparison` that any open transaction that had made an index then cost a comparison. An index whose first page is empty or from beyond the fork is now passed over.
 
-**Left.** A node that starts while it sees no primary, pages in files that changed earlier than those, a lost truncation with no such page, and a loss that shows only in an old index whose first page it has changed, which passes for a new one.
-The check cannot come before every start, as that of the stamps does. PostgreSQL writes the pages of a new index or a rewritten table without flushing their records first, so an ordinary crash can fail it too.
-A node that refused to start would give no vote, and after a power loss three nodes need all three. Reading all pages would make every return as slow as a copy.
+**Left,** and found by reading:
 
-**Tests.** `TestPagesShowWhatALogHasLostSinceItsLastStamp` and `TestANewIndexDoesNotPassForLostLog` in `internal/agent/postgres`. The second case is an expected failure.
+- A lost truncation with no such page, and a loss that shows only in an old index whose first page it has changed, which passes for a new one.
+- A table that the lost log made, if the node starts first and the new primary gives its file's number to another.
+- Pages beyond the 2 GiB, if the log was put back with new times on its files.
+- A node that no other can replace, as in a cluster of one. It is promoted as it is, with a warning in the agent's log.
+
+**Tests.** `TestPagesShowWhatALogHasLostSinceItsLastStamp`, `TestAFormerPrimaryThatStartsAloneSaysWhatItsLogHasLost`, `TestANewIndexDoesNotPassForLostLog` and `TestAnInterruptedRewriteDoesNotPassForLostLog` in `internal/agent/postgres`.
+`TestTablesThatAreAheadOfTheirLogAreNeitherPromotedNorKept` in `internal/cluster`.

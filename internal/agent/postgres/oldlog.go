@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,7 +52,7 @@ func (s *Server) forgetLogStamp() error {
 	return errors.Join(removeIfExists(s.stampPath(s.LogDir())), syncDir(s.LogDir()))
 }
 
-// recentBytes is how much of the tables is read after a failover, the files that changed last first.
+// recentBytes is how much of the tables is read at least, the files that changed last first.
 const recentBytes = 2 << 30
 
 // notePages finds what a log has lost since its last stamp. It must go as far as any page does. The pages of
@@ -60,41 +61,69 @@ func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) {
 	if fork == endless {
 		return
 	}
-	chunk, left := make([]byte, 128*l.pageSize), int64(recentBytes)
-	for _, table := range l.recentTables() {
-		if left <= 0 || ctx.Err() != nil {
-			return
-		}
-		left -= table.Size()
-		if newest := l.newestPage(table.path, fork, chunk); newest > fork {
-			l.reaches = max(l.reaches, newest)
-		}
+	c, _ := l.readPageCheck()
+	if c.Ahead > fork {
+		l.reaches = max(l.reaches, c.Ahead)
+	}
+	if l.led || c.Files == nil {
+		c.Files = l.recentTables()
+	}
+	for _, newest := range l.pagesBeyond(ctx, c.Files, l.pageSize, fork) {
+		l.reaches = max(l.reaches, newest)
 	}
 }
 
-type tableFile struct {
-	fs.FileInfo
-	path string
+// pagesBeyond has the newest page of each of those files that has one from beyond that place.
+func (s *Server) pagesBeyond(ctx context.Context, names []string, pageSize int64, place cluster.LSN) map[string]cluster.LSN {
+	found, chunk := map[string]cluster.LSN{}, make([]byte, 128*pageSize)
+	for _, name := range names {
+		if ctx.Err() != nil {
+			break
+		}
+		if newest := newestPage(s.dataPath(name), place, chunk, int(pageSize)); newest > place {
+			found[name] = newest
+		}
+	}
+	return found
 }
 
-// recentTables leaves out what cannot be read, which shows nothing.
-func (l *ownLog) recentTables() (files []tableFile) {
+// recentTables names files in the data directory. It leaves out what cannot be read, which shows nothing.
+// A page that is ahead of a primary's log was written after it, so all files of that time are included, however large.
+func (l *ownLog) recentTables() (names []string) {
+	files := map[string]fs.FileInfo{}
 	for _, dir := range append(l.tablespaces("*"), l.dataPath("base"), l.dataPath("global")) {
 		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
 			if name, _ := filepath.Rel(l.opts.DataDir, path); parseRelationFile(name).main {
-				if info, err := entry.Info(); err == nil {
-					files = append(files, tableFile{info, path})
+				if info, err := entry.Info(); err == nil && info.Size() > 0 {
+					files[name] = info
 				}
 			}
 			return nil
 		})
 	}
-	slices.SortFunc(files, func(a, b tableFile) int { return b.ModTime().Compare(a.ModTime()) })
-	return files
+	names = slices.SortedFunc(maps.Keys(files), func(a, b string) int { return files[b].ModTime().Compare(files[a].ModTime()) })
+	left, logged := int64(recentBytes), l.lastWrite()
+	for i, name := range names {
+		if left <= 0 && (!l.led || files[name].ModTime().Before(logged)) {
+			return names[:i]
+		}
+		left -= files[name].Size()
+	}
+	return names
+}
+
+func (l *ownLog) lastWrite() (last time.Time) {
+	names, _ := l.walFiles() // without a log, every file is later
+	for _, name := range names {
+		if at := changedAt(l.dataPath("pg_wal", name)); len(name) == segmentNameLength && at.After(last) {
+			last = at
+		}
+	}
+	return last
 }
 
 // newestPage passes over a new index, whose pages do not wait for their records. Its first page is written last.
-func (l *ownLog) newestPage(path string, fork cluster.LSN, chunk []byte) (newest cluster.LSN) {
+func newestPage(path string, fork cluster.LSN, chunk []byte, pageSize int) (newest cluster.LSN) {
 	first, _, _ := strings.Cut(filepath.Base(path), ".")
 	begun := lastChange(filepath.Join(filepath.Dir(path), first), 0)
 	isNew := begun == 0 || begun > fork
@@ -106,7 +135,7 @@ func (l *ownLog) newestPage(path string, fork cluster.LSN, chunk []byte) (newest
 	for err == nil {
 		var n int
 		n, err = io.ReadFull(file, chunk)
-		for page := range slices.Chunk(chunk[:n-n%int(l.pageSize)], int(l.pageSize)) {
+		for page := range slices.Chunk(chunk[:n-n%pageSize], pageSize) {
 			if !isNew || isHeap(page) {
 				newest = max(newest, pageLSN(page))
 			}

@@ -72,18 +72,14 @@ func TestPagesShowWhatALogHasLostSinceItsLastStamp(t *testing.T) {
 					b.settle()
 					a.exec(locally, "create table lost ()")
 				}
-				snapshot, control := filepath.Join(a.opts.Dir, "snapshot"), a.DataPath("global/pg_control")
-				before, err := os.ReadFile(control)
-				testkit.Must(t, errors.Join(err, exec.Command("cp", "-a", a.DataPath("pg_wal"), snapshot).Run()))
-				if !diverges {
-					a.exec("create table kept ()")
-					a.awaitReplay(b)
-					b.settle()
-				}
-
-				a.exec(locally, "delete from t", "checkpoint")
-				testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), a.Write(control, before)))
-				testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("pg_wal")), os.Rename(snapshot, a.DataPath("pg_wal"))))
+				a.loseLogAfter(func() {
+					if !diverges {
+						a.exec("create table kept ()")
+						a.awaitReplay(b)
+						b.settle()
+					}
+					a.exec(locally, "delete from t", "checkpoint")
+				})
 				up := b.promote(3)
 				if !a.Diverged(a.ctx, system, up.History) {
 					t.Fatal("it would follow as it is")
@@ -98,7 +94,7 @@ func TestPagesShowWhatALogHasLostSinceItsLastStamp(t *testing.T) {
 
 func TestANewIndexDoesNotPassForLostLog(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
-		a, b := newPair(t, version, func(o *engine.Options) { o.Settings["autovacuum"], o.Settings["bgwriter_lru_maxpages"] = "off", "0" })
+		a, b := newPair(t, version, quiet)
 		system := a.text("select system_identifier from pg_control_system()")
 		a.exec("create table filled as select generate_series(1, 1000) id", "checkpoint")
 		// The log is put back, as if its last records had not been flushed.
@@ -111,6 +107,73 @@ func TestANewIndexDoesNotPassForLostLog(t *testing.T) {
 		testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("pg_wal")), os.Rename(snapshot, a.DataPath("pg_wal"))))
 		if a.Diverged(a.ctx, system, b.promote(3).History) {
 			t.Error("it would be rebuilt")
+		}
+	})
+}
+
+// loseLogAfter crashes the server after that work, and gives it back the log and the control file from before.
+func (n *node) loseLogAfter(work func()) {
+	n.t.Helper()
+	snapshot, control := filepath.Join(n.opts.Dir, "snapshot"), n.DataPath("global/pg_control")
+	before, err := os.ReadFile(control)
+	testkit.Must(n.t, errors.Join(err, exec.Command("cp", "-a", n.DataPath("pg_wal"), snapshot).Run()))
+	work()
+	testkit.Must(n.t, errors.Join(n.Stop(n.ctx), n.Process().Stop(n.ctx), n.Write(control, before)))
+	testkit.Must(n.t, errors.Join(os.RemoveAll(n.DataPath("pg_wal")), os.Rename(snapshot, n.DataPath("pg_wal"))))
+}
+
+func quiet(o *engine.Options) {
+	o.Settings["autovacuum"], o.Settings["bgwriter_lru_maxpages"] = "off", "0"
+}
+
+// restart returns what the server says of its pages when it has settled.
+func (n *node) restart() (ahead cluster.LSN) {
+	n.t.Helper()
+	testkit.Must(n.t, errors.Join(n.Stop(n.ctx), n.Start(n.ctx)))
+	settled, err := n.Settle(n.ctx)
+	testkit.Must(n.t, err)
+	return settled.Ahead
+}
+
+func TestAFormerPrimaryThatStartsAloneSaysWhatItsLogHasLost(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version, quiet)
+		a.exec("insert into t values (1), (2)", "checkpoint")
+		a.awaitReplay(b)
+		b.exec("checkpoint") // or else a rewind's replay would write the page anew
+		b.settle()
+		a.exec(locally, "create table lost ()") // a rewind would do for this
+		a.loseLogAfter(func() { a.exec(locally, "delete from t", "checkpoint") })
+
+		// Files that changed later hide it neither now nor after a start that was cut short.
+		for _, name := range []string{"base/1/999998", "base/1/999999"} {
+			testkit.Must(t, errors.Join(a.Write(a.DataPath(name), nil), os.Truncate(a.DataPath(name), 1<<30)))
+		}
+		testkit.Must(t, a.Start(a.ctx))
+		if first, second := a.restart(), a.restart(); first == 0 || second != first {
+			t.Fatalf("its pages are said to reach %s, and then %s", first, second)
+		}
+		a.rebuild(b.promote(3))
+		b.awaitReplay(a)
+		a.want("(select count(*) from t)", "2")
+		if ahead := a.restart(); ahead != 0 {
+			t.Errorf("after a rebuild its pages are said to reach %s", ahead)
+		}
+	})
+}
+
+func TestAnInterruptedRewriteDoesNotPassForLostLog(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a", quiet)
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		a.exec("create table filled as select generate_series(1, 10000) id", "create index sorted on filled (id)", "vacuum freeze filled", "checkpoint")
+		a.loseLogAfter(func() { // as if its last records had not been flushed
+			_, err := a.connect().Exec(a.ctx, "begin; cluster filled using sorted")
+			testkit.Must(t, err)
+		})
+		if ahead := a.restart(); ahead != 0 {
+			t.Errorf("its pages are said to reach %s", ahead)
 		}
 	})
 }

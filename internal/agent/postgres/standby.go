@@ -18,12 +18,20 @@ import (
 
 // Settle implements engine.Engine.
 func (s *Server) Settle(ctx context.Context) (cluster.Settled, error) {
-	return s.settleFully(ctx, false)
+	return s.settleAndCheck(ctx, false)
 }
 
 // AwaitReplay implements engine.Patient.
 func (s *Server) AwaitReplay(ctx context.Context) (cluster.Settled, error) {
-	return s.settleFully(ctx, true)
+	return s.settleAndCheck(ctx, true)
+}
+
+func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Settled, error) {
+	settled, err := s.settleFully(ctx, patient)
+	if err == nil {
+		settled.Ahead, err = s.pagesAhead(ctx, settled.Position.LSN)
+	}
+	return settled, err
 }
 
 func (s *Server) settleFully(ctx context.Context, patient bool) (cluster.Settled, error) {

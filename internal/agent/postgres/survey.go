@@ -46,6 +46,7 @@ type ownLog struct {
 	written checkpoint
 	reaches cluster.LSN // see notePages too
 	system  string
+	led     bool // it was a primary when it crashed
 }
 
 // readOwnLog takes the history from the files unless it is given one, and only then believes the control file's positions.
@@ -56,6 +57,7 @@ func (s *Server) readOwnLog(ctx context.Context, history cluster.History) (*ownL
 	}
 	l := &ownLog{Server: s, history: history, segmentSize: cluster.LSN(control.number("Bytes per WAL segment")), system: control["Database system identifier"]}
 	l.pageSize = int64(control.number("Database block size"))
+	l.led = slices.Contains([]string{"in production", "shutting down"}, control["Database cluster state"])
 	if _, corrupt := control["WARNING"]; corrupt || l.segmentSize == 0 || l.pageSize == 0 {
 		return nil, errors.New("the control file is damaged")
 	}

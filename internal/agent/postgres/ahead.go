@@ -1,0 +1,94 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"holdfast/internal/cluster"
+)
+
+// A former primary may have to start with no fork to hold its pages against. So they are held against the end
+// of its log, which is known once that has been replayed. The rules are told, and the server keeps its vote.
+
+// lookupPatience is for all questions to the catalog, whose tables a lost transaction may have locked.
+const lookupPatience = 2 * time.Second
+
+// pageCheck is on the disk from before such a start, which ends all other signs that the server was a primary.
+type pageCheck struct {
+	PageSize int64       `json:",omitempty"`
+	Files    []string    `json:",omitempty"` // until they have been read
+	Ahead    cluster.LSN `json:",omitempty"` // afterwards, until the log has come so far
+}
+
+func (s *Server) pageCheckPath() string { return s.serverPath("pages") }
+
+func (s *Server) readPageCheck() (c pageCheck, due bool) {
+	text, err := os.ReadFile(s.pageCheckPath())
+	return c, err == nil && json.Unmarshal(text, &c) == nil
+}
+
+func (s *Server) writePageCheck(c pageCheck) error {
+	text, _ := json.Marshal(c) // it has only numbers and text
+	return s.tools.write(s.pageCheckPath(), text)
+}
+
+// planPageCheck chooses the files before replay changes their times.
+func (l *ownLog) planPageCheck() error {
+	if !l.led {
+		return nil
+	}
+	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables()})
+}
+
+// pagesAhead is cluster.Settled.Ahead, for a detached server whose log ends there.
+func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (cluster.LSN, error) {
+	c, due := s.readPageCheck()
+	if !due {
+		return 0, nil
+	}
+	if c.Files != nil {
+		c = pageCheck{Ahead: s.newestInUse(ctx, s.pagesBeyond(ctx, c.Files, c.PageSize, end))}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return 0, ctx.Err()
+	case c.Ahead <= end:
+		return 0, removeIfExists(s.pageCheckPath())
+	}
+	s.opts.Log.Warn("some tables are ahead of the log, whose disk must have come back old", "tables", c.Ahead.String(), "log", end.String())
+	return c.Ahead, s.writePageCheck(c)
+}
+
+// newestInUse passes over what a rewrite has left that never committed, since its pages did not wait for their records.
+func (s *Server) newestInUse(ctx context.Context, newest map[string]cluster.LSN) cluster.LSN {
+	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
+	defer cancel()
+	for _, name := range slices.SortedFunc(maps.Keys(newest), func(a, b string) int { return cmp.Compare(newest[b], newest[a]) }) {
+		if !s.isLeftOver(ctx, name) {
+			return newest[name]
+		}
+	}
+	return 0
+}
+
+// isLeftOver is true only if the server says that no relation has that file.
+func (s *Server) isLeftOver(ctx context.Context, name string) bool {
+	database, file, _ := strings.Cut(parseRelationFile(name).relation, "/")
+	path, config := strings.Split(name, "/"), s.admin.Copy()
+	tablespace := cmp.Or(map[string]string{"base": "1663", "global": "1664"}[path[0]], path[1])
+	if path[0] != "global" {
+		err := once(ctx, s.admin, fmt.Sprintf("select coalesce((select datname from pg_database where oid = %s), '')", database), &config.Database)
+		if err != nil || config.Database == "" {
+			return err == nil
+		}
+	}
+	var unused bool
+	return once(ctx, config, fmt.Sprintf("select pg_filenode_relation(%s, %s) is null", tablespace, file), &unused) == nil && unused
+}
