@@ -21,6 +21,6 @@ The test first passed without the fix. Both logs had as many writes, so the stat
 
 **Cost.** For those 5 to 15 s the cluster cannot lose another node, and may have no etcd. A sound leader leaves too if its followers answer it for 8 s but apply nothing; they have its log, and it joins them again.
 
-**Left.** [Raft can end such a leader's agent](raft-ends-an-agent.md).
+[Raft could end such a leader's agent](raft-ends-an-agent.md), which has a fix of its own.
 
 **Tests.** `TestAMemberWhoseLogHasPartedFromTheLeadersJoinsAnew`, `TestOnlyAWorkingMajorityOutvotesAMember` and `TestSomebodyLeavesIfNoMajorityIsLikeTheLeader` in `internal/agent/store`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -24,6 +25,8 @@ const (
 	divergedLooks = 5
 	// doubtfulLooks is the same for a leader, and for one that is apart from its leader where there is no majority.
 	doubtfulLooks = 8
+	// firstSnapshot is the entry at which etcd first takes one. No setting of its own governs that.
+	firstSnapshot = 101
 )
 
 var errDiverged = errors.New("its data differs from the others' and does not catch up")
@@ -66,6 +69,17 @@ func (e *Embedded) state(ctx context.Context, server *etcdserver.EtcdServer) Sta
 		fmt.Fprintln(sum, member.ID)
 	}
 	return State{server.Term(), uint64(leader), fmt.Sprintf("%d %d %x", server.AppliedIndex(), got.Header.Revision, sum.Sum(nil))}
+}
+
+// fillLog gives a new etcd enough entries for a snapshot. A leader sends one to a member that has
+// committed beyond the leader's log, and Raft ends the process if there is none.
+func fillLog(ctx context.Context, server *etcdserver.EtcdServer) {
+	var requests sync.WaitGroup
+	for i := server.AppliedIndex(); i < firstSnapshot; i++ {
+		// This is logged, and changes nothing. What fails is made up for at the next turn.
+		requests.Go(func() { _, _ = server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_GET}) })
+	}
+	requests.Wait()
 }
 
 // looksApart is how often a member must stand still among these others before it leaves, or zero if it has no reason to.

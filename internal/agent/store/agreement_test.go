@@ -92,7 +92,16 @@ func (e *trio) claim(through store.Peer, epoch uint64) {
 	})
 }
 
-func TestAMemberWhoseLogHasPartedFromTheLeadersJoinsAnew(t *testing.T) {
+func TestAMemberWhoseLogHasPartedFromTheLeadersJoinsAnew(t *testing.T) { partAndRejoin(t, 4, true) }
+
+// Raft would end this process if it had no snapshot for such a member.
+func TestALeaderOutlivesAMemberThatHasCommittedBeyondItsLog(t *testing.T) {
+	t.Parallel()
+	partAndRejoin(t, 60, false)
+}
+
+// partAndRejoin has the third member commit that many entries, which the others never have. Their log may overtake its.
+func partAndRejoin(t *testing.T, entries uint64, overtakes bool) {
 	e := newTrio(t)
 	a, b, c := e.peers[0], e.peers[1], e.peers[2]
 	stop := e.start(a, b, c)
@@ -104,13 +113,19 @@ func TestAMemberWhoseLogHasPartedFromTheLeadersJoinsAnew(t *testing.T) {
 			}
 			return nil
 		})
+		testkit.Eventually(t, peer.Name+" has enough log for a snapshot", func() error {
+			if index, _ := e.status(peer); index < store.FirstSnapshot {
+				return errors.New("not yet")
+			}
+			return nil
+		})
 	}
 	stop()
 	disk, snapshot := filepath.Join(e.dir, b.Name), filepath.Join(e.dir, "snapshot")
 	testkit.Must(t, os.CopyFS(snapshot, os.DirFS(disk)))
 
 	stop = e.start(b, c)
-	for epoch := range uint64(4) { // more than the others will write, or the states could meet by chance
+	for epoch := range entries { // more than the others will write, or the states could meet by chance
 		e.claim(c, 10+epoch)
 	}
 	last, term := e.status(c)
@@ -118,7 +133,7 @@ func TestAMemberWhoseLogHasPartedFromTheLeadersJoinsAnew(t *testing.T) {
 
 	// The other two go on from the snapshot, until no election can go to the third.
 	testkit.Must(t, errors.Join(os.RemoveAll(disk), os.Rename(snapshot, disk)))
-	for index, reached := uint64(0), uint64(0); index <= last || reached <= term; {
+	for index, reached := uint64(0), uint64(0); overtakes && index <= last || reached <= term; {
 		stop = e.start(a, b)
 		e.claim(a, 3)
 		e.claim(b, 3)

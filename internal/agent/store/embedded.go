@@ -441,6 +441,7 @@ func (e *Embedded) leaderChores(ctx context.Context, etcd *embed.Etcd, turn int)
 	ctx, cancel := context.WithTimeout(ctx, 2*electionMs*time.Millisecond)
 	defer cancel()
 	server, removed, wanted := etcd.Server, e.store.Remember(cluster.Record{}).Removed, e.cfg.Heirs()
+	fillLog(ctx, server)
 	var heirs []uint64
 	for _, m := range server.Cluster().Members() {
 		if slices.Contains(removed, m.Name) {
