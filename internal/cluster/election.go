@@ -154,6 +154,12 @@ func (n *Node) abandonIfHopeless(ballots tally) {
 
 func (n *Node) appoint(candidates []string) {
 	e := n.election
+	if why := e.besideAdopted(candidates); why != "" {
+		if n.server.problem != why {
+			n.fail(why)
+		}
+		return
+	}
 	var overrides Overrides
 	for _, name := range candidates {
 		if theirs := e.votes[name].Overrides; theirs.Compare(overrides) > 0 {

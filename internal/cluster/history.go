@@ -129,6 +129,8 @@ type Settled struct {
 	Overrides Overrides `json:",omitzero"`
 	// Undelayed says of a server that takes no connections that it has not been told to replay late.
 	Undelayed bool `json:",omitempty"`
+	// Adopted says that the database has been brought along for a new cluster, and has not been promoted since.
+	Adopted bool `json:",omitempty"`
 	// Ahead is the newest change in its tables, if the log has lost that with an old disk.
 	Ahead LSN `json:",omitempty"`
 }

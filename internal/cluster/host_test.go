@@ -24,8 +24,9 @@ type host struct {
 	forgot  bool // it has lost data, and has not been trusted since
 
 	adopt        bool
-	unstartable  bool // for a reason other than its data
-	unreplayable bool // it does not start until a rebuild has finished
+	adopted      uint64 // the timeline of the database that it has taken over
+	unstartable  bool   // for a reason other than its data
+	unreplayable bool   // it does not start until a rebuild has finished
 
 	keeps    int  // entries of log, beyond what its quorum lacks; zero for all
 	broken   bool // its server does not start, and blames the data
@@ -396,6 +397,7 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 			r.Err = errBusy
 		}
 		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides, Undelayed: h.closed && !h.delayed}
+		r.Settled.Adopted = h.adopted == h.position().Epoch
 		if h.pages > h.position().LSN {
 			r.Settled.Ahead = h.pages
 		}

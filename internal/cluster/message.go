@@ -10,7 +10,7 @@ type Message struct {
 	// Released is the newest opened epoch whose server is known to be gone, so
 	// that nobody need wait for its lease.
 	Released uint64
-	Founding uint64 `json:",omitempty"` // of the sender's record
+	Founding uint64 `json:",omitempty"` // of the sender's record, once an epoch has opened
 	Voter    bool   `json:",omitempty"` // by that record
 
 	Heartbeat *Heartbeat `json:",omitempty"`

@@ -81,6 +81,7 @@ type Node struct {
 	recall    recall
 	released  uint64   // see Message.Released
 	strangers []string // see noteStranger
+	rival     rival
 
 	successor  string // as the primary last named it
 	warning    string
@@ -197,9 +198,11 @@ func (n *Node) deliverOwn() bool {
 
 func (n *Node) receive(m Message) {
 	n.noteStranger(m)
-	switch {
-	case m.Poll != nil && m.Poll.Recall:
+	switch isRival := n.noteRival(m); {
+	case m.Poll != nil && m.Poll.Recall: // a rival learns from the answer that it is one
 		n.onRecall(m.From, m.Poll)
+		return
+	case isRival:
 		return
 	case m.Opinion != nil && !n.informed:
 		n.onRecalled(m)

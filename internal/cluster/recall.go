@@ -60,6 +60,9 @@ func (n *Node) recalled() bool {
 
 // awaited says why the node is not informed.
 func (n *Node) awaited() string {
+	if why := n.rivalry(n.rival.heard); why != "" {
+		return why
+	}
 	if !n.recall.stored {
 		return "waiting for etcd"
 	}

@@ -77,7 +77,9 @@ func (r Record) Apply(change Change) (Record, bool) {
 }
 
 // Newer orders records. A store that has forgotten an epoch can count its versions past those that had it.
-func (r Record) Newer(other Record) bool { return r.compare(other) > 0 && !r.Ignores(other) }
+func (r Record) Newer(other Record) bool {
+	return r.compare(other) > 0 && !r.Ignores(other) && !r.Rivals(other)
+}
 
 func (r Record) compare(other Record) int {
 	return cmp.Or(cmp.Compare(r.Claimed, other.Claimed), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version))

@@ -12,16 +12,16 @@ func (n *Node) noteStranger(m Message) {
 	}
 }
 
-// outdated says why this node may not lead, if its record lacks a voter that it has heard from.
+// outdated says why this node may not lead, if its record lacks a voter that it has heard from, or a rival leads.
 func (n *Node) outdated() string {
 	if n.strangers = slices.DeleteFunc(n.strangers, n.record.knows); len(n.strangers) == 0 {
-		return ""
+		return n.rivalry(n.rival.leads)
 	}
 	return "its disk is from before " + n.strangers[0] + " joined the cluster; stop its agent, empty agent.dir and data_dir, and list all nodes in its file"
 }
 
 // sign says who a message is from.
 func (n *Node) sign(to string, m Message) Message {
-	m.From, m.To, m.Founding, m.Voter = n.name(), to, n.record.Founding, n.record.Epoch > 0 && n.record.Votes(n.name())
+	m.From, m.To, m.Founding, m.Voter = n.name(), to, n.record.founding(), n.record.Epoch > 0 && n.record.Votes(n.name())
 	return m
 }

@@ -138,10 +138,29 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if _, err := engine.Output(cmd); err != nil {
 		return err
 	}
+	if err := s.markAdopted(ctx); err != nil {
+		return err
+	}
 	// The overrides that it has now are the cluster's, whatever an earlier primary shared.
 	if err := errors.Join(removeIfExists(s.serverPath(sharedFile)), removeIfExists(s.dataPath(baseFile)), s.forgetLogStamp()); err != nil {
 		return err
 	}
 	return errors.Join(removeIfExists(s.dataPath(lastStartFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
 		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
+}
+
+// adoptedPath has the timeline on which the database was taken over. One that the agent has created or copied has none.
+func (s *Server) adoptedPath() string { return s.serverPath("adopted") }
+
+func (s *Server) markAdopted(ctx context.Context) error {
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return err
+	}
+	return s.tools.write(s.adoptedPath(), []byte(control["Latest checkpoint's TimeLineID"]))
+}
+
+func (s *Server) isAdopted(timeline uint64) bool {
+	text, _ := os.ReadFile(s.adoptedPath()) // usually absent
+	return string(text) == strconv.FormatUint(timeline, 10)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -228,4 +229,31 @@ func TestAnInterruptedCopyOfAnAdoptedDatabaseIsGivenUp(t *testing.T) {
 	b.wantRefusal("interrupted")
 	b.opts.Record = func(context.Context) (cluster.Record, error) { return cluster.Record{Claimed: 2}, nil }
 	b.wantFound(false)
+}
+
+func TestAnAdoptedDatabaseIsToldFromAnotherClustersCopy(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newNode(t, version, "a", adopting), newNode(t, version, "b")
+		adopted := func(n *node) bool {
+			testkit.Must(t, errors.Join(n.Stop(n.ctx), n.Start(n.ctx)))
+			settled, err := n.Settle(n.ctx)
+			testkit.Must(t, err)
+			return settled.Adopted
+		}
+		testkit.Must(t, b.Init(b.ctx))
+		testkit.Must(t, errors.Join(exec.Command("cp", "-aT", b.opts.DataDir, a.opts.DataDir).Run(), os.Remove(a.DataPath(postgres.FormatFile))))
+		a.wantFound(true)
+		if !adopted(a) || adopted(b) {
+			t.Fatal("the adopted database is not told from the created one")
+		}
+		// Each becomes the primary of an epoch 2, at another place.
+		b.promote(2)
+		up := a.promote(2)
+		if adopted(b); b.Follow(b.ctx, up) == nil {
+			t.Error("it follows another cluster's epoch of the same number")
+		}
+		if adopted(a) {
+			t.Error("it still counts as adopted after its promotion")
+		}
+	})
 }

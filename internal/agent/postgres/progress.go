@@ -72,5 +72,5 @@ func (s *Server) placed() int64 {
 
 func (s *Server) finishData() error {
 	// An earlier release kept the diverged log in undo.
-	return errors.Join(removeIfExists(s.stampsPath(), s.pageCheckPath()), os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())), os.RemoveAll(s.serverPath("undo")))
+	return errors.Join(removeIfExists(s.stampsPath(), s.pageCheckPath(), s.adoptedPath()), os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())), os.RemoveAll(s.serverPath("undo")))
 }

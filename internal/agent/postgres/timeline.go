@@ -74,6 +74,13 @@ func (s *Server) readHistory(timeline uint64) (cluster.History, error) {
 	return history, nil
 }
 
+// isNamesake reports whether the server's timeline only shares its number with one of that history, as another cluster's may.
+func (s *Server) isNamesake(timeline uint64, history cluster.History) bool {
+	own, _ := s.readHistory(timeline) // the first has none
+	i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timeline })
+	return len(own) > 1 && i > 0 && own[len(own)-1] != history[i]
+}
+
 // writeHistories supplies every missing history file up to last. It goes
 // downwards, so that a running standby never takes a lesser one for the newest.
 func (s *Server) writeHistories(history cluster.History, last uint64) error {

@@ -416,7 +416,7 @@ func (e *Embedded) outgrown(ctx context.Context, etcd *embed.Etcd) bool {
 		return false
 	}
 	stored, err := decode(got.Kvs[0].Value)
-	return err == nil && outgrown(stored, known)
+	return err == nil && (outgrown(stored, known) || stored.Rivals(known))
 }
 
 // expelled explains an etcd that has stopped by itself, as one does whose identity has been replaced.

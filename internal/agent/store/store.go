@@ -33,6 +33,8 @@ var ErrNewerFormat = errors.New("the cluster's record needs a newer holdfast")
 
 var errOutgrown = errors.New("an etcd member has data from before the cluster grew")
 
+var errRival = errors.New("etcd has the record of a cluster that was founded separately")
+
 // outgrown reports whether an embedded etcd has gone back to before some voter joined. Its members of
 // that time may then be a majority among themselves, beside the real one, so it cannot be mended by a write.
 func outgrown(stored, known cluster.Record) bool { return known.Newer(stored) && stored.Ignores(known) }
@@ -136,6 +138,9 @@ func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Reco
 				if stored, err = decode(got.Kvs[0].Value); err != nil {
 					return cluster.Record{}, err
 				}
+			}
+			if stored.Rivals(known) {
+				return cluster.Record{}, errRival
 			}
 			if stored.Forks(known) || s.embedded && outgrown(stored, known) {
 				return cluster.Record{}, errOutgrown

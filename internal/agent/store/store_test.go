@@ -77,3 +77,33 @@ func TestAnEtcdFromBeforeTheClusterGrewIsNotUsed(t *testing.T) {
 	stop()
 	testkit.Must(t, testkit.Receive(t, done))
 }
+
+func TestTheEtcdOfAnotherClusterIsNeitherBelievedNorChanged(t *testing.T) {
+	e := newTrio(t)
+	e.peers = e.peers[:1]
+	ctx := testkit.Context(t)
+	found := func(founding, epoch uint64) *store.Store {
+		s := e.client(ctx, e.peers...)
+		s.Remember(cluster.Record{Version: 1, Founding: founding, Claimed: epoch, Epoch: epoch})
+		return s
+	}
+	e.start(e.peers...)
+	theirs := found(1, 5)
+	testkit.Eventually(t, "the record is stored", func() error {
+		_, err := theirs.Read(ctx)
+		return err
+	})
+	for _, epoch := range []uint64{2, 9} {
+		own := found(2, epoch)
+		testkit.Eventually(t, "its answer is refused", func() error {
+			got, err := own.Read(ctx)
+			if err == nil {
+				t.Fatalf("in epoch %d it reads %+v", epoch, got)
+			}
+			if strings.Contains(err.Error(), "founded separately") {
+				return nil
+			}
+			return err
+		})
+	}
+}

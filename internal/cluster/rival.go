@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// Two clusters can be founded on copies of one database, as for a rehearsal. They may share names, addresses and the secret,
+// but their epochs say nothing about each other. So neither takes the other's word, and neither's data replaces the other's.
+
+// rival is the last member of such a cluster that this node has heard from.
+type rival struct {
+	name  string
+	heard time.Time
+	leads time.Time // when one last served in a higher epoch, which proxies would prefer
+}
+
+// founding is zero until an epoch has opened, since the record gives way to any other till then.
+func (r Record) founding() uint64 {
+	if r.Epoch == 0 {
+		return 0
+	}
+	return r.Founding
+}
+
+func differ(a, b uint64) bool { return a != b && a != 0 && b != 0 }
+
+// Rivals reports whether the records are those of two clusters.
+func (r Record) Rivals(other Record) bool { return differ(r.founding(), other.founding()) }
+
+// noteRival reports whether a message is from another cluster.
+func (n *Node) noteRival(m Message) bool {
+	if !differ(n.record.founding(), m.Founding) {
+		return false
+	}
+	r := &n.rival
+	if n.since(r.heard) > time.Minute {
+		n.note("%s", foundedApart(m.From))
+	}
+	if r.name, r.heard = m.From, n.now; m.Heartbeat != nil && m.Heartbeat.Open && !m.Heartbeat.Starved && m.Promised > n.promised {
+		r.leads = n.now
+	}
+	return true
+}
+
+func foundedApart(name string) string {
+	return name + " belongs to a cluster that was founded separately; on the nodes of the one that is not wanted, stop the agent, and empty agent.dir and data_dir"
+}
+
+// rivalry is the complaint about a rival, if that time is recent.
+func (n *Node) rivalry(at time.Time) string {
+	if n.since(at) > n.cfg.FailureTimeout {
+		return ""
+	}
+	return foundedApart(n.rival.name)
+}
+
+// besideAdopted says why a new cluster cannot choose among these logs, if one has just been adopted.
+// Any other is then left from an earlier cluster, and may outrank it or pass for a part of it.
+func (e *election) besideAdopted(candidates []string) string {
+	i := slices.IndexFunc(candidates, func(name string) bool { return e.votes[name].Adopted })
+	if e.record.Epoch > 0 || i < 0 || len(candidates) == 1 {
+		return ""
+	}
+	return candidates[i] + " has adopted a database, and " + without(candidates, candidates[i])[0] + " holds one too; empty the data directory that is not wanted"
+}
