@@ -216,7 +216,7 @@ func TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows(t *testing.T) {
 				blocker := testkit.Connect(t, primary.DSN)
 				_, err := blocker.Exec(r.ctx(), "begin; insert into t values (1)")
 				testkit.Must(t, err)
-				direct(t, primary.DSN, "create subscription feed connection '"+at(publisher.DSN, addr)+"?keepalives=1' publication feed with (synchronous_commit = on)")
+				direct(t, primary.DSN, "create subscription feed connection '"+at(publisher.DSN, addr)+"?keepalives=1' publication feed with (synchronous_commit = on, disable_on_error)")
 				awaitAnswer(t, primary.DSN, "select count(distinct locktype) from pg_locks where not granted and locktype in ('transactionid', 'object')", "2")
 				publish("create table other ()")
 				_, err = blocker.Exec(r.ctx(), "rollback")

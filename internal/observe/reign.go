@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/wait"
@@ -106,6 +107,9 @@ func (r *reign) run() (err error) {
 		renewals.Go(func() { r.renew(n, request{epoch, opened.Timeline, &opened}) })
 	}
 	renewals.Go(func() { r.keepArchive(first.Unarchived) })
+	if r.Agent.server.latest.Load().subscribed {
+		renewals.Go(func() { postgres.MendSlots(r.ctx, r.Agent.server.admin(), r.log, func() bool { return true }) })
+	}
 	r.raiseWatermark()
 	renewals.Wait()
 	r.log.Warn("epoch ended", "epoch", epoch, "reason", context.Cause(r.ctx))

@@ -7,24 +7,36 @@ Cases: `first_table_sync_hangs`
 
 **Cause.** The table's worker drops its slot on the publisher before the standbys have the table's new state. Its successors ask for that slot for ever, and the apply worker passes over the table's rows.
 
-**Fixed for the usual subscription,** in `postgres/tablesync.go`. While a new primary's workers are hushed, its agent copies the subscription's slot under the missing name, and PostgreSQL catches the table up by itself.
+**Fixed, except as listed below,** in `postgres/tablesync.go`. While a new primary's workers are hushed, its agent copies the subscription's slot under the missing name, and PostgreSQL catches the table up by itself.
 
 **Wrong guess.** A copy made without a check, after one more row had been confirmed, gave a table that was ready and lacked that row. So the copy must not begin after the position up to which the table is known to be whole.
 Its origin gives one, which is enough on a quiet publisher. For a busy one, the finishing worker's own position is written to `srsublsn` in the barrier of [the turnstile](terminated-worker-confirms.md), which it passes just before it drops the slot.
 
 **A leak.** In a run of failovers during the first copy of 100 tables, two finished on the new primary while the agent looked, and got slots that nobody dropped. It now locks each table's row meanwhile, which a worker changes before the drop.
 
-**Cost.** After a failover during a first copy, one login to the publisher for each such table. If that hangs, the subscriptions report nothing for up to 30 s.
+**What the first fix missed.**
+
+| When | Why | Fix |
+|---|---|---|
+| The owner is no superuser, or the string has `hostaddr` or names the server's files | The agent logged in itself, with its own driver, files and identity | The server logs in, through the module `dblink` (`publisher.go`). Where the subscription requires a password, that function runs as the owner |
+| The agent restarts during a slow login, or the quorum or the brake changes | The hush was in the agent's memory, and any other write of `role.conf` lifted it | That file is the only record (`hush.go`). A new agent that finds the line commits a barrier, mends the slots and lifts it |
+| The publisher does not answer at once | There was one try | It is tried every second for 30 s |
+| With `disable_on_error` | A failing worker would have passed for a finishing one | A failing one has a lock on `pg_subscription` when it comes to the turnstile |
+| The worker finishes after its postmaster alone has died | The last turnstile opened, since no next one could log in | It stays shut while the server's port refuses connections |
+| Under Patroni | Nothing looked | The agent does when an epoch opens, which is early enough if the publisher has written nothing since |
+
+**Cost.** After a failover during a first copy, one login to the publisher for each such table. If that fails or hangs, the subscriptions report nothing for up to 30 s.
 
 **Left.** In each of these the table stays as before, and `holdfast check` names it:
 
 | When | Why |
 |---|---|
-| The owner is no superuser, which the case shows | The agent would log in with its own files and identity, wherever that owner says |
-| The agent cannot log in, as with `hostaddr` or a key file that only the server can read | It does not use the server's libpq |
-| On a busy publisher: in a subscription's first 0.1 s, or with `disable_on_error` | No turnstile stands yet, or a failing worker would pass for a finishing one |
-| On a busy publisher, the worker finishes after its postmaster alone has died. Seen once, in runs of repeated failovers during first copies | The last turnstile has opened, since no next one can log in. Keeping it shut until the server's processes are killed would close this, and was not built |
-| Under Patroni | Nothing hushes the workers |
+| Under Patroni, the publisher writes before the epoch opens. The case shows it | The new primary's worker confirms at once. A hush is a setting of the server, and one that a standby had beforehand would stop its acknowledgements too. A standby can take no lock that a worker waits for |
+| On a busy publisher: in a subscription's first 0.1 s, or while the agent restarts | No turnstile stands, so nothing says how far the table is whole |
 | The worker is terminated just after the drop | The apply worker goes on, as on a lone server |
 
-**Test.** `TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows` in `internal/agent`, and `TestATableThatIsFinishingGetsNoSlot` in `internal/agent/postgres`.
+Writing state `s` in the turnstile's barrier would need neither a hush nor a login. It was argued and turned down: a failover just before the drop would leave a slot that fills the publisher's disk,
+and the apply worker would change the table's row while its worker still does.
+
+**Tests.** `TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows` in `internal/agent`. In `internal/agent/postgres`: `TestATableThatIsFinishingGetsNoSlot`, `TestASlotIsMendedByTheLoginThatAWorkerWouldMake`,
+`TestAHushOutlastsItsAgentUntilTheSlotsAreMended`, `TestAWorkerThatFailsDoesNotPassForOneThatHasCaughtUp` and `TestATurnstileStaysShutWhenThePostmasterAloneDies`. In `test/patroni`: `TestSettingsAreComparedAndSubscriptionsWait`.

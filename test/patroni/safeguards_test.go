@@ -5,11 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"holdfast/internal/peers"
 	"holdfast/internal/testkit"
 )
 
 func TestSettingsAreComparedAndSubscriptionsWait(t *testing.T) {
-	r, ctx := start(t), testkit.LongContext(t)
+	r, ctx := startWith(t, peers.Object{"max_sync_workers_per_subscription": 0}), testkit.LongContext(t)
 	primary := r.primary()
 	app, admin := testkit.Connect(t, r.dsns[0]), testkit.Connect(t, primary.URL.String())
 	r.run(app, "create table moment as select timestamptz '2026-01-01 20:00+00' as at")
@@ -40,4 +41,16 @@ func TestSettingsAreComparedAndSubscriptionsWait(t *testing.T) {
 
 	r.run(admin, "create subscription feed connection '' publication feed with (connect = false)")
 	r.await(admin, "select subsynccommit from pg_subscription", "on")
+
+	// A table has had its first copy, and has no slot when an epoch opens.
+	server := testkit.StartPostgres(t, *release, "wal_level=logical")
+	publisher := testkit.Connect(t, server.DSN)
+	r.run(publisher, "create table moment (); create publication feed for table moment")
+	r.run(admin, "create subscription copied connection '"+server.DSN+"' publication feed")
+	r.run(admin, `update pg_subscription_rel set srsubstate = 'f'; select pg_replication_origin_create('mine');
+		update pg_replication_origin set roname = format('pg_%s_%s', srsubid, srrelid) from pg_subscription_rel where roname = 'mine';
+		select pg_replication_origin_advance(format('pg_%s_%s', srsubid, srrelid), 'FF/0') from pg_subscription_rel`)
+	r.processes[primary.Name].Kill()
+	r.launch(primary.Name)
+	r.await(publisher, "select count(*)::text from pg_replication_slots where slot_name <> 'copied' and not temporary", "1")
 }

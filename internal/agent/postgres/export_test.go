@@ -4,6 +4,8 @@ import (
 	"context"
 	"os/exec"
 
+	"github.com/jackc/pgx/v5"
+
 	"holdfast/internal/agent/engine"
 )
 
@@ -18,8 +20,12 @@ var (
 	Connect        = connect
 	FormatSettings = formatSettings
 	SlotName       = slotName
-	MendSlots      = mendSlots
+	MendSlotsOnce  = mendSlots
 )
+
+func KeepTurnstile(duty context.Context, config *pgx.ConnConfig, database, name string) error {
+	return subscription{database, name}.keepTurnstile(context.WithoutCancel(duty), duty, config, &crowd{})
+}
 
 func (s *Server) Options() *engine.Options    { return &s.opts }
 func (s *Server) Process() *engine.Process    { return s.process }

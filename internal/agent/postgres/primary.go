@@ -112,16 +112,21 @@ func (s *Server) Brake(quorum cluster.Quorum, delay time.Duration) {
 
 // Barrier implements engine.Engine.
 func (s *Server) Barrier(ctx context.Context) error {
+	instance := s.Instance()
+	err := s.commitBarrier(ctx)
+	if err == nil {
+		_ = s.barTablespaces(s.opts.SharesFiles()) // ahead of the first client; Status tries again, and reports
+		s.unhush(instance)
+	}
+	return err
+}
+
+func (s *Server) commitBarrier(ctx context.Context) error {
 	s.raiseWhileHushed(ctx)
 	own := session{config: s.admin, rescue: s.rescue, spares: s.spares}
 	defer own.close()
-	err := own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	return own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		_, err := pgservices.Confirm(ctx, conn.PgConn(), emptyCommit)
 		return err
 	})
-	if err == nil {
-		_ = s.barTablespaces(s.opts.SharesFiles()) // ahead of the first client; Status tries again, and reports
-		s.unhush()
-	}
-	return err
 }

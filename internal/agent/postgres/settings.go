@@ -250,11 +250,11 @@ func (r role) text() string {
 	if r.quorum == nil {
 		settings["wal_receiver_timeout"] = receiverTimeout
 	}
-	if r.hushed {
-		settings["wal_receiver_status_interval"] = "0"
-	}
 	if r.brake > 0 {
 		settings["commit_delay"], settings["commit_siblings"] = strconv.FormatInt(r.brake.Microseconds(), 10), "0"
+	}
+	if r.hushed {
+		return formatSettings(settings) + hushLine
 	}
 	return formatSettings(settings)
 }
@@ -262,18 +262,8 @@ func (r role) text() string {
 func (s *Server) writeRole(r role) error {
 	s.roleMu.Lock()
 	defer s.roleMu.Unlock()
+	r.hushed = r.hushed || r.quorum != nil && s.isHushed()
 	return s.tools.writeQuickly(s.serverPath("role.conf"), r.text())
-}
-
-// swapRole is for a change beside the ops, which must not undo what one has done meanwhile.
-func (s *Server) swapRole(from, to role) (swapped bool, err error) {
-	s.roleMu.Lock()
-	defer s.roleMu.Unlock()
-	if text, err := os.ReadFile(s.serverPath("role.conf")); err != nil || string(text) != from.text() {
-		return false, err
-	}
-	err = s.tools.writeQuickly(s.serverPath("role.conf"), to.text())
-	return err == nil, err
 }
 
 // conninfo is how PostgreSQL's programs reach another server. The password is

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -18,8 +17,6 @@ import (
 const (
 	// subscriptionInterval is how long a new or altered subscription can run without waiting.
 	subscriptionInterval = 5 * time.Millisecond
-	// raisePatience is the longest that an epoch's opening waits for the subscriptions.
-	raisePatience = 250 * time.Millisecond
 
 	hasty = `subsynccommit not in ('on', 'remote_apply')`
 	// The catalog is shared, so one statement serves all databases. It reaches the workers as ALTER SUBSCRIPTION does.
@@ -104,57 +101,18 @@ func raise(ctx context.Context, conn *session, first string) (ids string, err er
 
 // subscriptionKeeper is the state of the work on subscriptions that Status starts.
 type subscriptionKeeper struct {
-	exist  atomic.Bool
-	watch  SubscriptionWatch
-	hushed atomic.Pointer[role]
+	exist atomic.Bool
+	watch SubscriptionWatch
+
+	barrierFollows atomic.Bool            // this agent has promoted a server, or has found a primary
+	unhushed       atomic.Pointer[string] // the last instance for which that was begun
 }
 
 func (s *Server) tendSubscriptions(instance string, exist, standby bool) {
 	k := &s.subscriptions
 	k.exist.Store(exist)
+	if !standby {
+		s.resumeHush(instance)
+	}
 	k.watch.Start(s.Admin, s.opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() })
-}
-
-// hush keeps a new primary's workers from confirming anything. They start at once, and
-// would confirm all that its log holds, of which the quorum may not have the end yet.
-func (s *Server) hush(r role) role {
-	s.subscriptions.hushed.Store(nil)
-	if r.hushed = s.subscriptions.exist.Load(); r.hushed {
-		s.subscriptions.hushed.Store(&r)
-	}
-	return r
-}
-
-// raiseWhileHushed comes before a new primary's barrier. The old one may have raised an option too late for this one to hear.
-func (s *Server) raiseWhileHushed(ctx context.Context) {
-	if s.subscriptions.hushed.Load() == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, raisePatience)
-	defer cancel()
-	conn := localSession(s.Admin())
-	defer conn.close()
-	_ = makeSubscriptionsWait(ctx, conn, s.opts.Log) // the watch tries again and reports, and a failover must go on
-}
-
-// unhush follows a barrier. It works beside the ops, since it may wait for a publisher.
-func (s *Server) unhush() {
-	hushed, instance := s.subscriptions.hushed.Swap(nil), s.Instance()
-	if hushed == nil {
-		return
-	}
-	go func() {
-		if err := mendSlots(context.Background(), s.Admin(), s.opts.Log); err != nil && instance == s.Instance() {
-			s.opts.Log.Warn("cannot look for subscriptions' tables that have lost their slot", "error", err)
-		}
-		r := *hushed
-		r.hushed = false
-		for ; instance == s.Instance(); time.Sleep(slotRetry) {
-			_, err := s.swapRole(*hushed, r)
-			if err = errors.Join(err, s.reload()); err == nil {
-				return
-			}
-			s.opts.Log.Warn("cannot let the subscriptions report to their publishers", "error", err)
-		}
-	}()
 }

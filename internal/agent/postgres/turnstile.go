@@ -8,9 +8,11 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/wait"
 )
@@ -65,6 +67,9 @@ func (sub subscription) keepTurnstile(ctx, duty context.Context, config *pgx.Con
 		var next *turnstile
 		if err = t.stand(ctx, duty, crowd); err == nil && duty.Err() == nil {
 			next, err = sub.enqueue(ctx, config, t)
+		}
+		if next == nil {
+			t.outlastOrphans(ctx, config)
 		}
 		t.open(ctx, next == nil)
 		t = next
@@ -143,6 +148,20 @@ func (t *turnstile) stand(ctx, duty context.Context, crowd *crowd) error {
 		}
 	}
 	return nil
+}
+
+// outlastOrphans keeps the last turnstile shut if the postmaster alone has died. No other can log in, and the workers live until they are killed.
+func (t *turnstile) outlastOrphans(ctx context.Context, config *pgx.ConnConfig) {
+	network, address := pgconn.NetworkAddress(config.Host, config.Port)
+	for ; !isDone(t.bar.done); time.Sleep(guardInterval) {
+		conn, err := config.DialFunc(ctx, network, address)
+		if err == nil {
+			conn.Close()
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			return
+		}
+	}
 }
 
 // open lets through those who wait, after a barrier. The last one has a barrier for those who are yet to come.

@@ -1,9 +1,12 @@
 package postgres_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"holdfast/internal/agent/engine"
@@ -46,5 +49,46 @@ func TestAStandbyIsRebuiltWhileASubscriptionsWorkerIsHeldBack(t *testing.T) {
 		testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("global/pg_internal.init")), os.RemoveAll(b.opts.DataDir)))
 		b.rebuild(up)
 		a.await("(select count(*) from t) = 2")
+	})
+}
+
+func TestATurnstileStaysShutWhenThePostmasterAloneDies(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		const barred = "exists (select from pg_locks where classid = 'pg_subscription'::regclass and not granted)"
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		a.exec("create subscription feed connection 'host=/nowhere' publication feed with (connect = false)")
+		config, watcher := a.Admin(), a.connect()
+		refusals, ended := make(chan struct{}), make(chan error, 1)
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				select {
+				case refusals <- struct{}{}:
+				case <-a.ctx.Done():
+				}
+			}
+			return conn, err
+		}
+		go func() { ended <- postgres.KeepTurnstile(a.ctx, config, "app", "feed") }()
+		a.await(barred)
+		testkit.Must(t, a.Process().Signal(syscall.SIGKILL))
+		for range 5 { // two are the logins of the next turnstile
+			select {
+			case <-refusals:
+			case err := <-ended:
+				t.Fatalf("the turnstile has opened: %v", err)
+			}
+		}
+		testkit.Must(t, holds(a.ctx, watcher, barred))
+		testkit.Must(t, a.Stop(a.ctx))
+		for {
+			select {
+			case <-refusals:
+			case <-ended:
+				return
+			}
+		}
 	})
 }

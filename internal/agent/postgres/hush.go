@@ -1,0 +1,89 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"time"
+)
+
+// A new primary's workers start at once, and would confirm all that its log holds, of which the quorum may not have the end yet.
+// So they are hushed until a barrier has committed and MendSlots has run. The line in role.conf is the only
+// record of that, so that it outlasts every change of the quorum and a restart of the agent.
+
+const hushLine = "wal_receiver_status_interval = '0'\n"
+
+// raisePatience is the longest that an epoch's opening waits for the subscriptions.
+const raisePatience = 250 * time.Millisecond
+
+func (s *Server) isHushed() bool {
+	text, _ := os.ReadFile(s.serverPath("role.conf")) // none before the first start
+	return strings.Contains(string(text), hushLine)
+}
+
+// hush is for the role that a standby is promoted to. Barrier follows that.
+func (s *Server) hush(r role) role {
+	s.subscriptions.barrierFollows.Store(true)
+	r.hushed = s.subscriptions.exist.Load()
+	return r
+}
+
+// raiseWhileHushed comes before a new primary's barrier. The old one may have raised an option too late for this one to hear.
+func (s *Server) raiseWhileHushed(ctx context.Context) {
+	if !s.isHushed() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, raisePatience)
+	defer cancel()
+	conn := localSession(s.Admin())
+	defer conn.close()
+	_ = makeSubscriptionsWait(ctx, conn, s.opts.Log) // the watch tries again and reports, and a failover must go on
+}
+
+// resumeHush takes over from an agent that has promoted this server, and ended before it had lifted the hush.
+func (s *Server) resumeHush(instance string) {
+	if s.subscriptions.barrierFollows.Swap(true) || !s.isHushed() {
+		return
+	}
+	go func() {
+		for ; instance == s.Instance(); time.Sleep(slotRetry) {
+			if s.commitBarrier(context.Background()) == nil { // it ends with the server at the latest
+				s.unhush(instance)
+				return
+			}
+		}
+	}()
+}
+
+// unhush follows a barrier of that instance. It works beside the ops, since it may wait for a publisher.
+func (s *Server) unhush(instance string) {
+	if !s.isHushed() {
+		return
+	}
+	if last := s.subscriptions.unhushed.Swap(&instance); last != nil && *last == instance {
+		return
+	}
+	go func() {
+		runs := func() bool { return instance == s.Instance() }
+		MendSlots(context.Background(), s.Admin(), s.opts.Log, runs)
+		for ; runs(); time.Sleep(slotRetry) {
+			err := errors.Join(s.dropHushLine(runs), s.reload())
+			if err == nil {
+				return
+			}
+			s.opts.Log.Warn("cannot let the subscriptions report to their publishers", "error", err)
+		}
+	}()
+}
+
+// dropHushLine leaves a later instance's alone.
+func (s *Server) dropHushLine(runs func() bool) error {
+	s.roleMu.Lock()
+	defer s.roleMu.Unlock()
+	text, err := os.ReadFile(s.serverPath("role.conf"))
+	if err != nil || !runs() {
+		return err
+	}
+	return s.tools.writeQuickly(s.serverPath("role.conf"), strings.Replace(string(text), hushLine, "", 1))
+}
