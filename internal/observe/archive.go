@@ -214,19 +214,8 @@ func parseName(name string, segmentSize uint64) (timeline uint64, start cluster.
 // offer takes the first that is owed.
 func (k *archivist) offer(ctx context.Context, command string, library bool) error {
 	name := k.owed[0]
-	var kept, taken bool
-	err := k.conn.QueryRow(ctx, `select size is not null from pg_stat_file('pg_wal/' || $1, true)`, name).Scan(&kept)
-	if err != nil {
-		return err
-	}
-	if kept && library {
-		k.listedAt, err = k.failures, k.mark(ctx, name, "done", "ready")
-		taken = err == nil
-	} else if kept && command != "" {
-		err = k.shell(ctx, strings.NewReplacer("%%", "%", "%p", "pg_wal/"+name, "%f", name).Replace(command))
-		taken = err == nil
-	}
-	if _, refused := errors.AsType[*pgconn.PgError](err); err != nil && !refused {
+	kept, taken, err := k.hand(ctx, name, command, library)
+	if _, refused := errors.AsType[*pgconn.PgError](err); err != nil && (!refused || !kept) {
 		return err
 	}
 	k.owed, k.refused = k.owed[1:], slices.DeleteFunc(k.refused, func(other string) bool { return other == name })
@@ -247,6 +236,25 @@ func (k *archivist) offer(ctx context.Context, command string, library bool) err
 	return nil
 }
 
+// hand gives the archive, or else the archiver, a file that is in pg_wal or has been set aside.
+func (k *archivist) hand(ctx context.Context, name, command string, library bool) (kept, taken bool, err error) {
+	if kept, err = hasFile(ctx, k.conn, asideDir+"/"+name); kept {
+		defer func() { err = errors.Join(shell(ctx, k.conn, fmt.Sprintf(letGo, name)), err) }()
+		err = shell(ctx, k.conn, fmt.Sprintf(bringBack, asideDir, name))
+	} else if err == nil {
+		kept, err = hasFile(ctx, k.conn, "pg_wal/"+name)
+	}
+	switch {
+	case err != nil, !kept, !library && command == "":
+		return kept, false, err
+	case library:
+		k.listedAt, err = k.failures, k.mark(ctx, name, "done", "ready")
+	default:
+		err = shell(ctx, k.conn, strings.NewReplacer("%%", "%", "%p", "pg_wal/"+name, "%f", name).Replace(command))
+	}
+	return true, err == nil, err
+}
+
 func (k *archivist) refuse(name string) {
 	if k.refusals.add(name, k.successes); !slices.Contains(k.refused, name) {
 		k.refused = append(k.refused, name)
@@ -255,16 +263,7 @@ func (k *archivist) refuse(name string) {
 
 // mark changes the archiver's account of a file.
 func (k *archivist) mark(ctx context.Context, name, from, to string) error {
-	return k.shell(ctx, fmt.Sprintf("cd pg_wal/archive_status && { mv %[1]s.%[2]s %[1]s.%[3]s || touch %[1]s.%[3]s; }", name, from, to))
-}
-
-// shell runs a command as the archiver would: in the data directory, as the server's user.
-func (k *archivist) shell(ctx context.Context, command string) error {
-	quoted, err := k.conn.PgConn().EscapeString(command)
-	if err == nil {
-		_, err = k.conn.Exec(ctx, "copy (select where false) to program '"+quoted+"'")
-	}
-	return err
+	return shell(ctx, k.conn, fmt.Sprintf("cd pg_wal/archive_status && { mv %[1]s.%[2]s %[1]s.%[3]s || touch %[1]s.%[3]s; }", name, from, to))
 }
 
 func (k *archivist) findings() (findings []control.Finding) {

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -34,23 +35,31 @@ func (a *Agent) keepLog(ctx context.Context) {
 		}
 	}
 	defer release()
+	var cleared context.Context // the server's life in which nothing is left aside
 	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, keepInterval) {
 		seen, w := a.server.latest.Load(), a.witness.hear(watermark{})
-		if w.Unarchived.Keep == 0 || max(seen.flushed, seen.replayed) > w.Safe+outdatedBy {
-			release()
-			continue
-		}
 		var err error
-		if conn == nil && seen.Up {
-			conn, err = pgx.ConnectConfig(ctx, a.server.admin())
+		switch {
+		case !seen.Up && conn == nil:
+		case w.Unarchived.Keep == 0:
+			if release(); w.Epoch > 0 && seen.Up && cleared != seen.life {
+				cleared, err = seen.life, a.dropAside(ctx)
+			}
+		case max(seen.flushed, seen.replayed) > w.Safe+outdatedBy:
+			release()
+		default:
+			if conn == nil {
+				conn, err = pgx.ConnectConfig(ctx, a.server.admin())
+			}
+			if conn != nil {
+				needed, asideErr := a.setAside(ctx, conn, w.Unarchived.Keep)
+				if _, err = conn.Exec(ctx, fmt.Sprintf(keepQuery, len(a.cfg.Nodes), needed)); err != nil {
+					release()
+				}
+				err = errors.Join(err, asideErr)
+			}
 		}
-		if conn != nil {
-			_, err = conn.Exec(ctx, fmt.Sprintf(keepQuery, len(a.cfg.Nodes), w.Unarchived.Keep))
-		}
-		if err == nil {
-			continue
-		}
-		if release(); err.Error() != logged && ctx.Err() == nil {
+		if err != nil && err.Error() != logged && ctx.Err() == nil {
 			logged = err.Error()
 			a.log.Warn("cannot keep the log that the archive lacks", "error", err)
 		}

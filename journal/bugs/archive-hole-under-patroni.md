@@ -18,7 +18,7 @@ That goes past the archiver, which a refused duplicate would stop for good. A fo
 **Cost.** One session and four queries a second on a primary that archives. On each server one more session and one slot, and while the archive is down a standby keeps as much log as the primary.
 A file that the last primary archived in its last 0.4 s is offered again, and if that is refused, `holdfast check` warns.
 
-**Left.** [A restart behind a long backlog](patroni-backlog-outlives-its-agent.md).
+[A restart behind a long backlog](patroni-backlog-outlives-its-agent.md) needed a fix of its own.
 
 **Tests.** `TestANewPrimaryArchivesWhatTheLastHadNot` and `TestALibraryArchivesABacklogBeyondWalKeepSize` in `test/patroni`, and `TestLogIsKeptForAFileThatMeetsOutageAfterOutage` in `internal/observe`.
 

@@ -1,11 +1,24 @@
-# Under Patroni, a restart behind a long backlog leaves a hole in the archive
+# Under Patroni, a restart behind a long backlog left a hole in the archive
 
-Status: open
+Status: fixed
 Cases: `patroni_backlog_outlives_agent`
 
 **Found by** the developers, while [closing the other holes](archive-hole-under-patroni.md).
 
-**Cause.** The slot ends with its agent or server, and a new one cannot begin before the last restartpoint. So such a restart, behind a backlog beyond `wal_keep_size`, still leaves a hole at the next failover, which is reported.
-Patroni drops a lasting slot unless its own configuration says otherwise, and a standby with `archive_mode = on` removes a segment whatever its mark in `archive_status`. Copying the backlog aside was not tried.
+**Cause.** The slot that kept the backlog ends with its agent or server, and a new one cannot begin before the last restartpoint. A standby with `archive_mode = on` removes a segment whatever its mark in `archive_status`.
 
-**Test.** The case is an expected failure.
+**Fix.** `observe/aside.go`. A standby's agent has its server copy each segment that the archive may lack to `pg_wal/holdfast_backlog`, once it is half of `wal_keep_size` old or no slot holds it. The slot then moves past it, so the disk holds the backlog about once.
+A new primary puts each copy back before it offers it, since some commands use only `%f`. It has no mark meanwhile, so no checkpoint recycles it under the command.
+
+| Argued and turned down | Why |
+|---|---|
+| A lasting slot | Patroni drops it, unless its own configuration says otherwise |
+| Hard links | The server recycles a segment under a new name, and overwrites it |
+| A symbolic link in the segment's place, which the server does not recycle | `pg_rewind` compares the types of files |
+| A session that outlives the agent and holds the slot | It does not outlive the server, and any error drops the slot |
+
+**Cost.** While the archive is that far behind, a standby writes each segment twice, and keeps up to half of `wal_keep_size` more. Each server lists `pg_wal` once a second. The folder stays if the agents are removed during a backlog.
+
+**Limit.** A standby whose agent stays down while more than half of `wal_keep_size` is written can still lack a part. `holdfast check` names it after a promotion.
+
+**Test.** `TestABacklogOutlivesTheStandbysAgents` in `test/patroni`.

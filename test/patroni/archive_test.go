@@ -1,6 +1,7 @@
 package patroni
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -124,6 +125,66 @@ func TestALibraryArchivesABacklogBeyondWalKeepSize(t *testing.T) {
 				r.run(admin, "select pg_reload_conf()") // or else the archiver looks only once a minute
 			}
 			return err
+		})
+	}
+}
+
+func TestABacklogOutlivesTheStandbysAgents(t *testing.T) {
+	archive := testkit.Dir(t)
+	testkit.Must(t, os.Chmod(archive, 0o777))
+	full := filepath.Join(archive, "full")
+	r := startWith(t, peers.Object{
+		"archive_mode": "on", "wal_keep_size": "16MB",
+		"archive_command": strings.ReplaceAll("test ! -e DIR/full && cp pg_wal/%f DIR/%f.new && mv DIR/%f.new DIR/%f", "DIR", archive),
+	})
+	old, epoch := r.primary(), r.healthy().Epoch
+	app, admin := testkit.Connect(t, r.dsns[0]), testkit.Connect(t, old.URL.String())
+	r.run(app, "create table t (id int)")
+	standbys := map[*peers.PatroniMember]*pgx.Conn{}
+	for _, m := range r.patroni.Members {
+		if m != old {
+			standbys[m] = testkit.Connect(t, m.URL.String())
+			r.await(standbys[m], "select count(*)::text from pg_replication_slots where slot_name = 'holdfast_archive'", "1")
+		}
+	}
+
+	testkit.Must(t, os.WriteFile(full, nil, 0o644))
+	left := []string{r.fillSegment(app, old), r.fillSegment(app, old), r.fillSegment(app, old)}
+	first, err := os.ReadFile(filepath.Join(old.DataDir, "pg_wal", left[0]))
+	testkit.Must(t, err)
+	r.run(admin, "checkpoint")
+	end := answer(testkit.Context(t), admin, "select pg_current_wal_flush_lsn()::text")
+	r.run(app, "insert into t values (3)")
+	for m, conn := range standbys {
+		r.await(conn, "select (pg_last_wal_replay_lsn() >= '"+end+"')::text", "true")
+		r.await(conn, "select count(*)::text from pg_ls_dir('pg_wal/holdfast_backlog', true, false) name where name in ('"+left[0]+"', '"+left[1]+"')", "2")
+		r.processes[m.Name].Kill()
+		r.await(conn, "select count(*)::text from pg_replication_slots where slot_name = 'holdfast_archive'", "0")
+		r.run(conn, "checkpoint")
+		r.await(conn, "select count(*)::text from pg_ls_waldir() where name = '"+left[0]+"'", "0")
+		r.launch(m.Name)
+		r.await(conn, "select count(*)::text from pg_replication_slots where slot_name = 'holdfast_archive'", "1")
+	}
+	r.healthy()
+	local.KillServer(old.DataDir)
+	r.awaitEpochAfter(epoch)
+	testkit.Must(t, os.Remove(full))
+
+	for _, name := range left {
+		testkit.Eventually(t, "the archive to have "+name, func() error {
+			text, err := os.ReadFile(filepath.Join(archive, name))
+			if err == nil && name == left[0] && !bytes.Equal(text, first) {
+				t.Fatal("its content differs")
+			}
+			return err
+		})
+	}
+	for m := range standbys {
+		testkit.Eventually(t, m.Name+" to remove its copy", func() error {
+			if _, err := os.Stat(filepath.Join(m.DataDir, "pg_wal", "holdfast_backlog", left[0])); !errors.Is(err, os.ErrNotExist) {
+				return errors.Join(err, errors.New("it is there"))
+			}
+			return nil
 		})
 	}
 }
