@@ -86,7 +86,8 @@ func TestATurnstileStaysShutWhenThePostmasterAloneDies(t *testing.T) {
 		for {
 			select {
 			case <-refusals:
-			case <-ended:
+			case err := <-ended:
+				t.Log("it has ended with the server:", err)
 				return
 			}
 		}
