@@ -31,11 +31,11 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	w, st := s.w, &stmts[0]
 	switch st.Kind {
 	case effects.Begin, effects.StartTransaction:
-		return true, s.beginBlock(st)
+		return true, s.takesOwnSnapshot(stmts) && s.beginBlock(st)
 	case effects.Commit, effects.Rollback:
 		return true, s.endBlock(st)
 	case effects.Deallocate, effects.DeallocateAll:
-		return true, s.deallocate(q, st, more)
+		return true, s.takesOwnSnapshot(stmts) && s.deallocate(q, st, more)
 	case effects.Listen, effects.Unlisten:
 		shares := s.hub == nil && !s.ownsLogin()
 		return shares, shares && s.listen(q, st, more)
@@ -243,6 +243,7 @@ func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool)
 			return false
 		}
 		s.takeSnapshot()
+		w.queried = true
 	}
 	if all {
 		s.statements.DropNamed()

@@ -46,7 +46,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.release()
 		return false
 	}
-	if !s.knowsWhatItMade() || !s.readsItsOwn(stmts, bind) || !s.compilesItsOwn(stmts) {
+	if !s.knowsWhatItMade() || !s.takesOwnSnapshot(stmts) || !s.readsItsOwn(stmts, bind) || !s.compilesItsOwn(stmts) {
 		return false
 	}
 	if s.backend.link.Buffered() > highWater || s.backend.cancels > 0 {
@@ -78,6 +78,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		w.heldAbove = w.sentAbove
 	}
 	if w.status != wire.Failed {
+		w.queried = w.queried || anyQuery(stmts)
 		if w.block && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
 			s.askXID(stmts)
 			s.askSnapshot(stmts)

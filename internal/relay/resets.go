@@ -3,9 +3,7 @@ package relay
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
@@ -40,13 +38,6 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 			names = append(names, name)
 		}
 	}
-	if s.resetsAheadOfIsolation(stmts) {
-		for name, value := range s.startup.All() {
-			if resets(&stmts[0], name) && !s.class.startup.Has(name) && setLiteral(name, value) == "" {
-				names = append(names, name)
-			}
-		}
-	}
 	switch {
 	case names == nil:
 		return true
@@ -73,60 +64,6 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		s.fail(explained(errResetInCode(codeSerialization, sure), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again."))
 	}
 	return false
-}
-
-// resetsAheadOfIsolation reports whether a piece of a Query undoes the startup packet, and a later one chooses an isolation level.
-func (s *Session) resetsAheadOfIsolation(stmts []effects.Statement) bool {
-	c := &s.w.script
-	return c.active && len(stmts) == 1 && s.undoesStartup(&stmts[0]) && !s.w.snapshotTaken && !s.class.db.analyzer.Builtin() &&
-		slices.ContainsFunc(c.query.Statements[c.next:], func(st effects.Statement) bool { return st.Isolation != effects.DefaultIsolation })
-}
-
-func resets(st *effects.Statement, name string) bool {
-	return st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll && !session.Identity(name) ||
-		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset && set.Name == name })
-}
-
-var (
-	plainName = regexp.MustCompile(`^[a-z_]+$`)
-	// plainValue is printable ASCII but for quotes and backslashes.
-	plainValue = regexp.MustCompile(`^[ -&(-\[\]-~]*$`)
-	// plainList is one that the server spells in the same way, unless a name in it needs quotes.
-	plainList = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}(, [a-z_][a-z0-9_]{0,62})*$`)
-)
-
-// setLiteral returns what makes SET give a setting just this value, or nothing. A custom value may be a secret, and stays out of the text.
-func setLiteral(name, value string) string {
-	switch {
-	case !plainName.MatchString(name) || !plainValue.MatchString(value):
-		return ""
-	case name != "search_path" && name != "temp_tablespaces" && !strings.HasSuffix(name, "_libraries"):
-		return "'" + value + "'"
-	case !plainList.MatchString(value) || slices.ContainsFunc(strings.Split(value, ", "), effects.NeedsQuotes):
-		return ""
-	}
-	return "'" + strings.ReplaceAll(value, ", ", "', '") + "'"
-}
-
-// setAgain puts a value from the startup packet back after a RESET. A query would take the snapshot, after which it is
-// too late to choose an isolation level, so SET does it if that can say the same.
-func (s *Session) setAgain(name, value string, local bool) {
-	w, literal := s.w, ""
-	if login, has := s.class.startup.Get(name); has && login == value {
-		return // the backend has gone back to it
-	}
-	if !w.snapshotTaken && (w.block || !w.script.active || w.script.unfinished()) && !s.class.db.analyzer.Builtin() {
-		literal = setLiteral(name, value)
-	}
-	if literal == "" {
-		s.set(name, &value, local, support)
-		return
-	}
-	scope := "SESSION"
-	if local {
-		scope = "LOCAL"
-	}
-	s.run(s.r.control(fmt.Appendf(nil, `SET %s "%s" = %s`, scope, name, literal)), support)
 }
 
 func errResetInCode(code, name string) *wire.Error {

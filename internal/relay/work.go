@@ -130,6 +130,7 @@ type attempt struct {
 	draws
 	introspection
 	lending
+	restoration
 	exposure      *exposure
 	sending       *exposure // one that sends
 	started       bool      // the backend has been sent something of it

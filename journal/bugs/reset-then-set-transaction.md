@@ -1,12 +1,20 @@
-# A RESET of a custom startup setting takes the snapshot
+# A RESET of a custom startup setting took the snapshot
 
 Status: open
-Cases: `reset_then_set_transaction`, `reset_then_lock`
+Cases: `reset_then_lock` passes; `reset_then_set_transaction` shows what is left, which is an error and no wrong answer
 
-**Found by** the developers, as what [an earlier fix](reset-takes-the-snapshot.md) left. It takes a block that resets a setting of the startup packet before any query, and a value that `SET` cannot be given.
+**Found by** the developers, as what [an earlier fix](reset-takes-the-snapshot.md) left. It takes a block that resets a setting of the startup packet before any query, and a value that `SET` is not given: a custom setting's, which may be a secret, or a list that `SET` would spell otherwise.
 
-**Cause.** The proxy puts that value back by a query, which takes the snapshot. A later `SET TRANSACTION` gets 25001. At repeatable read, a `LOCK TABLE` that follows does not show what the lock's last holder committed.
+**Cause.** The proxy put that value back by a query, which takes the snapshot. A later `SET TRANSACTION` got 25001. At repeatable read, a `LOCK TABLE` that followed did not show what the lock's last holder committed, and the first query missed what had been committed since the `RESET`.
 
-**Not tried.** Moving the session to backends that log in with its value works for one Query. For any block that begins with such a `RESET`, it would give each tenant's sessions a pool of their own. `SET` would put a value that may be a secret into a statement's text. Putting the value back only ahead of the first query would have to follow savepoints, `SHOW` and further `SET`s.
+**Fixed in part.** The query stays, and the proxy notes that it came early. If the client's next statements could tell, the transaction starts over on backends that log in with the value, where `RESET` needs no help. It has read nothing yet, so the second run cannot differ. A block that only resets and commits, or that goes on at read committed, does not move.
 
-**Test.** Expected failures in `test/known`.
+A pinned session cannot start over, nor can a block that holds a lock. At repeatable read and above they get a `SET`, as an unnamed statement that is followed by an empty one. `SET` is now also given values with quotes, backslashes and more than ASCII.
+
+**Options.** No message runs a function or binds a value without taking the snapshot. `SET` for every value is the simplest, but before PostgreSQL 18 `pg_stat_statements` keeps its text for everyone who has the same role. Putting the value back only ahead of the first query does not serve `SHOW`, or a `LOCK` that goes by the search path.
+
+**Cost.** A session that has moved shares backends only with those that have the same values. Where `SET` is used, the server's log and `pg_stat_statements` can show a custom value, and a list reads as `a, b` however it was spelt.
+
+**Left.** In a pinned session, or after `LOCK` or `NOTIFY`, a block at read committed still gets 25001 from a later `SET TRANSACTION`. `SET` would mend that, but would show the value of every such session that resets it, to spare a few of them an error.
+
+**Test.** `TestAResetOfAStartupSettingTakesNoSnapshot`, and the script "RESET ahead of a later request's isolation level" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, in `test/protocol`.

@@ -74,6 +74,20 @@ var stateScripts = map[string]string{
 		a: Query select current_setting('search_path'), current_setting('app.tenant')
 		c: connect search_path=user
 		c: Query begin; reset search_path; show search_path; commit`,
+	"RESET ahead of a later request's isolation level": `
+		a: connect app.tenant=mine
+		a: Query set app.tenant = other
+		a: Query begin
+		a: Query savepoint s; reset app.tenant; show app.tenant
+		a: Query release s
+		a: Query set transaction isolation level serializable
+		a: Query select current_setting('app.tenant'), current_setting('transaction_isolation'); rollback
+		a: Query show app.tenant
+		b: connect search_path=other,public
+		b: Query begin
+		b: Run reset all | Sync
+		b: Run begin isolation level repeatable read | Sync
+		b: Query select current_setting('search_path'), current_setting('transaction_isolation'); commit`,
 	"skipped setting within a Query, and beside cursors": `
 		r: Query set role alice; create function enter(v text) returns void language plpgsql as $$ begin if v is not null then perform set_config('app.passed', v, true); end if; end $$
 		r: Query create function next_of(c refcursor, v text) returns text language plpgsql as $$ begin perform enter(v); fetch c into v; return v; end $$

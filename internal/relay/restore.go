@@ -1,0 +1,131 @@
+package relay
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// The proxy follows a RESET with the value from the startup packet. A query would take the snapshot, which the
+// client's RESET has not. So SET does it, unless that would spell the value otherwise, or put a custom
+// setting's in a statement's text: it may be a secret. If the client could tell that a query has done it instead, the
+// transaction starts over on backends that log in with the value. If it could not start over, its snapshot counts for more.
+
+// restoration is what an attempt knows of that.
+type restoration struct {
+	queried bool     // its client has sent a statement for which the server takes the snapshot
+	early   []string // the settings that a query has put back before that
+}
+
+func anyQuery(stmts []effects.Statement) bool {
+	for i := range stmts {
+		switch st := &stmts[i]; st.Kind {
+		case effects.Begin, effects.StartTransaction, effects.Commit, effects.Rollback,
+			effects.Savepoint, effects.Release, effects.RollbackTo, effects.Listen, effects.Unlisten:
+		default:
+			if imports := st.Isolation == effects.Snapshot && len(st.Sets) == 0; imports || !isBare(st) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// setAgain puts a value from the startup packet back after a RESET.
+func (s *Session) setAgain(name, value string, local bool) {
+	w := s.w
+	if login, has := s.class.startup.Get(name); has && login == value {
+		return // the backend has gone back to it
+	}
+	if w.snapshotTaken || !w.block && w.script.active && !w.script.unfinished() || s.class.db.analyzer.Builtin() {
+		s.set(name, &value, local, support)
+		return
+	}
+	command, exact := setCommand(name, value, local)
+	mayStartOver := s.movable() && w.flags&markable == 0 && !w.journal.Dropped()
+	switch {
+	case exact && !isCustom(name):
+		s.run(s.r.control(command), support)
+	case command != nil && w.snapshot && !w.queried && !mayStartOver:
+		s.backend.define(name)
+		s.run(&session.Statement{Text: command, Types: noParameters}, support) // which no backend keeps
+		s.run(sqlNothing, support)                                             // and pg_stat_activity does not go on showing
+	default:
+		s.set(name, &value, local, support)
+		if !w.queried && !slices.Contains(w.early, name) {
+			w.early = append(w.early, name)
+		}
+	}
+}
+
+// takesOwnSnapshot reports whether statements may be sent. If not, the session is waiting or starts over.
+func (s *Session) takesOwnSnapshot(stmts []effects.Statement) bool {
+	w := s.w
+	if w.early == nil || w.queried || w.status == wire.Failed {
+		return true
+	}
+	// A client that has had no reply cannot tell when within its request the snapshot was taken.
+	tells := w.snapshot && w.journal.Told() && anyQuery(stmts) ||
+		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return precedesSnapshot(&st) })
+	if !tells || !s.movable() || w.journal.Dropped() {
+		return true
+	}
+	if s.caughtUp() {
+		s.joinWithStartup(w.early)
+		s.rerun()
+	}
+	return false
+}
+
+// listEntry matches a name of a list, as the server splits it.
+var listEntry = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,]+`)
+
+// setCommand returns the SET that gives a setting a value, if there is one. exact says that the server then also spells it so.
+func setCommand(name, value string, local bool) (command []byte, exact bool) {
+	const longestName = 63
+	parts := strings.Split(name, ".")
+	if !effects.IsASCII(name) || strings.Contains(name, `"`) || slices.ContainsFunc(parts, func(part string) bool { return len(part) > longestName }) {
+		return nil, false
+	}
+	values, exact := []string{value}, true
+	if isFiles := strings.HasSuffix(name, "_libraries"); len(parts) == 1 && (isFiles || name == "search_path" || name == "temp_tablespaces") {
+		values = listEntry.FindAllString(value, -1)
+		exact = plainList.MatchString(value) && !slices.ContainsFunc(values, effects.NeedsQuotes)
+		for i, entry := range values {
+			if len(entry) > 1 && entry[0] == '"' {
+				values[i] = strings.ReplaceAll(entry[1:len(entry)-1], `""`, `"`)
+			} else if !isFiles {
+				values[i] = effects.LowerASCII(entry)
+			}
+		}
+	}
+	scope := "SESSION"
+	if local {
+		scope = "LOCAL"
+	}
+	for i := range values {
+		values[i] = escaped(values[i])
+	}
+	return fmt.Appendf(nil, `SET %s "%s" = E'%s'`, scope, strings.Join(parts, `"."`), strings.Join(values, "', E'")), exact
+}
+
+// plainList is one that the server spells in the same way, unless a name in it needs quotes.
+var plainList = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}(, [a-z_][a-z0-9_]{0,62})*$`)
+
+// escaped gives the inside of an E'...' constant with these bytes of the database's encoding, whatever the client's is.
+func escaped(value string) string {
+	var text []byte
+	for _, c := range []byte(value) {
+		if c < ' ' || c > '~' || c == '\'' || c == '\\' {
+			text = fmt.Appendf(text, `\x%02x`, c)
+		} else {
+			text = append(text, c)
+		}
+	}
+	return string(text)
+}
