@@ -144,6 +144,7 @@ type Statement struct {
 	Hidden    Needs     // of what Rewrite cannot reach, such as views and functions
 	GetsAny   bool      // it may call current_setting with a name that is computed
 	SetsAny   bool      // it may change, and so make, a setting whose name is computed, if only locally
+	IsCursor  bool      // DECLARE, whose query runs when it is fetched
 	Fetches   bool      // it may run the query of a cursor further
 	Unseen    bool      // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
 	Splices   bool      // that SQL may have free text in it, and so act outside the transaction

@@ -112,7 +112,9 @@ func (w *walker) sessionStatement(tree *pg.Node) bool {
 		} else {
 			w.Flags |= PrimaryOnly | NeedsBlock
 		}
-		w.statement(n.DeclareCursorStmt.Query)
+		if w.statement(n.DeclareCursorStmt.Query); w.top != nil {
+			w.top.IsCursor = true
+		}
 	case *pg.Node_FetchStmt:
 		w.Flags |= writes | fetches // the cursor's other effects are reported where it is declared
 	case *pg.Node_ClosePortalStmt:

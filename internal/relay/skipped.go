@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"slices"
 
 	"holdfast/internal/effects"
@@ -12,6 +13,7 @@ import (
 // Code may skip a set_config, and the setting must then stay NULL. On a backend that knew the name it reads as empty,
 // just as if the code had made it so. So for one statement it is given the value session.Untouched. If the
 // code could see that, or take its own change back, a transaction that has shown nothing starts over on a backend that can tell.
+// So does one whose statement fails, since the rollback restores that value. Code that outlasts its statement begins on such a backend.
 
 var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
 
@@ -19,6 +21,8 @@ var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
 type skips struct {
 	marked, unmarked []string
 	asked            bool
+	all              []string // also those whose change could only be local
+	failed           bool     // the code's statement, by an error that a second run would probably meet too
 }
 
 // noteSkippable comes ahead of statements that are executed together.
@@ -30,8 +34,11 @@ func (s *Session) noteSkippable(stmts []effects.Statement) {
 			w.delta.ForgetSkipped()
 		}
 		for _, set := range stmts[i].Sets {
-			switch name := set.Name; {
-			case !stmts[i].RunsCode || w.skips(&stmts[i]) || !s.backend.knows(name) || !s.lacks(name) || slices.Contains(k.marked, name):
+			name := set.Name
+			if !s.maySkip(&stmts[i], name) || slices.Contains(k.marked, name) {
+				continue
+			}
+			switch k.all = append(k.all, name); {
 			case s.mayMark(name, stmts):
 				k.marked = append(k.marked, name)
 				s.run(sqlSwap, support, []byte(name), []byte{}, []byte(session.Untouched))
@@ -40,6 +47,51 @@ func (s *Session) noteSkippable(stmts []effects.Statement) {
 			}
 		}
 	}
+}
+
+// maySkip reports whether a statement's code may be the first to make a setting that the backend knows already.
+func (s *Session) maySkip(st *effects.Statement, name string) bool {
+	return st.RunsCode && !s.w.skips(st) && s.backend.knows(name) && s.lacks(name)
+}
+
+// skippedUnseen returns such settings of a procedure that commits, which cannot run again, and of a cursor, which runs later.
+func (s *Session) skippedUnseen(stmts []effects.Statement) (names []string) {
+	w := s.w
+	for i := range stmts {
+		st := &stmts[i]
+		commits := st.Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped
+		for _, set := range st.Sets {
+			if (commits || st.IsCursor) && s.maySkip(st, set.Name) && !slices.Contains(w.avoids, set.Name) && s.mayRunUnnoticed() {
+				names = append(names, set.Name)
+			}
+		}
+	}
+	return names
+}
+
+// mayRunUnnoticed reports whether the transaction can start over, with no earlier reply that a second run could give otherwise.
+func (s *Session) mayRunUnnoticed() bool {
+	w := s.w
+	return !w.journal.Told() && !w.journal.Verifying() && w.barred() == "" && s.movable()
+}
+
+// noteFailedCode follows the failure of a statement, with this SQLSTATE.
+func (s *Session) noteFailedCode(st *effects.Statement, code []byte) {
+	k := &s.w.skippable
+	k.failed = !worthRetrying(code) && !bytes.HasPrefix(code, []byte("5")) && st.RunsCode && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
+		return slices.Contains(k.all, set.Name) && !slices.Contains(s.w.avoids, set.Name)
+	})
+}
+
+// retriesFailedCode reports whether the failed transaction is to start over, on a backend that shows how far its code got.
+// One that may have drawn on a sequence does not, since applications count failures in that way.
+func (s *Session) retriesFailedCode() bool {
+	w := s.w
+	if !w.skippable.failed || !w.commit.Failed() || !w.commit.Covered() || len(w.delta.Advanced) > 0 || w.flags&effects.Opaque != 0 || !s.mayRunUnnoticed() {
+		return false
+	}
+	w.avoid(w.skippable.all)
+	return true
 }
 
 // maySkipNew reports whether a statement's code may be the first to make a setting. What follows it must wait to know.
@@ -58,6 +110,12 @@ func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 		})
 }
 
+// knowsBeforeAnswering is knowsWhatItMade ahead of a block's first reply, after which it would be too late to start over.
+func (s *Session) knowsBeforeAnswering() bool {
+	w := s.w
+	return len(w.skippable.unmarked) == 0 || !w.block || w.commit.Ending() || !s.mayRunUnnoticed() || s.knowsWhatItMade()
+}
+
 // knowsWhatItMade comes ahead of the next statement, or of the commit. If it returns false, the session is waiting or starts over.
 func (s *Session) knowsWhatItMade() bool {
 	w := s.w
@@ -66,8 +124,7 @@ func (s *Session) knowsWhatItMade() bool {
 		return true
 	}
 	if !k.asked && w.status != wire.Failed && !w.erred {
-		// A second run could give the client's earlier replies otherwise.
-		if w.journal.Told() || w.journal.Verifying() || w.barred() != "" || !s.movable() {
+		if !s.mayRunUnnoticed() {
 			k.unmarked = nil
 		}
 		s.readValues(slices.Concat(k.marked, k.unmarked), support)
@@ -90,7 +147,7 @@ func (s *Session) knowsWhatItMade() bool {
 	if *k = (skips{}); !moves {
 		return true
 	}
-	w.avoids = slices.Compact(slices.Sorted(slices.Values(append(w.avoids, empty...))))
+	w.avoid(empty)
 	s.rerun()
 	return false
 }

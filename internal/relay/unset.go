@@ -221,12 +221,12 @@ func (s *Session) readsItsOwn(stmts []effects.Statement, bind []byte) bool {
 		return len(names) == 0
 	}
 	if !w.journal.Dropped() { // it could not start over, and is not failed on a mere chance
-		names = append(names, s.mayMisread(stmts, bind)...)
+		names = slices.Concat(names, s.mayMisread(stmts, bind), s.skippedUnseen(stmts))
 	}
 	if len(names) == 0 && (w.started || !b.knowsAny(w.avoids)) {
 		return true
 	}
-	w.avoids = slices.Compact(slices.Sorted(slices.Values(append(w.avoids, names...))))
+	w.avoid(names)
 	if w.foreseen = false; !w.started {
 		s.seekUnused()
 	} else if s.caughtUp() {
@@ -234,6 +234,11 @@ func (s *Session) readsItsOwn(stmts []effects.Statement, bind []byte) bool {
 		s.rerun()
 	}
 	return false
+}
+
+// avoid keeps the transaction's later attempts from backends that know these settings.
+func (w *work) avoid(names []string) {
+	w.avoids = slices.Compact(slices.Sorted(slices.Values(append(w.avoids, names...))))
 }
 
 // movable reports whether the transaction may start over on another backend.

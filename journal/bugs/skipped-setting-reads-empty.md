@@ -1,7 +1,7 @@
 # A setting that code had skipped read as empty, and not as NULL
 
 Status: open
-Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fails_reading_block`, `skipped_set_beside_set_local` and `cleared_setting_fails_block` pass; `skipped_set_beside_a_handler`, `skipped_set_in_a_call` and `failed_call_makes_setting` show what is left
+Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fails_reading_block`, `skipped_set_beside_set_local`, `skipped_set_in_a_call` and `cleared_setting_fails_block` pass; `skipped_set_beside_a_handler` and `failed_call_makes_setting` show what is left
 
 **Found by** the developers' reading. A function set `app.tenant` only if asked to. A session that had not asked then read `''`.
 
@@ -13,12 +13,18 @@ Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fail
 
 **Elsewhere.** Such a statement is a piece of its own in a Query, since the rest may read the setting, and a `SET LOCAL` or `LOCK` beside it kept it from having a marker. Code that uses a cursor gets no marker, since the cursor's query could read it (`skipped_set_in_one_query`). A `SET` that failed counted as making its name, as did a statement with a mistake in its text, and neither does now. A session that bound a name which the server converts was pinned without first leaving a backend that knew others' names; the tester of the sessions, a model, found that (`latin1_name_defines_others`).
 
-**Cost.** One round trip for each such statement, until the session has made the name. A block that has written, has skipped a name and then reads it gets 40001 once, as for any name that it never made.
+**Where a marker cannot tell.** Code that could read the marker must not be given it. An exception handler, a `SET` clause or an error brings it back after a change, and a procedure that commits or a cursor outlasts it. Only a backend that never had the name can tell then:
 
-**Left.** Code that could read the marker must not be given it, and an exception handler or a `SET` clause can bring it back after a change. For such code the guess stands once the client has had a reply, as it does for computed names and after an error. A backend is in the same state either way, so only a new one for each session could tell. The guess gives `''`, on which a policy shows less than on NULL.
+| Code | What the proxy does, if the client has had no reply in that transaction |
+|---|---|
+| A procedure that commits, or a cursor's query | Begins on such a backend |
+| With a handler or the like | Reads the setting before it answers, now in a block too, and starts over there if that is empty |
+| Whose statement fails | Starts over there, unless the error came from a timeout, a conflict or the server's state. Nor if it may have drawn on a sequence, since applications count refusals in that way |
 
-After an error at run time or in planning, as in `SELECT enter('b'), 1/0`, the rollback restores a marker whether or not the code ran. Only a second run on an unused backend could tell. That was not built: every refused login by such a function would run twice and use up a backend.
+**Cost.** One round trip for each such statement, until the session has made the name. A block that has written, has skipped a name and then reads it gets 40001 once, as for any name that it never made. A statement that fails can run twice. If the code does make the name on the other backend, that is used up, at most once for each session and name.
 
-A procedure that commits, and a cursor's query, get no marker, which lasts for one statement of one transaction. One that outlasts those could tell, unless the procedure rolls back. That was not tried: every way out of the transaction would have to remove it, or another session would read it.
+**Left.** The guess stands where the transaction cannot start over: after a reply, in a pinned session, at repeatable read, and after the errors above. It also stands for computed names, and for a local change by code that gets no marker. The guess gives `''`, on which a policy shows less than on NULL.
 
-**Test.** The scripts "skipped setting", "skipped setting after a write", "SET that fails" and "setting whose bound name is converted" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, and `TestASessionThatFollowsAnotherOnItsBackend`, in `test/protocol`.
+**What would not work.** No SQL makes a backend forget a name, and a rollback leaves no trace of a change to a setting, so the backend is in the same state either way. A marker beside a handler only turns the guess round, to the NULL on which a policy shows more. An error in place of the guess would refuse sessions that did make the name. Beginning every block on a backend that lacks all the names which stored code may set would be exact, but an application that connects for each request would open a backend for each. These were argued and not built.
+
+**Test.** The scripts "skipped setting", "skipped setting after a write", "SET that fails" and "setting whose bound name is converted" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, `TestASessionThatFollowsAnotherOnItsBackend` and `TestCodeThatNoMarkerCanFollowMakesOnlyWhatItReaches`, in `test/protocol`.

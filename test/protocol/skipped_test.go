@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// There is one backend, on which another session has just made the setting.
+func TestCodeThatNoMarkerCanFollowMakesOnlyWhatItReaches(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		direct := cluster.PrimaryNode(t).DSN
+		pgtest.Exec(t, dsn, `create table visits (who text); create sequence refusals;
+			create function enter(v text) returns void language plpgsql as $$ begin
+				if v = 'early' then raise 'refused'; end if;
+				if v <> 'skip' then perform set_config('app.who', v, false); end if;
+				if v = 'late' then raise 'refused'; end if;
+			end $$;
+			create function try(v text) returns void language plpgsql as $$ begin perform enter(v); exception when others then null; end $$;
+			create function counted() returns void language plpgsql as $$ begin perform nextval('refusals'); perform enter('early'); end $$;
+			create procedure visit(v text) language plpgsql as $$ begin perform enter(v); commit; end $$`)
+		for _, steps := range [][]string{
+			{"Query select enter('b'), 1/0"},
+			{"Query select enter('early')"},
+			{"Query select enter('late')"},
+			{"Run select enter($1) <- early | Sync"},
+			{"Run select enter($1) <- late | Sync"},
+			{"Query insert into visits values ('b'); select enter('early')"},
+			{"Query begin", "Query select enter('early')", "Query select 1", "Query commit"},
+			{"Query begin", "Run select enter('late') | Sync", "Query rollback"},
+			{"Run begin | Run select enter('early') | Run commit | Sync", "Query rollback"},
+			{"Query begin", "Query select try('early')", "Query select current_setting('app.who', true) is null", "Query commit"},
+			{"Query begin", "Run select try($1) <- skip | Sync", "Query insert into visits values ('c')", "Query commit"},
+			{"Query begin", "Run select try('skip') | Flush | until CommandComplete", "Sync", "Query commit"},
+			{"Query begin; insert into visits values ('d'); select try('late')", "Query commit"},
+			{"Query begin; insert into visits values ('e'); select try('e')", "Query commit"},
+			{"Query call visit('skip')"},
+			{"Run call visit('skip') | Sync"},
+			{"Query call visit('')"},
+			{"Query begin", "Query declare c cursor for select enter('skip')", "Query fetch c", "Query commit"},
+			{"Query begin", "Query declare c cursor for select enter('b')", "Query commit"},
+			{"Query begin; declare c cursor for select enter(''); fetch c; commit"},
+		} {
+			pgtest.Exec(t, dsn, "select enter('a')")
+			clients := []*pgtest.Client{pgtest.Connect(t, direct), pgtest.Connect(t, dsn)}
+			for _, step := range append(steps, "Query select current_setting('app.who', true) is null") {
+				want, err := clients[0].Do(step)
+				testkit.Must(t, err)
+				got, err := clients[1].Do(step)
+				if testkit.Must(t, err); !slices.Equal(got.Brief(), want.Brief()) {
+					t.Errorf("of %q, %s", steps, difference(pgtest.Step{Text: step}, got, want))
+				}
+			}
+			clients[0].Close()
+			clients[1].Close()
+		}
+		wantRows(t, pgtest.Connect(t, direct), "Query select who, count(*) from visits group by 1 order by 1", "c 2", "d 2", "e 2")
+
+		pgtest.Exec(t, dsn, "select enter('a')")
+		_, err := pgtest.Connect(t, dsn).Do("Query select counted()")
+		testkit.Must(t, err)
+		wantRows(t, pgtest.Connect(t, direct), "Query select last_value from refusals", "1")
+	})
+}
