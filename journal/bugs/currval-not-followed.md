@@ -11,6 +11,6 @@ Cases: `currval_with_many_tenants`
 
 **Left.** No SQL gives another backend a session's currval, so a default needs the backend that drew, and only pinning every session that inserts would ensure that. `currval` also gets 55000 within an insert into a table that no catalog shows, such as a temporary one or one from `CREATE TABLE AS` in the same block. That table's defaults could draw first, and the older value must not stand.
 
-`lastval` gets 55000 after a block that ran DDL and then a function. A backend that has no `lastval` cannot show whether that drew on a sequence which has since gone. No fix was tried.
+`lastval` gets 55000 after a block that ran DDL and then a function. A backend that has no `lastval` cannot show whether that drew on a sequence which has since gone. Letting the older value stand would take proof that neither the DDL nor the function dropped one, and the catalog does not show what a block's own DDL has made of that function. No fix was built.
 
 **Test.** `currval_in_a_later_transaction` and `lastval_after_ddl_and_a_call` are expected failures in `test/known`.
