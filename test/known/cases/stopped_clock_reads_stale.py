@@ -16,7 +16,7 @@ import struct
 import subprocess
 import time
 
-from lib import HOLDFAST, Hosts, ask, background, case, failed, isolate, lose_packets, need, need_program, send_signal, within
+from lib import HOLDFAST, Hosts, Wire, background, case, failed, isolate, lose_packets, need, need_program, query, send_signal, within
 
 LIBRARY = r"""
 #include <elf.h>
@@ -74,24 +74,28 @@ def steps(db):
     start_proxy(db, 1)
     need(within(30, lambda: sum(bool(node.get("promotable")) for node in db.status()["nodes"]) == 2), "no standby can be promoted")
     reader, primary, others = db.connect(), db.primary(), [hosts.agents[node].pid for node in db.standbys()]
+    agent, *server = hosts.pids(primary)
     for _ in range(20):
         reader.execute(READ)
-    agent, *server = hosts.pids(primary)
 
-    send_signal(signal.SIGSTOP, [proxy, agent, *server])
+    send_signal(signal.SIGSTOP, [proxy])
     paused = time.monotonic_ns()
+    send_signal(signal.SIGSTOP, [agent, *server])
     lose_packets(proxy, others)  # the kernel would keep them for a paused process, but not for a paused host
     need(within(30, lambda: not failed(db.once("INSERT INTO t VALUES (1)", proxy=1))), "there was no failover")
     send_signal(signal.SIGSTOP, others)
+    send_signal(signal.SIGCONT, server)
+    wire = Wire(reader)
+    wire.send(query(READ))
+    answer = background(wire.reply)
     if not os.environ.get("CONTROL"):
         with library.open("r+b") as file:
             file.seek(file.read().index(b"behind:\0") + 8)
             file.write(struct.pack("q", time.monotonic_ns() - paused))
-    answer = background(ask, reader, READ)
-    send_signal(signal.SIGCONT, [*server, proxy])
-    within(2, answer.done)
+    send_signal(signal.SIGCONT, [proxy])
+    within(3, answer.done)
     send_signal(signal.SIGCONT, [agent, *others])
-    assert failed(answer.result()) or answer.result() > 0, "a read lacks a row whose commit had been acknowledged"
+    assert answer.result() != "0", "a read lacks a row whose commit had been acknowledged"
 
 
 isolate("--net")
