@@ -2,6 +2,7 @@
 
 A model that wrote none of them read each change against the code. *Restored* means that the strict form is back. *As strict* means that the old form was wrong, or that nothing was given up.
 *Narrower* means that something is still not promised or not tested.
+Those rows stay because the product does not meet the strict form, because that form was wrong, or because it would fail now and then on a loaded machine or take minutes.
 
 | Commit | What was eased | Verdict | Why |
 |---|---|---|---|
@@ -21,7 +22,7 @@ A model that wrote none of them read each change against the code. *Restored* me
 | 539eaa0 | NULL after `RESET ALL` | Restored | [Fixed](bugs/null-or-empty-setting.md), and no longer an expected difference |
 | 1ea5518 | A first Execute counts as a later one on 18 | Narrower in two rare forms | [The usual form is fixed](bugs/first-execute-counts-as-later.md). The manual has the rest |
 | 21850d9 | The proxy answers a lone Parse while the pool stands still | Narrower | The error comes at the first use. The alternative is that a program with one thread waits for itself |
-| 51dc367 | A deferred trigger's notice is lost with its commit's reply | Narrower | [Only the backend had it](bugs/small-differences.md) |
+| 51dc367 | A deferred trigger's notice is lost with its commit's reply | Narrower | [Only the backend had it](bugs/small-differences.md). It is a known issue, with a case |
 | 1a68384 | The 2 s limit for 2,000 sessions, and the share of reads on a replica | Restored | Both are in the tests |
 | 8204770, 3f76f73, 57168fb | Tests with limits on waits run alone | As strict | The limits are the same, and are not promised on a starved machine. Below 16 cores the rate is lower |
 | d9f0afc | The rolling upgrade's `failure_timeout` of 30 s | Restored | It has the default |
@@ -30,7 +31,7 @@ A model that wrote none of them read each change against the code. *Restored* me
 | 6462e26 | A commit with no ParameterStatus, if 08006 follows | As strict | The old test wanted a value that was lost. The new one requires all else to match, and a FATAL that names a setting |
 | a25bdec | The diverged standby's data was deleted under Patroni | Restored | It keeps its data. A restartpoint past the fork comes first, since Patroni 3.0 may judge by the control file alone |
 | 3328eca | No literals that depend on `DateStyle` in random sessions | Narrower | The old test was wrong, since the direct side gave two answers. `keeps-the-settings-it-was-parsed-under` has such literals, but not in random company |
-| b2dce59 | No Describe in a failed block | Restored for two names of four | [The product was wrong](bugs/bind-and-describe-in-a-failed-block.md). The other two can be the unnamed statement, an `EXECUTE` or a `FETCH` |
+| b2dce59 | No Describe in a failed block | Restored for two names of four | [The product was wrong](bugs/bind-and-describe-in-a-failed-block.md). The other two can be the unnamed statement, an `EXECUTE` or a `FETCH`. With all four, 93 seeds without faults passed once on PostgreSQL 18. That was not kept, since the manual allows the difference |
 | aea29df | Random programs of 30 steps | Restored | They have 40 again |
 | a2da1ba | P2 does not blame a reply that the driver rejects | As strict | P7 blames it, so the run still fails |
 | a14a6fd | The benchmark did not count P7 | Restored | It counts all seven |
