@@ -19,24 +19,31 @@ type binding struct {
 	Name   uint32 `json:"n"` // a hash
 	Rights uint32 `json:"r,omitempty"`
 	Schema string `json:"s,omitempty"` // its name, if it is one
+	// Within is the schema of one that is found by the search path, where it hides its namesakes.
+	Within string `json:"w,omitempty"`
+	// Called is true of an operator that runs a user's function. Only DDL can use it without resting on that function.
+	Called bool `json:"c,omitempty"`
 }
 
 // bindingsQuery leaves out temporary schemas.
-const bindingsQuery = `select oid, nspname::text, concat(nspowner, nspacl), true from pg_namespace where oid >= 2200 and nspname !~ '^pg_(toast_)?temp_'
- union all select a.oid, rolname, concat(rolsuper, rolinherit, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false
+const bindingsQuery = `select oid, nspname::text, concat(nspowner, nspacl), true, null::text, false from pg_namespace where oid >= 2200 and nspname !~ '^pg_(toast_)?temp_'
+ union all select a.oid, rolname, concat(rolsuper, rolinherit, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false, null, false
   from pg_authid a left join (select member, sum(hash_record_extended((roleid, xmin), 0)) from pg_auth_members group by 1) m (oid, memberships) using (oid)
- union all select oid, enumlabel, null, false from pg_enum
- union all select oid, spcname, null, false from pg_tablespace
- union all select oid, concat(collnamespace, ' ', collname), null, false from pg_collation where oid >= 16384
- union all select oid, concat(cfgnamespace, ' ', cfgname), null, false from pg_ts_config where oid >= 16384
- union all select oid, concat(dictnamespace, ' ', dictname), null, false from pg_ts_dict where oid >= 16384`
+ union all select oid, name, null, false, null, false from (select oid, enumlabel from pg_enum
+  union all select oid, spcname from pg_tablespace
+  union all select oid, lanname from pg_language where lanispl) plain (oid, name)
+ union all select o.oid, concat(schema, ' ', name), null, false, nspname, called from (select oid, collnamespace, collname, false from pg_collation
+  union all select oid, cfgnamespace, cfgname, false from pg_ts_config
+  union all select oid, dictnamespace, dictname, false from pg_ts_dict
+  union all select oid, oprnamespace, oprname, oprcode::oid not between 1 and 16383 from pg_operator) o (oid, schema, name, called)
+  join pg_namespace n on n.oid = schema where o.oid >= 16384 and nspname !~ '^pg_temp_'`
 
 func (l *loader) binding(r row) {
 	u := l.units[bindingsUnit]
 	if u == nil {
 		u = l.newUnit(bindingsUnit, "")
 	}
-	b := binding{OID: r.oid(0), Name: uint32(xxh3.Hash(r[1]))}
+	b := binding{OID: r.oid(0), Name: uint32(xxh3.Hash(r[1])), Within: r.text(4), Called: r.flag(5)}
 	if r[2] != nil {
 		b.Rights = uint32(xxh3.Hash(r[2]))
 	}
@@ -48,7 +55,8 @@ func (l *loader) binding(r row) {
 
 // rebinding is how the bindings of two catalogs differ.
 type rebinding struct {
-	renamed   bool
+	renamed   bool     // a name may mean another
+	redefined bool     // that holds only for DDL
 	regranted bool     // someone may have gained or lost the use of a schema
 	added     []string // schemas
 }
@@ -59,18 +67,40 @@ func (c *catalog) rebindingSince(earlier *catalog, matters func(schema string) b
 	if was == is || was == nil || is == nil || was.Bindings == nil {
 		return r
 	}
+	cameOrWent := func(b binding) {
+		if b.Within != "" && matters(b.Within) {
+			r.renamed, r.redefined = r.renamed || !b.Called, true
+		}
+	}
+	for _, b := range was.Bindings {
+		if _, found := is.binding(b); !found {
+			cameOrWent(b)
+		}
+	}
 	for _, b := range is.Bindings {
-		i, found := slices.BinarySearchFunc(was.Bindings, b.OID, func(b binding, oid uint32) int { return cmp.Compare(b.OID, oid) })
-		switch {
+		switch old, found := was.binding(b); {
 		case !found && b.Schema != "":
 			r.added = append(r.added, b.Schema)
-		case !found, was.Bindings[i] == b:
-		case b.Schema != "" && !matters(b.Schema) && !matters(was.Bindings[i].Schema):
-		case was.Bindings[i].Name != b.Name:
+		case !found:
+			cameOrWent(b)
+		case old.Name == b.Name && old.Rights == b.Rights:
+		case b.Schema != "" && !matters(b.Schema) && !matters(old.Schema):
+		case old.Name != b.Name:
 			r.renamed = true
 		default:
 			r.regranted = true
 		}
 	}
 	return r
+}
+
+// binding finds another state of b. Objects of different kinds can share an OID, as they do after pg_upgrade.
+func (u *unit) binding(b binding) (other binding, found bool) {
+	i, _ := slices.BinarySearchFunc(u.Bindings, b.OID, func(b binding, oid uint32) int { return cmp.Compare(b.OID, oid) })
+	for ; i < len(u.Bindings) && u.Bindings[i].OID == b.OID; i++ {
+		if other, found = u.Bindings[i], true; other.Name == b.Name {
+			break
+		}
+	}
+	return other, found
 }

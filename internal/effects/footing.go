@@ -56,7 +56,7 @@ func (w *walker) footing() Footing {
 
 // noteFooting looks at a whole statement.
 func (w *walker) noteFooting(tree *pg.Node) {
-	if w.Flags&Holds != 0 && contains([]*pg.Node{tree}, seeksObjects) {
+	if w.Flags&Holds != 0 && contains([]*pg.Node{tree}, func(node any) bool { return seeksObjects(node) || namesUnfollowed(node) }) {
 		w.Flags |= leans
 	}
 	switch n := tree.Node.(type) {
@@ -72,6 +72,9 @@ func (w *walker) noteFooting(tree *pg.Node) {
 		if n.LockStmt.Nowait && w.top == nil {
 			w.Flags |= wavers // a handler may take the error
 		}
+	case *pg.Node_ReindexStmt, *pg.Node_ClusterStmt, *pg.Node_AlterDatabaseSetStmt, *pg.Node_AlterRoleSetStmt,
+		*pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
+		w.Flags |= leans // they change no schema, so no look at the catalog follows their names
 	case *pg.Node_CopyStmt:
 		w.Flags |= w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause)
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,

@@ -75,6 +75,16 @@ var footings = map[Footing]string{
 		declare c cursor for select generate_series(1, 3)
 		select set_config('app.tenant', $1, true)
 		truncate heap
+		create index on heap using hash (v)
+		create table fresh (id int primary key, v text collate "C") using heap
+		alter table jobs rename column tries to runs
+		alter table jobs replica identity full
+		alter function add(int) owner to current_user
+		grant select on jobs to public
+		alter default privileges grant select on tables to public
+		comment on column jobs.id is ''
+		create publication p for table jobs
+		drop table heap
 		alter table jobs add column more int`,
 	OnData: `update jobs set state = 'x' where id = (select min(id) from jobs)
 		update jobs set state = 'x' where id in (select id from heap) returning state
@@ -105,6 +115,36 @@ var footings = map[Footing]string{
 		delete from jobs where id = 1 and set_config('app.tenant', (select max(state) from jobs), true) is not null
 		alter table heap add seen latest
 		drop table if exists heap
+		drop index i
+		alter index i set (fillfactor = 50)
+		alter table i rename to j
+		alter table heap set (fillfactor = 50)
+		alter table heap cluster on i
+		alter table heap replica identity using index i
+		alter table heap add primary key using index i
+		alter table heap add exclude (v ops with =)
+		alter table heap set access method columnar
+		create index on heap (v ops)
+		create index on heap using bloom (v)
+		create table fresh (v int) partition by range (v ops)
+		create type span as range (subtype = int, subtype_opclass = ops)
+		alter operator family f using btree drop operator 1 (int, int)
+		drop operator === (int, int)
+		alter conversion c set schema public
+		alter statistics s set statistics 10
+		create text search configuration c (parser = p)
+		create server s foreign data wrapper w
+		create user mapping for public server s
+		grant usage on foreign server s to public
+		alter publication p add table jobs
+		alter publication p owner to current_user
+		alter event trigger e disable
+		alter extension e add table heap
+		comment on database d is ''
+		alter database d set work_mem = 100
+		grant clerk to keeper
+		reindex index i
+		do 'begin drop index i; end'
 		create table if not exists fresh ()
 		alter table jobs drop column if exists tries
 		grant select on all tables in schema public to public

@@ -27,7 +27,7 @@ func (a *Analyzer) FindsOthers(q *Query, text []byte, earlier *Analyzer, onPath 
 		return true
 	}
 	if defines { // its analysis looks few names up, and what it makes goes to the first schema that it may use
-		if h.moved.Load() > since || rebound.regranted || slices.ContainsFunc(rebound.added, func(schema string) bool { return !isWord(schema) || onPath(schema) }) {
+		if h.moved.Load() > since || rebound.regranted || rebound.redefined || slices.ContainsFunc(rebound.added, func(schema string) bool { return !isWord(schema) || onPath(schema) }) {
 			return true
 		}
 		names = slices.Concat(names, strings.FieldsFunc(lower, endsWord), strings.Split(string(text), `"`))

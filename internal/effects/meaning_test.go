@@ -38,6 +38,13 @@ func TestWhatGivesAStatementAnotherMeaning(t *testing.T) {
 			{"alter role keeper rename to former", all},
 			{"alter type mood rename value 'sad' to 'blue'", all},
 			{"alter collation plain rename to simple", all},
+			{`create collation old.simple from "C"; create text search configuration old.words (copy = simple)`, nil},
+			{`create collation front.simple from "C"`, all},
+			{"drop collation front.simple", all},
+			{"create text search dictionary front.words (template = simple)", all},
+			{"create operator front.=== (leftarg = int, rightarg = int, function = int4mi)", all},
+			{"create function old.h(point) returns int return 1; create operator front.=== (rightarg = point, function = old.h)", []string{creates, drops, dropsAny}},
+			{"alter language plpgsql rename to other", all},
 		} {
 			earlier := f.analyzer
 			execute(t, conn, step.sql)

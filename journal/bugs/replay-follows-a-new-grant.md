@@ -21,6 +21,6 @@ A schema counts only if the statement spells it, has it on its path, or runs cod
 
 **Cost.** Those blocks get 40001 if the change and a failover both fall within them. The agent's poll of a catalog also sums its enum labels and the roles' memberships.
 
-**Not covered.** [DDL on some rarer objects](replayed-ddl-meets-a-namesake.md).
+**Missed at first.** [DDL on some rarer objects](replayed-ddl-meets-a-namesake.md).
 
 **Test.** `TestWhatGivesAStatementAnotherMeaning` in `internal/effects`, and `TestAReplayDoesNotFollowANewGrant` in `test/commit`.

@@ -1,13 +1,30 @@
-# Replayed DDL can hit an object that has taken its target's name
+# Replayed DDL hit an object that had taken its target's name
 
-Status: open
+Status: fixed
 Cases: none
 
-**Found by** the developers, by reading [the fix for grants and renames](replay-follows-a-new-grant.md). It was not staged.
+**Found by** the developers, by reading [the fix for grants and renames](replay-follows-a-new-grant.md), and then staged on PostgreSQL 15 and 18.
+A block had dropped an index. Another client made an index of that name earlier in the path, and after a failover the replay dropped that one.
+It was the same for an operator class, a statistics object, a foreign server, a publication, a collation and `DROP ROLE IF EXISTS`. A plain `INSERT` met a new text search configuration.
 
-**Cause.** The proxy's copy of the catalog has no indexes, foreign servers, publications or operator classes. So DDL that names one is replayed although another has taken that name since.
-A direct change on the new primary while a replay runs is found only by the next poll.
+**Cause.** The proxy's copy of the catalog lacks most of those kinds. Of collations and text search configurations it noticed only a renaming, and not a new namesake.
 
-**Not tried.** Their names could join the unit that has those of roles and schemas.
+**Fix.** There are two parts.
 
-**Test.** None.
+| The object | What bars a replay |
+|---|---|
+| One that only DDL can name: an index, operator class or family, access method, statistics object, conversion, text search parser or template, extension, publication, foreign server or wrapper, event trigger, database. Also a role, in a statement about roles | The statement rests on other rows, so any commit since does. The kinds that are followed are listed, and all others count |
+| One that any expression can name: a collation, text search configuration or dictionary, operator | One has come or gone in a schema that the statement can reach. A renamed language does too |
+
+`ALTER TABLE` accepts an index in some forms, so those count as naming one.
+
+**Not taken.** To add indexes to the unit of roles and schemas would have the agent sum them all at each poll, and send them all to each proxy after every `CREATE INDEX`.
+
+**Wrong guess.** Not every such statement was at risk. `ALTER PUBLICATION ... ADD TABLE` and `GRANT` on a foreign server keep its name from changing, and `CREATE USER MAPPING` does so on 18 but not on 15. The fix does not go by those locks.
+
+**Cost.** On a busy cluster, a block with such DDL gets 40001 at a failover, as one with `IF EXISTS` does.
+
+**Not covered.** A direct change on the new primary while a replay runs. `ALTER TABLE ... RENAME COLUMN` when an index has taken the table's name and has that column.
+A constraint that `SET CONSTRAINTS` or `ON CONFLICT ON CONSTRAINT` names. None of these was staged.
+
+**Test.** `TestDDLIsNotReplayedOnANamesake` in `test/commit`; `TestFootings` and `TestWhatGivesAStatementAnotherMeaning` in `internal/effects`.

@@ -128,6 +128,45 @@ func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
 	})
 }
 
+func TestDDLIsNotReplayedOnANamesake(t *testing.T) {
+	const (
+		index   = "create index x@ on public.t@ (id)"
+		another = "create table front@.other (id int); create index x@ on front@.other (id)"
+		class   = "operator class %s.x@ for type int using btree as operator 1 <, operator 3 =, function 1 btint4cmp(int, int)"
+		server  = "create server x@ foreign data wrapper w"
+	)
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin := pgtest.Connect(t, r.DSN(0))
+		cases := []struct{ before, write, meanwhile, want string }{
+			{index, "drop index x@", another, notReplayed},
+			{index, "alter table x@ rename to y@", another, notReplayed},
+			{"create " + fmt.Sprintf(class, "public"), "create index on t@ (id x@)", "create " + fmt.Sprintf(class, "front@"), notReplayed},
+			{server, "alter server x@ owner to current_user", "alter server x@ rename to y@; " + server, notReplayed},
+			{"create publication x@", "alter publication x@ owner to current_user", "alter publication x@ rename to y@; create publication x@", notReplayed},
+			{"create statistics public.x@ on id, v from t@", "drop statistics x@", "create table u@ (like t@); create statistics x@ on id, v from u@", notReplayed},
+			{"", "drop role if exists x@", "create role x@", notReplayed},
+			{`create collation public.x@ from "C"`, "alter table t@ add w text collate x@", `create collation x@ from "POSIX"`, notReplayed},
+			{"create text search configuration public.x@ (copy = simple)", "insert into t@ values (1, to_tsvector('x@', 'cats'))",
+				"create text search configuration x@ (copy = english)", notReplayed},
+			{index, "create index on t@ using hash (v); alter table t@ add w text", another, replayed},
+		}
+		admin.Exec(t, "create foreign data wrapper w")
+		var clients []*pgtest.Client
+		for i, c := range cases {
+			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
+			client, path := pgtest.Connect(t, r.DSN(0)), named("set search_path = front@, public; set client_min_messages = error")
+			admin.Exec(t, path, named("create schema front@; create table public.t@ (id int, v text)"), named(c.before))
+			client.Exec(t, path, "begin", named(c.write))
+			admin.Exec(t, named(c.meanwhile))
+			clients = append(clients, client)
+		}
+		r.KillPrimary(t)
+		for i, c := range cases {
+			t.Run(c.write, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[i]) })
+		}
+	})
+}
+
 func TestANewTenantDoesNotBarAReplayUnderTheServersPath(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		admin := pgtest.Connect(t, r.DSN(0))
