@@ -161,13 +161,19 @@ func (s *Session) keptItsNames() bool {
 		}
 	}
 	if w.pathWanted && !w.pathAsked {
-		if w.pathAsked = true; w.started && w.block && w.backendStatus == wire.InBlock && !w.erred && !w.commit.Ending() && !w.delta.Touches(bearsOnPath) {
+		if w.pathAsked = true; w.takesQuestion() && !w.delta.Touches(bearsOnPath) {
 			s.run(sqlSearchPath, support).reads = shownPath
 		}
 		return s.caughtUp() && s.keptItsNames()
 	}
 	w.namesUnsure = false
 	return true
+}
+
+// takesQuestion reports whether the backend is in a transaction that has neither failed nor begun to end. Until a Sync, only an Execute shows that it is in one.
+func (w *work) takesQuestion() bool {
+	inside := w.block && w.backendStatus == wire.InBlock || w.implicit && w.backendStatus != wire.Failed
+	return w.started && inside && !w.erred && !w.commit.Ending()
 }
 
 // awaitsNames has a new primary look at its schemas and roles, if it may not have yet. No check follows DDL to bring that about.

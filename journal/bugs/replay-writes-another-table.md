@@ -17,9 +17,10 @@ That is asked again after the replay's statements have run, by when the new prim
 A third found that the second form missed a schema after a line break in the path, and a path that the same Query had set.
 
 The next form took every schema to be on the path of a session that has none of its own, so a new tenant still gave its blocks a needless 40001. The replay now asks its backend for the path, when a change makes that matter.
+At first it asked only a backend that had reported an open block, so a transaction that had been answered by a Flush, with no Sync, still got that 40001. An Execute with no Sync now counts too.
 
-**Cost.** A block that changes its search path or role is barred by a new namesake in any schema.
+**Cost.** A block that changes its search path or role is barred by a new namesake in any schema. So is one whose backend cannot be asked, because the request of its first write has failed beneath a savepoint.
 
 **Missed at first.** [Changes that the catalog did not show](replay-follows-a-new-grant.md).
 
-**Test.** `TestAWriteIsNotReplayedIntoAnotherTable`, `TestANewTenantDoesNotBarAReplayUnderTheServersPath` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.
+**Test.** `TestAWriteIsNotReplayedIntoAnotherTable`, `TestANewTenantDoesNotBarAReplayUnderTheServersPath`, `TestANewTenantDoesNotBarAReplayBeforeItsFirstSync` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.

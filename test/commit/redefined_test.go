@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
 
@@ -184,6 +185,42 @@ func TestANewTenantDoesNotBarAReplayUnderTheServersPath(t *testing.T) {
 		r.KillPrimary(t)
 		for i, b := range blocks {
 			t.Run(b.write, func(t *testing.T) { interrupted{want: b.want}.finish(t, clients[i]) })
+		}
+	})
+}
+
+// Its backend has given no ReadyForQuery by when the replay needs its search path.
+func TestANewTenantDoesNotBarAReplayBeforeItsFirstSync(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		const insert = "Run insert into note values (1) | Flush | until CommandComplete"
+		admin := pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, "create role clerk; create table note (id int); grant all on note to clerk; create schema clerk authorization clerk")
+		cases := []struct{ role, before, after, want string }{
+			{"none", insert, "Sync", ""},
+			{"none", insert, "Run insert into note values (1) | Sync", ""},
+			{"none", insert, "Query insert into note values (1) | Sync", ""},
+			{"none", "Run begin | Flush | until CommandComplete | " + insert, "Run commit | Sync", ""},
+			{"clerk", insert, "Sync", notReplayed},
+		}
+		var clients []*pgtest.Client
+		for _, c := range cases {
+			client := pgtest.Connect(t, r.DSN(0))
+			client.Exec(t, "set role "+c.role)
+			for step := range strings.SplitAfterSeq(c.before, "until CommandComplete | ") {
+				_, err := client.Must(strings.TrimSuffix(step, " | "))
+				testkit.Must(t, err)
+			}
+			clients = append(clients, client)
+		}
+		admin.Exec(t, "create schema tenant create table note (id int); set local role clerk; create table clerk.note (id int)")
+		r.KillPrimary(t)
+		for i, c := range cases {
+			if replies, err := clients[i].Do(c.after); err != nil || replies.Failure() != c.want || clients[i].Status != 'I' {
+				t.Errorf("%s, and then %s: %v\n%s", c.before, c.after, err, replies)
+			}
+		}
+		if got := admin.Exec(t, "select (select count(*) from note), count(*) from clerk.note"); got[0] != "6 0" {
+			t.Errorf("the tables have %s rows", got[0])
 		}
 	})
 }
