@@ -51,3 +51,42 @@ func TestARowInPartsTellsOfItsLock(t *testing.T) {
 	w.want("a row was passed on in parts", cutInARow(c), true)
 	w.want("replays", w.relay.counters.Replays, uint64(0))
 }
+
+// The rest of the row must go ahead of the Query's commit. That fails, so the last statement has no tag.
+func TestFinishingHalfARowSendsNoTagAheadOfTheCommit(t *testing.T) {
+	for name, finish := range map[string]func(c simpleClient, s *server){
+		"by a replay": func(c simpleClient, s *server) {
+			s.flushed = nil
+			c.w.failOver()
+			c.w.want("replays", c.w.relay.counters.Replays, uint64(1))
+		},
+		"once it is proven": func(c simpleClient, s *server) {
+			w, rest, delay := c.w, s.flushed, c.w.quorumDelay
+			s.flushed, w.wantAsync, w.window = nil, true, 1<<20
+			w.wait(time.Second)
+			w.quorumDelay = never
+			w.want("a commit that no standby has", w.newClient().query(insertRow), noAnswer)
+			s.flushed = rest
+			w.wait(100 * time.Millisecond)
+			w.want("the commit waits for the row", c.s.client.Torn() && c.s.w.script.next == 3 && c.s.w.commit.Token == 0, true)
+			w.quorumDelay = delay
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSimulation(t, 1, 2)
+			w.relay.cfg.MaxMemory = 1 << 19
+			c := w.newClient()
+			for c.s.Receive(simpleQuery(readMany + ";" + tellAtCommit + ";deallocate all")); c.s.backend == nil; {
+				w.relay.Turn()
+			}
+			s := w.serverOf(c)
+			for !c.s.client.Torn() {
+				s.backend.Receive(s.flushed[:8<<10])
+				s.flushed = s.flushed[8<<10:]
+			}
+			finish(c, s)
+			w.wait(time.Second)
+			w.want("the answer", c.link.answers(), "DDDCCE22012Z")
+		})
+	}
+}

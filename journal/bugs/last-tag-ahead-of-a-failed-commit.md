@@ -13,4 +13,4 @@ Without any fault, a last statement that the proxy answers itself, such as `DEAL
 
 **Fix.** What is delivered ahead of such a commit stops short of the tag. The proxy's own tags are marked like the server's. It costs nothing.
 
-**Test.** `TestLastTagOfAQueryWaitsForItsCommit` in `test/commit`.
+**Test.** `TestLastTagOfAQueryWaitsForItsCommit` in `test/commit`, and `TestFinishingHalfARowSendsNoTagAheadOfTheCommit` in `internal/relay`.
