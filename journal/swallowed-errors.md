@@ -33,6 +33,20 @@ PostgreSQL's does, and so could be in flight at a crash. Once the transaction ha
 Refusals on a healthy cluster (54000, 53300, 42939) could be undone by `ROLLBACK TO`, since the backend was still there. They now roll the backend back and are repeated too. An error that the
 server would have given itself, such as 26000 for an unknown statement, keeps PostgreSQL's rules.
 
+## What no answer prevents
+
+Rails' `disable_referential_integrity` rescues every error of its own statements. Rails 6.1 also drops its connection at a 40001 or 40P01 within a savepoint.
+A model that is saved inside that call then commits by itself on a new connection, and the outer block ends with an exception. The first half of the block is lost and the second is stored.
+
+| What `disable_referential_integrity` meets | Stored | The application gets |
+|---|---|---|
+| The proxy's 40001 after a failover | The second half | An exception |
+| A plain server's 40001 or 40P01 | The second half | The same exception |
+| A plain server's 42501 | Both | A commit |
+| A plain server that ends the connection | Neither | An exception |
+
+So it is what PostgreSQL's own 40001 does there, and the proxy sees only a new session. Nothing was changed.
+
 ## What it shows, and costs
 
 `TestPDOUnderLoadThroughTenFailovers`: 12 workers, 12,993 orders acknowledged and 12,993 stored, and 83 failures, all 40001.
