@@ -165,7 +165,11 @@ func (s *Session) ready() {
 	if s.midRequest, s.partlyDone = false, false; !w.started {
 		w.proof, w.missed = proof{}, 0 // it may have waited for a replica, and the next request must see more
 	}
-	w.out.Ready(w.readyStatus())
+	if s.hidesLoss() {
+		w.out.Ready(wire.InBlock)
+	} else {
+		w.out.Ready(w.readyStatus())
+	}
 	if s.deliver() && w.out.Len() > 0 {
 		s.diverged() // the first run's output ended here
 	}

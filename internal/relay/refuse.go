@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"strings"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/wire"
@@ -143,4 +144,18 @@ func (w *work) reportedStatus() byte {
 		return wire.InBlock
 	}
 	return w.status
+}
+
+// hidesLoss reports whether a lost block must look open even after its error, which the application may not have heard.
+// DBD::Pg rolls back a failed block by itself before it drops one of its statements, and it has ways to drop any error.
+func (s *Session) hidesLoss() bool {
+	if !s.w.block || s.w.lost == nil {
+		return false
+	}
+	for name := range s.statements.Named() {
+		if strings.HasPrefix(name, "dbdpg_") {
+			return true
+		}
+	}
+	return false
 }

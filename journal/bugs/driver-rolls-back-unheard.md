@@ -23,6 +23,6 @@ A Query now counts only after a Parse that was a request by itself, as libpq sen
 **Considered.** Giving every next transaction the error after any Parse would cost PDO and lib/pq a second 40001 each time, perhaps for another borrower of the connection.
 Describing the statement outside the block would miss the block's own DDL and settings. Never reporting a lost block as failed would change what every driver sees.
 
-**Limit.** A driver that drops the error of an ordinary statement and rolls back cannot be told from an application that does so. None is known.
+**Limit.** A driver that drops the error of an ordinary statement and rolls back cannot be told from an application that does so. The only one known, DBD::Pg, is [kept from rolling back](perl-commits-a-second-half.md).
 
 **Test.** Those of `internal/relay/unheard_test.go`.

@@ -51,7 +51,8 @@ func TestDriversThatIgnoreRepliesStillReportALostTransaction(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, dsn := startCluster(t, version)
-		programs := []*running{launch(t, dsn, "php", "doomed/pdo.php"), launch(t, dsn, "perl", "doomed/dbi.pl"), launch(t, dsn, "ruby", "doomed/rails.rb")}
+		programs := []*running{launch(t, dsn, "php", "doomed/pdo.php"), launch(t, dsn, "perl", "doomed/dbi.pl"), launch(t, dsn, "ruby", "doomed/rails.rb"),
+			launch(t, dsn, "perl", "doomed/dbi_drops.pl", "finish"), launch(t, dsn, "perl", "doomed/dbi_drops.pl", "pg_canonical_names")}
 		for _, p := range programs {
 			if line, _ := p.output.ReadString('\n'); line != "open\n" {
 				t.Fatalf("%s began with %q%s", p.cmd, line, p.rest(t))
