@@ -90,12 +90,15 @@ func (e *election) ballots() tally {
 	return ballots
 }
 
-// canDoWithoutOldLogs counts the voters whose tables are ahead of their logs among those that have forgotten, as they have.
-func (e *election) canDoWithoutOldLogs() bool {
+// canPassOver reports whether a voter may win although others have longer logs. Those count as absent,
+// but for one whose tables are ahead of its log, which is known to be among those that have forgotten.
+func (e *election) canPassOver(winner string) bool {
 	ballots := e.ballots()
 	for name, vote := range e.votes {
 		if vote.Ahead != 0 {
 			ballots[name] = Ballot{Standing: Damaged}
+		} else if vote.Position.Compare(e.votes[winner].Position) > 0 {
+			delete(ballots, name)
 		}
 	}
 	return e.record.canPromote(ballots)
@@ -208,8 +211,12 @@ func (n *Node) appoint(candidates []string) {
 	if n.awaitsFetch() {
 		return
 	}
-	if e.votes[winner].Ahead != 0 && e.canDoWithoutOldLogs() {
-		winner = slices.MaxFunc(whole, better)
+	for _, others := range [][]string{whole, heirs} {
+		if vote := e.votes[winner]; len(others) > 0 && (vote.Ahead != 0 || vote.Overrides.Refused) {
+			if other := slices.MaxFunc(others, better); e.canPassOver(other) {
+				winner = other
+			}
+		}
 	}
 	best := e.votes[winner]
 	if i := slices.IndexFunc(candidates, func(name string) bool { return e.votes[name].System != best.System }); i >= 0 {

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +72,36 @@ func TestAFetchForASettingGoesOnWhileItGetsFurther(t *testing.T) {
 		if !w.runUntil(20*failureTimeout, func() bool { return w.record.Epoch > epoch }) || (w.record.Primary == heir.member.Name) != heirWins {
 			t.Errorf("%s\nafter spells of %d, %s is the primary", w.story(), spells, w.record.Primary)
 		}
+	}
+}
+
+func TestALogThatCannotBeFetchedIsPassedOverForASettingIfNoCommitRestsOnIt(t *testing.T) {
+	for _, refusers := range []int{1, 2} {
+		w, primary, standbys := calm(t, 5)
+		for range 100 {
+			primary.append(primary.server.epoch)
+		}
+		primary.powerOff()
+		for i, h := range standbys {
+			h.overrides, h.refused = cluster.Overrides{Epoch: 2, Serial: 1, Text: "new", Refused: i < refusers}, true
+			if i < refusers {
+				h.disk.log = primary.disk.log
+			}
+		}
+		i, epoch := -1, w.record.Epoch
+		w.runUntil(20*failureTimeout, func() bool {
+			i = slices.IndexFunc(standbys, func(h *host) bool { return h.server.epoch > epoch })
+			return i >= 0
+		})
+		// The primary and two standbys are a majority.
+		if i < 0 || i < refusers != (refusers == 2) {
+			t.Fatalf("%s\nstandby %d has won, where the first %d refuse the setting", w.story(), i, refusers)
+		}
+		for _, h := range standbys {
+			h.refused = false
+		}
+		primary.startAgent()
+		opensWhole(t, w)
 	}
 }
 

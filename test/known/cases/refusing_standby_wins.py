@@ -1,16 +1,13 @@
 """An acknowledged ALTER SYSTEM survives a failover, also if one standby refuses its value.
 
 Steps: restart one standby's server with a smaller stack, and set a max_stack_depth that only the others accept. Stall the
-other standby, and commit. Lose the primary, and stop both WAL senders through which the other tries to fetch that commit.
+other standby, and commit. Lose the primary. The first standby no longer has the log that the other tries to fetch.
 Expected: the new primary has the value.
-Today: the standby that refuses it has the longest log and wins, and the value is gone. With CONTROL=1 only the first sender stops.
+Today: the standby that refuses it has the longest log and wins, and the value is gone. With CONTROL=1 it has that log.
 """
 
-import contextlib
 import os
-import re
 import resource
-import threading
 from pathlib import Path
 
 from lib import ask, background, case, failed, need, within
@@ -26,25 +23,23 @@ def steps(db):
     need(not failed(db.once("ALTER SYSTEM SET max_stack_depth = '5MB'")), "the value was not acknowledged")
     need(within(10, lambda: "refuses" in str(db.status())), "the standby took the value")
 
-    db.stalled, over = db.status(), threading.Event()
+    db.stalled, watcher = db.status(), db.server(refuser)
     senders = db.processes(primary, f"application_name LIKE '{heir}@%'")
+    log, away = Path(db.nodes[refuser]["data_dir"], "pg_wal"), db.shared
     db.freeze(senders)
-    db.setup("CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
+    needed = ask(db.server(), "SELECT pg_walfile_name(pg_current_wal_lsn() + 1)")
+    db.setup("CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 5000)")
+    need(within(10, lambda: ask(watcher, "SELECT count(*) FROM t") == 5000), "the commit was not replayed")
 
-    def stop_fetcher(postmaster):
-        stopped = []
-        while not over.wait(0.001) and len(stopped) < (1 if os.environ.get("CONTROL") else 2):
-            for pid in Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split():
-                with contextlib.suppress(OSError):  # it may have ended
-                    if pid not in stopped and re.search("walsender.*(START_REPLICATION|streaming)", Path(f"/proc/{pid}/cmdline").read_text()):
-                        stopped.append(pid)
-                        db.freeze([int(pid)])
-
-    stopping = background(stop_fetcher, db.postmaster(refuser))
+    hidden = [] if os.environ.get("CONTROL") else [needed]
+    for name in hidden:
+        (log / name).rename(away / name)
     db.freeze([db.nodes[primary]["agent_pid"]])  # or else its server would come back, and win
-    db.fail_over(senders)
-    over.set()
-    stopping.result()
+    failover = background(db.fail_over, senders)
+    within(25, lambda: failover.done() or ask(watcher, "SELECT pg_is_in_recovery()") is False)
+    for name in hidden:  # that spares the other a rebuild
+        (away / name).rename(log / name)
+    failover.result()
     assert ask(db.server(), STORED) == 1, "the new primary lacks the acknowledged value"
 
 
