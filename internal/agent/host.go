@@ -82,7 +82,7 @@ func (p *published) refresh() {
 		return // the cluster has moved, and the record would send proxies to its old addresses
 	}
 	state := server.State{
-		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Follows: s.Follows,
+		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Cluster: s.Record.Identity(), Follows: s.Follows,
 		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need, Braking: s.Braking,
 	}
 	if s.Opening > state.Epoch {

@@ -11,6 +11,7 @@ type Message struct {
 	// that nobody need wait for its lease.
 	Released uint64
 	Founding uint64 `json:",omitempty"` // of the sender's record, once an epoch has opened
+	System   string `json:",omitempty"` // likewise
 	Voter    bool   `json:",omitempty"` // by that record
 
 	Heartbeat *Heartbeat `json:",omitempty"`

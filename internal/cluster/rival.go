@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
 
-// Two clusters can be founded on copies of one database, as for a rehearsal. They may share names, addresses and the secret,
-// but their epochs say nothing about each other. So neither takes the other's word, and neither's data replaces the other's.
+// A disk may be left from another cluster on the same hosts, such as a rehearsal. The two may share names, addresses, the secret
+// and even the database's identifier, but their epochs say nothing about each other.
+// So neither takes the other's word, and neither's data replaces the other's.
 
 // rival is the last member of such a cluster that this node has heard from.
 type rival struct {
@@ -23,14 +25,30 @@ func (r Record) founding() uint64 {
 	return r.Founding
 }
 
-func differ(a, b uint64) bool { return a != b && a != 0 && b != 0 }
+// Identity differs between rivals. It is empty until an epoch has opened.
+func (r Record) Identity() string {
+	if r.Epoch == 0 {
+		return ""
+	}
+	return fmt.Sprint(r.System, "/", r.Founding)
+}
 
 // Rivals reports whether the records are those of two clusters.
-func (r Record) Rivals(other Record) bool { return differ(r.founding(), other.founding()) }
+func (r Record) Rivals(other Record) bool { return r.isRival(other.founding(), other.System) }
+
+// isRival goes by whichever both sides know.
+func (r Record) isRival(founding uint64, system string) bool {
+	return differ(r.founding(), founding) || differ(r.System, system)
+}
+
+func differ[T comparable](a, b T) bool {
+	var unknown T
+	return a != b && a != unknown && b != unknown
+}
 
 // noteRival reports whether a message is from another cluster.
 func (n *Node) noteRival(m Message) bool {
-	if !differ(n.record.founding(), m.Founding) {
+	if !n.record.isRival(m.Founding, m.System) {
 		return false
 	}
 	r := &n.rival

@@ -10,9 +10,14 @@ import (
 )
 
 func TestNodesOfAClusterThatWasFoundedSeparatelyReplaceNothing(t *testing.T) {
+	t.Run("on the same database", func(t *testing.T) { meetRivals(t, "system", 1) })
+	t.Run("by a release that gave it no number", func(t *testing.T) { meetRivals(t, "another", 0) })
+}
+
+func meetRivals(t *testing.T, system string, founding uint64) {
 	w, first, _ := calm(t, 1)
 	epoch, others := w.record.Epoch, []*host{w.addHost(), w.addHost()}
-	theirs := cluster.Record{Version: 50, System: "system", Founding: w.record.Founding + 1, Claimed: epoch + 2, Epoch: epoch + 2, Primary: "db1"}
+	theirs := cluster.Record{Version: 50, System: system, Founding: founding, Claimed: epoch + 2, Epoch: epoch + 2, Primary: "db1"}
 	for _, h := range w.hosts {
 		theirs.Members, theirs.Voters = append(theirs.Members, h.member), append(theirs.Voters, h.member.Name)
 	}
@@ -30,7 +35,7 @@ func TestNodesOfAClusterThatWasFoundedSeparatelyReplaceNothing(t *testing.T) {
 	if w.violation != nil || w.primary() != first || first.disk.saved.Promised != epoch {
 		t.Fatalf("%s\nthey have disturbed the primary: %v", w.story(), w.violation)
 	}
-	if own := others[0].node.Snapshot(); own.Informed || !strings.Contains(own.Self.Problem, "founded separately") {
+	if own := others[0].node.Snapshot(); own.Informed || !strings.Contains(own.Self.Problem, "empty") {
 		t.Errorf("one of them takes part, or does not say why not: %+v", own.Self)
 	}
 	for _, h := range others {

@@ -95,6 +95,7 @@ type Report struct {
 // Update goes from an agent to a proxy.
 type Update struct {
 	Node    string // the agent's own
+	Cluster string `json:",omitempty"` // whose epoch that is; empty before the first, from an earlier release and under Patroni
 	Epoch   uint64
 	Primary string
 	Nodes   []Node

@@ -14,6 +14,7 @@ The others call every 50 ms, and a server starts no sooner than 300 ms after its
 
 **No fix is possible** for the time in which no other member reaches it. Its disk, its file and all that it hears are then those of a real cluster of one after a restart, which must serve.
 A rule that made it wait would keep every cluster of one down after a restart, and a mark written as the cluster grows is lost with the disk.
+A mark outside the disk, as in `/dev/shm`, is lost with the host's power. A proxy stores nothing, so one that has restarted knows no more than the node.
 What it acknowledges in that time is on that node only, and the operator has to choose between the two databases.
 
 **Cost.** Two fields in a message and one in the record, which an earlier release ignores. If an earlier release founded a cluster anew, a former member that still runs stops it.

@@ -23,4 +23,8 @@ Cases: `standby_counts_twice`, D6
 **Left.** The server has ended the wait, so another transaction on the primary can see that commit, and a subscription's worker confirms it. To lose it, the primary and that standby must both die before a second standby has it.
 Holding every reply would close the first, and [was tried and not kept](direct-connections-cut-waits.md).
 
+**Why nothing else is known to close it.** The server shows the commit in the same step that ends the wait, so the second sender must not start while the first still counts, or no reply may be believed.
+The slot is the only limit for each standby, and is freed too early. `max_wal_senders` is held long enough, but is shared by all standbys and backups. An agent that admits each reconnection [was built and lost](../../experiments/standby-counts-twice).
+To hold replies only in doubt comes too late: a proxy believes a frontier for a lease, and the second sender's first reply can come within milliseconds.
+
 **Test.** `TestACommitThatTheServerMiscountsIsNotAcknowledged` in `internal/agent`. The case shows what is left, and is an expected failure.

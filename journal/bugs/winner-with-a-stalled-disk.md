@@ -10,4 +10,7 @@ The former primary has restarted, so only the winner's vote can show that no com
 
 **Wrong guess.** The README advised stopping that node. With it stopped, there was still no primary.
 
-**Not tried.** No fix was tried. The case is an expected failure.
+**Not tried.** No fix was built. A trial write before each vote would slow every failover, and still miss a stall during the promotion.
+The winner's agent could vote without its server, for any log that reaches where its own was settled. That needs a ballot that names a position, an agent whose own files are on another disk, and all nodes on a release that knows such ballots.
+
+**Test.** The case is an expected failure.

@@ -25,7 +25,8 @@ type trio struct {
 	dir, cert, key string
 	identity       *control.Identity
 	peers          []store.Peer
-	running        sync.Map // of *store.Embedded, by name
+	running        sync.Map       // of *store.Embedded, by name
+	known          cluster.Record // to each new client
 }
 
 func newTrio(t *testing.T) *trio {
@@ -46,7 +47,9 @@ func (e *trio) client(ctx context.Context, peers ...store.Peer) *store.Store {
 	for _, peer := range peers {
 		config.Endpoints = append(config.Endpoints, "https://"+peer.ClientAddr)
 	}
-	return store.New(ctx, config)
+	client := store.New(ctx, config)
+	client.Remember(e.known)
+	return client
 }
 
 func (e *trio) ask(_ context.Context, name string) (store.Holding, error) {

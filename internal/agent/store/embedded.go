@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -298,6 +299,10 @@ func (e *Embedded) takeTurn(ctx context.Context, silent []string) bool {
 }
 
 func (e *Embedded) join(ctx context.Context, config *embed.Config) error {
+	// Once most members stay out of such an etcd, it is founded again.
+	if _, err := e.store.Read(ctx); errors.Is(err, errRival) {
+		return errRival
+	}
 	self := address(e.cfg.Self.PeerAddr)
 	list, err := hedge(ctx, e.store, func(ctx context.Context, c *clientv3.Client) (*clientv3.MemberListResponse, error) {
 		return c.MemberList(ctx)
@@ -387,9 +392,12 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 		case e.diverged(ctx, own, &found):
 			e.discard()
 			return errDiverged
+		case turn%10 == 0 && e.stored(ctx, server, true).Rivals(e.store.Remember(cluster.Record{})):
+			e.discard()
+			return errRival
 		case server.Leader() == server.MemberID():
 			led = time.Now()
-			if turn%10 == 0 && e.outgrown(ctx, etcd) {
+			if turn%10 == 0 && e.outgrown(ctx, server) {
 				e.discard()
 				return errOutgrown
 			}
@@ -406,17 +414,21 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 	}
 }
 
-// outgrown asks this very member, which the store need not be using.
-func (e *Embedded) outgrown(ctx context.Context, etcd *embed.Etcd) bool {
+func (e *Embedded) outgrown(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	known := e.store.Remember(cluster.Record{})
+	return outgrown(e.stored(ctx, server, false), known)
+}
+
+// stored asks this very member, which the store need not be using. The record is zero if that cannot say.
+func (e *Embedded) stored(ctx context.Context, server *etcdserver.EtcdServer, mayBeOld bool) cluster.Record {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	known := e.store.Remember(cluster.Record{})
-	got, err := read(ctx, etcd.Server, &etcdserverpb.RangeRequest{Key: []byte(e.store.key)})
+	got, err := read(ctx, server, &etcdserverpb.RangeRequest{Key: []byte(e.store.key), Serializable: mayBeOld})
 	if err != nil || len(got.Kvs) == 0 {
-		return false
+		return cluster.Record{}
 	}
-	stored, err := decode(got.Kvs[0].Value)
-	return err == nil && (outgrown(stored, known) || stored.Rivals(known))
+	stored, _ := decode(got.Kvs[0].Value) // Update reports what is wrong with it
+	return stored
 }
 
 // expelled explains an etcd that has stopped by itself, as one does whose identity has been replaced.

@@ -107,3 +107,16 @@ func TestTheEtcdOfAnotherClusterIsNeitherBelievedNorChanged(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEtcdThatHasBeenGivenAnotherClustersRecordIsFoundedAgain(t *testing.T) {
+	t.Parallel()
+	e := newTrio(t)
+	for _, system := range []string{"earlier", "present"} {
+		e.known = cluster.Record{Version: 1, System: system, Claimed: 2, Epoch: 2}
+		stop := e.start(e.peers...)
+		for _, peer := range e.peers {
+			e.claim(peer, 3)
+		}
+		stop()
+	}
+}

@@ -57,6 +57,9 @@ type Client struct {
 	view  control.View
 	share share
 	links map[string]*link // by address
+	// cluster is the Update.Cluster that the view is of, and warned says that another has been logged.
+	cluster string
+	warned  bool
 	// reach ends when calls to the primary should be given up: at a new epoch,
 	// or when its link breaks.
 	reach    context.Context
@@ -192,9 +195,10 @@ func (c *Client) announce(u *control.Update) {
 func (c *Client) apply(u *control.Update) {
 	newer := u.Epoch > c.view.Epoch
 	fromPrimary := u.Epoch >= c.view.Epoch && u.Node == u.Primary
-	if u.Epoch == 0 || !newer && !fromPrimary {
+	if u.Epoch == 0 || !newer && !fromPrimary || !c.believes(u) {
 		return
 	}
+	c.cluster = cmp.Or(u.Cluster, c.cluster)
 	nodes := slices.Clone(u.Nodes)
 	for i, n := range nodes {
 		nodes[i].SQLAddr, nodes[i].AgentAddr = c.route(n.SQLAddr), c.route(n.AgentAddr)

@@ -30,6 +30,7 @@ type link struct {
 
 	// The rest is guarded by Client.mu.
 	node            string // the agent's name, once it has said
+	cluster         string // and its Update.Cluster
 	sent            control.Report
 	sentAt          time.Time
 	cancelled       uint64 // see Report.Cancelled
@@ -95,7 +96,7 @@ func (l *link) converse(ctx context.Context) (heard bool, err error) {
 			c.mu.Unlock()
 			go c.call(ctx, l.addr, control.PathHello, struct{}{}, &struct{}{}) //nolint:errcheck // it only opens the connection for later calls
 		}
-		c.announce(&u)
+		l.hear(ctx, &u)
 		l.passCancels(&u)
 		for _, p := range u.Polls {
 			go l.answer(ctx, p)
@@ -110,7 +111,7 @@ func (l *link) broke() {
 	if l.toKeeper() {
 		c.renewReach()
 	}
-	l.node, l.backendsVersion, l.cancelled = "", 0, 0
+	l.node, l.cluster, l.backendsVersion, l.cancelled = "", "", 0, 0
 }
 
 func (l *link) sendReports(ctx context.Context, conn net.Conn) {

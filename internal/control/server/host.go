@@ -28,6 +28,7 @@ type State struct {
 	// barrier has committed in it. It is zero before the first, and never decreases.
 	Epoch   uint64
 	Primary string // the primary of that epoch
+	Cluster string // see control.Update
 	Nodes   []control.Node
 	// Opening is a later epoch, for which this node's server has been promoted. It
 	// may never open, but none before it can commit again. Zero if there is none.

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/wait"
+)
+
+// An agent of another cluster with the same secret may answer at one of the addresses, as on a host where a backup
+// is being tried. Its epoch says nothing about this cluster's, so a client goes with the cluster of most agents.
+
+// choicePatience is how long the first agents to answer wait for the word of most.
+const choicePatience = 500 * time.Millisecond
+
+// hear notes whose agent a link leads to, and announces its update. That is held back while no cluster has been chosen.
+func (l *link) hear(ctx context.Context, u *control.Update) {
+	c := l.client
+	undecided := func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		l.cluster = u.Cluster
+		return u.Cluster != "" && c.view.Epoch == 0 && !c.isMajority(u.Cluster, len(c.cfg.Agents))
+	}
+	for began := time.Now(); undecided() && time.Since(began) < choicePatience && wait.Sleep(ctx, time.Millisecond) == nil; {
+	}
+	c.announce(u)
+}
+
+// The methods below need Client.mu.
+
+func (c *Client) agentsOf(cluster string) (n int) {
+	for _, l := range c.links {
+		if l.cluster == cluster {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *Client) isMajority(cluster string, of int) bool { return c.agentsOf(cluster) > of/2 }
+
+// believes lets a client leave its cluster only for one that has most of its own agents up, as when it has been founded anew.
+func (c *Client) believes(u *control.Update) bool {
+	if u.Cluster == "" || u.Cluster == c.cluster {
+		return true
+	}
+	for _, l := range c.links {
+		if l.cluster != "" && l.cluster != u.Cluster && c.agentsOf(l.cluster) >= c.agentsOf(u.Cluster) {
+			if !c.warned {
+				c.warned = true
+				c.cfg.Logger.Warn("the agents belong to different clusters, and only that of most is followed", "ignored", u.Node)
+			}
+			return false
+		}
+	}
+	return c.cluster == "" || c.isMajority(u.Cluster, len(u.Nodes))
+}

@@ -1,0 +1,18 @@
+# A proxy followed the highest epoch that it heard of, whichever cluster had it
+
+Status: fixed
+Cases: `proxy_follows_restored_copy`, `earlier_clusters_disk_stops_all`
+
+**Found by** the tester of the operator's tools, a model. A removed node was still in a proxy's file, and a backup was founded as a cluster on its host, with the same secret.
+The restarted proxy served that copy, which had none of 20 rows, and acknowledged a write there. A node that came back with [an earlier cluster's disk](another-clusters-disks-win.md) sent running proxies to an epoch that nobody served.
+
+**Cause.** An agent's update did not say whose epoch it named.
+
+**Fix.** `control/client/choice.go`. It names the database's identifier and the number from the founding. A proxy that starts takes the cluster of most of its configured agents, and waits up to 0.5 s for their word. With as many of each it serves nothing.
+A running proxy changes clusters only for one that has more agents linked than any other, and most of its own.
+
+**Left.** A proxy that starts while only the other cluster's agent answers follows that one. Nothing tells it from a cluster that was founded again on that host, so give a trial a secret of its own.
+
+**Cost.** A proxy whose file lists as many dead agents as live ones starts 0.5 s later. One that reaches only a minority of a restored cluster's agents needs a restart. An update has one more field, which an earlier release ignores.
+
+**Test.** `TestAClientFollowsTheClusterOfMostAgents` in `internal/control/client`.
