@@ -43,7 +43,7 @@ A table's worker needs no restart: if a failover loses its copy, the state goes 
 ## What is left
 
 - The gap before the agent acts, for a statement that no proxy has rewritten: a median of 6.6 ms and at most 18 ms in 50 changes, and up to 50 ms for a cluster's first subscription. The change itself has just reached the quorum, so
-  replication must fail within the gap. In four tries that stalled it straight after the change, no row was lost. While tables are being synchronised, the gap lasts until the apply worker's transaction ends.
+  replication must fail within the gap. [A row is lost](bugs/subscription-confirms-unsafe-rows.md) if the agent stands still meanwhile. While tables are being synchronised, the gap lasts until the apply worker's transaction ends.
 - A worker that somebody [cancels in the first 40 ms of its wait](bugs/cancelled-worker-confirms.md). [A terminated one's successor is held back](bugs/terminated-worker-confirms.md).
 - A failover between the drop of a table's slot and the quorum's having state `s` hangs that table, where the agent cannot [replace the slot](bugs/table-loses-its-slot.md).
 

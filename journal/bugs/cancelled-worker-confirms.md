@@ -19,4 +19,6 @@ The kernel lets it go on if the agent dies. That costs a login and a commit for 
 | Relay the stream, and hold back the reports | The catalog must name the relay, so dumps and restored backups would too |
 | Keep a second slot on the publisher, from which a new primary gets the rows again | It takes the user's slots, and one that is left behind fills the publisher's disk. A new primary's worker would also have to be held back until the swap, and a standby can take no lock for that |
 
+Turning `wal_receiver_status_interval` on only after each barrier would not close it: the worker reads the setting between transactions, and reports after the next one's cancel.
+
 **Test.** `TestASignalMakesNoWorkerConfirmAheadOfTheStandbys` for the long wait. The case cancels at once, and is an expected failure.

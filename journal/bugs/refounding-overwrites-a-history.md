@@ -12,4 +12,8 @@ The manual's `archive_command` refuses to overwrite, and is safe.
 **Why it has no fix.** Without the placeholders, a restore of an earlier backup silently lacks all that the new cluster commits, which was [`refound_reuses_timeline`](unclaimed-timelines.md).
 Offering only those that the archive lacks means reading the archive, and the agents have only a command that writes to it. So the manual has the operator copy those files first.
 
+That leaves no choice that is right in both cases. Call the survivor's timeline T. If the lost nodes archived T+1, the agent must not offer that name. If they did not, it must, or no restore from T gets beyond it.
+The survivor's disk is the same in both, and so is all that an overwriting command answers. A number that cannot have been used, as from a clock, does not help: it is the run of files up to it that collides.
+Nor can a placeholder serve the lost timeline, whose file must say where it forked. [After a major upgrade](major-upgrade-reuses-timelines.md) the files can be left out, since no backup needs them.
+
 **Test.** An expected failure in `test/known`.

@@ -66,6 +66,12 @@ func (s *Server) adopt(ctx context.Context) error {
 		return err
 	}
 	s.opts.Log.Info("adopting the existing database", "data_dir", s.opts.DataDir)
+	if err := s.leaveFormerTimelines(ctx, control); err != nil {
+		return err
+	}
+	if s.isBackup() {
+		return s.adoptBackup(ctx)
+	}
 	return s.install(ctx)
 }
 
@@ -119,6 +125,17 @@ func (s *Server) privateArgs(ctx context.Context) ([]string, error) {
 	return args, err
 }
 
+// runAlone runs statements in a stopped primary, and returns what the server prints.
+func (s *Server) runAlone(ctx context.Context, statements ...string) ([]byte, error) {
+	args, err := s.privateArgs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, []string{"postgres"})...)
+	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
+	return engine.Output(cmd)
+}
+
 // install gives a stopped primary the agent's role, without letting anyone connect.
 func (s *Server) install(ctx context.Context, statements ...string) error {
 	verifier, err := quickVerifier(s.opts.AgentPassword)
@@ -129,13 +146,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 		"DO $$BEGIN IF to_regrole('"+engine.AgentRole+"') IS NULL THEN CREATE ROLE "+engine.AgentRole+"; END IF; END$$",
 		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(verifier),
 		raiseSubscriptions)
-	args, err := s.privateArgs(ctx)
-	if err != nil {
-		return err
-	}
-	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, []string{"postgres"})...)
-	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
-	if _, err := engine.Output(cmd); err != nil {
+	if _, err := s.runAlone(ctx, statements...); err != nil {
 		return err
 	}
 	if err := s.markAdopted(ctx); err != nil {

@@ -113,6 +113,9 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 			if mark, err = s.takeOverArchive(status.Flushed, a); err != nil {
 				return err
 			}
+			if err := noteTimeline(ctx, &k.conn, status.Flushed.Epoch); err != nil {
+				s.opts.Log.Warn("cannot note the timeline for a later pg_upgrade", "error", err)
+			}
 		}
 		s.fetchBacklog(ctx)
 		mark = s.advanceMark(mark, status.Flushed, a)

@@ -89,7 +89,7 @@ func (s *Server) recoverBackup(ctx context.Context) error {
 	if s.tools.version >= 17 {
 		settings = append(settings, "summarize_wal=off") // which would keep the log, and does not run in such a recovery
 	}
-	for _, setting := range settings {
+	for _, setting := range append(settings, s.skipSettings()...) {
 		args = append(args, "-c", setting)
 	}
 	running, stop := context.WithCancel(ctx)

@@ -1,0 +1,51 @@
+package postgres_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/testkit"
+)
+
+const noted = "shobj_description('holdfast_agent'::regrole, 'pg_authid')"
+
+func TestAClusterThatArchivesNotesItsTimeline(t *testing.T) {
+	t.Parallel()
+	a, _ := newArchiving(t, 15, "true")
+	a.promote(2)
+	a.tendUntil(noted + " = 'timeline 2'")
+	testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+	a.promote(52)
+	a.tendUntil(noted + " = 'timeline 52'")
+}
+
+// A new database with the role and its comment stands for what pg_upgrade leaves.
+func TestAnUpgradedDatabaseBeginsAboveItsFormerTimelines(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), os.Remove(a.DataPath(postgres.FormatFile))))
+		adopting(a.opts)
+		a.runPlain("-c wal_level=logical", "comment on role holdfast_agent is 'timeline 7'", "create table t as select 1 id",
+			"select pg_create_logical_replication_slot('own', 'pgoutput')")
+		a.opts.Settings["wal_level"] = "logical"
+
+		// A restore of this backup would not find the new timelines.
+		backup := a.DataPath("pg_wal/000000010000000000000001.00000028.backup")
+		testkit.Must(t, a.Write(backup, nil))
+		a.wantFound(true)
+		if _, err := os.Stat(a.DataPath("pg_wal/00000002.history")); err == nil {
+			t.Fatal("it has skipped timelines after a backup")
+		}
+
+		testkit.Must(t, errors.Join(os.Remove(backup), os.Remove(a.DataPath(postgres.FormatFile))))
+		a.wantFound(true)
+		testkit.Must(t, a.Start(a.ctx))
+		if history := a.promote(109).History; len(history) != 3 || history[1].Epoch != 108 {
+			t.Fatalf("its history is %v", history)
+		}
+		a.want(ids, "1")
+		a.want("select count(*) from pg_replication_slots where slot_name = 'own'", "1")
+	})
+}
