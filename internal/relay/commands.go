@@ -231,14 +231,15 @@ func (s *Session) leaveBlock(chain bool) {
 func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {
 	w, all := s.w, st.Kind == effects.DeallocateAll
 	// Drivers send it when they please and ignore its reply, so it must not be the first to hear of a failure.
-	if !w.looksOpen() && !s.usable() {
+	hidden := s.hidesLoss()
+	if !w.looksOpen() && !hidden && !s.usable() {
 		return false
 	}
 	if !all && s.statements.Get([]byte(st.Name)) == nil {
 		s.refuse(errNoStatement(st.Name))
 		return false
 	}
-	if (w.block || more || !w.script.active) && !w.untold && !w.snapshotTaken { // the transaction may go on
+	if (w.block || more || !w.script.active) && !w.untold && !hidden && !w.snapshotTaken { // the transaction may go on
 		if !s.join(q, more) {
 			return false
 		}

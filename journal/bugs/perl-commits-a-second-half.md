@@ -9,7 +9,7 @@ The driver then found a failed block as it destroyed a handle, and rolled back. 
 **Cause.** [An earlier fix](driver-rolls-back-unheard.md) told the driver's own queries by their text, and held that no driver drops the error of an ordinary statement.
 
 **Fix.** DBD::Pg rolls back by itself only before it drops a statement that it has prepared, and it names those `dbdpg_`. While a session has one, its lost block is
-never reported as failed, whichever statement got the error. The error comes again until `ROLLBACK`, or `COMMIT`, which fails with it.
+never reported as failed, whichever statement got the error. `DEALLOCATE` succeeds, and the error comes again on all else until `ROLLBACK`, or `COMMIT`, which fails with it.
 
 **Considered.** More texts would not cover `finish`. Doing so for every session would change the status that all other drivers see after an error.
 

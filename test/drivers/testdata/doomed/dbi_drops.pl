@@ -27,6 +27,6 @@ my $told = eval {
     'committed';
 } // $db->state;
 $db->rollback;
-$db->selectrow_array('select 1');
+die 'a statement was left' if $db->selectrow_array("select count(*) from pg_prepared_statements where name ~ '^dbdpg_'");
 $db->commit;
 print $told;
