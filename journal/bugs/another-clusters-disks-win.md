@@ -1,7 +1,7 @@
 # Disks that were left from a rehearsal replaced the adopted database
 
 Status: fixed
-Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`
+Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`, `adopted_beside_running_rehearsal`
 
 **Found by** the tester of the operator's tools, a model. An adoption was rehearsed on a base backup. The real database was then adopted on one node, and the other two were added without being emptied.
 The first resigned and was rewound to the rehearsal, and none of its 40 rows was left on any node. One left-over data directory at the founding did the same.
@@ -14,6 +14,8 @@ A member of the embedded etcd that has been given a rival's record leaves and st
 The left-over nodes wait, and say why. A node that hears a rival serve in a higher epoch keeps its data but does not lead, since proxies would prefer that one.
 
 A vote says whether its database has just been adopted. A new cluster then chooses no winner while any other node has a database. The key `adopt` would not do for that: it may still be set when a cluster is founded again on its survivors, where the longest log must win.
+
+**A first try** left a node open to any primary until its own first epoch had opened. The same tester left the rehearsal running, and the database that had just been adopted was rebuilt from it. Such a database now neither follows nor is rebuilt before it has been promoted.
 
 A data directory alone has no record. If its timeline has the number of one of the cluster's epochs and begins elsewhere, the node now fails to follow, and is compared with the primary.
 

@@ -149,7 +149,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if _, err := s.runAlone(ctx, statements...); err != nil {
 		return err
 	}
-	if err := s.markAdopted(ctx); err != nil {
+	if err := s.tools.write(s.adoptedPath(), nil); err != nil {
 		return err
 	}
 	// The overrides that it has now are the cluster's, whatever an earlier primary shared.
@@ -160,18 +160,25 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 
-// adoptedPath has the timeline on which the database was taken over. One that the agent has created or copied has none.
+// adoptedPath exists from an adoption until the promotion. Meanwhile no other node can have a copy of that database.
 func (s *Server) adoptedPath() string { return s.serverPath("adopted") }
 
-func (s *Server) markAdopted(ctx context.Context) error {
-	control, err := s.controlData(ctx)
-	if err != nil {
-		return err
-	}
-	return s.tools.write(s.adoptedPath(), []byte(control["Latest checkpoint's TimeLineID"]))
+// isAdopted is false once the operator has emptied the data directory.
+func (s *Server) isAdopted() bool {
+	return exists(s.adoptedPath()) && exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath())
 }
 
-func (s *Server) isAdopted(timeline uint64) bool {
-	text, _ := os.ReadFile(s.adoptedPath()) // usually absent
-	return string(text) == strconv.FormatUint(timeline, 10)
+// keepAdopted comes before the server takes another's log or files, which can only be those of another cluster.
+func (s *Server) keepAdopted() error {
+	if s.isAdopted() {
+		return s.errFounded("has just been adopted, but another cluster is running")
+	}
+	return nil
+}
+
+func (s *Server) endAdoption() error {
+	if !exists(s.adoptedPath()) {
+		return nil
+	}
+	return errors.Join(os.Remove(s.adoptedPath()), syncDir(s.serverPath("")))
 }

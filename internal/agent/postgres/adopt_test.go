@@ -246,8 +246,13 @@ func TestAnAdoptedDatabaseIsToldFromAnotherClustersCopy(t *testing.T) {
 		if !adopted(a) || adopted(b) {
 			t.Fatal("the adopted database is not told from the created one")
 		}
-		// Each becomes the primary of an epoch 2, at another place.
-		b.promote(2)
+		theirs := b.promote(2)
+		for _, err := range []error{a.Follow(a.ctx, theirs), a.Rebuild(a.ctx, theirs)} {
+			if err == nil || !strings.Contains(err.Error(), "has just been adopted") {
+				t.Fatalf("it gives way to another cluster's primary, with the error %v", err)
+			}
+		}
+		// Each is now the primary of an epoch 2, which begins at another place.
 		up := a.promote(2)
 		if adopted(b); b.Follow(b.ctx, up) == nil {
 			t.Error("it follows another cluster's epoch of the same number")

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	}
 	s.settled = nil
 	s.setRole(epoch, 0)
-	if err := s.writeHistories(nil, epoch-1); err != nil {
+	if err := cmp.Or(s.endAdoption(), s.writeHistories(nil, epoch-1)); err != nil {
 		return nil, err
 	}
 	s.carrySpares(*settled, settled.LSN, epoch) // the server syncs their directory for its history file

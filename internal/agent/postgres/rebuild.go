@@ -27,6 +27,9 @@ const (
 // Rebuild implements engine.Engine. It takes the cheapest way that is right for what
 // the data directory holds, and notes each stage, so that the next call can go on from there.
 func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
+	if err := s.keepAdopted(); err != nil {
+		return err
+	}
 	if err := s.resolveKept(ctx); err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func (s *Server) AwaitReplay(ctx context.Context) (cluster.Settled, error) {
 func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Settled, error) {
 	settled, err := s.settleFully(ctx, patient)
 	if err == nil {
-		settled.Adopted = s.isAdopted(settled.Position.Epoch)
+		settled.Adopted = s.isAdopted()
 		settled.Ahead, err = s.pagesAhead(ctx, settled.Position.LSN)
 	}
 	return settled, err
@@ -185,6 +185,9 @@ const wakePatience = 10 * time.Millisecond
 
 // Follow implements engine.Engine.
 func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
+	if err := s.keepAdopted(); err != nil {
+		return err
+	}
 	settled := s.settled
 	if settled != nil && s.isNamesake(settled.Epoch, upstream.History) {
 		return fmt.Errorf("its timeline %d is not that epoch's", settled.Epoch)
