@@ -13,6 +13,8 @@ If a page is from beyond both the fork and the end of the log, every file is com
 **Fixed where it starts first.** The list of those files is stored before the start, and they are read once the log has been replayed. A page from beyond its end is reported in the node's vote.
 Another voter then fetches that log and wins. If it cannot, the log counts as one of the minority that may be old. The node follows only a history that has its newest page, and is compared otherwise.
 
+If the log was put back with new times on its files, every table file is read.
+
 **Turned down.** Refusing the start. PostgreSQL writes the pages of a new index or a rewritten table without flushing their records first, so an ordinary crash can leave pages ahead of a sound log, and after a power loss three nodes need all three votes.
 A server that has started can be asked, so such files are passed over if its catalog does not have them. If it does not answer within 2 s, they count.
 
@@ -24,9 +26,8 @@ A crash during `CLUSTER`, `VACUUM FULL` or `SET TABLESPACE` can cost a compariso
 **Left,** and found by reading:
 
 - A lost truncation with no such page, and a loss that shows only in an old index whose first page it has changed, which passes for a new one.
-- A table that the lost log made, if the node starts first and the new primary gives its file's number to another.
-- Pages beyond the 2 GiB, if the log was put back with new times on its files.
+- A table that the lost log made, if the node starts first and the new primary gives its file's number to another. In three runs of a case for that, the other table stayed empty. In the one that was looked into, the lost table had no file of that number.
 - A node that no other can replace, as in a cluster of one. It is promoted as it is, with a warning in the agent's log.
 
-**Tests.** `TestPagesShowWhatALogHasLostSinceItsLastStamp`, `TestAFormerPrimaryThatStartsAloneSaysWhatItsLogHasLost`, `TestANewIndexDoesNotPassForLostLog` and `TestAnInterruptedRewriteDoesNotPassForLostLog` in `internal/agent/postgres`.
+**Tests.** `TestPagesShowWhatALogHasLostSinceItsLastStamp`, `TestAFormerPrimaryThatStartsAloneSaysWhatItsLogHasLost`, `TestEveryFileThatMayBeAheadOfALogIsRead`, `TestANewIndexDoesNotPassForLostLog` and `TestAnInterruptedRewriteDoesNotPassForLostLog` in `internal/agent/postgres`.
 `TestTablesThatAreAheadOfTheirLogAreNeitherPromotedNorKept` in `internal/cluster`.

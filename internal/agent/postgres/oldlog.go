@@ -112,7 +112,11 @@ func (l *ownLog) recentTables() (names []string) {
 	return names
 }
 
+// lastWrite is zero if the log has been put back with new times, as its stamp shows.
 func (l *ownLog) lastWrite() (last time.Time) {
+	if exists(l.stampPath(l.LogDir())) && l.stampOf(l.LogDir()) == 0 {
+		return last
+	}
 	names, _ := l.walFiles() // without a log, every file is later
 	for _, name := range names {
 		if at := changedAt(l.dataPath("pg_wal", name)); len(name) == segmentNameLength && at.After(last) {
