@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"context"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -73,10 +74,18 @@ func (a *Agent) readSettings(ctx context.Context) {
 func (a *Agent) markUnreadable(p control.Positions) {
 	own := a.settings.digest(p.Reloaded)
 	for i, standby := range p.Standbys {
-		if theirs := a.reports[standby.Name].settings.Digest; theirs != "" && theirs != own || a.locked(standby.Name) {
+		if theirs := a.reports[standby.Name].settings.Digest; theirs != "" && theirs != own || a.locked(standby.Name) || a.misnamed(standby.Name) != "" {
 			p.Standbys[i].Unreadable = true
 		}
 	}
+}
+
+// misnamed says why the primary's report under that name is not of that node's server, or returns "". It needs a.mu.
+func (a *Agent) misnamed(name string) string {
+	if r := a.reports[name]; !r.Primary && r.StreamsAs != "" && !strings.EqualFold(r.StreamsAs, name) {
+		return "Patroni calls it " + r.StreamsAs + "; give each node its name in Patroni"
+	}
+	return ""
 }
 
 // drift says how another node's settings differ from this primary's. It needs a.mu.
@@ -108,7 +117,7 @@ func (d database) Audit(ctx context.Context, backends int) ([]control.Finding, e
 		findings = append(findings, a.reign.archiveFindings...)
 	}
 	for _, n := range a.cfg.Nodes {
-		if drift := a.drift(n.Name); drift != "" {
+		if drift := cmp.Or(a.misnamed(n.Name), a.drift(n.Name)); drift != "" {
 			findings = append(findings, control.Finding{Severe: true, Text: "the standby " + n.Name + " serves no reads, since " + drift})
 		}
 	}

@@ -37,7 +37,8 @@ select not standby, coalesce(timeline, 0),
     when not current_setting('is_superuser')::bool then 'agent.patroni_user is not a superuser'
     else '' end,
   exists (select from pg_subscription), current_setting('max_prepared_transactions') <> '0',
-  concat(pg_conf_load_time(), array(select xmin from pg_db_role_setting where setrole in (0, to_regrole(quote_ident(session_user)))))
+  concat(pg_conf_load_time(), array(select xmin from pg_db_role_setting where setrole in (0, to_regrole(quote_ident(session_user))))),
+  coalesce(substring(current_setting('primary_conninfo') from '(?:^| )application_name=''?([^'' ]+)'), '')
 from t, coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '') ancestry`
 
 // sighting is what one look at the local server found.
@@ -48,6 +49,7 @@ type sighting struct {
 	Unsafe      string // a setting that breaks a promise
 	Detail      string // why it is not Up
 	Prepares    bool   // it allows prepared transactions
+	StreamsAs   string `json:",omitempty"` // a standby's name at its primary, which is its name in Patroni
 
 	ancestry   []byte      // the timeline's history file
 	flushed    cluster.LSN // of a primary
@@ -103,7 +105,7 @@ func (s *lookout) query(ctx context.Context) (_ *sighting, err error) {
 	var flushed, replayed string
 	var slept bool
 	err = s.conn.QueryRow(ctx, lookQuery, before.quorum > 0 && !before.waits).
-		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &replayed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.Prepares, &seen.loaded)
+		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &replayed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.Prepares, &seen.loaded, &seen.StreamsAs)
 	if err == nil {
 		seen.flushed, err = cluster.ParseLSN(flushed)
 	}

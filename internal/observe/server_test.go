@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/control"
 	"holdfast/internal/testkit"
 )
 
@@ -28,4 +29,21 @@ create event trigger gate on login execute function refuse()`)
 			s.close()
 		}
 	})
+}
+
+func TestAStandbyThatPatroniCallsOtherwiseServesNoReads(t *testing.T) {
+	server := testkit.StartPostgres(t, 15, "primary_conninfo=user=replicator application_name=DB2 sslmode=prefer")
+	config, err := pgx.ParseConfig(server.DSN)
+	testkit.Must(t, err)
+	s := &lookout{config: config}
+	s.latest.Store(&sighting{})
+	defer s.close()
+	seen := *s.look()
+	seen.Primary = false
+
+	a := &Agent{reports: map[string]report{"db2": {sighting: seen}, "db3": {sighting: seen}}}
+	p := control.Positions{Standbys: []control.Standby{{Name: "db2"}, {Name: "db3"}}}
+	if a.markUnreadable(p); p.Standbys[0].Unreadable || !p.Standbys[1].Unreadable {
+		t.Errorf("the standbys are %+v, of a server that is %+v", p.Standbys, seen)
+	}
 }

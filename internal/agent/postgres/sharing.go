@@ -203,10 +203,13 @@ func (k *settingsKeeper) drift() string {
 }
 
 func (k *settingsKeeper) archiveDrift() string {
-	if k.leader.Archives && k.profile != nil && !k.profile.archives() {
+	switch {
+	case k.knows == "" || k.profile == nil || k.leader.Archives == k.profile.archives():
+		return ""
+	case k.leader.Archives:
 		return "archive_mode is off here, so a failover to this server would end the archive"
 	}
-	return ""
+	return "archive_mode is off on the primary, so the archive is getting a hole; turn it on there, and then take a new base backup"
 }
 
 // Faults lists what the agent knows to be wrong with this server, which SQL does not show.
