@@ -19,6 +19,11 @@ func (s *Session) keepJournal() {
 	}
 }
 
+// refersToInput reports whether input that has been read may be read again. A text is kept once it has been judged, even if no backend got it.
+func (w *work) refersToInput() bool {
+	return w.script.active || w.started || len(w.relied) > 0 || len(w.firstRuns) > 0
+}
+
 // charge drops a journal that has passed a cap, unless the attempt is sure to need it.
 func (s *Session) charge() {
 	const statementCost = 128

@@ -28,6 +28,20 @@ func TestAParseDoesNotWaitForItsOwnProgramWhileOthersPassIt(t *testing.T) {
 	}
 }
 
+func TestTheNextRequestDoesNotOverwriteATextThatHasBeenJudged(t *testing.T) {
+	w := newSimulation(t, 1, 1)
+	preparer := w.newClient()
+	blockQueue(w)
+	w.want("the block", preparer.query("begin"), "")
+	preparer.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: insertRow}, &pgproto3.Sync{}))
+	w.play(5 * stalledAfter)
+	w.want("the Parse", preparer.answer(), "")
+	preparer.s.Receive(encode(&pgproto3.Close{ObjectType: 'S', Name: "an older statement"}))
+	work := preparer.s.w
+	w.want("the text that is judged again", string(work.relied[0].text), insertRow)
+	w.want("the text that a replay goes by", string(work.firstRuns[work.relied[0].query.ShapeID].text), insertRow)
+}
+
 // failingLogins fails every dial with its error, unless that is nil.
 type failingLogins struct {
 	*simulation

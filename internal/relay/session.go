@@ -113,7 +113,7 @@ func (s *Session) Receive(p []byte) {
 	if w.copying {
 		w.pos = w.journal.TakeCopy(p, w.pos, &s.r.journals, s.r.journalCaps())
 	} else {
-		w.journal.Take(p, !w.script.active && !w.started)
+		w.journal.Take(p, !w.refersToInput())
 	}
 	if w.began == 0 && w.wait != forInput {
 		w.began = s.r.now // it waits for a replay
