@@ -39,6 +39,8 @@ type locks struct {
 	lockEpoch uint64          // in which it last had them
 	footing   effects.Footing // the weakest of the writes that its client has been answered for
 	caughtUp  route.Ticket    // taken when its replay had matched all that the client saw
+
+	writtenUnder writtenUnder
 }
 
 // tenure is what an attempt knows of its locks.
@@ -68,7 +70,7 @@ type turns struct {
 
 const barredLocks = "another transaction may have had its locks in the meantime"
 
-var sqlXID = session.Own(probe.XID)
+var sqlXID, sqlXIDAndSettings = session.Own(probe.XID), session.Own(probe.XIDAndSettings)
 
 // askXID comes ahead of a block's first write, or follows it if a query there would take the snapshot too soon.
 func (s *Session) askXID(next []effects.Statement) (asked bool) {
@@ -86,8 +88,34 @@ func (s *Session) askXID(next []effects.Statement) (asked bool) {
 		return false
 	}
 	w.xidAsked = true
-	s.run(sqlXID, support).reads = transactionID
+	ask := sqlXIDAndSettings
+	if s.class.db.analyzer.Builtin() {
+		ask = sqlXID // its defaults are fixed
+	}
+	s.run(ask, support).reads = transactionID
 	return true
+}
+
+// writtenUnder is the settings that a block had at its first write.
+type writtenUnder struct {
+	hash    [8]byte
+	changes int32 // how many of its own it had made by then
+	known   bool
+}
+
+// gotWriteSettings takes their hash. The same text can store other values on a server that is configured otherwise.
+// A replay may ask at another place than the first run did, and the hashes then tell nothing if the block's own changes lie between.
+func (s *Session) gotWriteSettings(e *expect, hash []byte) {
+	if len(hash) != 8 {
+		return
+	}
+	w, now := s.w, writtenUnder{[8]byte(hash), e.changes, true}
+	switch was := w.writtenUnder; {
+	case w.lockState != regaining || !was.known:
+		w.writtenUnder = now
+	case was.changes == now.changes && was.hash != now.hash:
+		s.fail(errNotReplayed("a setting of the server's that bears on its writes has changed since"))
+	}
 }
 
 // noteSent follows a statement that is being executed.

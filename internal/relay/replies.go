@@ -85,6 +85,7 @@ func (s *Session) read(e *expect, msg []byte) {
 		if xid := row.Value(); len(xid) == 8 {
 			w.xid = binary.BigEndian.Uint64(xid)
 		}
+		s.gotWriteSettings(e, row.Value())
 	case snapshotText:
 		w.gotSnapshot(row.Value())
 	case tableWriters:

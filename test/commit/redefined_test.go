@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -239,6 +240,43 @@ func TestAReplayDoesNotFollowANewGrant(t *testing.T) {
 		r.KillPrimary(t)
 		for write, want := range blocks {
 			t.Run(write, func(t *testing.T) { interrupted{want: want}.finish(t, clients[write]) })
+		}
+	})
+}
+
+func TestAWriteIsNotReplayedUnderAnotherConfiguration(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin := pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, "create table times (at timestamptz); create schema green; create table green.times (at timestamptz)")
+		const write, zone, path = "insert into times values ('2020-01-01 12:00')", "set timezone = 'UTC'", "set search_path = public"
+		cases := []struct{ session, block, want string }{
+			{path, write, notReplayed},
+			{zone, write, notReplayed},
+			{zone + ";" + path, write, replayed},
+			{zone + ";" + path, "set local datestyle = german; " + write, replayed},
+			{"", "select 1", replayed},
+		}
+		var clients []*pgtest.Client
+		for _, c := range cases {
+			client := pgtest.Connect(t, r.DSN(0))
+			client.Exec(t, c.session, "begin", c.block)
+			clients = append(clients, client)
+		}
+		admin.Exec(t, "alter system set timezone = 'Asia/Tokyo'", "alter system set search_path = green, public", "select pg_reload_conf()")
+		for _, node := range r.Info().Nodes {
+			testkit.Eventually(t, node.Name+" has reloaded", func() error {
+				if got := pgtest.Exec(t, node.DSN, "select current_setting('timezone'), current_setting('search_path')"); got[0] != `Asia/Tokyo "green, public"` {
+					return fmt.Errorf("it has %s", got[0])
+				}
+				return nil
+			})
+		}
+		r.KillPrimary(t)
+		for i, c := range cases {
+			replies, err := clients[i].Do("Query commit")
+			if testkit.Must(t, err); cmp.Or(replies.Failure(), replayed) != c.want {
+				t.Errorf("%s; %s: want %s, got\n%s", c.session, c.block, c.want, replies)
+			}
 		}
 	})
 }

@@ -1,0 +1,21 @@
+# A replay stored other values after the server's settings had changed
+
+Status: open
+Cases: `replay_under_reloaded_setting` (passes), `replay_reads_reloaded_custom_setting`
+
+**Found by** a tester, a model. A block had inserted a local time, and a row into an unqualified table. An operator changed the server's `TimeZone` and `search_path`, and the primary died.
+The replay stored another time, and put the row in another table.
+
+**Cause.** A replay runs under the new primary's configuration. Only the isolation level was compared with the first run's, and `INSERT 0 1` shows nothing of the rest.
+
+**Fixed for PostgreSQL's own settings.** The query that gives a block its xid, ahead of its first write, also hashes twenty settings that decide what a statement stores.
+A replay whose client has been answered for a write gets 40001 if its hash differs. A session that has its own value of the changed setting is replayed as before.
+
+**Not taken.** The reported parameters lack `search_path` before PostgreSQL 18, and most of the others. A read of `pg_settings` would be far dearer than the write, and lacks custom settings too.
+
+**Left.** A custom setting from the server's configuration. The hash is taken before the block's later statements are known, so it would take a query beside each write that reads one.
+Not staged: a setting that is changed and changed back within one block, and a write outside a block that was answered by a Flush. That one has no xid, so it is replayed only if nothing has been committed since.
+
+**Cost.** Twenty calls of `current_setting` in each block that writes, and no further message. It was not measured.
+
+**Test.** `TestAWriteIsNotReplayedUnderAnotherConfiguration` in `test/commit`.
