@@ -58,6 +58,7 @@ func (s *Session) noteUse() {
 func (s *Session) scrub() {
 	b := s.backend
 	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, use{}, nil, false
+	b.stirs.left = false // or a read that fails, and so has no check, would run again for ever behind its own last attempt
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {
 		s.run(st, prelude)

@@ -147,3 +147,26 @@ func metric(t *testing.T, cluster *testkit.Cluster, name string) (n int) {
 	testkit.Must(t, err)
 	return n
 }
+
+// An error skips the check behind a read, so each one leaves a new backend as suspect as it found it.
+func TestReadsThatFailAreAnsweredOnABackendThatHasRunNoOther(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 20)
+		client, primary, served := pgtest.Connect(t, dsn), cluster.PrimaryNode(t).Name, map[string]int{}
+		testkit.Eventually(t, "a replica to fail several reads", func() error {
+			replies, err := client.Do("Run select current_setting('holdfast.node')::int | Sync")
+			if testkit.Must(t, err); replies.Failure() != "ERROR 22P02" {
+				t.Fatalf("the read got\n%s", replies)
+			}
+			for _, node := range cluster.Info().Nodes {
+				if node.Name != primary && strings.Contains(replies.String(), node.Name) {
+					if served[node.Name]++; served[node.Name] == 5 {
+						return nil
+					}
+				}
+			}
+			return fmt.Errorf("they have failed %v", served)
+		})
+	})
+}
