@@ -67,3 +67,56 @@ func TestACopyStandsOnlyForStatementsWhoseChangesItsServerHad(t *testing.T) {
 	}
 	w.want("it is replaced once the change is everywhere", replaced(), false)
 }
+
+func (c simpleClient) call() {
+	c.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+	c.w.want("the answer to a Bind", c.answer(), "")
+}
+
+func TestACopyIsReplacedOnlyForSettingsThatItsPlanMayHold(t *testing.T) {
+	for setting, replaced := range map[string]bool{
+		"extra_float_digits": true, "enable_indexscan": true, "of_a_later_version": true,
+		"application_name": false, "lock_timeout": false, "app.tenant": false, "timezone": false,
+	} {
+		w := newSimulation(t, 1, 4)
+		first, second := w.newClient(), w.newClient()
+		alias := first.prepare(readCount)
+		second.prepare(readCount)
+		first.call()
+		b := w.relay.backends[len(w.relay.backends)-1]
+		replaces := func() bool {
+			const mark = 1 << 40
+			b.statements[alias].since = mark
+			second.call()
+			return b.statements[alias].since != mark
+		}
+		second.s.settings.Set(setting, "1000")
+		second.s.eager = eagerSettings{}
+		w.want(setting+" has it replaced", replaces(), replaced)
+		w.want(setting+" has it replaced again", replaces(), false)
+	}
+}
+
+func TestNoReadCountsOnAParseThatMayBeSkipped(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	first, second := w.newClient(), w.newClient()
+	alias := first.prepare(readCount)
+	second.prepare(readCount)
+	first.call()
+	b := w.relay.backends[len(w.relay.backends)-1]
+	for _, c := range []simpleClient{first, second} {
+		c.s.settings.Set("work_mem", "1000")
+		c.s.eager = eagerSettings{}
+	}
+	had := b.statements[alias].planning
+	first.s.Receive(encode(&pgproto3.Parse{Query: readCount}, &pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+	for range 1000 {
+		if b.statements[alias].planning == had {
+			w.turn(0.1)
+		}
+	}
+	p, st := b.statements[alias], second.s.statements.Get([]byte("s"))
+	w.want("it serves another before the server has parsed it", p.serves(st, p.planning), false)
+	w.want("the answer", first.answer(), "")
+	w.want("it does afterwards", p.serves(st, p.planning), true)
+}

@@ -13,10 +13,13 @@ import (
 // prepared is a statement that a backend has, or will have if nothing fails.
 type prepared struct {
 	shape   uint64             // as the backend described it
-	doubted bool               // a statement that is not understood may have deallocated it
+	doubted bool               // a statement that is not understood may have deallocated it, or its plan may be another's
 	used    uint64             // when, on the backend's count
 	since   uint64             // the changes to the catalog that the server had when it parsed it
 	st      *session.Statement // only for one under the client's own name
+
+	planning planning           // under which it has been bound
+	awaited  *session.Statement // whose Parse may yet be skipped, which would leave an older copy there
 }
 
 // standsFor reports whether a copy is recent enough. The server does not parse it again
@@ -132,7 +135,14 @@ func (s *Session) prepare(st *session.Statement, role role) {
 	} else {
 		s.makeRoom(st.Alias, role)
 		b.uses++
-		b.statements[st.Alias] = &prepared{shape: st.Shape, used: b.uses, since: b.changesSeen()}
+		p := b.statements[name]
+		if p == nil || !p.doubted { // one that is replaced for each request must not allocate
+			p = new(prepared)
+			b.statements[name] = p
+		}
+		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen()}); described && s.w.short && s.mayBeSkipped() {
+			p.awaited = st
+		}
 	}
 	if s.parseAs(name, st, role); described {
 		e := s.send(s.r.named(wire.Describe, 'S', name), support)
@@ -253,7 +263,7 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 	if st.Shape == 0 && s.backend.unnamed == st {
 		return "", true // until it is described, the one under its alias may have other columns
 	}
-	if !s.ensure(st, support) && st.Shape != 0 && st.Checked != s.class.db.changes {
+	if !s.ensureOwnPlan(st, bind) && st.Shape != 0 && st.Checked != s.class.db.changes {
 		// The client's own backend would refuse to change the result type under it.
 		// Until the description comes, nobody else may rely on this one either.
 		if w.checking = st; st.Alias != "" {
@@ -269,11 +279,11 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 // the schema, under the settings of whoever runs it next, and the sessions that
 // still have the first settings must not get that result.
 func (s *Session) asRunNow(st *session.Statement) *session.Statement {
-	w, now := s.w, s.reported().ParseHash
+	now := s.reported().ParseHash
 	switch {
-	case st.Alias == "", slices.Contains(w.toRevise, st):
+	case st.Alias == "", slices.Contains(s.w.toRevise, st):
 		return st
-	case w.unreported || w.delta.Touches(isQuietParsing):
+	case s.parsesUnseen():
 		now = 0
 	case s.quietChanges(st) != nil, st.Loose && embeds(st.Query):
 		now += s.eager.context + 1
@@ -283,11 +293,16 @@ func (s *Session) asRunNow(st *session.Statement) *session.Statement {
 	return st.Variant(now + s.r.frontier.Latest.Catalog)
 }
 
+// parsesUnseen reports whether a setting that affects parsing may have a value that the proxy does not know.
+func (s *Session) parsesUnseen() bool { return s.w.unreported || s.w.delta.Touches(isQuietParsing) }
+
 // described takes a backend's description of a statement that it has just prepared.
 func (s *Session) described(e *expect, types, description []byte) {
 	w, st, shape := s.w, e.st, session.ShapeOf(types, description)
 	if p := s.backend.statements[e.name]; p != nil {
-		p.shape = shape
+		if p.shape = shape; p.awaited == st {
+			p.awaited = nil
+		}
 	}
 	switch {
 	case st.Shape == 0:

@@ -123,7 +123,7 @@ func (st *Statement) AppendParse(dst []byte, name string) []byte {
 // ShapeOf hashes the body of a ParameterDescription with a whole RowDescription
 // or NoData. Like PostgreSQL, it ignores which table a column comes from.
 func ShapeOf(types, description []byte) uint64 {
-	key, r := append([]byte(nil), types...), wire.Body(description)
+	key, r := append(make([]byte, 0, 256), types...), wire.Body(description)
 	for range r.Uint16() {
 		key = wire.AppendString(key, r.String())
 		r.Bytes(6)

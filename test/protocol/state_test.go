@@ -242,6 +242,27 @@ var stateScripts = map[string]string{
 		a: Parse count select count(*), txid_current() > 0 from t | Call count | Sync
 		a: Query create temp table t as select 1
 		a: Call count | Sync`,
+	"constants of a shared plan": `
+		a: Parse s select (1 / 3::float8)::text, 'ab'::bytea::text, quote_ident('a'), txid_current() > 0 | Sync
+		b: Parse s select (1 / 3::float8)::text, 'ab'::bytea::text, quote_ident('a'), txid_current() > 0 | Sync
+		c: Parse s select (1 / 3::float8)::text, 'ab'::bytea::text, quote_ident('a'), txid_current() > 0 | Sync
+		a: Query set extra_float_digits = -10; set bytea_output = escape; set quote_all_identifiers = on
+		a: Call s | Sync
+		b: Call s | Sync
+		a: Call s | Sync
+		c: Query begin; set local extra_float_digits = -5
+		c: Call s | Sync
+		c: Query commit
+		b: Call s | Sync`,
+	"planner's settings of a shared plan": `
+		r: Query set role alice; create table ranks (n int primary key); insert into ranks values (2), (1)
+		a: Query set enable_seqscan = off; set enable_bitmapscan = off
+		b: Query set enable_indexscan = off; set enable_bitmapscan = off
+		a: Parse s select n, txid_current() > 0 from ranks where n > 0 | Sync
+		b: Parse s select n, txid_current() > 0 from ranks where n > 0 | Sync
+		a: Call s | Sync
+		b: Call s | Sync
+		a: Call s | Sync`,
 	"unnamed statement": `
 		a: Query insert into t values (1)
 		a: Parse - select id from t | Describe S - | Sync
