@@ -42,6 +42,8 @@ const (
 	typeRegclass = 2205
 
 	lastTimeFunction = 8 // SVFOP_LOCALTIMESTAMP_N
+
+	columnCmin, columnCmax = "-3", "-5" // see walker.column
 )
 
 var timeTypes = map[uint32]bool{1082: true, 1083: true, 1114: true, 1184: true, 1266: true}
@@ -164,6 +166,10 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 		n.command = int(parseOID(value))
 	case "resultRelation":
 		n.target = int(parseOID(value))
+	case "varattno":
+		if value == columnCmin || value == columnCmax {
+			r.flag(r.node, PrimaryOnly)
+		}
 	case "hasForUpdate":
 		if value == "true" {
 			r.flag(r.node, writes)

@@ -177,7 +177,7 @@ func (r *plainReader) plainName() []byte {
 func (r *plainReader) readName(place *uint8) bool {
 	name := r.plainName()
 	// Any name may be a type's, in a cast or before a literal.
-	if len(name) == 0 || !r.wantsRelation && r.typeActs(name) {
+	if len(name) == 0 || !r.wantsRelation && r.typeActs(name) || isCommandID(string(name)) {
 		return false
 	}
 	meaning, qualified, called := cueNone, r.is(r.before, "."), r.is(r.ahead, "(")

@@ -70,6 +70,7 @@ func (w *walker) expression(node any) {
 		schema, name := w.qualified(n.Method)
 		w.function(schema, name, nil)
 	case *pg.ColumnRef:
+		w.column(w.src.resolve(n.Fields[0].GetString_().GetSval()))
 		w.fields(n.Fields[1:], true)
 	case *pg.A_Indirection:
 		w.fields(n.Indirection, false)
@@ -119,11 +120,21 @@ func (w *walker) useType(name string) bool {
 func (w *walker) fields(fields []*pg.Node, ofRow bool) {
 	for _, field := range fields {
 		name := w.src.resolve(field.GetString_().GetSval())
+		w.column(name)
 		if w.field(name, ofRow); ofRow {
 			w.columns = append(w.columns, name)
 		}
 	}
 }
+
+// column notes a name that may be a column's. The log leaves out command ids, so a standby has 0 for them.
+func (w *walker) column(name string) {
+	if isCommandID(name) {
+		w.Flags |= PrimaryOnly
+	}
+}
+
+func isCommandID(name string) bool { return name == "cmin" || name == "cmax" }
 
 // field follows the rule that x.f can mean f(x). Unless x is in parentheses or
 // is a function in FROM or a parameter, it is a row, which most functions cannot take.

@@ -71,6 +71,7 @@ create domain numbered as bigint default nextval('counter');
 create table domains (n numbered, v text);
 
 create view simple_view as select * from plain;
+create view command_view as select cmin as command from plain;
 create view serial_view as select * from serials;
 create view writing_view as select liar() as n;
 create view locking_view as select * from plain for share;
