@@ -34,7 +34,14 @@ func (r Record) Identity() string {
 }
 
 // Rivals reports whether the records are those of two clusters.
-func (r Record) Rivals(other Record) bool { return r.isRival(other.founding(), other.System) }
+func (r Record) Rivals(other Record) bool {
+	return r.isRival(other.founding(), other.System) || r.outbids(other) || other.outbids(r)
+}
+
+// outbids reports whether a record that has opened no epoch has a later claim than one that has. Within one cluster it cannot.
+func (r Record) outbids(other Record) bool {
+	return r.Epoch == 0 && other.Epoch > 0 && r.Claimed > other.Claimed
+}
 
 // isRival goes by whichever both sides know.
 func (r Record) isRival(founding uint64, system string) bool {

@@ -83,3 +83,14 @@ func TestALeftOverLogDoesNotWinOverAnAdoptedDatabase(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstElectionOfAnotherClusterDeposesNobody(t *testing.T) {
+	w, primary, _ := calm(t, 2)
+	trial := cluster.Record{Version: 2, Claimed: 104, Claimant: "db3", Members: []cluster.Member{{Name: "db3"}}, Voters: []string{"db3"}}
+	for _, h := range w.hosts {
+		h.learn(trial)
+	}
+	if w.run(time.Second); w.primary() != primary || primary.disk.saved.Promised != w.record.Epoch {
+		t.Errorf("%s\nit has taken the other's claim", w.story())
+	}
+}

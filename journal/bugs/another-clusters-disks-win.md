@@ -1,7 +1,7 @@
 # Disks that were left from a rehearsal replaced the adopted database
 
 Status: fixed
-Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`, `adopted_beside_running_rehearsal`
+Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`, `adopted_beside_running_rehearsal`, `trial_on_removed_host_takes_over`
 
 **Found by** the tester of the operator's tools, a model. An adoption was rehearsed on a base backup. The real database was then adopted on one node, and the other two were added without being emptied.
 The first resigned and was rewound to the rehearsal, and none of its 40 rows was left on any node. One left-over data directory at the founding did the same.
@@ -17,6 +17,8 @@ A vote says whether its database has just been adopted. A new cluster then choos
 
 **A first try** left a node open to any primary until its own first epoch had opened. The same tester left the rehearsal running, and the database that had just been adopted was rebuilt from it. Such a database now neither follows nor is rebuilt before it has been promoted.
 
+Another tester, a model, founded a trial on a removed host whose etcd the agents still watched. During its first election its record had no number yet and a higher claim, so they took it, and were rebuilt from the backup. Such a record is now a rival too.
+
 A data directory alone has no record. If its timeline has the number of one of the cluster's epochs and begins elsewhere, the node now fails to follow, and is compared with the primary.
 
 **Left.** A cluster that commit 3599dc4 founded has no such number, and is the rival only of those on another database. [Proxies](proxy-follows-another-cluster.md) have a rule of their own.
@@ -24,5 +26,5 @@ A data directory whose timeline has the same number and begins at the same place
 
 **Cost.** A former member that returns to a cluster that was founded again has to be emptied, as the manual asks. It used to be rebuilt if its epoch was the lower. A vote has one more field, which an earlier release ignores.
 
-**Tests.** `TestNodesOfAClusterThatWasFoundedSeparatelyReplaceNothing`, `TestAPrimaryKeepsItsDataButDoesNotServeBesideARivalThatProxiesPrefer` and `TestALeftOverLogDoesNotWinOverAnAdoptedDatabase` in `internal/cluster`.
+**Tests.** `TestTheFirstElectionOfAnotherClusterDeposesNobody`, `TestNodesOfAClusterThatWasFoundedSeparatelyReplaceNothing`, `TestAPrimaryKeepsItsDataButDoesNotServeBesideARivalThatProxiesPrefer` and `TestALeftOverLogDoesNotWinOverAnAdoptedDatabase` in `internal/cluster`.
 `TestTheEtcdOfAnotherClusterIsNeitherBelievedNorChanged` and `TestAnEtcdThatHasBeenGivenAnotherClustersRecordIsFoundedAgain` in `internal/agent/store`, and `TestAnAdoptedDatabaseIsToldFromAnotherClustersCopy` in `internal/agent/postgres`.

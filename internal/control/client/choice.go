@@ -11,7 +11,7 @@ import (
 // An agent of another cluster with the same secret may answer at one of the addresses, as on a host where a backup
 // is being tried. Its epoch says nothing about this cluster's, so a client goes with the cluster of most agents.
 
-// choicePatience is how long the first agents to answer wait for the word of most.
+// choicePatience is how long the first agents to answer wait for the word of the others.
 const choicePatience = 500 * time.Millisecond
 
 // hear notes whose agent a link leads to, and announces its update. That is held back while no cluster has been chosen.
@@ -20,8 +20,8 @@ func (l *link) hear(ctx context.Context, u *control.Update) {
 	undecided := func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		l.cluster = u.Cluster
-		return u.Cluster != "" && c.view.Epoch == 0 && !c.isMajority(u.Cluster, len(c.cfg.Agents))
+		l.cluster, l.epoch, l.members = u.Cluster, u.Epoch, len(u.Nodes)
+		return u.Cluster != "" && c.view.Epoch == 0 && (c.awaitsAnswer() || !c.isMajority(u.Cluster, len(c.cfg.Agents)))
 	}
 	for began := time.Now(); undecided() && time.Since(began) < choicePatience && wait.Sleep(ctx, time.Millisecond) == nil; {
 	}
@@ -29,6 +29,15 @@ func (l *link) hear(ctx context.Context, u *control.Update) {
 }
 
 // The methods below need Client.mu.
+
+func (c *Client) awaitsAnswer() bool {
+	for _, l := range c.links {
+		if l.node == "" && l.cluster == "" && !l.tried {
+			return true
+		}
+	}
+	return false
+}
 
 func (c *Client) agentsOf(cluster string) (n int) {
 	for _, l := range c.links {
@@ -47,10 +56,12 @@ func (c *Client) believes(u *control.Update) bool {
 		return true
 	}
 	for _, l := range c.links {
-		if l.cluster != "" && l.cluster != u.Cluster && c.agentsOf(l.cluster) >= c.agentsOf(u.Cluster) {
+		// One that is up in a higher epoch may be a trial, or may have been founded on this one's survivors.
+		mayReplace := l.epoch > u.Epoch && c.isMajority(l.cluster, l.members)
+		if l.cluster != "" && l.cluster != u.Cluster && (mayReplace || c.agentsOf(l.cluster) >= c.agentsOf(u.Cluster)) {
 			if !c.warned {
 				c.warned = true
-				c.cfg.Logger.Warn("the agents belong to different clusters, and only that of most is followed", "ignored", u.Node)
+				c.cfg.Logger.Warn("the agents belong to different clusters, so list only those of one, or stop the others", "ignored", u.Node)
 			}
 			return false
 		}

@@ -51,6 +51,11 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 		a.wantAfter(0, 2)
 		a.wantAfter(time.Second, 2)
 	})
+	withAgents(t, "one has been founded alone, and answers last", func(a agents) {
+		a.say("old", 2, "db1", "db2")
+		go a.links["db3"].hear(a.t.Context(), &control.Update{Node: "db3", Cluster: "next", Epoch: 103, Primary: "db3", Nodes: make([]control.Node, 1)})
+		a.wantAfter(time.Second, 0)
+	})
 	withAgents(t, "as many are of each", func(a agents) {
 		a.say("copy", 103, "db3")
 		a.say("own", 2, "db1")
@@ -68,6 +73,7 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 	})
 	withAgents(t, "the cluster is founded anew", func(a agents) {
 		a.say("own", 2, "db1", "db2", "db3")
+		a.wantAfter(time.Second, 2)
 		for _, l := range a.links {
 			l.broke()
 		}

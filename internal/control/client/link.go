@@ -31,6 +31,9 @@ type link struct {
 	// The rest is guarded by Client.mu.
 	node            string // the agent's name, once it has said
 	cluster         string // and its Update.Cluster
+	epoch           uint64 // of that cluster
+	members         int    // likewise
+	tried           bool   // a connection has failed or ended
 	sent            control.Report
 	sentAt          time.Time
 	cancelled       uint64 // see Report.Cancelled
@@ -45,6 +48,9 @@ func (l *link) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		c.mu.Lock()
+		l.tried = true
+		c.mu.Unlock()
 		if heard {
 			pause, logged = firstRedial, ""
 		}
