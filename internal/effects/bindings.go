@@ -25,18 +25,18 @@ type binding struct {
 	Called bool `json:"c,omitempty"`
 }
 
-// bindingsQuery leaves out temporary schemas.
+// bindingsQuery leaves out temporary schemas. What a text search configuration or dictionary does counts as part of its name.
 const bindingsQuery = `select oid, nspname::text, concat(nspowner, nspacl), true, null::text, false from pg_namespace where oid >= 2200 and nspname !~ '^pg_(toast_)?temp_'
  union all select a.oid, rolname, concat(rolsuper, rolinherit, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false, null, false
   from pg_authid a left join (select member, sum(hash_record_extended((roleid, xmin), 0)) from pg_auth_members group by 1) m (oid, memberships) using (oid)
  union all select oid, name, null, false, null, false from (select oid, enumlabel from pg_enum
   union all select oid, spcname from pg_tablespace
   union all select oid, lanname from pg_language where lanispl) plain (oid, name)
- union all select o.oid, concat(schema, ' ', name), null, false, nspname, called from (select oid, collnamespace, collname, false from pg_collation
-  union all select oid, cfgnamespace, cfgname, false from pg_ts_config
-  union all select oid, dictnamespace, dictname, false from pg_ts_dict
-  union all select oid, oprnamespace, oprname, oprcode::oid not between 1 and 16383 from pg_operator) o (oid, schema, name, called)
-  join pg_namespace n on n.oid = schema where o.oid >= 16384 and nspname !~ '^pg_temp_'`
+ union all select o.oid, concat(schema, ' ', name), null, false, nspname, called from (select oid, collnamespace, collname::text, false from pg_collation where oid >= 16384
+  union all select oid, cfgnamespace, concat(cfgname, ' ', (select sum(hash_record_extended((maptokentype, mapseqno, mapdict), 0)) from pg_ts_config_map where mapcfg = c.oid)), false from pg_ts_config c where oid >= 16384
+  union all select oid, dictnamespace, concat(dictname, ' ', dictinitoption), false from pg_ts_dict where oid >= 16384
+  union all select oid, oprnamespace, oprname, oprcode::oid not between 1 and 16383 from pg_operator where oid >= 16384) o (oid, schema, name, called)
+  join pg_namespace n on n.oid = schema where nspname !~ '^pg_temp_'`
 
 func (l *loader) binding(r row) {
 	u := l.units[bindingsUnit]

@@ -42,6 +42,8 @@ func TestWhatGivesAStatementAnotherMeaning(t *testing.T) {
 			{`create collation front.simple from "C"`, all},
 			{"drop collation front.simple", all},
 			{"create text search dictionary front.words (template = simple)", all},
+			{"alter text search dictionary front.words (stopwords = english)", all},
+			{"alter text search configuration old.words alter mapping for asciiword with english_stem", all},
 			{"create operator front.=== (leftarg = int, rightarg = int, function = int4mi)", all},
 			{"create function old.h(point) returns int return 1; create operator front.=== (rightarg = point, function = old.h)", []string{creates, drops, dropsAny}},
 			{"alter language plpgsql rename to other", all},
