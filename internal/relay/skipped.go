@@ -14,6 +14,7 @@ import (
 // just as if the code had made it so. So for one statement it is given the value session.Untouched. If the
 // code could see that, or take its own change back, a transaction that has shown nothing starts over on a backend that can tell.
 // So does one whose statement fails, since the rollback restores that value. Code that outlasts its statement begins on such a backend.
+// A change that can only be local is worth no backend: triggers make those all the time, and each short session would use one up.
 
 var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
 
@@ -21,7 +22,7 @@ var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
 type skips struct {
 	marked, unmarked []string
 	asked            bool
-	all              []string // also those whose change could only be local
+	lasting          []string // of both, those whose change could outlast the transaction
 	failed           bool     // the code's statement, by an error that a second run would probably meet too
 }
 
@@ -38,7 +39,10 @@ func (s *Session) noteSkippable(stmts []effects.Statement) {
 			if !s.maySkip(&stmts[i], name) || slices.Contains(k.marked, name) {
 				continue
 			}
-			switch k.all = append(k.all, name); {
+			if !set.Local {
+				k.lasting = append(k.lasting, name)
+			}
+			switch {
 			case s.mayMark(name, stmts):
 				k.marked = append(k.marked, name)
 				s.run(sqlSwap, support, []byte(name), []byte{}, []byte(session.Untouched))
@@ -61,7 +65,7 @@ func (s *Session) skippedUnseen(stmts []effects.Statement) (names []string) {
 		st := &stmts[i]
 		commits := st.Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped
 		for _, set := range st.Sets {
-			if (commits || st.IsCursor) && s.maySkip(st, set.Name) && !slices.Contains(w.avoids, set.Name) && s.mayRunUnnoticed() {
+			if (commits || st.IsCursor) && !set.Local && s.maySkip(st, set.Name) && !slices.Contains(w.avoids, set.Name) && s.mayRunUnnoticed() {
 				names = append(names, set.Name)
 			}
 		}
@@ -79,7 +83,7 @@ func (s *Session) mayRunUnnoticed() bool {
 func (s *Session) noteFailedCode(st *effects.Statement, code []byte) {
 	k := &s.w.skippable
 	k.failed = !worthRetrying(code) && !bytes.HasPrefix(code, []byte("5")) && st.RunsCode && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
-		return slices.Contains(k.all, set.Name) && !slices.Contains(s.w.avoids, set.Name)
+		return slices.Contains(k.lasting, set.Name) && !slices.Contains(s.w.avoids, set.Name)
 	})
 }
 
@@ -90,7 +94,7 @@ func (s *Session) retriesFailedCode() bool {
 	if !w.skippable.failed || !w.commit.Failed() || !w.commit.Covered() || len(w.delta.Advanced) > 0 || w.flags&effects.Opaque != 0 || !s.mayRunUnnoticed() {
 		return false
 	}
-	w.avoid(w.skippable.all)
+	w.avoid(w.skippable.lasting)
 	return true
 }
 
@@ -108,12 +112,6 @@ func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 			return st.Kind != effects.Plain || st.Flags&unsure != 0 || st.GetsAny || st.Fetches || st.Undoes || s.unseen(&st) ||
 				slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Name == name || get.Param != 0 })
 		})
-}
-
-// knowsBeforeAnswering is knowsWhatItMade ahead of a block's first reply, after which it would be too late to start over.
-func (s *Session) knowsBeforeAnswering() bool {
-	w := s.w
-	return len(w.skippable.unmarked) == 0 || !w.block || w.commit.Ending() || !s.mayRunUnnoticed() || s.knowsWhatItMade()
 }
 
 // knowsWhatItMade comes ahead of the next statement, or of the commit. If it returns false, the session is waiting or starts over.

@@ -1,7 +1,7 @@
 # A setting that code had skipped read as empty, and not as NULL
 
 Status: open
-Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fails_reading_block`, `skipped_set_beside_set_local`, `skipped_set_in_a_call` and `cleared_setting_fails_block` pass; `skipped_set_beside_a_handler` and `failed_call_makes_setting` show what is left
+Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fails_reading_block`, `skipped_set_beside_set_local`, `skipped_set_in_a_call` and `cleared_setting_fails_block` pass; `each_connection_uses_up_backends` and `skipping_block_always_runs_twice` too; `skipped_set_beside_a_handler`, `skipped_set_under_execute` and `failed_call_makes_setting` show what is left
 
 **Found by** the developers' reading. A function set `app.tenant` only if asked to. A session that had not asked then read `''`.
 
@@ -18,13 +18,16 @@ Cases: `skipped_set_reads_empty`, `skipped_set_after_a_write`, `skipped_set_fail
 | Code | What the proxy does, if the client has had no reply in that transaction |
 |---|---|
 | A procedure that commits, or a cursor's query | Begins on such a backend |
-| With a handler or the like | Reads the setting before it answers, now in a block too, and starts over there if that is empty |
+| With a handler or the like | Reads the setting before the next statement or the commit, and starts over there if that is empty |
 | Whose statement fails | Starts over there, unless the error came from a timeout, a conflict or the server's state. Nor if it may have drawn on a sequence, since applications count refusals in that way |
 
 **Cost.** One round trip for each such statement, until the session has made the name. A block that has written, has skipped a name and then reads it gets 40001 once, as for any name that it never made. A statement that fails can run twice. If the code does make the name on the other backend, that is used up, at most once for each session and name.
 
-**Left.** The guess stands where the transaction cannot start over: after a reply, in a pinned session, at repeatable read, and after the errors above. It also stands for computed names, and for a local change by code that gets no marker. The guess gives `''`, on which a policy shows less than on NULL.
+**Left.** The guess stands where the transaction cannot start over: after a reply, in a pinned session, at repeatable read, and after the errors above. It also stands for computed names, for a call by SQL's `EXECUTE`, and for a local change by code that fails or gets no marker. The guess gives `''`, on which a policy shows less than on NULL.
+
+**Undone.** The first form also read the setting ahead of a block's first reply, and moved for local changes too. The tester of that fix, a model, showed what it did to pooling.
+A session whose trigger always skipped the name ran every block twice on a new backend: 100 rows took 150 serial numbers and 52 logins. 100 short sessions that met a local change cost 100 to 244 logins, and not 4.
 
 **What would not work.** No SQL makes a backend forget a name, and a rollback leaves no trace of a change to a setting, so the backend is in the same state either way. A marker beside a handler only turns the guess round, to the NULL on which a policy shows more. An error in place of the guess would refuse sessions that did make the name. Beginning every block on a backend that lacks all the names which stored code may set would be exact, but an application that connects for each request would open a backend for each. These were argued and not built.
 
-**Test.** The scripts "skipped setting", "skipped setting after a write", "SET that fails" and "setting whose bound name is converted" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, `TestASessionThatFollowsAnotherOnItsBackend` and `TestCodeThatNoMarkerCanFollowMakesOnlyWhatItReaches`, in `test/protocol`.
+**Test.** The scripts "skipped setting", "skipped setting after a write", "SET that fails" and "setting whose bound name is converted" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, `TestASessionThatFollowsAnotherOnItsBackend`, `TestOrdinaryTriggersAndJobsStayOnTheirBackend` and `TestCodeThatNoMarkerCanFollowMakesOnlyWhatItReaches`, in `test/protocol`.

@@ -33,9 +33,7 @@ func TestCodeThatNoMarkerCanFollowMakesOnlyWhatItReaches(t *testing.T) {
 			{"Query begin", "Query select enter('early')", "Query select 1", "Query commit"},
 			{"Query begin", "Run select enter('late') | Sync", "Query rollback"},
 			{"Run begin | Run select enter('early') | Run commit | Sync", "Query rollback"},
-			{"Query begin", "Query select try('early')", "Query select current_setting('app.who', true) is null", "Query commit"},
-			{"Query begin", "Run select try($1) <- skip | Sync", "Query insert into visits values ('c')", "Query commit"},
-			{"Query begin", "Run select try('skip') | Flush | until CommandComplete", "Sync", "Query commit"},
+			{"Query select try('early')"},
 			{"Query begin; insert into visits values ('d'); select try('late')", "Query commit"},
 			{"Query begin; insert into visits values ('e'); select try('e')", "Query commit"},
 			{"Query call visit('skip')"},
@@ -58,11 +56,45 @@ func TestCodeThatNoMarkerCanFollowMakesOnlyWhatItReaches(t *testing.T) {
 			clients[0].Close()
 			clients[1].Close()
 		}
-		wantRows(t, pgtest.Connect(t, direct), "Query select who, count(*) from visits group by 1 order by 1", "c 2", "d 2", "e 2")
+		wantRows(t, pgtest.Connect(t, direct), "Query select who, count(*) from visits group by 1 order by 1", "d 2", "e 2")
 
 		pgtest.Exec(t, dsn, "select enter('a')")
 		_, err := pgtest.Connect(t, dsn).Do("Query select counted()")
 		testkit.Must(t, err)
 		wantRows(t, pgtest.Connect(t, direct), "Query select last_value from refusals", "1")
+	})
+}
+
+// There is one backend, which knows both settings.
+func TestOrdinaryTriggersAndJobsStayOnTheirBackend(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		_, _, dsn := startSmall(t, version, 1)
+		pgtest.Exec(t, dsn, `create table keys (n int primary key); insert into keys values (1); create table orders (id serial, who text);
+			create function audit() returns trigger language plpgsql as $$ begin perform set_config('audit.busy', 'on', true); return new; end $$;
+			create trigger audit before insert on keys for each row execute function audit();
+			create procedure job() language plpgsql as $$ begin perform set_config('audit.busy', 'on', true); commit; end $$;
+			create function note() returns trigger language plpgsql as $$ begin
+				if new.who is not null then perform set_config('app.who', new.who, false); end if; return new;
+			exception when others then return new; end $$;
+			create trigger note before insert on orders for each row execute function note()`)
+		backend := func() []string {
+			return pgtest.Exec(t, dsn, "set holdfast.pids = backend", "select pg_backend_pid() from pg_current_xact_id()")
+		}
+		pgtest.Exec(t, dsn, "insert into orders (who) values ('a'); insert into keys values (2)")
+		first := backend()
+		for _, steps := range [][]string{{"begin", "insert into orders default values", "commit"}, {"call job()"}, {"insert into keys values (1)"}} {
+			client := pgtest.Connect(t, dsn)
+			for _, sql := range steps {
+				_, err := client.Do("Query " + sql)
+				testkit.Must(t, err)
+			}
+			client.Close()
+			if now := backend(); !slices.Equal(now, first) {
+				t.Errorf("%q had the backend %v replaced by %v", steps, first, now)
+				first = now
+			}
+		}
+		wantRows(t, pgtest.Connect(t, dsn), "Query select id from orders order by 1", "1", "2")
 	})
 }
