@@ -1,7 +1,7 @@
 # A proxy followed the highest epoch that it heard of, whichever cluster had it
 
 Status: fixed
-Cases: `proxy_follows_restored_copy`, `earlier_clusters_disk_stops_all`, `proxy_prefers_the_abandoned_majority`
+Cases: `proxy_follows_restored_copy`, `earlier_clusters_disk_stops_all`, `proxy_prefers_the_abandoned_majority`, `running_proxy_moves_to_trial`
 
 **Found by** the tester of the operator's tools, a model. A removed node was still in a proxy's file, and a backup was founded as a cluster on its host, with the same secret.
 The restarted proxy served that copy, which had none of 20 rows, and acknowledged a write there. A node that came back with [an earlier cluster's disk](another-clusters-disks-win.md) sent running proxies to an epoch that nobody served.
@@ -10,12 +10,13 @@ The restarted proxy served that copy, which had none of 20 rows, and acknowledge
 
 **Fix.** `control/client/choice.go`. It names the database's identifier and the number from the founding. A proxy that starts takes the cluster of most of its configured agents, and waits up to 0.5 s for their word. With as many of each it serves nothing.
 A running proxy changes clusters only for one that has more agents linked than any other, and most of its own.
+It must also answer at the address of a member: the tester of that fix, a model, showed a proxy move to a trial on a removed host while its own agents were down for 2 s.
 
 **A first try** always took the cluster of most. A tester, a model, founded a cluster again on one survivor and brought the two lost nodes back, and a restarted proxy served the old data.
 Nothing tells that from the trial. So a proxy that starts now hears all its agents, and serves nothing while another cluster has a higher epoch and most of its own agents up.
 
 **Left.** A proxy that starts while only the other cluster's agent answers follows that one. Nothing tells it from a cluster that was founded again on that host, so give a trial a secret of its own.
 
-**Cost.** A proxy whose file lists a silent agent, or as many dead ones as live ones, starts 0.5 s later. One that reaches only a minority of a restored cluster's agents needs a restart. An update has one more field, which an earlier release ignores.
+**Cost.** A proxy whose file lists a silent agent, or as many dead ones as live ones, starts 0.5 s later. One that reaches only a minority of a restored cluster's agents, or none at a former member's address, needs a restart. An update has one more field, which an earlier release ignores.
 
 **Test.** `TestAClientFollowsTheClusterOfMostAgents` in `internal/control/client`.

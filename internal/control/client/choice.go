@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"holdfast/internal/control"
@@ -50,7 +51,15 @@ func (c *Client) agentsOf(cluster string) (n int) {
 
 func (c *Client) isMajority(cluster string, of int) bool { return c.agentsOf(cluster) > of/2 }
 
-// believes lets a client leave its cluster only for one that has most of its own agents up, as when it has been founded anew.
+// succeeds reports whether a cluster answers in the place of a member. What runs on a host that was removed is no successor.
+func (c *Client) succeeds(cluster string) bool {
+	return slices.ContainsFunc(c.view.Nodes, func(n control.Node) bool {
+		l := c.links[n.AgentAddr]
+		return l != nil && l.cluster == cluster
+	})
+}
+
+// believes lets a client leave its cluster only for a successor that has most of its own agents up, as when it has been founded anew.
 func (c *Client) believes(u *control.Update) bool {
 	if u.Cluster == "" || u.Cluster == c.cluster {
 		return true
@@ -66,5 +75,5 @@ func (c *Client) believes(u *control.Update) bool {
 			return false
 		}
 	}
-	return c.cluster == "" || c.isMajority(u.Cluster, len(u.Nodes))
+	return c.cluster == "" || c.succeeds(u.Cluster) && c.isMajority(u.Cluster, len(u.Nodes))
 }

@@ -28,8 +28,16 @@ func withAgents(t *testing.T, name string, test func(agents)) {
 
 // say returns once the updates have been applied, ignored or held back.
 func (a agents) say(cluster string, epoch uint64, names ...string) {
+	a.sayOf([]string{"db1", "db2", "db3"}, cluster, epoch, names...)
+}
+
+func (a agents) sayOf(members []string, cluster string, epoch uint64, names ...string) {
+	var nodes []control.Node
+	for _, name := range members {
+		nodes = append(nodes, control.Node{Name: name, AgentAddr: name})
+	}
 	for _, name := range names {
-		go a.links[name].hear(a.t.Context(), &control.Update{Node: name, Cluster: cluster, Epoch: epoch, Primary: "db1", Nodes: make([]control.Node, 3)})
+		go a.links[name].hear(a.t.Context(), &control.Update{Node: name, Cluster: cluster, Epoch: epoch, Primary: members[0], Nodes: nodes})
 		synctest.Wait()
 	}
 }
@@ -70,6 +78,18 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 		a.wantAfter(0, 2)
 		a.say("own", 3, "db2")
 		a.wantAfter(0, 3)
+	})
+	withAgents(t, "a removed member has a trial", func(a agents) {
+		a.sayOf([]string{"db1", "db2"}, "own", 2, "db1", "db2")
+		a.wantAfter(time.Second, 2)
+		a.links["db1"].broke()
+		a.links["db2"].broke()
+		a.sayOf([]string{"db3"}, "trial", 103, "db3")
+		a.wantAfter(time.Second, 2)
+		a.sayOf([]string{"db2"}, "next", 104, "db2")
+		a.links["db3"].broke()
+		a.sayOf([]string{"db2"}, "next", 104, "db2")
+		a.wantAfter(0, 104)
 	})
 	withAgents(t, "the cluster is founded anew", func(a agents) {
 		a.say("own", 2, "db1", "db2", "db3")
