@@ -13,6 +13,7 @@ import (
 
 // The slot of keepLog ends with its agent or its server, and the next cannot begin before the last restartpoint. So a standby
 // copies the backlog to a folder of pg_wal before wal_keep_size runs out for it, and the slot holds only what has no copy.
+// A primary copies all that it has inherited.
 
 const (
 	asideDir = "pg_wal/holdfast_backlog"
@@ -35,7 +36,7 @@ from (select pg_size_bytes(current_setting('wal_segment_size')), pg_size_bytes(c
 
 // setAside makes the folder hold the old part of the log from keep on, and returns from where the slot is needed.
 // The commands have a connection of their own, since any error would cost a session its slot.
-func (a *Agent) setAside(ctx context.Context, conn *pgx.Conn, keep cluster.LSN) (needed cluster.LSN, err error) {
+func (a *Agent) setAside(ctx context.Context, conn *pgx.Conn, keep cluster.LSN, seen *sighting) (needed cluster.LSN, err error) {
 	var size, oldest, end uint64
 	var segments, copies []string
 	if err := conn.QueryRow(ctx, asideQuery).Scan(&size, &segments, &copies, &oldest, &end); err != nil {
@@ -54,11 +55,13 @@ func (a *Agent) setAside(ctx context.Context, conn *pgx.Conn, keep cluster.LSN) 
 		copied[name] = true
 	}
 	for _, name := range slices.DeleteFunc(segments, func(name string) bool { return copied[name] }) {
-		if _, start, _ := parseName(name, size); start >= from && start < needed {
+		timeline, start, _ := parseName(name, size)
+		inherited := seen.Primary && timeline < uint64(seen.Timeline) // so the server takes it to be archived
+		if start >= from && (start < needed || inherited) {
 			if !goesOn() {
-				needed = start
+				needed = min(needed, start)
 			} else if err = commands.run(ctx, fmt.Sprintf(copyAside, asideDir, name)); err != nil {
-				needed = start
+				needed = min(needed, start)
 			}
 		}
 	}

@@ -52,7 +52,7 @@ func (a *Agent) keepLog(ctx context.Context) {
 				conn, err = pgx.ConnectConfig(ctx, a.server.admin())
 			}
 			if conn != nil {
-				needed, asideErr := a.setAside(ctx, conn, w.Unarchived.Keep)
+				needed, asideErr := a.setAside(ctx, conn, w.Unarchived.Keep, seen)
 				if _, err = conn.Exec(ctx, fmt.Sprintf(keepQuery, len(a.cfg.Nodes), needed)); err != nil {
 					release()
 				}

@@ -12,6 +12,8 @@ Cases: `major_upgrade_reuses_timelines`
 **Fix.** `postgres/upgraded.go`. A primary that archives notes its timeline in the comment on the role `holdfast_agent`, which `pg_upgrade` keeps. It does so once, and again after every 50 epochs.
 A database that is adopted on timeline 1 with that note is first recovered, with no client and no archive, to the timeline 101 above it. From there it is a restored backup like any other, so no lower history file is offered and the old cluster's backups stay whole too.
 
+**The first fix** refused the database for good if the agent was stopped at the end of that recovery, as it does a backup. The tester of the archive, a model, found that. This recovery has no target to go past, so it now runs again.
+
 | Argued and turned down | Why |
 |---|---|
 | Skipping a fixed number | It fails on a cluster that has skipped them before |

@@ -10,6 +10,8 @@ Cases: `patroni_backlog_outlives_agent`
 **Fix.** `observe/aside.go`. A standby's agent has its server copy each segment that the archive may lack to `pg_wal/holdfast_backlog`, once it is half of `wal_keep_size` old or no slot holds it. The slot then moves past it, so the disk holds the backlog about once.
 A new primary puts each copy back before it offers it, since some commands use only `%f`. It has no mark meanwhile, so no checkpoint recycles it under the command.
 
+**The first fix** copied only on standbys. The tester of the archive, a model, restarted a new primary's agent and lost what that server had inherited. A primary now copies all that the archive lacks of earlier timelines.
+
 | Argued and turned down | Why |
 |---|---|
 | A lasting slot | Patroni drops it, unless its own configuration says otherwise |
@@ -21,4 +23,4 @@ A new primary puts each copy back before it offers it, since some commands use o
 
 **Limit.** A standby whose agent stays down while more than half of `wal_keep_size` is written can still lack a part. `holdfast check` names it after a promotion.
 
-**Test.** `TestABacklogOutlivesTheStandbysAgents` in `test/patroni`.
+**Tests.** `TestABacklogOutlivesTheStandbysAgents` and `TestANewPrimaryArchivesWhatTheLastHadNot` in `test/patroni`.

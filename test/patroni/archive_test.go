@@ -65,6 +65,10 @@ func TestANewPrimaryArchivesWhatTheLastHadNot(t *testing.T) {
 		return nil
 	})
 
+	if heir != old { // its slot would end with its agent
+		r.await(testkit.Connect(t, heir.URL.String()), "select count(*)::text from pg_ls_dir('pg_wal/holdfast_backlog', true, false) name where name = '"+left[0]+"'", "1")
+	}
+
 	// The debt outlives a second change of primary, to one that takes an archived file for its own debt, as a former primary can.
 	for _, m := range r.patroni.Members {
 		if m != heir {

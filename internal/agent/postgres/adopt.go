@@ -29,6 +29,9 @@ func (s *Server) inspectData(ctx context.Context) (bool, error) {
 	if format, _ := strconv.Atoi(strings.TrimSpace(string(text))); format > dataFormat {
 		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.opts.DataDir, format)
 	}
+	if err := s.resumeSkip(); err != nil {
+		return false, err
+	}
 	if exists(s.dataPath(restoringFile)) && !s.isBackup() {
 		return true, s.finishRestore(ctx)
 	}

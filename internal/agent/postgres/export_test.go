@@ -12,6 +12,7 @@ import (
 // The tests are outside the package, because their kit depends on it.
 
 const (
+	SkipSignal       = skipSignal
 	FormatFile       = formatFile
 	SpareConnections = spareConnections
 )

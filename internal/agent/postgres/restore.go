@@ -59,7 +59,7 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := removeIfExists(s.dataPath(standbySignal)); err != nil {
 		return err
 	}
-	if err := s.tools.write(s.dataPath(restoringFile), nil); err != nil {
+	if err := s.tools.write(s.dataPath(restoringFile), s.skipMark(recoverySignal)); err != nil {
 		return err
 	}
 	if err := s.recoverBackup(ctx); err != nil {

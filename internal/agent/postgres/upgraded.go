@@ -23,7 +23,7 @@ const (
 	// notedTimeline is zero if there is no note.
 	notedTimeline = `coalesce(substring(shobj_description(to_regrole('` + engine.AgentRole + `'), 'pg_authid') from '^timeline ([0-9]{1,6})$')::int, 0)`
 
-	// skipSignal is the text of recovery.signal in a recovery that only changes the timeline.
+	// skipSignal is the text of recovery.signal and restoringFile in a recovery that only changes the timeline.
 	skipSignal = "# Holdfast is skipping the timelines of the cluster that this database came from.\n"
 )
 
@@ -60,9 +60,25 @@ func (s *Server) leaveFormerTimelines(ctx context.Context, control controlData) 
 	return s.tools.write(s.dataPath(recoverySignal), []byte(skipSignal))
 }
 
+// skipMark returns skipSignal if that is the file's text.
+func (s *Server) skipMark(file string) []byte {
+	if text, _ := os.ReadFile(s.dataPath(file)); string(text) == skipSignal {
+		return text
+	}
+	return nil
+}
+
+// resumeSkip has an interrupted one run again. It has no target to go past, and no client has written.
+func (s *Server) resumeSkip() error {
+	if mark := s.skipMark(restoringFile); mark != nil {
+		return s.tools.write(s.dataPath(recoverySignal), mark)
+	}
+	return nil
+}
+
 // skipSettings are for the server that recovers a backup.
 func (s *Server) skipSettings() (settings []string) {
-	if text, _ := os.ReadFile(s.dataPath(recoverySignal)); string(text) != skipSignal {
+	if s.skipMark(recoverySignal) == nil {
 		return nil
 	}
 	for name, value := range fixed {

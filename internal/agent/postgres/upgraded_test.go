@@ -41,8 +41,12 @@ func TestAnUpgradedDatabaseBeginsAboveItsFormerTimelines(t *testing.T) {
 
 		testkit.Must(t, errors.Join(os.Remove(backup), os.Remove(a.DataPath(postgres.FormatFile))))
 		a.wantFound(true)
+
+		// An agent that is stopped near the end of that recovery leaves this, and no recovery.signal.
+		testkit.Must(t, a.Write(a.DataPath("holdfast.restoring"), []byte(postgres.SkipSignal)))
+		a.wantFound(true)
 		testkit.Must(t, a.Start(a.ctx))
-		if history := a.promote(109).History; len(history) != 3 || history[1].Epoch != 108 {
+		if history := a.promote(110).History; len(history) != 4 || history[1].Epoch != 108 {
 			t.Fatalf("its history is %v", history)
 		}
 		a.want(ids, "1")
