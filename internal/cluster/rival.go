@@ -18,11 +18,12 @@ type rival struct {
 }
 
 // founding is zero until an epoch has opened, since the record gives way to any other till then.
+// A cluster never gains a number, so all that were given none count as having the same.
 func (r Record) founding() uint64 {
 	if r.Epoch == 0 {
 		return 0
 	}
-	return r.Founding
+	return max(r.Founding, 1)
 }
 
 // Identity differs between rivals. It is empty until an epoch has opened.

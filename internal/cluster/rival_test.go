@@ -94,3 +94,16 @@ func TestTheFirstElectionOfAnotherClusterDeposesNobody(t *testing.T) {
 		t.Errorf("%s\nit has taken the other's claim", w.story())
 	}
 }
+
+func TestAClusterThatWasGivenNoNumberIsNotATrialOnItsBackup(t *testing.T) {
+	own := cluster.Record{Version: 9, System: "system", Claimed: 2, Epoch: 2}
+	later, trial := own, own
+	later.Version, later.Claimed, later.Epoch = 12, 3, 3
+	trial.Founding, trial.Claimed, trial.Epoch = 77, 104, 104
+	if !own.Rivals(trial) || !trial.Rivals(own) || trial.Newer(own) {
+		t.Error("it takes the trial's record for its own")
+	}
+	if own.Rivals(later) || !later.Newer(own) {
+		t.Error("it refuses its own later record")
+	}
+}

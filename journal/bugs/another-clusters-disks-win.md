@@ -21,10 +21,12 @@ Another tester, a model, founded a trial on a removed host whose etcd the agents
 
 A data directory alone has no record. If its timeline has the number of one of the cluster's epochs and begins elsewhere, the node now fails to follow, and is compared with the primary.
 
-**Left.** A cluster that commit 3599dc4 founded has no such number, and is the rival only of those on another database. [Proxies](proxy-follows-another-cluster.md) have a rule of their own.
+A cluster that commit 3599dc4 founded has no such number. It counts as number 1, and so is the rival of any that is founded later. That gap was found by reading: the trial's case passed on such a cluster in three runs without it.
+
+**Left.** Two clusters that commit 3599dc4 founded on one database are not told apart. [Proxies](proxy-follows-another-cluster.md) have a rule of their own.
 A data directory whose timeline has the same number and begins at the same place passes for the cluster's.
 
 **Cost.** A former member that returns to a cluster that was founded again has to be emptied, as the manual asks. It used to be rebuilt if its epoch was the lower. A vote has one more field, which an earlier release ignores.
 
-**Tests.** `TestTheFirstElectionOfAnotherClusterDeposesNobody`, `TestNodesOfAClusterThatWasFoundedSeparatelyReplaceNothing`, `TestAPrimaryKeepsItsDataButDoesNotServeBesideARivalThatProxiesPrefer` and `TestALeftOverLogDoesNotWinOverAnAdoptedDatabase` in `internal/cluster`.
+**Tests.** `TestAClusterThatWasGivenNoNumberIsNotATrialOnItsBackup`, `TestTheFirstElectionOfAnotherClusterDeposesNobody`, `TestNodesOfAClusterThatWasFoundedSeparatelyReplaceNothing`, `TestAPrimaryKeepsItsDataButDoesNotServeBesideARivalThatProxiesPrefer` and `TestALeftOverLogDoesNotWinOverAnAdoptedDatabase` in `internal/cluster`.
 `TestTheEtcdOfAnotherClusterIsNeitherBelievedNorChanged` and `TestAnEtcdThatHasBeenGivenAnotherClustersRecordIsFoundedAgain` in `internal/agent/store`, and `TestAnAdoptedDatabaseIsToldFromAnotherClustersCopy` in `internal/agent/postgres`.
