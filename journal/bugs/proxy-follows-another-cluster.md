@@ -1,7 +1,7 @@
 # A proxy followed the highest epoch that it heard of, whichever cluster had it
 
-Status: fixed
-Cases: `proxy_follows_restored_copy`, `earlier_clusters_disk_stops_all`, `proxy_prefers_the_abandoned_majority`, `running_proxy_moves_to_trial`
+Status: open
+Cases: `proxy_follows_restored_copy`, `earlier_clusters_disk_stops_all`, `proxy_prefers_the_abandoned_majority`, `running_proxy_moves_to_trial` pass; `proxy_starts_beside_a_trial` shows what is left
 
 **Found by** the tester of the operator's tools, a model. A removed node was still in a proxy's file, and a backup was founded as a cluster on its host, with the same secret.
 The restarted proxy served that copy, which had none of 20 rows, and acknowledged a write there. A node that came back with [an earlier cluster's disk](another-clusters-disks-win.md) sent running proxies to an epoch that nobody served.
