@@ -1,7 +1,7 @@
 # currval gets 55000 in a column's default
 
 Status: open
-Cases: `currval_with_many_tenants`
+Cases: `currval_with_many_tenants`, `currval_in_a_later_transaction`
 
 **Found by** the tester of SQL, a model. `currval` gave 55000 with 65 tenants, after `nextval($1)`, and in a default. It is an error, and never a wrong value.
 

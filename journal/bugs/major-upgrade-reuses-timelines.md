@@ -1,7 +1,7 @@
 # After a major upgrade by the manual, the archive kept the old cluster's history files
 
 Status: fixed
-Cases: `major_upgrade_reuses_timelines`
+Cases: `major_upgrade_reuses_timelines`, `upgraded_database_refused_after_stop`
 
 **Found by** the tester of the operator's tools, a model.
 

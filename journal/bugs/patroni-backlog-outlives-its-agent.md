@@ -1,7 +1,7 @@
 # Under Patroni, a restart behind a long backlog left a hole in the archive
 
 Status: fixed
-Cases: `patroni_backlog_outlives_agent`
+Cases: `patroni_backlog_outlives_agent`, `patroni_backlog_lost_on_new_primary`
 
 **Found by** the developers, while [closing the other holes](archive-hole-under-patroni.md).
 

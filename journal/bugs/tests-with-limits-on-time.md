@@ -10,6 +10,7 @@ Cases: the tests below
 | `TestPgxSuiteAgreesWithADirectRun` | pgx's `TestDeadlineContextWatcherHandler` gives a read of 250 ms no more than 600 ms | Failed three times, at load averages of 250 to 390 on 32 cores. So it now runs alone, like the fault tests, with the same limit |
 | `TestPromisesHoldUnderFaults`, `TestOldAndEmptyDisksHeal`, `TestTrafficOutlastsTheUsersOwnEtcd`, `TestCutAtEveryMessageOfAnAsyncCommit` | Clients must work off their backlog, and a replay must begin within its head start of 1 s | Each failed in one run at 350 to 390, and passed in the next |
 | `TestRollingUpgradeFailsNoTransaction` | An agent must restart within the default `failure_timeout` of 1 s | Passed 20 of 20 at over 100. In another test a restart took 1.1 s, at about 300 |
+| `TestAStatementThatMeetsASchemaChange` | A paused standby must stay among the replicas, or the other one may rightly answer | Failed once at about 200, with a right answer from the other standby. That cause is inferred |
 
 **Tried.** We timed that read through a proxy, beside writes, at a load average of about 200. Among quick reads, the slowest of 435 took 367 ms.
 Among only slow ones, at least 15 of 402 took 540 to 790 ms. The likely cause is in `stopWastedReads`: it looks whether a read was too early only after
