@@ -18,12 +18,11 @@ type rival struct {
 }
 
 // founding is zero until an epoch has opened, since the record gives way to any other till then.
-// A cluster never gains a number, so all that were given none count as having the same.
 func (r Record) founding() uint64 {
 	if r.Epoch == 0 {
 		return 0
 	}
-	return max(r.Founding, 1)
+	return r.Founding
 }
 
 // Identity differs between rivals. It is empty until an epoch has opened.
@@ -36,7 +35,7 @@ func (r Record) Identity() string {
 
 // Rivals reports whether the records are those of two clusters.
 func (r Record) Rivals(other Record) bool {
-	return r.isRival(other.founding(), other.System) || r.outbids(other) || other.outbids(r)
+	return r.isRival(other.founding(), other.System, other.Claimed) || other.isRival(r.founding(), r.System, r.Claimed) || r.outbids(other) || other.outbids(r)
 }
 
 // outbids reports whether a record that has opened no epoch has a later claim than one that has. Within one cluster it cannot.
@@ -44,9 +43,11 @@ func (r Record) outbids(other Record) bool {
 	return r.Epoch == 0 && other.Epoch > 0 && r.Claimed > other.Claimed
 }
 
-// isRival goes by whichever both sides know.
-func (r Record) isRival(founding uint64, system string) bool {
-	return differ(r.founding(), founding) || differ(r.System, system)
+// isRival goes by whichever both sides know. An earlier release gave a cluster no number, and drops that of a record
+// which it stores. So only the gap in the epochs shows that a cluster with a number was founded on this one's database.
+func (r Record) isRival(founding uint64, system string, claimed uint64) bool {
+	foundedOnIt := r.Epoch > 0 && r.Founding == 0 && founding != 0 && claimed > r.Claimed+foundingGap/2
+	return differ(r.founding(), founding) || differ(r.System, system) || foundedOnIt
 }
 
 func differ[T comparable](a, b T) bool {
@@ -56,7 +57,7 @@ func differ[T comparable](a, b T) bool {
 
 // noteRival reports whether a message is from another cluster.
 func (n *Node) noteRival(m Message) bool {
-	if !n.record.isRival(m.Founding, m.System) {
+	if !n.record.isRival(m.Founding, m.System, m.Promised) {
 		return false
 	}
 	r := &n.rival

@@ -106,4 +106,9 @@ func TestAClusterThatWasGivenNoNumberIsNotATrialOnItsBackup(t *testing.T) {
 	if own.Rivals(later) || !later.Newer(own) {
 		t.Error("it refuses its own later record")
 	}
+	for _, pair := range [][2]cluster.Record{{own, later}, {later, own}} {
+		if pair[0].Founding = 77; pair[0].Rivals(pair[1]) || pair[1].Rivals(pair[0]) {
+			t.Errorf("epoch %d is refused once the last release has stored it without its number", pair[1].Epoch)
+		}
+	}
 }

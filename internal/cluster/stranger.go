@@ -7,7 +7,7 @@ import "slices"
 
 // noteStranger takes in who a message is from. A cluster that was founded anew has left such members behind on purpose.
 func (n *Node) noteStranger(m Message) {
-	if m.Voter && n.record.Epoch > 0 && !differ(m.System, n.record.System) && m.Founding == n.record.founding() && !n.record.knows(m.From) && !slices.Contains(n.strangers, m.From) {
+	if m.Voter && n.record.Epoch > 0 && !differ(m.System, n.record.System) && m.Founding == n.record.Founding && !n.record.knows(m.From) && !slices.Contains(n.strangers, m.From) {
 		n.strangers = append(n.strangers, m.From)
 	}
 }

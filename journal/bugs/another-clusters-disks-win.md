@@ -1,7 +1,7 @@
 # Disks that were left from a rehearsal replaced the adopted database
 
 Status: fixed
-Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`, `adopted_beside_running_rehearsal`, `trial_on_removed_host_takes_over`
+Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`, `adopted_beside_running_rehearsal`, `trial_on_removed_host_takes_over`, `last_release_drops_founding`
 
 **Found by** the tester of the operator's tools, a model. An adoption was rehearsed on a base backup. The real database was then adopted on one node, and the other two were added without being emptied.
 The first resigned and was rewound to the rehearsal, and none of its 40 rows was left on any node. One left-over data directory at the founding did the same.
@@ -21,9 +21,11 @@ Another tester, a model, founded a trial on a removed host whose etcd the agents
 
 A data directory alone has no record. If its timeline has the number of one of the cluster's epochs and begins elsewhere, the node now fails to follow, and is compared with the primary.
 
-A cluster that commit 3599dc4 founded has no such number. It counts as number 1, and so is the rival of any that is founded later. That gap was found by reading: the trial's case passed on such a cluster in three runs without it.
+A cluster that commit 3599dc4 founded has no such number. Its rivals are those that have one and are over 50 epochs ahead, as a cluster that is founded on its backup is. That hole was found by reading: the trial's case passed on such a cluster in three runs without the rule.
 
-**Left.** Two clusters that commit 3599dc4 founded on one database are not told apart. [Proxies](proxy-follows-another-cluster.md) have a rule of their own.
+**A wrong guess** was that a cluster never loses its number, so that any number made a rival. A tester, a model, ran commit 3599dc4 on two standbys for a while, which stored the record without it. Every node then refused the others.
+
+**Left.** Two clusters that commit 3599dc4 founded on one database are not told apart, nor is one of those from a trial on a backup that is over 50 epochs old. [Proxies](proxy-follows-another-cluster.md) have a rule of their own.
 A data directory whose timeline has the same number and begins at the same place passes for the cluster's.
 
 **Cost.** A former member that returns to a cluster that was founded again has to be emptied, as the manual asks. It used to be rebuilt if its epoch was the lower. A vote has one more field, which an earlier release ignores.

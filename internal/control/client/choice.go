@@ -61,7 +61,10 @@ func (c *Client) succeeds(cluster string) bool {
 
 // believes lets a client leave its cluster only for a successor that has most of its own agents up, as when it has been founded anew.
 func (c *Client) believes(u *control.Update) bool {
-	if u.Cluster == "" || u.Cluster == c.cluster {
+	if u.Cluster == "" {
+		return c.cluster == "" || c.view.AgentAddr(u.Node) != ""
+	}
+	if u.Cluster == c.cluster {
 		return true
 	}
 	for _, l := range c.links {

@@ -84,6 +84,7 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 		a.wantAfter(time.Second, 2)
 		a.links["db1"].broke()
 		a.links["db2"].broke()
+		a.sayOf([]string{"db3"}, "", 103, "db3") // as its first epoch opens
 		a.sayOf([]string{"db3"}, "trial", 103, "db3")
 		a.wantAfter(time.Second, 2)
 		a.sayOf([]string{"db2"}, "next", 104, "db2")
