@@ -11,6 +11,7 @@ Cases: the tests below
 | `TestPromisesHoldUnderFaults`, `TestOldAndEmptyDisksHeal`, `TestTrafficOutlastsTheUsersOwnEtcd`, `TestCutAtEveryMessageOfAnAsyncCommit` | Clients must work off their backlog, and a replay must begin within its head start of 1 s | Each failed in one run at 350 to 390, and passed in the next |
 | `TestRollingUpgradeFailsNoTransaction` | An agent must restart within the default `failure_timeout` of 1 s | Passed 20 of 20 at over 100. In another test a restart took 1.1 s, at about 300 |
 | `TestAStatementThatMeetsASchemaChange` | A paused standby must stay among the replicas, or the other one may rightly answer | Failed once at about 200, with a right answer from the other standby. That cause is inferred |
+| The drill's tests in `test/faults`, and the built-in demo | Clients must work off their backlog, and one of 2,000 may wait only briefly in a crash | Seven failed in one run at 130 to 280, and all passed at about 40. The kernel shares the cores by session, and each PostgreSQL process has its own, so proxies and clients starve first |
 
 **Tried.** We timed that read through a proxy, beside writes, at a load average of about 200. Among quick reads, the slowest of 435 took 367 ms.
 Among only slow ones, at least 15 of 402 took 540 to 790 ms. The likely cause is in `stopWastedReads`: it looks whether a read was too early only after
