@@ -95,6 +95,20 @@ func TestTheFirstElectionOfAnotherClusterDeposesNobody(t *testing.T) {
 	}
 }
 
+func TestADatabaseThatIsAdoptedOnItsFirstTimelineIsNotItsRehearsal(t *testing.T) {
+	w := newWorld(1, 3, flaws{})
+	adopter := w.hosts[0]
+	adopter.powerOff()
+	adopter.adopt, adopter.adopted = true, adopter.append(1).entry.epoch
+	adopter.startAgent()
+	opensWhole(t, w)
+	rehearsal := w.record
+	rehearsal.Founding, rehearsal.Claimed, rehearsal.Epoch = 0, 3, 3 // as the last release leaves it, after a switchover
+	if !rehearsal.Rivals(w.record) || rehearsal.Newer(w.record) {
+		t.Errorf("epoch %d gives way to the rehearsal's", w.record.Epoch)
+	}
+}
+
 func TestAClusterThatWasGivenNoNumberIsNotATrialOnItsBackup(t *testing.T) {
 	own := cluster.Record{Version: 9, System: "system", Claimed: 2, Epoch: 2}
 	later, trial := own, own

@@ -10,7 +10,7 @@ import (
 const pollInterval = 2 * TickInterval
 
 // foundingGap is left between a database's last timeline and the first epoch of a cluster that is founded on it.
-// Nodes that are lost may have gone on without it, and the archive then has their timelines.
+// Nodes that are lost, or a rehearsal on a copy, may have gone on without it, and the archive then has their timelines.
 const foundingGap = 100
 
 // watch is a node's view of whoever leads the promised epoch: first its
@@ -158,12 +158,13 @@ func (n *Node) onOpinion(from string, opinion *Opinion) {
 // number of nodes may try; the store lets one of them through.
 func (n *Node) claim() {
 	w := &n.watch
-	ballots, highest := tally{}, n.promised
+	ballots, highest, adopts := tally{}, n.promised, false
 	var unclaimed []uint64
 	for voter, o := range w.opinions {
 		if !o.Agree || n.since(n.stamped(o.Stamp)) >= n.cfg.Lease || !n.record.Votes(voter) {
 			continue
 		}
+		adopts = adopts || o.Adopt
 		if ballots[voter], highest = o.Ballot, max(highest, o.Holds); !n.record.ranks(o.Holds, n.promised) {
 			ballots[voter], unclaimed = Ballot{Standing: Damaged}, append(unclaimed, o.Holds)
 		}
@@ -185,7 +186,7 @@ func (n *Node) claim() {
 	}
 	// The epoch must be above every timeline on any disk, or the two would be taken for each other.
 	seen, epoch, name, ticket := n.promised, highest+1, n.name(), n.bid.ticket
-	if seen == 0 && highest > 1 {
+	if seen == 0 && (highest > 1 || adopts) {
 		epoch += foundingGap
 	}
 	n.update(func(r *Record) bool {

@@ -1,7 +1,7 @@
 # Disks that were left from a rehearsal replaced the adopted database
 
 Status: fixed
-Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`, `adopted_beside_running_rehearsal`, `trial_on_removed_host_takes_over`, `last_release_drops_founding`
+Cases: `rehearsal_disk_wins`, `earlier_clusters_disk_stops_all`, `adopted_beside_running_rehearsal`, `trial_on_removed_host_takes_over`, `last_release_drops_founding`, `last_releases_rehearsal_wins`
 
 **Found by** the tester of the operator's tools, a model. An adoption was rehearsed on a base backup. The real database was then adopted on one node, and the other two were added without being emptied.
 The first resigned and was rewound to the rehearsal, and none of its 40 rows was left on any node. One left-over data directory at the founding did the same.
@@ -24,6 +24,10 @@ A data directory alone has no record. If its timeline has the number of one of t
 A cluster that commit 3599dc4 founded has no such number. Its rivals are those that have one and are over 50 epochs ahead, as a cluster that is founded on its backup is. That hole was found by reading: the trial's case passed on such a cluster in three runs without the rule.
 
 **A wrong guess** was that a cluster never loses its number, so that any number made a rival. A tester, a model, ran commit 3599dc4 on two standbys for a while, which stored the record without it. Every node then refused the others.
+
+**A second wrong guess** was that such a cluster is always that far ahead. One that was founded on timeline 1, as most adopted databases are, left no gap.
+Another tester of the operator's tools, a model, rehearsed with commit 3599dc4, adopted with this release, and lost all 41 rows.
+Every adoption now leaves the gap, which costs 100 small history files. `TestADatabaseThatIsAdoptedOnItsFirstTimelineIsNotItsRehearsal` fails without it.
 
 **Left.** Two clusters that commit 3599dc4 founded on one database are not told apart, nor is one of those from a trial on a backup that is over 50 epochs old. [Proxies](proxy-follows-another-cluster.md) have a rule of their own.
 A data directory whose timeline has the same number and begins at the same place passes for the cluster's.
