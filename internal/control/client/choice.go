@@ -61,8 +61,8 @@ func (c *Client) succeeds(cluster string) bool {
 
 // believes lets a client leave its cluster only for a successor that has most of its own agents up, as when it has been founded anew.
 func (c *Client) believes(u *control.Update) bool {
-	if u.Cluster == "" {
-		return c.cluster == "" || c.view.AgentAddr(u.Node) != ""
+	if u.Cluster == "" { // an observer, or a cluster whose first epoch has yet to open
+		return c.cluster == "" && c.agentsOf("") == len(c.links)
 	}
 	if u.Cluster == c.cluster {
 		return true

@@ -92,6 +92,19 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 		a.sayOf([]string{"db2"}, "next", 104, "db2")
 		a.wantAfter(0, 104)
 	})
+	withAgents(t, "a trial opens in a standby's place", func(a agents) {
+		a.say("own", 2, "db1", "db2")
+		a.wantAfter(time.Second, 2)
+		a.sayOf([]string{"db3"}, "", 103, "db3")
+		a.wantAfter(time.Second, 2)
+		a.sayOf([]string{"db3"}, "trial", 103, "db3")
+		a.wantAfter(time.Second, 2)
+	})
+	withAgents(t, "a trial opens while the choice is made", func(a agents) {
+		a.say("own", 2, "db1", "db2")
+		a.sayOf([]string{"db3"}, "", 103, "db3")
+		a.wantAfter(time.Second, 2)
+	})
 	withAgents(t, "the cluster is founded anew", func(a agents) {
 		a.say("own", 2, "db1", "db2", "db3")
 		a.wantAfter(time.Second, 2)
