@@ -13,6 +13,7 @@ A running proxy changes clusters only for one that has more agents linked than a
 It must also answer at the address of a member: the tester of that fix, a model, showed a proxy move to a trial on a removed host while its own agents were down for 2 s.
 The next tester did so while the trial opened its first epoch, and named no cluster yet. Taking such an update only from a member's name was not enough: one more tester gave the trial that name, on a stopped standby's host, and the proxy left two agents that served it.
 It now counts only while no agent has named a cluster, so a proxy that starts in that very moment, and hears the trial first, can still take it.
+A proxy that had been paused for 4 s moved once in five runs, since it reached the trial before its own agents. It now tries each broken link again first. One that cannot reach its own agents still moves.
 
 **A first try** always took the cluster of most. A tester, a model, founded a cluster again on one survivor and brought the two lost nodes back, and a restarted proxy served the old data.
 Nothing tells that from the trial. So a proxy that starts now hears all its agents, and serves nothing while another cluster has a higher epoch and most of its own agents up.

@@ -60,6 +60,7 @@ func (c *Client) succeeds(cluster string) bool {
 }
 
 // believes lets a client leave its cluster only for a successor that has most of its own agents up, as when it has been founded anew.
+// A link that has just broken, as after a pause of this process, is tried again first.
 func (c *Client) believes(u *control.Update) bool {
 	if u.Cluster == "" { // an observer, or a cluster whose first epoch has yet to open
 		return c.cluster == "" && c.agentsOf("") == len(c.links)
@@ -78,5 +79,5 @@ func (c *Client) believes(u *control.Update) bool {
 			return false
 		}
 	}
-	return c.cluster == "" || c.succeeds(u.Cluster) && c.isMajority(u.Cluster, len(u.Nodes))
+	return c.cluster == "" || !c.awaitsAnswer() && c.succeeds(u.Cluster) && c.isMajority(u.Cluster, len(u.Nodes))
 }

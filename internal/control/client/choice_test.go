@@ -42,6 +42,14 @@ func (a agents) sayOf(members []string, cluster string, epoch uint64, names ...s
 	}
 }
 
+// lose has links break, and then fail to connect again.
+func (a agents) lose(names ...string) {
+	for _, name := range names {
+		a.links[name].broke()
+		a.links[name].tried = true
+	}
+}
+
 func (a agents) wantAfter(pause time.Duration, epoch uint64) {
 	a.t.Helper()
 	time.Sleep(pause)
@@ -82,13 +90,12 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 	withAgents(t, "a removed member has a trial", func(a agents) {
 		a.sayOf([]string{"db1", "db2"}, "own", 2, "db1", "db2")
 		a.wantAfter(time.Second, 2)
-		a.links["db1"].broke()
-		a.links["db2"].broke()
+		a.lose("db1", "db2")
 		a.sayOf([]string{"db3"}, "", 103, "db3") // as its first epoch opens
 		a.sayOf([]string{"db3"}, "trial", 103, "db3")
 		a.wantAfter(time.Second, 2)
 		a.sayOf([]string{"db2"}, "next", 104, "db2")
-		a.links["db3"].broke()
+		a.lose("db3")
 		a.sayOf([]string{"db2"}, "next", 104, "db2")
 		a.wantAfter(0, 104)
 	})
@@ -100,6 +107,15 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 		a.sayOf([]string{"db3"}, "trial", 103, "db3")
 		a.wantAfter(time.Second, 2)
 	})
+	withAgents(t, "a trial is linked first after a pause", func(a agents) {
+		a.lose("db1", "db2")
+		a.say("own", 2, "db1", "db2")
+		a.wantAfter(time.Second, 2)
+		a.links["db1"].broke()
+		a.links["db2"].broke()
+		a.sayOf([]string{"db3"}, "trial", 103, "db3")
+		a.wantAfter(time.Second, 2)
+	})
 	withAgents(t, "a trial opens while the choice is made", func(a agents) {
 		a.say("own", 2, "db1", "db2")
 		a.sayOf([]string{"db3"}, "", 103, "db3")
@@ -108,9 +124,7 @@ func TestAClientFollowsTheClusterOfMostAgents(t *testing.T) {
 	withAgents(t, "the cluster is founded anew", func(a agents) {
 		a.say("own", 2, "db1", "db2", "db3")
 		a.wantAfter(time.Second, 2)
-		for _, l := range a.links {
-			l.broke()
-		}
+		a.lose("db1", "db2", "db3")
 		a.say("next", 103, "db3") // which may as well be left from an earlier one
 		a.wantAfter(time.Second, 2)
 		a.say("next", 103, "db2")

@@ -33,7 +33,7 @@ type link struct {
 	cluster         string // and its Update.Cluster
 	epoch           uint64 // of that cluster
 	members         int    // likewise
-	tried           bool   // a connection has failed or ended
+	tried           bool   // a connection has failed since the agent was last heard
 	sent            control.Report
 	sentAt          time.Time
 	cancelled       uint64 // see Report.Cancelled
@@ -49,7 +49,7 @@ func (l *link) run(ctx context.Context) {
 			return
 		}
 		c.mu.Lock()
-		l.tried = true
+		l.tried = !heard
 		c.mu.Unlock()
 		if heard {
 			pause, logged = firstRedial, ""
@@ -118,6 +118,7 @@ func (l *link) broke() {
 		c.renewReach()
 	}
 	l.node, l.cluster, l.backendsVersion, l.cancelled = "", "", 0, 0
+	l.tried = false
 }
 
 func (l *link) sendReports(ctx context.Context, conn net.Conn) {
