@@ -1,7 +1,7 @@
 # After a major upgrade by the manual, the archive kept the old cluster's history files
 
 Status: fixed
-Cases: `major_upgrade_reuses_timelines`, `upgraded_database_refused_after_stop`
+Cases: `major_upgrade_reuses_timelines`, `upgraded_database_refused_after_stop`, `resumed_skip_reuses_timelines`
 
 **Found by** the tester of the operator's tools, a model.
 
@@ -13,6 +13,7 @@ Cases: `major_upgrade_reuses_timelines`, `upgraded_database_refused_after_stop`
 A database that is adopted on timeline 1 with that note is first recovered, with no client and no archive, to the timeline 101 above it. From there it is a restored backup like any other, so no lower history file is offered and the old cluster's backups stay whole too.
 
 **The first fix** refused the database for good if the agent was stopped at the end of that recovery, as it does a backup. The tester of the archive, a model, found that. This recovery has no target to go past, so it now runs again.
+The next tester, a model, stopped the agent earlier. The check of an interrupted recovery then dropped the history files that make the skip, so the old timelines were used again. A skip now goes without that check.
 
 | Argued and turned down | Why |
 |---|---|
@@ -25,4 +26,4 @@ A database that is adopted on timeline 1 with that note is first recovered, with
 **Limits.** The note needs this release to have run, with archiving on, before the upgrade. Nothing is skipped if a base backup of the upgraded database was archived before its adoption, since its restore would stop at the gap.
 So the manual still asks for an empty archive in those cases.
 
-**Tests.** `TestAClusterThatArchivesNotesItsTimeline` and `TestAnUpgradedDatabaseBeginsAboveItsFormerTimelines` in `internal/agent/postgres`.
+**Tests.** `TestAClusterThatArchivesNotesItsTimeline`, `TestASkipOfTimelinesThatWasStoppedEarlyStillSkipsThem` and `TestAnUpgradedDatabaseBeginsAboveItsFormerTimelines` in `internal/agent/postgres`.

@@ -47,7 +47,8 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := s.checkFounding(ctx); err != nil {
 		return err
 	}
-	if exists(s.dataPath(restoringFile)) && !exists(s.dataPath("backup_label")) { // an earlier attempt has begun to replay
+	// An earlier attempt may have begun to replay. A skip replays nothing, and the check would drop its history files.
+	if exists(s.dataPath(restoringFile)) && !exists(s.dataPath("backup_label")) && s.skipMark(recoverySignal) == nil {
 		if err := s.checkRestart(ctx); errors.Is(err, errRecopy) {
 			return fmt.Errorf("the recovery of %s was interrupted, and %w; restore the backup again", s.opts.DataDir, errRecopy)
 		} else if err != nil {

@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -52,4 +53,25 @@ func TestAnUpgradedDatabaseBeginsAboveItsFormerTimelines(t *testing.T) {
 		a.want(ids, "1")
 		a.want("select count(*) from pg_replication_slots where slot_name = 'own'", "1")
 	})
+}
+
+func TestASkipOfTimelinesThatWasStoppedEarlyStillSkipsThem(t *testing.T) {
+	t.Parallel()
+	a := newNode(t, 15, "a")
+	testkit.Must(t, errors.Join(a.Init(a.ctx), os.Remove(a.DataPath(postgres.FormatFile))))
+	adopting(a.opts)
+	a.runPlain("", "create table t as select 1 id")
+	// An agent that is stopped as that recovery begins leaves these.
+	for timeline := 2; timeline <= 7; timeline++ {
+		testkit.Must(t, a.Write(a.DataPath(fmt.Sprintf("pg_wal/%08X.history", timeline)), []byte("# skipped\n")))
+	}
+	for _, file := range []string{"recovery.signal", "holdfast.restoring"} {
+		testkit.Must(t, a.Write(a.DataPath(file), []byte(postgres.SkipSignal)))
+	}
+	a.wantFound(true)
+	testkit.Must(t, a.Start(a.ctx))
+	if history := a.promote(10).History; len(history) != 3 || history[1].Epoch != 8 {
+		t.Fatalf("its history is %v", history)
+	}
+	a.want(ids, "1")
 }
