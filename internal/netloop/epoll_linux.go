@@ -184,7 +184,8 @@ func (e *epoll) sweep() {
 		if err != nil {
 			continue // not TCP
 		}
-		unanswered := info.Retransmits > 0 || info.Probes > 1
+		unanswered := info.Retransmits > 0 || min(info.Probes, k.probes) > 1 // the latest may have only just left
+		k.probes = info.Probes
 		if unanswered && time.Duration(info.Last_ack_recv)*time.Millisecond >= e.silentLimit {
 			k.fail()
 		}
@@ -199,6 +200,8 @@ type epollLink struct {
 	watching   uint32 // zero when not registered
 
 	paused, blocked, ended, failed bool
+
+	probes uint8 // as of the last sweep
 }
 
 func (k *epollLink) ready(events uint32) {
