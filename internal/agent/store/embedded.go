@@ -401,7 +401,10 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 				e.discard()
 				return errOutgrown
 			}
-			e.leaderChores(ctx, etcd, turn)
+			if !e.leaderChores(ctx, etcd, turn) {
+				e.discard()
+				return errRemoved
+			}
 		case server.Leader() != 0:
 			led = time.Now()
 		case time.Since(led) > leaderlessPatience:
@@ -449,15 +452,25 @@ func (e *Embedded) Works() bool {
 
 // leaderChores drops the members that have left the cluster, and moves the
 // leadership off the primary's host, so that a failover never waits for an election.
-func (e *Embedded) leaderChores(ctx context.Context, etcd *embed.Etcd, turn int) {
+// It returns false if every member has left, as when a new etcd has been given their former cluster's record.
+func (e *Embedded) leaderChores(ctx context.Context, etcd *embed.Etcd, turn int) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*electionMs*time.Millisecond)
 	defer cancel()
 	server, removed, wanted := etcd.Server, e.store.Remember(cluster.Record{}).Removed, e.cfg.Heirs()
 	fillLog(ctx, server)
 	var heirs []uint64
-	for _, m := range server.Cluster().Members() {
+	var staying, voterStays bool
+	members := server.Cluster().Members()
+	for _, m := range members {
+		if !slices.Contains(removed, m.Name) {
+			staying, voterStays = true, voterStays || !m.IsLearner
+		}
+	}
+	for _, m := range members {
 		if slices.Contains(removed, m.Name) {
-			_, _ = server.RemoveMember(ctx, uint64(m.ID)) // tried again at the next turn
+			if voterStays { // Raft ends the process if none is left
+				_, _ = server.RemoveMember(ctx, uint64(m.ID)) // tried again at the next turn
+			}
 		} else if m.IsLearner {
 			_, _ = server.PromoteMember(ctx, uint64(m.ID)) // refused until it has caught up
 		} else if slices.Contains(wanted, m.Name) && len(m.ClientURLs) > 0 {
@@ -467,6 +480,7 @@ func (e *Embedded) leaderChores(ctx context.Context, etcd *embed.Etcd, turn int)
 	if len(heirs) > 0 {
 		_ = server.MoveLeader(ctx, uint64(server.MemberID()), heirs[turn%len(heirs)]) // likewise
 	}
+	return staying
 }
 
 // Leads reports whether this member is etcd's leader.

@@ -35,6 +35,7 @@ func startEtcd(t *testing.T) (store.Peer, store.Config) {
 		Log: slog.New(slog.DiscardHandler), Heirs: func() []string { return nil },
 	}, own)
 	go func() { done <- member.Run(ctx) }()
+	own.Watch(ctx, func(cluster.Record) {})
 	t.Cleanup(func() {
 		stop()
 		testkit.Must(t, <-done)
@@ -47,6 +48,20 @@ func awaitRead(t *testing.T, s *store.Store) {
 	testkit.Eventually(t, "etcd answers", func() error {
 		_, err := s.Read(testkit.Context(t))
 		return err
+	})
+}
+
+func TestAnEtcdThatIsToldOfItsOnlyMembersRemovalStops(t *testing.T) {
+	self, config := startEtcd(t)
+	former := store.New(testkit.Context(t), config)
+	former.Remember(cluster.Record{Version: 1, Claimed: 2, Epoch: 2, Removed: []string{self.Name}})
+	testkit.Eventually(t, "it stops", func() error {
+		_, _ = former.Read(testkit.Context(t)) // which gives an empty etcd the record, and may get no answer
+		conn, err := net.Dial("tcp", self.ClientAddr)
+		if err != nil {
+			return nil
+		}
+		return errors.Join(errors.New("it listens"), conn.Close())
 	})
 }
 
