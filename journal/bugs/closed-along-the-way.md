@@ -1,7 +1,7 @@
-# Five cases that other fixes closed
+# Four cases that other fixes closed
 
 Status: fixed
-Cases: `abandoned_backends_pile_up`, `listener_ended_by_other_role`, `nologin_ends_session`, `read_only_block_second_read`, `role_default_blocks_logins`
+Cases: `abandoned_backends_pile_up`, `listener_ended_by_other_role`, `read_only_block_second_read`, `role_default_blocks_logins`
 
 **Found by** the testers of the guards and of the record, both models, on 3599dc4. Each has passed twice on later code, on PostgreSQL 18. Nobody set out to fix them, and they have no tests of their own.
 
@@ -9,6 +9,5 @@ Cases: `abandoned_backends_pile_up`, `listener_ended_by_other_role`, `nologin_en
 |---|---|---|
 | `abandoned_backends_pile_up` | Backends that trapped a cancel outlived their clients and the budget | Not traced |
 | `listener_ended_by_other_role` | One role could end the backend that all listeners share | Not traced. Listeners still share one, so it may only be hidden |
-| `nologin_ends_session` | The pool closed a barred role's last backend | [The scheduler](../scheduler.md) closes fewer. A session whose last backend does go still gets 08006 |
 | `read_only_block_second_read` | Only the first read of a READ ONLY block went to a replica | Such blocks run on the primary |
 | `role_default_blocks_logins` | A huge role default held up all logins | Not traced |

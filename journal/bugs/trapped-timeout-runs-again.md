@@ -1,0 +1,12 @@
+# A call runs again after its function has trapped a timeout
+
+Status: open
+Cases: `trapped_timeout_runs_again`
+
+**Found by** a tester of the clients, a model.
+
+**How it shows.** A function may make a custom setting, and turns `query_canceled` into another error. A call that `statement_timeout` stopped runs again and commits, once. Commit 3599dc4 does not do this.
+
+**Cause.** `noteFailedCode` in `relay/skipped.go` knows a timeout or a cancel only by its SQLSTATE.
+
+**Tried.** Not starting over after a cancel, or once the transaction has run as long as a timeout. It made the case pass, but had no tester and no full test run, so it is not in the product.
