@@ -67,7 +67,24 @@ And the built-in database keeps no reservations, so there every shown draw waits
 
 The built-in database logged a sequence only with a commit, so the log of the time of a reading did not cover it. The test with a paused proxy found that. It now logs the value when it is read.
 
+## A sequence that is set back
+
+The argument needs the winner to have the sequence at its anchor or beyond. [A tester showed](bugs/value-shown-under-a-void-reservation.md) that `setval` breaks that, and the other forms followed.
+
+| Change | How a proxy learns of it | Cost |
+|---|---|---|
+| `RESTART`, `TRUNCATE ... RESTART IDENTITY`, any `ALTER SEQUENCE` that bears on `nextval` | The file number, read with the value. A new file has no anchor and no reservation | Two cache lookups in a query that was there |
+| `setval` through a proxy | It is announced before its transaction is acknowledged, and each proxy drops that database's anchors | A round trip to the fleet for that transaction, and one wait for each busy sequence |
+| Any other `setval` | A reading behind the anchor | None |
+
+Not taken, and only argued:
+
+- Running `setval` as an exposure. A proxy that holds replies for another reason is not asked to quote one, so it can miss a short one, and a migration would keep the fleet holding for hours.
+- A floor in the reservation. The anchor moves every millisecond, and the floor every 5 s.
+- Having the winner read the sequence's last records. `pg_walinspect` does not show their values, and a `setval` looks like a `nextval` there.
+
 ## What it does not cover
 
-- Draws on a direct connection, and a sequence that is set back on purpose.
+- Draws on a direct connection.
+- A `setval` backwards on a direct connection, or in code that is not understood, if the sequence is past its anchor again by a proxy's next reading and the standbys have the first and lack the second. It leaves no other trace.
 - A sequence that the winner cannot draw from for 5 s, as when a prepared transaction has altered it. The epoch then opens with a warning, and the agent goes on trying.

@@ -18,4 +18,6 @@ type Reservation struct {
 	Database string
 	Sequence uint32
 	Span     int64 // in values, not in draws
+	// File is the sequence's file number. An ALTER SEQUENCE changes it, and the agent then checks again that the values can be spared.
+	File uint32 `json:",omitempty" db:"-"`
 }

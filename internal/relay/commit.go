@@ -336,7 +336,7 @@ func (s *Session) conclude() {
 // acknowledge gives the client the result, once the fleet has what the log does not bring it.
 func (s *Session) acknowledge() {
 	r, w := s.r, s.w
-	if !s.publishedSchema() || !s.carriedSettings() {
+	if !s.publishedSetval() || !s.publishedSchema() || !s.carriedSettings() {
 		return
 	}
 	if w.closedBy != nil {

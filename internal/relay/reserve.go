@@ -26,6 +26,7 @@ type sequenceRoom struct {
 
 	anchor   int64
 	anchored bool
+	changes  uint64 // its database's, when the readings that may become the anchor were taken
 
 	lead    uint64        // the most that it has been ahead since the latest request
 	asking  bool          // one is under way
@@ -40,8 +41,8 @@ type reserves struct {
 	weededAt   time.Duration
 }
 
-func (r *Relay) roomOf(database string, oid uint32) *sequenceRoom {
-	c, key := &r.seals.reserves, control.Reservation{Database: database, Sequence: oid}
+func (r *Relay) roomOf(key control.Reservation) *sequenceRoom {
+	c := &r.seals.reserves
 	if r.now-c.weededAt > control.ReservationLife {
 		c.weededAt = r.now
 		maps.DeleteFunc(c.bySequence, func(_ control.Reservation, q *sequenceRoom) bool { return r.now-q.usedAt > control.ReservationLife })

@@ -22,8 +22,9 @@ import (
 const maxReadAtOnce = 8
 
 var (
-	sqlLastValue = session.Own(probe.LastValue, oidOID)
-	anySequence  = []uint32{0}
+	sqlLastValue         = session.Own(probe.LastValue, oidOID)
+	sqlLastValueAndState = session.Own(probe.LastValueAndState, oidOID)
+	anySequence          = []uint32{0}
 )
 
 // draws is what an attempt has taken from sequences since it last answered its client.
@@ -36,6 +37,7 @@ type draws struct {
 	round      uint64   // that must be sealed before it shows a value; zero if none must
 	heldFor    uint64   // the round on which its unproven output rests
 	showsNone  bool     // that output is held only for the sake of currval
+	setsBack   bool     // it may have called setval, and the other proxies have yet to be told
 	rowsSince  bool     // there have been rows, notices or errors since the first of them, which may show it
 }
 
@@ -43,7 +45,6 @@ type draws struct {
 type sealRound struct {
 	needed bool
 	values map[*sequenceRoom]int64 // the latest that was read of each sequence
-
 }
 
 // seals is a round that gathers draws, and a closed one that waits for the quorum. Rounds are numbered from 1.
@@ -69,8 +70,16 @@ func (s *Session) noteDraws(st *effects.Statement) {
 	if lock := effects.Locks | effects.NeedsBlock; st.Flags&lock == lock {
 		w.unreadable, w.rowsSince = true, true // replicas learn of LOCK TABLE from the log too, and must have it before a later read
 	}
-	if st.Namesakes {
-		sequences = anySequence // to read another tenant's would lock it
+	switch {
+	case st.Flags&effects.SetsSequence != 0:
+		s.noteSetval()
+		sequences = anySequence
+	case st.Namesakes: // to read another tenant's would lock it
+		sequences = anySequence
+	case s.unseen(st) && !isBare(st): // its own DDL may have given it any default, trigger or view
+		sequences = anySequence
+	case st.IsSet && len(st.Sets) == 0 && w.drew && w.mayDefer(): // SET CONSTRAINTS runs the triggers
+		sequences = anySequence
 	}
 	if mayOpenCursor(st) {
 		for _, oid := range sequences {
@@ -106,8 +115,12 @@ func (s *Session) takeStock() bool {
 	asked := s.askStirs(support)
 	asked = s.askTablesRead() || asked
 	asked = s.askXID(nil) || asked || len(w.unasked) > 0
+	ask := sqlLastValueAndState
+	if s.class.db.analyzer.Builtin() {
+		ask = sqlLastValue // it keeps no reservations
+	}
 	for _, oid := range w.unasked {
-		e := s.run(sqlLastValue, support, binary.BigEndian.AppendUint32(nil, oid))
+		e := s.run(ask, support, binary.BigEndian.AppendUint32(nil, oid))
 		e.reads, e.oid = lastValue, oid
 		w.unanswered++
 	}
@@ -123,10 +136,18 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 		return
 	}
 	c, n := &s.r.seals, int64(binary.BigEndian.Uint64(value))
+	key, descends := control.Reservation{Database: s.class.Database, Sequence: oid}, false
+	if file, increment := row.Value(), row.Value(); len(file) == 4 && len(increment) == 8 {
+		key.File, descends = binary.BigEndian.Uint32(file), int64(binary.BigEndian.Uint64(increment)) < 0
+	}
+	sequence, round := s.r.roomOf(key), c.join()
+	if db := s.class.db; sequence.mayBeSetBack(n, descends, db.changes) || !s.r.usable(db) || !s.r.serving() {
+		c.dropAnchor(sequence)
+		sequence.changes = db.changes
+	}
 	if c.open.values == nil {
 		c.open.values = map[*sequenceRoom]int64{}
 	}
-	sequence, round := s.r.roomOf(s.class.Database, oid), c.join()
 	if c.open.values[sequence] = n; !s.r.covers(sequence, n) {
 		s.w.round = round
 	}

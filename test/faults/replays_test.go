@@ -149,7 +149,7 @@ func (r *fleetRig) endedBackend(t *testing.T) {
 // The standbys never get the log of the draws, and the proxy has no time to say anything.
 func (r *fleetRig) shownValues(t *testing.T, name string, paused bool) {
 	draws, standbys := pgtest.OpenDraws(t, r.DSN(0), name, r.builtin), r.Standbys(t)
-	draws.Reserve(t, r.PrimaryNode(t).DSN, name)
+	draws.Reserve(t, r.PrimaryNode(t).DSN, r.DSN(1), name)
 	delayLog := func(d time.Duration) {
 		for _, n := range standbys {
 			r.network.Delay(n.Name, 0, d)

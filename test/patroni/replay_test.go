@@ -36,7 +36,7 @@ func TestShownValuesAreNotIssuedAgain(t *testing.T) {
 	r := start(t)
 	primary, epoch := r.primary(), r.healthy().Epoch
 	draws := pgtest.OpenDraws(t, r.dsns[0], "ids", false)
-	draws.Reserve(t, primary.URL.String(), "ids")
+	draws.Reserve(t, primary.URL.String(), r.dsns[1], "ids")
 	// Under Patroni every reply waits for what has been flushed, so the draw must come before the next flush.
 	direct := pgtest.Connect(t, primary.URL.String())
 	testkit.Eventually(t, "a reserved value is shown while the standbys get nothing", func() error {

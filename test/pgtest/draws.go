@@ -25,6 +25,10 @@ type drawer struct {
 	cursor       bool   // it draws as it is fetched
 	busy         bool   // it has been in use, and so is reserved
 	once         string // a request that shows its one value before the proxy can have read it
+	own          string // DDL of the transaction's own, which makes once draw
+	setval       string // runs once it is reserved, through another proxy
+	direct       bool   // or on the primary itself
+	then         string // its draw after that, if another
 	client       *Client
 	shown        []string
 }
@@ -50,16 +54,28 @@ func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
 			&drawer{create: "create sequence X increment 50", draw: next, busy: true},
 			&drawer{create: "create sequence X cache 20", draw: next, busy: true},
 			&drawer{create: "create sequence X increment -1", draw: next, busy: true},
-			&drawer{create: "create sequence X", draw: next, busy: true, cursor: true})
+			&drawer{create: "create sequence X", draw: next, busy: true, cursor: true},
+			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', last_value + 1, false) from X"},
+			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', 1)", then: next + " from generate_series(1, 66)"},
+			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', 1)", direct: true},
+			&drawer{create: "create sequence X increment -1", draw: next, busy: true, setval: "select setval('X', -1)", direct: true})
+		for own, once := range map[string]string{
+			"alter table X_t alter id set default nextval('X')":       "insert into X_t default values returning id",
+			"create or replace view X_v as select nextval('X') as id": "table X_v",
+		} {
+			const create = "create sequence X start " + firstValue + "; create table X_t (id int); create view X_v as select 1::int8 as id"
+			d.all = append(d.all, &drawer{create: create, draw: next, own: own, once: once})
+		}
 	}
 	admin := Connect(t, dsn)
 	for i, q := range d.all {
 		named := strings.NewReplacer("X", fmt.Sprint(name, i))
 		q.draw, q.once, q.client = named.Replace(q.draw), named.Replace(q.once), Connect(t, dsn)
+		q.own, q.setval, q.then = named.Replace(q.own), named.Replace(q.setval), named.Replace(q.then)
 		admin.Exec(t, named.Replace(q.create))
 	}
 	for _, q := range d.all {
-		if q.client.Exec(t, "begin isolation level repeatable read", "select 1"); q.cursor {
+		if q.client.Exec(t, "begin isolation level repeatable read", "select 1", q.own); q.cursor {
 			q.client.Exec(t, "declare ids cursor for "+q.draw+" from (select generate_series(1, 100000000)) many")
 		}
 	}
@@ -68,6 +84,9 @@ func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
 
 func (q *drawer) next() error {
 	sql := q.draw
+	if q.setval == "" && q.then != "" {
+		sql = q.then
+	}
 	if q.cursor {
 		sql = "fetch ids"
 	}
@@ -78,8 +97,8 @@ func (q *drawer) next() error {
 	return err
 }
 
-// Reserve draws until the busy sequences are reserved. The primary's DSN is a superuser's.
-func (d *Draws) Reserve(t *testing.T, primary, name string) {
+// Reserve draws until the busy sequences are reserved, and then sets some. The primary's DSN is a superuser's.
+func (d *Draws) Reserve(t *testing.T, primary, otherProxy, name string) {
 	direct, busy := Connect(t, primary), slices.DeleteFunc(slices.Clone(d.all), func(q *drawer) bool { return !q.busy })
 	if len(busy) == 0 {
 		return
@@ -97,6 +116,22 @@ func (d *Draws) Reserve(t *testing.T, primary, name string) {
 	for _, q := range busy {
 		time.Sleep(20 * time.Millisecond) // the proxy hears of one only after its row is there
 		testkit.Must(t, q.next())
+	}
+	other := Connect(t, otherProxy)
+	for _, q := range busy {
+		if q.setval != "" && !q.direct {
+			other.Exec(t, q.setval)
+			q.setval, q.shown = "", nil
+		}
+	}
+	for _, q := range busy {
+		if q.shown != nil {
+			testkit.Must(t, q.next()) // each setval has made its reservation useless until the next draw
+		}
+		if q.direct {
+			direct.Exec(t, q.setval)
+			q.shown = nil
+		}
 	}
 }
 

@@ -30,7 +30,11 @@ where datname = current_database() and relpersistence = 'p' and 256 * span::nume
   except select ` + reservationName + ` from unnest($1::text[], $2::oid[], $3::int8[]) r (database, sequence, span)
     join pg_database d on datname::text = database) lapsed`
 
-	// sealQuery draws the values, which needs no lock and cannot take a sequence back. One that has no last value has been restarted.
+	// startQuery gives a last value to each sequence that has none, as after a restart or a setval that is not "called".
+	startQuery = `select count(nextval(seqrelid)) from (select seqrelid from unnest($1::oid[]) r (sequence) join pg_sequence on seqrelid = sequence offset 0) found
+where pg_sequence_last_value(seqrelid) is null`
+
+	// sealQuery draws the values, which needs no lock and cannot take a sequence back.
 	sealQuery = `select count(nextval(seqrelid))
 from (select seqrelid, least(ceil(span / abs(seqincrement::numeric)),
     case when not seqcycle then floor((case when seqincrement > 0 then seqmax else seqmin end::numeric - last) / seqincrement) end)::int as draws
@@ -79,17 +83,23 @@ func (s *Services) Seal(ctx context.Context, database string, reserved []control
 		if _, err := conn.Exec(ctx, visitSettings); err != nil {
 			return err
 		}
-		_, err := conn.Exec(ctx, sealQuery, sequences, spans)
+		err := moveOn(ctx, conn, sequences, spans)
 		if err == nil || len(sequences) == 1 {
 			return err
 		}
 		var failure error
 		for i := range sequences { // one that fails must not keep the others from moving
-			_, err := conn.Exec(ctx, sealQuery, sequences[i:i+1], spans[i:i+1])
-			failure = errors.Join(failure, err)
+			failure = errors.Join(failure, moveOn(ctx, conn, sequences[i:i+1], spans[i:i+1]))
 		}
 		return failure
 	})
+}
+
+func moveOn(ctx context.Context, conn *pgx.Conn, sequences []uint32, spans []int64) error {
+	var both pgx.Batch
+	both.Queue(startQuery, sequences)
+	both.Queue(sealQuery, sequences, spans)
+	return conn.SendBatch(ctx, &both).Close()
 }
 
 func columnsOf(all []control.Reservation) (databases []string, sequences []uint32, spans []int64) {

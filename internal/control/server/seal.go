@@ -20,8 +20,8 @@ type Reserver interface {
 	Reserve(ctx context.Context, r control.Reservation) (bool, error)
 	// KeepReservations drops all the others.
 	KeepReservations(ctx context.Context, keep []control.Reservation) error
-	// Seal moves each sequence on by its Span, or to its end. It passes over one that is gone or has
-	// just been restarted, and returns ErrNoDatabase if their database is gone.
+	// Seal moves each sequence on by its Span, or to its end. It passes over one that is gone,
+	// and returns ErrNoDatabase if their database is gone.
 	Seal(ctx context.Context, database string, reserved []control.Reservation) error
 }
 

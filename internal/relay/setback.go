@@ -1,0 +1,58 @@
+package relay
+
+import (
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+)
+
+// A sequence that is set back is no longer as far as its anchor, so a reservation would cover too much.
+// A restart gives it another file, and with that another room. A setval leaves no such trace. So one that
+// comes through a proxy is announced like a change of the schema, and any other shows by a reading behind the anchor.
+
+// mayBeSetBack takes a new reading, and the count of changes that the sequence's database has had.
+func (q *sequenceRoom) mayBeSetBack(n int64, descends bool, changes uint64) bool {
+	return q.changes != changes || q.anchored && n != q.anchor && n < q.anchor != descends
+}
+
+// dropAnchor has the sequence's values wait for the quorum, until that has a later reading.
+func (c *seals) dropAnchor(q *sequenceRoom) {
+	q.anchored = false
+	delete(c.open.values, q)
+	delete(c.closed.values, q)
+}
+
+// noteSetval follows a statement that may call it. That takes effect at once, and no rollback undoes it.
+func (s *Session) noteSetval() {
+	c := &s.r.seals
+	for _, q := range c.bySequence {
+		if q.Database == s.class.Database {
+			c.dropAnchor(q)
+		}
+	}
+	s.w.setsBack = !s.class.db.analyzer.Builtin()
+}
+
+// publishedSetval reports whether every proxy has dropped its anchors. If not, acknowledge runs again when they have.
+func (s *Session) publishedSetval() bool {
+	r, w := s.r, s.w
+	// One that is not understood is left to the readings, or each would have every proxy fetch the catalog.
+	if !w.setsBack || w.flags&(effects.SetsSequence|effects.Opaque) != effects.SetsSequence {
+		return true
+	}
+	w.setsBack = false
+	var waiting waiter
+	failed := w.commit.Failed() // a rollback must not wait for a primary that is gone
+	if !failed {
+		waiting, w.schema.publishing = s.park(forTask), true
+	}
+	r.world.Announce(control.SchemaChange{Database: s.class.db.name, Over: true}, func(err error) {
+		if r.now = r.world.Now(); err != nil {
+			r.log.Warn("cannot announce a setval", "error", err)
+		}
+		if !failed && waiting.valid() {
+			w.schema.publishing = false
+			s.acknowledge()
+		}
+	})
+	return failed
+}
