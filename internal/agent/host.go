@@ -89,10 +89,15 @@ func (p *published) refresh() {
 		state.Opening = s.Opening
 	}
 
+	state.Known = slices.Concat(s.Record.Removed, s.Record.Readmitted)
 	for _, m := range s.Record.Members {
-		state.Nodes = append(state.Nodes, control.Node{
-			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Successor: m.Name == s.Successor, SharesFiles: s.SharesFiles,
-		})
+		node := control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Successor: m.Name == s.Successor, SharesFiles: s.SharesFiles}
+		for i, voters := range [][]string{s.Record.Voters, s.Record.Next} {
+			if slices.Contains(voters, m.Name) {
+				node.Votes |= 1 << i
+			}
+		}
+		state.Nodes, state.Known = append(state.Nodes, node), append(state.Known, m.Name)
 	}
 	if !reflect.DeepEqual(state, p.state) {
 		close(p.changed)

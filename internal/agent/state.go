@@ -6,13 +6,31 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
 	"holdfast/internal/cluster"
+	"holdfast/internal/control"
 )
 
-func (a *Agent) statePath() string { return filepath.Join(a.cfg.Dir, "agent.json") }
+const stateFile = "agent.json"
+
+func (a *Agent) statePath() string { return filepath.Join(a.cfg.Dir, stateFile) }
+
+// Binding names the cluster of the agent whose directory that is. It is empty until an epoch has opened.
+func Binding(dir string) (control.Binding, error) {
+	var saved cluster.Saved
+	text, err := os.ReadFile(filepath.Join(dir, stateFile))
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return control.Binding{}, fmt.Errorf("cannot tell which cluster this node is in: %w", err)
+	}
+	voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Record.Voters, saved.Record.Next))))
+	return control.Binding{Cluster: saved.Record.Identity(), Voters: voters}, nil
+}
 
 // loadState treats a damaged file as a lost one, which the rules allow for.
 func (a *Agent) loadState() (cluster.Saved, error) {

@@ -51,16 +51,25 @@ func (f *File) RequireSecret() error {
 	return errors.Join(f.unread[keySecret], control.ErrNotForProxies)
 }
 
-// IssueCredential derives the proxies' credential from the cluster's secret.
-func (f *File) IssueCredential() (Secret, error) {
+// DeriveCredential gives the proxies' credential that follows from the cluster's secret. It has no Binding.
+func (f *File) DeriveCredential() (*control.Credential, error) {
 	if err := f.RequireSecret(); err != nil {
-		return "", err
+		return nil, err
 	}
 	identity, err := control.NewIdentity(f.Secret.Reveal())
 	if err != nil {
+		return nil, err
+	}
+	return identity.Proxies(), nil
+}
+
+// IssueCredential is DeriveCredential as text.
+func (f *File) IssueCredential() (Secret, error) {
+	credential, err := f.DeriveCredential()
+	if err != nil {
 		return "", err
 	}
-	return Secret(identity.Proxies().Text()), nil
+	return Secret(credential.Text()), nil
 }
 
 // ForProxy turns an agent's configuration into a proxy's, which has none of the agents' secrets.

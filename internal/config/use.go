@@ -30,8 +30,12 @@ func (f *File) Logger() *slog.Logger {
 
 // Control returns what a proxy or a tool needs to reach the agents.
 func (f *File) Control(logger *slog.Logger) control.ClientConfig {
+	var nodes []string
+	for _, n := range f.Nodes {
+		nodes = append(nodes, n.Name)
+	}
 	return control.ClientConfig{
-		Agents: f.AgentAddrs(), Secret: f.Secret.Reveal(), Credential: f.Proxy.Credential.Reveal(),
+		Agents: f.AgentAddrs(), Nodes: nodes, Secret: f.Secret.Reveal(), Credential: f.Proxy.Credential.Reveal(),
 		Name: f.Proxy.Name, Routes: f.Routes, Logger: logger,
 	}
 }

@@ -8,6 +8,7 @@ import (
 // ClientConfig says how a proxy or a tool reaches the agents.
 type ClientConfig struct {
 	Agents []string // host:port of some agents; the others are learnt from them
+	Nodes  []string // the names of those that the configuration lists
 	// Credential is a proxy's, and is used if there is no Secret.
 	Secret, Credential string
 	Name               string // of this proxy, for display

@@ -7,7 +7,9 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"hash/crc32"
 	"slices"
@@ -17,6 +19,13 @@ import (
 // credentialPrefix tells a proxy's credential from a secret.
 const credentialPrefix = "holdfast-proxy-1."
 
+// Binding is the part of a credential that says which cluster is meant, of all that have the secret.
+// It is empty in one that was issued before the cluster's first epoch, or under Patroni.
+type Binding struct {
+	Cluster string   // see Update.Cluster
+	Voters  []string // at the time; a record that lacks one of them is from an old disk
+}
+
 // proxyName is the subject of the proxies' certificate.
 const proxyName = "holdfast proxy"
 
@@ -24,6 +33,8 @@ const proxyName = "holdfast proxy"
 // certificate by which it knows agents and servers. Its own certificate is self-signed, so
 // nothing that trusts the cluster's, as etcd and PostgreSQL do, trusts it.
 type Credential struct {
+	Binding Binding
+
 	seed    []byte
 	cert    tls.Certificate
 	cluster *x509.Certificate
@@ -37,7 +48,7 @@ func newCredential(seed []byte, cluster *x509.Certificate) (*Credential, error) 
 	template := everlasting(proxyName)
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	cert, err := selfSign(template, key)
-	return &Credential{seed, cert, cluster}, err
+	return &Credential{seed: seed, cert: cert, cluster: cluster}, err
 }
 
 // IsCredential reports whether text is meant as a Credential.
@@ -54,11 +65,33 @@ func ParseCredential(text string) (*Credential, error) {
 	if err != nil || end < sha256.Size || !bytes.Equal(data[end:], checksum(data[:end])) {
 		return nil, damaged
 	}
-	cluster, err := x509.ParseCertificate(data[sha256.Size:end])
+	var der asn1.RawValue
+	var binding Binding
+	rest, err := asn1.Unmarshal(data[sha256.Size:end], &der)
+	if err != nil || len(rest) > 0 && json.Unmarshal(rest, &binding) != nil {
+		return nil, damaged
+	}
+	cluster, err := x509.ParseCertificate(der.FullBytes)
 	if err != nil {
 		return nil, damaged
 	}
-	return newCredential(data[:sha256.Size], cluster)
+	c, err := newCredential(data[:sha256.Size], cluster)
+	if err != nil {
+		return nil, err
+	}
+	return c.Bound(binding), nil
+}
+
+// Bound returns the credential with another Binding.
+func (c *Credential) Bound(b Binding) *Credential {
+	bound := *c
+	bound.Binding = b
+	return &bound
+}
+
+// SameKeys reports whether two credentials come from one secret.
+func (c *Credential) SameKeys(other *Credential) bool {
+	return bytes.Equal(c.seed, other.seed) && c.cluster.Equal(other.cluster)
 }
 
 func checksum(data []byte) []byte {
@@ -70,6 +103,10 @@ func checksum(data []byte) []byte {
 // Text is the credential as a file holds it.
 func (c *Credential) Text() string {
 	data := slices.Concat(c.seed, c.cluster.Raw)
+	if c.Binding.Cluster != "" {
+		binding, _ := json.Marshal(c.Binding) // strings cannot fail
+		data = append(data, binding...)
+	}
 	return credentialPrefix + base64.RawURLEncoding.EncodeToString(append(data, checksum(data)...))
 }
 

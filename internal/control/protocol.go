@@ -99,6 +99,8 @@ type Update struct {
 	Epoch   uint64
 	Primary string
 	Nodes   []Node
+	// Known names all that the record has ever had as members. It is nil from an earlier release and under Patroni.
+	Known   []string      `json:",omitempty"`
 	Echo    time.Duration // Clock of the latest report
 	Cancels []Cancel      `json:",omitempty"`
 	Polls   []Poll        `json:",omitempty"`

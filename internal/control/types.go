@@ -23,11 +23,14 @@ type Node struct {
 	Successor bool   `json:",omitempty"` // it will most likely be the next primary
 	// SharesFiles says that some of the cluster's nodes see the same files.
 	SharesFiles bool `json:",omitempty"`
+	// Votes has a bit for each set of voters that the node is in. There are two while the voters change.
+	Votes uint8 `json:",omitempty"`
 }
 
 // View is the cluster as a proxy needs to know it.
 type View struct {
-	Epoch    uint64 // the newest that has opened or is opening; it never decreases
+	Cluster  string // see Update.Cluster
+	Epoch    uint64 // the newest that has opened or is opening; within a cluster it never decreases
 	Primary  string // the primary of that epoch
 	Nodes    []Node
 	Draining bool   // a switchover asks that no new transaction start

@@ -82,12 +82,13 @@ func (p *Proxy) reload(f *config.File) error {
 	p.reloading.Lock()
 	defer p.reloading.Unlock()
 	old := p.current.Load().file
-	if _, err := f.ProxyCredential(); err != nil {
+	credential, err := f.ProxyCredential()
+	if err != nil {
 		return err
 	}
 	f.ForgetAgentSecrets()
 	for key, same := range map[string]bool{
-		"proxy.credential": f.Proxy.Credential == old.Proxy.Credential, "proxy.name": f.Proxy.Name == old.Proxy.Name, "proxy.listen": f.Proxy.Listen == old.Proxy.Listen,
+		"proxy.credential": credential.SameKeys(p.credential), "proxy.name": f.Proxy.Name == old.Proxy.Name, "proxy.listen": f.Proxy.Listen == old.Proxy.Listen,
 		"proxy.http": f.Proxy.HTTP == old.Proxy.HTTP, "proxy.reuse_port": f.Proxy.ReusePort == old.Proxy.ReusePort,
 	} {
 		if !same {
@@ -95,6 +96,9 @@ func (p *Proxy) reload(f *config.File) error {
 		}
 	}
 	s, err := p.load(f)
+	if err == nil {
+		err = p.agents.Reconfigure(f.Control(p.log))
+	}
 	if err != nil {
 		return err
 	}

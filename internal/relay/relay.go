@@ -197,7 +197,11 @@ func (r *Relay) Reconfigure(cfg Config) { r.cfg = cfg }
 // SetView tells the relay how the cluster stands.
 func (r *Relay) SetView(v control.View) {
 	r.now = r.world.Now()
-	newEpoch := v.Epoch != r.view.Epoch
+	otherCluster := r.view.Cluster != "" && v.Cluster != r.view.Cluster
+	if otherCluster {
+		r.leaveCluster()
+	}
+	newEpoch := otherCluster || v.Epoch != r.view.Epoch
 	r.view, r.usage.at = v, -reportEvery
 	if newEpoch {
 		r.enterEpoch()

@@ -1,7 +1,7 @@
 # A proxy followed the highest epoch that it heard of, whichever cluster had it
 
-Status: open
-Cases: `proxy_follows_restored_copy`, `earlier_clusters_disk_stops_all`, `proxy_prefers_the_abandoned_majority`, `running_proxy_moves_to_trial`, `proxy_follows_trial_as_it_opens`, `proxy_leaves_majority_for_trial` pass; `proxy_starts_beside_a_trial` shows what is left
+Status: fixed
+Cases: `proxy_follows_restored_copy`, `earlier_clusters_disk_stops_all`, `proxy_prefers_the_abandoned_majority`, `running_proxy_moves_to_trial`, `proxy_follows_trial_as_it_opens`, `proxy_leaves_majority_for_trial`, `proxy_starts_beside_a_trial`
 
 **Found by** the tester of the operator's tools, a model. A removed node was still in a proxy's file, and a backup was founded as a cluster on its host, with the same secret.
 The restarted proxy served that copy, which had none of 20 rows, and acknowledged a write there. A node that came back with [an earlier cluster's disk](another-clusters-disks-win.md) sent running proxies to an epoch that nobody served.
@@ -18,8 +18,8 @@ A proxy that had been paused for 4 s moved once in five runs, since it reached t
 **A first try** always took the cluster of most. A tester, a model, founded a cluster again on one survivor and brought the two lost nodes back, and a restarted proxy served the old data.
 Nothing tells that from the trial. So a proxy that starts now hears all its agents, and serves nothing while another cluster has a higher epoch and most of its own agents up.
 
-**Left.** A proxy that starts while only the other cluster's agent answers follows that one. Nothing tells it from a cluster that was founded again on that host, so give a trial a secret of its own.
+**The last form.** A proxy that started while only the other cluster's agent answered followed that one. Now [its credential or its file says which is meant](../which-cluster.md), and the rules above serve only a credential that names none.
 
 **Cost.** A proxy whose file lists a silent agent, or as many dead ones as live ones, starts 0.5 s later. One that reaches only a minority of a restored cluster's agents, or none at a former member's address, needs a restart. An update has one more field, which an earlier release ignores.
 
-**Test.** `TestAClientFollowsTheClusterOfMostAgents` in `internal/control/client`.
+**Test.** `TestAClientFollowsTheClusterOfMostAgents` and `TestAClientFollowsOnlyTheClusterThatIsMeant` in `internal/control/client`.

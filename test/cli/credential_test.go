@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"holdfast/internal/config"
+	"holdfast/internal/control"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -49,4 +51,29 @@ func TestOneFileServesHostsWithTheSecretAndWithout(t *testing.T) {
 	for _, command := range [][]string{{"credential"}, {"agent", "--dry-run"}, {"switchover"}, {"member", "remove", "db3"}, {"accept-loss"}} {
 		says(1, "a proxy's credential will not do", command...)
 	}
+}
+
+func TestACredentialNamesItsCluster(t *testing.T) {
+	t.Parallel()
+	c := testkit.StartCluster(t, local.Options{Engine: "builtin", Proxies: testkit.None})
+	var credential *control.Credential
+	testkit.Eventually(t, "the node has stored an opened epoch", func() error {
+		text, _ := run(t, "credential", "--config", c.ConfigPath("db1"))
+		var err error
+		if credential, err = control.ParseCredential(strings.TrimSpace(text)); err == nil && credential.Binding.Cluster == "" {
+			err = errors.New("the credential names no cluster")
+		}
+		return err
+	})
+	if voters := credential.Binding.Voters; len(voters) != 3 {
+		t.Errorf("the credential names the voters %v", voters)
+	}
+	path := filepath.Join(t.TempDir(), "holdfast.toml")
+	holding := func(b control.Binding) []string {
+		rewrite(t, c.ConfigPath("db1"), path, func(f *config.File) { f.Proxy.Credential = config.Secret(credential.Bound(b).Text()) })
+		return []string{"check", "--offline", "--config", path}
+	}
+	expect(t, 0, "ok: ", holding(credential.Binding)...)
+	expect(t, 0, "does not name this cluster", holding(control.Binding{})...)
+	expect(t, 1, "names another cluster", holding(control.Binding{Cluster: "another"})...)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // An agent of another cluster with the same secret may answer at one of the addresses, as on a host where a backup
-// is being tried. Its epoch says nothing about this cluster's, so a client goes with the cluster of most agents.
+// is being tried. Its epoch says nothing about this cluster's, so a client whose credential names no cluster goes with that of most agents.
 
 // choicePatience is how long the first agents to answer wait for the word of the others.
 const choicePatience = 500 * time.Millisecond
@@ -22,7 +22,7 @@ func (l *link) hear(ctx context.Context, u *control.Update) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		l.cluster, l.epoch, l.members = u.Cluster, u.Epoch, len(u.Nodes)
-		return u.Cluster != "" && c.view.Epoch == 0 && (c.awaitsAnswer() || !c.isMajority(u.Cluster, len(c.cfg.Agents)))
+		return u.Cluster != "" && c.expected.Cluster == "" && c.view.Epoch == 0 && (c.awaitsAnswer() || !c.isMajority(u.Cluster, len(c.cfg.Agents)))
 	}
 	for began := time.Now(); undecided() && time.Since(began) < choicePatience && wait.Sleep(ctx, time.Millisecond) == nil; {
 	}
@@ -62,22 +62,23 @@ func (c *Client) succeeds(cluster string) bool {
 // believes lets a client leave its cluster only for a successor that has most of its own agents up, as when it has been founded anew.
 // A link that has just broken, as after a pause of this process, is tried again first.
 func (c *Client) believes(u *control.Update) bool {
-	if u.Cluster == "" { // an observer, or a cluster whose first epoch has yet to open
-		return c.cluster == "" && c.agentsOf("") == len(c.links)
+	if why := c.objection(u); why != "" {
+		c.ignore(u, why)
+		return false
 	}
-	if u.Cluster == c.cluster {
+	if u.Cluster == "" { // an observer, or a cluster whose first epoch has yet to open
+		return c.view.Cluster == "" && c.agentsOf("") == len(c.links)
+	}
+	if u.Cluster == c.view.Cluster || u.Cluster == c.expected.Cluster {
 		return true
 	}
 	for _, l := range c.links {
 		// One that is up in a higher epoch may be a trial, or may have been founded on this one's survivors.
 		mayReplace := l.epoch > u.Epoch && c.isMajority(l.cluster, l.members)
 		if l.cluster != "" && l.cluster != u.Cluster && (mayReplace || c.agentsOf(l.cluster) >= c.agentsOf(u.Cluster)) {
-			if !c.warned {
-				c.warned = true
-				c.cfg.Logger.Warn("the agents belong to different clusters, so list only those of one, or stop the others", "ignored", u.Node)
-			}
+			c.ignore(u, "the agents belong to different clusters, so list only those of one, or stop the others")
 			return false
 		}
 	}
-	return c.cluster == "" || !c.awaitsAnswer() && c.succeeds(u.Cluster) && c.isMajority(u.Cluster, len(u.Nodes))
+	return c.view.Cluster == "" || !c.awaitsAnswer() && c.succeeds(u.Cluster) && c.isMajority(u.Cluster, len(u.Nodes))
 }

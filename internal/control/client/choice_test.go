@@ -34,10 +34,10 @@ func (a agents) say(cluster string, epoch uint64, names ...string) {
 func (a agents) sayOf(members []string, cluster string, epoch uint64, names ...string) {
 	var nodes []control.Node
 	for _, name := range members {
-		nodes = append(nodes, control.Node{Name: name, AgentAddr: name})
+		nodes = append(nodes, control.Node{Name: name, AgentAddr: name, Votes: 1})
 	}
 	for _, name := range names {
-		go a.links[name].hear(a.t.Context(), &control.Update{Node: name, Cluster: cluster, Epoch: epoch, Primary: members[0], Nodes: nodes})
+		go a.links[name].hear(a.t.Context(), &control.Update{Node: name, Cluster: cluster, Epoch: epoch, Primary: members[0], Nodes: nodes, Known: members})
 		synctest.Wait()
 	}
 }

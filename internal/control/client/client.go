@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -57,9 +56,10 @@ type Client struct {
 	view  control.View
 	share share
 	links map[string]*link // by address
-	// cluster is the Update.Cluster that the view is of, and warned says that another has been logged.
-	cluster string
-	warned  bool
+
+	expected expectation
+	voters   []string // of the view's cluster, as last heard
+	warned   string   // the last reason that was logged for ignoring an agent
 	// reach ends when calls to the primary should be given up: at a new epoch,
 	// or when its link breaks.
 	reach    context.Context
@@ -72,11 +72,12 @@ func New(cfg control.ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(cfg.Agents) == 0 {
-		return nil, errors.New("the address of at least one agent is needed")
+	expected, err := expectationOf(cfg)
+	if err != nil {
+		return nil, err
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	c := &Client{cfg: cfg, id: rand.Text(), origin: time.Now(), tls: secure, links: map[string]*link{}}
+	c := &Client{cfg: cfg, id: rand.Text(), origin: time.Now(), tls: secure, links: map[string]*link{}, expected: expected}
 	c.http = &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: control.SilenceLimit}).DialContext,
 		TLSClientConfig:     secure.Clone(),
@@ -167,11 +168,11 @@ func (c *Client) announce(u *control.Update) {
 
 	c.mu.Lock()
 	old, oldDrain := c.view, c.share.drain
-	if u != nil {
+	if c.leaveUnexpected(); u != nil {
 		c.apply(u)
 	}
 	c.view.Share = c.share.current(time.Since(c.origin))
-	changed := c.view.Epoch != old.Epoch || c.share.drain != oldDrain || c.view.Share != old.Share || !slices.Equal(c.view.Nodes, old.Nodes)
+	changed := c.view.Cluster != old.Cluster || c.view.Epoch != old.Epoch || c.share.drain != oldDrain || c.view.Share != old.Share || !slices.Equal(c.view.Nodes, old.Nodes)
 	if changed {
 		c.view.Grant++
 		c.share.shown(c.view, c.share.drain != oldDrain)
@@ -193,15 +194,19 @@ func (c *Client) announce(u *control.Update) {
 
 // apply merges an update into the view. The caller holds c.mu.
 func (c *Client) apply(u *control.Update) {
-	newer := u.Epoch > c.view.Epoch
-	fromPrimary := u.Epoch >= c.view.Epoch && u.Node == u.Primary
+	// Another cluster's epochs say nothing about this one's.
+	newer := u.Epoch > c.view.Epoch || u.Cluster != "" && c.view.Cluster != "" && u.Cluster != c.view.Cluster
+	fromPrimary := (newer || u.Epoch == c.view.Epoch) && u.Node == u.Primary
 	if u.Epoch == 0 || !newer && !fromPrimary || !c.believes(u) {
 		return
 	}
-	c.cluster = cmp.Or(u.Cluster, c.cluster)
+	c.view.Cluster, c.voters = cmp.Or(u.Cluster, c.view.Cluster), c.voters[:0]
 	nodes := slices.Clone(u.Nodes)
 	for i, n := range nodes {
 		nodes[i].SQLAddr, nodes[i].AgentAddr = c.route(n.SQLAddr), c.route(n.AgentAddr)
+		if n.Votes != 0 {
+			c.voters = append(c.voters, n.Name)
+		}
 	}
 	c.view.Epoch, c.view.Primary, c.view.Nodes = u.Epoch, u.Primary, nodes
 	if c.share.drain = 0; fromPrimary {

@@ -30,6 +30,7 @@ type State struct {
 	Primary string // the primary of that epoch
 	Cluster string // see control.Update
 	Nodes   []control.Node
+	Known   []string // see control.Update
 	// Opening is a later epoch, for which this node's server has been promoted. It
 	// may never open, but none before it can commit again. Zero if there is none.
 	Opening uint64

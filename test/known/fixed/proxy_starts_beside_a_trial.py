@@ -3,8 +3,7 @@
 Steps: take a base backup, and write 20 more rows. Remove db3, but leave its [[node]] in the proxy's file. Found a cluster of one on the backup
 on that host, with the same secret. Start the proxy while db1 and db2 are off, and count the rows.
 Expected: 20 rows, or an error.
-Today: the proxy serves the trial, which has none.
-Cause: a proxy stores nothing, so it cannot tell the trial from its own cluster, founded again on that host.
+Before: the proxy served the trial, which has none.
 With CONTROL=1 the proxy's file does not list db3.
 """
 

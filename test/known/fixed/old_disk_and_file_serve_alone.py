@@ -1,9 +1,10 @@
 """A node that returns with the disk and the configuration file from when it was the only one shows no old rows.
 
-Steps: open a cluster of one, and take a snapshot of its disk and its file. Add two standbys, and commit 20 rows.
+Steps: open a cluster of one, and take a snapshot of its disk and its file. Add two standbys, issue the proxy's
+credential again, as the manual says to, and commit 20 rows.
 Stop all three. The first comes back alone from the snapshot. With CONTROL=1 it has the present file.
 Expected: a count gives 20, or an error.
-Today: it serves, and answers that the table is empty. Nothing on that node tells it from a cluster of one that has restarted.
+Before: the proxy served it, and answered that the table is empty. Nothing on that node tells it from a cluster of one that has restarted.
 """
 
 import os
@@ -75,6 +76,8 @@ def steps(db):
     others = [start(db, "agent", name) for name in NAMES[1:]]
     for name in NAMES[1:]:
         need(within(20, lambda: command(db, "member", "add", name).returncode == 0), f"{name} did not join")
+    need(within(30, lambda: command(db, "status").stdout.count(" standby  ") == 2), "the standbys got no vote")
+    (db.root / "proxy-credential").write_text(command(db, "credential").stdout)
     for i in range(20):
         need(not failed(once(f"INSERT INTO t VALUES ({i})")), "a write failed")
 

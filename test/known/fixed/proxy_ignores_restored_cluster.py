@@ -2,8 +2,7 @@
 
 Steps: take a base backup, and found a cluster on it. Switch over once. Then found a cluster on the same backup again, with the proxy running all the time.
 Expected: the proxy serves it.
-Today: it refuses every client with 57P03 until it is restarted, and logs no reason.
-Cause: apply (internal/control/client/client.go) drops an update of a lower epoch before it asks whose it is. The second cluster has epoch 103, and the proxy has seen 104.
+Before: it refused every client with 57P03 until it was restarted, and logged no reason. The second cluster has epoch 103, and the proxy has seen 104.
 With CONTROL=1 there is no switchover.
 """
 

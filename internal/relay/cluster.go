@@ -1,0 +1,21 @@
+package relay
+
+var errOtherCluster = explained(newError(codeAdminShutdown, "terminating connection because the cluster has been founded again"),
+	"The database may have been restored from a backup.", "Connect again.")
+
+// leaveCluster ends all that the relay has of a cluster in whose place another stands. That one's
+// log cannot judge a commit of this one, and its data may lack what a session has seen.
+func (r *Relay) leaveCluster() {
+	r.log.Warn("the cluster has been founded again, so all sessions end", "sessions", r.Clients())
+	for _, s := range r.sessions {
+		if s.mayHaveCommitted() {
+			s.end(errCommitUnknown)
+		} else {
+			s.end(errOtherCluster)
+		}
+	}
+	for _, b := range snapshot(r.backends) {
+		b.retire()
+		b.abort()
+	}
+}
