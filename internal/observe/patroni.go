@@ -23,6 +23,7 @@ type dynamicConfig struct {
 	Synchronous    any            `json:"synchronous_mode"`
 	Strict         any            `json:"synchronous_mode_strict"`
 	StandbyCluster map[string]any `json:"standby_cluster"`
+	Slots          map[string]any `json:"slots"`
 }
 
 func isOn(value any, others ...string) bool {

@@ -79,6 +79,11 @@ func (r *reign) run() (err error) {
 	if err != nil {
 		return err
 	}
+	if last := known.Record; last.Epoch > 0 && last.Primary != r.self.Name {
+		if err := r.dropLogicalSlots(); err != nil {
+			return err
+		}
+	}
 	// Only a barrier after the claim shows that no other node has taken over meanwhile.
 	safe, err := r.barrier()
 	if err != nil {

@@ -12,6 +12,9 @@ const fetcherName = "holdfast-fetch"
 // Fetch implements engine.Fetcher.
 func (s *Server) Fetch(ctx context.Context, addr string, until cluster.LSN) error {
 	s.settled = nil
+	if err := s.markOutlivedSlots(); err != nil {
+		return err
+	}
 	if err := s.writeRole(role{conninfo: s.conninfo(addr, fetcherName)}); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	}
 	s.settled = nil
 	s.setRole(epoch, 0)
-	if err := cmp.Or(s.endAdoption(), s.writeHistories(nil, epoch-1)); err != nil {
+	if err := cmp.Or(s.endAdoption(), s.writeHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
 		return nil, err
 	}
 	s.carrySpares(*settled, settled.LSN, epoch) // the server syncs their directory for its history file
@@ -40,7 +40,8 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := s.endRecovery(ctx, s.hush(role{quorum: &quorum, epoch: epoch})); err != nil {
 		return nil, err
 	}
-	if err := s.listRunning(ctx, byCheckpoint); err != nil {
+	// The worker that copies failover slots has had until now to make another.
+	if err := cmp.Or(s.markStandbySlots(), s.listRunning(ctx, byCheckpoint)); err != nil {
 		return nil, err
 	}
 	history, err := s.readHistory(epoch)
@@ -126,6 +127,9 @@ func (s *Server) commitBarrier(ctx context.Context) error {
 	s.raiseWhileHushed(ctx)
 	own := session{config: s.admin, rescue: s.rescue, spares: s.spares}
 	defer own.close()
+	if err := s.dropStaleSlots(ctx, &own); err != nil {
+		return err
+	}
 	return own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		_, err := pgservices.Confirm(ctx, conn.PgConn(), emptyCommit)
 		return err

@@ -185,7 +185,7 @@ const wakePatience = 10 * time.Millisecond
 
 // Follow implements engine.Engine.
 func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
-	if err := s.keepAdopted(); err != nil {
+	if err := errors.Join(s.keepAdopted(), s.markOutlivedSlots()); err != nil {
 		return err
 	}
 	settled := s.settled
