@@ -53,12 +53,17 @@ func (c simpleClient) answer() (code string) {
 func TestDroppedJournalIsNeverReplayed(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.newClient()
-	for _, text := range []string{"begin", "insert into t values (1)", "savepoint a", noisyMistake, "rollback to a"} {
+	for _, text := range []string{"begin", "insert into t values (1)", "savepoint a"} {
 		c.query(text)
 	}
-	if w.relay.counters.JournalOverflows != 1 {
-		t.Fatal("the journal did not overflow")
+	c.s.Receive(encode(&pgproto3.Query{String: longMistake}))
+	for turns := 0; w.relay.counters.JournalOverflows != 1; turns++ {
+		if w.turn(1); turns == 100 || c.s.w.hadError {
+			t.Fatal("the journal did not overflow ahead of the error")
+		}
 	}
+	w.want("the mistake", c.answer(), "42601")
+	c.query("rollback to a")
 	w.crash()
 	w.promote()
 	if code := c.query("commit"); code != codeSerialization || len(w.rows) > 0 {

@@ -257,10 +257,7 @@ func (s *server) execute(p bound) bool {
 	switch {
 	case strings.HasPrefix(text, "rollback to"):
 		s.status = wire.InBlock
-	case text == noisyMistake:
-		for range 200 {
-			s.say(&pgproto3.NoticeResponse{Severity: "NOTICE", Code: "42622"})
-		}
+	case text == strings.TrimSpace(longMistake):
 		s.say(&pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: "42601", Position: 1})
 		s.status = wire.Failed
 		return false
@@ -367,8 +364,8 @@ const copyRows = "copy t from stdin"
 // overrun is an error that no client may see.
 const overrun = "past the time limit of a stack"
 
-// noisyMistake is a syntax error that follows many notices.
-const noisyMistake = "insrt"
+// longMistake is a syntax error that overflows a journal.
+var longMistake = "insrt" + strings.Repeat(" ", 1<<12)
 
 // The reads that the model answers.
 const (
