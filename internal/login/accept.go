@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/tlsrecord"
 	"holdfast/internal/wire"
 )
 
@@ -74,7 +75,7 @@ type Config struct {
 
 // Client is a connection that has been sent AuthenticationOk, or a cancel request.
 type Client struct {
-	Conn           net.Conn // a *tls.Conn if the client chose TLS
+	Conn           net.Conn // from tlsrecord.Accept if the client chose TLS
 	User, Database string
 	// Settings have lower-case names and are in the order in which PostgreSQL
 	// applies them, so a later one wins.
@@ -145,7 +146,7 @@ func (l *attempt) end(err error) (*Client, error) {
 		return nil, l.refuse(err)
 	}
 	if l.client.Conn = l.transport.Conn; l.secure != nil {
-		l.client.Conn = l.secure
+		l.client.Conn = l.conn
 	}
 	return &l.client, nil
 }
@@ -182,9 +183,10 @@ type attempt struct {
 	role     func(user, database string) (control.Role, error)
 
 	transport *transport
-	secure    *tls.Conn // over transport, once TLS has begun
-	conn      net.Conn  // one of those two
-	out       []byte    // sent before the next read
+	secure    *tlsrecord.Handshake // nil without TLS
+	garbled   bool                 // a handshake has failed, so the client can be told nothing
+	conn      net.Conn             // transport, or TLS over it
+	out       []byte               // sent before the next read
 	client    Client
 
 	options  string    // the start-up parameter of that name
@@ -311,7 +313,7 @@ func (l *attempt) refuse(err error) error {
 	defer l.conn.Close()
 	var refusal *wire.Error
 	switch {
-	case l.secure != nil && !l.secure.ConnectionState().HandshakeComplete:
+	case l.garbled:
 		return err
 	case errors.As(err, &refusal):
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):

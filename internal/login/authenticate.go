@@ -56,7 +56,7 @@ func (l *attempt) checkCertificate(rule *Rule) error {
 	if rule.clientCert == "" {
 		return nil
 	}
-	chains := l.secure.ConnectionState().VerifiedChains // such a rule matches only TLS
+	chains := l.secure.VerifiedChains // such a rule matches only TLS
 	if len(chains) == 0 {
 		return fatal(codeInvalidAuthorization, "connection requires a valid client certificate")
 	}

@@ -1,19 +1,13 @@
 package login
 
 import (
-	"bytes"
 	"crypto"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
-	"golang.org/x/crypto/chacha20poly1305"
+	"holdfast/internal/tlsrecord"
 )
 
 // A client proves its certificate by signing the handshake. An agent can check that signature
@@ -21,7 +15,6 @@ import (
 // that crypto/tls has accepted.
 
 const (
-	recordHeaderSize  = 5
 	messageHeaderSize = 4
 	encryptedRecord   = 0x17
 
@@ -35,11 +28,10 @@ const (
 
 var errNoSignature = errors.New("the client's signature cannot be found in its TLS handshake")
 
-// recording is both sides of a handshake, in order, and its keys.
+// recording is both sides of a handshake, in order.
 type recording struct {
-	turns  []turn
-	size   int
-	keyLog bytes.Buffer
+	turns []turn
+	size  int
 }
 
 type turn struct {
@@ -62,25 +54,19 @@ func (r *recording) add(fromClient bool, p []byte) {
 // side turns one peer's records into handshake messages.
 type side struct {
 	records, messages []byte
-	cipher            cipher.AEAD // nil before TLS 1.3, where all up to the signature is plain
-	iv                []byte
-	sequence          uint64
+	cipher            *tlsrecord.Cipher // nil before TLS 1.3, where all up to the signature is plain
 }
 
 // signed finds what the client has signed.
-func (r *recording) signed(state tls.ConnectionState) (*signed, error) {
+func (r *recording) signed(h *tlsrecord.Handshake) (*signed, error) {
 	hash, sides := crypto.SHA256, map[bool]*side{true: {}, false: {}}
-	if state.CipherSuite == tls.TLS_AES_256_GCM_SHA384 {
+	if h.CipherSuite == tls.TLS_AES_256_GCM_SHA384 {
 		hash = crypto.SHA384
 	}
-	for line := range strings.Lines(r.keyLog.String()) {
-		var label string
-		var random, secret []byte
-		if _, err := fmt.Sscanf(line, "%s %x %x", &label, &random, &secret); err != nil {
-			return nil, err
-		}
-		if who, ok := strings.CutSuffix(label, "_HANDSHAKE_TRAFFIC_SECRET"); ok {
-			if err := sides[who == "CLIENT"].setKeys(state.CipherSuite, hash, secret); err != nil {
+	for fromClient, who := range map[bool]string{true: "CLIENT", false: "SERVER"} {
+		if secret, ok := h.Secrets[who+"_HANDSHAKE_TRAFFIC_SECRET"]; ok {
+			sides[fromClient].cipher = new(tlsrecord.Cipher)
+			if err := sides[fromClient].cipher.Init(tlsrecord.TrafficKeys(h.CipherSuite, secret.Value)); err != nil {
 				return nil, err
 			}
 		}
@@ -92,7 +78,7 @@ func (r *recording) signed(state tls.ConnectionState) (*signed, error) {
 		for msg := s.next(); msg != nil; msg = s.next() {
 			switch {
 			case t.fromClient && msg[0] == certificateVerify:
-				return newSigned(state, hash, transcript, msg[messageHeaderSize:])
+				return newSigned(h.ConnectionState, hash, transcript, msg[messageHeaderSize:])
 			case msg[0] == clientHello && firstHello == nil:
 				firstHello = msg
 			case msg[0] == clientHello: // it was asked for again, and the first then counts as its hash
@@ -102,26 +88,6 @@ func (r *recording) signed(state tls.ConnectionState) (*signed, error) {
 		}
 	}
 	return nil, errNoSignature
-}
-
-// setKeys follows RFC 8446, section 7.3.
-func (s *side) setKeys(suite uint16, hash crypto.Hash, secret []byte) (err error) {
-	expand := func(label string, size int) []byte {
-		label = "tls13 " + label
-		info := append(append([]byte{0, byte(size), byte(len(label))}, label...), 0)
-		p, _ := hkdf.Expand(hash.New, secret, string(info), size) // only an impossible size fails
-		return p
-	}
-	s.iv = expand("iv", chacha20poly1305.NonceSize)
-	if suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
-		s.cipher, err = chacha20poly1305.New(expand("key", chacha20poly1305.KeySize))
-		return err
-	}
-	block, err := aes.NewCipher(expand("key", map[crypto.Hash]int{crypto.SHA256: 16, crypto.SHA384: 32}[hash]))
-	if err == nil {
-		s.cipher, err = cipher.NewGCM(block)
-	}
-	return err
 }
 
 // next returns a whole message, or nil if the records so far hold none.
@@ -134,30 +100,20 @@ func (s *side) next() []byte {
 				return msg
 			}
 		}
-		if len(s.records) < recordHeaderSize {
+		size := tlsrecord.Size(s.records)
+		if size == 0 || size > len(s.records) {
 			return nil
 		}
-		size := recordHeaderSize + int(binary.BigEndian.Uint16(s.records[3:]))
-		if size > len(s.records) {
-			return nil
-		}
-		s.take(s.records[:recordHeaderSize], s.records[recordHeaderSize:size])
+		s.take(s.records[:size])
 		s.records = s.records[size:]
 	}
 }
 
 // take passes over records that are no part of the handshake.
-func (s *side) take(header, body []byte) {
-	kind := header[0]
+func (s *side) take(record []byte) {
+	kind, body := record[0], record[tlsrecord.HeaderSize:]
 	if kind == encryptedRecord && s.cipher != nil {
-		nonce := slices.Clone(s.iv)
-		tail := nonce[len(nonce)-8:]
-		binary.BigEndian.PutUint64(tail, binary.BigEndian.Uint64(tail)^s.sequence)
-		s.sequence++
-		plain, _ := s.cipher.Open(nil, nonce, body, header) // later records have other keys
-		if plain = bytes.TrimRight(plain, "\x00"); len(plain) > 0 {
-			kind, body = plain[len(plain)-1], plain[:len(plain)-1]
-		}
+		body, kind, _ = s.cipher.Open(nil, record) // later records have other keys
 	}
 	if kind == tlsHandshakeRecord {
 		s.messages = append(s.messages, body...)

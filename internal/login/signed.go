@@ -49,7 +49,7 @@ func newSigned(state tls.ConnectionState, hash crypto.Hash, transcript, verify [
 
 // keepSignature makes the Credentials of a client that logs in by certificate.
 func (l *attempt) keepSignature() error {
-	s, err := l.recording.signed(l.secure.ConnectionState())
+	s, err := l.recording.signed(l.secure)
 	if err != nil {
 		return err
 	}

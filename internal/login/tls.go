@@ -8,7 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
+
+	"holdfast/internal/tlsrecord"
 )
 
 const (
@@ -21,8 +24,6 @@ func serverTLS(base *tls.Config) (*tls.Config, []byte) {
 	c := base.Clone()
 	c.NextProtos = []string{alpn}
 	c.MinVersion = max(c.MinVersion, tls.VersionTLS12)
-	// As in PostgreSQL: drivers do not resume, and a ticket would outlive a reload.
-	c.SessionTicketsDisabled = true
 	c.DynamicRecordSizingDisabled = true
 	if c.ClientCAs != nil && c.ClientAuth == tls.NoClientCert {
 		c.ClientAuth = tls.VerifyClientCertIfGiven
@@ -81,7 +82,7 @@ func (l *attempt) directTLS(start []byte) error {
 	if err := l.handshake(start); err != nil {
 		return err
 	}
-	if l.secure.ConnectionState().NegotiatedProtocol != alpn {
+	if l.secure.NegotiatedProtocol != alpn {
 		return fatal(codeProtocolViolation, "received direct SSL connection request without ALPN protocol negotiation extension")
 	}
 	return nil
@@ -89,17 +90,17 @@ func (l *attempt) directTLS(start []byte) error {
 
 func (l *attempt) handshake(unread []byte) error {
 	l.transport.unread, l.transport.anonymous = unread, l.TLS.ClientAuth == tls.NoClientCert
-	config := l.TLS
 	if !l.transport.anonymous && slices.ContainsFunc(l.Rules, func(r Rule) bool { return r.method == methodCert }) {
-		l.recording, config = new(recording), config.Clone()
-		l.transport.recording, config.KeyLogWriter = l.recording, &l.recording.keyLog
+		l.recording = new(recording)
+		l.transport.recording = l.recording
 		defer func() { l.transport.recording = nil }()
 	}
-	l.secure = tls.Server(l.transport, config)
-	l.conn = l.secure
+	var conn net.Conn
 	var err error
-	if l.compute(func() { err = l.secure.Handshake() }); err != nil {
+	if l.compute(func() { conn, l.secure, err = tlsrecord.Accept(l.transport, l.TLS) }); err != nil {
+		l.garbled = true
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
+	l.conn = conn
 	return nil
 }

@@ -1,8 +1,9 @@
 package login
 
 import (
-	"encoding/binary"
 	"net"
+
+	"holdfast/internal/tlsrecord"
 )
 
 // transport is a client's socket during its login. In compute it makes logins take turns:
@@ -75,9 +76,9 @@ func (t *transport) Write(p []byte) (int, error) {
 // endsEncrypted reports whether the last of some TLS records is of the type that TLS 1.3 uses once it has keys.
 func endsEncrypted(records []byte) bool {
 	var last byte
-	for len(records) >= recordHeaderSize {
+	for len(records) >= tlsrecord.HeaderSize {
 		last = records[0]
-		records = records[min(len(records), recordHeaderSize+int(binary.BigEndian.Uint16(records[3:]))):]
+		records = records[min(len(records), tlsrecord.Size(records)):]
 	}
 	return last == encryptedRecord
 }

@@ -1,7 +1,6 @@
 package netloop
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"iter"
@@ -172,10 +171,10 @@ func (d *Dialogue) finish() {
 	}
 }
 
-// Conn returns the connection, on which a script may build a *tls.Conn for HandOn.
+// Conn returns the connection, on which a script may build TLS for HandOn.
 func (d *Dialogue) Conn() net.Conn { return d.socket }
 
-// HandOn makes the connection h's. nc is what Conn returned, or a *tls.Conn over
+// HandOn makes the connection h's. nc is what Conn returned, or TLS over
 // that. The script must then return without waiting, after which h gets any unread input.
 func (d *Dialogue) HandOn(nc net.Conn, h Handler) (*Conn, error) {
 	c := d.conn
@@ -288,9 +287,3 @@ func (d *Dialogue) RemoteAddr() net.Addr { return d.remote }
 
 // LocalAddr returns the unspecified address, since finding the real one costs a system call.
 func (d *Dialogue) LocalAddr() net.Addr { return &net.TCPAddr{} }
-
-// secureWith puts TLS, whose handshake ran over s, between the socket and the handler.
-func (c *Conn) secureWith(s *socket, secure *tls.Conn) {
-	c.tls = adoptTLS(c, s, secure)
-	c.owe(&c.owedInput)
-}

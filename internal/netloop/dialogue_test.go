@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdfast/internal/testkit"
+	"holdfast/internal/tlsrecord"
 )
 
 // serve runs script on each connection to a new listener, after the rig's TLS
@@ -24,9 +25,12 @@ func (r *rig) serve(script func(d *Dialogue, c net.Conn)) (net.Listener, <-chan 
 				script(d, d.Conn())
 				return
 			}
-			config, _ := testTLS()
-			c := tls.Server(d.Conn(), config)
-			d.Aside(func() { _ = c.Handshake() }) // its error comes back at each use
+			var c net.Conn
+			var err error
+			if d.Aside(func() { c, err = r.acceptTLS(d.Conn()) }); err != nil {
+				r.Error(err)
+				return
+			}
 			script(d, c)
 		}})
 	}()
@@ -58,7 +62,7 @@ func TestADialogueHandsOnWhatItHasNotRead(t *testing.T) {
 			}
 			echo(h)
 		})
-		for _, size := range []int{5, 6, 3 * maxRecord, 4 * readSize} {
+		for _, size := range []int{5, 6, 3 * tlsrecord.MaxText, 4 * readSize} {
 			far, early, late := r.visit(l), random(size), random(100)
 			go func() { _, _ = far.Write(early) }()
 			r.expect(far, early)

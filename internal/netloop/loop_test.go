@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"holdfast/internal/tlsrecord"
 )
 
 const patience = 20 * time.Second
@@ -29,9 +31,10 @@ var testTLS = sync.OnceValues(func() (server, client *tls.Config) {
 // rig is a running Loop.
 type rig struct {
 	testing.TB
-	loop   *Loop
-	secure bool
-	stop   func()
+	loop    *Loop
+	secure  bool
+	library bool // crypto/tls keeps the connections, as it does a server's
+	stop    func()
 }
 
 func must(t testing.TB, err error) {
@@ -52,11 +55,16 @@ func newRig(t testing.TB, newDriver func(*Loop) (driver, error), secure bool) *r
 	return &rig{TB: t, loop: l, secure: secure, stop: stop}
 }
 
-// everyWay runs test on both drivers, with and without TLS.
+// everyWay runs test on both drivers, without TLS and with each kind.
 func everyWay(t *testing.T, test func(*rig)) {
 	for name, newDriver := range map[string]func(*Loop) (driver, error){"native": newNativeDriver, "portable": newPortableDriver} {
 		t.Run(name, func(t *testing.T) { test(newRig(t, newDriver, false)) })
 		t.Run(name+"-tls", func(t *testing.T) { test(newRig(t, newDriver, true)) })
+		t.Run(name+"-library", func(t *testing.T) {
+			r := newRig(t, newDriver, true)
+			r.library = true
+			test(r)
+		})
 	}
 }
 
@@ -94,12 +102,23 @@ func (r *rig) pair() (near, far net.Conn) {
 	if !r.secure {
 		return near, far
 	}
-	serverConfig, clientConfig := testTLS()
-	server, client := tls.Server(near, serverConfig), tls.Client(far, clientConfig)
+	_, config := testTLS()
+	client := tls.Client(far, config)
 	done := make(chan error)
 	go func() { done <- client.Handshake() }()
-	must(r, errors.Join(server.Handshake(), <-done))
+	server, err := r.acceptTLS(near)
+	must(r, errors.Join(err, <-done))
 	return server, client
+}
+
+func (r *rig) acceptTLS(transport net.Conn) (net.Conn, error) {
+	config, _ := testTLS()
+	if r.library {
+		c := tls.Server(transport, config)
+		return c, c.Handshake()
+	}
+	c, _, err := tlsrecord.Accept(transport, config)
+	return c, err
 }
 
 func tcp(c net.Conn) *net.TCPConn {
@@ -192,7 +211,7 @@ func pause(h *recorder) { h.Pause() }
 func TestEchoOfEverySize(t *testing.T) {
 	everyWay(t, func(r *rig) {
 		h, far := r.connect(echo)
-		for _, size := range []int{1, 100, maxRecord, maxRecord + 1, readSize + 1, 20 << 20} {
+		for _, size := range []int{1, 100, tlsrecord.MaxText, tlsrecord.MaxText + 1, readSize + 1, 20 << 20} {
 			p := random(size)
 			r.send(far, p)
 			r.expect(far, p)

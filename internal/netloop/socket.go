@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"holdfast/internal/tlsrecord"
 )
 
 // A silent client is dropped after two minutes, and a silent server after 5 s.
@@ -52,14 +54,15 @@ func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	return &socket{Conn: c, dialled: true}, nil
 }
 
-// unwrap finds the socket in nc, and closes nc if there is none. Beneath TLS it
-// also looks through one wrapper that has a NetConn method.
-func unwrap(nc net.Conn) (*socket, *tls.Conn, error) {
-	secure, _ := nc.(*tls.Conn)
-	if secure != nil {
-		nc = secure.NetConn()
-		if wrapper, ok := nc.(interface{ NetConn() net.Conn }); ok {
-			nc = wrapper.NetConn()
+// unwrap finds the socket in nc, and closes nc if there is none. If nc is TLS, it
+// is returned as secure, and the search goes through wrappers that have a NetConn method.
+func unwrap(nc net.Conn) (_ *socket, secure net.Conn, _ error) {
+	type wrapper interface{ NetConn() net.Conn }
+	switch nc.(type) {
+	case *tls.Conn, *tlsrecord.Conn:
+		secure = nc
+		for w, ok := nc.(wrapper); ok; w, ok = nc.(wrapper) {
+			nc = w.NetConn()
 		}
 	}
 	s, ok := nc.(*socket)

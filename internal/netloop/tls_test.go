@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"holdfast/internal/tlsrecord"
 )
 
 // BenchmarkIdleConnection reports the heap that one holds after an exchange of the given size.
@@ -64,7 +66,7 @@ func TestRecordsThatArriveInPartsStayApart(t *testing.T) {
 		s, _, _ := unwrap(far)
 		s.Conn = dribbler{s.Conn, 500 + 997*i}
 		group.Go(func() {
-			for size := 1; size < 3*maxRecord; size += size/3 + i + 1 {
+			for size := 1; size < 3*tlsrecord.MaxText; size += size/3 + i + 1 {
 				p, got := random(size), make([]byte, size)
 				_, errWrite := far.Write(p)
 				_, errRead := io.ReadFull(far, got)
