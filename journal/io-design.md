@@ -116,7 +116,7 @@ handshake could stay in `crypto/tls`, whose `KeyLogWriter` gives out the traffic
 number repeats a GCM nonce, in front of production data. A heap profile of 11,000 sessions shows that the public interface leaves nothing to take:
 the two AES-GCM states are 1.8 KB of each, the `tls.Conn` 0.8 KB and its two buffers 0.8 KB, and a plain session already uses 1.8 KiB of the 2.
 
-So the target is missed for TLS. In one run with 10,000 sessions, each added 8.7 KiB of resident memory, and 15.9 KiB to PgBouncer.
+That answer [changed with the keeper](tls-records.md). Until then the target was missed for TLS. In one run with 10,000 sessions, each added 8.7 KiB of resident memory, and 15.9 KiB to PgBouncer.
 
 ## COPY and rows
 

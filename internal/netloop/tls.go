@@ -3,6 +3,7 @@ package netloop
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"net"
 
 	"holdfast/internal/tlsrecord"
@@ -79,4 +80,33 @@ func (t *tlsStream) seal(last bool) {
 		}
 	}
 	c.loop.discard(&t.unsealed)
+}
+
+// portable reports whether another process could go on from appendState.
+func (t *tlsStream) portable() bool { return t.layer != nil }
+
+// appendState appends all but the output. Store it before sending what has been sealed; see tlsrecord.State.
+func (t *tlsStream) appendState(dst []byte) []byte {
+	dst = binary.AppendUvarint(t.layer.State().Append(dst), uint64(len(t.early)))
+	return append(append(dst, t.early...), t.partial...)
+}
+
+// restoreTLS is the inverse of appendState.
+func restoreTLS(c *Conn, state []byte) (*tlsStream, error) {
+	s, rest, err := tlsrecord.CutState(state)
+	if err != nil {
+		return nil, err
+	}
+	early, n := binary.Uvarint(rest)
+	if n <= 0 || early > uint64(len(rest)-n) {
+		return nil, tlsrecord.ErrState
+	}
+	t := &tlsStream{conn: c, early: append([]byte(nil), rest[n:][:early]...), partial: append([]byte(nil), rest[n:][early:]...)}
+	if t.layer, err = tlsrecord.New(s); err != nil {
+		return nil, err
+	}
+	if len(t.early)+len(t.partial) > 0 {
+		c.owe(&c.owedInput)
+	}
+	return t, nil
 }

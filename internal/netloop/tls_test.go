@@ -95,3 +95,48 @@ func (d dribbler) Write(p []byte) (int, error) {
 	}
 	return len(p), nil
 }
+
+func TestStoredTLSGoesOnFromAnyByte(t *testing.T) {
+	r := newRig(t, newNativeDriver, true)
+	h, far := r.connect(echo)
+	s, _, _ := unwrap(far)
+	s.Conn = afterEachByte{s.Conn, func() {
+		r.do(func() {
+			h.tls.seal(false)
+			restored, err := restoreTLS(h.Conn, h.tls.appendState(nil))
+			if err != nil || !restored.portable() {
+				t.Errorf("the state cannot be restored: %v", err)
+				return
+			}
+			h.tls = restored
+		})
+	}}
+	for size := range 10 {
+		p := random(1 + size)
+		r.send(far, p)
+		r.expect(far, p)
+	}
+	r.do(func() {
+		state := h.tls.appendState(nil)
+		for n := range state {
+			if _, err := restoreTLS(h.Conn, state[:n]); err == nil {
+				t.Errorf("%d bytes of %d were taken for a state", n, len(state))
+			}
+		}
+	})
+}
+
+type afterEachByte struct {
+	net.Conn
+	do func()
+}
+
+func (a afterEachByte) Write(p []byte) (int, error) {
+	for b := range slices.Chunk(p, 1) {
+		if _, err := a.Conn.Write(b); err != nil {
+			return 0, err
+		}
+		a.do()
+	}
+	return len(p), nil
+}

@@ -56,12 +56,6 @@ func (a Alert) Error() string {
 	return fmt.Sprintf("TLS: the peer sent an invalid record (alert %d)", uint8(a))
 }
 
-// State is a Layer as a value. In may be older than Out, to read the same input again.
-//
-// Out must never go back behind a record that may have been sent, or one nonce
-// would protect two texts. So store it, with the records, before sending them.
-type State struct{ In, Out Keys }
-
 // A Layer turns records into text and back. It does no I/O.
 type Layer struct {
 	in, out Cipher

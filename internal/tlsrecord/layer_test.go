@@ -29,8 +29,9 @@ func pair(t testing.TB, suite uint16) (a, b *Layer) {
 }
 
 func restored(t testing.TB, s State) *Layer {
+	s, _, errCut := CutState(s.Append(nil))
 	l, err := New(s)
-	if err != nil {
+	if err = errors.Join(errCut, err); err != nil {
 		t.Fatal(err)
 	}
 	return l
