@@ -22,10 +22,17 @@ func TestAnEarlierReleasesConstraintsOutlastDropIndex(t *testing.T) {
 	a := startOld(t, true)
 	expect(t, connect(t, a), "create unique index items_tag_key on items (tag)", "")
 	a.stop()
-	c := connect(t, a.start(t))
+	a = a.start(t)
+	c := connect(t, a)
 	expect(t, c, "drop index items_code_key", "ERROR 2BP01")
 	expect(t, c, "drop index items_a_b_key", "ERROR 2BP01")
-	expect(t, c, "drop index items_tag_idx, by_tag, items_tag_key", "")
+	expect(t, c, "drop index by_tag", "ERROR 2BP01") // a constraint of that name has the same bytes
+	expect(t, c, "drop index items_tag_idx, items_tag_key", "")
+	expect(t, c, "insert into items (id) values (2)", "ERROR 23505")
+	expect(t, c, "alter table items drop constraint by_tag", "")
+	a.stop()
+	c = connect(t, a.start(t))
+	expect(t, c, "insert into items (id) values (3)", "")
 	expect(t, c, "insert into items (id, code) values (2, 1)", "ERROR 23505")
 }
 

@@ -9,13 +9,13 @@ Cases: `builtin_upgrade_rewrites_table`
 
 **Cause.** That release stored a constraint as a plain index, and a default as its text.
 
-**Fix.** `store/upgrade.go` takes an old unique index with a constraint's generated name for a constraint. `upgrade.go` has a primary define anew, before its first barrier commits, each table with a default of `'now'`. That goes through the log, so all nodes get the same time.
+**Fix.** `store/upgrade.go` takes an old unique index for a constraint, [as far as its name allows](builtin-old-named-constraint.md). `upgrade.go` has a primary define anew, before its first barrier commits, each table with a default of `'now'`. That goes through the log, so all nodes get the same time.
 
-**No fix is possible** for what was never stored. [A constraint that the user named](builtin-old-named-constraint.md) has the same bytes as `CREATE UNIQUE INDEX` with that name, and a checkpoint does not say when a table was made. So `'now'` is the time of the upgrade.
+**No fix is possible** for what was never stored. A checkpoint does not say when a table was made. So `'now'` is the time of the upgrade.
 A check that names `'now'` stays as it was, since stored rows could break the fixed one.
 
 **A first try** also fixed times without a zone. The tester of the cluster, a model, showed that this copied ordinary tables, and held a switchover for 18 s at 3.5 million rows. Such a time goes by the session's zone, as it did in that release.
 
-**Cost.** A table with `'now'` is copied once, at that pace, in the first failover or start of the new release, and the old release cannot write to it afterwards. An old index that the user named `TABLE_COLUMNS_key` cannot be dropped.
+**Cost.** A table with `'now'` is copied once, at that pace, in the first failover or start of the new release, and the old release cannot write to it afterwards.
 
 **Tests.** `TestAnEarlierReleasesConstraintsOutlastDropIndex`, `TestAnEarlierReleasesTableIsNotCopiedForAFixedTime` and `TestAnEarlierReleasesDefaultOfNowBecomesOneTimeOnEveryNode`, on files that the release wrote.

@@ -170,8 +170,14 @@ func (c *Context) alterTable(n *pg.AlterTableStmt) {
 	}
 	old := c.LockTable(n.Relation, 0)
 	def := editable(old)
+	for _, item := range n.Cmds { // as in PostgreSQL, whatever is dropped goes first
+		if command := item.GetAlterTableCmd(); command.Subtype == pg.AlterTableType_AT_DropConstraint {
+			c.dropConstraint(def, command.Name, command.MissingOk)
+		}
+	}
 	for _, item := range n.Cmds {
 		switch command := item.GetAlterTableCmd(); command.Subtype {
+		case pg.AlterTableType_AT_DropConstraint:
 		case pg.AlterTableType_AT_AddColumn:
 			if column := command.Def.GetColumnDef(); command.MissingOk && hasColumn(def, column.Colname) {
 				c.skipping("42701", `column "%s" of relation "%s" already exists`, column.Colname, def.Name)
@@ -181,7 +187,7 @@ func (c *Context) alterTable(n *pg.AlterTableStmt) {
 		case pg.AlterTableType_AT_AddConstraint:
 			c.addConstraint(def, command.Def.GetConstraint(), "")
 		default:
-			panic(sqlerr.Unsupported("any ALTER TABLE but ADD COLUMN and ADD CONSTRAINT"))
+			panic(sqlerr.Unsupported("any ALTER TABLE but ADD COLUMN, ADD CONSTRAINT and DROP CONSTRAINT"))
 		}
 	}
 	c.rewrite(old, def)

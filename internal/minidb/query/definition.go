@@ -91,19 +91,17 @@ func (c *Context) addConstraint(def *store.Definition, n *pg.Constraint, columnN
 		c.number(def, column, n.Options)
 		column.Always = n.GeneratedWhen == "a"
 	case pg.ConstrType_CONSTR_CHECK:
-		taken := func(name string) bool {
-			return slices.ContainsFunc(def.Checks, func(check store.Check) bool { return check.Name == name })
+		if hasConstraint(def, n.Conname) {
+			sqlerr.Raise("42710", `constraint "%s" for relation "%s" already exists`, n.Conname, def.Name)
 		}
-		name := cmp.Or(n.Conname, freshName(taken, slices.Concat([]string{def.Name}, keys, []string{"check"})...))
-		def.Checks = append(def.Checks, store.Check{Name: name, Condition: encode(n.RawExpr)})
+		def.Checks = append(def.Checks, store.Check{Name: cmp.Or(n.Conname, checkName(def, n.RawExpr)), Condition: encode(n.RawExpr)})
 	case pg.ConstrType_CONSTR_UNIQUE:
 		c.addIndex(def, store.Index{Name: n.Conname, Unique: true, Constraint: true}, keys, "key")
 	case pg.ConstrType_CONSTR_PRIMARY:
 		if slices.ContainsFunc(def.Indexes, func(index store.Index) bool { return index.Primary }) {
 			sqlerr.Raise("42P16", `multiple primary keys for table "%s" are not allowed`, def.Name)
 		}
-		name := cmp.Or(n.Conname, freshName(c.nameTaken, def.Name, "pkey"))
-		c.addIndex(def, store.Index{Name: name, Unique: true, Primary: true}, keys, "")
+		c.addIndex(def, store.Index{Name: n.Conname, Unique: true, Primary: true}, keys, "pkey")
 		for _, i := range columnNumbers(def, keys) {
 			def.Columns[i].NotNull = true
 		}
@@ -115,12 +113,21 @@ func (c *Context) addConstraint(def *store.Definition, n *pg.Constraint, columnN
 // addIndex adds an index on the named columns. If it has no name, it gets one that ends with suffix.
 func (c *Context) addIndex(def *store.Definition, index store.Index, columns []string, suffix string) {
 	taken := func(name string) bool {
-		return c.nameTaken(name) || slices.ContainsFunc(def.Indexes, func(other store.Index) bool { return other.Name == name })
+		named := func(other store.Index) bool { return other.Name == name }
+		if old := c.Txn.Latest(def.Name); old != nil && slices.ContainsFunc(old.Indexes, named) {
+			return slices.ContainsFunc(def.Indexes, named) // this statement may have dropped it
+		}
+		return c.nameTaken(name) || slices.ContainsFunc(def.Indexes, named)
 	}
-	if index.Name == "" {
+	if index.Name == "" && index.Primary {
+		index.Name = freshName(taken, def.Name, suffix)
+	} else if index.Name == "" {
 		index.Name = freshName(taken, slices.Concat([]string{def.Name}, columns, []string{suffix})...)
 	} else if taken(index.Name) {
 		sqlerr.Raise("42P07", `relation "%s" already exists`, index.Name)
+	}
+	if (index.Primary || index.Constraint) && hasConstraint(def, index.Name) {
+		sqlerr.Raise("42710", `constraint "%s" for relation "%s" already exists`, index.Name, def.Name)
 	}
 	index.Columns = columnNumbers(def, columns)
 	def.Indexes = append(def.Indexes, index)

@@ -52,15 +52,21 @@ func (c *compiler) withStored(text *string, compile func(*pg.Node) *expr) *expr 
 // unplaced copies an expression without its places in the text, so that equal ones compare equal.
 func unplaced(n *pg.Node) *pg.Node {
 	n = proto.CloneOf(n)
+	eachMessage(n, func(m protoreflect.Message) {
+		if location := m.Descriptor().Fields().ByName("location"); location != nil {
+			m.Clear(location)
+		}
+	})
+	return n
+}
+
+func eachMessage(n *pg.Node, visit func(protoreflect.Message)) {
 	_ = protorange.Range(n.ProtoReflect(), func(v protopath.Values) error { // which never fails
-		if message, ok := v.Index(-1).Value.Interface().(protoreflect.Message); ok {
-			if location := message.Descriptor().Fields().ByName("location"); location != nil {
-				message.Clear(location)
-			}
+		if m, ok := v.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			visit(m)
 		}
 		return nil
 	})
-	return n
 }
 
 func sameExpression(a, b *pg.Node) bool {

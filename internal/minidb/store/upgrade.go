@@ -7,7 +7,7 @@ import (
 )
 
 // readDefinition also takes one of an earlier release, which did not note which indexes belong to a constraint.
-// Those are known by the name that it gave them. A constraint that the user named passes for an index.
+// A unique one is taken for a constraint's, unless it has the name that only CREATE INDEX generates.
 func readDefinition(text []byte) (def Definition, err error) {
 	var noted struct{ Indexes []struct{ Constraint *bool } }
 	if err := cmp.Or(json.Unmarshal(text, &def), json.Unmarshal(text, &noted)); err != nil {
@@ -21,7 +21,7 @@ func readDefinition(text []byte) (def Definition, err error) {
 		for _, column := range index.Columns {
 			name += "_" + def.Columns[column].Name
 		}
-		def.Indexes[i].Constraint = strings.TrimRight(index.Name, "0123456789") == name+"_key"
+		def.Indexes[i].Constraint = strings.TrimRight(index.Name, "0123456789") != name+"_idx"
 	}
 	return def, nil
 }

@@ -2,7 +2,7 @@
 
 Steps: open what that commit stored for testdata/named_unique/made-by.sql, and drop the constraint's index. With CONTROL=1 this build makes the table.
 Expected: 2BP01, as on PostgreSQL.
-Today: it is dropped, since that commit stored the same bytes for CREATE UNIQUE INDEX.
+Before: it was dropped, since that commit stored the same bytes for CREATE UNIQUE INDEX.
 """
 
 import contextlib
