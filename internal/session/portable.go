@@ -15,6 +15,7 @@ type State struct {
 	Greeted, Told     *Parameters
 	Statements        Statements
 	Sequences         Sequences
+	Unknown           []string // those of Settings that it may or may not have made
 }
 
 // Portable is a State in a form that means the same to another process, and to
@@ -25,6 +26,7 @@ type Portable struct {
 	Greeted, Told     int
 	Statements        []PortableStatement
 	Sequences         map[uint32]string
+	Unknown           []string
 }
 
 // PortableStatement is one of a Portable's statements.
@@ -48,7 +50,7 @@ type PortableStatement struct {
 
 // Portable copies the state.
 func (s *State) Portable() Portable {
-	p := Portable{Startup: flatten(&s.Startup), Settings: flatten(&s.Settings), Sequences: map[uint32]string{}}
+	p := Portable{Startup: flatten(&s.Startup), Settings: flatten(&s.Settings), Sequences: map[uint32]string{}, Unknown: s.Unknown}
 	var listed []*Parameters
 	place := func(params *Parameters) int {
 		if !slices.Contains(listed, params) {
@@ -96,7 +98,7 @@ func (r *Restorer) Restore(p *Portable) *State {
 		}
 		listed[i] = r.parameters[hash]
 	}
-	s := &State{Startup: unflatten(p.Startup), Settings: unflatten(p.Settings), Greeted: listed[p.Greeted], Told: listed[p.Told]}
+	s := &State{Startup: unflatten(p.Startup), Settings: unflatten(p.Settings), Greeted: listed[p.Greeted], Told: listed[p.Told], Unknown: p.Unknown}
 	for _, from := range p.Statements {
 		st := &Statement{Text: from.Text, Source: from.Source, Types: from.Types, SQL: from.SQL, Parsed: listed[from.Parsed], Shape: from.Shape, Loose: from.Loose, Columns: from.Columns, Analyzer: r.analyzer}
 		if st.Quiet, st.Made, st.Within = unflatten(from.Quiet), from.Made, from.Within; from.Results != nil {
