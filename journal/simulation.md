@@ -63,6 +63,28 @@ One line of the product was broken at a time, and the seeds of CI were run.
 
 Counts may be one off: some runs had a seed that failed without the change. Three mutants passed at first. Peers now stall when a large transfer starts, and the other two got scenes.
 
+## The model was of the built-in database
+
+A review found that every simulated catalog came from `effects.BuildCatalog`, for which `Analyzer.Builtin()` is true. The relay branches on that in 16 places, so no seed had
+ever sent the schema check, the probe for the xid and the settings, the signature of a notification, or a `SET` that restores a startup value.
+
+| Option | Result |
+|---|---|
+| Replace `Builtin()` by named capabilities, and give the model some | Only argued. There are two engines, and one has none of them, so the model could then have a mixture that no server has. |
+| Give the model a catalog of PostgreSQL's kind, in seven seeds of eight | Kept. No product code knows that it is simulated. |
+| Count statements that the model does not know | It did so, and nobody read the count. Such a statement now fails the seed. |
+
+The model also gained definitions that are announced to nobody, and looks that vouch only for the names that were asked about.
+Its first 2,000 seeds found [a lost setting](bugs/failed-check-skips-epilogue.md).
+
+| Mutant | Failing schedules |
+|---|---|
+| The check's answer is ignored | None of the 600 random ones, whose function only writes or reads a setting: the marker and the settings that every backend is given cover those. 29 of the 75 of a scene in which it comes to take an advisory lock |
+| The probe's xid is misread | 60 |
+
+One check was widened. A block that is lost answers `SAVEPOINT` and `RELEASE` as it does `ROLLBACK TO`, so [that a driver's housekeeping does not use the error up](swallowed-errors.md), and may then have reported
+an earlier `application_name` of its own. Two of 3,000 seeds did so. The name is still judged at the next statement of any other kind.
+
 ## Coverage and cost
 
 | Statements of `internal/relay` | |
@@ -79,7 +101,7 @@ A call of a function runs on the primary with a marker while that function is be
 
 ## Still open
 
-- Not simulated: sequences, PIDs and statistics, direct DDL, logins with defaults, memory limits, hand-over, and a deposed primary that keeps running. The frontier, the gate and the catalog's agent are models.
+- Not simulated: sequences, PIDs and statistics, the event trigger, logins with defaults, memory limits, hand-over, and a deposed primary that keeps running. The frontier, the gate and the catalog's agent are models.
 - A call that is already on its way when its function is redefined to write, and then redefined back before it is judged again, can run twice. The check would show it; no seed has since the fixes.
 - Marking a queued call has no scene, and the seeds of CI pass without it. About one seed in a thousand needs it.
 - A cancel that hits the prelude of a pinned session ends it with 08006. That is explicit, and the simulation allows it.

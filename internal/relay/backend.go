@@ -399,6 +399,9 @@ func (b *Backend) failed(msg []byte) {
 
 // forget takes back the assumption that a message has had its effect.
 func (b *Backend) forget(e *expect) {
+	if e.role == epilogue && e.s != nil {
+		e.s.w.epilogue = failed // whichever message's error has skipped it
+	}
 	switch e.reads {
 	case sequencesCleared:
 		if e.s != nil {

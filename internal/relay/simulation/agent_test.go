@@ -73,7 +73,7 @@ func (t *term) tend() {
 		return
 	}
 	t.steerMode()
-	if w.oneIn(100) {
+	if w.oneIn(100) && !w.unwatched {
 		t.readCatalog()
 		maps.DeleteFunc(t.announced, func(_ string, a announcement) bool {
 			expired := w.now-a.at > control.AnnouncementLife
@@ -137,7 +137,7 @@ func (t *term) gate(asked control.FrontierRequest, f *control.Frontier) {
 }
 
 func (t *term) readCatalog() {
-	if b := behaviour(t.w.latest(t.node, t.w.definitions)) % behaviours; b != t.behaviour {
+	if b := t.w.behaviour(t.w.latest(t.node, t.w.definitions)); b != t.behaviour {
 		t.behaviour = b
 		t.generation++
 	}
@@ -147,10 +147,10 @@ func (t *term) readCatalog() {
 const runsCode effects.Flags = 1 << 31
 
 func (t *term) catalog() control.Catalog {
-	flags := map[behaviour]effects.Flags{writesRow: effects.Writes, readsTenant: effects.ReadsAnySetting}[t.behaviour]
+	flags := map[behaviour]effects.Flags{writesRow: effects.Writes, readsTenant: effects.ReadsAnySetting, takesLock: effects.Writes | effects.Holds | effects.Acquires}[t.behaviour]
 	c := control.Catalog{
 		Generation: t.generation, ChangedAt: t.generation, Whole: true,
-		Snapshot: effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, []effects.Function{{Name: "f", Flags: flags | runsCode}}),
+		Snapshot: t.w.snapshot(flags | runsCode),
 	}
 	for _, a := range t.announced {
 		if a.Early {

@@ -29,6 +29,7 @@ type transaction struct {
 	at      control.LSN
 	writes  []write
 	barrier bool
+	direct  bool // it came through no proxy, so it does not wait for replays
 	shown   bool // by the primary
 }
 
@@ -97,7 +98,7 @@ func (c *cluster) visible() control.LSN {
 
 func (c *cluster) shownWriters() (n int) {
 	for _, r := range c.log {
-		if r.kind == commitRecord && r.shown && len(r.writes) > 0 {
+		if r.kind == commitRecord && r.shown && len(r.writes) > 0 && !r.direct {
 			n++
 		}
 	}

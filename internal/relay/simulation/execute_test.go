@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,6 +105,12 @@ func (s *server) execute(p portal) (tag string, ok bool) {
 	if !s.allows(text) || !s.wait(func() bool { return true }) {
 		return "", false
 	}
+	if is, ok := s.checkSchema(text, p.args); is {
+		return tag, ok
+	}
+	if text == probe.Lastval {
+		return "", s.fail("55000") // there is no sequence
+	}
 	if s.executeOwn(text, p.args) {
 		return tag, true
 	}
@@ -129,7 +136,7 @@ func (s *server) execute(p portal) (tag string, ok bool) {
 	case what == discardAll && s.status != wire.Idle:
 		return "", s.fail("25001")
 	case !slices.Contains(shapes, what):
-		s.w.seen["not modelled: "+text[:min(len(text), 40)]]++
+		s.w.failf("%s was sent a statement that executeOwn does not model: %s", s.transcript.Name, text)
 	default:
 		return tag, s.run(what, n)
 	}
@@ -211,7 +218,10 @@ func (s *server) call(st *statement) bool {
 			version = own.n
 		}
 	}
-	switch behaviour(version) % behaviours {
+	switch s.w.behaviour(version) {
+	case takesLock:
+		s.apply(takeAdvisory, st.n)
+		s.row([]byte("locked"))
 	case writesRow:
 		if !s.insert(st) {
 			return false
@@ -294,6 +304,7 @@ func asLSN(n control.LSN) []byte { return binary.BigEndian.AppendUint64(nil, uin
 var (
 	setPrefix, _, _ = strings.Cut(probe.Set(1, true), ",")
 	getPrefix       = probe.Get(1)
+	setCommand      = regexp.MustCompile(`^SET (SESSION|LOCAL) (".*") = E'(.*)'$`)
 )
 
 // executeOwn runs a statement of the proxy's own, and reports whether the text is one.
@@ -313,6 +324,10 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 	case probe.XID:
 		s.assignXID()
 		s.row(asLSN(control.LSN(s.xid)))
+	case probe.XIDAndSettings:
+		s.assignXID()
+		s.w.seen["probes for the xid and the settings"]++
+		s.row(asLSN(control.LSN(s.xid)), asLSN(0))
 	case probe.Snapshot:
 		s.row([]byte(strconv.Itoa(int(s.w.visible()))))
 	case probe.LimitTime:
@@ -328,6 +343,10 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.row([]byte(value))
 	case "SHOW transaction_isolation":
 		s.row([]byte("read committed"))
+	case "DEALLOCATE ALL":
+		clear(s.statements)
+	case probe.Sign:
+		s.row(nil)
 	case probe.Disown:
 		s.advisory = nil
 	case probe.Position:
@@ -351,7 +370,10 @@ func (s *server) mark(args [][]byte) {
 }
 
 func (s *server) setOrGet(text string, args [][]byte) bool {
-	switch {
+	switch command := setCommand.FindStringSubmatch(text); {
+	case command != nil:
+		s.assign(strings.ReplaceAll(command[2], `"`, ""), &command[3], command[1] == "LOCAL")
+	case strings.HasPrefix(text, `NOTIFY "`+probe.SenderChannel+`"`):
 	case strings.HasPrefix(text, setPrefix):
 		for i := 1; i < len(args); i += 2 {
 			var value *string

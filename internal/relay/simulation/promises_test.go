@@ -15,6 +15,7 @@ func TestPromisesHoldForEveryKindOfTraffic(t *testing.T) {
 		"paused a client", "paused a server", "drained a client", "drained a server", "notifications", "looks at the catalog",
 		"the function wrote", "the function tenan", "kept its locks", "a shown commit was lost",
 		"rescued", "diverged", "doubt committed", "doubt aborted", "on replicas", "journal overflows", "scrubs",
+		"schema checks", "a schema check was set off", "schema checks that can fail a write", "unannounced definition", "probes for the xid and the settings",
 	}
 	for _, name := range kindNames {
 		if name != "mistakes" {

@@ -155,13 +155,12 @@ func (p *proxy) Announce(change control.SchemaChange, done func(error)) {
 }
 
 func (p *proxy) LookAtCatalog(_ control.Look, done func(control.Looked, error)) {
-	var generation uint64
+	var looked control.Looked
 	p.w.seen["looks at the catalog"]++
 	p.w.ask(hold, func(r *request) error {
-		r.readCatalog()
-		generation = r.generation
+		looked = r.look()
 		return nil
-	}, func(err error) { done(control.Looked{Generation: generation}, err) })
+	}, func(err error) { done(looked, err) })
 }
 
 func (p *proxy) Catalog(_ string, have *effects.Analyzer, done func(*effects.Analyzer, control.Catalog, error)) {

@@ -123,8 +123,11 @@ func (c *client) gotRow(x *exchange, value []byte) {
 		if seen, reads := strings.CutPrefix(got, "tenant "); reads && seen != tenant && (seen != "" || !c.w.redefinedSince(st) || c.status != wire.Idle) {
 			c.failf("has had the function read the tenant %q in place of %q", seen, tenant)
 		}
-		if got == "wrote" {
+		switch got {
+		case "wrote":
 			c.write(st)
+		case "locked":
+			c.apply(takeAdvisory, st.n)
 		}
 	}
 }
@@ -161,7 +164,7 @@ func (c *client) completed(x *exchange, tag string) {
 	st := c.current(x)
 	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, readState: 1, readRow: 1, call: 1}[st.shape]
 	switch {
-	case c.misnamed && st.shape != rollback && st.shape != rollbackTo: // a lost block takes both, and the name is judged again after them
+	case c.misnamed && !slices.Contains([]shape{rollback, savepoint, rollbackTo, release}, st.shape): // a lost block takes these, and the name is judged again after them
 		c.failf("was last told the wrong name, %q", c.name)
 	case x.rows != rows:
 		c.failf("got %d rows of %v", x.rows, st)

@@ -22,6 +22,11 @@ var scenes = map[string]func(w *world, a, b *client, step int){
 		w.failAt(step)
 		a.plan = [][]shape{{insertRow, mistake}, {readState}}
 	},
+	"the schema check behind a change of a setting fails": func(w *world, a, _ *client, step int) {
+		a.do(setByCall)
+		w.failAt(step)
+		a.plan = [][]shape{{setByCall}, {readState}}
+	},
 	"a discard is interrupted": func(w *world, a, _ *client, step int) {
 		a.do(setMemory)
 		a.ask([]shape{discardAll})
@@ -67,6 +72,15 @@ var scenes = map[string]func(w *world, a, b *client, step int){
 		w.pass(step)
 		w.outage(hold)
 	},
+	"a function comes to take a lock, and nobody is told": func(w *world, a, b *client, step int) {
+		a.do(call)
+		w.unwatched = true
+		w.redefineUnannounced(true)
+		w.passUntil(func() bool { return len(w.unshown) == 0 })
+		w.pass(step)
+		a.do(call)
+		b.do(readState)
+	},
 	"a lock passes to another before the failover": func(w *world, a, b *client, step int) {
 		a.do(begin, lockRow)
 		for _, s := range w.servers {
@@ -85,7 +99,7 @@ func TestPromisesHoldInRareScenes(t *testing.T) {
 	for name, play := range scenes {
 		t.Run(name, func(t *testing.T) {
 			seeded.Each(t, max(1, *seeded.Schedules/4), nil, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
-				return stage(t, seed, seen, play)
+				return stage(newWorld(t, seed, seen), seed, play)
 			})
 		})
 	}
@@ -94,13 +108,14 @@ func TestPromisesHoldInRareScenes(t *testing.T) {
 // In these schedules the call's reply is still held when its time runs out.
 func TestACallThatHasComeToWriteIsNotCalledHarmless(t *testing.T) {
 	for _, seed := range []uint64{182, 536, 539, 1017, 1910} {
-		stage(t, seed, seeded.Totals{}, scenes["a function comes to write under a call"])
+		w := newWorld(t, seed, seeded.Totals{})
+		w.builtin = true
+		stage(w, seed, scenes["a function comes to write under a call"])
 	}
 }
 
-func stage(t *testing.T, seed uint64, seen seeded.Totals, play func(w *world, a, b *client, step int)) uint64 {
+func stage(w *world, seed uint64, play func(w *world, a, b *client, step int)) uint64 {
 	const steps = 24
-	w := newWorld(t, seed, seen)
 	w.faults, w.share, w.tick, w.otherWriters = true, 8, time.Millisecond/2, 1000
 	w.start(1, 2)
 	w.calmDown()

@@ -77,6 +77,9 @@ type server struct {
 	cancelled     bool
 	failsIn       int // messages, for a reason of its own
 	work
+
+	checkedAt   int    // see heardOfChange
+	failedCheck string // the name under which one last failed
 }
 
 type portal struct {

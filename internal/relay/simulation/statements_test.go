@@ -88,8 +88,17 @@ const (
 	doesNothing behaviour = iota
 	writesRow
 	readsTenant
-	behaviours
+	behaviours // of which a definition's number chooses one
+	takesLock  // only where a scene says so
 )
+
+// behaviour is what the function does under the definition with that number.
+func (w *world) behaviour(definition int) behaviour {
+	if w.drawn[definition].locks {
+		return takesLock
+	}
+	return behaviour(definition) % behaviours
+}
 
 // statement is one that a client has drawn, and what has come of it.
 type statement struct {
@@ -100,6 +109,7 @@ type statement struct {
 	size    int         // of each
 	drawnAt control.LSN // up to where the primary showed all
 	by      *client
+	locks   bool // a definition under which the function takes an advisory lock
 
 	verdict  verdict
 	commits  []*transaction // that hold its row, in the surviving log

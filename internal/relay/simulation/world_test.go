@@ -29,6 +29,7 @@ type climate struct {
 	answerDelay, loginTime time.Duration
 	window                 control.LSN // by which the permit for asynchronous commits leads the safe position
 	modes                  bool        // the commit mode changes
+	builtin                bool        // the engine is the built-in database, and not PostgreSQL
 	mix                    mix
 }
 
@@ -57,6 +58,7 @@ type world struct {
 	justCommitted bool
 	holdsBlocks   bool // clients wait for a plan before they roll back
 	newFailIn     int  // see server.failsIn
+	unwatched     bool // the agent reads the catalog only when it is asked to
 	terminated    bool // a backend, as an operator would
 
 	outageTo, quorumStallsTo, serverStallsTo time.Duration
@@ -79,7 +81,7 @@ func newWorld(t *testing.T, seed uint64, seen seeded.Totals) *world {
 		tick: ms(1, 2, 4) / 4, chance: float64(w.pick(7, 9)) / 10, faults: !w.oneIn(5), roughness: w.pick(10, 40), pressure: w.pick(1, 1000),
 		users: w.pick(1, 2, 2, 3), patience: w.pick(1, 1, 8), replayDelay: w.pick(2, 2, 40), otherWriters: w.pick(2, 1000),
 		lease: ms(60, 500), gateLimit: ms(2, 1000), answerDelay: ms(0, 0, 2), loginTime: ms(0, 3), window: control.LSN(w.pick(30, 300)),
-		modes: w.oneIn(2), mix: w.newMix(),
+		modes: w.oneIn(2), builtin: seed%8 == 7, mix: w.newMix(),
 	}
 	for i := range w.pick(3, 3, 5) {
 		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), delay: w.pick(2, 6, 20)})
@@ -229,7 +231,7 @@ func (w *world) disturb() {
 		s = w.servers[w.IntN(len(w.servers))]
 	}
 	until := w.now + time.Duration(w.pick(20, 100, 400))*w.tick
-	switch n := w.IntN(44); {
+	switch n := w.IntN(46); {
 	case n < 6:
 		c.cancel()
 	case n < 9 && !c.gone:
@@ -251,6 +253,10 @@ func (w *world) disturb() {
 	case n == 41:
 		p.share = w.share - w.IntN(w.share/2)
 		p.tellView()
+	case n >= 44:
+		if slices.Contains(w.mix.shapes, call) {
+			w.redefineUnannounced(false)
+		}
 	case !w.faults:
 	case n < 23:
 		p.deafTo = until
