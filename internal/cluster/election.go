@@ -155,6 +155,14 @@ func (n *Node) abandonIfHopeless(ballots tally) {
 	}
 }
 
+// spare leaves those names out, unless that leaves none.
+func spare(names []string, unfit func(name string) bool) []string {
+	if fit := slices.DeleteFunc(slices.Clone(names), unfit); len(fit) > 0 {
+		return fit
+	}
+	return names
+}
+
 func (n *Node) appoint(candidates []string) {
 	e := n.election
 	if why := e.besideAdopted(candidates); why != "" {
@@ -180,9 +188,9 @@ func (n *Node) appoint(candidates []string) {
 		heirs = whole
 	}
 	// A winner that hangs cannot be replaced without its vote, if another voter has restarted.
-	if sound := slices.DeleteFunc(slices.Clone(heirs), func(name string) bool { return e.votes[name].Jammed }); len(sound) > 0 {
-		heirs = sound
-	}
+	heirs = spare(heirs, func(name string) bool { return e.votes[name].Jammed })
+	// Once it has won, nobody's files can show what a crashed primary's lack.
+	heirs = spare(heirs, func(name string) bool { return e.votes[name].Unchecked })
 	isHeir := func(name string) bool { return slices.Contains(heirs, name) }
 	merit := func(name string) int {
 		member, _ := e.record.Member(name)
@@ -212,7 +220,7 @@ func (n *Node) appoint(candidates []string) {
 		return
 	}
 	for _, others := range [][]string{whole, heirs} {
-		if vote := e.votes[winner]; len(others) > 0 && (vote.Ahead != 0 || vote.Overrides.Refused) {
+		if vote := e.votes[winner]; len(others) > 0 && (vote.Ahead != 0 || vote.Unchecked || vote.Overrides.Refused) {
 			if other := slices.MaxFunc(others, better); e.canPassOver(other) {
 				winner = other
 			}

@@ -117,6 +117,7 @@ type Upstream struct {
 	// With IfRoom that only spares the cluster a wait, since a majority without this node has every commit.
 	Keep, IfRoom bool `json:"-"`
 	// Direct has a rebuild read from this primary, since no standby may have all that the node has acknowledged.
+	// So does a comparison, which may then also have the primary write out its buffers.
 	Direct bool `json:"-"`
 }
 
@@ -133,6 +134,8 @@ type Settled struct {
 	Adopted bool `json:",omitempty"`
 	// Ahead is the newest change in its tables, if the log has lost that with an old disk.
 	Ahead LSN `json:",omitempty"`
+	// Unchecked says that it has crashed as a primary, and that its files have not been compared with a peer's since.
+	Unchecked bool `json:",omitempty"`
 }
 
 // reach is how far a history must go for the server to follow it as it is.

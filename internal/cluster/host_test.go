@@ -13,6 +13,8 @@ import (
 type host struct {
 	overrides cluster.Overrides
 	pages     cluster.LSN // the newest change in its tables, if its log has lost that
+	unchecked bool        // it has been a primary, and has not been compared since
+	spoilt    bool        // its files are not what its log says
 
 	w      *world
 	member cluster.Member
@@ -331,6 +333,15 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 		h.append(1)
 	case cluster.OpSurvey:
 		r.Diverged = len(h.disk.log) > 0 && !op.Upstream.History.Contains(h.position()) && h.w.chance(0.8) // an engine need not tell
+		if !r.Diverged && h.w.chance(0.5) {
+			r.Difference = h.difference()
+		}
+	case cluster.OpCompare:
+		if source := h.w.host(op.Upstream.Name); !h.w.connected(h, source) {
+			r.Err = []error{errBusy, errStopped}[h.w.rng.IntN(2)]
+		} else if r.Difference = h.difference(); r.Difference == "" {
+			h.unchecked = false
+		}
 	case cluster.OpStart:
 		if h.unreplayable {
 			return cluster.Result{Err: cluster.ErrUnreplayable}
@@ -377,6 +388,7 @@ func (h *host) rebuild(upstream cluster.Upstream, begun *int) error {
 		return errBusy
 	}
 	h.disk.log, h.unreplayable, h.pages = slices.Clip(source.disk.log), false, 0
+	h.unchecked, h.spoilt = false, false
 	h.server = &server{instance: strconv.Itoa(h.w.unique())}
 	return nil
 }
@@ -398,10 +410,13 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 		}
 		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides, Undelayed: h.closed && !h.delayed}
 		r.Settled.Adopted = h.adopted == h.position().Epoch
-		if h.pages > h.position().LSN {
+		if r.Settled.Unchecked = h.unchecked; h.pages > h.position().LSN {
 			r.Settled.Ahead = h.pages
 		}
 	case cluster.OpFollow:
+		if h.unchecked {
+			h.w.violate("%s follows before its files have been compared", h.member.Name)
+		}
 		s.upstream, s.following = h.w.host(op.Upstream.Name), op.Upstream.Epoch
 	case cluster.OpFetch:
 		if *begun == 0 {
@@ -411,7 +426,7 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 			r.Err = errBusy
 		}
 	case cluster.OpPromote:
-		h.overrides = op.Overrides
+		h.overrides, h.unchecked, h.spoilt = op.Overrides, true, h.w.spoils && h.w.chance(0.3)
 		s.upstream, s.epoch, s.quorum, s.acks = nil, op.Epoch, op.Quorum, map[string]int{}
 		h.disk.log = slices.Clip(h.disk.log)
 		h.append(op.Epoch)

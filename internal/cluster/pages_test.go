@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -56,6 +57,50 @@ func TestTablesThatAreAheadOfTheirLogAreKeptIfTheirChangesHaveSurvived(t *testin
 	primary.startAgent()
 	if !w.runUntil(30*failureTimeout, w.healthy) || w.violation != nil || primary.pages == 0 {
 		t.Errorf("%s\nit did not follow as it was: %v", w.story(), w.violation)
+	}
+}
+
+func (h *host) difference() string {
+	if h.unchecked && h.spoilt {
+		return "a file is left over"
+	}
+	return ""
+}
+
+func TestACrashedPrimaryGivesOnlyItsLogUntilItsFilesAreCompared(t *testing.T) {
+	for _, size := range []int{2, 3, 5} {
+		for _, spoilt := range []bool{false, true} {
+			t.Run(fmt.Sprint(size, " nodes, spoilt=", spoilt), func(t *testing.T) {
+				w, primary, _ := calm(t, size)
+				last := primary.append(w.record.Epoch)
+				primary.spoilt = spoilt
+				for _, h := range w.hosts {
+					h.powerOff()
+					h.startAgent()
+				}
+				from := len(w.trace)
+				if !w.opensWithin(5*failureTimeout) || !w.runUntil(5*failureTimeout, w.healthy) {
+					t.Fatal("the cluster does not come back")
+				}
+				if p := w.primary(); p == primary || p.disk.log[last.index] != last.entry {
+					t.Errorf("%s serves, and is not a standby that has fetched the whole log", p.member.Name)
+				}
+				rebuilt := slices.ContainsFunc(w.trace[from:], func(line string) bool { return strings.Contains(line, "rebuilding") })
+				if rebuilt != spoilt || primary.spoilt {
+					t.Errorf("the former primary was rebuilt: %t", rebuilt)
+				}
+			})
+		}
+	}
+}
+
+func TestPromisesHoldWhenCrashesSpoilFiles(t *testing.T) {
+	if _, err := sweep(*firstSeed, *schedules/6, func(seed uint64) *world {
+		w := newWorld(seed, []int{3, 2, 5, 3}[seed%4], flaws{})
+		w.spoils = true
+		return torment(w, faults)
+	}); err != nil {
+		t.Fatal(err)
 	}
 }
 

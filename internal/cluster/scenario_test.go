@@ -129,6 +129,11 @@ func TestNoNeedlessFailover(t *testing.T) {
 			standbys[0].powerOff()
 			w.after(7*time.Second, func() { p.stalled = false })
 		},
+		"the primary's server pauses while a standby is away": func(w *world, p *host, standbys []*host) {
+			standbys[0].powerOff()
+			w.after(2*failureTimeout, func() { p.server.frozen = true })
+			w.after(7*time.Second, p.thaw)
+		},
 		"the primary's disk stalls while the store is down": func(w *world, p *host, _ []*host) {
 			p.stalled, w.noStore = true, true
 			w.after(6*time.Second, func() { p.stalled = false })
@@ -151,6 +156,31 @@ func TestNoNeedlessFailover(t *testing.T) {
 				t.Errorf("epoch %d does not carry on: %+v", epoch, w.record)
 			}
 		})
+	}
+}
+
+func TestASilentServerIsReplacedOnceASuccessorCanBeElected(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	standbys[0].killAgent()
+	w.run(2 * failureTimeout)
+	primary.server.frozen = true
+	if w.run(20 * time.Second); primary.server == nil || !primary.server.frozen {
+		t.Error("it was restarted, which leaves too few trusted votes")
+	}
+	if standbys[0].startAgent(); !w.opensWithin(2 * failureTimeout) {
+		t.Error("it stays in office")
+	}
+}
+
+func TestAStandbyWhoseTablesHaveStalledServesNoReads(t *testing.T) {
+	w, primary, standbys := calm(t, 3)
+	admitted := func() bool { return slices.Contains(primary.node.Snapshot().Admitted, standbys[0].member.Name) }
+	standbys[0].jammedAt = w.now
+	if w.run(stallTimeout + failureTimeout); admitted() {
+		t.Error("reads would go on hanging there")
+	}
+	if standbys[0].jammedAt = 0; !w.runUntil(failureTimeout, admitted) {
+		t.Error("it gets none once its disk works")
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	OpStart     OpKind = "start"
 	OpStop      OpKind = "stop" // and then inspect
 	OpSettle    OpKind = "detach"
+	OpCompare   OpKind = "compare the files with a peer's"
 	OpFetch     OpKind = "fetch log"
 	OpPromote   OpKind = "promote"
 	OpSetQuorum OpKind = "change the quorum"
@@ -60,6 +61,8 @@ type Result struct {
 	Settled  Settled
 	History  History
 	Diverged bool // see engine.Surveyor
+
+	Difference string // see engine.Comparer
 }
 
 const (
@@ -111,7 +114,9 @@ type server struct {
 	surveyed  uint64 // the epoch for which its log has been read, since it last had a part in one
 	foreign   bool   // it holds some other cluster's database
 	remains   bool   // see Found.Remains
-	offCourse uint64 // the epoch whose history the survey found its log to leave
+	offCourse uint64 // the epoch whose history the survey found its log or its files to leave
+	offBy     string // how
+	differs   uint64 // the epoch for which its files were found to differ, once it had settled
 	plea      Plea
 	pleadedAt time.Time
 
@@ -172,6 +177,8 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 		switch {
 		case n.reign != nil:
 			n.resign(n.name() + " could not " + string(kind))
+		case kind == OpCompare: // the peer's failure, most likely
+			s.keepData = true
 		case kind != OpInspect && kind != OpStop:
 			// Only a start can show that the data is to blame.
 			s.keepData = s.keepData || kind != OpStart
@@ -324,7 +331,9 @@ func (n *Node) tendServer() {
 			n.stopServer()
 		}
 	case n.reign != nil && n.reign.history != nil && silence > n.cfg.FailureTimeout:
-		n.resign("the server on " + n.name() + " does not answer")
+		if n.couldElect() { // or else its only chance is to answer again
+			n.resign("the server on " + n.name() + " does not answer")
+		}
 	case s.runs() && silence > standbyPatience && n.since(s.changed) > standbyPatience:
 		n.fail("the server does not answer")
 		n.replaceServer()
@@ -333,7 +342,9 @@ func (n *Node) tendServer() {
 		n.replaceServer()
 	case s.doing(OpStart) && s.surveyed == 0 && n.wantsSurvey() && n.since(s.changed) < standbyPatience:
 		n.stopServer() // it began before the epoch opened
-	case s.doing(OpSettle) && s.op.Patient && !n.excused():
+	case s.doing(OpSurvey) && s.op.Upstream.Epoch < n.promised: // its peer may never answer
+		n.stopServer()
+	case s.doing(OpCompare) && s.op.Upstream.Epoch < n.promised, s.doing(OpSettle) && s.op.Patient && !n.excused():
 		n.settle()
 	}
 	if s.op != nil {
@@ -383,7 +394,7 @@ func (n *Node) revive() {
 // If no leave comes, it is started again, since an election may need whatever it has.
 func (n *Node) awaitsLeave() bool {
 	s, beat := &n.server, n.upstream()
-	why := "the log goes off the surviving history"
+	why := s.offBy
 	switch {
 	case beat == nil || n.removed() || n.now.Before(s.startAt), s.state == damaged && errors.Is(s.startErr, ErrDelayed) && n.excused(): // see mayRebuild
 		return false
@@ -408,7 +419,9 @@ func (n *Node) survey(beat *Heartbeat) {
 	s.surveyed = epoch
 	n.begin(Op{Kind: OpSurvey, Upstream: beat.Upstream, System: beat.System}, func(r Result) {
 		if r.Diverged {
-			s.offCourse = epoch
+			s.offCourse, s.offBy = epoch, "the log goes off the surviving history"
+		} else if r.Difference != "" {
+			s.offCourse, s.offBy = epoch, filesDiffer+r.Difference
 		}
 	})
 }
@@ -446,6 +459,8 @@ func (n *Node) join() {
 		n.replace(beat, "its tables have changes that its log has lost, and that have not survived")
 	case at.LSN < beat.Oldest:
 		n.replace(beat, tooFarBehind)
+	case s.settled.Unchecked:
+		n.compare(beat)
 	case s.stuck > 1 && n.since(s.changed) < n.cfg.FailureTimeout: // without leave it tries again
 		n.replace(beat, "the server cannot stream, and a restart has not helped")
 	default:
@@ -510,7 +525,7 @@ func (n *Node) rebuild(beat *Heartbeat, why string, upstream Upstream) {
 	s := &n.server
 	n.note("rebuilding to follow %s: %s", beat.Upstream.Name, why)
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
-	s.plea, s.offCourse, s.stuck = Plea{}, 0, 0
+	s.plea, s.offCourse, s.differs, s.stuck = Plea{}, 0, 0, 0
 	if successor, named := n.record.Member(beat.Successor); named {
 		upstream.SuccessorAddr = successor.SQLAddr
 	}

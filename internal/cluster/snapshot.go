@@ -73,7 +73,7 @@ func (n *Node) Snapshot() Snapshot {
 		if standby := n.reign.standby(member.Name); n.since(standby.heard) < n.cfg.FailureTimeout {
 			s.Reports[member.Name] = standby.report
 		}
-		if n.admits(member.Name) && !member.Leaving {
+		if n.admits(member.Name) && !member.Leaving && !n.reign.standby(member.Name).report.Jammed {
 			s.Admitted = append(s.Admitted, member.Name)
 		}
 	}
@@ -141,7 +141,7 @@ func (n *Node) report() Report {
 
 func (n *Node) diverged() bool {
 	s, beat := &n.server, n.upstream()
-	return beat != nil && s.state == settled && !s.foreign && !beat.Upstream.History.Contains(s.settled.reach())
+	return beat != nil && s.state == settled && !s.foreign && (s.differs == n.promised || !beat.Upstream.History.Contains(s.settled.reach()))
 }
 
 func (n *Node) role() string {

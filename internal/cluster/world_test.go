@@ -40,6 +40,7 @@ type world struct {
 	opening      map[uint64]announcement // by epoch
 	acknowledged []commit
 	guarded      bool // see checkDiscard
+	spoils       bool // some primaries crash with files that their logs do not account for
 	trace        []string
 	violation    error
 }
