@@ -25,7 +25,12 @@ type Catalog struct {
 	Changing effects.Changes
 	// Coming is what open transactions are changing, that will be announced again before they commit.
 	Coming effects.Changes
+	// Settings is the primary's configuration, or nil if its agent does not tell.
+	Settings ServerSettings `json:",omitempty"`
 }
+
+// ServerSettings has a hash of each value in a server's configuration that can bear on what a statement stores, by lower-case name.
+type ServerSettings map[string]int64
 
 // CatalogNews says which databases a proxy must ask for. It has Generation of the others.
 type CatalogNews struct {

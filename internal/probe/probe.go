@@ -150,11 +150,17 @@ const OwnRole = `set local role none`
 // XID gives the transaction an xid, and reads it. Its end is then in the log, ahead of anything done with its locks.
 const XID = `select pg_catalog.pg_current_xact_id()`
 
-// XIDAndSettings is XID with a hash of the settings that decide what a statement stores. A reload can change them, and few are reported.
-var XIDAndSettings = XID + `, pg_catalog.hashtextextended(pg_catalog.concat_ws(';', pg_catalog.current_setting('` + strings.Join(strings.Fields(
-	`search_path timezone timezone_abbreviations datestyle intervalstyle default_text_search_config lc_monetary lc_numeric lc_time
-	standard_conforming_strings array_nulls transform_null_equals extra_float_digits bytea_output xmlbinary xmloption quote_all_identifiers
-	session_replication_role default_tablespace default_table_access_method`), `'), pg_catalog.current_setting('`) + `')), 0)`
+// StoringSettings are those of PostgreSQL's own that decide what a statement stores. A reload can change them, and few are reported.
+var StoringSettings = strings.Fields(`search_path timezone timezone_abbreviations datestyle intervalstyle default_text_search_config
+	lc_monetary lc_numeric lc_time standard_conforming_strings array_nulls transform_null_equals extra_float_digits bytea_output xmlbinary xmloption
+	quote_all_identifiers session_replication_role default_tablespace default_table_access_method`)
+
+// XIDAndSettings is XID with a hash of their values.
+var XIDAndSettings = XID + `, pg_catalog.hashtextextended(pg_catalog.concat_ws(';', pg_catalog.current_setting('` +
+	strings.Join(StoringSettings, `'), pg_catalog.current_setting('`) + `')), 0)`
+
+// LoadTime differs once the backend has read the server's configuration again.
+const LoadTime = `select pg_catalog.pg_conf_load_time()`
 
 // Snapshot says which commits the next statement sees, at the least.
 const Snapshot = `select pg_catalog.pg_current_snapshot()::pg_catalog.text`

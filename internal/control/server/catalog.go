@@ -37,7 +37,8 @@ func (t *term) catalog(ctx context.Context, r control.CatalogRequest) (reply con
 	}
 	c.mu.Unlock()
 	reply.Snapshot, reply.Whole = w.store.Load().Since(r.Have)
-	return reply, nil
+	reply.Settings, err = t.settings(ctx)
+	return reply, err
 }
 
 func (t *term) catalogNews(_ context.Context, have map[string]uint64) (control.CatalogNews, error) {

@@ -89,6 +89,7 @@ func (f *frontier) takeSample([]struct{}) (sample, error) {
 	s := f.progress.observe(time.Now(), state, reading, control.LSN(t.evidence.proven.Load()))
 
 	t.visibility.follow(time.Now(), &s)
+	t.noteLoadTime(reading.Reloaded)
 	if s.needsBarrier {
 		t.evidence.barrierSoon()
 	}

@@ -72,6 +72,7 @@ type term struct {
 	mode       *modeKeeper
 	visibility visibility
 	catalogs   *catalogs
+	config     configuration
 	roles      wait.Batcher[[]control.Login, map[control.Login]control.Role]
 }
 
