@@ -21,6 +21,7 @@ type history struct {
 	withdrawn  atomic.Uint32 // an operator, a cast or the like has gone
 	moved      atomic.Uint32 // a relation or a type has changed schemas
 	stamps     [1 << 14]atomic.Uint32
+	storage    storageHistory
 }
 
 func (h *history) stamp(name string) *atomic.Uint32 {

@@ -17,6 +17,8 @@ type catalog struct {
 	history *history
 	serial  uint32
 
+	storageSerial uint32 // of the last revision that changed a table's storage
+
 	units  [buckets]map[nodeID]*unit
 	digest [buckets]uint64
 	names  [buckets]map[string]*named
@@ -101,8 +103,11 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 	switch {
 	case r.unit(databaseUnit) == nil:
 		return nil, errDamaged
-	case len(r.changed) == 0:
+	case len(r.changed) == 0 && next.storageSerial == c.storageSerial:
 		return c, nil
+	case len(r.changed) == 0:
+		next.serial = c.serial
+		return &next, nil
 	}
 	r.finish()
 	return &next, nil
@@ -155,6 +160,9 @@ func (r *revision) edit(name string) *named {
 
 func (r *revision) put(u *unit) {
 	if old := r.unit(u.ID); old != nil && old.hash == u.hash {
+		return
+	} else if old != nil && old.definition == u.definition {
+		r.replaceStorage(old, u)
 		return
 	} else if old != nil {
 		r.remove(old)

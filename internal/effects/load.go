@@ -77,6 +77,7 @@ var steps = []step{
 	{ofRelation, `select attrelid, string_agg(concat(atttypid, ',', atttypmod, ',', attcollation, ' ', attname), chr(1) order by attnum)
 		from pg_attribute where attnum > 0 and not attisdropped and attrelid WANTED group by attrelid`,
 		(*loader).columns},
+	{ofRelation, storageQuery, (*loader).storage},
 	{ofRelation, `select conrelid, conbin from pg_constraint where conrelid WANTED and conbin is not null order by conrelid, oid`,
 		(*loader).check},
 	{ofRelation, `select indrelid, concat(indexprs, ' ', indpred) from pg_index where indrelid WANTED and (indexprs is not null or indpred is not null)

@@ -71,7 +71,7 @@ select 1, oid, relname::text from pg_class where `+notableRelation+` and oid = a
  union select refobjid from pg_depend where classid = 1259 and refclassid = 1259 and objid = any(array(select oid from tables where relkind = 'S'))
  union select adrelid from pg_attrdef where RECENT
  union select conrelid from pg_constraint where RECENT
- union select indrelid from pg_index where indexrelid = any(array(select oid from tables))
+ union select indrelid from pg_index where indexrelid = any(array(select oid from tables)) or RECENT
  union select unnest(array[inhrelid, inhparent]) from pg_inherits where RECENT
  union select tgrelid from pg_trigger where RECENT
  union select ev_class from pg_rewrite where RECENT
@@ -99,7 +99,8 @@ var stampSources = []struct {
 	{ofRelation, "attrelid", "xidsend(xmin)", "pg_attribute where attnum > 0"},
 	{ofRelation, "adrelid", "xidsend(xmin)", "pg_attrdef where true"},
 	{ofRelation, "conrelid", "xidsend(xmin)", "pg_constraint where contype = 'c'"},
-	{ofRelation, "indrelid", "oidsend(indexrelid)", "pg_index where (indexprs is not null or indpred is not null or indisprimary)"},
+	{ofRelation, "indrelid", "xidsend(xmin)", "pg_index where true"},
+	{ofRelation, "indrelid", "oidsend(relfilenode)", "pg_index join pg_class c on c.oid = indexrelid where true"},
 	{ofRelation, "inhparent", "oidsend(inhrelid)", "pg_inherits where true"},
 	{ofRelation, "inhrelid", "xidsend(xmin)", "pg_inherits where true"},
 	{ofRelation, "tgrelid", "xidsend(xmin)", "pg_trigger where true"},

@@ -158,8 +158,10 @@ type unit struct {
 	Wrapper  *wrapper  `json:"w,omitempty"`
 	Database *database `json:"D,omitempty"`
 	Bindings []binding `json:"b,omitempty"` // by OID
+	Storage  uint64    `json:"F,omitempty"` // a hash of a table's file and indexes; see definitionOf
 
-	hash uint64 // of its encoding
+	hash       uint64 // of its encoding
+	definition uint64 // the same, without Storage
 }
 
 // database is what any statement may depend on.
@@ -275,5 +277,6 @@ func decodeUnit(line []byte) (*unit, error) {
 			return nil, errDamaged
 		}
 	}
+	u.definition = definitionOf(u, line)
 	return u, nil
 }

@@ -99,9 +99,11 @@ func (l *looks) end() {
 // spread follows changes to the replicas, which run the old definitions until they have replayed them.
 type spread struct {
 	everywhere effects.Version
+	storage    effects.StorageVersion
 	changes    uint64 // see database
 
 	next        effects.Version // it is everywhere once they have the ticket's position
+	nextStorage effects.StorageVersion
 	nextChanges uint64
 	ticket      route.Ticket
 	position    control.LSN
@@ -183,7 +185,7 @@ func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog
 		db.changes++
 	}
 	if first {
-		db.spread.everywhere, db.spread.changes = a.Version(), db.changes
+		db.spread.everywhere, db.spread.storage, db.spread.changes = a.Version(), a.StorageVersion(), db.changes
 	}
 	r.AskFrontier() // the agent waits to hear the generation quoted
 }
@@ -292,7 +294,7 @@ func (r *Relay) catalogQuote() uint64 {
 func (r *Relay) tendCatalogs() {
 	r.askNews()
 	for _, db := range r.databases {
-		if db.loaded && (db.spread.everywhere != db.analyzer.Version() || db.spread.changes != db.changes) {
+		if db.loaded && (db.spread.everywhere != db.analyzer.Version() || db.spread.storage != db.analyzer.StorageVersion() || db.spread.changes != db.changes) {
 			r.followSpread(db)
 		}
 	}
@@ -304,6 +306,7 @@ func (r *Relay) followSpread(db *database) {
 	s := &db.spread
 	if s.ticket == 0 {
 		s.next, s.nextChanges, s.ticket, s.position = db.analyzer.Version(), db.changes, r.frontier.LazyTicket(), 0
+		s.nextStorage = db.analyzer.StorageVersion()
 	}
 	if fresh, answered := r.frontier.FreshAt(s.ticket); answered && s.position == 0 {
 		s.position = fresh
@@ -311,6 +314,6 @@ func (r *Relay) followSpread(db *database) {
 		return
 	}
 	if !slices.ContainsFunc(r.frontier.Latest.Replicas, func(replica control.Replica) bool { return replica.Replayed < s.position }) {
-		s.everywhere, s.changes, s.ticket = s.next, s.nextChanges, 0
+		s.everywhere, s.storage, s.changes, s.ticket = s.next, s.nextStorage, s.nextChanges, 0
 	}
 }

@@ -30,6 +30,7 @@ type proof struct {
 	quorumAt time.Duration // when the quorum was first seen to have the position
 	// unprovable says that neither a report nor a probe can speak for its backend yet.
 	unprovable bool
+	schemaThen replicaSchema
 }
 
 // askFresh finds out which commits the session's read must see.
@@ -68,7 +69,7 @@ func (s *Session) needed() (control.LSN, bool) {
 // startProof comes before the read is sent to a replica's backend.
 func (s *Session) startProof(b *Backend) {
 	w, frontier := s.w, &s.r.frontier
-	w.node = b.id.Node
+	w.node, w.schemaThen = b.id.Node, s.class.db.onReplicas()
 	reported := b.reportHolds()
 	if w.replayed = 0; reported {
 		w.replayed, _ = frontier.Replayed(w.node)

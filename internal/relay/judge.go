@@ -193,7 +193,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if s.backend != nil && !w.replica && !w.block && w.runsCode(q) {
 		w.distrust = true
 	}
-	if !w.surveyed && db.analyzer.ChangedSince(q, db.spread.everywhere) {
+	if !w.surveyed && db.changedSince(q, db.onReplicas()) {
 		w.solo = true
 	}
 	if w.look != 0 || s.pin == pinOpaque {
@@ -256,7 +256,11 @@ func (s *Session) judgedAgain() bool {
 	if (!r.catalogCurrent(db, w.lookAfter) || !r.serving()) && s.awaitsCatalog() {
 		return false
 	}
-	w.lookSince = 0
+	if w.lookSince = 0; s.overtaken() {
+		s.leaveUnjudged()
+		s.rerunAlone()
+		return false
+	}
 	for i, version := 0, db.analyzer.Version(); i < len(w.relied); i++ {
 		on := w.relied[i]
 		if on.version == version || !db.analyzer.ChangedSince(on.query, on.version) {

@@ -32,6 +32,7 @@ var (
 type stirs struct {
 	sent, ended, answered uint64 // checks; one that is skipped or fails ends unanswered
 	fatal                 uint64 // the latest of those that fail the transaction
+	lastYes               uint64 // the latest that reported a change, or is taken to have
 	failures              int    // of those
 	left                  bool   // a session has left ahead of its check's answer
 	gathering             bool   // reads are being sent, and one check will do for all
@@ -220,10 +221,9 @@ func (b *Backend) gotStirs(msg []byte) {
 			*last, stirred = string(sum), true
 		}
 	}
-	if stirred {
+	if stirs.ended++; stirred {
 		b.stirred()
 	}
-	stirs.ended++
 	stirs.answered, stirs.left = stirs.ended, false
 	if db := b.class.db; !b.replica && db.looks.all < stirs.look {
 		// The look need not wait for a commit to end, or for a new backend to be confirmed.
@@ -256,6 +256,7 @@ func (b *Backend) checkFailed(ran bool) {
 
 func (b *Backend) stirred() {
 	b.r.counters.Stirs++
+	b.stirs.lastYes = max(b.stirs.lastYes, b.stirs.ended)
 	if b.stirs.look = b.class.db.looks.begun + 1; b.replica {
 		b.stirs.ticket, b.stirs.position, b.stirs.until = b.r.frontier.Ticket(), 0, b.r.now+slowestFrontier
 	}
@@ -300,13 +301,17 @@ func (s *Session) lookForStirs() bool {
 		r.rejudging = append(r.rejudging, s.park(forReplies)) // it is behind another's read
 		return false
 	}
-	if w.overran || w.check > stirs.answered && w.commit.Failed() && !s.differsInSettings() {
+	if w.overran || w.check > stirs.answered && w.commit.Failed() && !s.differsInSettings() && !w.plansLate() {
 		s.leaveUnjudged() // the rollback has undone nearly all that it can have done
 		w.check = 0
 		return true
 	}
 	if w.check > stirs.answered && w.unchecked == 0 {
 		w.unchecked = db.looks.begun + 1
+	}
+	if w.check > max(stirs.answered, stirs.lastYes) && w.plansLate() { // it has no answer, so the worst is assumed
+		stirs.lastYes = w.check
+		b.stirred()
 	}
 	if !b.primaryShowsStir() && r.now < stirs.until {
 		waiting := s.park(forTask)

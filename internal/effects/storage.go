@@ -1,0 +1,74 @@
+package effects
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A table's storage is its file, its indexes with their state, and whether it is being detached. That has no bearing on
+// what a statement may do. But PostgreSQL changes it with regard only for the snapshots and locks on the primary, so
+// a read on a standby can meet an index or a file that lacks its rows. It is therefore followed apart from the rest.
+
+const storageQuery = `select c.oid, concat_ws(';', relfilenode, (select bool_or(inhdetachpending) from pg_inherits where inhrelid = c.oid),
+	(select string_agg(concat_ws(',', indexrelid, i.relfilenode, indisvalid, indisready, indislive), ' ' order by indexrelid)
+		from pg_index join pg_class i on i.oid = indexrelid where indrelid = c.oid))
+	from pg_class c where c.oid WANTED and relkind in ('r', 'm', 'p') and relpersistence = 'p'`
+
+func (l *loader) storage(r row) {
+	if u := l.units[l.action(r.oid(0), actRead)]; u != nil {
+		u.Storage = xxh3.Hash(r[1])
+	}
+}
+
+// definitionOf hashes a unit's encoding without its Storage, which comes last.
+func definitionOf(u *unit, line []byte) uint64 {
+	end := []byte("}")
+	if u.Storage != 0 {
+		end = []byte(`,"F":`)
+	}
+	return xxh3.Hash(line[:max(0, bytes.LastIndex(line, end))])
+}
+
+// storageHistory tells when the storage of each name's tables last changed. Names may share a stamp.
+type storageHistory struct {
+	latest atomic.Uint32
+	stamps [1 << 12]atomic.Uint32
+}
+
+func (h *storageHistory) stamp(name string) *atomic.Uint32 {
+	if name == hole {
+		return &h.latest
+	}
+	return &h.stamps[xxh3.HashString(name)%uint64(len(h.stamps))]
+}
+
+// replaceStorage puts in a unit that differs from the old one in nothing else.
+func (r *revision) replaceStorage(old, u *unit) {
+	bucket := u.ID.bucket()
+	own(&r.units[bucket], &r.ownUnits[bucket])[u.ID] = u
+	r.digest[bucket] += u.hash - old.hash
+	r.storageSerial = r.serial
+	r.history.storage.stamp(u.Name).Store(r.serial)
+	r.history.storage.latest.Store(r.serial)
+}
+
+// StorageVersion numbers the states of the tables' storage, in rising order. A change of that alone leaves the Version as it is.
+type StorageVersion uint32
+
+// StorageVersion returns that of the analyzer's catalog.
+func (a *Analyzer) StorageVersion() StorageVersion { return StorageVersion(a.catalog.storageSerial) }
+
+// StorageChangedSince reports whether a table that q may read has had its storage changed since that version.
+func (a *Analyzer) StorageChangedSince(q *Query, v StorageVersion) bool {
+	return a.StorageVersion() > v && q.UsesCatalog() && slices.ContainsFunc(q.basis.Load().names, func(name string) bool {
+		return a.catalog.history.storage.stamp(name).Load() > uint32(v)
+	})
+}
+
+// ComputesNames reports whether q may use objects beyond its Names.
+func (q *Query) ComputesNames() bool {
+	return q.UsesCatalog() && slices.Contains(q.basis.Load().names, hole)
+}
