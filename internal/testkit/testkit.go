@@ -67,7 +67,7 @@ func Dir(t T) string {
 
 // The kit's ports lie below those that Linux gives to outgoing connections.
 const (
-	firstPort = 23000
+	firstPort = 19000
 	lastPort  = 32000
 )
 

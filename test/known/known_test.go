@@ -1,5 +1,5 @@
-// Package known shows the bugs that are still open. Each file in cases states the right behaviour, and
-// exits with 1 while its bug is there, with 0 if it did not show, and with 2 if it reached no verdict.
+// Package known shows bugs on whole clusters: in cases those that are still open, and in fixed some that are not.
+// Each file states the right behaviour. scripts/cases runs them, and scripts/test does not.
 package known
 
 import (
@@ -21,8 +21,15 @@ import (
 // python is the one that Debian's drivers are for.
 const python = "/usr/bin/python3"
 
-func cases(t *testing.T) (names []string) {
-	files, err := filepath.Glob("cases/*.py")
+// What a case exits with.
+const (
+	passed = iota
+	showed // its bug
+	undecided
+)
+
+func cases(t *testing.T, folder string) (names []string) {
+	files, err := filepath.Glob(folder + "/*.py")
 	testkit.Must(t, err)
 	for _, file := range files {
 		if name := strings.TrimSuffix(filepath.Base(file), ".py"); name != "lib" {
@@ -39,7 +46,7 @@ func TestTheReadmeListsEachCase(t *testing.T) {
 	for _, link := range regexp.MustCompile(`test/known/cases/(\w+)\.py`).FindAllSubmatch(readme, -1) {
 		listed = append(listed, string(link[1]))
 	}
-	present := cases(t)
+	present := cases(t, "cases")
 	for _, name := range slices.Concat(listed, present) {
 		if inReadme, inFolder := slices.Contains(listed, name), slices.Contains(present, name); inReadme != inFolder {
 			t.Errorf("%s: in the README's known issues %t, in cases %t", name, inReadme, inFolder)
@@ -47,40 +54,54 @@ func TestTheReadmeListsEachCase(t *testing.T) {
 	}
 }
 
-// Some cases depend on a race, so a pass is reported and proves no fix. Nor does one missed verdict fail
-// the test, but more than a fifth do: the cases, or what they need, are then broken.
-func TestExpectedFailures(t *testing.T) {
-	names := cases(t)
+// play runs the cases of a folder side by side. status is the one that a case has exited with, or undecided.
+func play(t *testing.T, folder string, judge func(t *testing.T, status int, output string)) {
 	environment := append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "PG") }),
 		"HOLDFAST="+testkit.Binary(t), "PG_BIN="+testkit.PGBin(t, 18), "PG_BIN_OLD="+testkit.PGBin(t, 15))
-	var shown, passed, undecided atomic.Int32
-	t.Cleanup(func() {
-		t.Logf("of %d cases, %d showed their bug, %d passed unexpectedly and %d reached no verdict", len(names), shown.Load(), passed.Load(), undecided.Load())
-		if int(undecided.Load()) > len(names)/5 {
-			t.Error("too many reached no verdict")
-		}
-	})
-	for _, name := range names {
+	for _, name := range cases(t, folder) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			run := exec.CommandContext(testkit.LongContext(t), python, "-B", filepath.Join("cases", name+".py"))
+			run := exec.CommandContext(testkit.LongContext(t), python, "-B", filepath.Join(folder, name+".py"))
 			run.Env = append(slices.Clip(environment), fmt.Sprint("PORT=", testkit.Ports(t, local.PortSpan)))
 			run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) } // the case then stops its cluster
 			run.WaitDelay = testkit.Patience / 3
-			output, err := run.CombinedOutput()
-			lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+			output, _ := run.CombinedOutput() // the status tells
+			status := run.ProcessState.ExitCode()
 			// Python also exits with 1 when a case has a mistake of its own.
-			switch code := run.ProcessState.ExitCode(); {
-			case code == 1 && strings.Contains(string(output), "AssertionError"):
-				shown.Add(1)
-				t.Logf("expected failure: %s", lines[len(lines)-1])
-			case code == 0:
-				passed.Add(1)
-				t.Log("UNEXPECTED PASS")
-			default:
-				undecided.Add(1)
-				t.Logf("NO VERDICT: %v\n%s", err, output)
+			if status != passed && (status != showed || !strings.Contains(string(output), "AssertionError")) {
+				status = undecided
 			}
+			judge(t, status, strings.TrimSpace(string(output)))
 		})
 	}
+}
+
+// Some cases depend on a race, so a pass is reported and proves no fix. Nor does one missed verdict fail
+// the test, but more than a fifth do: the cases, or what they need, are then broken.
+func TestCasesThatAreOpenFail(t *testing.T) {
+	var counts [undecided + 1]atomic.Int32
+	t.Cleanup(func() {
+		t.Logf("%d showed their bug, %d passed unexpectedly and %d reached no verdict", counts[showed].Load(), counts[passed].Load(), counts[undecided].Load())
+		if int(counts[undecided].Load()) > len(cases(t, "cases"))/5 {
+			t.Error("too many reached no verdict")
+		}
+	})
+	play(t, "cases", func(t *testing.T, status int, output string) {
+		switch counts[status].Add(1); status {
+		case showed:
+			t.Logf("expected failure: %s", output[strings.LastIndex(output, "\n")+1:])
+		case passed:
+			t.Log("UNEXPECTED PASS")
+		default:
+			t.Logf("NO VERDICT:\n%s", output)
+		}
+	})
+}
+
+func TestCasesThatAreFixedPass(t *testing.T) {
+	play(t, "fixed", func(t *testing.T, status int, output string) {
+		if status != passed {
+			t.Errorf("status %d:\n%s", status, output)
+		}
+	})
 }
