@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"holdfast/internal/config"
+	"holdfast/internal/local"
 	"holdfast/internal/peers"
 )
 
@@ -22,6 +23,7 @@ type target struct {
 	url     *url.URL
 	process *peers.Process // nil for the primary
 	http    string         // the status address of a Holdfast proxy
+	config  string         // a proxy's file
 }
 
 func (t *target) dsn(sslmode string) string {
@@ -107,7 +109,7 @@ func (b *bench) oursWith(name, overlay string) contender {
 		if err != nil {
 			return nil, err
 		}
-		return &target{url: at(b.primary, f.Proxy.Listen), process: process, http: f.Proxy.HTTP}, nil
+		return &target{url: at(b.primary, f.Proxy.Listen), process: process, http: f.Proxy.HTTP, config: path + ".toml"}, nil
 	}}
 }
 
@@ -118,15 +120,25 @@ func (b *bench) ready(ctx context.Context, c contender, n int) (*target, error) 
 		return t, err
 	}
 	err = t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "select 1") })
-	if err == nil && b.poolerCPU != "" {
-		// Go's runtime notices within a second, which the warm-up covers.
-		err = command(ctx, "taskset", "-apc", b.poolerCPU, fmt.Sprint(t.process.PID()))
+	for _, pid := range t.pids() {
+		if err == nil && b.poolerCPU != "" {
+			// Go's runtime notices within a second, which the warm-up covers.
+			err = command(ctx, "taskset", "-apc", b.poolerCPU, fmt.Sprint(pid))
+		}
 	}
 	if err != nil {
 		t.stop()
 		return nil, err
 	}
 	return t, nil
+}
+
+// pids lists the pooler's processes.
+func (t *target) pids() []int {
+	if t.config == "" {
+		return []int{t.process.PID()}
+	}
+	return local.ProxyPIDs(t.config)
 }
 
 func (t *target) stop() {

@@ -21,18 +21,25 @@ func (t *target) usage() (usage, error) {
 	if t.process == nil {
 		return usage{}, nil
 	}
-	proc, err := procfs.NewProc(t.process.PID())
-	if err != nil {
-		return usage{}, err
+	var u usage
+	for _, pid := range t.pids() {
+		proc, err := procfs.NewProc(pid)
+		if err != nil {
+			return u, err
+		}
+		stat, errStat := proc.Stat()
+		status, errStatus := proc.NewStatus()
+		if err := errors.Join(errStat, errStatus); err != nil {
+			return u, err
+		}
+		u.cpu, u.rss, u.peakRSS = u.cpu+seconds(stat.CPUTime()), u.rss+float64(status.VmRSS), u.peakRSS+float64(status.VmHWM)
 	}
-	stat, errStat := proc.Stat()
-	status, errStatus := proc.NewStatus()
-	cluster, errCluster := descendantsCPU(os.Getpid(), proc.PID)
-	return usage{cpu: seconds(stat.CPUTime()), clusterCPU: cluster, rss: float64(status.VmRSS), peakRSS: float64(status.VmHWM)},
-		errors.Join(errStat, errStatus, errCluster)
+	var err error
+	u.clusterCPU, err = descendantsCPU(os.Getpid(), t.process.PID())
+	return u, err
 }
 
-// descendantsCPU adds up the time of all processes below root but one, with that of their ended children.
+// descendantsCPU adds up the time of all processes below root but one and its own, with that of their ended children.
 func descendantsCPU(root, except int) (sum time.Duration, err error) {
 	procs, err := procfs.AllProcs()
 	children := map[int][]procfs.ProcStat{}

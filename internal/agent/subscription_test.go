@@ -263,7 +263,7 @@ func TestNoReplayCommitsAfterASubscriptionHasHadItsRow(t *testing.T) {
 		direct(t, publisher.DSN, "update counter set n = 100")
 		awaitAnswer(t, r.PrimaryNode(t).DSN, "select count(*) from pg_locks where not granted and locktype = 'transactionid'", "1")
 
-		epoch, thaw := r.epoch(), testkit.Freeze(t, r.Info().Proxies[0].PID)
+		epoch, thaw := r.epoch(), testkit.Freeze(t, r.ProxyPIDs("proxy1")...)
 		r.KillPrimary(t)
 		r.awaitEpochAfter(epoch)
 		awaitAnswer(t, r.PrimaryNode(t).DSN, "select n from counter", "100")

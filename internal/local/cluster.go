@@ -53,10 +53,11 @@ type Info struct {
 
 // ProxyInfo is one proxy within Info.
 type ProxyInfo struct {
-	Name string `json:"name"`
-	DSN  string `json:"dsn"`
-	PID  int    `json:"pid"`
-	HTTP string `json:"http"` // the URL of its status page
+	Name   string `json:"name"`
+	DSN    string `json:"dsn"`
+	PID    int    `json:"pid"`    // of its keeper
+	Config string `json:"config"` // the path by which ProxyPIDs finds all its processes
+	HTTP   string `json:"http"`   // the URL of its status page
 }
 
 // NodeInfo is one node within Info. Its DSN goes straight to the server.
@@ -162,6 +163,7 @@ func (c *Cluster) planMembers() error {
 		if err != nil {
 			return err
 		}
+		KillProxy(c.ConfigPath(m.name))
 		c.members = append(c.members, m)
 	}
 	for _, m := range c.members {
@@ -227,7 +229,7 @@ func (c *Cluster) info() Info {
 		if m.isNode() {
 			info.Nodes = append(info.Nodes, NodeInfo{Name: m.name, DSN: m.dsn, AgentPID: m.pid(), DataDir: c.dataDir(m.name)})
 		} else {
-			info.Proxies = append(info.Proxies, ProxyInfo{Name: m.name, DSN: m.dsn, PID: m.pid(), HTTP: m.http})
+			info.Proxies = append(info.Proxies, ProxyInfo{Name: m.name, DSN: m.dsn, PID: m.pid(), Config: c.ConfigPath(m.name), HTTP: m.http})
 		}
 	}
 	return info
@@ -272,11 +274,12 @@ func (c *Cluster) Release(name string) error {
 	})
 }
 
-// Kill ends a proxy, or an agent and its server, as a host's crash would. It
+// Kill ends all of a proxy, or an agent and its server, as a host's crash would. It
 // returns once they are gone. The member is restarted unless it is held.
 func (c *Cluster) Kill(name string) error {
 	var exited chan struct{}
 	err := c.withMember(name, func(m *member) error {
+		KillProxy(c.ConfigPath(name))
 		if exited = m.exited; m.process != nil {
 			_ = m.process.Kill() // it may have just ended
 		}

@@ -133,10 +133,11 @@ func (c *Cluster) restartLater(m *member) {
 
 // stopMembers asks the members to stop at once, and kills those that take too long.
 func (c *Cluster) stopMembers(members []*member, patience time.Duration) {
-	signalAll := func(signals ...os.Signal) (exits []chan struct{}) {
+	signalAll := func(signals ...syscall.Signal) (exits []chan struct{}) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, m := range members {
+			SignalProxy(c.ConfigPath(m.name), syscall.SIGCONT)
 			if m.process == nil {
 				continue
 			}
@@ -151,6 +152,9 @@ func (c *Cluster) stopMembers(members []*member, patience time.Duration) {
 	defer kill.Stop()
 	for _, exited := range signalAll(syscall.SIGINT, syscall.SIGCONT) {
 		<-exited
+	}
+	for _, m := range members {
+		KillProxy(c.ConfigPath(m.name)) // a worker outlives a keeper that was killed
 	}
 }
 

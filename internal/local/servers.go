@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// killPatience is how long processes may take to die.
+const killPatience = 5 * time.Second
+
 // ServerPIDs lists the processes of the database server whose data is in
 // dataDir, the main one first. It finds a dead server's children too.
 func ServerPIDs(dataDir string) []int {
@@ -46,14 +49,11 @@ func ServerPIDs(dataDir string) []int {
 
 // KillServer ends every process of a server as a crash would, and waits until they are gone.
 func KillServer(dataDir string) {
-	const patience = 5 * time.Second
-	for start := time.Now(); time.Since(start) < patience; time.Sleep(5 * time.Millisecond) {
+	for start := time.Now(); time.Since(start) < killPatience; time.Sleep(5 * time.Millisecond) {
 		pids := ServerPIDs(dataDir)
 		if len(pids) == 0 {
 			return
 		}
-		for _, pid := range pids {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // it may have just ended
-		}
+		signalEach(pids, syscall.SIGKILL)
 	}
 }

@@ -9,12 +9,17 @@ import (
 	"syscall"
 )
 
-// Freeze stops a process until thaw, and returns once it stands still.
-func Freeze(t T, pid int) (thaw func()) {
+// Freeze stops processes until thaw, and returns once they stand still.
+func Freeze(t T, pids ...int) (thaw func()) {
 	t.Helper()
-	Must(t, syscall.Kill(pid, syscall.SIGSTOP))
-	AwaitStopped(t, pid)
-	return func() { resumeAll([]int{pid}) }
+	if len(pids) == 0 {
+		t.Fatalf("there is no process to freeze")
+	}
+	for _, pid := range pids {
+		Must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	}
+	AwaitStopped(t, pids...)
+	return func() { resumeAll(pids) }
 }
 
 var running = regexp.MustCompile(`State:\s+[RSD]`)

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -132,7 +131,7 @@ func TestTheBudgetHoldsInPgStatActivity(t *testing.T) {
 	// A third joins, started by hand from a copy of the first one's file.
 	path, addr := filepath.Join(t.TempDir(), "extra.toml"), testkit.Addr(testkit.Ports(t, 1))
 	rewrite(t, c.ConfigPath("proxy1"), path, func(f *config.File) { f.Proxy.Name, f.Proxy.Listen, f.Proxy.HTTP = "extra", addr, "" })
-	extra := start(t, "proxy", "--config", path)
+	start(t, "proxy", "--config", path)
 	third := startCrowd(t, addr, 2*budget)
 	third.awaitProgress(t, "the new proxy is served")
 	check("as a proxy joined")
@@ -143,13 +142,13 @@ func TestTheBudgetHoldsInPgStatActivity(t *testing.T) {
 	}
 	check("across a failover")
 
-	extra.stop(syscall.SIGKILL)
+	local.KillProxy(path)
 	third.stop()
-	testkit.Must(t, syscall.Kill(info.Proxies[1].PID, syscall.SIGSTOP))
+	thaw := testkit.Freeze(t, local.ProxyPIDs(info.Proxies[1].Config)...)
 	awaitAll("proxy1")
 	check("as proxies died and froze")
 
-	testkit.Must(t, syscall.Kill(info.Proxies[1].PID, syscall.SIGCONT))
+	thaw()
 	second.awaitProgress(t, "the thawed proxy is served")
 	first.stop()
 	awaitAll("proxy2")

@@ -59,7 +59,7 @@ func leftovers(info local.Info) (pids []int) {
 		}
 	}
 	for _, p := range info.Proxies {
-		alive(p.PID)
+		pids = append(pids, local.ProxyPIDs(p.Config)...)
 	}
 	for _, n := range info.Nodes {
 		alive(n.AgentPID)
@@ -84,7 +84,7 @@ func TestUpRestartsStopsAndReopens(t *testing.T) {
 		i, primary := primaryOf(t, dir, info)
 		testkit.Must(t, syscall.Kill(primary.AgentPID, syscall.SIGKILL))
 		local.KillServer(primary.DataDir)
-		testkit.Must(t, syscall.Kill(info.Proxies[0].PID, syscall.SIGKILL))
+		local.KillProxy(info.Proxies[0].Config)
 		execute(t, info.Proxies[1].DSN, "insert into t values (2)")
 		killed := info
 		info = awaitInfo(t, dir, "both are restarted", func(now local.Info) bool {
@@ -93,7 +93,7 @@ func TestUpRestartsStopsAndReopens(t *testing.T) {
 		})
 		expect(t, 0, "REASON", "status", "--dir", dir)
 
-		testkit.Must(t, syscall.Kill(info.Proxies[1].PID, syscall.SIGSTOP))
+		testkit.Freeze(t, local.ProxyPIDs(info.Proxies[1].Config)...)
 		if code := p.stop(syscall.SIGTERM); code != 0 || leftovers(info) != nil {
 			t.Fatalf("it exited with %d and left %v", code, leftovers(info))
 		}

@@ -172,10 +172,10 @@ func TestRepliesAreHeldForAProcedureWhoseProxyIsSilent(t *testing.T) {
 		s.primary.Exec(t, "select pg_advisory_lock(1)")
 		onlooker, called := s.onlooker(t), begin(pgtest.Connect(t, s.DSN(0)), "Query call store('late', 'off')")
 		s.awaitBackend(t, "advisory")
-		proxy, before := s.Info().Proxies[0].PID, s.await(t, "select min(pid) from pg_stat_activity where application_name = 'holdfast control'")
-		testkit.Must(t, syscall.Kill(proxy, syscall.SIGSTOP))
+		before := s.await(t, "select min(pid) from pg_stat_activity where application_name = 'holdfast control'")
+		thaw := testkit.Freeze(t, s.ProxyPIDs("proxy1")...)
 		defer called()
-		defer func() { testkit.Must(t, syscall.Kill(proxy, syscall.SIGCONT)) }()
+		defer thaw()
 		testkit.Must(t, syscall.Kill(s.PrimaryNode(t).AgentPID, syscall.SIGUSR2))
 		s.await(t, "select 1 where not exists (select from pg_stat_activity where pid = "+before+")")
 		onlooker.Exec(t, tagged("")) // which waits for the new agent

@@ -122,7 +122,7 @@ func TestAWriteThatWaitsForALockHoldsUpNoStack(t *testing.T) {
 			locker.Exec(t, "begin", "insert into entries (key) values ('"+key+"')")
 			moved := r.counter(t, "writes_moved_total")
 			// The proxy finds them all at once, and queues them together. A shape that has been slow is not stacked, so each is new.
-			thaw := testkit.Freeze(t, r.Info().Proxies[0].PID)
+			thaw := testkit.Freeze(t, r.ProxyPIDs("proxy1")...)
 			for i, client := range append([]*pgtest.Client{blocked}, followers...) {
 				step := entry(strings.Repeat("behind", i) + key)
 				_, err := client.Do(strings.Replace(step, "returning id", fmt.Sprintf("returning id as id%d_%d", rounds, i), 1) + " | until nothing")

@@ -3,7 +3,6 @@ package faults_test
 import (
 	"fmt"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -103,9 +102,7 @@ func awaitWaiters(t *testing.T, contests []*contest) {
 }
 
 func (r *fleetRig) pauseFirstProxy(t *testing.T) (resume func()) {
-	pid := r.Info().Proxies[0].PID
-	testkit.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
-	resume = func() { testkit.Must(t, syscall.Kill(pid, syscall.SIGCONT)) }
+	resume = testkit.Freeze(t, r.ProxyPIDs("proxy1")...)
 	t.Cleanup(resume)
 	return resume
 }

@@ -98,5 +98,5 @@ func TestAProxyKeepsWithinItsBoundOnMemory(t *testing.T) {
 	if told := replies.Failure() + " " + light.Exec(t, "select count(*) from t where n = 2")[0]; told != "ERROR 54000 0" && told != "ERROR 08007 1" {
 		t.Errorf("a row that does not fit ended in %s", told)
 	}
-	checkPeak(t, proxy.PID, bound)
+	checkPeak(t, proxy, bound)
 }

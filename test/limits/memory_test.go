@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/config"
+	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -27,16 +28,20 @@ const (
 
 func defaults(*config.Limits) {}
 
-// checkPeak holds the most memory that the proxy has ever had resident against a bound.
-func checkPeak(t *testing.T, pid, bound int) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	testkit.Must(t, err)
-	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+// checkPeak holds the most memory that the proxy's processes have ever had resident against a bound.
+func checkPeak(t *testing.T, proxy local.ProxyInfo, bound int) {
 	var kibibytes int
-	_, err = fmt.Sscan(rest, &kibibytes)
-	testkit.Must(t, err)
+	for _, pid := range local.ProxyPIDs(proxy.Config) {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		testkit.Must(t, err)
+		_, rest, _ := strings.Cut(string(status), "VmHWM:")
+		var peak int
+		_, err = fmt.Sscan(rest, &peak)
+		testkit.Must(t, err)
+		kibibytes += peak
+	}
 	t.Logf("the proxy's peak was %d MiB", kibibytes>>10)
-	if kibibytes<<10 > bound {
+	if kibibytes == 0 || kibibytes<<10 > bound {
 		t.Errorf("that is above %d MiB", bound/mebibyte)
 	}
 }
@@ -66,7 +71,7 @@ func TestGigabyteResultToASlowReader(t *testing.T) {
 			t.Fatalf("%s: %d bytes, %v", name, total, err)
 		}
 	}
-	checkPeak(t, proxy.PID, streamingMemory)
+	checkPeak(t, proxy, streamingMemory)
 }
 
 // lines is an endless supply of rows for COPY, each of one KiB.
@@ -110,7 +115,7 @@ func TestGigabyteCopy(t *testing.T) {
 	if _, err := conn.CopyTo(testkit.LongContext(t), &out, "copy (select repeat('x', 1023) from generate_series(1, 1 << 20)) to stdout"); err != nil || out.total != gibibyte {
 		t.Fatalf("COPY out: %d bytes, %v", out.total, err)
 	}
-	checkPeak(t, proxy.PID, streamingMemory)
+	checkPeak(t, proxy, streamingMemory)
 }
 
 // The transactions are all open at once. Each sends more than its journal may
@@ -149,7 +154,7 @@ func TestThousandTransactionsPastTheJournalCap(t *testing.T) {
 	for _, conn := range conns[1:] {
 		testkit.Must(t, conn.Exec(ctx, "commit").Close())
 	}
-	checkPeak(t, proxy.PID, streamingMemory+3*limits.Journals.Bytes)
+	checkPeak(t, proxy, streamingMemory+3*limits.Journals.Bytes)
 
 	cluster.KillPrimary(t)
 	if err := conns[0].Exec(ctx, "commit").Close(); err == nil || !strings.Contains(err.Error(), "40001") {

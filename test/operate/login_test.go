@@ -203,7 +203,7 @@ func TestIdleStrangersHoldFewOfAProcesssDescriptors(t *testing.T) {
 	testkit.Must(t, err)
 	status, err := url.Parse(c.Info().Proxies[0].HTTP)
 	testkit.Must(t, err)
-	for address, pid := range map[string]int{f.Nodes[0].Agent: c.Info().Nodes[0].AgentPID, status.Host: c.Info().Proxies[0].PID} {
+	for address, pids := range map[string][]int{f.Nodes[0].Agent: {c.Info().Nodes[0].AgentPID}, status.Host: c.ProxyPIDs("proxy1")} {
 		for range strangers {
 			conn, err := net.Dial("tcp", address)
 			testkit.Must(t, err)
@@ -215,8 +215,10 @@ func TestIdleStrangersHoldFewOfAProcesssDescriptors(t *testing.T) {
 		_, _ = last.Write([]byte("GET /healthz HTTP/1.0\r\n\r\n"))
 		_, _ = io.ReadAll(last)
 		last.Close()
-		if open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)); err != nil || len(open) >= strangers {
-			t.Errorf("%s has %d descriptors open (%v)", address, len(open), err)
+		for _, pid := range pids {
+			if open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)); err != nil || len(open) >= strangers {
+				t.Errorf("%s has %d descriptors open (%v)", address, len(open), err)
+			}
 		}
 	}
 	serves(t, c, "/readyz", http.StatusOK, "")

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -129,6 +128,6 @@ func TestStatusPageFollowsAFailover(t *testing.T) {
 	b.sees("#pools td", markup)
 
 	testkit.Must(t, c.Hold("proxy1"))
-	signalProxy(t, c, 0, syscall.SIGKILL)
+	testkit.Must(t, c.Kill("proxy1"))
 	b.sees("#state", "does not answer")
 }

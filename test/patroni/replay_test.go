@@ -53,12 +53,11 @@ func TestShownValuesAreNotIssuedAgain(t *testing.T) {
 		return nil
 	})
 	draws.Start(t)
-	proxy := r.processes["proxy1"]
-	proxy.Signal(syscall.SIGSTOP)
+	thaw := testkit.Freeze(t, local.ProxyPIDs(r.path("proxy1", ".toml"))...)
 	r.depose(primary)
 	local.KillServer(primary.DataDir)
 	r.awaitEpochAfter(epoch)
-	draws.Check(t, r.dsns[1], func() { proxy.Signal(syscall.SIGCONT) })
+	draws.Check(t, r.dsns[1], thaw)
 	if status, err := r.agents.Status(testkit.Context(t)); err != nil || status.Primary == primary.Name {
 		t.Errorf("the server came back with its own log: %+v, %v", status, err)
 	}

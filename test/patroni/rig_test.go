@@ -122,6 +122,7 @@ func (r *rig) launch(name string) {
 
 func (r *rig) stop() {
 	for name, p := range r.processes {
+		local.KillProxy(r.path(name, ".toml"))
 		p.Kill()
 		r.logIfFailed(name, p)
 	}

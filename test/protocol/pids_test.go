@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -294,10 +293,9 @@ func TestASessionHasOnePID(t *testing.T) {
 		cluster := testkit.StartCluster(t, local.Options{Engine: "builtin"})
 		runAt(t, "proxies", cluster.DSN(0), cluster.DSN(1), anyEngine)
 		t.Run("a silent proxy's sessions are not taken for gone", func(t *testing.T) {
-			v, proxy := venue{t, cluster.DSN(0), cluster.DSN(1)}, cluster.Info().Proxies[0].PID
+			v := venue{t, cluster.DSN(0), cluster.DSN(1)}
 			a, operator := v.connect(v.near, ""), v.connect(v.far, "")
-			testkit.Must(t, syscall.Kill(proxy, syscall.SIGSTOP))
-			time.AfterFunc(500*time.Millisecond, func() { _ = syscall.Kill(proxy, syscall.SIGCONT) }) // a failure shows below
+			time.AfterFunc(500*time.Millisecond, testkit.Freeze(t, cluster.ProxyPIDs("proxy1")...))
 			operator.want("t", "select pg_terminate_backend(#)", a.pid)
 			a.wantTerminated()
 		})

@@ -19,7 +19,7 @@ import (
 // manager would allow, before it is killed.
 const stopPatience = 5 * time.Second
 
-// process returns the id of a proxy or an agent, unless it is down.
+// process returns the id of an agent or of a proxy's keeper, unless it is down.
 func (s *Stage) process(member string) []int {
 	pid := s.node(member).AgentPID
 	for _, proxy := range s.cluster.Info().Proxies {
@@ -36,10 +36,10 @@ func (s *Stage) process(member string) []int {
 // server returns the processes of a node's database server, the main one first.
 func (s *Stage) server(node string) []int { return local.ServerPIDs(s.node(node).DataDir) }
 
-// host returns a member's process, its server's, and any tool that it is
+// host returns a member's processes, its server's, and any tool that it is
 // running, such as pg_rewind.
 func (s *Stage) host(member string) []int {
-	pids := append(s.process(member), s.server(member)...)
+	pids := slices.Concat(s.process(member), s.cluster.ProxyPIDs(member), s.server(member))
 	for i := 0; i < len(pids); i++ {
 		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i])) // the pattern is valid
 		for _, list := range lists {
@@ -73,7 +73,7 @@ func (s *Stage) freeze(pids []int) {
 }
 
 func (s *Stage) freezeProxy() (pids []int) {
-	s.record.Thawed, pids = true, s.process(s.loseProxy())
+	s.record.Thawed, pids = true, s.host(s.loseProxy())
 	s.freeze(pids)
 	return pids
 }

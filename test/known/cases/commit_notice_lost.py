@@ -19,7 +19,7 @@ def steps(db):
     session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     session.execute("BEGIN; INSERT INTO t VALUES (1)")
     if not os.environ.get("CONTROL"):
-        lose_packets(db.proxies[0]["pid"], [value(server, "SELECT pid FROM pg_locks WHERE relation = 't'::regclass")])
+        lose_packets(db.proxy_pids(), [value(server, "SELECT pid FROM pg_locks WHERE relation = 't'::regclass")])
     commit = background(ask, session, "COMMIT")
     need(within(10, lambda: value(server, "SELECT count(*) FROM t")), "nothing was committed")
     db.fail_over()

@@ -19,7 +19,7 @@ def steps(db):
     holder, other = db.connect(), db.connect(proxy=1)
     server_port = value(db.server(), "SHOW port")
     holder.execute("BEGIN; UPDATE t SET n = 2")
-    ports = re.findall(rf":(\d+) +\S+:{server_port} +users:.*?pid={db.proxies[0]['pid']},", shell("ss -Htnp"))
+    ports = re.findall(rf":(\d+) +\S+:{server_port} +users:.*?pid=(?:{'|'.join(map(str, db.proxy_pids()))}),", shell("ss -Htnp"))
     need(ports, "the proxy has no backend")
     if not os.environ.get("CONTROL"):
         shell(f"nft 'table ip cut {{ chain in {{ type filter hook input priority 0; tcp sport {{ {', '.join(ports)} }} drop; }}; }}'")

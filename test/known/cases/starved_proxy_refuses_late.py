@@ -14,7 +14,7 @@ from lib import ask, background, case, within
 
 def steps(db):
     db.setup("CREATE TABLE t (n int)")
-    writer, proxy = db.connect(), [db.proxies[0]["pid"]]
+    writer, proxy = db.connect(), db.proxy_pids()
     for i in range(12):
         background(ask, db.connect(), f"SELECT pg_current_xact_id(), pg_sleep(60) AS shape_{i}")
     time.sleep(2)

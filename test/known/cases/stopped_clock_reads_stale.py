@@ -53,11 +53,11 @@ READ = "SELECT count(*) FROM t WHERE NOT pg_is_in_recovery()"  # on the primary
 
 def start_proxy(db, number, **environment):
     with (db.root / f"proxy-{number}.log").open("w") as log:
-        proxy = subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf" / f"{db.proxies[number]['name']}.toml"],
-                                 env={**os.environ, **environment}, stdout=log, stderr=log)
-    db.cleanup.callback(proxy.kill)
+        subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf" / f"{db.proxies[number]['name']}.toml"],
+                         env={**os.environ, **environment}, stdout=log, stderr=log)
+    db.cleanup.callback(lambda: [send_signal(each, db.proxy_pids(number)) for each in (signal.SIGSTOP, signal.SIGKILL)])
     need(within(30, lambda: not failed(db.once("SELECT pg_current_xact_id()", proxy=number))), "a proxy did not start")
-    return proxy.pid
+    return db.proxy_pids(number)
 
 
 def steps(db):
@@ -78,7 +78,7 @@ def steps(db):
     for _ in range(20):
         reader.execute(READ)
 
-    send_signal(signal.SIGSTOP, [proxy])
+    send_signal(signal.SIGSTOP, proxy)
     paused = time.monotonic_ns()
     send_signal(signal.SIGSTOP, [agent, *server])
     lose_packets(proxy, others)  # the kernel would keep them for a paused process, but not for a paused host
@@ -92,7 +92,7 @@ def steps(db):
         with library.open("r+b") as file:
             file.seek(file.read().index(b"behind:\0") + 8)
             file.write(struct.pack("q", time.monotonic_ns() - paused))
-    send_signal(signal.SIGCONT, [proxy])
+    send_signal(signal.SIGCONT, proxy)
     within(3, answer.done)
     send_signal(signal.SIGCONT, [agent, *others])
     assert answer.result() != "0", "a read lacks a row whose commit had been acknowledged"
