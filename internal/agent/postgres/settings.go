@@ -112,6 +112,7 @@ func (s *Server) defaults() map[string]string {
 		"password_encryption":            "scram-sha-256",
 		"timezone":                       "UTC",
 		"log_timezone":                   "UTC",
+		"log_replication_commands":       "on", // see package loggate
 		"lc_messages":                    "C",
 		"default_text_search_config":     "pg_catalog.english",
 		"cluster_name":                   s.opts.Name,
