@@ -39,6 +39,7 @@ func (a *Agent) startOp(ctx context.Context, op cluster.Op) {
 func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 	op.Upstream.SQLAddr, op.Upstream.SuccessorAddr = a.cfg.route(op.Upstream.SQLAddr), a.cfg.route(op.Upstream.SuccessorAddr)
 	heir, isHeir := a.engine.(engine.Heir)
+	comparer, compares := a.engine.(engine.Comparer)
 	switch op.Kind {
 	case cluster.OpInspect:
 		r.Found, r.Err = a.engine.Inspect(ctx)
@@ -48,6 +49,11 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		if surveyor, ok := a.engine.(engine.Surveyor); ok {
 			r.Diverged = surveyor.Diverged(ctx, op.System, op.Upstream.History)
 		}
+		if compares && !r.Diverged {
+			r.Difference, _ = comparer.Compare(ctx, op.Upstream) // it is compared again once it has settled
+		}
+	case cluster.OpCompare:
+		r.Difference, r.Err = comparer.Compare(ctx, op.Upstream)
 	case cluster.OpStart:
 		r.Err = a.engine.Start(ctx)
 	case cluster.OpStop:
@@ -63,6 +69,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		if isHeir {
 			r.Settled.Overrides = heir.Overrides()
 		}
+		r.Settled.Unchecked = compares && comparer.Unchecked()
 	case cluster.OpFetch:
 		a.fetch(ctx, op)
 	case cluster.OpPromote:

@@ -78,6 +78,15 @@ type Surveyor interface {
 	Diverged(ctx context.Context, system string, history cluster.History) bool
 }
 
+// Comparer is an Engine whose primary can crash with files that its log does not account for.
+type Comparer interface {
+	// Unchecked follows Settle. It is true from such a crash until Compare, Rebuild or Promote has ended the doubt.
+	Unchecked() bool
+	// Compare says how the files of such a server differ from a peer's, for a Rebuild to put right. It changes none of them.
+	// The server is stopped or settled, and its log is a prefix of the history. Only a settled one can turn out sound.
+	Compare(ctx context.Context, upstream cluster.Upstream) (difference string, err error)
+}
+
 // Rehearser is an Engine whose standby may be unfit for a promotion while all else works.
 type Rehearser interface {
 	// Rehearse tries what a promotion needs, as far as that is harmless. Its error is for operators.

@@ -54,7 +54,11 @@ func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (cluster.LSN, 
 		return 0, nil
 	}
 	if c.Files != nil {
-		c = pageCheck{Ahead: s.newestInUse(ctx, s.pagesBeyond(ctx, c.Files, c.PageSize, end))}
+		logged, all := s.pagesBeyond(ctx, c.Files, c.PageSize, end)
+		if err := s.noteBeyond(all); err != nil {
+			return 0, err
+		}
+		c = pageCheck{Ahead: s.newestInUse(ctx, logged)}
 	}
 	switch {
 	case ctx.Err() != nil:

@@ -193,7 +193,7 @@ func (s *Server) addStatus(name, status string) error {
 	if exists(path) {
 		return nil
 	}
-	return errors.Join(os.WriteFile(path, nil, 0o600), s.tools.own(path))
+	return errors.Join(os.WriteFile(path, nil, s.tools.fileMode(path)), s.tools.own(path))
 }
 
 // setStatus takes "" for none, with which the server keeps the file and does not archive it yet.

@@ -26,6 +26,9 @@ func (s *Server) prepareDirs() error {
 		if err := os.MkdirAll(filepath.Dir(dir), 0o711); err != nil {
 			return err
 		}
+		if info, err := os.Stat(dir); err == nil && s.tools.owns(info) {
+			continue // it keeps its group
+		}
 		if err := errors.Join(os.MkdirAll(dir, 0o700), s.tools.own(dir)); err != nil {
 			return err
 		}
@@ -82,7 +85,7 @@ func (s *Server) claimData(ctx context.Context, p progress) ([]os.DirEntry, erro
 	if slices.ContainsFunc(entries, s.isContent) && !exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()) {
 		return nil, fmt.Errorf("%s is not empty, and holds no database of Holdfast's", s.opts.DataDir)
 	}
-	return entries, errors.Join(s.writeProgress(p), os.Chmod(s.opts.DataDir, 0o700))
+	return entries, errors.Join(s.writeProgress(p), os.Chmod(s.opts.DataDir, s.tools.dirMode()))
 }
 
 // isContent is false for what the operator may leave in an empty data directory: an empty place for the log, and a disk's own directory.

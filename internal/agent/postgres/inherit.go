@@ -185,11 +185,14 @@ func (s *Server) updateOverrides() {
 type ownOverrides struct {
 	Own  []byte
 	Base []byte `json:",omitempty"`
+	// Files is ownFiles, as it was before the first attempt.
+	Files []string `json:",omitempty"`
 }
 
 func (s *Server) saveOverrides() (o ownOverrides) {
 	o.Own, _ = os.ReadFile(s.dataPath(autoConf))  // it need not exist
 	o.Base, _ = os.ReadFile(s.dataPath(baseFile)) // likewise
+	o.Files = s.ownFiles()
 	return o
 }
 

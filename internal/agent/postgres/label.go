@@ -16,20 +16,29 @@ import (
 
 // The control file's fields that say how far a standby must replay. pg_controldata confirms that they are there.
 const (
-	controlFile     = "global/pg_control"
-	controlSize     = 8192
-	stateOffset     = 16
-	mustReachOffset = 136
+	controlFile = "global/pg_control"
+	controlSize = 8192
+	stateOffset = 16
 	// A server that was stopped cleanly does not sync each of its files and segments before it replays.
 	// The ones that were read are on the disk, and replay writes again whatever a crash has left unsynced.
 	stoppedInRecovery = 2
 )
 
+// mustReachOffset is that of minRecoveryPoint, which lies behind the copy of the last checkpoint.
+func (t tools) mustReachOffset() int {
+	const firstWithLongerCheckpoint = 19
+	if t.version >= firstWithLongerCheckpoint {
+		return 144
+	}
+	return 136
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // controlLength finds the checksum, whose place differs between releases. It is zero if the file was read while it was written.
 func controlLength(control []byte) int {
-	for length := mustReachOffset + 12; length+4 <= min(len(control), 512); length += 4 {
+	const shortest = 160
+	for length := shortest; length+4 <= min(len(control), 512); length += 4 {
 		if crc32.Checksum(control[:length], castagnoli) == binary.NativeEndian.Uint32(control[length:]) {
 			return length
 		}
@@ -51,7 +60,7 @@ func (m *mender) label(ctx context.Context, start checkpoint) (needs cluster.Pos
 	if needs, err = m.src.reached(ctx); err != nil {
 		return needs, err
 	}
-	length := controlLength(control)
+	length, mustReachOffset := controlLength(control), m.tools.mustReachOffset()
 	binary.NativeEndian.PutUint32(control[stateOffset:], stoppedInRecovery)
 	binary.NativeEndian.PutUint64(control[mustReachOffset:], uint64(needs.LSN))
 	binary.NativeEndian.PutUint32(control[mustReachOffset+8:], uint32(needs.Epoch))
@@ -62,7 +71,8 @@ func (m *mender) label(ctx context.Context, start checkpoint) (needs cluster.Pos
 		return needs, err
 	}
 	read, err := m.controlData(ctx)
-	if err == nil && (read["Database cluster state"] != "shut down in recovery" || read.number("Min recovery ending loc's timeline") != needs.Epoch) {
+	end, _ := cluster.ParseLSN(read["Minimum recovery ending location"]) // zero is not what was written
+	if at := (cluster.Position{Epoch: read.number("Min recovery ending loc's timeline"), LSN: end}); err == nil && (read["Database cluster state"] != "shut down in recovery" || at != needs) {
 		err = fmt.Errorf("this holdfast does not know the control file of PostgreSQL %d; empty %s to have it copied afresh", m.tools.version, m.opts.DataDir)
 	}
 	return needs, err

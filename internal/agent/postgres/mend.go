@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -33,7 +32,7 @@ const (
 // A backup has these directories empty, and none of these files.
 var (
 	emptied = []string{"pg_dynshmem", "pg_notify", "pg_replslot", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
-	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", tempPrefix, "lost+found", stampPrefix, keptPrefix}
+	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", tempPrefix, "lost+found", stampPrefix, keptPrefix, crashFile}
 )
 
 const listQuery = `select name, isdir, size, case when $1 = 'pg_tblspc' then pg_tablespace_location(substring(name from '^\d+$')::oid) end
@@ -61,6 +60,7 @@ type mender struct {
 	*Server
 	src           *source
 	dirs          []string      // that listFiles has been through
+	own           []string      // see ownFiles
 	resumed       bool          // an earlier rebuild has left files here
 	sound         cluster.LSN   // see token
 	kept, fetched atomic.Uint64 // bytes
@@ -73,7 +73,7 @@ func (m *mender) mend(ctx context.Context, own checkpoint) (checkpoint, error) {
 	}
 	start := m.src.written
 	// Pages from an earlier source may have the hints of commits that have been lost since.
-	if m.src.checksums && !m.resumed && m.src.upstream.History.Contains(own.At) {
+	if m.src.checksums == "on" && !m.resumed && m.src.upstream.History.Contains(own.At) {
 		m.sound = min(own.Redo, start.Redo)
 	}
 	if err := m.keepDiverged(m.src.upstream.History, cluster.LSN(m.src.segmentSize)); err != nil {
@@ -112,7 +112,12 @@ func (m *mender) mend(ctx context.Context, own checkpoint) (checkpoint, error) {
 
 // emptyLog keeps the directory, which may be a link to another disk.
 func (s *Server) emptyLog() error {
-	if err := errors.Join(s.makeDir(s.LogDir()), s.keepOnly("pg_wal", map[string]bool{divergedDir: true})); err != nil {
+	kept := map[string]bool{}
+	names, _ := s.walFiles() // there may be no log
+	for _, name := range names {
+		kept[name] = !isLog(name)
+	}
+	if err := errors.Join(s.makeDir(s.LogDir()), s.keepOnly("pg_wal", kept)); err != nil {
 		return err
 	}
 	return s.makeDir(s.dataPath("pg_wal", "archive_status"))
@@ -125,7 +130,8 @@ func (s *Server) sealMend() error {
 		if strings.HasSuffix(name, ".partial") {
 			err = errors.Join(err, os.Remove(s.dataPath("pg_wal", name)))
 		} else if len(name) == segmentNameLength || strings.HasSuffix(name, ".history") {
-			err = errors.Join(err, s.setStatus(name, done))
+			path := s.dataPath("pg_wal", name) // pg_receivewal has given it the source's mode
+			err = errors.Join(err, os.Chmod(path, s.tools.fileMode(path)), s.setStatus(name, done))
 		}
 	}
 	if err == nil && s.tools.version >= firstWithSummaries {
@@ -141,8 +147,10 @@ func (s *Server) makeDir(path string) error {
 		if err := errors.Join(os.RemoveAll(path), os.MkdirAll(path, 0o700)); err != nil {
 			return err
 		}
+	} else if s.tools.owns(info) {
+		return os.Chmod(path, s.tools.dirMode()|info.Mode()&os.ModeSetgid)
 	}
-	return errors.Join(s.tools.own(path), os.Chmod(path, 0o700))
+	return errors.Join(s.tools.own(path), os.Chmod(path, s.tools.dirMode()))
 }
 
 // keepOnly removes all else from one of the data directory's own.
@@ -184,10 +192,14 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 	shared, ours := filepath.Dir(dir) == "pg_tblspc", fmt.Sprintf("PG_%d_", m.tools.version)
 	wanted := map[string]bool{}
 	entries = slices.DeleteFunc(entries, func(f sourceFile) bool {
-		wanted[f.Name] = filepath.IsLocal(f.Name) && (!shared || strings.HasPrefix(f.Name, ours)) &&
-			!slices.ContainsFunc(omitted, func(prefix string) bool { return strings.HasPrefix(f.Name, prefix) })
-		return !wanted[f.Name]
+		wanted[f.Name] = filepath.IsLocal(f.Name) && (!shared || strings.HasPrefix(f.Name, ours)) && !isOmitted(f.Name)
+		return !wanted[f.Name] || dir == "." && slices.Contains(m.own, f.Name)
 	})
+	if dir == "." {
+		for _, name := range m.own {
+			wanted[name] = true
+		}
+	}
 	if !shared {
 		wanted[stampPrefix+m.opts.Name] = true
 		if err := m.keepOnly(dir, wanted); err != nil {
@@ -257,19 +269,20 @@ func (m *mender) matchFiles(ctx context.Context, files []sourceFile) error {
 // openFile makes sure of a plain file that is the server's. One that is so already is not touched; see placed.
 func (m *mender) openFile(path string) (*os.File, error) {
 	info, err := os.Lstat(path)
-	if err == nil && info.Mode() == 0o600 && (m.tools.owner == nil || info.Sys().(*syscall.Stat_t).Uid == m.tools.owner.Uid) {
+	mode := m.tools.fileMode(path)
+	if err == nil && info.Mode() == mode && m.tools.owns(info) {
 		return os.OpenFile(path, os.O_RDWR, 0)
 	}
-	if err == nil && (!info.Mode().IsRegular() || os.Chmod(path, 0o600) != nil) {
+	if err == nil && (!info.Mode().IsRegular() || os.Chmod(path, mode) != nil) {
 		if err := os.RemoveAll(path); err != nil {
 			return nil, err
 		}
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, mode)
 	if err != nil {
 		return nil, err
 	}
-	if err := m.tools.own(path); err != nil {
+	if err := errors.Join(m.tools.own(path), file.Chmod(mode)); err != nil { // whatever the umask
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

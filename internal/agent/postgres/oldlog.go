@@ -57,9 +57,10 @@ const recentBytes = 2 << 30
 
 // notePages finds what a log has lost since its last stamp. It must go as far as any page does. The pages of
 // a table that was being rewritten may be ahead of a sound log too, so this never keeps a server from starting.
-func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) {
+// It returns the files whose pages from beyond the fork prove nothing of the log, and which it may not name.
+func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) (others map[string]cluster.LSN) {
 	if fork == endless {
-		return
+		return nil
 	}
 	c, _ := l.readPageCheck()
 	if c.Ahead > fork {
@@ -68,39 +69,38 @@ func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) {
 	if l.led || c.Files == nil {
 		c.Files = l.recentTables()
 	}
-	for _, newest := range l.pagesBeyond(ctx, c.Files, l.pageSize, fork) {
+	logged, others := l.pagesBeyond(ctx, c.Files, l.pageSize, fork)
+	for name, newest := range logged {
 		l.reaches = max(l.reaches, newest)
+		delete(others, name)
 	}
+	return others
 }
 
-// pagesBeyond has the newest page of each of those files that has one from beyond that place.
-func (s *Server) pagesBeyond(ctx context.Context, names []string, pageSize int64, place cluster.LSN) map[string]cluster.LSN {
-	found, chunk := map[string]cluster.LSN{}, make([]byte, 128*pageSize)
+// pagesBeyond has the newest page of each of those files that has one from beyond that place. See newestPage.
+func (s *Server) pagesBeyond(ctx context.Context, names []string, pageSize int64, place cluster.LSN) (logged, all map[string]cluster.LSN) {
+	logged, all = map[string]cluster.LSN{}, map[string]cluster.LSN{}
+	chunk := make([]byte, 128*pageSize)
 	for _, name := range names {
 		if ctx.Err() != nil {
 			break
 		}
-		if newest := newestPage(s.dataPath(name), place, chunk, int(pageSize)); newest > place {
-			found[name] = newest
+		newestLogged, newest := newestPage(s.dataPath(name), place, chunk, int(pageSize))
+		if newestLogged > place {
+			logged[name] = newestLogged
+		}
+		if newest > place {
+			all[name] = newest
 		}
 	}
-	return found
+	return logged, all
 }
 
 // recentTables names files in the data directory. It leaves out what cannot be read, which shows nothing.
 // A page that is ahead of a primary's log was written after it, so all files of that time are included, however large.
 func (l *ownLog) recentTables() (names []string) {
-	files := map[string]fs.FileInfo{}
-	for _, dir := range append(l.tablespaces("*"), l.dataPath("base"), l.dataPath("global")) {
-		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
-			if name, _ := filepath.Rel(l.opts.DataDir, path); parseRelationFile(name).main {
-				if info, err := entry.Info(); err == nil && info.Size() > 0 {
-					files[name] = info
-				}
-			}
-			return nil
-		})
-	}
+	files := l.relationFiles()
+	maps.DeleteFunc(files, func(name string, info fs.FileInfo) bool { return !parseRelationFile(name).main || info.Size() == 0 })
 	names = slices.SortedFunc(maps.Keys(files), func(a, b string) int { return files[b].ModTime().Compare(files[a].ModTime()) })
 	left, logged := int64(recentBytes), l.lastWrite()
 	for i, name := range names {
@@ -126,24 +126,24 @@ func (l *ownLog) lastWrite() (last time.Time) {
 	return last
 }
 
-// newestPage passes over a new index, whose pages do not wait for their records. Its first page is written last.
-func newestPage(path string, fork cluster.LSN, chunk []byte, pageSize int) (newest cluster.LSN) {
+// newestPage leaves a new index out of logged, since its pages do not wait for their records. Its first page is written last.
+func newestPage(path string, fork cluster.LSN, chunk []byte, pageSize int) (logged, newest cluster.LSN) {
 	first, _, _ := strings.Cut(filepath.Base(path), ".")
 	begun := lastChange(filepath.Join(filepath.Dir(path), first), 0)
 	isNew := begun == 0 || begun > fork
 	file, err := os.Open(path)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	defer file.Close()
 	for err == nil {
 		var n int
 		n, err = io.ReadFull(file, chunk)
 		for page := range slices.Chunk(chunk[:n-n%pageSize], pageSize) {
-			if !isNew || isHeap(page) {
-				newest = max(newest, pageLSN(page))
+			if newest = max(newest, pageLSN(page)); !isNew || isHeap(page) {
+				logged = max(logged, pageLSN(page))
 			}
 		}
 	}
-	return newest
+	return logged, newest
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"holdfast/internal/agent/engine"
@@ -108,6 +109,72 @@ func TestANewIndexDoesNotPassForLostLog(t *testing.T) {
 		if a.Diverged(a.ctx, system, b.promote(3).History) {
 			t.Error("it would be rebuilt")
 		}
+	})
+}
+
+// wantCompared has a crashed primary compared, before and after a start, and follow as its agent would have it.
+func (n *node) wantCompared(up cluster.Upstream, differs bool) {
+	n.t.Helper()
+	up.Direct = !differs
+	for _, start := range []bool{false, true} {
+		if start {
+			testkit.Must(n.t, n.Start(n.ctx))
+			if n.settle(); !n.Unchecked() {
+				n.t.Fatal("its crash is forgotten")
+			}
+		}
+		if difference, err := n.Compare(n.ctx, up); err != nil || (difference != "") != differs {
+			n.t.Fatalf("started=%t: the difference is %q, %v", start, difference, err)
+		}
+	}
+	if differs {
+		testkit.Must(n.t, n.Rebuild(n.ctx, up))
+	}
+	if n.Unchecked() || strings.Contains(n.log.String(), "equal the source's") {
+		n.t.Error("it is still in doubt, or all its files were read")
+	}
+	n.follow(up)
+}
+
+func TestACrashedPrimaryIsRewoundIfItsFilesAreNotItsPeers(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version, quiet)
+		a.exec("insert into t select generate_series(1, 5000)", "create unlogged table scratch as table t", "create table dropped as table t", "vacuum freeze", "checkpoint")
+		epoch := uint64(2)
+		// round crashes the primary with that work missing from its log, and has the two change places.
+		round := func(differs bool, lost func()) {
+			t.Helper()
+			a.awaitReplay(b)
+			a.loseLogAfter(func() {
+				a.awaitReplay(b)
+				b.settle()
+				lost()
+			})
+			epoch++
+			up := b.promote(epoch)
+			b.exec("create table later"+fmt.Sprint(epoch)+" as table t", "insert into t values (0)")
+			a.wantCompared(up, differs)
+			b.awaitReplay(a)
+			a.want(everyRow, b.text(everyRow))
+			a, b = b, a
+		}
+		a.exec("drop table dropped")
+		round(false, func() {})
+
+		// Replay brings the last page back, and so the file's size.
+		a.exec("checkpoint", "insert into t values (0)")
+		round(true, func() { a.exec(locally, "truncate t") })
+
+		var left string
+		round(true, func() {
+			conn := a.connect()
+			_, err := conn.Exec(a.ctx, "begin; select count(lo_create(0)) from generate_series(1, 100); create unlogged table lost (id int)")
+			testkit.Must(t, errors.Join(err, conn.QueryRow(a.ctx, "select pg_relation_filepath('lost') || '_init'").Scan(&left)))
+		})
+		if _, err := os.Stat(b.DataPath(left)); err == nil {
+			t.Error("a lost table's file is left")
+		}
+		b.wantSound(a, epoch+1)
 	})
 }
 

@@ -41,7 +41,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 		return nil, err
 	}
 	// The worker that copies failover slots has had until now to make another.
-	if err := cmp.Or(s.markStandbySlots(), s.listRunning(ctx, byCheckpoint)); err != nil {
+	if err := cmp.Or(s.markStandbySlots(), s.forgetCrash(), s.listRunning(ctx, byCheckpoint)); err != nil {
 		return nil, err
 	}
 	history, err := s.readHistory(epoch)

@@ -61,12 +61,20 @@ func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err er
 		return err
 	}
 	defer src.close()
-	if control, err := s.controlData(ctx); err == nil && !exists(s.unfinishedPath()) {
+	control, err := s.controlData(ctx)
+	if err == nil && !exists(s.unfinishedPath()) {
 		if _, corrupt := control["WARNING"]; !corrupt && control.number("Database system identifier") != src.system {
 			return fmt.Errorf("%s holds another cluster's database; empty it to let this member join", s.opts.DataDir)
 		}
 	}
-	m := &mender{Server: s, src: src, resumed: resumed}
+	// The node gets the source's control file, which would claim checksums for pages that have none.
+	if own := control["Data page checksum version"]; hasLog && own != map[string]string{"off": "0", "on": "1"}[src.checksums] {
+		s.opts.Log.Warn("this node takes on the source's data_checksums, so every file is compared with the source's", "data_checksums", src.checksums)
+		hasLog = false
+	}
+	// What is no longer there will be the source's, and may be left half fetched.
+	p.Files = slices.DeleteFunc(p.Files, func(name string) bool { return !isThere(s.dataPath(name)) })
+	m := &mender{Server: s, src: src, own: p.Files, resumed: resumed}
 	// A failure is the data's fault only if the source is still there.
 	hopeless := func(err error) bool { return err != nil && !errors.Is(err, errNotStarted) && src.ask(ctx) == nil }
 	defer func() { s.noteSource(src, hopeless(err)) }()
@@ -142,7 +150,7 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 	if err := m.src.row(ctx, "select exists (select from pg_ls_dir('pg_tblspc'))", &hasTablespaces); err != nil {
 		return err
 	}
-	if len(entries) == 0 && !hasTablespaces {
+	if len(entries) == 0 && !hasTablespaces && m.tools.dirMode().Perm() != groupAccess { // the tool takes the source's modes
 		if _, err = m.process.Run(m.tools.command(ctx, "pg_basebackup", "-D", m.opts.DataDir, "-d", m.toolSource(m.src.addr),
 			"--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
 			p.Needs, err = m.src.reached(ctx)

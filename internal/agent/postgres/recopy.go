@@ -100,13 +100,13 @@ func (s *Server) hasDirectory(name string) bool {
 	return slices.ContainsFunc(s.tablespaces(tablespace), func(dir string) bool { return exists(dir + "/" + database) })
 }
 
-// checkRestart is planPageCheck, checkNewTablespaces and checkCopies for a stopped server.
+// checkRestart is noteCrash, planPageCheck, checkNewTablespaces and checkCopies for a stopped server.
 func (s *Server) checkRestart(ctx context.Context) error {
 	l, err := s.readOwnLog(ctx, nil)
 	if err != nil {
 		return ctx.Err() // the start will say what is wrong
 	}
-	if err := cmp.Or(l.planPageCheck(), l.checkNewTablespaces(ctx, l.written.Redo)); err != nil {
+	if err := cmp.Or(l.noteCrash(), l.planPageCheck(), l.checkNewTablespaces(ctx, l.written.Redo)); err != nil {
 		return err
 	}
 	// Only a standby notes how far its files have come.

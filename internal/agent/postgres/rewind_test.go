@@ -3,9 +3,11 @@ package postgres_test
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"holdfast/internal/agent/engine"
@@ -172,5 +174,58 @@ func TestANewStandbyJoinsBesideOneThatWasRewoundPastTwoForks(t *testing.T) {
 		empty.readsFrom(a, never)
 		empty.rebuild(up)
 		empty.wantSame(c)
+	})
+}
+
+func TestARebuildLeavesANodeItsOwnFilesAndAccessRights(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newPair(t, version)
+		own := []string{"log/only-here", "log/on-both", "core", "postgresql.conf", "pg_wal/ballast"}
+		for _, name := range own {
+			testkit.Must(t, errors.Join(os.MkdirAll(filepath.Dir(a.DataPath(name)), 0o755), a.Write(a.DataPath(name), []byte("# mine\n"))))
+		}
+		testkit.Must(t, errors.Join(os.Mkdir(b.DataPath("log"), 0o755), b.Write(b.DataPath("log/on-both"), nil), a.Own(a.DataPath("log"))))
+		b.settle()
+		a.exec(locally, "insert into t values (1)")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), exec.Command("chmod", "-R", "g+rX,o=", a.opts.DataDir).Run()))
+		up := b.promote(3)
+		b.exec("create table later as select 1")
+		for _, way := range []string{"rewound", "equal the source's"} { // a follower has nothing to rewind
+			if a.rebuild(up); !strings.Contains(a.log.String(), way) {
+				t.Fatalf("its log lacks %q", way)
+			}
+			testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx)))
+			for _, name := range own {
+				if text, err := os.ReadFile(a.DataPath(name)); string(text) != "# mine\n" {
+					t.Errorf("%s: %s has %q, %v", way, name, text, err)
+				}
+			}
+			if closed, err := exec.Command("find", a.opts.DataDir, "!", "-perm", "-g+r").Output(); err != nil || len(closed) > 0 {
+				t.Errorf("%s: the group cannot read %s (%v)", way, closed, err)
+			}
+		}
+	})
+}
+
+func TestANodeWithoutChecksumsIsNotRewoundFromOneWithThem(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newNode(t, version, "a"), newNode(t, version, "b")
+		checksums := func(n *node, option string) {
+			_, err := engine.Output(n.Command(n.ctx, "pg_checksums", option, "-D", n.opts.DataDir))
+			testkit.Must(t, err)
+		}
+		testkit.Must(t, a.Init(a.ctx))
+		checksums(a, "--disable")
+		testkit.Must(t, a.Start(a.ctx))
+		up := a.promote(2)
+		a.exec("create table t as select generate_series(1, 1000) id", "vacuum freeze", "checkpoint")
+		b.rebuild(up)
+		a.awaitReplay(b)
+		testkit.Must(t, b.Process().Shutdown(b.ctx, syscall.SIGINT, testkit.Patience))
+		checksums(b, "--enable")
+		a.exec("create table lost ()")
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), b.Stop(b.ctx), b.Start(b.ctx)))
+		a.rebuild(b.promote(3))
+		a.wantSound(b, 4)
 	})
 }

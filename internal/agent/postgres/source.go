@@ -42,7 +42,6 @@ type layout struct {
 	system                uint64
 	segmentSize           uint64
 	pageSize, pagesInFile int64
-	checksums             bool
 }
 
 // source is one run of a server whose files and log all lie on the upstream's history.
@@ -54,15 +53,16 @@ type source struct {
 	started  time.Time
 
 	// As of the last ask.
-	standby  bool
-	caughtUp bool
-	written  checkpoint  // its files have all that came before
-	replayed cluster.LSN // standby only: they have nothing from beyond
+	checksums string // data_checksums, in which nodes can differ
+	standby   bool
+	caughtUp  bool
+	written   checkpoint  // its files have all that came before
+	replayed  cluster.LSN // standby only: they have nothing from beyond
 }
 
 // A standby is given a name with an epoch only once its log has been shown to lead there. It has reached that epoch when it is past the fork.
 const sourceQuery = `
-select system_identifier, bytes_per_wal_segment, database_block_size, blocks_per_segment, data_page_checksum_version > 0,
+select system_identifier, bytes_per_wal_segment, database_block_size, blocks_per_segment, current_setting('data_checksums'),
        pg_postmaster_start_time(), pg_is_in_recovery(),
        case when pg_is_in_recovery() then current_setting('primary_conninfo') ~ 'application_name=''[^'']*@%[1]d''' and pg_last_wal_replay_lsn() > '%[2]s'
             else starts_with(pg_walfile_name(pg_current_wal_lsn()), '%08[1]X') end,

@@ -274,7 +274,7 @@ func (l *ownLog) checkpointBefore(ctx context.Context, fork cluster.LSN, xid uin
 }
 
 // survey notes in p what the server's files may have that the history has not, and from where they can be replayed.
-// The stage is patching if that is all known and there is something to undo.
+// The stage is patching if that is all known and there may be something to undo.
 func (s *Server) survey(ctx context.Context, p *progress, history cluster.History, settled *cluster.Position) error {
 	resumed := p.Stage == patching
 	p.Stage = unknown
@@ -286,9 +286,17 @@ func (s *Server) survey(ctx context.Context, p *progress, history cluster.Histor
 		l.reaches = max(l.reaches, settled.LSN)
 	}
 	fork := forkFrom(l.history, history)
+	var unchecked bool
 	if !resumed {
 		p.Start, p.Fork = l.written, fork
-		l.notePages(ctx, fork)
+		for name := range l.notePages(ctx, fork) {
+			lower(&p.Suspects.Tails, name, 0)
+		}
+		c, crashed := s.readCrash()
+		if crashed && !l.led {
+			c.suspect(s.relationSizes(), l.pageSize, fork, &p.Suspects)
+		}
+		unchecked = (crashed || l.led) && fork != endless
 	}
 	for _, own := range l.history {
 		i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == own.Epoch })
@@ -299,7 +307,7 @@ func (s *Server) survey(ctx context.Context, p *progress, history cluster.Histor
 			return fmt.Errorf("it was being rewound for epoch %d, which has been abandoned", own.Epoch)
 		}
 	}
-	if diverged, err := l.goesBeyond(ctx, fork); err != nil || !diverged && !resumed {
+	if diverged, err := l.goesBeyond(ctx, fork); err != nil || !diverged && !resumed && !unchecked {
 		return err
 	}
 	lost, err := l.collect(ctx, fork, &p.Suspects)

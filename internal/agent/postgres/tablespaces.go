@@ -119,7 +119,7 @@ func (s *Server) makeStamp(dir string) error {
 	if errors.Is(err, os.ErrExist) {
 		return nil
 	}
-	return errors.Join(err, s.tools.own(s.stampPath(dir)), os.Chmod(s.stampPath(dir), 0o700), syncDir(dir))
+	return errors.Join(err, s.tools.own(s.stampPath(dir)), os.Chmod(s.stampPath(dir), s.tools.dirMode()), syncDir(dir))
 }
 
 func (s *Server) hasLink(oid string) bool { return isThere(s.dataPath("pg_tblspc", oid)) }

@@ -21,10 +21,14 @@ import (
 // oldestVersion is the first with pg_walinspect.
 const oldestVersion = 15
 
+// newestVersion is the last whose files, and whose tools' reports, the agent is known to read rightly.
+const newestVersion = 19
+
 // tools runs PostgreSQL's programs, and writes its files, as its user.
 type tools struct {
 	bin     string
 	version int
+	dataDir string
 	owner   *syscall.Credential // nil unless the agent is root, whom PostgreSQL refuses
 }
 
@@ -34,7 +38,7 @@ func findTools(opts engine.Options) (t tools, err error) {
 	if t.bin = cmp.Or(opts.BinDir, newestInstalled()); t.bin == "" {
 		return t, errors.New("PostgreSQL is not installed in /usr/lib/postgresql or on the PATH; say where its programs are with pg_bin")
 	}
-	if os.Geteuid() == 0 {
+	if t.dataDir = opts.DataDir; os.Geteuid() == 0 {
 		if t.owner, err = credential(opts.RunAs); err != nil {
 			return t, fmt.Errorf("PostgreSQL cannot run as root, so run_as must name another user: %w", err)
 		}
@@ -48,6 +52,9 @@ func findTools(opts engine.Options) (t tools, err error) {
 	}
 	if t.version < oldestVersion {
 		return t, fmt.Errorf("%s has %s; Holdfast needs %d or newer", t.bin, strings.TrimSpace(string(output)), oldestVersion)
+	}
+	if t.version > newestVersion {
+		return t, fmt.Errorf("%s has PostgreSQL %d; this holdfast runs %d to %d, so upgrade it or choose one of those with pg_bin", t.bin, t.version, oldestVersion, newestVersion)
 	}
 	return t, nil
 }
@@ -89,7 +96,11 @@ func (t tools) own(path string) error {
 	if t.owner == nil {
 		return nil
 	}
-	return os.Chown(path, int(t.owner.Uid), int(t.owner.Gid))
+	group := int(t.owner.Gid)
+	if dir, err := os.Stat(filepath.Dir(path)); err == nil && dir.Mode()&os.ModeSetgid != 0 {
+		group = -1 // it has the directory's, as the server's own files do
+	}
+	return os.Chown(path, int(t.owner.Uid), group)
 }
 
 // link gives the link itself to the server's user, since pgBackRest restores no file of another's.
@@ -110,7 +121,7 @@ func (t tools) write(path string, content []byte) error {
 		return err
 	}
 	_, err = file.Write(content)
-	if err = cmp.Or(err, t.own(file.Name()), file.Sync(), file.Close()); err == nil {
+	if err = cmp.Or(err, file.Chmod(t.fileMode(path)), t.own(file.Name()), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -123,7 +134,7 @@ func (t tools) write(path string, content []byte) error {
 // writeQuickly replaces a file that is written again at every start.
 func (t tools) writeQuickly(path, content string) error {
 	next := path + ".new"
-	if err := errors.Join(os.WriteFile(next, []byte(content), 0o600), t.own(next)); err != nil {
+	if err := errors.Join(os.WriteFile(next, []byte(content), t.fileMode(path)), t.own(next)); err != nil {
 		return err
 	}
 	return os.Rename(next, path)

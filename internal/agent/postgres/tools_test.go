@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,5 +25,22 @@ func TestSettingsAreCheckedOffTheCommandLine(t *testing.T) {
 	file, _ := os.ReadFile(filepath.Join(bin, "file"))
 	if strings.Contains(string(arguments), "hush") || !strings.Contains(string(file), "hush") {
 		t.Errorf("the arguments are %q, and the file has %q", arguments, file)
+	}
+}
+
+func TestAnUnknownReleaseIsRefusedByItsNumber(t *testing.T) {
+	bin, err := os.MkdirTemp("", "holdfast-test-") // the server's user must reach it
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(bin)
+	syscall.ForkLock.RLock() // as above
+	err = os.WriteFile(filepath.Join(bin, "postgres"), []byte("#!/bin/sh\necho 'postgres (PostgreSQL) 20devel'\n"), 0o755)
+	syscall.ForkLock.RUnlock()
+	if err := errors.Join(err, os.Chmod(bin, 0o755)); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckPrograms(bin, "postgres", nil); err == nil || !strings.Contains(err.Error(), "has PostgreSQL 20;") {
+		t.Errorf("the check gives %v", err)
 	}
 }

@@ -3,7 +3,7 @@
 Steps: copy the primary's pg_wal just after its disks were stamped. Stall replication, and on a direct connection TRUNCATE a table without waiting
 for the standbys. The host dies, and the failover loses that commit. The node returns with the copy as its pg_wal, and is switched over to.
 Expected: the table has all its acknowledged rows.
-Today: it has none. The table's file is empty, so no page shows that the log is old, and the node follows with no rewind.
+Before: it had none. The table's file was empty, so no page showed that the log was old, and the node followed with no rewind.
 With CONTROL=1 the node returns with its own pg_wal.
 """
 

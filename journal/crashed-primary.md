@@ -1,0 +1,51 @@
+# A crashed primary's files
+
+## The problem
+
+A node was judged by its log alone: if that was a prefix of the history, it followed. Two things make a former primary's files wrong under such a log.
+
+- PostgreSQL makes a relation's files before it flushes their records, the one that reserves the OIDs included. The next primary [issues the same number again](bugs/leftover-file-spoils-new-table.md).
+- A `pg_wal` on a volume of its own can [come back older than the tables](bugs/log-disk-loses-last-second.md). A lost truncation shows in no page.
+
+Every former primary has crashed, since a switchover kills the server too.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| Rewind every former primary | Right by construction. But a rewind needs [leave](data-gate.md), which a cluster of two never gives, so each switchover there would copy the whole database aside while commits wait. Argued |
+| Delete the files beyond the log's last reserved OID | Needs no peer, but deletes on a guess after a wraparound, and does nothing for a truncation. Argued |
+| Compare once it has caught up | Replay has reused the number by then. Argued |
+| Demand equal sizes | A primary extends files without a record, and the peer has moved on. Nearly every comparison would fail. Argued |
+| **Compare without changing anything, and rewind on a difference** | Built. A false alarm costs a rewind, and nothing else |
+
+## The comparison
+
+The sizes are noted in `holdfast.crashed` before the first start. Taking them afterwards would not do: replay of one late page fills a file that was cut with zeros.
+The note lies in the data directory, so that it stays with the files when a kept database is put back.
+
+| Found | It differs if |
+|---|---|
+| An init fork on one side only | The node has it, or has the relation without it |
+| A file that only the node has | It is not empty |
+| A longer file on the node | The rest is not all zeros |
+| A longer file on the peer | A page of the rest is from before the node's checkpoint, so that replay would not bring it. Only 8 bytes of each are read |
+| A page from beyond the log's end, in a file that changed lately | It is beyond the fork |
+
+A page that is zero on the peer's disk may be an old one in its buffers. That counts as a difference unless the peer's checkpoint is as late as the node's.
+A standby's restartpoint usually lags, so a former primary of a busy cluster is usually rewound, also after a switchover. Before the epoch has opened a rewind is dear, so the primary is then asked for a checkpoint instead.
+
+Comparing all contents where `pg_wal` has its own volume would make each rejoin grow with the data. A page that an old log has lost was written after that log, so the files that changed since are read, on the node alone, as before.
+
+## Elections
+
+Such a node votes with its log. Another voter fetches that and wins, as it does for settings. The node wins only if nobody can fetch it and no quorum does without it, or if it is alone, so a cluster in which every node crashed comes back.
+Leftover files harm no winner, which checks new numbers against its own files.
+
+## What it did not replace
+
+The reading of pages before a vote stays. It is all that keeps a node with lost pages from winning when its log cannot be fetched, and only it shows that a longer log may be passed over.
+
+## What is left
+
+A winner is not compared. So if a log comes back old, and its node is alone or has commits that no other voter can fetch, a lost truncation stands. The table is then as if that statement had committed in part.
