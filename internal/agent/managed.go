@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -66,14 +67,18 @@ func (m *managed) Barrier(ctx context.Context) (control.LSN, error) {
 // Audit implements server.Auditor.
 func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, error) {
 	findings, err := m.Services.Audit(ctx, backends)
-	for _, fault := range m.server.Faults() {
+	silenced, failure := m.server.Silenced(ctx)
+	for _, fault := range append(m.server.Faults(), silenced...) {
 		findings = append(findings, control.Finding{Severe: true, Text: fault})
+	}
+	if lack := m.server.Ungated(); lack != "" {
+		findings = append(findings, control.Finding{Text: lack})
 	}
 	if s := m.published.snapshot(); s.Self.Delayed && s.Record.Votes(m.published.self.Name) {
 		findings = append(findings, control.Finding{Severe: true, Text: "a failover would end its recovery_min_apply_delay or pause " +
 			"(pg_wal_replay_pause), since the cluster needs its vote; a delayed standby takes three other nodes"})
 	}
-	return findings, err
+	return findings, cmp.Or(err, failure)
 }
 
 // Carry implements server.Carrier. Each election hears from a node of that quorum, as it does for a commit.

@@ -1,10 +1,14 @@
 package engine
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"regexp"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // stat returns the fields of /proc/PID/stat that follow the name, or none.
@@ -29,6 +33,25 @@ func session(pid int) (leader int) {
 		leader, _ = strconv.Atoi(fields[sessionField]) // digits
 	}
 	return leader
+}
+
+// parent is zero if it cannot be told.
+func parent(pid int) (ppid int) {
+	if fields := stat(pid); len(fields) > 1 {
+		ppid, _ = strconv.Atoi(fields[1]) // digits
+	}
+	return ppid
+}
+
+// awaitExit returns once a process that is no child has ended.
+func awaitExit(process *os.Process) error {
+	var err error = unix.EINTR
+	handleErr := process.WithHandle(func(handle uintptr) {
+		for errors.Is(err, unix.EINTR) {
+			_, err = unix.Poll([]unix.PollFd{{Fd: int32(handle), Events: unix.POLLIN}}, -1)
+		}
+	})
+	return cmp.Or(handleErr, err)
 }
 
 // exiting reports whether the kernel has begun to take a process apart.

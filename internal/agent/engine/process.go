@@ -79,12 +79,32 @@ func (p *Process) Attach(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// An agent that has taken its predecessor's place has inherited its children.
+	if above, err := os.FindProcess(parent(pid)); err == nil && above.Pid > 0 {
+		go above.Wait() //nolint:errcheck // it fails unless that is a child
+	}
 	p.watch(main, string(text))
 	return nil
 }
 
 // Start runs cmd as the server, with its output in the log.
 func (p *Process) Start(cmd *exec.Cmd) error {
+	return p.start(cmd, func() (*os.Process, error) { return cmd.Process, nil })
+}
+
+// StartBelow is Start for a command that runs the main process as its child, and ends by itself after the server.
+func (p *Process) StartBelow(cmd *exec.Cmd, child func() (pid int, err error)) error {
+	return p.start(cmd, func() (*os.Process, error) {
+		go cmd.Wait() //nolint:errcheck // the main process is what is watched
+		pid, err := child()
+		if err != nil {
+			return nil, err
+		}
+		return os.FindProcess(pid)
+	})
+}
+
+func (p *Process) start(cmd *exec.Cmd, findMain func() (*os.Process, error)) error {
 	lock, err := p.lock()
 	if err != nil {
 		return err
@@ -102,8 +122,12 @@ func (p *Process) Start(cmd *exec.Cmd) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	instance := fmt.Sprintf("%d %s", cmd.Process.Pid, rand.Text())
-	p.watch(cmd.Process, instance)
+	main, err := findMain()
+	if err != nil {
+		return err
+	}
+	instance := fmt.Sprintf("%d %s", main.Pid, rand.Text())
+	p.watch(main, instance)
 	_, err = lock.WriteAt([]byte(instance), 0)
 	return err
 }
@@ -238,17 +262,20 @@ func (p *Process) awaitEnd(main *os.Process) {
 	reaped := make(chan error, 1)
 	go func() {
 		_, err := main.Wait()
+		if err != nil { // only a parent can wait
+			err = awaitExit(main)
+		}
 		reaped <- err
 	}()
 	var hurriedAt time.Time
-	for adopted := false; !exiting(main.Pid) && (!adopted || p.owns(main.Pid)); {
+	for polled := false; !exiting(main.Pid) && (!polled || p.owns(main.Pid)); {
 		rest := idleExitPollInterval
 		if time.Since(hurriedAt) < hurryFor {
 			rest = exitPollInterval
 		}
 		select {
 		case err := <-reaped:
-			if adopted = err != nil; !adopted { // only a parent can wait
+			if polled = err != nil; !polled {
 				return
 			}
 		case <-p.hurried:

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/agent/loggate"
 )
 
 const autoConf = "postgresql.auto.conf"
@@ -72,7 +74,7 @@ var outranked = []string{"ssl_ca_file", "wal_receiver_status_interval", "wal_rec
 // reserved names those that the user may not set. With a name that it cannot read, the server would neither reload nor start.
 func (o overrides) reserved() (names []string) {
 	for name, value := range o {
-		if isReserved(name) || isMinimal(name, strings.Trim(value, "'")) || slices.Contains(outranked, name) || !settingName.MatchString(name) {
+		if isReserved(name) || isMinimal(name, plain(value)) || loggate.Amend(name, plain(value)) != plain(value) || slices.Contains(outranked, name) || !settingName.MatchString(name) {
 			names = append(names, name)
 		}
 	}

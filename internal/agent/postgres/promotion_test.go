@@ -246,6 +246,7 @@ func TestBarrierNeverPassesWithoutTheQuorum(t *testing.T) {
 		a := newNode(t, version, "a")
 		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
 		a.promote(2)
+		a.exec("alter role all set log_min_messages = error") // or else the gate on the log would not let the wait be cut
 		testkit.Must(t, a.Barrier(a.ctx))
 		testkit.Must(t, a.SetQuorum(a.ctx, cluster.Quorum{Standbys: []string{"b"}, Need: 1}))
 

@@ -243,7 +243,7 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 		return err
 	}
 	defer line.close()
-	if err := s.process.Start(s.tools.command(context.Background(), "postgres", args...)); err != nil {
+	if err := s.startServer(ctx, args); err != nil {
 		return err
 	}
 	if err := s.awaitStandby(ctx, bell, source != ""); err != nil {

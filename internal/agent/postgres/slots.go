@@ -1,19 +1,19 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"holdfast/internal/agent/loggate"
 )
 
 // PostgreSQL's quorum counts senders, not standbys. A receiver whose connection is
@@ -27,7 +27,7 @@ import (
 // are furthest ahead stay, as many as a commit needs, since nobody else has that log.
 
 const (
-	slotPrefix   = "holdfast_standby_"
+	slotPrefix   = loggate.SlotPrefix
 	slotInterval = 100 * time.Millisecond
 	// slotRetry is the pause after a change that failed.
 	slotRetry    = time.Second
@@ -136,12 +136,12 @@ func (s *Server) changeSlots(drop, behind, create []string) (err error) {
 func (s *Server) makeRoomForSlots(ctx context.Context, args []string) ([]string, error) {
 	room := 0
 	for _, name := range []string{"max_replication_slots", "max_wal_senders"} {
-		output, err := s.tools.command(ctx, "postgres", append([]string{"-C", name}, args...)...).Output()
-		if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.Exited() {
-			return args, nil // the start fails likewise, with the reason in its log
+		value, known, err := s.settingAtStart(ctx, name, args)
+		if !known {
+			return args, err
 		}
-		n, notNumber := strconv.Atoi(strings.TrimSpace(string(output)))
-		if err := cmp.Or(err, notNumber); err != nil {
+		n, err := strconv.Atoi(value)
+		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", name, err)
 		}
 		room += n

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -41,7 +42,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		// Its backends may still answer, but nobody can connect.
 		return status, errors.New("the postmaster is stopped by a signal")
 	}
-	instance := s.Instance()
+	instance, ungated := s.Instance(), s.Ungated()
 	var standby, paused, unflushed, subscribed, barred bool
 	var flushed, replayed, verifier string
 	var loaded time.Time
@@ -105,6 +106,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.tendArchive(&status, instance, standby, archiving)
 		s.tendSettings(&status, instance, standby, loaded)
 	}
+	status.Warning = cmp.Or(status.Warning, ungated)
 	if delay != "" {
 		err = errors.Join(s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
 	}

@@ -1,0 +1,102 @@
+package loggate
+
+import (
+	"errors"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// listener is told of each write to standard error under a seccomp filter: see seccomp_unotify(2).
+type listener struct{ fd uintptr }
+
+// notification and response are the kernel's seccomp_notif and seccomp_notif_resp.
+type notification struct {
+	id  uint64
+	pid uint32
+	_   uint32
+	_   [64]byte // the system call
+}
+
+type response struct {
+	id    uint64
+	_     int64
+	_     int32
+	flags uint32
+}
+
+// trapStderr puts the calling thread, and all that it starts, under the filter.
+//
+// A signal interrupts a write that waits, so an immediate shutdown is not held up. After any other the write begins again.
+func trapStderr() (*listener, error) {
+	const load, equals, verdict = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
+	const number, firstArgument = 0, 16 // in seccomp_data, on a little-endian machine
+	filter := []unix.SockFilter{
+		{Code: load, K: number},
+		{Code: equals, K: unix.SYS_WRITE, Jf: 3},
+		{Code: load, K: firstArgument},
+		{Code: equals, K: uint32(syscall.Stderr), Jf: 1},
+		{Code: verdict, K: unix.SECCOMP_RET_USER_NOTIF},
+		{Code: verdict, K: unix.SECCOMP_RET_ALLOW},
+	}
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return nil, err
+	}
+	// Kernels before 5.16 would otherwise slow the whole server down against speculative execution.
+	// The last flag changes nothing here, but has kernels before 5.7 refuse. Those before 5.5 could not resume a write.
+	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	fd, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return nil, errno
+	}
+	// The server inherits the descriptor. If the last one were closed, as by the gate's death, every held process would go on.
+	_, _ = unix.FcntlInt(fd, unix.F_SETFD, 0) // it is open
+	// The writer and the gate then take turns on one CPU. That takes Linux 6.6, and only saves time.
+	_ = unix.IoctlSetInt(int(fd), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	return &listener{fd}, nil
+}
+
+func (l *listener) control(request uintptr, argument unsafe.Pointer) bool {
+	for {
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, l.fd, request, uintptr(argument)); errno != unix.EINTR {
+			return errno == 0
+		}
+	}
+}
+
+// serve never returns.
+func (l *listener) serve(judge func(write)) {
+	for {
+		var n notification
+		if l.control(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&n)) { // or else a signal has interrupted the write
+			judge(write{l, n.id, int(n.pid)})
+		}
+	}
+}
+
+// awaitLastUser returns once no process is under the filter.
+func (l *listener) awaitLastUser() {
+	for {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(l.fd)}}, -1); !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
+
+// write is a system call that waits for the gate.
+type write struct {
+	*listener
+	id  uint64
+	pid int
+}
+
+// waits is false once a signal has interrupted it.
+func (w write) waits() bool {
+	return w.control(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&w.id))
+}
+
+func (w write) resume() {
+	w.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response{id: w.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}))
+}
