@@ -140,6 +140,8 @@ func TestASignalMakesNoWorkerConfirmAheadOfTheStandbys(t *testing.T) {
 		r := slotRig(t, version, local.Options{Configure: func(_ string, f *config.File) { f.Agent.FailureTimeout.Duration = time.Minute }})
 		r.Healthy(t)
 		primary := r.PrimaryNode(t)
+		// The gate on the server's log would not let a wait be cut. The agent must do without one, as under Patroni.
+		direct(t, primary.DSN, "alter role all set log_min_messages = error")
 		direct(t, primary.DSN, "create subscription feed connection '"+publisher.DSN+"' publication feed with (synchronous_commit = on, copy_data = off)")
 		direct(t, publisher.DSN, "insert into t values (1)")
 		awaitAnswer(t, primary.DSN, "select count(*) from t", "1")

@@ -36,6 +36,8 @@ func eachScene(t *testing.T, test func(t *testing.T, s *scene, version int)) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		s := &scene{Cluster: testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 2, Configure: testkit.AwaitSenders})}
 		s.Healthy(t)
+		// The gate on the server's log would not let a wait be cut. The proxies must do without one, as under Patroni.
+		pgtest.Exec(t, s.DSN(0), "alter database app set log_min_messages = error")
 		pgtest.Exec(t, s.DSN(0), cutters)
 		s.primary = pgtest.Connect(t, s.PrimaryNode(t).DSN)
 		test(t, s, version)
