@@ -18,6 +18,7 @@ type catalog struct {
 	serial  uint32
 
 	storageSerial uint32 // of the last revision that changed a table's storage
+	indexSerial   uint32 // the same, for the names of its indexes
 
 	units  [buckets]map[nodeID]*unit
 	digest [buckets]uint64

@@ -100,7 +100,7 @@ var stampSources = []struct {
 	{ofRelation, "adrelid", "xidsend(xmin)", "pg_attrdef where true"},
 	{ofRelation, "conrelid", "xidsend(xmin)", "pg_constraint where contype = 'c'"},
 	{ofRelation, "indrelid", "xidsend(xmin)", "pg_index where true"},
-	{ofRelation, "indrelid", "oidsend(relfilenode)", "pg_index join pg_class c on c.oid = indexrelid where true"},
+	{ofRelation, "indrelid", "xidsend(c.xmin)", "pg_index join pg_class c on c.oid = indexrelid where true"},
 	{ofRelation, "inhparent", "oidsend(inhrelid)", "pg_inherits where true"},
 	{ofRelation, "inhrelid", "xidsend(xmin)", "pg_inherits where true"},
 	{ofRelation, "tgrelid", "xidsend(xmin)", "pg_trigger where true"},

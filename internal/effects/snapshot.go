@@ -159,6 +159,7 @@ type unit struct {
 	Database *database `json:"D,omitempty"`
 	Bindings []binding `json:"b,omitempty"` // by OID
 	Storage  uint64    `json:"F,omitempty"` // a hash of a table's file and indexes; see definitionOf
+	Indexes  uint32    `json:"X,omitempty"` // a hash of their names
 
 	hash       uint64 // of its encoding
 	definition uint64 // the same, without Storage

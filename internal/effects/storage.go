@@ -14,16 +14,17 @@ import (
 
 const storageQuery = `select c.oid, concat_ws(';', relfilenode, (select bool_or(inhdetachpending) from pg_inherits where inhrelid = c.oid),
 	(select string_agg(concat_ws(',', indexrelid, i.relfilenode, indisvalid, indisready, indislive), ' ' order by indexrelid)
-		from pg_index join pg_class i on i.oid = indexrelid where indrelid = c.oid))
+		from pg_index join pg_class i on i.oid = indexrelid where indrelid = c.oid)),
+	(select string_agg(concat(indexrelid, ' ', i.relname), ' ' order by indexrelid) from pg_index join pg_class i on i.oid = indexrelid where indrelid = c.oid)
 	from pg_class c where c.oid WANTED and relkind in ('r', 'm', 'p') and relpersistence = 'p'`
 
 func (l *loader) storage(r row) {
 	if u := l.units[l.action(r.oid(0), actRead)]; u != nil {
-		u.Storage = xxh3.Hash(r[1])
+		u.Storage, u.Indexes = xxh3.Hash(r[1]), uint32(xxh3.Hash(r[2]))
 	}
 }
 
-// definitionOf hashes a unit's encoding without its Storage, which comes last.
+// definitionOf hashes a unit's encoding without its Storage and Indexes, which come last.
 func definitionOf(u *unit, line []byte) uint64 {
 	end := []byte("}")
 	if u.Storage != 0 {
@@ -50,7 +51,9 @@ func (r *revision) replaceStorage(old, u *unit) {
 	bucket := u.ID.bucket()
 	own(&r.units[bucket], &r.ownUnits[bucket])[u.ID] = u
 	r.digest[bucket] += u.hash - old.hash
-	r.storageSerial = r.serial
+	if r.storageSerial = r.serial; old.Indexes != u.Indexes {
+		r.indexSerial = r.serial
+	}
 	r.history.storage.stamp(u.Name).Store(r.serial)
 	r.history.storage.latest.Store(r.serial)
 }
@@ -60,6 +63,9 @@ type StorageVersion uint32
 
 // StorageVersion returns that of the analyzer's catalog.
 func (a *Analyzer) StorageVersion() StorageVersion { return StorageVersion(a.catalog.storageSerial) }
+
+// IndexVersion differs once a table has gained or lost an index, or one has been renamed. A regclass value can name one.
+func (a *Analyzer) IndexVersion() Version { return Version(a.catalog.indexSerial) }
 
 // StorageChangedSince reports whether a table that q may read has had its storage changed since that version.
 func (a *Analyzer) StorageChangedSince(q *Query, v StorageVersion) bool {
