@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -55,6 +56,7 @@ type Admin struct {
 
 	mu      sync.Mutex
 	history history
+	ready   time.Time // when /readyz last said yes
 }
 
 type settings struct {

@@ -82,12 +82,22 @@ func (a *Admin) withSnapshot(serve func(http.ResponseWriter, *snapshot)) http.Ha
 
 func (a *Admin) serveReady(w http.ResponseWriter, s *snapshot) {
 	a.mu.Lock()
-	served := a.history.served
+	ready := !s.Closing && (s.Serving || time.Since(a.history.served) <= readyPatience)
+	if ready {
+		a.ready = time.Now()
+	}
 	a.mu.Unlock()
-	if s.Closing || !s.Serving && time.Since(served) > readyPatience {
+	if !ready {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	fmt.Fprintln(w, state(s))
+}
+
+// LastReady returns when anybody was last told to send connections here, or the zero time.
+func (a *Admin) LastReady() time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.ready
 }
 
 // serveProfile answers only this machine, since profiling slows the proxy.

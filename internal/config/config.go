@@ -114,6 +114,8 @@ type Proxy struct {
 	ReplicaWait Duration `toml:"replica_wait"`
 	// StackDepth is how many sessions' short reads, or single writes, may be in flight on one backend.
 	StackDepth int `toml:"stack_depth"`
+	// DrainDelay is how long a stopping proxy goes on listening after /readyz last succeeded.
+	DrainDelay Duration `toml:"drain_delay"`
 	// DrainTimeout is how long a stopping proxy lets transactions finish.
 	DrainTimeout Duration `toml:"drain_timeout"`
 	// UpgradeTimeout is how long an upgraded proxy's old process keeps the sessions that cannot move.
@@ -178,7 +180,7 @@ func Default() *File {
 			BackendTLS:   BackendTLS{Mode: "auto"},
 			ReplicaWait:  Duration{10 * time.Millisecond},
 			StackDepth:   16,
-			DrainTimeout: Duration{30 * time.Second}, UpgradeTimeout: Duration{24 * time.Hour},
+			DrainDelay:   Duration{10 * time.Second}, DrainTimeout: Duration{30 * time.Second}, UpgradeTimeout: Duration{24 * time.Hour},
 			Limits: Limits{
 				Clients: 100_000, LoginTimeout: Duration{time.Minute}, QueueTimeout: Duration{10 * time.Second},
 				Message: Size{256 << 20}, Settings: 4096, Statements: 16384, BackendStatements: 500,

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type Proxy struct {
 	sessions atomic.Int64 // in the relay, as of the last turn
 	arriving atomic.Int64 // connections that are logging in
 	draining atomic.Bool
+	// interrupted ends at a SIGINT, which hurries a drain.
+	interrupted context.Context
 	// life ends when the proxy has stopped, which is after it has drained.
 	life context.Context
 	stop context.CancelFunc
@@ -148,6 +151,9 @@ func (p *Proxy) listen(c *config.Proxy) (err error) {
 // SIGUSR2 hands the clients over to a new process.
 func (p *Proxy) Run(ctx context.Context) error {
 	defer p.stop()
+	var unwatch context.CancelFunc
+	p.interrupted, unwatch = signal.NotifyContext(p.life, os.Interrupt)
+	defer unwatch()
 	config.ReloadOnHangup(p.front, p.path, p.log, p.reload)
 	var linked context.Context
 	linked, p.leaveAgents = context.WithCancel(p.life)

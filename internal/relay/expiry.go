@@ -35,7 +35,7 @@ func (s *Session) becameIdle() {
 	}
 	switch {
 	case s.midRequest || s.hub != nil:
-	case r.closing:
+	case s.drained():
 		s.end(errShutdown)
 	case s.doom != nil:
 		s.expireIn(doomDelay, s.doom)

@@ -62,11 +62,17 @@ func (s *Session) mayHaveCommitted() bool {
 }
 
 // Drain ends each session as soon as it is between transactions.
-func (r *Relay) Drain() {
-	r.now, r.closing = r.world.Now(), true
+func (r *Relay) Drain() { r.DrainShare(1) }
+
+// DrainShare is Drain for about that share of the sessions, which include those of any smaller share.
+func (r *Relay) DrainShare(share float64) {
+	r.now, r.closing, r.drainBelow = r.world.Now(), true, max(r.drainBelow, uint64(share*(1<<32)))
 	for _, s := range r.sessions {
-		if s.w == nil {
+		if s.w == nil && s.drained() {
 			s.becameIdle()
 		}
 	}
 }
+
+// drained uses the secret of the cancel key as a random number that costs no memory.
+func (s *Session) drained() bool { return uint64(s.key.Secret) < s.r.drainBelow }

@@ -153,7 +153,8 @@ type Relay struct {
 
 	paused       map[string]bool // by database; "" is all of them
 	pausesBarred bool
-	closing      bool // sessions end as they become idle
+	closing      bool   // a drain has begun
+	drainBelow   uint64 // sessions end as they become idle; see DrainShare
 	journals     replay.Ledger
 	nextSweep    time.Duration
 
