@@ -16,7 +16,8 @@ type Snapshot struct {
 	Self   Report
 	// Informed says that Record is no older than any promise that this node has ever made.
 	Informed bool
-	Runs     bool // the server runs, and its Status is wanted
+	Promised uint64 // the node refuses every lower epoch
+	Runs     bool   // the server runs, and its Status is wanted
 	// Opening is the epoch for which the server has been promoted, until that has
 	// opened. No earlier one can commit again, so proxies may get ready for it.
 	Opening uint64
@@ -31,8 +32,10 @@ type Snapshot struct {
 
 	Serving  bool
 	LeaseEnd time.Time // no later epoch opens before it
-	Quorum   Quorum
-	Admitted []string // standbys that may serve reads
+	// Acknowledged is when the latest heartbeat was sent that a quorum has answered.
+	Acknowledged time.Time
+	Quorum       Quorum
+	Admitted     []string // standbys that may serve reads
 	// Successor is the one of those that elections prefer, if any.
 	Successor string
 	// CanHandOver says that the standbys could elect a successor by themselves.
@@ -43,7 +46,7 @@ type Snapshot struct {
 
 // Snapshot describes the node as of its last event.
 func (n *Node) Snapshot() Snapshot {
-	s := Snapshot{Record: n.record, Self: n.report(), Informed: n.informed, Runs: n.server.runs()}
+	s := Snapshot{Record: n.record, Self: n.report(), Informed: n.informed, Promised: n.promised, Runs: n.server.runs()}
 	if n.reign != nil && n.record.Epoch == n.promised {
 		s.Follows = n.reign.follows
 	}
@@ -63,6 +66,7 @@ func (n *Node) Snapshot() Snapshot {
 	}) {
 		s.LeaseEnd = time.Time{} // a commit would hang, so proxies had better not send one
 	}
+	s.Acknowledged = n.acknowledged()
 	// While the voters change, a position is safe if it meets the larger quorum.
 	s.Quorum = commitQuorum(n.record.Voters, n.name())
 	s.Quorum.Need = max(s.Quorum.Need, len(n.record.Next)/2)

@@ -4,8 +4,8 @@
 //
 // A commit that does not wait is visible before it is safe, so from the first
 // such commit until the last is safe, every proxy must hold whatever the primary
-// says. No step trusts a proxy to report that: leave not to hold is a lease, which
-// lapses by itself, and leave not to wait is a position that the server checks.
+// says. Leave not to hold is a lease, which lapses by itself,
+// and leave not to wait is a position that the server checks.
 package commitmode
 
 import "time"
@@ -75,6 +75,8 @@ type Request struct {
 	Lease  time.Duration
 	End    uint64 // of the log
 	Window uint64 // how far past that it is worth permitting
+	// Unheard says that some proxy has not shown that it holds replies. Its clock may have stopped.
+	Unheard bool
 }
 
 // Answer is the mode's part of a frontier.
@@ -85,7 +87,7 @@ type Answer struct {
 
 // Answer must be called after the request has arrived.
 func (a *Agreement) Answer(now time.Duration, r Request) Answer {
-	if a.mode == Opening && now >= a.trusted {
+	if a.mode == Opening && now >= a.trusted && !r.Unheard {
 		a.mode = Async
 	}
 	switch a.mode {

@@ -18,7 +18,7 @@ func TestRepliesAreHeldForAsLongAsAnExposureLasts(t *testing.T) {
 
 		// This proxy never quotes the demand.
 		asked, lease := time.Now(), r.frontier.ask(t).Lease
-		testkit.Must(t, r.Expose(testkit.Context(t), control.Exposure{Backend: b.id, Serial: 1}))
+		testkit.Must(t, r.askingMeanwhile(func() error { return r.Expose(testkit.Context(t), control.Exposure{Backend: b.id, Serial: 1}) }))
 		if waited := time.Since(asked); waited < lease {
 			t.Errorf("it was granted %s into a lease of %s without Hold", waited, lease)
 		}
@@ -33,7 +33,7 @@ func TestRepliesAreHeldForAsLongAsAnExposureLasts(t *testing.T) {
 			t.Error("an exposure was opened after its end")
 		}
 
-		testkit.Must(t, r.Expose(testkit.Context(t), control.Exposure{Backend: b.id, Serial: 3}))
+		testkit.Must(t, r.askingMeanwhile(func() error { return r.Expose(testkit.Context(t), control.Exposure{Backend: b.id, Serial: 3}) }))
 		testkit.Must(t, syscall.Kill(r.PrimaryNode(t).AgentPID, syscall.SIGUSR2))
 		testkit.Eventually(t, "the agent has restarted", func() error {
 			if _, err := r.frontier.try(); err == nil {

@@ -16,6 +16,9 @@ const (
 	maxReplySize     = 1 << 20
 )
 
+// MostRequests is how many frontier requests a proxy may have sent whose replies it has not acted on.
+const MostRequests = 8
+
 var errBadFrontier = errors.New("malformed frontier reply")
 
 // AppendFrontierRequest appends one request to dst. Requests may be pipelined, and

@@ -19,10 +19,11 @@ const (
 
 // Calls are POSTs of JSON. The streams begin as HTTP/1.1 upgrades: a link
 // carries reports one way and updates the other, as lines of JSON, a role stream
-// carries logins and roles likewise, and a frontier connection carries the frames of frame.go.
+// carries logins and roles likewise, a frontier connection carries the frames of frame.go, and one for rounds those of round.go.
 const (
 	PathLink          = "link"
 	PathFrontier      = "frontier"
+	PathRounds        = "rounds"
 	PathHello         = "hello"
 	PathResolve       = "resolve"
 	PathResolveAll    = "resolve-all"

@@ -15,7 +15,7 @@ const (
 	pollGap     = 250 * time.Microsecond // between requests for those who wait on a position
 	overlapGap  = 500 * time.Microsecond // the least before a request may follow an unanswered one
 	overlaps    = 3                      // requests in one round trip, where that is long
-	maxInFlight = 8
+	maxInFlight = control.MostRequests
 	longestPace = 8 * time.Millisecond   // between requests for replies that the primary gave
 	quietAfter  = 100 * time.Millisecond // without a write
 	idleAfter   = 2 * time.Second        // without a write or a ticket

@@ -21,7 +21,7 @@ func (l *link) hear(ctx context.Context, u *control.Update) {
 	undecided := func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		l.cluster, l.epoch, l.members = u.Cluster, u.Epoch, len(u.Nodes)
+		l.cluster, l.epoch, l.members, l.older = u.Cluster, u.Epoch, len(u.Nodes), len(u.Known) < len(u.Nodes)
 		return u.Cluster != "" && c.expected.Cluster == "" && c.view.Epoch == 0 && (c.awaitsAnswer() || !c.isMajority(u.Cluster, len(c.cfg.Agents)))
 	}
 	for began := time.Now(); undecided() && time.Since(began) < choicePatience && wait.Sleep(ctx, time.Millisecond) == nil; {

@@ -208,6 +208,7 @@ func (c *Client) apply(u *control.Update) {
 			c.voters = append(c.voters, n.Name)
 		}
 	}
+	c.hideVotesInUpgrade(nodes)
 	c.view.Epoch, c.view.Primary, c.view.Nodes = u.Epoch, u.Primary, nodes
 	if c.share.drain = 0; fromPrimary {
 		c.share.drain = u.Drain

@@ -33,6 +33,7 @@ type link struct {
 	cluster         string // and its Update.Cluster
 	epoch           uint64 // of that cluster
 	members         int    // likewise
+	older           bool   // the agent was last heard to be of a release without rounds
 	tried           bool   // a connection has failed since the agent was last heard
 	sent            control.Report
 	sentAt          time.Time

@@ -168,7 +168,7 @@ func (t *term) expose(ctx context.Context, e control.Exposure) (struct{}, error)
 			return struct{}{}, ctx.Err()
 		}
 	}
-	return struct{}{}, nil
+	return struct{}{}, t.awaitAllHold(ctx)
 }
 
 func (x *exposures) untilAllHold() (time.Duration, <-chan struct{}) {

@@ -108,9 +108,7 @@ func (f *fleet) tick(ctx context.Context, gap time.Duration) (rest time.Duration
 			m.deadline = m.deadline.Add(gap) // it was we who were away
 		}
 		if m.present.Err() == nil && now.After(m.deadline) {
-			m.lose()
-			f.noteSwept(m.backends, now)
-			go f.sweep(ctx, m, m.backends)
+			f.lose(ctx, m)
 		}
 		if m.present.Err() == nil {
 			rest = min(rest, m.deadline.Sub(now))
@@ -121,6 +119,13 @@ func (f *fleet) tick(ctx context.Context, gap time.Duration) (rest time.Duration
 	}
 	f.plan()
 	return max(rest, planInterval)
+}
+
+// lose gives a proxy up. The caller holds f.mu.
+func (f *fleet) lose(ctx context.Context, m *member) {
+	m.lose()
+	f.noteSwept(m.backends, time.Now())
+	go f.sweep(ctx, m, m.backends)
 }
 
 // process identifies a backend on this node, whatever its epoch.

@@ -38,6 +38,8 @@ type reader struct {
 	stale time.Time
 
 	listener commitmode.Listener // belongs to the exposures
+	proxy    string
+	toldHold int // see unheld.note
 }
 
 func newFrontier(t *term) *frontier {
@@ -109,7 +111,7 @@ func (s *Server) serveFrontier(w http.ResponseWriter, r *http.Request) {
 	defer end()
 	// A proxy that has lost its share must not renew its lease before it learns that.
 	defer context.AfterFunc(s.fleet.presence(r.FormValue("id")), func() { control.HangUp(conn) })()
-	t.frontier.serve(conn, r.FormValue("id"), &reader{})
+	t.frontier.serve(conn, r.FormValue("id"), &reader{proxy: r.FormValue("id")})
 }
 
 func (f *frontier) serve(conn net.Conn, proxy string, r *reader) {
@@ -162,6 +164,7 @@ func (f *frontier) answer(r *reader, asked control.FrontierRequest) control.Fron
 		}
 		t.mode.stamp(&reply, s.Inserted)
 		t.exposures.stamp(&reply, &r.listener, asked.Demand)
+		t.unheld.note(r.proxy, &r.toldHold, asked, &reply)
 	}
 	if reply.Written > reply.Fresh || asked.NeedsFlush && reply.Inserted > reply.Fresh {
 		select {

@@ -84,7 +84,8 @@ func (k *modeKeeper) stamp(f *control.Frontier, inserted control.LSN) {
 	defer k.mu.Unlock()
 	k.safe = max(k.safe, f.Safe)
 	before := k.agreement.Mode()
-	a := k.agreement.Answer(k.now(), commitmode.Request{Lease: f.Lease, End: uint64(inserted), Window: k.policy.Window()})
+	unheard := before == commitmode.Opening && len(k.term.mayNotHold()) > 0
+	a := k.agreement.Answer(k.now(), commitmode.Request{Lease: f.Lease, End: uint64(inserted), Window: k.policy.Window(), Unheard: unheard})
 	if a.Hold {
 		f.Hold, f.Written, f.AsyncBelow = true, inserted, control.LSN(a.AsyncBelow)
 	}

@@ -70,6 +70,7 @@ type term struct {
 	frontier   *frontier
 	evidence   *evidence
 	mode       *modeKeeper
+	unheld     unheld
 	visibility visibility
 	catalogs   *catalogs
 	config     configuration
@@ -84,6 +85,7 @@ func New(cfg Config) *Server {
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathLink, s.fleet.serveLink)
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathFrontier, s.serveFrontier)
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathRoleStream, s.serveRoles)
+	s.mux.HandleFunc("GET "+control.VersionPath+control.PathRounds, s.serveRounds)
 	s.mux.HandleFunc(control.PathPrefix, control.RefuseVersion)
 	handle(s, control.PathHello, func(context.Context, struct{}) (control.Hello, error) {
 		return control.Hello{Clock: time.Since(s.fleet.origin)}, nil
@@ -150,6 +152,7 @@ func (s *Server) newTerm(ctx context.Context, state State) *term {
 	t := &term{Server: s, epoch: state.Epoch, gate: newGate(state.Follows), sealed: s.seal.first, opener: &s.seal.barrier, reserved: &s.seal.held}
 	t.ctx, t.end = context.WithCancel(ctx)
 	t.evidence, t.frontier, t.catalogs = newEvidence(t), newFrontier(t), newCatalogs(t)
+	t.unheld.proxies = map[string]struct{}{}
 	t.mode = newModeKeeper(t)
 	t.roles.Run = t.queryRoles
 	go t.tendExposures()
