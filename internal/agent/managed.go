@@ -35,11 +35,12 @@ func (m *managed) Positions(ctx context.Context) (control.Positions, error) {
 		m.reloaded.Store(p.Reloaded)
 	}
 	p.Miscounts = need(p) > 1
-	digest := m.server.Digest()
+	digest, collations := m.server.Digest(), m.server.Collations()
 	reports := m.published.snapshot().Reports
 	for i, standby := range p.Standbys {
 		report := reports[standby.Name]
-		p.Standbys[i].Unreadable = report.Delayed || report.Locked || report.Settings.Digest != "" && report.Settings.Digest != digest
+		p.Standbys[i].Unreadable = report.Delayed || report.Locked || report.Settings.Digest != "" && report.Settings.Digest != digest ||
+			report.Settings.Collations.Difference(collations) != ""
 	}
 	return p, nil
 }

@@ -189,6 +189,7 @@ func (n *Node) appoint(candidates []string) {
 	}
 	// A winner that hangs cannot be replaced without its vote, if another voter has restarted.
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].Jammed })
+	heirs = spare(heirs, func(name string) bool { return e.votes[name].SortsOtherwise && name != n.watch.prefer })
 	// Once it has won, nobody's files can show what a crashed primary's lack.
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].Unchecked })
 	isHeir := func(name string) bool { return slices.Contains(heirs, name) }
@@ -220,7 +221,7 @@ func (n *Node) appoint(candidates []string) {
 		return
 	}
 	for _, others := range [][]string{whole, heirs} {
-		if vote := e.votes[winner]; len(others) > 0 && (vote.Ahead != 0 || vote.Unchecked || vote.Overrides.Refused) {
+		if vote := e.votes[winner]; len(others) > 0 && (vote.Ahead != 0 || vote.Unchecked || vote.SortsOtherwise || vote.Overrides.Refused) {
 			if other := slices.MaxFunc(others, better); e.canPassOver(other) {
 				winner = other
 			}
@@ -234,6 +235,9 @@ func (n *Node) appoint(candidates []string) {
 		return
 	}
 	n.note("%s wins epoch %d at %s", winner, n.promised, best.Position)
+	if best.SortsOtherwise {
+		n.note("%s has other versions of the collations; rebuild the indexes on text", winner)
+	}
 	n.election = nil
 	n.hear(winner)
 	n.watch.caller = ""

@@ -136,6 +136,8 @@ type Settled struct {
 	Ahead LSN `json:",omitempty"`
 	// Unchecked says that it has crashed as a primary, and that its files have not been compared with a peer's since.
 	Unchecked bool `json:",omitempty"`
+	// SortsOtherwise says that its Collations are not those by which the indexes were built.
+	SortsOtherwise bool `json:",omitempty"`
 }
 
 // reach is how far a history must go for the server to follow it as it is.
@@ -201,4 +203,6 @@ type Settings struct {
 	Digest string `json:",omitempty"` // of those in force that bear on answers
 	Knows  string `json:",omitempty"` // the last Bulletin that it has acted on
 	Differ bool   `json:",omitempty"` // from that one's
+
+	Collations Collations `json:",omitzero"`
 }

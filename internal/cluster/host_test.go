@@ -13,6 +13,7 @@ import (
 type host struct {
 	overrides cluster.Overrides
 	pages     cluster.LSN // the newest change in its tables, if its log has lost that
+	otherLibc bool        // it sorts text otherwise
 	unchecked bool        // it has been a primary, and has not been compared since
 	spoilt    bool        // its files are not what its log says
 
@@ -409,6 +410,7 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 			r.Err = errBusy
 		}
 		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides, Undelayed: h.closed && !h.delayed}
+		r.Settled.SortsOtherwise = h.otherLibc
 		r.Settled.Adopted = h.adopted == h.position().Epoch
 		if r.Settled.Unchecked = h.unchecked; h.pages > h.position().LSN {
 			r.Settled.Ahead = h.pages

@@ -172,6 +172,26 @@ func TestASilentServerIsReplacedOnceASuccessorCanBeElected(t *testing.T) {
 	}
 }
 
+func TestANodeThatSortsOtherwiseIsPromotedOnlyOnRequest(t *testing.T) {
+	for _, asked := range []bool{false, true} {
+		w, primary, standbys := calm(t, 3)
+		odd := w.host(primary.node.Snapshot().Successor)
+		odd.otherLibc = true
+		if asked {
+			primary.post(primary.node, func(n *cluster.Node, now time.Time) cluster.Output {
+				return n.Resign(now, "switchover", odd.member.Name)
+			})
+		} else {
+			primary.append(w.record.Epoch)
+			odd.disk.log = slices.Clip(primary.disk.log)
+			primary.powerOff()
+		}
+		if !w.opensWithin(2*failureTimeout) || (w.record.Primary == odd.member.Name) != asked || strings.Contains(w.story(), "rebuild the indexes") != asked {
+			t.Errorf("asked=%t: of %d standbys, %s has won", asked, len(standbys), w.record.Primary)
+		}
+	}
+}
+
 func TestAStandbyWhoseTablesHaveStalledServesNoReads(t *testing.T) {
 	w, primary, standbys := calm(t, 3)
 	admitted := func() bool { return slices.Contains(primary.node.Snapshot().Admitted, standbys[0].member.Name) }

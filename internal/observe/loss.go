@@ -63,10 +63,14 @@ func (w watermark) lossOn(node string, history cluster.History, end cluster.LSN)
 	return ""
 }
 
-// names reports whether a value of synchronous_standby_names counts on the node.
+// noStandby is what Patroni 5 sets where it has no standby to name. Earlier releases set *.
+const noStandby = "__patroni_strict_sync_replica_placeholder__"
+
+// names reports whether a value of synchronous_standby_names counts on the node, or on none.
+// No reply is released under one that names nobody, so the watermark's position then has every commit.
 func names(rule, node string) bool {
 	words := ruleWords(rule)
-	return slices.Contains(words, "*") || slices.Contains(words, strings.ToLower(node))
+	return slices.Contains(words, "*") || slices.Contains(words, noStandby) || slices.Contains(words, strings.ToLower(node))
 }
 
 // safeRecord returns the end of a record that the quorum has, or zero. A flush

@@ -48,6 +48,7 @@ func TestWhichSuccessorsMeetAWatermark(t *testing.T) {
 func TestRuleNamesNode(t *testing.T) {
 	for rule, want := range map[string]bool{
 		"db-1": true, `"DB-1"`: true, "*": true, `2 (a,"db-1")`: true, "ANY 1 (db-1, b)": true, "ANY 1 (*)": true,
+		"__patroni_strict_sync_replica_placeholder__": true, "ANY 1 (__patroni_strict_sync_replica_placeholder__)": true,
 		"": false, "db-10": false, `"x db-1"`: false, "ANY 1 (a,b)": false,
 	} {
 		if names(rule, "db-1") != want {

@@ -73,8 +73,10 @@ func (a *Agent) readSettings(ctx context.Context) {
 // markUnreadable needs a.mu. A reload of the primary shows in the very reading that a read waits for.
 func (a *Agent) markUnreadable(p control.Positions) {
 	own := a.settings.digest(p.Reloaded)
+	collations := a.settings.last().Collations
 	for i, standby := range p.Standbys {
-		if theirs := a.reports[standby.Name].settings.Digest; theirs != "" && theirs != own || a.locked(standby.Name) || a.misnamed(standby.Name) != "" {
+		theirs := a.reports[standby.Name].settings
+		if theirs.Digest != "" && theirs.Digest != own || theirs.Collations.Difference(collations) != "" || a.locked(standby.Name) || a.misnamed(standby.Name) != "" {
 			p.Standbys[i].Unreadable = true
 		}
 	}

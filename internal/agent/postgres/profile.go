@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/cluster"
 )
 
 // profile is a server's settings as they are in force, before any role, database or session has a say.
@@ -21,6 +24,7 @@ type profile struct {
 	custom      []string          // the names with a dot that a settings file has, or had
 	sizes       map[string]uint64
 	archiveMode string
+	collations  cluster.Collations
 	applied     string    // a digest of the shared overrides, as of the reload
 	edited      time.Time // the data directory's postgresql.conf
 }
@@ -53,8 +57,9 @@ func (s *Server) readProfile(ctx context.Context, custom []string) (*profile, er
 
 // Answers is the settings in force that bear on what a client is told, on a server that another program runs.
 type Answers struct {
-	Digest string
-	Values map[string]string
+	Digest     string
+	Values     map[string]string
+	Collations cluster.Collations `json:",omitzero"`
 
 	custom []string
 }
@@ -66,11 +71,13 @@ func (a Answers) Reread(ctx context.Context, admin *pgx.ConnConfig, startup map[
 	if err := p.read(ctx, admin, startup, a.custom); err != nil {
 		return a, err
 	}
-	return Answers{digest(p.answers), p.answers, p.custom}, nil
+	return Answers{digest(p.answers), p.answers, p.collations, p.custom}, nil
 }
 
 // Drift is for operators, and empty if the primary's are the same.
-func (a Answers) Drift(primary Answers) string { return describeDrift(a.Values, primary.Values) }
+func (a Answers) Drift(primary Answers) string {
+	return cmp.Or(describeCollations(a.Collations, primary.Collations), describeDrift(a.Values, primary.Values))
+}
 
 func describeDrift(own, primary map[string]string) string {
 	if names := differences(own, primary); len(names) > 0 {
@@ -84,7 +91,7 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 	p.answers, p.sizes = map[string]string{}, map[string]uint64{}
 	names := admin.Copy()
 	names.RuntimeParams["lc_messages"] = "C" // the categories are translated
-	if err := once(ctx, names, namesQuery, &p.known, &p.custom); err != nil {
+	if err := once(ctx, names, namesQuery+","+collationColumns, &p.known, &p.custom, &p.collations.Libc, &p.collations.ICU); err != nil {
 		return err
 	}
 	p.custom = slices.DeleteFunc(slices.Concat(p.custom, custom), func(name string) bool { return !isCustom(name) })

@@ -43,6 +43,7 @@ type bulletin struct {
 	Applied       string
 	Answers       map[string]string
 	Archives      bool
+	Collations    cluster.Collations `json:",omitzero"`
 }
 
 func (b bulletin) edition() edition { return edition{b.Epoch, b.Serial, b.Overrides} }
@@ -181,6 +182,9 @@ func (s *Server) tendSettings(status *cluster.Status, instance string, standby b
 	if standby {
 		drift := k.drift()
 		status.Settings = cluster.Settings{Digest: cmp.Or(k.digest, "unknown"), Knows: k.knows, Differ: drift != ""}
+		if k.profile != nil {
+			status.Settings.Collations = k.profile.collations
+		}
 		status.Warning = cmp.Or(k.refusal(), drift, k.archiveDrift(), status.Warning)
 		if len(k.refused) > 0 { // so it counts towards no quorum for ALTER SYSTEM, and others are promoted first
 			status.Settings.Knows, status.Settings.Differ = "", true
@@ -199,7 +203,7 @@ func (k *settingsKeeper) drift() string {
 	if k.knows == "" || k.profile == nil {
 		return ""
 	}
-	return describeDrift(k.profile.answers, k.leader.Answers)
+	return cmp.Or(describeCollations(k.profile.collations, k.leader.Collations), describeDrift(k.profile.answers, k.leader.Answers))
 }
 
 func (k *settingsKeeper) archiveDrift() string {
@@ -277,7 +281,7 @@ func (s *Server) share() error {
 
 func (s *Server) publish(p *profile) error {
 	now := s.stampOverrides()
-	body, err := json.Marshal(bulletin{Overrides: now.text, Epoch: now.epoch, Serial: now.serial, Applied: p.applied, Answers: p.answers, Archives: p.archives()})
+	body, err := json.Marshal(bulletin{Overrides: now.text, Epoch: now.epoch, Serial: now.serial, Applied: p.applied, Answers: p.answers, Archives: p.archives(), Collations: p.collations})
 	if err != nil {
 		return err
 	}

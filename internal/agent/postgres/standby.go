@@ -29,7 +29,7 @@ func (s *Server) AwaitReplay(ctx context.Context) (cluster.Settled, error) {
 func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Settled, error) {
 	settled, err := s.settleFully(ctx, patient)
 	if err == nil {
-		settled.Adopted = s.isAdopted()
+		settled.Adopted, settled.SortsOtherwise = s.isAdopted(), s.sortsOtherwise(ctx)
 		settled.Ahead, err = s.pagesAhead(ctx, settled.Position.LSN)
 	}
 	return settled, err

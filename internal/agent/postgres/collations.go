@@ -1,0 +1,52 @@
+package postgres
+
+import (
+	"context"
+
+	"holdfast/internal/cluster"
+)
+
+// An index is in the order of the library that built it. A node with another version of the C library or of ICU
+// may miss rows that are there, and once promoted may let duplicates in. So it serves no reads, and others are promoted first.
+
+// collationColumns asks one collation of the C library, which has one version for all. ICU has one for its root order and one for languages.
+const collationColumns = `
+  coalesce((select coalesce(pg_collation_actual_version(oid), 'none') from pg_collation
+             where collprovider = 'c' and collcollate !~* '^(C|POSIX)($|\.)' order by oid limit 1),
+           (select coalesce(pg_database_collation_actual_version(oid), 'none') from pg_database
+             where datlocprovider = 'c' and datcollate !~* '^(C|POSIX)($|\.)' order by oid limit 1), ''),
+  coalesce((select string_agg(coalesce(pg_collation_actual_version(oid), 'none'), '/' order by collname) from pg_collation
+             where collprovider = 'i' and collname in ('und-x-icu', 'sv-x-icu')), '')`
+
+const otherThanMadeQuery = `select exists (select from pg_database where datcollversion <> pg_database_collation_actual_version(oid))`
+
+func describeCollations(own, primary cluster.Collations) string {
+	if difference := own.Difference(primary); difference != "" {
+		return "it may sort text otherwise than the primary: " + difference
+	}
+	return ""
+}
+
+// Collations is those of the running server, as far as they are known.
+func (s *Server) Collations() cluster.Collations {
+	k := &s.sharing
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.profile == nil {
+		return cluster.Collations{}
+	}
+	return k.profile.collations
+}
+
+// sortsOtherwise is cluster.Settled.SortsOtherwise. A server that has heard from no primary goes by what its databases were made with.
+func (s *Server) sortsOtherwise(ctx context.Context) (otherwise bool) {
+	k, instance := &s.sharing, s.Instance()
+	k.mu.Lock()
+	heard := k.instance == instance && k.knows != "" && k.profile != nil
+	otherwise = heard && k.profile.collations.Difference(k.leader.Collations) != ""
+	k.mu.Unlock()
+	if !heard && !s.isClosed() {
+		_ = s.ops.row(ctx, otherThanMadeQuery, &otherwise) // that only orders the candidates
+	}
+	return otherwise
+}
