@@ -44,6 +44,23 @@ turned down: a mistyped `backends` would have stayed after the file was correcte
 An agent starts a server as a standby with no `restore_command`, so it would have dropped a backup's `recovery.signal` and opened without the archive's rows. Adoption now
 recovers it, in the single-user run that sets the agent's password. That run turned out to fail on any database that had the agent's role already, since `exit_on_error` outranks an exception handler.
 
+## Founding again
+
+A survivor cannot know which of the timelines that it skips the lost nodes have archived, and [a placeholder replaced such a history](bugs/refounding-overwrites-a-history.md).
+
+| Option | Verdict |
+|---|---|
+| Always demand a `restore_command` | The manual's own command never overwrites, and its users would be stopped in an emergency for nothing |
+| Open, and withhold the placeholders | A restore of an earlier backup would silently follow the lost nodes. Argued only |
+| Test the archive with a history file | Its name may be one that an earlier founding has used, and pgBackRest reads those names. Argued only |
+| **Use a `restore_command` if there is one, and else test with a backup label of timeline 0** | Chosen |
+
+The test stores a file, and offers other content under its name. A refusal shows that the archive keeps what it has. The first plan ended there, but `test -e ... || cp` accepts and keeps. So the name is offered once more with no file behind it:
+success shows that the command did not read. A pipeline that hides its errors passes that too, so a new name without a file must fail. An `archive_library` cannot be tested, and needs the `restore_command`.
+
+A `restore_command` must first fetch the test's file, since a broken one looks like an empty archive. The mark then starts behind the last history that it finds, and the heartbeats carry that to every later primary.
+A command that fails just once, in the middle of that search, still ends it early: PostgreSQL gives failure and absence one exit status. An adopted database is not tested, since it has no lost nodes.
+
 ## Under Patroni
 
 None of this applies. It takes renaming status files in a data directory that is Patroni's, before and after a promotion that the agent does not make, and a slot on each standby, where Patroni drops those that it does not know.

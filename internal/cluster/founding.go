@@ -4,9 +4,12 @@ package cluster
 // The timelines below it are another cluster's, or a restore's.
 func (h History) FoundedOn() uint64 {
 	for i := len(h) - 1; i > 0; i-- {
-		if h[i].Epoch-h[i-1].Epoch > foundingGap {
+		if Founds(h[i-1].Epoch, h[i].Epoch) {
 			return h[i-1].Epoch
 		}
 	}
 	return 1
 }
+
+// Founds reports whether a step from a timeline to a later epoch is as long as that of a founding.
+func Founds(timeline, epoch uint64) bool { return epoch-timeline > foundingGap }

@@ -50,6 +50,8 @@ type archiveKeeper struct {
 	refusals refusals
 	backlog  backlog
 
+	overwriting string // an archive_command that was seen to; belongs to the ops
+
 	mu        sync.Mutex
 	published cluster.Position
 	problem   string // see fetchBacklog
@@ -134,7 +136,7 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	if standby && a.mode == "always" && status.Streaming && k.noted < status.Flushed.Epoch {
 		k.noted = status.Flushed.Epoch
 		history, unread := s.readHistory(k.noted)
-		err = errors.Join(err, unread, s.offerHistories(lastForeign(history), k.noted, false))
+		err = errors.Join(err, unread, s.offerHistories(max(lastForeign(history), lastSpared(history, mark)), k.noted, false))
 	}
 	if a.mode == "always" || !standby && a.mode != "off" {
 		err = errors.Join(err, s.watchArchiver(ctx, status.Flushed.Epoch, standby))
@@ -247,6 +249,16 @@ func (s *Server) advanceMark(mark, flushed cluster.Position, a archiving) cluste
 // lastForeign returns the last timeline whose history file is not this cluster's to archive.
 // The archive may have the real one, where this cluster has a placeholder.
 func lastForeign(history cluster.History) uint64 { return max(1, history.FoundedOn()-1) }
+
+// lastSpared returns the last of the timelines that a founding has skipped whose history file the archive is known to have.
+func lastSpared(history cluster.History, mark cluster.Position) uint64 {
+	for i := len(history) - 1; i > 0; i-- {
+		if cluster.Founds(history[i-1].Epoch, history[i].Epoch) {
+			return min(mark.Epoch, history[i].Epoch-1)
+		}
+	}
+	return 0
+}
 
 // offerHistories includes the placeholders, since a restore looks for the latest timeline only up to the first that is missing.
 func (s *Server) offerHistories(after, last uint64, again bool) (err error) {

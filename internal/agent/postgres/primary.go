@@ -26,6 +26,9 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if settled == nil || settled.Epoch >= epoch {
 		return nil, fmt.Errorf("the server is not settled in an epoch before %d", epoch)
 	}
+	if err := s.spareArchivedHistories(ctx, settled.Epoch, epoch); err != nil {
+		return nil, err
+	}
 	s.settled = nil
 	s.setRole(epoch, 0)
 	if err := cmp.Or(s.endAdoption(), s.writeHistories(nil, epoch-1), s.markStandbySlots()); err != nil {

@@ -87,7 +87,7 @@ func CheckSettings(settings map[string]string) error {
 		switch {
 		case !settingName.MatchString(name):
 			return fmt.Errorf("%q is not the name of a server setting", name)
-		case isReserved(name):
+		case isReserved(name) && name != restoreCommand:
 			return fmt.Errorf("the server setting %s is Holdfast's to choose, since failover depends on it", name)
 		case isMinimal(name, value):
 			return fmt.Errorf("the server setting %s must be replica or logical", name)

@@ -4,19 +4,17 @@ Steps: take a base backup. The primary's host goes down. The other two go on in 
 Follow "When most nodes are lost" on the first host. The archive now has the only copy of that row, so restore the lost epoch's timeline as a plain server to get it back.
 The archive is pgBackRest's, which the manual names. ARCHIVE=cp uses a plain cp, and ARCHIVE=manual the manual's command, which never overwrites.
 Expected: the restore has both rows.
-Today: the lost epoch's history file in the archive now says "This epoch is not an ancestor", and the restore fails.
-Cause: lastForeign (internal/agent/postgres/archive.go) spares only the timelines below the one that the cluster was
-founded on. The 100 that it skips, because "the lost nodes may have archived" them, are all offered as placeholders. With CONTROL=1 the cluster is not founded again.
+The cluster may refuse to open, if it says that it needs a restore_command. It must then open with one, and a restore of the latest timeline must have its commits.
+Before: the lost epoch's history file in the archive said "This epoch is not an ancestor", and the restore failed. With CONTROL=1 the cluster is not founded again.
 """
 
 import os
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
-from lib import HOLDFAST, OWNER, ask, case, dial, need, need_program, value, within
+from lib import HOLDFAST, OWNER, ask, case, dial, failed, need, need_program, value, within
 
 os.environ["PG_BIN"] = os.environ["PG_BIN_OLD"]  # Debian's pgBackRest is too old for 18
 KIND = os.environ.get("ARCHIVE", "pgbackrest")
@@ -33,10 +31,11 @@ def create_stanza(db):
                     "stanza-create"], user=OWNER, check=True)
 
 
-def archive_all(db):
-    server = db.server()
+def archive_all(db, primary=None):
+    primary = primary or db.primary()
+    server = db.server(primary)
     last = value(server, "SELECT pg_walfile_name(pg_switch_wal() - 1) FROM pg_logical_emit_message(true, 'x', 'x')")
-    need(within(40, (Path(db.nodes[db.primary()]["data_dir"]) / f"pg_wal/archive_status/{last}.done").exists), "nothing is archived")
+    need(within(40, (Path(db.nodes[primary]["data_dir"]) / f"pg_wal/archive_status/{last}.done").exists), "nothing is archived")
 
 
 def restore(db, data, settings):
@@ -83,12 +82,29 @@ def steps(db):
             config = db.dir / "conf" / f"{name}.toml"
             head, *nodes = config.read_text().split("[[node]]")
             config.write_text("[[node]]".join([head, *[node for node in nodes if f"name = '{survivor}'" in node]]))
-        start(db, "agent", survivor)
+        agent, config = start(db, "agent", survivor), db.dir / "conf" / f"{survivor}.toml"
         start(db, "proxy", "proxy1")
-        need(not db.writes_within(25, "CREATE TABLE later (n int)"), "the new cluster does not serve")
-        time.sleep(15)
 
-    data = db.shared / "again"
+        def refuses():
+            return "restore_command" in subprocess.run([HOLDFAST, "status", "--config", config], capture_output=True, text=True).stdout
+
+        need(within(25, lambda: refuses() or not failed(db.once("SELECT 1"))), "the new cluster neither serves nor says why")
+        if failed(db.once("SELECT 1")):
+            stop(agent)
+            setting = f"restore_command = '{GET.format(shared=db.shared)}'\n"
+            config.write_text(config.read_text().replace("[agent.settings]\n", "[agent.settings]\n" + setting))
+            start(db, "agent", survivor)
+        need(not db.writes_within(25, "INSERT INTO t VALUES (3), (4)"), "the new cluster does not serve")
+        archive_all(db, survivor)
+        rows = count_restored(db, "latest")
+        assert rows == 3, f"a restore of the new cluster's timeline has {rows} of 3 rows"
+
+    rows = count_restored(db, timeline)
+    assert rows == 2, f"the lost nodes' timeline {timeline}, which only the archive has, can no longer be restored: {rows}"
+
+
+def count_restored(db, timeline):
+    data = db.shared / f"again-{timeline}"
     restore(db, data, f"recovery_target_timeline = '{timeline}'")
     try:
         with db.plain_server(data, "hot_standby = off") as login:
@@ -96,7 +112,7 @@ def steps(db):
             rows = ask(dial(**login, dbname="app"), "SELECT count(*) FROM t")
     except Exception:
         rows = [line.partition("FATAL:")[2] for line in Path(f"{data}.log").read_text().splitlines() if "FATAL" in line][:1]
-    assert rows == 2, f"the lost nodes' timeline {timeline}, which only the archive has, can no longer be restored: {rows}"
+    return rows
 
 
 case(steps, programs="PG_BIN_OLD", settings={"archive_mode": "on", "archive_command": PUSH})

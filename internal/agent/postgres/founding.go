@@ -1,0 +1,176 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+)
+
+// A cluster that is founded again on a survivor skips timelines, and archives a placeholder for each, since a restore looks
+// for the latest only up to the first that is missing. But the lost nodes may have archived the real history of some.
+// So it opens only if the archive says which it has, or is seen to keep what it has. See journal/archive.md.
+
+// restoreCommand may be in agent.settings for that alone. The server itself never has one.
+const restoreCommand = "restore_command"
+
+// discarding matches an archive_command that stores nothing.
+var discarding = regexp.MustCompile(`^\s*(:|(/usr)?(/bin/)?true)?\s*$`)
+
+var errMayOverwrite = errors.New("founding the cluster again could overwrite the lost nodes' history files in the archive; " +
+	"put a restore_command for the archive in agent.settings, and restart the agent")
+
+// spareArchivedHistories comes before a promotion from one timeline to an epoch.
+func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64) error {
+	if !cluster.Founds(from, epoch) || s.opts.Record == nil {
+		return nil
+	}
+	if record, err := s.opts.Record(ctx); err != nil || record.Epoch > 0 {
+		return err
+	}
+	a, err := s.openArchive(ctx)
+	if a == nil {
+		return err
+	}
+	defer os.RemoveAll(a.dir)
+	if a.restore == "" {
+		if s.isAdopted() { // it has no lost nodes, and the recovery of a backup has gone past the archive's timelines
+			return nil
+		}
+		return a.checkKeeps(ctx)
+	}
+	last, err := a.lastTimeline(ctx, from, epoch)
+	if err != nil || last == from {
+		return err
+	}
+	s.opts.Log.Warn("the archive has timelines that this server lacks, and keeps them", "first", from+1, "last", last)
+	k := &s.archive
+	k.work.Lock()
+	defer k.work.Unlock()
+	return s.saveMark(cluster.Position{Epoch: last, LSN: k.mark.LSN})
+}
+
+// archiveAccess runs the commands of an archive as the server would.
+type archiveAccess struct {
+	*Server
+	command, restore string // command is empty if there is an archive_library
+	dir              string // for the files that go in and out
+}
+
+// openArchive returns nil if the server archives nothing.
+func (s *Server) openArchive(ctx context.Context) (*archiveAccess, error) {
+	values := map[string]string{}
+	for _, name := range []string{"archive_mode", "archive_command", "archive_library"} {
+		value, err := s.tools.command(ctx, "postgres", append([]string{"-C", name}, s.serverArgs()...)...).Output()
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", name, err)
+		}
+		values[name] = strings.TrimSuffix(string(value), "\n")
+	}
+	a := &archiveAccess{Server: s, restore: s.opts.Settings[restoreCommand], dir: s.dataPath(tempPrefix + ".archive")}
+	if values["archive_library"] == "" {
+		a.command = values["archive_command"]
+	}
+	if values["archive_mode"] == "off" || values["archive_library"] == "" && discarding.MatchString(a.command) {
+		return nil, nil
+	}
+	if err := cmp.Or(os.RemoveAll(a.dir), os.Mkdir(a.dir, 0o700), s.tools.own(a.dir)); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// run reports whether a command has succeeded for a file of that name. A status above 125 is no answer, as for the server.
+func (a *archiveAccess) run(ctx context.Context, command, name string) (bool, error) {
+	path := filepath.Join(filepath.Base(a.dir), name)
+	cmd := a.tools.command(ctx, "postgres")
+	cmd.Path, cmd.Dir = "/bin/sh", a.opts.DataDir
+	cmd.Args = []string{"sh", "-c", strings.NewReplacer("%%", "%", "%p", path, "%f", name, "%r", noSegment).Replace(command)}
+	_, err := engine.Output(cmd)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 && exit.ExitCode() <= 125 {
+		a.opts.Log.Debug("a command of the archive has said no", "file", name, "error", err)
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// offer takes no content for a file that does not exist.
+func (a *archiveAccess) offer(ctx context.Context, name, content string) (bool, error) {
+	path := filepath.Join(a.dir, name)
+	if content != "" {
+		if err := a.tools.writeQuickly(path, content); err != nil {
+			return false, err
+		}
+		defer os.Remove(path)
+	}
+	return a.run(ctx, a.command, name)
+}
+
+const noSegment = "000000000000000000000000"
+
+// probeName is of a form that archives take, and that no restore reads: the label of a backup that began in no timeline.
+func probeName() string { return fmt.Sprintf("%s.%08X.backup", noSegment, rand.Uint32()) }
+
+// storeProbe returns the name of a file that the archive has just taken.
+func (a *archiveAccess) storeProbe(ctx context.Context) (string, error) {
+	name := probeName()
+	if taken, err := a.offer(ctx, name, "# Holdfast has tested the archive with this file, which can be deleted.\n"); !taken {
+		return "", cmp.Or(err, errors.New("archive_command fails, so a cluster that is founded again cannot tell what it would overwrite; mend it, or turn archive_mode off"))
+	}
+	return name, nil
+}
+
+// checkKeeps succeeds if the archive refuses other content under a name that it has, or does not read it.
+func (a *archiveAccess) checkKeeps(ctx context.Context) error {
+	if a.command == "" || a.command == a.archive.overwriting {
+		return errMayOverwrite
+	}
+	name, err := a.storeProbe(ctx)
+	if err != nil {
+		return err
+	}
+	if taken, err := a.offer(ctx, name, "# Holdfast has overwritten this file in a test. It can be deleted.\n"); !taken {
+		return err
+	}
+	unread, err := a.offer(ctx, name, "")
+	if err != nil {
+		return err
+	}
+	// A command that hides its errors would pass for one that does not read.
+	hides := false
+	if unread {
+		hides, err = a.offer(ctx, probeName(), "")
+	}
+	if err == nil && (!unread || hides) {
+		a.archive.overwriting, err = a.command, errMayOverwrite
+	}
+	return err
+}
+
+// lastTimeline returns the last of the unbroken run of history files that the archive has after from's.
+func (a *archiveAccess) lastTimeline(ctx context.Context, from, epoch uint64) (uint64, error) {
+	if a.command != "" { // a command that always fails would pass for an archive that has none
+		name, err := a.storeProbe(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if found, err := a.run(ctx, a.restore, name); !found {
+			return 0, cmp.Or(err, errors.New("the restore_command in agent.settings does not find what archive_command has stored"))
+		}
+	}
+	for last := from; last < epoch; last++ {
+		if found, err := a.run(ctx, a.restore, filepath.Base(a.historyPath(last+1))); !found {
+			return last, err
+		}
+	}
+	return 0, fmt.Errorf("the archive has timeline %d already, so a later epoch is needed", epoch)
+}
