@@ -40,3 +40,35 @@ func asFirstDescribed(st *session.Statement, msg []byte) []byte {
 	}
 	return st.Columns
 }
+
+// keptItsColumns refuses a statement that a backend has just described with other columns than it first had.
+func (s *Session) keptItsColumns(st *session.Statement) bool {
+	w := s.w
+	if w.changedShape != st {
+		return true
+	}
+	if s.refuse(errResultChanged); w.refusal != nil {
+		w.changedShape = nil
+	}
+	return false
+}
+
+// mirrorToRun is mirror for a statement that is about to run. A backend that prepares it now takes the columns that
+// its tables have now, so those are compared with the first. If it returns false, the session waits for them.
+func (s *Session) mirrorToRun(name string, st *session.Statement) bool {
+	b := s.backend
+	p := b.statements[name]
+	if p != nil && st.Shape != 0 && p.shape != st.Shape {
+		p.doubted = true
+	}
+	if s.mirror(name); b.statements[name] == p || st.Shape == 0 {
+		return true
+	}
+	b.statements[name].shape = st.Shape // until the description says otherwise
+	e := s.send(s.r.named(wire.Describe, 'S', name), support)
+	if e.reads, e.st, e.name = statementShape, st, name; st.Checked == s.class.db.changes {
+		return true
+	}
+	s.w.checking = st
+	return s.caughtUp()
+}

@@ -247,18 +247,11 @@ func (s *Session) ensure(st *session.Statement, role role) bool {
 // statements, and returns the name to use there.
 func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, bind []byte) (string, bool) {
 	w := s.w
-	if st = s.asRunNow(st); w.changedShape == st {
-		if s.refuse(errResultChanged); w.refusal != nil {
-			w.changedShape = nil
-		}
-		return "", false
-	}
-	if !s.enter(q, q.Statements, bind) || !s.supply(q.Statements) {
+	if st = s.asRunNow(st); !s.keptItsColumns(st) || !s.enter(q, q.Statements, bind) || !s.supply(q.Statements) {
 		return "", false
 	}
 	if st.SQL {
-		s.mirror(string(name))
-		return string(name), true
+		return string(name), s.mirrorToRun(string(name), st)
 	}
 	if st.Shape == 0 && s.backend.unnamed == st {
 		return "", true // until it is described, the one under its alias may have other columns
@@ -374,9 +367,7 @@ func (s *Session) supply(stmts []effects.Statement) bool {
 	case st.Kind == effects.Prepare && target == nil && !s.mayDefine():
 		return false
 	case st.Kind == effects.Execute && target != nil:
-		if s.effectsOf(target) == nil || !s.enter(nil, s.executes(st), nil) {
-			return false
-		}
+		return s.effectsOf(target) != nil && s.keptItsColumns(target) && s.enter(nil, s.executes(st), nil) && s.mirrorToRun(st.Name, target)
 	}
 	s.mirror(st.Name)
 	return true

@@ -361,6 +361,19 @@ var stateScripts = map[string]string{
 		a: Query select count(*) > 0 from pg_catalog.pg_locks where pid = pg_backend_pid()
 		a: Query select count(*) from pg_stat_activity where pid = pg_backend_pid()
 		a: Query delete from pg_locks`,
+	"EXECUTE keeps its columns on another backend": `
+		a: Query create table wide (a int); insert into wide values (1); prepare p as select * from wide
+		a: Parse q select * from wide | Sync
+		b: Query prepare p as select 'other'; prepare q as select 'other'
+		a: Query alter table wide add b int
+		a: Query execute p
+		a: Query execute q
+		a: Call p | Sync
+		a: Query begin; execute p
+		a: Query rollback; alter table wide drop b
+		a: Query execute p
+		a: Query execute q
+		a: Call p | Sync`,
 	"draw by a bound name": `
 		a: Query create sequence ids
 		a: Run select nextval($1) <- ids | Sync
