@@ -46,7 +46,7 @@ func TestASchemaChangeThroughNoProxyIsNoticed(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		h := startSolo(t, version, 10)
 		p, admin := startStandIn(t, h.cfg, "p"), h.backend(t)
-		admin.run(t, "create table t (n int);"+reader)
+		admin.run(t, "set holdfast.node = none; create table t (n int);"+reader) // the event trigger lets it pass
 		c := catalogOf{Client: p.Client}
 		if c.writes(t, "table t") || c.writes(t, "select f()") || c.Snapshot != nil {
 			t.Fatal("an unchanged catalog was sent again, or is wrong")

@@ -143,7 +143,8 @@ var steps = []step{
 		func(l *loader, r row) { l.implyForTypes(r.oid(0), r.oid(1), r.oid(2)) }},
 	{ofDatabase, `select nspname from pg_namespace join pg_authid on rolname = nspname order by 1`,
 		func(l *loader, r row) { l.RoleSchemas = append(l.RoleSchemas, r.text(0)) }},
-	{ofDatabase, `select evtfoid from pg_event_trigger where evtenabled <> 'D' and evtevent <> 'login' order by oid`,
+	{ofDatabase, `select evtfoid from pg_event_trigger where evtenabled <> 'D' and evtevent <> 'login'
+		and evtfoid is distinct from to_regproc('pg_catalog.holdfast_ddl') order by oid`,
 		func(l *loader, r row) { l.useFunction(l.DDL, r.oid(0)) }},
 	{ofDatabase, `select distinct lower(split_part(name, '.', 1)) from pg_settings where name like '%.%'`,
 		func(l *loader, r row) { l.ModulePrefixes = append(l.ModulePrefixes, r.text(0)) }},

@@ -68,6 +68,7 @@ type database struct {
 type services interface {
 	server.Database
 	server.Auditor
+	server.Triggered
 	server.Tallier
 	server.Reserver
 	server.Subscriber

@@ -1,6 +1,6 @@
-# For 0.1 s after some DDL on a direct connection, a statement goes by the old definition
+# For 0.1 s after some DDL on a direct connection, a statement went by the old definition
 
-Status: open
+Status: fixed
 Cases: `direct_retype_rounds_by_old_type`
 
 **Found by** the developers, by reading, and since reproduced for a column's type. A `%TYPE` variable of `numeric(20, 1)` held 1 and not 1.1, in a session that had never called the function.
@@ -8,7 +8,9 @@ Cases: `direct_retype_rounds_by_old_type`
 **Cause.** The backend had [compiled the function for another session](old-type-in-a-tied-session.md). A proxy replaces such a backend when it hears of the change, which for a direct connection is at the agent's next poll.
 [The check behind a request](../direct-changes.md) comes after the function has run. It also [misses an operator class, and a domain's default in a large catalog](schema-changes-that-escape.md).
 
-**Only argued.** The second judgement could ask whether the backend's compiled types are still right, and run the transaction again. But a write's check rides with its commit, so each write that calls such a function
+**Fix.** [An event trigger](../event-trigger.md) holds the command until the agent has announced it, so the proxy knows before the statement is sent.
+
+**The option that lost.** The second judgement could ask whether the backend's compiled types are still right, and run the transaction again. But a write's check rides with its commit, so each write that calls such a function
 on a shared backend would need a round trip before it, and stacks and large results would need the same. That was not built. On a direct connection, a session that has called the function keeps the old type for good.
 
-**Test.** An expected failure in `test/known`, for the column's type. The other two forms have not been reproduced.
+**Test.** `TestAVariableHasTheTypeThatADirectConnectionHasJustGivenIt` in `test/protocol`. `TestTheTriggerTellsTheAgentWhatDirectDDLChanges` in `internal/control/pgservices` has the other kinds of object.

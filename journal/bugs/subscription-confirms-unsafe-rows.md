@@ -1,6 +1,6 @@
-# A subscription that is made around the proxies runs for a moment without waiting
+# A subscription that is made around the proxies ran for a moment without waiting
 
-Status: open
+Status: fixed
 Cases: `direct_subscription_loses_row`
 
 **Found by** the developers, by reading. Four tries that raced the agent lost nothing. With the agent frozen just before the statement, a row was lost in each run.
@@ -15,3 +15,7 @@ Two more holds were argued. Keeping the launcher's process stopped would hold a 
 A standing hush while there is no subscription would cover only a cluster's first.
 
 **Test.** The case is an expected failure in `test/known`.
+
+**Fix.** [An event trigger](../event-trigger.md) raises the option in the transaction that makes or alters the subscription, so no worker ever sees another value. It needs no agent. The agent still watches, for a database whose trigger has been removed.
+
+**Test.** `TestDirectDDLFailsWhileTheAgentStandsStill` in `internal/control/pgservices`.

@@ -53,6 +53,7 @@ func TestStacksMeetChangesThatComeThroughNoProxy(t *testing.T) {
 			})
 		}
 		direct := pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		direct.Exec(t, "set holdfast.node = none") // the event trigger lets it pass, and leaves it to the check
 		goOn := func(writes float64) {
 			stacked, reads := r.counter(t, "writes_stacked_total"), read.Load()
 			testkit.Eventually(t, "writes are stacked, and reads go on", func() error {

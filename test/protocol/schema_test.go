@@ -117,12 +117,15 @@ func TestAStatementThatMeetsASchemaChange(t *testing.T) {
 			return errors.New("nothing waits for a lock")
 		}
 		direct := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
-		for _, way := range []string{"load", "lock", "block", "direct_lock", "direct_block", "direct_after"} {
+		for _, way := range []string{"load", "lock", "block", "direct_lock", "direct_block", "direct_after", "unseen_lock", "unseen_block", "unseen_after"} {
+			if strings.HasPrefix(way, "unseen_") {
+				direct.Exec(t, "set holdfast.node = none") // the event trigger lets it pass, and leaves it to the check
+			}
 			for i, form := range schemaForms {
 				t.Run(way+"/"+form.name, func(t *testing.T) {
 					named, deploy := strings.NewReplacer("@", fmt.Sprint(way, i)).Replace, deploy
-					how, unannounced := strings.CutPrefix(way, "direct_")
-					if deploy.Exec(t, named(schemaBefore)); unannounced {
+					how := way[strings.Index(way, "_")+1:]
+					if deploy.Exec(t, named(schemaBefore)); how != way {
 						deploy = direct
 						deploy.Exec(t, named("set test.view = v@"))
 					}

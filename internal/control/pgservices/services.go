@@ -1,5 +1,5 @@
-// Package pgservices implements server.Database on PostgreSQL. It leaves
-// nothing behind in any database's schema.
+// Package pgservices implements server.Database on PostgreSQL. All that it
+// adds to a database's schema is the event trigger.
 package pgservices
 
 import (
@@ -28,7 +28,7 @@ const (
 	watchConnections   = 6 // lasting ones, to those databases
 
 	// MaxConnections is the most that the services hold at once.
-	MaxConnections = 4 + generalConnections + visitConnections + watchConnections
+	MaxConnections = 5 + generalConnections + visitConnections + watchConnections
 )
 
 // The SQLSTATEs that the services act on.

@@ -42,6 +42,10 @@ type catalogs struct {
 	mu      sync.Mutex
 	watches map[string]*watch
 	gone    map[string]bool // lately found not to exist
+
+	tending      atomic.Bool // the databases' event triggers
+	direct       map[directKey]directChange
+	directSerial uint64
 }
 
 // watch follows one database's catalog.
@@ -74,7 +78,12 @@ type announcement struct {
 }
 
 func newCatalogs(t *term) *catalogs {
-	return &catalogs{term: t, reading: make(chan struct{}, firstReadings), watches: map[string]*watch{}, gone: map[string]bool{}}
+	c := &catalogs{term: t, reading: make(chan struct{}, firstReadings), watches: map[string]*watch{}, gone: map[string]bool{}}
+	if db, able := t.db.(Triggered); able {
+		go c.tendTriggers(db)
+		go c.announceDirectDDL(db)
+	}
+	return c
 }
 
 func (c *catalogs) watch(database string) *watch {
@@ -90,6 +99,11 @@ func (c *catalogs) watch(database string) *watch {
 		w.store.Store(&effects.Store{})
 		w.looks.Run = w.lookNow
 		c.watches[database] = w
+		for _, change := range c.direct {
+			if change.Database == database {
+				w.announce(change.in(w))
+			}
+		}
 		go w.run()
 	}
 	w.asked = time.Now()
@@ -114,6 +128,11 @@ func (w *watch) generation() uint64 {
 func (w *watch) begin(change control.SchemaChange) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	return w.announce(change)
+}
+
+// announce is begin for a caller that holds mu.
+func (w *watch) announce(change control.SchemaChange) uint64 {
 	if !reflect.DeepEqual(w.announced[change.ID].SchemaChange, change) {
 		w.changedAt = w.term.frontier.bumpCatalog()
 	}
@@ -246,6 +265,7 @@ func (w *watch) run() {
 	t := w.term
 	var rested time.Time // the quick passes so far are paid for by then
 	var whole, failing, reminded bool
+	_ = w.tendTrigger(w.database) // tendTriggers reports a failure, and tries again
 	for pause := time.Duration(0); wait.Sleep(t.ctx, pause) == nil; {
 		var err error
 		pause = pollInterval

@@ -3,7 +3,7 @@
 Steps: a client calls a function whose variable has the type of a column, and leaves. A direct connection gives the column one more decimal place.
 A session that has never called the function does so at once. This is tried ten times. With CONTROL=1 the change goes through a proxy.
 Expected: the value is rounded to the new number of places, as directly, or the call is refused.
-Today: it is rounded to the old one, by what the backend compiled for the first client.
+Before: it is rounded to the old one, by what the backend compiled for the first client.
 """
 
 import os

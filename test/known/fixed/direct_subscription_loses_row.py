@@ -3,7 +3,7 @@
 Steps: freeze the primary's agent, as the loss of its host would a moment later. Subscribe straight on the server, to a table on a plain one.
 Stall the cluster's replication, publish row 1 and let the worker report. Kill the primary, and publish row 2.
 Expected: rows 1 and 2 arrive.
-Today: only 2. The agent has yet to raise the subscription's synchronous_commit, so the worker confirms row 1 though no standby has it.
+Before: only 2. The agent has yet to raise the subscription's synchronous_commit, so the worker confirms row 1 though no standby has it.
 With CONTROL=1 the statement gives that option itself.
 """
 

@@ -1,0 +1,52 @@
+# An event trigger announces direct DDL
+
+**Decision.** Each database has an `ENABLE ALWAYS` event trigger. It holds DDL from a direct connection until the agent has announced it by name, as a proxy announces its own.
+[The check behind each request](direct-changes.md) stays for what the trigger misses, and reads no catalog any more.
+
+## The problem
+
+The check comes after a statement has run, which is too late for [a `%TYPE` variable](bugs/direct-ddl-is-known-late.md). To see casts, types and schemas it summed five catalogs in the client's
+transaction, which [locked them, and needed libxml](bugs/schema-check-reads-catalogs.md). And a [subscription made directly](bugs/subscription-confirms-unsafe-rows.md) ran for a moment without waiting for the standbys.
+
+Earlier entries turned a trigger down because it puts objects in the application's database. As members of the extension `plpgsql`, which `initdb` makes, they are in no dump and `pg_upgrade` leaves them behind.
+
+## How the two talk
+
+The trigger's transaction is open, so nothing that it writes can be seen.
+
+| Option | |
+|---|---|
+| The agent holds a lock in each database, at which DDL waits | Prototyped: 0 of 200 changes missed, 2.1 ms each. It needs a lasting session in every database, which stands in the way of `DROP DATABASE`, and tells no names |
+| The agent holds `SHARE` locks on the catalogs | Prototyped: 35 of 50 changes missed once its connection was ended. `ANALYZE` and temporary tables wait too |
+| Invalidations in the WAL | Prototyped: they come too late for 158 of 200 |
+| Announce everything, with no names | Argued only. A migration that stays open would keep all reads on the primary, and each command would cost a full pass over the catalog |
+| The trigger signals a sleeping session of the agent's | Argued only. That session would hold a snapshot |
+| **Advisory locks one way, `application_name` the other** | Chosen. One session sees the locks of all databases. The trigger spells out OIDs and names in the keys, and frees them by rolling a subtransaction back. The agent numbers its rounds, so a role cannot forge its answer |
+
+One more lock lasts to the end of the transaction, also if that is prepared. When it goes, the agent reads the objects and ends the announcement. An agent that finds such a lock as it connects announces everything.
+
+## Without an agent
+
+| | The command | Why |
+|---|---|---|
+| Its session is there and does not answer | Fails after 10 s | The proxies may still have leases |
+| It has no session | Goes on after 1 s, with a warning | A live agent reconnects within 50 ms, and no proxy has a lease without one. Failing would also break a restored backup, and a primary whose agent is of an earlier build |
+
+## What it costs
+
+A direct command waits for two of the agent's rounds, and one of the fleet if a proxy uses its database. The agent reads `pg_locks` 40 times a second, and every millisecond while commands keep coming.
+
+## What it misses
+
+These are left to the check, and to the agent's poll:
+
+- DDL on event triggers, `REASSIGN OWNED`, changes to roles, and writes to a catalog.
+- A session that has turned `event_triggers` off, or has set `holdfast.node`, by which the trigger knows a proxy's backend. Any role can do the latter.
+- Indexes, `TRUNCATE`, `GRANT` and `CREATE SCHEMA`, which a proxy does not announce either. An attached partition is announced by its parent's name, and a new one by its own.
+- DDL that commits while there is no agent. The next agent serves before it has read the whole catalog, and until then a `%TYPE` variable can be stale. That needs a server that outlives its agent, as under Patroni.
+
+## Towards a check that runs only when needed
+
+A proxy could skip the check while its database has the trigger and nothing is announced. That needs three things that are not built: the catalog must say whether the trigger is enabled; the commands in the third
+point above must be held too, the concurrent ones at `ddl_command_start`; and [reads on replicas](bugs/replica-read-overtaken-by-index.md) need another sign of `TRUNCATE` and `VACUUM FULL`, which fire no trigger.
+Until then `ANALYZE` and temporary tables still set the check off. No cache that SQL can ask tells them from other changes to relations.
