@@ -72,6 +72,9 @@ func New(p Proxy, name, version string, f *config.File, log *slog.Logger) *Admin
 	return a
 }
 
+// Name is the proxy's name.
+func (a *Admin) Name() string { return a.name }
+
 // Reconfigure notes the configuration that is now in force.
 func (a *Admin) Reconfigure(f *config.File) {
 	s := &settings{File: f}

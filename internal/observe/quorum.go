@@ -70,6 +70,7 @@ type services interface {
 	server.Auditor
 	server.Triggered
 	server.Tallier
+	server.CommitLister
 	server.Reserver
 	server.Subscriber
 }

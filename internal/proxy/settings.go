@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/admin"
 	"holdfast/internal/config"
+	"holdfast/internal/control"
 	"holdfast/internal/login"
 	"holdfast/internal/relay"
 )
@@ -37,6 +38,7 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 	s := &settings{
 		file: f,
 		relay: relay.Config{
+			Proxy:        control.ProxyNumber(p.admin.Name()),
 			ReplicaReads: c.ReplicaReads, SessionConsistency: c.Consistency == "session",
 			ReplicaWait: c.ReplicaWait.Duration, StackDepth: max(1, c.StackDepth),
 			Hold: hold, QueueTimeout: limits.QueueTimeout.Duration,

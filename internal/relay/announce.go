@@ -90,7 +90,7 @@ func (s *Session) announced(early bool) bool {
 	}
 	if c.announcement == nil {
 		r.serial++
-		c.announcement = &announcement{s: s, SchemaChange: control.SchemaChange{Database: s.class.db.name, ID: string(r.appendToken(nil, r.serial))}}
+		c.announcement = &announcement{s: s, SchemaChange: control.SchemaChange{Database: s.class.db.name, ID: string(r.appendSecret(nil, r.serial))}}
 		r.announcements = append(r.announcements, c.announcement)
 	}
 	a := c.announcement

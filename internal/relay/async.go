@@ -26,7 +26,7 @@ func (s *Session) leavesNothing() bool {
 
 // sendMarker sends the marker that suits the commit.
 func (s *Session) sendMarker() {
-	token := s.r.appendToken(make([]byte, 0, 32), s.w.commit.Token)
+	token := s.appendToken(make([]byte, 0, 72))
 	waiting, async := sqlMarker, sqlAsyncMarker
 	if s.w.flags&(effects.ForceMarker|effects.Outside) != 0 {
 		waiting, async = sqlForcedMarker, sqlForcedAsyncMarker

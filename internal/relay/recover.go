@@ -168,7 +168,7 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 	r, w := s.r, s.w
 	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown, Finished: w.released != nil}
 	if w.commit.Phase() == replay.InDoubt {
-		doubt.Token, doubt.From = string(r.appendToken(nil, w.commit.Token)), w.commit.From
+		doubt.Token, doubt.From = string(s.appendToken(nil)), w.commit.From
 		r.counters.InDoubt++
 	}
 	s.askAboutLocks(&doubt)

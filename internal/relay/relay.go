@@ -82,6 +82,8 @@ type World interface {
 
 // Config is the relay's settings. Sizes are in bytes.
 type Config struct {
+	Proxy uint32 // see control.ProxyNumber; it must never change
+
 	ReplicaReads       bool
 	SessionConsistency bool          // a read need only see its own session's commits
 	ReplicaWait        time.Duration // for a replica to catch up, before the primary serves a read

@@ -4,8 +4,10 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
-	"encoding/base32"
 	"encoding/binary"
+	"net/netip"
+
+	"holdfast/internal/control"
 )
 
 // tokens names a relay's commits in the log. Any role can learn its own commits' tokens, and write
@@ -15,8 +17,6 @@ type tokens struct {
 	block  [aes.BlockSize]byte
 }
 
-var tokenDigits = base32.StdEncoding.WithPadding(base32.NoPadding)
-
 func newTokens() tokens {
 	var key [16]byte
 	rand.Read(key[:])
@@ -24,10 +24,19 @@ func newTokens() tokens {
 	return tokens{cipher: block}
 }
 
-func (r *Relay) appendToken(dst []byte, number uint64) []byte {
+// appendToken gives the token of the session's commit. It ends with the client, for whoever must account for a lost proxy.
+func (s *Session) appendToken(dst []byte) []byte {
+	var address netip.AddrPort
+	if s.address != "" {
+		address, _ = netip.ParseAddrPort(s.address) // zero unless it is one of TCP
+	}
+	return control.Author{Proxy: s.r.cfg.Proxy, PID: s.key.PID, Address: address}.Append(s.r.appendSecret(dst, s.w.commit.Token))
+}
+
+func (r *Relay) appendSecret(dst []byte, number uint64) []byte {
 	block := r.tokens.block[:]
 	clear(block)
 	binary.BigEndian.PutUint64(block, number)
 	r.tokens.cipher.Encrypt(block, block)
-	return tokenDigits.AppendEncode(dst, block)
+	return control.TokenDigits.AppendEncode(dst, block)
 }

@@ -256,8 +256,8 @@ func TestAReadThatWasTooEarlyNeedsNoJournal(t *testing.T) {
 
 func TestOneTokenGivesAwayNoPartOfAnother(t *testing.T) {
 	r := newSimulation(t, 1, 2).relay
-	first, second := string(r.appendToken(nil, 1)), string(r.appendToken(nil, 2))
-	if w := len(first) / 2; first[:w] == second[:w] || first[w:] == second[w:] || first != string(r.appendToken(nil, 1)) {
+	first, second := string(r.appendSecret(nil, 1)), string(r.appendSecret(nil, 2))
+	if w := len(first) / 2; first[:w] == second[:w] || first[w:] == second[w:] || first != string(r.appendSecret(nil, 1)) {
 		t.Errorf("the tokens are %s and %s", first, second)
 	}
 }

@@ -117,7 +117,7 @@ func number(t *testing.T, dsn, sql string) (n int64) {
 func TestHelpAndMistakes(t *testing.T) {
 	t.Parallel()
 	overview, _ := run(t, "--help")
-	for _, command := range []string{"up", "proxy", "agent", "status", "check", "demo", "drill", "switchover", "member", "db", "credential"} {
+	for _, command := range []string{"up", "proxy", "agent", "status", "check", "demo", "drill", "switchover", "member", "db", "credential", "commits"} {
 		if !strings.Contains(overview, "\n  "+command+" ") {
 			t.Errorf("--help does not list %s", command)
 		}

@@ -97,6 +97,7 @@ func New(cfg Config) *Server {
 	handle(s, control.PathBroadcast, s.fleet.broadcast)
 	handleInTerm(s, control.PathResolve, (*term).resolve)
 	handleInTerm(s, control.PathResolveAll, (*term).resolveAll)
+	handleInTerm(s, control.PathCommits, (*term).lastCommits)
 	handleInTerm(s, control.PathReserve, (*term).reserve)
 	handleInTerm(s, control.PathExpose, (*term).expose)
 	handleInTerm(s, control.PathEndExposure, (*term).endExposure)

@@ -97,6 +97,8 @@ func maskToken(bind []byte) {
 			run = 0
 		} else if run == len(mask) {
 			copy(bind[i+1-run:], mask)
+		} else if run > len(mask) {
+			bind[i] = 'X' // its author has a random PID
 		}
 	}
 }

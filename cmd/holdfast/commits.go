@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"holdfast/internal/config"
+	"holdfast/internal/control"
+	"holdfast/internal/control/client"
+)
+
+const commitTime = "2006-01-02T15:04:05.000000Z07:00"
+
+func init() {
+	register(command{
+		name:    "commits",
+		summary: "List the last commit of each client of a lost proxy",
+		usage:   "PROXY [--config FILE] [--span DURATION] [--before TIME] [--json]",
+		help: `
+A client whose proxy's host is lost cannot know whether its last commit took effect.
+This reads the answer from the primary's write-ahead log, so run it soon. The rows
+that a transaction wrote have its XID as their xmin.`,
+		takesArgs: true,
+		setup:     setupCommits,
+	})
+}
+
+func setupCommits(flags *flag.FlagSet) func(context.Context, []string) error {
+	var request control.CommitsRequest
+	path := configFlag(flags)
+	flags.DurationVar(&request.Span, "span", 10*time.Second, "how far to look back from the proxy's last commit")
+	flags.TextVar(&request.Before, "before", time.Time{}, "pass over commits from this `TIME` on, as in 2030-01-31T12:00:00Z; for a proxy that is back")
+	flags.Lookup("before").DefValue = ""
+	asJSON := flags.Bool("json", false, "print the list as JSON")
+	return func(ctx context.Context, args []string) error {
+		if len(args) != 1 || request.Span <= 0 {
+			return usageError("give one proxy's name, as 'holdfast status' showed it, and a --span above zero")
+		}
+		request.Proxy = args[0]
+		file, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		agents, err := client.New(file.Control(slog.New(slog.DiscardHandler)))
+		if err != nil {
+			return err
+		}
+		defer agents.Close()
+		commits, err := agents.LastCommits(ctx, request)
+		switch {
+		case err != nil:
+			return err
+		case len(commits.Last) == 0:
+			return fmt.Errorf("the log has no commit through a proxy named %q since it begins, at %s", request.Proxy, commits.LogStart.Format(commitTime))
+		case *asJSON:
+			return json.NewEncoder(os.Stdout).Encode(commits)
+		}
+		return printCommits(os.Stdout, commits)
+	}
+}
+
+func printCommits(out io.Writer, commits control.Commits) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "CLIENT\tPID\tXID\tCOMMITTED")
+	for _, c := range commits.Last {
+		when := "not yet; ask again"
+		if !c.Time.IsZero() {
+			when = c.Time.UTC().Format(commitTime)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%d\t%s\n", c.Address, c.PID, c.XID, when)
+	}
+	if !commits.LogStart.IsZero() {
+		fmt.Fprintf(w, "The log goes back only to %s.\n", commits.LogStart.UTC().Format(commitTime))
+	}
+	return w.Flush()
+}

@@ -1,0 +1,70 @@
+package control
+
+import (
+	"encoding/base32"
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// PathCommits takes a CommitsRequest, from a holder of the secret.
+const PathCommits = "commits"
+
+// TokenDigits spells a marker's token. Its first SecretDigits name the commit, and an Author follows.
+var TokenDigits = base32.StdEncoding.WithPadding(base32.NoPadding)
+
+// SecretDigits is the length of 128 bits in TokenDigits.
+const SecretDigits = 26
+
+// Author is the client that a commit was made for.
+type Author struct {
+	Proxy   uint32 // see ProxyNumber
+	PID     uint32 // as the client knows it
+	Address netip.AddrPort
+}
+
+// ProxyNumber stands for a proxy's name in the log, where every byte counts.
+func ProxyNumber(name string) uint32 { return uint32(xxh3.HashString(name)) }
+
+// Append spells a. With an IPv4 address that takes 23 bytes.
+func (a Author) Append(dst []byte) []byte {
+	p := binary.BigEndian.AppendUint32(make([]byte, 0, 32), a.Proxy)
+	p = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(p, a.PID), a.Address.Port())
+	p, _ = a.Address.Addr().WithZone("").AppendBinary(p) // it never fails
+	return TokenDigits.AppendEncode(dst, p)
+}
+
+// AuthorOf reads the end of a token. Those of commit 72a1acf have no author.
+func AuthorOf(token string) (a Author, ok bool) {
+	p, err := TokenDigits.DecodeString(token[min(len(token), SecretDigits):])
+	if err != nil || len(p) < 10 {
+		return a, false
+	}
+	host, _ := netip.AddrFromSlice(p[10:]) // a client may have no address
+	return Author{binary.BigEndian.Uint32(p), binary.BigEndian.Uint32(p[4:]), netip.AddrPortFrom(host, binary.BigEndian.Uint16(p[8:]))}, true
+}
+
+// CommitsRequest asks for the last commit of each client of a proxy.
+type CommitsRequest struct {
+	Proxy  string
+	Before time.Time     // later commits are passed over; zero is now
+	Span   time.Duration // how far to look back from the proxy's last commit
+}
+
+// Commits answers a CommitsRequest.
+type Commits struct {
+	Last []Commit `json:"commits"` // the latest first
+	// LogStart is set if the server's log does not go back as far as was asked. It is the time of its oldest commit.
+	LogStart time.Time `json:"log_start,omitzero"`
+}
+
+// Commit is the last transaction in which a client wrote.
+type Commit struct {
+	Address netip.AddrPort `json:"client"`
+	PID     uint32         `json:"pid"`
+	XID     uint64         `json:"xid"`
+	// Time is zero if the server has been asked to commit, and has yet to decide.
+	Time time.Time `json:"time,omitzero"`
+}
