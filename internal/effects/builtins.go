@@ -22,7 +22,7 @@ var builtinFlags = byName(map[Flags]string{
 	PrimaryOnly | TransactionTime: `pg_current_snapshot pg_current_xact_id_if_assigned pg_export_snapshot
 		txid_current_if_assigned txid_current_snapshot`,
 
-	PrimaryOnly | TransactionTime | SeesTimeout: `pg_show_all_settings`,
+	PrimaryOnly | TransactionTime | SeesTimeout | lists: `pg_show_all_settings`,
 
 	PrimaryOnly: `current_query currtid2 inet_client_addr inet_client_port inet_server_addr inet_server_port
 		pg_is_in_recovery pg_is_other_temp_schema mxid_age pg_available_extension_versions

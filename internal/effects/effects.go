@@ -126,6 +126,8 @@ type Setting struct {
 	MayBeNull  bool   // set_config with a value that is computed
 	ValueParam int    // or that is this bound parameter
 	Lenient    bool   // the reader takes a setting that was never made for an empty one
+	Computed   bool   // the reader computes the name, of which Name is only the start
+	Hideable   bool   // and Rewrite reaches it, as it does one whose name is bound: see ComputedNames
 }
 
 // Statement is what one statement can do. It is immutable.
@@ -142,13 +144,14 @@ type Statement struct {
 	RunsCode  bool      // it may run a function that is not built in, which could do more than is known of it
 	Needs     Needs     // of its own text
 	Hidden    Needs     // of what Rewrite cannot reach, such as views and functions
-	GetsAny   bool      // it may call current_setting with a name that is computed
+	Lists     bool      // it may list the settings, as pg_settings and SHOW ALL do
+	SetsSure  bool      // if it succeeds, it has changed all of Sets
 	SetsAny   bool      // it may change, and so make, a setting whose name is computed, if only locally
 	IsCursor  bool      // DECLARE, whose query runs when it is fetched
 	Fetches   bool      // it may run the query of a cursor further
 	Unseen    bool      // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
 	Splices   bool      // that SQL may have free text in it, and so act outside the transaction
-	Undoes    bool      // its code may change a setting and take that back, by an exception handler or a SET clause, or use one through a cursor
+	Undoes    bool      // its code may change a setting and take that back, by an exception handler or a SET clause
 	MayCommit bool      // CALL or DO, which can commit before it fails
 	Compiles  bool      // a variable in its code has a type that the search path chooses, once for the life of the backend
 	Validates bool      // it may create a function, which the backend compiles to check it, and keeps

@@ -90,6 +90,9 @@ func describeStatement(s Statement, sequences map[uint32]string) string {
 	add(s.Isolation == Snapshot, "snapshot")
 	for i, settings := range [][]Setting{s.Sets, s.Gets} {
 		for _, setting := range settings {
+			if setting.Computed {
+				continue // see TestComputedNamesOfSettings
+			}
 			word := []string{"set:", "get:"}[i] + setting.Name
 			if setting.Param > 0 {
 				word += fmt.Sprint("$", setting.Param)

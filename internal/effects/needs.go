@@ -72,19 +72,31 @@ const (
 	undoes
 )
 
+// ComputedNames is current_setting(name, true) with a name that is computed or bound. It is never hidden, and so needs no room among the flags.
+const ComputedNames Needs = 1 << 31
+
 // hidden returns the flags that stand for these needs until finish takes them out.
 func (n Needs) hidden() Flags { return Flags(n) << 32 }
 
 // hiddenInView gives the flags of a system view that stored code reads.
 func hiddenInView(name string) Flags {
 	if needs := standInViews[name].needs; needs != ObjectUse || columnsThatMatter[name] == "" {
-		return needs.hidden()
+		return needs.hidden() | listing(name)
 	}
 	return (Counters | tableCounters).hidden()
 }
 
+func listing(view string) Flags {
+	if view == "pg_settings" {
+		return lists
+	}
+	return 0
+}
+
 // hiddenInCall does the same for one of PostgreSQL's functions.
-func hiddenInCall(name string) Flags { return (standInCalls[name].needs | otherCalls[name]).hidden() }
+func hiddenInCall(name string) Flags {
+	return (standInCalls[name].needs&^ComputedNames | otherCalls[name]).hidden()
+}
 
 // otherCalls have needs, and no stand-in.
 var otherCalls = byName(map[Needs]string{
@@ -111,6 +123,7 @@ func (w *walker) standInView(r *pg.RangeVar) bool {
 	_, has := standInViews[r.Relname]
 	if has = has && (r.Schemaname == "" || r.Schemaname == "pg_catalog") && r.Catalogname == ""; has {
 		w.Flags |= PrimaryOnly | TransactionTime
+		w.Flags |= listing(r.Relname)
 		w.need(w.viewNeeds(r))
 		for _, namesake := range w.find(r.Relname).relations {
 			if namesake.Schema != "pg_catalog" && r.Schemaname == "" {
@@ -138,8 +151,11 @@ func (a *Analyzer) Shadowed(path string) (views []string) {
 
 // ownCall is function for a call that is written out.
 func (w *walker) ownCall(n *pg.FuncCall, schema, name string, args arguments) {
-	before := w.Flags
-	w.function(schema, name, args)
+	before, gets := w.Flags, len(w.Gets)
+	if w.function(schema, name, args); name == "current_setting" {
+		w.noteHideable(n, schema, w.Gets[gets:])
+		return
+	}
 	call, replaced := standInCalls[name]
 	if name == "pg_notify" {
 		call.needs = Notifies
@@ -182,6 +198,9 @@ func (w *walker) settleNeeds(s *Statement) {
 	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices | undoes
 	if slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Name == probe.PIDSetting }) {
 		s.Needs |= PIDSetting
+	}
+	if slices.ContainsFunc(s.Gets, isHideable) {
+		s.Needs |= ComputedNames
 	}
 	if s.Hidden&Owners == 0 {
 		return

@@ -404,14 +404,14 @@ func (c *cutter) simple(tokens []token) {
 	case "raise":
 		c.raise(rest)
 	case "open":
-		c.flags |= PrimaryOnly | undoes.hidden() // the cursor lasts as long as the transaction
+		c.flags |= PrimaryOnly | fetches // the cursor lasts as long as the transaction
 		if head, query := c.until(rest, "for"); len(query) > 0 {
 			c.query(query[1:])
 		} else {
 			c.cursorArguments(drop(head, 1))
 		}
 	case "fetch", "move", "close":
-		c.flags |= PrimaryOnly | undoes.hidden()
+		c.flags |= PrimaryOnly | fetches
 		c.spoil(rest)
 		if count, from := c.until(rest, "from", "in"); len(from) > 0 && len(count) > 1 && !c.is(count[1], "all") {
 			if c.starts(count, "absolute", "relative", "forward", "backward") {

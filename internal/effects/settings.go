@@ -44,9 +44,10 @@ func (w *walker) settingName(written string) (string, bool) {
 func (w *walker) get(written string) {
 	switch name, known := w.settingName(written); {
 	case !known:
-		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting | getsAny
-	case name == "all":
 		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting
+		w.Gets = append(w.Gets, computedGet(name))
+	case name == "all":
+		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting | lists
 	case strings.Contains(name, "."):
 		w.Gets = append(w.Gets, Setting{Name: name})
 	case name == "idle_session_timeout", strings.HasPrefix(name, "log_"), strings.HasPrefix(name, "track_"):
@@ -168,6 +169,9 @@ func (w *walker) setModes(n *pg.VariableSetStmt) {
 func (w *walker) stores(clause *pg.VariableSetStmt) {
 	if name := w.dottedName(clause.GetName()); strings.Contains(name, ".") {
 		w.set(name, true, false)
+		if w.top != nil {
+			w.sureSets++
+		}
 	}
 }
 

@@ -54,6 +54,8 @@ var standInCalls = map[string]standIn{
 	"lastval": sequenceValue(0, `',0='`),
 	"currval": sequenceValue(1, `@concat(',', cast(cast(($first) as @regclass) as @oid), '=')`),
 
+	"current_setting": {ComputedNames, `$name(` + probe.Unhidden("$first") + `$more)`, 2, 2},
+
 	"pg_backend_pid":       {needs: OwnPID, sql: probe.Qualified(`cast(case when true then $pid else $name() end as @int4)`)},
 	"pg_cancel_backend":    signal(false),
 	"pg_terminate_backend": signal(true),

@@ -88,8 +88,8 @@ func TestComputedNamesOfSettings(t *testing.T) {
 		"select current_setting('a.' || v) from plain":                                                 {true, false}, "select get_any('a.b')": {true, false},
 		"select set_config('a.' || v, '', true) from plain": {false, true}, "select set_any_local('a.b', '')": {false, true},
 	} {
-		if s := a.Analyze([]byte(text), Lexing{}).Statements[0]; [2]bool{s.GetsAny, s.SetsAny} != want {
-			t.Errorf("%s: GetsAny is %v, and SetsAny %v", text, s.GetsAny, s.SetsAny)
+		if s := a.Analyze([]byte(text), Lexing{}).Statements[0]; [2]bool{slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Computed }), s.SetsAny} != want {
+			t.Errorf("%s: Gets is %v, and SetsAny %v", text, s.Gets, s.SetsAny)
 		}
 	}
 }

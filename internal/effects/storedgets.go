@@ -42,9 +42,3 @@ func (a *Analyzer) StoredGets() []string { return a.catalog.gets }
 func (a *Analyzer) StoredReads() (names []string, all bool) {
 	return a.catalog.reads, a.catalog.readers[hole] > 0
 }
-
-// OfModule tells whether a known module owns the dotted setting, which then has a default once that is loaded.
-func (a *Analyzer) OfModule(setting string) bool {
-	prefix, _, _ := strings.Cut(setting, ".")
-	return a.catalog.modulePrefixes[prefix]
-}

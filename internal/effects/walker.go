@@ -12,7 +12,7 @@ import (
 const (
 	runsCode   Flags = 1 << 31
 	heldCursor Flags = 1 << 30
-	getsAny    Flags = 1 << 29
+	lists      Flags = 1 << 29
 	setsAny    Flags = 1 << 28
 	fetches    Flags = 1 << 27
 	immutable  Flags = 1 << 26
@@ -95,6 +95,7 @@ type walker struct {
 	switched    []Switch
 	inDDL       bool
 	fillsTable  bool           // that DDL is CREATE TABLE AS
+	sureSets    int            // those of Sets that the statement cannot skip
 	shownPIDs   int            // calls of pg_backend_pid() that are not just compared
 	inCatalog   bool           // the code is a stored function's
 	usesDefault bool           // a DEFAULT was seen in place of a value
@@ -120,6 +121,7 @@ func (w *walker) run(src *source) bool {
 	if tree != nil {
 		if w.top != nil {
 			w.target.name = src.resolve(targetOf(tree).GetRelname())
+			w.countSureSets(tree)
 		}
 		w.statement(tree)
 		w.noteFooting(tree)
@@ -256,13 +258,14 @@ func (w *walker) finish() Statement {
 	if s.Flags&anyWrite == anyWrite {
 		s.Flags, s.Sequences = s.Flags|runsCode|inlinable, append(s.Sequences, 0)
 	}
-	s.RunsCode, s.GetsAny, s.SetsAny = s.Flags&runsCode != 0, s.Flags&getsAny != 0, s.Flags&setsAny != 0
+	s.RunsCode, s.Lists, s.SetsAny = s.Flags&runsCode != 0, s.Flags&lists != 0, s.Flags&setsAny != 0
+	s.SetsSure = len(s.Sets) > 0 && (s.IsSet || w.sureSets == len(s.Sets) && !s.SetsAny)
 	if s.Flags&heldCursor != 0 && (s.RunsCode || len(s.Sets) > 0) {
 		s.Flags |= Exposes // its query runs within the commit, and can turn synchronous_commit off
 	}
 	s.Fetches, s.Unseen, s.Switched = s.Flags&fetches != 0, s.Flags&unseen != 0, w.switched
 	s.Embeds, s.Secured = s.Flags&(inlinable|immutable|Opaque) != 0, s.Flags&secured != 0
-	s.Flags &^= runsCode | heldCursor | getsAny | setsAny | fetches | immutable | inlinable | secured | unseen
+	s.Flags &^= runsCode | heldCursor | lists | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
 	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
 	s.Declares, s.Retypes, s.Validates = sortedOnce(w.Declares), sortedOnce(w.Retypes), w.Validates

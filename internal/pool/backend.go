@@ -30,6 +30,10 @@ type Backend struct {
 
 	load  float64 // of the requests that it has been granted since it was idle
 	shape *Shape  // of the last of them, which is the one that may be left waiting there
+
+	lastShape           *Shape // the same, also once it has left
+	openedAt, keptUntil time.Duration
+	unsuitedTo          uint64 // the number of the latest picky request that it has been found not to suit
 }
 
 // Class is the requests that can use each other's backends.
@@ -39,6 +43,8 @@ type Class struct {
 
 	nodes  map[string]*Node
 	shapes map[uint64]*Shape
+
+	replaced allowance
 
 	successor     *Node // nil unless it is to have a reserve
 	reserve, kept int   // backends that it should have, and that the other replicas keep together
@@ -83,7 +89,7 @@ func (s *Scheduler) Count(state State) int { return s.census[state] }
 
 // Add takes a backend that is being dialled.
 func (s *Scheduler) Add(b *Backend, n *Node, now time.Duration) {
-	b.Node, b.Since, s.backends = n, now, append(s.backends, b)
+	b.Node, b.Since, b.openedAt, s.backends = n, now, now, append(s.backends, b)
 	s.join(b)
 	b.Line.dialedAt = now
 }

@@ -5,7 +5,7 @@
 // Events go in, and none of them acts:
 //
 //   - of a request: Enqueue, Cancel, and Learn at its end;
-//   - of a backend: Add, Enter (Idle is how it comes free), Hold and NoteFreed;
+//   - of a backend: Add, Enter (Idle is how it comes free), Hold, NoteFreed, Keep and Discard;
 //   - of the servers: NewEpoch, Expect, Resume, RoundTrip and Rest.
 //
 // Once in each turn the caller gives the facts to [Scheduler.Begin], and carries out what [Scheduler.Next]
@@ -47,4 +47,7 @@
 //  9. Reserve. The successor, which will most likely be the next primary, gets the backends that a backlog
 //     would start with (reserve.go). They come slowly from unclaimed room and from the other replicas, which keep
 //     half of their line's load. They serve reads, but more than an even part only while no other is idle.
+//  10. Replacing. A picky request waits apart, for the first backend that suits it. A class may have 20 a second
+//     opened for those or closed as unfit, and a proxy 40 (replace.go). Beyond that only the requests that cause it wait.
+//     Up to a quarter of a line is kept from requests that would spoil it for them, and only that quarter turns over.
 package pool

@@ -72,7 +72,7 @@ func (s *Scheduler) pick(r *Request) (best *Backend) {
 func (s *Scheduler) pickBut(r *Request, spared *Node) (best *Backend) {
 	top, left := -1, lookBack
 	for i := len(r.Line.idle) - 1; i >= 0 && left > 0 && top < Best; i-- {
-		if b := r.Line.idle[i]; b.Node != spared && s.serves(b.Node.Name, r) {
+		if b := r.Line.idle[i]; b.Node != spared && s.serves(b.Node.Name, r) && !s.keptFrom(b, r) {
 			if rating := r.Owner.Rate(b); rating > top {
 				best, top = b, rating
 			}
@@ -108,6 +108,9 @@ func (s *Scheduler) seat(r *Request, b *Backend) *Request {
 	if r.Backend, b.load = b, min(1, b.load+s.weight(r)); !r.Shape.slow() {
 		s.quickAt = now
 	}
+	if b.lastShape = r.Shape; r.Shape != nil {
+		r.Shape.discards = max(0, r.Shape.discards-1)
+	}
 	b.Hold(r.Shape, now)
 	return r.Cancel()
 }
@@ -134,13 +137,13 @@ func (s *Scheduler) Behind(b *Backend, at Vacancy) *Request {
 
 // WillStack reports whether a write is waiting that would go behind the one just granted, and has no idle backend to go to.
 func (s *Scheduler) WillStack(b *Backend) bool {
-	return b.Line.Waiting() > min(len(b.Line.idle), s.windowRoom()) && s.candidate(b, BehindWrites) != nil
+	return b.Line.Waiting()-b.Line.picky.len() > min(len(b.Line.idle), s.windowRoom()) && s.candidate(b, BehindWrites) != nil
 }
 
 func (s *Scheduler) candidate(b *Backend, at Vacancy) *Request {
 	last := len(b.Line.idle) == 0
 	switch r := s.head(b.Line, last); {
-	case r == nil:
+	case r == nil || s.keptFrom(b, r) || b.Line.picky.len() > 0 && (s.kept(b) || at == BehindCommit && s.mayReplace(b.Node.Class, 0)):
 	case at == BehindReads:
 		return s.warmRead(r, b)
 	case r.reads() || r.Urgent || s.heldBack(r, last):
@@ -156,7 +159,7 @@ func (s *Scheduler) candidate(b *Backend, at Vacancy) *Request {
 // reads that could take the same place. Each stack begins with the oldest, so nobody is passed for long.
 func (s *Scheduler) warmRead(head *Request, b *Backend) (found *Request) {
 	for i, r := range head.queue.all() {
-		if i == lookAhead || r.Kind != ShortRead || !r.Shape.Quick() || !s.serves(b.Node.Name, r) {
+		if i == lookAhead || r.Kind != ShortRead || !r.Shape.Quick() || !s.serves(b.Node.Name, r) || s.keptFrom(b, r) {
 			break
 		}
 		if found = head; r.Owner.Warm(b) {

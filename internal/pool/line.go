@@ -20,10 +20,12 @@ const (
 
 // Owner is whoever has made a request. Its methods only answer.
 type Owner interface {
-	// Rate says how well a backend suits, up to Best. Below zero it will not do, which only an urgent request may say.
+	// Rate says how well a backend suits, up to Best. Below zero it will not do, which only an urgent or picky request may say.
 	Rate(b *Backend) int
 	// Warm reports whether a backend has the request's statement.
 	Warm(b *Backend) bool
+	// Spoils reports whether the request would make a backend unfit for those that it is kept for.
+	Spoils(b *Backend) bool
 }
 
 // Best ends the search for a backend.
@@ -38,10 +40,12 @@ type Request struct {
 	Shape   *Shape        // nil if it is not known
 	Backend *Backend      // the one that it would like, if any, and then the one that it is granted
 	Kind    Kind
-	Urgent  bool // it is a replay, or only some backends will do
+	Urgent  bool // it is a replay, or has had its turn and lost its backend
+	Picky   bool // only some backends will do, and there may be none; not with Urgent
 
 	queue    *queue // nil unless it waits
 	queuedAt time.Duration
+	number   uint64 // among the picky ones
 }
 
 func (r *Request) reads() bool { return r.Kind == Read || r.Kind == ShortRead }
@@ -51,6 +55,8 @@ type Line struct {
 	class          *Class
 	urgent, normal queue
 	passed         queue // their shapes were hoarding when their turn came
+	picky          queue // in the order of their numbers
+	roomMade       bool  // a backend has been closed for those
 	expected       int   // requests that wait for a new primary to serve
 	listed         bool  // in Scheduler.hungry
 	stuck          bool
@@ -71,13 +77,15 @@ type Line struct {
 func (l *Line) isPrimary() bool { return l == &l.class.Primary }
 
 // Waiting returns the number of requests.
-func (l *Line) Waiting() int { return l.urgent.len() + l.normal.len() + l.passed.len() }
+func (l *Line) Waiting() int { return l.urgent.len() + l.normal.len() + l.passed.len() + l.picky.len() }
 
 // Open returns the number of backends that are not closing.
 func (l *Line) Open() int { return l.open }
 
 // First returns a request that is at the front, or nil.
-func (l *Line) First() *Request { return cmp.Or(l.urgent.first(), l.normal.first(), l.passed.first()) }
+func (l *Line) First() *Request {
+	return cmp.Or(l.urgent.first(), l.normal.first(), l.passed.first(), l.picky.first())
+}
 
 // Stuck reports whether the last turn left a primary's queue waiting with no login under way, or about to be tried again.
 func (l *Line) Stuck() bool { return l.stuck }
@@ -103,7 +111,10 @@ func (s *Scheduler) Enqueue(r *Request, now time.Duration) bool {
 	l, q := r.Line, &r.Line.normal
 	if r.Urgent {
 		q = &l.urgent
-	} else if q.over(+1) || r.Shape.slow() && l.passed.over(+1) {
+	} else if r.Picky {
+		s.pickyCount++
+		q, r.Place, r.number = &l.picky, now, s.pickyCount
+	} else if q.over(+1) || (r.Shape.slow() || r.Shape.usesUp()) && l.passed.over(+1) {
 		return false
 	}
 	if l.Waiting() == 0 {
@@ -128,13 +139,13 @@ func (s *Scheduler) list(l *Line) {
 // and reads for which no replica that has caught up has a backend, or is getting one.
 func (s *Scheduler) refuse(l *Line) Decision {
 	f := &s.facts
-	for _, q := range [...]*queue{&l.urgent, &l.normal, &l.passed} {
+	for _, q := range [...]*queue{&l.urgent, &l.normal, &l.passed, &l.picky} {
 		switch r := q.first(); {
 		case q.over(0):
 			return Refuse{r.Cancel()}
 		case r == nil || l.isPrimary():
 		case f.Now-r.queuedAt < s.ReplicaWait(f.ReplicaWait) && (l.target >= 1 || len(s.backends) < f.Share):
-		case s.emptiest(l, r, func(n *Node) bool { return n.open > 0 && (!r.Urgent || f.Now >= n.restUntil) }) == nil:
+		case s.emptiest(l, r, func(n *Node) bool { return n.open > 0 && (!r.Urgent && !r.Picky || f.Now >= n.restUntil) }) == nil:
 			return SendBack{r.Cancel()}
 		}
 	}

@@ -21,9 +21,11 @@ type rig struct {
 	running  map[*Backend]time.Duration // until when
 	prepared map[*Backend][]int         // the latest last
 	trip     time.Duration              // of the frontier
+	marks    map[*Backend]int
+	usedUp   map[*Backend]bool
 
-	dialled, closed, served, parsed int
-	longest                         time.Duration
+	dialled, closed, served, servedApart, parsed int
+	longest                                      time.Duration
 }
 
 const keptStatements = 50
@@ -33,11 +35,18 @@ type job struct {
 	Request
 	rig       *rig
 	statement int
+	mark      int // if it is not zero, the job leaves it on its backend, and if picky takes none with another
+	usesUp    bool
 }
 
 func (j *job) Warm(b *Backend) bool { return slices.Contains(j.rig.prepared[b], j.statement) }
 
+func (j *job) Spoils(b *Backend) bool { return j.mark != 0 && j.rig.marks[b] != j.mark }
+
 func (j *job) Rate(b *Backend) int {
+	if mark := j.rig.marks[b]; j.Picky && mark != 0 && mark != j.mark {
+		return -1
+	}
 	if j.Warm(b) {
 		return 1
 	}
@@ -45,7 +54,7 @@ func (j *job) Rate(b *Backend) int {
 }
 
 func newRig(share int) *rig {
-	g := &rig{running: map[*Backend]time.Duration{}, prepared: map[*Backend][]int{}, trip: tick, facts: Facts{
+	g := &rig{running: map[*Backend]time.Duration{}, prepared: map[*Backend][]int{}, marks: map[*Backend]int{}, usedUp: map[*Backend]bool{}, trip: tick, facts: Facts{
 		Now: time.Hour, Frontier: &control.Frontier{}, Share: share, Serving: true, StackDepth: 16, ReplicaWait: 10 * tick, QueueTimeout: time.Minute,
 	}}
 	for i := range 2 {
@@ -81,6 +90,9 @@ func (g *rig) run(d time.Duration, each func()) {
 			case b.State == Dialing:
 				g.Enter(b, Unconfirmed, now)
 				g.Enter(b, Idle, now)
+			case b.State == Busy && now >= g.running[b] && g.usedUp[b]:
+				g.Discard(b)
+				g.Enter(b, Closing, now)
 			case b.State == Busy && now >= g.running[b]:
 				b.NoteFreed(now)
 				g.Enter(b, Idle, now)
@@ -117,6 +129,13 @@ func (g *rig) carryOut(d Decision) {
 }
 
 func (g *rig) serve(j *job, b *Backend) {
+	if g.usedUp[b] = j.usesUp; j.mark != 0 {
+		g.marks[b] = j.mark
+	}
+	if j.Picky || j.usesUp {
+		g.servedApart++
+		return
+	}
 	if !j.Warm(b) {
 		g.parsed++
 	}

@@ -51,6 +51,8 @@ type (
 type Scheduler struct {
 	// PrimaryDelay is how long requests have lately waited for the primary.
 	PrimaryDelay time.Duration
+	// Replaced counts the backends that have been opened or closed for what a backend cannot forget.
+	Replaced uint64
 
 	facts    Facts
 	primary  string
@@ -60,7 +62,9 @@ type Scheduler struct {
 	hungry   []*Line    // those that have a queue, or have had one in this turn
 	window   window
 
-	reserving reserving
+	reserving  reserving
+	replaced   allowance
+	pickyCount uint64
 
 	sampled float64 // for how many times loadOver the loads have been
 
@@ -88,7 +92,9 @@ func (s *Scheduler) Begin(f Facts) {
 }
 
 // steps is a turn, each for every line that has a queue. Backends move before they are granted, or a busy line would never give one up.
-var steps = [...]func(*Scheduler, *Line) Decision{(*Scheduler).refuse, (*Scheduler).move, (*Scheduler).grant}
+var steps = [...]func(*Scheduler, *Line) Decision{
+	(*Scheduler).refuse, (*Scheduler).move, (*Scheduler).grantPicky, (*Scheduler).replace, (*Scheduler).grant,
+}
 
 // Next returns the next decision of the turn, or nil at its end. Events may come between calls.
 func (s *Scheduler) Next() Decision {

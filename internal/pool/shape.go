@@ -10,9 +10,10 @@ const (
 
 // Shape is how the requests of one statement have behaved. Its methods take nil for one that is not known.
 type Shape struct {
-	cost    int
-	running int           // backends that it holds
-	movedAt time.Duration // when it last gave one up, or took its first
+	cost     int
+	discards int           // rises when it leaves a backend that must be closed, and falls with each request
+	running  int           // backends that it holds
+	movedAt  time.Duration // when it last gave one up, or took its first
 }
 
 // Shape returns the one with this key.
@@ -90,7 +91,7 @@ func (s *Scheduler) guarded(r *Request) bool {
 	return r.Shape != nil && !r.reads() && !r.Urgent && s.eighth() > 0 && r.Shape.running >= s.eighth() && r.Line.open > s.facts.Share/2
 }
 
-// hoards reports whether the request's shape has all that it may, and gives none back soon.
+// hoards reports whether the request's shape has all that it may and gives none back soon, or has used up all that it may.
 func (s *Scheduler) hoards(r *Request, last bool) bool {
 	slow := 0
 	if r.Shape.slow() && s.facts.Now-s.quickAt < recently {
@@ -100,5 +101,5 @@ func (s *Scheduler) hoards(r *Request, last bool) bool {
 			}
 		}
 	}
-	return slow >= Most(s.facts.Share) || last && s.guarded(r) && s.facts.Now-r.Shape.movedAt >= Stall
+	return slow >= Most(s.facts.Share) || s.awaitsAllowance(r) || last && s.guarded(r) && s.facts.Now-r.Shape.movedAt >= Stall
 }

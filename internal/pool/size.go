@@ -77,13 +77,17 @@ func (s *Scheduler) weight(r *Request) float64 {
 
 // want returns how many backends the line's queue could use, going by its first request.
 func (s *Scheduler) want(l *Line) float64 {
-	switch r := s.head(l, false); {
+	r, waiting := s.head(l, false), l.Waiting()-l.picky.len()
+	if older := l.passed.first(); older != nil && s.awaitsAllowance(older) {
+		waiting -= l.passed.len()
+	}
+	switch {
 	case r == nil:
 		return 0
 	case s.windowed(r):
-		return float64(min(l.Waiting(), s.windowRoom()))
+		return float64(min(waiting, s.windowRoom()))
 	default:
-		return float64(l.Waiting()) * s.weight(r)
+		return float64(waiting) * s.weight(r)
 	}
 }
 
@@ -110,7 +114,7 @@ func (s *Scheduler) stalled(l *Line) bool { return l.isPrimary() && s.facts.Now-
 func (s *Scheduler) Wanted() int {
 	wanted := s.census[Busy] + s.census[Dialing] + s.census[Unconfirmed]
 	for _, l := range s.hungry {
-		wanted += min(l.lacks, burst+(l.lacks-burst)/4)
+		wanted += min(l.lacks, burst+(l.lacks-burst)/4) + min(l.picky.len(), 1)
 	}
 	return wanted
 }

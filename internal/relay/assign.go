@@ -92,9 +92,14 @@ func (s *Session) keepNamesBefore(left int) {
 		if d.list[i].Value == nil {
 			ahead--
 		} else {
-			s.keepNames([]string{d.all[i].Sets[0].Name})
+			s.keepName(d.all[i].Sets[0].Name)
+			s.forgetUnknown(d.all[i].Sets[0].Name)
 		}
 	}
+}
+
+func (s *Session) forgetUnknown(name string) {
+	s.unknown = slices.DeleteFunc(s.unknown, func(other string) bool { return other == name })
 }
 
 func (s *Session) completeSets(n int) {
@@ -107,6 +112,7 @@ func (s *Session) keepConstants(stmts []effects.Statement, list []effects.Assign
 	for i, set := range list {
 		if set.Value != nil {
 			s.settings.Set(stmts[i].Sets[0].Name, s.r.shareText(set.Value))
+			s.forgetUnknown(stmts[i].Sets[0].Name)
 		}
 	}
 }

@@ -58,11 +58,13 @@ type Backend struct {
 	lastUser        *Session
 	seqOwner        *Session
 	seqUsed         bool
-	use             use
+	use             history
 	soiledBy        *Session // whose code it has run since it was last scrubbed
 	ranUnseen       bool     // that may have prepared statements, or deallocated them
 	compiled        compiled
 	defined         map[string]bool // the custom settings that it may have come to know
+	keptFrom        []string        // those that a session has last needed it to lack
+	modules         []uint32        // a function of each library that it has been told to load
 }
 
 // Greeting is what a backend said when it was opened.
@@ -416,6 +418,8 @@ func (b *Backend) forget(e *expect) {
 		}
 	case stirsChecked:
 		b.checkFailed(false)
+	case moduleLoaded:
+		b.modules = nil
 	case portalClosed:
 		b.portalLeft = true
 	case replicaPosition:

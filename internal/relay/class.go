@@ -38,9 +38,9 @@ type class struct {
 	sessions int
 	emptyAt  time.Duration // when its last session left
 	failedAt time.Duration // when a login of a backend last did
-	soughtAt time.Duration // when a session last needed a backend that lacks some settings
 	probeAt  time.Duration // before then, its backends are sent no probe
 
+	names           nameUse
 	logins          classLogins
 	private         *session.Settings        // the startup packet of its one session, if it is a private class
 	startup         session.Settings         // what its backends get of its sessions' startup packets

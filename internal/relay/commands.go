@@ -31,11 +31,11 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	w, st := s.w, &stmts[0]
 	switch st.Kind {
 	case effects.Begin, effects.StartTransaction:
-		return true, s.takesOwnSnapshot(stmts) && s.beginBlock(st)
+		return true, s.take(s.checkSnapshot(stmts)) && s.beginBlock(st)
 	case effects.Commit, effects.Rollback:
 		return true, s.endBlock(st)
 	case effects.Deallocate, effects.DeallocateAll:
-		return true, s.takesOwnSnapshot(stmts) && s.deallocate(q, st, more)
+		return true, s.take(s.checkSnapshot(stmts)) && s.deallocate(q, st, more)
 	case effects.Listen, effects.Unlisten:
 		shares := s.hub == nil && !s.ownsLogin()
 		return shares, shares && s.listen(q, st, more)
@@ -291,7 +291,9 @@ func (s *Session) executed(e *expect) {
 		return
 	}
 	w, st := s.w, &e.fx[0]
-	s.noteMade(e, st)
+	if s.noteMade(e, st); st.SetsSure && st.Kind != effects.Prepare {
+		s.proveSets(e, st)
+	}
 	s.completeSetsBefore(len(e.fx) - 1)
 	if len(e.fx) > 1 {
 		e.fx = e.fx[1:]

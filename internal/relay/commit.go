@@ -240,8 +240,6 @@ func (s *Session) settle() {
 		s.run(sqlRollback, epilogue)
 		s.send(syncMessage, epilogue).reads = transactionOver
 		s.sendEpilogue()
-	case w.backendStatus == wire.Failed && s.retriesFailedCode():
-		s.rerun()
 	case w.backendStatus != wire.Idle:
 		s.stayInBlock()
 	case w.epilogue == failed && w.retries == maxRetries:
@@ -309,9 +307,6 @@ func (s *Session) finish() {
 	switch {
 	case w.overran && w.commit.LeftNothing() && s.leavesNothing():
 		s.runAgainAlone()
-	case w.commit.LeftNothing() && s.retriesFailedCode():
-		s.reset()
-		s.wake()
 	case w.replica, w.out.Unproven():
 		w.released = b
 		s.awaitProof()

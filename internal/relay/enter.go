@@ -41,16 +41,11 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.route()
 		return false
 	}
-	if !w.started && s.pin == "" && s.needsUnusedBackend(stmts) {
-		s.backend.tainted = true
-		s.release()
+	if !s.settlesDoubts(stmts, bind) {
 		return false
 	}
-	if !s.knowsWhatItMade() || !s.takesOwnSnapshot(stmts) || !s.readsItsOwn(stmts, bind) || !s.compilesItsOwn(stmts) {
-		return false
-	}
-	if s.backend.link.Buffered() > highWater || s.backend.cancels > 0 {
-		s.park(forRoom)
+	s.noteReads(stmts, bind)
+	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.compilesItsOwn(stmts) || !s.take(s.checkRoom()) {
 		return false
 	}
 	if !s.mayRun(stmts) || !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts) {
@@ -83,9 +78,18 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.askXID(stmts)
 			s.askSnapshot(stmts)
 		}
+		s.loadModules(s.unloaded(stmts, bind, false), support)
 		s.lend(stmts, bind)
 	}
 	return true
+}
+
+// checkRoom waits for a backend that is not taking what it is sent, or that a cancel is on its way to.
+func (s *Session) checkRoom() step {
+	if b := s.backend; b.link.Buffered() > highWater || b.cancels > 0 {
+		return waitUntil(forRoom)
+	}
+	return step{}
 }
 
 // admitted reports whether the session may use the server now, and else parks it.
@@ -105,6 +109,9 @@ func (s *Session) waitAtGate() {
 	}
 	if w.due == 0 {
 		w.due = r.now + s.holdLeft()
+	} else if r.now >= w.due && !r.serving() { // its time has gone in another wait
+		s.timedOut()
+		return
 	}
 	r.gated = append(r.gated, s.park(forPrimary))
 }

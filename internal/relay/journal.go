@@ -51,7 +51,7 @@ func (s *Session) endJournal() {
 	w.journal.End(&s.r.journals)
 	w.out.End()
 
-	s.keepNames(w.delta.Made)
+	s.keepMade()
 	s.noteHabits(w.delta.Made, true)
 	if len(w.firstRuns) > keptRuns {
 		w.firstRuns = nil

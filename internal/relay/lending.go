@@ -34,6 +34,7 @@ const (
 type lending struct {
 	census    *control.Census // for the next statement
 	targets   *targets
+	hiding    bool   // see lendHidden
 	signed    bool   // see signNotifications
 	alteredIn uint64 // the epoch of an ALTER SYSTEM that is not known to be carried
 }
@@ -55,7 +56,7 @@ func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewri
 	if !readsSequence(stmts) && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs != 0 }) {
 		return nil
 	}
-	met := s.met()
+	met := s.met() | effects.ComputedNames
 	if s.class.db.analyzer.Builtin() {
 		met &= effects.OwnPID
 	}
@@ -86,6 +87,9 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	// Those wait until all that was sent is answered, so a step that runs again must not have sent this.
 	if s.lendIntrospection(needs, hidden, flags); slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
 		s.exposeStatements(false, false) // it may name one of another session's
+	}
+	if needs&effects.ComputedNames != 0 && (bind == nil || len(bind) > 0) {
+		s.lendHidden(stmts, bind)
 	}
 	if len(stmts) == 1 {
 		s.lendSequences(s.executes(&stmts[0]))

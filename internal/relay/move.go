@@ -46,7 +46,7 @@ func (r *Relay) Move(n int, take func(Link, Moving) bool) {
 		n--
 		s.inherit(func(string) (string, bool) { return "", false }) // it will from its new class
 		state := &session.State{
-			Startup: s.startup, Settings: s.settings, Greeted: s.greeted, Told: s.told, Statements: s.statements, Sequences: s.sequences,
+			Startup: s.startup, Settings: s.settings, Greeted: s.greeted, Told: s.told, Statements: s.statements, Sequences: s.sequences, Unknown: s.unknown,
 		}
 		if take(s.client.Link(), Moving{s.class.Identity, s.key, s.address, r.now - s.since, s.class.snapshotDefault, state, s.unheard}) {
 			r.movedAt = r.world.Now()
@@ -71,7 +71,7 @@ func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Sessio
 	s := &Session{
 		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, floor: r.frontier.LazyTicket(),
 		startup: state.Startup, settings: state.Settings, greeted: state.Greeted, told: state.Told,
-		statements: state.Statements, sequences: state.Sequences, unheard: m.Unheard,
+		statements: state.Statements, sequences: state.Sequences, unknown: state.Unknown, unheard: m.Unheard,
 	}
 	link, err := attach(s)
 	if err != nil {

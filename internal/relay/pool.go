@@ -36,7 +36,10 @@ func (s *Session) ask(req pool.Request) {
 	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}
-	req.Owner, req.Shape, req.Urgent = (*asker)(s), w.shape, w.recovered || len(w.avoids) > 0 || s.seeksFresh()
+	if b := s.privateBackend; b != nil && b.State == pool.Idle && b.lastUser == s {
+		req.Backend = &b.Backend
+	}
+	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered, !w.recovered && s.isPicky()
 	s.park(forBackend)
 	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
 		s.fail(errNoBackend)
@@ -71,26 +74,6 @@ func (a *asker) Warm(pb *pool.Backend) bool {
 	return a.w.alias == "" || backendOf(pb).statements[a.w.alias] != nil
 }
 
-// Rate prefers the backend that the session used last, which needs no change at all, and then one that has its statement.
-func (a *asker) Rate(pb *pool.Backend) int {
-	s, b := (*Session)(a), backendOf(pb)
-	if len(s.w.avoids) > 0 && (b.knowsAny(s.w.avoids) || b.private && b.lastUser != s) || s.seeksFresh() && !b.compiled.isFreeFor(s) {
-		return -1
-	}
-	own := s.settings.Len() > 0 || s.migrating
-	switch rating := s.spares(b); {
-	case !b.compiled.suits(s, nil), !b.compiled.speaks(s):
-		return 0
-	case rating > 0:
-		return 1 + rating
-	case b.lastUser != s && !a.Warm(pb):
-		return 0
-	case own && (b.lastUser != s || s.sparing()):
-		return 1
-	}
-	return pool.Best
-}
-
 func backendOf(b *pool.Backend) *Backend { return b.Owner.(*Backend) }
 func sessionOf(r *pool.Request) *Session { return (*Session)(r.Owner.(*asker)) }
 
@@ -121,8 +104,8 @@ func (r *Relay) schedule() {
 // grant gives an idle backend to a request, and to those that can go out with it.
 func (r *Relay) grant(s *Session, b *Backend) {
 	switch {
-	case b.private && b.lastUser != s:
-		b.retire()
+	case b.Fit(s) == replace: // it was another session's alone
+		b.discard()
 		s.w.request.Urgent = true // its turn has come
 		r.sched.Enqueue(&s.w.request, r.now)
 	case s.mayStackWrite():
@@ -138,6 +121,9 @@ func (r *Relay) attach(s *Session, b *Backend, at seat) {
 	b.users, b.lastUser = append(b.users, s), s
 	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.began
 	r.counters.Waited += r.now - w.since
+	if len(w.needs.unset) > 0 {
+		b.keptFrom = w.needs.unset
+	}
 	b.markStart(s)
 	if b.replica {
 		s.startProof(b)
@@ -170,6 +156,10 @@ func (s *Session) release() {
 	b.NoteFreed(s.r.now)
 	i := slices.Index(b.users, s)
 	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)
+	if b.private && !b.tainted {
+		s.privateBackend = b
+		s.r.sched.Keep(&b.Backend)
+	}
 	b.resume()
 	b.offer()
 }

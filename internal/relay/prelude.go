@@ -15,7 +15,7 @@ var (
 // and it has no Sync, so that the client's request is skipped if it fails.
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
-	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.isSoiled()
+	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.backend.Fit(s) >= reset
 	soiled = soiled || s.told == nil && s.pin == "" && !s.ownsLogin() && s.needsRights()
 	if soiled {
 		b.settings, b.schemas = session.Settings{}, 0
@@ -27,7 +27,8 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	if soiled || first || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
+	modules := s.unloaded(stmts, bind, s.w.block)
+	if soiled || first || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, prelude)
 		if soiled {
 			s.scrub()
@@ -35,6 +36,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 		if s.applySettings(kept); b.settings.Has("search_path") {
 			b.schemas = s.eager.schemas
 		}
+		s.loadModules(modules, prelude)
 		s.claimSequences(stmts, prelude)
 		s.run(sqlCommit, prelude)
 		s.w.implicit, changed = false, true

@@ -180,7 +180,6 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		// A SET that fails has made nothing. But DDL may find a mistake in one part after it has run another, and so may a cast to regtype.
 		if st := &e.fx[0]; !st.Assigns && (!mistake || st.Flags&effects.Schema != 0 || len(wire.Field(msg, 'W')) > 0) {
 			s.noteMade(e, st)
-			s.noteFailedCode(st, code)
 		}
 		s.keepNamesBefore(len(e.fx))
 	}

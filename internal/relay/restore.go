@@ -47,11 +47,10 @@ func (s *Session) setAgain(name, value string, local bool) {
 		return
 	}
 	command, exact := setCommand(name, value, local)
-	mayStartOver := s.movable() && w.flags&markable == 0 && !w.journal.Dropped()
 	switch {
 	case exact && !isCustom(name):
 		s.run(s.r.control(command), support)
-	case command != nil && w.snapshot && !w.queried && !mayStartOver:
+	case command != nil && !w.queried && !s.mayStartOver() && (w.block || w.snapshot):
 		s.backend.define(name)
 		s.run(&session.Statement{Text: command, Types: noParameters}, support) // which no backend keeps
 		s.run(sqlNothing, support)                                             // and pg_stat_activity does not go on showing
@@ -63,23 +62,29 @@ func (s *Session) setAgain(name, value string, local bool) {
 	}
 }
 
-// takesOwnSnapshot reports whether statements may be sent. If not, the session is waiting or starts over.
-func (s *Session) takesOwnSnapshot(stmts []effects.Statement) bool {
+// checkSnapshot starts the transaction over before its client could tell that a query has put a value back, or before it no longer can.
+func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 	w := s.w
 	if w.early == nil || w.queried || w.status == wire.Failed {
-		return true
+		return step{}
 	}
 	// A client that has had no reply cannot tell when within its request the snapshot was taken.
 	tells := w.snapshot && w.journal.Told() && anyQuery(stmts) ||
 		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return precedesSnapshot(&st) })
-	if !tells || !s.movable() || w.journal.Dropped() {
-		return true
+	switch {
+	case s.mayStartOver() && (tells || !anyQuery(stmts) && anyOf(stmts, markable|effects.Holds)):
+		return restartWith(needs{startup: w.early})
+	case tells:
+		return giveUpWith(errSnapshotTaken)
 	}
-	if s.caughtUp() {
-		s.joinWithStartup(w.early)
-		s.rerun()
-	}
-	return false
+	return step{}
+}
+
+var errSnapshotTaken = explained(newError(codeSerialization, "the snapshot has been taken too early"),
+	"A query has put back a setting from the startup packet after RESET, and the transaction is too large to start over.", "Reset it before the transaction.")
+
+func (s *Session) mayStartOver() bool {
+	return s.movable() && s.w.flags&markable == 0 && !s.w.journal.Dropped()
 }
 
 // listEntry matches a name of a list, as the server splits it.

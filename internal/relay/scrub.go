@@ -31,15 +31,8 @@ func (s *Session) noteSoil(st *effects.Statement) {
 	}
 }
 
-// isSoiled reports whether the backend may hold anything that another session's code has left.
-// A change that came through no proxy is found late, and may have put code where none was seen.
-func (s *Session) isSoiled() bool {
-	b := s.backend
-	return s.pin == "" && (b.soiledBy != nil && b.soiledBy != s || b.use.any && b.use.only != s && b.use.since != s.class.db.analyzer.Version())
-}
-
-// use is what a backend has run since it was last scrubbed.
-type use struct {
+// history is what a backend has run since it was last scrubbed.
+type history struct {
 	any   bool
 	since effects.Version // the catalog by which the first statement was judged
 	only  *Session        // nil if there have been several
@@ -47,7 +40,7 @@ type use struct {
 
 func (s *Session) noteUse() {
 	if u := &s.backend.use; !u.any {
-		*u = use{true, s.class.db.analyzer.Version(), s}
+		*u = history{true, s.class.db.analyzer.Version(), s}
 	} else if u.only != s {
 		u.only = nil
 	}
@@ -57,7 +50,7 @@ func (s *Session) noteUse() {
 // had it made, also within a function. Statements stay unless code may have changed them.
 func (s *Session) scrub() {
 	b := s.backend
-	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, use{}, nil, false
+	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, history{}, nil, false
 	b.stirs.left = false // or a read that fails, and so has no check, would run again for ever behind its own last attempt
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {

@@ -34,9 +34,9 @@ type queuing struct {
 
 // placing is where the attempts of a transaction may not run, after what the earlier ones met.
 type placing struct {
-	likesFresh bool     // see wouldLikeFresh
-	avoids     []string // custom settings that its backend must never have had
-	opener     string   // the shape of the read with which its block began, if that bears on them
+	likesFresh bool // see wouldLikeFresh
+	needs      needs
+	opener     string // the shape of the read with which its block began, if that bears on those
 	unstacked  bool
 	givenAll   bool         // its backend gets every setting beforehand, however many there are
 	solo       bool         // it must run on the primary, alone

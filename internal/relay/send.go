@@ -71,6 +71,7 @@ const (
 	settingValue
 	settingSource
 	privilegedValue
+	moduleLoaded
 	sequenceValue
 	holdings
 	changedNames

@@ -62,6 +62,9 @@ type Session struct {
 	midRequest bool // the client has yet to be sent a ReadyForQuery
 	migrating  bool // its last transaction changed the schema
 
+	unknown        []string // those of its custom settings that it may or may not have made
+	privateBackend *Backend // the last that it has made unfit for others
+
 	computesNames bool // it has made custom settings under names that the proxy cannot see
 	compilesAnew  bool // its next transaction takes no function that another session has compiled
 	pinnedBefore  bool // see wouldLikeFresh

@@ -137,7 +137,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 	}
 	for _, set := range st.Sets {
 		name, known := s.settingName(set, bind)
-		switch w.delta.Unskip(name); {
+		switch {
 		case !known:
 			w.flags, w.blind = w.flags|effects.Opaque, true
 		case name == "transaction_isolation":
@@ -222,20 +222,6 @@ func (s *Session) onlyReplaces(stmts []effects.Statement) bool {
 	return stmts[0].Assigns && w.script.active && !w.block && !w.executed &&
 		(w.script.sets != nil || len(stmts) == len(w.script.query.Statements)) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !st.Assigns })
-}
-
-// needsUnusedBackend reports whether the backend would refuse the session's
-// temp_buffers, which is fixed once a temporary table has been used.
-func (s *Session) needsUnusedBackend(stmts []effects.Statement) bool {
-	const name = "temp_buffers"
-	if !s.backend.usedTemp {
-		return false
-	}
-	want, wanted := s.settings.Get(name)
-	have, _ := s.backend.settings.Get(name)
-	return wanted && want != have || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return slices.Contains(st.Sets, effects.Setting{Name: name})
-	})
 }
 
 // lend gives the backend, in the middle of a transaction, the custom settings
@@ -375,8 +361,8 @@ func (s *Session) keepSetting(name string, held *session.Settings) {
 		return
 	}
 	value, _ := s.w.delta.Value(name)
-	if value == nil || *value == "" && s.w.delta.Skipped(name) {
-		return // a conditional change that did not happen
+	if fate := s.w.delta.Fate(name); value == nil || fate == session.Skipped || fate == session.Doubted {
+		return // a conditional change that did not happen, or may not have
 	}
 	if a := s.eager.analyzer; a != nil && !a.Inert(name) {
 		s.eager = eagerSettings{}

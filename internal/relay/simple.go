@@ -237,7 +237,7 @@ func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bo
 		w.flags&markable == 0 && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
 		return false
 	}
-	return flags&markable != 0 || w.distrust || s.undoesStartup(st)
+	return flags&markable != 0 || w.distrust || s.undoesStartup(st) || s.needsMarker(stmts)
 }
 
 // failsOutsideBlock reports whether a Query's one statement is LOCK, or DECLARE without HOLD. The others that need a block only warn.

@@ -26,7 +26,9 @@ func (b *Backend) offer() {
 	case b.tainted && b.queue.len() > 0:
 		b.desert()
 	case b.queue.len() > 0 || b.cancels > 0:
-	case b.tainted || b.status != 'I' || b.standby && !b.replica:
+	case b.tainted:
+		b.discard()
+	case b.status != 'I' || b.standby && !b.replica:
 		b.retire()
 	case b.replica && !b.standby:
 		b.enter(pool.Carried) // it has been promoted, and word of that is on its way
@@ -48,6 +50,12 @@ func (r *Relay) backendsIn(state pool.State) []*Backend {
 		return nil
 	}
 	return slices.DeleteFunc(snapshot(r.backends), func(b *Backend) bool { return b.State != state })
+}
+
+// discard retires a backend that a request has left unfit for others.
+func (b *Backend) discard() {
+	b.r.sched.Discard(&b.Backend)
+	b.retire()
 }
 
 // retire hangs up on a backend. The server rolls back whatever is open.

@@ -98,21 +98,19 @@ func (s *Session) appendUnsure(names []string) []string {
 	return names
 }
 
-// keepNames has the session keep the names that it has made and has no value for. A
+// keepName has the session keep a name that it has made and has no value for. A
 // session that keeps its backend for good leaves that to the backend.
-func (s *Session) keepNames(names []string) {
-	for _, name := range names {
-		if value, read := s.w.delta.Value(name); (!read || value != nil) && !s.w.delta.Skipped(name) && isCustom(name) && !s.settings.Has(name) && s.pin != pinOpaque {
-			s.settings.Set(name, session.Blank)
-			s.eager = eagerSettings{}
-		}
+func (s *Session) keepName(name string) {
+	if isCustom(name) && !s.settings.Has(name) && s.pin != pinOpaque {
+		s.settings.Set(name, session.Blank)
+		s.eager = eagerSettings{}
 	}
 }
 
 // resetTo gives the session other settings, and leaves it the custom names of those that it had.
 func (s *Session) resetTo(settings session.Settings) {
 	for name := range s.settings.All() {
-		if isCustom(name) && !settings.Has(name) && s.pin != pinOpaque { // see keepNames; a LOAD may have reserved it since
+		if isCustom(name) && !settings.Has(name) && s.pin != pinOpaque { // see keepName; a LOAD may have reserved it since
 			settings.Set(name, session.Blank)
 		}
 	}
@@ -123,31 +121,44 @@ func (s *Session) resetTo(settings session.Settings) {
 func (s *Session) lacks(name string) bool {
 	_, isDefault := s.class.defaultOf(name)
 	d := &s.w.delta
-	return !isDefault && !s.settings.Has(name) && !s.computesNames && (d.Skipped(name) || !d.HasMade(name) && !d.Has(session.Lent|session.Changed, name))
+	return !isDefault && !s.settings.Has(name) && !s.computesNames && (d.Fate(name) == session.Skipped || !d.HasMade(name) && !d.Has(session.Lent|session.Changed, name)) &&
+		!s.class.db.analyzer.OfModule(name)
+}
+
+// reads reports whether a statement may read a setting so that it can tell NULL from empty.
+func (s *Session) reads(st *effects.Statement, name string, bind []byte) bool {
+	return slices.ContainsFunc(st.Gets, func(get effects.Setting) bool {
+		get.Name, _ = s.settingName(get, bind)
+		return !get.Lenient && get.Covers(name)
+	})
+}
+
+func setsSurely(stmts []effects.Statement, name string) bool {
+	return slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		return st.SetsSure && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Name == name })
+	})
 }
 
 // misread returns the settings that the statements would find on the backend, and should not.
 func (s *Session) misread(stmts []effects.Statement, bind []byte) (names []string) {
-	add := func(name string, earlier []effects.Statement) {
-		setsIt := func(st effects.Statement) bool {
-			return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Name == name })
-		}
-		if s.backend.knows(name) && s.lacks(name) && !slices.ContainsFunc(earlier, setsIt) {
-			names = append(names, name)
-		}
-	}
+	b, hides := s.backend, s.hides(stmts, bind)
 	for i := range stmts {
-		if stmts[i].Kind == effects.Prepare {
-			continue
-		}
 		for _, get := range stmts[i].Gets {
-			if name, known := s.settingName(get, bind); known && !get.Lenient {
-				add(name, stmts[:i])
+			add := func(name string) {
+				if b.knows(name) && s.lacks(name) && !setsSurely(stmts[:i], name) && (!hides || !get.Hideable || !s.mayHide(name)) {
+					names = append(names, name)
+				}
 			}
-		}
-		if stmts[i].GetsAny {
-			for name := range s.backend.defined {
-				add(name, stmts[:i])
+			switch name, known := s.settingName(get, bind); {
+			case !known, get.Lenient, stmts[i].Kind == effects.Prepare:
+			case get.Computed:
+				for name := range b.defined {
+					if get.Covers(name) || name == anyName {
+						add(name)
+					}
+				}
+			default:
+				add(name)
 			}
 		}
 	}
@@ -203,42 +214,39 @@ func (s *Session) setsBlindly(st *effects.Statement, bind []byte) bool {
 	})
 }
 
-// readsItsOwn reports whether the statements may run on the session's backend. If
-// not, the session is on its way to another, or the request has failed.
-func (s *Session) readsItsOwn(stmts []effects.Statement, bind []byte) bool {
-	w, b := s.w, s.backend
-	if s.computesNames && !w.started {
+// noteReads comes ahead of the checks of statements.
+func (s *Session) noteReads(stmts []effects.Statement, bind []byte) {
+	if s.computesNames && !s.w.started {
 		s.assumeMade(stmts, bind)
 	}
-	if s.noteUnsetReads(stmts, bind); len(b.defined) == 0 || w.status == wire.Failed || s.pin == pinOpaque || w.opaque || w.blind {
-		return true
-	}
-	names := s.misread(stmts, bind)
-	if !s.movable() {
-		if names = slices.DeleteFunc(names, s.class.db.analyzer.OfModule); len(names) > 0 {
-			s.refuseMisread(names)
-		}
-		return len(names) == 0
-	}
-	if !w.journal.Dropped() { // it could not start over, and is not failed on a mere chance
-		names = slices.Concat(names, s.mayMisread(stmts, bind), s.skippedUnseen(stmts))
-	}
-	if len(names) == 0 && (w.started || !b.knowsAny(w.avoids)) {
-		return true
-	}
-	w.avoid(names)
-	if w.foreseen = false; !w.started {
-		s.seekUnused()
-	} else if s.caughtUp() {
-		s.noteHabits(names, false)
-		s.rerun()
-	}
-	return false
+	s.noteUnsetReads(stmts, bind)
+	s.noteLateModules(stmts, bind)
 }
 
-// avoid keeps the transaction's later attempts from backends that know these settings.
-func (w *work) avoid(names []string) {
-	w.avoids = slices.Compact(slices.Sorted(slices.Values(append(w.avoids, names...))))
+// checkNames says whether statements would find the custom settings of the session's backend as on one of its own.
+func (s *Session) checkNames(stmts []effects.Statement, bind []byte) step {
+	w := s.w
+	unknown := s.unknownReads(stmts, bind)
+	// What only this attempt has left unknown, another backend can show.
+	if len(unknown) > 0 && (!s.movable() || w.hadError || slices.ContainsFunc(unknown, s.settings.Has)) {
+		return refuseWith(s.refusalOfUnknown(unknown))
+	}
+	if len(s.backend.defined) == 0 || s.pin == pinOpaque || w.opaque || w.blind {
+		return step{}
+	}
+	names := append(s.misread(stmts, bind), unknown...)
+	switch movable := s.movable(); {
+	case !movable && len(names) > 0:
+		return refuseWith(s.refusalOfMisread(names))
+	case !movable:
+		return step{}
+	case !w.journal.Dropped(): // or it could not start over, and is not failed on a mere chance
+		names = append(names, s.mayMisread(stmts, bind)...)
+	}
+	if spare := s.precautions(stmts, bind); len(names)+len(spare) > 0 {
+		return restartWith(needs{unset: append(names, spare...), spare: len(names) == 0})
+	}
+	return step{}
 }
 
 // movable reports whether the transaction may start over on another backend.
@@ -251,7 +259,7 @@ func (s *Session) movable() bool {
 func (s *Session) noteUnsetReads(stmts []effects.Statement, bind []byte) {
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
-			if name, _ := s.settingName(get, bind); !get.Lenient && isCustom(name) && s.lacks(name) {
+			if name, _ := s.settingName(get, bind); !get.Lenient && !get.Computed && !get.Hideable && isCustom(name) && s.lacks(name) {
 				s.r.noteReadUnset(name)
 			}
 		}
@@ -265,10 +273,10 @@ func (r *Relay) noteReadUnset(name string) {
 	}
 }
 
-// refuseMisread also sees to it that a second try begins on a backend that will do.
-func (s *Session) refuseMisread(names []string) {
+// refusalOfMisread also sees to it that a second try begins on a backend that will do.
+func (s *Session) refusalOfMisread(names []string) *wire.Error {
 	for _, name := range names {
-		if s.r.noteReadUnset(name); s.w.delta.Skipped(name) {
+		if s.r.noteReadUnset(name); s.w.delta.Fate(name) == session.Skipped {
 			s.class.db.noteHabit(habit{name: name}, true)
 		}
 	}
@@ -276,23 +284,21 @@ func (s *Session) refuseMisread(names []string) {
 	if s.pin != "" {
 		code, hint = codeUnsupported, "Connect again."
 	}
-	s.refuse(explained(newError(code, `the setting "%s" cannot be shown as unset`, names[0]),
-		"Another session has made it on the server connection to which this one is tied.", hint))
+	return explained(newError(code, `the setting "%s" cannot be shown as unset`, names[0]),
+		"Another session has made it on the server connection to which this one is tied.", hint)
 }
 
 func (b *Backend) knows(name string) bool {
 	return b.defined[name] || b.defined[anyName] && isCustom(name)
 }
 
-func (b *Backend) knowsAny(names []string) bool { return slices.ContainsFunc(names, b.knows) }
-
 // assumeMade takes the settings that statements read for ones that the session has made under computed names.
 func (s *Session) assumeMade(stmts []effects.Statement, bind []byte) {
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
 			name, _ := s.settingName(get, bind)
-			if _, checked := slices.BinarySearch(s.class.db.analyzer.StoredGets(), name); !checked && !get.Lenient {
-				s.keepNames([]string{name})
+			if _, checked := slices.BinarySearch(s.class.db.analyzer.StoredGets(), name); !checked && !get.Lenient && !get.Computed {
+				s.keepName(name)
 			}
 		}
 	}

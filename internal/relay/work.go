@@ -120,7 +120,7 @@ type attempt struct {
 	routing
 	train
 	pipeline
-	skippable skips
+	doubts doubts
 	proof
 	quarantine
 	judgement

@@ -17,6 +17,7 @@ const (
 	Unsure                     // an Assigned change may have been a Localized one
 	Defaulted                  // an Assigned change was a RESET, so the value is not the session's to keep
 	ByCode                     // an Assigned change may have been made with another role's rights
+	Sure                       // the statement of a change cannot skip it
 	ResetAll
 	Savepoint
 	Listened
@@ -47,9 +48,10 @@ type Delta struct {
 	unset  map[string]bool    // those whose value is the default's
 
 	// Made is the custom settings that the session did not have. No rollback takes a name back.
-	Made    []string
-	made    map[string]bool
-	skipped map[string]bool
+	Made   []string
+	made   map[string]bool
+	fates  map[string]Fate
+	doubts bool
 	// Advanced is the sequences whose values it may have changed, which no rollback takes back either.
 	Advanced []uint32
 	captured []sequenceValue
@@ -207,36 +209,10 @@ func (d *Delta) NoteReset(name string, reset bool) {
 	}
 }
 
-// Untouched stands in for the empty value of a setting that the session lacks, while code runs that may make it.
-const Untouched = "holdfast: untouched"
-
-// Skipped reports whether a setting has been read as Untouched, so that the events which name it have come to nothing.
-func (d *Delta) Skipped(name string) bool { return d.skipped[name] }
-
-// Unskip comes before a setting may be changed again.
-func (d *Delta) Unskip(name string) { delete(d.skipped, name) }
-
-// ForgetSkipped is Unskip for every setting.
-func (d *Delta) ForgetSkipped() { d.skipped = nil }
-
-// Read takes a setting's value from the server.
-func (d *Delta) Read(name string, value *string) {
-	if value != nil && *value == Untouched {
-		if value = new(""); d.skipped == nil {
-			d.skipped = map[string]bool{}
-		}
-		d.skipped[name] = true
-	}
-	if d.values == nil {
-		d.values = make(map[string]*string, len(d.events))
-	}
-	d.values[name] = value
-}
-
-// Take returns what was read back, and forgets it.
-func (d *Delta) Take(name string) *string {
+// Take is Value, and forgets it.
+func (d *Delta) Take(name string) (*string, bool) {
 	defer delete(d.values, name)
-	return d.values[name]
+	return d.Value(name)
 }
 
 // ReadSource takes the server's word on whether a value is only the default.

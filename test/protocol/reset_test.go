@@ -13,6 +13,7 @@ import (
 func TestAResetOfAStartupSettingTakesNoSnapshot(t *testing.T) {
 	const (
 		begin  = "Query begin isolation level repeatable read"
+		level  = "Query set transaction isolation level serializable"
 		secret = `it's \ é`
 	)
 	t.Parallel()
@@ -31,6 +32,11 @@ func TestAResetOfAStartupSettingTakesNoSnapshot(t *testing.T) {
 			{"a lock after RESET ALL", []string{begin, "Run reset all | Sync"}, true, true},
 			{"a second lock", []string{begin, "Query lock others", "Query reset all"}, true, true},
 			{"a pinned session", []string{"Query create temp table basket ()", begin, "Run reset all | Sync"}, true, true},
+			{"SET CONSTRAINTS", []string{begin, "Query reset all", "Query set constraints all deferred"}, true, true},
+			{"NOTIFY", []string{begin, "Query reset all", "Query notify news"}, true, true},
+			{"a level in a pinned session", []string{"Query create temp table basket ()", "Query begin", "Query reset app.key", level}, true, true},
+			{"a level after NOTIFY", []string{"Query begin", "Query notify news", "Query reset app.key", level}, true, true},
+			{"NOTIFY and then a level", []string{"Query begin", "Query reset app.key", "Query notify news", level}, true, true},
 			{"a later query", []string{begin, "Query set local app.key to default"}, false, true},
 			{"an earlier set_config", []string{begin, "Query select set_config('app.other', random()::text, true)", "Query reset all"}, false, false},
 			{"an earlier Parse", []string{begin, "Parse s select 1 | Sync", "Query reset all"}, false, false},

@@ -23,6 +23,13 @@ func TestCodeThatNoMarkerCanFollowMakesOnlyWhatItReaches(t *testing.T) {
 			create function try(v text) returns void language plpgsql as $$ begin perform enter(v); exception when others then null; end $$;
 			create function counted() returns void language plpgsql as $$ begin perform nextval('refusals'); perform enter('early'); end $$;
 			create procedure visit(v text) language plpgsql as $$ begin perform enter(v); commit; end $$`)
+		// Once a read has been refused, such code begins on a backend that can tell.
+		pgtest.Exec(t, dsn, "select enter('a')")
+		refused := pgtest.Connect(t, dsn)
+		refused.Exec(t, "select try('early')")
+		if got, err := refused.Do("Query select current_setting('app.who', true)"); err != nil || got.Failure() != "ERROR 55000" {
+			t.Fatalf("the read of an unknown setting got %v and\n%s", err, got)
+		}
 		for _, steps := range [][]string{
 			{"Query select enter('b'), 1/0"},
 			{"Query select enter('early')"},

@@ -14,12 +14,13 @@ import (
 // beliefs is what a client's replies have entitled it to expect.
 type beliefs struct {
 	scope
-	status   byte
-	refused  bool // its block has had an error of the proxy's
-	unsure   bool // of its advisory locks
-	misnamed bool
-	snapshot map[*statement]int // in a repeatable-read block, how often each read had run when it was answered
-	name     string             // application_name, as reported
+	status     byte
+	refused    bool // its block has had an error of the proxy's
+	unsure     bool // of its advisory locks
+	mayHaveSet bool // the tenant, by a statement that failed
+	misnamed   bool
+	snapshot   map[*statement]int // in a repeatable-read block, how often each read had run when it was answered
+	name       string             // application_name, as reported
 
 	known, heard map[*statement]bool // rows that it has written or seen, and notifications
 	listensFrom  int                 // the first statement that was drawn after it began to listen
@@ -228,10 +229,14 @@ func (c *client) failed(x *exchange, e *wire.Error) {
 	}
 	// An error at the commit takes the place of the last statement's tag.
 	c.unsure = c.unsure || what == takeAdvisory || what == freeAdvisory
+	c.mayHaveSet = c.mayHaveSet || slices.ContainsFunc(x.statements[max(0, x.done-1):], func(st *statement) bool { return st.shape == setByCall || st.shape == setLocally })
 	var due bool
 	switch e.Code {
 	case "53300":
 		due = true
+	case "55000":
+		_, hasTenant := c.setting("app.tenant")
+		due = c.mayHaveSet && !hasTenant && strings.Contains(e.Message, "unset or empty")
 	case "0A000":
 		due = strings.Contains(e.Message, "unset")
 	case "40001":

@@ -1,0 +1,62 @@
+package effects
+
+import (
+	"slices"
+	"strings"
+)
+
+// serverSettings is what a server's backends can have of custom settings that no session has made.
+type serverSettings struct {
+	Libraries []library `json:",omitempty"`
+	Empty     []string  `json:",omitempty"` // those to which the configuration files give an empty value
+}
+
+// server returns nil if the catalog does not tell.
+func (a *Analyzer) server() *serverSettings { return nil }
+
+// library is one of the database's modules, with a function by which it can be loaded.
+type library struct {
+	Name     string
+	Function uint32
+}
+
+// withSettings lists those of the well-known libraries that define settings, in some version.
+var withSettings = setOf(`auto_explain hll isn pg_bigm pg_prewarm pg_stat_statements pg_trgm pgcrypto plperl plpgsql pltcl
+	postgis postgis_raster postgis_sfcgal postgres_fdw rum vector`)
+
+// mayDefine tells whether a library may define settings, and whether their prefix could be any.
+func mayDefine(name string) (some, unknown bool) {
+	_, known := libraryFlags[name]
+	return !known || withSettings[name], !known
+}
+
+// ModulesOf returns a function of each library that may define the setting. Its name must not be a bound value.
+func (a *Analyzer) ModulesOf(setting Setting) (functions []uint32) {
+	if a.server() == nil {
+		return nil
+	}
+	owns := func(prefix string) bool {
+		return strings.HasPrefix(setting.Name, prefix+".") || setting.Covers(prefix+".")
+	}
+	for _, l := range a.server().Libraries {
+		if some, unknown := mayDefine(l.Name); unknown || some && (owns(l.Name) || slices.ContainsFunc(librarySettings[l.Name], owns)) {
+			functions = append(functions, l.Function)
+		}
+	}
+	return functions
+}
+
+// OfModule tells whether a module owns the dotted setting, which then has a default once that is loaded.
+func (a *Analyzer) OfModule(setting string) bool {
+	prefix, _, _ := strings.Cut(setting, ".")
+	if !a.catalog.modulePrefixes[prefix] {
+		return false
+	}
+	some, _ := mayDefine(prefix)
+	return some
+}
+
+// MayHide tells whether a custom setting that is empty on a backend must have been made by one of its sessions.
+func (a *Analyzer) MayHide(setting string) bool {
+	return a.server() != nil && !slices.Contains(a.server().Empty, setting)
+}

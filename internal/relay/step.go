@@ -1,0 +1,61 @@
+package relay
+
+import "holdfast/internal/wire"
+
+// A step is what a check says must happen before statements are sent. Checks only answer, and take acts.
+type step struct {
+	kind  stepKind
+	until wait        // of a wait
+	needs needs       // that a restart adds to the transaction's
+	err   *wire.Error // of a refusal
+}
+
+type stepKind uint8
+
+const (
+	proceed stepKind = iota
+	waitFor
+	restart // on another backend
+	refuse  // the statement
+	giveUp  // the transaction
+)
+
+func waitUntil(event wait) step     { return step{kind: waitFor, until: event} }
+func restartWith(more needs) step   { return step{kind: restart, needs: more} }
+func refuseWith(e *wire.Error) step { return step{kind: refuse, err: e} }
+func giveUpWith(e *wire.Error) step { return step{kind: giveUp, err: e} }
+
+// take carries a step out. If it returns false, the session is parked or starts over, or the request has failed.
+func (s *Session) take(next step) bool {
+	switch next.kind {
+	case proceed:
+		return true
+	case waitFor:
+		if next.until == forReplies {
+			return s.caughtUp()
+		}
+		s.park(next.until)
+	case restart:
+		s.restart(next.needs)
+	case refuse:
+		s.refuse(next.err)
+	case giveUp:
+		s.fail(next.err)
+	}
+	return false
+}
+
+// restart has the transaction begin again, on a backend that meets more needs.
+func (s *Session) restart(more needs) {
+	w := s.w
+	if w.started && !s.caughtUp() {
+		return
+	}
+	if s.require(more); w.started {
+		s.rerun()
+		return
+	}
+	w.foreseen, w.seat, w.unstacked, w.short = false, alone, true, false
+	s.release()
+	s.route()
+}

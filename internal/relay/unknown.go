@@ -1,0 +1,277 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// A statement may skip a set_config, or fail before it, and the setting must then stay NULL. A backend that never
+// had the name shows that. On any other it reads as empty, just as if the statement had made it so. There it is given
+// the value session.Untouched for that statement, if nothing could see that. Where this proves nothing either, whether the
+// session has made the name is unknown. It stays so until the session gives it a value, and a read that could tell is refused.
+
+var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
+
+// doubts is the settings that an attempt's last statements may have been the first to make, and that are yet to be read.
+type doubts struct {
+	marked []string
+	undone bool     // the statements could have taken a change back, so that only a marker that has gone proves anything
+	others []string // on a backend that knew them
+	asked  bool
+	fresh  []string // on one that did not; those can wait for the commit
+}
+
+// nameUse is what the sessions of a class have lately met with custom settings.
+type nameUse struct {
+	soughtAt    time.Duration            // when one last needed a backend that lacks some
+	modules     []effects.Setting        // of modules, which blocks have named after their first statement
+	refusedAt   map[string]time.Duration // when a read of an unknown setting last was
+	precautions time.Duration            // when those that have been taken are paid for
+}
+
+// notePrecaution and mayTakePrecaution allow one a second, and eight at once.
+func (u *nameUse) notePrecaution(now time.Duration) {
+	u.precautions = max(u.precautions, now) + time.Second
+}
+func (u *nameUse) mayTakePrecaution(now time.Duration) bool { return u.precautions-now < 8*time.Second }
+
+// isUnknown reports whether a setting may be NULL or empty on a connection of the session's own.
+func (s *Session) isUnknown(name string) bool {
+	d := &s.w.delta
+	switch fate := d.Fate(name); {
+	case fate == session.Proven, d.Has(session.Sure, name):
+		return false
+	case fate == session.Doubted && !s.lacks(name):
+		return true
+	}
+	return slices.Contains(s.unknown, name)
+}
+
+// mayBeFirst reports whether a statement that makes a setting may be the session's first to do so.
+func (s *Session) mayBeFirst(name string) bool {
+	return isCustom(name) && (s.lacks(name) || s.isUnknown(name))
+}
+
+// hasStrictReader reports whether anything is known to read a setting so that it can tell NULL from empty.
+func (s *Session) hasStrictReader(name string) bool {
+	_, stored := slices.BinarySearch(s.class.db.analyzer.StoredGets(), name)
+	return stored || slices.Contains(s.r.readUnset, name)
+}
+
+// eachFirstSet yields the settings that statements may be the first to make, each with what runs and whether that could skip it.
+func (s *Session) eachFirstSet(stmts []effects.Statement, bind []byte, yield func(name string, set effects.Setting, st *effects.Statement, sure bool)) {
+	for i := range stmts {
+		st, values, sure := &stmts[i], bind, stmts[i].SetsSure
+		if s.w.skips(st) {
+			continue
+		}
+		sets := st.Sets
+		if body := s.executes(st); body != nil { // which EXPLAIN may not run
+			st, sets, values, sure = &body[0], slices.Concat(sets, body[0].Sets), nil, false
+		}
+		for _, set := range sets {
+			if name, _ := s.settingName(set, values); s.mayBeFirst(name) {
+				yield(name, set, st, sure)
+			}
+		}
+	}
+}
+
+// noteFirstSets comes ahead of statements that are executed together.
+func (s *Session) noteFirstSets(stmts []effects.Statement, bind []byte) {
+	w := s.w
+	k := &w.doubts
+	if slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.SetsAny }) {
+		w.delta.ForgetSkipped()
+	}
+	s.eachFirstSet(stmts, bind, func(name string, _ effects.Setting, st *effects.Statement, sure bool) {
+		unknown := s.isUnknown(name)
+		known := unknown || s.backend.knows(name)
+		switch w.delta.Expect(name, known); {
+		case sure:
+			w.delta.Add(session.Sure, name)
+		case slices.Contains(k.marked, name), (unknown || !known) && !s.hasStrictReader(name):
+		case !known:
+			k.fresh = append(k.fresh, name)
+		case s.mayMark(name, stmts):
+			k.marked, k.undone = append(k.marked, name), k.undone || st.Undoes || unknown
+			s.run(sqlSwap, support, []byte(name), []byte{}, []byte(session.Untouched))
+		default:
+			k.others = append(k.others, name)
+		}
+	})
+}
+
+// maySkipNew reports whether a statement may or may not be the first to make a setting. What follows it must wait to know.
+func (s *Session) maySkipNew(st *effects.Statement) bool {
+	return !st.SetsSure && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return s.mayBeFirst(set.Name) })
+}
+
+// needsMarker reports whether only a marker could show if statements make a setting.
+func (s *Session) needsMarker(stmts []effects.Statement) (needs bool) {
+	s.eachFirstSet(stmts, nil, func(name string, _ effects.Setting, _ *effects.Statement, sure bool) {
+		needs = needs || !sure && s.backend.knows(name)
+	})
+	return needs
+}
+
+// mayMark reports whether statements cannot read a setting, and have made their last change to it by the time that they end.
+func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
+	const unsure = effects.ReadsAnySetting | effects.Opaque | effects.OwnTransaction | effects.Deferred | effects.NeedsBlock | effects.Acquires
+	blind := func(st effects.Statement) bool {
+		return st.Flags&unsure == 0 && !st.Fetches && !st.IsCursor && !s.unseen(&st) &&
+			!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Covers(name) || get.Param != 0 })
+	}
+	w := s.w
+	return (w.block || w.wrapped || !w.script.active) && !isBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+			body := s.executes(&st)
+			return st.Kind != effects.Plain && body == nil || !blind(st) || body != nil && !blind(body[0])
+		})
+}
+
+// readDoubts asks for the settings in doubt, ahead of the next statements.
+func (s *Session) readDoubts(next []effects.Statement, bind []byte) {
+	w := s.w
+	k := &w.doubts
+	if k.asked || !w.started || w.status == wire.Failed || w.erred {
+		return
+	}
+	k.others = append(k.others, s.unknownReads(next, bind)...) // a cursor, for one, may have made it since
+	if k.asked = len(k.marked)+len(k.others) > 0; k.asked {
+		s.readValues(slices.Concat(k.marked, k.others), support)
+	}
+	for _, name := range k.marked {
+		s.run(sqlSwap, support, []byte(name), []byte(session.Untouched), []byte{})
+	}
+}
+
+// settlesDoubts takes the answers. If it returns false, the session is waiting for them.
+func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
+	w := s.w
+	k := &w.doubts
+	if s.readDoubts(next, bind); len(k.marked)+len(k.others) == 0 || k.asked && !s.caughtUp() {
+		return !k.asked
+	}
+	for _, name := range sortedUnion(k.marked, k.others) {
+		switch value, read := w.delta.Take(name); {
+		case !read:
+		case value == nil:
+			w.delta.Skip(name)
+		case !slices.Contains(k.marked, name):
+		case *value != session.Untouched:
+			w.delta.Prove(name)
+		case !k.undone:
+			w.delta.Skip(name)
+		}
+	}
+	*k = doubts{fresh: k.fresh}
+	return true
+}
+
+// knowsWhatItMade is settlesDoubts ahead of the commit. The rest are read too, since their backend may die in that.
+func (s *Session) knowsWhatItMade() bool {
+	k := &s.w.doubts
+	if !s.settlesDoubts(nil, nil) {
+		return false
+	}
+	if k.fresh != nil && !s.w.erred {
+		s.readValues(k.fresh, support)
+		s.flush()
+	}
+	k.fresh = nil
+	return true
+}
+
+// unknownReads returns the unknown settings that statements read so that they could tell NULL from empty.
+func (s *Session) unknownReads(stmts []effects.Statement, bind []byte) (names []string) {
+	if len(s.unknown) == 0 && !s.w.delta.Doubts() || bind != nil && len(bind) == 0 {
+		return nil
+	}
+	for _, name := range sortedUnion(s.unknown, s.w.delta.Made) {
+		for i := range stmts {
+			if stmts[i].Kind != effects.Prepare && s.isUnknown(name) && s.reads(&stmts[i], name, bind) && !setsSurely(stmts[:i], name) {
+				names = append(names, name)
+				break
+			}
+		}
+	}
+	return names
+}
+
+// refusalOfUnknown also has the sessions that follow keep such a setting known.
+func (s *Session) refusalOfUnknown(names []string) *wire.Error {
+	const most = 1024
+	u := &s.class.names
+	if u.refusedAt == nil {
+		u.refusedAt = map[string]time.Duration{}
+	}
+	for _, name := range names {
+		s.r.noteReadUnset(name)
+		remember(u.refusedAt, most, name, s.r.now)
+	}
+	return explained(newError(codeNotRunnable, `cannot tell whether the setting "%s" is unset or empty`, names[0]),
+		"An earlier statement may or may not have set it, on a server connection that had it from another session.",
+		"SET or RESET it, or connect again. A read within nullif(..., '') is not affected.")
+}
+
+// precautions returns the settings that statements could leave unknown on this backend, if it is worth a
+// login to run them on another. One is always taken for a cursor or a procedure that commits, which get no marker.
+func (s *Session) precautions(stmts []effects.Statement, bind []byte) (names []string) {
+	const remembered = 10 * time.Minute
+	w, c, now := s.w, s.class, s.r.now
+	if bind != nil && len(bind) == 0 || w.journal.Told() || w.journal.Verifying() || w.recovered || w.flags&markable != 0 || w.barred() != "" {
+		return nil
+	}
+	s.eachFirstSet(stmts, bind, func(name string, set effects.Setting, st *effects.Statement, sure bool) {
+		if sure || !s.lacks(name) || !s.backend.knows(name) || slices.Contains(w.needs.unset, name) {
+			return
+		}
+		at, refused := c.names.refusedAt[name]
+		late := !set.Local && (st.IsCursor || st.Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped)
+		if late || refused && now-at < remembered || s.hasStrictReader(name) && c.names.mayTakePrecaution(now) {
+			names = append(names, name)
+		}
+	})
+	if names == nil || !s.r.sched.CanSpare(c.Class) || c.failedAt != 0 && now-c.failedAt < time.Minute || c.planLogin().obstacle != "" {
+		return nil
+	}
+	return names
+}
+
+// proveSets follows the success of a statement that cannot have skipped its changes.
+func (s *Session) proveSets(e *expect, st *effects.Statement) {
+	d := &s.w.delta
+	for _, set := range st.Sets {
+		if d.Prove(set.Name); set.Param != 0 {
+			for c := range d.Before(int(e.changes), session.Sure) {
+				d.Prove(c.Name)
+			}
+		}
+	}
+}
+
+// keepMade gives the session the names that its transaction has made, or may have.
+func (s *Session) keepMade() {
+	w := s.w
+	d := &w.delta
+	for _, name := range d.Made {
+		value, read := d.Value(name)
+		switch fate := d.Fate(name); {
+		case s.settings.Has(name), s.pin == pinOpaque, fate == session.Skipped, read && value == nil:
+		case fate == session.Proven, fate == session.Unnoted, fate == session.Expected && read:
+			s.keepName(name)
+		case read || !w.commit.LeftNothing(): // one that was lost with its backend has left nothing at all
+			s.keepName(name)
+			s.unknown = append(s.unknown, name)
+		}
+	}
+	if len(s.unknown) > 0 {
+		s.unknown = slices.DeleteFunc(s.unknown, func(name string) bool { return d.Fate(name) == session.Proven })
+	}
+}
