@@ -91,7 +91,7 @@ Replicas get a change later than the proxies do. Until all have replayed it, its
 
 | Signal | |
 |---|---|
-| An event trigger | Argued only. It installs objects in the application's database. |
+| An event trigger | Argued only. It installs objects in the application's database. [One was added later](event-trigger.md). |
 | Invalidation messages in the WAL | Argued only. The cost follows the writes. |
 | The catalogs' statistics counters | Argued only. A backend may publish them 10 s late. |
 | A hash of every row's version | The old way: 160 ms or more after any write. |

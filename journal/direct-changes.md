@@ -1,5 +1,7 @@
 # DDL that comes through no proxy
 
+*[An event trigger](event-trigger.md) now announces most direct DDL. The check stays for the rest, and has lost its sums. The code calls a look a refresh, and a stir an invalidation.*
+
 **Decision.** A backend cannot run a new definition without having heard of the change. So a check behind each request asks it whether it has heard of any, and if so the agent looks at the
 statements' names before they are answered. A stale analysis then costs a wait or a second run.
 

@@ -170,7 +170,7 @@ func TestABackendHearsOfANewOperator(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
 		backend := connect(t, dsn)
-		stirred := func() bool { return string(execute(t, backend, probe.Stirred)[0][0]) == "t" }
+		stirred := func() bool { return string(execute(t, backend, probe.SchemaCheck)[0][0]) == "t" }
 		testkit.Eventually(t, "the backend is calm", func() error {
 			if stirred() {
 				return errors.New("it has heard of a change")
@@ -183,44 +183,18 @@ func TestABackendHearsOfANewOperator(t *testing.T) {
 	})
 }
 
-func TestABackendSumsTheCastsAndTypesThatItMayHaveUsed(t *testing.T) {
+// A lock would make REINDEX SYSTEM wait for the client's block, and everybody else for that.
+func TestTheSchemaCheckNeedsNoLockAndNoXML(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
-		execute(t, conn, `create type mood as enum ('calm'); create domain amount as int; create table t (m mood, n amount);
-			create function f(mood) returns text language sql as 'select 1'; create function g() returns event_trigger language plpgsql as 'begin end'`)
-		backend := connect(t, dsn)
-		const use = "insert into t values ('calm') returning m::text; create temp table x (); drop table x"
-		sum := func() string { return string(execute(t, backend, probe.Stirred)[0][2]) }
-		last := sum()
-		for _, change := range []string{
-			"create cast (mood as text) with function f", "alter domain amount set default 1", "alter domain amount add check (value > 0) not valid",
-			"create event trigger e on ddl_command_end execute function g()",
-		} {
-			for i, around := range []string{"begin; %s", "%s; select pg_stat_force_next_flush()"} {
-				if execute(t, backend, use); i == 0 {
-					execute(t, backend, "begin")
-					sum()
-					execute(t, conn, change)
-				}
-				execute(t, backend, fmt.Sprintf(around, use))
-				if now := sum(); now == "" || (now == last) != (i == 1) {
-					t.Errorf("after %s and %q, the sum went from %q to %q", change, around, last, now)
-				} else {
-					last = now
-				}
-				execute(t, backend, "rollback")
-			}
+		conn, _ := fixtureFor(t, version).newDatabase(t, "")
+		execute(t, conn, "begin; create domain d as int; select 1::d;"+probe.SchemaCheck)
+		execute(t, conn, "rollback; begin; prepare failing(text) as "+probe.FailingSchemaCheck+";"+probe.SchemaCheck)
+		const locks = "select string_agg(relation::regclass::text, ' ') from pg_locks where pid = pg_backend_pid()"
+		if got := string(execute(t, conn, locks)[0][0]); got != "pg_locks" {
+			t.Errorf("the block has locked %s", got)
 		}
-		execute(t, backend, "set enable_seqscan = off")
-		_, query, _ := strings.Cut(probe.Stirred[strings.LastIndex(probe.Stirred, "query_to_xml"):], "'")
-		query, _, _ = strings.Cut(strings.ReplaceAll(query, "''", "'"), "', false")
-		if plan := fmt.Sprintf("%s", execute(t, backend, "explain "+query)); strings.Contains(plan, "Seq Scan") {
-			t.Errorf("the sum needs a scan that the session has made dear: %s", plan)
-		}
-		execute(t, backend, "select pg_stat_force_next_flush()")
-		execute(t, backend, "begin isolation level repeatable read; select from pg_type where oid = 23")
-		if first, second := sum(), sum(); first != last || second != "" {
-			t.Errorf("with no change the sums were %q and %q, after %q", first, second, last)
+		if strings.Contains(probe.SchemaCheck+probe.FailingSchemaCheck, "xml") {
+			t.Error("a server without libxml could not run it")
 		}
 	})
 }

@@ -171,10 +171,8 @@ const Writers = `select pg_catalog.concat_ws(' ', pg_catalog.pg_current_wal_inse
   where mode operator(pg_catalog.!~~) '_%ShareLock' and (pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()) is not true))`
 
 // TablesRead lists the relations with files that the transaction has locked for reading, as OID:FILE and spaces between.
-// It leaves out SummedCatalogs and their indexes.
 const TablesRead = `select pg_catalog.string_agg(pg_catalog.concat(relation, ':', pg_catalog.pg_relation_filenode(relation)), ' ') from pg_catalog.pg_locks
  where mode operator(pg_catalog.=) 'AccessShareLock' and pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()
-  and relation operator(pg_catalog.<>) all('{2615,2684,2685,2605,2660,2661,2606,2579,2664,2665,2666,2667,3466,3467,3468,1247,2703,2704}'::pg_catalog.oid[])
   and case when pid operator(pg_catalog.=) pg_catalog.pg_backend_pid() then pg_catalog.pg_relation_filenode(relation) end is not null`
 
 // LastValue tells whether the user may read the sequence whose oid is $1, and then how far it has been drawn.

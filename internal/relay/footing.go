@@ -208,7 +208,7 @@ func (s *Session) noteFooting(st *effects.Statement) {
 		s.noteFirstRun(w.executing.Query, w.executing.Written())
 	}
 	if w.mayHold = w.mayHold || holdsCursor(st); footing != effects.Firm {
-		w.noteLeaning(st, w.query)
+		w.noteLeaning(st)
 	}
 	if w.sentFooting = max(w.sentFooting, footing); w.sentFooting != effects.Firm && w.sight.To == 0 {
 		w.sight.To = s.r.surelySeen()

@@ -67,10 +67,9 @@ func (c *heldCursors) gotWriters(text []byte) {
 }
 
 // noteLeaning follows a statement whose footing is not firm.
-func (c *heldCursors) noteLeaning(st *effects.Statement, q *effects.Query) {
-	// Code can lock a table long after the DECLARE, and the locks of some catalogs are not listed.
-	c.restsOnMore = c.restsOnMore || !holdsRows(st) || st.RunsCode || len(st.Sets) > 0 || !c.writersAsked ||
-		q != nil && slices.ContainsFunc(q.Names(), func(name string) bool { return slices.Contains(probe.SummedCatalogs, name) })
+func (c *heldCursors) noteLeaning(st *effects.Statement) {
+	// Code can lock a table long after the DECLARE.
+	c.restsOnMore = c.restsOnMore || !holdsRows(st) || st.RunsCode || len(st.Sets) > 0 || !c.writersAsked
 	c.tablesOwed, c.files = !c.restsOnMore, ""
 }
 

@@ -19,10 +19,10 @@ import (
 // the backend last said yes. No transaction is answered, or leaves its backend, on any other.
 
 var (
-	sqlStirred   = session.Own(probe.Stirred)
-	sqlUnstirred = session.Own(probe.Unstirred, oidText, oidText, oidText)
+	sqlStirred   = session.Own(probe.SchemaCheck)
+	sqlUnstirred = session.Own(probe.FailingSchemaCheck, oidText)
 
-	firstCheck = wire.AppendText(nil, wire.Query, probe.Stirred)
+	firstCheck = wire.AppendText(nil, wire.Query, probe.SchemaCheck)
 
 	// somebody stands for a session that has left a backend without its statements having been vouched for.
 	somebody = new(Session)
@@ -37,8 +37,7 @@ type stirs struct {
 	left                  bool   // a session has left ahead of its check's answer
 	gathering             bool   // reads are being sent, and one check will do for all
 
-	schemas string // the last sum of their names
-	types   string // the same for casts, types and event triggers; empty if it is not known
+	settled bool   // one has been answered since the last that failed
 	heard   uint64 // the database's news when a statement was last judged there
 	look    uint64 // the first that began after it last said yes
 
@@ -107,7 +106,7 @@ func (s *Session) checkedForCommit(commits bool) bool {
 	case w.check == 0 || w.status == wire.Failed:
 		return true
 	case s.owesCheck() && commits && s.mayFailByCheck():
-		s.sendCheck(sqlUnstirred, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"stirred_"), int64(b.stirs.failures), 10), []byte(b.stirs.schemas), []byte(b.stirs.types))
+		s.sendCheck(sqlUnstirred, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"stirred_"), int64(b.stirs.failures), 10))
 		b.stirs.fatal = b.stirs.sent
 		return true
 	case !commits || w.flags&markable == 0 || w.commit.ByItself() || !s.differsInSettings():
@@ -123,7 +122,7 @@ func (s *Session) mayFailByCheck() bool {
 	const crowd = 32 // sessions, none of which can expect a sequence's values to have no gap
 	w, db := s.w, s.class.db
 	able := w.lone && !w.unstacked && !w.recovered && w.shape.Quick() && (len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
-	return (w.seat.limited() || able && s.differsInSettings()) && s.backend.stirs.heard == db.news() && s.backend.stirs.types != "" &&
+	return (w.seat.limited() || able && s.differsInSettings()) && s.backend.stirs.heard == db.news() && s.backend.stirs.settled &&
 		s.vouched() && s.leavesNothing()
 }
 
@@ -216,15 +215,10 @@ func (b *Backend) gotStirs(msg []byte) {
 	row, stirs := wire.Body(msg), &b.stirs
 	row.Uint16()
 	stirred := isTrue(row.Value())
-	for _, last := range [...]*string{&stirs.schemas, &stirs.types} {
-		if sum := row.Value(); len(sum) > 0 && string(sum) != *last {
-			*last, stirred = string(sum), true
-		}
-	}
 	if stirs.ended++; stirred {
 		b.stirred()
 	}
-	stirs.answered, stirs.left = stirs.ended, false
+	stirs.answered, stirs.left, stirs.settled = stirs.ended, false, true
 	if db := b.class.db; !b.replica && db.looks.all < stirs.look {
 		// The look need not wait for a commit to end, or for a new backend to be confirmed.
 		if len(b.users) == 0 && db.looks.begun < stirs.look {
@@ -248,7 +242,7 @@ func (b *Backend) checkFailed(ran bool) {
 	const mostFailures = 1000 // each may leave a setting
 	stirs := &b.stirs
 	if stirs.ended++; ran {
-		stirs.failures, stirs.schemas, stirs.types = stirs.failures+1, "unknown", ""
+		stirs.failures, stirs.settled = stirs.failures+1, false
 		b.tainted = b.tainted || stirs.failures > mostFailures
 		b.stirred()
 	}

@@ -18,4 +18,6 @@ That tester also found the sum compiled by JIT under `enable_seqscan = off`, at 
 **Not covered.** A `pg_type` of over 1 MB is left out of the sum, so a domain's new default is still found [only by the poll](direct-ddl-is-known-late.md) there. So is a new operator class, and everything for a role that may not read those catalogs.
 [The note on direct changes](../direct-changes.md#what-it-misses) lists what else it misses.
 
-**Test.** `TestASettingIsKeptWhateverUnnamedObjectMadeIt` in `test/protocol`, and `TestABackendSumsTheCastsAndTypesThatItMayHaveUsed` in `internal/effects`.
+**Since then** the sums [have gone](schema-check-reads-catalogs.md), and [an event trigger](../event-trigger.md) announces these changes.
+
+**Test.** `TestASettingIsKeptWhateverUnnamedObjectMadeIt` in `test/protocol`.

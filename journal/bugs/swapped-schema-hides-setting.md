@@ -14,4 +14,6 @@ The check then sums the schemas' names, and the proxy compares that with the bac
 
 **Cost.** One comparison for each check, and a scan of `pg_namespace` for the first after a backend's search path has changed. A role that may not read that catalog goes without.
 
+**Since then** the sums [have gone](schema-check-reads-catalogs.md), and [an event trigger](../event-trigger.md) announces these changes.
+
 **Test.** `TestAStatementMeetsSchemasThatHaveSwappedNames` in `test/commit`.

@@ -44,13 +44,12 @@ func (s *server) heardOfChange() bool {
 
 // checkSchema runs a statement if it is one of the schema checks.
 func (s *server) checkSchema(text string, args [][]byte) (is, ok bool) {
-	const sum = "unchanged"
 	switch text {
-	case probe.Stirred:
-		s.row(asBool(s.heardOfChange()), []byte(sum), []byte(sum))
-	case probe.Unstirred:
+	case probe.SchemaCheck:
+		s.row(asBool(s.heardOfChange()))
+	case probe.FailingSchemaCheck:
 		s.w.seen["schema checks that can fail a write"]++
-		if name := string(args[0]); name == s.failedCheck || s.heardOfChange() || string(args[1]) != sum || string(args[2]) != sum {
+		if name := string(args[0]); name == s.failedCheck || s.heardOfChange() {
 			s.failedCheck = name
 			return true, s.fail("42704")
 		}
