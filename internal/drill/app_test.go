@@ -31,6 +31,7 @@ func TestTheAppMixCatchesAnotherSessionsState(t *testing.T) {
 			return rest
 		}), `P5: .*was shown "drill_web"`},
 		{"reads with another setting", 0, always("app.user_id = 'other'"), `P5: .*was shown "other"`},
+		{"reads with another's feature", 0, always("feature.maps = ''"), `P5: .*was shown ".*maps`},
 		{"hides rows by another setting", 0, always("app.tenant = 9"), "P5: .*was hidden"},
 		{"writes in another schema", 1, inserts("search_path = drill_tenant_5, drill_shared"), `P5: .*INSERT ran with the setting "5-`},
 		{"writes in another zone", 1, inserts("TimeZone = 'Asia/Tokyo'"), "P5: .*INSERT ran .* 1705708800"},

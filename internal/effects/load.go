@@ -150,6 +150,8 @@ var steps = []step{
 		func(l *loader, r row) { l.ModulePrefixes = append(l.ModulePrefixes, r.text(0)) }},
 	{ofDatabase, `select distinct probin from pg_proc where oid >= 16384 and prolang = 13 and ` + lasting("pronamespace"),
 		func(l *loader, r row) { l.libraries = append(l.libraries, libraryName(r.text(0))) }},
+	{ofDatabase, librariesQuery, (*loader).library},
+	{ofDatabase, emptySettingsQuery, (*loader).emptySettings},
 	{ofDatabase, `select current_setting('shared_preload_libraries'), ` + sessionLibraries, (*loader).preloaded},
 }
 

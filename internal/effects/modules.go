@@ -11,9 +11,6 @@ type serverSettings struct {
 	Empty     []string  `json:",omitempty"` // those to which the configuration files give an empty value
 }
 
-// server returns nil if the catalog does not tell.
-func (a *Analyzer) server() *serverSettings { return nil }
-
 // library is one of the database's modules, with a function by which it can be loaded.
 type library struct {
 	Name     string
@@ -32,13 +29,13 @@ func mayDefine(name string) (some, unknown bool) {
 
 // ModulesOf returns a function of each library that may define the setting. Its name must not be a bound value.
 func (a *Analyzer) ModulesOf(setting Setting) (functions []uint32) {
-	if a.server() == nil {
+	if a.catalog.Settings == nil {
 		return nil
 	}
 	owns := func(prefix string) bool {
 		return strings.HasPrefix(setting.Name, prefix+".") || setting.Covers(prefix+".")
 	}
-	for _, l := range a.server().Libraries {
+	for _, l := range a.catalog.Settings.Libraries {
 		if some, unknown := mayDefine(l.Name); unknown || some && (owns(l.Name) || slices.ContainsFunc(librarySettings[l.Name], owns)) {
 			functions = append(functions, l.Function)
 		}
@@ -58,5 +55,26 @@ func (a *Analyzer) OfModule(setting string) bool {
 
 // MayHide tells whether a custom setting that is empty on a backend must have been made by one of its sessions.
 func (a *Analyzer) MayHide(setting string) bool {
-	return a.server() != nil && !slices.Contains(a.server().Empty, setting)
+	return a.catalog.Settings != nil && !slices.Contains(a.catalog.Settings.Empty, setting)
 }
+
+const (
+	// librariesQuery prefers a function that every role may call, and so may have the library loaded by.
+	librariesQuery = `select distinct on (probin) probin, oid from pg_proc where prolang = 13 and (oid >= 16384 or proname = 'plpgsql_call_handler')
+		order by probin, has_function_privilege('public', oid, 'execute') desc, oid`
+	emptySettingsQuery = `select string_agg(distinct lower(name), ' ') from pg_file_settings where name like '%.%' and setting = ''`
+)
+
+func (l *loader) settings() *serverSettings {
+	if l.Settings == nil {
+		l.Settings = &serverSettings{}
+	}
+	return l.Settings
+}
+
+func (l *loader) library(r row) {
+	s := l.settings()
+	s.Libraries = append(s.Libraries, library{libraryName(r.text(0)), r.oid(1)})
+}
+
+func (l *loader) emptySettings(r row) { l.settings().Empty = strings.Fields(r.text(0)) }

@@ -19,7 +19,8 @@ import (
 var stirQuery = `select ` + scanCount + `;
 select pg_filenode_relation(0, 4294967295), to_regproc('pi');
 select ` + scanCount + `;
-execute ` + stirStatement
+execute ` + stirStatement + `;
+select pg_conf_load_time()`
 
 const (
 	scanCount       = `pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass), pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass)`
@@ -34,13 +35,15 @@ const (
  union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger
  union all select hash_record_extended((oid, xmin), 10) from pg_language
  union all select hash_record_extended((oid, xmin), 7) from pg_type where oid >= 16384 and typrelid = 0 and typelem = 0) rows (hash)`
-	smallRow = `select 0, 0, sign from (` + smallCatalogs + `) small (sign)`
+	smallRow = `select 0, 0, concat(sign, pg_conf_load_time()) from (` + smallCatalogs + `) small (sign)`
 )
 
 // stirState is what a connection keeps between calls of Stirred.
 type stirState struct {
 	counts bool // the server has been seen to count both scans, as the first call makes it
 	small  string
+	loaded string // when the configuration last was
+	empty  string // see emptySettingsQuery
 }
 
 // Stirred reports whether the catalog of conn's database may have changed since the last call on conn,
@@ -52,16 +55,20 @@ func Stirred(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 	if !known {
 		query = "prepare " + stirStatement + " as " + smallCatalogs + ";" + query
 	}
-	var rows [4][2]string
+	var rows [5][2]string
 	err := eachRow(ctx, conn, safeSettings+"set local enable_seqscan = off;"+query, func(result int, r row) {
 		rows[result] = [2]string{r.text(0), r.text(len(r) - 1)}
 	})
+	loaded, empty := rows[4][0], last.empty
+	if err == nil && loaded != last.loaded {
+		err = eachRow(ctx, conn, safeSettings+emptySettingsQuery, func(_ int, r row) { empty = r.text(0) })
+	}
 	if err != nil {
 		return true, err
 	}
 	before, after, small, counting := rows[0], rows[2], rows[3][0], rows[3][1] == "on"
-	conn.CustomData()[stirStatement] = stirState{last.counts && counting || before[0] != after[0] && before[1] != after[1], small}
-	return !last.counts || !counting || before != after || small != last.small, nil
+	conn.CustomData()[stirStatement] = stirState{last.counts && counting || before[0] != after[0] && before[1] != after[1], small, loaded, empty}
+	return !last.counts || !counting || before != after || small != last.small || empty != last.empty, nil
 }
 
 // recentQuery finds the objects that have rows of a transaction no older than $1, and sums the small catalogs. That is a tenth of the work of the

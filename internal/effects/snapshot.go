@@ -183,6 +183,8 @@ type database struct {
 
 	RoleSchemas []string `json:",omitempty"` // those that $user can stand for, in order
 
+	Settings *serverSettings `json:",omitempty"` // nil if the engine or its agent does not tell
+
 	ModulePrefixes []string `json:",omitempty"` // of the settings that modules own
 	UnknownModule  bool     `json:",omitempty"` // a module may own any setting
 	RunsDo         bool     `json:",omitempty"` // see Analyzer.RunsDo

@@ -98,7 +98,17 @@ func (s *Scheduler) grantPicky(l *Line) Decision {
 	return nil
 }
 
-// firstSuited asks each request about the backend only once, since a backend that does not suit is not going to.
+// reconsider has each request asked again now and then, since one may stop being picky, as when no login succeeds.
+func (s *Scheduler) reconsider() {
+	if s.facts.Now-s.reconsideredAt >= 4*Stall {
+		s.reconsideredAt = s.facts.Now
+		for _, b := range s.backends {
+			b.unsuitedTo = 0
+		}
+	}
+}
+
+// firstSuited asks each request about the backend only once, since a backend that does not suit is seldom going to.
 func (s *Scheduler) firstSuited(b *Backend) *Request {
 	all := b.Line.picky.all()
 	for _, r := range all[sort.Search(len(all), func(i int) bool { return all[i].number > b.unsuitedTo }):] {

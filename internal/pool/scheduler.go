@@ -62,9 +62,10 @@ type Scheduler struct {
 	hungry   []*Line    // those that have a queue, or have had one in this turn
 	window   window
 
-	reserving  reserving
-	replaced   allowance
-	pickyCount uint64
+	reserving      reserving
+	replaced       allowance
+	pickyCount     uint64
+	reconsideredAt time.Duration
 
 	sampled float64 // for how many times loadOver the loads have been
 
@@ -84,6 +85,7 @@ func (s *Scheduler) Begin(f Facts) {
 		s.backlog = s.backlog && (!f.Serving || f.Now-s.resumedAt < backlogFor)
 		s.plan()
 		s.planReserves()
+		s.reconsider()
 		for _, l := range s.hungry {
 			l.normal.setLimit(f.Now, f.QueueTimeout)
 			l.passed.setLimit(f.Now, f.QueueTimeout)

@@ -24,7 +24,7 @@ type needs struct {
 	noTemp  bool     // it must have had no temporary table, which fixes temp_buffers
 	startup []string // it must have logged in with the session's values of these settings
 	modules bool     // it has started over to load a module first
-	spare   bool     // some of unset is only a precaution
+	spare   bool     // unset is only a precaution, and not worth a login that fails
 }
 
 // picky reports whether a backend can fail them for good.
@@ -34,6 +34,9 @@ func (n *needs) picky() bool { return len(n.unset) > 0 || n.noTemp }
 func (s *Session) require(more needs) {
 	w := s.w
 	n := &w.needs
+	if len(more.unset) > 0 {
+		n.spare = more.spare && (n.spare || len(n.unset) == 0)
+	}
 	n.unset, n.noTemp, n.modules = sortedUnion(n.unset, more.unset), n.noTemp || more.noTemp, n.modules || more.modules
 	if more.startup != nil {
 		s.joinWithStartup(more.startup)
@@ -60,7 +63,8 @@ func (b *Backend) Fit(s *Session) fitness {
 	switch {
 	case s.pin != "":
 		return use
-	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, slices.ContainsFunc(n.unset, b.knows), s.seeksFresh() && !b.compiled.isFreeFor(s):
+	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
+		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || s.class.failedAt < s.w.began):
 		return replace
 	case b.soiledBy != nil && b.soiledBy != s:
 		return reset

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -33,6 +35,86 @@ func (p pair) agree(t *testing.T, steps ...string) {
 func (p pair) close() {
 	p.proxied.Close()
 	p.direct.Close()
+}
+
+// Sixteen sessions, each with its own choice of settings, share one backend.
+func TestAReadByAComputedNameNeedsNoOtherBackend(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		primary := cluster.PrimaryNode(t)
+		pgtest.Exec(t, dsn, `create table features as select unnest('{a,B,c,d}'::text[]) as code; create table seen (on_ text);
+			create function lenient(code text) returns text language plpgsql as $$ begin return nullif(current_setting('feature.' || code, true), ''); end $$;
+			create function strictly(code text) returns text language plpgsql as $$ begin return current_setting('feature.' || code, true); end $$;
+			create function elsewhere(code text) returns text language plpgsql as $$ begin return current_setting('other.' || code, true); end $$`)
+		var sessions []pair
+		for i := range 16 {
+			p := connectPair(t, dsn, primary.DSN)
+			for bit, code := range "abcd" {
+				if i>>bit&1 != 0 {
+					p.agree(t, fmt.Sprintf("Query set feature.%c = '%.*s'", code, bit%2, "y"))
+				}
+			}
+			p.agree(t, "Parse count select count(current_setting('feature.' || code, true)) from features | Sync", "Query select 1")
+			sessions = append(sessions, p)
+		}
+		backend := func() []string {
+			return pgtest.Exec(t, dsn, "set holdfast.pids = backend", "select pg_backend_pid() from pg_current_xact_id()")
+		}
+		const each = "select current_setting('Feature.' || code, true) from features"
+		first := backend()
+		for _, steps := range [][]string{
+			{"Query " + each},
+			{"Run " + each + " | Sync"},
+			{"Bind - count | Execute - | Sync"},
+			{"Bind - count | Execute - 1 | Sync"},
+			{"Run select current_setting($1, true) <- feature.a | Sync"},
+			{"Query select pg_catalog.current_setting('feature.' || max(code), true) from features"},
+			{"Query select current_setting('feature.' || unnest('{a,b,NULL}'::text[]), true)"},
+			{"Query select current_setting('feature.' || code, true), count(*) from features group by 1 order by 1"},
+			{"Query select lenient(code), elsewhere(code), coalesce(current_setting('feature.' || code, true), '') from features"},
+			{"Query begin", "Query insert into seen " + each + " returning *", "Query rollback"},
+			{"Query begin; " + each + "; set local feature.d = late; " + each + "; rollback", "Query " + each},
+		} {
+			for _, p := range sessions {
+				p.agree(t, steps...)
+			}
+			if now := backend(); !slices.Equal(now, first) {
+				t.Errorf("%q had the backend %v replaced by %v", steps, first, now)
+				first = now
+			}
+		}
+
+		// These cannot be given a list of names, and are right on another backend.
+		for _, steps := range [][]string{
+			{"Query select strictly(code) from features"},
+			{"Query select current_setting('feature.' || code) from features"},
+			{"Query prepare each as " + each, "Query execute each"},
+			{"Query select set_config('feature.a', 'now', true), current_setting('feature.' || code, true) from features"},
+			{"Query begin", "Query declare c cursor for " + each, "Query set local feature.c = late", "Query fetch all c", "Query commit"},
+			{"Query begin", "Query " + each, "Parse - " + each + " | Bind p - | Execute p 1 | Sync", "Query set local feature.c = late", "Execute p | Sync", "Query commit"},
+		} {
+			sessions[15].agree(t, "Query select 1")
+			p := connectPair(t, dsn, primary.DSN)
+			p.agree(t, steps...)
+			p.close()
+		}
+
+		// A setting that the configuration leaves empty is not NULL for anybody.
+		conf, err := os.OpenFile(filepath.Join(primary.DataDir, "postgresql.auto.conf"), os.O_APPEND|os.O_WRONLY, 0)
+		testkit.Must(t, err)
+		_, err = conf.WriteString("feature.a = ''\n")
+		testkit.Must(t, err)
+		testkit.Must(t, conf.Close())
+		pgtest.Exec(t, primary.DSN, "select pg_reload_conf()")
+		testkit.Eventually(t, "the empty value to show", func() error {
+			sessions[15].agree(t, "Query select 1")
+			if got := pgtest.Exec(t, dsn, "select count(current_setting('feature.' || code, true)) from features"); got[0] != "1" {
+				return fmt.Errorf("%s settings are not NULL", got[0])
+			}
+			return nil
+		})
+	})
 }
 
 // Each session is new, and meets the one backend just after another has made the setting there.
@@ -101,6 +183,36 @@ func TestASettingThatMayHaveBeenMadeIsNeverGuessed(t *testing.T) {
 		worker.Exec(t, "set holdfast.pids = backend", "set statement_timeout = '1s'")
 		if got, err := worker.Do("Query select job(null, " + pid + ")"); err != nil || got.Failure() != "ERROR P0001" {
 			t.Errorf("a call that trapped its timeout got %v and\n%s", err, got)
+		}
+	})
+}
+
+// The backend at hand has not loaded the module that the session has used.
+func TestAModulesSettingsAreKnownOnEveryBackend(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		createRoles(t, dsn)
+		pgtest.Exec(t, dsn, "create extension pg_trgm; create table t (); grant all on t to public")
+		dsn, direct := pgtest.As(t, dsn, "alice"), pgtest.As(t, cluster.PrimaryNode(t).DSN, "alice")
+		const name = "pg_trgm.similarity_threshold"
+		for _, steps := range [][]string{
+			{"Query show " + name},
+			{"Run show " + name + " | Sync"},
+			{"Run select current_setting($1, true) <- " + name + " | Sync"},
+			{"Query select current_setting('pg_trgm.' || n, true) from unnest('{similarity_threshold}'::text[]) n"},
+			{"Query select setting from pg_settings where name = '" + name + "'"},
+			{"Query show plpgsql.check_asserts"},
+			{"Query set " + name + " = 7", "Query show " + name},
+			{"Query set " + name + " = '0.50'", "Query show " + name, "Query reset " + name, "Query show " + name},
+			{"Query begin", "Query insert into t default values", "Query select set_config('" + name + "', '7', true)", "Query rollback"},
+			{"Query begin", "Query set local lock_timeout = 9000", "Query set local " + name + " = 0.1", "Query set transaction isolation level serializable", "Query show " + name, "Query commit"},
+		} {
+			p := connectPair(t, dsn, direct)
+			p.agree(t, "Query do $$ begin perform similarity('a', 'b'); end $$")
+			pgtest.Exec(t, dsn, "create temp table uses_up_the_backend ()")
+			p.agree(t, steps...)
+			p.close()
 		}
 	})
 }

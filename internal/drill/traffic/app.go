@@ -41,6 +41,7 @@ type persona struct {
 	login, role string
 	atStartup   bool // it gives its zone in the startup packet, as JDBC does
 	timeout     bool
+	features    int // a bit for each of features that it turns on
 	savepoints  int
 }
 
@@ -48,8 +49,20 @@ func newPersona(random *rand.Rand) *persona {
 	r := roles[ranked(random, len(roles))]
 	return &persona{
 		tenant: ranked(random, tenants), zone: zones[ranked(random, len(zones))], login: r.login, role: r.role,
-		atStartup: random.IntN(2) == 0, timeout: random.IntN(2) == 0,
+		atStartup: random.IntN(2) == 0, timeout: random.IntN(2) == 0, features: random.IntN(1 << len(features)),
 	}
+}
+
+// features are custom settings, of which each session makes its own choice, and which one statement reads by computed names.
+var features = [...]string{"beta", "dark", "export", "maps", "search"}
+
+func (p *persona) featureNames() (names []string) {
+	for bit, name := range features {
+		if p.features>>bit&1 != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // ranked picks k of n in proportion to 1/(k+1).
@@ -99,6 +112,9 @@ func (s *session) settleIn(c conn) error {
 	}
 	if p.timeout {
 		setup += "; SET statement_timeout = '60s'"
+	}
+	for _, name := range p.featureNames() {
+		setup += "; SET feature." + name + " = on"
 	}
 	if p.role != p.login {
 		setup += "; SET ROLE " + p.role

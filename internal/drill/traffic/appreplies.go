@@ -75,6 +75,8 @@ func (s *session) argument(v value, k key) any {
 		return s.state.want
 	case role:
 		return p.role
+	case featureList:
+		return strings.Join(p.featureNames(), " ")
 	case offset:
 		return p.zone.due().Format("-07:00")
 	case expected:
@@ -99,7 +101,7 @@ func (c *cell) target(v value, timesInText bool) any {
 	switch v {
 	case rowID, moves, lastOp, newMoves, prevOp, eventID:
 		return &c.number
-	case reference, offset, userID, role:
+	case reference, offset, userID, role, featureList:
 		return &c.text
 	case createdAt:
 		if timesInText {
@@ -148,7 +150,7 @@ func (s *session) checkRow(columns []value, cells []cell, k key) error {
 		switch c := &cells[i]; v {
 		case rowID:
 			k.id = int(c.number)
-		case reference, offset, userID, role:
+		case reference, offset, userID, role, featureList:
 			if want := s.argument(v, k); c.text != want {
 				return fmt.Errorf("it was shown %q, not %q", c.text, want)
 			}

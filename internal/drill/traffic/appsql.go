@@ -18,7 +18,8 @@ const (
 	offset    // that zone's, by to_char
 	userID    // the setting app.user_id
 	role
-	newMoves // what an UPDATE made of moves, followed by prevOp
+	featureList // those whose settings are not NULL
+	newMoves    // what an UPDATE made of moves, followed by prevOp
 	prevOp
 	eventID
 	opID
@@ -98,6 +99,8 @@ var (
 		newShape(20, `SELECT id, reference, moves, last_op, to_char(created_at, 'TZH:TZM'), date_trunc('day', created_at) FROM {T} WHERE id = $1`, byID, brief(offset, other)),
 		newShape(15, `SELECT id, reference, moves, last_op, viewer, status FROM {T}_summary WHERE id = $1`, byID, brief(userID, other)),
 		newShape(15, `SELECT id, reference, moves, last_op FROM {T} WHERE id = $1 AND created_at < now() - interval '30 days'`, byID, brief()),
+		newShape(15, `SELECT id, reference, moves, last_op, array_to_string(ARRAY(SELECT name FROM unnest('{`+strings.Join(features[:], ",")+`}'::text[]) name `+
+			`WHERE current_setting('feature.' || name, true) IS NOT NULL), ' ') FROM {T} WHERE id = $1`, byID, brief(featureList)),
 		newShape(10, `SELECT id, reference, moves, last_op, attributes ->> 'colour', coalesce(lower(title), '') FROM {T} WHERE id = $1 AND created_at >= '2024-01-01'`,
 			byID, brief(other, other)),
 		newShape(10, `SELECT t.id, t.reference, t.moves, t.last_op, EXISTS (SELECT 1 FROM {T}_events e WHERE e.parent_id = t.id) FROM {T} t WHERE t.id = $1`, byID, brief(other)),
