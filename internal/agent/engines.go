@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -18,6 +19,7 @@ import (
 func (a *Agent) newEngine(opts engine.Options) (engine.Engine, server.Database, error) {
 	switch a.cfg.Engine {
 	case EnginePostgres:
+		opts.Carry = func(ctx context.Context, p engine.Proposal) error { return a.database.(*managed).carry(ctx, p) }
 		server, err := postgres.New(opts)
 		if err != nil {
 			return nil, nil, err

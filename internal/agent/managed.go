@@ -82,32 +82,6 @@ func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, e
 	return findings, cmp.Or(err, failure)
 }
 
-// Carry implements server.Carrier. Each election hears from a node of that quorum, as it does for a commit.
-func (m *managed) Carry(ctx context.Context) error {
-	current := map[string]bool{} // the bulletins that have all that was stored before the call
-	for {
-		if id := m.server.BulletinID(); id != "" {
-			current[id] = true
-		}
-		s := m.published.snapshot()
-		missing := s.Quorum.Need
-		for _, name := range s.Quorum.Standbys {
-			// One that streams has yet to settle, and so to read what it votes with.
-			if r := s.Reports[name]; r.Streaming && r.Trusted && (current[r.Settings.Knows] || r.Settings.Digest == "") {
-				missing--
-			}
-		}
-		if s.Serving && len(current) > 0 && missing <= 0 {
-			return nil
-		}
-		if err := wait.Sleep(ctx, carryInterval); err != nil {
-			return err
-		}
-	}
-}
-
-const carryInterval = 2 * time.Millisecond
-
 // hasOverrides reports whether a standby has had all of this primary's ALTER SYSTEM, or is of a kind that never will.
 func (a *Agent) hasOverrides(standby cluster.Report) bool {
 	m, ok := a.database.(*managed)

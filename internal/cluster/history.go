@@ -203,6 +203,8 @@ type Settings struct {
 	Digest string `json:",omitempty"` // of those in force that bear on answers
 	Knows  string `json:",omitempty"` // the last Bulletin that it has acted on
 	Differ bool   `json:",omitempty"` // from that one's
+	// Refused lists, with spaces, the settings that its server would not store. Heard then stands in for Knows.
+	Refused, Heard string `json:",omitempty"`
 
 	Collations Collations `json:",omitzero"`
 }

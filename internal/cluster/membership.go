@@ -62,7 +62,7 @@ func (n *Node) proposeVoters() {
 	var next, gone []string
 	for _, m := range n.record.Members {
 		switch voter := n.record.Votes(m.Name); {
-		case m.Name == n.name(), !m.Leaving && (voter || n.admits(m.Name) && !n.reign.standby(m.Name).report.Delayed):
+		case m.Name == n.name(), !m.Leaving && (voter || n.admits(m.Name) && n.reign.standby(m.Name).report.mayVote()):
 			next = append(next, m.Name)
 		case m.Leaving && !voter:
 			gone = append(gone, m.Name)
@@ -86,6 +86,9 @@ func (n *Node) proposeVoters() {
 		return true
 	})
 }
+
+// mayVote is false for a standby whose promotion would end a delay, or lose a setting.
+func (r Report) mayVote() bool { return !r.Delayed && r.Settings.Refused == "" }
 
 // admits reports whether a standby is on this history, has caught up since it
 // last started, and is still there.

@@ -3,6 +3,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -45,12 +46,23 @@ type Options struct {
 	SharesFiles func() bool
 	// Leader is cluster.Snapshot.Leader.
 	Leader func() *cluster.Heartbeat
+	// Carry waits until the primary's settings, with a change that is proposed, would survive any failover.
+	Carry func(context.Context, Proposal) error
 	// Changed asks, from any goroutine, for a call of Status ahead of its time. It does not block.
 	Changed func()
 	// Exited is called, from any goroutine, when the server ends other than by
 	// the engine's own doing. It does not block. The agent then calls Stop.
 	Exited func()
 }
+
+// Proposal is an ALTER SYSTEM that has yet to take effect.
+type Proposal struct {
+	Settings []string // that get a new value
+	NeedsAll bool     // a voter that is away might refuse one of them
+}
+
+// ErrRefusedSetting is in an error of Options.Carry.
+var ErrRefusedSetting = errors.New("refuses the value of")
 
 // Quitter is an Engine with a tidier way to stop, for when the agent ends and
 // no failover waits. It must make no waiting commit visible either.

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,6 +26,8 @@ type gate struct {
 	failed  atomic.Bool
 	symbols symbols // nil until a process of the server has logged
 	senders senders
+
+	proposing sync.Mutex // is held for a call of ALTER SYSTEM, since one that has begun again may overtake it
 }
 
 // run is the gate's process. It returns once no process of the server is left.
@@ -43,7 +46,7 @@ func run(uid, gid string, command []string) (err error) {
 	go func() {
 		// The filter is this thread's, and so is the death that kills the postmaster. The thread ends with the goroutine.
 		runtime.LockOSThread()
-		l, err := trapStderr()
+		l, err := trapStderr(os.Getenv(holdsVariable) != "")
 		if err != nil {
 			g.complain(fmt.Errorf("seccomp: %w", err))
 		}
@@ -51,7 +54,7 @@ func run(uid, gid string, command []string) (err error) {
 		ended <- runServer(command)
 	}()
 	if l := <-trapped; l != nil {
-		go l.serve(g.judge)
+		go l.serve(g.judge, g.judgeRename)
 		l.awaitLastUser()
 	}
 	return <-ended

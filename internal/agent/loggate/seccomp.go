@@ -2,6 +2,7 @@ package loggate
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -16,20 +17,23 @@ type notification struct {
 	id  uint64
 	pid uint32
 	_   uint32
-	_   [64]byte // the system call
+
+	number    int32 // of the system call
+	_         [12]byte
+	arguments [6]uint64
 }
 
 type response struct {
 	id    uint64
 	_     int64
-	_     int32
+	errno int32 // negative
 	flags uint32
 }
 
-// trapStderr puts the calling thread, and all that it starts, under the filter.
+// trapStderr puts the calling thread, and all that it starts, under the filter. That may take in its renames too.
 //
 // A signal interrupts a write that waits, so an immediate shutdown is not held up. After any other the write begins again.
-func trapStderr() (*listener, error) {
+func trapStderr(renames bool) (*listener, error) {
 	const load, equals, verdict = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
 	const number, firstArgument = 0, 16 // in seccomp_data, on a little-endian machine
 	filter := []unix.SockFilter{
@@ -39,6 +43,9 @@ func trapStderr() (*listener, error) {
 		{Code: equals, K: uint32(syscall.Stderr), Jf: 1},
 		{Code: verdict, K: unix.SECCOMP_RET_USER_NOTIF},
 		{Code: verdict, K: unix.SECCOMP_RET_ALLOW},
+	}
+	if renames {
+		filter = slices.Insert(filter, 1, unix.SockFilter{Code: equals, K: renameCall, Jt: 3})
 	}
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return nil, err
@@ -67,10 +74,14 @@ func (l *listener) control(request uintptr, argument unsafe.Pointer) bool {
 }
 
 // serve never returns.
-func (l *listener) serve(judge func(write)) {
+func (l *listener) serve(judge func(write), judgeRename func(call write, source uint64)) {
 	for {
 		var n notification
-		if l.control(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&n)) { // or else a signal has interrupted the write
+		switch {
+		case !l.control(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&n)): // a signal has interrupted the call
+		case n.number == renameCall:
+			judgeRename(write{l, n.id, int(n.pid)}, n.arguments[renameSource])
+		default:
 			judge(write{l, n.id, int(n.pid)})
 		}
 	}
@@ -99,4 +110,9 @@ func (w write) waits() bool {
 
 func (w write) resume() {
 	w.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response{id: w.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}))
+}
+
+// end has the call return without being carried out.
+func (w write) end(errno syscall.Errno) {
+	w.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response{id: w.id, errno: -int32(errno)}))
 }

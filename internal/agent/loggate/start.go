@@ -5,6 +5,8 @@
 //   - A commit whose wait for the standbys is cancelled goes on only once they have it. See waits.go.
 //   - A standby's new WAL sender starts only once its former one cannot be counted any more. See senders.go.
 //
+// It also holds the call by which ALTER SYSTEM takes effect on a primary, until the agent has decided. See altersystem.go.
+//
 // The gate goes by the process's title and variables, and never by the line, so the log's format, its language and what clients
 // put in it do not matter. It needs no agent and no login. It ends with the server's last process. If it is killed, so is the
 // postmaster, and whatever it held stays held. journal/log-gate.md has the reasons and the cost.

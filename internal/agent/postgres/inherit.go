@@ -66,7 +66,7 @@ func (s *Server) readBase() edition {
 	return edition{text: unknown.text()}
 }
 
-// noteShared follows the changes. Those that were refused stay out of the base, and so are tried again.
+// noteShared follows the changes. Those that were refused, or are only proposed, stay out of the base, and so are tried again.
 func (s *Server) noteShared(e edition, refused []string) error {
 	before, base := parseOverrides(s.readBase().text), parseOverrides(e.text)
 	for _, name := range refused {
@@ -88,7 +88,8 @@ func (s *Server) primaryEpoch() uint64 {
 // number from being used twice, if the agent dies between publishing and storing it.
 func (s *Server) stampOverrides() edition {
 	last, _ := s.readShared() // the first has none before it
-	now := edition{s.primaryEpoch(), last.serial, s.readOverrides().shared().text()}
+	proposed, _ := s.readProposed()
+	now := edition{s.primaryEpoch(), last.serial, proposed.shared().text()}
 	if now.epoch == 0 {
 		return last // the server has just stopped
 	}

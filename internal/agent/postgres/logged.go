@@ -27,6 +27,12 @@ func (s *Server) startServer(ctx context.Context, args []string) error {
 		return err
 	}
 	defer gate.Close()
+	if s.opts.Carry != nil {
+		gate.HoldAlterSystem()
+	}
+	if err := removeIfExists(s.dataPath(loggate.Proposed)); err != nil { // its statement has ended with the last server
+		return err
+	}
 	return s.process.StartBelow(gate.Cmd, func() (int, error) { return gate.Postmaster(ctx) })
 }
 

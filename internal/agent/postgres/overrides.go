@@ -133,8 +133,10 @@ func (s *Server) recordSizes(running map[string]uint64) error {
 			changes[name] = quote(strconv.FormatUint(size, 10))
 		}
 	}
-	_, err := s.alterSystem(changes)
-	return err
+	if len(changes) == 0 {
+		return nil
+	}
+	return s.storeOverrides(changes) // the gate would hold ALTER SYSTEM for a bulletin, which waits for this
 }
 
 // databaseObjects are the settings whose values ALTER SYSTEM looks for in the catalog. The agent's database may lack them, or replay be short of them.

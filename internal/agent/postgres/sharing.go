@@ -61,6 +61,8 @@ type settingsKeeper struct {
 	standby  bool
 	loaded   time.Time // when the server last read its files
 	stored   []byte    // a primary's shared overrides, as last seen in its file
+	held     bool      // those are only proposed
+	deciding bool      // on a proposal
 	reloads  int       // that have been noticed, starts included
 	read     int       // of those, before the profile was read
 	doubted  int       // the last of those that may have changed it
@@ -152,8 +154,12 @@ func (s *Server) noticeEdit() {
 	if k.standby {
 		return
 	}
-	if text := s.readOverrides().shared().text(); !bytes.Equal(text, k.stored) {
-		k.stored, k.stale = text, true
+	o, held := s.readProposed()
+	if text := o.shared().text(); !bytes.Equal(text, k.stored) || held != k.held {
+		k.stored, k.held, k.stale = text, held, true
+	}
+	if held {
+		s.startDeciding()
 	}
 }
 
@@ -188,6 +194,7 @@ func (s *Server) tendSettings(status *cluster.Status, instance string, standby b
 		status.Warning = cmp.Or(k.refusal(), drift, k.archiveDrift(), status.Warning)
 		if len(k.refused) > 0 { // so it counts towards no quorum for ALTER SYSTEM, and others are promoted first
 			status.Settings.Knows, status.Settings.Differ = "", true
+			status.Settings.Heard, status.Settings.Refused = k.knows, strings.Join(k.refused, " ")
 		}
 	}
 }
@@ -290,7 +297,8 @@ func (s *Server) publish(p *profile) error {
 	k.own = &cluster.Bulletin{ID: digest(map[string]string{"": string(body)}), Body: body}
 	k.mu.Unlock()
 	s.opts.Changed()
-	return errors.Join(s.noteShared(now, nil), s.recordSizes(p.sizes))
+	onlyProposed := differences(parseOverrides(now.text), s.readOverrides().shared())
+	return errors.Join(s.noteShared(now, onlyProposed), s.recordSizes(p.sizes))
 }
 
 // obey makes the primary's changes here. What was set on this standby alone stays, until the primary changes that setting.

@@ -2,8 +2,8 @@
 
 Steps: restart one standby's server with a smaller stack, and set a max_stack_depth that only the others accept. Stall the
 other standby, and commit. Lose the primary. The first standby no longer has the log that the other tries to fetch.
-Expected: the new primary has the value.
-Today: the standby that refuses it has the longest log and wins, and the value is gone. With CONTROL=1 it has that log.
+Expected: the new primary has the value. Or the statement fails, no node keeps the value, and one that all accept can be set.
+Before: the standby that refused it had the longest log and won, and the value was gone. With CONTROL=1 it has that log.
 """
 
 import os
@@ -20,7 +20,12 @@ def steps(db):
     resource.prlimit(db.nodes[refuser]["agent_pid"], resource.RLIMIT_STACK, (4 << 20, 4 << 20))
     db.crash(refuser)
     need(within(5, lambda: not db.healthy()) and within(30, db.healthy), "the standby did not come back")
-    need(not failed(db.once("ALTER SYSTEM SET max_stack_depth = '5MB'")), "the value was not acknowledged")
+    if failed(db.once("ALTER SYSTEM SET max_stack_depth = '5MB'")):
+        servers = [db.server(node) for node in db.nodes]
+        assert within(5, lambda: all(ask(server, STORED) == 0 for server in servers)), "a node keeps the value of a statement that failed"
+        answer = db.once("ALTER SYSTEM SET max_stack_depth = '3MB'")
+        assert not failed(answer) and all(ask(server, STORED) == 1 for server in servers), f"a value that all accept got {answer}"
+        return
     need(within(10, lambda: "refuses" in str(db.status())), "the standby took the value")
 
     db.stalled, watcher = db.status(), db.server(refuser)
