@@ -22,7 +22,7 @@ A node with leave holds nothing that matters, so its vote counts in full. Withou
 | Where | What it destroys | Its proof |
 |---|---|---|
 | `cluster`: `giveUp`, the way to `OpRebuild` for a node with files | The database | Leave, and no [delay](bugs/delayed-standby-rebuilt-after-failed-start.md) on a node without a vote. With `Discard`, [the old database is kept](bugs/discarded-standby-and-a-lost-disk.md) until the new one is whole |
-| `cluster`: `copyBeside`, the only other | A database that [cannot replay its log](bugs/standbys-cannot-replay-a-copy.md) | A whole copy of the open epoch's primary, until which the old one is kept |
+| `cluster`: `copyBeside`, the only other | A database that [cannot replay its log](bugs/standbys-cannot-replay-a-copy.md) | A whole copy of the promoted primary, until which the old one is kept |
 | `cluster`: `revive`, for a blank node | What an interrupted rebuild or creation has left | The `unfinished` marker, written only after the above. A [restored backup](bugs/unclaimed-timelines.md) counts as a lost disk |
 | `cluster`: `found`, `OpInit` | Nothing | No epoch has opened, every voter is blank, and none was to adopt |
 | `postgres`: `clearData` | A half-made database | The marker. Any other directory must be empty |

@@ -35,7 +35,8 @@ own, only while a stall is reported. That leaves a race at the end of a shared s
 primary's progress does, so they must have been fit for a whole failure timeout. The simulation has both cases.
 
 A winner whose disk stalls inside its promotion has no log to watch yet. A time limit on promotion would never let a slow
-one finish, on any node. It tests its own disk in the same way.
+one finish, on any node. It tests its own disk in the same way, and
+[gives up by itself](bugs/winner-with-a-stalled-disk.md), since the election needs its vote.
 
 ## How long
 

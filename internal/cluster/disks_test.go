@@ -373,3 +373,43 @@ func TestAWinnerWhoseTablesHaveJustStalledIsSoonReplaced(t *testing.T) {
 		t.Errorf("%s\nno other has opened an epoch", w.story())
 	}
 }
+
+func TestAStalledWinnerOfThreeVotesForALogThatHasAllOfItsOwn(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		w, primary, standbys := calm(t, 3)
+		winner := w.host(primary.node.Snapshot().Successor)
+		other := standbys[1-slices.Index(standbys, winner)]
+		primary.backUp()
+		other.stalled = true // so only the winner has the last commits, if the primary forgets them
+		w.run(500 * ms)
+		other.stalled, winner.jammedAt = false, w.now
+		if primary.powerOff(); old {
+			primary.restore(primary.backups[len(primary.backups)-1])
+		}
+		w.after(failureTimeout, primary.startAgent)
+		if opened := w.opensWithin(3 * stallTimeout); opened == old {
+			t.Errorf("the former primary's disk is old: %t; an epoch has opened: %t", old, opened)
+		}
+		if winner.jammedAt = 0; !w.runUntil(10*time.Second, w.healthy) {
+			t.Error("the cluster does not heal with that disk")
+		}
+	}
+}
+
+func TestPromisesHoldWhenTablesStall(t *testing.T) {
+	jam := fault{"stall the tables' disk, and kill the primary's server", func(w *world, _ *host) func() {
+		if p := w.primary(); p != nil {
+			p.killServer()
+		}
+		h := w.hosts[w.rng.IntN(len(w.hosts))]
+		h.jammedAt = w.now
+		w.after(w.upTo(12*time.Second), func() { h.jammedAt = 0 })
+		w.run(w.upTo(5 * time.Second))
+		return nil
+	}}
+	if _, err := sweep(*firstSeed, *schedules/15, func(seed uint64) *world {
+		return torment(newWorld(seed, []int{3, 3, 5, 2}[seed%4], flaws{}), slices.Concat(faults, slices.Repeat([]fault{jam}, 8)))
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -61,7 +61,7 @@ func (n *Node) offerVote() {
 	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted), Odd: s.odd, Jammed: s.jammed, Uptime: n.uptime()}
 	if s.op == nil && s.state == settled && !s.foreign {
 		vote.Ballot, vote.Settled = n.ballot(), s.settled
-	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != 0 && !s.runs() {
+	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != 0 && !s.runs() || n.ballot().Bound != (Position{}) {
 		vote.Ballot = n.ballot()
 	}
 	if w.voted == nil || w.voted.Ballot != vote.Ballot || w.voted.Settled != vote.Settled {
@@ -82,18 +82,28 @@ func (n *Node) onVote(from string, vote *Vote) {
 	e.leaseEnd = later(e.leaseEnd, n.now.Add(vote.LeaseLeft))
 }
 
-func (e *election) ballots() tally {
+// ballots is as they count for a winner whose log ends there.
+func (e *election) ballots(winner Position) tally {
 	ballots := tally{}
 	for name, vote := range e.votes {
-		ballots[name] = vote.Ballot
+		ballots[name] = vote.against(winner)
 	}
 	return ballots
+}
+
+func (e *election) bestLog() (best Position) {
+	for _, vote := range e.votes {
+		if vote.Position.Compare(best) > 0 {
+			best = vote.Position
+		}
+	}
+	return best
 }
 
 // canPassOver reports whether a voter may win although others have longer logs. Those count as absent,
 // but for one whose tables are ahead of its log, which is known to be among those that have forgotten.
 func (e *election) canPassOver(winner string) bool {
-	ballots := e.ballots()
+	ballots := e.ballots(e.votes[winner].Position)
 	for name, vote := range e.votes {
 		if vote.Ahead != 0 {
 			ballots[name] = Ballot{Standing: Damaged}
@@ -109,7 +119,7 @@ func (n *Node) elect() {
 	if n.due(&e.callAt, n.cfg.HeartbeatInterval()) {
 		n.broadcast(Message{Call: &Call{}})
 	}
-	ballots := e.ballots()
+	ballots := e.ballots(e.bestLog())
 	if !e.record.canPromote(ballots) {
 		if n.complains(e.began) {
 			n.note("epoch %d lacks votes: %s", n.promised, ballots)

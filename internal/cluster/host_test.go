@@ -315,7 +315,7 @@ func (h *host) schedule(node *cluster.Node, op cluster.Op, wait time.Duration) {
 }
 
 func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
-	if h.stalled && op.Kind != cluster.OpStop && op.Kind != cluster.OpInspect || h.jammedAt != 0 && op.Kind == cluster.OpPromote {
+	if h.stalled && op.Kind != cluster.OpStop && op.Kind != cluster.OpInspect || h.jammedAt != 0 && (op.Kind == cluster.OpPromote || op.Kind == cluster.OpStart) {
 		return cluster.Result{Err: errBusy}
 	}
 	switch op.Kind {
@@ -345,7 +345,7 @@ func (h *host) perform(op cluster.Op, begun *int) (r cluster.Result) {
 		}
 	case cluster.OpStart:
 		if h.unreplayable {
-			return cluster.Result{Err: cluster.ErrUnreplayable}
+			return cluster.Result{Err: cluster.SoundLogError{Err: cluster.ErrUnreplayable, System: "system", End: h.position()}}
 		}
 		if h.broken && h.delayed {
 			return cluster.Result{Err: cluster.ErrDelayed}

@@ -55,7 +55,7 @@ func (n *Node) giveUp(beat *Heartbeat, ends LSN, why string) bool {
 // its old database stays until it has a whole copy of the primary's, which has every commit. It reports whether that has begun.
 func (n *Node) copyBeside(beat *Heartbeat, why string) bool {
 	s := &n.server
-	if s.state != damaged || !errors.Is(s.startErr, ErrUnreplayable) || !beat.Open || n.since(s.pleadedAt) < 2*n.cfg.FailureTimeout {
+	if s.state != damaged || !errors.Is(s.startErr, ErrUnreplayable) || n.since(s.pleadedAt) < 2*n.cfg.FailureTimeout {
 		return false
 	}
 	upstream := beat.Upstream

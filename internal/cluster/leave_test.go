@@ -296,10 +296,33 @@ func TestStandbysThatAllCannotReplayAreCopiedBesideTheirOldData(t *testing.T) {
 	}
 }
 
+func TestStandbysThatCannotReplayVoteForALogThatHasAllOfTheirs(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		w, primary, standbys := guarded(t, 3)
+		primary.backUp()
+		w.run(time.Second)
+		for _, h := range w.hosts {
+			h.powerOff()
+			h.unreplayable = h != primary
+		}
+		if old {
+			primary.restore(primary.backups[len(primary.backups)-1])
+		}
+		for _, h := range w.hosts {
+			h.startAgent()
+		}
+		if healed := w.runUntil(20*time.Second, w.healthy); healed == old || old && !standbys[0].has(w.acknowledged[len(w.acknowledged)-1]) {
+			t.Errorf("the primary's disk is old: %t; the cluster has healed: %t", old, healed)
+		}
+	}
+}
+
 func TestNoCopyBesideTheOldDataLosesACommit(t *testing.T) {
 	crash := fault{"leave most standbys unable to replay", func(w *world, _ *host) func() {
 		for _, h := range w.hosts {
-			if h != w.primary() && w.chance(0.8) {
+			if h == w.primary() && w.chance(0.3) {
+				h.killServer()
+			} else if h != w.primary() && w.chance(0.8) {
 				h.unreplayable = true
 				h.killServer()
 				w.after(w.upTo(10*time.Second), func() { h.unreplayable = false })

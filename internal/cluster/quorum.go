@@ -29,6 +29,8 @@ type Ballot struct {
 	// Requires is the epoch that the winner must hold for this ballot to count,
 	// because the node has discarded its log in favour of that epoch's.
 	Requires uint64 `json:",omitempty"`
+	// Bound is where the log of an Absent node ends, if it knows that without its server.
+	Bound Position `json:",omitzero"`
 }
 
 // tally has the ballots of the voters that have answered.

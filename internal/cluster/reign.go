@@ -177,6 +177,10 @@ func (n *Node) lead() {
 		n.nameSuccessor()
 	}
 	needed, replace := n.neededDiscards(), n.judgeStall()
+	if replace && r.history == nil {
+		n.abdicate()
+		return
+	}
 	for _, member := range n.record.Members {
 		if member.Name == n.name() {
 			continue

@@ -111,12 +111,13 @@ type server struct {
 	// A majority without it, or else any log of that epoch, holds all the commits that this one did.
 	// A database that starts is either the old one or a whole new one, which ends this.
 	discarded uint64
-	surveyed  uint64 // the epoch for which its log has been read, since it last had a part in one
-	foreign   bool   // it holds some other cluster's database
-	remains   bool   // see Found.Remains
-	offCourse uint64 // the epoch whose history the survey found its log or its files to leave
-	offBy     string // how
-	differs   uint64 // the epoch for which its files were found to differ, once it had settled
+	bound     Position // see Ballot.Bound
+	surveyed  uint64   // the epoch for which its log has been read, since it last had a part in one
+	foreign   bool     // it holds some other cluster's database
+	remains   bool     // see Found.Remains
+	offCourse uint64   // the epoch whose history the survey found its log or its files to leave
+	offBy     string   // how
+	differs   uint64   // the epoch for which its files were found to differ, once it had settled
 	plea      Plea
 	pleadedAt time.Time
 
@@ -167,6 +168,7 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 		}
 		if kind == OpStart {
 			s.keepData, s.startErr = errors.Is(result.Err, ErrNotTheData), result.Err
+			n.noteStart(result.Err)
 		}
 		if result.Err == nil {
 			s.instance = result.Instance
@@ -436,6 +438,7 @@ func (n *Node) createDatabase() {
 func (n *Node) settle() {
 	s := &n.server
 	s.state, s.following, s.status, s.replayed = loose, 0, Status{}, progress{}
+	s.bound = Position{}
 	n.begin(Op{Kind: OpSettle, Patient: n.excused()}, func(r Result) { s.state, s.settled, s.run = settled, r.Settled, n.newID() })
 }
 

@@ -97,7 +97,7 @@ func (n *Node) DiskWorks(now, began time.Time) Output {
 // makes no new one until it has replayed what it holds.
 func (n *Node) fit() bool {
 	s, recent := &n.server, n.cfg.FailureTimeout
-	return s.trusted && s.op == nil && s.state >= settled && !n.diverged() && s.status.Unwritten < recent &&
+	return (s.trusted || n.awaitsPromotion()) && s.op == nil && s.state >= settled && !n.diverged() && s.status.Unwritten < recent &&
 		n.since(s.diskWorked) < recent && n.since(s.observed) < recent && (s.status.Streaming || s.replayed.still >= recent)
 }
 

@@ -33,5 +33,8 @@ func (n *Node) ballot() Ballot {
 	if s.runs() && !s.foreign {
 		b.Holds = max(s.settled.Position.Epoch, s.following)
 	}
+	if b.Standing == Absent && !s.runs() && !s.foreign && n.record.Epoch > 0 {
+		b.Bound = s.bound
+	}
 	return b
 }

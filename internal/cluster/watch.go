@@ -81,7 +81,7 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 			n.hear(from)
 		}
 		n.successor = beat.Successor
-		n.out.TestDisk = beat.Stall != "" && n.server.trusted
+		n.out.TestDisk = beat.Stall != "" && (n.server.trusted || beat.Upstream.History == nil)
 		n.out.Observe = beat.Bulletin != nil && n.server.state == following
 		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
 		if beat.Open && n.server.counted < n.promised {
@@ -165,7 +165,7 @@ func (n *Node) claim() {
 			continue
 		}
 		adopts = adopts || o.Adopt
-		if ballots[voter], highest = o.Ballot, max(highest, o.Holds); !n.record.ranks(o.Holds, n.promised) {
+		if ballots[voter], highest = o.against(o.Bound), max(highest, o.Holds); !n.record.ranks(o.Holds, n.promised) { // only the votes tell where the logs end
 			ballots[voter], unclaimed = Ballot{Standing: Damaged}, append(unclaimed, o.Holds)
 		}
 	}

@@ -1,7 +1,7 @@
 # Most standbys crashed behind a copy of a database, and the cluster waited for an operator
 
-Status: open
-Cases: `power_loss_behind_file_copy`, which passes with `WHO=standbys`
+Status: fixed
+Cases: `power_loss_behind_file_copy`, also with `WHO=standbys`
 
 **Found by** the developers, as a cost of [refusing to replay such a copy](replay-recopies-a-template.md).
 
@@ -13,6 +13,7 @@ Cases: `power_loss_behind_file_copy`, which passes with `WHO=standbys`
 
 **Cost.** Room for a second copy of the database. Without that it waits as before.
 
-**Still open.** If the primary is lost too, there is nobody to copy, and a node that does not start has no vote. Its log is sound, so it could vote with what `pg_waldump` reads there, but it must never win. That was not built. Nothing is lost.
+**If the primary is lost too,** there was nobody to copy, since a node that did not start had no vote. Its log is sound, so it now votes with the end that `pg_waldump` finds, as a [stalled winner](winner-with-a-stalled-disk.md) does.
+The copy no longer waits for the epoch to open, which needs it. Nobody can fetch such a log, so if it is the longest, because the primary's disk is lost as well, the cluster waits for an operator.
 
-**Tests.** `TestStandbysThatAllCannotReplayAreCopiedBesideTheirOldData`, and the random schedules of `TestNoCopyBesideTheOldDataLosesACommit`.
+**Tests.** `TestStandbysThatCannotReplayVoteForALogThatHasAllOfTheirs`, `TestStandbysThatAllCannotReplayAreCopiedBesideTheirOldData`, and the random schedules of `TestNoCopyBesideTheOldDataLosesACommit`.

@@ -1,6 +1,6 @@
-# Of three nodes, a winner whose disk has just stalled holds the cluster up
+# Of three nodes, a winner whose disk has just stalled held the cluster up
 
-Status: open
+Status: fixed
 Cases: `winner_with_stalled_disk`
 
 **Found by** the developers, by reading [the fix for stalled standbys](stalled-standby-wins.md), and since reproduced. It loses no data.
@@ -10,7 +10,11 @@ The former primary has restarted, so only the winner's vote can show that no com
 
 **Wrong guess.** The README advised stopping that node. With it stopped, there was still no primary.
 
-**Not tried.** No fix was built. A trial write before each vote would slow every failover, and still miss a stall during the promotion.
-The winner's agent could vote without its server, for any log that reaches where its own was settled. That needs a ballot that names a position, an agent whose own files are on another disk, and all nodes on a release that knows such ballots.
+**Fix.** A winner whose promotion hangs gives up once a majority of the others has shown that its disks work. They need not be trusted for that, since none can have caught up with it.
+Its agent then votes without the server, with the position at which that was settled. The ballot counts as a restarted node's, but only for a winner whose log reaches that far. An earlier release reads it as absent.
 
-**Test.** The case is an expected failure.
+**Turned down.** A trial write before each vote would slow every failover, and still miss a stall during the promotion.
+
+**Left.** The cluster still waits if only that disk has the last commit, or if the agent's own directory is on it.
+
+**Tests.** `TestAStalledWinnerOfThreeVotesForALogThatHasAllOfItsOwn` and `TestPromisesHoldWhenTablesStall` in `internal/cluster`.

@@ -115,9 +115,28 @@ func (s *Server) checkRestart(ctx context.Context) error {
 		l.reaches = endless
 	}
 	if err := l.checkCopies(ctx, l.written.Redo, l.reaches); errors.Is(err, errRecopy) {
-		return err
+		return l.withEnd(ctx, err)
 	}
 	return ctx.Err() // likewise
+}
+
+// withEnd adds where the log ends to the reason why it is not replayed, so that the node can still vote.
+func (l *ownLog) withEnd(ctx context.Context, why error) error {
+	var last cluster.LSN
+	if err := l.dump(ctx, l.written.Redo, endless, func(line []byte) bool {
+		last = max(last, parseRecord(line).at)
+		return true
+	}); err != nil {
+		return why
+	}
+	if whole, _ := l.endsBefore(l.gapAfter(last)); !whole || last < l.written.At.LSN {
+		return why
+	}
+	end := cluster.Position{Epoch: l.history[len(l.history)-1].Epoch, LSN: last + 1}
+	if l.reaches != endless {
+		end.LSN = max(end.LSN, l.reaches)
+	}
+	return cluster.SoundLogError{Err: why, System: l.system, End: end}
 }
 
 // replayStart is where a rebuilt server will begin.

@@ -37,13 +37,20 @@ func TestNoReplayCopiesADatabaseFromItsTemplatesLaterFiles(t *testing.T) {
 		a.exec("create database january template live strategy file_copy")
 		a.in("live", "delete from t where id > 40")
 		a.exec("create database february template live strategy file_copy") // which writes the template's pages out
+		copied := a.text("pg_current_wal_flush_lsn()")
 		a.awaitReplay(b, c)
 
 		// A standby crashes with no restartpoint behind the copy.
 		testkit.Must(t, c.Stop(c.ctx))
-		if err := c.Start(c.ctx); !errors.Is(err, cluster.ErrUnreplayable) || errors.Is(err, cluster.ErrNotTheData) {
+		err := c.Start(c.ctx)
+		if !errors.Is(err, cluster.ErrUnreplayable) || errors.Is(err, cluster.ErrNotTheData) {
 			t.Fatalf("its start gives %v", err)
 		}
+		log, _ := errors.AsType[cluster.SoundLogError](err)
+		if log.End.Epoch != up.Epoch || log.System != a.text("select system_identifier from pg_control_system()") {
+			t.Errorf("its log is said to be %+v", log)
+		}
+		a.want("'"+log.End.LSN.String()+"' between '"+copied+"'::pg_lsn + 1 and pg_current_wal_flush_lsn()", "true")
 		c.rebuild(up)
 		a.awaitReplay(b, c)
 		if got := c.in("january", count); got != "100" {

@@ -101,6 +101,15 @@ func (l *ownLog) endsBefore(from cluster.LSN) (bool, error) {
 	}), err
 }
 
+// gapAfter is in the first segment from that place on that has not been written to.
+// A torn record may fill segments beyond the last whole one, but nothing lies beyond a gap.
+func (l *ownLog) gapAfter(at cluster.LSN) cluster.LSN {
+	for _, written := l.segment(at); written; _, written = l.segment(at) {
+		at += l.segmentSize
+	}
+	return at
+}
+
 // logEnd matches the ways in which pg_waldump, run in the C locale, runs out of records.
 var logEnd = regexp.MustCompile(`error in WAL record at|could not find a valid record`)
 
@@ -239,12 +248,7 @@ func (l *ownLog) collect(ctx context.Context, fork cluster.LSN, into *suspects) 
 	if bytes.HasPrefix(last.description, []byte("SWITCH")) {
 		end += l.segmentSize
 	}
-	// A torn record may fill further segments, but nothing lies beyond a gap.
-	gap := max(fork, last.at)
-	for _, written := l.segment(gap); written; _, written = l.segment(gap) {
-		gap += l.segmentSize
-	}
-	if whole, err := l.endsBefore(gap); err != nil || !whole || l.reaches > end {
+	if whole, err := l.endsBefore(l.gapAfter(max(fork, last.at))); err != nil || !whole || l.reaches > end {
 		return 0, cmp.Or(err, fmt.Errorf("part of the log after %s is missing", fork))
 	}
 	return oldest, nil

@@ -3,7 +3,7 @@
 Steps: before the standbys' agents can ask for a restartpoint, copy a database, change it, and copy it again. All nodes lose power, and return.
 With WHO=standbys the primary stays up.
 Expected: a write succeeds within 20 s.
-Today: neither standby can replay that log again, and a node that does not start has no vote.
+Before: neither standby could replay that log again, and a node that did not start had no vote.
 """
 
 import os
