@@ -37,8 +37,29 @@ The proxy asks the agent after its barrier, and names the epoch. If that has end
 
 The primary's agent used to notice an edit by the file's time. Two edits within one tick of the kernel's clock have the same, so it now compares the text. That was found by reading.
 
-Two things are not covered. On a direct connection the server answers as soon as it has renamed its file, and nothing of ours runs in between. And a node that votes without a log, because it is being rebuilt, brings no edition, nor does a change of voters wait for one:
+One thing is not covered. A node that votes without a log, because it is being rebuilt, brings no edition, nor does a change of voters wait for one:
 the change would have to be lost twice over, within the 50 ms in which every other node hears of it.
+
+## Holding the statement
+
+On a direct connection the server answered as soon as it had renamed its file. And a value that one voter refused was confirmed by the others, though that voter could win.
+
+| Option | Verdict |
+|---|---|
+| A directory named `postgresql.auto.conf.tmp`, and the agent writes for the proxies | It refuses every direct statement, as scripts and provisioning tools use. The agent would have to repeat the server's checks of rights and values. Argued only |
+| A kernel's lease on the file | [It ends with the agent](bugs/direct-alter-system-lost.md) |
+| The gate renames, and the agent undoes a change that fails | A reload in between would apply a refused value. Argued only |
+| **The gate holds the rename, and the agent publishes the file before it counts** | Chosen. One path for every connection, and a failure needs no undoing but the next bulletin |
+
+The gate has no channel to the agent, and a signal makes the server begin a held call again. So all the state is the name of one file. The gate moves it aside, since the agent could otherwise read it half written.
+The agent renames it to `postgresql.auto.conf`, or to a name for each error. Whoever renames it first has decided. A hard link was the first plan: a rename between two names of one file does nothing, and the next statement would have truncated the real file.
+
+The server holds its lock on the file meanwhile, so the agent now records the sizes by editing it. A proposal goes into what the primary votes with, but not into the note of what its own file has been given, or a crash would leave that node without the value for good.
+
+Every voter that streams is waited for, up to 1 s. To demand them all would stop a change of `archive_command` while a node is down, so only the settings that hosts judge differently do.
+That list assumes one build of PostgreSQL and of its modules on all nodes. With different ones, a voter that was down can still refuse a confirmed value, and the election's preference for the others is all there is.
+
+Each rename of the server's now passes the gate, as a line of its log does. An ordinary transaction makes one only if it has to create a segment of the log. The statement also waits for the agent's next look at its server.
 
 ## Comparing
 

@@ -7,6 +7,6 @@ Cases: `alter_system_drift`, K14
 
 **Cause.** The log does not carry settings.
 
-**Fix.** The agents [spread the change](../server-settings.md), and a standby whose settings differ serves no reads. Through a proxy the statement waits for a quorum, and takes 37 ms in place of 12. On a direct connection it [can still be lost](direct-alter-system-lost.md).
+**Fix.** The agents [spread the change](../server-settings.md), and a standby whose settings differ serves no reads. Through a proxy the statement waits for a quorum, and takes 37 ms in place of 12. On a direct connection it [could still be lost](direct-alter-system-lost.md).
 
 **Test.** `TestAnAnswerDoesNotDependOnTheServersSettings` and `TestAnAcknowledgedAlterSystemSurvivesACrash` in `internal/agent`.

@@ -1,6 +1,6 @@
 # A standby that refused a setting won the election, and the setting was lost
 
-Status: open
+Status: fixed
 Cases: `refusing_standby_wins`
 
 **Found by** the developers: it is what [an earlier fix](refused-override-counted.md) left.
@@ -14,11 +14,13 @@ The statement was acknowledged on a quorum that has them, so there is such a vot
 
 **Fixed where no commit can rest on that log.** If the fetches fail, the election counts the voters with longer logs as absent. If it could still go ahead, as of five nodes with four up, the voter that has the value wins.
 
-**Left.** Otherwise, if two fetches get nothing or that voter's log ends in an earlier epoch, the longest log wins without the value. The case stages that on three nodes, with a `max_stack_depth` above one standby's limit and a segment missing from its log.
+**What that left.** Otherwise, if two fetches get nothing or that voter's log ends in an earlier epoch, the longest log wins without the value. The case stages that on three nodes, with a `max_stack_depth` above one standby's limit and a segment missing from its log.
 Only that node has the last commits, and its server cannot run with the value, so no primary can have both. Waiting without end would keep the cluster down for good if that node no longer has the log that the other needs.
 The winner could pass the value on without running with it. But `ALTER SYSTEM RESET` would then leave no trace in its file, so an acknowledged reset would be lost instead.
 A stand-in value under that name would leave a trace, but could not be told from an `ALTER SYSTEM` that sets the same, and the primary would still answer without the value.
 
+**Fix.** The statement [fails if a voter refuses the value](../server-settings.md#holding-the-statement), and a node that refuses one gets no vote. The rules above remain for a server without a gate. The case now accepts that failure, if no node keeps the value.
+
 **A case that passed by mistake.** It stopped the fetch's WAL sender once that showed in the process list. By then some log had gone out, so no fetch counted as vain, and the third one finished.
 
-**Tests.** `TestAStandbyThatRefusesASettingHandsItsLongerLogToOneThatHasIt`, `TestAFetchForASettingGoesOnWhileItGetsFurther` and `TestALogThatCannotBeFetchedIsPassedOverForASettingIfNoCommitRestsOnIt`. The case is an expected failure.
+**Tests.** `TestAStandbyThatRefusesASettingHandsItsLongerLogToOneThatHasIt`, `TestAFetchForASettingGoesOnWhileItGetsFurther` and `TestALogThatCannotBeFetchedIsPassedOverForASettingIfNoCommitRestsOnIt`. `TestADirectAlterSystemWaitsForTheStandbys` in `internal/agent` has the refusal.
