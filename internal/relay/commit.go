@@ -305,7 +305,7 @@ func (s *Session) finish() {
 		b.resume()
 	}
 	switch {
-	case w.overran && w.commit.LeftNothing() && s.leavesNothing():
+	case s.mayRunAgainAlone():
 		s.runAgainAlone()
 	case w.replica, w.out.Unproven():
 		w.released = b

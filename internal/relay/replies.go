@@ -190,6 +190,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		if w.mustRoll = true; w.commitsQuery() {
 			w.out.DropTag()
 		}
+	} else if w.overran && w.commitsQuery() {
+		w.out.DropTag()
 	}
 	if e.role == support {
 		msg = wire.ReplaceField(msg, 'W', "") // the context can quote the parameters, and a census holds others' queries
@@ -205,6 +207,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
 			w.refused, w.mustRoll = w.refusal, true
 		}
+	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
+		msg = s.forRequest(errNotRunAgain).Append(nil)
 	case w.targets != nil && w.targets.refusal != nil:
 		msg, w.targets.refusal = s.forRequest(w.targets.refusal).Append(nil), nil
 	case string(code) == codeFailedBlock:
