@@ -160,7 +160,7 @@ func (l *loader) function(r row) {
 	case language == "internal" && l.bySymbol[source] != 0:
 		l.useFunction(u.ID, l.bySymbol[source])
 	case language == "c":
-		l.defineCFunction(u, volatile, libraryName(r.text(2)), source)
+		l.defineCFunction(u, volatile, r.flag(20), libraryName(r.text(2)), source)
 	default:
 		l.flag(u.ID, Unknown)
 	}
@@ -169,7 +169,7 @@ func (l *loader) function(r row) {
 	switch implied, flags := u.ID.at(functionImplied), l.node(u.ID).Flags; {
 	case language == "c" && !volatile:
 		l.flag(implied, flags&runsCode)
-	case language == "c" && flags == Unknown:
+	case language == "c" && (flags == Unknown || flags == statelessC):
 		l.flag(implied, notProven)
 	default:
 		l.link(implied, u.ID)
@@ -224,10 +224,19 @@ func (l *loader) addSetting(node nodeID, s Setting) {
 	l.node(node).Sets = append(l.node(node).Sets, s)
 }
 
-func (l *loader) defineCFunction(u *unit, volatile bool, library, symbol string) {
+// statelessC is the effects of a volatile C function of an unknown library that keeps nothing for its session. One that is
+// PARALLEL SAFE has promised that, since any worker may run it. A trigger runs for whoever writes, and no session has asked it
+// to keep anything. Either may act outside the transaction, and the backend is asked for temporary tables and locks afterwards.
+const statelessC = notProven | TransactionTime | Outside | ForceMarker | Holds
+
+func (l *loader) defineCFunction(u *unit, volatile, stateless bool, library, symbol string) {
 	l.hasCFunction = true
 	flags, known := libraryFlags[library]
 	switch {
+	case library == "pg_repack" && symbol == "repack_trigger":
+		flags = writes | runsCode // it copies the row to a table of its own
+	case !known && volatile && stateless:
+		flags = statelessC
 	case !known && volatile:
 		flags = Unknown
 	case !known:
