@@ -51,9 +51,9 @@ One direction is easy: a session keeps the names that it has made, and a backend
 A transaction that has only read or set something moves by a replay. One that cannot move gets an error, and its name joins those that are looked ahead for.
 
 Our first version counted a name as made when its statement was sent. The random programs found at once that a `SET` behind a failing statement then made it, and that a pinned session was refused over a name
-that it had only tried to set. A second fault: a session whose code computes its names was given resets for them, which wiped the values. Three cases remain in which we guess "made": a function that sets a name only on
+that it had only tried to set. A second fault: a session whose code computes its names was given resets for them, which wiped the values. Three cases remained in which we guessed "made": a function that sets a name only on
 some path, one that fails, and a session that makes local settings under computed names. The guess gives `''`, on which such a policy shows less.
-It is [checked after the transaction](differential-testing.md#a-second-look-at-the-safeguards), which settles it unless the backend already knew the name.
+It is [checked after the transaction](differential-testing.md#a-second-look-at-the-safeguards), which settles it unless the backend already knew the name. There the name is now [unknown](unknown-settings.md).
 
 ## READ ONLY blocks
 

@@ -29,6 +29,7 @@ type Counters struct {
 	Panics                         uint64 // each of which has ended a session
 	Scrubs                         uint64 // of a backend that had run another session's code
 	Stirs                          uint64 // checks that found that a backend had heard of a change of the schema
+	Replaced                       uint64 // see pool.Scheduler
 	UnsetMoves                     uint64 // to a backend that has never had a custom setting
 	Cancels, Notifications         uint64
 	Waited                         time.Duration // for backends, in all
@@ -190,7 +191,7 @@ func (r *Relay) Snapshot() Snapshot {
 		View: r.view, Serving: r.serving(), Closing: r.closing, Sessions: r.Clients(),
 		Pinned: r.pinned, JournalBytes: r.journals.Bytes, Counters: r.counters,
 	}
-	snap.Counters.Errors = maps.Clone(r.counters.Errors)
+	snap.Counters.Errors, snap.Counters.Replaced = maps.Clone(r.counters.Errors), r.sched.Replaced
 	for name := range r.paused {
 		snap.Paused = append(snap.Paused, name)
 	}

@@ -4,8 +4,8 @@ Steps: a function may make a custom setting, and turns query_canceled into an er
 that setting. A new session calls it with statement_timeout = 1 s, while a row that it needs is locked for 1.5 s.
 Another calls it in a block and cancels it.
 Expected: the function's own error both times, nothing is written, and the block's COMMIT gives ROLLBACK.
-Today: the timed-out call runs again and commits. The cancelled one gets 57014, and so does its COMMIT.
-Cause: noteFailedCode (internal/relay/skipped.go) knows a timeout or a cancel only by the SQLSTATE.
+Before: the timed-out call runs again and commits. The cancelled one gets 57014, and so does its COMMIT.
+Cause: the proxy ran such a failed call again, and knew a timeout or a cancel only by the SQLSTATE.
 """
 
 from lib import *

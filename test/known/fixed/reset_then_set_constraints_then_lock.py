@@ -3,9 +3,8 @@
 Steps: log in with a custom setting. BEGIN at repeatable read, RESET ALL, SET CONSTRAINTS ALL DEFERRED.
 Another session inserts a row. LOCK the table and count its rows.
 Expected: 1, or an error.
-Today: 0. With CONTROL=1, which leaves SET CONSTRAINTS out, it is 1.
-Cause: setAgain (internal/relay/restore.go) takes the snapshot, counting on a later start-over. After SET CONSTRAINTS
-the transaction is no longer movable, and takesOwnSnapshot lets it go on.
+Before: 0. With CONTROL=1, which leaves SET CONSTRAINTS out, it is 1.
+Cause: the proxy took the snapshot, counting on a later start-over. After SET CONSTRAINTS the transaction could no longer start over.
 """
 
 from lib import *

@@ -3,8 +3,8 @@
 Steps: another session has made app.tenant on the backends. A new one sends PREPARE p AS SELECT enter(false), then EXECUTE p, and reads the setting.
   The function has no handler, does not fail, and the transaction could start over. CONTROL=1: a plain SELECT.
 Expected: NULL.
-Today: ''.
-Cause: by reading, noteMade looks into the prepared statement's body (s.executes), and noteSkippable does not.
+Before: ''.
+Cause: the proxy looked for a skipped setting in the EXECUTE, and not in the prepared statement.
 """
 import os
 

@@ -2,7 +2,7 @@
 
 Steps: a session logs in with a custom setting and makes a temporary table. It begins a block, resets that setting, and in a later request runs SET TRANSACTION.
 Expected: the level is set, as directly.
-Today: 25001. The proxy puts the startup value back by a query, which takes the snapshot, and cannot move the session.
+Before: 25001. The proxy puts the startup value back by a query, which takes the snapshot, and cannot move the session.
 """
 
 from lib import ask, case

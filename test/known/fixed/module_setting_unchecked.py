@@ -2,7 +2,7 @@
 
 Steps: a session uses pg_trgm, which is not preloaded, and then sets pg_trgm.similarity_threshold to 7.
 Expected: 22023, as directly.
-Today: the SET succeeds. The module later takes its default.
+Before: the SET succeeds. The module later takes its default.
 Cause: the SET runs on a backend that has not loaded the module, where the setting is a placeholder that takes any text.
 """
 

@@ -1,0 +1,34 @@
+# A setting that may or may not have been made is unknown
+
+**Decision.** For each custom setting a session is in one of three states: it has made the name, has not, or it is unknown. A read that can tell NULL from `''` of an unknown one gets 55000. Nothing is guessed, and no statement runs again to find out.
+
+## The problem
+
+On a backend that knew a name, [code that skips its `set_config`](bugs/skipped-setting-reads-empty.md) leaves what code that sets `''` does. The proxy had three answers: a marker, a second run on a new backend, and otherwise the guess that the name was made. The guess showed a policy `''` in place of NULL, and the second run [repeated a call that had timed out](bugs/trapped-timeout-runs-again.md).
+
+## How a name is settled
+
+| After the statement | The name is |
+|---|---|
+| It was `SET`, `RESET` or a `SELECT` of nothing but `set_config` calls, and succeeded | Made, at no cost |
+| The backend never had it | What the backend says at the end of the transaction |
+| It has a value, or the marker has gone | Made |
+| The marker is still there, and nothing could have taken a change back | Not made |
+| Anything else, such as a failure | Unknown, until the session gives it a value |
+
+A transaction that is lost with its backend has made only what it is known to have.
+
+## Keeping the error rare
+
+| Option | Result |
+|---|---|
+| Always run such code on a backend that lacks the name | Only argued. Exact, but any function can fail, so an application that connects for each request and logs its user in by a function would open a backend for each |
+| Do so once any reader of the name is known | Only argued. A policy is such a reader, so it is the same for row security |
+| Do so only after a refusal | Only argued. A pool of old sessions would get one needless error for each name and proxy, although a login for each of them costs nothing |
+| **For a known reader, for one session a second and eight at once. For 10 minutes after a refusal, while the class has half of [its allowance](replacing-backends.md)** | Few new sessions get no error at all, and a stream of them goes on pooling |
+
+Procedures that commit and cursors get no marker, and always have the second of those.
+
+## What it costs
+
+A round trip in a session's first transaction that may make the name. A session whose first such call fails, and that then reads the name without having set it, can get 55000 where it used to get an answer that was usually right.
