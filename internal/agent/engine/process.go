@@ -118,7 +118,10 @@ func (p *Process) start(cmd *exec.Cmd, findMain func() (*os.Process, error)) err
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{}
 	}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr.Setsid = lock, log, log, true
+	if cmd.Stdout == nil {
+		cmd.Stdout = log
+	}
+	cmd.Stdin, cmd.Stderr, cmd.SysProcAttr.Setsid = lock, log, true
 	if err := cmd.Start(); err != nil {
 		return err
 	}

@@ -32,9 +32,8 @@ type gate struct {
 
 // run is the gate's process. It returns once no process of the server is left.
 func run(uid, gid string, command []string) (err error) {
-	syscall.CloseOnExec(reportFD)
 	// What is meant for an agent or a proxy, but sent by name, must not end the server. An ignored signal would be inherited.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGPIPE)
 	g := &gate{senders: senders{latest: map[string]*os.Process{}, refused: map[int]*os.Process{}}}
 	if g.comm, err = os.OpenFile("/proc/self/comm", os.O_WRONLY, 0); err == nil {
 		_, err = g.comm.WriteString(name)
@@ -72,7 +71,7 @@ func become(uid, gid string) error {
 // runServer returns when the postmaster has ended.
 func runServer(command []string) error {
 	server := exec.Command(command[0], command[1:]...)
-	server.Stdin, server.Stdout, server.Stderr = os.Stdin, os.Stdout, os.Stderr
+	server.Stdin, server.Stdout, server.Stderr = os.Stdin, os.Stderr, os.Stderr
 	// A postmaster would log a gentler signal, and wait for ever.
 	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := server.Start(); err != nil {
@@ -80,9 +79,7 @@ func runServer(command []string) error {
 	}
 	// The agent kills whatever has that input. The gate must outlast those that it spares, and ends by itself.
 	_ = unix.Dup3(syscall.Stderr, syscall.Stdin, 0) // both are open
-	report := os.NewFile(reportFD, "report")
-	fmt.Fprintln(report, server.Process.Pid) // if the agent has died, the next one kills the server
-	report.Close()
+	fmt.Println(server.Process.Pid)                 // if the agent has died, the next one kills the server
 	_, err := server.Process.Wait()
 	return err
 }

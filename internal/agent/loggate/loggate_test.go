@@ -1,6 +1,8 @@
 package loggate
 
 import (
+	"bufio"
+	"errors"
 	"os"
 	"os/exec"
 	"runtime"
@@ -70,29 +72,29 @@ func TestANewSenderWaitsForACountThatMayHaveMetItsFormerOne(t *testing.T) {
 }
 
 func TestAGateThatCannotReadItsServerStandsAsideAndSaysSo(t *testing.T) {
-	server := exec.Command("bash", "-c", `exec -a 'postgres: x' bash -c 'cd /nowhere; echo; read'`)
+	server := exec.Command("bash", "-c", `exec -a 'postgres: x' bash -c 'cd /nowhere; read'`)
 	server.SysProcAttr = &syscall.SysProcAttr{}
 	launch, err := Prepare(server)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer launch.Close()
-	var log strings.Builder
 	input, _ := launch.Cmd.StdinPipe()
-	output, _ := launch.Cmd.StdoutPipe()
-	launch.Cmd.Stderr = &log
+	output, _ := launch.Cmd.StderrPipe()
 	if err := launch.Cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
 	pid, err := launch.Postmaster(t.Context())
-	if err == nil {
-		_, err = output.Read(make([]byte, 1))
+	log := bufio.NewScanner(output)
+	for _, want := range []string{"does not export MyProc", "cd: /nowhere"} {
+		if log.Scan(); !strings.Contains(log.Text(), want) {
+			t.Errorf("the log has %q in place of %q", log.Text(), want)
+		}
 	}
 	if lack := Tend(pid); err != nil || !strings.Contains(lack, "cannot work on this host") {
 		t.Errorf("the agent would say %q (%v)", lack, err)
 	}
-	input.Close()
-	if err := launch.Cmd.Wait(); err != nil || !strings.Contains(log.String(), "does not export MyProc\npostgres: x: line 1: cd: /nowhere") {
-		t.Errorf("it ended with %v, and the log is %q", err, log.String())
+	if err := errors.Join(input.Close(), launch.Cmd.Wait()); err != nil {
+		t.Error(err)
 	}
 }

@@ -29,9 +29,6 @@ const (
 	idleName = "holdfast-nogate"
 )
 
-// reportFD is where the gate writes the postmaster's process id.
-const reportFD = 3
-
 // The gate is whichever program has started the server, so that it is always there and of the same release.
 func init() {
 	if os.Args[0] == name {
@@ -48,8 +45,9 @@ func say(news any) { fmt.Fprintf(os.Stderr, "%s: %v\n", name, news) }
 
 // Launch is a gate that is about to be started.
 type Launch struct {
-	Cmd    *exec.Cmd
-	report *os.File
+	Cmd *exec.Cmd
+	// The postmaster's id comes on the gate's standard output. Any other descriptor may be one that the server must inherit.
+	report, reporter *os.File
 }
 
 // Prepare puts a gate around the server's command. The caller starts Cmd, and closes the Launch.
@@ -64,12 +62,12 @@ func Prepare(server *exec.Cmd) (*Launch, error) {
 		uid, gid = int(owner.Uid), int(owner.Gid)
 	}
 	args := append([]string{name, strconv.Itoa(uid), strconv.Itoa(gid), server.Path}, server.Args[1:]...)
-	return &Launch{&exec.Cmd{Path: "/proc/self/exe", Args: args, Env: server.Env, Dir: server.Dir, ExtraFiles: []*os.File{reporter}}, report}, nil
+	return &Launch{&exec.Cmd{Path: "/proc/self/exe", Args: args, Env: server.Env, Dir: server.Dir, Stdout: reporter}, report, reporter}, nil
 }
 
 // Postmaster returns the id of the process that the running gate has started.
 func (l *Launch) Postmaster(ctx context.Context) (pid int, err error) {
-	l.Cmd.ExtraFiles[0].Close()
+	l.reporter.Close()
 	defer context.AfterFunc(ctx, l.Close)()
 	if _, err := fmt.Fscanln(l.report, &pid); err != nil {
 		return 0, fmt.Errorf("%s did not start the server; see the server's log: %w", name, err)
@@ -79,7 +77,7 @@ func (l *Launch) Postmaster(ctx context.Context) (pid int, err error) {
 
 // Close leaves the gate running.
 func (l *Launch) Close() {
-	l.Cmd.ExtraFiles[0].Close()
+	l.reporter.Close()
 	l.report.Close()
 }
 
