@@ -23,7 +23,7 @@ func TestAcceptedSocketsInheritTheirOptions(t *testing.T) {
 		}
 	})
 	r.visit(l) // at once, so that it may be there before the loop has the listener
-	if options, want := testkit.Receive(t, got), [5]int{1, 1, 60, 15, 4}; options != want {
+	if options, want := testkit.Receive(t, got), [5]int{1, 1, 15, 5, 3}; options != want {
 		t.Errorf("no delay, keepalive, idle, interval and count are %v, want %v", options, want)
 	}
 }
@@ -39,7 +39,7 @@ func TestAClientsKeepaliveCanBeTuned(t *testing.T) {
 		got <- options
 	})
 	r.visit(l)
-	if options, want := testkit.Receive(t, got), [4]int{1, 15, 2, 3000}; options != want {
+	if options, want := testkit.Receive(t, got), [4]int{1, 5, 2, 3000}; options != want {
 		t.Errorf("idle, interval, count and timeout are %v, want %v", options, want)
 	}
 }

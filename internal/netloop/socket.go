@@ -11,11 +11,11 @@ import (
 	"holdfast/internal/tlsrecord"
 )
 
-// A silent client is dropped after two minutes, and a silent server after 5 s.
+// A silent client is dropped after 30 s, since it may hold locks, and a silent server after 5 s.
 // TCP retransmits at about 6 s and then 13 s, so a connection that outlived a
 // longer cut could keep a statement waiting past the proxy's hold.
 var (
-	clientKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
+	clientKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 3}
 	serverKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
 )
 

@@ -1,6 +1,6 @@
 # CONNECTION LIMIT does not count clients
 
-Status: open
+Status: no bug
 Cases: `connection_limit_counts_backends`, D43 (the limit)
 
 **Found by** the developers, and since reproduced. A role with a `CONNECTION LIMIT` of 2 had three clients.
@@ -10,4 +10,4 @@ Cases: `connection_limit_counts_backends`, D43 (the limit)
 **Left on purpose.** A login of such a role could take a census first. But commit 3599dc4 documents that the limit counts server connections.
 A role with a limit of 20 and a thousand pooled clients works today, as behind PgBouncer, and would then be locked out.
 
-**Test.** An expected failure in `test/known`.
+[The manual](../../docs/compatibility.md) lists it as a difference, and the case has been removed.
