@@ -2,9 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
+	"os"
+	"path/filepath"
 
 	"holdfast/internal/config"
+	"holdfast/internal/keeper"
 	"holdfast/internal/proxy"
 )
 
@@ -16,11 +20,14 @@ func init() {
 		help: `A proxy stores nothing, and any number can run behind a TCP balancer or a
 multi-host connection string.
 
+It runs as two processes. This one is the keeper, and holds the clients' sockets.
+If the worker crashes or hangs, the keeper starts another, which carries on with them.
+
 Signals:
   SIGTERM  take no more connections, let running transactions finish, and exit
   SIGHUP   read the file again
   SIGUSR2  start the installed binary and move the clients to it, still connected;
-           this process stays, and passes signals on`,
+           this process stays their keeper`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			path := configFlag(flags)
 			dryRun := flags.Bool("dry-run", false, "only check that a proxy could start from the file")
@@ -30,16 +37,36 @@ Signals:
 }
 
 func runProxy(ctx context.Context, path string, dryRun bool) error {
-	f, err := config.Load(path)
-	if err != nil {
-		return err
-	}
-	if dryRun {
+	switch {
+	case dryRun:
+		f, err := config.Load(path)
+		if err != nil {
+			return err
+		}
 		return proxy.Check(f)
+	case keeper.IsWorker():
+		p, err := proxy.New(path, buildVersion())
+		if err != nil {
+			return err
+		}
+		return p.Run(ctx)
 	}
-	p, err := proxy.New(f, path, buildVersion(), f.Logger())
+	return runKeeper(ctx, path)
+}
+
+// runKeeper leaves it to the worker to report a mistake in the file. A keeper that stands in must start whatever that holds.
+func runKeeper(ctx context.Context, path string) error {
+	name, err := filepath.Abs(path)
 	if err != nil {
 		return err
 	}
-	return p.Run(ctx)
+	logging := config.Default()
+	if f, err := config.Load(path); err == nil {
+		logging.Log = f.Log
+	}
+	err = keeper.Run(ctx, name, logging.Logger())
+	if failed, is := errors.AsType[keeper.StartError](err); is {
+		os.Exit(failed.Status)
+	}
+	return err
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // maxFiles is the most files that one message carries.
-const maxFiles = 8
+const maxFiles = 16
 
 // Channel carries values, each with some open files, between a process and its
 // successor. One goroutine may send while another receives.

@@ -36,6 +36,7 @@ type Conn struct {
 	handler Handler // nil once Closed has been called
 	link    link
 	tls     *tlsStream    // nil without TLS
+	kept    *kept         // nil if it would not outlive the process
 	out     *bytes.Buffer // for the socket; nil when empty
 	lent    [][]byte      // output that follows those, and is copied only as the socket takes it
 	timer   *time.Timer   // bounds the closing state
@@ -263,6 +264,9 @@ func (c *Conn) send() {
 			c.owe(&c.owedDrained)
 		}
 	}
+	if c.kept != nil {
+		c.kept.sent(c.unsent())
+	}
 }
 
 // finishClose lingers after the flush until the peer closes too. Closing a
@@ -293,6 +297,9 @@ func (c *Conn) release(reset bool) {
 	c.state, c.writeClosed = released, true
 	if c.timer != nil {
 		c.timer.Stop()
+	}
+	if c.kept != nil {
+		c.endKept(reset)
 	}
 	c.link.close(reset)
 	c.loop.discard(&c.out)

@@ -222,11 +222,19 @@ func (k *epollLink) ready(events uint32) {
 }
 
 func (k *epollLink) receive() {
-	input := k.epoll.input
+	input, kept := k.epoll.input, k.conn.kept
+	if kept != nil {
+		if input = kept.slot.Intake(len(input)); input == nil {
+			return // the socket is ready again in the next turn
+		}
+	}
 	n, errno := transfer(unix.SYS_RECVFROM, k.fd, input, 0)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 	case errno == 0 && n > 0:
+		if kept != nil {
+			k.conn.took(input[:n])
+		}
 		k.conn.received(input[:n])
 	default:
 		k.ended = true

@@ -1,44 +1,12 @@
 package netloop
 
 import (
-	"bytes"
-	"errors"
 	"net"
 	"os"
 )
 
 // spliceLimit is how much may wait for one side of a splice before the other is paused.
 const spliceLimit = 256 << 10
-
-// ErrBound says that a connection cannot leave this process. The state of TLS
-// cannot be taken out of crypto/tls, nor a socket from the portable driver's reader.
-var ErrBound = errors.New("the connection is bound to this process")
-
-// detachable is a link whose socket another process could take.
-type detachable interface {
-	duplicate() (*os.File, error)
-}
-
-// Detach takes the socket out of the loop, with the output that it has yet to
-// take. The handler gets no more calls, not even Closed. On failure nothing has changed.
-func (c *Conn) Detach() (socket *os.File, unsent []byte, err error) {
-	if c.state != open || c.writeClosed {
-		return nil, nil, net.ErrClosed
-	}
-	link, ok := c.link.(detachable)
-	if !ok || c.tls != nil {
-		return nil, nil, ErrBound
-	}
-	if socket, err = link.duplicate(); err != nil {
-		return nil, nil, err
-	}
-	if c.out != nil {
-		unsent = bytes.Clone(c.out.Bytes())
-	}
-	c.handler = nil
-	c.release(false)
-	return socket, unsent, nil
-}
 
 // Splice has the loop copy bytes both ways between c and a socket, until either
 // ends. It then closes the other, and calls done once both are closed. c's handler

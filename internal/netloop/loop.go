@@ -67,6 +67,8 @@ type Loop struct {
 	spareTotal int
 	plain      []byte // decrypted input, lent to handlers
 
+	keeping
+
 	flushLimit, lingerLimit time.Duration
 
 	mu       sync.Mutex
@@ -199,7 +201,12 @@ func (l *Loop) notify() {
 	l.owed = l.owed[:0]
 }
 
+// flush writes every checkpoint before any socket, so that whatever leaves the process is known to its successor.
 func (l *Loop) flush() {
+	if l.arena != nil {
+		l.checkpoint()
+		defer l.arena.EndTurn()
+	}
 	for _, c := range l.dirty {
 		c.flush()
 		c.dirty = false

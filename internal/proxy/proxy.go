@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,12 +20,13 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/control/client"
 	"holdfast/internal/handover"
+	"holdfast/internal/keeper"
 	"holdfast/internal/login"
 	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
 )
 
-// Proxy is one proxy process.
+// Proxy is one worker of a proxy. Package keeper has the other process.
 type Proxy struct {
 	path       string // of the configuration
 	version    string
@@ -61,6 +61,10 @@ type Proxy struct {
 	open      context.Context
 	closeDoor context.CancelCauseFunc
 
+	keeper   *keeper.Worker
+	arrivals *arrivals
+	standing standingNote // only on the loop
+
 	// The rest is for upgrades.
 	process     *handover.Process
 	predecessor predecessor
@@ -73,24 +77,45 @@ type Proxy struct {
 	leaveAgents context.CancelFunc
 }
 
-// New listens as f says, which was read from path. It serves nobody until Run.
-func New(f *config.File, path, version string, log *slog.Logger) (*Proxy, error) {
-	p, err := configure(f, path, version, log)
+// New is a worker that listens as the file at path says. It serves nobody until Run.
+func New(path, version string) (*Proxy, error) {
+	process, err := handover.Join()
 	if err != nil {
 		return nil, err
 	}
-	if p.process, err = handover.Join(); err != nil {
+	worker, err := keeper.Join(process.Listener)
+	if err != nil {
 		return nil, err
 	}
-	if err = p.predecessor.join(p.process.Listener(ordersSocket)); err != nil {
+	before, f, err := readStanding(worker.Previous, path)
+	if err != nil {
+		return nil, err
+	}
+	p, err := configure(f, path, version, f.Logger())
+	if err != nil {
+		return nil, err
+	}
+	p.process, p.keeper = process, worker
+	if err = p.predecessor.join(process.Listener(ordersSocket)); err != nil {
 		return nil, err
 	}
 	if err = p.listen(&f.Proxy); err != nil {
 		return nil, err
 	}
+	process.CloseOthers()
 	if p.loop, err = netloop.New(); err != nil {
 		return nil, err
 	}
+	if p.arrivals, err = newArrivals(p); err != nil {
+		return nil, err
+	}
+	p.loop.KeepIn(worker.Arena, worker)
+	p.relay.KeepIn(worker.Arena, encodeLogin)
+	for _, database := range before.Paused {
+		p.relay.Pause(database)
+	}
+	p.standing.note, p.standing.saved.AgentsKnow = worker.Arena.Settings(), p.agents.Replace(before.AgentsKnow)
+	p.saveStanding()
 	return p, nil
 }
 
@@ -165,42 +190,57 @@ func (p *Proxy) Run(ctx context.Context) error {
 	})
 	defer context.AfterFunc(ctx, func() { p.drain(false) })()
 	go p.renewPasses()
+	go p.followKeeper(ctx)
 	served := make(chan error, 1)
-	go func() { served <- p.serve(ctx) }()
+	go func() { served <- p.serve() }()
 	if err := p.loop.Run(p.life, p.turn); err != nil {
 		return err
 	}
-	debug.FreeOSMemory() // the first process may stay for long
-	err := <-served
-	p.process.Finish()
-	return err
+	return <-served
 }
 
-// serve takes connections until a drain or an upgrade. In the first process it
-// then stays for as long as there are later ones.
-func (p *Proxy) serve(ctx context.Context) error {
+// serve takes connections until a drain or an upgrade.
+func (p *Proxy) serve() error {
+	var err error
 	if p.process.Predecessor != nil {
-		if err := p.takeOver(); err != nil {
-			p.stop()
-			return err
-		}
+		err = p.takeOver()
 	}
+	if err == nil {
+		err = p.keeper.Serve(p.lastingFiles())
+	}
+	if err != nil {
+		p.stop()
+		return err
+	}
+	settings := &p.current.Load().file.Proxy
 	go func() {
 		defer close(p.accepted)
-		p.accept()
+		if p.keeper.Stopping {
+			go p.drain(false)
+		} else {
+			p.accept()
+		}
+		if p.draining.Load() {
+			p.keeper.Stop(listenerName(settings.Listen, settings.ReusePort))
+		}
 	}()
 	if p.http != nil {
 		go p.serveHTTP()
 	}
-	p.log.Info("proxy listening", "address", p.listener.Addr().String(), "http", p.current.Load().file.Proxy.HTTP, "version", p.version)
+	p.log.Info("proxy listening", "address", p.listener.Addr().String(), "http", settings.HTTP, "version", p.version, "pid", os.Getpid())
 	if !p.awaitUpgrade() {
-		return nil
+		<-p.life.Done()
+		p.process.Finish()
 	}
-	return p.process.Supervise(ctx, func() {
-		if !p.draining.Load() {
-			go p.drain(false)
-		}
-	})
+	return nil
+}
+
+// followKeeper ends the process if the keeper's end is meant for all of the proxy.
+func (p *Proxy) followKeeper(stopping context.Context) {
+	replaced := func() { p.loop.Post(p.loop.KeeperReplaced) }
+	err := p.keeper.Run(stopping, p.log, keeper.Events{Offer: p.arrivals.take, Release: p.arrivals.release, Replaced: replaced})
+	p.log.Error("the worker ends", "error", err)
+	os.Exit(1)
 }
 
 func (p *Proxy) setView(v control.View) {
@@ -216,8 +256,9 @@ func (p *Proxy) setView(v control.View) {
 func (p *Proxy) turn() time.Duration {
 	sleep := min(p.relay.Turn(), p.roles.Turn(world{p}.Now()))
 	p.watchHeap()
+	p.saveStanding()
 	if p.departures != nil {
-		p.departures.turn()
+		sleep = min(sleep, p.departures.turn())
 	}
 	p.sessions.Store(int64(p.relay.Clients()))
 	return sleep

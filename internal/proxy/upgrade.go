@@ -24,9 +24,18 @@ const (
 
 var errStopping = errors.New("the proxy is stopping")
 
+func listenerName(address string, reusePort bool) string { return fmt.Sprint(address, " ", reusePort) }
+
+// lastingFiles are those that go from each worker to the next.
+func (p *Proxy) lastingFiles() map[string]syscall.Conn {
+	files := maps.Clone(p.listeners)
+	maps.Copy(files, p.process.Ties)
+	return files
+}
+
 // listenOn takes the predecessor's socket if it was made from the same settings.
 func (p *Proxy) listenOn(address string, reusePort bool) (l net.Listener, err error) {
-	name := fmt.Sprint(address, " ", reusePort)
+	name := listenerName(address, reusePort)
 	switch inherited := p.process.Listener(name); {
 	case inherited != nil:
 		l, err = netloop.FileListener(inherited)
@@ -62,17 +71,13 @@ func (p *Proxy) takeOver() error {
 			return errors.New("cannot take over: no primary could be reached")
 		}
 	}
-	arrivals, err := newArrivals(p)
-	if err != nil {
-		return err
-	}
 	if err := p.process.Ready(p.version); err != nil {
 		return err
 	}
 	p.receiving.Store(true)
 	go func() {
 		defer p.receiving.Store(false)
-		arrivals.receive()
+		p.arrivals.receiveParcels()
 	}()
 	return nil
 }
@@ -106,6 +111,7 @@ func (p *Proxy) upgrade() error {
 		p.loop.Post(p.relay.AllowPauses)
 		return err
 	}
+	p.keeper.Retire()
 	p.listener.Close()
 	if p.http != nil {
 		p.http.Close()
@@ -128,9 +134,10 @@ func (p *Proxy) startSuccessor(ctx context.Context) (*handover.Successor, error)
 	if err != nil {
 		return nil, err
 	}
-	offered := maps.Clone(p.listeners)
+	offered := p.lastingFiles()
+	maps.Copy(offered, p.keeper.Door())
 	offered[ordersSocket] = far
-	successor, err := p.process.Upgrade(ctx, offered)
+	successor, err := handover.Upgrade(ctx, offered)
 	if err != nil {
 		orders.Close()
 		return nil, err

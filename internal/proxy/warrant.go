@@ -101,6 +101,7 @@ func (p *Proxy) renewPasses() {
 	defer ticker.Stop()
 	for p.life.Err() == nil {
 		<-ticker.C
+		p.loop.Post(func() { p.relay.SaveLogins(nil) })
 		for _, who := range onLoop(p, p.relay.Logins) {
 			if w := warrantOf(who); time.Since(w.pass.Load().issued) > renewEvery {
 				p.renew(who, w)
@@ -120,5 +121,6 @@ func (p *Proxy) renew(who relay.Identity, w *warrant) {
 	}
 	if err == nil {
 		w.pass.Store(&pass{text, time.Now()})
+		p.loop.Post(func() { p.relay.SaveLogins(w) })
 	}
 }

@@ -33,6 +33,7 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
+	s.kept.touch()
 	switch w.cancelOwed = 0; {
 	case w.wait == forNews: // it comes too late
 	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():

@@ -58,6 +58,7 @@ func (s *Session) greet() {
 	r.scratch = wire.AppendReady(wire.End(m, start), wire.Idle)
 	s.client.Announce(r.scratch)
 	s.tuneKeepalive()
+	s.startKeeping()
 }
 
 // completeDateStyle keeps a partial one in the startup packet from taking the rest from a role's

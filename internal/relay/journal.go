@@ -14,6 +14,7 @@ func (s *Session) keepJournal() {
 		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()
 	}
 	if between || dropped && w.pending == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one
+		s.saveStatements()
 		s.statements.Forget()
 		w.out.Told = 0
 	}

@@ -10,18 +10,17 @@ import (
 )
 
 // A session that is between transactions, and has neither a backend nor a hub,
-// is only a value, and can move to another process's relay. Its commit position
-// need not go with it: the ticket that it takes there is later than any of its commits.
+// is only a value, and can move to another process's relay by its checkpoint. Its commit
+// position need not go with it: the ticket that it takes there is later than any of its commits.
 
 // Moving is a session on its way to another relay.
 type Moving struct {
-	Who             Identity
-	Key             control.CancelKey
-	Address         string
-	Age             time.Duration
-	SnapshotDefault bool // of its class
-	State           *session.State
-	Unheard         *Unheard
+	Login
+	Key     control.CancelKey
+	Address string
+	Age     time.Duration
+	State   *session.State
+	Unheard *Unheard
 }
 
 // BeginMoving has the relay note its sessions as they become able to move.
@@ -32,10 +31,10 @@ func (r *Relay) BeginMoving() {
 	}
 }
 
-// Move offers at most n sessions to take. Call it between turns. If take returns
-// true the link is its own, and must not call the session again. A session that
-// it refuses is offered again after its next request.
-func (r *Relay) Move(n int, take func(Link, Moving) bool) {
+// Move offers at most n sessions to another process. Call it between turns. free gives a session a link that can
+// leave this one, if its own cannot. If pass returns true the link has gone, with a last checkpoint, and must not call the
+// session again. A session that either refuses is offered again after its next request.
+func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(Link) bool) {
 	for s := range r.movable {
 		if n == 0 {
 			return
@@ -44,15 +43,20 @@ func (r *Relay) Move(n int, take func(Link, Moving) bool) {
 			continue
 		}
 		n--
-		s.inherit(func(string) (string, bool) { return "", false }) // it will from its new class
-		state := &session.State{
-			Startup: s.startup, Settings: s.settings, Greeted: s.greeted, Told: s.told, Statements: s.statements, Sequences: s.sequences, Unknown: s.unknown,
+		link, err := free(s.client.Link(), s)
+		if err != nil {
+			r.log.Debug("a session stays for now", "address", s.address, "error", err)
+			continue
 		}
-		if take(s.client.Link(), Moving{s.class.Identity, s.key, s.address, r.now - s.since, s.class.snapshotDefault, state, s.unheard}) {
+		if link != s.client.Link() {
+			s.client, s.kept = outbox.To(link), nil
+		}
+		if s.kept == nil || !s.kept.slot.Holds() {
+			s.startKeeping()
+		}
+		if pass(link) {
 			r.movedAt = r.world.Now()
 			s.close()
-		} else {
-			s.inherit(s.class.bequest)
 		}
 	}
 }
@@ -66,16 +70,26 @@ func (s *Session) mayMove() bool {
 // attach gives it its connection. outdated is any analyzer: it stands in for the
 // database's until that is fetched, which happens before any statement is sent.
 func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Session) (Link, error)) error {
+	s, err := r.arrive(m, 0, outdated, attach)
+	if err == nil {
+		s.startKeeping()
+		s.becameIdle()
+	}
+	return err
+}
+
+// arrive is told which of the session's settings it has from its class.
+func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, attach func(*Session) (Link, error)) (*Session, error) {
 	r.now = r.world.Now()
 	state := m.State
 	s := &Session{
 		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, floor: r.frontier.LazyTicket(),
 		startup: state.Startup, settings: state.Settings, greeted: state.Greeted, told: state.Told,
-		statements: state.Statements, sequences: state.Sequences, unknown: state.Unknown, unheard: m.Unheard,
+		statements: state.Statements, sequences: state.Sequences, unknown: state.Unknown, unheard: m.Unheard, inherited: inherited,
 	}
 	link, err := attach(s)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.client = outbox.To(link)
 	// A class that is here already knows of a later password or later defaults, if anything.
@@ -93,8 +107,7 @@ func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Sessio
 	}
 	r.sessions[s.key] = s
 	s.inherit(c.bequest)
-	s.becameIdle()
-	return nil
+	return s, nil
 }
 
 // Quit closes the backends and the feed of a relay that has no session left,

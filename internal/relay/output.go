@@ -37,7 +37,9 @@ func (s *Session) pass(p []byte, midMessage bool) {
 	}
 	w.passed += len(p)
 	w.out.Add(p)
-	s.heard()
+	if s.heard(); w.commit.Token != 0 {
+		s.kept.touch() // a successor could acknowledge the commit with this
+	}
 }
 
 // noteResultSize follows a request that is over. A session that repeats a large read then spares the replica.

@@ -211,16 +211,25 @@ func (s *Session) freeze() {
 		return // it knows what it did when the replay began
 	}
 	w.weighPortals()
-	w.owed = w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
-	w.live, w.known = w.cursor, s.statements.Changes(w.out.Told)
-	if w.owed {
-		w.live.savepoint = w.answeredIn
+	w.live, w.owed = w.clientsPlace()
+	w.known = s.statements.Changes(w.out.Told)
+}
+
+// clientsPlace returns where the client would stand if the attempt were thrown away, and whether it awaits a reply to something before that.
+func (w *work) clientsPlace() (live cursor, owed bool) {
+	if w.journal.Verifying() {
+		return w.live, w.owed
+	}
+	live, owed = w.cursor, w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
+	if owed {
+		live.savepoint = w.answeredIn
 	}
 	if w.closedBy != nil || w.atCommit {
-		w.live.block = false
+		live.block = false
 	} else if w.joined > 0 {
-		w.live = w.checkpoint // only its first request can fail
+		live = w.checkpoint // only its first request can fail
 	}
+	return live, owed
 }
 
 // decide acts on an interrupted transaction. killed is the server's FATAL, if

@@ -151,7 +151,8 @@ type Relay struct {
 	schemas
 	turns
 	memory
-	seals seals
+	seals   seals
+	keeping keeping
 
 	paused       map[string]bool // by database; "" is all of them
 	pausesBarred bool

@@ -156,6 +156,7 @@ func (s *Session) forward(msg []byte) *expect {
 
 func (s *Session) expect(kind byte, role role) *expect {
 	w, b := s.w, s.backend
+	s.kept.sentTo(b)
 	e := b.queue.push()
 	*e = expect{
 		s: s, sent: kind, role: role, simple: w.script.active,

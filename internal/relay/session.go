@@ -53,6 +53,7 @@ type Session struct {
 	hub      *hub // set if it is the proxy's own, which listens for others
 
 	w      *work
+	kept   *kept  // nil if it would not outlive the process
 	toDrop int    // bytes still to come of a message that was too large
 	serial uint32 // of its current wait
 	closed bool
@@ -105,6 +106,7 @@ func (s *Session) Receive(p []byte) {
 	}
 	s.r.now = s.r.world.Now()
 	s.r.counters.BytesIn += uint64(len(p))
+	s.kept.received(len(p))
 	dropped := min(len(p), s.toDrop)
 	if p, s.toDrop = p[dropped:], s.toDrop-dropped; len(p) == 0 {
 		return
@@ -178,7 +180,9 @@ func (s *Session) pump() {
 		return
 	}
 	w.pumping = true
+	s.kept.setRunning(true)
 	s.guarded(s.runSteps)
+	s.kept.setRunning(w.wait == forTask && !w.schema.publishing) // its text is being parsed
 	w.pumping = false
 	switch {
 	case s.closed:
@@ -228,6 +232,8 @@ func (s *Session) step() {
 	s.keepJournal()
 	if s.told == nil {
 		s.greet()
+	} else if s.refusesInherited() {
+		return
 	} else if w.script.active {
 		if !s.raisesLoss(wire.Query) {
 			s.runScript()

@@ -300,6 +300,7 @@ func (s *Session) described(e *expect, types, description []byte) {
 	switch {
 	case st.Shape == 0:
 		st.Describe(types, description)
+		s.revised(st)
 	case st.Shape == shape:
 	case w.checking == st:
 		if w.changedShape = st; s.backend.unnamed == st {

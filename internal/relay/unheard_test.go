@@ -169,13 +169,10 @@ func TestADriverThatGoesOnInAutocommitGetsTheErrorAtItsFirstWrite(t *testing.T) 
 
 // moved takes the session out of its relay and in again, as an upgrade does.
 func (c simpleClient) moved() simpleClient {
-	var moving Moving
-	r, analyzer := c.w.relay, c.s.class.db.analyzer
-	r.BeginMoving()
-	r.Move(1, func(_ Link, m Moving) bool { moving = m; return true })
-	c.link = &pipe{}
-	c.w.want("the arrival", r.Arrive(moving, analyzer, func(s *Session) (Link, error) { c.s = s; return c.link, nil }), nil)
-	return c
+	kept := c.keep()
+	c.w.relay.BeginMoving()
+	c.w.relay.Move(1, func(link Link, _ *Session) (Link, error) { return link, nil }, func(Link) bool { kept.checkpoint(); return true })
+	return kept.inherit()
 }
 
 func TestACloseLeavesALostBlocksErrorForTheApplication(t *testing.T) {

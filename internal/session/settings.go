@@ -19,7 +19,8 @@ type pair struct {
 
 // Settings maps lower-case names to values. The zero value is empty.
 type Settings struct {
-	pairs []pair // sorted by name
+	pairs   []pair  // sorted by name
+	changes changes // whatever changes pairs must note it here
 }
 
 func search(pairs []pair, name string) (int, bool) {
@@ -55,8 +56,9 @@ func (s *Settings) Has(name string) bool {
 func (s *Settings) Set(name, value string) {
 	if i, ok := search(s.pairs, name); ok {
 		s.pairs[i].value = value
+		s.changes.places |= 1 << (i % 32)
 	} else {
-		s.pairs = slices.Insert(s.pairs, i, pair{unique.Make(name), value})
+		s.pairs, s.changes = slices.Insert(s.pairs, i, pair{unique.Make(name), value}), changes{}
 	}
 }
 
@@ -87,6 +89,7 @@ func (s *Settings) Within(other *Settings) bool {
 // Merge gives s all the values of other.
 func (s *Settings) Merge(other *Settings) {
 	at, found := 0, false
+	s.changes = changes{}
 	for _, p := range other.pairs {
 		if at, found = seek(s.pairs, at, p.name); found {
 			s.pairs[at] = p
@@ -98,13 +101,13 @@ func (s *Settings) Merge(other *Settings) {
 }
 
 // Clear removes all settings, and keeps their memory.
-func (s *Settings) Clear() { s.pairs = s.pairs[:0] }
+func (s *Settings) Clear() { *s = Settings{pairs: s.pairs[:0]} }
 
 // Delete removes a setting, and reports whether it had a value.
 func (s *Settings) Delete(name string) bool {
 	i, ok := search(s.pairs, name)
 	if ok {
-		s.pairs = slices.Delete(s.pairs, i, i+1)
+		s.pairs, s.changes = slices.Delete(s.pairs, i, i+1), changes{}
 	}
 	return ok
 }
@@ -141,7 +144,7 @@ func (s *Settings) Keep(from *Settings, keep func(name string) bool) {
 }
 
 // Clone returns a copy.
-func (s *Settings) Clone() Settings { return Settings{slices.Clone(s.pairs)} }
+func (s *Settings) Clone() Settings { return Settings{pairs: slices.Clone(s.pairs)} }
 
 // Pack moves the values next to each other, for settings that are read at every
 // checkout. Among thousands of sessions, each would otherwise be a miss of the CPU's cache.

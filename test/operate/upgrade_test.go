@@ -417,19 +417,21 @@ func TestUpgradedProxyAnswersToItsSupervisor(t *testing.T) {
 		ends(t, pids...)
 		awaitRestart(t, in.Cluster, 0, pids[0])
 	})
-	for name, end := range map[string]func(t *testing.T, first, serving int){
-		"the first is killed":   func(t *testing.T, first, _ int) { testkit.Must(t, syscall.Kill(first, syscall.SIGKILL)) },
-		"the serving is killed": func(t *testing.T, _, serving int) { testkit.Must(t, syscall.Kill(serving, syscall.SIGKILL)) },
-		"SHUTDOWN":              func(t *testing.T, _, _ int) { run(t, console(t, in.Cluster), "shutdown") },
-	} {
-		t.Run("all end when "+name, func(t *testing.T) {
-			pids := []int{first(), in.upgradeFully(0)}
-			listener := testkit.Connect(t, in.DSN(0))
-			run(t, listener, "listen news") // keeps the middle one
-			pids = append(pids, in.upgrade(0))
-			end(t, pids[0], pids[2])
-			ends(t, pids...)
-			awaitRestart(t, in.Cluster, 0, pids[0])
-		})
-	}
+	t.Run("all outlive the first and the serving, and end at SHUTDOWN", func(t *testing.T) {
+		killed, middle := first(), in.upgradeFully(0)
+		listener, conn := testkit.Connect(t, in.DSN(0)), testkit.Connect(t, in.DSN(0))
+		run(t, listener, "listen news") // keeps the middle one
+		serving := in.upgrade(0)
+		shows(t, console(t, in.Cluster), "show clients", "old_process=false", fmt.Sprint("id=", conn.PgConn().PID()))
+		in.logs("proxy1", "proxy listening", func() { testkit.Must(t, syscall.Kill(serving, syscall.SIGKILL)) })
+		in.logs("proxy1", "is now the keeper", func() { testkit.Must(t, syscall.Kill(killed, syscall.SIGKILL)) })
+		run(t, conn, "notify news, 'still here'")
+		if n, err := listener.WaitForNotification(testkit.Context(t)); err != nil || n.Payload != "still here" {
+			t.Errorf("the listener got %v, %v", n, err)
+		}
+		keeper, pids := first(), append(in.ProxyPIDs("proxy1"), middle)
+		run(t, console(t, in.Cluster), "shutdown")
+		ends(t, pids...)
+		awaitRestart(t, in.Cluster, 0, keeper)
+	})
 }

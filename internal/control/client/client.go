@@ -46,6 +46,8 @@ type Client struct {
 	doubts wait.Batcher[control.Doubt, []control.Outcome]
 	roles  wait.Batcher[control.Login, []control.Role]
 
+	replaces string // the id of the process before it, if that has died
+
 	// announcing is held from the change of the view to the end of its event, so
 	// that events keep their order. It is taken before mu.
 	announcing sync.Mutex
@@ -90,6 +92,13 @@ func New(cfg control.ClientConfig) (*Client, error) {
 	c.roles.Run = callForEach[control.Login, control.Role](c, control.PathRoles, 2*control.QueryTimeout)
 	c.doubts.Run, c.doubts.Linger = callForEach[control.Doubt, control.Outcome](c, control.PathResolveAll, control.SlowQueryTimeout), control.DoubtLinger
 	return c, nil
+}
+
+// Replace comes before Run. It is given what it returned in a process that has died, or "". The agents
+// then end that one's backends and free its share without waiting for it to come back.
+func (c *Client) Replace(dead string) (own string) {
+	c.replaces = dead
+	return c.id
 }
 
 // Close ends idle connections.

@@ -32,7 +32,8 @@ const (
 type fleet struct {
 	server *Server
 	origin time.Time
-	polls  sync.Map // what takes the answers to each open one, by ID
+	due    chan struct{} // a tick is
+	polls  sync.Map      // what takes the answers to each open one, by ID
 
 	mu        sync.Mutex
 	state     State
@@ -62,6 +63,7 @@ type member struct {
 	last           control.Report
 	heard          time.Time // when that came, if on this link
 	backends       []control.Backend
+	replaced       bool // its successor is telling every agent that it is dead
 
 	joined    bool // with the keeper
 	grant     budget.Grant
@@ -73,7 +75,7 @@ type member struct {
 }
 
 func newFleet(s *Server, total int) *fleet {
-	f := &fleet{server: s, origin: time.Now(), budget: total, members: map[string]*member{}, swept: map[process]time.Time{}}
+	f := &fleet{server: s, origin: time.Now(), budget: total, due: make(chan struct{}, 1), members: map[string]*member{}, swept: map[process]time.Time{}}
 	f.cancelsMoved = sync.NewCond(&f.mu)
 	f.offerPolls()
 	return f
@@ -84,6 +86,8 @@ func (f *fleet) run(ctx context.Context) {
 	defer timer.Stop()
 	for last := time.Now(); ; last = time.Now() {
 		select {
+		case <-f.due:
+			timer.Reset(0)
 		case <-timer.C:
 			timer.Reset(f.tick(ctx, time.Since(last)))
 		case <-ctx.Done():
@@ -125,7 +129,11 @@ func (f *fleet) tick(ctx context.Context, gap time.Duration) (rest time.Duration
 func (f *fleet) lose(ctx context.Context, m *member) {
 	m.lose()
 	f.noteSwept(m.backends, time.Now())
-	go f.sweep(ctx, m, m.backends)
+	margin := control.SweepMargin
+	if m.replaced {
+		margin = 0
+	}
+	go f.sweep(ctx, m, m.backends, margin)
 }
 
 // process identifies a backend on this node, whatever its epoch.
@@ -151,7 +159,7 @@ func (f *fleet) hasSwept(b control.Backend) bool {
 
 // sweep ends a lost proxy's backends on this node, which frees their locks, and
 // then returns its share. The other agents do the same at about the same time.
-func (f *fleet) sweep(ctx context.Context, m *member, backends []control.Backend) {
+func (f *fleet) sweep(ctx context.Context, m *member, backends []control.Backend, margin time.Duration) {
 	f.server.log.Info("proxy gone", "proxy", m.name, "backends_here", len(backends))
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
@@ -163,7 +171,7 @@ func (f *fleet) sweep(ctx context.Context, m *member, backends []control.Backend
 			}
 		})
 	}
-	_ = wait.Sleep(ctx, control.SweepMargin) // the agent is stopping
+	_ = wait.Sleep(ctx, margin) // the agent is stopping
 	fences.Wait()
 
 	f.mu.Lock()
@@ -174,6 +182,7 @@ func (f *fleet) sweep(ctx context.Context, m *member, backends []control.Backend
 	} else if f.keeper != nil {
 		f.keeper.Release(m.last.Bound)
 	}
+	f.plan()
 }
 
 // plan lets the keeper move shares. The caller holds f.mu.
@@ -231,6 +240,7 @@ func (f *fleet) serveLink(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer control.HangUp(conn)
+	f.succeed(r.FormValue("replaces"))
 	m, wake := f.attach(r.FormValue("id"), r.FormValue("name"), conn)
 	if m == nil {
 		return
@@ -249,6 +259,16 @@ func (f *fleet) serveLink(w http.ResponseWriter, r *http.Request) {
 		if first {
 			go f.sendUpdates(ctx, m, conn, wake)
 		}
+	}
+}
+
+// succeed follows the word of a proxy's worker that the one before it is dead. The new one needs its share at once.
+func (f *fleet) succeed(id string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m := f.members[id]; m != nil {
+		m.deadline, m.replaced = time.Time{}, true
+		wait.Nudge(f.due)
 	}
 }
 

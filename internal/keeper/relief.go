@@ -1,0 +1,112 @@
+package keeper
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/sys/unix"
+)
+
+// A supervisor whose process has died starts the proxy again. That process must neither fight the
+// workers for the port nor leave them unsupervised, so it takes the place of the keeper that stands in.
+
+// relief is where the two meet: a socket that has a name but no file, which only their own user is served on.
+type relief struct {
+	address  *unix.SockaddrUnix
+	standsIn bool
+	relieved bool // this keeper has, so a tether means nothing to it
+	listener int  // if it stands in, and the name was free
+}
+
+func newRelief(name string) relief {
+	return relief{address: &unix.SockaddrUnix{Name: fmt.Sprintf("@holdfast/%d/%x", os.Geteuid(), sha256.Sum256([]byte(name)))}, listener: -1}
+}
+
+func (r *relief) polled(files map[string]int) []unix.PollFd {
+	fd, tethered := files[Tether]
+	if r.standsIn || r.relieved || !tethered {
+		fd = r.listener // poll ignores a negative one
+	}
+	return []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+}
+
+func isOwnUser(connection int) bool {
+	peer, err := unix.GetsockoptUcred(connection, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	return err == nil && int(peer.Uid) == os.Geteuid()
+}
+
+// standIn is for a keeper that no supervisor has started.
+func (k *keeper) standIn() {
+	k.relief.standsIn = true
+	k.log.Warn("the proxy's first process has died; a new keeper stands in", "pid", os.Getpid())
+	if _, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid())); err != nil {
+		k.log.Warn("cannot tell systemd of the new keeper", "error", err)
+	}
+	listener, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err == nil {
+		if err = unix.Bind(listener, k.relief.address); err == nil {
+			err = unix.Listen(listener, 8)
+		}
+		if err == nil {
+			k.relief.listener = listener
+			return
+		}
+		closeAll(listener)
+	}
+	k.log.Warn("a proxy that is started again will not find this keeper", "error", err)
+}
+
+// tendRelief reports whether another keeper has taken over.
+func (k *keeper) tendRelief() bool {
+	r := &k.relief
+	if polled := r.polled(k.files); polled[0].Fd < 0 {
+		return false
+	} else if n, _ := unix.Poll(polled, 0); n <= 0 {
+		return false
+	}
+	if !r.standsIn {
+		k.standIn() // the tether has ended
+		return false
+	}
+	if k.stopping || k.closed { // the newcomer can have the port
+		closeAll(r.listener)
+		r.listener = -1
+		return false
+	}
+	if k.serving == nil || k.sockets.waits() || k.sockets.moving() {
+		return false // only this process has those
+	}
+	newcomer, _, err := unix.Accept4(r.listener, unix.SOCK_CLOEXEC)
+	if err != nil {
+		return false
+	}
+	if !isOwnUser(newcomer) || send(newcomer, message{kind: relieved, fds: k.door[:]}, false) != nil {
+		closeAll(newcomer)
+		return false
+	}
+	for _, w := range k.workers {
+		_ = send(w.channel, message{kind: relieved}, false) // if it has ended, so has the proxy
+	}
+	return true
+}
+
+// relieve takes the place of a keeper that stands in, and reports whether there was one.
+func (k *keeper) relieve() bool {
+	connection, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer closeAll(connection)
+	if unix.Connect(connection, k.relief.address) != nil || !isOwnUser(connection) {
+		return false
+	}
+	m, err := k.receiver.receive(connection, true)
+	if err != nil || len(m.fds) != len(k.door) {
+		return false
+	}
+	k.door, k.relief.relieved = [2]int(m.fds), true
+	k.log.Info("this process is now the keeper of the proxy that was still running", "pid", os.Getpid())
+	return true
+}

@@ -1,0 +1,193 @@
+package relay
+
+import (
+	"holdfast/internal/checkpoint"
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/wire"
+)
+
+// progress is how far a session's work has come, as far as a successor must know. It rests on no
+// backend, since those end with the process. Its encoding is part of checkpoint.Format. An idle session's is the zero value.
+type progress struct {
+	active     bool // the session has work
+	midRequest bool
+	partlyDone bool
+	torn       bool        // the client has part of a message
+	cut        bool        // input that is needed has not been kept
+	doom       *wire.Error // the session cannot go on without its backend
+	crashes    uint8       // of processes, while they worked on its present request
+	reruns     uint8       // of that request, by successors
+
+	// start is where the transaction began. It can run again from there if it restarts.
+	start    place
+	restarts bool
+	// live is where the client takes the conversation to be.
+	live place
+	owed bool // it awaits a reply to something before that
+
+	lost                 *wire.Error // these three are as in work
+	untold, failedBefore bool
+
+	ran       bool // a backend has been sent some of the transaction
+	acted     bool
+	unmarked  bool
+	cancelled bool
+	drawn     []uint32 // sequences that it may have advanced
+	made      []string // custom settings that it has been the first to make
+	mayMake   []string // and those that it may have skipped
+	transactionEnd
+}
+
+// transactionEnd is what is known of the transaction's end.
+type transactionEnd struct {
+	doubt           control.Doubt // if marked or uncovered
+	marked          bool          // its commit has been sent, behind a marker
+	proven          bool
+	uncovered       bool // it may take effect where no marker shows it
+	doomIfCommitted *wire.Error
+
+	replied    bool   // reply is all that the client is owed if it has committed, or else if rolledBack
+	rolledBack bool   // by the client
+	reply      []byte // up to the ReadyForQuery
+	statements []byte // the changes that the reply tells of
+}
+
+// place is a cursor.
+type place struct {
+	unread int // the length of the input from here on
+
+	inScript, stopped bool
+	script            []byte // nil if nothing more of it is to run
+	next              int
+
+	skip, block, inherited bool
+	status                 byte
+	begin                  []byte
+	isolation              effects.Isolation
+	savepoint              *savepoint
+}
+
+func (p *progress) append(dst []byte) []byte {
+	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
+		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack)
+	if dst = appendError(dst, p.doom); !p.active {
+		return dst
+	}
+	if dst = p.live.append(appendError(append(dst, p.crashes, p.reruns), p.lost)); p.restarts {
+		dst = p.start.append(dst)
+	}
+	dst = checkpoint.AppendUint(dst, len(p.drawn))
+	for _, oid := range p.drawn {
+		dst = checkpoint.AppendUint(dst, oid)
+	}
+	dst = checkpoint.AppendTexts(checkpoint.AppendTexts(dst, p.made), p.mayMake)
+	if d := &p.doubt; p.marked || p.uncovered {
+		dst = checkpoint.AppendBytes(checkpoint.AppendBytes(checkpoint.AppendBytes(dst, d.Backend.Node), d.Backend.Database), d.Token)
+		for _, n := range [...]uint64{d.Backend.Epoch, uint64(d.Backend.PID), uint64(d.Backend.Started), d.From.Epoch, uint64(d.From.LSN)} {
+			dst = checkpoint.AppendUint(dst, n)
+		}
+		dst = appendError(dst, p.doomIfCommitted)
+	}
+	if p.replied {
+		dst = checkpoint.AppendBytes(checkpoint.AppendBytes(dst, p.reply), p.statements)
+	}
+	return dst
+}
+
+func (p *progress) read(r *checkpoint.Reader) {
+	r.Flags(&p.active, &p.midRequest, &p.partlyDone, &p.torn, &p.cut, &p.restarts, &p.owed, &p.untold, &p.failedBefore,
+		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack)
+	if p.doom = readError(r); !p.active {
+		return
+	}
+	p.crashes, p.reruns, p.lost = uint8(r.Uint()), uint8(r.Uint()), readError(r)
+	if p.live.read(r); p.restarts {
+		p.start.read(r)
+	}
+	for range r.Count() {
+		p.drawn = append(p.drawn, uint32(r.Uint()))
+	}
+	p.made, p.mayMake = r.Texts(), r.Texts()
+	if d := &p.doubt; p.marked || p.uncovered {
+		d.Backend.Node, d.Backend.Database, d.Token = r.Text(), r.Text(), r.Text()
+		d.Backend.Epoch, d.Backend.PID, d.Backend.Started = r.Uint(), uint32(r.Uint()), int64(r.Uint())
+		d.From, p.doomIfCommitted = control.Position{Epoch: r.Uint(), LSN: control.LSN(r.Uint())}, readError(r)
+	}
+	if p.replied {
+		p.reply, p.statements = r.Bytes(), r.Bytes()
+	}
+}
+
+// input returns how much of the latest input a successor needs.
+func (p *progress) input() int {
+	if p.restarts {
+		return max(p.start.unread, p.live.unread)
+	}
+	return p.live.unread
+}
+
+func (at *place) append(dst []byte) []byte {
+	dst = checkpoint.AppendUint(checkpoint.AppendFlags(dst, at.inScript, at.stopped, at.skip, at.block, at.inherited), at.unread)
+	if dst = append(dst, at.status); at.inScript {
+		dst = checkpoint.AppendUint(checkpoint.AppendBytes(dst, at.script), at.next)
+	}
+	if !at.block {
+		return dst
+	}
+	dst = checkpoint.AppendUint(checkpoint.AppendBytes(dst, at.begin), int(at.isolation))
+	for sp := at.savepoint; sp != nil; sp = sp.outer {
+		dst = checkpoint.AppendBytes(append(dst, 1), sp.name)
+	}
+	return append(dst, 0)
+}
+
+func (at *place) read(r *checkpoint.Reader) {
+	r.Flags(&at.inScript, &at.stopped, &at.skip, &at.block, &at.inherited)
+	if at.unread, at.status = int(r.Uint()), byte(r.Uint()); at.inScript {
+		at.script, at.next = r.Bytes(), int(r.Uint())
+	}
+	if !at.block {
+		return
+	}
+	at.begin, at.isolation = r.Bytes(), effects.Isolation(r.Uint())
+	for next := &at.savepoint; r.Uint() != 0; next = &(*next).outer {
+		*next = &savepoint{name: r.Text()}
+	}
+}
+
+func appendError(dst []byte, e *wire.Error) []byte {
+	if e == nil {
+		return append(dst, 0)
+	}
+	dst = append(dst, 1)
+	for _, field := range [...]string{e.Severity, e.Code, e.Message, e.Detail, e.Hint, e.Routine} {
+		dst = checkpoint.AppendBytes(dst, field)
+	}
+	return dst
+}
+
+func readError(r *checkpoint.Reader) *wire.Error {
+	if r.Uint() == 0 {
+		return nil
+	}
+	return &wire.Error{Severity: r.Text(), Code: r.Text(), Message: r.Text(), Detail: r.Text(), Hint: r.Text(), Routine: r.Text()}
+}
+
+func appendUnheard(dst []byte, u *Unheard) []byte {
+	if u == nil {
+		return append(dst, 0)
+	}
+	dst = checkpoint.AppendBytes(checkpoint.AppendBytes(append(dst, 1), u.Shape), u.Start)
+	return appendError(checkpoint.AppendFlags(dst, u.Alone, u.WentOn), u.Loss)
+}
+
+func readUnheard(r *checkpoint.Reader) *Unheard {
+	if r.Uint() == 0 {
+		return nil
+	}
+	u := &Unheard{Shape: r.Text(), Start: r.Bytes()}
+	r.Flags(&u.Alone, &u.WentOn)
+	u.Loss = readError(r)
+	return u
+}

@@ -1,0 +1,303 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"holdfast/internal/checkpoint"
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// A session that comes from a checkpoint has lost its backend, and its journal. What it gets:
+//
+//	nothing sent, or proven uncommitted, and the client has seen none of it   it runs again
+//	committed, and the reply was kept                                        the reply
+//	committed otherwise, or no verdict                                       08007
+//	anything else that was under way                                         40001
+//	state that was held by a backend or by the process                       one of those, and then 08006
+//
+// No transaction is replayed, since its backend has freed its locks while the primary lived on.
+
+const (
+	// maxCrashes is how many processes a request may end before it is refused.
+	maxCrashes     = 2
+	lostToProcess  = "the proxy's process ended while it ran"
+	lostCheckpoint = "the proxy's process ended, and what it had kept of the session is damaged"
+)
+
+var errCrashes = explained(newError("XX000", "the request is refused, since the proxy has crashed twice while it worked on it"),
+	"It took no effect. The proxy's log has the details.", "")
+
+// Inherited is a session as another process has left it.
+type Inherited struct {
+	Moving
+	standing  *session.Parameters
+	untold    []session.Change
+	born      time.Time
+	inherited uint8
+	seen      control.LSN
+	primary   string // on whose history it has seen that
+	input     []byte
+	progress
+}
+
+// heir is what a session keeps of that.
+type heir struct {
+	progress
+	waiting waiter      // for the verdict
+	refusal *wire.Error // for its next statement
+}
+
+func (h *heir) waits() bool { return h != nil && h.waiting.valid() }
+
+// Inherit reads what Session.Checkpoint has appended. It can take as long as parsing all of the session's
+// statements, and needs no relay. If the session cannot go on, farewell is what its client can still be sent.
+func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer, login func(cell uint32) (Login, error)) (in *Inherited, farewell []byte, err error) {
+	in = &Inherited{}
+	r := checkpoint.NewReader(record)
+	cell := uint32(r.Uint())
+	in.Key, in.Address = control.CancelKey{PID: uint32(r.Uint()), Secret: uint32(r.Uint())}, r.Text()
+	in.born, in.inherited = time.UnixMicro(int64(r.Uint())), uint8(r.Uint())
+	if in.seen = control.LSN(r.Uint()); in.seen != 0 {
+		in.primary = r.Text()
+	}
+	in.Unheard = readUnheard(r)
+	if in.read(r); r.Err() != nil {
+		return nil, nil, r.Err()
+	}
+	if !in.active {
+		in.active, in.restarts, in.start.status, in.live.status = true, true, wire.Idle, wire.Idle
+	}
+	if saved.Running {
+		in.crashes++
+	}
+	if in.ran && in.restarts {
+		in.reruns = min(in.reruns, replay.MaxAttempts) + 1
+	}
+	switch {
+	case in.torn:
+		return nil, nil, errStateLost("the rest of a message that it was being sent")
+	case in.cut:
+		return in.giveUp(errStateLost("a request that was too large to be kept"))
+	case in.crashes > 2*maxCrashes:
+		return in.giveUp(withSeverity(wire.SeverityFatal, errCrashes))
+	}
+	values, valuesErr := restorer.Load(saved, in.statements)
+	who, loginErr := login(cell)
+	if in.input, err = saved.Tape(checkpoint.Input); cmp.Or(err, valuesErr, loginErr) != nil || len(in.input) != in.progress.input() {
+		return in.giveUp(errStateLost(lostCheckpoint))
+	}
+	in.Login, in.State, in.standing, in.untold = who, values.State, values.Standing, values.Untold
+	return in, nil, nil
+}
+
+// giveUp says first that a commit is in doubt. Some drivers run a statement again after a FATAL alone.
+func (in *Inherited) giveUp(fatal *wire.Error) (_ *Inherited, farewell []byte, err error) {
+	if in.marked || in.uncovered || in.partlyDone {
+		farewell = wire.AppendReady(errCommitUnknown.Append(nil), wire.Idle)
+	}
+	return nil, fatal.Append(farewell), fatal
+}
+
+// TakeOver is Arrive for an inherited session. catchUp may give it more input, and must have it checkpointed.
+func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(*Session) (Link, error), catchUp func()) error {
+	in.Age = r.world.Clock().Sub(in.born)
+	s, err := r.arrive(in.Moving, in.inherited, outdated, attach)
+	if err != nil {
+		return err
+	}
+	if v := &r.visibility; in.seen != 0 {
+		if v.primary = cmp.Or(v.primary, in.primary); v.primary == in.primary {
+			s.sawUpTo(in.seen)
+		}
+	}
+	s.activate()
+	w, h := s.w, &heir{progress: in.progress}
+	if w.journal.In = in.input; in.standing != s.told {
+		w.params = in.standing
+	}
+	if s.startKeeping(); s.kept != nil {
+		s.kept.heir = h
+	}
+	s.statements.Redo(in.untold)
+	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
+	s.goTo(&h.live, len(in.input))
+	if h.midRequest {
+		w.began = r.now
+	}
+	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
+	w.lost, w.untold, w.failedBefore, w.due = h.lost, h.untold, h.failedBefore, r.now+r.holdLimit()
+	h.waiting = s.park(forVerdict)
+	catchUp()
+	if !s.closed {
+		s.guarded(func() { s.judgeInherited(h) })
+	}
+	return nil
+}
+
+// goTo takes a place in input of some length.
+func (s *Session) goTo(at *place, input int) {
+	w := s.w
+	w.cursor = cursor{skip: at.skip, status: at.status, block: at.block, inherited: at.inherited, savepoint: at.savepoint}
+	switch {
+	case !at.inScript:
+	case at.script == nil:
+		w.script = script{active: true, stopped: true, msg: emptyQuery}
+	case at.script[0] == wire.Query:
+		s.startQuery(at.script)
+	default:
+		s.startCall(at.script)
+	}
+	if at.script != nil {
+		w.script.next, w.script.stopped = at.next, at.stopped
+	}
+	if w.pos = input - at.unread; at.block {
+		w.begin, w.beginFx = sqlBegin, &effects.Statement{Kind: effects.Begin, Isolation: at.isolation}
+		if at.begin != nil {
+			w.begin = s.r.control(at.begin)
+		}
+		s.startBlockClock()
+	}
+}
+
+var emptyQuery = wire.AppendText(nil, wire.Query, "")
+
+// judgeInherited has the backend fenced first, since it may not yet have read the commit.
+func (s *Session) judgeInherited(h *heir) {
+	r, c := s.r, &s.w.commit
+	if h.marked {
+		c.Mark(replay.Marker{Token: 1}) // the doubt has the real one
+	}
+	if h.uncovered && !h.marked {
+		c.Run(replay.Risk{Reach: replay.Itself})
+	}
+	if c.Lose(); h.proven {
+		c.Judge(true)
+	}
+	if h.proven || !h.marked && !h.uncovered {
+		s.carryOn(h)
+		return
+	}
+	if h.marked {
+		r.counters.InDoubt++
+	}
+	asked := r.now
+	r.world.Resolve(h.doubt, s.w.due-r.now, func(v control.Verdict, err error) {
+		if r.now = r.world.Now(); h.marked {
+			r.logVerdict(h.doubt, v, err, r.now-asked)
+		}
+		if !h.waiting.valid() {
+			return
+		}
+		if h.marked && err == nil {
+			c.Judge(v.Committed)
+		}
+		s.guarded(func() { s.carryOn(h) })
+	})
+}
+
+func (s *Session) carryOn(h *heir) {
+	w := s.w
+	w.commit.GiveUp()
+	phase := w.commit.Phase()
+	if phase == replay.Void {
+		s.doom = h.doom
+	}
+	switch {
+	case h.crashes >= maxCrashes:
+		h.refusal = errCrashes
+	case h.reruns > replay.MaxAttempts:
+		h.refusal = errNotReplayed("it was interrupted too often")
+	}
+	var failure *wire.Error
+	switch {
+	case h.replied && (phase == replay.Proven || h.rolledBack):
+		s.replyInherited(h)
+		return
+	case phase == replay.Proven:
+		failure = errReplyLost
+	case h.uncovered:
+		failure = errEffectUnknown
+	case phase != replay.Void:
+		failure = errCommitUnknown
+	case s.doom != nil && h.ran:
+		failure = s.doom
+	case (h.cancelled || w.cancelled()) && h.ran:
+		failure = errCanceled
+	case h.restarts:
+		s.restartInherited(h)
+		return
+	default:
+		failure = errNotReplayed(lostToProcess)
+	}
+	s.keepInheritedNames(h)
+	s.failFrozen(failure)
+}
+
+func (s *Session) replyInherited(h *heir) {
+	w := s.w
+	s.loseSequences()
+	s.keepInheritedNames(h)
+	s.partlyDone = s.partlyDone || !h.rolledBack
+	s.sawPrimary()
+	w.out.Add(h.reply)
+	s.deliver()
+	s.leaveBlock(false)
+	s.endJournal()
+	w.due = 0
+	s.wake()
+}
+
+// keepInheritedNames is keepMade.
+func (s *Session) keepInheritedNames(h *heir) {
+	for _, name := range slices.Concat(h.made, h.mayMake) {
+		switch {
+		case s.settings.Has(name):
+		case slices.Contains(h.made, name):
+			s.keepName(name)
+		case !s.w.commit.LeftNothing():
+			s.keepName(name)
+			s.unknown = append(s.unknown, name)
+		}
+	}
+}
+
+func (s *Session) restartInherited(h *heir) {
+	w := s.w
+	s.statements.Undo(0)
+	s.goTo(&h.start, h.input())
+	if h.ran {
+		s.r.counters.Reruns++
+	}
+	w.txn, w.attempt, w.due = txn{}, attempt{}, 0
+	w.drawn, w.unmarked, w.recovered = h.drawn, h.unmarked, h.unmarked // see mayRun
+	if len(w.unread()) == 0 && !w.script.active {
+		w.began, h.refusal, h.crashes, h.reruns = 0, nil, 0, 0
+	}
+	s.wake()
+}
+
+// refusesInherited fails the next message that could run or parse something, if there is a refusal for it, and reports whether it has.
+func (s *Session) refusesInherited() bool {
+	if s.kept == nil || s.kept.heir == nil || s.kept.heir.refusal == nil {
+		return false
+	}
+	w, h := s.w, s.kept.heir
+	if w.script.active {
+		if w.script.stopped {
+			return false
+		}
+	} else if msg := wire.First(w.unread()); msg == nil || w.skip || msg[0] != wire.Parse && msg[0] != wire.Bind && msg[0] != wire.Describe && msg[0] != wire.Execute {
+		return false
+	}
+	if refusal := h.refusal; s.caughtUp() {
+		h.refusal, s.midRequest = nil, true
+		s.refuse(refusal)
+	}
+	return true
+}

@@ -1,0 +1,107 @@
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"holdfast/internal/checkpoint"
+	"holdfast/internal/outbox"
+	"holdfast/internal/session"
+	"holdfast/internal/testkit"
+	"holdfast/internal/wire"
+)
+
+// keptClient is one whose session can be checkpointed, and then taken over within the same relay.
+type keptClient struct {
+	simpleClient
+	memory []byte
+	slot   *checkpoint.Slot
+}
+
+// keptLink is its link.
+type keptLink struct {
+	*pipe
+	c *keptClient
+}
+
+func (l keptLink) Touch() {}
+
+func (l keptLink) Keep() *checkpoint.Slot {
+	l.c.slot = l.c.w.relay.keeping.arena.NewSlot()
+	return l.c.slot
+}
+
+var keptMemory = make([]byte, 12<<20)
+
+// keep is for one client at a time.
+func (c simpleClient) keep() *keptClient {
+	kept := &keptClient{simpleClient: c, memory: keptMemory}
+	c.w.relay.KeepIn(checkpoint.NewArena(kept.memory, func([]byte) {}), func(Login) []byte { return nil })
+	c.s.client = outbox.To(keptLink{c.link, kept})
+	c.s.startKeeping()
+	return kept
+}
+
+func (c *keptClient) checkpoint() { c.slot.Commit(c.s.Checkpoint(nil)) }
+
+// inherit ends the session without a word to its client, and carries on from its last checkpoint.
+func (c *keptClient) inherit() simpleClient {
+	t, old := c.w.t, c.s
+	source, err := checkpoint.NewSource(c.memory)
+	testkit.Must(t, err)
+	saved, err := source.Read(c.slot.Cell())
+	testkit.Must(t, err)
+	analyzer := old.class.db.analyzer
+	in, farewell, _ := Inherit(saved.Record, saved, session.NewRestorer(analyzer), func(uint32) (Login, error) { return Login{Who: old.class.Identity}, nil })
+	b := old.backend
+	if old.close(); b != nil {
+		b.retire()
+	}
+	if c.link.Write(farewell); in != nil {
+		attach := func(s *Session) (Link, error) {
+			c.s = s
+			return keptLink{c.link, c}, nil
+		}
+		testkit.Must(t, c.w.relay.TakeOver(in, analyzer, attach, c.checkpoint))
+	}
+	return c.simpleClient
+}
+
+// crashOn has the process die while it works on a request that it has not sent, so many times in a row.
+func (c *keptClient) crashOn(request []byte, times int) {
+	c.w.relay.Pause("")
+	c.s.Receive(request)
+	for c.checkpoint(); times > 0; times-- {
+		c.slot.SetRunning(true)
+		c.inherit()
+	}
+	c.w.relay.Resume("")
+}
+
+func TestARequestThatHasCrashedTwoWorkersIsRefused(t *testing.T) {
+	for _, request := range [][]byte{simpleQuery(insertRow), runs(insertRow)} {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient().keep()
+		for range 2 {
+			c.crashOn(request, 1)
+			w.want("after one crash", c.answer(), "")
+		}
+		c.crashOn(request, 2)
+		w.want("after two", c.answer(), "XX000")
+		w.want("the next request", c.query(insertRow), "")
+		w.want("rows", fmt.Sprint(slices.Collect(maps.Values(w.rows))), "[3]")
+	}
+}
+
+func TestASessionThatCrashesEveryWorkerIsEnded(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient().keep()
+	c.crashOn(slices.Repeat(simpleQuery(insertRow), 10), 2*maxCrashes+1)
+	var last []byte
+	for msg := range wire.Messages(c.link.out) {
+		last = msg
+	}
+	w.want("the last message", wire.ParseError(last).Severity+string(wire.Field(last, 'C')), "FATALXX000")
+}

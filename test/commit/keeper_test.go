@@ -1,0 +1,94 @@
+package commit
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// The worker dies with a connection stopped at each message of each shape. The servers are handed the
+// requests that were withheld only after the clients have their answers, which a missing fence would show.
+func TestWorkerDiesAtEveryMessage(t *testing.T) { eachRig(t, killAtEveryMessage) }
+
+func TestWorkerDiesAtEveryMessageOfAsyncCommits(t *testing.T) { eachAsyncRig(t, killAtEveryMessage) }
+
+func killAtEveryMessage(t *testing.T, r *rig) {
+	endings := map[string]int{}
+	for batch := range slices.Chunk(r.everyCut(t, pgtest.ToServer, pgtest.ToProxy), slots) {
+		var stopped []*attempt
+		var hangUps []func()
+		for slot, a := range batch {
+			hangUps = append(hangUps, a.connect(t, r, slot))
+		}
+		r.awaitMode(t)
+		for _, a := range batch {
+			if a.start() {
+				stopped = append(stopped, a)
+			}
+		}
+		workers := local.WorkerPIDs(r.ConfigPath("proxy1"))
+		testkit.Freeze(t, workers...) // or it would recover by itself
+		late := make(chan func(), len(stopped))
+		inParallel(stopped, func(a *attempt) { late <- a.cut.SeverProxySide() })
+		testkit.Must(t, syscall.Kill(workers[0], syscall.SIGKILL))
+		inParallel(batch, func(a *attempt) { <-a.done })
+		inParallel(stopped, func(*attempt) { (<-late)() })
+
+		rows := r.rows(t)
+		for _, a := range batch {
+			if ending := a.judgeAfterKill(t, rows); slices.Contains(stopped, a) {
+				endings[ending]++
+			}
+		}
+		for _, hangUp := range hangUps {
+			hangUp()
+		}
+	}
+	t.Logf("endings: %v", endings)
+	wantEndings(t, endings, acknowledged, replayed, notReplayed, inDoubt)
+}
+
+// judgeAfterKill is judge for a worker's death, after which only a transaction whose client has seen none of it runs again.
+func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int) (ending string) {
+	t.Helper()
+	count, failure := rows[a.cut.Tag], a.replies.Failure()
+	toldEarly := len(a.steps) > 1 || strings.Contains(a.name, "copy")
+	var problem string
+	switch {
+	case a.err != nil:
+		problem = a.err.Error()
+	case count > 1:
+		problem = "the write was doubled"
+	case failure == "" && count != 1:
+		problem = "an acknowledged write is missing"
+	case failure == "" && !a.varies && !slices.Equal(a.replies, a.usual):
+		problem = "the replies are not the usual ones"
+	case len(a.steps) > 1 && a.knewBefore && a.cut.Carriers() > 1 && a.name != "autocommit-copy" && a.name != "autocommit-copy-extended":
+		problem = "it ran again after its client had been answered"
+	case failure == notReplayed && count != 0:
+		problem = "it committed, but the client got 40001"
+	case failure == notReplayed && !toldEarly:
+		problem = "it could have run again"
+	case failure == inDoubt && a.mayFail != inDoubt:
+		problem = "it could have been acknowledged"
+	case failure == inDoubt && count == 0 && a.name != "commits-itself":
+		problem = "it did not commit, and got 08007"
+	case failure != "" && failure != notReplayed && failure != inDoubt:
+		problem = "this error is not allowed"
+	}
+	if problem != "" {
+		t.Errorf("%s: %s (%d rows, sent on %d connections)\n%s\n%s", a, problem, count, a.cut.Carriers(), a.replies, a.cut.Trail())
+	}
+	switch {
+	case failure != "":
+		return failure
+	case a.cut.Carriers() > 1:
+		return replayed
+	}
+	return acknowledged
+}
