@@ -225,7 +225,9 @@ func TestANodeWithoutChecksumsIsNotRewoundFromOneWithThem(t *testing.T) {
 		checksums(b, "--enable")
 		a.exec("create table lost ()")
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), b.Stop(b.ctx), b.Start(b.ctx)))
-		a.rebuild(b.promote(3))
+		if a.rebuild(b.promote(3)); strings.Contains(a.log.String(), "msg=rewound") {
+			t.Error("it was started with pages that have no checksums, which only a failed login would show")
+		}
 		a.wantSound(b, 4)
 	})
 }
