@@ -120,6 +120,9 @@ type hold func(time.Duration) (over bool)
 
 // holdFor returns nil for an ordinary line.
 func (g *gate) holdFor(w write) (_ hold, err error) {
+	if g.symbols != nil && (process{w.pid, g.symbols}).isOrdinary() { // a tenth of the title's cost
+		return nil, nil
+	}
 	title, _ := os.ReadFile("/proc/" + strconv.Itoa(w.pid) + "/cmdline") // the server's own programs may hide theirs
 	if title = bytes.TrimRight(title, "\x00 "); g.symbols == nil && g.failed.Load() || !bytes.HasPrefix(title, []byte("postgres: ")) {
 		return nil, nil
@@ -137,6 +140,13 @@ func (g *gate) holdFor(w write) (_ hold, err error) {
 		return g.senders.holdStart(p)
 	}
 	return nil, nil
+}
+
+// isOrdinary is true only of a process that neither commits nor sends log.
+func (p process) isOrdinary() bool {
+	held, heldErr := p.number(holdoffs, 4)
+	sender, senderErr := p.number(isSender, 1)
+	return held == 0 && sender == 0 && heldErr == nil && senderErr == nil
 }
 
 // isOrphan reports whether a process of the server has outlived the postmaster, which is the gate's child.

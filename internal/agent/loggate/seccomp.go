@@ -60,8 +60,6 @@ func trapStderr(renames bool) (*listener, error) {
 	}
 	// The server inherits the descriptor. If the last one were closed, as by the gate's death, every held process would go on.
 	_, _ = unix.FcntlInt(fd, unix.F_SETFD, 0) // it is open
-	// The writer and the gate then take turns on one CPU. That takes Linux 6.6, and only saves time.
-	_ = unix.IoctlSetInt(int(fd), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	return &listener{fd}, nil
 }
 
