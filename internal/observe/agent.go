@@ -82,6 +82,7 @@ type Agent struct {
 
 	settings      settingsReader
 	subscriptions postgres.SubscriptionWatch
+	mended        atomic.Pointer[sighting] // of the last reign that has run postgres.MendSlots
 	locks         lockWatch
 
 	excused uint64 // the epoch whose lost commits an operator has accepted; it belongs to lead
@@ -202,6 +203,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() { a.readSettings(ctx) })
 	group.Go(func() { a.keepWatermark(ctx) })
 	group.Go(func() { a.keepLog(ctx) })
+	group.Go(func() { a.holdWorkers(ctx) })
 	group.Go(func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, patroniInterval) {
 			a.askPatroni(ctx)

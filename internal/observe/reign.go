@@ -113,7 +113,11 @@ func (r *reign) run() (err error) {
 	}
 	renewals.Go(func() { r.keepArchive(first.Unarchived) })
 	if r.Agent.server.latest.Load().subscribed {
-		renewals.Go(func() { postgres.MendSlots(r.ctx, r.Agent.server.admin(), r.log, func() bool { return true }) })
+		renewals.Go(func() {
+			if postgres.MendSlots(r.ctx, r.Agent.server.admin(), r.log, func() bool { return true }); r.ctx.Err() == nil {
+				r.mended.Store(r.server)
+			}
+		})
 	}
 	r.raiseWatermark()
 	renewals.Wait()

@@ -1,6 +1,6 @@
 # What is done on a direct connection can be shown, and then lost
 
-Status: open
+Status: fixed
 Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14
 
 **Found by** the developers, and since reproduced. A direct connection cancelled a commit's wait for the standbys. A client of a proxy counted the row, and the failover lost it. An `ALTER SYSTEM` that the server had answered was lost too.
@@ -12,7 +12,7 @@ Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14
 - No open transaction could take a step while one commit waited for the standbys. `TestCommitsThatNoStandbyHasAreNotAcknowledged` requires that, and failed. So did `TestResultIsCutInTheMiddle`, since a held result leaves only by the megabyte, and `TestANoticeAheadOfAWriteTellsOfNoLock`.
 - `pgbench -N` took 11 to 25 ms in place of 2.4 to 4.0 with one client, and 21 to 47 in place of 6.2 to 8.2 with eight. Those are four runs of 2 s each, on PostgreSQL 18 and a shared machine at a load of about 150. A calmer one had [doubled it](../cut-waits.md).
 
-Nothing cheaper is exact. The server keeps no trace of a cut wait, so under load no query can tell such a commit from one that waited. To hold only while a direct connection exists misses one that logs in and signals within a lease.
+Under load no query can tell such a commit from one that waited. To hold only while a direct connection exists misses one that logs in and signals within a lease.
 The same gap lets [a statement that sends rows elsewhere](dblink-sends-unsafe-rows.md) pass on such a commit.
 
 **Tried again.** Replies are always held, but once the standbys have stalled for 50 ms the agent searches the log that they lack for commits that the primary already shows. If there is none, replies go out.
@@ -33,4 +33,6 @@ Those are three alternating runs of 3 s, on PostgreSQL 18 and a shared machine a
 
 **The second** has [an entry of its own](direct-alter-system-lost.md).
 
-**Test.** Both cases are expected failures in `test/known`.
+**Fix, for the first.** The server logs a warning before it shows the commit, and [a gate on its log](../log-gate.md) holds the backend there until the quorum has it. A direct connection's own `synchronous_commit = off` stays outside the promises.
+
+**Test.** `TestACommitWhoseWaitIsCutStaysHiddenUntilTheQuorumHasIt` and `TestTheGateIsWokenOrTakesItsServerDown` in `internal/agent/postgres`.

@@ -16,6 +16,6 @@ Under Patroni an agent drops them before it opens an epoch after another node's.
 
 **Cost.** A failover slot is of no use. A promotion reads `pg_replslot` three times, and syncs a file for each slot of the user's.
 
-**Left.** Patroni's permanent slots, which it would make again, empty, if they were dropped. `holdfast check` reports one as an error. And a primary whose disk goes back, and that wins all the same, has lost log that its consumer may have read, as a lone server would.
+**Left.** [Patroni's permanent slots](patroni-slot-skips-commits.md). And a primary whose disk goes back, and that wins all the same, has lost log that its consumer may have read, as a lone server would.
 
 **Tests.** `TestANewPrimaryHasNoLogicalSlotFromAnotherNodesLog` in `internal/agent/postgres`, and `TestANewPrimaryHasNoLogicalSlotThatPatroniDoesNotCarry` in `test/patroni`.

@@ -1,6 +1,6 @@
 # A WAL sender that stands still on its way out counts beside its successor
 
-Status: open
+Status: fixed
 Cases: `standby_counts_twice`, D6
 
 **Found by** the developers, by reading. It takes no debugger: a terminated sender that is let run for 20 µs at a time can be stopped at the spot. On five nodes and PostgreSQL 15, a commit that one standby had was then acknowledged in 3 runs of 3.
@@ -20,11 +20,13 @@ Cases: `standby_counts_twice`, D6
 
 **Turned down.** Doubting only a commit that has taken longer than a reconnection would be nearly free, but rests on a guess at how fast that can be.
 
-**Left.** The server has ended the wait, so another transaction on the primary can see that commit, and a subscription's worker confirms it. To lose it, the primary and that standby must both die before a second standby has it.
+**That was not all.** The server had ended the wait, so another transaction on the primary could see that commit, and a subscription's worker confirmed it. To lose it, the primary and that standby must both die before a second standby has it.
 Holding every reply would close the first, and [was tried and not kept](direct-connections-cut-waits.md).
 
-**Why nothing else is known to close it.** The server shows the commit in the same step that ends the wait, so the second sender must not start while the first still counts, or no reply may be believed.
+**What did not close it.** The server shows the commit in the same step that ends the wait, so the second sender must not start while the first still counts, or no reply may be believed.
 The slot is the only limit for each standby, and is freed too early. `max_wal_senders` is held long enough, but is shared by all standbys and backups. An agent that admits each reconnection [was built and lost](../../experiments/standby-counts-twice).
 To hold replies only in doubt comes too late: a proxy believes a frontier for a lease, and the second sender's first reply can come within milliseconds.
 
-**Test.** `TestACommitThatTheServerMiscountsIsNotAcknowledged` in `internal/agent`. The case shows what is left, and is an expected failure.
+**Fixed: the showing.** [The gate on the server's log](../log-gate.md#senders) lets the second sender start only once the first has gone.
+
+**Tests.** `TestACommitThatTheServerMiscountsIsNotAcknowledged` in `internal/agent`, `TestAStandbysSenderStartsOnlyOnceItsFormerOneHasGone` in `internal/agent/postgres`, and `TestANewSenderWaitsForACountThatMayHaveMetItsFormerOne` in `internal/agent/loggate`.

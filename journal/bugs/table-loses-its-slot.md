@@ -1,7 +1,7 @@
 # A failover at the end of a table's first copy can leave it without rows
 
 Status: open
-Cases: `first_table_sync_hangs`
+Cases: `first_table_sync_hangs`, `table_sync_hangs_without_agent`
 
 **Found by** the developers, by reading, and since reproduced.
 
@@ -24,6 +24,7 @@ Its origin gives one, which is enough on a quiet publisher. For a busy one, the 
 | With `disable_on_error` | A failing worker would have passed for a finishing one | A failing one has a lock on `pg_subscription` when it comes to the turnstile |
 | The worker finishes after its postmaster alone has died | The last turnstile opened, since no next one could log in | It stays shut while the server's port refuses connections |
 | Under Patroni | Nothing looked | The agent does when an epoch opens, which is early enough if the publisher has written nothing since |
+| Under Patroni, the publisher writes before the epoch opens | The new primary's worker confirmed at once. A hush is a setting, and one that a standby had beforehand would stop its acknowledgements too. A standby can take no lock that a worker waits for | It can be ready to. While a table is being synchronised, a session on each standby looks every millisecond whether recovery has ended, and then queues at a turnstile (`earlyturnstile.go`) |
 
 **Cost.** After a failover during a first copy, one login to the publisher for each such table. If that fails or hangs, the subscriptions report nothing for up to 30 s.
 
@@ -31,12 +32,15 @@ Its origin gives one, which is enough on a quiet publisher. For a busy one, the 
 
 | When | Why |
 |---|---|
-| Under Patroni, the publisher writes before the epoch opens. The case shows it | The new primary's worker confirms at once. A hush is a setting of the server, and one that a standby had beforehand would stop its acknowledgements too. A standby can take no lock that a worker waits for |
-| On a busy publisher: in a subscription's first 0.1 s, or while the agent restarts | No turnstile stands, so nothing says how far the table is whole |
+| Under Patroni, on a busy publisher: the new primary's agent is down, or that session gets no CPU while two processes start | The worker is first |
+| On a busy publisher: in a subscription's first 0.1 s, or while the agent restarts. `table_sync_hangs_without_agent` shows it | No turnstile stands, so nothing says how far the table is whole |
 | The worker is terminated just after the drop | The apply worker goes on, as on a lone server |
 
 Writing state `s` in the turnstile's barrier would need neither a hush nor a login. It was argued and turned down: a failover just before the drop would leave a slot that fills the publisher's disk,
 and the apply worker would change the table's row while its worker still does.
 
-**Tests.** `TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows` in `internal/agent`. In `internal/agent/postgres`: `TestATableThatIsFinishingGetsNoSlot`, `TestASlotIsMendedByTheLoginThatAWorkerWouldMake`,
+[The gate](../log-gate.md) could hold a worker's first line until a turnstile stands, but every subscription would then stop while its agent is down.
+A spare copy of each table's slot, made at the turnstile, would need no note. But it too needs the agent, and one that a `DROP SUBSCRIPTION` leaves behind fills the publisher's disk. Both were argued.
+
+**Tests.** `TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows` in `internal/agent`. In `internal/agent/postgres`: `TestWorkersAreHeldFromAPromotionThatSomebodyElseMakes`, `TestATableThatIsFinishingGetsNoSlot`, `TestASlotIsMendedByTheLoginThatAWorkerWouldMake`,
 `TestAHushOutlastsItsAgentUntilTheSlotsAreMended`, `TestAWorkerThatFailsDoesNotPassForOneThatHasCaughtUp` and `TestATurnstileStaysShutWhenThePostmasterAloneDies`. In `test/patroni`: `TestSettingsAreComparedAndSubscriptionsWait`.

@@ -3,7 +3,7 @@
 Steps: subscribe to a table on a plain server. Stall the cluster's replication and publish row 2. Cancel
 the apply worker as soon as it waits for the standbys, and let it report. Fail over, and publish row 3.
 Expected: rows 1, 2 and 3 arrive.
-Today: 1 and 3. The worker confirms row 2 to the publisher, though no standby has it. After 40 ms the cancel is harmless.
+Before: 1 and 3. The worker confirms row 2 to the publisher, though no standby has it. After 40 ms the cancel is harmless.
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: stall three of the four WAL senders, and commit a row. Terminate the fourth, and stop it on its way out, after it
 has freed its slot. That is done by letting it run for microseconds at a time. Its standby reconnects.
 Expected: another client's transaction does not see the row.
-Today: it does, though the commit is not acknowledged. The server counts the stopped sender beside the new one.
+Before: it does, though the commit is not acknowledged. The server counts the stopped sender beside the new one.
 """
 
 import contextlib

@@ -3,7 +3,7 @@
 Steps: stall replication. One direct connection inserts a row, and another cancels its wait for the
 standbys. A client of a proxy, inside a transaction, counts the rows. Fail over, and count again.
 Expected: a row that was shown is still there.
-Today: the client sees the row, and it is lost.
+Before: the client sees the row, and it is lost.
 """
 
 import os
