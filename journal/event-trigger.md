@@ -36,6 +36,17 @@ One more lock lasts to the end of the transaction, also if that is prepared. Whe
 
 A direct command waits for two of the agent's rounds, and one of the fleet if a proxy uses its database. The agent reads `pg_locks` 40 times a second, and every millisecond while commands keep coming.
 
+`CREATE TABLE` on PostgreSQL 18 as 1+2 with two proxies, on four cores of a machine at a load of 90. Milliseconds: the medians of two alternating runs of 60, or of 15 with pauses of 0.25 s.
+
+| | With the trigger | Without |
+|---|---|---|
+| Directly, one after another | 13.5, 13.4 | 3.7, 3.2 |
+| Directly, after a pause | 24.0, 29.5 | 3.8, 3.5 |
+| Through a proxy, where the trigger returns at its second test | 33.9, 38.4 | 34.0, 30.8 |
+| Of a temporary table, directly | 4.2, 3.1 | 3.0, 1.8 |
+
+Each command of a transaction pays that, so 1,500 views made by one direct `DO` block took 21 s. An extension's script pays once.
+
 ## What it misses
 
 These are left to the check, and to the agent's poll:

@@ -39,6 +39,8 @@ func TestSettingsAreComparedAndSubscriptionsWait(t *testing.T) {
 	r.run(admin, "select pg_reload_conf()")
 	r.healthy()
 
+	r.await(admin, "select count(*)::text from pg_event_trigger", "2")
+	r.await(admin, "select count(*)::text from pg_stat_activity where application_name ^@ 'holdfast ddl'", "1")
 	r.run(admin, "create subscription feed connection '' publication feed with (connect = false)")
 	r.await(admin, "select subsynccommit from pg_subscription", "on")
 

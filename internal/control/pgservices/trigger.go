@@ -34,7 +34,7 @@ set local holdfast.node = agent; select set_config('role', rolname, true) from p
 lock pg_event_trigger in share row exclusive mode;`
 
 	dropTrigger = `do $$ declare member text; begin
-  for member in select pg_describe_object(classid, objid, 0) from pg_depend where deptype = 'e' and (classid, objid) in (
+  for member in select type || ' ' || identity from pg_depend, pg_identify_object(classid, objid, 0) where deptype = 'e' and (classid, objid) in (
     select 'pg_proc'::regclass, to_regproc('holdfast_ddl')::oid union all select tableoid, oid from pg_event_trigger where evtfoid = to_regproc('holdfast_ddl')) loop
     execute 'alter extension plpgsql drop ' || member;
   end loop;

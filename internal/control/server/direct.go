@@ -51,24 +51,29 @@ func (c *catalogs) tendTriggers(db Triggered) {
 		return // a promoted server has them already, and is busy
 	}
 	c.tending.Store(true)
-	tended, failed := map[ListedDatabase]bool{}, map[string]bool{}
+	const tended, quickTries, laterEvery = -1, 3, 60
+	rounds := map[ListedDatabase]int{} // since the first failure
 	for pause := time.Duration(0); wait.Sleep(t.ctx, pause) == nil; pause = triggerInterval {
 		databases, err := db.Databases(t.ctx)
 		if err != nil {
 			continue
 		}
-		now := make(map[ListedDatabase]bool, len(databases))
+		before := rounds
+		rounds = make(map[ListedDatabase]int, len(databases))
 		for _, d := range databases {
-			if now[d] = tended[d]; tended[d] {
+			n := before[d]
+			if rounds[d] = n; n == tended {
 				continue
 			}
-			err := c.tendTrigger(d.Name)
-			if now[d] = err == nil; err != nil && !failed[d.Name] && t.lease() > 0 {
-				failed[d.Name] = true
+			if rounds[d]++; n > quickTries && n%laterEvery != 0 {
+				continue
+			}
+			if err := c.tendTrigger(d.Name); err == nil {
+				rounds[d] = tended
+			} else if n == quickTries {
 				t.log.Warn("cannot install the event trigger that announces direct DDL", "database", d.Name, "error", err)
 			}
 		}
-		tended = now
 	}
 }
 
