@@ -118,6 +118,7 @@ func declareTraffic(flags *flag.FlagSet, cfg *traffic.Config) {
 	flags.IntVar(&cfg.Settings, "settings", cfg.Settings, "settings that each session sets to values of its own, up to 256")
 	flags.BoolVar(&cfg.CustomOnly, "custom-only", cfg.CustomOnly, "set only custom settings, and leave application_name alone")
 	flags.BoolVar(&cfg.ReadSettings, "read-settings", cfg.ReadSettings, "have statements read the settings back; =false suits a pooler that loses them")
+	flags.BoolVar(&cfg.HalfTLS, "half-tls", cfg.HalfTLS, "put half of the sessions on TLS, and the others not (always with a fault of the group keeper)")
 	flags.BoolVar(&cfg.Uneven, "uneven", cfg.Uneven, "give the last address three times the sessions of the first")
 	flags.Float64Var(&cfg.Skew, "skew", cfg.Skew, "truck k is picked in proportion to (plateau+k)^-skew")
 	flags.Float64Var(&cfg.Plateau, "plateau", cfg.Plateau, "see --skew; 1 makes the hottest row hottest")
@@ -185,6 +186,9 @@ func (c *drillCommand) runLocal(ctx context.Context) (err error) {
 	}
 	if c.hazards == "" && slices.ContainsFunc(c.local.Faults, func(f fault.Fault) bool { return f.Group == fault.HazardGroup }) {
 		c.load.Traffic.Hazards = history.Hazards()
+	}
+	if slices.ContainsFunc(c.local.Faults, func(f fault.Fault) bool { return f.Group == fault.KeeperGroup }) {
+		c.load.Traffic.HalfTLS = true
 	}
 	if c.local.NeedsSandbox() && !fault.Inside() {
 		return fault.Reenter()

@@ -70,6 +70,11 @@ func (d *Local) Run(ctx context.Context) (*history.Record, error) {
 			return nil, err
 		}
 	}
+	if d.Traffic.HalfTLS {
+		if err := d.prepareTLS(); err != nil {
+			return nil, err
+		}
+	}
 	var sandbox *fault.Sandbox
 	if d.NeedsSandbox() {
 		var err error

@@ -111,6 +111,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		{"disk", 15, 2, 100, "disk"},
 		{"primary", 18, 2, 100, "primary,etcd"},
 		{"others", 15, 2, 50, "replica,proxy"},
+		{"keeper", 18, 2, 50, fault.KeeperGroup},
 		{"wide", 18, 6, 300, core + ",lose-tail-after-reconnect"},
 		{"builtin", builtin, 2, 300, core + ",lag-replica,empty-replica-disk,switchover"},
 	} {

@@ -156,6 +156,10 @@ func (c *checker) checkFailure(op *history.Op) {
 		c.blame(P2, op, "a live proxy ended the connection with a commit in doubt, which invites a driver to send it again")
 		return
 	}
+	if op.Dropped && op.Hazard == history.Ordinary && c.LostProcess(op) && !c.LostProxy(op) {
+		c.blame(P5, op, "the session did not outlive one process of its proxy")
+		return
+	}
 	if slices.Contains(history.ProxyCodes, code) {
 		return
 	}

@@ -163,6 +163,10 @@ func TestStories(t *testing.T) {
 			s.add(history.Op{Kind: history.Ping, Outcome: history.Unknown, Dropped: true}, history.CodeClosed)
 			s.Watched, s.Faults = true, []history.Fault{{End: time.Minute, Addresses: []uint16{0}, Thawed: true}}
 		}},
+		{"an idle session does not outlive a worker", "P5", func(s *story) {
+			s.add(history.Op{Kind: history.Lookup, Outcome: history.Refused, Dropped: true}, history.CodeClosed)
+			s.Faults = []history.Fault{{End: time.Minute, Replaced: 1}}
+		}},
 		{"it waits while another proxy is frozen", "P7", func(s *story) {
 			s.add(slow, "")
 			s.Faults = []history.Fault{{End: time.Minute, Addresses: []uint16{1}}}

@@ -33,7 +33,7 @@ func Catalog() []Fault {
 		group("primary", false, primaryFaults), group("replica", false, replicaFaults), group("proxy", false, proxyFaults),
 		group("etcd", false, etcdFaults), group("double", false, doubleFaults), group("disk", false, diskFaults),
 		group("planned", false, plannedFaults), group("network", true, networkFaults), group("tail", true, tailFaults),
-		group(HazardGroup, false, hazardFaults),
+		group(KeeperGroup, false, keeperFaults), group(HazardGroup, false, hazardFaults),
 	)
 }
 
@@ -155,7 +155,7 @@ var replicaFaults = []Fault{
 }
 
 var proxyFaults = []Fault{
-	{Name: "kill-proxy", About: "SIGKILL a proxy", strike: func(s *Stage) {
+	{Name: "kill-proxy", About: "SIGKILL every process of a proxy", strike: func(s *Stage) {
 		s.kill(s.loseProxy())
 		s.pause(200*ms, time.Second)
 	}},

@@ -164,6 +164,8 @@ type Fault struct {
 	// Thawed says that those proxies were only frozen, and so owe their clients
 	// their connections.
 	Thawed bool
+	// Replaced counts the workers and keepers that it ended, one at a time. Their proxies owe their clients everything.
+	Replaced int
 	// Codes lists errors that the fault asks for, such as 57014 for a cancel.
 	Codes []string
 }
@@ -218,6 +220,11 @@ func (r *Record) LostProxy(op *Op) bool {
 		overlaps := op.Done >= f.Start && since <= f.End
 		return overlaps && slices.Contains(f.Addresses, op.Address)
 	})
+}
+
+// LostProcess reports whether a fault ended a worker or a keeper since the session's connection was last seen to work.
+func (r *Record) LostProcess(op *Op) bool {
+	return slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Replaced > 0 && op.Done >= f.Start && min(op.Due, op.Alive) <= f.End })
 }
 
 // Provoked reports whether a fault or a hazard asked for the operation's error.

@@ -37,7 +37,7 @@ func Build(record *history.Record) *Report {
 	for _, f := range record.Faults {
 		r.Failovers += f.Failovers
 		r.Faults = append(r.Faults, Fault{
-			Name: f.Name, Target: f.Target, Failovers: f.Failovers, Async: f.Async, Impact: Impact{Errors: map[string]int{}},
+			Name: f.Name, Target: f.Target, Failovers: f.Failovers, Replaced: f.Replaced, Async: f.Async, Impact: Impact{Errors: map[string]int{}},
 			Start: record.Start.Add(f.Start).UnixMilli(), End: record.Start.Add(f.End).UnixMilli(),
 		})
 	}

@@ -67,7 +67,8 @@ type Fault struct {
 	Start     int64  `json:"start_unix_ms"`
 	End       int64  `json:"end_unix_ms"`
 	Failovers int    `json:"failovers"`
-	Async     bool   `json:"async"` // it struck while commits were asynchronous
+	Replaced  int    `json:"replaced_processes,omitempty"` // workers and keepers
+	Async     bool   `json:"async"`                        // it struck while commits were asynchronous
 	Impact
 }
 
@@ -121,6 +122,14 @@ type Report struct {
 // Passed reports whether every promise held and nothing else went wrong.
 func (r *Report) Passed() bool {
 	return len(r.Problems) == 0 && !slices.ContainsFunc(r.Verdicts, func(v check.Verdict) bool { return v.Violations > 0 })
+}
+
+// Replaced counts the workers and keepers that faults have ended.
+func (r *Report) Replaced() (n int) {
+	for _, f := range r.Faults {
+		n += f.Replaced
+	}
+	return n
 }
 
 // AsyncFaults counts the faults that struck while commits were asynchronous.

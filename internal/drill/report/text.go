@@ -33,6 +33,9 @@ func (r *Report) figures() []figure {
 		{"Reads served by replicas", onReplicas},
 		{"Open transactions rescued", fmt.Sprintf("%v; having seen a generated id, %v; repeatable read, %v", r.Ordinary, r.Generated, r.Repeatable)},
 	}
+	if n := r.Replaced(); n > 0 {
+		figures = append(figures, figure{"Workers and keepers ended", fmt.Sprint(n)})
+	}
 	if n := r.AsyncFaults(); n > 0 {
 		figures = append(figures, figure{"Faults under asynchronous commits", fmt.Sprintf("%d of %d", n, len(r.Faults))})
 	}

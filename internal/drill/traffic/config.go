@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,7 @@ type Config struct {
 	DSNs    []string // sessions are spread over them, and try the next one after a drop
 	Uneven  bool     // the last address gets three times the sessions of the first
 	Drivers []string // sessions take them in turn
+	HalfTLS bool     // half of the sessions require TLS, and the others refuse it
 
 	Sessions int
 	Rate     float64 // operations a second; zero sends each as soon as the last is answered
@@ -115,6 +117,23 @@ func (c *Config) Validate() error {
 }
 
 func (c *Config) checksState() bool { return c.ReadSettings && c.Settings > 0 }
+
+// dsn is an address as one session uses it.
+func (c *Config) dsn(session, address int) string {
+	dsn := c.DSNs[address]
+	if !c.HalfTLS {
+		return dsn
+	}
+	mode := []string{"disable", "require"}[session/readerEvery%2] // so that each half has its share of readers
+	u, err := url.Parse(dsn)
+	if err != nil || u.Scheme == "" {
+		return dsn + " sslmode=" + mode
+	}
+	query := u.Query()
+	query.Set("sslmode", mode)
+	u.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20")
+	return u.String()
+}
 
 // home is the address that a session connects to first.
 func (c *Config) home(session int) int {

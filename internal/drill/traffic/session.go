@@ -70,7 +70,7 @@ func newSession(t *Traffic, index int) *session {
 // connect logs in, and sets up the session's settings and statements.
 func (s *session) connect(ctx context.Context) error {
 	cfg := &s.traffic.cfg
-	c, socket, err := dial(ctx, s.driver, cfg.DSNs[s.address], s.identity(), cfg.Patience)
+	c, socket, err := dial(ctx, s.driver, cfg.dsn(s.index, s.address), s.identity(), cfg.Patience)
 	if err != nil {
 		return err
 	}
