@@ -7,4 +7,9 @@ require (
 	holdfast v0.0.0
 )
 
+require (
+	github.com/zeebo/xxh3 v1.2.1 // indirect
+	golang.org/x/crypto v0.60.0 // indirect
+)
+
 replace holdfast => ../..
