@@ -317,7 +317,7 @@ func (f *facts) add(other *facts) {
 	f.Flags, f.Isolation = f.Flags|other.Flags, max(f.Isolation, other.Isolation)
 	f.Sets, f.Gets = append(f.Sets, other.Sets...), append(f.Gets, other.Gets...)
 	f.Currvals, f.Validates = append(f.Currvals, other.Currvals...), f.Validates || other.Validates
-	f.Spliced = append(f.Spliced, other.Spliced...)
+	f.Spliced, f.Makes = append(f.Spliced, other.Spliced...), append(f.Makes, other.Makes...)
 	f.Declares, f.Retypes = append(f.Declares, other.Declares...), append(f.Retypes, other.Retypes...)
 	f.Sequences, f.Changes = append(f.Sequences, other.Sequences...), append(f.Changes, other.Changes...)
 }

@@ -43,8 +43,13 @@ func (w *walker) countSureSets(tree *pg.Node) {
 		_, name := w.qualified(target.GetResTarget().GetVal().GetFuncCall().GetFuncname())
 		return name == "set_config"
 	}
-	if n != nil && len(n.FromClause) == 0 && n.WhereClause == nil && n.HavingClause == nil && !limits(n) &&
-		!slices.ContainsFunc(n.TargetList, func(target *pg.Node) bool { return !calls(target) }) {
+	if len(n.GetTargetList()) == 0 || len(n.FromClause)+len(n.SortClause)+len(n.GroupClause) > 0 || n.WhereClause != nil || n.HavingClause != nil || limits(n) {
+		return
+	}
+	computes := func(arg *pg.Node) bool { return w.withoutCasts(arg).GetAConst() == nil }
+	first := n.TargetList[0]
+	w.top.SetsFirst = calls(first) && n.WithClause == nil && !slices.ContainsFunc(first.GetResTarget().Val.GetFuncCall().Args, computes)
+	if !slices.ContainsFunc(n.TargetList, func(target *pg.Node) bool { return !calls(target) }) {
 		w.sureSets += len(n.TargetList)
 	}
 }

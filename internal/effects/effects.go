@@ -145,6 +145,7 @@ type Statement struct {
 	Needs     Needs     // of its own text
 	Hidden    Needs     // of what Rewrite cannot reach, such as views and functions
 	Lists     bool      // it may list the settings, as pg_settings and SHOW ALL do
+	SetsFirst bool      // it changes Sets[0] before anything else, once it is being executed
 	SetsSure  bool      // if it succeeds, it has changed all of Sets
 	SetsAny   bool      // it may change, and so make, a setting whose name is computed, if only locally
 	IsCursor  bool      // DECLARE, whose query runs when it is fetched
@@ -168,6 +169,7 @@ type Statement struct {
 	Isolation Isolation // from BEGIN, SET TRANSACTION or a change of transaction_isolation
 	Sets      []Setting // SET NAMES, SET TIME ZONE and the like are given by their settings' names
 	Gets      []Setting // custom settings only
+	Makes     []string  // with SetsAny, how each of those names begins
 	Trapped   []uint32  // OIDs of the sequences whose currval its code may read, trapping the error; 0 for lastval or any
 	Sequences []uint32  // OIDs of the sequences that it may advance or set
 	Draws     []int     // the bound parameters that name more of those

@@ -67,7 +67,7 @@ func (w *walker) set(written string, local, reset bool) {
 	w.Flags |= PrimaryOnly
 	name, known := w.settingName(written)
 	if !known {
-		w.Flags |= setsAny
+		w.Flags, w.Makes = w.Flags|setsAny, append(w.Makes, name[:asciiPrefix(name)])
 	}
 	switch {
 	case !known && local && strings.Contains(name[:asciiPrefix(name)], "."):

@@ -99,6 +99,7 @@ type facts struct {
 	Currvals  []uint32  `json:"-"` // sequences whose values its text reads
 	Declares  []string  `json:"-"` // see Statement
 	Retypes   []string  `json:"-"`
+	Makes     []string  `json:"-"`
 	Spliced   []string  `json:"-"` // the fields of a trigger's that go unquoted into dynamic SQL
 	Validates bool      `json:"-"`
 	Uses      []nodeID  `json:"u,omitempty"`

@@ -267,7 +267,7 @@ func (w *walker) finish() Statement {
 	s.Embeds, s.Secured = s.Flags&(inlinable|immutable|Opaque) != 0, s.Flags&secured != 0
 	s.Flags &^= runsCode | heldCursor | lists | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
-	s.Sets, s.Gets = distinct(s.Sets), distinct(s.Gets)
+	s.Sets, s.Gets, s.Makes = distinct(s.Sets), distinct(s.Gets), sortedOnce(w.Makes)
 	s.Declares, s.Retypes, s.Validates = sortedOnce(w.Declares), sortedOnce(w.Retypes), w.Validates
 	slices.SortFunc(s.Sequences, cmp.Compare)
 	s.Sequences = slices.Clone(slices.Compact(s.Sequences))

@@ -63,6 +63,8 @@ type Backend struct {
 	ranUnseen       bool     // that may have prepared statements, or deallocated them
 	compiled        compiled
 	defined         map[string]bool // the custom settings that it may have come to know
+	starts          []string        // with anyName, how those names begin
+	absent          map[string]bool // and those that it has been seen to lack since
 	keptFrom        []string        // those that a session has last needed it to lack
 	modules         []uint32        // a function of each library that it has been told to load
 }
@@ -295,6 +297,9 @@ func (b *Backend) reply(msg []byte) {
 		e.reads = nothing
 		b.gotStirs(msg)
 	} else if s := e.s; s != nil {
+		if kind == wire.RowDescription && e.sent == wire.Query && len(e.fx) > 0 {
+			s.w.doubts.running = &e.fx[0]
+		}
 		s.reply(e, msg)
 	} else if e.reads == replicaPosition && kind == wire.DataRow {
 		b.gotPosition(e.oid, msg)

@@ -89,7 +89,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 			s.noteFooting(st)
 		}
 		if st.SetsAny {
-			s.noteComputedNames()
+			s.noteComputedNames(st)
 		}
 	}
 }

@@ -63,13 +63,12 @@ type Session struct {
 	midRequest bool // the client has yet to be sent a ReadyForQuery
 	migrating  bool // its last transaction changed the schema
 
-	unknown        []string // those of its custom settings that it may or may not have made
+	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
 	privateBackend *Backend // the last that it has made unfit for others
 
-	computesNames bool // it has made custom settings under names that the proxy cannot see
-	compilesAnew  bool // its next transaction takes no function that another session has compiled
-	pinnedBefore  bool // see wouldLikeFresh
-	partlyDone    bool // the current request has committed something
+	compilesAnew bool // its next transaction takes no function that another session has compiled
+	pinnedBefore bool // see wouldLikeFresh
+	partlyDone   bool // the current request has committed something
 }
 
 // NewSession returns a session, which does nothing until Start.

@@ -117,7 +117,7 @@ func (s *Session) gotValues(names string, row *wire.Reader) {
 		if value := row.Value(); value != nil {
 			w.delta.Read(name, new(s.r.shareText(value)))
 		} else if w.delta.Read(name, nil); !w.seat.followed() { // the next session may have been sent it since
-			delete(s.backend.defined, name)
+			s.backend.noteAbsent(name)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"holdfast/internal/effects"
@@ -19,11 +20,13 @@ var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
 
 // doubts is the settings that an attempt's last statements may have been the first to make, and that are yet to be read.
 type doubts struct {
-	marked []string
-	undone bool     // the statements could have taken a change back, so that only a marker that has gone proves anything
-	others []string // on a backend that knew them
-	asked  bool
-	fresh  []string // on one that did not; those can wait for the commit
+	marked  []string
+	undone  bool     // the statements could have taken a change back, so that only a marker that has gone proves anything
+	others  []string // on a backend that knew them
+	asked   bool
+	fresh   []string           // on one that did not; those can wait for the commit
+	running *effects.Statement // the latest of a Query that the server has begun to execute
+	starts  []string           // of the names that any of its statements has computed
 }
 
 // nameUse is what the sessions of a class have lately met with custom settings.
@@ -49,7 +52,13 @@ func (s *Session) isUnknown(name string) bool {
 	case fate == session.Doubted && !s.lacks(name):
 		return true
 	}
-	return slices.Contains(s.unknown, name)
+	return slices.Contains(s.unknown, name) ||
+		s.mayHaveComputed(name) && !s.settings.Has(name) && s.pin != pinOpaque && !s.w.opaque && !s.class.db.analyzer.OfModule(name) && !s.class.hasDefault(name)
+}
+
+func (c *class) hasDefault(name string) bool {
+	_, has := c.defaultOf(name)
+	return has
 }
 
 // mayBeFirst reports whether a statement that makes a setting may be the session's first to do so.
@@ -79,6 +88,11 @@ func (s *Session) eachFirstSet(stmts []effects.Statement, bind []byte, yield fun
 				yield(name, set, st, sure)
 			}
 		}
+		for _, name := range s.followedNames(st) {
+			if s.mayBeFirst(name) {
+				yield(name, effects.Setting{Name: name, Local: true}, st, false)
+			}
+		}
 	}
 }
 
@@ -86,9 +100,6 @@ func (s *Session) eachFirstSet(stmts []effects.Statement, bind []byte, yield fun
 func (s *Session) noteFirstSets(stmts []effects.Statement, bind []byte) {
 	w := s.w
 	k := &w.doubts
-	if slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.SetsAny }) {
-		w.delta.ForgetSkipped()
-	}
 	s.eachFirstSet(stmts, bind, func(name string, _ effects.Setting, st *effects.Statement, sure bool) {
 		unknown := s.isUnknown(name)
 		known := unknown || s.backend.knows(name)
@@ -109,7 +120,7 @@ func (s *Session) noteFirstSets(stmts []effects.Statement, bind []byte) {
 
 // maySkipNew reports whether a statement may or may not be the first to make a setting. What follows it must wait to know.
 func (s *Session) maySkipNew(st *effects.Statement) bool {
-	return !st.SetsSure && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return s.mayBeFirst(set.Name) })
+	return st.SetsAny || !st.SetsSure && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return s.mayBeFirst(set.Name) })
 }
 
 // needsMarker reports whether only a marker could show if statements make a setting.
@@ -142,7 +153,12 @@ func (s *Session) readDoubts(next []effects.Statement, bind []byte) {
 	if k.asked || !w.started || w.status == wire.Failed || w.erred {
 		return
 	}
-	k.others = append(k.others, s.unknownReads(next, bind)...) // a cursor, for one, may have made it since
+	for _, name := range s.unknownReads(next, bind) { // a cursor, for one, may have made it since
+		w.delta.Expect(name, true)
+		w.delta.Make(name)
+		s.backend.define(name)
+		k.others = append(k.others, name)
+	}
 	if k.asked = len(k.marked)+len(k.others) > 0; k.asked {
 		s.readValues(slices.Concat(k.marked, k.others), support)
 	}
@@ -170,7 +186,7 @@ func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
 			w.delta.Skip(name)
 		}
 	}
-	*k = doubts{fresh: k.fresh}
+	*k = doubts{fresh: k.fresh, starts: k.starts}
 	return true
 }
 
@@ -190,10 +206,18 @@ func (s *Session) knowsWhatItMade() bool {
 
 // unknownReads returns the unknown settings that statements read so that they could tell NULL from empty.
 func (s *Session) unknownReads(stmts []effects.Statement, bind []byte) (names []string) {
-	if len(s.unknown) == 0 && !s.w.delta.Doubts() || bind != nil && len(bind) == 0 {
+	if len(s.unknown)+len(s.w.doubts.starts) == 0 && !s.w.delta.Doubts() || bind != nil && len(bind) == 0 {
 		return nil
 	}
-	for _, name := range sortedUnion(s.unknown, s.w.delta.Made) {
+	named := slices.DeleteFunc(slices.Clone(s.unknown), func(entry string) bool { return strings.ContainsAny(entry, anyRest+followed) })
+	for i := range stmts {
+		for _, get := range stmts[i].Gets {
+			if name, _ := s.settingName(get, bind); isCustom(name) && !get.Computed {
+				named = append(named, name)
+			}
+		}
+	}
+	for _, name := range sortedUnion(named, s.w.delta.Made) {
 		for i := range stmts {
 			if stmts[i].Kind != effects.Prepare && s.isUnknown(name) && s.reads(&stmts[i], name, bind) && !setsSurely(stmts[:i], name) {
 				names = append(names, name)
@@ -274,4 +298,5 @@ func (s *Session) keepMade() {
 	if len(s.unknown) > 0 {
 		s.unknown = slices.DeleteFunc(s.unknown, func(name string) bool { return d.Fate(name) == session.Proven })
 	}
+	s.keepComputed()
 }

@@ -37,6 +37,16 @@ func (b *Backend) define(name string) {
 	b.tainted = b.tainted || len(b.defined) > maxDefined
 }
 
+// noteAbsent takes the backend's word that it does not know a setting.
+func (b *Backend) noteAbsent(name string) {
+	if delete(b.defined, name); b.defined[anyName] {
+		if b.absent == nil {
+			b.absent = map[string]bool{}
+		}
+		b.absent[name] = true
+	}
+}
+
 // noteMade follows a statement that has run, or has failed and may have got far enough.
 func (s *Session) noteMade(e *expect, st *effects.Statement) {
 	w := s.w
@@ -45,15 +55,16 @@ func (s *Session) noteMade(e *expect, st *effects.Statement) {
 			w.delta.Make(name)
 		}
 	}
+	if st.SetsFirst && len(st.Sets) > 0 && !w.cutShort && (e.sent == wire.Execute || w.doubts.running == st) {
+		w.delta.Prove(st.Sets[0].Name)
+	}
 	if body := s.executes(st); body != nil {
 		st = &body[0]
 	} else if st.Kind == effects.Prepare {
 		return
 	}
-	if st.SetsAny {
-		for _, name := range s.class.db.analyzer.StoredGets() {
-			made(name)
-		}
+	for _, name := range s.followedNames(st) {
+		made(name)
 	}
 	for _, set := range st.Sets {
 		if made(set.Name); set.Param == 0 {
@@ -61,18 +72,6 @@ func (s *Session) noteMade(e *expect, st *effects.Statement) {
 		}
 		for c := range w.delta.Before(int(e.changes), session.Changed) {
 			made(c.Name)
-		}
-	}
-}
-
-// noteComputedNames follows a statement that may make any setting. Those that the
-// database's objects read are looked at when the transaction is over.
-func (s *Session) noteComputedNames() {
-	s.computesNames = true
-	s.backend.define(anyName)
-	for _, name := range s.class.db.analyzer.StoredGets() {
-		if !s.settings.Has(name) {
-			s.w.delta.Add(session.Localized, name)
 		}
 	}
 }
@@ -119,9 +118,8 @@ func (s *Session) resetTo(settings session.Settings) {
 
 // lacks reports whether a setting would be NULL on a connection of the session's own.
 func (s *Session) lacks(name string) bool {
-	_, isDefault := s.class.defaultOf(name)
 	d := &s.w.delta
-	return !isDefault && !s.settings.Has(name) && !s.computesNames && (d.Fate(name) == session.Skipped || !d.HasMade(name) && !d.Has(session.Lent|session.Changed, name)) &&
+	return !s.class.hasDefault(name) && !s.settings.Has(name) && !s.mayHaveComputed(name) && (d.Fate(name) == session.Skipped || !d.HasMade(name) && !d.Has(session.Lent|session.Changed, name)) &&
 		!s.class.db.analyzer.OfModule(name)
 }
 
@@ -216,9 +214,6 @@ func (s *Session) setsBlindly(st *effects.Statement, bind []byte) bool {
 
 // noteReads comes ahead of the checks of statements.
 func (s *Session) noteReads(stmts []effects.Statement, bind []byte) {
-	if s.computesNames && !s.w.started {
-		s.assumeMade(stmts, bind)
-	}
 	s.noteUnsetReads(stmts, bind)
 	s.noteLateModules(stmts, bind)
 }
@@ -228,20 +223,22 @@ func (s *Session) checkNames(stmts []effects.Statement, bind []byte) step {
 	w := s.w
 	unknown := s.unknownReads(stmts, bind)
 	// What only this attempt has left unknown, another backend can show.
-	if len(unknown) > 0 && (!s.movable() || w.hadError || slices.ContainsFunc(unknown, s.settings.Has)) {
+	if len(unknown) > 0 && (!s.movable() || w.hadError || slices.ContainsFunc(unknown, s.settings.Has) || slices.ContainsFunc(unknown, s.computedEarlier)) {
 		return refuseWith(s.refusalOfUnknown(unknown))
 	}
 	if len(s.backend.defined) == 0 || s.pin == pinOpaque || w.opaque || w.blind {
 		return step{}
 	}
-	names := append(s.misread(stmts, bind), unknown...)
+	// A backend that was chosen for lacking a name can have had it only from this attempt.
+	sought := func(name string) bool { return w.started && !w.needs.spare && slices.Contains(w.needs.unset, name) }
+	names := append(slices.DeleteFunc(s.misread(stmts, bind), sought), unknown...)
 	switch movable := s.movable(); {
 	case !movable && len(names) > 0:
 		return refuseWith(s.refusalOfMisread(names))
 	case !movable:
 		return step{}
 	case !w.journal.Dropped(): // or it could not start over, and is not failed on a mere chance
-		names = append(names, s.mayMisread(stmts, bind)...)
+		names = append(names, slices.DeleteFunc(s.mayMisread(stmts, bind), sought)...)
 	}
 	if spare := s.precautions(stmts, bind); len(names)+len(spare) > 0 {
 		return restartWith(needs{unset: append(names, spare...), spare: len(names) == 0})
@@ -259,7 +256,7 @@ func (s *Session) movable() bool {
 func (s *Session) noteUnsetReads(stmts []effects.Statement, bind []byte) {
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
-			if name, _ := s.settingName(get, bind); !get.Lenient && !get.Computed && !get.Hideable && isCustom(name) && s.lacks(name) {
+			if name, _ := s.settingName(get, bind); !get.Lenient && !get.Computed && !get.Hideable && s.mayBeFirst(name) {
 				s.r.noteReadUnset(name)
 			}
 		}
@@ -289,17 +286,5 @@ func (s *Session) refusalOfMisread(names []string) *wire.Error {
 }
 
 func (b *Backend) knows(name string) bool {
-	return b.defined[name] || b.defined[anyName] && isCustom(name)
-}
-
-// assumeMade takes the settings that statements read for ones that the session has made under computed names.
-func (s *Session) assumeMade(stmts []effects.Statement, bind []byte) {
-	for i := range stmts {
-		for _, get := range stmts[i].Gets {
-			name, _ := s.settingName(get, bind)
-			if _, checked := slices.BinarySearch(s.class.db.analyzer.StoredGets(), name); !checked && !get.Lenient && !get.Computed {
-				s.keepName(name)
-			}
-		}
-	}
+	return b.defined[name] || startsAny(name, b.starts) && isCustom(name) && !b.absent[name]
 }

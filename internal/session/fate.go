@@ -1,5 +1,10 @@
 package session
 
+import (
+	"iter"
+	"maps"
+)
+
 // Fate is what a transaction knows of a custom setting that its session had not surely made.
 type Fate uint8
 
@@ -45,14 +50,8 @@ func (d *Delta) Skip(name string) {
 	}
 }
 
-// ForgetSkipped comes ahead of a statement that may make any setting.
-func (d *Delta) ForgetSkipped() {
-	for name, fate := range d.fates {
-		if fate == Skipped {
-			delete(d.fates, name)
-		}
-	}
-}
+// Fates yields the settings that have one.
+func (d *Delta) Fates() iter.Seq[string] { return maps.Keys(d.fates) }
 
 // Read takes a setting's value from the server.
 func (d *Delta) Read(name string, value *string) {

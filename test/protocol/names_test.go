@@ -129,7 +129,10 @@ func TestASettingThatMayHaveBeenMadeIsNeverGuessed(t *testing.T) {
 			unknown bool
 		}{
 			{[]string{"Query select enter@('b'), 1/0"}, true},
-			{[]string{"Query select set_config('app.who@', 'b', true), set_config('work_mem', 'wrong', true)"}, true},
+			{[]string{"Query select set_config('work_mem', 'wrong', true), set_config('app.who@', 'b', true)"}, true},
+			{[]string{"Query select set_config('app.who@', 'b', true), 1 / (random() * 0)::int"}, false},
+			{[]string{"Run select set_config('app.who@', 'b', true), 1 / (random() * 0)::int | Sync"}, false},
+			{[]string{"Query select set_config('app.who@', 'b', true), 1/0"}, true},
 			{[]string{"Query begin", "Query select 1", "Run select enter@($1) <- late | Sync", "Query rollback"}, true},
 			{[]string{"Query begin", "Query insert into visits values ('a')", "Query select try@('skip')", "Query commit"}, true},
 			{[]string{"Query select try@('early')", "Query reset all", "Query discard all"}, true},
@@ -184,6 +187,38 @@ func TestASettingThatMayHaveBeenMadeIsNeverGuessed(t *testing.T) {
 		if got, err := worker.Do("Query select job(null, " + pid + ")"); err != nil || got.Failure() != "ERROR P0001" {
 			t.Errorf("a call that trapped its timeout got %v and\n%s", err, got)
 		}
+	})
+}
+
+// Sessions set the keys of a document, and another session has just set all of them on the one backend.
+func TestASettingIsNotGuessedAfterComputedNames(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		pgtest.Exec(t, dsn, "create view me as select current_setting('claim.user', true) as name, current_setting('claim.team', true) as team")
+		claim := func(document string) string {
+			return "Query select set_config('claim.' || key, value, true) from json_each_text('" + document + "')"
+		}
+		session := func() pair {
+			other := pgtest.Connect(t, dsn)
+			_, err := other.Must(claim(`{"user": "a", "team": "a", "mail": "a", "zone": "a"}`) + "; set app.other = a")
+			testkit.Must(t, err)
+			return connectPair(t, dsn, cluster.PrimaryNode(t).DSN)
+		}
+		for _, document := range []string{`{"user": "b"}`, `{"team": ""}`, `{}`} {
+			session().agree(t, claim(document), "Query table me", "Query select current_setting('app.other', true)")
+			session().agree(t, "Query begin", claim(document), "Query table me", "Query commit", "Query begin", claim(document), "Query table me", "Query commit")
+		}
+		session().agree(t, "Query begin", claim(`{"zone": "b"}`), "Query select current_setting('claim.zone', true)", "Query commit", "Query select current_setting('claim.zone', true)")
+
+		// Nothing was known to read this one.
+		p, read := session(), "Query select current_setting('claim.mail', true)"
+		p.agree(t, claim(`{"user": "b"}`))
+		if got, err := p.proxied.Do(read); err != nil || got.Failure() != "ERROR 55000" {
+			t.Errorf("the read of an unknown setting got %v and\n%s", err, got)
+		}
+		p.agree(t, "Query begin", claim(`{"mail": "b"}`), read, "Query commit", read)
+		session().agree(t, claim(`{"user": "b"}`), read)
 	})
 }
 
