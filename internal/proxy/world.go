@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"net"
 	"runtime/debug"
 	"time"
 
@@ -54,8 +55,22 @@ func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) fun
 }
 
 func (w world) DialFrontier(f *relay.Feed, v control.View) {
+	w.dialAgent(f, func(ctx context.Context) (net.Conn, error) { return w.agents.DialFrontier(ctx, v, netloop.Dial) })
+}
+
+func (w world) DialVoter(to *relay.Voter, v control.View, node string) {
+	w.dialAgent(to, func(ctx context.Context) (net.Conn, error) { return w.agents.DialVoter(ctx, v, node, netloop.Dial) })
+}
+
+// agentStream is the relay's end of a connection to an agent.
+type agentStream interface {
+	netloop.Handler
+	Connected(relay.Link)
+}
+
+func (w world) dialAgent(f agentStream, dial func(context.Context) (net.Conn, error)) {
 	w.call(feedTimeout, func(ctx context.Context) func() {
-		conn, err := w.agents.DialFrontier(ctx, v, netloop.Dial)
+		conn, err := dial(ctx)
 		return func() {
 			var link *netloop.Conn
 			if err == nil {

@@ -51,7 +51,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.mayRun(stmts) || !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts) {
 		return false
 	}
-	if !w.journal.Verifying() {
+	if s.askRound(); !w.journal.Verifying() {
 		w.due = 0
 	}
 	if !w.started {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/control"
 	"holdfast/internal/route"
 )
 
@@ -17,6 +18,7 @@ type quarantine struct {
 	heldAt       time.Duration // since when the client has waited; zero if it does not
 	holdFor      time.Duration // what was left of its limit then
 	waitedBefore bool          // it had had a long wait by then
+	vouchedBy    control.Round // the one that was asked for with its latest request
 	released     *Backend      // on which it finished, if it has
 }
 
@@ -99,7 +101,7 @@ func (r *Relay) releaseSafe() {
 // releaseProven lets the session go on if its claim is proven.
 func (s *Session) releaseProven() {
 	w, b := s.w, s.backend
-	if w.replica && !s.checkFresh() || w.heldFor > s.r.seals.sealed {
+	if w.replica && !s.checkFresh() || w.heldFor > s.r.seals.sealed || s.awaitsRound() {
 		return
 	}
 	shown, proven := w.out.Prove(&s.r.frontier)

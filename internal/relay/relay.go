@@ -60,6 +60,8 @@ type World interface {
 	LookUp(login control.Login, done func(*control.Role))
 	// DialFrontier connects to the view's primary, then calls the feed's Connected or Closed.
 	DialFrontier(f *Feed, v control.View)
+	// DialVoter connects to a node's agent for rounds, then calls the voter's Connected or Closed.
+	DialVoter(to *Voter, v control.View, node string)
 	Catalogs
 	// Analyze gives nil if the analysis has panicked.
 	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
@@ -113,6 +115,7 @@ type Relay struct {
 	frontier route.Frontier
 	feed     *Feed
 	redial   time.Duration // when the feed may be dialled again
+	rounds   rounds
 
 	sessions  map[control.CancelKey]*Session
 	classes   map[classKey]*class
@@ -135,6 +138,7 @@ type Relay struct {
 	stale      []waiter // for a replica to catch up
 	unsafe     []heldReply
 	unsafeFrom sources
+	unfenced   ring[unfenced]
 	notifying  []*Backend // those that hold notifications
 
 	laggedAt     control.LSN // a position that no replica reached in time
@@ -210,6 +214,7 @@ func (r *Relay) SetView(v control.View) {
 	if newEpoch {
 		r.enterEpoch()
 	}
+	r.setVoters()
 	r.claimPIDs()
 	r.openGate()
 }
@@ -233,7 +238,8 @@ func snapshot[T any](list []T) []T { return append([]T(nil), list...) }
 
 // serving reports whether a request that has arrived may be sent. A lease that
 // is live after the request's arrival proves that no commit had been
-// acknowledged elsewhere by then, so the answer cannot be stale, however late.
+// acknowledged elsewhere by then, so the answer cannot be stale, however late,
+// unless this host's clock has stood still. Its round rules that out.
 func (r *Relay) serving() bool { return r.frontier.Live(r.now) }
 
 // holding reports whether new transactions in a database must wait.
@@ -255,6 +261,9 @@ func (r *Relay) Turn() time.Duration {
 		r.nextSweep = r.now + sweepEvery
 		r.sweep(elapsed)
 	}
+	if len(r.rounds.withholding) > 0 {
+		r.releaseConfirmed() // the lease may have run out, or the backend been given up
+	}
 	r.endExposures()
 	wakeAll(&r.yielded)
 	r.tendHubs()
@@ -264,7 +273,7 @@ func (r *Relay) Turn() time.Duration {
 	r.schedule()
 	r.report()
 	r.followCommits() // after the report, which must show the writers as wanting backends
-	sleep := min(r.nextSweep-r.now, r.askFrontier())
+	sleep := min(r.nextSweep-r.now, r.askFrontier(), r.sendRound())
 	if r.hubNews || len(r.yielded) > 0 {
 		return 0
 	}
@@ -296,6 +305,8 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	if r.serving() {
 		r.openGate()
 	}
+	r.tendVoters()
+	r.fenceLeftovers()
 	r.stopWastedReads()
 	r.tendPools()
 	r.tendCatalogs()

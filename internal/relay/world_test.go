@@ -44,6 +44,7 @@ type simulation struct {
 	replayGate
 
 	fleetHold
+	electorate
 
 	rows      map[string]int // how often each was committed
 	markers   map[string]bool
