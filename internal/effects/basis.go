@@ -18,8 +18,6 @@ import (
 type history struct {
 	serials    atomic.Uint32
 	everything atomic.Uint32
-	withdrawn  atomic.Uint32 // an operator, a cast or the like has gone
-	moved      atomic.Uint32 // a relation or a type has changed schemas
 	stamps     [1 << 14]atomic.Uint32
 	storage    storageHistory
 }
@@ -96,12 +94,6 @@ func (a *Analyzer) Version() Version { return Version(a.catalog.serial) }
 // ChangedSince reports whether anything that q rests on may differ from what it was in an earlier version.
 func (a *Analyzer) ChangedSince(q *Query, v Version) bool {
 	return q.UsesCatalog() && a.catalog.changedSince(q.basis.Load(), uint32(v))
-}
-
-// NamesChangedSince is ChangedSince for just the objects that q names or reaches.
-func (a *Analyzer) NamesChangedSince(q *Query, v Version) bool {
-	h := a.catalog.history
-	return a.Version() > v && (h.withdrawn.Load() > uint32(v) || h.stamped(q.Names(), uint32(v)))
 }
 
 // UsesCatalog reports whether any change of the schema could change what q does.

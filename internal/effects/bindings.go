@@ -1,11 +1,6 @@
 package effects
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/zeebo/xxh3"
-)
+import "github.com/zeebo/xxh3"
 
 // Schemas, roles, enum labels and the like have no units, but they too decide what a statement's words mean. They
 // share one unit, on which no analysis rests. A change to it is an edit all the same, so a statement
@@ -26,11 +21,15 @@ type binding struct {
 }
 
 // bindingsQuery leaves out temporary schemas. What a text search configuration or dictionary does counts as part of its name.
+// PostgreSQL's own share one row.
 const bindingsQuery = `select oid, nspname::text, concat(nspowner, nspacl), true, null::text, false from pg_namespace where oid >= 2200 and nspname !~ '^pg_(toast_)?temp_'
  union all select a.oid, rolname, concat(rolsuper, rolinherit, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false, null, false
   from pg_authid a left join (select member, sum(hash_record_extended((roleid, xmin), 0)) from pg_auth_members group by 1) m (oid, memberships) using (oid)
  union all select oid, name, null, false, null, false from (select oid, enumlabel from pg_enum
   union all select oid, spcname from pg_tablespace
+  union all select 'pg_ts_config'::regclass, md5(concat((select sum(hash_record_extended((mapcfg, maptokentype, mapseqno, mapdict), 0)) from pg_ts_config_map where mapcfg < 16384), ' ',
+   (select sum(hash_record_extended((dictname, dictnamespace, dictinitoption), 0)) from pg_ts_dict where oid < 16384), ' ',
+   (select sum(hash_record_extended((oid, cfgname, cfgnamespace), 0)) from pg_ts_config where oid < 16384)))::name
   union all select oid, lanname from pg_language where lanispl) plain (oid, name)
  union all select o.oid, concat(schema, ' ', name), null, false, nspname, called from (select oid, collnamespace, collname::text, false from pg_collation where oid >= 16384
   union all select oid, cfgnamespace, concat(cfgname, ' ', (select sum(hash_record_extended((maptokentype, mapseqno, mapdict), 0)) from pg_ts_config_map where mapcfg = c.oid)), false from pg_ts_config c where oid >= 16384
@@ -51,56 +50,4 @@ func (l *loader) binding(r row) {
 		b.Schema = r.text(1)
 	}
 	u.Bindings = append(u.Bindings, b)
-}
-
-// rebinding is how the bindings of two catalogs differ.
-type rebinding struct {
-	renamed   bool     // a name may mean another
-	redefined bool     // that holds only for DDL
-	regranted bool     // someone may have gained or lost the use of a schema
-	added     []string // schemas
-}
-
-// rebindingSince passes over changes to the schemas that do not matter.
-func (c *catalog) rebindingSince(earlier *catalog, matters func(schema string) bool) (r rebinding) {
-	was, is := earlier.unit(bindingsUnit), c.unit(bindingsUnit)
-	if was == is || was == nil || is == nil || was.Bindings == nil {
-		return r
-	}
-	cameOrWent := func(b binding) {
-		if b.Within != "" && matters(b.Within) {
-			r.renamed, r.redefined = r.renamed || !b.Called, true
-		}
-	}
-	for _, b := range was.Bindings {
-		if _, found := is.binding(b); !found {
-			cameOrWent(b)
-		}
-	}
-	for _, b := range is.Bindings {
-		switch old, found := was.binding(b); {
-		case !found && b.Schema != "":
-			r.added = append(r.added, b.Schema)
-		case !found:
-			cameOrWent(b)
-		case old.Name == b.Name && old.Rights == b.Rights:
-		case b.Schema != "" && !matters(b.Schema) && !matters(old.Schema):
-		case old.Name != b.Name:
-			r.renamed = true
-		default:
-			r.regranted = true
-		}
-	}
-	return r
-}
-
-// binding finds another state of b. Objects of different kinds can share an OID, as they do after pg_upgrade.
-func (u *unit) binding(b binding) (other binding, found bool) {
-	i, _ := slices.BinarySearchFunc(u.Bindings, b.OID, func(b binding, oid uint32) int { return cmp.Compare(b.OID, oid) })
-	for ; i < len(u.Bindings) && u.Bindings[i].OID == b.OID; i++ {
-		if other, found = u.Bindings[i], true; other.Name == b.Name {
-			break
-		}
-	}
-	return other, found
 }

@@ -265,9 +265,6 @@ func (r *revision) finish() {
 		r.history.everything.Store(r.serial)
 	}
 	for _, u := range r.changed {
-		if was := r.old.unit(u.ID); was != nil && was.Schema != u.Schema {
-			r.history.moved.Store(r.serial)
-		}
 		if u.Name != "" { // a body changes with its function
 			r.history.stamp(u.Name).Store(r.serial)
 		}
@@ -277,15 +274,10 @@ func (r *revision) finish() {
 	}
 }
 
-// stampImplied notes which functions have come to run without being named, and whether any have ceased to.
+// stampImplied notes which functions have come to run without being named.
 func (r *revision) stampImplied(was, is *unit) {
 	if was == nil {
 		return
-	}
-	for _, n := range was.Nodes {
-		if now := is.node(n.ID); now == nil || now.Flags != n.Flags || slices.ContainsFunc(n.Uses, func(id nodeID) bool { return !slices.Contains(now.Uses, id) }) {
-			r.history.withdrawn.Store(r.serial)
-		}
 	}
 	for _, n := range is.Nodes {
 		before := cmp.Or(was.node(n.ID), &node{})

@@ -66,7 +66,7 @@ func targetOf(tree *pg.Node) *pg.RangeVar {
 
 // settleTarget adds what a target that the catalog lacks may do, once it is known what the statement does without that.
 func (w *walker) settleTarget(s *Statement) {
-	if w.footing() == Firm && w.Flags&anyWrite != anyWrite && w.Flags&unseen == 0 &&
+	if w.dependency() == OnOwnRows && w.Flags&anyWrite != anyWrite && w.Flags&unseen == 0 &&
 		!slices.Contains(w.Sequences, 0) && (!w.target.lacked || len(w.Sequences) < maxSequences) {
 		s.Into = w.target.name
 	}

@@ -142,7 +142,7 @@ func (r *treeReader) object() treeNode {
 }
 
 func (r *treeReader) field(n *treeNode, name, value string) {
-	if flags := storedFooting(name, value); flags != 0 {
+	if flags := storedDependency(name, value); flags != 0 {
 		r.flag(r.node, flags)
 	}
 	switch name {

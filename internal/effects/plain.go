@@ -104,7 +104,7 @@ func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 		return nil, nil
 	}
 	switch st := r.finish(); {
-	case r.gaveUp, st.Footing != Firm: // which rows it reads matters then
+	case r.gaveUp, st.Dependency != OnOwnRows: // which rows it reads matters then
 		return nil, nil
 	case st.Flags == 0 && st.Hidden == 0 && !st.RunsCode && !st.Secured && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
 		if st.ReadsRows {

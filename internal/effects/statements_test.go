@@ -97,7 +97,7 @@ func TestComputedNamesOfSettings(t *testing.T) {
 func TestWhatAPlanCanKeep(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
-		execute(t, conn, footingSchema)
+		execute(t, conn, dependencySchema)
 		a := AnalyzerOf(t, load(t, conn))
 		for text, want := range map[string][2]bool{
 			"select * from jobs": {}, "update stamped set tries = 1": {}, "select * from late": {},

@@ -124,7 +124,7 @@ func (w *walker) run(src *source) bool {
 			w.countSureSets(tree)
 		}
 		w.statement(tree)
-		w.noteFooting(tree)
+		w.noteDependency(tree)
 		w.settleColumns()
 	}
 	return tree != nil
@@ -253,7 +253,7 @@ func (w *walker) finish() Statement {
 	}
 	w.settleTarget(&s)
 	s.ReadsRows = w.Flags&leans != 0
-	s.Footing = w.takeFooting()
+	s.Dependency = w.takeDependency()
 	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)
 	if s.Flags&anyWrite == anyWrite {
 		s.Flags, s.Sequences = s.Flags|runsCode|inlinable, append(s.Sequences, 0)

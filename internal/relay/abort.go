@@ -14,11 +14,11 @@ import (
 func (s *Session) rewind() {
 	w := s.w
 	if w.journal.Dropped() {
-		s.failFrozen(errNotReplayed(barredOverflow))
+		s.failFrozen(errNotReplayed(replay.JournalFull))
 		return
 	}
-	if why := w.barredByLocks(); why != "" {
-		s.failFrozen(errNotReplayed(why))
+	if cause := w.basis.LockRefusal(); cause != "" {
+		s.failFrozen(errNotReplayed(cause))
 		return
 	}
 	s.reset()
@@ -37,6 +37,7 @@ func (s *Session) reset() {
 	s.undoDiscard()
 	w.drawn, w.caughtUp = append(w.drawn, w.delta.Advanced...), 0
 	w.cursor, w.attempt = w.checkpoint, attempt{}
+	w.basis.Restart()
 	w.out.Discard()
 	w.params = cmp.Or(w.initial, w.params)
 	w.portals = w.startPortal
@@ -76,14 +77,14 @@ func (s *Session) rerunAlone() {
 // diverged follows a replay that has not given what its client saw. One that the session's own
 // timeout has cut short proves nothing, and starts over if it holds no lock that its client counts on.
 func (s *Session) diverged() {
-	if w := s.w; w.cutShort && w.journal.Verifying() && w.cutShorts < replay.MaxAttempts && w.lockState == unlocked && s.movable() && !w.cancelled() {
+	if w := s.w; w.cutShort && w.journal.Verifying() && w.cutShorts < replay.MaxAttempts && w.basis.Locks() == replay.Unlocked && s.movable() && !w.cancelled() {
 		w.cutShorts++
 		s.rerun()
 		return
 	}
 	s.r.counters.Diverged++
-	s.listUnreplayable("its replay gave other results")
-	s.fail(errNotReplayed("its replay gave other results than the client had seen"))
+	s.listUnreplayable(replay.RepliesDiffer)
+	s.fail(errNotReplayed(replay.RepliesDiffer))
 }
 
 // fail gives up the transaction, and tells the client why.

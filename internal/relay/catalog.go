@@ -60,6 +60,7 @@ type database struct {
 	habits     map[habit]bool
 	retyping   retyping
 	freshPinAt time.Duration // see wouldLikeFresh
+	config     serverConfig
 	looks      looks
 	spread     spread
 }
@@ -184,7 +185,7 @@ func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog
 		db.changedAt = c.ChangedAt
 		db.changes++
 	}
-	if first {
+	if db.config.take(c.Settings); first {
 		db.spread.everywhere, db.spread.storage, db.spread.changes = a.Version(), a.StorageVersion(), db.changes
 	}
 	r.AskFrontier() // the agent waits to hear the generation quoted

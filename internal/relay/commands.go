@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -139,7 +140,7 @@ func (s *Session) openBlock() {
 func (s *Session) gotIsolation(level []byte) {
 	if w := s.w; isSnapshot(string(level)) {
 		if w.snapshot = true; w.ran && w.journal.Verifying() {
-			s.fail(errNotReplayed(barredSnapshot))
+			s.fail(errNotReplayed(replay.SnapshotIsolation))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/pool"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -216,7 +217,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		case w.clientIdle() || s.client.Buffered() > 0:
 			w.due = r.now + r.holdLimit()
 		case r.now >= w.due:
-			s.fail(errNotReplayed("its replay did not finish in time"))
+			s.fail(errNotReplayed(replay.TooSlow))
 		}
 	case forPin:
 		if r.pinWaiters++; s.mayPin() {
@@ -253,7 +254,7 @@ func (w *work) clientIdle() bool {
 func (s *Session) timedOut() {
 	switch w := s.w; {
 	case w.journal.Verifying() && w.clientIdle():
-		s.fail(errNotReplayed("no primary was available in time"))
+		s.fail(errNotReplayed(replay.NoPrimary))
 	case w.wait == forBackend && s.r.serving():
 		s.fail(errNoBackend) // a primary came in time, but its queue was too long
 	case !w.started && !w.recovered:

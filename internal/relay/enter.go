@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			return false
 		}
 		if w.ran && w.snapshot && !w.onlyReads {
-			s.fail(errNotReplayed(barredSnapshot)) // the server's default has changed
+			s.fail(errNotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}
 	}

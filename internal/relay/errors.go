@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -74,9 +75,9 @@ func errPartlyDone(cause *wire.Error) *wire.Error {
 		"An earlier transaction in it did commit, or may have acted outside the database; the rest of it took no effect: "+cause.Message+".", checkBeforeRetry)
 }
 
-func errNotReplayed(why string) *wire.Error {
+func errNotReplayed(cause replay.Cause) *wire.Error {
 	return explained(newError(codeSerialization, "could not serialize access due to the loss of the server connection"),
-		"The transaction did not commit, and could not be carried over: "+why+".", "Run the transaction again.")
+		"The transaction did not commit, and could not be carried over: "+cause.Explain()+".", "Run the transaction again.")
 }
 
 func errStateLost(what string) *wire.Error {

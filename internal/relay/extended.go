@@ -278,7 +278,7 @@ func (s *Session) execute(msg []byte) {
 			s.refuse(errPortalDone(name))
 			return
 		}
-		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteFooting
+		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteDependency
 		if handled, done := s.command(p.query, stmts, false); handled {
 			if done {
 				w.pos += len(msg)

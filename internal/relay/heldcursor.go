@@ -29,7 +29,7 @@ const (
 // heldCursors is what an attempt knows of the tables that such cursors read.
 type heldCursors struct {
 	mayHold     bool // one may have been declared, over anything
-	restsOnMore bool // something else keeps its footing from being firm
+	restsOnMore bool // something else depends on more than its own rows
 
 	writersAsked bool
 	untouched    control.LSN // zero unless that is answered
@@ -66,7 +66,7 @@ func (c *heldCursors) gotWriters(text []byte) {
 	}
 }
 
-// noteLeaning follows a statement whose footing is not firm.
+// noteLeaning follows a statement that depends on more than its own rows.
 func (c *heldCursors) noteLeaning(st *effects.Statement) {
 	// Code can lock a table long after the DECLARE.
 	c.restsOnMore = c.restsOnMore || !holdsRows(st) || st.RunsCode || len(st.Sets) > 0 || !c.writersAsked
@@ -76,7 +76,7 @@ func (c *heldCursors) noteLeaning(st *effects.Statement) {
 // askTablesRead follows them, and reports whether there was anything to ask.
 func (s *Session) askTablesRead() (asked bool) {
 	w := s.w
-	if asked = w.tablesOwed && w.block && w.barred() == "" && !s.class.db.analyzer.Builtin(); asked {
+	if asked = w.tablesOwed && w.block && w.basis.Bar(w.asRun()) == "" && !s.class.db.analyzer.Builtin(); asked {
 		s.run(sqlTablesRead, support).reads = tablesRead
 	}
 	w.tablesOwed = false

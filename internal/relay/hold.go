@@ -37,7 +37,7 @@ func (s *Session) heard() {
 // to its client. If not, the current step will run again when it may.
 func (s *Session) mayAnswer() bool {
 	w := s.w
-	if s.takeStock() && !s.caughtUp() || w.check != 0 && !s.judgedAgain() || !s.keptItsNames() || s.awaitsSeal() {
+	if s.takeStock() && !s.caughtUp() || w.check != 0 && !s.judgedAgain() || !s.basisHolds() || s.awaitsSeal() {
 		return false
 	}
 	if w.out.Unproven() {

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -105,16 +106,16 @@ func (s *Session) noteShown(stmts []effects.Statement) {
 	const stamps = effects.Writes | effects.TransactionTime
 	for i := range stmts {
 		if len(stmts[i].Sequences) > 0 || stmts[i].Flags&stamps == stamps {
-			s.listUnreplayable("it returned rows after drawing on a sequence or the clock, so its replay would probably differ")
+			s.listUnreplayable(replay.ShowsGenerated)
 		}
 	}
 }
 
 // listUnreplayable counts a transaction once, under the first reason.
-func (s *Session) listUnreplayable(why string) {
+func (s *Session) listUnreplayable(cause replay.Cause) {
 	if w := s.w; !w.listed {
 		w.listed = true
-		s.r.noteBarred(w.query, why)
+		s.r.noteBarred(w.query, cause.Explain())
 	}
 }
 

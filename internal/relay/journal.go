@@ -1,5 +1,7 @@
 package relay
 
+import "holdfast/internal/replay"
+
 // keepJournal starts the journal afresh between transactions, and within one
 // holds it to its caps.
 func (s *Session) keepJournal() {
@@ -22,7 +24,7 @@ func (s *Session) keepJournal() {
 
 // refersToInput reports whether input that has been read may be read again. A text is kept once it has been judged, even if no backend got it.
 func (w *work) refersToInput() bool {
-	return w.script.active || w.started || len(w.relied) > 0 || len(w.firstRuns) > 0
+	return w.script.active || w.started || len(w.relied) > 0
 }
 
 // charge drops a journal that has passed a cap, unless the attempt is sure to need it.
@@ -42,7 +44,7 @@ func (s *Session) charge() {
 	w.journal.Drop(&r.journals)
 	w.checkpoint = cursor{}
 	r.counters.JournalOverflows++
-	s.listUnreplayable(barredOverflow)
+	s.listUnreplayable(replay.JournalFull)
 }
 
 // endJournal forgets a transaction that is over.
@@ -54,10 +56,6 @@ func (s *Session) endJournal() {
 
 	s.keepMade()
 	s.noteHabits(w.delta.Made, true)
-	if len(w.firstRuns) > keptRuns {
-		w.firstRuns = nil
-	}
-	clear(w.firstRuns)
 	w.waits.endTransaction(s.r.cfg.Hold / 100)
 	w.txn, w.attempt = txn{}, attempt{}
 }

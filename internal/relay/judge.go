@@ -162,9 +162,6 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	case w.attempts > 0 && w.pos <= w.live.pos && anyOf(q.Statements, effects.Outside|effects.Unlogged) && db.analyzer.ChangedSince(q, w.firstJudged):
 		s.fail(errEffectUnknown) // its first run may have done what a replay must not, or cannot
 		return false
-	case s.runsOtherCode(q):
-		s.fail(errNotReplayed("a definition that it uses has changed since"))
-		return false
 	}
 	return s.mayChangeSchema(stmts)
 }

@@ -7,7 +7,7 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
-	"holdfast/internal/route"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -22,30 +22,10 @@ import (
 //
 // So it is never replayed on the primary on which it began.
 
-// lockState is how the locks stand that a client believes it holds.
-type lockState uint8
-
-const (
-	unlocked  lockState = iota // it has been told of none
-	locked                     // its backend has them
-	doubted                    // that is gone, and the agent has been asked
-	regaining                  // it had them to the end, and its replay is yet to be proven in time
-	forfeit
-)
-
-// locks is what a transaction knows of them across its attempts.
-type locks struct {
-	lockState lockState
-	lockEpoch uint64          // in which it last had them
-	footing   effects.Footing // the weakest of the writes that its client has been answered for
-	caughtUp  route.Ticket    // taken when its replay had matched all that the client saw
-
-	writtenUnder writtenUnder
-}
-
 // tenure is what an attempt knows of its locks.
 type tenure struct {
-	ground
+	dependencies
+	comparison
 	showsLocks  bool // its replies tell of a statement that may have taken some
 	offersLocks bool // so do those that are set aside for its client, which may wait for a proof while more come
 	xidAsked    bool
@@ -68,8 +48,6 @@ type turns struct {
 	yielding  bool       // a client waits for the replays to be over
 }
 
-const barredLocks = "another transaction may have had its locks in the meantime"
-
 var sqlXID, sqlXIDAndSettings = session.Own(probe.XID), session.Own(probe.XIDAndSettings)
 
 // askXID comes ahead of a block's first write, or follows it if a query there would take the snapshot too soon.
@@ -84,7 +62,7 @@ func (s *Session) askXID(next []effects.Statement) (asked bool) {
 			flags |= effects.Writes // it relies on its tables' locks
 		}
 	}
-	if flags&effects.Writes == 0 || w.barred() != "" || !w.snapshotTaken && (len(next) == 0 || !takesSnapshot(&next[0])) {
+	if flags&effects.Writes == 0 || w.basis.Bar(w.asRun()) != "" || !w.snapshotTaken && (len(next) == 0 || !takesSnapshot(&next[0])) {
 		return false
 	}
 	w.xidAsked = true
@@ -96,25 +74,13 @@ func (s *Session) askXID(next []effects.Statement) (asked bool) {
 	return true
 }
 
-// writtenUnder is the settings that a block had at its first write.
-type writtenUnder struct {
-	hash    [8]byte
-	changes int32 // how many of its own it had made by then
-	known   bool
-}
-
 // gotWriteSettings takes their hash. The same text can store other values on a server that is configured otherwise.
-// A replay may ask at another place than the first run did, and the hashes then tell nothing if the block's own changes lie between.
 func (s *Session) gotWriteSettings(e *expect, hash []byte) {
 	if len(hash) != 8 {
 		return
 	}
-	w, now := s.w, writtenUnder{[8]byte(hash), e.changes, true}
-	switch was := w.writtenUnder; {
-	case w.lockState != regaining || !was.known:
-		w.writtenUnder = now
-	case was.changes == now.changes && was.hash != now.hash:
-		s.fail(errNotReplayed("a setting of the server's that bears on its writes has changed since"))
+	if cause := s.w.basis.WritesUnder([8]byte(hash), e.changes); cause != "" {
+		s.fail(errNotReplayed(cause))
 	}
 }
 
@@ -142,7 +108,7 @@ func (w *work) noteAnswered() {
 func (w *work) noteReplyTo(e *expect) {
 	harmless := len(e.fx) > 0 && !w.stale && !w.distrust && !e.fx[0].RunsCode && e.fx[0].Kind != effects.Execute &&
 		(e.fx[0].Flags&(effects.Writes|effects.Opaque|effects.Unparsed) == 0 || e.fx[0].IsNotify)
-	w.showsLocks = w.flags&effects.Writes != 0 && (w.showsLocks || !harmless) || w.sentFooting != effects.Firm && !w.read
+	w.showsLocks = w.flags&effects.Writes != 0 && (w.showsLocks || !harmless) || w.weakest != effects.OnOwnRows && !w.read
 }
 
 // noteLocksShown follows output that a client has been given for the first time.
@@ -152,33 +118,27 @@ func (s *Session) noteLocksShown() {
 		w.atRisk, w.inSavepoint = true, w.inSavepoint || w.delta.HasSavepoint()
 	}
 	switch {
-	case w.status == wire.Failed && w.out.Len() == 0 && w.lockState == locked && !w.delta.HasSavepoint():
-		w.lockState, w.showsLocks, w.offersLocks = unlocked, false, false // it knows that the error has freed them all
-	case w.offersLocks && w.lockState == unlocked:
-		w.lockState, w.lockEpoch = locked, s.r.view.Epoch
-		fallthrough
+	case w.status == wire.Failed && w.out.Len() == 0 && w.basis.Locks() == replay.Locked && !w.delta.HasSavepoint():
+		w.basis.Freed()
+		w.showsLocks, w.offersLocks = false, false
 	case w.offersLocks:
-		w.footing = max(w.footing, w.sentFooting)
+		w.basis.Answered(s.r.view.Epoch, w.weakest)
 	}
 }
 
 // doubtLocks follows the loss of the backend.
 func (s *Session) doubtLocks() {
-	switch w := s.w; {
-	case w.lockState != locked:
-	case w.footing == effects.OnChance || w.barred() != "":
-		w.lockState = forfeit
-	default:
+	if w := s.w; w.basis.Doubt(w.asRun()) {
 		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.mayBeFreed = errorLost && w.atRisk && (w.inSavepoint || w.delta.HasSavepoint())
-		w.lockState, s.r.replays = doubted, append(s.r.replays, s)
+		s.r.replays = append(s.r.replays, s)
 	}
 }
 
 // askAboutLocks adds the question to a doubt.
 func (s *Session) askAboutLocks(d *control.Doubt) {
-	if w := s.w; w.lockState == doubted {
-		d.XID, d.Held = w.xid, control.Position{Epoch: w.lockEpoch, LSN: w.heldAbove}
+	if w := s.w; w.basis.Locks() == replay.Doubted {
+		d.XID, d.Held = w.xid, control.Position{Epoch: w.basis.LockEpoch(), LSN: w.heldAbove}
 		d.Sight, d.Savepoint = w.mustHaveSeen(), w.mayBeFreed
 		// A subtransaction that has only such locks has no xid, so the log does not show its end. Any commit may have had them.
 		if w.mayBeFreed && w.flags&effects.Locks != 0 {
@@ -187,26 +147,9 @@ func (s *Session) askAboutLocks(d *control.Doubt) {
 	}
 }
 
-// judgeLocks takes the answer.
-func (s *Session) judgeLocks(kept bool) {
-	if w := s.w; w.lockState == doubted && kept {
-		w.lockState = regaining
-	} else if w.lockState == doubted {
-		w.lockState = forfeit
-	}
-}
-
-// barredByLocks says why the transaction may not be run again now, or nothing.
-func (w *work) barredByLocks() string {
-	if w.lockState == unlocked || w.lockState == regaining {
-		return ""
-	}
-	return barredBy[w.footing]
-}
-
 // caughtUpWithClient follows the last match of a replay.
 func (s *Session) caughtUpWithClient() {
-	if s.w.due = 0; s.w.lockState == regaining {
+	if s.w.due = 0; s.w.basis.Locks() == replay.Regaining {
 		s.w.caughtUp = s.r.frontier.Ticket()
 	}
 }
@@ -215,7 +158,7 @@ func (s *Session) caughtUpWithClient() {
 func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 	r, w := s.r, s.w
 	switch {
-	case w.lockState == regaining:
+	case w.basis.Locks() == replay.Regaining:
 		return !w.journal.Verifying()
 	case !r.frontier.Latest.Replaying:
 		return false
@@ -234,7 +177,7 @@ func (r *Relay) hasReplaysBehind() bool {
 }
 
 func (s *Session) awaitsLocks() bool {
-	return s.w != nil && (s.w.lockState == doubted || s.w.lockState == regaining)
+	return s.w != nil && (s.w.basis.Locks() == replay.Doubted || s.w.basis.Locks() == replay.Regaining)
 }
 
 // tendReplays settles the replays that the latest frontier shows to be in time, or too late.
@@ -242,7 +185,7 @@ func (r *Relay) tendReplays() {
 	f := &r.frontier.Latest
 	if len(r.replays) > 0 {
 		for _, s := range snapshot(r.replays) {
-			if s.awaitsLocks() && f.Epoch > s.w.lockEpoch {
+			if s.awaitsLocks() && f.Epoch > s.w.basis.LockEpoch() {
 				s.settleReplay()
 			}
 		}
@@ -260,17 +203,17 @@ func (r *Relay) tendReplays() {
 func (s *Session) settleReplay() {
 	w, frontier := s.w, &s.r.frontier
 	_, answered := frontier.FreshAt(w.caughtUp)
-	switch follows := frontier.Latest.Follows == w.lockEpoch; {
+	switch follows := frontier.Latest.Follows == w.basis.LockEpoch(); {
 	case follows && w.caughtUp != 0 && answered:
-		w.lockState, w.lockEpoch, w.caughtUp = locked, frontier.Latest.Epoch, 0
-		if w.wait == forPrimary {
+		w.basis.Regained(frontier.Latest.Epoch)
+		if w.caughtUp = 0; w.wait == forPrimary {
 			s.wake()
 		}
 	case follows && frontier.Latest.Replaying:
 	case w.wait == forVerdict:
-		w.lockState = forfeit // it may yet turn out to have committed
+		w.basis.TooLate() // it may yet turn out to have committed
 	default:
 		s.r.counters.LateReplays++
-		s.fail(errNotReplayed(barredLocks))
+		s.fail(errNotReplayed(replay.LocksLost))
 	}
 }

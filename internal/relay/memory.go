@@ -78,7 +78,7 @@ func (b *Backend) roomForReply(size int) bool {
 		return true
 	}
 	if s := b.served(); s != nil && s.w != nil {
-		s.w.tooLarge = true
+		s.w.basis.OutOfMemory()
 	}
 	b.lose(nil)
 	return false
@@ -94,7 +94,7 @@ func (b *Backend) holdsWhole(size int) bool {
 	if s == nil || s.w.replica && !s.w.journal.Told() { // its client gets nothing before the end
 		return false
 	}
-	barred := s.w.block && s.w.barred() != ""
+	barred := s.w.block && s.w.basis.Bar(s.w.asRun()) != ""
 	switch {
 	case b.reserved > 0, barred && size < largeMessage:
 		return true

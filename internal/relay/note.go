@@ -48,9 +48,10 @@ func (s *Session) note(stmts []effects.Statement) {
 		}
 		w.commit.Run(risk)
 		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
+		s.noteBasis(st)
 	}
-	if why := w.barred(); why != "" {
-		s.listUnreplayable(why)
+	if cause := w.basis.Bar(w.asRun()); cause != "" {
+		s.listUnreplayable(cause)
 	}
 }
 
@@ -86,7 +87,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		s.needCheck(st)
 		s.noteDraws(st)
 		if !w.made.takesPlainly(st) {
-			s.noteFooting(st)
+			s.noteDependency(st)
 		}
 		if st.SetsAny {
 			s.noteComputedNames(st)

@@ -136,7 +136,7 @@ func (s *Session) confirmedStatements() int {
 // matched; if not, the session is waiting for replies or has failed.
 func (s *Session) verified() bool {
 	w := s.w
-	if !w.journal.Verifying() && !w.namesUnsure {
+	if !w.journal.Verifying() && !w.owesComparison {
 		return true
 	}
 	if s.caughtUp() && s.mayAnswer() && s.deliverAhead() && w.journal.Verifying() {

@@ -39,7 +39,6 @@ func TestTheNextRequestDoesNotOverwriteATextThatHasBeenJudged(t *testing.T) {
 	preparer.s.Receive(encode(&pgproto3.Close{ObjectType: 'S', Name: "an older statement"}))
 	work := preparer.s.w
 	w.want("the text that is judged again", string(work.relied[0].text), insertRow)
-	w.want("the text that a replay goes by", string(work.firstRuns[work.relied[0].query.ShapeID].text), insertRow)
 }
 
 // failingLogins fails every dial with its error, unless that is nil.

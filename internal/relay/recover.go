@@ -32,21 +32,13 @@ func (b *Backend) lose(cause *wire.Error) {
 	}
 }
 
-// breaks is where a transaction's connection last broke under a statement that the client was waiting for.
-type breaks struct {
-	request time.Duration // the value of began
-	node    string
-	crashes bool // that has happened to one request on two nodes, so it may be the cause
-}
-
 // noteBreak follows a connection's end for which the server gave no reason.
 func (b *Backend) noteBreak() {
 	if b.State >= pool.Closing || b.queue.len() == 0 || b.warned {
 		return
 	}
 	if s := b.served(); s != nil && s.w.executed && s.w.began != 0 && !s.w.journal.Verifying() {
-		last := s.w.breaks
-		s.w.breaks = breaks{s.w.began, b.id.Node, last.crashes || last.request == s.w.began && last.node != b.id.Node}
+		s.w.basis.Broke(s.w.began, b.id.Node)
 	}
 }
 
@@ -184,7 +176,7 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 		if doubt.Token != "" && err == nil {
 			w.commit.Judge(v.Committed)
 		}
-		s.judgeLocks(err == nil && v.KeptLocks)
+		w.basis.Judge(err == nil && v.KeptLocks)
 		// A server that ends one connection and carries on has done so on purpose.
 		if err != nil || v.Epoch != backend.Epoch || v.Incidental {
 			cause = nil
@@ -195,12 +187,12 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 
 // needsVerdict is false if the session waits only for a fence, which a new epoch is.
 func (w *work) needsVerdict() bool {
-	return w.commit.Phase() == replay.InDoubt || w.lockState == doubted
+	return w.commit.Phase() == replay.InDoubt || w.basis.Locks() == replay.Doubted
 }
 
 // giveUpVerdict is for one that is late. The call for it has the same limit, but may not return on time.
 func (s *Session) giveUpVerdict() {
-	s.judgeLocks(false)
+	s.w.basis.Judge(false)
 	s.decide(nil)
 }
 
@@ -240,8 +232,8 @@ func (s *Session) decide(killed *wire.Error) {
 		return
 	}
 	c.GiveUp()
-	lost, barred := s.lostState(), cmp.Or(w.barred(), w.barredByLocks())
-	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.lacksChain(), StateLost: lost != "" || killed != nil, Barred: barred != "", Attempts: w.attempts})
+	lost, cause := s.lostState(), w.basis.Refusal(w.asRun())
+	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.lacksChain(), StateLost: lost != "" || killed != nil, Barred: cause != "", Attempts: w.attempts})
 	s.abandon()
 	switch { // a session that is doomed already stays so
 	case killed != nil:
@@ -274,38 +266,13 @@ func (s *Session) decide(killed *wire.Error) {
 		w.attempts++
 		s.r.counters.Replays++
 		s.rewind()
-	case w.tooLarge:
+	case cause == replay.NoMemory:
 		s.failFrozen(s.r.errNoMemory())
-	case barred == barredLocks && s.r.now >= w.due && !w.clientIdle():
+	case cause == replay.LocksLost && s.r.now >= w.due && !w.clientIdle():
 		s.failFrozen(errNoPrimary) // to ask about them
 	default:
-		s.failFrozen(errNotReplayed(cmp.Or(barred, "it was interrupted too often")))
+		s.failFrozen(errNotReplayed(cmp.Or(cause, replay.TooManyAttempts)))
 	}
-}
-
-const (
-	barredSnapshot = "it is repeatable read or serializable"
-	barredOverflow = "its journal passed the size limit"
-)
-
-// barred says why the transaction may not be replayed, or nothing if it may.
-func (w *work) barred() string {
-	switch {
-	case w.journal.Dropped(), w.tooLarge:
-		return barredOverflow
-	case w.snapshot && w.executed && (!w.onlyReads || w.journal.Told()):
-		return barredSnapshot
-	case w.breaks.crashes:
-		return "two servers in a row failed while they ran it, and it may be the cause"
-	case w.read:
-	case !w.commit.Covered():
-		return "it commits on its own or acts outside the transaction"
-	case w.flags&effects.SetsSequence != 0:
-		return "it set a sequence, which others may have drawn on since"
-	case w.flags&effects.Unlogged != 0:
-		return "it used an unlogged table"
-	}
-	return ""
 }
 
 // lostState names session state that has gone with the backend, if any has.

@@ -161,7 +161,7 @@ func TestAReplaySendsItsRequestsTogether(t *testing.T) {
 	w.crash()
 	w.promote()
 	turns := 0
-	for ; c.s.w.lockEpoch != w.view.Epoch && turns < requests; turns++ {
+	for ; c.s.w.basis.LockEpoch() != w.view.Epoch && turns < requests; turns++ {
 		w.turn(1)
 	}
 	if w.want("the COMMIT", c.query("commit"), ""); turns > requests/3 || len(w.rows) != requests {

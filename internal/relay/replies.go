@@ -90,8 +90,6 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.gotSnapshot(row.Value())
 	case tableWriters:
 		w.gotWriters(row.Value())
-	case shownPath:
-		w.path = string(row.Value())
 	case tablesRead:
 		w.gotTablesRead(row.Value())
 	case lastValue:

@@ -41,7 +41,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	switch {
 	case names == nil:
 		return true
-	case s.pin == "" && (!w.started || w.barredByLocks() == "" && w.barred() == "" && w.flags&(markable|effects.Holds|effects.Opaque) == 0):
+	case s.pin == "" && (!w.started || w.basis.Refusal(w.asRun()) == "" && w.flags&(markable|effects.Holds|effects.Opaque) == 0):
 		if !s.caughtUp() {
 			return false
 		}

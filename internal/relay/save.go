@@ -256,7 +256,7 @@ func (s *Session) noteProgress(p *progress) {
 		known, p.owed = w.clientsPlace()
 		live, start, portals = &known, &w.checkpoint, &w.startPortal
 	}
-	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.barred() == ""); p.restarts {
+	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == ""); p.restarts {
 		p.restarts = w.notePlace(&p.start, start, true)
 	}
 	if !w.notePlace(&p.live, live, !p.owed && !p.restarts) {

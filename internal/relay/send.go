@@ -91,7 +91,6 @@ const (
 	snapshotText
 	tableWriters
 	tablesRead
-	shownPath
 	lastValue
 	stirsChecked
 	knocked      // on the message that goes ahead of all that an attempt sends

@@ -53,7 +53,7 @@ func (s *Session) startQuery(msg []byte) {
 
 var (
 	largeObjectCall = &effects.Query{Confirmed: true, Shape: "large object call", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly}}}
-	largeObjectOpen = &effects.Query{Confirmed: true, Shape: "large object open", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly, Footing: effects.OnData}}}
+	largeObjectOpen = &effects.Query{Confirmed: true, Shape: "large object open", Statements: []effects.Statement{{Flags: effects.Writes | effects.PrimaryOnly, Dependency: effects.OnOtherRows}}}
 	unknownCall     = &effects.Query{Confirmed: true, Shape: "function call", Statements: []effects.Statement{{Flags: effects.Unknown &^ effects.OwnTransaction, RunsCode: true}}}
 
 	// largeObjectFunctions are what drivers use FunctionCall for, with loOpen.

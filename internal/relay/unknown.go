@@ -249,7 +249,7 @@ func (s *Session) refusalOfUnknown(names []string) *wire.Error {
 func (s *Session) precautions(stmts []effects.Statement, bind []byte) (names []string) {
 	const remembered = 10 * time.Minute
 	w, c, now := s.w, s.class, s.r.now
-	if bind != nil && len(bind) == 0 || w.journal.Told() || w.journal.Verifying() || w.recovered || w.flags&markable != 0 || w.barred() != "" {
+	if bind != nil && len(bind) == 0 || w.journal.Told() || w.journal.Verifying() || w.recovered || w.flags&markable != 0 || w.basis.Bar(w.asRun()) != "" {
 		return nil
 	}
 	s.eachFirstSet(stmts, bind, func(name string, set effects.Setting, st *effects.Statement, sure bool) {

@@ -249,7 +249,7 @@ func (s *Session) checkNames(stmts []effects.Statement, bind []byte) step {
 // movable reports whether the transaction may start over on another backend.
 func (s *Session) movable() bool {
 	w := s.w
-	return s.pin == "" && w.barredByLocks() == "" && w.flags&effects.Holds == 0 && (w.barred() == "" || !w.snapshotTaken)
+	return s.pin == "" && w.basis.LockRefusal() == "" && w.flags&effects.Holds == 0 && (w.basis.Bar(w.asRun()) == "" || !w.snapshotTaken)
 }
 
 // noteUnsetReads has later transactions prepared for what these statements read without the session having made it.

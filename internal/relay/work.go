@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/effects"
 	"holdfast/internal/outbox"
 	"holdfast/internal/replay"
+	"holdfast/internal/route"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -43,10 +44,9 @@ type work struct {
 	sawRow     bool          // since the last CommandComplete
 	due        time.Duration // when to stop waiting for a primary; zero if not waiting
 
-	journal   replay.Journal // what lies before the cursor is kept for a replay
-	reserved  int            // of the relay's memory, for a large message
-	out       outbox.Outbox
-	firstRuns map[uint64]firstRun // of the transaction, by shape
+	journal  replay.Journal // what lies before the cursor is kept for a replay
+	reserved int            // of the relay's memory, for a large message
+	out      outbox.Outbox
 
 	queuing
 	cursor
@@ -87,16 +87,15 @@ type cursor struct {
 // txn is what holds for a transaction across all attempts to run it.
 type txn struct {
 	placing
-	locks
-	hadError   bool       // a server has given its client one
-	answeredTo int        // the place in the input up to which the client has had whole answers
-	answeredIn *savepoint // its innermost there
+	basis      replay.Basis
+	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
+	hadError   bool         // a server has given its client one
+	answeredTo int          // the place in the input up to which the client has had whole answers
+	answeredIn *savepoint   // its innermost there
 
 	initial  *session.Parameters // as they stood when it began
 	attempts int
-	breaks   breaks
 	listed   bool // it has been counted as unreplayable
-	tooLarge bool // the proxy had no room for one of its replies
 
 	firstJudged effects.Version // of the catalog
 
@@ -105,7 +104,6 @@ type txn struct {
 	cutShorts int  // replays that have started over after a timeout
 	misfits   int  // backends that have refused the session's settings
 	unmarked  bool // an attempt on the primary could commit without a marker
-	fetching
 
 	// What the client knew when the backend was lost.
 	live      cursor
@@ -207,7 +205,7 @@ func (s *Session) deactivate() {
 	r, w := s.r, s.w
 	s.endJournal()
 	w.request.Cancel()
-	*w = work{index: w.index, reserved: w.reserved, firstRuns: w.firstRuns, out: w.out.Recycle(), journal: w.journal.Recycle(&r.journals)}
+	*w = work{index: w.index, reserved: w.reserved, out: w.out.Recycle(), journal: w.journal.Recycle(&r.journals)}
 	r.reserve(&w.reserved, 0)
 	last := len(r.active) - 1
 	r.active[w.index] = r.active[last]

@@ -70,20 +70,23 @@ func TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		admin, writer := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
 		cases := []struct{ name, pending, meanwhile, want string }{
+			{"a new child", "", "create table child@ () inherits (t@); insert into child@ values (3)", notReplayed},
 			{"another table", "", "insert into ledger values ('other')", replayed},
 			{"a new row", "", "insert into t@ values (3)", notReplayed},
 			{"a deleted row", "", "delete from t@ where id = 2", notReplayed},
-			{"a new child", "", "create table child@ () inherits (t@); insert into child@ values (3)", notReplayed},
 			{"an earlier write that commits", "insert into t@ values (3)", "", notReplayed},
+		}
+		for i := range cases {
+			admin.Exec(t, fmt.Sprintf("create table t%d with (autovacuum_enabled = off) as select generate_series(1, 2) id; create view v%[1]d as table t%[1]d", i))
 		}
 		var clients []*pgtest.Client
 		for i, c := range cases {
 			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
 			client := pgtest.Connect(t, r.DSN(0))
-			admin.Exec(t, named("create table t@ with (autovacuum_enabled = off) as select generate_series(1, 2) id; create view v@ as table t@"))
 			writer.Exec(t, "begin", named(c.pending))
 			client.Exec(t, "begin", named("declare c scroll cursor with hold for select id from v@ order by id"), "fetch c")
 			writer.Exec(t, named(c.meanwhile), "commit")
+			admin.Exec(t, named("table v@")) // by which the proxy hears of a new child before the next block begins
 			clients = append(clients, client)
 		}
 		r.KillPrimary(t)
@@ -95,151 +98,61 @@ func TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged(t *testing.T) {
 	})
 }
 
-func TestAWriteIsNotReplayedIntoAnotherTable(t *testing.T) {
-	eachRig(t, func(t *testing.T, r *rig) {
-		admin, direct := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
-		cases := []struct {
-			write, meanwhile, want string
-			by                     *pgtest.Client
-		}{
-			{"insert into t@ values (1)", "create table front.other ()", replayed, admin},
-			{"insert into t@ values (1)", "create table front.t@ (id int)", notReplayed, admin},
-			{"insert into t@ values (1)", "create table tenant.t@ (id int)", replayed, admin},
-			{"insert into public.t@ values (1)", "create table front.t@ (id int)", replayed, admin},
-			{"drop table t@", "create table tenant.t@ (id int)", replayed, admin},
-			{"drop table t@", "create table front.t@ (id int)", notReplayed, admin},
-			{"select set_config('search_path', 'tenant, public', true); insert into t@ values (1)", "create table tenant.t@ (id int)", notReplayed, admin},
-			{"execute put", "create table front.t@ (id int)", notReplayed, admin},
-			{"create table copied@ as execute get", "insert into t@ values (1)", notReplayed, admin},
-			{"insert into t@ values (1)", "create table front.t@ (id int)", notReplayed, direct},
-		}
-		admin.Exec(t, "create schema front; create schema tenant")
-		var clients []*pgtest.Client
-		for i, c := range cases {
-			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
-			client := pgtest.Connect(t, r.DSN(0))
-			client.Exec(t, named("create table public.t@ (id int)"), "select set_config('search_path', E'\\nfront, public', false)",
-				named("prepare put as insert into t@ values (1)"), named("prepare get as select max(id) from t@"), "begin", named(c.write))
-			c.by.Exec(t, named(c.meanwhile))
-			clients = append(clients, client)
-		}
-		r.KillPrimary(t)
-		for i, c := range cases {
-			t.Run(c.write, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[i]) })
-		}
-	})
-}
-
-func TestDDLIsNotReplayedOnANamesake(t *testing.T) {
+// Each block that must be refused has a database of its own, so that nothing but its own case can be the cause.
+func TestAWriteIsNotReplayedAcrossAChangeOfTheSchema(t *testing.T) {
 	const (
-		index   = "create index x@ on public.t@ (id)"
-		another = "create table front@.other (id int); create index x@ on front@.other (id)"
-		class   = "operator class %s.x@ for type int using btree as operator 1 <, operator 3 =, function 1 btint4cmp(int, int)"
-		server  = "create server x@ foreign data wrapper w"
+		schema   = "create schema front; create table t (id int, named regclass, words tsvector); create table u (); create table staging (); create sequence s"
+		namesake = "create table front.t (id int)"
+		flushed  = "Run insert into t values (1) | Flush | until CommandComplete"
 	)
 	eachRig(t, func(t *testing.T, r *rig) {
-		admin := pgtest.Connect(t, r.DSN(0))
-		cases := []struct{ before, write, meanwhile, want string }{
-			{index, "drop index x@", another, notReplayed},
-			{index, "alter table x@ rename to y@", another, notReplayed},
-			{"create " + fmt.Sprintf(class, "public"), "create index on t@ (id x@)", "create " + fmt.Sprintf(class, "front@"), notReplayed},
-			{server, "alter server x@ owner to current_user", "alter server x@ rename to y@; " + server, notReplayed},
-			{"create publication x@", "alter publication x@ owner to current_user", "alter publication x@ rename to y@; create publication x@", notReplayed},
-			{"create statistics public.x@ on id, v from t@", "drop statistics x@", "create table u@ (like t@); create statistics x@ on id, v from u@", notReplayed},
-			{"", "drop role if exists x@", "create role x@", notReplayed},
-			{`create collation public.x@ from "C"`, "alter table t@ add w text collate x@", `create collation x@ from "POSIX"`, notReplayed},
-			{"create text search configuration public.x@ (copy = simple)", "insert into t@ values (1, to_tsvector('x@', 'cats'))",
-				"create text search configuration x@ (copy = english)", notReplayed},
-			{index, "create index on t@ using hash (v); alter table t@ add w text", another, replayed},
+		cases := []struct {
+			write, meanwhile string
+			direct           bool
+		}{
+			{"Run begin | Run insert into t values (1, $1) <- u | Sync", "create table front.u ()", false},
+			{"Query begin; insert into t values (1, 'u')", "create index u on front.indexed (id)", false},
+			{"Query begin; insert into t values (1, null, to_tsvector('english', 'cats'))", "alter text search configuration english drop mapping for asciiword", false},
+			{"Query prepare put as insert into t values (1); begin; execute put", namesake, false},
+			{"Query begin; drop table t", namesake, true},
+			{"Query begin; insert into t values (1)", namesake, true},
 		}
-		admin.Exec(t, "create foreign data wrapper w")
-		var clients []*pgtest.Client
+		open := func(dsn, step string) *pgtest.Client {
+			client := pgtest.Connect(t, dsn)
+			client.Exec(t, "set search_path = front, public")
+			_, err := client.Must(step)
+			testkit.Must(t, err)
+			return client
+		}
+		admin := pgtest.Connect(t, r.DSN(0))
+		in := func(dsn string, i int) string { return strings.Replace(dsn, "/app", fmt.Sprint("/app", i), 1) }
+		admin.Exec(t, schema)
+		for i := range cases {
+			admin.Exec(t, fmt.Sprint("create database app", i))
+			pgtest.Exec(t, in(r.DSN(0), i), schema+"; create table front.indexed (id int)")
+		}
+		spared := []*pgtest.Client{open(r.DSN(0), "Query begin; insert into t values (1, 'u')"), open(r.DSN(0), "Query begin; create table made ()")}
+		admin.Exec(t, "analyze", "vacuum u", "truncate staging", "select setval('s', 5)",
+			"create temp table scratch (id serial)", "create index on scratch (id)", "drop table scratch")
+		var refused []*pgtest.Client
 		for i, c := range cases {
-			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
-			client, path := pgtest.Connect(t, r.DSN(0)), named("set search_path = front@, public; set client_min_messages = error")
-			admin.Exec(t, path, named("create schema front@; create table public.t@ (id int, v text)"), named(c.before))
-			client.Exec(t, path, "begin", named(c.write))
-			admin.Exec(t, named(c.meanwhile))
-			clients = append(clients, client)
-		}
-		r.KillPrimary(t)
-		for i, c := range cases {
-			t.Run(c.write, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[i]) })
-		}
-	})
-}
-
-func TestANewTenantDoesNotBarAReplayUnderTheServersPath(t *testing.T) {
-	eachRig(t, func(t *testing.T, r *rig) {
-		admin := pgtest.Connect(t, r.DSN(0))
-		admin.Exec(t, "create role clerk; create table note (id int); grant all on note to clerk; create schema clerk authorization clerk")
-		blocks := []struct{ role, write, want string }{
-			{"none", "insert into note values (1)", replayed}, {"none", "create table made ()", replayed}, {"clerk", "insert into note values (1)", notReplayed},
-		}
-		var clients []*pgtest.Client
-		for _, b := range blocks {
-			client := pgtest.Connect(t, r.DSN(0))
-			client.Exec(t, "set role "+b.role, "begin", b.write)
-			clients = append(clients, client)
-		}
-		admin.Exec(t, "create schema tenant create table note (id int); set local role clerk; create table clerk.note (id int)")
-		r.KillPrimary(t)
-		for i, b := range blocks {
-			t.Run(b.write, func(t *testing.T) { interrupted{want: b.want}.finish(t, clients[i]) })
-		}
-	})
-}
-
-// Its backend has given no ReadyForQuery by when the replay needs its search path.
-func TestANewTenantDoesNotBarAReplayBeforeItsFirstSync(t *testing.T) {
-	eachRig(t, func(t *testing.T, r *rig) {
-		const insert = "Run insert into note values (1) | Flush | until CommandComplete"
-		admin := pgtest.Connect(t, r.DSN(0))
-		admin.Exec(t, "create role clerk; create table note (id int); grant all on note to clerk; create schema clerk authorization clerk")
-		cases := []struct{ role, before, after, want string }{
-			{"none", insert, "Sync", ""},
-			{"none", insert, "Run insert into note values (1) | Sync", ""},
-			{"none", insert, "Query insert into note values (1) | Sync", ""},
-			{"none", "Run begin | Flush | until CommandComplete | " + insert, "Run commit | Sync", ""},
-			{"clerk", insert, "Sync", notReplayed},
-		}
-		var clients []*pgtest.Client
-		for _, c := range cases {
-			client := pgtest.Connect(t, r.DSN(0))
-			client.Exec(t, "set role "+c.role)
-			for step := range strings.SplitAfterSeq(c.before, "until CommandComplete | ") {
-				_, err := client.Must(strings.TrimSuffix(step, " | "))
-				testkit.Must(t, err)
+			refused = append(refused, open(in(r.DSN(0), i), c.write))
+			by := r.DSN(0)
+			if c.direct {
+				by = r.PrimaryNode(t).DSN
 			}
-			clients = append(clients, client)
+			pgtest.Exec(t, in(by, i), c.meanwhile)
 		}
-		admin.Exec(t, "create schema tenant create table note (id int); set local role clerk; create table clerk.note (id int)")
+		unsynced := open(r.DSN(0), flushed) // it has no xid, so nothing may commit after it
 		r.KillPrimary(t)
+		for _, client := range spared {
+			interrupted{want: replayed}.finish(t, client)
+		}
+		if _, err := unsynced.Must("Sync"); err != nil {
+			t.Errorf("a write ahead of its first Sync: %v", err)
+		}
 		for i, c := range cases {
-			if replies, err := clients[i].Do(c.after); err != nil || replies.Failure() != c.want || clients[i].Status != 'I' {
-				t.Errorf("%s, and then %s: %v\n%s", c.before, c.after, err, replies)
-			}
-		}
-		if got := admin.Exec(t, "select (select count(*) from note), count(*) from clerk.note"); got[0] != "6 0" {
-			t.Errorf("the tables have %s rows", got[0])
-		}
-	})
-}
-
-func TestAReplayDoesNotFollowANewGrant(t *testing.T) {
-	eachRig(t, func(t *testing.T, r *rig) {
-		pgtest.Connect(t, r.DSN(0)).Exec(t, `create role clerk; create schema front; create table front.note (id int); create table note (id int);
-			grant all on schema public to clerk; grant all on front.note, note to clerk`)
-		blocks := map[string]string{"insert into note values (1)": notReplayed, "create table made ()": notReplayed, "insert into ledger values ('a')": replayed}
-		clients := map[string]*pgtest.Client{}
-		for write := range blocks {
-			clients[write] = pgtest.Connect(t, r.DSN(0))
-			clients[write].Exec(t, "set role clerk", "set search_path = front, public", "begin", write)
-		}
-		pgtest.Connect(t, r.PrimaryNode(t).DSN).Exec(t, "grant all on schema front to clerk")
-		r.KillPrimary(t)
-		for write, want := range blocks {
-			t.Run(write, func(t *testing.T) { interrupted{want: want}.finish(t, clients[write]) })
+			t.Run(c.write, func(t *testing.T) { interrupted{want: notReplayed}.finish(t, refused[i]) })
 		}
 	})
 }
@@ -249,12 +162,19 @@ func TestAWriteIsNotReplayedUnderAnotherConfiguration(t *testing.T) {
 		admin := pgtest.Connect(t, r.DSN(0))
 		admin.Exec(t, "create table times (at timestamptz); create schema green; create table green.times (at timestamptz)")
 		const write, zone, path = "insert into times values ('2020-01-01 12:00')", "set timezone = 'UTC'", "set search_path = public"
+		const rated = "insert into ledger values (current_setting('app.rate', true))"
 		cases := []struct{ session, block, want string }{
 			{path, write, notReplayed},
 			{zone, write, notReplayed},
 			{zone + ";" + path, write, replayed},
 			{zone + ";" + path, "set local datestyle = german; " + write, replayed},
 			{"", "select 1", replayed},
+			{path, "set local timezone = 'Asia/Kolkata'; " + write + "; set local timezone to default; " + write, notReplayed},
+			{zone + ";" + path, write + "; reset all; " + write, notReplayed},
+			{zone + ";" + path, rated, notReplayed},
+			{zone + ";" + path, "insert into ledger values (current_setting('app.' || 'rate', true))", notReplayed},
+			{zone + ";" + path + "; set app.rate = 'own'", rated, replayed},
+			{zone + ";" + path, "insert into ledger values (current_setting('app.other', true))", replayed},
 		}
 		var clients []*pgtest.Client
 		for _, c := range cases {
@@ -262,6 +182,7 @@ func TestAWriteIsNotReplayedUnderAnotherConfiguration(t *testing.T) {
 			client.Exec(t, c.session, "begin", c.block)
 			clients = append(clients, client)
 		}
+		admin.Exec(t, "select set_config('app.rate', '', false), pg_advisory_lock(1)", "alter system set app.rate = 'new'") // PostgreSQL 15 must know the name
 		admin.Exec(t, "alter system set timezone = 'Asia/Tokyo'", "alter system set search_path = green, public", "select pg_reload_conf()")
 		for _, node := range r.Info().Nodes {
 			testkit.Eventually(t, node.Name+" has reloaded", func() error {

@@ -22,6 +22,7 @@ type interrupted struct {
 	login     map[string]string
 	before    []string
 	meanwhile string // runs in another session, just before the fault
+	defines   bool   // that changes the schema, which bars every replay of a transaction that is open
 	releases  string // a savepoint, first thing after the fault, which succeeds in a lost block too
 	next      string // the first step after that
 	wantRows  []string
@@ -92,14 +93,14 @@ var replays = []interrupted{
 		before: []string{"Query begin; create trigger look before insert on fresh for each row execute function look()", "Query insert into fresh values ('')"}},
 	{name: "it-filled-a-plain-table-of-its-own", want: replayed, admin: "grant create on schema public to ROLE",
 		before: []string{"Query begin; create table staged (id int primary key, at timestamptz default now())", "Query insert into staged values (1)"}},
-	{name: "a-drop-would-find-a-table", want: notReplayed, forbidden: true, meanwhile: "create table report ()",
+	{name: "a-drop-would-find-a-table", defines: true, want: notReplayed, forbidden: true, meanwhile: "create table report ()",
 		before: []string{"Query begin; set local client_min_messages = warning; drop table if exists report"}},
 	{name: "a-setting-would-take-later-data", want: notReplayed, forbidden: true, meanwhile: "update jobs set state = 'later' where id = 12",
 		before: []string{"Query begin; select set_config('app.state', state, true) is null from jobs where id = 12"}},
 	{name: "an-argument-would-take-later-data", want: notReplayed, forbidden: true, meanwhile: "update jobs set state = 'later' where id = 11",
 		admin:  "create function state() returns text language sql stable as 'select state from jobs where id = 11'",
 		before: []string{"Query begin; prepare keep(text) as insert into bulk values ($1)", "Query execute keep(state())"}},
-	{name: "a-function-was-replaced", want: notReplayed, admin: "create function rate() returns int language plpgsql as 'begin return 1; end'",
+	{name: "a-function-was-replaced", defines: true, want: notReplayed, admin: "create function rate() returns int language plpgsql as 'begin return 1; end'",
 		before:    []string{"Query begin; insert into prices values ('rated', rate())"},
 		meanwhile: "create or replace function rate() returns int language plpgsql as 'begin return 2; end'"},
 	{name: "a-cursor-would-give-later-rows", want: notReplayed, forbidden: true, meanwhile: "insert into jobs values (50, 'done')",
@@ -108,7 +109,7 @@ var replays = []interrupted{
 		before: []string{"Query begin", "Parse s select id from jobs where id >= 10 order by id | Bind p s | Execute p 1 | Sync"}},
 	{name: "a-portal-that-is-over", want: replayed, meanwhile: "insert into jobs values (52, 'done')",
 		before: []string{"Query begin", "Parse s select id from jobs where id = 10 | Bind p s | Execute p 1 | Sync", "Execute p 1 | Bind - s | Execute - 1 | Sync"}},
-	{name: "error-now-succeeds", want: notReplayed, before: []string{"Query begin; savepoint s; select * from soon", "Query rollback to s"},
+	{name: "error-now-succeeds", defines: true, want: notReplayed, before: []string{"Query begin; savepoint s; select * from soon", "Query rollback to s"},
 		meanwhile: "create table soon (); grant all on soon to public"},
 	{name: "notice-changed", want: notReplayed, before: []string{"Query begin; do $$ begin raise notice '%', gen_random_uuid(); end $$"}},
 	{name: "seen-sequence-value", want: notReplayed, before: []string{"Query begin; select nextval('ids')"},
@@ -163,10 +164,14 @@ func TestOpenTransactionIsReplayedOrRefused(t *testing.T) {
 		admin := pgtest.Connect(t, r.DSN(0))
 		admin.Exec(t, replaySchema)
 		cases := slices.Concat(replays, withLevel("repeatable read"), withLevel("serializable"))
+		first := slices.DeleteFunc(slices.Clone(cases), func(c interrupted) bool { return !c.defines })
+		cases = append(first, slices.DeleteFunc(cases, func(c interrupted) bool { return c.defines })...)
+		for slot, c := range cases {
+			admin.Exec(t, strings.ReplaceAll(c.admin, "ROLE", fmt.Sprint("slot", slot)))
+		}
 		var clients []*pgtest.Client
 		var cuts []*pgtest.Cut
 		for slot, c := range cases {
-			admin.Exec(t, strings.ReplaceAll(c.admin, "ROLE", fmt.Sprint("slot", slot)))
 			client, err := pgtest.Dial(r.slotDSN(t, slot), c.login)
 			testkit.Must(t, err)
 			t.Cleanup(client.Close)

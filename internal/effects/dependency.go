@@ -12,15 +12,15 @@ import (
 // them, it chooses them again, and an equal count shows that it chose no more. Nothing vouches
 // for rows that a write only reads, or for a count that its client is not given.
 
-// Footing says what a write rests on, beyond its text, its locks and its reply.
-type Footing uint8
+// Dependency says what a write depends on, beyond its text, its locks and its reply.
+type Dependency uint8
 
-// The footings, from the firmest.
+// The dependencies, from the least.
 const (
-	// Firm is nothing: the same reply shows that it changed the same rows, from the same data.
-	Firm Footing = iota
-	// OnData is other rows. It does the same again if nothing has been committed since.
-	OnData
+	// OnOwnRows is nothing more: the same reply shows that it changed the same rows, from the same data.
+	OnOwnRows Dependency = iota
+	// OnOtherRows is other rows. It does the same again if nothing has been committed since.
+	OnOtherRows
 	// OnChance is the clock, others' locks, or the order in which rows are found.
 	OnChance
 )
@@ -32,42 +32,42 @@ const (
 	opens  Flags = 1 << 61 // it may leave a cursor, whose rows are read later under its snapshot
 )
 
-// takeFooting sums up the gathered flags, and takes them out.
-func (w *walker) takeFooting() Footing {
-	footing := w.footing()
+// takeDependency sums up the gathered flags, and takes them out.
+func (w *walker) takeDependency() Dependency {
+	dependency := w.dependency()
 	w.Flags &^= leans | wavers | opens
-	return footing
+	return dependency
 }
 
-func (w *walker) footing() Footing {
+func (w *walker) dependency() Dependency {
 	switch flags := w.Flags; {
 	case flags&Writes == 0 && len(w.Sets) == 0: // a setting can keep what has been read, for a later write
 		if flags&(opens|leans) == opens|leans {
-			return OnData
+			return OnOtherRows
 		}
-		return Firm
+		return OnOwnRows
 	case flags&(leans|wavers) == leans|wavers:
 		return OnChance
 	case flags&leans != 0, flags&notProven == notProven:
-		return OnData
+		return OnOtherRows
 	}
-	return Firm
+	return OnOwnRows
 }
 
-// noteFooting looks at a whole statement.
-func (w *walker) noteFooting(tree *pg.Node) {
+// noteDependency looks at a whole statement.
+func (w *walker) noteDependency(tree *pg.Node) {
 	if w.Flags&Holds != 0 && contains([]*pg.Node{tree}, func(node any) bool { return seeksObjects(node) || namesUnfollowed(node) }) {
 		w.Flags |= leans
 	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_PrepareStmt:
-		w.noteFooting(n.PrepareStmt.Query)
+		w.noteDependency(n.PrepareStmt.Query)
 	case *pg.Node_DeclareCursorStmt:
 		const hold = 0x20 // CURSOR_OPT_HOLD
 		if n.DeclareCursorStmt.Options&hold == 0 {
 			w.Flags |= opens
 		}
-		w.noteFooting(n.DeclareCursorStmt.Query)
+		w.noteDependency(n.DeclareCursorStmt.Query)
 	case *pg.Node_LockStmt:
 		if n.LockStmt.Nowait && w.top == nil {
 			w.Flags |= wavers // a handler may take the error
@@ -350,8 +350,8 @@ func contains(nodes []*pg.Node, wanted func(node any) bool) (found bool) {
 	return found
 }
 
-// storedFooting gives the flags of one field of a stored tree.
-func storedFooting(field, value string) Flags {
+// storedDependency gives the flags of one field of a stored tree.
+func storedDependency(field, value string) Flags {
 	switch {
 	case field == "relid" && value != "0":
 		return leans

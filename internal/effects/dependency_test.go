@@ -8,7 +8,7 @@ import (
 	"holdfast/internal/testkit"
 )
 
-const footingSchema = `
+const dependencySchema = `
 create table jobs (id serial primary key, state text, tries int, due timestamptz default now());
 create table pairs (a int, b int, v int, primary key (a, b) include (v));
 create table heap (id int, v int);
@@ -42,8 +42,8 @@ create view late as select * from jobs where due < now();
 create table tenants (like jobs including all); alter table tenants enable row level security;
 create policy own on tenants using (state = current_setting('app.tenant'))`
 
-var footings = map[Footing]string{
-	Firm: `select * from jobs limit 1
+var dependencies = map[Dependency]string{
+	OnOwnRows: `select * from jobs limit 1
 		insert into jobs (state, due) values ('new', now()), ($1, default) returning id
 		insert into jobs (id) values (1), (2) on conflict (id) do update set tries = jobs.tries + 1, due = now()
 		insert into heap select * from unnest($1::int[], $2::int[])
@@ -86,7 +86,7 @@ var footings = map[Footing]string{
 		create publication p for table jobs
 		drop table heap
 		alter table jobs add column more int`,
-	OnData: `update jobs set state = 'x' where id = (select min(id) from jobs)
+	OnOtherRows: `update jobs set state = 'x' where id = (select min(id) from jobs)
 		update jobs set state = 'x' where id in (select id from heap) returning state
 		update jobs set tries = (select max(v) from heap) where id = 1
 		update jobs set tries = v from heap where jobs.id = 1 returning jobs.id
@@ -188,15 +188,15 @@ var footings = map[Footing]string{
 		prepare p as delete from jobs where due < now()`,
 }
 
-func TestFootings(t *testing.T) {
+func TestDependencies(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
-		execute(t, conn, footingSchema)
+		execute(t, conn, dependencySchema)
 		a := AnalyzerOf(t, load(t, conn))
-		for want, texts := range footings {
+		for want, texts := range dependencies {
 			for text := range strings.Lines(texts) {
-				if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; st.Footing != want || st.Flags&Unparsed != 0 {
-					t.Errorf("%s has footing %d, want %d", strings.TrimSpace(text), st.Footing, want)
+				if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; st.Dependency != want || st.Flags&Unparsed != 0 {
+					t.Errorf("%s has dependency %d, want %d", strings.TrimSpace(text), st.Dependency, want)
 				}
 			}
 		}
@@ -205,7 +205,7 @@ func TestFootings(t *testing.T) {
 
 func TestWhatAnInsertIntoANewTableRestsOn(t *testing.T) {
 	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
-	execute(t, conn, footingSchema)
+	execute(t, conn, dependencySchema)
 	a := AnalyzerOf(t, load(t, conn))
 	for text, want := range map[string]bool{
 		"create table t (id serial primary key, job int references jobs, at timestamptz default now(), v varchar(9) check (v <> ''))": true,
@@ -224,27 +224,6 @@ func TestWhatAnInsertIntoANewTableRestsOn(t *testing.T) {
 	}
 }
 
-func TestOnlyAnExtensionThatAStatementMeetsIsAChange(t *testing.T) {
-	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
-	execute(t, conn, `create function rate() returns int return 1; create function other(point, int) returns int return 2`)
-	a := AnalyzerOf(t, load(t, conn))
-	for _, step := range []struct {
-		sql     string
-		changes bool
-	}{
-		{"create extension tablefunc; create extension citext", false},
-		{"create operator + (leftarg = point, rightarg = int, function = other)", true},
-		{"drop operator + (point, int)", true},
-	} {
-		execute(t, conn, step.sql)
-		next, err := a.Update(load(t, conn))
-		if testkit.Must(t, err); next.NamesChangedSince(next.Analyze([]byte("select rate() + 1"), Lexing{}), a.Version()) != step.changes {
-			t.Errorf("%s: want a change: %v", step.sql, step.changes)
-		}
-		a = next
-	}
-}
-
 func TestADomainsNewDefaultIsAChange(t *testing.T) {
 	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
 	execute(t, conn, "create domain priced int default 1; create table t (v priced)")
@@ -252,7 +231,7 @@ func TestADomainsNewDefaultIsAChange(t *testing.T) {
 	q := before.Analyze([]byte("insert into t default values"), Lexing{})
 	execute(t, conn, "alter domain priced set default 2")
 	after, err := before.Update(load(t, conn))
-	if testkit.Must(t, err); !after.NamesChangedSince(q, before.Version()) {
+	if testkit.Must(t, err); !after.ChangedSince(q, before.Version()) {
 		t.Error("the domain counts as unchanged")
 	}
 }
@@ -265,7 +244,7 @@ func TestAStoredBodyThatGivesAnotherValueIsAChange(t *testing.T) {
 	q := before.Analyze([]byte("select rate()"), Lexing{})
 	execute(t, conn, "create or replace function rate() returns int return 2")
 	after, err := before.Update(load(t, conn))
-	if testkit.Must(t, err); !after.NamesChangedSince(q, before.Version()) {
+	if testkit.Must(t, err); !after.ChangedSince(q, before.Version()) {
 		t.Error("the function counts as unchanged")
 	}
 }

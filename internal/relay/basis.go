@@ -1,0 +1,123 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/replay"
+	"holdfast/internal/session"
+)
+
+// The transaction's replay.Basis decides whether it may be replayed. This file tells it what the attempt does, and what has changed around it.
+
+// comparison is a replay's part in having its basis checked.
+type comparison struct {
+	owesComparison bool   // it has sent writes since basisHolds
+	comparisonLook uint64 // see awaitsSchema
+}
+
+// asRun sums the attempt up for its basis.
+func (w *work) asRun() replay.Run {
+	return replay.Run{
+		Flags: w.flags, Dropped: w.journal.Dropped(), Read: w.read, Uncovered: !w.commit.Covered(),
+		Snapshot: w.snapshot && w.executed && (!w.onlyReads || w.journal.Told()),
+	}
+}
+
+func (db *database) environment() replay.Environment {
+	return replay.Environment{Schema: db.analyzer.Version(), Indexes: db.analyzer.IndexVersion(), Settings: db.config.changes}
+}
+
+// noteBasis follows a statement that is being sent.
+func (s *Session) noteBasis(st *effects.Statement) {
+	w, db := s.w, s.class.db
+	if provenRead(st) {
+		return // its replies are all that it does
+	}
+	if w.basis.Sent(st, db.environment()); !w.journal.Verifying() || !w.basis.Relied() {
+		return
+	}
+	// A new primary has yet to read its catalog. It is asked for the changes that were under way, and any look reads the schemas and roles.
+	if w.owesComparison = true; w.comparisonLook == 0 && !db.whole && !db.analyzer.Builtin() {
+		w.comparisonLook = db.askLook(db.changing, "pg_namespace")
+	}
+	for name, changed := range db.config.changedAt {
+		if changed > w.basis.First().Settings && s.dependsOnServers(st, name) {
+			w.basis.Misread()
+		}
+	}
+}
+
+// dependsOnServers reports whether what a statement stores may depend on the server's value of a setting.
+func (s *Session) dependsOnServers(st *effects.Statement, name string) bool {
+	_, fromLogin := s.class.loginValue(name) // to which RESET returns
+	own, _ := s.settings.Get(name)
+	names := func(set effects.Setting) bool { return set.Name == name || set.Param != 0 }
+	mayReset := s.w.delta.Touches(func(changed string) bool { return changed == name || changed == "" }) ||
+		st.SetsAny || st.Flags&(effects.ResetsAll|effects.Opaque) != 0 || slices.ContainsFunc(st.Sets, names)
+	switch {
+	case onlyObserves(name), fromLogin, s.startup.Has(name), own != "" && own != session.Blank && !mayReset:
+		return false
+	case slices.Contains(probe.StoringSettings, name), !s.class.db.analyzer.Inert(name):
+		return true
+	}
+	return st.Flags&effects.ReadsAnySetting != 0 || s.unseen(st) || slices.ContainsFunc(st.Gets, names)
+}
+
+// basisHolds comes when a replay has had its replies. If it returns false, the session is waiting, or the transaction has failed.
+func (s *Session) basisHolds() bool {
+	w := s.w
+	if !w.owesComparison {
+		return true
+	}
+	if s.awaitsSchema() {
+		return false
+	}
+	if cause := w.basis.Outdated(s.class.db.environment()); cause != "" {
+		s.fail(errNotReplayed(cause))
+		return false
+	}
+	w.owesComparison = false
+	return true
+}
+
+// awaitsSchema reports whether the look that noteBasis asked for is still to come, and then parks the session.
+func (s *Session) awaitsSchema() bool {
+	w := s.w
+	if w.comparisonLook == 0 {
+		return false
+	}
+	if w.lookAfter = max(w.lookAfter, w.comparisonLook); !s.r.catalogCurrent(s.class.db, w.comparisonLook) {
+		return s.awaitsCatalog()
+	}
+	w.lookSince = 0
+	return false
+}
+
+// serverConfig follows the settings of one primary after another.
+type serverConfig struct {
+	values    control.ServerSettings
+	changes   uint64
+	changedAt map[string]uint64 // the count of changes when each setting last had one
+}
+
+func (c *serverConfig) take(now control.ServerSettings) {
+	if now == nil {
+		return
+	}
+	was := c.values
+	if c.values = now; was == nil {
+		c.changedAt = map[string]uint64{}
+		return
+	}
+	for _, settings := range [...]control.ServerSettings{was, now} {
+		for name := range settings {
+			if was[name] != now[name] {
+				c.changes++
+				c.changedAt[name] = c.changes
+			}
+		}
+	}
+}

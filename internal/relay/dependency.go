@@ -1,0 +1,181 @@
+package relay
+
+import (
+	"holdfast/internal/control"
+	"holdfast/internal/effects"
+	"holdfast/internal/probe"
+	"holdfast/internal/replay"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// The same reply shows that a write did the same again only if it depends on its own rows alone.
+// Once the client has been answered for one that depends on other rows, its transaction is replayed
+// only if the old primary's history has no commit that the write did not see. After one that
+// depends on chance it never is.
+
+// longestSnapshot is of some tens of open transactions. Among so many, one is sure to commit.
+const longestSnapshot = 400
+
+var sqlSnapshot = session.Own(probe.Snapshot)
+
+// dependencies is what an attempt's writes depend on.
+type dependencies struct {
+	weakest effects.Dependency
+	sight   control.Sight // of the first that depends on more than its own rows, or earlier
+	heldCursors
+
+	suspended    map[string]bool // the portals that have more rows of some table to give
+	suspendedIn  uint64          // the epoch of their backend
+	lastRowsOwed bool            // one has ended in the present request
+}
+
+func (s *Session) dependencyOf(st *effects.Statement) effects.Dependency {
+	w, named := s.w, st.Kind == effects.Execute
+	if body := s.executes(st); body != nil {
+		if st.Flags&effects.Schema != 0 { // CREATE TABLE AS, whose rows no reply shows and whose query was judged as a read
+			return effects.OnChance
+		}
+		if st.ReadsRows && body[0].Flags&effects.Writes != 0 { // in its arguments
+			return max(body[0].Dependency, effects.OnOtherRows)
+		}
+		st = &body[0]
+	}
+	switch own := &w.schema; {
+	case st.Kind == effects.Prepare:
+		return effects.OnOwnRows
+	case holdsRows(st) && w.block:
+		return max(st.Dependency, effects.OnOtherRows)
+	case st.Flags&(effects.Writes|effects.Schema) != effects.Writes || w.flags&effects.Schema == 0:
+	case own.untold || named || w.query == nil || w.query.DependsOn(&own.changes):
+		return max(st.Dependency, effects.OnOtherRows) // the catalog does not show what the transaction's own DDL has it set off
+	}
+	return st.Dependency
+}
+
+// noteDependency records what a statement that is being executed depends on.
+func (s *Session) noteDependency(st *effects.Statement) {
+	w, on := s.w, s.dependencyOf(st)
+	w.acted = w.acted || !provenRead(st) || st.RunsCode
+	if w.mayHold = w.mayHold || holdsCursor(st); on != effects.OnOwnRows {
+		w.noteLeaning(st)
+	}
+	if w.weakest = max(w.weakest, on); w.weakest != effects.OnOwnRows && w.sight.To == 0 {
+		w.sight.To = s.r.surelySeen()
+	}
+	if w.block && st.Dependency != effects.OnOwnRows && st.Kind != effects.Prepare {
+		s.listUnreplayable(replay.RiskOf(st.Dependency))
+	}
+}
+
+// surelySeen is a position up to which any statement that is sent now sees every commit.
+func (r *Relay) surelySeen() control.LSN {
+	return max(1, min(r.visibility.visible, r.frontier.Latest.Safe))
+}
+
+// askSnapshot comes ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
+func (s *Session) askSnapshot(next []effects.Statement) {
+	s.askWriters(next)
+	for i := range next {
+		if s.w.sight.To == 0 && s.dependencyOf(&next[i]) == effects.OnOtherRows {
+			s.takeSight(&next[0])
+		}
+	}
+}
+
+// takeSight notes which commits the next statement sees.
+func (s *Session) takeSight(next *effects.Statement) {
+	w := s.w
+	if w.sight.To = s.r.surelySeen(); s.mayQueryAhead(next) {
+		s.run(sqlSnapshot, support).reads = snapshotText
+	}
+}
+
+// mayQueryAhead reports whether a query for the sake of a replay may come before a statement.
+func (s *Session) mayQueryAhead(next *effects.Statement) bool {
+	w := s.w
+	return w.block && w.status != wire.Failed && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || next.ReadsRows || takesSnapshot(next))
+}
+
+// A portal that is suspended has rows yet to give, under the snapshot of its Bind. No digest vouches for those.
+
+// foreseeSuspension comes ahead of a Bind, which the rest of the input follows.
+func (s *Session) foreseeSuspension(stmts []effects.Statement, named bool, rest []byte) {
+	if s.w.sight.To != 0 || len(stmts) != 1 || !stmts[0].ReadsRows {
+		return
+	}
+	for msg := range wire.Messages(rest) {
+		if body := wire.Body(msg); msg[0] == wire.Execute {
+			if body.String(); !named && (body.Int32() == 0 || stmts[0].Flags&effects.Writes != 0) {
+				return
+			}
+		}
+		if msg[0] != wire.Describe {
+			break
+		}
+	}
+	s.takeSight(&stmts[0])
+}
+
+// noteSuspended follows the PortalSuspended of an Execute.
+func (s *Session) noteSuspended(e *expect) {
+	if w := s.w; len(e.fx) == 1 && e.fx[0].ReadsRows {
+		if w.suspended == nil {
+			w.suspended = map[string]bool{}
+		}
+		w.suspended[e.name], w.suspendedIn = true, s.backend.id.Epoch
+	}
+}
+
+// notePortalOver follows the end of a portal, or of whatever has replaced the unnamed one.
+func (d *dependencies) notePortalOver(name string) {
+	if d.suspended[name] {
+		delete(d.suspended, name)
+		d.lastRowsOwed = true
+	}
+}
+
+// mayFetch comes just before an Execute is sent.
+func (s *Session) mayFetch(name []byte, limit int) bool {
+	w, p := s.w, s.w.portals.get(name)
+	if cause := w.basis.FetchRefusal(); cause != "" && p != nil && p.sent && p.replayed {
+		s.fail(errNotReplayed(cause))
+		return false
+	}
+	if p != nil && p.sent || limit > 0 && (limit > 1 || len(name) > 0) {
+		w.basis.FetchesInParts()
+	}
+	if p != nil {
+		p.sent = true
+	}
+	return true
+}
+
+// weighPortals comes when the attempt is thrown away. A client that may ask for more rows relies on the snapshot as on a lock.
+func (w *work) weighPortals() {
+	if len(w.suspended) == 0 && !w.lastRowsOwed || !w.journal.Told() || w.commit.Ending() && w.asked == 0 && !w.lastRowsOwed {
+		return
+	}
+	if w.basis.Suspended(w.suspendedIn) {
+		w.restsOnMore, w.sight.To = true, max(w.sight.To, 1)
+	}
+}
+
+func (d *dependencies) gotSnapshot(text []byte) {
+	if len(text) <= longestSnapshot {
+		d.sight.Snapshot = string(text)
+	}
+}
+
+// mustHaveSeen says which commits do not count against the transaction, if all others do.
+func (w *work) mustHaveSeen() control.Sight {
+	switch {
+	case w.basis.Dependency() != effects.OnOwnRows && w.xid != 0:
+		return w.narrow(w.sight)
+	case w.basis.Dependency() != effects.OnOwnRows:
+		return w.sight
+	case w.xid == 0: // the log does not show when it lost its locks, so any commit may have had them
+		return control.Sight{To: w.heldAbove}
+	}
+	return control.Sight{}
+}

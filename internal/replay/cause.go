@@ -1,0 +1,55 @@
+package replay
+
+// Cause is why a transaction is not replayed. It is empty if nothing stands in the way.
+type Cause string
+
+// The causes. Each value is fit to be a metric's label.
+const (
+	// What the transaction is, or has done.
+	JournalFull       Cause = "journal_full"
+	NoMemory          Cause = "no_memory"
+	SnapshotIsolation Cause = "snapshot_isolation"
+	CrashesServers    Cause = "crashes_servers"
+	ActsOutside       Cause = "acts_outside"
+	SetsSequence      Cause = "sets_sequence"
+	UnloggedTable     Cause = "unlogged_table"
+	RowsByChance      Cause = "rows_by_chance"
+
+	// What others have done since its first run.
+	LocksLost      Cause = "locks_lost"
+	RowsChanged    Cause = "rows_changed"
+	SchemaChanged  Cause = "schema_changed"
+	SettingChanged Cause = "setting_changed"
+
+	// How its replay has gone.
+	RepliesDiffer   Cause = "replies_differ"
+	TooManyAttempts Cause = "too_many_attempts"
+	TooSlow         Cause = "too_slow"
+	NoPrimary       Cause = "no_primary"
+
+	// ShowsGenerated refuses nothing. It is why a replay would most likely end with RepliesDiffer.
+	ShowsGenerated Cause = "shows_generated"
+)
+
+var explanations = map[Cause]string{
+	JournalFull:       "its journal passed the size limit",
+	NoMemory:          "the proxy had no room for one of its replies",
+	SnapshotIsolation: "it is repeatable read or serializable",
+	CrashesServers:    "two servers in a row failed while they ran it, and it may be the cause",
+	ActsOutside:       "it commits on its own or acts outside the transaction",
+	SetsSequence:      "it set a sequence, which others may have drawn on since",
+	UnloggedTable:     "it used an unlogged table",
+	RowsByChance:      "the rows that it wrote or locked were chosen by LIMIT, SKIP LOCKED, the time or chance",
+	LocksLost:         "another transaction may have had its locks in the meantime",
+	RowsChanged:       "another transaction may have changed rows that its writes depend on or that it has yet to fetch, or had its locks",
+	SchemaChanged:     "the schema of its database, or a role, has changed since it began to write",
+	SettingChanged:    "a setting of the server's that bears on its writes has changed since",
+	RepliesDiffer:     "its replay gave other results than the client had seen",
+	TooManyAttempts:   "it was interrupted too often",
+	TooSlow:           "its replay did not finish in time",
+	NoPrimary:         "no primary was available in time",
+	ShowsGenerated:    "it returned rows after drawing on a sequence or the clock, so its replay would probably differ",
+}
+
+// Explain gives the cause as a clause about the transaction, for its client.
+func (c Cause) Explain() string { return explanations[c] }
