@@ -314,14 +314,17 @@ func (f *facts) add(other *facts) {
 	f.Sequences, f.Changes = append(f.Sequences, other.Sequences...), append(f.Changes, other.Changes...)
 }
 
-// gather adds the facts of all that the statement sets off.
-func (w *walker) gather() {
-	var late []nodeID
+// gather adds the facts of all that the statement sets off. Its results are those fields of a Statement.
+func (w *walker) gather() (parseDraws, defers bool) {
+	var late, checks []nodeID
 	var free [][]string
 	var switching []*node
 	w.follow(w.Uses, func(n *node, f *facts) {
 		if n.Switches != nil {
 			switching = append(switching, n)
+		}
+		if n.ID.kind() == ofType && n.ID.slot() == typeValue {
+			checks = append(checks, n.ID)
 		}
 		if n.Free != nil {
 			free = append(free, n.Free)
@@ -338,6 +341,10 @@ func (w *walker) gather() {
 			w.Flags |= splices.hidden()
 		}
 	}
+	if len(w.Sequences) > 0 {
+		w.follow(checks, func(_ *node, f *facts) { parseDraws = parseDraws || len(f.Sequences) > 0 })
+	}
+	defers = w.Flags&defersCode != 0
 	if w.Flags &^= defersCode; late != nil {
 		w.follow(late, func(_ *node, f *facts) {
 			if f.Flags&(Deferred|Opaque) != 0 {
@@ -345,6 +352,7 @@ func (w *walker) gather() {
 			}
 		})
 	}
+	return parseDraws, defers
 }
 
 // defersCode is gathered from a deferrable trigger that runs a user's function.

@@ -163,6 +163,8 @@ type Statement struct {
 	Namesakes  bool       // some of its Sequences share a name, so it most likely means only one of those
 	Overloads  bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ReadsRows  bool       // it may read rows that it does not lock
+	ParseDraws bool       // a domain's check may draw on a sequence, and the server runs that as it parses a literal
+	DefersCode bool       // it may leave a trigger for the commit that runs a user's function
 	ReadOnly   bool       // BEGIN READ ONLY
 	Switched   []Switch   // under which one function may have the backend compile another
 	Dependency Dependency // of what it writes or locks

@@ -61,6 +61,7 @@ type database struct {
 	retyping   retyping
 	freshPinAt time.Duration // see wouldLikeFresh
 	config     serverConfig
+	reloads    reloads
 	looks      looks
 	spread     spread
 }

@@ -37,9 +37,10 @@ type ending struct {
 	atCommit bool               // the client's COMMIT has been reached, and ends its block even if it cannot be sent
 	erred    bool               // in this segment
 	mustRoll bool               // an error has left the backend in a block that the client is out of
-	unbegun  bool               // an error, such as a cancel, has kept the backend from opening the client's block
-	refusal  *wire.Error
-	refused  *wire.Error // the proxy's own, which has ended the client's block
+	triggers
+	unbegun bool // an error, such as a cancel, has kept the backend from opening the client's block
+	refusal *wire.Error
+	refused *wire.Error // the proxy's own, which has ended the client's block
 
 	epilogue  stage
 	noticed   int // bytes, by its commit
@@ -82,16 +83,20 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.park(forRoom)
 		return false
 	}
-	if w.asksChain(st) {
+	if w.asksChain(st) && !w.fired {
 		s.readChain(commits)
 	}
-	if commits && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
+	if commits && !w.fired && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
 		s.reviveChanges()
+	}
+	if marked && !s.heardTriggers() {
+		return false
 	}
 	inBlock := st != nil || w.wrapped
 	switch w.closedBy = st; {
 	case marked:
-		inBlock = s.mark() || inBlock
+		s.mark()
+		inBlock = inBlock || w.firedInBlock
 	case commits:
 		w.unmarked = w.unmarked || !w.replica && !w.commit.ByItself() && w.executed
 		w.commit.End()
@@ -124,12 +129,11 @@ func (s *Session) closeBlock(st *session.Statement) {
 // mark leaves evidence of the commit in the WAL. The replies so far are flushed
 // first, so that they are known if the commit is the last the backend does. One
 // that will not wait needs no Flush: they leave well before a standby can have it.
-// It reports whether it has made a block of an implicit transaction.
-func (s *Session) mark() (opened bool) {
+func (s *Session) mark() {
 	r, w := s.r, s.w
 	late := w.leavesDeferred()
 	if w.triggersMaySet && !late {
-		opened = s.fireDeferred() // or the values read next would not be the last
+		s.fireDeferred() // or the values read next would not be the last
 		w.delta.Add(session.Localized, "statement_timeout")
 	}
 	s.endNotifications()
@@ -141,7 +145,7 @@ func (s *Session) mark() (opened bool) {
 		s.flush()
 	}
 	if w.mayDefer() && !w.triggersMaySet && !late {
-		opened = s.fireDeferred()
+		s.fireDeferred()
 	}
 	s.excuseLongCommit()
 	r.serial++
@@ -151,7 +155,6 @@ func (s *Session) mark() (opened bool) {
 	} else {
 		s.sendMarker()
 	}
-	return opened
 }
 
 // sendEpilogue asks what the transaction has left in the session. It follows

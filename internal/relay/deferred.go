@@ -20,15 +20,37 @@ var (
 // does not show those that the transaction itself has made.
 func (w *work) mayDefer() bool { return w.flags&(effects.Deferred|effects.Opaque|effects.Schema) != 0 }
 
-// fireDeferred runs them as a commit would, which is without a statement_timeout. It reports whether it has opened a block.
-func (s *Session) fireDeferred() (opened bool) {
-	if opened = !s.w.block && !s.w.wrapped; opened {
+// triggers is what an attempt knows of its deferred triggers.
+type triggers struct {
+	defersCode   bool // one may run a user's function, and so raise a notice
+	fired        bool
+	firedInBlock bool // in one that was opened for them
+}
+
+// fireDeferred runs them once, as a commit would, which is without a statement_timeout.
+func (s *Session) fireDeferred() {
+	w := s.w
+	if w.fired {
+		return
+	}
+	if w.fired, w.firedInBlock = true, !w.block && !w.wrapped; w.firedInBlock {
 		s.run(sqlBegin, closing) // or the server would log a warning for each of the two
 	}
 	s.run(sqlLiftLimit, closing)
 	s.run(sqlFireDeferred, closing)
-	return opened
 }
+
+// heardTriggers reports whether the commit may be sent. It waits for those that may raise notices, which the WAL could not bring back.
+func (s *Session) heardTriggers() bool {
+	if w := s.w; !w.defersCode || w.leavesDeferred() || w.erred {
+		return true
+	}
+	s.fireDeferred()
+	return s.caughtUp()
+}
+
+// mayLackNotices reports whether such triggers were left to a commit whose reply has not come.
+func (w *work) mayLackNotices() bool { return w.defersCode && !w.fired && w.pending > 0 }
 
 // leavesDeferred reports whether the triggers are left to the commit itself. SET CONSTRAINTS also makes immediate
 // the checks that they queue in turn. A statement that may come to that runs while the fleet holds, which needs no such care.

@@ -101,6 +101,7 @@ func (s *Session) parse(msg []byte) {
 	for queue, i := &s.backend.queue, s.backend.queue.len()-1; queue.at(i).role != client; i-- {
 		queue.at(i).undo = int32(s.statements.Mark()) // what fails after its ParseComplete does not take it back
 	}
+	s.askLoadTime(name, st, w.unread())
 	s.noteParsing(st)
 	if len(q.Statements) == 1 && q.Statements[0].Flags&effects.Opaque != 0 {
 		s.caughtUp() // it is most likely a mistake, which must not count as having run

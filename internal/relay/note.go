@@ -19,6 +19,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		flags := st.Flags
 		switch {
 		case w.skips(st):
+			s.noteParseDraws(stmts[i : i+1]) // as a PREPARE may
 			continue
 		case st.Kind == effects.DiscardAll:
 			flags = flags&^(effects.OwnTransaction|effects.Writes) | effects.Holds
@@ -48,6 +49,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		}
 		w.commit.Run(risk)
 		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
+		w.defersCode = w.defersCode || st.DefersCode
 		s.noteBasis(st)
 	}
 	if cause := w.basis.Bar(w.asRun()); cause != "" {

@@ -22,13 +22,13 @@ const stalledAfter = 2 * pool.Stall
 func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	w := s.w
 	return s.backend == nil && w.status != wire.Failed && !w.journal.Verifying() && bytes.HasPrefix(w.journal.In[w.pos+n:], syncMessage) &&
-		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 &&
+		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 && !q.Statements[0].ParseDraws &&
 		(w.stalled || s.r.serving() && s.class.Primary.Stuck() && max(s.class.Primary.StillFor(s.r.now), w.request.StillFor(s.r.now)) > stalledAfter)
 }
 
 // onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.
 func (w *work) onlyPrepared() bool {
-	return w.started && w.open && w.pending == 0 && !w.block && !w.wrapped && !w.executed && !w.implicit && w.delta.Len() == 0
+	return w.started && w.open && w.pending == 0 && !w.block && !w.wrapped && !w.executed && !w.implicit && w.delta.Len() == 0 && len(w.delta.Advanced) == 0
 }
 
 // leaveAfterPreparing frees the backend of a client that has had those replies by a Flush, and sends nothing more.

@@ -233,7 +233,7 @@ func (s *Session) decide(killed *wire.Error) {
 	}
 	c.GiveUp()
 	lost, cause := s.lostState(), w.basis.Refusal(w.asRun())
-	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.lacksChain(), StateLost: lost != "" || killed != nil, Barred: cause != "", Attempts: w.attempts})
+	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(), StateLost: lost != "" || killed != nil, Barred: cause != "", Attempts: w.attempts})
 	s.abandon()
 	switch { // a session that is doomed already stays so
 	case killed != nil:

@@ -92,6 +92,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.gotWriters(row.Value())
 	case tablesRead:
 		w.gotTablesRead(row.Value())
+	case configLoadTime:
+		s.gotLoadTime(e.st, row.Value())
 	case lastValue:
 		s.gotLastValue(e.oid, &row)
 	case isolationLevel:

@@ -92,6 +92,7 @@ const (
 	tableWriters
 	tablesRead
 	lastValue
+	configLoadTime
 	stirsChecked
 	knocked      // on the message that goes ahead of all that an attempt sends
 	requestEnded // on the last message of a request that a replay has not waited for

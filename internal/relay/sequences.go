@@ -136,6 +136,17 @@ func (s *Session) noteSequences(st *effects.Statement) {
 	}
 }
 
+// noteParseDraws comes ahead of statements that are to be parsed, and may never run.
+func (s *Session) noteParseDraws(stmts []effects.Statement) {
+	for i := range stmts {
+		if st := &stmts[i]; st.ParseDraws && s.w.status != wire.Failed {
+			s.claimSequences(stmts, support)
+			s.noteSequences(st)
+			s.noteDraws(st)
+		}
+	}
+}
+
 // noteBoundDraws adds the sequences that a statement's parameters name to those that are read back.
 func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 	for i := 0; i < len(st.Draws) && len(bind) > 0; i++ {

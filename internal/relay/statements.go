@@ -18,6 +18,7 @@ type prepared struct {
 	since   uint64             // the changes to the catalog that the server had when it parsed it
 	st      *session.Statement // only for one under the client's own name
 
+	period   *configPeriod      // in which it was parsed
 	planning planning           // under which it has been bound
 	awaited  *session.Statement // whose Parse may yet be skipped, which would leave an older copy there
 }
@@ -25,7 +26,7 @@ type prepared struct {
 // standsFor reports whether a copy is recent enough. The server does not parse it again
 // when a name comes to mean something else, as by a new overload or a table earlier in the path.
 func (p *prepared) standsFor(st *session.Statement) bool {
-	return p != nil && !p.doubted && p.since >= st.Since
+	return p != nil && !p.doubted && p.since >= st.Since && p.period.covers(st)
 }
 
 // changesSeen counts the changes to the catalog that the backend's server is sure to have.
@@ -140,7 +141,7 @@ func (s *Session) prepare(st *session.Statement, role role) {
 			p = new(prepared)
 			b.statements[name] = p
 		}
-		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen()}); described && s.w.short && s.mayBeSkipped() {
+		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen(), period: b.class.db.reloads.period()}); described && s.w.short && s.mayBeSkipped() {
 			p.awaited = st
 		}
 	}
@@ -162,6 +163,9 @@ func startsWith(q *effects.Query, word string) bool {
 
 // parseAs sends a Parse under the settings that the statement was first parsed under.
 func (s *Session) parseAs(name string, st *session.Statement, role role) {
+	if st.Query != nil {
+		s.noteParseDraws(st.Query.Statements)
+	}
 	swapped := s.parseSettingsOf(st, role)
 	for _, name := range swapped {
 		s.run(sqlCopy, support, []byte(keptPrefix+name), []byte(name))

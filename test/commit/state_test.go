@@ -65,6 +65,21 @@ func TestACutCommitReportsNoOlderSetting(t *testing.T) {
 	})
 }
 
+func TestACutCommitKeepsItsTriggersNotice(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		pgtest.Exec(t, r.DSN(0), `create function tell() returns trigger language plpgsql as $$ begin raise notice 'checked'; return null; end $$;
+			create constraint trigger tell after insert on ledger initially deferred for each row execute function tell()`)
+		for _, steps := range [][]string{{"Query begin", insertText, "Query commit"}, {insertText}, {insertBound + " | Sync"}} {
+			r.cutEachReply(t, "select 1", shape{name: steps[0], steps: steps}, func(a *attempt, _ *pgtest.Client) {
+				failure, rows := a.replies.Failure(), r.rows(t)[a.cut.Tag]
+				if a.err != nil || failure == "" && (rows != 1 || len(a.replies.Of("NoticeResponse")) != 1) || failure != "" && (failure != notReplayed || rows != 0) {
+					t.Errorf("%s: %v, %d rows\n%s\n%s", a, a.err, rows, a.replies, a.cut.Trail())
+				}
+			})
+		}
+	})
+}
+
 func TestANoticeAheadOfAWriteTellsOfNoLock(t *testing.T) {
 	warned := shape{name: "warned", steps: []string{"Run set local datestyle = 'SQL, MDY' | " + insertBound + " | Run set work_mem = '5MB' | Sync"}}
 	eachRig(t, func(t *testing.T, r *rig) {

@@ -374,6 +374,21 @@ var stateScripts = map[string]string{
 		a: Query execute p
 		a: Query execute q
 		a: Call p | Sync`,
+	"draw by a domain's check as a literal is parsed": `
+		a: Query create sequence ids; create domain counted as int check (nextval('ids') > 0); create type pair as (n counted); create table pairs (p pair)
+		a: Query select nextval('ids')
+		b: Query select nextval('ids')
+		a: Parse p select '(1)'::pair | Sync
+		b: Query select nextval('ids')
+		a: Query select currval('ids'), lastval()
+		a: Query prepare q as select '{1}'::counted[]
+		b: Query select nextval('ids')
+		a: Query select currval('ids'), lastval()
+		a: Query begin
+		a: Parse r insert into pairs values ('(1)') | Sync
+		a: Query rollback
+		b: Query select nextval('ids')
+		a: Query select currval('ids'), lastval()`,
 	"draw by a bound name": `
 		a: Query create sequence ids
 		a: Run select nextval($1) <- ids | Sync
@@ -418,6 +433,26 @@ func TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn(t *testing.T) {
 			if testkit.Must(t, err); got.Failure() != stateLost || got.Of("NotificationResponse") != nil {
 				t.Errorf("a listener that has changed its encoding got\n%s", got)
 			}
+		})
+		t.Run("a plan that is made after a reload", func(t *testing.T) {
+			primary := pgtest.Connect(t, r.cluster.PrimaryNode(t).DSN)
+			for _, digits := range []int{-10, -9, -8, 1} {
+				primary.Exec(t, fmt.Sprint("alter system set extra_float_digits = ", digits), "select pg_reload_conf()")
+				testkit.Eventually(t, "the primary has reloaded", func() error {
+					if got := pgtest.Exec(t, r.cluster.PrimaryNode(t).DSN, "show extra_float_digits")[0]; got != fmt.Sprint(digits) {
+						return fmt.Errorf("it has %s", got)
+					}
+					return nil
+				})
+				const third = "select (1 / 3::float8)::text where txid_current() > 0"
+				client := pgtest.Connect(t, r.proxies[0])
+				got, err := client.Must("Parse s " + third + " | Sync | Call s | Sync")
+				if testkit.Must(t, err); !slices.Equal(got.Of("DataRow"), client.Exec(t, third)) {
+					t.Errorf("with %d extra digits it got\n%s", digits, got)
+				}
+			}
+			client := pgtest.Connect(t, pgtest.As(t, r.proxies[0], "boss"))
+			client.Exec(t, "alter system reset extra_float_digits", "select pg_reload_conf()")
 		})
 		for name, script := range stateScripts {
 			t.Run(name, func(t *testing.T) {

@@ -16,7 +16,6 @@ const (
 	basicTag  = "basic"  // it stays within the built-in database's SQL
 	pinsTag   = "pins"   // it holds state that a fault may lose
 	timingTag = "timing" // a fault would rightly change its replies, so it runs without
-	noticeTag = "notice" // its commits raise notices, and one that is cut loses its own
 	variesTag = "varies" // the versions answer differently, so only the direct replies count
 )
 
@@ -172,7 +171,7 @@ func TestTranscriptsAcrossTwoProxies(t *testing.T) {
 }
 
 // playWithFault returns the error that ended the conversation, or "" if the fault was invisible.
-func (m *comparison) playWithFault(t *testing.T, c *pgtest.Case, stage *pgtest.Stage, mayLoseNotice bool, beforeStep func(i int)) string {
+func (m *comparison) playWithFault(t *testing.T, c *pgtest.Case, stage *pgtest.Stage, beforeStep func(i int)) string {
 	defer stage.Close()
 	allowed := []string{notReplayed, inDoubt}
 	if c.Has(pinsTag) {
@@ -183,10 +182,6 @@ func (m *comparison) playWithFault(t *testing.T, c *pgtest.Case, stage *pgtest.S
 		step := c.Steps[i]
 		got := do(t, stage, step)
 		if slices.Equal(got, want) {
-			continue
-		}
-		if mayLoseNotice && slices.Equal(got, slices.DeleteFunc(slices.Clone(want), func(r pgtest.Reply) bool { return r.Type == "NoticeResponse" })) {
-			mayLoseNotice = false // there is one cut
 			continue
 		}
 		if tookASetting(stage.Client(step.Client), got, want) {
@@ -247,7 +242,7 @@ func (m *comparison) playWithCut(t *testing.T, c *pgtest.Case, after int) (endin
 			t.Logf("the cut came after %d messages:\n%s", after, cut.Trail())
 		}
 	}()
-	return m.playWithFault(t, c, stage, c.Has(noticeTag), func(int) {})
+	return m.playWithFault(t, c, stage, func(int) {})
 }
 
 // With an effort of some hundreds, each case is cut at every message.
@@ -279,7 +274,7 @@ func TestTranscriptsWithAFailover(t *testing.T) {
 			at := min(1+random.IntN(len(c.Steps)), len(c.Steps)-1) // before the first, there is no session
 			t.Run(c.Name, func(t *testing.T) {
 				m.cluster.Healthy(t)
-				ending := m.playWithFault(t, c, newStage(t, m.proxies[0]), false, func(i int) {
+				ending := m.playWithFault(t, c, newStage(t, m.proxies[0]), func(i int) {
 					if i == at {
 						m.cluster.KillPrimary(t)
 					}

@@ -328,6 +328,8 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.assignXID()
 		s.w.seen["probes for the xid and the settings"]++
 		s.row(asLSN(control.LSN(s.xid)), asLSN(0))
+	case probe.LoadTime:
+		s.row(asLSN(1))
 	case probe.Snapshot:
 		s.row([]byte(strconv.Itoa(int(s.w.visible()))))
 	case probe.LimitTime:
