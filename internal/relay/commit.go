@@ -163,6 +163,7 @@ func (s *Session) sendEpilogue() {
 	w := s.w
 	w.epilogue = sent
 	s.readSettings(epilogue)
+	s.takeSequencesBack()
 	s.relistStatements(epilogue)
 	if w.flags&effects.Holds != 0 && s.pin != pinOpaque { // even plain DDL, by a default search path
 		s.run(sqlHoldings, epilogue).reads = holdings

@@ -61,6 +61,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		if s.knock(); !s.prelude(stmts, bind) {
 			s.limitTime(stmts)
 		}
+		s.lendSequencesAhead(stmts)
 		if s.openBlock(); w.status == wire.Failed {
 			s.failBlock()
 			return false

@@ -29,16 +29,17 @@ var (
 
 // draws is what an attempt has taken from sequences since it last answered its client.
 type draws struct {
-	unasked    []uint32
-	byCursors  []uint32 // what a FETCH may draw on, for as long as the attempt lasts
-	unanswered int      // readings that have been asked for
-	unreadable bool     // the value of one cannot be read
-	drew       bool     // at any time
-	round      uint64   // that must be sealed before it shows a value; zero if none must
-	heldFor    uint64   // the round on which its unproven output rests
-	showsNone  bool     // that output is held only for the sake of currval
-	setsBack   bool     // it may have called setval, and the other proxies have yet to be told
-	rowsSince  bool     // there have been rows, notices or errors since the first of them, which may show it
+	unasked        []uint32
+	byCursors      []uint32 // what a FETCH may draw on, for as long as the attempt lasts
+	unanswered     int      // readings that have been asked for
+	unreadable     bool     // the value of one cannot be read
+	drew           bool     // at any time
+	round          uint64   // that must be sealed before it shows a value; zero if none must
+	heldFor        uint64   // the round on which its unproven output rests
+	showsNone      bool     // that output is held only for the sake of currval
+	lentForSession bool     // see lendSequencesAhead
+	setsBack       bool     // it may have called setval, and the other proxies have yet to be told
+	rowsSince      bool     // there have been rows, notices or errors since the first of them, which may show it
 }
 
 // sealRound is the draws of one stretch of time.

@@ -52,17 +52,48 @@ func readsSequence(stmts []effects.Statement) bool {
 	return false
 }
 
+// comesFirstInTransaction reports whether a statement could not commit by itself if one of the proxy's ran ahead of it.
+func (w *work) comesFirstInTransaction(stmts []effects.Statement) bool {
+	several := w.script.active && len(w.script.query.Statements) > 1
+	return !w.block && !w.wrapped && !several && anyOf(stmts, effects.OwnTransaction)
+}
+
+// lendSequencesAhead is lendSequences for such a statement, at the start of an attempt. The values outlast their own transaction, until the epilogue.
+func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
+	if w := s.w; len(s.sequences) > 0 && readsSequence(stmts) && w.comesFirstInTransaction(stmts) && !anyOf(stmts, effects.Opaque) {
+		text, _ := s.sequencesFor(stmts)
+		s.set(probe.SequenceSetting, &text, false, prelude)
+		s.send(syncMessage, prelude)
+		w.lentForSession = true
+	}
+}
+
+// takeSequencesBack is part of the epilogue.
+func (s *Session) takeSequencesBack() {
+	if s.w.lentForSession {
+		s.set(probe.SequenceSetting, nil, false, epilogue)
+	}
+}
+
 // lendSequences gives rewritten calls the values from earlier transactions.
 func (s *Session) lendSequences(stmts []effects.Statement) {
 	w := s.w
-	if len(s.sequences) == 0 && !w.lentSequences || !readsSequence(stmts) {
+	if len(s.sequences) == 0 && !w.lentSequences || !readsSequence(stmts) || w.comesFirstInTransaction(stmts) {
 		return
 	}
+	text, doubted := s.sequencesFor(stmts)
+	w.lentSequences = true
+	if s.set(probe.SequenceSetting, &text, true, support); doubted != "" && s.class.db.analyzer.RunsDo() {
+		s.set(probe.DoubtedSetting, &doubted, true, support)
+		s.run(sqlSettleDoubted, support)
+	}
+}
+
+// sequencesFor returns the values of probe.SequenceSetting and probe.DoubtedSetting for some statements.
+func (s *Session) sequencesFor(stmts []effects.Statement) (text, doubted string) {
+	w := s.w
 	var changed []uint32
 	for i := range stmts {
-		if stmts[i].Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped {
-			return // it must come first in its transaction
-		}
 		if st := &stmts[i]; st.Unseen && w.made.takesPlainly(st) {
 			changed = s.sequences.Affected(append(changed, session.Lastval), st.Sequences[1:]) // the first stands for its table's
 		} else {
@@ -75,19 +106,14 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	if oid := s.sequences.Last(); oid != 0 && !s.class.db.analyzer.HasSequence(oid) {
 		changed = append(changed, session.Lastval) // the server forgets it with its sequence
 	}
-	text := s.sequences.Text(slices.Concat(changed, w.delta.Advanced))
+	if w.opaque || s.pin == pinOpaque {
+		return ",", "" // only the backend knows
+	}
+	text = s.sequences.Text(slices.Concat(changed, w.delta.Advanced))
 	if w.flags&(effects.Holds|effects.SetsSequence) != 0 {
 		changed = append(changed, session.Lastval) // see missedSequence
 	}
-	doubted := s.sequences.Doubted(w.delta.Advanced, changed)
-	if w.opaque || s.pin == pinOpaque {
-		text, doubted = ",", "" // only the backend knows
-	}
-	w.lentSequences = true
-	if s.set(probe.SequenceSetting, &text, true, support); doubted != "" && s.class.db.analyzer.RunsDo() {
-		s.set(probe.DoubtedSetting, &doubted, true, support)
-		s.run(sqlSettleDoubted, support)
-	}
+	return text, s.sequences.Doubted(w.delta.Advanced, changed)
 }
 
 var sqlSettleDoubted = session.Own(probe.SettleDoubted)

@@ -389,6 +389,24 @@ var stateScripts = map[string]string{
 		a: Query rollback
 		b: Query select nextval('ids')
 		a: Query select currval('ids'), lastval()`,
+	"currval beside a procedure that may commit": `
+		a: Query create sequence ids; create table shipped (id int8)
+		a: Query create procedure ship(id int8, now bool) language plpgsql as $$ begin insert into shipped values (id); if now then commit; end if; end $$
+		a: Query select nextval('ids')
+		b: Query select nextval('ids')
+		a: Query call ship(currval('ids'), true)
+		c: Query select currval('ids')
+		b: Query select nextval('ids')
+		a: Run call ship(lastval(), true) | Sync
+		c: Query select lastval()
+		b: Query select nextval('ids')
+		a: Query insert into shipped values (currval('ids')); call ship(lastval(), false)
+		b: Query select nextval('ids')
+		a: Query call ship(currval('ids') / 0, true)
+		c: Query select currval('ids')
+		a: Query discard sequences
+		a: Query call ship(currval('ids'), true)
+		a: Query table shipped`,
 	"draw by a bound name": `
 		a: Query create sequence ids
 		a: Run select nextval($1) <- ids | Sync
