@@ -3,6 +3,8 @@
 **Decision.** The analysis says what each write rests on, its *footing*. One that rests on its own rows is replayed as before. One that rests on other rows is replayed only if
 the surviving log has no commit that it did not see. One that rests on chance is not replayed.
 
+The code now calls that its `Dependency`: on its own rows, on other rows, or on chance.
+
 ## The problem
 
 A client runs `UPDATE jobs SET owner = 'a' WHERE id = (SELECT id FROM jobs ORDER BY id LIMIT 1)` and is told `UPDATE 1`. Somebody adds an earlier job and commits. The primary dies.

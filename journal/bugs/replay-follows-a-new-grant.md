@@ -23,4 +23,6 @@ A schema counts only if the statement spells it, has it on its path, or runs cod
 
 **Missed at first.** [DDL on some rarer objects](replayed-ddl-meets-a-namesake.md).
 
-**Test.** `TestWhatGivesAStatementAnotherMeaning` in `internal/effects`, and `TestAReplayDoesNotFollowANewGrant` in `test/commit`.
+**Test.** `TestWhatCountsAsAChangeOfTheSchema` in `internal/effects`, and `TestAWriteIsNotReplayedAcrossAChangeOfTheSchema` in `test/commit`.
+
+The rule by names has since given way to [one for any change](../replay-basis.md).

@@ -13,4 +13,4 @@ Cases: `drop_if_exists_replayed`, `setting_from_rows_replayed`, `skipped_insert_
 
 A cursor `WITH HOLD` has [a fix of its own](held-cursor-changes-snapshot.md).
 
-**Test.** `TestFootings` in `internal/effects`; `TestOpenTransactionIsReplayedOrRefused` and `TestMoreIsReplayedIfNothingHasBeenCommittedSince` in `test/commit`.
+**Test.** `TestDependencies` in `internal/effects`; `TestOpenTransactionIsReplayedOrRefused` and `TestMoreIsReplayedIfNothingHasBeenCommittedSince` in `test/commit`.

@@ -11,4 +11,4 @@ Cases: `replay_stores_later_data`
 
 **Cost.** Those statements are replayed only if nothing has been committed since.
 
-**Test.** `TestFootings` in `internal/effects`.
+**Test.** `TestDependencies` in `internal/effects`.

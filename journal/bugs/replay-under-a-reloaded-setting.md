@@ -1,7 +1,7 @@
 # A replay stored other values after the server's settings had changed
 
-Status: open
-Cases: `replay_under_reloaded_setting` (passes), `replay_reads_reloaded_custom_setting`, `replay_after_reset_takes_new_default`
+Status: fixed
+Cases: `replay_under_reloaded_setting`, `replay_reads_reloaded_custom_setting`, `replay_after_reset_takes_new_default`
 
 **Found by** a tester, a model. A block had inserted a local time, and a row into an unqualified table. An operator changed the server's `TimeZone` and `search_path`, and the primary died.
 The replay stored another time, and put the row in another table.
@@ -13,9 +13,7 @@ A replay whose client has been answered for a write gets 40001 if its hash diffe
 
 **Not taken.** The reported parameters lack `search_path` before PostgreSQL 18, and most of the others. A read of `pg_settings` would be far dearer than the write, and lacks custom settings too.
 
-**Left.** A custom setting from the server's configuration. The hash is taken before the block's later statements are known, so it would take a query beside each write that reads one.
-A block whose own value hides the server's at its first write, and that goes back to the default for a later one, as the tester of this fix, a model, showed.
-Not staged: a write outside a block that was answered by a Flush. That one has no xid, so it is replayed only if nothing has been committed since.
+**Fixed for the rest.** The hash lacks custom settings, and a block's own value can hide the server's from it. So each primary's agent also [gives a hash of each setting](../replay-basis.md#settings), and a replayed statement that depends on one that has changed is refused.
 
 **Cost.** Twenty calls of `current_setting` in each block that writes, and no further message. A role from which `concat_ws` has been revoked gets 42501.
 

@@ -23,4 +23,6 @@ At first it asked only a backend that had reported an open block, so a transacti
 
 **Missed at first.** [Changes that the catalog did not show](replay-follows-a-new-grant.md).
 
-**Test.** `TestAWriteIsNotReplayedIntoAnotherTable`, `TestANewTenantDoesNotBarAReplayUnderTheServersPath`, `TestANewTenantDoesNotBarAReplayBeforeItsFirstSync` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.
+**Test.** `TestAWriteIsNotReplayedAcrossAChangeOfTheSchema` and `TestAHeldCursorIsReplayedUnlessItsTablesHaveChanged` in `test/commit`.
+
+The rule by names has since given way to [one for any change](../replay-basis.md).

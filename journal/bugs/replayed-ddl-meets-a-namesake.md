@@ -27,4 +27,6 @@ It was the same for an operator class, a statistics object, a foreign server, a 
 **Not covered.** A direct change on the new primary while a replay runs. `ALTER TABLE ... RENAME COLUMN` when an index has taken the table's name and has that column.
 A constraint that `SET CONSTRAINTS` or `ON CONFLICT ON CONSTRAINT` names. None of these was staged.
 
-**Test.** `TestDDLIsNotReplayedOnANamesake` in `test/commit`; `TestFootings` and `TestWhatGivesAStatementAnotherMeaning` in `internal/effects`.
+**Test.** `TestAWriteIsNotReplayedAcrossAChangeOfTheSchema` in `test/commit`; `TestDependencies` and `TestWhatCountsAsAChangeOfTheSchema` in `internal/effects`.
+
+The rule by names has since given way to [one for any change](../replay-basis.md).

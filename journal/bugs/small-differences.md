@@ -1,10 +1,15 @@
 # A deferred trigger's notice is lost with its commit's reply
 
-Status: open
+Status: fixed
 Cases: `commit_notice_lost`, D52 (the notice)
 
 **Found by** the transcripts, with the connection cut. The commit is acknowledged, and the notice that its trigger raised is not shown.
 
-**Cause.** Only the backend had it, so no fix could bring it back.
+**Cause.** The commit left in the same packet as the statement that fires the triggers, and only the backend had the notice.
 
-**Test.** An expected failure in `test/known`. The transcripts with the tag `notice` allow for it.
+**Fix.** If a deferred trigger runs a user's function, the commit waits for that reply. A loss then comes before the commit, and the replay raises the notice again. Deferred foreign keys do not wait.
+Triggers that can defer more run within the commit, so its client gets 08007 if that reply is lost.
+
+The case had required that the transaction commit while its replies were lost, which can no longer happen. It now waits for the trigger to have run, and also demands that the transaction be carried over.
+
+**Test.** `TestACutCommitKeepsItsTriggersNotice` in `test/commit`. The transcripts no longer allow for a lost notice.

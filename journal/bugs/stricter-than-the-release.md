@@ -18,4 +18,4 @@ Cases: `currval_after_dynamic_sql`, `unused_extension_gives_08007`
 
 **Not changed.** Tenants that are chosen by `SET LOCAL search_path`, with such a function, cost a login for each commit. A backend can hold one tenant's types, and the tenant is not known when the backend is chosen. A variable of type `record` avoids it.
 
-**Test.** The scripts "currval after dynamic SQL and DDL" and "function's type under a local role" in `test/protocol/state_test.go`, and `TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt` there. `TestFootings`, `TestWhatAnInsertIntoANewTableRestsOn` and `TestOnlyAnExtensionThatAStatementMeetsIsAChange` in `internal/effects`. `TestOpenTransactionIsReplayedOrRefused` in `test/commit`.
+**Test.** The scripts "currval after dynamic SQL and DDL" and "function's type under a local role" in `test/protocol/state_test.go`, and `TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt` there. `TestDependencies`, `TestWhatAnInsertIntoANewTableRestsOn` and `TestOnlyAnExtensionThatAStatementMeetsIsAChange` in `internal/effects`. `TestOpenTransactionIsReplayedOrRefused` in `test/commit`.

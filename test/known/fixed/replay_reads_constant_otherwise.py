@@ -2,7 +2,7 @@
 
 Steps: a block inserts a table's name into a regclass column. Make a table of that name earlier in the search path. Fail over, and commit.
 Expected: the first table, or 40001 and no row.
-Today: the new table is stored.
+Before: the new table is stored.
 """
 
 from lib import ask, case, failed

@@ -2,7 +2,7 @@
 
 Steps: a session prepares and runs a statement that turns a constant float into text. extra_float_digits is lowered with ALTER SYSTEM, and a new session prepares the same.
 Expected: it gets the shorter text, as directly.
-Today: it gets the longer.
+Before: it gets the longer.
 Cause: the two share a plan on the backend, in which the text is folded. A proxy does not learn of a reload, and the server keeps its plans through one.
 """
 

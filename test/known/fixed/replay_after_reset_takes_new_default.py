@@ -3,7 +3,7 @@
 Steps: BEGIN, SET LOCAL TimeZone, a write, SET LOCAL TimeZone TO DEFAULT, INSERT of a local time. ALTER SYSTEM SET TimeZone, a crash, COMMIT.
   CONTROL=1 leaves the crash out.
 Expected: 40001, or 12:00 UTC.
-Today: COMMIT, and 03:00 UTC.
+Before: COMMIT, and 03:00 UTC.
 Cause: the hash of the settings is taken once, at the first write, when the block's own value hides the server's.
 """
 import os

@@ -2,7 +2,7 @@
 
 Steps: a block inserts the value of a custom setting that comes from the server's configuration. Change that and reload. Fail over, and commit.
 Expected: the old value, or 40001 and no row.
-Today: the new value is stored.
+Before: the new value is stored.
 """
 
 from lib import ask, case, failed, need, within

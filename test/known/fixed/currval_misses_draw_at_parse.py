@@ -2,7 +2,7 @@
 
 Steps: a domain's check calls nextval. A session draws a value, and then prepares a statement with a composite literal that holds that domain.
 Expected: the server checks the literal as it parses it, and currval gives that second value, as directly.
-Today: it gives the first.
+Before: it gives the first.
 Cause: the proxy looks for draws only where a statement runs, not where it is parsed.
 """
 
