@@ -29,6 +29,8 @@ type Backend struct {
 	probes        probes
 	stirs         stirs
 	notifications ring[heldNotification]
+	withheld      withheld
+	parting       parting
 
 	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
 	queue      ring[expect]
@@ -162,7 +164,11 @@ func (b *Backend) wakeBlocked() {
 
 // Closed says that the connection has ended.
 func (b *Backend) Closed() {
+	if b.withheld.closed = true; len(b.withheld.pieces) > 0 {
+		return
+	}
 	b.r.now = b.r.world.Now()
+	b.noteUnfenced()
 	b.noteBreak()
 	b.lose(nil)
 	b.enter(pool.Gone)
@@ -170,8 +176,13 @@ func (b *Backend) Closed() {
 
 // Receive takes input from the server.
 func (b *Backend) Receive(p []byte) {
+	if b.r.now = b.r.world.Now(); !b.withhold(p) {
+		b.read(p)
+	}
+}
+
+func (b *Backend) read(p []byte) {
 	defer b.contain()
-	b.r.now = b.r.world.Now()
 	buffered := len(b.in) > 0
 	if buffered {
 		b.in = append(b.in, p...)

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"holdfast/internal/control"
 )
@@ -67,4 +68,84 @@ func TestPromisesHoldWhileRepliesWaitForRounds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// newElectorate has the primary a, and that many standbys.
+func newElectorate(t *testing.T, standbys int) (*simulation, simpleClient) {
+	w := newSimulation(t, 1, 8)
+	w.addFollowers(standbys - 1)
+	w.giveVotes()
+	c := w.newClient()
+	w.want("the first answer", c.query(readCount), "")
+	return w, c
+}
+
+// The lease is live by the relay's clock, and the former primary's server answers, as when their host has been paused.
+func TestNoReplyLeavesOnceTheStandbysHavePromisedALaterEpoch(t *testing.T) {
+	for name, c := range map[string]struct {
+		text              string
+		replicas, holding bool
+	}{
+		"a read on the primary":     {text: readCount},
+		"a read on a replica":       {text: readCount, replicas: true},
+		"a read in a block":         {text: "begin; " + readCount},
+		"an error":                  {text: "select 1/0"},
+		"a reply that is held, too": {text: readCount, holding: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, client := newElectorate(t, 2)
+			w.relay.cfg.ReplicaReads, w.wantAsync, w.window = c.replicas, c.holding, 1<<20
+			w.wait(2 * time.Second)
+			w.want("whether replies are held", w.relay.frontier.Latest.Hold, c.holding)
+			w.agents["a"].silent, w.agents["b"].promised, w.agents[follower].promised = true, 2, 2
+			w.want("the answer", client.query(c.text), noAnswer)
+			w.want("the lease", w.relay.serving(), true)
+			w.crash()
+			w.promote()
+			w.wait(time.Second)
+			if client.answer() == noAnswer {
+				t.Fatal("the new epoch does not answer")
+			}
+		})
+	}
+}
+
+func TestARoundNeedsAMajorityAndSparesThePrimary(t *testing.T) {
+	w, c := newElectorate(t, 4)
+	w.relay.cfg.ReplicaReads = false
+	asked := w.agents["a"].questions
+	w.agents["b"].silent, w.agents["follower1"].silent = true, true
+	for range 20 {
+		w.want("with two standbys of four", c.query(readCount), "")
+	}
+	w.want("questions to the primary", w.agents["a"].questions, asked)
+
+	w.agents[follower].silent, w.agents["a"].silent = true, true
+	w.want("with one", c.query(readCount), noAnswer)
+	w.agents["a"].silent = false
+	w.wait(20 * time.Millisecond)
+	w.want("once the primary has vouched for the others", c.answer(), "")
+}
+
+func TestARoundNeedsBothSetsOfVoters(t *testing.T) {
+	w, c := newElectorate(t, 2)
+	w.view.Nodes = slices.Clone(w.view.Nodes)
+	w.view.Nodes[0].Votes, w.view.Nodes[1].Votes = 3, 3 // the follower is leaving
+	w.relay.SetView(w.view)
+	w.agents["a"].silent, w.agents["b"].silent = true, true
+	w.want("without the standby that stays", c.query(readCount), noAnswer)
+	w.agents["b"].silent = false
+	w.want("with it", c.answer(), "")
+}
+
+// An autocommit write's reply cannot be had again.
+func TestAReplyThatWaitsForItsRoundOutlivesItsConnection(t *testing.T) {
+	w, c := newElectorate(t, 1)
+	w.agents["a"].silent, w.agents["b"].silent = true, true
+	w.want("the answer", c.query(insertRow), noAnswer)
+	w.crash()
+	w.want("the answer after the crash", c.answer(), noAnswer)
+	w.agents["b"].silent = false
+	w.want("the answer after the round", c.answer(), "")
+	w.want("rows", w.rows[insertRow], 1)
 }

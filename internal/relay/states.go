@@ -63,6 +63,7 @@ func (b *Backend) retire() {
 	if b.State >= pool.Closing {
 		return
 	}
+	b.parting = parting{b.r.now, b.mayHoldLocks()}
 	b.enter(pool.Closing)
 	b.r.reserve(&b.reserved, 0)
 	b.queue, b.seqOwner, b.statements = ring[expect]{}, nil, map[string]*prepared{}

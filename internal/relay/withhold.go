@@ -1,8 +1,33 @@
 package relay
 
+import (
+	"slices"
+
+	"holdfast/internal/control"
+	"holdfast/internal/pool"
+)
+
+// A reply that is held for a claim anyway waits there for its round too. Any other that is quicker than its round
+// is left unread, so that to all the other rules it is still on the network, and can be lost as such.
+
+// withheld is the primary's input on one backend that waits for a round.
+type withheld struct {
+	round  control.Round // of the latest request that the backend was sent
+	input  []byte
+	pieces []withheldPiece
+	paused bool // the backend, for that
+	closed bool // the connection has ended behind it
+}
+
+type withheldPiece struct {
+	size  int
+	round control.Round
+}
+
 // askRound comes before a request is sent to the session's backend.
 func (s *Session) askRound() {
 	s.w.vouchedBy = s.r.rounds.ask()
+	s.backend.withheld.round = s.w.vouchedBy
 }
 
 // awaitsRound reports whether a held reply must go on waiting for its round.
@@ -16,9 +41,57 @@ func (s *Session) awaitsRound() bool {
 	return true
 }
 
+func (b *Backend) mayRead(round control.Round) bool {
+	r := b.r
+	return r.rounds.stands(round) || b.replica || b.State >= pool.Closing || r.frontier.Holds(r.now)
+}
+
+// withhold keeps input that may not be read yet, and reports whether it has.
+func (b *Backend) withhold(p []byte) bool {
+	h := &b.withheld
+	if len(h.pieces) == 0 {
+		if b.mayRead(h.round) {
+			return false
+		}
+		b.r.rounds.withholding = append(b.r.rounds.withholding, b)
+	}
+	h.input, h.pieces = append(h.input, p...), append(h.pieces, withheldPiece{len(p), h.round})
+	if len(h.input) >= holdBack && !b.paused {
+		h.paused = true
+		b.pause()
+	}
+	return true
+}
+
+// readWithheld reads what it may, and reports whether that was all.
+func (b *Backend) readWithheld() bool {
+	h := &b.withheld
+	size, n := 0, 0
+	for ; n < len(h.pieces) && b.mayRead(h.pieces[n].round); n++ {
+		size += h.pieces[n].size
+	}
+	if n == 0 {
+		return false
+	}
+	if h.paused {
+		h.paused = false
+		b.resume()
+	}
+	b.read(h.input[:size])
+	h.input, h.pieces = slices.Delete(h.input, 0, size), slices.Delete(h.pieces, 0, n)
+	if len(h.pieces) > 0 {
+		return false
+	}
+	if h.input = small(h.input); h.closed {
+		b.Closed()
+	}
+	return true
+}
+
 // releaseConfirmed lets through all that has waited for a round, if it need not any more.
 func (r *Relay) releaseConfirmed() {
 	q := &r.rounds
+	q.withholding = slices.DeleteFunc(q.withholding, (*Backend).readWithheld)
 	if q.awaited {
 		q.awaited = false
 		r.releaseSafe()

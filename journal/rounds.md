@@ -1,0 +1,57 @@
+# A round of the voters behind every request
+
+**Decision.** With each turn's requests a proxy asks as few standbys' agents as make a majority with the primary whether they have promised a later epoch. The replies wait for the answer.
+
+## The problem
+
+[A lease](lease-at-send.md) is measured on the proxy's clock. A hypervisor can pause a host together with all its clocks, and a proxy that had been paused with the former primary then [answered a read without an acknowledged row](bugs/what-the-promises-assume.md).
+A pause can fall between any two instructions, so only a word from another host, asked for after the request arrived, can rule it out.
+
+## Whom to ask
+
+| Option | Verdict |
+|---|---|
+| `CLOCK_BOOTTIME`, or the wall clock | Free, and the wall clock would pass the case, which stops only one clock. A real pause stops them all |
+| The primary's agent asks the standbys for each frontier request | Two round trips in series, and every read in a block would need a frontier request, which costs the primary a query. Argued only |
+| The proxy asks every standby | Twice the cost with three nodes, six times with seven. Argued only |
+| **The proxy asks as few standbys as will do** | Chosen. It asks all after 1 ms without an answer, and in every 64th round, so it finds the nearest |
+
+The primary counts unasked: a node votes only with its server stopped, and the reply or the frontier shows that it ran. A proxy that reaches no standby's agent asks the primary's after 20 ms,
+which answers once a quorum has acknowledged a later heartbeat. That needs no clock either, but each request then takes 20 to 120 ms. While the voters change, a round needs a majority of both sets.
+
+The question names the epoch, so the connections outlast a failover. An agent answers from its snapshot, which its loop publishes before it sends a vote.
+An answer that also had the standby's position would let reads go on with no primary.
+
+## Where the reply waits
+
+| Option | Verdict, the first two by reading the code |
+|---|---|
+| Behind the outbox, on the client's socket | A reply that cannot be confirmed could only be answered by closing the connection, also in an ordinary partition |
+| In the outbox, as an unproven claim | "Unproven" also means that a commit may be lost, and so decides whether a pinned session or a sequence value survives. Half of all replies would have taken that path |
+| **Unread, ahead of the relay's rules** | Chosen. It is as if the network were slower, which those rules allow for already. A connection's end waits behind it, so a crash loses no more replies than before |
+
+A reply that is held anyway, from a replica or in the `async` mode, is read at once and checks its round with its claim, so its backend is not kept.
+
+## The cost
+
+PostgreSQL 18, three nodes and one proxy. All of them and `pgbench -M prepared` shared three cores of a busy machine, so the standbys' work counts against the throughput.
+Medians of three alternating runs of 3 s, before and after. CPU is in µs for a transaction.
+
+| | Transactions a second | The proxy's CPU | The primary's agent | Both standbys' agents |
+|---|---|---|---|---|
+| A block of four reads, 1 client | 910, 823 | 381, 500 | 113, 107 | 143, 391 |
+| The same, 16 clients | 4,140, 3,346 | 132, 159 | 22, 28 | 26, 60 |
+| `-S`, 1 client | 4,249, 3,576 | 83, 114 | 46, 52 | 27, 92 |
+| `-S`, 32 clients | 21,580, 20,469 | 23.0, 24.6 | 14.0, 14.8 | 5.1, 9.8 |
+| `-N`, 1 client | 466, 448 | 364, 457 | 229, 230 | 244, 386 |
+| `-N`, 16 clients | 1,969, 1,843 | 149, 170 | 52, 61 | 47, 91 |
+
+A round costs the proxy about 30 µs and a standby's agent about 60, mostly to wake a thread. A lone read takes 45 µs longer. The busier the proxy, the more requests share a round. The primary's agent is sent nothing; its column moves with the rate, since its idle work is shared out too.
+
+This is a cost on every transaction for a rare fault, and no sound design without one was found. Where the nearest standby is further from the proxy than the primary is, a short statement takes that round trip. That was not measured.
+An autocommit write proves itself by its commit, and could do without a round unless it fails. That was not built.
+
+## What is left
+
+- Under Patroni the agents have no promises to tell of, and during an upgrade an older agent cannot be asked. The lease is then all there is.
+- The proxy takes the voters from its view. It would ask the wrong ones if they changed while it was paused, and a removed voter was paused along with it, before the agents ended its backends 3 s later.
