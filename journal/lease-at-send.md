@@ -35,3 +35,5 @@ the expected epoch that was asked for after its login. That costs one round trip
 
 The drill's partition faults (a primary cut off together with a proxy and a replica, and one-way cuts)
 are the evidence that this holds; see `docs/promises.md`.
+
+The lease is measured on the proxy's clock, and a host can be paused together with that. So replies now also wait for [a round](rounds.md).

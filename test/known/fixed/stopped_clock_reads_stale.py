@@ -3,7 +3,7 @@
 Steps: pause the host of the primary and of one proxy. After the failover, write through the other proxy. The host resumes with the clock
 where it had stopped, and before the other nodes are heard. Read through its proxy. With CONTROL=1 the clock has kept running.
 Expected: the read has the row, or is refused.
-Today: the proxy takes its lease for live, and the former primary answers without the row.
+Before: the proxy took its lease for live, and the former primary answered without the row.
 
 Only that proxy's clock is set back. Go reads the time from the vDSO, so a preloaded library names a copy of itself as the vDSO.
 The copy is mapped from its file, in which the case can then write how far behind the clock is.

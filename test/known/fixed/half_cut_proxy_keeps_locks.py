@@ -3,8 +3,7 @@
 Steps: a block on one proxy updates a row. That proxy's packets to its backends are then lost, while its link to the agent lives.
 Its client leaves. A client of the other proxy updates the row. With CONTROL=1 no packet is lost.
 Expected: that client waits for about 3 s, as when a proxy is cut off altogether.
-Today: it waits for over 10 s.
-Cause: the agent ends a proxy's transactions only once it has stopped hearing that proxy.
+Before: it waited for over 10 s, since the agent ended a proxy's transactions only once it had stopped hearing that proxy.
 It needs root and nftables, and works in a network namespace of its own.
 """
 
