@@ -43,3 +43,5 @@ func (s *Server) Write(path string, content []byte) error { return s.tools.write
 func (s *Server) Reaches(ctx context.Context, timeline, segmentSize uint64) (bool, error) {
 	return s.reaches(ctx, timeline, segmentSize)
 }
+
+func (s *Server) LiftDelay(ctx context.Context, delay string) error { return s.liftDelay(ctx, delay) }

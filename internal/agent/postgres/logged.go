@@ -58,13 +58,16 @@ const loggingQuery = `select json_agg(s) from (
 
 // Silenced describes the settings that keep lines from the gate. A reload or a default can bring those in.
 func (s *Server) Silenced(ctx context.Context) (faults []string, err error) {
+	if s.Ungated() != "" { // then they make no difference, and the next start sets them
+		return nil, nil
+	}
 	var settings []struct{ Name, Value, Owner string }
 	conn := session{config: s.admin, rescue: s.rescue}
 	defer conn.close()
 	err = conn.row(ctx, strings.ReplaceAll(loggingQuery, "$1", literal("{"+strings.Join(loggate.Settings, ",")+"}")), &settings)
 	for _, v := range settings {
 		if amended := loggate.Amend(v.Name, v.Value); amended != v.Value {
-			faults = append(faults, fmt.Sprintf("%s has %s = %s, so a cancelled commit can be shown before the standbys have it; set it to %s", v.Owner, v.Name, v.Value, amended))
+			faults = append(faults, fmt.Sprintf("%s has %s = %s, which keeps lines from holdfast-gate, so a commit can be shown before the standbys have it; set it to %s", v.Owner, v.Name, v.Value, amended))
 		}
 	}
 	return faults, err

@@ -137,13 +137,16 @@ func TestAServerWithoutAGateSaysSo(t *testing.T) {
 	testkit.Must(t, err)
 	args, err := command.CmdLine()
 	testkit.Must(t, errors.Join(err, a.Quit(a.ctx)))
-	testkit.Must(t, a.Process().Start(a.Command(t.Context(), "postgres", args[1:]...)))
+	testkit.Must(t, a.Process().Start(a.Command(t.Context(), "postgres", append(args[1:], "-c", "log_replication_commands=off")...)))
 	testkit.Eventually(t, "its status to say so", func() error {
 		if status, err := a.Status(a.ctx); err != nil || !strings.Contains(status.Warning, "started without holdfast-gate") {
 			return fmt.Errorf("the warning is %q, and the error %w", status.Warning, err)
 		}
 		return nil
 	})
+	if faults, err := a.Silenced(a.ctx); faults != nil || err != nil {
+		t.Errorf("its settings are faulted too: %q (%v)", faults, err)
+	}
 	testkit.Must(t, a.Quit(a.ctx))
 }
 

@@ -107,8 +107,8 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.tendSettings(&status, instance, standby, loaded)
 	}
 	status.Warning = cmp.Or(status.Warning, ungated)
-	if delay != "" {
-		err = errors.Join(s.status.exec(ctx, "alter system set recovery_min_apply_delay = "+literal(delay)), s.reload())
+	if delay != "" { // on a primary, ALTER SYSTEM would wait for the next Status
+		err = errors.Join(s.editOverrides(func(o overrides) { o["recovery_min_apply_delay"] = quote(delay) }), s.reload())
 	}
 	return status, errors.Join(err, s.guardOverrides())
 }
