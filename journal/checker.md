@@ -317,3 +317,19 @@ Commit f48a90b was checked likewise, beside other tests, by one who had written 
 | 7, with cuts and old disks | 42 | 37 | 234,002 | No violation |
 
 The tester of the late fixes, a model, upgraded six clusters of commits 3599dc4 and b491d47 under 40,854 commits. None was lost, doubled or refused.
+
+## Killing workers and keepers
+
+The group `keeper` ends one process of a proxy, with half of the sessions on TLS. A dropped session had been only a figure in the report; under these faults it violates P5.
+
+| Mutant | Caught by |
+|---|---|
+| `verdict` | 205 violations of P3 in 40 kills |
+| `counts` | 6 sessions that hung, in 20 kills |
+| `fence` | 15 violations of P3 in 12 kills |
+
+- **The fence needs a staged fault.** A backend has read its commit long before a new worker asks. `kill-worker-with-queued-commits` pauses the backends first.
+- **The first `fence` mutant passed.** It had only the new worker skip the fence, but the agent also ends the backends of any proxy that has gone. The patch now removes both.
+- **Run these with `--rate 0`.** At a fixed rate that the machine can bear, a worker is mostly idle: the first 18 kills caused only 10 errors.
+
+The first run at full speed found a hang. A block that waited for the verdict on its locks, after a crash of the primary, was checkpointed wrongly, and its client was never answered.
