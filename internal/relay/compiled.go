@@ -205,13 +205,14 @@ func (c *compiled) noteDeclared(s *Session, names []string) {
 	}
 }
 
-// compilesItsOwn reports whether the statements may run on the session's backend. If not, the session
-// is on its way to another, or the request has failed. Only a read knows at its start that it can move later.
-func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
+// checkCompiled says whether the statements may run the functions of the session's backend, and notes what they
+// will compile if so. Only a read knows at its start that it can move later.
+func (s *Session) checkCompiled(stmts []effects.Statement) step {
 	w, b, c := s.w, s.backend, &s.backend.compiled
 	if w.status == wire.Failed && w.started {
-		return true
+		return step{}
 	}
+	var more needs
 	var declares []string
 	compiles, runsCode, foresees := false, false, !w.started && !w.read && s.pin == "" && s.told != nil
 	for i := range stmts {
@@ -249,24 +250,21 @@ func (s *Session) compilesItsOwn(stmts []effects.Statement) bool {
 			b.private = b.private || switches || w.unreported && s.hasChanged("standard_conforming_strings")
 		}
 		s.compilesAnew = s.compilesAnew && !foresees && (w.started || !runsCode)
-		return true
-	default:
-		b.tainted = true
-	}
-	switch {
+		return step{}
 	case !s.movable():
-		if w.flags&effects.Schema != 0 {
-			s.class.db.retyping = retyping{c.opener, s.r.now + 10*time.Minute}
-		}
-		s.refuse(errCompiledForAnother)
-	case !w.started:
-		w.seat, w.unstacked, w.short = alone, true, false
-		s.release()
-		s.route()
-	case s.caughtUp():
-		s.rerun()
+		b.tainted = true
+	case !w.needs.path && !c.suits(s, nil):
+		more.path = true
+	default:
+		more.noPath = true
 	}
-	return false
+	if s.movable() {
+		return restartWith(more)
+	}
+	if w.flags&effects.Schema != 0 {
+		s.class.db.retyping = retyping{c.opener, s.r.now + 10*time.Minute}
+	}
+	return refuseWith(errCompiledForAnother)
 }
 
 // switchesUnseen reports whether statements may compile a function under a dialect or a role that is theirs alone, and that no choice records.

@@ -46,10 +46,13 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	s.noteReads(stmts, bind)
-	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.compilesItsOwn(stmts) || !s.take(s.checkRoom()) {
+	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(s.checkCompiled(stmts)) || !s.take(s.checkRoom()) {
 		return false
 	}
-	if !s.mayRun(stmts) || !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts) {
+	if !s.take(s.checkTerms(stmts)) || s.cannotBeUndone(stmts) && !s.betweenRows() {
+		return false
+	}
+	if !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts) {
 		return false
 	}
 	if s.askRound(); !w.journal.Verifying() {
@@ -118,29 +121,30 @@ func (s *Session) waitAtGate() {
 	r.gated = append(r.gated, s.park(forPrimary))
 }
 
-// mayRun holds statements to the terms on which the attempt was started.
-func (s *Session) mayRun(stmts []effects.Statement) bool {
+// checkTerms holds statements to the terms on which the attempt was started, which a change of the catalog can break.
+func (s *Session) checkTerms(stmts []effects.Statement) step {
 	w := s.w
 	for i := range stmts {
-		st := &stmts[i]
-		switch {
+		switch st := &stmts[i]; {
 		case w.read && !provenRead(st):
-			w.misjudged = true
-			s.rerunAlone() // the catalog has changed since the survey
-			return false
-		case w.borrower != nil && !w.read && !stackableWrite(st):
-			w.unstacked = true
-			s.rerun() // the catalog has changed, and what it has borrowed may no longer do
-			return false
+			return step{kind: restartAsWrite}
+		case w.borrower != nil && !w.read && !stackableWrite(st): // what it has borrowed may no longer do
+			return step{kind: restartUnstacked}
 		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || w.journal.Verifying() && st.Flags&effects.Outside != 0):
-			s.fail(errEffectUnknown) // the live catalog shows that the first run was no mere read
-			return false
-		case s.flagsOf(st)&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 && !s.betweenRows():
-			return false
+			return giveUpWith(errEffectUnknown) // the live catalog shows that the first run was no mere read
 		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
-			s.park(forPin)
-			return false
+			return waitUntil(forPin)
 		}
 	}
-	return true
+	return step{}
+}
+
+// cannotBeUndone reports whether statements may commit or act outside the transaction, so that no row may be half passed on meanwhile.
+func (s *Session) cannotBeUndone(stmts []effects.Statement) bool {
+	for i := range stmts {
+		if s.flagsOf(&stmts[i])&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -22,13 +22,15 @@ const (
 type needs struct {
 	unset   []string // custom settings that it must never have had
 	noTemp  bool     // it must have had no temporary table, which fixes temp_buffers
+	path    bool     // it must have compiled no function whose types another search path chose
+	noPath  bool     // nor any whose types a search path did, since the transaction changes its own
 	startup []string // it must have logged in with the session's values of these settings
 	modules bool     // it has started over to load a module first
 	spare   bool     // unset is only a precaution, and not worth a login that fails
 }
 
 // picky reports whether a backend can fail them for good.
-func (n *needs) picky() bool { return len(n.unset) > 0 || n.noTemp }
+func (n *needs) picky() bool { return len(n.unset) > 0 || n.noTemp || n.path || n.noPath }
 
 // require adds to the needs of the transaction's later attempts.
 func (s *Session) require(more needs) {
@@ -38,6 +40,7 @@ func (s *Session) require(more needs) {
 		n.spare = more.spare && (n.spare || len(n.unset) == 0)
 	}
 	n.unset, n.noTemp, n.modules = sortedUnion(n.unset, more.unset), n.noTemp || more.noTemp, n.modules || more.modules
+	n.path, n.noPath = n.path || more.path, n.noPath || more.noPath
 	if more.startup != nil {
 		s.joinWithStartup(more.startup)
 	}
@@ -64,6 +67,7 @@ func (b *Backend) Fit(s *Session) fitness {
 	case s.pin != "":
 		return use
 	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
+		n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
 		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || s.class.failedAt < s.w.began):
 		return replace
 	case b.soiledBy != nil && b.soiledBy != s:

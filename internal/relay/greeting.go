@@ -3,8 +3,10 @@ package relay
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"holdfast/internal/control"
 	"holdfast/internal/session"
@@ -32,6 +34,7 @@ func (s *Session) greet() {
 	w.began = cmp.Or(w.began, r.now)
 	s.inherit(c.bequest)
 	s.completeDateStyle()
+	s.cleanApplicationName()
 	key := s.startup.Hash()
 	if g := c.greetings[key]; w.params == nil && r.now < g.until && !s.needsRights() {
 		w.params = g.params
@@ -72,6 +75,30 @@ func (s *Session) completeDateStyle() {
 			s.settings.Set(name, value)
 		}
 	}
+}
+
+// cleanApplicationName does what the server would with one that is not UTF-8, which it takes from a startup packet but not from SQL.
+func (s *Session) cleanApplicationName() {
+	const name = "application_name"
+	value, _ := s.startup.Get(name)
+	if s.backend == nil || utf8.ValidString(value) {
+		return
+	}
+	version, _ := s.backend.reported.Get("server_version")
+	var clean []byte
+	for _, c := range []byte(value) {
+		switch {
+		case c >= ' ' && c <= '~':
+			clean = append(clean, c)
+		case strings.HasPrefix(version, "15"):
+			clean = append(clean, '?')
+		default:
+			clean = fmt.Appendf(clean, `\x%02x`, c)
+		}
+	}
+	s.startup.Set(name, string(clean))
+	s.settings.Set(name, string(clean))
+	s.eager = eagerSettings{}
 }
 
 // needsRights reports whether the startup packet has a setting that takes a right, which may have been

@@ -15,9 +15,11 @@ type stepKind uint8
 const (
 	proceed stepKind = iota
 	waitFor
-	restart // on another backend
-	refuse  // the statement
-	giveUp  // the transaction
+	restart          // on another backend
+	restartAsWrite   // at once, on the primary
+	restartUnstacked // at once, on a backend of its own
+	refuse           // the statement
+	giveUp           // the transaction
 )
 
 func waitUntil(event wait) step     { return step{kind: waitFor, until: event} }
@@ -37,6 +39,12 @@ func (s *Session) take(next step) bool {
 		s.park(next.until)
 	case restart:
 		s.restart(next.needs)
+	case restartAsWrite:
+		s.w.misjudged = true
+		s.rerunAlone()
+	case restartUnstacked:
+		s.w.unstacked = true
+		s.rerun()
 	case refuse:
 		s.refuse(next.err)
 	case giveUp:

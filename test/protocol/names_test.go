@@ -222,6 +222,40 @@ func TestASettingIsNotGuessedAfterComputedNames(t *testing.T) {
 	})
 }
 
+// Each tenant's function has a variable of its own table's type, which a backend compiles once.
+func TestTenantsKeepTheBackendsThatHaveCompiledTheirFunctions(t *testing.T) {
+	t.Parallel()
+	_, _, dsn := startSmall(t, 18, 16)
+	pgtest.Exec(t, dsn, `create schema a; create schema b; create table a.prices (n numeric(9, 0)); create table b.prices (n numeric(9, 1)); set search_path = a;
+		create function public.price() returns numeric language plpgsql as $$ declare v prices.n%type := 1.25; begin perform txid_current(); return v; end $$`)
+	tenants, backends := map[string]*pgtest.Client{"1": pgtest.Connect(t, dsn), "1.3": pgtest.Connect(t, dsn)}, map[string]bool{}
+	tenants["1"].Exec(t, "set search_path = a, public; set holdfast.pids = backend")
+	tenants["1.3"].Exec(t, "set search_path = b, public; set holdfast.pids = backend")
+	for range 20 {
+		for want, tenant := range tenants {
+			wantRows(t, tenant, "Query select price()", want)
+			backends[tenant.Exec(t, "select pg_backend_pid() where price() > 0")[0]] = true
+		}
+	}
+	if len(backends) > 6 {
+		t.Errorf("two tenants used %d backends", len(backends))
+	}
+}
+
+func TestAnApplicationNameNeedNotBeUTF8(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		dial := func(dsn string) *pgtest.Client {
+			client, err := pgtest.Dial(dsn, map[string]string{"application_name": "caf\xe9", "client_encoding": "LATIN1"})
+			testkit.Must(t, err)
+			t.Cleanup(client.Close)
+			return client
+		}
+		pair{dial(dsn), dial(cluster.PrimaryNode(t).DSN)}.agree(t, "Query show application_name", "Query reset all", "Query show application_name")
+	})
+}
+
 // The backend at hand has not loaded the module that the session has used.
 func TestAModulesSettingsAreKnownOnEveryBackend(t *testing.T) {
 	t.Parallel()
