@@ -139,7 +139,8 @@ func (s *Server) Compare(ctx context.Context, upstream cluster.Upstream) (differ
 	if stopped && system != strconv.FormatUint(src.system, 10) {
 		return "", errors.New("it is another cluster's database")
 	}
-	if difference, err = s.difference(ctx, c, src); err != nil || difference != "" || stopped {
+	difference, err = s.difference(ctx, c, src)
+	if s.noteSource(src, err != nil && ctx.Err() == nil); err != nil || difference != "" || stopped {
 		return difference, err
 	}
 	return "", s.forgetCrash()
