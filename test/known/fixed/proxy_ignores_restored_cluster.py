@@ -22,7 +22,7 @@ def steps(db):
     file.write_text(file.read_text().replace("[agent]\n", f"[agent]\nadopt = true\ndata_dir = '{data}'\n"))
     proxy = subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf/proxy1.toml"], stderr=subprocess.DEVNULL)
     db.cleanup.callback(proxy.wait)
-    db.cleanup.callback(proxy.kill)
+    db.cleanup.callback(proxy.terminate)
 
     def stop():
         send_signal(signal.SIGINT, [agent.pid for agent in hosts.agents.values() if agent.poll() is None])

@@ -35,7 +35,7 @@ def steps(db):
     with (db.root / "proxy.log").open("w") as log:
         proxy = subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf/proxy1.toml"], stdout=log, stderr=log)
     db.cleanup.callback(proxy.wait)
-    db.cleanup.callback(proxy.kill)
+    db.cleanup.callback(proxy.terminate)
     answers = []
     within(15, lambda: answers.append(db.once("SELECT count(*) FROM t")) or not failed(answers[-1]))
     assert failed(answers[-1]) or answers[-1] == 20, f"a client sees {answers[-1]} of 20 rows"
