@@ -47,9 +47,9 @@ type Look struct {
 
 // Looked is the answer to a Look.
 type Looked struct {
-	Generation uint64 // which has what it found
-	All        bool   // that is every relation, function and type
-	Stirs      uint64 // if two looks have the same, no relation or function has changed between them
+	Generation    uint64 // which has what it found
+	All           bool   // that is every relation, function and type
+	Invalidations uint64 `json:"Stirs"` // if two answers have the same, no relation or function has changed between them
 }
 
 // SchemaChange is announced before it can commit, and again when it is over. Each announcement replaces the last of its ID.

@@ -51,10 +51,10 @@ func TestChangesAreFollowed(t *testing.T) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
 		execute(t, conn, ReadFile(t, "testdata/schema.sql"))
 		watcher, cases := connect(t, dsn), ReadCases(t)
-		stirred := func() bool {
-			stirred, err := Stirred(testkit.Context(t), watcher)
+		invalidated := func() bool {
+			invalidated, err := Invalidated(testkit.Context(t), watcher)
 			testkit.Must(t, err)
-			return stirred
+			return invalidated
 		}
 		var byStamps, byNames, byAge follower
 		byStamps.read(t, watcher, Changes{All: true})
@@ -69,10 +69,10 @@ func TestChangesAreFollowed(t *testing.T) {
 						told = told.Add(*st.Changes)
 					}
 				}
-				stirred()
+				invalidated()
 				execute(t, conn, sql)
-				if changes && !stirred() {
-					t.Errorf("%s: the catalog did not stir", sql)
+				if changes && !invalidated() {
+					t.Errorf("%s: the catalog had no invalidation", sql)
 				}
 				snapshot := load(t, watcher)
 				if !bytes.Equal(snapshot, last) != changes {
@@ -170,14 +170,14 @@ func TestABackendHearsOfANewOperator(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
 		backend := connect(t, dsn)
-		stirred := func() bool { return string(execute(t, backend, probe.SchemaCheck)[0][0]) == "t" }
+		invalidated := func() bool { return string(execute(t, backend, probe.SchemaCheck)[0][0]) == "t" }
 		testkit.Eventually(t, "the backend is calm", func() error {
-			if stirred() {
+			if invalidated() {
 				return errors.New("it has heard of a change")
 			}
 			return nil
 		})
-		if execute(t, conn, "create operator ## (leftarg = int, rightarg = int, function = int4pl)"); !stirred() {
+		if execute(t, conn, "create operator ## (leftarg = int, rightarg = int, function = int4pl)"); !invalidated() {
 			t.Error("it did not")
 		}
 	})
@@ -210,25 +210,25 @@ func TestASnapshotPassesBetweenBuilds(t *testing.T) {
 	AnalyzerOf(t, []byte(strings.Replace(snapshot, `"n":"t",`, `"n":"t","t":7,`, 1)))
 }
 
-func TestWritesDoNotStirTheCatalog(t *testing.T) {
+func TestWritesDoNotInvalidateTheCatalog(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, dsn := fixtureFor(t, version).newDatabase(t, "")
 		execute(t, conn, "create table t (n int)")
 		watcher := connect(t, dsn)
-		stirs := func() (n int) {
+		invalidations := func() (n int) {
 			for range 20 {
 				execute(t, conn, "insert into t values (1)")
-				stirred, err := Stirred(testkit.Context(t), watcher)
-				if testkit.Must(t, err); stirred {
+				invalidated, err := Invalidated(testkit.Context(t), watcher)
+				if testkit.Must(t, err); invalidated {
 					n++
 				}
 			}
 			return n
 		}
-		if n := stirs(); n > 5 { // the first call does, and autovacuum may
-			t.Errorf("it stirred at %d of 20 writes", n)
+		if n := invalidations(); n > 5 { // the first call does, and autovacuum may
+			t.Errorf("it had an invalidation at %d of 20 writes", n)
 		}
-		if execute(t, watcher, "set track_counts = off"); stirs() != 20 {
+		if execute(t, watcher, "set track_counts = off"); invalidations() != 20 {
 			t.Error("it was taken for still by a server that cannot tell")
 		}
 	})
@@ -284,7 +284,7 @@ func TestCatalogIsReadPastLocks(t *testing.T) {
 		reader := connect(t, dsn)
 		execute(t, reader, "set lock_timeout = 1000; set search_path = other")
 		load(t, reader)
-		_, err := Stirred(testkit.Context(t), reader)
+		_, err := Invalidated(testkit.Context(t), reader)
 		testkit.Must(t, err)
 		if path := string(execute(t, reader, "show search_path")[0][0]); path != "other" || reader.TxStatus() != 'I' {
 			t.Errorf("the connection has search path %s and status %c", path, reader.TxStatus())
@@ -391,9 +391,9 @@ func BenchmarkCatalog(b *testing.B) {
 			execute(b, conn, "drop server remote cascade")
 			execute(b, conn, "vacuum analyze")
 			snapshot := load(b, conn)
-			b.Run("Stirred", func(b *testing.B) {
+			b.Run("Invalidated", func(b *testing.B) {
 				for b.Loop() {
-					_, err := Stirred(b.Context(), conn)
+					_, err := Invalidated(b.Context(), conn)
 					testkit.Must(b, err)
 				}
 			})

@@ -16,15 +16,15 @@ import (
 // when any relation changes, and the list of functions of some name, when any function
 // does. Asking for them again then costs an index scan, which the backend counts.
 // The other catalogs that matter are small, and their rows' versions are summed.
-var stirQuery = `select ` + scanCount + `;
+var pollQuery = `select ` + scanCount + `;
 select pg_filenode_relation(0, 4294967295), to_regproc('pi');
 select ` + scanCount + `;
-execute ` + stirStatement + `;
+execute ` + pollStatement + `;
 select pg_conf_load_time()`
 
 const (
 	scanCount       = `pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass), pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass)`
-	stirStatement   = "holdfast_stirred"
+	pollStatement   = "holdfast_invalidated"
 	recentStatement = "holdfast_recent"
 	smallCatalogs   = `select concat_ws(' ', count(*), sum(hash), ` + sessionLibraries + `), current_setting('track_counts') from (
  select hash_record_extended(bindings, 1) from (` + bindingsQuery + `) bindings
@@ -38,22 +38,22 @@ const (
 	smallRow = `select 0, 0, concat(sign, pg_conf_load_time()) from (` + smallCatalogs + `) small (sign)`
 )
 
-// stirState is what a connection keeps between calls of Stirred.
-type stirState struct {
+// pollState is what a connection keeps between calls of Invalidated.
+type pollState struct {
 	counts bool // the server has been seen to count both scans, as the first call makes it
 	small  string
 	loaded string // when the configuration last was
 	empty  string // see emptySettingsQuery
 }
 
-// Stirred reports whether the catalog of conn's database may have changed since the last call on conn,
+// Invalidated reports whether the catalog of conn's database may have changed since the last call on conn,
 // which must be an idle superuser's connection, and keeps prepared statements. Its cost follows the
 // number of types, and not the writes. It misses only some edits by hand.
-func Stirred(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-	last, known := conn.CustomData()[stirStatement].(stirState)
-	query := stirQuery
+func Invalidated(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
+	last, known := conn.CustomData()[pollStatement].(pollState)
+	query := pollQuery
 	if !known {
-		query = "prepare " + stirStatement + " as " + smallCatalogs + ";" + query
+		query = "prepare " + pollStatement + " as " + smallCatalogs + ";" + query
 	}
 	var rows [5][2]string
 	err := eachRow(ctx, conn, safeSettings+"set local enable_seqscan = off;"+query, func(result int, r row) {
@@ -67,7 +67,7 @@ func Stirred(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 		return true, err
 	}
 	before, after, small, counting := rows[0], rows[2], rows[3][0], rows[3][1] == "on"
-	conn.CustomData()[stirStatement] = stirState{last.counts && counting || before[0] != after[0] && before[1] != after[1], small, loaded, empty}
+	conn.CustomData()[pollStatement] = pollState{last.counts && counting || before[0] != after[0] && before[1] != after[1], small, loaded, empty}
 	return !last.counts || !counting || before != after || small != last.small || empty != last.empty, nil
 }
 

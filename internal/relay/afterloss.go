@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
+	"holdfast/internal/schemawatch"
 	"holdfast/internal/session"
 )
 
@@ -17,25 +18,25 @@ const lostToDefinition = "whatever a definition that had just changed has left i
 // unjudged is such a transaction whose client could be kept waiting no longer.
 type unjudged struct {
 	relied []relied
-	look   uint64
+	look   schemawatch.Refresh
 	lexing effects.Lexing
 }
 
 // judgedAfterLoss is for one that committed. Any definition that it ran has survived with it,
-// so a look stands for its check. If that is yet to come it returns false, and decide runs again.
+// so a refresh stands for its check. If that is yet to come it returns false, and decide runs again.
 func (s *Session) judgedAfterLoss() bool {
 	r, w, db := s.r, s.w, s.class.db
 	if w.check == 0 || w.commit.Phase() != replay.Proven {
 		return true
 	}
-	if w.lookAfterLoss == 0 {
+	if w.refreshAfterLoss == 0 {
 		var names []string
 		for _, on := range w.relied {
 			names = append(names, on.query.Names()...)
 		}
-		w.lookAfterLoss = db.askLook(effects.Changes{}, names...)
+		w.refreshAfterLoss = db.refreshes.Request(effects.Changes{}, names...)
 	}
-	current, late := r.catalogCurrent(db, w.lookAfterLoss), db.firstUnanalysed(w.relied, s.told.Lexing)
+	current, late := r.catalogCurrent(db, w.refreshAfterLoss), db.firstUnanalysed(w.relied, s.told.Lexing)
 	if current && late == nil || r.now >= w.due {
 		return true
 	}
@@ -85,10 +86,10 @@ func (s *Session) leftUnjudged() bool {
 	if w.check == 0 || w.commit.Phase() == replay.Void {
 		return false
 	}
-	if db.looks.ended >= w.lookAfterLoss && db.firstUnanalysed(w.relied, s.told.Lexing) == nil {
+	if db.refreshes.Ended(w.refreshAfterLoss) && db.firstUnanalysed(w.relied, s.told.Lexing) == nil {
 		return leftState(w.relied, s.noteSequences)
 	}
-	s.unjudged = &unjudged{slices.Clone(w.relied), w.lookAfterLoss, s.told.Lexing}
+	s.unjudged = &unjudged{slices.Clone(w.relied), w.refreshAfterLoss, s.told.Lexing}
 	for i, on := range w.relied {
 		s.unjudged.relied[i].text = bytes.Clone(on.text)
 	}

@@ -27,7 +27,7 @@ type Backend struct {
 
 	cancelDial    func()
 	probes        probes
-	stirs         stirs
+	checks        schemaChecks
 	notifications ring[heldNotification]
 	withheld      withheld
 	parting       parting
@@ -304,9 +304,9 @@ func (b *Backend) reply(msg []byte) {
 	if kind == wire.ParameterDescription {
 		b.types = append(b.types[:0], msg[wire.HeaderSize:]...)
 	}
-	if e.reads == stirsChecked && kind == wire.DataRow {
+	if e.reads == schemaChecked && kind == wire.DataRow {
 		e.reads = nothing
-		b.gotStirs(msg)
+		b.gotCheck(msg)
 	} else if s := e.s; s != nil {
 		if kind == wire.RowDescription && e.sent == wire.Query && len(e.fx) > 0 {
 			s.w.doubts.running = &e.fx[0]
@@ -394,7 +394,7 @@ func (b *Backend) failed(msg []byte) {
 		b.misfit(s, &e, wire.ParseError(msg))
 		return
 	}
-	if e.reads == stirsChecked {
+	if e.reads == schemaChecked {
 		e.reads, b.queue.front().reads = nothing, nothing
 		b.checkFailed(true)
 	}
@@ -432,7 +432,7 @@ func (b *Backend) forget(e *expect) {
 		if e.s != nil {
 			e.s.w.unbegun = true
 		}
-	case stirsChecked:
+	case schemaChecked:
 		b.checkFailed(false)
 	case moduleLoaded:
 		b.modules = nil

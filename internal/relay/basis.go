@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/replay"
+	"holdfast/internal/schemawatch"
 	"holdfast/internal/session"
 )
 
@@ -14,8 +15,8 @@ import (
 
 // comparison is a replay's part in having its basis checked.
 type comparison struct {
-	owesComparison bool   // it has sent writes since basisHolds
-	comparisonLook uint64 // see awaitsSchema
+	owesComparison    bool                // it has sent writes since basisHolds
+	comparisonRefresh schemawatch.Refresh // see awaitsSchema
 }
 
 // asRun sums the attempt up for its basis.
@@ -39,9 +40,9 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	if w.basis.Sent(st, db.environment()); !w.journal.Verifying() || !w.basis.Relied() {
 		return
 	}
-	// A new primary has yet to read its catalog. It is asked for the changes that were under way, and any look reads the schemas and roles.
-	if w.owesComparison = true; w.comparisonLook == 0 && !db.whole && !db.analyzer.Builtin() {
-		w.comparisonLook = db.askLook(db.changing, "pg_namespace")
+	// A new primary has yet to read its catalog. It is asked for the changes that were under way, and any refresh reads the schemas and roles.
+	if w.owesComparison = true; w.comparisonRefresh == 0 && !db.whole && !db.analyzer.Builtin() {
+		w.comparisonRefresh = db.refreshes.Request(db.changing, "pg_namespace")
 	}
 	for name, changed := range db.config.changedAt {
 		if changed > w.basis.First().Settings && s.dependsOnServers(st, name) {
@@ -83,16 +84,16 @@ func (s *Session) basisHolds() bool {
 	return true
 }
 
-// awaitsSchema reports whether the look that noteBasis asked for is still to come, and then parks the session.
+// awaitsSchema reports whether the refresh that noteBasis asked for is still to come, and then parks the session.
 func (s *Session) awaitsSchema() bool {
 	w := s.w
-	if w.comparisonLook == 0 {
+	if w.comparisonRefresh == 0 {
 		return false
 	}
-	if w.lookAfter = max(w.lookAfter, w.comparisonLook); !s.r.catalogCurrent(s.class.db, w.comparisonLook) {
+	if w.refreshAfter = max(w.refreshAfter, w.comparisonRefresh); !s.r.catalogCurrent(s.class.db, w.comparisonRefresh) {
 		return s.awaitsCatalog()
 	}
-	w.lookSince = 0
+	w.refreshSince = 0
 	return false
 }
 

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/route"
+	"holdfast/internal/schemawatch"
 )
 
 // The frontier's catalog value says that something has happened to some catalog. The
@@ -34,7 +35,7 @@ type schemas struct {
 	askingNews    bool
 	announcements []*announcement
 	rejudging     []waiter
-	looking       []*Backend // paused for a look
+	refreshing    []*Backend // paused for a refresh
 	afterLoss     []func()   // see judgedAfterLoss
 }
 
@@ -62,53 +63,13 @@ type database struct {
 	freshPinAt time.Duration // see wouldLikeFresh
 	config     serverConfig
 	reloads    reloads
-	looks      looks
-	spread     spread
+	refreshes  schemawatch.Refreshes
+	replicas   schemawatch.Replicas
 }
 
-// looks is the requests that the agent read some objects now. One runs at a time.
-type looks struct {
-	wanted, asked control.Look // the next, and the one under way
-	due           bool
-	begun, ended  uint64
-	failed        bool
-	answer        control.Looked // its generation ends the one under way, and is zero until it is known
-
-	all    uint64            // the last that vouched for every name
-	byName map[string]uint64 // the last that read one
-	calm   uint64            // the first since which the catalog had not stirred, when the last began
-	stirs  uint64
-}
-
-// end takes the answer to the look under way.
-func (l *looks) end() {
-	const mostNames = 1 << 16
-	if l.ended = l.begun; l.answer.Stirs != l.stirs {
-		l.calm, l.stirs = l.ended, l.answer.Stirs
-	}
-	if l.answer.All {
-		l.all = l.ended
-	}
-	if l.byName == nil || len(l.byName) > mostNames {
-		l.byName = map[string]uint64{}
-	}
-	for _, name := range l.asked.Doubted {
-		l.byName[name] = l.ended
-	}
-	l.answer = control.Looked{}
-}
-
-// spread follows changes to the replicas, which run the old definitions until they have replayed them.
-type spread struct {
-	everywhere effects.Version
-	storage    effects.StorageVersion
-	changes    uint64 // see database
-
-	next        effects.Version // it is everywhere once they have the ticket's position
-	nextStorage effects.StorageVersion
-	nextChanges uint64
-	ticket      route.Ticket
-	position    control.LSN
+// state is that of the catalog as the relay knows it.
+func (db *database) state() schemawatch.State {
+	return schemawatch.State{Definitions: db.analyzer.Version(), Storage: db.analyzer.StorageVersion(), Changes: db.changes}
 }
 
 // usable reports whether statements may be judged by the catalog now.
@@ -116,45 +77,28 @@ func (r *Relay) usable(db *database) bool {
 	return db.generation != 0 && (db.generation >= r.frontier.Latest.Catalog || r.now < db.grace)
 }
 
-// catalogCurrent reports whether statements in db may be judged now, after that look
+// catalogCurrent reports whether statements in db may be judged now, after that refresh
 // or a later one. If not, it asks for what is missing, whose arrival opens the gate.
-func (r *Relay) catalogCurrent(db *database, look uint64) bool {
-	if r.usable(db) && db.looks.ended >= look {
+func (r *Relay) catalogCurrent(db *database, refresh schemawatch.Refresh) bool {
+	if r.usable(db) && db.refreshes.Ended(refresh) {
 		return true
 	}
 	r.advance(db)
 	return false
 }
 
-// askLook returns the number of a look that has yet to begin.
-func (db *database) askLook(at effects.Changes, doubted ...string) uint64 {
-	l := &db.looks
-	l.wanted.At, l.due = l.wanted.At.Add(at), true
-	l.wanted.Doubted = slices.Compact(slices.Sorted(slices.Values(append(l.wanted.Doubted, doubted...))))
-	return l.begun + 1
-}
-
-// advance starts the fetch and the look that are due.
+// advance starts the fetch and the refresh that are due.
 func (r *Relay) advance(db *database) {
-	l := &db.looks
-	if l.answer.Generation != 0 && db.generation >= l.answer.Generation {
-		l.end()
-	}
-	if r.now < db.retryAt || !r.serving() {
+	if db.refreshes.Fetched(db.generation); r.now < db.retryAt || !r.serving() {
 		return
 	}
-	if !db.fetching && db.generation < max(r.frontier.Latest.Catalog, l.answer.Generation) {
+	if !db.fetching && db.generation < max(r.frontier.Latest.Catalog, db.refreshes.Generation()) {
 		r.fetchCatalog(db)
 	}
-	if (l.begun == l.ended || l.failed) && l.due {
-		l.begun, l.asked, l.wanted, l.due, l.failed = l.begun+1, l.wanted, control.Look{}, false, false
-		l.asked.Database = db.name
-		r.world.LookAtCatalog(l.asked, func(answer control.Looked, err error) {
-			if l.answer = answer; err != nil {
-				// The next does for those who wait for this one too.
-				l.answer, l.failed = control.Looked{}, true
-				db.askLook(l.asked.At, l.asked.Doubted...)
-			}
+	if request, begins := db.refreshes.Begin(); begins {
+		request.Database = db.name
+		r.world.LookAtCatalog(request, func(answer control.Looked, err error) {
+			db.refreshes.Answered(answer, err)
 			r.heardOf(db, err)
 		})
 	}
@@ -187,7 +131,7 @@ func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog
 		db.changes++
 	}
 	if db.config.take(c.Settings); first {
-		db.spread.everywhere, db.spread.storage, db.spread.changes = a.Version(), a.StorageVersion(), db.changes
+		db.replicas.Have = db.state()
 	}
 	r.AskFrontier() // the agent waits to hear the generation quoted
 }
@@ -199,7 +143,7 @@ func (r *Relay) heardOf(db *database, err error) {
 		db.retryAt = r.now + catalogRetry
 	}
 	if errors.Is(err, control.ErrNoDatabase) {
-		db.looks.wanted, db.looks.due = control.Look{}, false
+		db.refreshes.Cancel()
 		r.endSessionsOf(db)
 		return
 	} else if err != nil {
@@ -236,8 +180,9 @@ func (r *Relay) catalogMoved(last uint64, leaseEnd time.Duration) {
 
 func (r *Relay) forgetGenerations() {
 	for _, db := range r.databases {
-		db.generation, db.grace, db.whole, db.spread.ticket = 0, 0, false, 0
-		db.looks.answer.Generation = min(db.looks.answer.Generation, 1) // any fetch from now on is late enough
+		db.generation, db.grace, db.whole = 0, 0, false
+		db.replicas.ForgetPosition()
+		db.refreshes.ForgetGeneration()
 	}
 }
 
@@ -296,26 +241,10 @@ func (r *Relay) catalogQuote() uint64 {
 func (r *Relay) tendCatalogs() {
 	r.askNews()
 	for _, db := range r.databases {
-		if db.loaded && (db.spread.everywhere != db.analyzer.Version() || db.spread.storage != db.analyzer.StorageVersion() || db.spread.changes != db.changes) {
-			r.followSpread(db)
+		if db.loaded {
+			db.replicas.Follow(db.state(), &r.frontier)
 		}
 	}
 	r.renewAnnouncements()
 	r.wakeRejudging()
-}
-
-func (r *Relay) followSpread(db *database) {
-	s := &db.spread
-	if s.ticket == 0 {
-		s.next, s.nextChanges, s.ticket, s.position = db.analyzer.Version(), db.changes, r.frontier.LazyTicket(), 0
-		s.nextStorage = db.analyzer.StorageVersion()
-	}
-	if fresh, answered := r.frontier.FreshAt(s.ticket); answered && s.position == 0 {
-		s.position = fresh
-	} else if !answered {
-		return
-	}
-	if !slices.ContainsFunc(r.frontier.Latest.Replicas, func(replica control.Replica) bool { return replica.Replayed < s.position }) {
-		s.everywhere, s.storage, s.changes, s.ticket = s.next, s.nextStorage, s.nextChanges, 0
-	}
 }

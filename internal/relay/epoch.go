@@ -56,7 +56,7 @@ func (b *Backend) carry() bool {
 	}
 	b.enter(pool.Carried)
 	b.id.Epoch, b.replica = r.view.Epoch, b.id.Node != r.view.Primary
-	b.stirs.look = b.class.db.looks.begun + 1 // it has not heard of a change that the failover lost, but the analyses have
+	b.checks.Invalidate(0, b.class.db.refreshes.Next()) // it has not heard of a change that the failover lost, but the analyses have
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/route"
+	"holdfast/internal/schemawatch"
 )
 
 // A reply from a replica is held until two things are proven.
@@ -30,7 +31,7 @@ type proof struct {
 	quorumAt time.Duration // when the quorum was first seen to have the position
 	// unprovable says that neither a report nor a probe can speak for its backend yet.
 	unprovable bool
-	schemaThen replicaSchema
+	schemaThen schemawatch.State // what every replica had when the read was sent
 }
 
 // askFresh finds out which commits the session's read must see.
@@ -69,7 +70,7 @@ func (s *Session) needed() (control.LSN, bool) {
 // startProof comes before the read is sent to a replica's backend.
 func (s *Session) startProof(b *Backend) {
 	w, frontier := s.w, &s.r.frontier
-	w.node, w.schemaThen = b.id.Node, s.class.db.onReplicas()
+	w.node, w.schemaThen = b.id.Node, s.class.db.replicas.Have
 	reported := b.reportHolds()
 	if w.replayed = 0; reported {
 		w.replayed, _ = frontier.Replayed(w.node)

@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
+	"holdfast/internal/schemawatch"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -17,30 +18,30 @@ import (
 // again when it has run, if anything that it rests on has changed or may have.
 //
 // Nothing waits for another session's change to commit, which could deadlock. While one is
-// announced, the statements that depend on it have the agent look at the objects, before and after.
+// announced, the statements that depend on it have the agent read the objects, before and after.
 
 // judgement is what an attempt's statements were taken to do.
 type judgement struct {
-	text    []byte // of the statement that was last looked up
-	look    uint64 // which the next statement waits for
-	lookFor [2]int // the place of that statement in the input
-	stale   bool   // a statement depends on a change that is under way, and may read any setting
+	text       []byte              // of the statement that was last looked up
+	look       schemawatch.Refresh // which the next statement waits for
+	refreshFor [2]int              // the place of that statement in the input
+	stale      bool                // a statement depends on a change that is under way, and may read any setting
 
 	searched *effects.Query // for code, last
 	hasCode  bool
 
 	mayCommit bool // a procedure that is not understood may have committed, even if it then failed
 
-	relied        []relied
-	reliedRoom    [2]relied
-	lookAfter     uint64        // which it waits for since its last statement ran
-	check         uint64        // the number of the backend's check that covers its statements; zero once they are judged
-	unchecked     uint64        // the first look that can stand for that check, if it has no answer
-	owesLook      bool          // in place of a check
-	behindLeaver  bool          // a session ahead of it has left the backend unjudged
-	lookSince     time.Duration // zero unless it is waiting
-	lookAfterLoss uint64        // which it waits for since its backend was lost
-	suspects      []string      // settings that a statement may have changed, if it ran a new definition
+	relied           []relied
+	reliedRoom       [2]relied
+	refreshAfter     schemawatch.Refresh // which it waits for since its last statement ran
+	check            schemawatch.Check   // the number of the backend's check that covers its statements; zero once they are judged
+	unchecked        schemawatch.Refresh // the first refresh that can stand for that check, if it has no answer
+	owesRefresh      bool                // in place of a check
+	behindLeaver     bool                // a session ahead of it has left the backend unjudged
+	refreshSince     time.Duration       // zero unless it is waiting
+	refreshAfterLoss schemawatch.Refresh // which it waits for since its backend was lost
+	suspects         []string            // settings that a statement may have changed, if it ran a new definition
 }
 
 type relied struct {
@@ -153,7 +154,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	}
 	switch {
 	case q == nil || !q.UsesCatalog():
-	case w.replica && s.backend != nil && db.analyzer.ChangedSince(q, db.spread.everywhere):
+	case w.replica && s.backend != nil && db.analyzer.ChangedSince(q, db.replicas.Have.Definitions):
 		s.rerunAlone()
 		return false
 	case w.read && !w.replica && w.distrust:
@@ -166,11 +167,11 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	return s.mayChangeSchema(stmts)
 }
 
-// weigh notes that the attempt relies on an analysis, and asks for a look if there is a reason to doubt it.
+// weigh notes that the attempt relies on an analysis, and asks for a refresh if there is a reason to doubt it.
 func (s *Session) weigh(q *effects.Query, text []byte) {
 	w, db := s.w, s.class.db
-	if here := [2]int{w.pos, w.script.next}; here != w.lookFor {
-		w.look, w.lookFor = 0, here
+	if here := [2]int{w.pos, w.script.next}; here != w.refreshFor {
+		w.look, w.refreshFor = 0, here
 	}
 	if !q.UsesCatalog() || !db.loaded {
 		return
@@ -190,7 +191,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if s.backend != nil && !w.replica && !w.block && w.runsCode(q) {
 		w.distrust = true
 	}
-	if !w.surveyed && db.changedSince(q, db.onReplicas()) {
+	if !w.surveyed && db.replicas.Have.Outdated(db.analyzer, q) {
 		w.solo = true
 	}
 	if w.look != 0 || s.pin == pinOpaque {
@@ -205,13 +206,13 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {
-		w.look = db.askLook(at)
+		w.look = db.refreshes.Request(at)
 	}
 }
 
 func (w *work) rely(on relied) {
 	const searched, most = 16, 1024
-	if w.lookAfter = 0; w.firstJudged == 0 {
+	if w.refreshAfter = 0; w.firstJudged == 0 {
 		w.firstJudged = on.version
 	}
 	for i := max(0, len(w.relied)-searched); i < len(w.relied); i++ {
@@ -234,26 +235,26 @@ func (w *work) rely(on relied) {
 // may have done beyond their analyses. If it returns false, the session is waiting, or has left its backend.
 func (s *Session) judgedAgain() bool {
 	r, w, db := s.r, s.w, s.class.db
-	if w.lookAfter == 0 && !db.changing.Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(&db.changing) }) {
-		w.lookAfter = db.askLook(db.changing)
+	if w.refreshAfter == 0 && !db.changing.Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(&db.changing) }) {
+		w.refreshAfter = db.refreshes.Request(db.changing)
 	}
-	if w.owesLook && w.backendStatus == wire.Idle && !w.open { // until then it may have locked a catalog
-		if w.owesLook = false; !w.commit.Failed() && r.serving() {
-			s.askLooks(db.looks.begun + 1)
+	if w.owesRefresh && w.backendStatus == wire.Idle && !w.open { // until then it may have locked a catalog
+		if w.owesRefresh = false; !w.commit.Failed() && r.serving() {
+			s.needRefresh(db.refreshes.Next())
 		}
 	}
 	// More of its statements are to come, and then their check.
 	early := s.owesCheck() && !w.commit.Failed() && w.backendStatus == wire.InBlock
-	if w.check != 0 && !early && !s.lookForStirs() {
+	if w.check != 0 && !early && !s.refreshForCheck() {
 		return false
 	}
 	if len(w.relied) == 0 {
 		return !s.followsSuspect()
 	}
-	if (!r.catalogCurrent(db, w.lookAfter) || !r.serving()) && s.awaitsCatalog() {
+	if (!r.catalogCurrent(db, w.refreshAfter) || !r.serving()) && s.awaitsCatalog() {
 		return false
 	}
-	if w.lookSince = 0; s.overtaken() {
+	if w.refreshSince = 0; s.overtaken() {
 		s.leaveUnjudged()
 		s.rerunAlone()
 		return false
@@ -277,7 +278,7 @@ func (s *Session) judgedAgain() bool {
 		return false
 	}
 	if !early && w.check != 0 {
-		w.check, w.unchecked, s.backend.stirs.heard = 0, 0, db.news()
+		w.check, w.unchecked, s.backend.checks.heard = 0, 0, db.news()
 	}
 	for _, name := range w.suspects {
 		if value, _ := w.delta.Value(name); value != nil && *value == "" {
@@ -292,11 +293,11 @@ func (s *Session) judgedAgain() bool {
 func (s *Session) awaitsCatalog() bool {
 	const lapse = 100 * time.Millisecond
 	r, w := s.r, s.w
-	if w.lookSince == 0 {
-		w.lookSince = r.now
+	if w.refreshSince == 0 {
+		w.refreshSince = r.now
 	}
-	switch waited := r.now - w.lookSince; {
-	case !r.serving() && w.lookAfter == 0 && waited >= lapse:
+	switch waited := r.now - w.refreshSince; {
+	case !r.serving() && w.refreshAfter == 0 && waited >= lapse:
 		return false
 	case waited >= max(lapse, s.holdLeft()/2):
 		s.backend.lose(nil)
@@ -307,12 +308,12 @@ func (s *Session) awaitsCatalog() bool {
 }
 
 func (r *Relay) wakeRejudging() {
-	for _, b := range r.looking {
+	for _, b := range r.refreshing {
 		if b.State == pool.Busy {
 			b.resume() // its next row pauses it again, if need be
 		}
 	}
-	r.looking = nil
+	r.refreshing = nil
 	wakeAll(&r.rejudging)
 	waiting := r.afterLoss
 	r.afterLoss = nil

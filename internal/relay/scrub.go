@@ -51,7 +51,7 @@ func (s *Session) noteUse() {
 func (s *Session) scrub() {
 	b := s.backend
 	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, history{}, nil, false
-	b.stirs.left = false // or a read that fails, and so has no check, would run again for ever behind its own last attempt
+	b.checks.left = false // or a read that fails, and so has no check, would run again for ever behind its own last attempt
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {
 		s.run(st, prelude)

@@ -113,7 +113,7 @@ func (s *Session) takeStock() bool {
 	if !w.started || w.read || w.commit.Ending() || w.erred || w.status == wire.Failed {
 		return false
 	}
-	asked := s.askStirs(support)
+	asked := s.checkSchema(support)
 	asked = s.askTablesRead() || asked
 	asked = s.askXID(nil) || asked || len(w.unasked) > 0
 	ask := sqlLastValueAndState

@@ -93,7 +93,7 @@ const (
 	tablesRead
 	lastValue
 	configLoadTime
-	stirsChecked
+	schemaChecked
 	knocked      // on the message that goes ahead of all that an attempt sends
 	requestEnded // on the last message of a request that a replay has not waited for
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/route"
 )
 
 func (c simpleClient) prepare(text string) string {
@@ -57,10 +59,16 @@ func TestACopyStandsOnlyForStatementsWhoseChangesItsServerHad(t *testing.T) {
 		w.newClient().prepare(readCount)
 		return b.statements[alias] != had
 	}
-	db.changes, db.spread.ticket = db.changes+1, 1<<30 // which no answer covers yet
+	var silent route.Frontier // its ticket is one that no answer covers yet
+	for range 1 << 16 {
+		silent.Ticket()
+		silent.Sent(0)
+	}
+	db.changes++
+	db.replicas.Follow(db.state(), &silent)
 	w.want("it is replaced after a change", replaced(), true)
 	w.want("and again, since the replica may have lacked that", replaced(), true)
-	db.spread.ticket = 0
+	db.replicas.ForgetPosition()
 	for range 3 {
 		w.relay.tendCatalogs()
 		replaced()

@@ -209,7 +209,7 @@ func (s *Session) runPiece() {
 		// The commit follows at once, unless a replay must be verified first.
 	default:
 		w.unmarked = w.unmarked || !w.replica && w.flags&effects.Writes == 0
-		s.askStirs(optional)
+		s.checkSchema(optional)
 		s.sendEpilogue()
 		s.endSegment()
 	}

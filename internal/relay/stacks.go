@@ -16,7 +16,7 @@ func (w *work) mayShare(onReplica bool) bool { return w.short && (onReplica || !
 // attachAndStack gives a backend to a request, and if that is a short read to others that
 // are waiting anyway. They go out in one write and come back in few.
 func (r *Relay) attachAndStack(s *Session, b *Backend) {
-	b.stirs.gathering = b.Line.Waiting() > 0
+	b.checks.gathering = b.Line.Waiting() > 0
 	r.attach(s, b, alone)
 	for last := b.last(); last != nil && b.takesRead(last); last = b.last() {
 		next := r.sched.Behind(&b.Backend, pool.BehindReads)

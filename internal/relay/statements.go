@@ -32,7 +32,7 @@ func (p *prepared) standsFor(st *session.Statement) bool {
 // changesSeen counts the changes to the catalog that the backend's server is sure to have.
 func (b *Backend) changesSeen() uint64 {
 	if b.replica {
-		return b.class.db.spread.changes
+		return b.class.db.replicas.Have.Changes
 	}
 	return b.class.db.changes
 }

@@ -56,8 +56,8 @@ func (d database) Roles(ctx context.Context, logins []control.Login) ([]control.
 	return minidb.Call[[]control.Role](ctx, d.admin, "Roles", logins)
 }
 
-// CatalogStirred always says yes: the catalog is only a list of names, and is soon read.
-func (d database) CatalogStirred(context.Context, string) (bool, error) { return true, nil }
+// CatalogInvalidated always says yes: the catalog is only a list of names, and is soon read.
+func (d database) CatalogInvalidated(context.Context, string) (bool, error) { return true, nil }
 
 func (d database) ReadCatalog(ctx context.Context, name string, into *effects.Store, _ effects.Changes) error {
 	snapshot, err := minidb.Call[[]byte](ctx, d.admin, "Catalog", name)

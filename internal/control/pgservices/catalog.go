@@ -33,13 +33,13 @@ type watcher struct {
 	retired bool
 }
 
-// CatalogStirred implements server.Database.
-func (s *Services) CatalogStirred(ctx context.Context, database string) (stirred bool, err error) {
+// CatalogInvalidated implements server.Database.
+func (s *Services) CatalogInvalidated(ctx context.Context, database string) (invalidated bool, err error) {
 	err = s.inDatabase(ctx, database, func(conn *pgconn.PgConn) error {
-		stirred, err = effects.Stirred(ctx, conn)
+		invalidated, err = effects.Invalidated(ctx, conn)
 		return err
 	})
-	return stirred, err
+	return invalidated, err
 }
 
 // ReadCatalog implements server.Database. A first reading of the whole can

@@ -72,9 +72,9 @@ type Database interface {
 	Search(ctx context.Context, s control.Search) (control.Found, error)
 	// Roles answers each of the logins.
 	Roles(ctx context.Context, logins []control.Login) ([]control.Role, error)
-	// CatalogStirred is cheap, and says whether the catalog may have changed since the last call.
+	// CatalogInvalidated is cheap, and says whether the catalog may have changed since the last call.
 	// Both return ErrNoDatabase if there is none of that name.
-	CatalogStirred(ctx context.Context, database string) (bool, error)
+	CatalogInvalidated(ctx context.Context, database string) (bool, error)
 	// ReadCatalog brings at least the objects that may have changed up to date in a store.
 	ReadCatalog(ctx context.Context, database string, into *effects.Store, c effects.Changes) error
 }

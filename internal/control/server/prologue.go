@@ -33,7 +33,7 @@ func (s *Server) announce(ctx context.Context, state State) State {
 			go s.db.Search(ctx, control.Search{})   //nolint:errcheck // it only gets ready: the fleet will wait for the replays' verdicts
 			for database := range s.fleet.databases() {
 				// A replay may wait for a look, and the first costs a login and cold caches.
-				go s.db.CatalogStirred(ctx, database) //nolint:errcheck // after an error, the term asks again
+				go s.db.CatalogInvalidated(ctx, database) //nolint:errcheck // after an error, the term asks again
 			}
 		}
 	}

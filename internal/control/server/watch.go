@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// A catalog is asked this often whether it has stirred, unless that would keep a connection
+	// A catalog is asked this often whether it has had an invalidation, unless that would keep a connection
 	// busy for more than one part in pollDuty, or come to more than one poll per pollSpacing over all databases.
 	pollInterval = 50 * time.Millisecond
 	pollDuty     = 20
 	pollSpacing  = 25 * time.Millisecond
 	// If it has, a quick pass follows at once, but those take one part in quickDuty of the time at most, after the first quickBurst.
 	quickDuty, quickBurst = 10, 3
-	// A full pass finds what those miss, in one part of fullDuty. A catalog that has not stirred gets one part in idleDuty.
+	// A full pass finds what those miss, in one part of fullDuty. A catalog that has not had an invalidation gets one part in idleDuty.
 	fullDuty, idleDuty = 50, 200
 	// The pause between polls or quick passes is at most the first of these, and between idle passes at least the second.
 	longestRest, shortestIdleRest = 5 * time.Second, 2 * time.Second
@@ -58,13 +58,13 @@ type watch struct {
 	ready    chan struct{} // closed once the store is whole, or err is set
 	err      error
 
-	work     sync.Mutex // held to read the server's catalog into the store, and for these
-	stirred  bool       // since the last full pass
-	unseen   bool       // since the last of any kind
-	stirs    uint64     // counts the polls that found it so
-	early    []string   // the names that were read before the store was whole
-	passedAt time.Time
-	passTook time.Duration
+	work          sync.Mutex // held to read the server's catalog into the store, and for these
+	invalidated   bool       // since the last full pass
+	unseen        bool       // since the last of any kind
+	invalidations uint64     // counts the polls that found it so
+	early         []string   // the names that were read before the store was whole
+	passedAt      time.Time
+	passTook      time.Duration
 
 	// These are guarded by catalogs.mu.
 	asked     time.Time
@@ -95,7 +95,7 @@ func (c *catalogs) watch(database string) *watch {
 			catalogs: c, database: database, wasGone: c.gone[database], ready: make(chan struct{}),
 			changedAt: c.term.frontier.catalogValue(), announced: map[string]announcement{},
 		}
-		w.stirs = rand.Uint64()
+		w.invalidations = rand.Uint64()
 		w.store.Store(&effects.Store{})
 		w.looks.Run = w.lookNow
 		c.watches[database] = w
@@ -169,7 +169,7 @@ func (w *watch) look(ctx context.Context, l control.Look) (reply control.Looked,
 	return reply, err
 }
 
-// lookNow costs one poll if the catalog has not stirred, and nothing has been announced.
+// lookNow costs one poll if the catalog has not had an invalidation, and nothing has been announced.
 func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) {
 	var names, doubted []string
 	all := false
@@ -179,11 +179,11 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 	w.work.Lock()
 	defer w.work.Unlock()
 	store := w.store.Load()
-	if err = w.poll(); err == nil && w.stirred && (all || store.Whole() && store.Len() <= smallCatalog) {
+	if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog) {
 		err, names = w.read(store, effects.Changes{All: true}), nil
 	}
 	// Only a full pass vouches for every name. A quick one misses what has left no new row.
-	if reply = (control.Looked{All: store.Whole() && !w.stirred, Stirs: w.stirs}); !reply.All {
+	if reply = (control.Looked{All: store.Whole() && !w.invalidated, Invalidations: w.invalidations}); !reply.All {
 		names = append(names, doubted...)
 	}
 	if err == nil && len(names) > 0 {
@@ -192,13 +192,13 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 	return reply, err
 }
 
-// poll asks whether the catalog has stirred. The caller holds work.
+// poll asks whether the catalog has had an invalidation. The caller holds work.
 func (w *watch) poll() error {
 	ctx, cancel := context.WithTimeout(w.term.ctx, control.SlowQueryTimeout)
 	defer cancel()
-	stirred, err := w.term.db.CatalogStirred(ctx, w.database)
-	if stirred || err != nil {
-		w.stirred, w.unseen, w.stirs = true, true, w.stirs+1
+	invalidated, err := w.term.db.CatalogInvalidated(ctx, w.database)
+	if invalidated || err != nil {
+		w.invalidated, w.unseen, w.invalidations = true, true, w.invalidations+1
 	}
 	return err
 }
@@ -215,7 +215,7 @@ func (w *watch) read(store *effects.Store, c effects.Changes) error {
 		w.early = append(w.early, c.Names...)
 	}
 	if w.unseen = w.unseen && len(c.Names) > 0; c.All {
-		w.stirred, w.passedAt, w.passTook = false, time.Now(), time.Since(began)
+		w.invalidated, w.passedAt, w.passTook = false, time.Now(), time.Since(began)
 	}
 	if w.store.Swap(store) != store || store.Edits() != edits {
 		w.publish(func() {})
@@ -234,7 +234,7 @@ func (w *watch) readWhole() error {
 	}
 	w.work.Lock()
 	err := w.poll()
-	w.stirred, w.unseen = false, false // the reading will have all that
+	w.invalidated, w.unseen = false, false // the reading will have all that
 	w.work.Unlock()
 	if err != nil {
 		return err
@@ -250,7 +250,7 @@ func (w *watch) readWhole() error {
 	switch err := w.poll(); {
 	case err != nil:
 		return err
-	case w.stirred || store.Len() <= smallCatalog:
+	case w.invalidated || store.Len() <= smallCatalog:
 		return w.read(store, effects.Changes{All: true})
 	case len(w.early) > 0:
 		return w.read(store, effects.Changes{Names: slices.Compact(slices.Sorted(slices.Values(w.early)))})
@@ -333,7 +333,7 @@ func (w *watch) tend(rested *time.Time) (pause time.Duration, err error) {
 			*rested = earliest
 		}
 		*rested = rested.Add(rest)
-	case w.stirred && sinceFull > fullDuty*w.passTook, sinceFull > max(shortestIdleRest, idleDuty*w.passTook):
+	case w.invalidated && sinceFull > fullDuty*w.passTook, sinceFull > max(shortestIdleRest, idleDuty*w.passTook):
 		err = w.read(w.store.Load(), effects.Changes{All: true})
 	}
 	return pause, err

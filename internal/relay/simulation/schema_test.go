@@ -28,7 +28,7 @@ func (w *world) snapshot(function effects.Flags) []byte {
 // look is the agent's answer to a proxy that doubts the catalog. Some vouch only for the names that were asked about.
 func (t *term) look() control.Looked {
 	t.readCatalog()
-	return control.Looked{Generation: t.generation, All: t.w.builtin || !t.w.oneIn(3), Stirs: uint64(t.w.latest(t.node, t.w.definitions)) + t.epoch<<20}
+	return control.Looked{Generation: t.generation, All: t.w.builtin || !t.w.oneIn(3), Invalidations: uint64(t.w.latest(t.node, t.w.definitions)) + t.epoch<<20}
 }
 
 // heardOfChange reports whether the backend's node has shown another definition since this was last asked. A new backend says yes.
