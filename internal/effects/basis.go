@@ -308,6 +308,7 @@ func (c *catalog) analyse(n *node) *codeFacts {
 func (f *facts) add(other *facts) {
 	f.Flags, f.Isolation = f.Flags|other.Flags, max(f.Isolation, other.Isolation)
 	f.Sets, f.Gets = append(f.Sets, other.Sets...), append(f.Gets, other.Gets...)
+	f.Notices = f.Notices || other.Notices
 	f.Currvals, f.Validates = append(f.Currvals, other.Currvals...), f.Validates || other.Validates
 	f.Spliced, f.Makes = append(f.Spliced, other.Spliced...), append(f.Makes, other.Makes...)
 	f.Declares, f.Retypes = append(f.Declares, other.Declares...), append(f.Retypes, other.Retypes...)
@@ -315,7 +316,7 @@ func (f *facts) add(other *facts) {
 }
 
 // gather adds the facts of all that the statement sets off. Its results are those fields of a Statement.
-func (w *walker) gather() (parseDraws, defers bool) {
+func (w *walker) gather() (parseDraws, defersNotices bool) {
 	var late, checks []nodeID
 	var free [][]string
 	var switching []*node
@@ -344,15 +345,15 @@ func (w *walker) gather() (parseDraws, defers bool) {
 	if len(w.Sequences) > 0 {
 		w.follow(checks, func(_ *node, f *facts) { parseDraws = parseDraws || len(f.Sequences) > 0 })
 	}
-	defers = w.Flags&defersCode != 0
 	if w.Flags &^= defersCode; late != nil {
 		w.follow(late, func(_ *node, f *facts) {
+			defersNotices = defersNotices || f.Notices || f.Flags&(Opaque|Holds|unseen) != 0 // DDL has notices of its own
 			if f.Flags&(Deferred|Opaque) != 0 {
 				w.Flags |= Exposes // what it defers in turn waits its turn only within the commit
 			}
 		})
 	}
-	return parseDraws, defers
+	return parseDraws, defersNotices
 }
 
 // defersCode is gathered from a deferrable trigger that runs a user's function.

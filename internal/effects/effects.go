@@ -132,52 +132,52 @@ type Setting struct {
 
 // Statement is what one statement can do. It is immutable.
 type Statement struct {
-	Kind       Kind
-	Flags      Flags
-	Name       string
-	Chain      bool       // AND CHAIN
-	Assigns    bool       // SET, not LOCAL, of Sets[0] to constants
-	Shows      bool       // SHOW, which looks its setting up when it is parsed
-	IsNotify   bool       // NOTIFY, which takes neither a snapshot nor a lock
-	IsLock     bool       // LOCK TABLE, which takes no snapshot
-	IsSet      bool       // any form of SET or RESET, even SET CONSTRAINTS, which takes none either
-	RunsCode   bool       // it may run a function that is not built in, which could do more than is known of it
-	Needs      Needs      // of its own text
-	Hidden     Needs      // of what Rewrite cannot reach, such as views and functions
-	Lists      bool       // it may list the settings, as pg_settings and SHOW ALL do
-	SetsFirst  bool       // it changes Sets[0] before anything else, once it is being executed
-	SetsSure   bool       // if it succeeds, it has changed all of Sets
-	SetsAny    bool       // it may change, and so make, a setting whose name is computed, if only locally
-	IsCursor   bool       // DECLARE, whose query runs when it is fetched
-	Fetches    bool       // it may run the query of a cursor further
-	Unseen     bool       // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
-	Splices    bool       // that SQL may have free text in it, and so act outside the transaction
-	Undoes     bool       // its code may change a setting and take that back, by an exception handler or a SET clause
-	MayCommit  bool       // CALL or DO, which can commit before it fails
-	Compiles   bool       // a variable in its code has a type that the search path chooses, once for the life of the backend
-	Validates  bool       // it may create a function, which the backend compiles to check it, and keeps
-	Inert      bool       // DDL that adds nothing for an insert to set off
-	Into       string     // the table of an insert that depends on its own rows, provided that the catalog or inert DDL tells all about that table
-	Embeds     bool       // a plan may keep the body or the result of a user's function, as of the role and the time zone that made it
-	Secured    bool       // a policy applies to it, so the server plans it again for each role
-	Namesakes  bool       // some of its Sequences share a name, so it most likely means only one of those
-	Overloads  bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
-	ReadsRows  bool       // it may read rows that it does not lock
-	ParseDraws bool       // a domain's check may draw on a sequence, and the server runs that as it parses a literal
-	DefersCode bool       // it may leave a trigger for the commit that runs a user's function
-	ReadOnly   bool       // BEGIN READ ONLY
-	Switched   []Switch   // under which one function may have the backend compile another
-	Dependency Dependency // of what it writes or locks
-	Isolation  Isolation  // from BEGIN, SET TRANSACTION or a change of transaction_isolation
-	Sets       []Setting  // SET NAMES, SET TIME ZONE and the like are given by their settings' names
-	Gets       []Setting  // custom settings only
-	Makes      []string   // with SetsAny, how each of those names begins
-	Trapped    []uint32   // OIDs of the sequences whose currval its code may read, trapping the error; 0 for lastval or any
-	Sequences  []uint32   // OIDs of the sequences that it may advance or set
-	Draws      []int      // the bound parameters that name more of those
-	Declares   []string   // the relations, columns and types from which variables in its code take their types, in order
-	Retypes    []string   // the relations that it makes, and the columns that it gives other types
-	Changes    *Changes   // with Schema, if it has DDL that is understood
+	Kind          Kind
+	Flags         Flags
+	Name          string
+	Chain         bool       // AND CHAIN
+	Assigns       bool       // SET, not LOCAL, of Sets[0] to constants
+	Shows         bool       // SHOW, which looks its setting up when it is parsed
+	IsNotify      bool       // NOTIFY, which takes neither a snapshot nor a lock
+	IsLock        bool       // LOCK TABLE, which takes no snapshot
+	IsSet         bool       // any form of SET or RESET, even SET CONSTRAINTS, which takes none either
+	RunsCode      bool       // it may run a function that is not built in, which could do more than is known of it
+	Needs         Needs      // of its own text
+	Hidden        Needs      // of what Rewrite cannot reach, such as views and functions
+	Lists         bool       // it may list the settings, as pg_settings and SHOW ALL do
+	SetsFirst     bool       // it changes Sets[0] before anything else, once it is being executed
+	SetsSure      bool       // if it succeeds, it has changed all of Sets
+	SetsAny       bool       // it may change, and so make, a setting whose name is computed, if only locally
+	IsCursor      bool       // DECLARE, whose query runs when it is fetched
+	Fetches       bool       // it may run the query of a cursor further
+	Unseen        bool       // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
+	Splices       bool       // that SQL may have free text in it, and so act outside the transaction
+	Undoes        bool       // its code may change a setting and take that back, by an exception handler or a SET clause
+	MayCommit     bool       // CALL or DO, which can commit before it fails
+	Compiles      bool       // a variable in its code has a type that the search path chooses, once for the life of the backend
+	Validates     bool       // it may create a function, which the backend compiles to check it, and keeps
+	Inert         bool       // DDL that adds nothing for an insert to set off
+	Into          string     // the table of an insert that depends on its own rows, provided that the catalog or inert DDL tells all about that table
+	Embeds        bool       // a plan may keep the body or the result of a user's function, as of the role and the time zone that made it
+	Secured       bool       // a policy applies to it, so the server plans it again for each role
+	Namesakes     bool       // some of its Sequences share a name, so it most likely means only one of those
+	Overloads     bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
+	ReadsRows     bool       // it may read rows that it does not lock
+	ParseDraws    bool       // a domain's check may draw on a sequence, and the server runs that as it parses a literal
+	DefersNotices bool       // it may leave a trigger for the commit that raises a notice
+	ReadOnly      bool       // BEGIN READ ONLY
+	Switched      []Switch   // under which one function may have the backend compile another
+	Dependency    Dependency // of what it writes or locks
+	Isolation     Isolation  // from BEGIN, SET TRANSACTION or a change of transaction_isolation
+	Sets          []Setting  // SET NAMES, SET TIME ZONE and the like are given by their settings' names
+	Gets          []Setting  // custom settings only
+	Makes         []string   // with SetsAny, how each of those names begins
+	Trapped       []uint32   // OIDs of the sequences whose currval its code may read, trapping the error; 0 for lastval or any
+	Sequences     []uint32   // OIDs of the sequences that it may advance or set
+	Draws         []int      // the bound parameters that name more of those
+	Declares      []string   // the relations, columns and types from which variables in its code take their types, in order
+	Retypes       []string   // the relations that it makes, and the columns that it gives other types
+	Changes       *Changes   // with Schema, if it has DDL that is understood
 }
 
 // Query is what the statements of one SQL text can do, in order. Texts that

@@ -67,7 +67,7 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 		if !body.cut() {
 			inner.Flags |= Unknown
 		}
-		inner.Flags |= body.flags
+		inner.Flags, inner.Notices = inner.Flags|body.flags, inner.Notices || body.notices
 		inner.variables = body.variables
 		inner.declares(&body)
 		for i, p := range body.pieces {
@@ -129,6 +129,7 @@ type cutter struct {
 	scanner
 	tokens    []token
 	declaring bool
+	notices   bool // it has a RAISE that is no error
 
 	pieces    []piece
 	variables variables
@@ -429,6 +430,7 @@ func (c *cutter) simple(tokens []token) {
 
 func (c *cutter) raise(tokens []token) {
 	if c.starts(tokens, "debug", "log", "info", "notice", "warning", "exception") {
+		c.notices = c.notices || !c.starts(tokens, "exception")
 		tokens = tokens[1:]
 	}
 	message, options := c.until(tokens, "using")

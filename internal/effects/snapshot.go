@@ -101,6 +101,7 @@ type facts struct {
 	Retypes   []string  `json:"-"`
 	Makes     []string  `json:"-"`
 	Spliced   []string  `json:"-"` // the fields of a trigger's that go unquoted into dynamic SQL
+	Notices   bool      `json:"-"` // its code may raise one
 	Validates bool      `json:"-"`
 	Uses      []nodeID  `json:"u,omitempty"`
 	Changes   []string  `json:"x,omitempty"` // see walker.change

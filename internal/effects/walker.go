@@ -248,7 +248,7 @@ func (w *walker) advanceUnknown() {
 // finish follows the graph from what the statement names, and sums up.
 func (w *walker) finish() Statement {
 	s := *w.top
-	if s.ParseDraws, s.DefersCode = w.gather(); w.Flags&Defines == Defines {
+	if s.ParseDraws, s.DefersNotices = w.gather(); w.Flags&Defines == Defines {
 		w.usesUnnamed()
 	}
 	w.settleTarget(&s)

@@ -22,9 +22,9 @@ func (w *work) mayDefer() bool { return w.flags&(effects.Deferred|effects.Opaque
 
 // triggers is what an attempt knows of its deferred triggers.
 type triggers struct {
-	defersCode   bool // one may run a user's function, and so raise a notice
-	fired        bool
-	firedInBlock bool // in one that was opened for them
+	defersNotices bool // one may raise a notice
+	fired         bool
+	firedInBlock  bool // in one that was opened for them
 }
 
 // fireDeferred runs them once, as a commit would, which is without a statement_timeout.
@@ -42,7 +42,7 @@ func (s *Session) fireDeferred() {
 
 // heardTriggers reports whether the commit may be sent. It waits for those that may raise notices, which the WAL could not bring back.
 func (s *Session) heardTriggers() bool {
-	if w := s.w; !w.defersCode || w.leavesDeferred() || w.erred {
+	if w := s.w; !w.defersNotices || w.leavesDeferred() || w.erred {
 		return true
 	}
 	s.fireDeferred()
@@ -50,7 +50,7 @@ func (s *Session) heardTriggers() bool {
 }
 
 // mayLackNotices reports whether such triggers were left to a commit whose reply has not come.
-func (w *work) mayLackNotices() bool { return w.defersCode && !w.fired && w.pending > 0 }
+func (w *work) mayLackNotices() bool { return w.defersNotices && !w.fired && w.pending > 0 }
 
 // leavesDeferred reports whether the triggers are left to the commit itself. SET CONSTRAINTS also makes immediate
 // the checks that they queue in turn. A statement that may come to that runs while the fleet holds, which needs no such care.

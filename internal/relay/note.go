@@ -49,7 +49,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		}
 		w.commit.Run(risk)
 		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
-		w.defersCode = w.defersCode || st.DefersCode
+		w.defersNotices = w.defersNotices || st.DefersNotices
 		s.noteBasis(st)
 	}
 	if cause := w.basis.Bar(w.asRun()); cause != "" {

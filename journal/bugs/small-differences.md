@@ -7,7 +7,7 @@ Cases: `commit_notice_lost`, D52 (the notice)
 
 **Cause.** The commit left in the same packet as the statement that fires the triggers, and only the backend had the notice.
 
-**Fix.** If a deferred trigger runs a user's function, the commit waits for that reply. A loss then comes before the commit, and the replay raises the notice again. Deferred foreign keys do not wait.
+**Fix.** If a deferred trigger may raise a notice, the commit waits for that reply. A loss then comes before the commit, and the replay raises the notice again. Others do not wait. A first version waited for every user's function, and so a connection that broke there cost a 40001 where the commit used to go through.
 Triggers that can defer more run within the commit, so its client gets 08007 if that reply is lost.
 
 The case had required that the transaction commit while its replies were lost, which can no longer happen. It now waits for the trigger to have run, and also demands that the transaction be carried over.
