@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"os"
-	"path/filepath"
 
 	"holdfast/internal/config"
 	"holdfast/internal/keeper"
@@ -56,15 +55,11 @@ func runProxy(ctx context.Context, path string, dryRun bool) error {
 
 // runKeeper leaves it to the worker to report a mistake in the file. A keeper that stands in must start whatever that holds.
 func runKeeper(ctx context.Context, path string) error {
-	name, err := filepath.Abs(path)
-	if err != nil {
-		return err
-	}
 	logging := config.Default()
 	if f, err := config.Load(path); err == nil {
 		logging.Log = f.Log
 	}
-	err = keeper.Run(ctx, name, logging.Logger())
+	err := keeper.Run(ctx, path, logging.Logger())
 	if failed, is := errors.AsType[keeper.StartError](err); is {
 		os.Exit(failed.Status)
 	}

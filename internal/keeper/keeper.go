@@ -74,9 +74,9 @@ type keeper struct {
 }
 
 // Run is the keeper. It returns once ctx has ended or the proxy was told to stop, and the workers are gone.
-// name is the same for every start of one proxy.
-func Run(ctx context.Context, name string, log *slog.Logger) error {
-	k := &keeper{log: log, signals: make(chan os.Signal, 16), relief: newRelief(name), sockets: sockets{held: map[uint64]*socket{}}}
+// path is that of the configuration, by which two starts of one proxy know each other.
+func Run(ctx context.Context, path string, log *slog.Logger) error {
+	k := &keeper{log: log, signals: make(chan os.Signal, 16), relief: relief{address: reliefAddress(path), listener: -1}, sockets: sockets{held: map[uint64]*socket{}}}
 	if err := k.catchSignals(ctx); err != nil {
 		return err
 	}
@@ -85,9 +85,10 @@ func Run(ctx context.Context, name string, log *slog.Logger) error {
 	}
 	for nextTick, busy := time.Now().Add(tick), true; ; {
 		k.poll(time.Until(nextTick), busy)
-		k.takeSignals()
+		signals := k.caught() // first, since whoever sent one may have known of what is heard next
 		k.admit()
 		busy = k.listen()
+		k.actOn(signals)
 		if time.Now().After(nextTick) {
 			nextTick = time.Now().Add(tick)
 			k.findHung()
@@ -123,11 +124,15 @@ func (k *keeper) catchSignals(ctx context.Context) (err error) {
 // begin finds the workers that are there already, or starts the first.
 func (k *keeper) begin() (err error) {
 	k.startedAt = time.Now()
-	if _, standsIn := os.LookupEnv(standInVariable); standsIn {
+	if files, standsIn := os.LookupEnv(standInVariable); standsIn {
 		takeName()
 		k.door = [2]int{firstFile - 1, firstFile}
 		unix.CloseOnExec(k.door[0])
 		unix.CloseOnExec(k.door[1])
+		if files == withRelief {
+			k.relief.listener = firstFile + 1
+			unix.CloseOnExec(k.relief.listener)
+		}
 		k.standIn()
 		return nil
 	}
@@ -190,10 +195,17 @@ func (k *keeper) poll(limit time.Duration, gather bool) {
 	_, _ = unix.Poll(fds, int(max(0, limit.Milliseconds()+1))) // whatever has ended it, everything is looked at
 }
 
-func (k *keeper) takeSignals() {
+func (k *keeper) caught() (signals []syscall.Signal) {
 	_, _ = unix.Read(k.wake, make([]byte, 8)) // it may be empty
 	for len(k.signals) > 0 {
-		switch s := (<-k.signals).(syscall.Signal); {
+		signals = append(signals, (<-k.signals).(syscall.Signal))
+	}
+	return signals
+}
+
+func (k *keeper) actOn(signals []syscall.Signal) {
+	for _, s := range signals {
+		switch {
 		case s == syscall.SIGCHLD:
 			k.reap()
 		case s == syscall.SIGTERM, s == syscall.SIGINT:

@@ -2,8 +2,11 @@ package keeper
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sys/unix"
@@ -20,8 +23,27 @@ type relief struct {
 	listener int  // if it stands in, and the name was free
 }
 
-func newRelief(name string) relief {
-	return relief{address: &unix.SockaddrUnix{Name: fmt.Sprintf("@holdfast/%d/%x", os.Geteuid(), sha256.Sum256([]byte(name)))}, listener: -1}
+// withRelief is the value of standInVariable for a stand-in that is given the listener, after the door.
+const withRelief = "relief"
+
+func reliefAddress(path string) *unix.SockaddrUnix {
+	if whole, err := filepath.Abs(path); err == nil {
+		path = whole
+	}
+	return &unix.SockaddrUnix{Name: fmt.Sprintf("@holdfast/%d/%x", os.Geteuid(), sha256.Sum256([]byte(path)))}
+}
+
+// listenForRelief returns -1 if the name is taken, as by a proxy that shares the port and the file.
+func listenForRelief(address *unix.SockaddrUnix, log *slog.Logger) int {
+	listener, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err == nil {
+		if err = errors.Join(unix.Bind(listener, address), unix.Listen(listener, 8)); err == nil {
+			return listener
+		}
+		closeAll(listener)
+	}
+	log.Warn("if this proxy is started again, it will not find the processes that are still running", "error", err)
+	return -1
 }
 
 func (r *relief) polled(files map[string]int) []unix.PollFd {
@@ -44,18 +66,6 @@ func (k *keeper) standIn() {
 	if _, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid())); err != nil {
 		k.log.Warn("cannot tell systemd of the new keeper", "error", err)
 	}
-	listener, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-	if err == nil {
-		if err = unix.Bind(listener, k.relief.address); err == nil {
-			err = unix.Listen(listener, 8)
-		}
-		if err == nil {
-			k.relief.listener = listener
-			return
-		}
-		closeAll(listener)
-	}
-	k.log.Warn("a proxy that is started again will not find this keeper", "error", err)
 }
 
 // tendRelief reports whether another keeper has taken over.
@@ -67,7 +77,8 @@ func (k *keeper) tendRelief() bool {
 		return false
 	}
 	if !r.standsIn {
-		k.standIn() // the tether has ended
+		r.listener = listenForRelief(r.address, k.log) // the tether has ended
+		k.standIn()
 		return false
 	}
 	if k.stopping || k.closed { // the newcomer can have the port
@@ -86,6 +97,7 @@ func (k *keeper) tendRelief() bool {
 		closeAll(newcomer)
 		return false
 	}
+	closeAll(r.listener)
 	for _, w := range k.workers {
 		_ = send(w.channel, message{kind: relieved}, false) // if it has ended, so has the proxy
 	}

@@ -219,7 +219,7 @@ func (w *Worker) sendDrops() {
 
 // Run takes the keeper's offers, and replaces a keeper that dies. It returns only if the worker is to end at once:
 // the keeper has died before the proxy had started, or after stopping had ended, as it does at a second signal.
-func (w *Worker) Run(stopping context.Context, log *slog.Logger, events Events) error {
+func (w *Worker) Run(stopping context.Context, path string, log *slog.Logger, events Events) error {
 	w.log = log
 	for {
 		w.mu.Lock()
@@ -238,7 +238,7 @@ func (w *Worker) Run(stopping context.Context, log *slog.Logger, events Events) 
 			return err
 		}
 		if events.Replaced(); replaces {
-			go w.runStandIn(keepers)
+			go w.runStandIn(keepers, reliefAddress(path))
 		}
 	}
 }
@@ -288,13 +288,21 @@ func (w *Worker) takeOffers(channel int, events Events) (followed bool) {
 }
 
 // runStandIn starts another if one ends before it has taken the channel from the door.
-func (w *Worker) runStandIn(keepers int) {
+func (w *Worker) runStandIn(keepers int, relief *unix.SockaddrUnix) {
 	for current := true; current; {
 		cmd := &exec.Cmd{
-			Path: "/proc/self/exe", Args: os.Args, Env: append(Environment(false), standInVariable+"=1"),
+			Path: "/proc/self/exe", Args: os.Args, Env: append(Environment(false), standInVariable+"="),
 			Stdout: os.Stdout, Stderr: os.Stderr, ExtraFiles: w.door[:],
 		}
-		err := cmd.Run()
+		// Here, since the supervisor's new process may start sooner than the stand-in.
+		listener := os.NewFile(uintptr(listenForRelief(relief, w.log)), "relief")
+		if listener != nil {
+			cmd.Env, cmd.ExtraFiles = append(cmd.Env, standInVariable+"="+withRelief), append(cmd.ExtraFiles, listener)
+		}
+		err := cmd.Start()
+		if closed(listener); err == nil {
+			err = cmd.Wait()
+		}
 		if err == nil {
 			return
 		}

@@ -238,7 +238,7 @@ func (p *Proxy) serve() error {
 // followKeeper ends the process if the keeper's end is meant for all of the proxy.
 func (p *Proxy) followKeeper(stopping context.Context) {
 	replaced := func() { p.loop.Post(p.loop.KeeperReplaced) }
-	err := p.keeper.Run(stopping, p.log, keeper.Events{Offer: p.arrivals.take, Release: p.arrivals.release, Replaced: replaced})
+	err := p.keeper.Run(stopping, p.path, p.log, keeper.Events{Offer: p.arrivals.take, Release: p.arrivals.release, Replaced: replaced})
 	p.log.Error("the worker ends", "error", err)
 	os.Exit(1)
 }
