@@ -49,6 +49,8 @@ type Arena struct {
 	free      [31][]uint32 // by the logarithm of their size
 	cold      [31][]uint32 // those that have no pages
 	freeLarge uint32
+	resident  int
+	limit     int
 	retired   []block // free once the turn's records have been written
 	intake    uint32  // the next free byte there
 	turns     uint64
@@ -63,7 +65,7 @@ type block struct{ at, size uint32 }
 // NewArena takes memory that is all zero. release is given whole pages that are no longer needed.
 func NewArena(memory []byte, release func(pages []byte)) *Arena {
 	binary.LittleEndian.PutUint32(memory[formatAt:], Format)
-	return &Arena{memory: memory, release: release, top: blocksAt, intake: intakeAt, shared: map[xxh3.Uint128]*shared{}}
+	return &Arena{memory: memory, release: release, limit: len(memory), top: blocksAt, intake: intakeAt, shared: map[xxh3.Uint128]*shared{}}
 }
 
 // EndTurn follows the Commit of every slot that has been changed or has had input.
@@ -76,30 +78,63 @@ func (a *Arena) EndTurn() {
 	binary.LittleEndian.PutUint64(a.memory[TurnsAt:], a.turns)
 }
 
-// allocate returns the zero block if there is no room.
+// Limit bounds Resident from now on.
+func (a *Arena) Limit(bytes int) { a.limit = bytes }
+
+// Resident returns the memory that its blocks take, free or not.
+func (a *Arena) Resident() int { return a.resident }
+
+// allocate returns the zero block if there is no room. No one block may take most of it.
 func (a *Arena) allocate(n int) block {
-	if n > len(a.memory)/4 {
+	if n > a.limit/4 {
 		return block{}
 	}
 	class := bits.Len32(uint32(max(n, smallestBlock) - 1))
 	size := uint32(1) << class
-	if at, found := pop(&a.free[class]); found {
-		if size >= largeBlock {
-			a.freeLarge -= size
+	if b := a.reuse(class); b.size > 0 {
+		return b
+	}
+	if a.resident+int(size) > a.limit {
+		return a.split(class)
+	}
+	at, found := pop(&a.cold[class])
+	if !found {
+		if at = a.top; size >= largeBlock {
+			at = (at + largeBlock - 1) &^ (largeBlock - 1) // so that it has whole pages
 		}
-		return block{at, size}
-	} else if at, found = pop(&a.cold[class]); found {
-		return block{at, size}
+		if int(at)+int(size) > len(a.memory) {
+			return a.split(class)
+		}
+		a.top = at + size
 	}
-	at := a.top
-	if size >= largeBlock {
-		at = (at + largeBlock - 1) &^ (largeBlock - 1) // so that it has whole pages
-	}
-	if int(at)+int(size) > len(a.memory) {
+	a.resident += int(size)
+	return block{at, size}
+}
+
+func (a *Arena) reuse(class int) block {
+	at, found := pop(&a.free[class])
+	if !found {
 		return block{}
 	}
-	a.top = at + size
-	return block{at, size}
+	b := block{at, 1 << class}
+	if b.size >= largeBlock {
+		a.freeLarge -= b.size
+	}
+	return b
+}
+
+// split halves a larger free block, so that what one client has left does not keep the others out.
+func (a *Arena) split(class int) block {
+	for larger := class + 1; larger < len(a.free); larger++ {
+		if b := a.reuse(larger); b.size > 0 {
+			for b.size > 1<<class {
+				b.size /= 2
+				a.recycle(block{b.at + b.size, b.size})
+			}
+			return b
+		}
+	}
+	return block{}
 }
 
 func pop(list *[]uint32) (at uint32, found bool) {
@@ -125,7 +160,7 @@ func (a *Arena) recycle(b block) {
 		a.freeLarge += b.size
 	default:
 		a.release(a.bytes(b))
-		a.cold[class] = append(a.cold[class], b.at)
+		a.cold[class], a.resident = append(a.cold[class], b.at), a.resident-int(b.size)
 		return
 	}
 	a.free[class] = append(a.free[class], b.at)

@@ -156,3 +156,20 @@ func TestClosedSlotsLeaveNoMemoryInUse(t *testing.T) {
 		a.EndTurn()
 	}
 }
+
+func TestWhatOneSlotHasLeftServesOthersWithinTheLimit(t *testing.T) {
+	const limit = 256 << 10
+	a, _ := newTestArena(t, 8<<20)
+	a.Limit(limit)
+	hog := a.NewSlot()
+	for i := 0; hog.Holds(); i++ {
+		hog.Share(append(make([]byte, 8000), byte(i)))
+	}
+	a.EndTurn()
+	for i := range 1000 {
+		s := a.NewSlot()
+		if s.Commit(make([]byte, 100)); !s.Holds() || a.Resident() > limit {
+			t.Fatalf("slot %d holds: %t, with %d bytes in use", i, s.Holds(), a.Resident())
+		}
+	}
+}

@@ -23,9 +23,12 @@ func (p *Proxy) watchHeap() {
 		return
 	}
 	h.next = now + every
-	if limit := p.current.Load().relay.MaxMemory; limit != h.limit {
+	// The last quarter is for the program, the parser, and the time that a collection takes.
+	all, arena := p.current.Load().relay.MaxMemory, p.keeper.Arena
+	if limit := all/4*3 - arena.Resident()>>20<<20; limit != h.limit {
 		h.limit = limit
-		debug.SetMemoryLimit(int64(limit / 4 * 3)) // the rest is for the program, the parser, and the time that a collection takes
+		arena.Limit(all / 16)
+		debug.SetMemoryLimit(int64(limit))
 	}
 	samples := [...]metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}}
 	if metrics.Read(samples[:]); samples[0].Value.Uint64() != h.cycles {

@@ -54,7 +54,7 @@ func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(L
 		if s.kept == nil || !s.kept.slot.Holds() {
 			s.startKeeping()
 		}
-		if pass(link) {
+		if s.kept != nil && !s.kept.tooLarge && pass(link) {
 			r.movedAt = r.world.Now()
 			s.close()
 		}

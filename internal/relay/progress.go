@@ -14,7 +14,7 @@ type progress struct {
 	midRequest bool
 	partlyDone bool
 	torn       bool        // the client has part of a message
-	cut        bool        // input that is needed has not been kept
+	cut        bool        // input or values that are needed have not been kept
 	doom       *wire.Error // the session cannot go on without its backend
 	crashes    uint8       // of processes, while they worked on its present request
 	reruns     uint8       // of that request, by successors

@@ -83,7 +83,7 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 	case in.torn:
 		return nil, nil, errStateLost("the rest of a message that it was being sent")
 	case in.cut:
-		return in.giveUp(errStateLost("a request that was too large to be kept"))
+		return in.giveUp(errStateLost("a request or statements that were too large to be kept"))
 	case in.crashes > 2*maxCrashes:
 		return in.giveUp(withSeverity(wire.SeverityFatal, errCrashes))
 	}

@@ -105,3 +105,74 @@ func TestASessionThatCrashesEveryWorkerIsEnded(t *testing.T) {
 	}
 	w.want("the last message", wire.ParseError(last).Severity+string(wire.Field(last, 'C')), "FATALXX000")
 }
+
+// The process dies at the end of any turn, also while the primary fails and the transaction is judged or replayed.
+func TestEveryRequestHasOneTrueAnswerWheneverTheProcessDies(t *testing.T) {
+	transactions := [][][]byte{
+		{simpleQuery(insertRow)},
+		{runs(insertRow)},
+		{simpleQuery("begin"), simpleQuery(insertRow), simpleQuery(readTenant), simpleQuery("commit")},
+		{runs("begin"), runs(readTenant), runs(insertRow), runs("commit")},
+		{simpleQuery("begin;" + insertRow), runs(lockRow), simpleQuery("commit")},
+		{slices.Concat(extendedRun("begin"), extendedRun(insertRow), runs("commit"))},
+	}
+	endings := map[string]int{}
+	for seed := range uint64(300) {
+		w := newSimulation(t, seed, 3)
+		c := w.newClient().keep()
+		turn := func() {
+			switch w.turn(0.5); {
+			case w.down && w.random.IntN(10) == 0:
+				w.promote()
+			case !w.down && w.random.IntN(150) == 0:
+				w.crash()
+			}
+			if c.checkpoint(); w.random.IntN(40) == 0 {
+				c.inherit()
+			}
+			w.relay.keeping.arena.EndTurn()
+		}
+		ask := func(request []byte) (code string) {
+			for range w.random.IntN(20) {
+				if turn(); len(c.link.out) > 0 {
+					t.Fatalf("seed %d: %q came unasked", seed, c.link.out)
+				}
+			}
+			c.s.Receive(request)
+			for range 100000 {
+				turn()
+				for msg := c.link.next(); msg != nil; msg = c.link.next() {
+					if msg[0] == wire.ReadyForQuery {
+						return code
+					} else if msg[0] == wire.ErrorResponse {
+						code = string(wire.Field(msg, 'C'))
+					}
+				}
+			}
+			t.Fatalf("seed %d: %q has no answer, after %q", seed, request, code)
+			return code
+		}
+		rows := func() (n int) {
+			for _, count := range w.rows {
+				n += count
+			}
+			return n
+		}
+		for range 8 {
+			before, code := rows(), ""
+			for _, request := range transactions[w.random.IntN(len(transactions))] {
+				if code = ask(request); code != "" {
+					ask(simpleQuery("rollback"))
+					break
+				}
+			}
+			endings[code]++
+			if want, allowed := map[string]int{"": 1, codeOutcomeUnknown: 1, codeSerialization: 0}[code]; !allowed || rows()-before != want {
+				t.Fatalf("seed %d: the client got %q, and there are %d more rows", seed, code, rows()-before)
+			}
+		}
+	}
+	if len(endings) != 3 {
+		t.Errorf("the endings were %v", endings)
+	}
+}

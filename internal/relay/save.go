@@ -3,6 +3,7 @@ package relay
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"holdfast/internal/checkpoint"
 	"holdfast/internal/control"
@@ -25,6 +26,8 @@ const (
 	maxKeptScript     = 16 << 10  // the same once some of its statements have run, since each of them means one
 	maxKeptReply      = 64 << 10
 	maxKeptSavepoints = 16
+	// keptStatementsPart of the proxy's memory is the most for one session's statements. Past this it ends.
+	keptStatementsPart = 256
 )
 
 // Keepable is a Link that can outlive the process.
@@ -40,6 +43,7 @@ type keeping struct {
 	encode  func(Login) []byte
 	logins  map[*class]*keptLogin
 	scratch []byte
+	retryAt time.Duration // see keepAgain
 }
 
 // Login is what the sessions of a class have in common.
@@ -66,6 +70,8 @@ type kept struct {
 	fresh   int32    // bytes of input since the last checkpoint
 	logged  int32    // the mark in its statements up to which they are saved
 	login   uint32
+	// tooLarge says that its statements are, so that its values are not saved.
+	tooLarge bool
 
 	heir *heir // if it has come from a process that died, until a request of its has been answered
 }
@@ -99,7 +105,7 @@ func (k *keeping) noteOf(c *class) uint32 {
 func (s *Session) startKeeping() {
 	r := s.r
 	link, able := s.client.Link().(Keepable)
-	if s.kept = nil; !able || r.keeping.arena == nil {
+	if !able || r.keeping.arena == nil {
 		return
 	}
 	if slot := link.Keep(); slot != nil {
@@ -159,12 +165,32 @@ func (s *Session) saveStatements() {
 	}
 }
 
+// valuesFit keeps one session from taking the shared memory of all, or the time that it takes to fill it.
+func (s *Session) valuesFit() bool {
+	if k := s.kept; !k.tooLarge && s.statements.Size() > s.r.cfg.MaxMemory/keptStatementsPart {
+		k.tooLarge = true
+		k.values.Drop(k.slot)
+	}
+	return !s.kept.tooLarge
+}
+
+// keepAgain gives an idle session another slot, if there was no room for what it did in the last.
+func (s *Session) keepAgain() {
+	if r := s.r; s.kept != nil && !s.kept.slot.Holds() && r.now >= r.keeping.retryAt {
+		if s.startKeeping(); !s.kept.slot.Holds() {
+			r.keeping.retryAt = r.now + time.Second
+		}
+	}
+}
+
 func (s *Session) saveValues() {
 	k, standing := s.kept, s.told
 	if s.w != nil && s.w.params != nil {
 		standing = s.w.params
 	}
-	k.backend = nil
+	if k.backend, k.tooLarge = nil, false; !s.valuesFit() {
+		return
+	}
 	k.values.Save(k.slot, &session.Values{
 		Startup: &s.startup, Settings: &s.settings, Greeted: s.greeted, Told: s.told, Standing: standing, Statements: &s.statements, Sequences: s.sequences, Unknown: s.unknown,
 	})
@@ -172,6 +198,9 @@ func (s *Session) saveValues() {
 
 func (s *Session) saveTold(mark int) {
 	k := s.kept
+	if !s.valuesFit() {
+		return
+	}
 	mark = min(mark, s.statements.Mark()) // a replay has taken them back for now
 	k.values.SaveTold(k.slot, s.told, &s.statements, int(k.logged), mark)
 	k.logged = max(k.logged, int32(mark))
@@ -211,7 +240,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 // saveInput has the tape hold the end of the input, of which it may have the beginning already.
 func (s *Session) saveInput(p *progress) {
 	k, needed := s.kept, p.input()
-	if p.cut = p.cut || needed > maxKeptInput; p.cut {
+	if p.cut = p.cut || k.tooLarge || needed > maxKeptInput; p.cut {
 		needed = 0
 	}
 	had := needed - int(k.fresh)
@@ -252,8 +281,10 @@ func (s *Session) noteProgress(p *progress) {
 
 	live, start, portals := &w.cursor, &w.cursor, &w.portals
 	if p.ran {
-		var known cursor
-		known, p.owed = w.clientsPlace()
+		known := w.live
+		if p.owed = w.owed; w.wait != forVerdict { // by then the attempt is frozen, and its phase no longer says what was sent
+			known, p.owed = w.clientsPlace()
+		}
 		live, start, portals = &known, &w.checkpoint, &w.startPortal
 	}
 	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == ""); p.restarts {
@@ -326,9 +357,9 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 		r.keeping.scratch = s.appendToken(r.keeping.scratch[:0])
 		o.doubt.Token = string(r.keeping.scratch)
 	}
-	o.replied = (o.marked && !c.Failed() && w.flags&(effects.Schema|effects.Outside) == 0 || o.rolledBack && !w.out.Unproven()) &&
+	o.replied = (o.marked && !c.Failed() && w.flags&(effects.Schema|effects.Outside) == 0 || o.rolledBack && !w.out.Unproven() && !w.rowsSince) &&
 		w.asked == 0 && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
-	if !o.replied {
+	if o.replied = o.replied && !k.tooLarge; !o.replied {
 		return
 	}
 	reply := append(r.keeping.scratch[:0], w.out.Bytes()...)

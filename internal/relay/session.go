@@ -189,6 +189,7 @@ func (s *Session) pump() {
 	case w.wait == forInput && len(w.journal.In) == 0 && w.status == wire.Idle && !w.started && !w.skip && w.lost == nil && w.portals.empty() && w.params == nil:
 		s.throttle()
 		s.deactivate()
+		s.keepAgain()
 		s.becameIdle()
 	default:
 		s.throttle()

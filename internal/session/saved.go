@@ -61,9 +61,7 @@ func (v *Saver) Save(slot *checkpoint.Slot, from *Values) {
 	afresh := slot.Len(checkpoint.State) >= int(v.limit) || slot.Shares() > 2*from.Statements.Len()+16
 	log := slot.Scratch()
 	if afresh {
-		*v = Saver{}
-		slot.Trim(checkpoint.State, 0)
-		slot.Unshare()
+		v.Drop(slot)
 		log = v.appendParameters(append(log, greetedParameters), slot, from.Greeted)
 		for name, st := range from.Statements.named {
 			log = v.appendChange(log, slot, name, st)
@@ -90,6 +88,14 @@ func (v *Saver) Save(slot *checkpoint.Slot, from *Values) {
 		v.limit = uint32(2*len(log) + slack)
 	}
 	slot.KeepScratch(log)
+}
+
+// Drop empties the log. The next Save starts it afresh.
+func (v *Saver) Drop(slot *checkpoint.Slot) {
+	*v = Saver{}
+	slot.Trim(checkpoint.State, 0)
+	slot.Trim(checkpoint.Unnamed, 0)
+	slot.Unshare()
 }
 
 // SaveTold is for the middle of a transaction. It logs only what the client has been told: the
