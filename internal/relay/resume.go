@@ -26,8 +26,7 @@ import (
 const (
 	// maxCrashes is how many processes a request may end before it is refused.
 	maxCrashes     = 2
-	lostToProcess  = "the proxy's process ended while it ran"
-	lostCheckpoint = "the proxy's process ended, and what it had kept of the session is damaged"
+	lostCheckpoint = "what the proxy's last worker had kept of it is damaged"
 )
 
 var errCrashes = explained(newError("XX000", "the request is refused, since the proxy has crashed twice while it worked on it"),
@@ -212,7 +211,7 @@ func (s *Session) carryOn(h *heir) {
 	case h.crashes >= maxCrashes:
 		h.refusal = errCrashes
 	case h.reruns > replay.MaxAttempts:
-		h.refusal = errNotReplayed("it was interrupted too often")
+		h.refusal = errNotReplayed(replay.TooManyAttempts)
 	}
 	var failure *wire.Error
 	switch {
@@ -233,7 +232,7 @@ func (s *Session) carryOn(h *heir) {
 		s.restartInherited(h)
 		return
 	default:
-		failure = errNotReplayed(lostToProcess)
+		failure = errNotReplayed(replay.WorkerDied)
 	}
 	s.keepInheritedNames(h)
 	s.failFrozen(failure)

@@ -142,9 +142,10 @@ func TestEveryRequestHasOneTrueAnswerWheneverTheProcessDies(t *testing.T) {
 			for range 100000 {
 				turn()
 				for msg := c.link.next(); msg != nil; msg = c.link.next() {
-					if msg[0] == wire.ReadyForQuery {
+					switch msg[0] {
+					case wire.ReadyForQuery:
 						return code
-					} else if msg[0] == wire.ErrorResponse {
+					case wire.ErrorResponse:
 						code = string(wire.Field(msg, 'C'))
 					}
 				}

@@ -20,6 +20,7 @@ const (
 	RowsChanged    Cause = "rows_changed"
 	SchemaChanged  Cause = "schema_changed"
 	SettingChanged Cause = "setting_changed"
+	WorkerDied     Cause = "worker_died"
 
 	// How its replay has gone.
 	RepliesDiffer   Cause = "replies_differ"
@@ -44,6 +45,7 @@ var explanations = map[Cause]string{
 	RowsChanged:       "another transaction may have changed rows that its writes depend on or that it has yet to fetch, or had its locks",
 	SchemaChanged:     "the schema of its database, or a role, has changed since it began to write",
 	SettingChanged:    "a setting of the server's that bears on its writes has changed since",
+	WorkerDied:        "the proxy's worker ended while it ran",
 	RepliesDiffer:     "its replay gave other results than the client had seen",
 	TooManyAttempts:   "it was interrupted too often",
 	TooSlow:           "its replay did not finish in time",
