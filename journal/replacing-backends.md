@@ -29,6 +29,17 @@ The list is made beforehand. A statement that may set something, a cursor and a 
 
 A limit alone would hold readers that share one need to 20 a second too, since the next ordinary session spoils their backend. So up to a quarter of a line is kept from sessions that would, and only that quarter turns over. Our first version did not count logins under way as kept, and closed 13 of 32 warm backends in 20 s.
 
+A backend that had compiled a function with another tenant's types was closed whenever a session met it. That session is now picky instead, so two tenants keep a backend each.
+
+## Measured
+
+128 sessions of `pgbench` with their own choice of seven settings, of whose requests one in ten counts them by computed names. One proxy, 32 backends, PostgreSQL 18 as 1+2, all on four cores of a busy machine. One run of 5 s each after 4 s, so only the large differences mean anything.
+
+| | 72a1acf: a second, backends opened | Now |
+|---|---|---|
+| Within `nullif` | 6,049, 607 | 20,085, 0 |
+| Without | 3,706, 470 | 9,411, 7, none of them for a setting |
+
 ## What it costs
 
 An application that needs a new backend for every request, as one does that connects and makes a temporary table each time, runs at 20 requests a second on each proxy. A shape is held back only if one of its requests in 16 uses a backend up. Rarer ones draw on the allowance, but do not wait for it.

@@ -16,6 +16,9 @@ On a backend that knew a name, [code that skips its `set_config`](bugs/skipped-s
 | The marker is still there, and nothing could have taken a change back | Not made |
 | Anything else, such as a failure | Unknown, until the session gives it a value |
 
+A failed `SELECT` whose first column is `set_config` of constants has made that name if it had begun to run. Without that rule, a transcript that the guess had passed got 55000.
+A statement that [computes its names](bugs/computed-read-after-computed-set.md) counts as one that may skip each name which something reads, and leaves the others that begin alike unknown. Our first version took its backend to know every name, and so moved a block for ever.
+
 A transaction that is lost with its backend has made only what it is known to have.
 
 ## Keeping the error rare
