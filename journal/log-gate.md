@@ -47,6 +47,11 @@ To hold for as long as the former sender lives was the first plan. Of two held s
 | Is stopped | Whatever logs waits, until the agent wakes it at its next status, within 50 ms |
 | Is refused seccomp or the server's memory | The server runs as it did without one, and the status says so. A refusal to start would have stopped clusters that work, for a rare bug |
 
+On three nodes under four writers, with every statement logged, the gates of the primary and of a standby were each killed three times and stopped three times. No client had an error, and all 22,070 acknowledged rows were there.
+The longest wait was 0.21 s when the primary's was killed, and 0.04 s otherwise.
+
+The drill found one deadlock. The gate also holds a primary's `ALTER SYSTEM` until the agent's status has seen it, and that status ran one itself, to give a promoted standby its delay back. The new primary was deposed a second later. It now edits the file: `TestAPromotedStandbyGetsItsDelayBackAndKeepsAnswering`.
+
 The prototype made a held process deaf to signals, which takes Linux 5.19. It is better without: the server's handlers restart the write, and an immediate shutdown is not held up.
 
 The postmaster is no longer the agent's child, so its end is watched through a pidfd. That is as quick, and now also after an agent's upgrade.
