@@ -165,6 +165,8 @@ func TestACrashedPrimaryIsRewoundIfItsFilesAreNotItsPeers(t *testing.T) {
 		a.exec("checkpoint", "insert into t values (0)")
 		round(true, func() { a.exec(locally, "truncate t") })
 
+		// The promotion's checkpoint must be over, or it would write pages that show the loss.
+		a.exec("checkpoint")
 		var left string
 		round(true, func() {
 			conn := a.connect()
