@@ -13,7 +13,7 @@ func TestTheServersSettingsAreThoseInForce(t *testing.T) {
 		services, b := bareServices(t, version)
 		before, err := services.Settings(t.Context())
 		testkit.Must(t, err)
-		for _, sql := range []string{"set app.rate = ''", "alter system set app.rate = 'new'", "alter system set work_mem = '9MB'", "alter system set bytea_output = escape"} {
+		for _, sql := range []string{"set app.rate = ''", "alter system set app.rate = 'new'", "alter system set checkpoint_timeout = '9min'", "alter system set bytea_output = escape"} {
 			b.run(t, sql)
 		}
 		if now, err := services.Settings(t.Context()); err != nil || !maps.Equal(now, before) {

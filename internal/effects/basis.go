@@ -309,6 +309,7 @@ func (f *facts) add(other *facts) {
 	f.Flags, f.Isolation = f.Flags|other.Flags, max(f.Isolation, other.Isolation)
 	f.Sets, f.Gets = append(f.Sets, other.Sets...), append(f.Gets, other.Gets...)
 	f.Notices = f.Notices || other.Notices
+	f.GetsOwn = append(f.GetsOwn, other.GetsOwn...)
 	f.Currvals, f.Validates = append(f.Currvals, other.Currvals...), f.Validates || other.Validates
 	f.Spliced, f.Makes = append(f.Spliced, other.Spliced...), append(f.Makes, other.Makes...)
 	f.Declares, f.Retypes = append(f.Declares, other.Declares...), append(f.Retypes, other.Retypes...)

@@ -172,6 +172,7 @@ type Statement struct {
 	Sets          []Setting  // SET NAMES, SET TIME ZONE and the like are given by their settings' names
 	Gets          []Setting  // custom settings only
 	Makes         []string   // with SetsAny, how each of those names begins
+	GetsOwn       []string   // those of PostgreSQL's own settings that it reads by name
 	Trapped       []uint32   // OIDs of the sequences whose currval its code may read, trapping the error; 0 for lastval or any
 	Sequences     []uint32   // OIDs of the sequences that it may advance or set
 	Draws         []int      // the bound parameters that name more of those

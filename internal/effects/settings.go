@@ -42,7 +42,11 @@ func (w *walker) settingName(written string) (string, bool) {
 
 // get notes that the statement reads a setting.
 func (w *walker) get(written string) {
-	switch name, known := w.settingName(written); {
+	name, known := w.settingName(written)
+	if known && !strings.Contains(name, ".") {
+		w.GetsOwn = append(w.GetsOwn, name)
+	}
+	switch {
 	case !known:
 		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting
 		w.Gets = append(w.Gets, computedGet(name))

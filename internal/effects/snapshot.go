@@ -98,6 +98,7 @@ type facts struct {
 	Sequences []uint32  `json:"q,omitempty"`
 	Currvals  []uint32  `json:"-"` // sequences whose values its text reads
 	Declares  []string  `json:"-"` // see Statement
+	GetsOwn   []string  `json:"-"`
 	Retypes   []string  `json:"-"`
 	Makes     []string  `json:"-"`
 	Spliced   []string  `json:"-"` // the fields of a trigger's that go unquoted into dynamic SQL

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"strings"
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
@@ -61,7 +62,9 @@ func (s *Session) dependsOnServers(st *effects.Statement, name string) bool {
 	switch {
 	case onlyObserves(name), fromLogin, s.startup.Has(name), own != "" && own != session.Blank && !mayReset:
 		return false
-	case slices.Contains(probe.StoringSettings, name), !s.class.db.analyzer.Inert(name):
+	case !strings.Contains(name, "."):
+		return slices.Contains(probe.StoringSettings, name) || slices.Contains(st.GetsOwn, name)
+	case !s.class.db.analyzer.Inert(name):
 		return true
 	}
 	return st.Flags&effects.ReadsAnySetting != 0 || s.unseen(st) || slices.ContainsFunc(st.Gets, names)

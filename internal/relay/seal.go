@@ -39,6 +39,7 @@ type draws struct {
 	showsNone      bool     // that output is held only for the sake of currval
 	lentForSession bool     // see lendSequencesAhead
 	setsBack       bool     // it may have called setval, and the other proxies have yet to be told
+	justSet        bool     // and has not told them of the latest
 	rowsSince      bool     // there have been rows, notices or errors since the first of them, which may show it
 }
 
@@ -172,7 +173,7 @@ func (s *Session) unsealed(shown bool) bool {
 
 // awaitsSeal reports whether the session must wait before it answers, and then parks it.
 func (s *Session) awaitsSeal() bool {
-	if !s.unsealed(s.w.rowsSince) {
+	if s.tellOfSetval(); !s.unsealed(s.w.rowsSince) {
 		return false
 	}
 	s.waitAtGate()

@@ -30,13 +30,36 @@ func (s *Session) noteSetval() {
 		}
 	}
 	s.w.setsBack = !s.class.db.analyzer.Builtin()
+	s.w.justSet = s.w.setsBack
+}
+
+// tellOfSetval follows the replies within a transaction, which may stay open for long. Only its end waits for the fleet.
+func (s *Session) tellOfSetval() {
+	if w := s.w; w.justSet && w.announcesSetval() {
+		w.justSet = false
+		s.announceSetval(func() {})
+	}
+}
+
+// announcesSetval leaves a statement that is not understood to the readings, or each would have every proxy fetch the catalog.
+func (w *work) announcesSetval() bool {
+	return w.setsBack && w.flags&(effects.SetsSequence|effects.Opaque) == effects.SetsSequence
+}
+
+func (s *Session) announceSetval(done func()) {
+	r := s.r
+	r.world.Announce(control.SchemaChange{Database: s.class.db.name, Over: true}, func(err error) {
+		if r.now = r.world.Now(); err != nil {
+			r.log.Warn("cannot announce a setval", "error", err)
+		}
+		done()
+	})
 }
 
 // publishedSetval reports whether every proxy has dropped its anchors. If not, acknowledge runs again when they have.
 func (s *Session) publishedSetval() bool {
-	r, w := s.r, s.w
-	// One that is not understood is left to the readings, or each would have every proxy fetch the catalog.
-	if !w.setsBack || w.flags&(effects.SetsSequence|effects.Opaque) != effects.SetsSequence {
+	w := s.w
+	if !w.announcesSetval() {
 		return true
 	}
 	w.setsBack = false
@@ -45,10 +68,7 @@ func (s *Session) publishedSetval() bool {
 	if !failed {
 		waiting, w.schema.publishing = s.park(forTask), true
 	}
-	r.world.Announce(control.SchemaChange{Database: s.class.db.name, Over: true}, func(err error) {
-		if r.now = r.world.Now(); err != nil {
-			r.log.Warn("cannot announce a setval", "error", err)
-		}
+	s.announceSetval(func() {
 		if !failed && waiting.valid() {
 			w.schema.publishing = false
 			s.acknowledge()

@@ -172,6 +172,7 @@ func TestAWriteIsNotReplayedUnderAnotherConfiguration(t *testing.T) {
 			{path, "set local timezone = 'Asia/Kolkata'; " + write + "; set local timezone to default; " + write, notReplayed},
 			{zone + ";" + path, write + "; reset all; " + write, notReplayed},
 			{zone + ";" + path, rated, notReplayed},
+			{zone + ";" + path, "insert into ledger values (current_setting('work_mem'))", notReplayed},
 			{zone + ";" + path, "insert into ledger values (current_setting('app.' || 'rate', true))", notReplayed},
 			{zone + ";" + path + "; set app.rate = 'own'", rated, replayed},
 			{zone + ";" + path, "insert into ledger values (current_setting('app.other', true))", replayed},
@@ -183,7 +184,7 @@ func TestAWriteIsNotReplayedUnderAnotherConfiguration(t *testing.T) {
 			clients = append(clients, client)
 		}
 		admin.Exec(t, "select set_config('app.rate', '', false), pg_advisory_lock(1)", "alter system set app.rate = 'new'") // PostgreSQL 15 must know the name
-		admin.Exec(t, "alter system set timezone = 'Asia/Tokyo'", "alter system set search_path = green, public", "select pg_reload_conf()")
+		admin.Exec(t, "alter system set work_mem = '9MB'", "alter system set timezone = 'Asia/Tokyo'", "alter system set search_path = green, public", "select pg_reload_conf()")
 		for _, node := range r.Info().Nodes {
 			testkit.Eventually(t, node.Name+" has reloaded", func() error {
 				if got := pgtest.Exec(t, node.DSN, "select current_setting('timezone'), current_setting('search_path')"); got[0] != `Asia/Tokyo "green, public"` {
