@@ -74,7 +74,7 @@ The argument needs the winner to have the sequence at its anchor or beyond. [A t
 | Change | How a proxy learns of it | Cost |
 |---|---|---|
 | `RESTART`, `TRUNCATE ... RESTART IDENTITY`, any `ALTER SEQUENCE` that bears on `nextval` | The file number, read with the value. A new file has no anchor and no reservation | Two cache lookups in a query that was there |
-| `setval` through a proxy | It is announced before its transaction is acknowledged, and each proxy drops that database's anchors | A round trip to the fleet for that transaction, and one wait for each busy sequence |
+| `setval` through a proxy | It is announced when it has run, and again before its transaction is acknowledged, and each proxy drops that database's anchors | A round trip to the fleet for that transaction, and one wait for each busy sequence |
 | Any other `setval` | A reading behind the anchor | None |
 
 Not taken, and only argued:
