@@ -42,4 +42,4 @@ A backend that had compiled a function with another tenant's types was closed wh
 
 ## What it costs
 
-An application that needs a new backend for every request, as one does that connects and makes a temporary table each time, runs at 20 requests a second on each proxy. A shape is held back only if one of its requests in 16 uses a backend up. Rarer ones draw on the allowance, but do not wait for it.
+An application that needs a new backend for every request, as one does that connects and makes a temporary table each time, runs at 20 requests a second on each proxy. A request whose text does not show it is held back only if, of its shape, one in 16 uses a backend up. Rarer ones draw on the allowance, but do not wait for it.

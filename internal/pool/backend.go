@@ -32,6 +32,7 @@ type Backend struct {
 	shape *Shape  // of the last of them, which is the one that may be left waiting there
 
 	lastShape           *Shape // the same, also once it has left
+	usedUp              bool   // that request was likely to leave it unfit
 	openedAt, keptUntil time.Duration
 	unsuitedTo          uint64 // the number of the latest picky request that it has been found not to suit
 }

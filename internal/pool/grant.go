@@ -108,7 +108,7 @@ func (s *Scheduler) seat(r *Request, b *Backend) *Request {
 	if r.Backend, b.load = b, min(1, b.load+s.weight(r)); !r.Shape.slow() {
 		s.quickAt = now
 	}
-	if b.lastShape = r.Shape; r.Shape != nil {
+	if b.lastShape, b.usedUp = r.Shape, r.usesUp(); r.Shape != nil {
 		r.Shape.discards = max(0, r.Shape.discards-1)
 	}
 	b.Hold(r.Shape, now)

@@ -41,6 +41,7 @@ type Request struct {
 	Backend *Backend      // the one that it would like, if any, and then the one that it is granted
 	Kind    Kind
 	Urgent  bool // it is a replay, or has had its turn and lost its backend
+	UsesUp  bool // its text shows that it will leave its backend unfit for others
 	Picky   bool // only some backends will do, and there may be none; not with Urgent
 
 	queue    *queue // nil unless it waits
@@ -114,7 +115,7 @@ func (s *Scheduler) Enqueue(r *Request, now time.Duration) bool {
 	} else if r.Picky {
 		s.pickyCount++
 		q, r.Place, r.number = &l.picky, now, s.pickyCount
-	} else if q.over(+1) || (r.Shape.slow() || r.Shape.usesUp()) && l.passed.over(+1) {
+	} else if q.over(+1) || (r.Shape.slow() || r.usesUp()) && l.passed.over(+1) {
 		return false
 	}
 	if l.Waiting() == 0 {

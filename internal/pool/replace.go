@@ -43,7 +43,7 @@ func (s *Scheduler) Discard(b *Backend) {
 	if h := b.lastShape; h != nil {
 		h.discards = min(h.discards+discardWeight, 8*discardWeight)
 	}
-	if c := b.Node.Class; b.lastShape.usesUp() || s.mayReplace(c, 0) { // only those who will wait for a debt may run one up
+	if c := b.Node.Class; b.usedUp || s.mayReplace(c, 0) { // only those who will wait for a debt may run one up
 		s.spendReplacement(c)
 	}
 }
@@ -51,12 +51,14 @@ func (s *Scheduler) Discard(b *Backend) {
 // discardWeight is how many requests that leave their backend fit make up for one that does not.
 const discardWeight = 16
 
-// usesUp reports whether the shape keeps leaving backends that must be closed.
-func (h *Shape) usesUp() bool { return h != nil && h.discards >= 2*discardWeight }
+// usesUp reports whether the request is likely to leave a backend that must be closed.
+func (r *Request) usesUp() bool {
+	return r.UsesUp || r.Shape != nil && r.Shape.discards >= 2*discardWeight
+}
 
 // awaitsAllowance reports whether the request is likely to use up a backend, and may not yet.
 func (s *Scheduler) awaitsAllowance(r *Request) bool {
-	return r.Shape.usesUp() && !s.mayReplace(r.Line.class, 0) && (r.Backend == nil || r.Backend.State != Idle)
+	return r.usesUp() && !s.mayReplace(r.Line.class, 0) && (r.Backend == nil || r.Backend.State != Idle)
 }
 
 // Keep holds a backend back for a while from the requests that would spoil it, unless a quarter of its line is held so.

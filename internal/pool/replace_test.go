@@ -31,6 +31,7 @@ func TestNoHabitReplacesBackendsFasterThanTheRate(t *testing.T) {
 	for name, habit := range map[string]func(g *rig){
 		"each needs a backend of its own": func(g *rig) { next++; g.sendJob(job{Request: Request{Picky: true}, mark: next}) },
 		"each uses its backend up":        func(g *rig) { g.sendJob(job{Request: Request{Shape: g.class.Shape(1)}, usesUp: true}) },
+		"each does so under a new name":   func(g *rig) { g.sendJob(job{Request: Request{UsesUp: true}, usesUp: true}) },
 	} {
 		g, ordinary := warm()
 		g.run(seconds*time.Second, func() { ordinary(); habit(g) })

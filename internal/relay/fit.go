@@ -109,6 +109,17 @@ func (s *Session) changesTempBuffers(stmts []effects.Statement) bool {
 	})
 }
 
+// usesUpBackend reports whether statements make a temporary object, or may leave what nobody can name.
+func usesUpBackend(stmts []effects.Statement) bool {
+	const temporary = effects.Defines | effects.Acquires
+	for i := range stmts {
+		if flags := stmts[i].Flags; flags&temporary == temporary || flags&effects.Opaque != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // isPicky reports whether the session's request may find no backend that will do.
 func (s *Session) isPicky() bool { return s.w.needs.picky() || s.seeksFresh() }
 

@@ -39,6 +39,7 @@ func (s *Session) ask(req pool.Request) {
 	if b := s.privateBackend; b != nil && b.State == pool.Idle && b.lastUser == s {
 		req.Backend = &b.Backend
 	}
+	req.UsesUp = w.first != nil && usesUpBackend(w.first.Statements)
 	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered, !w.recovered && s.isPicky()
 	s.park(forBackend)
 	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
