@@ -14,6 +14,7 @@ Such a request was also *urgent*, like a replay. While one waited, its line stac
 |---|---|
 | A computed name within `nullif(..., '')` or `coalesce(..., '')` counts as no read | 6,300 to 26,500 transactions a second in a prototype, for 128 sessions with their own choice of seven settings |
 | The call is rewritten to give NULL for a list of names, which is lent to the statement | 6,400 to 25,500 for the same without `nullif` |
+| A function's test for a value, as in `IF current_setting('app.busy', true) = 'on'`, counts as no read | A trigger that tests and sets such a flag had cost each new session a backend, which the limit would have held to 20 a second |
 | The constant start of a computed name limits what it can read | Not measured. It also serves functions |
 
 The prototype put the name in a subquery, which fails for an aggregate, a set or a grouped expression. Removing it from a `jsonb` array computes it once and in place. Its other mistake was to hide every name that the session lacked: one that the server's configuration gives a value is not NULL for anybody. So only empty names are hidden, and none that a configuration file leaves empty.

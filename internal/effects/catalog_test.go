@@ -341,6 +341,7 @@ func TestStoredGets(t *testing.T) {
 		create function f() returns text language plpgsql as $$ begin
 			perform current_setting('work_mem'), NULLIF(current_setting('app.lax_body', TRUE), '')::int, nullif(current_setting('app.strict'), '');
 			execute 'select current_setting(''app.dynamic'', true)';
+			if current_setting('app.flag', true) = 'on' or coalesce(current_setting('app.off', true), 'off') <> 'on' then return null; end if;
 			return coalesce(current_setting('app.body', true), 'none'); end $$`)
 	got := strings.Join(AnalyzerOf(t, load(t, conn)).StoredGets(), " ")
 	if want := "app.body app.default app.dynamic app.policy app.strict"; got != want {

@@ -19,6 +19,7 @@ type piece struct {
 	executes bool   // its value is run as SQL
 	assigns  string // the variable that gets its value, if any
 	place    int    // among its body's, from 1
+	decides  bool   // it is the condition of an IF or a WHILE
 	appends  bool   // the value starts with that variable's
 }
 
@@ -75,7 +76,7 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 			inner.assign(p)
 		}
 		for _, p := range body.pieces {
-			if !inner.sql(p.sql) {
+			if inner.inCondition = p.decides; !inner.sql(p.sql) {
 				inner.Flags |= Unknown
 			} else if p.executes {
 				inner.dynamic(inner.valueOf(p))
@@ -235,7 +236,9 @@ func (c *cutter) step(tokens []token) []token {
 			c.flags |= SeesTimeout
 		}
 		c.trapsUndefined = c.trapsUndefined || c.is(first, "when") && slices.ContainsFunc(condition, c.namesUndefined)
-		c.expression(condition)
+		if c.expression(condition); len(condition) > 0 && !c.is(first, "when", "case") {
+			c.pieces[len(c.pieces)-1].decides = true
+		}
 		return rest
 	case c.is(first, "for", "foreach"):
 		head, rest := c.until(tokens[1:], "loop")

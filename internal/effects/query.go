@@ -20,6 +20,7 @@ func (w *walker) visit(node any) {
 	case *pg.SelectStmt:
 		outer := w.query
 		w.query = n
+		w.noteCondition(n.WhereClause)
 		w.withCTEs(n.WithClause, func() { w.children(n) })
 		w.query = outer
 		return
@@ -41,6 +42,14 @@ func (w *walker) visit(node any) {
 	case *pg.A_Expr:
 		if n.Kind == pg.A_Expr_Kind_AEXPR_NULLIF && w.lenientRead(n.Lexpr, n.Rexpr) {
 			return
+		}
+		if w.lenientTest(n) {
+			w.operator(n.Name)
+			return
+		}
+	case *pg.CaseExpr:
+		for i := 0; n.Arg == nil && i < len(n.Args); i++ {
+			w.noteCondition(n.Args[i].GetCaseWhen().GetExpr())
 		}
 	case *pg.CoalesceExpr:
 		if len(n.Args) == 2 && w.lenientRead(n.Args[0], n.Args[1]) {

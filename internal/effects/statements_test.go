@@ -81,6 +81,21 @@ func TestRunsCode(t *testing.T) {
 	})
 }
 
+func TestCodeThatOnlyTestsForAValueCannotTellUnsetFromEmpty(t *testing.T) {
+	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)
+	for condition, want := range map[string]bool{
+		"@ = 'on'": true, "pg_trigger_depth() > 1 or (true and @ = 'on')": true, "not @ is distinct from 'on'": true, "coalesce(@, 'off') <> 'on'": true,
+		"exists (select where @ = 'on')": true, "not (case when @ = 'on' then true end)": true,
+		"@ <> 'on'": false, "not @ = 'on'": false, "(@ = 'on') is null": false, "@ = ''": false, "@ is distinct from ''": false, "@ is distinct from null": false,
+		"coalesce(@, 'on') = 'on'": false, "coalesce(@, 'off') = ''": false, "(case false when @ = 'on' then true end)": false, "(select @ = 'on') is null": false,
+	} {
+		text := "do $$ begin if " + strings.ReplaceAll(condition, "@", "current_setting('a.b', true)") + " then null; end if; end $$"
+		if gets := a.Analyze([]byte(text), Lexing{}).Statements[0].Gets; len(gets) != 1 || gets[0].Lenient != want {
+			t.Errorf("%s reads %+v", condition, gets)
+		}
+	}
+}
+
 func TestComputedNamesOfSettings(t *testing.T) {
 	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)
 	for text, want := range map[string][2]bool{

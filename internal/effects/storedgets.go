@@ -10,6 +10,10 @@ import (
 var settingRead = regexp.MustCompile(`(?i)(\b(?:nullif|coalesce)\s*\(\s*(?:pg_catalog\.)?)?\bcurrent_setting"?\s*\(\s*'+([^'\s.]+\.[^'\s]+)'+` +
 	`((?:::\w+)?\s*,\s*true\s*\)\s*,\s*(?:'')+(?:::\w+)?\s*\))?`)
 
+// settingTest matches what follows the name where code only tests for some other value.
+var settingTest = regexp.MustCompile(`(?i)^(?:::\w+)?\s*,\s*true\s*(?:\)\s*=\s*'[^']+'\s*(?:then|and|or)\b|\)\s*is\s+(?:not\s+)?distinct\s+from\s*'[^']|` +
+	`\)\s*,\s*'([^']+)'\s*\)\s*(?:=|<>|!=)\s*'([^']+)')`)
+
 // storedReads yields the custom settings that a node's code reads by name, and whether it takes one that
 // was never made for an empty one. An expression that computes the name gives a hole.
 func (c *code) storedReads(yield func(name string, lenient bool) bool) {
@@ -23,8 +27,9 @@ func (c *code) storedReads(yield func(name string, lenient bool) bool) {
 		}
 	}
 	if body := c.SQL + c.PLpgSQL; strings.Contains(strings.ToLower(body), "current_setting") {
-		for _, match := range settingRead.FindAllStringSubmatch(body, -1) {
-			if !yield(LowerASCII(match[2]), match[1] != "" && match[3] != "") {
+		for _, at := range settingRead.FindAllStringSubmatchIndex(body, -1) {
+			test := settingTest.FindStringSubmatch(body[at[1]:])
+			if !yield(LowerASCII(body[at[4]:at[5]]), at[2] >= 0 && at[6] >= 0 || test != nil && (test[1] == "" || test[1] != test[2])) {
 				return
 			}
 		}

@@ -95,6 +95,8 @@ type walker struct {
 	switched    []Switch
 	inDDL       bool
 	fillsTable  bool           // that DDL is CREATE TABLE AS
+	conditions  []*pg.A_Expr   // see noteCondition
+	inCondition bool           // the statement is the SELECT of one
 	sureSets    int            // those of Sets that the statement cannot skip
 	shownPIDs   int            // calls of pg_backend_pid() that are not just compared
 	inCatalog   bool           // the code is a stored function's
@@ -122,6 +124,9 @@ func (w *walker) run(src *source) bool {
 		if w.top != nil {
 			w.target.name = src.resolve(targetOf(tree).GetRelname())
 			w.countSureSets(tree)
+		}
+		if targets := tree.GetSelectStmt().GetTargetList(); w.inCondition && len(targets) == 1 {
+			w.noteCondition(targets[0].GetResTarget().GetVal())
 		}
 		w.statement(tree)
 		w.noteDependency(tree)
