@@ -3,7 +3,7 @@
 //
 // Each connection has a Slot. Its cell is one word that names its latest record, and that names
 // its tapes. Nothing that the latest record names is changed until the next has replaced it, by one
-// atomic store. Everything has a checksum. The allocator's own state is not shared, so it cannot be torn.
+// store. Everything has a checksum. The allocator's own state is not shared, so it cannot be torn.
 package checkpoint
 
 import (
@@ -182,7 +182,13 @@ func (a *Arena) publish(cell uint32, data []byte) block {
 	}
 	binary.LittleEndian.PutUint32(a.bytes(b), uint32(len(data)))
 	copy(a.bytes(b)[4:], data)
-	word(a.memory, cell).Store(uint64(b.at)<<32 | uint64(crc32.Checksum(data, castagnoli)))
+	named := uint64(b.at)<<32 | uint64(crc32.Checksum(data, castagnoli))
+	if a.watched {
+		word(a.memory, cell).Store(named)
+	} else {
+		// A process that dies has made all of its stores up to some instruction, and the compiler keeps their order. A fence would only wait for them.
+		*(*uint64)(unsafe.Pointer(&a.memory[cell])) = named
+	}
 	return b
 }
 

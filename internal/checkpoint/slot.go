@@ -25,9 +25,8 @@ const (
 type cell struct {
 	record atomic.Uint64 // see publish
 	// intake is where the latest read from the socket went. Its length is zero until the call has returned.
-	intakeAt, intakeSum uint32
-	intakeLen           atomic.Uint32
-	running             uint32
+	intakeAt, intakeSum, intakeLen uint32
+	running                        uint32
 }
 
 func cellAt(memory []byte, at uint32) *cell { return (*cell)(unsafe.Pointer(&memory[at])) }
@@ -79,7 +78,7 @@ func (s *Slot) Scratch() []byte { return s.arena.scratch[:0] }
 
 // KeepScratch is described with Scratch.
 func (s *Slot) KeepScratch(buffer []byte) {
-	if cap(buffer) <= largeBlock {
+	if cap(buffer) > cap(s.arena.scratch) && cap(buffer) <= largeBlock {
 		s.arena.scratch = buffer
 	}
 }
@@ -193,7 +192,7 @@ func (s *Slot) Intake(n int) []byte {
 		return nil
 	}
 	if s.cell != nil {
-		s.cell.intakeLen.Store(0)
+		s.cell.intakeLen = 0
 		s.cell.intakeAt = a.intake
 	}
 	return a.memory[a.intake:][:n:n]
@@ -203,7 +202,7 @@ func (s *Slot) Intake(n int) []byte {
 func (s *Slot) Took(p []byte) {
 	if s.arena.intake += uint32(len(p)); s.cell != nil {
 		s.cell.intakeSum = crc32.Checksum(p, castagnoli)
-		s.cell.intakeLen.Store(uint32(len(p)))
+		s.cell.intakeLen = uint32(len(p))
 	}
 }
 

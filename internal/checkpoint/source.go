@@ -109,7 +109,7 @@ func (s *Saved) Tape(which Tape) ([]byte, error) {
 
 // Intake returns the n bytes that the kernel says were read from the socket after the Commit.
 func (s *Saved) Intake(n uint64) ([]byte, error) {
-	at, length := s.cell.intakeAt, s.cell.intakeLen.Load()
+	at, length := s.cell.intakeAt, s.cell.intakeLen
 	switch {
 	case n == 0:
 		return nil, nil

@@ -42,12 +42,13 @@ type keeping struct {
 	arena        *checkpoint.Arena // nil if no connection is kept
 	keeper       Keeper
 	unregistered []*Conn
-	progress     []byte // for one checkpoint
+	record       []byte // for one checkpoint
 }
 
 // kept is a connection's part. Its counts are of all bytes since the connection was made.
 type kept struct {
 	slot          *checkpoint.Slot
+	handler       Checkpointer
 	cookie        uint64
 	read, written uint64 // the second includes what the slot holds for the socket
 	stored        int    // the length of that
@@ -73,14 +74,14 @@ func (l *Loop) KeeperReplaced() {
 // Its handler must be a Checkpointer.
 func (c *Conn) Keep() *checkpoint.Slot {
 	link, able := c.link.(keepable)
-	if !able || c.loop.arena == nil || c.state != open || c.Bound() {
+	if !able || c.loop.arena == nil || c.state != open || c.handler == nil || c.Bound() {
 		return nil
 	}
 	cookie, err := cookieOf(link.descriptor())
 	if err != nil {
 		return nil
 	}
-	k := &kept{slot: c.loop.arena.NewSlot(), cookie: cookie}
+	k := &kept{slot: c.loop.arena.NewSlot(), handler: c.handler.(Checkpointer), cookie: cookie}
 	if k.slot == nil {
 		return nil
 	}
@@ -161,17 +162,19 @@ func (c *Conn) checkpoint(last bool) {
 		k.slot.Append(checkpoint.Output, c.out.Bytes()[k.stored:])
 		k.stored, k.written = k.stored+fresh, k.written+uint64(fresh)
 	}
-	l := c.loop
-	l.progress = l.progress[:0]
-	if h, serves := c.handler.(Checkpointer); serves && !c.writeClosed {
-		l.progress = h.Checkpoint(l.progress)
-	}
-	record := checkpoint.AppendFlags(k.slot.Scratch(), last, k.counted, c.tls != nil)
+	record := checkpoint.AppendFlags(c.loop.record[:0], last, k.counted, c.tls != nil)
 	record = checkpoint.AppendUint(checkpoint.AppendUint(checkpoint.AppendUint(record, k.cookie), k.read), k.written)
-	if record = checkpoint.AppendBytes(record, l.progress); c.tls != nil {
-		record = c.tls.appendState(record)
+	if c.tls != nil {
+		state := c.tls.appendState(k.slot.Scratch())
+		record = checkpoint.AppendBytes(record, state)
+		k.slot.KeepScratch(state)
 	}
-	k.slot.KeepScratch(k.slot.Commit(record))
+	if c.handler != nil && !c.writeClosed {
+		record = k.handler.Checkpoint(record)
+	}
+	if record = k.slot.Commit(record); cap(record) > cap(c.loop.record) {
+		c.loop.record = record
+	}
 }
 
 // endKept ends the stream by hand, since the keeper's copy keeps a close from doing so.
@@ -219,9 +222,10 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 	var last, counted, secure bool
 	r.Flags(&last, &counted, &secure)
 	cookie, read, written := r.Uint(), r.Uint(), r.Uint()
-	if in.Progress = r.Bytes(); secure {
-		in.tls = r.Rest()
+	if secure {
+		in.tls = r.Bytes()
 	}
+	in.Progress = r.Rest()
 	if actual, err := cookieOf(fd); err != nil || actual != cookie || r.Err() != nil {
 		return nil, checkpoint.ErrEmpty // the slot has gone to another connection
 	}

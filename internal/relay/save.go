@@ -64,12 +64,12 @@ type kept struct {
 	slot   *checkpoint.Slot
 	values session.Saver
 
-	class   *class   // whose note is at login
-	backend *Backend // to which its transaction was last sent
-	born    int64    // in microseconds since 1970
-	fresh   int32    // bytes of input since the last checkpoint
-	logged  int32    // the mark in its statements up to which they are saved
-	login   uint32
+	class    *class   // whose note is at login
+	backend  *Backend // to which its transaction was last sent
+	identity string   // the part of its records that never changes
+	fresh    int32    // bytes of input since the last checkpoint
+	logged   int32    // the mark in its statements up to which they are saved
+	login    uint32
 	// tooLarge says that its statements are, so that its values are not saved.
 	tooLarge bool
 
@@ -109,7 +109,8 @@ func (s *Session) startKeeping() {
 		return
 	}
 	if slot := link.Keep(); slot != nil {
-		s.kept = &kept{link: link, slot: slot, born: r.world.Clock().Add(s.since - r.now).UnixMicro()}
+		identity := checkpoint.AppendBytes(checkpoint.AppendUint(checkpoint.AppendUint(slot.Scratch(), s.key.PID), s.key.Secret), s.address)
+		s.kept = &kept{link: link, slot: slot, identity: string(checkpoint.AppendUint(identity, r.world.Clock().Add(s.since-r.now).UnixMicro()))}
 		s.saveValues()
 	}
 }
@@ -188,7 +189,10 @@ func (s *Session) saveValues() {
 	if s.w != nil && s.w.params != nil {
 		standing = s.w.params
 	}
-	if k.backend, k.tooLarge = nil, false; !s.valuesFit() {
+	if k.backend = nil; standing == s.told && len(s.unknown) == 0 && k.values.Has(&s.startup, &s.settings, s.told, &s.statements, s.sequences) {
+		return
+	}
+	if k.tooLarge = false; !s.valuesFit() {
 		return
 	}
 	k.values.Save(k.slot, &session.Values{
@@ -198,7 +202,7 @@ func (s *Session) saveValues() {
 
 func (s *Session) saveTold(mark int) {
 	k := s.kept
-	if !s.valuesFit() {
+	if !s.valuesFit() || mark == 0 && s.told == k.values.Told() {
 		return
 	}
 	mark = min(mark, s.statements.Mark()) // a replay has taken them back for now
@@ -227,8 +231,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 	if k.class != s.class {
 		k.class, k.login = s.class, s.r.keeping.noteOf(s.class)
 	}
-	record = checkpoint.AppendUint(checkpoint.AppendUint(checkpoint.AppendUint(record, k.login), s.key.PID), s.key.Secret)
-	record = checkpoint.AppendUint(checkpoint.AppendUint(checkpoint.AppendBytes(record, s.address), k.born), s.inherited)
+	record = append(append(checkpoint.AppendUint(record, k.login), k.identity...), s.inherited)
 	if v := &s.r.visibility; s.mustKeepSeeing() > v.visible {
 		record = checkpoint.AppendBytes(checkpoint.AppendUint(record, uint64(s.seen.upTo)), v.primary)
 	} else {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"holdfast/internal/checkpoint"
 )
 
@@ -89,6 +91,15 @@ func (v *Saver) Save(slot *checkpoint.Slot, from *Values) {
 	}
 	slot.KeepScratch(log)
 }
+
+// Has reports, quickly, whether Save would find nothing to do. It may say no in doubt.
+func (v *Saver) Has(startup, settings *Settings, told *Parameters, statements *Statements, sequences Sequences) bool {
+	return len(statements.log) == 0 && v.limit != 0 && settings.changes == changes{stamp: v.settings} && startup.changes == changes{stamp: v.startup} &&
+		told == v.told && told == v.standing && len(v.unknown) == 0 && sequences.hash() == v.sequences
+}
+
+// Told returns the parameters that the log says the client knows.
+func (v *Saver) Told() *Parameters { return v.told }
 
 // Drop empties the log. The next Save starts it afresh.
 func (v *Saver) Drop(slot *checkpoint.Slot) {
@@ -233,7 +244,7 @@ func readPairs(r *checkpoint.Reader) (flat []string) {
 
 func (s Sequences) hash() (sum uint64) {
 	for _, v := range s {
-		sum = (sum+uint64(v.oid)+1)*0x9e3779b97f4a7c15 + HashPair("", v.value)
+		sum = (sum+uint64(v.oid)+1)*0x9e3779b97f4a7c15 + xxh3.HashString(v.value)
 	}
 	return sum
 }
