@@ -90,6 +90,7 @@ func (p *Process) takeOffer(text string) error {
 		return fmt.Errorf("taking over: %w", err)
 	}
 	for i, name := range o.Listeners {
+		p.Listener(name).Close() // the keeper may have given it too
 		p.listeners[name] = files[i]
 	}
 	return nil
@@ -165,6 +166,26 @@ func Upgrade(ctx context.Context, files map[string]syscall.Conn) (*Successor, er
 		return nil, fmt.Errorf("the new process ended before it was ready (%v)", cmd.ProcessState)
 	}
 	go cmd.Wait() //nolint:errcheck // the keeper sees it end
+	return s, nil
+}
+
+// Started is a successor that the keeper has started.
+type Started struct {
+	PID     int
+	Channel *os.File
+}
+
+// Upgrade is the function of that name for it. If it fails, the process ends by itself.
+func (started Started) Upgrade(ctx context.Context, files map[string]syscall.Conn) (*Successor, error) {
+	channel, err := NewChannel(started.Channel)
+	if err != nil {
+		return nil, err
+	}
+	s := &Successor{Channel: channel, PID: started.PID}
+	if err := s.agree(ctx, files); err != nil {
+		channel.Close()
+		return nil, fmt.Errorf("the new process was not ready: %w", err)
+	}
 	return s, nil
 }
 

@@ -40,7 +40,8 @@ func (e StartError) Error() string { return fmt.Sprint("the worker ended with st
 type worker struct {
 	pid, channel int
 	arena        *arena
-	served       bool // it does, or has
+	format       uint32 // in which it hands over
+	served       bool   // it does, or has
 	turns        uint64
 	stillFor     int // ticks
 }
@@ -94,6 +95,7 @@ func Run(ctx context.Context, path string, log *slog.Logger) error {
 			k.findHung()
 		}
 		k.replace()
+		k.adopt()
 		k.sockets.offer(k.serving)
 		if len(k.workers) == 0 && k.starting == 0 && (k.result != nil || k.stopping && !k.sockets.waits()) {
 			return k.result
@@ -133,7 +135,9 @@ func (k *keeper) begin() (err error) {
 			k.relief.listener = firstFile + 1
 			unix.CloseOnExec(k.relief.listener)
 		}
-		k.standIn()
+		if !k.standIn() {
+			k.relief.adoptAt = time.Now().Add(reliefPatience)
+		}
 		return nil
 	}
 	format, succeeds := os.LookupEnv(HandoverVariable)
@@ -143,19 +147,24 @@ func (k *keeper) begin() (err error) {
 	if k.door[0], k.door[1], err = socketPair(); err != nil {
 		return err
 	}
+	if !succeeds {
+		return k.startAfresh(-1)
+	}
+	defer closeAll(firstFile - 1) // a proxy from before the keeper has started this process, and talks to the worker
+	return k.startAfresh(firstFile-1, HandoverVariable+"="+format)
+}
+
+// startAfresh runs a worker of this release, which reads the configuration.
+func (k *keeper) startAfresh(channel int, variables ...string) error {
 	self, err := unix.Open("/proc/self/exe", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("open this program: %w", err)
 	}
 	defer closeAll(self)
-	if !succeeds {
-		return k.start(map[string]int{executable: self}, -1)
-	}
-	defer closeAll(firstFile - 1) // a proxy from before the keeper has started this process, and talks to the worker
-	return k.start(map[string]int{executable: self}, firstFile-1, HandoverVariable+"="+format)
+	return k.start(map[string]int{executable: self}, channel, variables...)
 }
 
-// start runs a worker from the same file as the last, whatever has been installed since.
+// start runs a worker from the executable among the files, whatever has been installed since.
 func (k *keeper) start(files map[string]int, channel int, variables ...string) (err error) {
 	names, fds := []string{executable, doorIn, doorOut}, []uintptr{0, 1, 2, uintptr(channel), uintptr(files[executable]), uintptr(k.door[0]), uintptr(k.door[1])}
 	add := func(name string, fd int) { names, fds = append(names, name), append(fds, uintptr(fd)) }
@@ -164,7 +173,7 @@ func (k *keeper) start(files map[string]int, channel int, variables ...string) (
 			add(name, fd)
 		}
 	}
-	if k.previous != nil {
+	if k.previous != nil && channel < 0 {
 		add(previous, k.previous.fd)
 	}
 	if k.closed || k.stopping {
@@ -327,6 +336,7 @@ func (k *keeper) appoint(w *worker, m message) {
 		k.files[name] = m.fds[i]
 	}
 	k.previous.release()
+	w.format = m.number
 	if k.serving, k.previous, w.served = w, w.arena.use(), true; w.pid == k.starting {
 		if k.starting = 0; k.stopping {
 			w.signal(k.stopSignal)
@@ -368,6 +378,7 @@ func (k *keeper) replace() {
 		k.result = fmt.Errorf("%d workers in a row have failed to start", k.failedStarts)
 		k.stop(syscall.SIGTERM)
 	case time.Since(k.startedAt) >= startGap<<min(k.failedStarts, 4):
+		k.relief.adoptAt = time.Time{}
 		if err := k.start(k.files, -1); err != nil {
 			k.log.Error("cannot replace the worker", "error", err)
 			k.failedStarts++

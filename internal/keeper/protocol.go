@@ -49,7 +49,7 @@ type kind byte
 const (
 	// From a worker.
 	hello  kind = iota + 1 // through the door, with its PID, a channel and its arena
-	serve                  // it takes new clients, and needs these files to be replaced
+	serve                  // it takes new clients, hands over in this format, and needs these files to be replaced
 	retire                 // another worker is about to serve
 	stop                   // the proxy is stopping, and the listener of that name is to be closed
 	keep                   // a socket, and the cell of its slot
@@ -59,13 +59,14 @@ const (
 	// From the keeper.
 	offer    // a socket, its cell and its arena; the answer is keep or drop
 	relieved // another keeper follows; to that one, with the door
+	succeed  // the keeper has started a successor with this PID; here is its handover channel
 )
 
 type message struct {
 	kind   kind
 	cookie uint64
 	cell   uint32
-	number uint32 // of a process or an arena
+	number uint32 // of a process, an arena or a format
 	names  []string
 	fds    []int
 }

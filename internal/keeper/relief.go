@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sys/unix"
@@ -19,9 +20,13 @@ import (
 type relief struct {
 	address  *unix.SockaddrUnix
 	standsIn bool
-	relieved bool // this keeper has, so a tether means nothing to it
-	listener int  // if it stands in, and the name was free
+	relieved bool      // this keeper has, so a tether means nothing to it
+	adoptAt  time.Time // see adopt; zero if it is not to
+	listener int       // if it stands in, and the name was free
 }
+
+// reliefPatience is how long a stand-in expects to be relieved.
+const reliefPatience = time.Second
 
 // withRelief is the value of standInVariable for a stand-in that is given the listener, after the door.
 const withRelief = "relief"
@@ -59,12 +64,37 @@ func isOwnUser(connection int) bool {
 	return err == nil && int(peer.Uid) == os.Geteuid()
 }
 
-// standIn is for a keeper that no supervisor has started.
-func (k *keeper) standIn() {
+// standIn is for a keeper that no supervisor has started. It reports whether systemd has been told, which needs no more.
+func (k *keeper) standIn() bool {
 	k.relief.standsIn = true
 	k.log.Warn("the proxy's first process has died; a new keeper stands in", "pid", os.Getpid())
-	if _, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid())); err != nil {
+	told, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid()))
+	if err != nil {
 		k.log.Warn("cannot tell systemd of the new keeper", "error", err)
+	}
+	return told
+}
+
+// adopt has a worker that this keeper has not started hand over to one that it has, as in an upgrade. A supervisor
+// knows a proxy as a process and its descendants, and expects a restart to read the binary and the configuration.
+func (k *keeper) adopt() {
+	at := &k.relief.adoptAt
+	if at.IsZero() || time.Now().Before(*at) || k.serving == nil || k.starting != 0 {
+		return
+	}
+	if *at = (time.Time{}); k.closed || k.stopping {
+		return
+	}
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err == nil {
+		defer closeAll(ends[:]...)
+		err = k.startAfresh(ends[0], fmt.Sprint(HandoverVariable, "=", k.serving.format))
+	}
+	if err == nil {
+		k.upgrading, err = true, send(k.serving.channel, message{kind: succeed, number: uint32(k.starting), fds: ends[1:]}, false)
+	}
+	if err != nil {
+		k.log.Error("cannot start a worker of this keeper's own", "error", err)
 	}
 }
 
@@ -86,7 +116,7 @@ func (k *keeper) tendRelief() bool {
 		r.listener = -1
 		return false
 	}
-	if k.serving == nil || k.sockets.waits() || k.sockets.moving() {
+	if k.serving == nil || k.starting != 0 || k.sockets.waits() || k.sockets.moving() {
 		return false // only this process has those
 	}
 	newcomer, _, err := unix.Accept4(r.listener, unix.SOCK_CLOEXEC)
@@ -118,7 +148,7 @@ func (k *keeper) relieve() bool {
 	if err != nil || len(m.fds) != len(k.door) {
 		return false
 	}
-	k.door, k.relief.relieved = [2]int(m.fds), true
+	k.door, k.relief.relieved, k.relief.adoptAt = [2]int(m.fds), true, time.Now()
 	k.log.Info("this process is now the keeper of the proxy that was still running", "pid", os.Getpid())
 	return true
 }

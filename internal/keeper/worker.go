@@ -17,8 +17,12 @@ import (
 	"holdfast/internal/checkpoint"
 )
 
-// retryPause follows a message that the keeper had no room for, or a stand-in that failed.
-const retryPause = 50 * time.Millisecond
+const (
+	// retryPause follows a message that the keeper had no room for, or a stand-in that failed.
+	retryPause = 50 * time.Millisecond
+	// standInPause lets whoever kills all of a proxy's processes, one after another, get to the last.
+	standInPause = 100 * time.Millisecond
+)
 
 // Inheritance returns the files that the keeper has started this worker with, by name.
 func Inheritance() map[string]*os.File {
@@ -50,6 +54,8 @@ type Events struct {
 	Release func(unmap func())
 	// Replaced says that there is a new keeper, which must be given every socket.
 	Replaced func()
+	// Succeed gives the handover channel of a successor that the keeper has started.
+	Succeed func(pid int, channel *os.File)
 }
 
 // Worker is a worker's link to the keeper.
@@ -64,25 +70,24 @@ type Worker struct {
 	arenaFile *os.File
 	door      [2]*os.File
 	self      *os.File
-	first     bool // no worker of this proxy has served yet
 
-	mu      sync.Mutex
-	channel int
-	role    []message // what a new keeper must be told; the last is retire or stop if there has been one
-	drops   []uint64  // that are yet to be sent
-	keepers int       // that it has enlisted with
-	placed  bool      // it serves, or is about to in the place of a dead one
+	mu       sync.Mutex
+	channel  int
+	role     []message // what a new keeper must be told; the last is retire or stop if there has been one
+	drops    []uint64  // that are yet to be sent
+	keepers  int       // that it has enlisted with
+	serves   bool
+	unproven bool // the keeper has started it, and it has yet to serve
 }
 
 // Join takes the keeper's own from the inherited files, and reports to it.
 func Join(take func(name string) *os.File) (w *Worker, err error) {
-	w = &Worker{door: [2]*os.File{take(doorIn), take(doorOut)}, Stopping: closed(take(stopped)), first: closed(take(executable))}
+	w = &Worker{door: [2]*os.File{take(doorIn), take(doorOut)}, Stopping: closed(take(stopped)), unproven: closed(take(executable))}
 	if w.door[0] == nil || w.door[1] == nil {
 		return nil, fmt.Errorf("%s is set, but there is no keeper", workerVariable)
 	}
 	go growFileTable(int(w.door[0].Fd()))
 	if last := take(previous); last != nil {
-		w.first, w.placed = false, true
 		if source, unmap, err := checkpoint.Open(int(last.Fd())); err == nil {
 			w.Previous, _ = source.Settings() // without them it starts as a new proxy does
 			unmap()
@@ -130,8 +135,8 @@ func (w *Worker) Door() map[string]syscall.Conn {
 }
 
 // Serve says that this worker takes new clients, and gives the keeper what the next would need.
-func (w *Worker) Serve(files map[string]syscall.Conn) error {
-	m := message{kind: serve, names: []string{executable}, fds: []int{int(w.self.Fd())}}
+func (w *Worker) Serve(format uint32, files map[string]syscall.Conn) error {
+	m := message{kind: serve, number: format, names: []string{executable}, fds: []int{int(w.self.Fd())}}
 	for name, file := range files {
 		// A copy, since a later keeper needs it too, and Fd would make a socket blocking.
 		raw, err := file.SyscallConn()
@@ -147,7 +152,7 @@ func (w *Worker) Serve(files map[string]syscall.Conn) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.first, w.placed = false, true
+	w.unproven, w.serves = false, true
 	w.tell(m)
 	return nil
 }
@@ -157,7 +162,7 @@ func (w *Worker) Retire() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	closeAll(w.role[0].fds[1:]...)
-	w.role, w.placed = nil, false
+	w.role, w.serves = nil, false
 	w.tell(message{kind: retire})
 }
 
@@ -218,7 +223,7 @@ func (w *Worker) sendDrops() {
 }
 
 // Run takes the keeper's offers, and replaces a keeper that dies. It returns only if the worker is to end at once:
-// the keeper has died before the proxy had started, or after stopping had ended, as it does at a second signal.
+// the keeper that started it has died before it served, or after stopping had ended, as it does at a second signal.
 func (w *Worker) Run(stopping context.Context, path string, log *slog.Logger, events Events) error {
 	w.log = log
 	for {
@@ -228,11 +233,11 @@ func (w *Worker) Run(stopping context.Context, path string, log *slog.Logger, ev
 		relieved := w.takeOffers(channel, events)
 		w.mu.Lock()
 		err := errors.New("the keeper has ended")
-		if !w.first && stopping.Err() == nil {
+		if !w.unproven && stopping.Err() == nil {
 			err = w.enlist()
 			closeAll(channel)
 		}
-		replaces, keepers := w.placed && !relieved, w.keepers
+		replaces, keepers := w.serves && !relieved, w.keepers
 		w.mu.Unlock()
 		if err != nil {
 			return err
@@ -280,6 +285,8 @@ func (w *Worker) takeOffers(channel int, events Events) (followed bool) {
 			w.log.Error("cannot take over a session", "error", "too many open files")
 			closeAll(m.fds...)
 			w.Drop(m.cookie)
+		case m.kind == succeed && len(m.fds) == 1:
+			events.Succeed(int(m.number), os.NewFile(uintptr(m.fds[0]), "successor"))
 		default:
 			followed = followed || m.kind == relieved
 			closeAll(m.fds...)
@@ -299,6 +306,7 @@ func (w *Worker) runStandIn(keepers int, relief *unix.SockaddrUnix) {
 		if listener != nil {
 			cmd.Env, cmd.ExtraFiles = append(cmd.Env, standInVariable+"="+withRelief), append(cmd.ExtraFiles, listener)
 		}
+		time.Sleep(standInPause)
 		err := cmd.Start()
 		if closed(listener); err == nil {
 			err = cmd.Wait()

@@ -32,6 +32,7 @@ type member struct {
 	// The rest is guarded by Cluster.mu.
 	process *os.Process   // nil while it is down
 	exited  chan struct{} // closed when the latest process has ended
+	standIn int           // the keeper of a proxy that has outlived that, and is not restarted
 	held    bool
 	delay   time.Duration // before its last restart
 }
@@ -40,7 +41,7 @@ func (m *member) isNode() bool { return m.command == "agent" }
 
 func (m *member) pid() int {
 	if m.process == nil {
-		return 0
+		return m.standIn
 	}
 	return m.process.Pid
 }
@@ -89,7 +90,7 @@ func (c *Cluster) launch(m *member) error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("start %s: %w", m.name, err)
 	}
-	m.process, m.exited = cmd.Process, exited
+	m.process, m.exited, m.standIn = cmd.Process, exited, 0
 	c.publish()
 	return nil
 }
@@ -110,6 +111,30 @@ func (c *Cluster) noteExit(m *member, state *os.ProcessState, lived time.Duratio
 		if !c.opts.NoRestart {
 			c.restartLater(m)
 		}
+		if !m.isNode() && (c.opts.NoRestart || m.held) {
+			go c.followStandIns(m)
+		}
+	}
+}
+
+// followStandIns keeps a proxy's id current for as long as its workers replace its keepers.
+func (c *Cluster) followStandIns(m *member) {
+	path := c.ConfigPath(m.name)
+	// One look can miss them all, if each is replaced while it lasts.
+	for misses, watched := 0, true; watched && misses < 3; time.Sleep(100 * time.Millisecond) {
+		pid, all := 0, ProxyPIDs(path)
+		if i := slices.IndexFunc(all, func(pid int) bool { return !isWorker(pid) }); i >= 0 {
+			pid = all[i]
+		}
+		if misses++; len(all) > 0 {
+			misses = 0
+		}
+		c.mu.Lock()
+		if watched = c.phase == running && m.process == nil; watched && m.standIn != pid {
+			m.standIn = pid
+			c.publish()
+		}
+		c.mu.Unlock()
 	}
 }
 

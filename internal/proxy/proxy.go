@@ -67,6 +67,7 @@ type Proxy struct {
 
 	// The rest is for upgrades.
 	process     *handover.Process
+	successors  chan handover.Started // holds one
 	predecessor predecessor
 	listeners   map[string]syscall.Conn
 	accepted    chan struct{} // closed after the last connection has been accepted
@@ -95,7 +96,7 @@ func New(path, version string) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.process, p.keeper = process, worker
+	p.process, p.keeper, p.successors = process, worker, make(chan handover.Started, 1)
 	if err = p.predecessor.join(process.Listener(ordersSocket)); err != nil {
 		return nil, err
 	}
@@ -206,7 +207,7 @@ func (p *Proxy) serve() error {
 		err = p.takeOver()
 	}
 	if err == nil {
-		err = p.keeper.Serve(p.lastingFiles())
+		err = p.keeper.Serve(handover.Format, p.lastingFiles())
 	}
 	if err != nil {
 		p.stop()
@@ -238,7 +239,7 @@ func (p *Proxy) serve() error {
 // followKeeper ends the process if the keeper's end is meant for all of the proxy.
 func (p *Proxy) followKeeper(stopping context.Context) {
 	replaced := func() { p.loop.Post(p.loop.KeeperReplaced) }
-	err := p.keeper.Run(stopping, p.path, p.log, keeper.Events{Offer: p.arrivals.take, Release: p.arrivals.release, Replaced: replaced})
+	err := p.keeper.Run(stopping, p.path, p.log, keeper.Events{Offer: p.arrivals.take, Release: p.arrivals.release, Replaced: replaced, Succeed: p.offerSuccessor})
 	p.log.Error("the worker ends", "error", err)
 	os.Exit(1)
 }

@@ -85,28 +85,52 @@ func (p *Proxy) takeOver() error {
 // awaitUpgrade tries an upgrade at each signal. It reports whether one has
 // succeeded, and returns false once the proxy is stopping.
 func (p *Proxy) awaitUpgrade() bool {
+	defer p.declineSuccessors()
 	for {
+		start, started := handover.Upgrade, handover.Started{}
 		select {
 		case <-p.open.Done():
 			return false
 		case <-p.process.Requests:
+		case started = <-p.successors:
+			start = started.Upgrade
 		}
 		p.log.Info("upgrading", "binary", os.Args[0])
-		err := p.upgrade()
-		if err == nil {
+		err := p.upgrade(start)
+		if started.Channel.Close(); err == nil {
 			return true
 		}
 		p.log.Error("upgrade refused; this proxy carries on", "error", err)
 	}
 }
 
-func (p *Proxy) upgrade() error {
+// offerSuccessor takes one that the keeper has started. To close its channel is to decline it.
+func (p *Proxy) offerSuccessor(pid int, channel *os.File) {
+	select {
+	case p.successors <- handover.Started{PID: pid, Channel: channel}:
+	default:
+		channel.Close()
+	}
+}
+
+func (p *Proxy) declineSuccessors() {
+	go func() {
+		for started := range p.successors {
+			started.Channel.Close()
+		}
+	}()
+}
+
+// starter gets a successor ready, and offers it files.
+type starter func(context.Context, map[string]syscall.Conn) (*handover.Successor, error)
+
+func (p *Proxy) upgrade(start starter) error {
 	if !onLoop(p, p.relay.BarPauses) {
 		return errors.New("a database is paused, and the new process would not be; RESUME first")
 	}
 	ctx, cancel := context.WithTimeoutCause(p.open, successorPatience, fmt.Errorf("the new process was not ready within %v", successorPatience))
 	defer cancel()
-	successor, err := p.startSuccessor(ctx)
+	successor, err := p.startSuccessor(ctx, start)
 	if err != nil {
 		p.loop.Post(p.relay.AllowPauses)
 		return err
@@ -124,7 +148,7 @@ func (p *Proxy) upgrade() error {
 }
 
 // startSuccessor offers it the listeners, and takes its orders from then on.
-func (p *Proxy) startSuccessor(ctx context.Context) (*handover.Successor, error) {
+func (p *Proxy) startSuccessor(ctx context.Context, start starter) (*handover.Successor, error) {
 	near, far, err := handover.SocketPair()
 	if err != nil {
 		return nil, err
@@ -137,7 +161,7 @@ func (p *Proxy) startSuccessor(ctx context.Context) (*handover.Successor, error)
 	offered := p.lastingFiles()
 	maps.Copy(offered, p.keeper.Door())
 	offered[ordersSocket] = far
-	successor, err := handover.Upgrade(ctx, offered)
+	successor, err := start(ctx, offered)
 	if err != nil {
 		orders.Close()
 		return nil, err

@@ -41,6 +41,22 @@ func (in *installation) killWorker() {
 	in.logs("proxy1", "proxy listening", func() { testkit.Must(in.t, syscall.Kill(in.only(local.WorkerPIDs, 0), syscall.SIGKILL)) })
 }
 
+// awaitOneFamily waits until the first proxy is a new keeper, which the cluster lists, and one worker that it has started.
+func (in *installation) awaitOneFamily(old int) {
+	in.t.Helper()
+	testkit.Eventually(in.t, "the proxy to be a keeper and its child", func() error {
+		keeper, all := in.Info().Proxies[0].PID, in.ProxyPIDs("proxy1")
+		others := slices.DeleteFunc(slices.Clone(all), func(pid int) bool { return pid == keeper })
+		if keeper == old || len(all) != 2 || len(others) != 1 {
+			return fmt.Errorf("it is %v, and listed as %d", all, keeper)
+		}
+		if status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", others[0])); !bytes.Contains(status, fmt.Appendf(nil, "PPid:\t%d\n", keeper)) {
+			return fmt.Errorf("%d is no child of %d", others[0], keeper)
+		}
+		return nil
+	})
+}
+
 // ledger is a load whose every write is checked against what its client was told.
 type ledger struct {
 	*load
@@ -166,18 +182,10 @@ func TestTheKeeperIsReplaced(t *testing.T) {
 	l := startLedger(t, in, clients)
 	for range 3 {
 		l.advance(50)
-		first, worker := in.Info().Proxies[0].PID, in.only(local.WorkerPIDs, 0)
+		first := in.Info().Proxies[0].PID
 		in.logs("proxy1", "(?s)stands in.*is now the keeper", func() { testkit.Must(t, syscall.Kill(first, syscall.SIGKILL)) })
-		testkit.Eventually(t, "the supervisor's process to be the only keeper, and hold every socket", func() error {
-			keepers, now := local.KeeperPIDs(in.ConfigPath("proxy1")), in.Info().Proxies[0].PID
-			if files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", now)); !slices.Equal(keepers, []int{now}) || len(files) < clients+12 {
-				return fmt.Errorf("the keepers are %v, and %d has %d files", keepers, now, len(files))
-			}
-			return nil
-		})
-		if l.advance(50); in.only(local.WorkerPIDs, 0) != worker {
-			t.Error("the worker was replaced too")
-		}
+		in.awaitOneFamily(first)
+		l.advance(50)
 		in.killWorker()
 	}
 	l.advance(50)
@@ -198,12 +206,28 @@ func TestAKeeperThatStandsInReplacesTheWorker(t *testing.T) {
 	conn := testkit.Connect(t, in.url(0, "require"))
 	run(t, conn, "set app.tenant = 7")
 	for range 2 {
-		in.logs("proxy1", "stands in", func() { testkit.Must(t, syscall.Kill(in.only(local.KeeperPIDs, 0), syscall.SIGKILL)) })
-		run(t, conn, "select 1")
+		first := in.Info().Proxies[0].PID
+		testkit.Must(t, syscall.Kill(first, syscall.SIGKILL))
+		in.awaitOneFamily(first)
 		in.killWorker()
 		if got := value(t, conn, "show app.tenant"); got != "7" {
 			t.Errorf("the setting is %q", got)
 		}
+	}
+}
+
+func TestAProxyWhoseProcessesAreKilledInTurnIsGone(t *testing.T) {
+	t.Parallel()
+	in := startInstallation(t, local.Options{Replicas: testkit.None, NoRestart: true})
+	for i, proxy := range in.Info().Proxies {
+		pids := []int{proxy.PID, local.WorkerPIDs(proxy.Config)[0]}
+		testkit.Must(t, errors.Join(syscall.Kill(pids[i], syscall.SIGKILL), syscall.Kill(pids[1-i], syscall.SIGKILL)))
+		testkit.Eventually(t, "no process to be left", func() error {
+			if left := local.ProxyPIDs(proxy.Config); len(left) > 0 {
+				return fmt.Errorf("%v are", left)
+			}
+			return nil
+		})
 	}
 }
 
