@@ -1,5 +1,7 @@
 # Upgrading a proxy under its clients
 
+[The keeper](keeper.md) has since replaced the first process, the gob parcels and most of the TLS relay that are chosen here.
+
 ## The problem
 
 The documented upgrade was to start a second proxy and run `SHUTDOWN WAIT_FOR_CLIENTS` on the first. Its test passed

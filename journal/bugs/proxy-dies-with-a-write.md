@@ -1,12 +1,15 @@
-# A client whose proxy dies is not told that its write may have committed
+# A client whose proxy died was not told that its write might have committed
 
-Status: open
+Status: fixed
 Cases: `proxy_dies_after_commit`, D8, D54
 
-**Found by** the developers. The connection closes with no 08007, and a driver that then runs the statement again doubles the write. If the proxy's host goes silent, its clients wait for their own TCP timeouts.
+**Found by** the developers. The connection closed with no 08007, and a driver that then ran the statement again doubled the write.
 
-**Cause.** The process that would send the error is gone, and no other has the client's connection.
+**Cause.** The process that would have sent the error was gone, and no other had the client's connection.
 
-**No fix is known.** Another proxy cannot tell the repeated statement from a new one, since an unmodified client sends nothing that names it.
+**Fix.** [A keeper](../keeper.md) holds a copy of each socket, and a new worker carries on from a checkpoint in shared memory. The commit is fenced and judged by its marker.
 
-**Test.** An expected failure in `test/known`.
+**Left.** If the whole host is lost, its clients wait for their TCP timeouts and a retry can still write twice. Another proxy cannot tell the repeated statement from a new one, since
+an unmodified client sends nothing that names it. That is a stated limit of P2 and P3.
+
+**Test.** `TestWorkerDiesAtEveryMessage`, `TestWorkersAreKilledUnderLoad` and `TestTheKeeperIsReplaced`.

@@ -3,7 +3,7 @@
 Steps: an autocommit INSERT waits for the standbys. Kill its proxy, and let it commit. The client does what some
 drivers do when a connection closes: it runs the statement again on a new one.
 Expected: 08007, so that the statement is not repeated, and one row.
-Today: the connection closes with no error, and there are two rows.
+Before: the connection closed with no error, and there were two rows.
 """
 
 import signal
