@@ -54,7 +54,7 @@ These are left to the check, and to the agent's poll:
 - DDL on event triggers, `REASSIGN OWNED`, changes to roles, and writes to a catalog.
 - A session that has turned `event_triggers` off, or has set `holdfast.node`, by which the trigger knows a proxy's backend. Any role can do the latter.
 - Indexes, `TRUNCATE`, `GRANT` and `CREATE SCHEMA`, which a proxy does not announce either. An attached partition is announced by its parent's name, and a new one by its own.
-- DDL that commits while there is no agent. The next agent serves before it has read the whole catalog, and until then a `%TYPE` variable can be stale. That needs a server that outlives its agent, as under Patroni.
+- [DDL that commits while there is no agent](bugs/ddl-without-an-agent.md).
 
 ## Towards a check that runs only when needed
 

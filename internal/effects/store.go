@@ -266,11 +266,16 @@ union all select 2, unnest(array[oid, typarray]), '' from types
 union all select 3, oid, '' from pg_proc where proname = any(array(table names))
 union all ` + smallRow
 
+// CastsAndOperators is a name under which those are read, even into a store that is not whole.
+const CastsAndOperators = "pg_cast"
+
 func (r *reading) byNames(ctx context.Context, names []string) error {
 	var ids []nodeID
 	var list []string
 	for _, name := range names {
-		ids = slices.Concat(ids, r.byName[name], r.byName["_"+name])
+		if ids = slices.Concat(ids, r.byName[name], r.byName["_"+name]); name == CastsAndOperators {
+			ids = append(ids, databaseUnit)
+		}
 		if name != "" && !strings.Contains(name, "\x00") {
 			list = append(list, hex.EncodeToString([]byte(name)))
 		}

@@ -44,8 +44,9 @@ type database struct {
 	name     string
 	classes  int
 	analyzer *effects.Analyzer
-	loaded   bool // otherwise the analyzer, if there is one, only stands in
-	whole    bool // see control.Catalog
+	loaded   bool   // otherwise the analyzer, if there is one, only stands in
+	whole    bool   // see control.Catalog
+	wholeIn  uint64 // the epoch in which it last was
 	changing effects.Changes
 	coming   effects.Changes
 
@@ -115,10 +116,27 @@ func (r *Relay) fetchCatalog(db *database) {
 			r.takeCatalog(db, a, c)
 		}
 		if err == nil && epoch == r.view.Epoch {
-			db.generation, db.whole = max(db.generation, c.Generation), c.Whole
+			db.generation = max(db.generation, c.Generation)
+			r.noteWhole(db, c.Whole)
 		}
 		r.heardOf(db, err)
 	})
+}
+
+// noteWhole takes whether the agent has read all of the catalog. One that had in this epoch, and has not now, has been
+// restarted. DDL passes unannounced meanwhile, and no check need show it, so each backend's statements wait for a refresh.
+func (r *Relay) noteWhole(db *database, whole bool) {
+	if db.whole = whole; whole {
+		db.wholeIn = r.view.Epoch
+	} else if db.wholeIn == r.view.Epoch {
+		db.wholeIn = 0
+		refresh := db.refreshes.Request(effects.Changes{}, effects.CastsAndOperators)
+		for _, b := range r.backends {
+			if b.class.db == db {
+				b.checks.Invalidate(0, refresh)
+			}
+		}
+	}
 }
 
 func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog) {

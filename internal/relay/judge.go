@@ -123,6 +123,10 @@ func runsCode(q *effects.Query) bool {
 	return slices.ContainsFunc(q.Statements, func(st effects.Statement) bool { return st.RunsCode })
 }
 
+func declares(q *effects.Query) bool {
+	return slices.ContainsFunc(q.Statements, func(st effects.Statement) bool { return len(st.Declares) > 0 })
+}
+
 // runsCode is the same for a Query that is weighed at each of its pieces, which may be very many.
 func (j *judgement) runsCode(q *effects.Query) bool {
 	if j.searched != q {
@@ -202,7 +206,8 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		at = at.Add(effects.Changes{Names: lacks})
 	}
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
-	if w.recovered && !db.whole && (w.unmarked || w.runsCode(q)) {
+	// And no check tells in time that a variable's type has changed while there was no agent.
+	if !db.whole && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {

@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
+	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -45,7 +47,7 @@ func TestAWriteThatFailsByTheSchemaCheckIsNotToldSo(t *testing.T) {
 	direct, other := pgtest.Connect(t, cluster.PrimaryNode(t).DSN), pgtest.Connect(t, dsn)
 	for i, c := range []struct{ code, want string }{{"set_config('work_mem', '77MB', false)", ""}, {"setval('s', 1)", notReplayed}} {
 		named, client := strings.NewReplacer("@", fmt.Sprint(i)).Replace, pgtest.Connect(t, dsn)
-		write := named("update t@ set n = n + 1")
+		write := named("update t@ set n = n + 1 where n < 0") // it is quick on any disk, since it has nothing to commit
 		other.Exec(t, named(`create sequence if not exists s; create table t@ with (autovacuum_enabled = off) as select 0 n;
 			create function f@() returns trigger language plpgsql as $$ begin perform `+c.code+`; return null; end $$`))
 		testkit.Eventually(t, "the write has failed by its check", func() error {
@@ -63,7 +65,7 @@ func TestAWriteThatFailsByTheSchemaCheckIsNotToldSo(t *testing.T) {
 				}
 				return nil
 			})
-			direct.Exec(t, named("create trigger g after update on t@ for each row execute function f@()"), "commit")
+			direct.Exec(t, named("create trigger g after update on t@ execute function f@()"), "commit")
 			replies, err := client.Do("until ReadyForQuery")
 			testkit.Must(t, err)
 			if checkFailures(t, cluster) == failures {
@@ -83,4 +85,50 @@ func checkFailures(t *testing.T, cluster *testkit.Cluster) int {
 	log, err := os.ReadFile(filepath.Join(cluster.PrimaryNode(t).DataDir, "../server.log"))
 	testkit.Must(t, err)
 	return strings.Count(string(log), `parameter "holdfast: the schema may have changed`)
+}
+
+// The event trigger lets the change pass, and the statements come when the next agent serves, before it has read the catalog.
+func TestStatementsMeetAChangeThatWasMadeWithoutAnAgent(t *testing.T) {
+	t.Parallel()
+	cluster := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, 18), Replicas: -1, Proxies: 1, Backends: 1})
+	dsn := cluster.DSN(0)
+	pgtest.Exec(t, dsn, `create table prices (n numeric(20, 0));
+		create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$;
+		create type mood as enum ('calm'); create table moods as select 'calm'::mood m;
+		create function tune(mood) returns text language sql as $$ select set_config('work_mem', '77MB', false) $$`)
+	for _, c := range []struct{ statement, change, check, want string }{
+		{"select price(1.11)", "alter table prices alter n type numeric(20, 1)", "", "1.1"},
+		{"select m::text from moods", "create cast (mood as text) with function tune", "select current_setting('work_mem') from txid_current()", "4MB 77MB"},
+	} {
+		node := cluster.PrimaryNode(t)
+		pgtest.Exec(t, dsn, c.statement, c.statement)
+		client := pgtest.Connect(t, dsn)
+		testkit.Must(t, cluster.Hold(node.Name))
+		testkit.Must(t, syscall.Kill(node.AgentPID, syscall.SIGKILL))
+		direct := pgtest.Connect(t, node.DSN)
+		direct.Exec(t, c.change, "begin; lock pg_settings") // the agent reads that together with the casts
+		testkit.Must(t, cluster.Release(node.Name))
+		client.Exec(t, "select 1") // the proxy has a lease again
+		answer := make(chan pgtest.Replies, 1)
+		go func() {
+			replies, _ := client.Do("Query " + c.statement) // it then has no row
+			answer <- replies
+		}()
+		testkit.Eventually(t, "the statement is answered, or the agent is asked for the casts", func() error {
+			const byName = "select 1 from pg_stat_activity where wait_event = 'relation' and query ^@ 'set local enable_seqscan = false'"
+			if len(answer) == 0 && len(direct.Exec(t, "select pg_stat_clear_snapshot()", byName)) == 0 {
+				return errors.New("neither")
+			}
+			return nil
+		})
+		direct.Exec(t, "commit")
+		got := testkit.Receive(t, answer).Of("DataRow")
+		if c.check != "" {
+			got = append(pgtest.Exec(t, dsn, c.check), client.Exec(t, c.check)...) // a stranger's, and its own
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("after %s, got %s, want %s", c.change, got, c.want)
+		}
+		cluster.Healthy(t)
+	}
 }
