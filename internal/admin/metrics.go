@@ -105,7 +105,7 @@ var proxyMetrics = []metric[snapshot]{
 	single("replays_diverged_total", "Replays that gave different results, and so 40001.", func(s *snapshot) uint64 { return s.Counters.Diverged }),
 	single("replays_late_total", "Replays that had not caught up when other work was let in, and so got 40001.", func(s *snapshot) uint64 { return s.Counters.LateReplays }),
 	single("server_connections_scrubbed_total", "Times that a server connection was reset for a session, after another's code.", func(s *snapshot) uint64 { return s.Counters.Scrubs }),
-	single("schema_stirs_total", "Times that a server connection had heard of a change to a relation or function, so that statements waited for the agent.", func(s *snapshot) uint64 { return s.Counters.Stirs }),
+	single("schema_stirs_total", "Times that a server connection had heard of a change to a relation or function, so that statements waited for the agent.", func(s *snapshot) uint64 { return s.Counters.Invalidations }),
 	single("unset_moves_total", "Moves to a server connection that has never had some custom setting.", func(s *snapshot) uint64 { return s.Counters.UnsetMoves }),
 	single("server_connections_replaced_total", "Server connections opened or closed for what a server connection cannot forget.", func(s *snapshot) uint64 { return s.Counters.Replaced }),
 	single("internal_errors_total", "Sessions ended by a fault in the proxy.", func(s *snapshot) uint64 { return s.Counters.Panics }),

@@ -29,7 +29,7 @@ type Counters struct {
 	SettingsApplied                uint64
 	Panics                         uint64 // each of which has ended a session
 	Scrubs                         uint64 // of a backend that had run another session's code
-	Stirs                          uint64 // checks that found that a backend had heard of a change of the schema
+	Invalidations                  uint64 // checks that found that a backend had heard of a change of the schema
 	Replaced                       uint64 // see pool.Scheduler
 	UnsetMoves                     uint64 // to a backend that has never had a custom setting
 	Cancels, Notifications         uint64

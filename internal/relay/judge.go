@@ -23,7 +23,7 @@ import (
 // judgement is what an attempt's statements were taken to do.
 type judgement struct {
 	text       []byte              // of the statement that was last looked up
-	look       schemawatch.Refresh // which the next statement waits for
+	refresh    schemawatch.Refresh // which the next statement waits for
 	refreshFor [2]int              // the place of that statement in the input
 	stale      bool                // a statement depends on a change that is under way, and may read any setting
 
@@ -150,7 +150,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	if !s.admitted(true) {
 		return false
 	}
-	if q != nil && w.look != 0 {
+	if q != nil && w.refresh != 0 {
 		q.Confirmed = !anyOf(q.Statements, effects.Opaque)
 	}
 	if !w.started { // what it was taken to do before a wait was never acted on
@@ -175,7 +175,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 func (s *Session) weigh(q *effects.Query, text []byte) {
 	w, db := s.w, s.class.db
 	if here := [2]int{w.pos, w.script.next}; here != w.refreshFor {
-		w.look, w.refreshFor = 0, here
+		w.refresh, w.refreshFor = 0, here
 	}
 	if !q.UsesCatalog() || !db.loaded {
 		return
@@ -198,7 +198,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if !w.surveyed && db.replicas.Have.Outdated(db.analyzer, q) {
 		w.solo = true
 	}
-	if w.look != 0 || s.pin == pinOpaque {
+	if w.refresh != 0 || s.pin == pinOpaque {
 		return
 	}
 	// What follows a change that came through no proxy is usually a statement that names something new.
@@ -211,7 +211,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {
-		w.look = db.refreshes.Request(at)
+		w.refresh = db.refreshes.Request(at)
 	}
 }
 

@@ -170,7 +170,7 @@ func (b *Backend) checkFailed(ran bool) {
 
 // invalidate follows a check that has found an invalidation, or check n if that is taken to have.
 func (b *Backend) invalidate(n schemawatch.Check) {
-	b.r.counters.Stirs++
+	b.r.counters.Invalidations++
 	if b.checks.Invalidate(n, b.class.db.refreshes.Next()); b.replica {
 		b.checks.AwaitPrimary(b.r.frontier.Ticket(), b.r.now+slowestFrontier)
 	}
