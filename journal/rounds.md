@@ -28,7 +28,10 @@ An answer that also had the standby's position would let reads go on with no pri
 |---|---|
 | Behind the outbox, on the client's socket | A reply that cannot be confirmed could only be answered by closing the connection, also in an ordinary partition |
 | In the outbox, as an unproven claim | "Unproven" also means that a commit may be lost, and so decides whether a pinned session or a sequence value survives. Half of all replies would have taken that path |
-| **Unread, ahead of the relay's rules** | Chosen. It is as if the network were slower, which those rules allow for already. A connection's end waits behind it, so a crash loses no more replies than before |
+| **Unread, ahead of the relay's rules** | Chosen. It is as if the network were slower, which those rules allow for already. A connection's end waits behind it |
+
+The first version let such input be lost with its epoch, on the guess that a round is always over before the standbys promise. After a postmaster's crash they promise within milliseconds, and the next epoch opens before the lease is out.
+So the drill, on a loaded machine, saw a write get 08007 with "it did commit", whose reply had been in the proxy all along. The input is now read and held before the epoch ends. `TestAReplyThatWaitsForItsRoundOutlivesItsEpoch` forces that.
 
 A reply that is held anyway, from a replica or in the `async` mode, is read at once and checks its round with its claim, so its backend is not kept.
 

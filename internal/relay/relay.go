@@ -205,6 +205,9 @@ func (r *Relay) Reconfigure(cfg Config) { r.cfg = cfg }
 // SetView tells the relay how the cluster stands.
 func (r *Relay) SetView(v control.View) {
 	r.now = r.world.Now()
+	if v.Epoch != r.view.Epoch {
+		r.readAllWithheld()
+	}
 	otherCluster := r.view.Cluster != "" && v.Cluster != r.view.Cluster
 	if otherCluster {
 		r.leaveCluster()

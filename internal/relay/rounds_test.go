@@ -149,3 +149,21 @@ func TestAReplyThatWaitsForItsRoundOutlivesItsConnection(t *testing.T) {
 	w.want("the answer after the round", c.answer(), "")
 	w.want("rows", w.rows[insertRow], 1)
 }
+
+// After a crash the standbys promise at once, and the next epoch opens well within the lease.
+func TestAReplyThatWaitsForItsRoundOutlivesItsEpoch(t *testing.T) {
+	const write = insertRow + " returning 1"
+	for _, closes := range []bool{false, true} {
+		w, c := newElectorate(t, 2)
+		w.agents["a"].silent, w.agents["b"].promised, w.agents[follower].promised = true, 2, 2
+		w.want("the answer", c.query(write), noAnswer)
+		if w.crash(); closes {
+			w.want("the answer after the crash", c.answer(), noAnswer)
+		}
+		w.want("the lease", w.relay.serving(), true)
+		w.promote()
+		w.wait(time.Second)
+		w.want("the answer in the next epoch", c.answer(), "")
+		w.want("rows", w.rows[write], 1)
+	}
+}

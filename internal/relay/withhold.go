@@ -8,7 +8,7 @@ import (
 )
 
 // A reply that is held for a claim anyway waits there for its round too. Any other that is quicker than its round
-// is left unread, so that to all the other rules it is still on the network, and can be lost as such.
+// is left unread, so that to all the other rules it is still on the network. It is read before its connection or its epoch ends.
 
 // withheld is the primary's input on one backend that waits for a round.
 type withheld struct {
@@ -95,5 +95,14 @@ func (r *Relay) releaseConfirmed() {
 	if q.awaited {
 		q.awaited = false
 		r.releaseSafe()
+	}
+}
+
+// readAllWithheld comes before an epoch ends. A reply may be that of a commit which survives, and cannot be had again.
+// Without a lease it is read and held, as if it had come just after that had run out.
+func (r *Relay) readAllWithheld() {
+	if len(r.rounds.withholding) > 0 {
+		r.frontier.EndLease()
+		r.releaseConfirmed()
 	}
 }

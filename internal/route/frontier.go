@@ -143,6 +143,9 @@ func (f *Frontier) NewEpoch() {
 	f.Latest = control.Frontier{Wary: f.Latest.Wary} // the old primary may still answer
 }
 
+// EndLease gives up what is left of it.
+func (f *Frontier) EndLease() { f.leaseEnd = 0 }
+
 // Live reports whether no other epoch can have opened by now.
 func (f *Frontier) Live(now time.Duration) bool { return now < f.leaseEnd }
 
