@@ -173,14 +173,20 @@ func (c *Cluster) stopMembers(members []*member, patience time.Duration) {
 		}
 		return exits
 	}
-	kill := time.AfterFunc(patience, func() { signalAll(syscall.SIGKILL) })
+	killProxies := func() {
+		for _, m := range members {
+			KillProxy(c.ConfigPath(m.name))
+		}
+	}
+	kill := time.AfterFunc(patience, func() {
+		killProxies() // first, since a worker would replace its keeper
+		signalAll(syscall.SIGKILL)
+	})
 	defer kill.Stop()
 	for _, exited := range signalAll(syscall.SIGINT, syscall.SIGCONT) {
 		<-exited
 	}
-	for _, m := range members {
-		KillProxy(c.ConfigPath(m.name)) // a worker outlives a keeper that was killed
-	}
+	killProxies()
 }
 
 // LogTails returns the last lines of the log of each member of the cluster in dir.

@@ -3,6 +3,7 @@ package local
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,7 +60,13 @@ func signalEach(pids []int, signal syscall.Signal) {
 // KillProxy ends every process of a proxy as the crash of its host would, and waits until its ports are free.
 func KillProxy(path string) {
 	for deadline := time.Now().Add(killPatience); time.Now().Before(deadline); {
-		pids := SignalProxy(path, syscall.SIGSTOP) // so that none lives to replace another
+		// None may live to replace another. A child in the middle of its exec has no command line.
+		var pids []int
+		for found := true; found; {
+			more := slices.DeleteFunc(WithDescendants(append(ProxyPIDs(path), pids...)), func(pid int) bool { return slices.Contains(pids, pid) })
+			signalEach(more, syscall.SIGSTOP)
+			pids, found = append(pids, more...), len(more) > 0
+		}
 		if len(pids) == 0 {
 			return
 		}
@@ -68,6 +75,22 @@ func KillProxy(path string) {
 			time.Sleep(time.Millisecond)
 		}
 	}
+}
+
+// WithDescendants adds them to a list of processes.
+func WithDescendants(pids []int) []int {
+	for i := 0; i < len(pids); i++ {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i])) // the pattern is valid
+		for _, list := range lists {
+			children, _ := os.ReadFile(list) // the thread may have just ended
+			for word := range strings.FieldsSeq(string(children)) {
+				if child, err := strconv.Atoi(word); err == nil && !slices.Contains(pids, child) {
+					pids = append(pids, child)
+				}
+			}
+		}
+	}
+	return pids
 }
 
 // hasFiles is true until the last thread of a process has ended.

@@ -2,12 +2,8 @@ package fault
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -39,19 +35,7 @@ func (s *Stage) server(node string) []int { return local.ServerPIDs(s.node(node)
 // host returns a member's processes, its server's, and any tool that it is
 // running, such as pg_rewind.
 func (s *Stage) host(member string) []int {
-	pids := slices.Concat(s.process(member), s.cluster.ProxyPIDs(member), s.server(member))
-	for i := 0; i < len(pids); i++ {
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i])) // the pattern is valid
-		for _, list := range lists {
-			children, _ := os.ReadFile(list) // the thread may have just ended
-			for word := range strings.FieldsSeq(string(children)) {
-				if child, err := strconv.Atoi(word); err == nil && !slices.Contains(pids, child) {
-					pids = append(pids, child)
-				}
-			}
-		}
-	}
-	return pids
+	return local.WithDescendants(slices.Concat(s.process(member), s.cluster.ProxyPIDs(member), s.server(member)))
 }
 
 func first(pids []int) []int { return pids[:min(1, len(pids))] }
