@@ -70,7 +70,7 @@ func (s *Session) mayHide(name string) bool {
 // lendHidden comes ahead of statements that have been rewritten to read the list.
 func (s *Session) lendHidden(stmts []effects.Statement, bind []byte) {
 	var names []string
-	if s.hides(stmts, bind) {
+	if s.hides(stmts, bind) && !s.backendKnowsBest() {
 		for name := range s.backend.defined {
 			if s.lacks(name) && s.mayHide(name) && s.reads(&stmts[0], name, bind) {
 				names = append(names, name)

@@ -212,6 +212,9 @@ func (s *Session) setsBlindly(st *effects.Statement, bind []byte) bool {
 	})
 }
 
+// backendKnowsBest reports whether the session may have made any name. It is then alone on a backend that had no other's.
+func (s *Session) backendKnowsBest() bool { return s.pin == pinOpaque || s.w.opaque || s.w.blind }
+
 // noteReads comes ahead of the checks of statements.
 func (s *Session) noteReads(stmts []effects.Statement, bind []byte) {
 	s.noteUnsetReads(stmts, bind)
@@ -226,7 +229,7 @@ func (s *Session) checkNames(stmts []effects.Statement, bind []byte) step {
 	if len(unknown) > 0 && (!s.movable() || w.hadError || slices.ContainsFunc(unknown, s.settings.Has) || slices.ContainsFunc(unknown, s.computedEarlier)) {
 		return refuseWith(s.refusalOfUnknown(unknown))
 	}
-	if len(s.backend.defined) == 0 || s.pin == pinOpaque || w.opaque || w.blind {
+	if len(s.backend.defined) == 0 || s.backendKnowsBest() {
 		return step{}
 	}
 	// A backend that was chosen for lacking a name can have had it only from this attempt.

@@ -88,6 +88,7 @@ func TestAReadByAComputedNameNeedsNoOtherBackend(t *testing.T) {
 		// These cannot be given a list of names, and are right on another backend.
 		for _, steps := range [][]string{
 			{"Query select strictly(code) from features"},
+			{"Query load 'plpgsql'", "Query begin; set local feature.a = x; commit", "Query " + each},
 			{"Query select current_setting('feature.' || code) from features"},
 			{"Query prepare each as " + each, "Query execute each"},
 			{"Query select set_config('feature.a', 'now', true), current_setting('feature.' || code, true) from features"},
