@@ -25,6 +25,8 @@ The copy gained the names of indexes, and one sum of PostgreSQL's own text searc
 No statement. The price is in rescues: a transaction that is open across both a failover and unrelated DDL in its database, such as a new tenant's schema, now gets 40001. Tests had held that it was replayed.
 A transaction that has only read, or has yet to be answered for its write, is not affected. While agents of commit 72a1acf and later ones run together their catalogs differ, so a crash that goes from one to the other bars every such replay.
 
+Without DDL we saw no loss. In one run each of `drill --engine postgres --mix busy --rate 0 --failovers 6 --faults crash-primary`, on a shared machine, commit 72a1acf rescued 200 of 205 open transactions and this rule 196 of 199.
+
 ## Settings
 
 The backend's hash of twenty settings at the first write stays, since it is right even in the moment before an agent has noticed a reload. It cannot list custom settings, and a block's own value can hide the server's from it.
