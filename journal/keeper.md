@@ -75,7 +75,8 @@ A keeper that has come late then has the worker hand over to a child of its own,
 
 ## What is left
 
-- A commit that is acknowledged by a successor is not checked against a function that was redefined while it ran, as one is after a lost backend. A setting that the new definition made would be lost in silence.
+- If something that a commit under way depends on is being redefined, its session ends after the acknowledgement. A successor lacks the texts to find out whether the new definition has left anything there.
+- A worker that replaces a dead one cannot send `KILL` or `PAUSE` to the older workers that an upgrade has left.
 - A transaction that changes a setting and commits as the worker dies ends its session, since the values are read back only afterwards.
 - If the keeper dies while it alone holds a socket, as during a recovery, that connection closes.
 - The keeper is not upgraded until a restart. Its messages can only be added to.

@@ -58,9 +58,9 @@ for build in "${builds[@]}"; do
 	install "$build"
 	pgbench -n -T 1 -S -c 8 "$url" >/dev/null
 	before=$(memory)
-	pgbench -n -f idle.sql -c 10000 -T 600 -P 1 "$url" >idle.log 2>&1 &
+	pgbench -n -f idle.sql -c 5000 -T 600 -P 1 "$url" >idle.log 2>&1 &
 	until grep -q ^progress idle.log; do sleep 0.5; done
-	echo "$(basename "$build"): $((($(memory) - before) * 1024 / 10000)) bytes for each of 10,000 sessions; $(grep RssShmem "/proc/$(worker)/status"), the keeper $(grep RssAnon "/proc/$keeper/status")"
+	echo "$(basename "$build"): $((($(memory) - before) * 1024 / 5000)) bytes for each of 5,000 sessions; $(grep RssShmem "/proc/$(worker)/status"), the keeper $(grep RssAnon "/proc/$keeper/status")"
 	kill $!
 	wait $! || true
 done

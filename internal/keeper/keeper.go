@@ -24,7 +24,7 @@ const (
 	// hungTicks is how long a worker's loop may stand still. Ticks are counted, so that a pause of the whole host is no hang.
 	hungTicks = 20
 	// batchPause lets logins and logouts gather, so that they do not each wake the keeper. A message is safe once it is sent.
-	batchPause = 2 * time.Millisecond
+	batchPause = 10 * time.Millisecond
 	// startGap is the least time between two starts of a worker, and grows with each that fails to serve.
 	startGap = 50 * time.Millisecond
 	// maxFailedStarts end the proxy, so that its clients go elsewhere.
@@ -191,7 +191,7 @@ func (k *keeper) start(files map[string]int, channel int, variables ...string) (
 // poll waits for something to do. After a batch it first waits for the next to gather, unless a worker ends.
 func (k *keeper) poll(limit time.Duration, gather bool) {
 	events := int16(unix.POLLIN)
-	if gather && !k.sockets.moving() {
+	if gather && len(k.workers) == 1 && k.serving != nil && !k.sockets.moving() {
 		events, limit = 0, batchPause
 	}
 	if k.lacksWorker() {

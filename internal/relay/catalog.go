@@ -151,6 +151,7 @@ func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog
 	if db.config.take(c.Settings); first {
 		db.replicas.Have = db.state()
 	}
+	r.touchCommits()
 	r.AskFrontier() // the agent waits to hear the generation quoted
 }
 

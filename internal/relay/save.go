@@ -350,10 +350,8 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	o.proven, o.rolledBack = o.marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.uncovered
 	if o.marked || o.uncovered {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
-		if !s.leavesNothing() {
-			if what := s.lostState(); what != "" {
-				o.doomIfCommitted = errStateLost(what)
-			}
+		if what := s.lostIfCommitted(); what != "" {
+			o.doomIfCommitted = errStateLost(what)
 		}
 	}
 	if o.marked {
@@ -371,6 +369,38 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	}
 	r.keeping.scratch = k.values.AppendUntold(reply, k.slot, &s.statements, w.out.Told)
 	o.reply, o.statements = r.keeping.scratch[:len(reply)], r.keeping.scratch[len(reply):]
+}
+
+// lostIfCommitted is lostState for a successor, which has none of the values that have been read back, even if the commit is proven.
+func (s *Session) lostIfCommitted() string {
+	switch w := s.w; {
+	case w.blind:
+		return pinOpaque
+	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && w.holdings != noHoldings && s.mayHaveAcquired():
+		return "its temporary tables, advisory locks or held cursors"
+	case w.delta.Any(session.Outlasting):
+		return "the settings or channels that its last transaction may have changed"
+	case s.mayHaveRunNewDefinition():
+		return lostToDefinition
+	}
+	return ""
+}
+
+// mayHaveRunNewDefinition stands for judgedAfterLoss, for which a successor would lack the texts.
+func (s *Session) mayHaveRunNewDefinition() bool {
+	db := s.class.db
+	return s.w.check != 0 && slices.ContainsFunc(s.w.relied, func(on relied) bool {
+		return !db.changing.Empty() && on.query.DependsOn(&db.changing) || db.analyzer.ChangedSince(on.query, on.version)
+	})
+}
+
+// touchCommits follows news of the catalog, which bears on the checkpoints of commits that are under way.
+func (r *Relay) touchCommits() {
+	for _, s := range r.active {
+		if s.w.commit.Token != 0 {
+			s.kept.touch()
+		}
+	}
 }
 
 // inheritedProgress is for a session that waits for the verdict on what its earlier process had sent.

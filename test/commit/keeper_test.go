@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -51,6 +52,57 @@ func killAtEveryMessage(t *testing.T, r *rig) {
 	}
 	t.Logf("endings: %v", endings)
 	wantEndings(t, endings, acknowledged, replayed, notReplayed, inDoubt)
+}
+
+// What a commit leaves in its session is either there afterwards, or named as lost.
+func TestWorkerDiesAsACommitChangesItsSession(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		kill := func() { testkit.Must(t, syscall.Kill(local.WorkerPIDs(r.ConfigPath("proxy1"))[0], syscall.SIGKILL)) }
+		setting := shape{name: "setting", steps: []string{
+			"Query begin; set app.last = 'TAG'", insertText, "Query commit", "Query select current_setting('app.last') = 'TAG'",
+		}}
+		counting := &attempt{shape: setting, direction: pgtest.ToProxy, after: math.MaxInt}
+		hangUp := counting.connect(t, r, 0)
+		counting.start()
+		hangUp()
+		messages, _ := counting.cut.Disarm()
+		var attempts []*attempt
+		for after := range messages {
+			attempts = append(attempts, &attempt{shape: setting, direction: pgtest.ToProxy, after: after})
+			defer attempts[after].connect(t, r, after)()
+		}
+		for _, a := range attempts {
+			a.start()
+		}
+		kill()
+		named := 0
+		for _, a := range attempts {
+			if <-a.done; strings.Contains(a.replies.String(), "session state was lost") {
+				named++
+			} else if !slices.Equal(a.replies, a.usual) && a.replies.Failure() != notReplayed {
+				t.Errorf("%s: %v\n%s", a, a.err, a.replies)
+			}
+		}
+		if named == 0 {
+			t.Error("no worker died between a commit and its end")
+		}
+
+		client, migration, primary := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN), &scene{primary: pgtest.Connect(t, r.PrimaryNode(t).DSN)}
+		client.Exec(t, "create function tune() returns trigger language plpgsql as $$ begin set work_mem = '77MB'; return new; end $$", "insert into ledger values ('warm')")
+		migration.Exec(t, "begin; lock ledger")
+		cut := r.tap.CutTagged(pgtest.ToProxy, 0)
+		ended := begin(client, "Query insert into ledger values ('"+cut.Tag+"')")
+		primary.awaitBackend(t, "relation")
+		migration.Exec(t, "create trigger tune before insert on ledger for each row execute function tune()", "commit")
+		primary.await(t, tagged(cut.Tag))
+		kill()
+		if got := ended(); got != inDoubt {
+			t.Errorf("the write that met a new trigger got %q", got)
+		}
+		if replies, _ := client.Do("Query show work_mem"); !strings.Contains(replies.String(), "FATAL 08006") {
+			t.Errorf("its session went on:\n%s", replies)
+		}
+	})
 }
 
 // judgeAfterKill is judge for a worker's death, after which only a transaction whose client has seen none of it runs again.
