@@ -84,12 +84,15 @@ func newFleet(s *Server, total int) *fleet {
 func (f *fleet) run(ctx context.Context) {
 	timer := time.NewTimer(planInterval)
 	defer timer.Stop()
+	rest := planInterval
 	for last := time.Now(); ; last = time.Now() {
 		select {
 		case <-f.due:
+			rest = 0
 			timer.Reset(0)
 		case <-timer.C:
-			timer.Reset(f.tick(ctx, time.Since(last)))
+			rest = f.tick(ctx, time.Since(last)-rest)
+			timer.Reset(rest)
 		case <-ctx.Done():
 			f.mu.Lock()
 			defer f.mu.Unlock()
@@ -103,13 +106,14 @@ func (f *fleet) run(ctx context.Context) {
 }
 
 // tick returns the time to the next. Each report is planned for as it comes, so an idle fleet needs few.
-func (f *fleet) tick(ctx context.Context, gap time.Duration) (rest time.Duration) {
+func (f *fleet) tick(ctx context.Context, late time.Duration) (rest time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, rest := time.Now(), control.Heartbeat*3/4
 	for _, m := range f.members {
-		if gap > control.Heartbeat {
-			m.deadline = m.deadline.Add(gap) // it was we who were away
+		// Only the lateness counts. A standby's agent sleeps long, and would else give a proxy up well after the primary's.
+		if late > control.Heartbeat {
+			m.deadline = m.deadline.Add(late) // it was we who were away
 		}
 		if m.present.Err() == nil && now.After(m.deadline) {
 			f.lose(ctx, m)
