@@ -63,12 +63,38 @@ The supervisor was the hard part. It starts the proxy again, and that process wo
 
 A keeper that has come late then has the worker hand over to a child of its own, since tools know a proxy as a process and its descendants. Pinned sessions stay in the old worker, as in any upgrade.
 
+## What it costs
+
+By [`experiments/keeper`](../experiments/keeper), against the same build with no session kept. pgbench, the proxy and PostgreSQL 18 shared four cores of an AMD EPYC machine whose load was
+5 to 15 times its cores, so none of this is exact. The two ways of measuring disagree, and **the aim of under 3% is not shown**.
+
+| 64 clients, prepared reads | Reads a second, without | With | The proxy's µs for each, without | With |
+|---|---|---|---|---|
+| Two clusters at the same moment, 5 runs | 19,100 (18,000-20,300) | 18,500 (17,200-20,900) | 22.1 (20.7-22.9) | 24.6 (21.7-25.6) |
+| One cluster, alternating, 7 runs of 2 s | 18,900 (17,900-21,700) | 17,100 (16,500-19,800) | 21.1 (18.4-24.7) | 26.4 (22.9-29.0) |
+
+In the first, the median of the pairs' ratios is 1.5% fewer reads, and 6% more time in the worker. `perf` agrees with that: checkpoints are 6% of the worker's samples, and 7.5% with unnamed statements.
+So a proxy that is itself the bottleneck loses about 6%. Most of it is cache misses, in a slot that is touched two or three times for each request.
+Dropping a fence, one copy and the repeated look at unchanged values, all together, moved each part but not the sum. What is left to try is skipping the checkpoint between a read's queueing and its sending.
+
+| | |
+|---|---|
+| An idle session, at 10,000 | 858 bytes more, over both processes and shared memory. At 5,000 it was 1,085, with the collector's slack |
+| The keeper | 9 MB of its own |
+| A login and its logout, at 160 a second | 240 µs in the keeper, when it gathered messages for 2 ms. It now does for 10 ms, which was not measured |
+| Longest wait across a kill, with 3,334 sessions, half on TLS, and 2,000 reads a second | 299 ms at the median of 15 kills, from 211 to 536. One was over 0.5 s. The program's own start takes 40 ms on an idle core |
+| The same with agents of commit 72a1acf, which do not free the dead worker's share at once | 817 ms, once |
+| An upgrade of those 3,334 | They move in 0.26 s, and the longest wait is 26 ms |
+
+A proxy of commit 72a1acf was upgraded twice under 600 writing transactions a second, half on TLS, and none failed.
+
 ## What went wrong
 
 | Seen as | Cause |
 |---|---|
 | Clients in an open block hung, if the worker died during a failover. Found by the drill | The checkpoint worked out again whether the client was owed a reply. After a lost backend the commit's phase no longer says that, so an idle client was sent an error and then had its Queries skipped. It now takes what was frozen. A seeded test that kills the process at any turn finds this by its eighth seed |
 | A peak of 662 MiB under a bound of 512 | Shared memory held a second copy of one session's statements, and was not counted. With its limits the peak is 472 MiB, the keeper included |
+| Nothing; found by reading | For a proven commit the checkpoint trusted the settings that had been read back, which a successor does not have. Such a session now ends with 08006 |
 | "address already in use", on a starved machine | The supervisor's process started sooner than the stand-in. The worker now takes the name |
 | A second SIGUSR2 was lost | The keeper passed it on before it had read that the worker had retired |
 | Killing both processes in turn could leave a third | Each replaced the other at once. A worker now waits 0.1 s, and one that has yet to serve ends with its keeper |
