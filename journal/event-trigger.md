@@ -53,7 +53,7 @@ These are left to the check, and to the agent's poll:
 
 - DDL on event triggers, `REASSIGN OWNED`, changes to roles, and writes to a catalog.
 - A session that has turned `event_triggers` off, or has set `holdfast.node`, by which the trigger knows a proxy's backend. Any role can do the latter.
-- Indexes, `TRUNCATE`, `GRANT` and `CREATE SCHEMA`, which a proxy does not announce either. An attached partition is announced by its parent's name, and a new one by its own.
+- Indexes, `TRUNCATE`, `GRANT` and `CREATE SCHEMA`, which a proxy does not announce either. A new partition is announced by its own name, and not its parent's.
 - [DDL that commits while there is no agent](bugs/ddl-without-an-agent.md).
 
 ## Towards a check that runs only when needed

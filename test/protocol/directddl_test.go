@@ -26,14 +26,19 @@ func TestAVariableHasTheTypeThatADirectConnectionHasJustGivenIt(t *testing.T) {
 			create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$`)
 		direct := pgtest.Connect(t, inShop(cluster.PrimaryNode(t).DSN))
 		changes := []string{
+			"create table parent (n numeric); drop table prices; create table prices () inherits (parent); alter table parent alter n type numeric(20, %d)",
+			"alter table parent alter n type numeric(20, %d)",
+			"create type shape as (n numeric); drop table parent cascade; create table prices of shape; alter type shape alter attribute n type numeric(20, %d) cascade",
+			"alter type shape alter attribute n type numeric(20, %d) cascade",
+			"create table next (n numeric(20, %d)); drop type shape cascade; alter table next rename to prices",
 			"alter table prices alter n type numeric(20, %d)",
 			"create table next (n numeric(20, %d)); drop table prices; alter table next rename to prices",
 			"alter table prices drop n; alter table prices add n numeric(20, %d)",
 		}
-		for places := 1; places < 10; places++ {
+		for places := 1; places <= len(changes); places++ {
 			pgtest.Exec(t, inShop(dsn), call)
 			session := pgtest.Connect(t, inShop(dsn))
-			direct.Exec(t, fmt.Sprintf(changes[places%len(changes)], places))
+			direct.Exec(t, fmt.Sprintf(changes[places-1], places))
 			wantRows(t, session, "Query "+call, "1."+strings.Repeat("1", places))
 		}
 	})
@@ -47,14 +52,14 @@ func TestAWriteThatFailsByTheSchemaCheckIsNotToldSo(t *testing.T) {
 	direct, other := pgtest.Connect(t, cluster.PrimaryNode(t).DSN), pgtest.Connect(t, dsn)
 	for i, c := range []struct{ code, want string }{{"set_config('work_mem', '77MB', false)", ""}, {"setval('s', 1)", notReplayed}} {
 		named, client := strings.NewReplacer("@", fmt.Sprint(i)).Replace, pgtest.Connect(t, dsn)
-		write := named("update t@ set n = n + 1 where n < 0") // it is quick on any disk, since it has nothing to commit
+		attempts := 0
 		other.Exec(t, named(`create sequence if not exists s; create table t@ with (autovacuum_enabled = off) as select 0 n;
 			create function f@() returns trigger language plpgsql as $$ begin perform `+c.code+`; return null; end $$`))
 		testkit.Eventually(t, "the write has failed by its check", func() error {
 			other.Exec(t, "set app.step = 1", named("update t@ set n = current_setting('app.step')::int"))
-			for range 50 {
-				client.Exec(t, write)
-			}
+			client.Exec(t, named("update t@ set n = n + 1"))
+			attempts++
+			write := named(fmt.Sprintf("update t@ as new_shape_%d set n = n + 1", attempts)) // which counts as quick
 			failures := checkFailures(t, cluster)
 			direct.Exec(t, named("begin; lock t@"))
 			_, err := client.Do("Query " + write + " | until nothing")
@@ -70,7 +75,7 @@ func TestAWriteThatFailsByTheSchemaCheckIsNotToldSo(t *testing.T) {
 			testkit.Must(t, err)
 			if checkFailures(t, cluster) == failures {
 				other.Exec(t, named("drop trigger g on t@"))
-				return errors.New("it was not known to be quick")
+				return errors.New("the proxy had news of the catalog meanwhile")
 			}
 			if replies.Failure() != c.want || len(replies) != 2 {
 				t.Errorf("after a trigger that runs %s, the write got\n%s", c.code, replies)

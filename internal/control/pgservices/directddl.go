@@ -23,7 +23,7 @@ import (
 //	+2 ...  the words, which list the objects. They are taken before their number.
 const (
 	ddlLockClass   = 0x68664400
-	mostWords      = 128
+	mostWords      = 256
 	ddlWatcherName = "holdfast ddl"
 )
 

@@ -27,9 +27,10 @@ begin
   begin
     if tg_event = 'sql_drop' then
       select coalesce(string_agg(distinct oidsend(objid) || decode('00', 'hex'), ''), '') into changed from pg_event_trigger_dropped_objects()
-      where not is_temporary and (original or normal) and object_type <> 'index' and classid::regclass in ('pg_class', 'pg_proc', 'pg_type');
+      where not is_temporary and (original or normal or object_type ~ 'table|view') and object_type !~ 'index|toast'
+        and classid::regclass in ('pg_class', 'pg_proc', 'pg_type');
     else
-      with objects as (
+      with recursive objects as (
         select case when classid::regclass in ('pg_trigger', 'pg_policy', 'pg_rewrite', 'pg_constraint') then 'pg_class' else classid::regclass end as catalog,
           case classid::regclass
             when 'pg_trigger'::regclass then (select tgrelid from pg_trigger where oid = objid)
@@ -40,7 +41,16 @@ begin
         from pg_event_trigger_ddl_commands()
         where schema_name is distinct from 'pg_temp'
           and command_tag !~ '^(GRANT|REVOKE|COMMENT|SECURITY LABEL|CREATE SCHEMA|REFRESH|REINDEX)|(PRIVILEGES|STATISTICS|PUBLICATION|USER MAPPING|LARGE OBJECT)$'
+      ), descendants (id) as ( -- a command on a table or a composite type is reported for that alone
+        select coalesce((select typrelid from pg_type where oid = id and catalog = 'pg_type'::regclass), id) from objects
+        where catalog in ('pg_class', 'pg_type') and tg_tag ~ '^ALTER' and (select relpersistence = 't' or relkind = 'I' from pg_class where oid = id) is not true
+        union select child from descendants, lateral (
+          select inhrelid from pg_inherits where inhparent = id
+          union all select objid from pg_class c join pg_depend on refclassid = 'pg_type'::regclass and refobjid = c.reltype and classid = 'pg_class'::regclass
+          where c.oid = id and c.relkind = 'c') children (child)
       ), named as (
+        select id, ''::name as name from descendants where id <> 0 and id not in (select id from objects)
+        union all
         select id, case when in_extension then null
           when catalog = 'pg_class'::regclass then (select relname from pg_class where oid = id)
           when catalog = 'pg_proc'::regclass then (select proname from pg_proc where oid = id)

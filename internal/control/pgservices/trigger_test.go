@@ -86,6 +86,7 @@ func TestTheTriggerTellsTheAgentWhatDirectDDLChanges(t *testing.T) {
 		r.exec(t, `create role clerk; grant create on database app to clerk; create schema clerk authorization clerk; set role clerk;
 			create table t (n int constraint positive check (n > 0)); create domain d as int; create type e as enum ();
 			create function f() returns trigger language plpgsql as 'begin return new; end'`)
+		const barrier = "begin; create function barrier() returns int return 1; rollback" // after which no earlier reading is on its way
 		long := strings.Repeat("é", 31)
 		for _, c := range []struct{ sql, want string }{
 			{"alter table t alter n type bigint", "t"},
@@ -108,13 +109,14 @@ func TestTheTriggerTellsTheAgentWhatDirectDDLChanges(t *testing.T) {
 				create temp view y as table x; alter table x add n int; create domain pg_temp.z as int; drop table x cascade`, ""},
 			{"create index i on t (n); drop index i; grant select on t to public; comment on table t is ''; analyze t; truncate t", ""},
 		} {
+			r.exec(t, barrier)
 			r.mu.Lock()
 			r.told, r.byOID = effects.Changes{}, false
 			r.mu.Unlock()
 			r.exec(t, "begin isolation level repeatable read;"+c.sql)
 			locked := r.value(t, "select count(*) from pg_locks where pid = pg_backend_pid() and relation in ('pg_authid'::regclass, 'pg_policy'::regclass)")
 			r.exec(t, "rollback")
-			r.exec(t, "begin; create function barrier() returns int return 1; rollback") // no earlier reading is still on its way
+			r.exec(t, barrier)
 			r.mu.Lock()
 			got := strings.Join(slices.DeleteFunc(r.told.Names, func(name string) bool { return name == "barrier" }), " ")
 			if r.told.All {
