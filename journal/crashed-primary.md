@@ -42,6 +42,10 @@ Comparing all contents where `pg_wal` has its own volume would make each rejoin 
 Such a node votes with its log. Another voter fetches that and wins, as it does for settings. The node wins only if nobody can fetch it and no quorum does without it, or if it is alone, so a cluster in which every node crashed comes back.
 Leftover files harm no winner, which checks new numbers against its own files.
 
+**A regression.** An agent stops its server as a crash would, so at first a planned stop and start of the whole cluster always moved the primary, and dropped its logical slots. A tester found that (`restart_drops_logical_slot`).
+The agent now leaves a digest of the segments' names and times in the data directory, which the next start uses up. A primary whose log matches it may win. If another does, it is compared as before.
+A clean shutdown would have been simpler, but it waits for the standbys' senders, and ends the waits of commits that they lack. The test is `TestAPlannedStopKeepsThePrimaryAndItsLogicalSlots`.
+
 ## What it did not replace
 
 The reading of pages before a vote stays. It is all that keeps a node with lost pages from winning when its log cannot be fetched, and only it shows that a longer log may be passed over.

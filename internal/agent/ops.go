@@ -70,6 +70,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 			r.Settled.Overrides = heir.Overrides()
 		}
 		r.Settled.Unchecked = compares && comparer.Unchecked()
+		r.Settled.LogWhole = r.Settled.Unchecked && comparer.LogIsWhole()
 	case cluster.OpFetch:
 		a.fetch(ctx, op)
 	case cluster.OpPromote:

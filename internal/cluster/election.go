@@ -201,7 +201,7 @@ func (n *Node) appoint(candidates []string) {
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].Jammed })
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].SortsOtherwise && name != n.watch.prefer })
 	// Once it has won, nobody's files can show what a crashed primary's lack.
-	heirs = spare(heirs, func(name string) bool { return e.votes[name].Unchecked })
+	heirs = spare(heirs, func(name string) bool { return e.votes[name].mayLackLog() })
 	isHeir := func(name string) bool { return slices.Contains(heirs, name) }
 	merit := func(name string) int {
 		member, _ := e.record.Member(name)
@@ -231,7 +231,7 @@ func (n *Node) appoint(candidates []string) {
 		return
 	}
 	for _, others := range [][]string{whole, heirs} {
-		if vote := e.votes[winner]; len(others) > 0 && (vote.Ahead != 0 || vote.Unchecked || vote.SortsOtherwise || vote.Overrides.Refused) {
+		if vote := e.votes[winner]; len(others) > 0 && (vote.Ahead != 0 || vote.mayLackLog() || vote.SortsOtherwise || vote.Overrides.Refused) {
 			if other := slices.MaxFunc(others, better); e.canPassOver(other) {
 				winner = other
 			}

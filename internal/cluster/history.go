@@ -136,9 +136,14 @@ type Settled struct {
 	Ahead LSN `json:",omitempty"`
 	// Unchecked says that it has crashed as a primary, and that its files have not been compared with a peer's since.
 	Unchecked bool `json:",omitempty"`
+	// LogWhole says that its log is known not to be old all the same. What else a crash leaves harms no winner.
+	LogWhole bool `json:",omitempty"`
 	// SortsOtherwise says that its Collations are not those by which the indexes were built.
 	SortsOtherwise bool `json:",omitempty"`
 }
+
+// mayLackLog is true of a server whose files may have changes that its log has lost.
+func (s Settled) mayLackLog() bool { return s.Unchecked && !s.LogWhole }
 
 // reach is how far a history must go for the server to follow it as it is.
 func (s Settled) reach() Position { return Position{s.Position.Epoch, max(s.Position.LSN, s.Ahead)} }

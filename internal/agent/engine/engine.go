@@ -94,6 +94,8 @@ type Surveyor interface {
 type Comparer interface {
 	// Unchecked follows Settle. It is true from such a crash until Compare, Rebuild or Promote has ended the doubt.
 	Unchecked() bool
+	// LogIsWhole says of such a server that its log cannot have come back old, as after a planned stop.
+	LogIsWhole() bool
 	// Compare says how the files of such a server differ from a peer's, for a Rebuild to put right. It changes none of them.
 	// The server is stopped or settled, and its log is a prefix of the history. Only a settled one can turn out sound.
 	Compare(ctx context.Context, upstream cluster.Upstream) (difference string, err error)

@@ -33,6 +33,8 @@ type crashNote struct {
 	Sizes map[string]int64 // of the relations' files
 	// Beyond is the newest page of each file that has one from beyond the end of the log.
 	Beyond map[string]cluster.LSN `json:",omitempty"`
+	// LogWhole says that its agent stopped it, and that the log was found as it was left.
+	LogWhole bool `json:",omitempty"`
 }
 
 // readCrash gives an empty note for one that is damaged, by which every file differs.
@@ -55,10 +57,13 @@ func (l *ownLog) crash() crashNote {
 
 // noteCrash comes before a start.
 func (l *ownLog) noteCrash() error {
-	if !l.led {
-		return nil
+	whole, err := l.takeStopNote()
+	if err != nil || !l.led {
+		return err
 	}
-	return l.writeCrash(l.crash())
+	c := l.crash()
+	c.LogWhole = whole
+	return l.writeCrash(c)
 }
 
 // noteBeyond takes what the pages have shown once the end of the log is known.
@@ -73,6 +78,12 @@ func (s *Server) noteBeyond(newest map[string]cluster.LSN) error {
 
 // Unchecked implements engine.Comparer.
 func (s *Server) Unchecked() bool { return exists(s.dataPath(crashFile)) }
+
+// LogIsWhole implements engine.Comparer.
+func (s *Server) LogIsWhole() bool {
+	c, _ := s.readCrash()
+	return c.LogWhole
+}
 
 // forgetCrash need not be durable, since a note that comes back costs only another comparison.
 func (s *Server) forgetCrash() error { return removeIfExists(s.dataPath(crashFile)) }

@@ -346,7 +346,8 @@ func (s *Server) Stop(ctx context.Context) error {
 // which after a SIGKILL only its successor can do.
 func (s *Server) Quit(ctx context.Context) error {
 	var err error
-	if s.Instance() == "" { // orphans may be left
+	running := s.Instance() != ""
+	if !running { // orphans may be left
 		err = errors.Join(s.Stop(ctx), s.process.Stop(ctx))
 	} else {
 		err = s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
@@ -354,7 +355,10 @@ func (s *Server) Quit(ctx context.Context) error {
 	if err != nil || s.strayServer() != nil {
 		return err
 	}
-	return errors.Join(s.removeSlots(), s.barTablespaces(false))
+	if running {
+		err = s.noteStop()
+	}
+	return errors.Join(err, s.removeSlots(), s.barTablespaces(false))
 }
 
 // LogDir implements engine.Engine.
