@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -101,6 +102,7 @@ func (b *bench) oursWith(name, overlay string) contender {
 		if err != nil {
 			return nil, err
 		}
+		text = newKeys.ReplaceAll(text, nil)
 		path := b.path(f.Proxy.Name)
 		if err := os.WriteFile(path+".toml", text, 0o600); err != nil {
 			return nil, err
@@ -133,6 +135,9 @@ func (b *bench) ready(ctx context.Context, c contender, n int) (*target, error) 
 	return t, nil
 }
 
+// newKeys would be refused by the release that --before names, and bear on no measurement.
+var newKeys = regexp.MustCompile(`(?m)^\s*drain_delay = .*$`)
+
 // pids lists the pooler's processes.
 func (t *target) pids() []int {
 	if t.config == "" {
@@ -144,6 +149,9 @@ func (t *target) pids() []int {
 func (t *target) stop() {
 	if t.process != nil {
 		t.process.Stop()
+	}
+	if t.config != "" {
+		local.KillProxy(t.config) // a worker outlives a keeper that Stop has had to kill
 	}
 }
 

@@ -333,3 +333,13 @@ The group `keeper` ends one process of a proxy, with half of the sessions on TLS
 - **Run these with `--rate 0`.** At a fixed rate that the machine can bear, a worker is mostly idle: the first 18 kills caused only 10 errors.
 
 The first run at full speed found a hang. A block that waited for the verdict on its locks, after a crash of the primary, was checkpointed wrongly, and its client was never answered.
+
+After its fix, with 48 ordinary sessions on five driver modes and a load average of 150 to 500:
+
+| PostgreSQL | Traffic | Kills | Failovers | Dropped | Violations | Longest wait |
+|---|---|---|---|---|---|---|
+| 18 | `busy --varied`, all hazards | 198 | 23 | 0 | 0 | 3.3 s |
+| 15 | `busy --varied`, 24 backends | 201 | 24 | 0 | 0 | 4.2 s |
+| 18 | `tides`, mostly in async mode | 110 | 10 | 0 | 0 | 0.8 s |
+
+Two earlier runs of about 230 kills each were stopped by a time limit before their check. They had dropped nobody, and are not counted.

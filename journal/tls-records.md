@@ -41,3 +41,5 @@ OpenSSL 3.0, Java 17 and Go each talk to a server that rebuilds its layer from t
 | The record layer | 2.1 KB | 2.1 KB |
 
 Most of what is left is the two AES-GCM states. A record allocates nothing.
+
+CPU and resident memory of a whole proxy have not been measured against commit 72a1acf, where an idle TLS session took 8.7 KiB. `bench -before BINARY -only 'tls/reads|idle/tls'` does that.
