@@ -20,6 +20,9 @@ The decision was also spread over two functions, eight flags and thirteen Englis
 
 The copy gained the names of indexes, and one sum of PostgreSQL's own text search objects.
 
+We first compared the copy's whole version. That also moves with what is known of the server's libraries, which included an agent's own temporary function. So in the database `postgres` a failover
+sometimes barred every replay. `Analyzer.Definitions` now counts only objects.
+
 ## What it costs
 
 No statement. The price is in rescues: a transaction that is open across both a failover and unrelated DDL in its database, such as a new tenant's schema, now gets 40001. Tests had held that it was replayed.

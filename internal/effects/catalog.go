@@ -18,7 +18,7 @@ type catalog struct {
 	serial  uint32
 
 	storageSerial uint32 // of the last revision that changed a table's storage
-	indexSerial   uint32 // the same, for the names of its indexes
+	definedSerial uint32 // see Analyzer.Definitions
 
 	units  [buckets]map[nodeID]*unit
 	digest [buckets]uint64
@@ -110,7 +110,9 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 		next.serial = c.serial
 		return &next, nil
 	}
-	r.finish()
+	if r.finish(); r.redefines() {
+		next.definedSerial = next.serial
+	}
 	return &next, nil
 }
 

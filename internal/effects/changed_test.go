@@ -7,7 +7,7 @@ import (
 	"holdfast/internal/testkit"
 )
 
-// A replay is refused if either version has moved, so each must move for all that can give a name another meaning, and for no upkeep.
+// A replay is refused if the definitions differ, so their number must move for all that can give a name another meaning, and for no upkeep.
 func TestWhatCountsAsAChangeOfTheSchema(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn := connect(t, testkit.StartPostgres(t, version).DSN) // since it renames roles
@@ -24,7 +24,7 @@ func TestWhatCountsAsAChangeOfTheSchema(t *testing.T) {
 			next.read(t, conn, Changes{Names: []string{"g", "note", "scratch"}})
 			f.read(t, conn, Changes{All: true})
 			differs := func(a *Analyzer) bool {
-				return a.Version() != earlier.Version() || a.IndexVersion() != earlier.IndexVersion()
+				return a.Definitions() != earlier.Definitions()
 			}
 			if differs(next.analyzer) != differs(f.analyzer) {
 				t.Errorf("after %s, a new primary does not agree with one that has read all", sql)
@@ -35,6 +35,7 @@ func TestWhatCountsAsAChangeOfTheSchema(t *testing.T) {
 			"analyze", "vacuum full note", "truncate note", "reindex table note", "alter role clerk password 'x'", "create database unrelated",
 			"create temp table scratch (id serial primary key, m mood); create index on scratch (m); create temp view seen as table note",
 			"create function pg_temp.h() returns int language plpgsql as 'begin return 1; end'; drop table scratch",
+			"create function pg_temp.page(text, int8) returns bytea strict language c as '$libdir/pageinspect', 'get_raw_page_1_9'", // as each agent does
 		} {
 			if changes(sql) {
 				t.Errorf("%s counts", sql)

@@ -61,7 +61,7 @@ func (a *Analyzer) MayHide(setting string) bool {
 const (
 	// librariesQuery prefers a function that every role may call, and so may have the library loaded by.
 	librariesQuery = `select distinct on (probin) probin, oid from pg_proc where prolang = 13 and (oid >= 16384 or proname = 'plpgsql_call_handler')
-		order by probin, has_function_privilege('public', oid, 'execute') desc, oid`
+		and not pg_is_other_temp_schema(pronamespace) order by probin, has_function_privilege('public', oid, 'execute') desc, oid`
 	emptySettingsQuery = `select string_agg(distinct lower(name), ' ') from pg_file_settings where name like '%.%' and setting = ''`
 )
 

@@ -52,7 +52,7 @@ func (r *revision) replaceStorage(old, u *unit) {
 	own(&r.units[bucket], &r.ownUnits[bucket])[u.ID] = u
 	r.digest[bucket] += u.hash - old.hash
 	if r.storageSerial = r.serial; old.Indexes != u.Indexes {
-		r.indexSerial = r.serial
+		r.definedSerial = r.serial
 	}
 	r.history.storage.stamp(u.Name).Store(r.serial)
 	r.history.storage.latest.Store(r.serial)
@@ -63,9 +63,6 @@ type StorageVersion uint32
 
 // StorageVersion returns that of the analyzer's catalog.
 func (a *Analyzer) StorageVersion() StorageVersion { return StorageVersion(a.catalog.storageSerial) }
-
-// IndexVersion differs once a table has gained or lost an index, or one has been renamed. A regclass value can name one.
-func (a *Analyzer) IndexVersion() Version { return Version(a.catalog.indexSerial) }
 
 // StorageChangedSince reports whether a table that q may read has had its storage changed since that version.
 func (a *Analyzer) StorageChangedSince(q *Query, v StorageVersion) bool {

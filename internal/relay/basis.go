@@ -29,7 +29,7 @@ func (w *work) asRun() replay.Run {
 }
 
 func (db *database) environment() replay.Environment {
-	return replay.Environment{Schema: db.analyzer.Version(), Indexes: db.analyzer.IndexVersion(), Settings: db.config.changes}
+	return replay.Environment{Schema: db.analyzer.Definitions(), Settings: db.config.changes}
 }
 
 // noteBasis follows a statement that is being sent.

@@ -32,7 +32,6 @@ type Basis struct {
 // Environment is the state of a database, apart from its rows.
 type Environment struct {
 	Schema   effects.Version
-	Indexes  effects.Version
 	Settings uint64 // counts the changes to the server's configuration
 }
 
@@ -104,7 +103,7 @@ func (b *Basis) Misread() { b.misread = true }
 func (b *Basis) Outdated(now Environment) Cause {
 	switch {
 	case !b.Relied():
-	case now.Schema != b.first.Schema, now.Indexes != b.first.Indexes:
+	case now.Schema != b.first.Schema:
 		return SchemaChanged
 	case b.misread:
 		return SettingChanged
