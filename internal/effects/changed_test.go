@@ -50,6 +50,8 @@ func TestWhatCountsAsAChangeOfTheSchema(t *testing.T) {
 			"create text search dictionary front.words (template = simple)", "alter text search dictionary front.words (stopwords = english)",
 			"alter text search configuration english drop mapping for asciiword", "alter text search dictionary english_stem (stopwords = german)",
 			"create operator front.=== (leftarg = int, rightarg = int, function = int4mi)", "alter language plpgsql rename to other",
+			"alter function front.g strict", "alter function front.g owner to clerk", "alter default privileges grant select on tables to clerk",
+			"create cast (mood as int) with inout", "create operator class front.ints for type int using btree as operator 1 <, function 1 btint4cmp(int, int)",
 		} {
 			if !changes(sql) {
 				t.Errorf("%s does not count", sql)

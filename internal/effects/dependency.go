@@ -96,6 +96,8 @@ func seeksObjects(node any) bool {
 		return n.GetIfNotExists()
 	case *pg.GrantStmt:
 		return n.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA
+	case *pg.TableLikeClause:
+		return n.Options != 0 // its lock does not keep comments and statistics as they are
 	case *pg.DropOwnedStmt, *pg.ReassignOwnedStmt, *pg.AlterTableMoveAllStmt:
 		return true
 	}

@@ -120,7 +120,7 @@ var steps = []step{
 		(select typtype in ('c', 'd', 'p') or typelem <> 0 and provariadic <> 0 from pg_type t where t.oid = proargtypes[0]), provolatile = 'i',
 		prorettype = 'trigger'::regtype, array_to_string(proargnames, chr(1)),
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
-			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef, pronamespace,
+			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef, concat(pronamespace, ' ', p.xmin),
 		proparallel = 's' or prorettype in ('trigger'::regtype, 'event_trigger'::regtype)
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
