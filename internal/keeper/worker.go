@@ -161,8 +161,7 @@ func (w *Worker) Serve(format uint32, files map[string]syscall.Conn) error {
 func (w *Worker) Retire() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	closeAll(w.role[0].fds[1:]...)
-	w.role, w.serves = nil, false
+	w.forgetRole()
 	w.tell(message{kind: retire})
 }
 
@@ -212,7 +211,7 @@ func (w *Worker) Drop(cookie uint64) {
 func (w *Worker) sendDrops() {
 	for ; len(w.drops) > 0; w.drops = w.drops[1:] {
 		if errors.Is(send(w.channel, message{kind: drop, cookie: w.drops[0]}, false), unix.EAGAIN) {
-			time.AfterFunc(retryPause, func() {
+			time.AfterFunc(batchPause, func() {
 				w.mu.Lock()
 				defer w.mu.Unlock()
 				w.sendDrops()
@@ -220,6 +219,27 @@ func (w *Worker) sendDrops() {
 			return
 		}
 	}
+}
+
+// Finish comes before an orderly exit. The keeper would take a socket that it has not heard the end of for a live one.
+// The listeners are closed by hand, since the keeper may see the channel end, and exit, before the kernel has come to them.
+func (w *Worker) Finish() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for giveUp := time.Now().Add(hungTicks * tick / 2); len(w.drops) > 0 && time.Now().Before(giveUp); {
+		w.mu.Unlock()
+		time.Sleep(batchPause)
+		w.mu.Lock()
+	}
+	w.forgetRole()
+}
+
+// forgetRole needs mu.
+func (w *Worker) forgetRole() {
+	if len(w.role) > 0 && w.role[0].kind == serve {
+		closeAll(w.role[0].fds[1:]...)
+	}
+	w.role, w.serves = nil, false
 }
 
 // Run takes the keeper's offers, and replaces a keeper that dies. It returns only if the worker is to end at once:

@@ -197,6 +197,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 	if err := p.loop.Run(p.life, p.turn); err != nil {
 		return err
 	}
+	defer p.keeper.Finish()
 	return <-served
 }
 
