@@ -44,6 +44,7 @@ Leftover files harm no winner, which checks new numbers against its own files.
 
 **A regression.** An agent stops its server as a crash would, so at first a planned stop and start of the whole cluster always moved the primary, and dropped its logical slots. A tester found that (`restart_drops_logical_slot`).
 The agent now leaves a digest of the segments' names and times in the data directory, which the next start uses up. A primary whose log matches it may win. If another does, it is compared as before.
+It also wins a tie, which under commit 72a1acf went to the first name (`planned_stop_moves_primary`).
 A clean shutdown would have been simpler, but it waits for the standbys' senders, and ends the waits of commits that they lack. The test is `TestAPlannedStopKeepsThePrimaryAndItsLogicalSlots`.
 
 ## What it did not replace

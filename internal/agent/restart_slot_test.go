@@ -15,6 +15,11 @@ func TestAPlannedStopKeepsThePrimaryAndItsLogicalSlots(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 18, local.Options{Configure: withSettings(map[string]string{"wal_level": "logical"})})
 			r.Healthy(t)
+			epoch, first := r.epoch(), r.PrimaryNode(t).Name // a tie would go to that one
+			r.powerOff(first)
+			r.awaitEpochAfter(epoch)
+			r.powerOn(first)
+			r.Healthy(t)
 			primary := r.PrimaryNode(t)
 			_, err := testkit.Connect(t, primary.DSN).Exec(r.ctx(), "select pg_create_logical_replication_slot('cdc', 'test_decoding')")
 			testkit.Must(t, err)

@@ -217,8 +217,15 @@ func (n *Node) appoint(candidates []string) {
 		}
 		return int(e.votes[name].Standing) + 1
 	}
+	// Of equals, the primary from before a planned stop wins again, since only it can keep its logical slots.
+	tenure := func(name string) int {
+		if name == e.record.Primary && e.votes[name].LogWhole {
+			return 1
+		}
+		return 0
+	}
 	better := func(a, b string) int {
-		return cmp.Or(e.votes[a].Position.Compare(e.votes[b].Position), cmp.Compare(merit(a), merit(b)),
+		return cmp.Or(e.votes[a].Position.Compare(e.votes[b].Position), cmp.Compare(merit(a), merit(b)), cmp.Compare(tenure(a), tenure(b)),
 			cmp.Compare(e.votes[a].Uptime/sameAge, e.votes[b].Uptime/sameAge))
 	}
 	winner := slices.MaxFunc(candidates, better)

@@ -356,9 +356,9 @@ func (s *Server) Quit(ctx context.Context) error {
 		return err
 	}
 	if running {
-		err = s.noteStop()
+		s.noteStop()
 	}
-	return errors.Join(err, s.removeSlots(), s.barTablespaces(false))
+	return errors.Join(s.removeSlots(), s.barTablespaces(false))
 }
 
 // LogDir implements engine.Engine.

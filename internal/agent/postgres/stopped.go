@@ -34,12 +34,14 @@ func (s *Server) logState() ([]byte, error) {
 }
 
 // noteStop follows the end of a server that the agent has stopped itself.
-func (s *Server) noteStop() error {
+func (s *Server) noteStop() {
 	state, err := s.logState()
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.tools.write(s.dataPath(stopFile), state)
 	}
-	return s.tools.write(s.dataPath(stopFile), state)
+	if err != nil {
+		s.opts.Log.Warn("cannot note the state of the log, so this stop will count as a crash", "error", err)
+	}
 }
 
 // takeStopNote reports whether the log is as the agent left it.
