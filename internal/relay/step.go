@@ -56,6 +56,7 @@ func (s *Session) take(next step) bool {
 // restart has the transaction begin again, on a backend that meets more needs.
 func (s *Session) restart(more needs) {
 	w := s.w
+	w.foreseen = false // so that the checks find the same needs again after a wait
 	if w.started && !s.caughtUp() {
 		return
 	}
@@ -63,7 +64,7 @@ func (s *Session) restart(more needs) {
 		s.rerun()
 		return
 	}
-	w.foreseen, w.seat, w.unstacked, w.short = false, alone, true, false
+	w.seat, w.unstacked, w.short = alone, true, false
 	s.release()
 	s.route()
 }
