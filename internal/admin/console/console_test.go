@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -155,4 +156,17 @@ func FuzzServe(f *testing.F) {
 			t.Fatal(got)
 		}
 	})
+}
+
+func TestASessionThatTheProxyEndsIsToldSo(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var out bytes.Buffer
+	_ = Serve(ctx, struct {
+		io.Reader
+		io.Writer
+	}{iotest.ErrReader(net.ErrClosed), &out}, commands)
+	if !bytes.Contains(out.Bytes(), []byte("C57P01\x00")) {
+		t.Errorf("it got %q", out.Bytes())
+	}
 }

@@ -22,6 +22,7 @@ const (
 	codeSyntax      = "42601"
 	codeLimit       = "54000"
 	codeFailed      = "55000"
+	codeShutdown    = "57P01"
 )
 
 // greeting has what drivers insist on. psql compares server_version with its own.
@@ -82,7 +83,11 @@ func Serve(ctx context.Context, conn io.ReadWriter, commands []Command) error {
 		if _, left := msg.(*pgproto3.Terminate); left || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil
 		} else if err != nil {
-			s.fail(&wire.Error{Severity: wire.SeverityFatal, Code: codeProtocol, Message: err.Error()})
+			fatal := &wire.Error{Severity: wire.SeverityFatal, Code: codeProtocol, Message: err.Error()}
+			if ctx.Err() != nil {
+				fatal.Code, fatal.Message = codeShutdown, "terminating connection, since this process has stopped or handed over to another"
+			}
+			s.fail(fatal)
 			return errors.Join(err, s.Flush())
 		}
 		s.handle(msg)
