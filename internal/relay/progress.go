@@ -59,7 +59,7 @@ type place struct {
 
 	inScript, stopped bool
 	script            []byte // nil if nothing more of it is to run
-	next              int
+	next, total       int
 
 	skip, block, inherited bool
 	status                 byte
@@ -130,7 +130,7 @@ func (p *progress) input() int {
 func (at *place) append(dst []byte) []byte {
 	dst = checkpoint.AppendUint(checkpoint.AppendFlags(dst, at.inScript, at.stopped, at.skip, at.block, at.inherited), at.unread)
 	if dst = append(dst, at.status); at.inScript {
-		dst = checkpoint.AppendUint(checkpoint.AppendBytes(dst, at.script), at.next)
+		dst = checkpoint.AppendUint(checkpoint.AppendUint(checkpoint.AppendBytes(dst, at.script), at.next), at.total)
 	}
 	if !at.block {
 		return dst
@@ -145,7 +145,7 @@ func (at *place) append(dst []byte) []byte {
 func (at *place) read(r *checkpoint.Reader) {
 	r.Flags(&at.inScript, &at.stopped, &at.skip, &at.block, &at.inherited)
 	if at.unread, at.status = int(r.Uint()), byte(r.Uint()); at.inScript {
-		at.script, at.next = r.Bytes(), int(r.Uint())
+		at.script, at.next, at.total = r.Bytes(), int(r.Uint()), int(r.Uint())
 	}
 	if !at.block {
 		return

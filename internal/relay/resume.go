@@ -153,7 +153,7 @@ func (s *Session) goTo(at *place, input int) {
 		s.startCall(at.script)
 	}
 	if at.script != nil {
-		w.script.next, w.script.stopped = at.next, at.stopped
+		w.script.next, w.script.total, w.script.stopped = at.next, at.total, at.stopped
 	}
 	if w.pos = input - at.unread; at.block {
 		w.begin, w.beginFx = sqlBegin, &effects.Statement{Kind: effects.Begin, Isolation: at.isolation}

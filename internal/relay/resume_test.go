@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"holdfast/internal/checkpoint"
+	"holdfast/internal/effects"
 	"holdfast/internal/outbox"
 	"holdfast/internal/session"
 	"holdfast/internal/testkit"
@@ -175,5 +177,47 @@ func TestEveryRequestHasOneTrueAnswerWheneverTheProcessDies(t *testing.T) {
 	}
 	if len(endings) != 3 {
 		t.Errorf("the endings were %v", endings)
+	}
+}
+
+// A worker that has yet to learn the server's version leaves a text in PostgreSQL 18's grammar whole.
+func TestASuccessorThatSplitsAQueryOtherwiseNeitherSkipsNorRepeats(t *testing.T) {
+	const update = "update t set v = 1 returning with (new as n) n.v"
+	analyzer := func(server int) *effects.Analyzer {
+		a, err := effects.NewAnalyzer(bytes.Replace(testCatalog, []byte(`"UTF8":true`), fmt.Appendf(nil, `"Server":%d,"UTF8":true`, server), 1))
+		testkit.Must(t, err)
+		return a
+	}
+	for _, test := range []struct {
+		text             string
+		successor, kills int
+		want             string
+	}{
+		{"begin;" + update, 18, 1, ""},
+		{"begin;" + update, 0, 1, codeSerialization},
+		{"begin;" + update, 0, 2, codeSerialization},
+		{"begin; commit;" + update, 0, 1, codeSerialization},
+	} {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient().keep()
+		db := c.s.class.db
+		db.analyzer = analyzer(18)
+		w.relay.Pause("")
+		c.s.Receive(simpleQuery(test.text))
+		w.want("before the crash", c.answer(), noAnswer)
+		c.checkpoint()
+		db.analyzer = analyzer(test.successor)
+		for range test.kills {
+			c.inherit()
+			c.checkpoint()
+		}
+		w.relay.Resume("")
+		w.want(fmt.Sprintf("%+v", test), c.answer(), test.want)
+	}
+
+	// The other way round, what has run as a whole must not run again in pieces.
+	done := script{active: true, next: 1, total: 1, query: analyzer(18).Analyze([]byte("begin;"+update), effects.Lexing{})}
+	if done.keepPlace(); len(done.query.Statements) != 2 || done.unfinished() {
+		t.Errorf("it goes on at statement %d of %d", done.next, len(done.query.Statements))
 	}
 }

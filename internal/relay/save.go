@@ -339,7 +339,7 @@ func (w *work) notePlace(at *place, c *cursor, withScript bool) bool {
 	if !withScript || size > maxKeptQuery || size > maxKeptScript && c.script.next > 0 {
 		return false
 	}
-	at.script, at.next, at.stopped = c.script.msg, c.script.next, c.script.stopped
+	at.script, at.next, at.total, at.stopped = c.script.msg, c.script.next, c.script.total, c.script.stopped
 	return true
 }
 

@@ -20,6 +20,7 @@ type script struct {
 	analyzer  *effects.Analyzer
 	spans     []effects.Span // only once a piece needs them
 	next      int
+	total     int          // the number of statements in the split that next is an index into
 	sets      *dividedSets // if the proxy does some of its SETs, and a backend the rest
 
 	counted, characters int // see charactersBefore
@@ -28,6 +29,23 @@ type script struct {
 func (c *script) stop() { c.stopped = true }
 func (c *script) unfinished() bool {
 	return c.active && !c.stopped && (c.query == nil || c.next < len(c.query.Statements))
+}
+
+var errSplitChanged = explained(newError(codeSerialization, "could not serialize access due to a change within the proxy"),
+	"The rest of the query did not run, since the proxy could no longer tell where its statements begin.", "Run the transaction again.")
+
+// keepPlace follows an analysis of the text. An analyzer cuts a text at its semicolons, or leaves it whole if its grammar
+// refuses any part. Two may differ in that, as when a worker has yet to learn the server's version, and then their counts differ.
+func (c *script) keepPlace() {
+	switch total := len(c.query.Statements); {
+	case c.next == 0:
+		c.total, c.sets = total, nil
+	case total == c.total:
+	case c.next >= c.total:
+		c.next, c.total = total, total
+	default:
+		c.query, c.malformed = nil, errSplitChanged
+	}
 }
 
 // text is empty for a FunctionCall that is.
@@ -82,9 +100,8 @@ func (s *Session) runScript() {
 		if c.query = s.analyze(c.text()); c.query == nil {
 			return
 		}
-		if c.analyzer = a; c.next == 0 {
-			c.sets = nil
-		}
+		c.analyzer = a
+		c.keepPlace()
 	}
 	switch {
 	case c.stopped:
