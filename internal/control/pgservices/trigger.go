@@ -39,10 +39,18 @@ lock pg_event_trigger in share row exclusive mode;`
     execute 'alter extension plpgsql drop ' || member;
   end loop;
 end $$; drop function if exists holdfast_ddl cascade;`
+
+	// ALTER EXTENSION ADD records what default privileges have granted. Before PostgreSQL 17 that record outlives the role, and spoils dumps.
+	revokeDefaults = `do $$ declare role regrole; begin
+  for role in select grantee from pg_proc, aclexplode(proacl) where oid = 'pg_catalog.holdfast_ddl'::regproc and grantee not in (0, proowner) loop
+    execute 'revoke all on function pg_catalog.holdfast_ddl from ' || role;
+  end loop;
+end $$;`
 )
 
 var createTrigger = `create function pg_catalog.holdfast_ddl() returns event_trigger language plpgsql security definer
   set search_path = pg_catalog, pg_temp set jit = off as $body$` + triggerBody + `$body$;
+` + revokeDefaults + `
 alter extension plpgsql add function holdfast_ddl;
 create event trigger holdfast_ddl_end on ddl_command_end execute function holdfast_ddl();
 create event trigger holdfast_ddl_drop on sql_drop execute function holdfast_ddl();

@@ -187,3 +187,25 @@ func TestTheTriggerIsNotDumpedAndCanBeRemoved(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTriggerIsNotDumpedForARoleThatHadDefaultPrivileges(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		r := startTriggered(t, version)
+		for _, sql := range []string{
+			"alter database app set holdfast.event_trigger = off",
+			`create role "a clerk"; alter default privileges grant execute on functions to "a clerk"; alter database app reset all`,
+		} {
+			r.exec(t, sql)
+			testkit.Must(t, r.services.TendTrigger(t.Context(), "app"))
+		}
+		if acl := r.value(t, "select coalesce(proacl::text, '') from pg_proc where proname = 'holdfast_ddl'"); strings.Contains(acl, "clerk") {
+			t.Errorf("its privileges are %s", acl)
+		}
+		r.exec(t, `drop owned by "a clerk"; drop role "a clerk"`)
+		dump, err := testkit.Command(t, filepath.Join(testkit.PGBin(t, version), "pg_dump"), r.DSN).Output()
+		if testkit.Must(t, err); strings.Contains(string(dump), "holdfast_ddl") {
+			t.Errorf("pg_dump gives\n%s", dump)
+		}
+	})
+}
