@@ -131,7 +131,7 @@ func (s *Session) holdLeft() time.Duration {
 // limitRecovery sets the deadline of a session whose backend is gone.
 func (s *Session) limitRecovery() {
 	r, w := s.r, s.w
-	if !r.serving() && w.began != 0 && (w.owed || w.journal.Verifying()) {
+	if s.awaitedInOutage() {
 		w.due = r.now + r.holdLimit() - s.noteWait(0)
 	} else if due := r.now + s.holdLeft(); w.due == 0 || w.began != 0 && due < w.due {
 		w.due = due
@@ -139,6 +139,12 @@ func (s *Session) limitRecovery() {
 	if w.heldAt != 0 {
 		w.due = min(w.due, s.proofDue())
 	}
+}
+
+// awaitedInOutage reports whether a client waits for the recovery while there is no primary.
+func (s *Session) awaitedInOutage() bool {
+	w := s.w
+	return !s.r.serving() && w.began != 0 && (w.owed || w.journal.Verifying())
 }
 
 // givesUpReplyAt is when a session stops waiting for a backend whose primary has no lease. It
@@ -194,7 +200,11 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.leaveStalledPool()
 		}
 	case forVerdict:
-		if s.noteWait(elapsed); r.now >= w.due {
+		// The backend may have been lost under a lease, when the outage's start was not yet known.
+		if waited := s.noteWait(elapsed); s.awaitedInOutage() {
+			w.due = min(w.due, r.now+r.holdLimit()-waited)
+		}
+		if r.now >= w.due {
 			s.giveUpVerdict()
 		}
 	case forTask:

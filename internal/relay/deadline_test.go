@@ -60,6 +60,29 @@ func TestTimeInAQueueCountsTowardsTheWaitForAPrimary(t *testing.T) {
 	}
 }
 
+// A host can fail by stages, so that a connection breaks while the lease still runs.
+func TestTheWaitForAVerdictCountsFromTheStartOfTheOutage(t *testing.T) {
+	for _, before := range [][]string{nil, {"begin", insertRow}} {
+		w := newSimulation(t, 1, 1)
+		w.lease = time.Second
+		c := w.newClient()
+		for _, text := range before {
+			c.query(text)
+		}
+		w.rowHolder = &server{} // so that it is still running
+		sent := w.now
+		c.query(lockRow)
+		w.down = true
+		w.play(700 * time.Millisecond)
+		w.crash()
+		w.play(20 * time.Millisecond)
+		w.want("it waits for a verdict under the lease", c.s.w.wait == forVerdict && w.relay.serving(), true)
+		if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary || w.now-sent < 9*time.Second {
+			t.Errorf("after %q it got %q in %v", before, code, w.now-sent)
+		}
+	}
+}
+
 // To its application the two requests are one statement.
 func TestTheWaitToPrepareCountsTowardsTheWaitToExecute(t *testing.T) {
 	prepare := encode(&pgproto3.Parse{Name: "s", Query: lockRow}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{})
