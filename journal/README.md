@@ -24,9 +24,11 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [An error that cannot be missed](swallowed-errors.md)
 - [Replays must get their locks back first](replay-order.md)
 - [The same reply is not the same write](write-footing.md)
+- [One owner for whether a transaction may be replayed](replay-basis.md)
 - [A new primary must not issue a value that a client has seen](sequence-seal.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
 - [A client can cut short the wait for the standbys](cut-waits.md)
+- [A gate on the server's log](log-gate.md)
 - [Who waits for the standbys: PostgreSQL, or the proxy?](commit-wait.md)
 - [Agreeing on who waits for the standbys](commit-mode.md)
 - [Sending a write behind a commit](following-a-commit.md)
@@ -43,6 +45,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [A primary that is alive and commits nothing](stalled-primary.md)
 - [Bounding what a failover must replay](replay-brake.md)
 - [The lease is checked when a request is sent](lease-at-send.md)
+- [A round of the voters behind every request](rounds.md)
+- [Which cluster a proxy means](which-cluster.md)
 - [Whose vote counts after a restart](restart-rules.md)
 - [Less to warm](less-to-warm.md)
 - [Getting back to speed after a promotion](warm-pools.md)
@@ -53,6 +57,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [A promotion that no setting can stop, and rehearsing it](promotion-obstacles.md)
 - [A rebuild that is interrupted](resumed-rebuilds.md)
 - [A rewind of our own](rewind.md)
+- [A crashed primary's files](crashed-primary.md)
 - [An archive with no hole](archive.md)
 - [Subscriptions that outlive a failover](subscriptions.md)
 - [Settings that differ between servers, and standbys that are delayed](server-settings.md)
@@ -64,7 +69,9 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [A parser of one version, and servers of others](other-versions.md)
 - [Keeping every proxy's catalog current](catalog-invalidation.md)
 - [DDL that comes through no proxy](direct-changes.md)
+- [An event trigger announces direct DDL](event-trigger.md)
 - [Settings: read back from the server, and sent only on demand](session-settings.md)
+- [A setting that may or may not have been made is unknown](unknown-settings.md)
 - [Keeping one session's state from another](clean-backends.md)
 - [`lastval` and `currval` without pinning](sequence-values.md)
 - [One PID for a session](session-pids.md)
@@ -74,6 +81,9 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Which defaults was a backend given?](role-defaults.md)
 - [A backend's login is not its client's](backend-logins.md)
 - [Upgrading a proxy under its clients](live-upgrade.md)
+- [Outliving the proxy's process](keeper.md)
+- [A record layer of our own](tls-records.md)
+- [Draining a proxy's host, and accounting for a lost one](lost-proxy.md)
 
 ## Reads, pools and speed
 
@@ -85,6 +95,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Refusals that came late, and reads that starved](late-refusals.md)
 - [One scheduler in place of the pooling heuristics](scheduler.md)
 - [One connection budget for the fleet](budget.md)
+- [How fast backends are replaced](replacing-backends.md)
 - [A hot row, and overload](pile-ups.md)
 - [One client must not take a proxy down](memory-bound.md)
 - [How the proxy does its I/O](io-design.md)
@@ -100,6 +111,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Each limit at ten times its size](tenfold-limits.md)
 - [Testing against a direct connection](differential-testing.md)
 - [Simulating the relay from the clients' side](simulation.md)
+- [How long the tests take](ci-time.md)
 - [Rare failures of the tests](rare-failures.md)
 - [The race detector and the fuzzers in CI](races-and-fuzzing.md)
 - [The built-in database](builtin-database.md)

@@ -37,6 +37,21 @@ c9a1cd8 is where the work began. The last column also has that day's safety fixe
 
 Giving state a type costs lines, and only dropping a feature saved many. Replay's state and the deadlines are spread as widely as before. The wait for a [sealed sequence](sequence-seal.md) is still a wait of its own, ahead of the outbox.
 
+### After `Fit`, `Basis` and `schemawatch`
+
+These were counted by reflection, with embedded structs. The same commits added the keeper's checkpoints, the rounds and unknown settings.
+
+| | 72a1acf | 0574b94 |
+|---|---|---|
+| `work`: fields, and of those booleans | 229, 93 | 227, 95 |
+| `Session`: fields; methods | 38; 513 | 40; 584 |
+| `Relay`: fields | 82 | 86 |
+| `Backend`: fields | 53 | 64 |
+| Calls of `rerun` and `rerunAlone` | 26 | 23 |
+| Files and lines of `relay` | 117; 17,189 | 133; 19,370 |
+
+The three questions now have owners, but `work` is no smaller, and `wake` is still re-entrant. Splitting the checks from their actions also brought a bug: a check that had noted its own answer was not asked again after a wait, so a block stayed on a backend that it should have left. The random programs caught it.
+
 ## Read by somebody new
 
 A reader who had written none of it followed two paths, without the journal.

@@ -83,7 +83,7 @@ Its first 2,000 seeds found [a lost setting](bugs/failed-check-skips-epilogue.md
 | The probe's xid is misread | 60 |
 
 One check was widened. A block that is lost answers `SAVEPOINT` and `RELEASE` as it does `ROLLBACK TO`, so [that a driver's housekeeping does not use the error up](swallowed-errors.md), and may then have reported
-an earlier `application_name` of its own. Two of 3,000 seeds did so. The name is still judged at the next statement of any other kind.
+an earlier `application_name` of its own. Two of 3,000 seeds did so. The name is still judged at the next statement of any other kind. A second reader saw that this also excused healthy blocks, so such a block must now not commit.
 
 ## Coverage and cost
 

@@ -19,6 +19,7 @@ type beliefs struct {
 	unsure     bool // of its advisory locks
 	mayHaveSet bool // the tenant, by a statement that failed
 	misnamed   bool
+	doomed     bool               // its block has done what only a lost one may
 	snapshot   map[*statement]int // in a repeatable-read block, how often each read had run when it was answered
 	name       string             // application_name, as reported
 
@@ -174,6 +175,7 @@ func (c *client) completed(x *exchange, tag string) {
 	case st.shape == commit && c.status == wire.InBlock && tag != "COMMIT":
 		c.failf("got %q for a COMMIT, and no error", tag)
 	}
+	c.doomed = c.doomed || c.misnamed && (st.shape == savepoint || st.shape == release)
 	c.w.seen["ran "+st.kind()]++
 	c.succeeded(st)
 	x.done, x.rows, x.copying = x.done+1, 0, false
@@ -202,6 +204,10 @@ func (c *client) succeeded(st *statement) {
 }
 
 func (c *client) conclude(commits bool) {
+	if commits && c.doomed {
+		c.failf("has committed a block in which it was told the wrong name")
+	}
+	c.doomed = false
 	for _, w := range c.writes {
 		if commits {
 			w.verdict = committed

@@ -1,0 +1,39 @@
+# How long the tests take
+
+## The problem
+
+`.ci/run` took 17 to 28 minutes, and finished fixes had been left out for want of a second run. Nobody had recorded where the time went.
+
+Commit 72a1acf under `go test -json`, on 32 cores that other work kept at a load average of 40 to 130. The cases of `test/known` came after all this, and were not timed.
+
+| Package | Seconds | Sum of its tests | Longest test |
+|---|---|---|---|
+| `test/faults`, alone | 252 | 796 | 83 |
+| pgx's suite, alone | 55 | 109 | 55 |
+| `test/protocol` | 451 | 3,383 | 260 |
+| `test/commit` | 405 | 1,279 | 70 |
+| `internal/agent/postgres` | 389 | 1,537 | 30 |
+| `internal/agent` | 238 | 908 | 229 |
+| `test/patroni` | 159 | 456 | 79 |
+| `test/limits` | 120 | 270 | 104 |
+
+The two packages of the agent and all others under the race detector shared one lane, which ended last, after 652 s.
+
+## What was tried
+
+Each run had other work beside it.
+
+| Change | Result |
+|---|---|
+| The known cases move to `scripts/cases` | Kept. They pass whether or not their bugs show |
+| The linters, the compilation for the race detector and the simulations run beside the fault tests, at the lowest priority | Kept. The fault tests keep their cores, and have no other cluster beside them |
+| 60 tests at once, on disk | **Failed.** The guess was that most tests only wait. But `initdb` and base backups saturated the disk, and clusters did not start within 90 s |
+| The same in memory | **Failed.** The load average passed 600, that stage took 15 minutes, and 20 tests failed, most by unplanned failovers |
+| About 35 at once, in memory, with the tests that fill a machine one after another | Kept. That stage took 523 s |
+
+The fault tests' clusters stay on disk. No limit, workload or seed was changed.
+
+## A failure that was not ours
+
+`TestAMajorUpgradeGoesAsTheManualSays` began to fail on commit 72a1acf. PostgreSQL 15.20 gives every column the option `pg_attver`, and `pg_upgrade` of 18.6, which is older, refuses it. A plain 15.20 server shows the option too.
+The test clears it, and the manual says to upgrade to the newest minor release.
