@@ -18,8 +18,11 @@ import (
 
 const (
 	readSize      = 64 << 10  // the most that one connection delivers in a turn
-	maxSpareSize  = 512 << 10 // a larger buffer is not kept for reuse
+	maxSpareSize  = 512 << 10 // a larger buffer is not kept among the spare ones
 	maxSpareTotal = 16 << 20
+	// One larger buffer is kept, for large writes only. A result that goes out in large pieces would otherwise
+	// leave its whole size as garbage, faster than the collector of a busy host clears it.
+	maxLargeSpare = 8 << 20
 )
 
 // ErrStopped is returned by Adopt once Run is ending.
@@ -65,6 +68,7 @@ type Loop struct {
 
 	spare      []*bytes.Buffer
 	spareTotal int
+	largeSpare *bytes.Buffer
 	plain      []byte // decrypted input, lent to handlers
 
 	keeping
@@ -238,7 +242,9 @@ func (l *Loop) stop() {
 // fill appends p to *b, which it takes from the spare buffers if nil.
 func (l *Loop) fill(b **bytes.Buffer, p []byte) {
 	if *b == nil {
-		if last := len(l.spare) - 1; last >= 0 {
+		if len(p) > maxSpareSize && l.largeSpare != nil {
+			*b, l.largeSpare = l.largeSpare, nil
+		} else if last := len(l.spare) - 1; last >= 0 {
 			*b, l.spare[last], l.spare = l.spare[last], nil, l.spare[:last]
 			l.spareTotal -= (*b).Cap()
 		} else {
@@ -257,6 +263,9 @@ func (l *Loop) discard(b **bytes.Buffer) {
 		(*b).Reset()
 		l.spare = append(l.spare, *b)
 		l.spareTotal += size
+	} else if size > maxSpareSize && size <= maxLargeSpare {
+		(*b).Reset()
+		l.largeSpare = *b
 	}
 	*b = nil
 }

@@ -467,3 +467,19 @@ func BenchmarkRoundTrip(b *testing.B) {
 		})
 	}
 }
+
+func TestLargeWritesReuseABufferWithoutAllocating(t *testing.T) {
+	var l Loop
+	var large, small *bytes.Buffer
+	piece := make([]byte, 1<<20)
+	if n := testing.AllocsPerRun(10, func() {
+		l.fill(&small, piece[:1])
+		if l.fill(&large, piece); small.Cap() > maxSpareSize || large.Len() != len(piece) {
+			t.Fatalf("one byte took a buffer of %d, and the large one holds %d", small.Cap(), large.Len())
+		}
+		l.discard(&small)
+		l.discard(&large)
+	}); n > 0 {
+		t.Errorf("%v allocations for each piece", n)
+	}
+}

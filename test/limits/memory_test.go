@@ -3,7 +3,6 @@ package limits
 import (
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/config"
-	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -27,24 +25,6 @@ const (
 )
 
 func defaults(*config.Limits) {}
-
-// checkPeak holds the most memory that the proxy's processes have ever had resident against a bound.
-func checkPeak(t *testing.T, proxy local.ProxyInfo, bound int) {
-	var kibibytes int
-	for _, pid := range local.ProxyPIDs(proxy.Config) {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		testkit.Must(t, err)
-		_, rest, _ := strings.Cut(string(status), "VmHWM:")
-		var peak int
-		_, err = fmt.Sscan(rest, &peak)
-		testkit.Must(t, err)
-		kibibytes += peak
-	}
-	t.Logf("the proxy's peak was %d MiB", kibibytes>>10)
-	if kibibytes == 0 || kibibytes<<10 > bound {
-		t.Errorf("that is above %d MiB", bound/mebibyte)
-	}
-}
 
 func connect(t *testing.T, dsn string) *pgconn.PgConn { return testkit.Connect(t, dsn).PgConn() }
 
