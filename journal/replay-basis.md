@@ -28,6 +28,12 @@ sometimes barred every replay. `Analyzer.Definitions` now counts only objects.
 No statement. The price is in rescues: a transaction that is open across both a failover and unrelated DDL in its database, such as a new tenant's schema, now gets 40001. Tests had held that it was replayed.
 A transaction that has only read, or has yet to be answered for its write, is not affected. While agents of commit 72a1acf and later ones run together their catalogs differ, so a crash that goes from one to the other bars every such replay.
 
+So this rule rescues fewer ordinary transactions than commit 72a1acf did. `TestClientsWorkAcrossAFailover` showed it: 11 of its 13 drivers got 40001, on PostgreSQL 15 and 18, because others made tables while their blocks were open.
+We [eased that test](loosened-tests.md) and left the product as it is. All drivers now finish that DDL first.
+
+We considered exempting new objects whose names are nowhere in the journal, and did not build it. A name can be computed, escaped or read from a row, as in `to_regclass('t' || n)`, so the search is not sound.
+Nor would it be enough, since Django's migrations also alter tables. A sound rule must prove that a transaction looks up no name as it runs, in its columns' types, defaults, checks and functions too, and only then compare the objects that it names.
+
 Without DDL we saw no loss. In one run each of `drill --engine postgres --mix busy --rate 0 --failovers 6 --faults crash-primary`, on a shared machine, commit 72a1acf rescued 200 of 205 open transactions and this rule 196 of 199.
 
 ## Settings
