@@ -311,7 +311,8 @@ func (s *Session) executed(e *expect) {
 	case effects.DiscardAll:
 		s.discardAll()
 	case effects.DiscardSequences:
-		s.sequences, w.delta.Advanced = nil, nil
+		s.forgetSequences()
+		w.delta.Advanced = nil
 	}
 }
 
@@ -340,7 +341,7 @@ func (s *Session) discardAll() {
 	s.statements.DropNamed()
 	s.stopListening()
 	s.resetTo(s.startup.Clone())
-	s.sequences = nil
+	s.forgetSequences()
 	b.forgetEverything()
 	w.delta.Truncate(0)
 	w.resync = s.startup.Len() > 0

@@ -303,6 +303,8 @@ func (s *Session) execute(msg []byte) {
 	switch st := &stmts[0]; {
 	case st.Flags&(effects.CopyIn|effects.Unparsed) != 0:
 		s.caughtUp() // the backend takes nothing but data during a COPY
+	case st.Kind == effects.DiscardSequences:
+		s.caughtUp() // its outcome decides which values the next statement is lent
 	case st.Kind == effects.RollbackTo, st.Kind == effects.DiscardAll, st.Kind == effects.PrepareTransaction:
 		s.endSegment()
 	}

@@ -43,6 +43,13 @@ func (s *Session) needsSequences(stmts []effects.Statement) bool {
 // ownsSequences reports whether the backend's values are all the session's, and its latest.
 func (s *Session) ownsSequences() bool { return s.backend.seqOwner == s && s.seqHome == s.backend }
 
+// forgetSequences follows a DISCARD, which has cleared only the backend that ran it.
+func (s *Session) forgetSequences() {
+	if s.sequences = nil; s.seqHome != s.backend {
+		s.seqHome = nil
+	}
+}
+
 func readsSequence(stmts []effects.Statement) bool {
 	for i := range stmts {
 		if stmts[i].Flags&(effects.ReadsSequence|effects.Unparsed) == effects.ReadsSequence {

@@ -389,6 +389,55 @@ var stateScripts = map[string]string{
 		a: Query rollback
 		b: Query select nextval('ids')
 		a: Query select currval('ids'), lastval()`,
+	"currval behind DISCARD in its Query": `
+		a: Query create sequence ids; select nextval('ids')
+		b: Query select nextval('ids')
+		a: Query discard sequences; select currval('ids')`,
+	"currval behind DISCARD in its batch": `
+		a: Query create sequence ids; select nextval('ids')
+		b: Query select nextval('ids')
+		a: Run discard sequences | Run select currval('ids') | Sync`,
+	"currval behind DISCARD ALL in its batch": `
+		a: Query create sequence ids; select nextval('ids')
+		b: Query select nextval('ids')
+		a: Run discard all | Run select currval('ids') | Sync`,
+	"draw behind DISCARD": `
+		a: Query create sequence ids; select nextval('ids')
+		b: Query select nextval('ids')
+		a: Query discard sequences; select nextval('ids')
+		b: Query select nextval('ids')
+		a: Query select currval('ids'), lastval()
+		a: Run discard sequences | Run select nextval('ids') | Sync
+		b: Query select nextval('ids')
+		a: Query select currval('ids'), lastval()`,
+	"currval after DISCARD ALL on another backend": `
+		a: Query create sequence ids
+		a: Query select nextval('ids')
+		b: Query begin; select txid_current() > 0
+		a: Query discard all
+		b: Query rollback
+		a: Query select currval('ids')
+		a: Query select lastval()
+		a: Query select nextval('ids')
+		b: Query begin; select txid_current() > 0
+		a: Query discard all
+		b: Query rollback
+		a: Query select currval('ids')
+		a: Query select lastval()`,
+	"currval after DISCARD SEQUENCES on another backend": `
+		a: Query create sequence ids
+		a: Query select nextval('ids')
+		b: Query begin; select txid_current() > 0
+		a: Query discard sequences
+		b: Query rollback
+		a: Query select currval('ids')
+		a: Query select lastval()
+		a: Query select nextval('ids')
+		b: Query begin; select txid_current() > 0
+		a: Query discard sequences
+		b: Query rollback
+		a: Query select currval('ids')
+		a: Query select lastval()`,
 	"currval beside a procedure that may commit": `
 		a: Query create sequence ids; create table shipped (id int8)
 		a: Query create procedure ship(id int8, now bool) language plpgsql as $$ begin insert into shipped values (id); if now then commit; end if; end $$
