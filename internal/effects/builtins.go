@@ -109,6 +109,8 @@ func builtinEffects(name string, volatile bool) Flags {
 		return outside | hiddenInCall(name)
 	case strings.HasPrefix(name, "pg_stat_"):
 		return PrimaryOnly | TransactionTime | hiddenInCall(name)
+	case !volatile && readsCatalog(name):
+		return leans | hiddenInCall(name)
 	case volatile:
 		return Unknown
 	}

@@ -308,6 +308,12 @@ func skipsUnseen(n *pg.InsertStmt, nested bool) bool {
 		(nested || n.SelectStmt != nil && len(n.SelectStmt.GetSelectStmt().GetValuesLists()) != 1)
 }
 
+// readsCatalog reports whether one of PostgreSQL's functions reads rights, comments or definitions, of which the analyzer's catalog has only some.
+func readsCatalog(function string) bool {
+	return strings.HasPrefix(function, "has_") && strings.HasSuffix(function, "_privilege") || strings.HasPrefix(function, "pg_get_") ||
+		function == "obj_description" || function == "col_description" || function == "shobj_description"
+}
+
 // mayVary reports whether one of PostgreSQL's functions may give another value for the same arguments and data.
 func mayVary(function string) bool {
 	flags, listed := builtinFlags[function]

@@ -36,6 +36,7 @@ create function report(c refcursor) returns void language plpgsql as $$ begin op
 create function constant() returns void language plpgsql as $$ begin execute 'insert into heap ' || 'values ($1)' using 1; end $$;
 create function computed(t name) returns void language plpgsql as $$ begin execute format('insert into heap values (%L)', t); end $$;
 create function book(int) returns bool language sql as 'insert into heap values ($1) returning true';
+create table granted (ok bool default has_table_privilege('jobs', 'select'));
 create domain latest int default newest();
 create view first_job as select * from jobs limit 1;
 create view late as select * from jobs where due < now();
@@ -98,12 +99,16 @@ var dependencies = map[Dependency]string{
 		insert into heap select id, 1 from jobs where due is not null
 		insert into jobs (tries, due) select v, now() from heap
 		insert into heap values (newest())
+		insert into jobs (state) values (has_table_privilege('jobs', 'select')::text)
+		insert into jobs (state) values (obj_description('jobs'::regclass, 'pg_class'))
+		update jobs set state = pg_get_serial_sequence('jobs', 'id') where id = 1
 		insert into jobs (id) values (1) on conflict (id) do update set tries = (select max(v) from heap)
 		with gone as (delete from heap where v = 1) select 1
 		with copied as (insert into heap select id from jobs) delete from jobs where id = 1
 		merge into jobs using heap on jobs.id = heap.id when matched then delete
 		insert into counted (tries) values (1)
 		insert into priced default values
+		insert into granted default values
 		do 'begin update jobs set tries = 1 where id = 1; end'
 		select count(*) from (select from jobs for update) locked
 		select 1 from jobs join heap using (id) for update of jobs
