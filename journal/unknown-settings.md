@@ -28,10 +28,13 @@ A transaction that is lost with its backend has made only what it is known to ha
 | Always run such code on a backend that lacks the name | Only argued. Exact, but any function can fail, so an application that connects for each request and logs its user in by a function would open a backend for each |
 | Do so once any reader of the name is known | Only argued. A policy is such a reader, so it is the same for row security |
 | Do so only after a refusal | Only argued. A pool of old sessions would get one needless error for each name and proxy, although a login for each of them costs nothing |
-| **For a known reader, for one session a second and eight at once. For 10 minutes after a refusal, while the class has half of [its allowance](replacing-backends.md)** | Few new sessions get no error at all, and a stream of them goes on pooling |
+| For a known reader, for one session a second and eight at once, and for more after a refusal | Built first. [A pool of 40 got errors](bugs/anonymous-writes-refused.md), and so did 10 of 146 short sessions |
+| **For a known reader, while the class has half of [its allowance](replacing-backends.md). For 10 minutes after code has skipped the name or failed, even if the session must wait** | Neither gets an error. A stream of sessions whose code always makes the name is not held back |
 
-Procedures that commit and cursors get no marker, and always have the second of those.
+Procedures that commit and cursors get no marker, and so need no known reader for the first of those.
 
 ## What it costs
 
-A round trip in a session's first transaction that may make the name. A session whose first such call fails, and that then reads the name without having set it, can get 55000 where it used to get an answer that was usually right.
+A round trip in a session's first transaction that may make the name, and with a known reader up to one login a session.
+After a skip or a failure, an application that connects for each request is held to the replacement limit for 10 minutes.
+Before it, and past half of the allowance, a session whose first such call fails can get 55000 where it used to get an answer that was usually right.

@@ -44,9 +44,6 @@ func (s *Session) require(more needs) {
 	if more.startup != nil {
 		s.joinWithStartup(more.startup)
 	}
-	if more.spare {
-		s.class.names.notePrecaution(s.r.now)
-	}
 	if len(more.unset) > 0 {
 		s.r.counters.UnsetMoves++
 		s.class.names.soughtAt = s.r.now

@@ -31,17 +31,23 @@ type doubts struct {
 
 // nameUse is what the sessions of a class have lately met with custom settings.
 type nameUse struct {
-	soughtAt    time.Duration            // when one last needed a backend that lacks some
-	modules     []effects.Setting        // of modules, which blocks have named after their first statement
-	refusedAt   map[string]time.Duration // when a read of an unknown setting last was
-	precautions time.Duration            // when those that have been taken are paid for
+	soughtAt time.Duration            // when one last needed a backend that lacks some
+	modules  []effects.Setting        // of modules, which blocks have named after their first statement
+	missedAt map[string]time.Duration // when a statement that might have made a setting last did not, or not surely
 }
 
-// notePrecaution and mayTakePrecaution allow one a second, and eight at once.
-func (u *nameUse) notePrecaution(now time.Duration) {
-	u.precautions = max(u.precautions, now) + time.Second
+func (u *nameUse) noteMissed(name string, now time.Duration) {
+	const most = 1024
+	if u.missedAt == nil {
+		u.missedAt = map[string]time.Duration{}
+	}
+	remember(u.missedAt, most, name, now)
 }
-func (u *nameUse) mayTakePrecaution(now time.Duration) bool { return u.precautions-now < 8*time.Second }
+
+func (u *nameUse) missedLately(name string, now time.Duration) bool {
+	at, missed := u.missedAt[name]
+	return missed && now-at < 10*time.Minute
+}
 
 // isUnknown reports whether a setting may be NULL or empty on a connection of the session's own.
 func (s *Session) isUnknown(name string) bool {
@@ -230,14 +236,9 @@ func (s *Session) unknownReads(stmts []effects.Statement, bind []byte) (names []
 
 // refusalOfUnknown also has the sessions that follow keep such a setting known.
 func (s *Session) refusalOfUnknown(names []string) *wire.Error {
-	const most = 1024
-	u := &s.class.names
-	if u.refusedAt == nil {
-		u.refusedAt = map[string]time.Duration{}
-	}
 	for _, name := range names {
 		s.r.noteReadUnset(name)
-		remember(u.refusedAt, most, name, s.r.now)
+		s.class.names.noteMissed(name, s.r.now)
 	}
 	return explained(newError(codeNotRunnable, `cannot tell whether the setting "%s" is unset or empty`, names[0]),
 		"An earlier statement may or may not have set it, on a server connection that had it from another session.",
@@ -245,9 +246,9 @@ func (s *Session) refusalOfUnknown(names []string) *wire.Error {
 }
 
 // precautions returns the settings that statements could leave unknown on this backend, if it is worth a
-// login to run them on another. One is always taken for a cursor or a procedure that commits, which get no marker.
+// login to run them on another: for a known reader, and for a cursor or a procedure that commits, which get no marker.
+// Only if a reader's setting has lately been missed is that worth a wait, so code that always makes it is never held back.
 func (s *Session) precautions(stmts []effects.Statement, bind []byte) (names []string) {
-	const remembered = 10 * time.Minute
 	w, c, now := s.w, s.class, s.r.now
 	if bind != nil && len(bind) == 0 || w.journal.Told() || w.journal.Verifying() || w.recovered || w.flags&markable != 0 || w.basis.Bar(w.asRun()) != "" {
 		return nil
@@ -256,13 +257,13 @@ func (s *Session) precautions(stmts []effects.Statement, bind []byte) (names []s
 		if sure || !s.lacks(name) || !s.backend.knows(name) || slices.Contains(w.needs.unset, name) {
 			return
 		}
-		at, refused := c.names.refusedAt[name]
+		read := s.hasStrictReader(name)
 		late := !set.Local && (st.IsCursor || st.Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped)
-		if late || refused && now-at < remembered || s.hasStrictReader(name) && c.names.mayTakePrecaution(now) {
+		if read && c.names.missedLately(name, now) || (read || late) && s.r.sched.CanSpare(c.Class) {
 			names = append(names, name)
 		}
 	})
-	if names == nil || !s.r.sched.CanSpare(c.Class) || c.failedAt != 0 && now-c.failedAt < time.Minute || c.planLogin().obstacle != "" {
+	if names == nil || c.failedAt != 0 && now-c.failedAt < time.Minute || c.planLogin().obstacle != "" {
 		return nil
 	}
 	return names
@@ -287,12 +288,15 @@ func (s *Session) keepMade() {
 	for _, name := range d.Made {
 		value, read := d.Value(name)
 		switch fate := d.Fate(name); {
-		case s.settings.Has(name), s.pin == pinOpaque, fate == session.Skipped, read && value == nil:
+		case s.settings.Has(name), s.pin == pinOpaque:
+		case fate == session.Skipped, read && value == nil:
+			s.class.names.noteMissed(name, s.r.now)
 		case fate == session.Proven, fate == session.Unnoted, fate == session.Expected && read:
 			s.keepName(name)
 		case read || !w.commit.LeftNothing(): // one that was lost with its backend has left nothing at all
 			s.keepName(name)
 			s.unknown = append(s.unknown, name)
+			s.class.names.noteMissed(name, s.r.now)
 		}
 	}
 	if len(s.unknown) > 0 {

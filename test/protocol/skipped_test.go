@@ -105,3 +105,31 @@ func TestOrdinaryTriggersAndJobsStayOnTheirBackend(t *testing.T) {
 		wantRows(t, pgtest.Connect(t, dsn), "Query select id from orders order by 1", "1", "2")
 	})
 }
+
+// A trigger and a view can tell NULL from empty, and each new session meets the one backend just after another has made the setting.
+func TestSessionsThatMayMissASettingBeginOnABackendThatCanTell(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][]string{
+		"skipped": {"Query begin", "Query select act_as(null)", "Query insert into orders values (1) returning who", "Query commit"},
+		"failed":  {"Query select login('wrong')", "Query table me"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, _, dsn := startSmall(t, 18, 1)
+			pgtest.Exec(t, dsn, `create table orders (n int, who text); create view me as select current_setting('app.who', true) as who;
+				create function audit() returns trigger language plpgsql as $$ begin
+					new.who := coalesce(current_setting('app.who', true), 'nobody'); return new; end $$;
+				create trigger audit before insert on orders for each row execute function audit();
+				create function act_as(v text) returns void language plpgsql as $$ begin
+					if v is not null then execute format('set local app.who = %L', v); end if; end $$;
+				create function login(v text) returns void language plpgsql as $$ begin
+					if v = 'wrong' then raise 'refused'; end if; perform set_config('app.who', v, false); end $$`)
+			for range 30 {
+				pgtest.Exec(t, dsn, "set app.who = ann", "table me")
+				p := connectPair(t, dsn, cluster.PrimaryNode(t).DSN)
+				p.agree(t, steps...)
+				p.close()
+			}
+		})
+	}
+}
