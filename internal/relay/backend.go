@@ -98,6 +98,9 @@ func (b *Backend) Connected(link Link, g Greeting) {
 		b.Node.Rest(r.now + dialRetry)
 		b.retire()
 	default:
+		if !b.replica {
+			b.class.primaryFailedAt = 0
+		}
 		// The server may have been restarted into another epoch while we dialled.
 		// If this one still stands after the login, it was not.
 		b.enter(pool.Unconfirmed)

@@ -40,6 +40,8 @@ type class struct {
 	failedAt time.Duration // when a login of a backend last did
 	probeAt  time.Duration // before then, its backends are sent no probe
 
+	primaryFailedAt time.Duration // when a login on the primary last failed, or zero if one has succeeded since
+
 	names           nameUse
 	logins          classLogins
 	private         *session.Settings        // the startup packet of its one session, if it is a private class

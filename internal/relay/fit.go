@@ -65,7 +65,7 @@ func (b *Backend) Fit(s *Session) fitness {
 		return use
 	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
 		n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
-		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || s.class.failedAt < s.w.began):
+		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || b.loginFailedAt() < s.w.began):
 		return replace
 	case b.soiledBy != nil && b.soiledBy != s:
 		return reset
@@ -73,6 +73,14 @@ func (b *Backend) Fit(s *Session) fitness {
 		return reset // a change that came through no proxy is found late, and may have put code where none was seen
 	}
 	return use
+}
+
+// loginFailedAt returns when the class last failed to open a backend like this one.
+func (b *Backend) loginFailedAt() time.Duration {
+	if b.replica {
+		return b.class.failedAt
+	}
+	return b.class.primaryFailedAt
 }
 
 // checkFit says whether statements may run on the session's backend.

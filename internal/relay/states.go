@@ -126,6 +126,7 @@ func (b *Backend) DialFailed(err error) {
 		b.Node.Rest(r.now + 10*dialRetry)
 		return
 	}
+	c.primaryFailedAt = r.now
 	b.Node.Rest(r.now + dialRetry)
 	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) {
 		b.Node.Bar(r.now + dialRetry)

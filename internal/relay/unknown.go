@@ -263,7 +263,7 @@ func (s *Session) precautions(stmts []effects.Statement, bind []byte) (names []s
 			names = append(names, name)
 		}
 	})
-	if names == nil || c.failedAt != 0 && now-c.failedAt < time.Minute || c.planLogin().obstacle != "" {
+	if names == nil || c.primaryFailedAt != 0 && now-c.primaryFailedAt < time.Minute || c.planLogin().obstacle != "" {
 		return nil
 	}
 	return names

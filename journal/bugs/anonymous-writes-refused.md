@@ -10,6 +10,8 @@ In a pool of 40, sessions without one got 55000 for every insert. So did 10 of 1
 
 **Fix.** Where a reader is known, every session begins on such a backend while one can be spared. Once code has skipped the name or failed, they wait for one.
 
+**After a failover.** None began so for a minute after any failed login, even on a dead node, and `TestRandomProgramsWithAFailover` got 55000. A login that succeeds on the primary now ends that pause.
+
 **What is left.** If sessions begin faster than backends can be spared, the first skips or failures in 10 minutes can still leave their sessions' setting unknown.
 
 **Test.** `TestSessionsThatMayMissASettingBeginOnABackendThatCanTell` in `test/protocol`. On a busy machine it is too slow to spend the allowance.
