@@ -12,7 +12,7 @@ README's [known issues](../README.md#known-issues), and [one file](bugs/not-bugs
 
 ## Bugs
 
-[`bugs`](bugs) has a file for each bug or kind of bug: 302 found, 256 fixed and 46 open. The README's [known issues](../README.md#known-issues) list the open ones,
+[`bugs`](bugs) has a file for each bug or kind of bug: 326 found, 306 fixed and 20 open. The README's [known issues](../README.md#known-issues) list the open ones,
 and the corners that a fixed one's file names as left. [The gate](data-gate.md) lists every place that can destroy data.
 
 ## Commit and replay

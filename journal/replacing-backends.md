@@ -44,3 +44,35 @@ A backend that had compiled a function with another tenant's types was closed wh
 ## What it costs
 
 An application that needs a new backend for every request, as one does that connects and makes a temporary table each time, runs at 20 requests a second on each proxy. A request whose text does not show it is held back only if, of its shape, one in 16 uses a backend up. Rarer ones draw on the allowance, but do not wait for it.
+
+On a quiet 32-core machine, three alternating runs of 3 s: 11,146 (10,757-12,243) a second with `nullif` on commit 72a1acf and 31,977 (29,513-32,120) on b12ae56; without it, 11,269 (10,475-12,161) and 29,207 (28,524-29,998).
+The former opened 574 to 672 backends in a run, and the latter 0 to 3, none for a setting.
+
+## A loss that is not explained
+
+In `experiments/safety-costs/run.sh`, blocks that write run at 0.69 to 0.77 of commit 72a1acf's rate. Our first guess was [the rounds](rounds.md), and was wrong: commits 6e53935 and eb93683, before and after them, gave 4,021 and 3,856 blocks a second.
+On a new cluster the same blocks lose about 10%, with the proxy's core the limit in both builds.
+
+The script runs a load in which half of the sessions make `app.tenant` before it runs the blocks, whose sessions lack that name. They are therefore picky, and the pool turns over only a quarter of a line for such requests.
+A run on a busy machine still showed moves and logins 2 to 7 s into the blocks, where 72a1acf had none, but no loss of throughput. So that cause is likely and not shown.
+
+## The figures of the release before
+
+From `docs/performance.md`, for the record:
+
+| Transactions a second | Commit 3599dc4 | Commit aa9f4a7 | Ratio |
+|---|---|---|---|
+| Point reads | 34,263 (33,998-36,486) | 33,908 (32,976-34,402) | 0.99 |
+| The same through a function | 35,629 (34,781-36,885) | 19,327 (18,860-19,368) | 0.54 |
+| `READ ONLY` blocks | 7,520 (7,484-8,235) | 7,417 (7,149-7,443) | 0.99 |
+| Reads of a custom setting that only some sessions make | 27,541 (26,800-30,056) | 25,045 (24,491-25,836) | 0.91 |
+| Single updates | 18,290 (16,105-18,885) | 17,649 (15,517-18,128) | 0.96 |
+| The same with a trigger | 17,813 (17,726-18,860) | 10,310 (9,041-10,513) | 0.58 |
+| Blocks of an update and a read | 6,409 (6,371-6,604) | 5,967 (5,551-6,286) | 0.93 |
+| The same, as simple queries | 6,747 (6,427-6,838) | 6,104 (5,524-6,147) | 0.90 |
+| Blocks with `RETURNING id` | 9,216 (9,090-9,907) | 8,996 (7,639-9,437) | 0.98 |
+| The same, as simple queries | 9,219 (8,727-10,535) | 8,964 (8,114-9,356) | 0.97 |
+| The same, prepared, by a role that may not read the sequence | 9,109 (7,877-9,901) | 5,533 (4,893-5,753) | 0.61 |
+| A read and then an update | 11,062 (10,375-11,331) | 10,887 (10,099-11,581) | 0.98 |
+| Longest wait in a crash, ms | 145 (105-155) | 123 (102-208) | 0.85 |
+| Until the crashed node streams again, ms | 3,408 (883-3,836) | 1,181 (1,105-2,101) | 0.35 |
