@@ -29,7 +29,7 @@ Each run had other work beside it.
 | The linters, the compilation for the race detector and the simulations run beside the fault tests, at the lowest priority | Kept. The fault tests keep their cores, and have no other cluster beside them |
 | 60 tests at once, on disk | **Failed.** The guess was that most tests only wait. But `initdb` and base backups saturated the disk, and clusters did not start within 90 s |
 | The same in memory | **Failed.** The load average passed 600, that stage took 15 minutes, and 20 tests failed, most by unplanned failovers |
-| About 35 at once, in memory, with the tests that fill a machine one after another | Kept. That stage took 523 s |
+| About 35 at once, in memory, with the tests that fill a machine one after another | Kept. That stage took 482 and 523 s, and the whole of `.ci/run` 829 and 891 s. The aim of 12 minutes is missed: the fault tests and pgx's take 6, and the rest is bound by the processors |
 
 The fault tests' clusters stay on disk. No limit, workload or seed was changed.
 
