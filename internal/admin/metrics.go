@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -127,6 +128,14 @@ var proxyMetrics = []metric[snapshot]{
 		maps.Copy(counts, s.Counters.Errors)
 		for _, code := range slices.Sorted(maps.Keys(counts)) {
 			e(float64(counts[code]), code)
+		}
+	}},
+	{"failures_total", "sqlstate cause", "Each 40001, 08007 and ended session that the proxy caused.", func(s *snapshot, e emit) {
+		byLabels := func(a, b relay.Failure) int {
+			return cmp.Or(cmp.Compare(a.Code, b.Code), cmp.Compare(a.Cause, b.Cause))
+		}
+		for _, f := range slices.SortedFunc(maps.Keys(s.Counters.Failures), byLabels) {
+			e(float64(s.Counters.Failures[f]), f.Code, string(f.Cause))
 		}
 	}},
 }

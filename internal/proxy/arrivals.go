@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // arrivals takes in the sessions of a worker that has died, or is being upgraded.
@@ -106,14 +107,20 @@ func (a *arrivals) take(o keeper.Offer) {
 	}
 	var in *relay.Inherited
 	var farewell []byte
+	var fatal *wire.Error
 	if len(conn.Progress) > 0 {
 		in, farewell, err = relay.Inherit(conn.Progress, saved, a.restorer, func(cell uint32) (relay.Login, error) { return a.login(o.Arena, cell) })
-		a.logLoss("", err)
+		if !errors.As(err, &fatal) {
+			a.logLoss("", err)
+		}
 	}
 	a.room <- struct{}{}
 	p.arriving.Add(1)
 	p.loop.Post(func() {
 		var err error
+		if fatal != nil {
+			p.relay.ReportFailure(fatal)
+		}
 		if in != nil {
 			err = a.resume(conn, in)
 		} else {

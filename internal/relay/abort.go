@@ -115,7 +115,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		return
 	}
 	if w.started && s.backend != nil && (s.pin != "" || w.opaque || w.flags&effects.SessionLock != 0) {
-		s.doom = errStateLost("what it held on its server connection")
+		s.doom = errHoldingLost(cmp.Or(s.pin, s.lostState(), "its advisory locks"))
 	}
 	if w.commit.Phase() != replay.Proven {
 		s.undoDiscard()

@@ -135,7 +135,7 @@ func (s *Session) judgedLate() bool {
 		}
 	})
 	if left {
-		s.fail(errStateLost(lostToDefinition))
+		s.fail(errHoldingLost(lostToDefinition))
 	}
 	return !left
 }

@@ -1,9 +1,11 @@
 package relay
 
+import "holdfast/internal/replay"
+
 // ALTER SYSTEM writes a file and no log, so the barrier behind it proves nothing.
 // Its acknowledgement waits until the agents have passed the change on.
 
-var errNotCarried = explained(newError(codeOutcomeUnknown, "ALTER SYSTEM is not known to have reached the standbys"),
+var errNotCarried = explained(because(replay.NotOnStandby, newError(codeOutcomeUnknown, "ALTER SYSTEM is not known to have reached the standbys")),
 	"It has run on the primary, but a failover may undo it, or may have.", "Run it again.")
 
 var errSpoilsSettings = explained(newError("42602", "ALTER SYSTEM cannot store a setting whose name has a dollar sign or more than one dot"),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -79,7 +80,7 @@ func (c *compiled) speaks(s *Session) bool {
 	return c.dialect.isFreeFor(s) || s.told == nil || c.dialect.is(s.dialect())
 }
 
-var errCompiledForAnother = explained(newError(codeSerialization, "a function has been compiled under other settings or another definition"),
+var errCompiledForAnother = explained(because(replay.BackendUnfit, newError(codeSerialization, "a function has been compiled under other settings or another definition")),
 	"Its meaning depends on those, and the transaction is tied to that server connection.", "Run the transaction again, or connect again.")
 
 // choiceBy identifies the session's values of some settings, as the statements will find them.

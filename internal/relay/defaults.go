@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 )
 
@@ -117,7 +118,7 @@ func (s *Session) unlikeSetting(stmts []effects.Statement, bind []byte) string {
 func (s *Session) keepsDefaults(stmts []effects.Statement, bind []byte) bool {
 	name := s.unlikeSetting(stmts, bind)
 	if name != "" {
-		s.fail(errStateLost(lostDefault(name)))
+		s.fail(errStateLost(replay.SessionSettings, lostDefault(name)))
 	}
 	return name == ""
 }

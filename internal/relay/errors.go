@@ -61,27 +61,27 @@ var (
 		"The statement did not run. Temporary tables, advisory locks and held cursors each tie one up.", "Raise the connection budget.")
 	errLexingChanged = explained(newError(codeUnsupported, "the query string changes how its own later statements would be read"),
 		"It sets client_encoding or standard_conforming_strings, and the proxy must send it in pieces.", "Send that SET as a query of its own.")
-	errCommitUnknown = explained(newError(codeOutcomeUnknown, "the outcome of the transaction is unknown"),
+	errCommitUnknown = explained(because(replay.NoVerdict, newError(codeOutcomeUnknown, "the outcome of the transaction is unknown")),
 		"It may have committed: the connection to the server was lost, and no proof could be had in time.", checkBeforeRetry)
-	errEffectUnknown = explained(newError(codeOutcomeUnknown, "the outcome of the statement is unknown"),
+	errEffectUnknown = explained(because(replay.ActsOutside, newError(codeOutcomeUnknown, "the outcome of the statement is unknown")),
 		"It may have committed: the connection to the server was lost while a statement that commits on its own, "+
 			"or acts outside its transaction, was at work.", checkBeforeRetry)
-	errReplyLost = explained(newError(codeOutcomeUnknown, "the reply to the transaction was lost"),
+	errReplyLost = explained(because(replay.ReplyLost, newError(codeOutcomeUnknown, "the reply to the transaction was lost")),
 		"It did commit, but the connection to the server was lost before its results arrived.", "Do not run it again.")
 )
 
 func errPartlyDone(cause *wire.Error) *wire.Error {
-	return explained(newError(codeOutcomeUnknown, "the request was interrupted"),
+	return explained(because(replay.PartlyDone, newError(codeOutcomeUnknown, "the request was interrupted")),
 		"An earlier transaction in it did commit, or may have acted outside the database; the rest of it took no effect: "+cause.Message+".", checkBeforeRetry)
 }
 
 func errNotReplayed(cause replay.Cause) *wire.Error {
-	return explained(newError(codeSerialization, "could not serialize access due to the loss of the server connection"),
+	return explained(because(cause, newError(codeSerialization, "could not serialize access due to the loss of the server connection")),
 		"The transaction did not commit, and could not be carried over: "+cause.Explain()+".", "Run the transaction again.")
 }
 
-func errStateLost(what string) *wire.Error {
-	return withSeverity(wire.SeverityFatal, explained(newError(codeSessionLost, "session state was lost: %s", what), "", "Connect again."))
+func errStateLost(cause replay.Cause, what string) *wire.Error {
+	return withSeverity(wire.SeverityFatal, explained(because(cause, newError(codeSessionLost, "session state was lost: %s", what)), "", "Connect again."))
 }
 
 func errLimit(what string, limit int) *wire.Error {

@@ -9,7 +9,6 @@ import (
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
 	"holdfast/internal/replay"
-	"holdfast/internal/wire"
 )
 
 // Counters only ever grow.
@@ -42,8 +41,9 @@ type Counters struct {
 
 	InDoubt, DoubtCommitted, DoubtAborted, DoubtUnknown uint64
 
-	Errors  map[string]uint64 // of the proxy's own, by SQLSTATE
-	Latency Histogram         // of requests
+	Errors   map[string]uint64 // of the proxy's own, by SQLSTATE
+	Failures map[Failure]uint64
+	Latency  Histogram // of requests
 }
 
 // FirstBucket is the upper bound of a Histogram's first bucket.
@@ -58,13 +58,6 @@ type Histogram struct {
 func (h *Histogram) add(d time.Duration) {
 	h.Buckets[min(bits.Len64(uint64(max(d-1, 0)/FirstBucket)), len(h.Buckets)-1)]++
 	h.Sum += d
-}
-
-func (r *Relay) count(e *wire.Error) {
-	if r.counters.Errors == nil {
-		r.counters.Errors = map[string]uint64{}
-	}
-	r.counters.Errors[e.Code]++
 }
 
 func (r *Relay) logVerdict(d control.Doubt, v control.Verdict, err error, took time.Duration) {
@@ -193,6 +186,7 @@ func (r *Relay) Snapshot() Snapshot {
 		Pinned: r.pinned, JournalBytes: r.journals.Bytes, Counters: r.counters,
 	}
 	snap.Counters.Errors, snap.Counters.Replaced = maps.Clone(r.counters.Errors), r.sched.Replaced
+	snap.Counters.Failures = maps.Clone(r.counters.Failures)
 	for name := range r.paused {
 		snap.Paused = append(snap.Paused, name)
 	}
@@ -281,11 +275,11 @@ func (r *Relay) DescribeClients() []ClientInfo {
 func (c *Counters) countOver(w *work) {
 	if c.Requests += uint64(w.joined); w.executed {
 		c.Transactions += 1 + uint64(w.joined)
-	}
-	if w.replica {
-		c.ReplicaReads += 1 + uint64(w.joined)
-	} else if w.read {
-		c.PrimaryReads++
+		if w.replica {
+			c.ReplicaReads += 1 + uint64(w.joined)
+		} else if w.read {
+			c.PrimaryReads++
+		}
 	}
 	if w.recovered && w.attempts > 0 {
 		c.Rescued++

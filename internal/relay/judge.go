@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
+	"holdfast/internal/replay"
 	"holdfast/internal/schemawatch"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -360,10 +361,10 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	return false
 }
 
-var errSchemaChanged = explained(newError(codeSerialization, "could not serialize access due to a concurrent change of the schema"),
+var errSchemaChanged = explained(because(replay.SchemaChanged, newError(codeSerialization, "could not serialize access due to a concurrent change of the schema")),
 	"A statement may have run a new definition without a custom setting that it reads. The transaction did not commit.", "Run the transaction again.")
 
-var errCommittedWithout = explained(newError(codeOutcomeUnknown, "the statement met a concurrent change of the schema"),
+var errCommittedWithout = explained(because(replay.SchemaChanged, newError(codeOutcomeUnknown, "the statement met a concurrent change of the schema")),
 	"It may have run a new definition without a custom setting that it reads, and may have committed what that wrote.", checkBeforeRetry)
 
 // lacksSettings reports whether statements read a setting that the backend does not have as the session does.

@@ -262,7 +262,7 @@ func (h *hub) broadcast(msg []byte) {
 // missNotifications ends a listener, without cutting into a request.
 func (s *Session) missNotifications() {
 	s.stopListening()
-	if s.doom = errStateLost(pinListen + "; it may have missed notifications"); s.w == nil {
+	if s.doom = errHoldingLost(pinListen + "; it may have missed notifications"); s.w == nil {
 		s.end(s.doom)
 	}
 }

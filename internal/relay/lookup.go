@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/pool"
+	"holdfast/internal/replay"
 	"holdfast/internal/route"
 	"holdfast/internal/wire"
 )
@@ -86,7 +87,7 @@ func (r *Relay) learn(c *class, now *control.Outset) {
 		r.endClass(c, withSeverity(wire.SeverityFatal, gone), true)
 		return
 	case now.RoleOID != c.Outset.RoleOID:
-		r.endClass(c, errStateLost("its role has been dropped"), false)
+		r.endClass(c, errStateLost(replay.LoginRevoked, "its role has been dropped"), false)
 		return
 	}
 	was, stood := l.latest, l.latest.StoodUntil(now)
@@ -152,7 +153,7 @@ func (r *Relay) prepareLogin(c *class, node string) (login backendLogin, who Ide
 		}
 		return login, who, true
 	case r.serving() && (c.Primary.Open() == 0 || c.Primary.First() != nil && r.now-max(c.Primary.First().Place, r.servingSince) > obstaclePatience):
-		c.turnAway(func(s *Session) { s.fail(errStateLost(login.obstacle)) })
+		c.turnAway(func(s *Session) { s.fail(errStateLost(replay.LoginRevoked, login.obstacle)) })
 	}
 	return login, who, false
 }
@@ -207,7 +208,7 @@ func (b *Backend) refused(refusal *wire.Error) {
 			if s.told == nil {
 				s.end(refusal)
 			} else {
-				s.fail(errStateLost("the server no longer admits it: " + refusal.Message))
+				s.fail(errStateLost(replay.LoginRevoked, "the server no longer admits it: "+refusal.Message))
 			}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -76,7 +77,7 @@ func (s *Session) checkModules(stmts []effects.Statement, bind []byte) step {
 	return step{}
 }
 
-var errModuleUnloaded = explained(newError(codeSerialization, "the module of this setting has yet to be loaded"),
+var errModuleUnloaded = explained(because(replay.BackendUnfit, newError(codeSerialization, "the module of this setting has yet to be loaded")),
 	"Loading it now would take the transaction's snapshot too early.", "Run the transaction again.")
 
 // loadModules has the backend load the libraries of these functions.

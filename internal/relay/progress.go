@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/checkpoint"
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -171,7 +172,7 @@ func readError(r *checkpoint.Reader) *wire.Error {
 	if r.Uint() == 0 {
 		return nil
 	}
-	return &wire.Error{Severity: r.Text(), Code: r.Text(), Message: r.Text(), Detail: r.Text(), Hint: r.Text(), Routine: r.Text()}
+	return &wire.Error{Severity: r.Text(), Code: r.Text(), Message: r.Text(), Detail: r.Text(), Hint: r.Text(), Routine: r.Text(), Cause: string(replay.WorkerDied)}
 }
 
 func appendUnheard(dst []byte, u *Unheard) []byte {

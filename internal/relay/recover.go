@@ -78,9 +78,9 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 		case s.told == nil && err.Code != codeCanceled:
 			s.end(err)
 		case s.pin != "":
-			s.end(errStateLost(s.pin))
+			s.end(errHoldingLost(s.pin))
 		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
-			s.end(errStateLost("the server refuses one of its settings: " + err.Message))
+			s.end(errStateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
 		default:
 			w.misfits, w.unmarked, w.unstacked = w.misfits+1, false, true
 			w.commit.Skip()
@@ -100,11 +100,11 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	case w != nil && w.started:
 	case s.pin != "" && s.midRequest && s.partlyDone:
-		s.doom = errStateLost(s.pin)
+		s.doom = errHoldingLost(s.pin)
 		s.setPin("")
 		return
 	case s.pin != "":
-		s.end(errStateLost(s.pin))
+		s.end(errHoldingLost(s.pin))
 		return
 	default:
 		s.wake()
@@ -239,7 +239,7 @@ func (s *Session) decide(killed *wire.Error) {
 	case killed != nil:
 		s.doom = killed
 	case lost != "":
-		s.doom = errStateLost(lost)
+		s.doom = errHoldingLost(lost)
 	}
 	if w.params = w.initial; c.Phase() == replay.Proven {
 		w.out.Outlived()

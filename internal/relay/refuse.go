@@ -15,8 +15,7 @@ import (
 
 // raise fails the current request, which no backend is working on.
 func (s *Session) raise(e *wire.Error) {
-	w, told := s.w, s.forRequest(e)
-	s.r.count(told)
+	w, told := s.w, s.report(s.forRequest(e))
 	w.out.Add(told.Append(nil))
 	looksUp := w.script.looksUp() && !w.takenForFailed(w.status)
 	s.skipRequest(w.script.active)
@@ -25,7 +24,7 @@ func (s *Session) raise(e *wire.Error) {
 			w.lost = e
 		}
 		if w.lost != nil {
-			w.untold, w.failedBefore = looksUp, false
+			w.lost, w.untold, w.failedBefore = repeated(w.lost), looksUp, false
 			s.noteLoss(w.lost)
 		}
 	}

@@ -202,20 +202,22 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	switch {
 	case e.reads == refusal:
-		told := s.forRequest(w.refusal)
-		s.r.count(told)
+		told := s.report(s.forRequest(w.refusal))
 		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
-			w.refused, w.mustRoll = w.refusal, true
+			w.refused, w.mustRoll = repeated(w.refusal), true
 		}
 	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
-		msg = s.forRequest(errNotRunAgain).Append(nil)
+		told := s.forRequest(errNotRunAgain)
+		if msg = told.Append(nil); !s.rollbackUndoesAll() {
+			_ = s.report(told)
+		}
 	case w.targets != nil && w.targets.refusal != nil:
-		msg, w.targets.refusal = s.forRequest(w.targets.refusal).Append(nil), nil
+		msg, w.targets.refusal = s.report(s.forRequest(w.targets.refusal)).Append(nil), nil
 	case string(code) == codeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
 		msg = errFailedBlock.Append(nil)
 	case w.flags&effects.ReadsSequence != 0 && quotesLost(msg):
-		msg = s.forRequest(errSequenceLost).Append(nil)
+		msg = s.report(s.forRequest(errSequenceLost)).Append(nil)
 	case e.sent == wire.Bind && string(code) == codeProtocol:
 		msg = s.withOwnName(msg, e.name)
 	case placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:

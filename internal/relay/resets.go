@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -61,7 +62,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 			s.class.resetLate = append(s.class.resetLate, sure)
 		}
 		s.joinWithStartup(names)
-		s.fail(explained(errResetInCode(codeSerialization, sure), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again."))
+		s.fail(explained(because(replay.BackendUnfit, errResetInCode(codeSerialization, sure)), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again."))
 	}
 	return false
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -80,7 +81,7 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 	return step{}
 }
 
-var errSnapshotTaken = explained(newError(codeSerialization, "the snapshot has been taken too early"),
+var errSnapshotTaken = explained(because(replay.BackendUnfit, newError(codeSerialization, "the snapshot has been taken too early")),
 	"A query has put back a setting from the startup packet after RESET, and the transaction is too large to start over.", "Reset it before the transaction.")
 
 func (s *Session) mayStartOver() bool {

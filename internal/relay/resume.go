@@ -80,16 +80,16 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 	}
 	switch {
 	case in.torn:
-		return nil, nil, errStateLost("the rest of a message that it was being sent")
+		return nil, nil, errStateLost(replay.WorkerDied, "the rest of a message that it was being sent")
 	case in.cut:
-		return in.giveUp(errStateLost("a request or statements that were too large to be kept"))
+		return in.giveUp(errStateLost(replay.WorkerDied, "a request or statements that were too large to be kept"))
 	case in.crashes > 2*maxCrashes:
 		return in.giveUp(withSeverity(wire.SeverityFatal, errCrashes))
 	}
 	values, valuesErr := restorer.Load(saved, in.statements)
 	who, loginErr := login(cell)
 	if in.input, err = saved.Tape(checkpoint.Input); cmp.Or(err, valuesErr, loginErr) != nil || len(in.input) != in.progress.input() {
-		return in.giveUp(errStateLost(lostCheckpoint))
+		return in.giveUp(errStateLost(replay.WorkerDied, lostCheckpoint))
 	}
 	in.Login, in.State, in.standing, in.untold = who, values.State, values.Standing, values.Untold
 	return in, nil, nil
@@ -131,6 +131,9 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	}
 	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
 	w.lost, w.untold, w.failedBefore, w.due = h.lost, h.untold, h.failedBefore, r.now+r.holdLimit()
+	if w.lost != nil && w.block && !w.untold {
+		w.lost = repeated(w.lost)
+	}
 	h.waiting = s.park(forVerdict)
 	catchUp()
 	if !s.closed {

@@ -260,7 +260,7 @@ func (s *Session) noteProgress(p *progress) {
 	w := s.w
 	p.midRequest, p.partlyDone, p.torn, p.cut, p.doom = s.midRequest, s.partlyDone, s.client.Torn(), s.toDrop > 0, s.doom
 	if what := s.heldByProcess(); what != "" && p.doom == nil {
-		p.doom = errStateLost(what)
+		p.doom = errHoldingLost(what)
 	}
 	if w == nil {
 		s.kept.heir = nil
@@ -351,7 +351,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	if o.marked || o.uncovered {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
 		if what := s.lostIfCommitted(); what != "" {
-			o.doomIfCommitted = errStateLost(what)
+			o.doomIfCommitted = errHoldingLost(what)
 		}
 	}
 	if o.marked {

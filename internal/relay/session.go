@@ -148,10 +148,10 @@ func (s *Session) end(e *wire.Error) {
 	if s.closed {
 		return
 	}
-	if s.r.count(e); s.partlyDone && !aimedAtSession(e.Code) {
-		s.client.Interrupt(errPartlyDone(e))
+	if s.partlyDone && !aimedAtSession(e.Code) {
+		s.client.Interrupt(s.report(errPartlyDone(e)))
 	}
-	if s.client.End(withSeverity(wire.SeverityFatal, e)) {
+	if s.client.End(s.report(withSeverity(wire.SeverityFatal, e))) {
 		s.r.lingering = append(s.r.lingering, lingering{s.client, s.r.now})
 	}
 	s.close()

@@ -46,7 +46,9 @@ func TestAClientsParseCostsNeitherAPlanNorThePrimaryAnything(t *testing.T) {
 	w.want("the backend is a replica's, and has the statement", b.replica && warm != nil, true)
 	w.want("it has the second client's beside it", b.unnamed, second.s.statements.Get([]byte("s")))
 	w.want("the statement that it had", b.statements[alias], warm)
-	w.want("requests that replicas served", w.relay.counters.ReplicaReads, uint64(2))
+	for _, other := range w.relay.backends {
+		w.want("the primary has either", !other.replica && (other.unnamed != nil || other.statements[alias] != nil), false)
+	}
 }
 
 func TestACopyStandsOnlyForStatementsWhoseChangesItsServerHad(t *testing.T) {

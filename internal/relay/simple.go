@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func (c *script) unfinished() bool {
 	return c.active && !c.stopped && (c.query == nil || c.next < len(c.query.Statements))
 }
 
-var errSplitChanged = explained(newError(codeSerialization, "could not serialize access due to a change within the proxy"),
+var errSplitChanged = explained(because(replay.WorkerDied, newError(codeSerialization, "could not serialize access due to a change within the proxy")),
 	"The rest of the query did not run, since the proxy could no longer tell where its statements begin.", "Run the transaction again.")
 
 // keepPlace follows an analysis of the text. An analyzer cuts a text at its semicolons, or leaves it whole if its grammar

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -284,7 +285,7 @@ func (s *Session) refusalOfMisread(names []string) *wire.Error {
 	if s.pin != "" {
 		code, hint = codeUnsupported, "Connect again."
 	}
-	return explained(newError(code, `the setting "%s" cannot be shown as unset`, names[0]),
+	return explained(because(replay.BackendUnfit, newError(code, `the setting "%s" cannot be shown as unset`, names[0])),
 		"Another session has made it on the server connection to which this one is tied.", hint)
 }
 

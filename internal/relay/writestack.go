@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
+	"holdfast/internal/replay"
 	"holdfast/internal/wire"
 )
 
@@ -98,14 +99,18 @@ func (s *Session) secureCommit() {
 	s.send(closeOwnPortal, closing)
 }
 
-var errNotRunAgain = explained(newError(codeSerialization, "could not serialize access due to a concurrent change of the schema"),
+var errNotRunAgain = explained(because(replay.SchemaChanged, newError(codeSerialization, "could not serialize access due to a concurrent change of the schema")),
 	"The write was rolled back, and may have run a new definition whose effects a rollback does not undo.", "Run the transaction again.")
 
 // mayRunAgainAlone reports whether the attempt is a write that has failed by the proxy's own timeout or schema check, and has left nothing.
 // It may have run a definition that would have changed the session, but the rollback has undone that.
 func (s *Session) mayRunAgainAlone() bool {
 	w := s.w
-	return w.overran && w.commit.LeftNothing() && s.pin == "" && w.flags&effects.SetsSequence == 0
+	return w.overran && w.commit.LeftNothing() && s.rollbackUndoesAll()
+}
+
+func (s *Session) rollbackUndoesAll() bool {
+	return s.w.commit.Covered() && s.pin == "" && s.w.flags&effects.SetsSequence == 0
 }
 
 // runAgainAlone starts over with a write that has overrun and left its backend. It takes its turn like any other.

@@ -1,6 +1,6 @@
 package replay
 
-// Cause is why a transaction is not replayed. It is empty if nothing stands in the way.
+// Cause is why a transaction is not replayed, its outcome is unknown, or its session ends. It is empty if nothing stands in the way.
 type Cause string
 
 // The causes. Each value is fit to be a metric's label.
@@ -30,6 +30,33 @@ const (
 
 	// ShowsGenerated refuses nothing. It is why a replay would most likely end with RepliesDiffer.
 	ShowsGenerated Cause = "shows_generated"
+)
+
+// The causes whose errors have words of their own.
+const (
+	// Of a 40001 without any failover.
+	BackendUnfit Cause = "backend_unfit" // its backend had something of another session's, or lacked something of its own
+
+	// Of 08007.
+	NoVerdict    Cause = "no_verdict"
+	ReplyLost    Cause = "reply_lost"
+	PartlyDone   Cause = "partly_done"
+	NotOnStandby Cause = "not_on_standbys"
+
+	// Of a session's end.
+	TemporaryTables   Cause = "temporary_tables"
+	AdvisoryLocks     Cause = "advisory_locks"
+	HeldCursors       Cause = "held_cursors"
+	Listener          Cause = "listener"
+	SessionSettings   Cause = "session_settings"
+	UnknownState      Cause = "unknown_state"
+	LoginRevoked      Cause = "login_revoked"
+	Terminated        Cause = "terminated"
+	Timeout           Cause = "timeout"
+	ProtocolViolation Cause = "protocol_violation"
+	OverLimit         Cause = "over_limit"
+	InternalError     Cause = "internal_error"
+	Other             Cause = "other"
 )
 
 var explanations = map[Cause]string{

@@ -10,6 +10,10 @@ const (
 // Error is an ErrorResponse, or a NoticeResponse if its severity is WARNING.
 type Error struct {
 	Severity, Code, Message, Detail, Hint, Routine string
+
+	// These are for the proxy's log and counters, and are not sent.
+	Cause    string `json:",omitempty"`
+	Repeated bool   `json:",omitempty"` // its client has had it before
 }
 
 func (e *Error) Error() string { return e.Severity + " " + e.Code + ": " + e.Message }
