@@ -1,7 +1,7 @@
 # A new primary must not issue a value that a client has seen
 
 **Decision.** A reply that may show a sequence's value waits until the quorum has the log of the draw, unless a *reservation* covers it. A reservation is a row in the replicated catalog that has any later primary
-move the sequence on by a span before it serves. We call that move the *seal*.
+take the sequence to a floor, and on by a span, before it serves. We call that move the *seal*.
 
 ## The problem
 
@@ -37,13 +37,12 @@ The first five were tried in a prototype, with replication stalled before a cras
 ## Why it holds
 
 - The proxy reads `pg_sequence_last_value` after a statement that draws, in the same packet. That is at or past what was shown, also with `CACHE`, and unlike `currval` it cannot fail the transaction.
-- Once the quorum has the log of the time of a reading, that reading is an *anchor*: any later primary has the sequence at least there.
-- With a reservation of a span, that primary moves at least that far on from there. So a value within the span of an anchor is shown at once. Any other waits.
-- A reservation is a distance and not a bound. So it is renewed every 5 s whatever the rate, and never takes a restarted sequence back to its old values.
+- Once the quorum has the log of the time of a reading, that reading is an *anchor*. A reservation's floor is an anchor, rounded down to half of its span.
+- A later primary moves the sequence at least a span past the floor. So a value within the span of the floor is shown at once. Any other waits.
 - A proxy relies on one for 10 s from its request, and the agent drops it after 15. The record of the drop follows those of all the draws that relied on it.
 - The winner needs nothing from any proxy or other agent. A second failover finds the same rows, and moves the sequences again.
 
-The span is three times the sequence's lead over its anchor, rounded up to a power of two. A sequence gets none for its first eight readings, or if it has less than 256 spans left.
+The span is six times the sequence's lead over its anchor, rounded up to a power of two. It also doubles, up to 8,192, while floors last less than a second. A sequence gets none for its first eight readings, or if it has less than 256 spans left.
 
 ## What it costs
 
@@ -69,7 +68,7 @@ The built-in database logged a sequence only with a commit, so the log of the ti
 
 ## A sequence that is set back
 
-The argument needs the winner to have the sequence at its anchor or beyond. [A tester showed](bugs/value-shown-under-a-void-reservation.md) that `setval` breaks that, and the other forms followed.
+At first a reservation was only a distance from the latest anchor, renewed every 5 s whatever the rate. That needed the winner to have the sequence at its anchor or beyond. [A tester showed](bugs/value-shown-under-a-void-reservation.md) that `setval` breaks that, and the other forms followed.
 
 | Change | How a proxy learns of it | Cost |
 |---|---|---|
@@ -80,11 +79,31 @@ The argument needs the winner to have the sequence at its anchor or beyond. [A t
 Not taken, and only argued:
 
 - Running `setval` as an exposure. A proxy that holds replies for another reason is not asked to quote one, so it can miss a short one, and a migration would keep the fleet holding for hours.
-- A floor in the reservation. The anchor moves every millisecond, and the floor every 5 s.
 - Having the winner read the sequence's last records. `pg_walinspect` does not show their values, and a `setval` looks like a `nextval` there.
+
+## The floor
+
+One form was left: [a direct `setval`, after which the sequence catches up](bugs/direct-setval-goes-unnoticed.md) while the standbys lag.
+
+| Option | |
+|---|---|
+| Read the sequence before the statement too | Only argued. It misses a sequence that another client has taken forward again |
+| Proxies tell the winner what they have shown | That is the claims again, which a proxy that dies with the primary leaves unsaid |
+| **The reservation names a floor, and the proxy counts from there** | Nothing has to be noticed |
+
+We had turned a floor down because "the anchor moves every millisecond, and the floor every 5 s". That was a wrong guess: the floor can move as often as it must, and a wider span makes that about once a second.
+To move it takes the agent one statement and a commit. It takes no login, since the origins' catalog is shared, and one look at the sequence serves for 65,536 values.
+The price is a wider gap: at 1,000 draws a second the span was 8,192.
+
+The floor may be any distance ahead, so the winner uses `setval` under the lock from the options above. Only a sequence that is behind its floor gets that.
+A floor names the sequence's file, so a restart voids it. A cycling sequence that is more than half of its range behind is taken to have cycled.
+
+The floor would also undo a `setval` that was meant. So the announcement stays: once every proxy has heard it, the agent drops the floors that were granted before.
+A direct `setval` is undone by a failover in the next 15 s, which is a gap and no duplicate.
+
+The span keeps an origin of its own, and the floor is never past what the quorum has. So a winner that knows no floors still moves far enough, unless the sequence was set back.
 
 ## What it does not cover
 
 - Draws on a direct connection.
-- A `setval` backwards on a direct connection, or in code that is not understood, if the sequence is past its anchor again by a proxy's next reading and the standbys have the first and lack the second. It leaves no other trace.
 - A sequence that the winner cannot draw from for 5 s, as when a prepared transaction has altered it. The epoch then opens with a warning, and the agent goes on trying.

@@ -59,6 +59,7 @@ type SchemaChange struct {
 	Changes  effects.Changes
 	Early    bool // it cannot commit yet
 	Over     bool
+	Setval   bool `json:",omitempty"` // it may have set a sequence back
 }
 
 // CatalogRequest asks for what the holder of a digest lacks.

@@ -75,6 +75,75 @@ func TestTheSealMovesReservedSequencesOn(t *testing.T) {
 	})
 }
 
+func fromFloor(t testing.TB, b backend, name string, floor int64) control.Reservation {
+	t.Helper()
+	r := reservation(t, b, name, 64)
+	r.Floor = control.Floor{File: uint32(count(t, b.Conn, "select pg_relation_filenode($1::text)::int8", name)), Value: floor, Descends: floor < 0}
+	return r
+}
+
+func TestTheSealTakesASequenceThatWasSetBackToItsFloor(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		h := startSolo(t, version, 10)
+		p, b := startStandIn(t, h.cfg, "p"), h.backend(t)
+		p.dialFrontier(t).ask(t)
+		const far = 1 << 60
+		cases := []struct {
+			name, options, then string
+			floor               int64
+			next                int
+		}{
+			{name: "ahead", floor: 1000, then: "select setval('ahead', 1010)", next: 1075},
+			{name: "back", floor: 1000, then: "select setval('back', 1)", next: 1065},
+			{name: "uncalled", floor: 1000, then: "select setval('uncalled', 1, false)", next: 1065},
+			{name: "far", options: "increment 3", floor: far, then: "select setval('far', 3)", next: far + 2 + 66 + 3},
+			{name: "blocks", options: "increment 50", floor: 1024, then: "select setval('blocks', 1)", next: 1201},
+			{name: "down", options: "increment -1", floor: -1000, then: "select setval('down', -1)", next: -1065},
+			{name: "restarted", floor: 1000, then: "alter sequence restarted restart", next: 66},
+			{name: "cycled", options: "cycle maxvalue 100000", floor: 80000, then: "select setval('cycled', 100000), nextval('cycled')", next: 66},
+			{name: `"it's ""odd"" %s"`, floor: 1000, then: `select setval('"it''s ""odd"" %s"', 1)`, next: 1065},
+		}
+		for _, c := range cases {
+			b.run(t, fmt.Sprintf("create sequence %s %s", c.name, c.options))
+			count(t, b.Conn, "select nextval($1::text)", c.name)
+			if p.reserve(t, fromFloor(t, b, c.name, c.floor)) {
+				t.Errorf("%s was granted a floor that it had not reached", c.name)
+			}
+			count(t, b.Conn, "select setval($1::text, $2)", c.name, c.floor)
+			if !p.reserve(t, fromFloor(t, b, c.name, c.floor/2)) || !p.reserve(t, fromFloor(t, b, c.name, c.floor)) {
+				t.Errorf("%s was refused", c.name)
+			}
+			b.run(t, c.then)
+		}
+		if n := count(t, b.Conn, "select count(*) from pg_replication_origin"); n != 2*len(cases) {
+			t.Errorf("there are %d origins, want a span and the latest floor for each of %d", n, len(cases))
+		}
+
+		h.change(func() { h.state.Epoch++ })
+		p.await(t, "the next epoch is known", func(v control.View) bool { return v.Epoch > epoch })
+		p.dialFrontier(t).ask(t)
+		for _, c := range cases {
+			if next := count(t, b.Conn, "select nextval($1::text)", c.name); next != c.next {
+				t.Errorf("%s issued %d, want %d", c.name, next, c.next)
+			}
+		}
+	})
+}
+
+func TestAnAnnouncedSetvalDropsTheFloors(t *testing.T) {
+	h := startSolo(t, 18, 10)
+	p, b := startStandIn(t, h.cfg, "p"), h.backend(t)
+	p.dialFrontier(t).ask(t)
+	b.run(t, "create sequence s; select setval('s', 1000)")
+	if !p.reserve(t, fromFloor(t, b, "s", 1000)) {
+		t.Fatal("it was refused")
+	}
+	testkit.Must(t, p.Announce(testkit.Context(t), control.SchemaChange{Database: b.id.Database, Over: true, Setval: true}))
+	if n := count(t, b.Conn, "select count(*) from pg_replication_origin"); n != 0 {
+		t.Errorf("%d origins are left", n)
+	}
+}
+
 func TestReservationsAreBounded(t *testing.T) {
 	h := startSolo(t, 18, 10)
 	p, b := startStandIn(t, h.cfg, "p"), h.backend(t)

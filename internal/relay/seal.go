@@ -138,12 +138,12 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 		return
 	}
 	c, n := &s.r.seals, int64(binary.BigEndian.Uint64(value))
-	key, descends := control.Reservation{Database: s.class.Database, Sequence: oid}, false
+	key := control.Reservation{Database: s.class.Database, Sequence: oid}
 	if file, increment := row.Value(), row.Value(); len(file) == 4 && len(increment) == 8 {
-		key.File, descends = binary.BigEndian.Uint32(file), int64(binary.BigEndian.Uint64(increment)) < 0
+		key.Floor.File, key.Floor.Descends = binary.BigEndian.Uint32(file), int64(binary.BigEndian.Uint64(increment)) < 0
 	}
 	sequence, round := s.r.roomOf(key), c.join()
-	if db := s.class.db; sequence.mayBeSetBack(n, descends, db.changes) || !s.r.usable(db) || !s.r.serving() {
+	if db := s.class.db; sequence.mayBeSetBack(n, db.changes) || !s.r.usable(db) || !s.r.serving() {
 		c.dropAnchor(sequence)
 		sequence.changes = db.changes
 	}
@@ -198,6 +198,7 @@ func (r *Relay) tendSeals() {
 	if c.upTo != 0 && c.upTo <= f.Safe {
 		for sequence, n := range c.closed.values {
 			sequence.anchor, sequence.anchored = n, true
+			r.renewIfDue(sequence)
 		}
 		clear(c.closed.values)
 		if c.closed.needed, c.upTo, c.sealed = false, 0, c.sealed+1; c.awaited >= c.sealed {

@@ -5,18 +5,19 @@ import (
 	"holdfast/internal/effects"
 )
 
-// A sequence that is set back is no longer as far as its anchor, so a reservation would cover too much.
-// A restart gives it another file, and with that another room. A setval leaves no such trace. So one that
-// comes through a proxy is announced like a change of the schema, and any other shows by a reading behind the anchor.
+// A failover takes a sequence that was set back to its reservation's floor again. A restart gives it another file, to which
+// that does not apply. A setval leaves no such trace. So one that comes through a proxy is announced like a change of
+// the schema: each proxy then gives up its reservations in that database, and the agent drops their floors.
 
 // mayBeSetBack takes a new reading, and the count of changes that the sequence's database has had.
-func (q *sequenceRoom) mayBeSetBack(n int64, descends bool, changes uint64) bool {
-	return q.changes != changes || q.anchored && n != q.anchor && n < q.anchor != descends
+func (q *sequenceRoom) mayBeSetBack(n int64, changes uint64) bool {
+	return q.changes != changes || q.anchored && n != q.anchor && n < q.anchor != q.Floor.Descends
 }
 
-// dropAnchor has the sequence's values wait for the quorum, until that has a later reading.
+// dropAnchor has the sequence's values wait for the quorum, until that has a later reading and a reservation from there.
 func (c *seals) dropAnchor(q *sequenceRoom) {
-	q.anchored = false
+	q.anchored, q.until, q.refused = false, 0, false
+	q.drops++
 	delete(c.open.values, q)
 	delete(c.closed.values, q)
 }
@@ -48,7 +49,7 @@ func (w *work) announcesSetval() bool {
 
 func (s *Session) announceSetval(done func()) {
 	r := s.r
-	r.world.Announce(control.SchemaChange{Database: s.class.db.name, Over: true}, func(err error) {
+	r.world.Announce(control.SchemaChange{Database: s.class.db.name, Over: true, Setval: true}, func(err error) {
 		if r.now = r.world.Now(); err != nil {
 			r.log.Warn("cannot announce a setval", "error", err)
 		}
@@ -56,7 +57,7 @@ func (s *Session) announceSetval(done func()) {
 	})
 }
 
-// publishedSetval reports whether every proxy has dropped its anchors. If not, acknowledge runs again when they have.
+// publishedSetval reports whether every proxy has given up its reservations. If not, acknowledge runs again when they have.
 func (s *Session) publishedSetval() bool {
 	w := s.w
 	if !w.announcesSetval() {

@@ -58,6 +58,7 @@ func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
 			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', last_value + 1, false) from X"},
 			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', 1)", then: next + " from generate_series(1, 66)"},
 			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', 1)", direct: true},
+			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', 1)", direct: true, then: next + " from generate_series(1, 66)"},
 			&drawer{create: "create sequence X increment -1", draw: next, busy: true, setval: "select setval('X', -1)", direct: true})
 		for own, once := range map[string]string{
 			"alter table X_t alter id set default nextval('X')":       "insert into X_t default values returning id",
@@ -130,7 +131,7 @@ func (d *Draws) Reserve(t *testing.T, primary, otherProxy, name string) {
 		}
 		if q.direct {
 			direct.Exec(t, q.setval)
-			q.shown = nil
+			q.setval, q.shown = "", nil
 		}
 	}
 }

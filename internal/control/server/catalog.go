@@ -57,14 +57,17 @@ func (t *term) catalogNews(_ context.Context, have map[string]uint64) (control.C
 }
 
 func (t *term) announceChange(ctx context.Context, change control.SchemaChange) (none struct{}, err error) {
-	w := t.catalogs.watch(change.Database)
+	w, began := t.catalogs.watch(change.Database), time.Now()
 	var generation uint64
 	if !change.Over {
 		generation = w.begin(change)
 	} else if generation, err = w.end(ctx, change); err != nil {
 		return none, err
 	}
-	return none, waitUntil(ctx, func() bool { return t.frontier.allKnow(generation) })
+	if err = waitUntil(ctx, func() bool { return t.frontier.allKnow(generation) }); err == nil && change.Setval {
+		err = t.reserved.dropFloors(ctx, change.Database, began)
+	}
+	return none, err
 }
 
 func (f *frontier) catalogValue() uint64 {

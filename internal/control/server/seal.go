@@ -16,12 +16,12 @@ import (
 type Reserver interface {
 	// Reservations lists them.
 	Reservations(ctx context.Context) ([]control.Reservation, error)
-	// Reserve adds one, unless its sequence is gone or cannot spare the values.
+	// Reserve adds one, unless its sequence is gone, has not reached the floor or cannot spare the values.
 	Reserve(ctx context.Context, r control.Reservation) (bool, error)
-	// KeepReservations drops all the others.
+	// KeepReservations adds those that are missing and drops all the others, in one transaction.
 	KeepReservations(ctx context.Context, keep []control.Reservation) error
-	// Seal moves each sequence on by its Span, or to its end. It passes over one that is gone,
-	// and returns ErrNoDatabase if their database is gone.
+	// Seal brings each sequence as far as its floors, and moves it on by its widest Span, or to its end.
+	// It passes over one that is gone, and returns ErrNoDatabase if their database is gone.
 	Seal(ctx context.Context, database string, reserved []control.Reservation) error
 }
 
@@ -89,7 +89,10 @@ func (s *seal) run(ctx context.Context) {
 	}) {
 		return
 	}
-	owed := widest(found)
+	owed := map[string][]control.Reservation{}
+	for _, r := range found {
+		owed[r.Database] = append(owed[r.Database], r)
+	}
 	patience := time.AfterFunc(sealPatience, release)
 	sealed := len(found) == 0 || insist(ctx, func(ctx context.Context) error {
 		err := s.move(ctx, db, owed)
@@ -114,21 +117,6 @@ func insist(ctx context.Context, attempt func(context.Context) error) bool {
 			return err == nil
 		}
 	}
-}
-
-// widest keeps one reservation for each sequence, by database.
-func widest(all []control.Reservation) map[string][]control.Reservation {
-	spans := map[control.Reservation]int64{}
-	for _, r := range all {
-		sequence := control.Reservation{Database: r.Database, Sequence: r.Sequence}
-		spans[sequence] = max(spans[sequence], r.Span)
-	}
-	databases := map[string][]control.Reservation{}
-	for r, span := range spans {
-		r.Span = span
-		databases[r.Database] = append(databases[r.Database], r)
-	}
-	return databases
 }
 
 // move takes out of owed the databases that it has done with.

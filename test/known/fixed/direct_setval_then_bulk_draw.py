@@ -3,7 +3,7 @@
 Steps: draw 40 values in blocks, so that the sequence is reserved. A direct connection sets it back to 1. Stall replication.
 A block that cannot be replayed draws 90 values in one statement. Fail over. Another client draws. CONTROL=1 sets it back through a proxy.
 Expected: the values differ, or the first client gets an error in place of its values.
-Today: both are given 66.
+Before: both are given 66.
 Cause: the proxy's next reading is past its anchor again, so it does not notice the setval, and shows the values under the reservation.
 """
 
