@@ -98,6 +98,11 @@ var proxyMetrics = []metric[snapshot]{
 	single("received_bytes_total", "Bytes from clients.", func(s *snapshot) uint64 { return s.Counters.BytesIn }),
 	single("sent_bytes_total", "Bytes to clients.", func(s *snapshot) uint64 { return s.Counters.BytesOut }),
 	single("settings_applied_total", "Settings sent to a server connection that changed hands.", func(s *snapshot) uint64 { return s.Counters.SettingsApplied }),
+	{"agent_requests_total", "kind", "Requests to agents: for the frontier, for a standby's word that the epoch stands, and other calls.", func(s *snapshot, e emit) {
+		e(float64(s.Counters.FrontierRequests), "frontier")
+		e(float64(s.Counters.Rounds), "round")
+		e(float64(s.Counters.AgentCalls), "call")
+	}},
 	single("cancels_total", "Cancel requests for this proxy's sessions.", func(s *snapshot) uint64 { return s.Counters.Cancels }),
 	single("notifications_total", "Notifications received for listeners.", func(s *snapshot) uint64 { return s.Counters.Notifications }),
 	single("server_connections_opened_total", "Server connections opened.", func(s *snapshot) uint64 { return s.Counters.BackendsOpened }),

@@ -23,8 +23,14 @@ const (
 // world does for the relay what takes time.
 type world struct{ *Proxy }
 
-// call runs work in a goroutine, and on the loop the function that it returns.
-func (w world) call(timeout time.Duration, work func(ctx context.Context) func()) context.CancelFunc {
+// call is aside for a request to an agent.
+func (w world) call(timeout time.Duration, work func(ctx context.Context) func()) {
+	w.relay.CountAgentCall()
+	w.aside(timeout, work)
+}
+
+// aside runs work in a goroutine, and on the loop the function that it returns.
+func (w world) aside(timeout time.Duration, work func(ctx context.Context) func()) context.CancelFunc {
 	ctx, cancel := context.WithTimeout(w.life, timeout)
 	go func() {
 		defer cancel()
@@ -38,7 +44,7 @@ func (w world) Now() time.Duration { return time.Since(w.started) }
 func (w world) Report(u control.Usage) { w.agents.SetUsage(u) }
 
 func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) func() {
-	return w.call(callTimeout, func(ctx context.Context) func() {
+	return w.aside(callTimeout, func(ctx context.Context) func() {
 		conn, greeting, err := w.openBackend(ctx, node, who)
 		return func() {
 			var link *netloop.Conn
@@ -69,7 +75,7 @@ type agentStream interface {
 }
 
 func (w world) dialAgent(f agentStream, dial func(context.Context) (net.Conn, error)) {
-	w.call(feedTimeout, func(ctx context.Context) func() {
+	w.aside(feedTimeout, func(ctx context.Context) func() {
 		conn, err := dial(ctx)
 		return func() {
 			var link *netloop.Conn

@@ -106,7 +106,7 @@ func (r *Relay) askFrontier() time.Duration {
 		}
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], request)
 		r.feed.link.Write(r.scratch)
-
+		r.counters.FrontierRequests++
 	}
 	return r.frontier.Due(r.now, polling)
 }

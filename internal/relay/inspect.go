@@ -34,6 +34,8 @@ type Counters struct {
 	Cancels, Notifications         uint64
 	Waited                         time.Duration // for backends, in all
 
+	AgentCalls, FrontierRequests, Rounds uint64
+
 	Epochs, BackendsOpened, BackendsLost uint64
 	Replays, Rescued, Diverged           uint64
 	LateReplays                          uint64 // that had not caught up when other work was let in
@@ -45,6 +47,9 @@ type Counters struct {
 	Failures map[Failure]uint64
 	Latency  Histogram // of requests
 }
+
+// CountAgentCall counts a call that the World makes.
+func (r *Relay) CountAgentCall() { r.counters.AgentCalls++ }
 
 // FirstBucket is the upper bound of a Histogram's first bucket.
 const FirstBucket = 125 * time.Microsecond

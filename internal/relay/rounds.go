@@ -129,6 +129,9 @@ func (r *Relay) sendRound() time.Duration {
 	} else if wait := q.sentAt + q.gap(r.now) - r.now; wait > 0 {
 		return wait
 	}
+	if q.wanted > q.sent { // or it only repeats the last
+		r.counters.Rounds++
+	}
 	q.sent, q.sentAt = q.sent+1, r.now
 
 	waited, asked := r.now-q.movedAt, func(v *Voter) bool { return v.asked == q.sent }

@@ -31,6 +31,7 @@ type Tap struct {
 	listeners []net.Listener
 	tagged    map[string]*Cut
 	untagged  *Cut
+	requests  *Requests // nil unless they are recorded
 }
 
 // Cut stops one connection once a number of messages have passed. From then on
@@ -59,6 +60,7 @@ type link struct {
 
 	// These are guarded by the tap's mutex.
 	loggedIn  bool
+	texts     texts
 	cut       *Cut
 	stopped   Direction
 	withheld  []byte // requests that did not pass
@@ -258,6 +260,9 @@ func (t *Tap) admit(l *link, direction Direction, messages []byte) int {
 			cut.carriers[l] = true
 			l.cut = cut
 		}
+	}
+	if direction == ToServer && l.loggedIn && t.requests != nil {
+		t.requests.add(&l.texts, messages)
 	}
 	cut := l.cut
 	if t.untagged != nil && !t.untagged.disarmed {

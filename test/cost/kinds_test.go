@@ -1,0 +1,94 @@
+// Package cost holds what each kind of transaction costs, in counts and not in times, on real PostgreSQL.
+//
+// A change that saves something lowers its number in the table below, and one that needs more must raise it.
+// "go test -v ./test/cost" prints the table as it is now, and the statements that the proxy adds.
+package cost
+
+// most is what a transaction may cost, once its sessions and backends are warm. See counts for the columns.
+var most = map[string]counts{
+	"point read":      {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"function read":   {added: 11, plans: 5, packets: 2, frontiers: 1, rounds: 1},
+	"single write":    {added: 2, packets: 2, rounds: 1},
+	"function write":  {added: 11, plans: 5, packets: 2, rounds: 1},
+	"TPC-B":           {added: 8, packets: 6, rounds: 5},
+	"ORM's block":     {added: 19, plans: 12, packets: 6, rounds: 3},
+	"row security":    {added: 6, packets: 4, rounds: 3},
+	"job queue":       {added: 5, packets: 3, rounds: 2},
+	"no row matched":  {added: 4, packets: 2, rounds: 1},
+	"read-only block": {added: 4, packets: 3, rounds: 2},
+}
+
+const schema = `
+create role clerk login password 'secret';
+create table branches (id int primary key, balance int);
+create table tellers (like branches including all);
+create table accounts (like branches including all);
+create table history (account int, delta int, at timestamp);
+insert into accounts select i, 0 from generate_series(1, 1000) i;
+insert into tellers table accounts;
+insert into branches table accounts;
+create function balance(int) returns int language plpgsql stable as 'begin return (select balance from accounts where id = $1); end';
+create function deposit(int) returns void language plpgsql as 'begin update accounts set balance = balance + 1 where id = $1; end';
+
+create table customers (id int primary key, spent int, at timestamptz);
+insert into customers table accounts;
+create function stamp() returns trigger language plpgsql as 'begin new.at := now(); return new; end';
+create trigger stamp before update on customers for each row execute function stamp();
+create table orders (id bigserial primary key, customer int references customers, at timestamptz default now());
+
+create table notes (id int primary key, edits int, tenant text default 'a');
+insert into notes table accounts;
+alter table notes enable row level security;
+create policy own on notes using (tenant = current_setting('app.tenant'));
+
+create table jobs (id int primary key, tries int, state text default 'new');
+insert into jobs table accounts;
+
+grant all on all tables in schema public to clerk;
+grant all on all sequences in schema public to clerk;
+analyze`
+
+// kind is a transaction. Each statement is prepared once, and then is a request of its own. $1 is a key.
+type kind struct {
+	name       string
+	statements []string
+	startup    map[string]string
+}
+
+var kinds = []kind{
+	{name: "point read", statements: []string{"select balance from accounts where id = $1"}},
+	{name: "function read", statements: []string{"select balance($1)"}},
+	{name: "single write", statements: []string{"update accounts set balance = balance + 1 where id = $1"}},
+	{name: "function write", statements: []string{"select deposit($1)"}},
+	{name: "TPC-B", statements: []string{
+		"begin",
+		"update accounts set balance = balance + 1 where id = $1",
+		"select balance from accounts where id = $1",
+		"update tellers set balance = balance + 1 where id = $1",
+		"update branches set balance = balance + 1 where id = $1",
+		"insert into history values ($1, 1, current_timestamp)",
+		"commit",
+	}},
+	{name: "ORM's block", startup: map[string]string{"TimeZone": "Europe/Paris", "application_name": "web", "statement_timeout": "30s", "app.user": "7"}, statements: []string{
+		"begin",
+		"select * from customers where id = $1",
+		"insert into orders (customer) values ($1) returning id",
+		"update customers set spent = spent + 1 where id = $1",
+		"commit",
+	}},
+	{name: "row security", statements: []string{
+		"begin",
+		"select set_config('app.tenant', 'a', true)",
+		"select * from notes where id = $1",
+		"update notes set edits = edits + 1 where id = $1",
+		"commit",
+	}},
+	{name: "job queue", statements: []string{
+		"begin",
+		"select id from jobs where state = 'new' order by id limit 1 for update skip locked",
+		"update jobs set state = 'done' where id = $1",
+		"commit",
+	}},
+	{name: "no row matched", statements: []string{"begin", "update accounts set balance = 0 where id = 0 - $1", "commit"}},
+	{name: "read-only block", statements: []string{"begin", "select balance from accounts where id = $1", "select balance from tellers where id = $1", "commit"}},
+}
