@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -43,13 +42,19 @@ func TestHighestRateIsFoundFarBelowTheClosedLoop(t *testing.T) {
 func TestWorkloadsNoticeWrongAnswers(t *testing.T) {
 	server, err := url.Parse(testkit.StartPostgres(t, 15).DSN)
 	testkit.Must(t, err)
-	ctx, b := testkit.Context(t), &bench{options: options{rows: 1000}}
-	testkit.Must(t, execute(ctx, server, fmt.Sprintf(schema, b.rows-1)))
-	once := func(w workload) error {
+	ctx, b := testkit.Context(t), &bench{options: options{rows: 1000}, site: &site{dsn: server.String()}, app: url.UserPassword(appRole, "secret")}
+	testkit.Must(t, execute(ctx, server, b.schemas()...))
+	audits := map[string][]audit{}
+	once := func(name string, w workload) error {
+		w.clients = 1
 		clients, err := b.connect(ctx, &target{url: server}, w)
 		testkit.Must(t, err)
 		defer disconnect(clients)
-		return w.op(ctx, clients[0])
+		return b.audited(ctx, audits[name], func() (totals, error) {
+			clients[0].sent++
+			err := w.op(ctx, clients[0])
+			return totals{1, clients[0].ids}, err
+		})
 	}
 	workloads := map[string]workload{
 		"simple": pointReads("simple", 1), "extended": pointReads("extended", 1), "prepared": pointReads("prepared", 1),
@@ -57,17 +62,27 @@ func TestWorkloadsNoticeWrongAnswers(t *testing.T) {
 		"copy in": copiesIn(1, 10), "copy out": copiesOut(1, 10), "literals": novelLiterals(1),
 		"transaction": transactions(1), "settings": withSettings(readsOfSetting(1), manySettings, regional),
 	}
+	for _, h := range habits() {
+		workloads["cost/"+h.name], audits["cost/"+h.name] = h.workload, h.audits
+	}
 	for name, w := range workloads {
-		if err := once(w); err != nil {
+		if err := once(name, w); err != nil {
 			t.Errorf("%s on the right data: %v", name, err)
 		}
 	}
 	testkit.Must(t, execute(ctx, server,
+		"create function undo() returns trigger language plpgsql as 'begin return old; end'",
+		"create trigger undo before update on bench_branch for each row execute function undo()"))
+	if err := once("cost/tpcb", workloads["cost/tpcb"]); err == nil || !strings.Contains(err.Error(), "bench_branch") {
+		t.Errorf("an update that was acknowledged and lost: got %v", err)
+	}
+	testkit.Must(t, execute(ctx, server,
+		"update bench_customer set code = code + 1", "update bench_document set code = code + 1",
 		"update bench_item set code = code + 1, note = 'short'",
 		"create function discard() returns trigger language plpgsql as 'begin return null; end'",
 		"create trigger discard before insert on bench_sink for each row execute function discard()"))
 	for name, w := range workloads {
-		if err := once(w); err == nil || !strings.Contains(err.Error(), "wrong answer") {
+		if err := once(name, w); err == nil || !strings.Contains(err.Error(), "wrong answer") {
 			t.Errorf("%s on the wrong data: got %v, want a wrong answer", name, err)
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
 	"os/exec"
@@ -23,21 +24,34 @@ import (
 const (
 	poolerPort   = local.PortSpan
 	failoverPort = local.PortSpan + 2*fleetSize
+	earlierPort  = failoverPort + local.PortSpan
 )
 
 // bench holds what the comparisons share.
 type bench struct {
 	options
+	*site           // of the running side
+	earlier   *site // of the other build
 	dir       string
-	poolerCPU string // which nothing else that the bench starts may use
-	proxy     string // the binary that the running side starts
-	running   string // the comparison and side
-	verifier  string // the user's, while it is not the usual one
-
-	cluster  *local.Cluster // nil if the cluster is elsewhere
-	primary  *url.URL
-	standbys []*url.URL
+	app       *url.Userinfo // appRole's login
+	poolerCPU string        // which nothing else that the bench starts may use
+	hostCPUs  []string      // the same for each node, under --host-cores
+	running   string        // the comparison and side
+	verifier  string        // the user's, while it is not the usual one
 }
+
+// A site is a build and its cluster.
+type site struct {
+	binary      string
+	firstPort   int
+	config, dsn string
+	cluster     *local.Cluster // nil if the cluster is elsewhere
+	primary     *url.URL
+	standbys    []*url.URL
+	hasApp      bool // the app mix's tables are loaded
+}
+
+func (b *bench) swapBuilds() { b.site, b.earlier = b.earlier, b.site }
 
 func command(ctx context.Context, argv ...string) error {
 	if output, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); err != nil {
@@ -48,8 +62,8 @@ func command(ctx context.Context, argv ...string) error {
 
 func (b *bench) path(name string) string { return filepath.Join(b.dir, name) }
 
-// prepare finds or makes the binary and a certificate, and sets a core aside
-// for a lone pooler.
+// prepare finds or makes the binary and a certificate, and sets cores aside
+// for a lone pooler and the nodes.
 func (b *bench) prepare(ctx context.Context) (err error) {
 	if err := os.Chmod(b.dir, 0o755); err != nil {
 		return err
@@ -83,20 +97,49 @@ func (b *bench) prepare(ctx context.Context) (err error) {
 		}
 	}
 	b.poolerCPU = cpus[len(cpus)-1]
+	if need := (1 + b.replicas) * b.hostCores; need > 0 {
+		if len(cpus) < need+2 {
+			return fmt.Errorf("--host-cores %d needs %d cores, and there are %d", b.hostCores, need+2, len(cpus))
+		}
+		for own := range slices.Chunk(cpus[:need], b.hostCores) {
+			b.hostCPUs = append(b.hostCPUs, strings.Join(own, ","))
+		}
+		cpus = cpus[need:]
+	}
 	return command(ctx, "taskset", "-apc", strings.Join(cpus[:max(1, len(cpus)-1)], ","), strconv.Itoa(os.Getpid()))
 }
 
 // startLocal starts a primary and its standbys on this machine.
 func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int) (*local.Cluster, error) {
 	return local.Start(ctx, local.Options{
-		Dir: dir, Engine: "postgres", PGBin: b.pgBin, Binary: b.holdfast,
+		Dir: dir, Engine: "postgres", PGBin: b.pgBin, Binary: b.binary,
 		Proxies: proxies, Replicas: b.replicas, Backends: b.backends, Port: port,
-		Configure: func(_ string, f *config.File) { f.Agent.Settings = serverSettings },
+		Configure: func(_ string, f *config.File) {
+			f.Agent.Settings = maps.Clone(serverSettings)
+			f.Agent.Settings["max_connections"] = 100 + 2*b.backends + 3*b.clients // for the direct side
+		},
+		Marshal: withoutDefaults, Wrap: b.onOwnCores,
 	})
+}
+
+func (b *bench) onOwnCores(member string) []string {
+	if n, err := strconv.Atoi(strings.TrimPrefix(member, "db")); err == nil && n <= len(b.hostCPUs) {
+		return []string{"taskset", "-c", b.hostCPUs[n-1]}
+	}
+	return nil
 }
 
 // serverSettings keep the tables in memory and checkpoints out of the runs.
 var serverSettings = map[string]any{"shared_buffers": "1GB", "max_wal_size": "8GB"}
+
+func (b *bench) needClusters(ctx context.Context) error {
+	if err := b.needCluster(ctx); err != nil || b.before == "" {
+		return err
+	}
+	b.swapBuilds()
+	defer b.swapBuilds()
+	return b.needCluster(ctx)
+}
 
 // needCluster starts or finds the shared cluster and loads its tables, the first time.
 func (b *bench) needCluster(ctx context.Context) (err error) {
@@ -104,7 +147,7 @@ func (b *bench) needCluster(ctx context.Context) (err error) {
 		return nil
 	}
 	if b.config == "" {
-		if b.cluster, err = b.startLocal(ctx, b.path("cluster"), b.port, 0); err != nil {
+		if b.cluster, err = b.startLocal(ctx, b.path(fmt.Sprint("cluster", b.firstPort)), b.firstPort, 0); err != nil {
 			return err
 		}
 		if err := b.cluster.WaitHealthy(ctx); err != nil {
@@ -133,11 +176,16 @@ func (b *bench) needCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if !b.fleet {
-		if err := execute(ctx, b.primary, fmt.Sprintf(schema, b.rows-1)); err != nil {
+		if err := execute(ctx, b.primary, b.schemas()...); err != nil {
 			return err
 		}
 	}
 	return execute(ctx, b.primary, "vacuum analyze", "checkpoint")
+}
+
+func (b *bench) schemas() []string {
+	password, _ := b.app.Password()
+	return []string{fmt.Sprintf(schema, b.rows-1), fmt.Sprintf(habitSchema, password)}
 }
 
 func primaryOf(ctx context.Context, c *local.Cluster) (local.NodeInfo, error) {
@@ -149,9 +197,9 @@ func primaryOf(ctx context.Context, c *local.Cluster) (local.NodeInfo, error) {
 	return nodes[slices.IndexFunc(nodes, func(n local.NodeInfo) bool { return n.Name == name })], nil
 }
 
-func (b *bench) stopCluster() {
-	if b.cluster != nil {
-		b.cluster.Stop()
+func (s *site) stop() {
+	if s.cluster != nil {
+		s.cluster.Stop()
 	}
 }
 
@@ -174,15 +222,4 @@ func execute(ctx context.Context, server *url.URL, statements ...string) error {
 		}
 	}
 	return nil
-}
-
-// stock adds up the items' stock on the primary.
-func (b *bench) stock(ctx context.Context) (sum int64, err error) {
-	conn, err := pgx.Connect(ctx, b.dsn)
-	if err != nil {
-		return 0, err
-	}
-	defer conn.Close(ctx)
-	err = conn.QueryRow(ctx, "select sum(stock) from bench_item").Scan(&sum)
-	return sum, err
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"time"
 
 	"holdfast/internal/wait"
@@ -18,7 +17,7 @@ const (
 func millis(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 func (b *bench) comparisons() []comparison {
-	var all []comparison
+	all := b.costs()
 	for _, mode := range []string{"simple", "extended", "prepared"} {
 		all = append(all, b.throughput("reads/"+mode, "point reads by 1,000 clients", pointReads(mode, manyClients)))
 	}
@@ -61,7 +60,7 @@ func (b *bench) comparisons() []comparison {
 var throughputColumns = []string{"A second", "A second of pooler CPU", "Servers' CPU for each, µs", "p99, ms", "Peak memory, MB"}
 
 func (t tally) row() []float64 {
-	return []float64{t.perSecond(), t.perCPUSecond(), t.each(t.clusterCPU), millis(t.percentile(99)), t.peakRSS / megabyte}
+	return []float64{t.perSecond(), t.perCPUSecond(), t.each(t.cpu.servers()), millis(t.percentile(99)), t.peakRSS / megabyte}
 }
 
 func (b *bench) measureLoop(w workload) func(context.Context, *target) ([]float64, error) {
@@ -90,31 +89,14 @@ func (b *bench) copies(name, about string, w workload) comparison {
 	return comparison{name: name, about: about, columns: throughputColumns, sides: b.each(measure, b.peer(), b.ours())}
 }
 
-// checkStock fails unless the stock has grown by the number of writes that run says were acknowledged.
-func (b *bench) checkStock(ctx context.Context, run func() (writes int64, err error)) error {
-	before, err := b.stock(ctx)
-	if err != nil {
-		return err
-	}
-	writes, err := run()
-	if err != nil {
-		return err
-	}
-	after, err := b.stock(ctx)
-	if err == nil && after-before != writes {
-		err = fmt.Errorf("%d writes were acknowledged, and %d took effect", writes, after-before)
-	}
-	return err
-}
-
 func (b *bench) writes() comparison {
 	measure := func(ctx context.Context, t *target) (row []float64, err error) {
-		err = b.checkStock(ctx, func() (int64, error) {
+		err = b.audited(ctx, []audit{stockAudit}, func() (totals, error) {
 			result, err := b.loop(ctx, t, pointWrites(manyClients))
 			if err == nil {
 				row = result.row()
 			}
-			return result.total, err
+			return result.totals, err
 		})
 		return row, err
 	}

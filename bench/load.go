@@ -25,6 +25,9 @@ type client struct {
 	zipf   *rand.Zipf
 	rows   int64
 	sent   int64 // operations started, in the warm-up too
+	ids    int64 // the sum of those that were generated for it
+
+	prepared map[string]string // the names of a script's statements
 }
 
 // key draws an item. The hot ones are scattered over the table.
@@ -48,6 +51,8 @@ type workload struct {
 	setup   operation     // may be nil
 	op      operation
 	writes  bool // each operation adds one to the stock
+	// ordinary clients log in as appRole.
+	ordinary bool
 }
 
 // connect opens the workload's sessions and sets each up.
@@ -63,6 +68,10 @@ func (b *bench) connect(ctx context.Context, t *target, w workload) ([]*client, 
 	if w.tls != nil {
 		config.TLSConfig.CurvePreferences = w.tls
 	}
+	if w.ordinary {
+		config.User = b.app.Username()
+		config.Password, _ = b.app.Password()
+	}
 	clients := make([]*client, w.clients)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(32)
@@ -73,7 +82,9 @@ func (b *bench) connect(ctx context.Context, t *target, w workload) ([]*client, 
 				return err
 			}
 			random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-			clients[i] = &client{PgConn: conn, id: i, config: config, rows: b.rows, zipf: rand.NewZipf(random, 1.01, 1, uint64(b.rows-1))}
+			clients[i] = &client{
+				PgConn: conn, id: i, config: config, rows: b.rows, zipf: rand.NewZipf(random, 1.01, 1, uint64(b.rows-1)), prepared: map[string]string{},
+			}
 			if w.setup == nil {
 				return nil
 			}
@@ -97,16 +108,15 @@ func disconnect(clients []*client) {
 
 // A tally is what one closed loop did.
 type tally struct {
-	waits      []time.Duration // of the operations that ended in the window, sorted
-	window     time.Duration
-	cpu        time.Duration // that the pooler used in the window
-	clusterCPU time.Duration // the same, of servers and agents
-	total      int64         // operations acknowledged, inside the window or not
-	peakRSS    float64       // of the pooler, in bytes
+	waits  []time.Duration // of the operations that ended in the window, sorted
+	window time.Duration
+	cpu    hosts // used in the window
+	totals
+	peakRSS float64 // of the pooler, in bytes
 }
 
 func (t tally) perSecond() float64    { return float64(len(t.waits)) / t.window.Seconds() }
-func (t tally) perCPUSecond() float64 { return float64(len(t.waits)) / t.cpu.Seconds() }
+func (t tally) perCPUSecond() float64 { return float64(len(t.waits)) / t.cpu.pooler.Seconds() }
 
 // each is a share of d for one operation, in microseconds.
 func (t tally) each(d time.Duration) float64 { return 1000 * millis(d) / float64(len(t.waits)) }
@@ -150,7 +160,7 @@ func (t *target) spin(ctx context.Context, clients []*client, op operation, warm
 			mu.Lock()
 			defer mu.Unlock()
 			result.waits = append(result.waits, waits...)
-			result.total += c.sent
+			result.operations, result.ids = result.operations+c.sent, result.ids+c.ids
 			return nil
 		})
 	}
@@ -171,7 +181,6 @@ func (t *target) spin(ctx context.Context, clients []*client, op operation, warm
 		return tally{}, fmt.Errorf("nothing finished in %s", length)
 	}
 	slices.Sort(result.waits)
-	result.window, result.cpu, result.peakRSS = window, after.cpu-before.cpu, after.peakRSS
-	result.clusterCPU = after.clusterCPU - before.clusterCPU
+	result.window, result.cpu, result.peakRSS = window, after.cpu.since(before.cpu), after.peakRSS
 	return result, nil
 }

@@ -1,4 +1,4 @@
-// Command bench measures Holdfast beside PgBouncer and Patroni, and prints a
+// Command bench measures Holdfast beside direct connections, PgBouncer and Patroni, and prints a
 // Markdown table for each comparison. The sides of a comparison take turns, each
 // run has a fresh pooler on one core, and every answer is checked.
 //
@@ -10,10 +10,12 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
+	"net/url"
 	"os"
 	"os/signal"
 	"regexp"
@@ -26,11 +28,11 @@ import (
 type options struct {
 	holdfast, pgbouncer, patroni, pgBin string
 	before                              string
-	config, dsn                         string
 	proxyTOML, profiles                 string
 	only, sides                         *regexp.Regexp
 	runs, backends, port                int
 	replicas, rowBytes, sessions        int
+	clients, hostCores                  int
 	fleet                               bool
 	fleetRate                           float64
 	rows                                int64
@@ -48,33 +50,36 @@ func regexpFlag(into **regexp.Regexp, name, usage string) {
 func main() {
 	log.SetFlags(0)
 	var o options
+	var given site
 	flag.StringVar(&o.holdfast, "holdfast", "", "Holdfast's `binary` (default: build this checkout)")
-	flag.StringVar(&o.before, "before", "", "an earlier `binary`, whose proxy then takes turns with each of Holdfast's")
+	flag.StringVar(&o.before, "before", "", "an earlier `binary`, which then takes turns with each of Holdfast's sides, on a cluster of its own unless --config names one")
 	flag.StringVar(&o.pgbouncer, "pgbouncer", "pgbouncer", "`binary` of PgBouncer 1.21 or newer")
 	flag.StringVar(&o.patroni, "patroni", "patroni", "Patroni's `program`")
 	flag.StringVar(&o.pgBin, "pg-bin", "/usr/lib/postgresql/15/bin", "`folder` of PostgreSQL's programs")
-	flag.StringVar(&o.config, "config", "", "configuration `file` of a running cluster that has no proxy and no data of value")
-	flag.StringVar(&o.dsn, "dsn", "", "`URL` of a superuser on that cluster's primary; the bench_ and drill_ tables are replaced")
+	flag.StringVar(&given.config, "config", "", "configuration `file` of a running cluster that has no proxy and no data of value")
+	flag.StringVar(&given.dsn, "dsn", "", "`URL` of a superuser on that cluster's primary; the bench_ and drill_ tables, schemas and roles are replaced")
 	flag.StringVar(&o.proxyTOML, "set", "", "`TOML` laid over each proxy's configuration, such as 'proxy.replica_reads = false'")
 	flag.StringVar(&o.profiles, "profiles", "", "`folder` for a CPU profile of each proxy in a closed loop")
 	regexpFlag(&o.only, "only", "run the comparisons whose names match this `regexp`")
 	regexpFlag(&o.sides, "sides", "run the sides whose names match this `regexp`")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each side")
 	flag.IntVar(&o.backends, "backends", 32, "backend connections of a local cluster; --config gives its own")
-	flag.IntVar(&o.port, "port", 21000, "first of 500 free loopback ports")
+	flag.IntVar(&o.port, "port", 21000, "first of 700 free loopback ports")
 	flag.Int64Var(&o.rows, "rows", 1_000_000, "rows in each table")
 	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "unmeasured start of each run")
 	flag.DurationVar(&o.window, "for", 4*time.Second, "measured part of each run")
 	flag.DurationVar(&o.p99Limit, "p99", 50*time.Millisecond, "limit on the p99 in the capacity comparisons")
 	flag.IntVar(&o.replicas, "replicas", 2, "standbys of a local cluster")
 	flag.IntVar(&o.rowBytes, "row-bytes", 40, "padding in each row of the drill's table")
+	flag.IntVar(&o.clients, "clients", 64, "clients in the cost comparisons, and a third of the app mix's")
+	flag.IntVar(&o.hostCores, "host-cores", 0, "cores that each node of a local cluster has to itself (default: they share the clients')")
 	flag.BoolVar(&o.fleet, "fleet", false, "compare fleets of 12 poolers, in place of one pooler")
 	flag.IntVar(&o.sessions, "sessions", 40_000, "sessions of the fleet")
 	flag.Float64Var(&o.fleetRate, "rate", 60_000, "transactions a second offered to the fleet")
 	list := flag.Bool("list", false, "list the comparisons")
 	flag.Parse()
 
-	b := &bench{options: o}
+	b := &bench{options: o, site: &given, app: url.UserPassword(appRole, rand.Text())}
 	all := b.comparisons()
 	if o.fleet {
 		all = b.fleetComparisons()
@@ -87,15 +92,17 @@ func main() {
 		log.Fatal("bench: --only matches nothing; see --list")
 	case o.runs < 1 || o.rows < 1000 || o.window <= 0 || o.replicas < 1:
 		log.Fatal("bench: --runs, --replicas and --for must be positive, and --rows at least 1000")
-	case (o.config == "") != (o.dsn == ""):
+	case o.clients < 1 || o.clients > manyClients || o.hostCores < 0:
+		log.Fatalf("bench: --clients must be from 1 to %d, and --host-cores not negative", manyClients)
+	case (given.config == "") != (given.dsn == ""):
 		log.Fatal("bench: --config and --dsn go together")
 	case o.fleet && (o.backends < fleetSize || o.sessions < 10*fleetShards):
 		log.Fatalf("bench: --fleet needs at least %d backends and %d sessions", fleetSize, 10*fleetShards)
-	case o.fleet && o.config != "":
+	case o.fleet && given.config != "":
 		log.Fatal("bench: --fleet needs a cluster of its own; across machines use 'holdfast drill load'")
 	case *list:
 		for _, c := range chosen {
-			fmt.Printf("%-22s %s\n", c.name, c.about)
+			fmt.Printf("%-28s %s\n", c.name, c.about)
 		}
 		return
 	}
@@ -112,15 +119,17 @@ func (b *bench) run(ctx context.Context, chosen []comparison) (err error) {
 		return err
 	}
 	defer os.RemoveAll(b.dir)
-	defer b.stopCluster()
 	if err := b.prepare(ctx); err != nil {
 		return err
 	}
-	b.proxy = b.holdfast
+	b.binary, b.firstPort = b.holdfast, b.port
+	b.earlier = &site{binary: b.before, firstPort: b.port + earlierPort, config: b.config, dsn: b.dsn}
+	defer b.stop()
+	defer b.earlier.stop()
 	var failures []error
 	for _, c := range chosen {
 		if !c.ownCluster {
-			if err := b.needCluster(ctx); err != nil {
+			if err := b.needClusters(ctx); err != nil {
 				return err
 			}
 		}
@@ -149,14 +158,13 @@ type side struct {
 	measure func(ctx context.Context) ([]float64, error)
 }
 
-// withBefore returns the comparison's sides, with a twin for each of Holdfast's that runs
-// the proxy of --before. Those that start their own cluster have none.
+// withBefore returns the comparison's sides, with a twin for each of Holdfast's that runs the build of --before.
 func (b *bench) withBefore(c comparison) (sides []side) {
 	for _, s := range c.sides {
-		if b.before != "" && !c.ownCluster && strings.HasPrefix(s.name, "Holdfast") {
+		if b.before != "" && strings.HasPrefix(s.name, "Holdfast") {
 			sides = append(sides, side{s.name + " (before)", func(ctx context.Context) ([]float64, error) {
-				b.proxy = b.before
-				defer func() { b.proxy = b.holdfast }()
+				b.swapBuilds()
+				defer b.swapBuilds()
 				return s.measure(ctx)
 			}})
 		}

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -25,6 +24,7 @@ type target struct {
 	process *peers.Process // nil for the primary
 	http    string         // the status address of a Holdfast proxy
 	config  string         // a proxy's file
+	site    *site          // behind it
 }
 
 func (t *target) dsn(sslmode string) string {
@@ -55,7 +55,7 @@ func (b *bench) startPgBouncer(ctx context.Context, server *url.URL, n int) (*ta
 	}
 	p := peers.PgBouncer{
 		Program: b.pgbouncer, Dir: b.path(fmt.Sprint("pgbouncer", n)), Port: b.port + poolerPort + n,
-		Server: server, Backends: b.backends, Cert: string(cert), Key: string(key), Secret: b.verifier,
+		Server: server, Backends: b.backends, Cert: string(cert), Key: string(key), Secret: b.verifier, Others: []*url.Userinfo{b.app},
 	}
 	if b.fleet {
 		p.Backends /= fleetSize
@@ -98,16 +98,15 @@ func (b *bench) oursWith(name, overlay string) contender {
 			return nil, err
 		}
 		f.Proxy.Credential = ""
-		text, err := f.Marshal()
+		text, err := withoutDefaults(f)
 		if err != nil {
 			return nil, err
 		}
-		text = newKeys.ReplaceAll(text, nil)
 		path := b.path(f.Proxy.Name)
 		if err := os.WriteFile(path+".toml", text, 0o600); err != nil {
 			return nil, err
 		}
-		process, err := peers.Start(path+".log", b.proxy, "proxy", "--config", path+".toml")
+		process, err := peers.Start(path+".log", b.binary, "proxy", "--config", path+".toml")
 		if err != nil {
 			return nil, err
 		}
@@ -118,8 +117,11 @@ func (b *bench) oursWith(name, overlay string) contender {
 // ready starts a target and waits until it answers.
 func (b *bench) ready(ctx context.Context, c contender, n int) (*target, error) {
 	t, err := c.start(ctx, n)
-	if err != nil || t.process == nil {
-		return t, err
+	if err != nil {
+		return nil, err
+	}
+	if t.site = b.site; t.process == nil {
+		return t, nil
 	}
 	err = t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "select 1") })
 	for _, pid := range t.pids() {
@@ -135,11 +137,11 @@ func (b *bench) ready(ctx context.Context, c contender, n int) (*target, error) 
 	return t, nil
 }
 
-// newKeys would be refused by the release that --before names, and bear on no measurement.
-var newKeys = regexp.MustCompile(`(?m)^\s*drain_delay = .*$`)
-
 // pids lists the pooler's processes.
 func (t *target) pids() []int {
+	if t.process == nil {
+		return nil
+	}
 	if t.config == "" {
 		return []int{t.process.PID()}
 	}

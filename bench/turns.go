@@ -33,8 +33,8 @@ func (b *bench) inTurns(ctx context.Context, workloads ...turn) ([]tally, error)
 				return nil, err
 			}
 			sum := &sums[i]
-			sum.waits, sum.total, sum.peakRSS = append(sum.waits, part.waits...), part.total, part.peakRSS
-			sum.window, sum.cpu, sum.clusterCPU = sum.window+part.window, sum.cpu+part.cpu, sum.clusterCPU+part.clusterCPU
+			sum.waits, sum.totals, sum.peakRSS = append(sum.waits, part.waits...), part.totals, part.peakRSS
+			sum.window, sum.cpu = sum.window+part.window, sum.cpu.plus(part.cpu)
 		}
 	}
 	for _, sum := range sums {
@@ -50,19 +50,19 @@ var pairedColumns = []string{
 
 // pair runs a workload in turns with its control.
 func (b *bench) pair(ctx context.Context, w, control turn) (row []float64, err error) {
-	err = b.checkStock(ctx, func() (writes int64, err error) {
+	err = b.audited(ctx, []audit{stockAudit}, func() (writes totals, err error) {
 		both, err := b.inTurns(ctx, w, control)
 		if err != nil {
-			return 0, err
+			return writes, err
 		}
 		x, c := both[0], both[1]
 		row = []float64{
 			x.perSecond(), c.perSecond(), 100 * x.perSecond() / c.perSecond(),
-			x.each(x.cpu), c.each(c.cpu), x.each(x.clusterCPU), c.each(c.clusterCPU),
+			x.each(x.cpu.pooler), c.each(c.cpu.pooler), x.each(x.cpu.servers()), c.each(c.cpu.servers()),
 			millis(x.percentile(99)), millis(c.percentile(99)),
 		}
 		if w.writes {
-			writes = x.total + c.total
+			writes.operations = x.operations + c.operations
 		}
 		return writes, nil
 	})

@@ -60,6 +60,8 @@ type Options struct {
 	Base string
 	// Configure may change a member's configuration before it is written.
 	Configure func(member string, f *config.File)
+	// Marshal writes a member's configuration. Nil means with every key.
+	Marshal func(*config.File) ([]byte, error)
 	// Host gives the IP address of a member, such as "db1" or "proxy1". Nil means 127.0.0.1.
 	Host func(member string) string
 	// Wrap gives a command that must exec the member's own, such as "ip netns exec NAME".

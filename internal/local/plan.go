@@ -118,7 +118,11 @@ func (c *Cluster) writeConfig(member string, fill func(*config.File) error) (*co
 	if c.opts.Configure != nil {
 		c.opts.Configure(member, f)
 	}
-	text, err := f.Marshal()
+	marshal := c.opts.Marshal
+	if marshal == nil {
+		marshal = (*config.File).Marshal
+	}
+	text, err := marshal(f)
 	if err != nil {
 		return nil, err
 	}

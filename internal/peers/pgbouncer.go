@@ -20,6 +20,8 @@ type PgBouncer struct {
 	Cert, Key string
 	// Secret, if set, stands in the file of users in place of Server's password.
 	Secret string
+	// Others may log in too.
+	Others []*url.Userinfo
 }
 
 // URL returns the address for clients.
@@ -55,9 +57,14 @@ log_disconnections = 0
 		ini += "client_tls_sslmode = allow\nclient_tls_cert_file = cert.pem\nclient_tls_key_file = key.pem\n"
 	}
 	password, _ := b.Server.User.Password()
+	users := fmt.Sprintf("%q %q\n", b.Server.User.Username(), cmp.Or(b.Secret, password))
+	for _, other := range b.Others {
+		password, _ := other.Password()
+		users += fmt.Sprintf("%q %q\n", other.Username(), password)
+	}
 	return startServer(ctx, b.Port, b.Dir, map[string]string{
 		"pgbouncer.ini": ini,
-		"users":         fmt.Sprintf("%q %q\n", b.Server.User.Username(), cmp.Or(b.Secret, password)),
+		"users":         users,
 		"cert.pem":      b.Cert,
 		"key.pem":       b.Key,
 	}, b.Program, filepath.Join(b.Dir, "pgbouncer.ini"))
