@@ -53,4 +53,4 @@ The reading of pages before a vote stays. It is all that keeps a node with lost 
 
 ## What is left
 
-A winner is not compared. So if a log comes back old, and its node is alone or has commits that no other voter can fetch, a lost truncation stands. The table is then as if that statement had committed in part.
+A winner is not compared. It [finds an emptied file by itself](bugs/old-log-wins-alone.md), and is then refused. It does not find a table whose last pages a lost `VACUUM` has cut off.

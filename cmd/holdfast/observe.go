@@ -43,7 +43,7 @@ func observerConfig(f *config.File) (cfg observe.Config, err error) {
 	a := f.Agent
 	cfg = observe.Config{
 		Name: self.Name, Secret: f.Secret.Reveal(), Dir: a.Dir, ListenHost: a.ListenHost, Routes: f.Routes,
-		User: a.PatroniUser, Password: a.SuperuserPassword.Reveal(), Backends: f.Backends,
+		User: a.PatroniUser, PatroniLogin: f.Agent.PatroniAPILogin.Reveal(), Password: a.SuperuserPassword.Reveal(), Backends: f.Backends,
 	}
 	for _, n := range f.Nodes {
 		cfg.Nodes = append(cfg.Nodes, observe.Node{Node: control.Node{Name: n.Name, SQLAddr: n.SQL, AgentAddr: n.Agent}, PatroniURL: n.Patroni})

@@ -39,3 +39,23 @@ func TestAPlannedStopKeepsThePrimaryAndItsLogicalSlots(t *testing.T) {
 		})
 	}
 }
+
+func TestALossOfPowerKeepsThePrimaryAndItsLogicalSlots(t *testing.T) {
+	r := newRig(t, 18, local.Options{Configure: withSettings(map[string]string{"wal_level": "logical"})})
+	r.Healthy(t)
+	epoch, primary := r.epoch(), r.PrimaryNode(t)
+	_, err := testkit.Connect(t, primary.DSN).Exec(r.ctx(), "select pg_create_logical_replication_slot('cdc', 'test_decoding')")
+	testkit.Must(t, err)
+	r.exec("insert into t values (-1)")
+	var all []string
+	for _, node := range r.Info().Nodes {
+		all = append(all, node.Name)
+	}
+	r.powerOff(all...)
+	r.powerOn(all...)
+	r.awaitEpochAfter(epoch)
+	if now := r.PrimaryNode(t).Name; now != primary.Name {
+		t.Fatalf("the primary was %s, and is %s", primary.Name, now)
+	}
+	awaitAnswer(t, primary.DSN, "select count(*) from pg_logical_slot_peek_changes('cdc', null, null) where data like 'table public.t:%'", "1")
+}

@@ -217,7 +217,7 @@ func (n *Node) appoint(candidates []string) {
 		}
 		return int(e.votes[name].Standing) + 1
 	}
-	// Of equals, the primary from before a planned stop wins again, since only it can keep its logical slots.
+	// Of equals, a primary whose log is whole wins again, since only it can keep its logical slots.
 	tenure := func(name string) int {
 		if name == e.record.Primary && e.votes[name].LogWhole {
 			return 1
@@ -245,6 +245,13 @@ func (n *Node) appoint(candidates []string) {
 		}
 	}
 	best := e.votes[winner]
+	if best.Torn != "" {
+		if why := "no node but " + winner + " can be promoted, and there " + best.Torn; n.server.problem != why {
+			n.fail(why)
+		}
+		e.vainTries = 0 // another may yet be able to fetch its log
+		return
+	}
 	if i := slices.IndexFunc(candidates, func(name string) bool { return e.votes[name].System != best.System }); i >= 0 {
 		if n.server.problem == "" {
 			n.fail(winner + " and " + candidates[i] + " hold different databases; empty the data directory that is not wanted")

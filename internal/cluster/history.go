@@ -134,6 +134,8 @@ type Settled struct {
 	Adopted bool `json:",omitempty"`
 	// Ahead is the newest change in its tables, if the log has lost that with an old disk.
 	Ahead LSN `json:",omitempty"`
+	// Torn is set if that is certain, and tells the operator what to do. Its tables have part of a lost transaction, so it never wins.
+	Torn string `json:",omitempty"`
 	// Unchecked says that it has crashed as a primary, and that its files have not been compared with a peer's since.
 	Unchecked bool `json:",omitempty"`
 	// LogWhole says that its log is known not to be old all the same. What else a crash leaves harms no winner.

@@ -13,6 +13,7 @@ import (
 type host struct {
 	overrides cluster.Overrides
 	pages     cluster.LSN // the newest change in its tables, if its log has lost that
+	torn      string      // what proves that, if anything
 	otherLibc bool        // it sorts text otherwise
 	unchecked bool        // it has been a primary, and has not been compared since
 	spoilt    bool        // its files are not what its log says
@@ -413,7 +414,7 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 		r.Settled.SortsOtherwise = h.otherLibc
 		r.Settled.Adopted = h.adopted == h.position().Epoch
 		if r.Settled.Unchecked = h.unchecked; h.pages > h.position().LSN {
-			r.Settled.Ahead = h.pages
+			r.Settled.Ahead, r.Settled.Torn = h.pages, h.torn
 		}
 	case cluster.OpFollow:
 		if h.unchecked {

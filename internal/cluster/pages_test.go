@@ -104,9 +104,25 @@ func TestPromisesHoldWhenCrashesSpoilFiles(t *testing.T) {
 	}
 }
 
-func TestTheOnlyNodeServesWithTablesThatAreAheadOfItsLog(t *testing.T) {
+func TestTheOnlyNodeServesWithTablesThatMayBeAheadOfItsLog(t *testing.T) {
 	w, primary, _ := calm(t, 1)
 	primary.loseEndOfLog(0)
+	primary.startAgent()
+	if !w.opensWithin(5 * failureTimeout) {
+		t.Error(w.story())
+	}
+}
+
+func TestANodeWithPartOfALostTransactionNeverWins(t *testing.T) {
+	w, primary, _ := calm(t, 1)
+	primary.loseEndOfLog(0)
+	primary.torn = "a table is ahead"
+	primary.startAgent()
+	if w.opensWithin(10*failureTimeout) || !strings.Contains(w.story(), primary.torn) {
+		t.Fatalf("%s\nit serves, or does not say why not", w.story())
+	}
+	primary.powerOff()
+	primary.pages = 0 // an operator accepts it
 	primary.startAgent()
 	if !w.opensWithin(5 * failureTimeout) {
 		t.Error(w.story())

@@ -83,6 +83,8 @@ type Agent struct {
 	Lease Duration `toml:"lease,omitempty"`
 	// PatroniUser is the superuser, with SuperuserPassword, as whom an agent watches a server of Patroni's.
 	PatroniUser string `toml:"patroni_user"`
+	// PatroniAPILogin is "user:password" for Patroni's REST API, if that asks for one.
+	PatroniAPILogin Secret `toml:"patroni_api_login,omitempty"`
 	// PatroniCA holds the authorities of Patroni's REST API.
 	PatroniCA string `toml:"patroni_ca_file,omitempty"`
 }

@@ -82,7 +82,7 @@ func (f *File) ForProxy() (err error) {
 
 // ForgetAgentSecrets drops what a proxy has no use for.
 func (f *File) ForgetAgentSecrets() {
-	f.Secret, f.Agent.SuperuserPassword, f.Etcd.Password = "", "", ""
+	f.Secret, f.Agent.SuperuserPassword, f.Agent.PatroniAPILogin, f.Etcd.Password = "", "", "", ""
 }
 
 // Authorities reads ClientCA.

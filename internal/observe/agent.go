@@ -1,5 +1,6 @@
 // Package observe is the agent for a cluster that Patroni manages. It never
-// starts, stops, promotes or configures a server.
+// starts, stops, promotes or configures a server. Its one change to Patroni's
+// configuration is to take out a logical slot that a failover has made unsafe.
 //
 // Patroni, in strict synchronous mode, keeps acknowledged commits. The agents
 // add what it lacks: an epoch for each life of a primary, opened only after a
@@ -60,6 +61,7 @@ type Config struct {
 	ListenHost     string // replaces the host of its AgentAddr for listening
 	Routes         map[string]string
 	User, Password string         // of a superuser
+	PatroniLogin   string         // "user:password" for its REST API, or empty
 	PatroniCAs     *x509.CertPool // nil for the system's
 	Backends       int
 }
@@ -89,6 +91,7 @@ type Agent struct {
 
 	mu          sync.Mutex
 	reign       *reign
+	retiring    retirement
 	lastFailure string
 	reports     map[string]report
 	state       server.State

@@ -32,6 +32,7 @@ type watermark struct {
 	Rule          string      // synchronous_standby_names
 	RuledAt       uint64      // the Serial at which that changed
 	Unarchived    unarchived  `json:",omitzero"`
+	Retiring      string      `json:",omitempty"` // retirement.slots, with spaces between
 }
 
 func newer(a, b watermark) watermark {

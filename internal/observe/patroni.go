@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -46,16 +47,29 @@ func (c dynamicConfig) unsafe() string {
 // askPatroni keeps the last answer if there is no new one. A Patroni that is
 // away changes nothing on its server.
 func (a *Agent) askPatroni(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patroniLimit)
-	defer cancel()
 	var c dynamicConfig
-	err := httpjson.Call(ctx, a.patroniClient, http.MethodGet, strings.TrimSuffix(a.self.PatroniURL, "/")+"/config", nil, &c)
-	if refusal, ok := errors.AsType[*httpjson.Refusal](err); ok { // its text is a page of HTML
-		err = fmt.Errorf("GET /config: %d %s", refusal.Status, http.StatusText(refusal.Status))
-	}
+	err := a.callPatroni(ctx, http.MethodGet, nil, &c)
 	if err == nil {
 		a.dynamic.Store(&c)
 	} else if a.dynamic.Load() == nil && ctx.Err() == nil {
 		a.patroniErr.Store(new(err.Error()))
 	}
+}
+
+// callPatroni reads or changes its configuration.
+func (a *Agent) callPatroni(ctx context.Context, method string, request, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, patroniLimit)
+	defer cancel()
+	api, err := url.Parse(a.self.PatroniURL)
+	if err != nil {
+		return err
+	}
+	if user, password, given := strings.Cut(a.cfg.PatroniLogin, ":"); given {
+		api.User = url.UserPassword(user, password)
+	}
+	err = httpjson.Call(ctx, a.patroniClient, method, api.JoinPath("config").String(), request, reply)
+	if refusal, ok := errors.AsType[*httpjson.Refusal](err); ok { // its text is a page of HTML
+		return fmt.Errorf("%s /config: %d %s", method, refusal.Status, http.StatusText(refusal.Status))
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,7 +54,9 @@ func (a *Agent) lead(ctx context.Context) {
 		r.ctx, r.end = context.WithCancelCause(seen.life)
 		stop := context.AfterFunc(ctx, func() { r.end(ctx.Err()) })
 		a.update(func() { a.reign = r })
-		r.end(r.run())
+		var chores sync.WaitGroup
+		r.end(r.run(&chores))
+		chores.Wait()
 		stop()
 		cause := context.Cause(r.ctx)
 		a.update(func() { a.reign, a.lastFailure = nil, cause.Error() })
@@ -61,16 +64,22 @@ func (a *Agent) lead(ctx context.Context) {
 	}
 }
 
-func (r *reign) run() (err error) {
+// run leaves in chores what ends only with the reign.
+func (r *reign) run(chores *sync.WaitGroup) (err error) {
 	if r.history, err = cluster.ParseHistory(r.server.ancestry, uint64(r.server.Timeline)); err != nil {
 		return err
 	}
 	// Asking for epoch zero changes nothing. It comes before the barrier, whose log
 	// could make up for what a server on an old disk lacks.
-	if _, err := r.canvass(0); err != nil {
+	known, err := r.canvass(0)
+	if err != nil {
 		return err
 	}
 	began := time.Now()
+	if err := r.judgeSlots(known); err != nil {
+		return err
+	}
+	r.retireSlots(chores)
 	// A deposed primary has lost its standbys, and gets no further than this.
 	if _, err := r.barrier(); err != nil {
 		return err
@@ -78,11 +87,6 @@ func (r *reign) run() (err error) {
 	epoch, known, err := r.claim()
 	if err != nil {
 		return err
-	}
-	if last := known.Record; last.Epoch > 0 && last.Primary != r.self.Name {
-		if err := r.dropLogicalSlots(); err != nil {
-			return err
-		}
 	}
 	// Only a barrier after the claim shows that no other node has taken over meanwhile.
 	safe, err := r.barrier()
@@ -104,6 +108,7 @@ func (r *reign) run() (err error) {
 	first := watermark{Epoch: epoch, Primary: r.self.Name, Timeline: r.history[len(r.history)-1], Safe: safe, Rule: r.Agent.server.latest.Load().rule}
 	first.Unarchived = known.Watermark.Unarchived
 	r.update(func() {
+		first.Retiring = strings.Join(r.retiring.slots, " ")
 		r.epoch, r.follows, r.lastFailure, r.watermark, r.quorum = epoch, last.Epoch, "", first, required(first.Rule)
 	})
 	r.log.Info("epoch opened", "epoch", epoch, "timeline", opened.Timeline, "took", time.Since(began))

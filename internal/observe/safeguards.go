@@ -118,10 +118,7 @@ func (d database) Audit(ctx context.Context, backends int) ([]control.Finding, e
 	if a.reign != nil {
 		findings = append(findings, a.reign.archiveFindings...)
 	}
-	for _, slot := range a.dynamic.Load().permanentSlots() {
-		findings = append(findings, control.Finding{Severe: true, Text: "Patroni carries the logical slot " + slot +
-			" over a failover, after which its consumer can miss commits and keep lost ones; take it out of Patroni's slots"})
-	}
+	findings = append(findings, a.slotFindings()...)
 	for _, n := range a.cfg.Nodes {
 		if drift := cmp.Or(a.misnamed(n.Name), a.drift(n.Name)); drift != "" {
 			findings = append(findings, control.Finding{Severe: true, Text: "the standby " + n.Name + " serves no reads, since " + drift})

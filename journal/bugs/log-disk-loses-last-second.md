@@ -26,7 +26,7 @@ A crash during `CLUSTER`, `VACUUM FULL` or `SET TABLESPACE` can cost a compariso
 **Fixed where no page shows it.** A `TRUNCATE` with `synchronous_commit = local` empties the table's file at once, and its catalog's pages stay in the buffers. After a switchover to that node, all 1,000 acknowledged rows were gone.
 A crashed primary's sizes are now [compared with a peer's](../crashed-primary.md), and an index that passes for new is fetched if it has pages from beyond the fork.
 
-**Left.** A node that no other can replace, as in a cluster of one, is promoted as it is. Its agent warns if pages show the loss.
+**Fixed where no other node can replace it**, as in a cluster of one: [it is refused](old-log-wins-alone.md).
 
 **Tests.** `TestACrashedPrimaryIsRewoundIfItsFilesAreNotItsPeers`, `TestPagesShowWhatALogHasLostSinceItsLastStamp`, `TestAFormerPrimaryThatStartsAloneSaysWhatItsLogHasLost`, `TestEveryFileThatMayBeAheadOfALogIsRead`, `TestANewIndexDoesNotPassForLostLog` and `TestAnInterruptedRewriteDoesNotPassForLostLog` in `internal/agent/postgres`.
 `TestTablesThatAreAheadOfTheirLogAreNeitherPromotedNorKept` in `internal/cluster`.

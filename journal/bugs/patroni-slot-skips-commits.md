@@ -1,21 +1,32 @@
-# The consumer of one of Patroni's permanent slots misses commits after a failover
+# The consumer of one of Patroni's permanent slots missed commits after a failover
 
-Status: open
+Status: fixed
 Cases: `patroni_slot_skips_commits`
 
 **Found by** the fixer of [the same bug for other slots](logical-slot-skips-commits.md), a model.
 
-**Cause.** The same. Patroni copies the slot to each standby, and the consumer resumes there at a position of the old timeline.
+**Cause.** The same. Patroni copies the slot to each standby, and the consumer resumes there at a position of the old timeline. A slot that is dropped, or was not copied yet, Patroni makes anew, and the consumer misses even more.
 
-**Done.** `holdfast check` reports such a slot as an error. With the slot in `ignore_slots` instead, the consumer is told that it is gone.
+**Fix.** The new primary's agent takes the slot out of Patroni's configuration and drops it. Patroni then drops the standbys' copies.
+It does so ahead of the first barrier, which waits until Patroni names a standby. A consumer that was quicker still is cut off, and gets the same error.
+If Patroni refuses the change, a temporary physical slot takes the name, so that neither Patroni nor the consumer can use it. The watermark carries those names to later epochs.
+
+A slot stays if it was on the node before the promotion, and the last record before the fork is a shutdown checkpoint. So a switchover keeps it, as under commit 72a1acf.
+The old primary may have started again after that record, with no standby. It opened no epoch then, but logged a few records, so the new primary skips a whole segment before it serves.
 
 **Argued, and turned down.**
 
 | Way | Why not |
 |---|---|
-| Drop it, as any other | Patroni makes it again within a loop. The consumer would be told nothing, and also miss what it had not read yet |
-| Serve nothing while Patroni has such a slot | It stops the application for the sake of a consumer, also in a cluster that runs today |
-| Keep the slot in use until an operator acts | That ends with the agent's connection |
-| Take it out of Patroni's configuration | These agents configure nothing |
+| Move the new primary's log past all that the old one can have sent | Nothing bounds that: a primary that is cut off goes on logging. Each segment that is skipped is also streamed |
+| Keep from the consumer what the standbys lack | `synchronized_standby_slots` needs PostgreSQL 17 and a failover slot |
+| Invalidate the slot, or put a directory among its spill files | The first needs a `max_slot_wal_keep_size` that hits the standbys' slots too. The second would fail the server's next start |
+| Move it to `ignore_slots` | The standbys' copies would stay, and keep log and catalog rows for ever |
+| Serve nothing while Patroni has such a slot | It stops the application for the sake of a consumer |
 
-**Test.** The case is an expected failure. `TestANewPrimaryHasNoLogicalSlotThatPatroniDoesNotCarry` in `test/patroni` has the report.
+**Cost.** A permanent slot no longer survives a crash, even if its consumer had read nothing that was lost: only the consumer knows its position. The agents now make one change to Patroni's configuration.
+
+**Left.** If Patroni refuses the agent, the block lasts only while the agent runs. A consumer that reconnects in its absence streams with a gap until it is back, and gets the error again then.
+The fix misses a primary that restarts, is never followed again, and logs over a segment for direct clients.
+
+**Tests.** `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` and `TestAnUnsafeSlotIsBlockedWhilePatroniKeepsIt` in `test/patroni`.

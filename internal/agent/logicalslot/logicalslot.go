@@ -20,24 +20,15 @@ import (
 // A temporary slot goes with its connection, so nobody resumes on it.
 const dropQuery = `select slot_name::text, not active,
   case when active then pg_terminate_backend(active_pid)::text else pg_drop_replication_slot(slot_name)::text end
-from pg_replication_slots where slot_type = 'logical' and not temporary and $1 = (slot_name::text = any (coalesce($2::text[], '{}')))`
+from pg_replication_slots where slot_type = 'logical' and not temporary and slot_name::text = any ($1::text[])`
 
 // Drop ends the consumers of the logical slots that have those names, and returns once the slots are gone.
 func Drop(ctx context.Context, conn *pgx.Conn, log *slog.Logger, names []string) error {
-	return drop(ctx, conn, log, true, names)
-}
-
-// DropOthers is Drop for all the rest.
-func DropOthers(ctx context.Context, conn *pgx.Conn, log *slog.Logger, names []string) error {
-	return drop(ctx, conn, log, false, names)
-}
-
-func drop(ctx context.Context, conn *pgx.Conn, log *slog.Logger, named bool, names []string) error {
 	const objectInUse, undefinedObject = "55006", "42704" // a consumer has been quicker
 	for {
 		var slot string
 		var dropped, left bool
-		rows, _ := conn.Query(ctx, dropQuery, named, names) // the rows carry the error
+		rows, _ := conn.Query(ctx, dropQuery, names) // the rows carry the error
 		_, err := pgx.ForEachRow(rows, []any{&slot, &dropped, nil}, func() error {
 			if left = left || !dropped; dropped {
 				log.Warn("dropped a logical slot whose consumer may have read commits that the failover has lost; it must start from a new copy", "slot", slot)

@@ -24,7 +24,9 @@ const lookupPatience = 2 * time.Second
 type pageCheck struct {
 	PageSize int64       `json:",omitempty"`
 	Files    []string    `json:",omitempty"` // until they have been read
+	Emptied  []string    `json:",omitempty"` // likewise; see emptiedFiles
 	Ahead    cluster.LSN `json:",omitempty"` // afterwards, until the log has come so far
+	Proof    string      `json:",omitempty"` // a file that is ahead, and known to be a table's
 }
 
 func (s *Server) pageCheckPath() string { return s.serverPath("pages") }
@@ -40,59 +42,75 @@ func (s *Server) writePageCheck(c pageCheck) error {
 }
 
 // planPageCheck chooses the files before replay changes their times.
-func (l *ownLog) planPageCheck() error {
+func (l *ownLog) planPageCheck(ctx context.Context) error {
 	if !l.led {
 		return nil
 	}
-	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables()})
+	emptied, err := l.emptiedFiles(ctx)
+	if err != nil {
+		return err
+	}
+	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables(), Emptied: emptied})
 }
 
-// pagesAhead is cluster.Settled.Ahead, for a detached server whose log ends there.
-func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (cluster.LSN, error) {
+// pagesAhead is Ahead and Torn of cluster.Settled, for a detached server whose log ends there.
+func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (ahead cluster.LSN, torn string, err error) {
 	c, due := s.readPageCheck()
 	if !due {
-		return 0, nil
+		return 0, "", nil
 	}
 	if c.Files != nil {
 		logged, all := s.pagesBeyond(ctx, c.Files, c.PageSize, end)
 		if err := s.noteBeyond(all); err != nil {
-			return 0, err
+			return 0, "", err
 		}
-		c = pageCheck{Ahead: s.newestInUse(ctx, logged)}
+		for _, name := range c.Emptied {
+			logged[name] = end + 1 // at least
+		}
+		c = s.newestInUse(ctx, logged)
 	}
 	switch {
 	case ctx.Err() != nil:
-		return 0, ctx.Err()
+		return 0, "", ctx.Err()
 	case c.Ahead <= end:
-		return 0, removeIfExists(s.pageCheckPath())
+		return 0, "", removeIfExists(s.pageCheckPath())
+	case c.Proof != "":
+		torn = fmt.Sprintf("%s has a change that its pg_wal has lost; put back a newer pg_wal or restore a backup, "+
+			"or accept damaged tables by deleting %s and restarting its agent", c.Proof, s.pageCheckPath())
 	}
 	s.opts.Log.Warn("some tables are ahead of the log, whose disk must have come back old", "tables", c.Ahead.String(), "log", end.String())
-	return c.Ahead, s.writePageCheck(c)
+	return c.Ahead, torn, s.writePageCheck(c)
 }
 
 // newestInUse passes over what a rewrite has left that never committed, since its pages did not wait for their records.
-func (s *Server) newestInUse(ctx context.Context, newest map[string]cluster.LSN) cluster.LSN {
+func (s *Server) newestInUse(ctx context.Context, newest map[string]cluster.LSN) (c pageCheck) {
 	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
 	defer cancel()
 	for _, name := range slices.SortedFunc(maps.Keys(newest), func(a, b string) int { return cmp.Compare(newest[b], newest[a]) }) {
-		if !s.isLeftOver(ctx, name) {
-			return newest[name]
+		kind, err := s.relationKind(ctx, name)
+		if kind != "" || err != nil {
+			c.Ahead = max(c.Ahead, newest[name])
+		}
+		// A sound index can be ahead too: a hash index grows without a flush of its record.
+		if slices.Contains([]string{"r", "t", "m"}, kind) {
+			c.Proof = name
+			break
 		}
 	}
-	return 0
+	return c
 }
 
-// isLeftOver is true only if the server says that no relation has that file.
-func (s *Server) isLeftOver(ctx context.Context, name string) bool {
+// relationKind is the relkind of the relation that has that file, or empty if none has.
+func (s *Server) relationKind(ctx context.Context, name string) (kind string, err error) {
 	database, file, _ := strings.Cut(parseRelationFile(name).relation, "/")
 	path, config := strings.Split(name, "/"), s.admin.Copy()
 	tablespace := cmp.Or(map[string]string{"base": "1663", "global": "1664"}[path[0]], path[1])
 	if path[0] != "global" {
 		err := once(ctx, s.admin, fmt.Sprintf("select coalesce((select datname from pg_database where oid = %s), '')", database), &config.Database)
 		if err != nil || config.Database == "" {
-			return err == nil
+			return "", err
 		}
 	}
-	var unused bool
-	return once(ctx, config, fmt.Sprintf("select pg_filenode_relation(%s, %s) is null", tablespace, file), &unused) == nil && unused
+	err = once(ctx, config, fmt.Sprintf("select coalesce((select relkind::text from pg_class where oid = pg_filenode_relation(%s, %s)), '')", tablespace, file), &kind)
+	return kind, err
 }

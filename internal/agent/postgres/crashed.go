@@ -33,7 +33,7 @@ type crashNote struct {
 	Sizes map[string]int64 // of the relations' files
 	// Beyond is the newest page of each file that has one from beyond the end of the log.
 	Beyond map[string]cluster.LSN `json:",omitempty"`
-	// LogWhole says that its agent stopped it, and that the log was found as it was left.
+	// LogWhole says that the log cannot have come back old; see isWhole.
 	LogWhole bool `json:",omitempty"`
 }
 
@@ -57,7 +57,7 @@ func (l *ownLog) crash() crashNote {
 
 // noteCrash comes before a start.
 func (l *ownLog) noteCrash() error {
-	whole, err := l.takeStopNote()
+	whole, err := l.isWhole()
 	if err != nil || !l.led {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
@@ -243,6 +244,44 @@ func TestAnInterruptedRewriteDoesNotPassForLostLog(t *testing.T) {
 		})
 		if ahead := a.restart(); ahead != 0 {
 			t.Errorf("its pages are said to reach %s", ahead)
+		}
+	})
+}
+
+func TestAnEmptiedFileShowsWhatALogHasLost(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a", quiet)
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		torn := func() string {
+			testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
+			settled, err := a.Settle(a.ctx)
+			testkit.Must(t, err)
+			return settled.Torn
+		}
+		a.promote(2)
+		a.exec("create table cut as select 1 id", "create table vacuumed as table cut", "create table lost as table cut", "create unlogged table scratch as table cut", "checkpoint")
+		a.exec("create table fresh (id int)", "truncate cut, scratch", "delete from vacuumed", "vacuum vacuumed")
+		// A loss of power can take the log's times back, since its flushes leave those out.
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx)))
+		segments, _ := filepath.Glob(a.DataPath("pg_wal/0*"))
+		for _, segment := range segments {
+			testkit.Must(t, os.Chtimes(segment, time.Time{}, time.Unix(1, 0)))
+		}
+		if why := torn(); why != "" {
+			t.Fatalf("with its whole log, %s", why)
+		}
+
+		a.promote(3)
+		a.exec("checkpoint")
+		file := a.text("select pg_relation_filepath('lost')")
+		control, err := os.Stat(a.DataPath("global/pg_control"))
+		testkit.Must(t, err)
+		a.loseLogAfter(func() { a.exec("truncate lost") })
+		testkit.Must(t, os.Chtimes(a.DataPath("global/pg_control"), time.Time{}, control.ModTime()))
+		for range 2 {
+			if why := torn(); !strings.HasPrefix(why, file+" ") {
+				t.Fatalf("%s was emptied, and the server says %q", file, why)
+			}
 		}
 	})
 }

@@ -106,7 +106,7 @@ func (s *Server) checkRestart(ctx context.Context) error {
 	if err != nil {
 		return ctx.Err() // the start will say what is wrong
 	}
-	if err := cmp.Or(l.noteCrash(), l.planPageCheck(), l.checkNewTablespaces(ctx, l.written.Redo)); err != nil {
+	if err := cmp.Or(l.noteCrash(), l.planPageCheck(ctx), l.checkNewTablespaces(ctx, l.written.Redo)); err != nil {
 		return err
 	}
 	// Only a standby notes how far its files have come.

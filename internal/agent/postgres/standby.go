@@ -30,7 +30,7 @@ func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Sett
 	settled, err := s.settleFully(ctx, patient)
 	if err == nil {
 		settled.Adopted, settled.SortsOtherwise = s.isAdopted(), s.sortsOtherwise(ctx)
-		settled.Ahead, err = s.pagesAhead(ctx, settled.Position.LSN)
+		settled.Ahead, settled.Torn, err = s.pagesAhead(ctx, settled.Position.LSN)
 	}
 	return settled, err
 }

@@ -5,6 +5,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // An agent stops its server as a crash would. But it can then note the state of the log, so that
@@ -44,21 +47,37 @@ func (s *Server) noteStop() {
 	}
 }
 
-// takeStopNote reports whether the log is as the agent left it.
-func (s *Server) takeStopNote() (whole bool, err error) {
-	left, err := os.ReadFile(s.dataPath(stopFile))
+// agesWithTables reports whether the log is on one file system with all tables, so that a loss of power or
+// a snapshot leaves them of one age, and whether its last segment is the server's own and no copy.
+func (l *ownLog) agesWithTables() bool {
+	path, written := l.segment(l.gapAfter(l.written.Redo) - l.segmentSize)
+	var last unix.Stat_t
+	// A copy either gives the stamp a new time, or sets the segment's back.
+	if !written || l.stampOf(l.LogDir()) == 0 || unix.Stat(path, &last) != nil || last.Ctim != last.Mtim {
+		return false
+	}
+	return !slices.ContainsFunc(append(l.tablespaces("*"), l.dataPath("base"), l.dataPath("global")), func(dir string) bool {
+		var tables unix.Stat_t
+		return unix.Stat(dir, &tables) != nil || tables.Dev != last.Dev
+	})
+}
+
+// isWhole reports whether the log is as the agent left it. After a crash there is no note of that.
+// A standby is then the better winner, unless the primary has slots to lose.
+func (l *ownLog) isWhole() (bool, error) {
+	left, err := os.ReadFile(l.dataPath(stopFile))
 	if os.IsNotExist(err) {
-		return false, nil
+		return l.led && l.slotsWith("state") != nil && l.agesWithTables(), nil
 	} else if err != nil {
 		return false, err
 	}
-	now, err := s.logState()
+	now, err := l.logState()
 	if err != nil {
 		return false, err
 	}
 	// A note that came back after a loss of power would vouch for a snapshot of the log from this stop.
-	if err := os.Remove(s.dataPath(stopFile)); err != nil {
+	if err := os.Remove(l.dataPath(stopFile)); err != nil {
 		return false, err
 	}
-	return bytes.Equal(left, now), syncDir(s.opts.DataDir)
+	return bytes.Equal(left, now), syncDir(l.opts.DataDir)
 }

@@ -2,8 +2,7 @@
 
 Steps: stop the agents. Switch over with Patroni. Make a logical slot on the new primary, and start the agents. With CONTROL=1 there is no switchover.
 Expected: the slot stays, as under 72a1acf. Its consumer has read only this primary's log.
-Today: it is dropped.
-Cause: reign.run (internal/observe/reign.go) drops every slot if the record names another primary, also one that is younger than the promotion.
+Before: it was dropped, like any slot from before the promotion.
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: give Patroni a permanent slot. Stall replication, commit a large block, and note the position that a consumer would
 then store. Kill the primary. Commit a row on the new one, and more log than was lost. Resume at the stored position.
 Expected: the stream has the row, or the slot does not exist.
-Today: the new primary passes over the row. Patroni would make the slot again if the agent dropped it, so `holdfast check` only reports it.
+Before: the new primary passed over the row.
 """
 
 import signal
