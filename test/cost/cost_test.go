@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/config"
 	"holdfast/internal/local"
+	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -114,6 +115,9 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 		one := after
 		for i, column := range one.columns() {
 			*column -= *before.columns()[i]
+		}
+		if requests.Statements[0] == probe.Position { // a replica is asked ahead of a read only if it may lag
+			requests.Statements, requests.Packets = requests.Statements[1:], requests.Packets-1
 		}
 		one.added, one.parses, one.packets = len(requests.Statements)-len(k.statements), requests.Parses, requests.Packets
 		all, before, opened, byLength[one.added] = append(all, one), after, opened+one.opened, requests.Statements
