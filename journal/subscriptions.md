@@ -44,8 +44,8 @@ A table's worker needs no restart: if a failover loses its copy, the state goes 
 
 - The gap before the agent acts, for a statement that no proxy has rewritten: a median of 6.6 ms and at most 18 ms in 50 changes, and up to 50 ms for a cluster's first subscription. The change itself has just reached the quorum, so
   replication must fail within the gap. [A row is lost](bugs/subscription-confirms-unsafe-rows.md) if the agent stands still meanwhile. While tables are being synchronised, the gap lasts until the apply worker's transaction ends.
-- Under Patroni, a worker that somebody [cancels in the first 40 ms of its wait](bugs/cancelled-worker-confirms.md). [A terminated one's successor is held back](bugs/terminated-worker-confirms.md).
-- A failover between the drop of a table's slot and the quorum's having state `s` hangs that table, where the agent cannot [replace the slot](bugs/table-loses-its-slot.md).
+- Under Patroni, a worker that is [cancelled](bugs/cancelled-worker-confirms.md) or [terminated](bugs/terminated-worker-confirms.md) is protected only if an agent has seen it.
+- A table that [has lost its slot](bugs/table-loses-its-slot.md) is left to the operator where its first copy cannot be undone safely.
 
 The gap cannot be closed from outside the server, short of the options that were turned down. Between the user's commit and the worker's confirmation only PostgreSQL's own code runs, so the agent would need something in place beforehand that this code consults:
 

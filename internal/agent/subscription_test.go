@@ -198,7 +198,7 @@ func TestASignalMakesNoWorkerConfirmAheadOfTheStandbys(t *testing.T) {
 }
 
 // The primary dies once the table's worker has dropped its slot. By then the subscription has confirmed more than the table's copy had.
-func TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows(t *testing.T) {
+func TestATableThatHasLostItsSlotCatchesUp(t *testing.T) {
 	t.Parallel()
 	for _, missed := range []bool{false, true} {
 		t.Run(fmt.Sprint("missed=", missed), func(t *testing.T) {
@@ -234,9 +234,16 @@ func TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows(t *testing.T) {
 				release()
 				r.awaitEpochAfter(epoch)
 				if primary = r.PrimaryNode(t); missed {
-					r.awaitLog(primary.Name, "copy the table again", 1)
+					r.awaitLog(primary.Name, "so it is copied again", 1)
+					testkit.Eventually(t, "the second copy", func() error {
+						direct(t, primary.DSN, "alter subscription feed enable") // a worker may have asked for the slot first
+						if state, err := ask(t, primary.DSN, "select srsubstate::text from pg_subscription_rel"); state != "r" {
+							return errors.Join(fmt.Errorf("the state is %s", state), err)
+						}
+						return nil
+					})
+					awaitAnswer(t, primary.DSN, "select count(*) from t", "2")
 					awaitAnswer(t, publisher.DSN, "select count(*) from pg_replication_slots", "1")
-					awaitAnswer(t, primary.DSN, "select srsubstate::text from pg_subscription_rel", "f")
 					return
 				}
 				publish("insert into t values (2)")

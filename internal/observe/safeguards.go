@@ -119,6 +119,10 @@ func (d database) Audit(ctx context.Context, backends int) ([]control.Finding, e
 		findings = append(findings, a.reign.archiveFindings...)
 	}
 	findings = append(findings, a.slotFindings()...)
+	if trouble := a.subscriptions.Trouble(); trouble != nil {
+		findings = append(findings, control.Finding{Severe: true, Text: "a subscription's worker that is cancelled can confirm rows that no standby has (" +
+			trouble.Error() + "); run the agent beside the server, as its user, and with CAP_SYS_PTRACE if the host restricts ptrace"})
+	}
 	for _, n := range a.cfg.Nodes {
 		if drift := cmp.Or(a.misnamed(n.Name), a.drift(n.Name)); drift != "" {
 			findings = append(findings, control.Finding{Severe: true, Text: "the standby " + n.Name + " serves no reads, since " + drift})

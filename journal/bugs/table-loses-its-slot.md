@@ -1,13 +1,13 @@
 # A failover at the end of a table's first copy can leave it without rows
 
-Status: open
-Cases: `first_table_sync_hangs`, `table_sync_hangs_without_agent`
+Status: fixed
+Cases: `first_table_sync_hangs`, `table_sync_hangs_without_agent`, `busy_table_misses_changes`
 
 **Found by** the developers, by reading, and since reproduced.
 
 **Cause.** The table's worker drops its slot on the publisher before the standbys have the table's new state. Its successors ask for that slot for ever, and the apply worker passes over the table's rows.
 
-**Fixed, except as listed below,** in `postgres/tablesync.go`. While a new primary's workers are hushed, its agent copies the subscription's slot under the missing name, and PostgreSQL catches the table up by itself.
+**The first fix** is in `postgres/tablesync.go`. While a new primary's workers are hushed, its agent copies the subscription's slot under the missing name, and PostgreSQL catches the table up by itself.
 
 **Wrong guess.** A copy made without a check, after one more row had been confirmed, gave a table that was ready and lacked that row. So the copy must not begin after the position up to which the table is known to be whole.
 Its origin gives one, which is enough on a quiet publisher. For a busy one, the finishing worker's own position is written to `srsublsn` in the barrier of [the turnstile](terminated-worker-confirms.md), which it passes just before it drops the slot.
@@ -28,12 +28,12 @@ Its origin gives one, which is enough on a quiet publisher. For a busy one, the 
 
 **Cost.** After a failover during a first copy, one login to the publisher for each such table. If that fails or hangs, the subscriptions report nothing for up to 30 s.
 
-**Left.** In each of these the table stays as before, and `holdfast check` names it:
+**What that left.** In each of these the table stayed as before:
 
 | When | Why |
 |---|---|
 | Under Patroni, on a busy publisher: the new primary's agent is down, or that session gets no CPU while two processes start | The worker is first |
-| On a busy publisher: in a subscription's first 0.1 s, or while the agent restarts. `table_sync_hangs_without_agent` shows it | No turnstile stands, so nothing says how far the table is whole |
+| On a busy publisher: in a subscription's first 0.1 s, or while the agent restarts. `table_sync_hangs_without_agent` showed it | No turnstile stands, so nothing says how far the table is whole |
 | The worker is terminated just after the drop | The apply worker goes on, as on a lone server |
 
 Writing state `s` in the turnstile's barrier would need neither a hush nor a login. It was argued and turned down: a failover just before the drop would leave a slot that fills the publisher's disk,
@@ -42,5 +42,21 @@ and the apply worker would change the table's row while its worker still does.
 [The gate](../log-gate.md) could hold a worker's first line until a turnstile stands, but every subscription would then stop while its agent is down.
 A spare copy of each table's slot, made at the turnstile, would need no note. But it too needs the agent, and one that a `DROP SUBSCRIPTION` leaves behind fills the publisher's disk. Both were argued.
 
-**Tests.** `TestATableThatHasLostItsSlotCatchesUpUnlessItHasMissedRows` in `internal/agent`. In `internal/agent/postgres`: `TestWorkersAreHeldFromAPromotionThatSomebodyElseMakes`, `TestATableThatIsFinishingGetsNoSlot`, `TestASlotIsMendedByTheLoginThatAWorkerWouldMake`,
+**The second fix** needs nobody to be there at the time, since the publisher still has the rows. `postgres/undocopy.go` undoes the first copy and sets state `d`, and PostgreSQL copies the table again.
+A primary's agent looks every second for tables whose workers keep failing, so this also covers a slot that goes without a failover. The hard part is which rows to delete:
+
+| Way | Verdict |
+|---|---|
+| Empty the table | Argued. It loses rows that the subscriber wrote, or another subscription |
+| Compare with the publisher, and merge | Argued. It repeats column lists, row filters and permissions, and cannot tell a missed delete from a row of the subscriber's |
+| The rows with the `xmin` of the state's row | Argued. That is the copy, but not what the worker has applied since, and the note overwrites it |
+| **The rows whose commit names the table's origin** | Built. `pg_walinspect` reads the log backwards to the commit that also changed the state. The origin's number is reused, so it must stop there |
+
+With 200,000 rows, a writer on the publisher, the agent stopped and the worker terminated at the drop, the table was ready 1.0 to 1.6 s after the failover in four runs on 15 and 18, and equal to the publisher's.
+The copy of the slot is still tried first, since it never shows the table without its rows.
+
+**Limits.** [The manual](../../docs/operations.md#logical-subscriptions) lists the tables that the agent leaves alone, with an error. Nothing is deleted there, and the table never counts as ready.
+A row of the subscriber's that is exactly 2³² transactions older than one of the worker's would be taken for the worker's.
+
+**Tests.** `TestATableThatHasLostItsSlotCatchesUp` in `internal/agent`. In `internal/agent/postgres`: `TestWorkersAreHeldFromAPromotionThatSomebodyElseMakes`, `TestATableThatIsFinishingGetsNoSlot`, `TestATableThatHasMissedChangesIsCopiedAgainAndKeepsOtherRows`, `TestASlotIsMendedByTheLoginThatAWorkerWouldMake`,
 `TestAHushOutlastsItsAgentUntilTheSlotsAreMended`, `TestAWorkerThatFailsDoesNotPassForOneThatHasCaughtUp` and `TestATurnstileStaysShutWhenThePostmasterAloneDies`. In `test/patroni`: `TestSettingsAreComparedAndSubscriptionsWait`.

@@ -27,10 +27,19 @@ func newLifeline() (lifeline, error) {
 	return syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_DGRAM, 0)
 }
 
-// tie must follow the postmaster's start, and takes Linux's /proc. It leaves out
-// the logging collector's pipe, which the postmaster writes as its standard error.
+// tie must follow the postmaster's start.
 func (l lifeline) tie(postmaster int) error {
-	var pipes []int
+	pipes, err := openPipes(postmaster)
+	if err != nil {
+		return err
+	}
+	defer closeAll(pipes)
+	return l.keep(pipes...)
+}
+
+// openPipes opens those that a postmaster writes, through Linux's /proc. It leaves
+// out the logging collector's, which the postmaster writes as its standard error.
+func openPipes(postmaster int) (pipes []int, err error) {
 	for fd := 3; fd < lifelineSearch; fd++ {
 		path := fmt.Sprintf("/proc/%d/fd/%d", postmaster, fd)
 		target, _ := os.Readlink(path) // most are not open
@@ -39,14 +48,19 @@ func (l lifeline) tie(postmaster int) error {
 			continue
 		}
 		if pipe, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0); err == nil {
-			defer syscall.Close(pipe)
 			pipes = append(pipes, pipe)
 		}
 	}
 	if pipes == nil {
-		return errors.New("its pipes cannot be opened through /proc")
+		return nil, errors.New("its pipes cannot be opened through /proc")
 	}
-	return l.keep(pipes...)
+	return pipes, nil
+}
+
+func closeAll(files []int) {
+	for _, file := range files {
+		syscall.Close(file)
+	}
 }
 
 // keep holds files open for as long as any process of the server lives.

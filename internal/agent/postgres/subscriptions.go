@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -39,10 +40,25 @@ const restartWorkers = `select pg_sleep(0.002); select pg_terminate_backend(min(
   having min(xact_start) < now() and not bool_or(relid is not null or wait_event is not distinct from 'SyncRep')`
 
 // SubscriptionWatch keeps a primary's subscriptions waiting for the standbys.
-type SubscriptionWatch struct{ watching atomic.Bool }
+type SubscriptionWatch struct {
+	watching atomic.Bool
+	shield   atomic.Pointer[shield]
+}
 
-// Start watches for as long as needed says so, unless it is watching already.
+// Trouble says why the latest worker has no shield, if it needs one.
+func (w *SubscriptionWatch) Trouble() error {
+	if s := w.shield.Load(); s != nil && s.duty.Err() == nil && s.trouble.Load() != nil {
+		return *s.trouble.Load()
+	}
+	return nil
+}
+
+// Start watches a server that somebody else has started, for as long as needed says so, unless it is watching already.
 func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger, needed func() bool) {
+	w.start(admin, log, needed, true)
+}
+
+func (w *SubscriptionWatch) start(admin func() *pgx.ConnConfig, log *slog.Logger, needed func() bool, shielded bool) {
 	if !needed() || !w.watching.CompareAndSwap(false, true) {
 		return
 	}
@@ -52,7 +68,10 @@ func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger
 		defer conn.close()
 		watching, over := context.WithCancel(context.Background())
 		defer over()
-		go guardWorkers(watching, admin(), log)
+		if shielded {
+			w.shield.Store(&shield{duty: watching, log: log, workers: map[int]*os.Process{}})
+		}
+		go guardWorkers(watching, admin(), log, w.shield.Load())
 		for ; needed(); time.Sleep(subscriptionInterval) {
 			// It ends with the server at the latest.
 			if err := makeSubscriptionsWait(context.Background(), conn, log); err != nil && needed() {
@@ -114,5 +133,5 @@ func (s *Server) tendSubscriptions(instance string, exist, standby bool) {
 	if !standby {
 		s.resumeHush(instance)
 	}
-	k.watch.Start(s.Admin, s.opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() })
+	k.watch.start(s.Admin, s.opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() }, false)
 }

@@ -15,6 +15,7 @@ import (
 // A table's worker drops its slot on the publisher before it commits that it has caught up. If a failover loses that
 // commit, its successors ask for the slot for ever. A copy of the subscription's own slot serves as well, unless that has been
 // confirmed past changes which the table lacks. So a new primary makes the copy while its workers are hushed, and only if it is early enough.
+// Otherwise the table is copied again: see undocopy.go.
 
 const (
 	mendPatience = 30 * time.Second
@@ -29,26 +30,35 @@ const (
    and not (subdisableonerr and exists (select from pg_locks l where l.pid = w.pid and relation = 'pg_subscription'::regclass))`
 
 	// Each table that is being synchronised has an origin, and those are listed in every database.
-	syncingQuery = `select array(select distinct datname::text from pg_subscription s join pg_database d on d.oid = subdbid
-  join pg_replication_origin on starts_with(roname, format('pg_%s_', s.oid)) where subenabled)`
+	syncing = ` from pg_subscription s join pg_replication_origin on starts_with(roname, format('pg_%s_', s.oid)) and subenabled `
+	// syncingQuery gives those subscriptions by database, and syncWorkersQuery each origin's worker, or zero.
+	syncingQuery     = `select json_object_agg(datname, ids) from (select subdbid, array_agg(distinct s.oid::int8) ids` + syncing + `group by 1) s join pg_database d on d.oid = subdbid`
+	syncWorkersQuery = `select json_object_agg(roname, coalesce(pid, 0))` + syncing + `left join pg_stat_subscription on roname = format('pg_%s_%s', subid, relid)`
+	originsQuery     = `select array(select format('pg_%s_%s', srsubid, srrelid) from pg_subscription_rel where srsubstate = 'f' and srsubid = any ($1))`
 
 	// A worker changes its row before it drops its slot. Without the lock, a table that has just finished would get a slot that nobody drops.
-	copiedQuery = `select json_agg(t) from (
-  select srrelid::regclass::text as table, srsubid::int8 as subscription, subslotname as source, greatest(remote_lsn, srsublsn) as whole,
+	copiedQuery = `select to_json(t) from (
+  select srrelid::regclass::text as table, nspname as schema, relname as name, relowner::regrole::text as owner, external_id as origin,
+         srsubid::int8 as subscription, subpublications::text as publications, subslotname as source, greatest(remote_lsn, srsublsn) as whole,
          format('pg_%s_sync_%s_%s', srsubid, srrelid, (system_identifier + 2::numeric ^ 64)::numeric(20) % (2::numeric ^ 64)::numeric(20)) as slot
-    from pg_subscription_rel sr join pg_subscription s on s.oid = srsubid, pg_control_system(), pg_replication_origin_status
-   where srsubstate = 'f' and subenabled and external_id = format('pg_%s_%s', srsubid, srrelid) for share of sr) t`
+    from pg_subscription_rel sr join pg_subscription s on s.oid = srsubid join pg_class c on c.oid = srrelid join pg_namespace n on n.oid = relnamespace,
+         pg_control_system(), pg_replication_origin_status
+   where srsubstate = 'f' and external_id = $1 and external_id = format('pg_%s_%s', srsubid, srrelid) for update of sr) t`
 
 	// The first copy stands still, so that it can be judged.
 	copyTrial = `select * from pg_copy_logical_replication_slot(%s, %s, true)`
 	copySlot  = `select copied.* from (select slot_name from pg_replication_slots where slot_name = %s and confirmed_flush_lsn <= %s offset 0) trial,
   pg_copy_logical_replication_slot(trial.slot_name, %s, false) copied`
-	findSlot = `select slot_name, plugin from pg_replication_slots where slot_name = `
+	findSlot  = `select slot_name, plugin from pg_replication_slots where slot_name = `
+	findTable = `select pubname, tablename from pg_publication_tables where pubname = any (%s) and schemaname = %s and tablename = %s`
 )
 
 // copiedTable has had its first copy, and has not caught up.
 type copiedTable struct {
-	Table        string
+	Table, Owner string // quoted for SQL
+	Schema, Name string
+	Origin       string
+	Publications string // an array
 	Subscription uint32
 	Source, Slot string // the subscription's slot, and the table's
 	Whole        string // the position up to which it has all changes
@@ -65,7 +75,7 @@ func MendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, ru
 		}
 		if err.Error() != logged {
 			logged = err.Error()
-			log.Warn("cannot look for subscriptions' tables that have lost their slot", "error", err)
+			log.Warn("cannot mend subscriptions' tables that may have lost their slot", "error", err)
 		}
 		if wait.Sleep(patience, slotRetry) != nil {
 			return
@@ -73,19 +83,61 @@ func MendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, ru
 	}
 }
 
+// watchTables mends those whose workers keep failing, whatever has cost them their slot, until ctx ends.
+// With disable_on_error there is only one failure, so it also looks as soon as a subscription is enabled.
+func watchTables(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, enabled <-chan struct{}) {
+	conn := session{config: config}
+	defer conn.close()
+	var last map[string]int
+	for pause, due := slotRetry, false; ; due = false {
+		select {
+		case <-ctx.Done():
+			return
+		case <-enabled:
+			due = true
+		case <-time.After(pause):
+		}
+		var workers map[string]int
+		_ = conn.row(ctx, syncWorkersQuery, &workers) // the watch beside this one reports it
+		for origin, pid := range workers {
+			before, seen := last[origin]
+			due = due || seen && (pid == 0 || pid != before)
+		}
+		if last = workers; !due || workers == nil {
+			pause = slotRetry
+			continue
+		}
+		began := time.Now()
+		if err := mendSlots(ctx, config, log); err != nil && ctx.Err() == nil {
+			log.Warn("cannot mend subscriptions' tables that may have lost their slot", "error", err)
+		}
+		pause = max(min(2*pause, mendPatience), 2*time.Since(began))
+	}
+}
+
 func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) error {
-	var databases []string
+	var databases map[string][]uint32
 	err := once(ctx, config, syncingQuery, &databases)
-	for _, database := range databases {
+	for database, subscriptions := range databases {
 		locker := session{config: config.Copy()}
 		locker.config.Database = database
-		err = errors.Join(err, locker.use(ctx, func(uncut context.Context, conn *pgx.Conn) (err error) {
-			var tables []copiedTable
-			if _, err = conn.Exec(uncut, "begin"); err == nil {
-				err = conn.QueryRow(uncut, copiedQuery).Scan(&tables)
-			}
-			for _, t := range tables {
-				err = errors.Join(err, visitPublisher(ctx, config, t.Subscription, func(p *publisher) error { return t.mendSlot(ctx, p, log) }))
+		err = errors.Join(err, locker.use(ctx, func(uncut context.Context, conn *pgx.Conn) error {
+			var origins []string
+			err := conn.QueryRow(uncut, originsQuery, subscriptions).Scan(&origins)
+			for _, origin := range origins {
+				var news string
+				var t copiedTable
+				failure := pgx.BeginFunc(uncut, conn, func(pgx.Tx) (err error) {
+					if err = conn.QueryRow(uncut, copiedQuery, origin).Scan(&t); err == nil {
+						news, err = t.mend(ctx, config, conn)
+					}
+					return err
+				})
+				if failure == nil && news != "" {
+					log.Info(news, "table", t.Table)
+				} else if !errors.Is(failure, pgx.ErrNoRows) { // it has finished
+					err = errors.Join(err, failure)
+				}
 			}
 			return err
 		}))
@@ -94,21 +146,37 @@ func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) er
 	return err
 }
 
-func (t copiedTable) mendSlot(ctx context.Context, p *publisher, log *slog.Logger) error {
-	if found, err := p.any(ctx, findSlot+literal(t.Slot)); found || err != nil {
+// mend says what it has done, if anything. conn has locked the table's state.
+func (t copiedTable) mend(ctx context.Context, config *pgx.ConnConfig, conn *pgx.Conn) (news string, err error) {
+	visit, cancel := context.WithTimeout(ctx, mendPatience)
+	defer cancel()
+	var found, copied, published bool
+	err = visitPublisher(visit, config, t.Subscription, func(p *publisher) (err error) {
+		if found, err = p.any(visit, findSlot+literal(t.Slot)); found || err != nil {
+			return err
+		}
+		trial := literal(t.Slot + "_trial")
+		if _, err = p.any(visit, fmt.Sprintf(copyTrial, literal(t.Source), trial)); err != nil {
+			return err
+		}
+		if copied, err = p.any(visit, fmt.Sprintf(copySlot, trial, literal(t.Whole), literal(t.Slot))); copied || err != nil {
+			return err
+		}
+		published, err = p.any(visit, fmt.Sprintf(findTable, literal(t.Publications), literal(t.Schema), literal(t.Name)))
 		return err
-	}
-	trial := literal(t.Slot + "_trial")
-	if _, err := p.any(ctx, fmt.Sprintf(copyTrial, literal(t.Source), trial)); err != nil {
-		return err
-	}
-	copied, err := p.any(ctx, fmt.Sprintf(copySlot, trial, literal(t.Whole), literal(t.Slot)))
+	})
 	switch {
-	case err != nil:
+	case found || err != nil:
+		return "", err
 	case copied:
-		log.Info("gave a subscription's table the slot that its last worker had dropped", "table", t.Table)
+		return "gave a subscription's table the slot that its last worker had dropped", nil
+	case published:
+		err = t.undoCopy(context.WithoutCancel(ctx), conn)
 	default:
-		log.Error("a subscription has passed over changes of a table that has lost its slot; copy the table again", "table", t.Table)
+		err = errors.New("it is no longer published")
 	}
-	return err
+	if err != nil {
+		return "", fmt.Errorf("%s has lost its slot, and the agent cannot copy the table again: %w", t.Table, err)
+	}
+	return "a subscription's table has lost its slot and may have missed changes, so it is copied again", nil
 }

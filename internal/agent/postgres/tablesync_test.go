@@ -104,10 +104,13 @@ func TestAHushOutlastsItsAgentUntilTheSlotsAreMended(t *testing.T) {
 		a := loseSlot(t, version)
 		a.exec("checkpoint") // nothing else flushes the origin's advance
 		a.tendUntil("true")
+		a.awaitLogged("gave a subscription's table the slot")
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
 		a.promote(3)
 		slow := a.connect()
 		_, err := slow.Exec(a.ctx, "begin; select from pg_subscription_rel for update")
+		testkit.Must(t, err)
+		_, err = a.publisher.Exec(a.ctx, "select pg_drop_replication_slot(slot_name)"+tablesSlots)
 		testkit.Must(t, err)
 
 		next, err := postgres.New(*a.opts)

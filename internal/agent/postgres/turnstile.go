@@ -43,8 +43,11 @@ var turnstileSettings = map[string]string{
 
 type subscription struct{ Database, Name string }
 
-// crowd is the number of turnstiles.
-type crowd struct{ atomic.Int64 }
+// crowd is the number of a server's turnstiles, and the shield that they share.
+type crowd struct {
+	atomic.Int64
+	shield *shield
+}
 
 // stretch lengthens a turnstile's interval, so that many cost no more logins and queries than a few.
 func (c *crowd) stretch(interval time.Duration) time.Duration {
@@ -71,7 +74,7 @@ func (sub subscription) keepTurnstile(ctx, duty context.Context, config *pgx.Con
 		if next == nil {
 			t.outlastOrphans(ctx, config)
 		}
-		t.open(ctx, next == nil)
+		t.open(ctx, next == nil, crowd.shield)
 		t = next
 	}
 	return err
@@ -139,6 +142,7 @@ func (t *turnstile) stand(ctx, duty context.Context, crowd *crowd) error {
 	if <-t.share.done; t.share.err != nil {
 		return t.share.err
 	}
+	crowd.shield.cover(ctx, t.share.conn) // those that have started before the first turnstile
 	for began := time.Now(); time.Since(began) < crowd.stretch(turnstileLife) && wait.Sleep(duty, crowd.stretch(guardInterval)) == nil; {
 		if isDone(t.bar.done) {
 			return t.bar.err
@@ -166,9 +170,10 @@ func (t *turnstile) outlastOrphans(ctx context.Context, config *pgx.ConnConfig) 
 
 // open lets through those who wait, after a barrier. The last one has a barrier for those who are yet to come.
 // Whatever fails here has cost the connection its lock already.
-func (t *turnstile) open(ctx context.Context, last bool) {
+func (t *turnstile) open(ctx context.Context, last bool, shield *shield) {
 	defer t.close()
 	if queued, err := t.share.any(ctx, queuedBehind, &t.bar); err == nil && (queued || last) {
+		shield.cover(ctx, t.share.conn)
 		if _, err := t.share.any(ctx, noteCaughtUp, &t.bar); err != nil {
 			_, _ = t.share.conn.Exec(ctx, "rollback to note")
 		}

@@ -39,7 +39,7 @@ type ward struct {
 }
 
 // guardWorkers looks after each ward, for as long as it is one, until ctx ends.
-func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) {
+func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, shield *shield) {
 	conn := session{config: config}
 	defer conn.close()
 	type guard struct {
@@ -47,7 +47,9 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger)
 		done    chan struct{}
 	}
 	guards := map[ward]guard{}
-	var crowd crowd
+	crowd := crowd{shield: shield}
+	enabled := make(chan struct{}, 1)
+	go watchTables(ctx, config, log, enabled)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		var wards []ward
 		var subscriptions int64
@@ -55,7 +57,9 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger)
 			pause = slotRetry // the watch beside this one reports it
 			continue
 		}
-		crowd.Store(subscriptions)
+		if crowd.Swap(subscriptions) < subscriptions && len(enabled) == 0 {
+			enabled <- struct{}{}
+		}
 		idle := maps.Clone(guards)
 		for _, w := range wards {
 			delete(idle, w)

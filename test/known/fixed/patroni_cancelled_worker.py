@@ -3,7 +3,7 @@
 Steps: subscribe to a table on a plain server. Stall the cluster's replication and publish row 2. Cancel the apply
 worker as soon as it waits for the standbys.
 Expected: the publisher keeps row 2, which a failover would lose.
-Today: the worker confirms it. Patroni starts the server, so it has no gate on its log. With CONTROL=1 there is no cancel.
+Before: the worker confirmed it. Patroni starts the server, so it has no gate on its log. With CONTROL=1 there is no cancel.
 """
 
 import os

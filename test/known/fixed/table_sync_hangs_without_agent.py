@@ -3,7 +3,7 @@
 Steps: subscribe through a relay that stalls replication when it sees the table's slot being dropped. Keep the copy waiting while the
 publisher writes elsewhere. Stop the primary's agent and end its sessions, as a restart does. Let the copy finish, fail over, and publish row 2.
 Expected: rows 1 and 2 arrive.
-Today: nothing has noted how far the table is whole, so the new primary dares not replace its slot. With CONTROL=1 the agent stays.
+Before: nothing had noted how far the table was whole, so the new primary dared not replace its slot. With CONTROL=1 the agent stays.
 """
 
 import os
