@@ -25,6 +25,19 @@ The trigger's transaction is open, so nothing that it writes can be seen.
 
 One more lock lasts to the end of the transaction, also if that is prepared. When it goes, the agent reads the objects and ends the announcement. An agent that finds such a lock as it connects announces everything.
 
+## Knowing a proxy's backend
+
+At first the trigger let pass any session with `holdfast.node`, or with `holdfast.announced = all`. Any role can set those, and a proxy logs in as its client would.
+
+| Option | |
+|---|---|
+| Believe only the startup packet's value | Argued only. `PGOPTIONS` gives that too |
+| The agent holds a lock for each backend that it has found in a census | Argued only. A backend that has run DDL is replaced, so nearly every migration would wait as direct DDL does |
+| **A hash of the backend's PID and a secret, which the agent gives to proxies and keeps in a file** | Chosen. It costs a `set_config` ahead of DDL, and a missing proof only has the command held. A client can read its backend's proof, which is of use only to a later process with that PID under the same agent |
+
+A role could also hide its command behind a lock of its own with the xid 0. Any repeated key now stands for everything.
+The trigger frees its locks by raising an error, which ended a session that had `exit_on_error` on. Its function now turns that off.
+
 ## Without an agent
 
 | | The command | Why |
@@ -52,7 +65,7 @@ Each command of a transaction pays that, so 1,500 views made by one direct `DO` 
 These are left to the check, and to the agent's poll:
 
 - DDL on event triggers, `REASSIGN OWNED`, changes to roles, and writes to a catalog.
-- A session that has turned `event_triggers` off, or has set `holdfast.node`, by which the trigger knows a proxy's backend. Any role can do the latter.
+- A superuser who has turned `event_triggers` off, or has set `holdfast.node`.
 - Indexes, `TRUNCATE`, `GRANT` and `CREATE SCHEMA`, which a proxy does not announce either. A new partition is announced by its own name, and not its parent's.
 - [DDL that commits while there is no agent](bugs/ddl-without-an-agent.md).
 

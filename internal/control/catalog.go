@@ -27,6 +27,8 @@ type Catalog struct {
 	Coming effects.Changes
 	// Settings is the primary's configuration, or nil if its agent does not tell.
 	Settings ServerSettings `json:",omitempty"`
+	// DDLSecret lets a proxy show the event trigger which backends are its own. See probe.ProxyProof.
+	DDLSecret string `json:",omitempty"`
 }
 
 // ServerSettings has a hash of each value in a server's configuration that can bear on what a statement stores, by lower-case name.

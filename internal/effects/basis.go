@@ -268,7 +268,7 @@ type codeFacts struct {
 
 // factsOf returns a node's facts, with its calls and body analysed, or nil if there is no time for that.
 func (a *analysis) factsOf(n *node) *facts {
-	if !n.hasCode() {
+	if !n.hasCode() && !a.catalog.passesToWrapper(n) {
 		return &n.facts
 	}
 	done := n.analysed.latest.Load()
@@ -298,7 +298,8 @@ func (c *catalog) analyse(n *node) *codeFacts {
 	}
 	w.sqlBody(n.SQL, nil)
 	w.plpgsqlBody(n.PLpgSQL, unknownValues(n.Params))
-	w.Uses = append(w.Uses, n.Uses...)
+	rest := w.followPassed(n)
+	w.Uses = append(w.Uses, rest...)
 	done := &codeFacts{w.facts, w.basis()}
 	n.analysed.latest.Store(done)
 	return done
@@ -308,7 +309,7 @@ func (c *catalog) analyse(n *node) *codeFacts {
 func (f *facts) add(other *facts) {
 	f.Flags, f.Isolation = f.Flags|other.Flags, max(f.Isolation, other.Isolation)
 	f.Sets, f.Gets = append(f.Sets, other.Sets...), append(f.Gets, other.Gets...)
-	f.Notices = f.Notices || other.Notices
+	f.Notices, f.Traits, f.Entered = f.Notices || other.Notices, f.Traits|other.Traits, append(f.Entered, other.Entered...)
 	f.GetsOwn = append(f.GetsOwn, other.GetsOwn...)
 	f.Currvals, f.Validates = append(f.Currvals, other.Currvals...), f.Validates || other.Validates
 	f.Spliced, f.Makes = append(f.Spliced, other.Spliced...), append(f.Makes, other.Makes...)
@@ -335,6 +336,11 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 			late = append(late, f.Uses...)
 		}
 	})
+	for _, id := range w.Entered {
+		if u := w.catalog.unit(id); u != nil && u.node(id) != nil && u.node(id).Switches != nil {
+			switching = append(switching, u.node(id))
+		}
+	}
 	if switching != nil {
 		w.switched = w.switchedBeneath(switching)
 	}

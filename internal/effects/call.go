@@ -95,7 +95,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 			args[i].null, args[i].constant = constant.GetIsnull(), constant != nil
 		}
 		// Elsewhere $1 belongs to a function or to PREPARE, and is never bound.
-		if argumentsMatter[name] != 0 && w.top != nil && w.top.Kind != Prepare {
+		if w.top != nil && w.top.Kind != Prepare {
 			args[i].param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
 		}
 	}

@@ -33,6 +33,7 @@ type catalog struct {
 
 	getters           map[string]int // how many units read each of gets
 	gets              []string       // see StoredGets
+	passed            []string       // those of gets that are read through a wrapper
 	unloggedSequences int
 	readers           map[string]int // the same as getters, for reads
 	reads             []string       // see StoredReads
@@ -257,7 +258,10 @@ func (r *revision) finish() {
 			delete(own(&r.telling, &ownTelling), name)
 		}
 	}
-	r.gets, r.reads = slices.Sorted(maps.Keys(r.getters)), slices.Sorted(maps.Keys(r.readers))
+	if slices.ContainsFunc(r.changed, mayPassNames) {
+		r.passed = r.passedGets()
+	}
+	r.gets, r.reads = sortedOnce(append(slices.Collect(maps.Keys(r.getters)), r.passed...)), slices.Sorted(maps.Keys(r.readers))
 	if u := r.unit(databaseUnit); u != r.old.unit(databaseUnit) {
 		r.indexDatabase(u.Database)
 		r.stampImplied(r.old.unit(databaseUnit), u)

@@ -118,6 +118,7 @@ const (
 type Setting struct {
 	Name       string // in lower case; empty if Param is set
 	Param      int    // the name is the value of this bound parameter, from 1
+	Prefix     string // and begins with this
 	Local      bool   // the change certainly ends with the transaction
 	MayBeLocal bool   // whether it does is decided when the statement runs
 	LocalParam int    // and by this bound parameter, if it is not zero
@@ -134,6 +135,7 @@ type Setting struct {
 type Statement struct {
 	Kind          Kind
 	Flags         Flags
+	Traits        Traits
 	Name          string
 	Chain         bool       // AND CHAIN
 	Assigns       bool       // SET, not LOCAL, of Sets[0] to constants

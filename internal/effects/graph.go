@@ -161,6 +161,9 @@ func (l *loader) function(r row) {
 		l.useFunction(u.ID, l.bySymbol[source])
 	case language == "c":
 		l.defineCFunction(u, volatile, r.flag(20), libraryName(r.text(2)), source)
+		if n := l.node(u.ID); n.Flags == statelessC && r.flag(15) {
+			n.Traits |= SetsUnnamed
+		}
 	default:
 		l.flag(u.ID, Unknown)
 	}
@@ -192,6 +195,7 @@ func (l *loader) function(r row) {
 	l.link(u.ID, l.bodyNode(body))
 	if r[7] != nil && mayWrap.MatchString(body.SQL+body.PLpgSQL) {
 		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
+		u.Wrapper.Texts, u.Wrapper.Prefixes = textParameters(r.text(17), r.text(1)), strictPrefixes(r.text(1))
 	}
 	if l.addTree(rest, r[4]); r.flag(18) {
 		l.node(u.ID).noteSwitch("role", "")
@@ -299,6 +303,7 @@ func (l *loader) finish() {
 	for id, n := range l.nodes {
 		if u := l.units[id.unit()]; u != nil && !idle(id) {
 			slices.Sort(n.Uses)
+			n.Passes = worthFollowing(n.Passes)
 			n.Uses, u.Nodes = slices.Compact(n.Uses), append(u.Nodes, n)
 		}
 	}

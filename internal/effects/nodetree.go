@@ -219,20 +219,27 @@ func (r *treeReader) call(n treeNode) treeNode {
 	case name == "regclass" && len(n.args) == 1:
 		return n.args[0]
 	case role == 0:
-		r.useFunction(r.node, n.function)
+		if r.useFunction(r.node, n.function); n.function >= firstUserOID {
+			r.loader.node(r.node).Passes = append(r.loader.node(r.node).Passes, passing{nodeOf(ofFunction, n.function, functionCall), n.constants()})
+		}
 	case role == advancesSequence && n.function < firstUserOID && len(n.args) > 0 && n.args[0].dataType == typeRegclass && len(n.args[0].datum) == 8:
 		r.flag(r.node, sequenceFlags(name))
 		r.link(r.node, r.action(uint32(binary.NativeEndian.Uint64(n.args[0].datum)), actAdvance))
 	default:
-		call := storedCall{Name: name}
-		for _, arg := range n.args {
-			call.Args = append(call.Args, arg.constant())
-		}
+		call := storedCall{Name: name, Args: n.constants()}
 		r.loader.node(r.node).Calls = append(r.loader.node(r.node).Calls, call)
 		n.call = len(r.loader.node(r.node).Calls)
 		r.link(r.node, userNode(ofFunction, n.function, functionCall))
 	}
 	return n
+}
+
+// constants is constant for each argument of a call.
+func (n treeNode) constants() (args []string) {
+	for _, arg := range n.args {
+		args = append(args, arg.constant())
+	}
+	return args
 }
 
 // constant gives a text or boolean constant as text, and anything else as a hole.

@@ -42,6 +42,11 @@ func (w *walker) settingName(written string) (string, bool) {
 
 // get notes that the statement reads a setting.
 func (w *walker) get(written string) {
+	if bound, is := boundName(written); is {
+		w.Flags |= PrimaryOnly | TransactionTime // it may name a built-in setting
+		w.Gets = append(w.Gets, bound)
+		return
+	}
 	name, known := w.settingName(written)
 	if known && !strings.Contains(name, ".") {
 		w.GetsOwn = append(w.GetsOwn, name)
@@ -69,6 +74,11 @@ func (w *walker) get(written string) {
 // set notes that the statement changes a setting.
 func (w *walker) set(written string, local, reset bool) {
 	w.Flags |= PrimaryOnly
+	if bound, is := boundName(written); is {
+		bound.Local = local
+		w.Sets = append(w.Sets, bound)
+		return
+	}
 	name, known := w.settingName(written)
 	if !known {
 		w.Flags, w.Makes = w.Flags|setsAny, append(w.Makes, name[:asciiPrefix(name)])

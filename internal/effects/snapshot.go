@@ -92,6 +92,7 @@ const (
 // facts is what something does by itself.
 type facts struct {
 	Flags     Flags     `json:"f,omitempty"`
+	Traits    Traits    `json:"tr,omitempty"`
 	Isolation Isolation `json:"i,omitempty"`
 	Sets      []Setting `json:"s,omitempty"`
 	Gets      []Setting `json:"g,omitempty"`
@@ -104,6 +105,7 @@ type facts struct {
 	Spliced   []string  `json:"-"` // the fields of a trigger's that go unquoted into dynamic SQL
 	Notices   bool      `json:"-"` // its code may raise one
 	Validates bool      `json:"-"`
+	Entered   []nodeID  `json:"-"` // the wrappers whose bodies count as its own
 	Uses      []nodeID  `json:"u,omitempty"`
 	Changes   []string  `json:"x,omitempty"` // see walker.change
 }
@@ -130,8 +132,9 @@ type node struct {
 	ID nodeID `json:"id"`
 	facts
 	code
-	Free     []string `json:"e,omitempty"`  // those fields of its triggers that may hold free text
-	Switches []Switch `json:"sw,omitempty"` // of a function
+	Free     []string  `json:"e,omitempty"`  // those fields of its triggers that may hold free text
+	Switches []Switch  `json:"sw,omitempty"` // of a function
+	Passes   []passing `json:"ps,omitempty"`
 	analysed analysedCode
 }
 

@@ -100,8 +100,8 @@ func TestComputedNamesOfSettings(t *testing.T) {
 	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)
 	for text, want := range map[string][2]bool{
 		"select current_setting('a.b'), set_config('a.b', '', true), current_setting($1) from missing": {},
-		"select current_setting('a.' || v) from plain":                                                 {true, false}, "select get_any('a.b')": {true, false},
-		"select set_config('a.' || v, '', true) from plain": {false, true}, "select set_any_local('a.b', '')": {false, true},
+		"select current_setting('a.' || v) from plain":                                                 {true, false}, "select get_any(v) from plain": {true, false},
+		"select set_config('a.' || v, '', true) from plain": {false, true}, "select set_any_local(v, '') from plain": {false, true},
 	} {
 		if s := a.Analyze([]byte(text), Lexing{}).Statements[0]; [2]bool{slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Computed }), s.SetsAny} != want {
 			t.Errorf("%s: Gets is %v, and SetsAny %v", text, s.Gets, s.SetsAny)

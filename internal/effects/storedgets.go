@@ -2,6 +2,7 @@ package effects
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -34,6 +35,68 @@ func (c *code) storedReads(yield func(name string, lenient bool) bool) {
 			}
 		}
 	}
+}
+
+// parameterRead matches current_setting of a variable, or of a constant and then a variable, with the NULLIF or COALESCE around it.
+var parameterRead = regexp.MustCompile(`(?i)(\b(?:nullif|coalesce)\s*\(\s*(?:pg_catalog\.)?)?\bcurrent_setting"?\s*\(\s*(?:(?:concat|format)\s*\(\s*)?` +
+	`(?:'([^'%]*)(?:%s)?'(?:::\w+)?\s*(?:\|\||,)\s*)?[\w$]+(\s*\)?\s*,\s*true\s*\)\s*,\s*''(?:::\w+)?\s*\))?`)
+
+// firstConstant matches what follows a function's name in a call whose first argument is a constant.
+var firstConstant = regexp.MustCompile(`^"?\s*\(\s*'+([^']+)'`)
+
+var customName = regexp.MustCompile(`^[a-z_]\w*(?:\.[a-z_]\w*)+$`)
+
+// mayPassNames reports whether a unit bears on passedGets.
+func mayPassNames(u *unit) bool {
+	return u.ID.kind() == ofFunction || slices.ContainsFunc(u.Nodes, func(n *node) bool { return n.Passes != nil })
+}
+
+// passedGets lists the custom settings that stored code most likely reads by giving a constant to a wrapper.
+func (c *catalog) passedGets() (names []string) {
+	prefixes := map[string][]string{} // by the wrapper's name
+	for name := range c.telling {
+		for _, f := range c.named(name).functions {
+			if f.Wrapper != nil && f.Wrapper.Prefixes != nil {
+				prefixes[name] = sortedOnce(append(prefixes[name], f.Wrapper.Prefixes...))
+			}
+		}
+	}
+	add := func(function, arg string) {
+		for _, prefix := range prefixes[function] {
+			if name := LowerASCII(prefix + arg); customName.MatchString(name) {
+				names = append(names, name)
+			}
+		}
+	}
+	for bucket := 0; bucket < buckets && len(prefixes) > 0; bucket++ {
+		for _, u := range c.units[bucket] {
+			for _, n := range u.Nodes {
+				for _, call := range n.Passes {
+					if f := c.wrapperAt(call.Function); f != nil && len(call.Args) > 0 {
+						add(f.Name, call.Args[0])
+					}
+				}
+				for function := range prefixes {
+					for _, rest := range strings.Split(n.SQL+n.PLpgSQL, function)[1:] {
+						if arg := firstConstant.FindStringSubmatch(rest); arg != nil {
+							add(function, arg[1])
+						}
+					}
+				}
+			}
+		}
+	}
+	return names
+}
+
+// strictPrefixes gives wrapper.Prefixes.
+func strictPrefixes(body string) (prefixes []string) {
+	for _, read := range parameterRead.FindAllStringSubmatch(body, -1) {
+		if read[1] == "" || read[3] == "" {
+			prefixes = append(prefixes, read[2])
+		}
+	}
+	return prefixes
 }
 
 // LowerASCII folds a setting's name as the server does.

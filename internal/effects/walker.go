@@ -273,7 +273,7 @@ func (w *walker) finish() Statement {
 	s.Flags &^= runsCode | heldCursor | lists | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
 	s.Sets, s.Gets, s.Makes = distinct(s.Sets), distinct(s.Gets), sortedOnce(w.Makes)
-	s.GetsOwn = sortedOnce(w.GetsOwn)
+	s.GetsOwn, s.Traits = sortedOnce(w.GetsOwn), w.Traits
 	s.Declares, s.Retypes, s.Validates = sortedOnce(w.Declares), sortedOnce(w.Retypes), w.Validates
 	slices.SortFunc(s.Sequences, cmp.Compare)
 	s.Sequences = slices.Clone(slices.Compact(s.Sequences))

@@ -44,9 +44,9 @@ type database struct {
 	name     string
 	classes  int
 	analyzer *effects.Analyzer
-	loaded   bool   // otherwise the analyzer, if there is one, only stands in
-	whole    bool   // see control.Catalog
-	wholeIn  uint64 // the epoch in which it last was
+	loaded   bool // otherwise the analyzer, if there is one, only stands in
+	whole    bool // see control.Catalog
+	watched  ddlWatch
 	changing effects.Changes
 	coming   effects.Changes
 
@@ -60,6 +60,7 @@ type database struct {
 	flushedAt time.Duration // when its backends were last told to publish their counters
 
 	habits     map[habit]bool
+	readNames  map[string]bool // the custom settings that clients have read
 	retyping   retyping
 	freshPinAt time.Duration // see wouldLikeFresh
 	config     serverConfig
@@ -123,24 +124,9 @@ func (r *Relay) fetchCatalog(db *database) {
 	})
 }
 
-// noteWhole takes whether the agent has read all of the catalog. One that had in this epoch, and has not now, has been
-// restarted. DDL passes unannounced meanwhile, and no check need show it, so each backend's statements wait for a refresh.
-func (r *Relay) noteWhole(db *database, whole bool) {
-	if db.whole = whole; whole {
-		db.wholeIn = r.view.Epoch
-	} else if db.wholeIn == r.view.Epoch {
-		db.wholeIn = 0
-		refresh := db.refreshes.Request(effects.Changes{}, effects.CastsAndOperators)
-		for _, b := range r.backends {
-			if b.class.db == db {
-				b.checks.Invalidate(0, refresh)
-			}
-		}
-	}
-}
-
 func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog) {
 	first := !db.loaded
+	db.watched.secret = c.DDLSecret
 	if db.analyzer, db.loaded = a, true; !c.Whole {
 		c.Changing = c.Changing.Add(db.changing) // their ends may have been told to the old primary, or to nobody
 	}
@@ -262,6 +248,7 @@ func (r *Relay) tendCatalogs() {
 	for _, db := range r.databases {
 		if db.loaded {
 			db.replicas.Follow(db.state(), &r.frontier)
+			r.noteWatched(db)
 		}
 	}
 	r.renewAnnouncements()

@@ -10,6 +10,7 @@ import (
 
 // A statement that computes the names which it sets may make any that begins as they do. Those that something is known to
 // read are followed, as if it might have named them. Any other is unknown to the session from then on, until it is seen with a value.
+// A read that computes its name too cannot be followed. It is right only on a backend that is the session's own.
 
 // Beside names, Session.unknown has these entries.
 const (
@@ -33,6 +34,7 @@ func (s *Session) followedNames(st *effects.Statement) []string {
 // noteComputedNames follows such a statement.
 func (s *Session) noteComputedNames(st *effects.Statement) {
 	w := s.w
+	w.doubts.foreign = s.foreignNames()
 	s.backend.define(anyName)
 	s.backend.absent, s.backend.starts = nil, sortedUnion(s.backend.starts, st.Makes)
 	w.doubts.starts = sortedUnion(w.doubts.starts, st.Makes)
@@ -78,4 +80,67 @@ func (s *Session) keepComputed() {
 		name, is := strings.CutPrefix(entry, followed)
 		return is && startsAny(name, starts)
 	}))
+}
+
+// readsComputed reports whether a statement tells NULL from empty by a computed name, which may begin as one of starts.
+func readsComputed(st *effects.Statement, starts []string) bool {
+	return st.Kind != effects.Prepare && slices.ContainsFunc(st.Gets, func(get effects.Setting) bool {
+		return get.Computed && !get.Lenient && (startsAny(get.Name, starts) || slices.ContainsFunc(starts, get.Covers))
+	})
+}
+
+// foreignNames returns the names that the backend has only from other sessions.
+func (s *Session) foreignNames() []string {
+	if k := &s.w.doubts; len(k.starts) > 0 {
+		return k.foreign
+	}
+	var names []string
+	for name := range s.backend.defined {
+		if name == anyName || s.lacks(name) || s.isUnknown(name) && !s.settings.Has(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// checkComputed sees to it that such a read has a backend that the session can keep.
+func (s *Session) checkComputed(stmts []effects.Statement, bind []byte) step {
+	if s.backendKnowsBest() || bind != nil && len(bind) == 0 {
+		return step{}
+	}
+	var earlier []string
+	for _, entry := range s.unknown {
+		if start, computed := strings.CutSuffix(entry, anyRest); computed {
+			earlier = append(earlier, start)
+		}
+	}
+	starts := slices.Clip(s.w.doubts.starts)
+	for i := range stmts {
+		if readsComputed(&stmts[i], earlier) {
+			return refuseWith(errBothComputed)
+		}
+		if starts = append(starts, stmts[i].Makes...); !readsComputed(&stmts[i], starts) {
+			continue
+		}
+		switch foreign := s.foreignNames(); {
+		case earlier != nil, foreign != nil && (!s.movable() || s.w.hadError):
+			return refuseWith(errBothComputed)
+		case foreign != nil:
+			return restartWith(needs{unset: append(foreign, anyName)})
+		case !s.mayPin():
+			return waitUntil(forPin)
+		}
+	}
+	return step{}
+}
+
+var errBothComputed = explained(newError(codeNotRunnable, "cannot tell whether a setting with a computed name is unset or empty"),
+	"The session has also set settings by computed names, on a server connection that it shared with others.",
+	"Read it within nullif(..., ''), or give either name as a constant or a bound value.")
+
+// noteComputedReads pins the session for such a read.
+func (s *Session) noteComputedReads(st *effects.Statement) {
+	if w := s.w; len(w.doubts.starts) > 0 && readsComputed(st, w.doubts.starts) {
+		w.blind = true
+	}
 }

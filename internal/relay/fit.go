@@ -92,6 +92,12 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	if !w.started && s.pin == "" && !w.needs.noTemp && s.changesTempBuffers(stmts) {
 		return restartWith(needs{noTemp: true})
 	}
+	if next := s.checkComputed(stmts, bind); next.kind != proceed {
+		return next
+	}
+	if next := s.checkUnnamed(stmts, bind); next.kind != proceed {
+		return next
+	}
 	if next := s.checkNames(stmts, bind); next.kind != proceed {
 		return next
 	}

@@ -88,6 +88,9 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	if s.lendIntrospection(needs, hidden, flags); slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
 		s.exposeStatements(false, false) // it may name one of another session's
 	}
+	if (bind == nil || len(bind) > 0) && s.owesProof(stmts) && !s.provesAhead(stmts) {
+		s.proveProxy(support)
+	}
 	if needs&effects.ComputedNames != 0 && (bind == nil || len(bind) > 0) {
 		s.lendHidden(stmts, bind)
 	}

@@ -94,6 +94,9 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		if st.SetsAny {
 			s.noteComputedNames(st)
 		}
+		if s.noteComputedReads(st); st.Traits&effects.SetsUnnamed != 0 {
+			w.doubts.unnamed, w.doubts.unnamedUnread = true, true
+		}
 	}
 }
 

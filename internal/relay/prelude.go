@@ -27,8 +27,8 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	modules := s.unloaded(stmts, bind, s.w.block)
-	if soiled || first || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
+	modules, proves := s.unloaded(stmts, bind, s.w.block), s.provesAhead(stmts)
+	if soiled || first || proves || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, prelude)
 		if soiled {
 			s.scrub()
@@ -36,7 +36,9 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 		if s.applySettings(kept); b.settings.Has("search_path") {
 			b.schemas = s.eager.schemas
 		}
-		s.loadModules(modules, prelude)
+		if s.loadModules(modules, prelude); proves {
+			s.proveProxy(prelude)
+		}
 		s.claimSequences(stmts, prelude)
 		s.run(sqlCommit, prelude)
 		s.w.implicit, changed = false, true

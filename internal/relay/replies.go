@@ -75,6 +75,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotValues(e.name, &row)
 	case privilegedValue:
 		s.gotPrivileged(e.name, row.Value())
+	case assignedSettings:
+		s.gotUnnamed(e.role, row.Value())
 	case settingSource:
 		s.gotSource(e, &row)
 	case sequenceValue:

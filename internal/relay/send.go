@@ -71,6 +71,7 @@ const (
 	settingValue
 	settingSource
 	privilegedValue
+	assignedSettings
 	moduleLoaded
 	sequenceValue
 	holdings

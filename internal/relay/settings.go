@@ -90,7 +90,7 @@ func (s *Session) settingName(set effects.Setting, bind []byte) (name string, kn
 	if !effects.IsASCII(value) && !s.reported().Lexing.Verbatim {
 		return "", false // a name is kept in the database's encoding
 	}
-	return effects.LowerASCII(string(value)), true
+	return set.Prefix + effects.LowerASCII(string(value)), true
 }
 
 // boundValue returns a parameter, counted from 1, or nil if the Bind will fail for lack of it.
@@ -306,7 +306,9 @@ func (s *Session) readSettings(role role) {
 	}
 	s.r.names = names
 	s.readValues(names, role)
-	s.readSources(role)
+	if s.readSources(role); role == epilogue {
+		s.readUnnamed(role)
+	}
 	for c := range s.w.delta.Each(session.Assigned) {
 		if privileged(c.Name) && role == epilogue {
 			s.set("session_authorization", nil, true, role)

@@ -27,6 +27,9 @@ type doubts struct {
 	fresh   []string           // on one that did not; those can wait for the commit
 	running *effects.Statement // the latest of a Query that the server has begun to execute
 	starts  []string           // of the names that any of its statements has computed
+	foreign []string           // other sessions' names that the backend knew before the first of those
+
+	unnamed, unnamedUnread bool // see effects.SetsUnnamed
 }
 
 // nameUse is what the sessions of a class have lately met with custom settings.
@@ -192,7 +195,7 @@ func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
 			w.delta.Skip(name)
 		}
 	}
-	*k = doubts{fresh: k.fresh, starts: k.starts}
+	k.marked, k.undone, k.others, k.asked, k.running = nil, false, nil, false, nil
 	return true
 }
 
@@ -202,11 +205,12 @@ func (s *Session) knowsWhatItMade() bool {
 	if !s.settlesDoubts(nil, nil) {
 		return false
 	}
-	if k.fresh != nil && !s.w.erred {
+	if (k.fresh != nil || k.unnamedUnread) && !s.w.erred {
 		s.readValues(k.fresh, support)
+		s.readUnnamed(support)
 		s.flush()
 	}
-	k.fresh = nil
+	k.fresh, k.unnamedUnread = nil, false
 	return true
 }
 

@@ -11,6 +11,9 @@ Cases: `repack_pins_writers`
 Their transactions are not replayed, the backend is scrubbed for the next session, and a temporary table or advisory lock that they leave still pins. pg_repack's own trigger is known to be a plain write.
 
 **Not covered.** A session that calls any other such function by name is still pinned for life, since extensions such as `pg_variables` exist to keep state, and no SQL shows or clears it.
-A setting that an unknown C trigger changes for the session is lost at the next scrub.
 
-**Test.** `TestAnUnknownExtensionPinsOnlyWhoMayHaveLeftStateInIt` in `test/protocol`.
+**Its settings.** That fix lost a setting which such a trigger changed for the session. Its transaction now lists the changed settings before and after the commit, and the session keeps them.
+The server lists no custom setting, so those are asked for by name: the session's own, and all that an object or a client of this proxy has read. A session that reads another by name gets 55000, and later sessions have it asked for.
+One that is read only by computed names cannot be found by any SQL, and is among [the assumptions](../../docs/effects.md#limits).
+
+**Test.** `TestAnUnknownExtensionPinsOnlyWhoMayHaveLeftStateInIt` and `TestASessionKeepsWhatAnUnknownTriggerSets` in `test/protocol`.

@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** A proxy that finds the catalog unread again within an epoch has the casts and operators read at once, and each backend's statements wait for a refresh. While the catalog is unread in any epoch, a statement
 whose function declares a variable of a user's type has its names read before it runs. That second rule was only argued: the test's form for it passes without it too.
 
-**Not covered.** A cast or an operator class that is changed while the primary has no agent, if a failover follows before one is back. The new primary's agent then needs its first reading of the catalog to find it.
+The same is done after a failover, unless the proxy had the whole catalog from a live agent less than 0.9 s before. The trigger waits 1 s for an agent, so a quick failover has nothing to find, and pays nothing.
 
-**Test.** `TestStatementsMeetAChangeThatWasMadeWithoutAnAgent` in `test/protocol`.
+**Test.** `TestStatementsMeetAChangeThatWasMadeWithoutAnAgent` and `TestStatementsMeetACastThatWasMadeWithoutAnAgentBeforeAFailover` in `test/protocol`.

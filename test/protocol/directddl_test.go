@@ -137,3 +137,45 @@ func TestStatementsMeetAChangeThatWasMadeWithoutAnAgent(t *testing.T) {
 		cluster.Healthy(t)
 	}
 }
+
+// The standbys' agents stand still meanwhile, so that the failover comes only after the change.
+func TestStatementsMeetACastThatWasMadeWithoutAnAgentBeforeAFailover(t *testing.T) {
+	t.Parallel()
+	cluster := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, 18), Proxies: 1, Backends: 3})
+	dsn, node, standbys := cluster.DSN(0), cluster.PrimaryNode(t), cluster.Standbys(t)
+	pgtest.Exec(t, dsn, `create type mood as enum ('calm'); create table moods as select 'calm'::mood m;
+		create function tune(mood) returns text language sql as $$ select set_config('work_mem', '77MB', false) $$`,
+		// These keep the new primary's agent busy with its first reading.
+		`do $$ begin for i in 1 .. 3000 loop execute format('create view v%s as select m, m < m as less from moods', i); end loop; end $$`)
+	const statement = "select m::text from moods, txid_current()"
+	client, direct := pgtest.Connect(t, dsn), pgtest.Connect(t, node.DSN)
+	client.Exec(t, statement, statement)
+	signalStandbys := func(signal syscall.Signal) {
+		for _, standby := range standbys {
+			testkit.Must(t, syscall.Kill(standby.AgentPID, signal))
+		}
+	}
+	signalStandbys(syscall.SIGSTOP)
+	testkit.Must(t, cluster.Hold(node.Name))
+	testkit.Must(t, syscall.Kill(node.AgentPID, syscall.SIGKILL))
+	direct.Exec(t, "create cast (mood as text) with function tune")
+	local.KillServer(node.DataDir)
+	signalStandbys(syscall.SIGCONT)
+	client.Exec(t, statement)
+	wantRows(t, pgtest.Connect(t, dsn), "Query select current_setting('work_mem') from txid_current()", "4MB")
+	wantRows(t, client, "Query select current_setting('work_mem') from txid_current()", "77MB")
+}
+
+// The trigger takes an advisory lock for DDL that it holds.
+func TestTheEventTriggerHoldsNoDDLThatComesThroughAProxy(t *testing.T) {
+	t.Parallel()
+	_, _, dsn := startSmall(t, 18, 4)
+	createRoles(t, dsn)
+	pgtest.Exec(t, dsn, "grant create on schema public to alice")
+	const locked = "exists (select from pg_locks where classid = x'68664400'::int)"
+	alice := pgtest.Connect(t, pgtest.As(t, dsn, "alice"))
+	wantRows(t, alice, "Query create table a (); select "+locked, "f")
+	alice.Exec(t, "begin", "select 1")
+	wantRows(t, alice, "Run create table b () | Run select "+locked+" | Sync", "f")
+	alice.Exec(t, "commit", "do $$ begin commit; create table c (); assert not "+locked+"; end $$")
+}

@@ -31,6 +31,19 @@ var ddlLocksQuery = fmt.Sprintf(`select (select datname::text from pg_database w
 from pg_locks where locktype = 'advisory' and objsubid = 2 and granted and classid::int8 - %[1]d between 0 and %[2]d + 1
 group by database, virtualtransaction`, ddlLockClass, mostWords)
 
+// The trigger finds the secret in a file, which only a superuser can read. Backups and pg_rewind leave its directory out.
+const (
+	secretFile   = "pg_stat_tmp/holdfast_ddl"
+	secretLength = 26
+	writeSecret  = `do $$ begin
+  execute format('copy (select current_setting(''holdfast.secret'')) to %L', current_setting('data_directory') || '/` + secretFile + `');
+exception when insufficient_resources or undefined_file or io_error then null; -- the trigger then holds more, or trusts holdfast.node
+end $$`
+)
+
+// DDLSecret implements server.Triggered.
+func (s *Services) DDLSecret() string { return s.ddlSecret }
+
 // WatchDDL implements server.Triggered.
 func (s *Services) WatchDDL(ctx context.Context, announce func([]server.DirectDDL) error) error {
 	// The locks are read more often while DDL keeps coming. A reading stops all who need a lock, so it is allowed one part in duty of the time.
@@ -44,6 +57,12 @@ func (s *Services) WatchDDL(ctx context.Context, announce func([]server.DirectDD
 		return err
 	}
 	defer conn.Close(ctx)
+	var batch pgx.Batch
+	batch.Queue("select set_config('holdfast.secret', $1, true)", s.ddlSecret)
+	batch.Queue(writeSecret)
+	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+		return err
+	}
 	var asked time.Time
 	for round := 0; ; round++ {
 		began := time.Now()
@@ -94,10 +113,12 @@ func readDDLLocks(ctx context.Context, conn *pgx.Conn, round int) (open []server
 func decodeDDL(places []int, keys []uint32) (ddl server.DirectDDL) {
 	var words uint32
 	var room [4 * mostWords]byte
+	var seen [mostWords + 2]bool
+	repeats := false
 	for i, place := range places {
-		switch place {
+		switch repeats, seen[place] = repeats || seen[place], true; place {
 		case 0:
-			ddl.XID = keys[i]
+			ddl.XID = max(ddl.XID, keys[i])
 		case 1:
 			ddl.Waits, words = true, keys[i]
 		default:
@@ -107,7 +128,7 @@ func decodeDDL(places []int, keys []uint32) (ddl server.DirectDDL) {
 	if !ddl.Waits {
 		return ddl
 	}
-	ddl.Changes.All = words == 0 || int(words) != len(places)-2
+	ddl.Changes.All = repeats || words == 0 || int(words) != len(places)-2
 	for list := room[:4*min(words, mostWords)]; len(list) > 4 && !ddl.Changes.All; {
 		name, rest, _ := bytes.Cut(list[4:], []byte{0})
 		if ddl.Objects, list = append(ddl.Objects, binary.BigEndian.Uint32(list)), rest; len(name) > 0 {

@@ -4,6 +4,7 @@ package pgservices
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -51,6 +52,7 @@ type Services struct {
 	general   *pgxpool.Pool
 	visits    chan struct{}
 	scanners  sync.Map // by server_version; see declareScanner
+	ddlSecret string
 
 	mu       sync.Mutex
 	watchers map[string]*watcher
@@ -79,6 +81,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 	return &Services{
 		admin:     admin,
 		amend:     amend,
+		ddlSecret: rand.Text()[:secretLength],
 		positions: newPool(maintenance, amend, 1, 1),
 		flushes:   newPool(local, amend, 1, 1),
 		roles:     newPool(roles, amend, 1, 1),

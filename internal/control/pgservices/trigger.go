@@ -19,6 +19,7 @@ var triggerTemplate string
 
 var triggerBody = strings.NewReplacer(
 	"LOCK_CLASS", strconv.Itoa(ddlLockClass), "MOST_WORDS", strconv.Itoa(mostWords), "WATCHER_NAME", ddlWatcherName,
+	"SECRET_FILE", secretFile, "SECRET_LENGTH", strconv.Itoa(secretLength),
 ).Replace(triggerTemplate)
 
 const (
@@ -49,7 +50,7 @@ end $$;`
 )
 
 var createTrigger = `create function pg_catalog.holdfast_ddl() returns event_trigger language plpgsql security definer
-  set search_path = pg_catalog, pg_temp set jit = off as $body$` + triggerBody + `$body$;
+  set search_path = pg_catalog, pg_temp set jit = off set exit_on_error = off as $body$` + triggerBody + `$body$;
 ` + revokeDefaults + `
 alter extension plpgsql add function holdfast_ddl;
 create event trigger holdfast_ddl_end on ddl_command_end execute function holdfast_ddl();

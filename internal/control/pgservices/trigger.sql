@@ -9,6 +9,8 @@ declare
   round bigint;
   first_round bigint;
   began timestamptz;
+  secret text;      -- the agent's, which it gives only to proxies
+  token text;       -- that shows that this transaction has been announced for everything
 begin
   -- An apply worker that does not wait for the standbys confirms rows that a failover can lose.
   if tg_tag in ('CREATE SUBSCRIPTION', 'ALTER SUBSCRIPTION') then
@@ -18,8 +20,11 @@ begin
     end if;
     return;
   end if;
-  -- A proxy announces its own DDL.
-  if current_setting('holdfast.node', true) <> '' or current_setting('holdfast.announced', true) = 'all' then
+  -- A proxy announces its own DDL. Any role can make these settings, so each must prove itself. A superuser could turn the trigger off anyway.
+  secret := pg_read_file('SECRET_FILE', 0, SECRET_LENGTH, true);
+  token := encode(sha256(convert_to(concat(secret, ' transaction ') || pg_current_xact_id_if_assigned(), 'UTF8')), 'hex');
+  if current_setting('holdfast.node', true) <> '' and (secret is null or current_setting('is_superuser')::boolean)
+    or current_setting('holdfast.announced', true) in (token, encode(sha256(convert_to(concat(secret, ' backend ', pg_backend_pid()), 'UTF8')), 'hex')) then
     return;
   end if;
 
@@ -110,6 +115,6 @@ begin
   exception when sqlstate 'HF000' then
   end;
   if words = 0 then
-    perform set_config('holdfast.announced', 'all', true);
+    perform set_config('holdfast.announced', token, true);
   end if;
 end

@@ -15,6 +15,7 @@ import (
 	"holdfast/internal/control/pgservices"
 	"holdfast/internal/control/server"
 	"holdfast/internal/effects"
+	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 )
 
@@ -100,6 +101,11 @@ func TestTheTriggerTellsTheAgentWhatDirectDDLChanges(t *testing.T) {
 			{"alter domain d set default 1", "d"},
 			{"alter type e add value 'x'", "e"},
 			{"create or replace function f() returns trigger language plpgsql as 'begin end'", "f"},
+			{"set local holdfast.node = db1; set local holdfast.announced = 'all'; alter table t add m int", "t"},
+			{"set local holdfast.announced = '" + probe.ProxyProof(r.services.DDLSecret(), 1) + "'; alter table t add m int", "t"},
+			{"set local holdfast.announced = '" + probe.ProxyProof(r.services.DDLSecret(), r.conn.PgConn().PID()) + "'; alter table t add m int", ""},
+			{"select pg_advisory_xact_lock_shared(x'68664400'::int, 0); alter table t add m int", "all"},
+			{"set local exit_on_error = on; alter table t add m int", "t"},
 			{"drop table t", "by OID"},
 			{"alter schema clerk rename to other", "all"},
 			{"create cast (e as int) with inout", "all"},

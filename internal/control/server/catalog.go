@@ -37,6 +37,9 @@ func (t *term) catalog(ctx context.Context, r control.CatalogRequest) (reply con
 	}
 	c.mu.Unlock()
 	reply.Snapshot, reply.Whole = w.store.Load().Since(r.Have)
+	if db, able := t.db.(Triggered); able {
+		reply.DDLSecret = db.DDLSecret()
+	}
 	reply.Settings, err = t.settings(ctx)
 	return reply, err
 }

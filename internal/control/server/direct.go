@@ -24,6 +24,8 @@ type Triggered interface {
 	// WatchDDL calls announce again and again with the open transactions that have run such DDL, until something fails.
 	// Those that wait go on when the call has returned.
 	WatchDDL(ctx context.Context, announce func([]DirectDDL) error) error
+	// DDLSecret is that of control.Catalog. WatchDDL gives it to the triggers.
+	DDLSecret() string
 }
 
 // ListedDatabase is one of the server's.

@@ -2,7 +2,7 @@
 
 Steps: other sessions set app.a and app.b for one transaction, by computed names. A new one sets only app.a, and reads both by computed names.
 Expected: NULL for app.b, as directly.
-Today: ''. The proxy sees neither the names that were set nor those that are read.
+Before: ''. The proxy saw neither the names that were set nor those that were read.
 """
 
 from lib import ask, case
