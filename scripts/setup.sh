@@ -74,13 +74,18 @@ need_postgres18() {
 	have micromamba || die "PostgreSQL 18 comes from conda-forge, and micromamba is not on PATH.
 Install micromamba, or set HOLDFAST_PG18 to the folder that holds bin/postgres of any PostgreSQL 18
 with its contrib modules, such as /usr/lib/postgresql/18."
-	say "installing PostgreSQL 18 from conda-forge into $HOLDFAST_PG18"
+	install_conda "$HOLDFAST_PG18" postgresql=18
+}
+
+# install_conda takes a folder, and the package of conda-forge to put there.
+install_conda() {
+	say "installing $2 from conda-forge into $1"
 	local parent
-	parent=$(dirname "$HOLDFAST_PG18")
+	parent=$(dirname "$1")
 	if ! { mkdir -p "$parent" 2>/dev/null && [ -w "$parent" ]; }; then
-		as_root install -d -o "$(id -u)" "$HOLDFAST_PG18"
+		as_root install -d -o "$(id -u)" "$1"
 	fi
-	retry micromamba create -y -q -p "$HOLDFAST_PG18" -c conda-forge 'postgresql=18'
+	retry micromamba create -y -q -p "$1" -c conda-forge "$2"
 }
 
 need_drivers() {
