@@ -223,5 +223,5 @@ func sameTables(a, b *history.Tables) bool {
 		slices.SortFunc(t.Loads, func(x, y history.LoadRow) int { return cmp.Or(cmp.Compare(x.Table, y.Table), cmp.Compare(x.ID, y.ID)) })
 		slices.SortFunc(t.Pings, func(x, y history.PingRow) int { return cmp.Compare(x.Op, y.Op) })
 	}
-	return maps.Equal(a.Trucks, b.Trucks) && slices.Equal(a.Loads, b.Loads) && slices.Equal(a.Pings, b.Pings)
+	return maps.Equal(a.Trucks, b.Trucks) && slices.Equal(a.Loads, b.Loads) && slices.Equal(a.Pings, b.Pings) && slices.Equal(a.Receipts, b.Receipts)
 }

@@ -107,6 +107,13 @@ var jumpAgain = on("COMMIT", true, func(query string, earlier []string) string {
 	return query
 })
 
+// amend changes a transaction's receipts once it has them all.
+func amend(change, lines string) misdeed {
+	return on("INSERT INTO drill_receipts (id, op, line, parent)", true, becomes("QUERY; UPDATE drill_receipts SET "+change+" WHERE at = now() AND "+lines))
+}
+
+const lowerIDs = "SELECT setval('drill_receipts_id_seq', (1e16 - 1e6 * extract(epoch FROM clock_timestamp()))::bigint)"
+
 const raise40001 = "DO $$ BEGIN RAISE SQLSTATE '40001'; END $$"
 
 func smallLoad(dsns ...string) drill.Load {
@@ -198,6 +205,15 @@ func TestEachHazardCatchesItsMisdeed(t *testing.T) {
 		{history.Isolation, rerun("transaction_isolation')"), "P4"},
 		{history.Sequences, on("SELECT nextval", false, becomes("SELECT last_value FROM drill_sequences_0")), "P3"},
 		{history.Setval, jumpAgain, "P3"},
+		{history.Values, rerun("drill_receipts"), "P4"},
+		{history.Values, amend("token = gen_random_uuid()", "line = 1"), "P4"},
+		{history.Values, amend("at = clock_timestamp()", "line = 0"), "P4"},
+		{history.Values, amend("parent = parent + 1", "line = 0"), "P4"},
+		{history.Values, on("WITH held", true, becomes("QUERY; "+lowerIDs)), "P4"},
+		{history.Leaders, on("SELECT pg_advisory_lock", false, becomes("QUERY; SELECT pg_advisory_unlock_all()")), "P4 P5"},
+		{history.Listeners, on("NOTIFY", true, becomes("SELECT")), "P5"},
+		{history.Listeners, on("NOTIFY", true, func(query string, _ []string) string { return query + "; " + strings.Replace(query, "'", "'+", 1) }), "P3"},
+		{history.Listeners, on("NOTIFY", true, becomes("QUERY; NOTIFY drill_loads_0, '1'")), "P7"},
 	} {
 		database := fmt.Sprint("case", i)
 		_, err := admin.Exec(testkit.Context(t), "CREATE DATABASE "+database)
@@ -249,7 +265,7 @@ func TestPromotingAnAsynchronousStandbyBreaksP1AndP7(t *testing.T) {
 // its tables, and the second has every hazard.
 func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 	t.Parallel()
-	pg := testkit.StartPostgres(t, 18)
+	pg := testkit.StartPostgres(t, 18, "max_connections=200")
 	testkit.Must(t, traffic.CreateTables(testkit.Context(t), pg.DSN, 10, 0))
 	admin := testkit.Connect(t, pg.DSN)
 	for run := range 2 {
@@ -279,7 +295,7 @@ func TestNoFalseAlarmFromUnknownOutcomes(t *testing.T) {
 			testkit.Must(t, err)
 			reports = append(reports, report.Build(record))
 		}
-		if r := report.Merge(reports); !r.Passed() || r.Dropped == 0 || r.Sessions != []int{16, 78}[run] {
+		if r := report.Merge(reports); !r.Passed() || r.Dropped == 0 || r.Sessions != []int{16, 94}[run] {
 			t.Errorf("run %d: %d of %d sessions dropped; verdicts %+v", run, r.Dropped, r.Sessions, r.Verdicts)
 		}
 	}

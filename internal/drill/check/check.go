@@ -91,6 +91,7 @@ func Run(record *history.Record) Result {
 	c.checkRows()
 	c.checkTrucks()
 	c.checkTickets()
+	c.checkListeners()
 	return c.Result
 }
 

@@ -12,16 +12,8 @@ import (
 // the lock, so the ids give the order of the runs that committed. Whoever came
 // earlier must have been letting go before the later one was told.
 func (c *checker) checkLocks(left []footprint) {
-	var holders []int
-	for i := range c.Ops {
-		if c.Ops[i].Locked > 0 && left[i].loads == 1 {
-			holders = append(holders, i)
-		}
-	}
-	slices.SortFunc(holders, func(a, b int) int { return cmp.Compare(left[a].loadID, left[b].loadID) })
 	latest := map[int32]*history.Op{} // to let go of each lock, so far
-	for _, i := range holders {
-		op := &c.Ops[i]
+	for _, op := range c.lockHolders(left) {
 		earlier := latest[op.Truck]
 		if earlier != nil && earlier.Releasing > op.Locked {
 			c.blame(P4, op, "it was told at %.4f s that it had the lock, and committed; but %s %d at address %d had it in between, at %.4f s or later",
@@ -31,6 +23,17 @@ func (c *checker) checkLocks(left []footprint) {
 			latest[op.Truck] = op
 		}
 	}
+}
+
+// lockHolders lists the operations that committed under a lock, in the order in which they really had it.
+func (c *checker) lockHolders(left []footprint) (holders []*history.Op) {
+	for i := range c.Ops {
+		if c.Ops[i].Locked > 0 && left[i].loads == 1 {
+			holders = append(holders, &c.Ops[i])
+		}
+	}
+	slices.SortFunc(holders, func(a, b *history.Op) int { return cmp.Compare(left[c.index[a.ID]].loadID, left[c.index[b.ID]].loadID) })
+	return holders
 }
 
 // checkTickets requires that no sequence issues a value twice. It reports each operation once.
@@ -57,6 +60,9 @@ func (c *checker) checkTickets() {
 	for _, t := range c.Tickets {
 		op := &c.Ops[c.index[t.Op]]
 		issue(ticket{op.Hazard, t.Value}, op)
+	}
+	for _, r := range c.Receipts {
+		issue(ticket{history.Values, r.ID}, &c.Ops[c.index[r.Op]])
 	}
 	if !slices.Contains(c.Hazards, history.Sequences) {
 		return

@@ -49,6 +49,7 @@ func (c *checker) checkRows() {
 		c.checkReplays(left, byTable[table])
 	}
 	c.checkLocks(left)
+	c.checkReceipts(left)
 }
 
 func (c *checker) author(id int64) (int, bool) {

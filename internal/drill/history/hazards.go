@@ -16,9 +16,14 @@ const (
 	Cancels           // commits are cancelled
 	Procedures        // the server's own code commits, or keeps a commit from waiting
 	Reread            // a session reads on the primary what it has just read on a replica
+	Values            // open transactions are shown generated ids, UUIDs and times
+	Leaders           // sessions take turns at a session advisory lock
+	Listeners         // sessions count on every notification
 )
 
-var hazardNames = [...]string{"ordinary", "swallow", "locks", "isolation", "sequences", "setval", "timeouts", "cancels", "procedures", "reread"}
+var hazardNames = [...]string{
+	"ordinary", "swallow", "locks", "isolation", "sequences", "setval", "timeouts", "cancels", "procedures", "reread", "values", "leaders", "listeners",
+}
 
 func (h Hazard) String() string { return hazardNames[h] }
 
@@ -31,10 +36,24 @@ func Hazards() (all []Hazard) {
 }
 
 // NeedsPostgres reports whether the built-in database lacks what it uses.
-func (h Hazard) NeedsPostgres() bool { return h == Procedures }
+func (h Hazard) NeedsPostgres() bool { return h == Procedures || h >= Values }
+
+// Holds reports whether its sessions have something on the server that a failover may take, which ends them.
+func (h Hazard) Holds() bool { return h == Leaders || h == Listeners }
 
 // Interrupts reports whether it cancels its own statements.
 func (h Hazard) Interrupts() bool { return h == Timeouts || h == Cancels || h == Procedures }
 
 // Ticket is a value that an operation was shown by its hazard's own sequence.
 type Ticket struct{ Op, Value int64 }
+
+// Receipt is a row whose values the server generates. Line 0 is its operation's total, whose ID is that of the last other line.
+type Receipt struct {
+	Op, ID int64
+	At     int64 // in microseconds
+	Token  [16]byte
+	Line   int32
+}
+
+// Notification is one that had arrived by the end of an operation. Both are operations' ids.
+type Notification struct{ Listen, Sender int64 }

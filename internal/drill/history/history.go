@@ -27,13 +27,14 @@ const (
 	Inspect              // after the traffic: read back every setting of the session
 	Peek                 // autocommit: read a truck on the primary
 	Order                // transaction: insert a load and a ping
-	Guard                // transaction: take the lock that Truck numbers, and insert a load
+	Guard                // transaction: insert a load, usually under the lock that Truck numbers
 	Visit                // autocommit: the same
 	Draw                 // take values from a sequence, or move it
+	Listen               // a round trip of a listener
 )
 
 func (k Kind) String() string {
-	return [...]string{"lookup", "tally", "retune", "move", "ping", "dispatch", "booking", "survey", "inspect", "peek", "order", "guard", "visit", "draw"}[k]
+	return [...]string{"lookup", "tally", "retune", "move", "ping", "dispatch", "booking", "survey", "inspect", "peek", "order", "guard", "visit", "draw", "listen"}[k]
 }
 
 // Writes reports whether the operation changes the database.
@@ -112,6 +113,7 @@ type Op struct {
 	Snapshot bool // the server said that it ran at repeatable read
 	// Unjudgeable says that it commits by itself, out of any proxy's sight.
 	Unjudgeable bool
+	Holds       bool // its session had a lock, a cursor or a LISTEN, whose loss ends it with 08006
 	Dropped     bool // the session's connection did not outlive it
 }
 
@@ -149,6 +151,8 @@ type Tables struct {
 	Trucks map[int32]Truck
 	Loads  []LoadRow
 	Pings  []PingRow
+	// Receipts are in the order of their operations and lines.
+	Receipts []Receipt
 }
 
 // Fault is one injected fault.
@@ -190,6 +194,8 @@ type Record struct {
 
 	Ops      []Op
 	Tickets  []Ticket
+	Receipts []Receipt // as clients were shown them
+	Heard    []Notification
 	Failures map[int64]Failure // by operation
 	// WrongState describes, by operation, each reply that showed a setting or a
 	// prepared statement other than the session's own.

@@ -115,7 +115,7 @@ func (r *Report) measure(record *history.Record, op *history.Op, windows timelin
 }
 
 func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
-	if i.countDrop(op, lostProxy); lostProxy {
+	if i.countDrop(op, code, lostProxy); lostProxy {
 		return
 	}
 	if op.Kind != history.Tally {
@@ -129,10 +129,12 @@ func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
 	}
 }
 
-func (i *Impact) countDrop(op *history.Op, lostProxy bool) {
+func (i *Impact) countDrop(op *history.Op, code string, lostProxy bool) {
 	switch {
 	case op.Dropped && lostProxy:
 		i.DroppedWithProxy++
+	case op.Dropped && op.Holds && code == "08006":
+		i.DroppedWithState++
 	case op.Dropped:
 		i.Dropped++
 	}

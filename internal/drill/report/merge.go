@@ -55,6 +55,7 @@ func (r *Report) addTotals(shard *Report) {
 	r.ReadErrors += shard.ReadErrors
 	r.Dropped += shard.Dropped
 	r.DroppedWithProxy += shard.DroppedWithProxy
+	r.DroppedWithState += shard.DroppedWithState
 	r.Reads += shard.Reads
 	r.ReadsCounted = r.ReadsCounted || shard.ReadsCounted
 	r.ReplicaReads += shard.ReplicaReads

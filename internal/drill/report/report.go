@@ -58,6 +58,8 @@ type Impact struct {
 	ReadErrors       int            `json:"read_errors"` // of those, the ones given to autocommit reads
 	Dropped          int            `json:"dropped_sessions"`
 	DroppedWithProxy int            `json:"dropped_with_their_proxy"`
+	// DroppedWithState counts those that got 08006 for a session advisory lock, a held cursor or a LISTEN.
+	DroppedWithState int `json:"dropped_with_their_state"`
 }
 
 // Fault is an injected fault, with its impact until the next one.

@@ -19,6 +19,9 @@ func (r *Report) figures() []figure {
 	if r.DroppedWithProxy > 0 {
 		dropped += fmt.Sprintf(", and %d with their own proxy", r.DroppedWithProxy)
 	}
+	if r.DroppedWithState > 0 {
+		dropped += fmt.Sprintf(", and %d with a lock, a cursor or a LISTEN", r.DroppedWithState)
+	}
 	onReplicas := "not known without the proxies' console"
 	if r.ReadsCounted || r.ReplicaReads > 0 || r.Reads == 0 {
 		onReplicas = fmt.Sprintf("%.1f%% of %d", 100*r.ReplicaShare, r.Reads)

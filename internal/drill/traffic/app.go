@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"database/sql"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -88,6 +89,10 @@ func (s *session) oneOf(shapes []*shape) *shape {
 
 func (s *session) percent(n int) bool { return s.random.IntN(100) < n }
 
+func (s *session) listensInApp() bool {
+	return s.persona != nil && s.index%listenerEvery == listenerEvery/2
+}
+
 // identity is how the session logs in.
 func (s *session) identity() identity {
 	p := s.persona
@@ -115,6 +120,9 @@ func (s *session) settleIn(c conn) error {
 	}
 	for _, name := range p.featureNames() {
 		setup += "; SET feature." + name + " = on"
+	}
+	if s.listensInApp() {
+		setup += "; LISTEN drill_jobs"
 	}
 	if p.role != p.login {
 		setup += "; SET ROLE " + p.role
@@ -171,6 +179,9 @@ func (s *session) sendInApp() error {
 		return s.steps(s.ask(s.oneOf(appNotes)))
 	case history.Order:
 		c, pipelines := s.conn.(*pgxConn)
+		if s.percent(5) {
+			return s.block(s.ask(find), s.findOrCreate, s.ask(s.oneOf(appNotes)))
+		}
 		if !pipelines {
 			return s.block(s.event(addEvent), s.ask(s.oneOf(appNotes)))
 		}
@@ -181,8 +192,14 @@ func (s *session) sendInApp() error {
 		if s.percent(50) {
 			work = append(work, s.ask(s.oneOf(appLineWrites)))
 		}
+		if s.percent(10) {
+			work = append(work, s.ask(enqueue), s.ask(wakeWorkers))
+		}
 		return s.block(work...)
 	case history.Booking:
+		if s.percent(3) {
+			return s.underSessionLock(s.booking()...)
+		}
 		return s.block(s.booking()...)
 	case history.Survey:
 		return s.block(s.event(addEvent), s.ask(s.oneOf(appReads)), s.ask(s.oneOf(appNotes)))
@@ -191,14 +208,22 @@ func (s *session) sendInApp() error {
 	}
 }
 
-// browse only reads: mostly by one statement, else by a pipeline or a block of them.
+// browse reads: mostly by one statement, else by a pipeline, a block or a cursor. A few write, but none of the rows that are checked.
 func (s *session) browse() error {
 	c, pipelines := s.conn.(*pgxConn)
 	switch roll := s.random.IntN(100); {
 	case roll < 2:
 		return s.steps(s.ask(healthCheck))
-	case roll < 6:
+	case roll < 4:
 		return s.block(s.ask(s.oneOf(appReads)), s.ask(findLines))
+	case roll < 6:
+		return s.blockAs(sql.TxOptions{ReadOnly: true}, s.ask(s.oneOf(appReads)), s.ask(findLines))
+	case roll == 97 && s.percent(50):
+		return s.block(s.ask(find), s.ask(deleteNoLine))
+	case roll == 98 && s.percent(25):
+		return s.workOffJobs()
+	case roll == 99 && s.percent(25) && pipelines:
+		return s.drawForm()
 	case roll < 14 && pipelines:
 		return s.steps(s.pipeline(c, s.oneOf(appReads), findLines, s.oneOf(appReads)))
 	default:
@@ -217,7 +242,7 @@ func (s *session) booking() []func() error {
 		name = fmt.Sprintf("s%d%06d_x%d", s.traffic.cfg.Shard, s.index, s.persona.savepoints)
 	}
 	note := s.ask(s.oneOf(appNotes))
-	work := []func() error{s.ask(read), s.event(addEventID)}
+	work := append([]func() error{s.ask(read)}, s.eventWithID()...)
 	switch roll := s.random.IntN(100); {
 	case roll < 5:
 		work = append(work, s.say("SAVEPOINT "+name), note, s.say("ROLLBACK TO SAVEPOINT "+name), note)
@@ -230,8 +255,10 @@ func (s *session) booking() []func() error {
 }
 
 // block runs the statements in a transaction. Some first say, for its duration, whom they act for.
-func (s *session) block(work ...func() error) error {
-	if err := s.statement(func() error { return s.conn.begin(s.op.Kind == history.Survey) }); err != nil {
+func (s *session) block(work ...func() error) error { return s.blockAs(s.blockOptions(), work...) }
+
+func (s *session) blockAs(options sql.TxOptions, work ...func() error) error {
+	if err := s.statement(func() error { return s.conn.begin(options) }); err != nil {
 		return err
 	}
 	if s.percent(20) {

@@ -59,7 +59,10 @@ CREATE SCHEMA drill_shared;
 CREATE TABLE drill_shared.statuses (id int PRIMARY KEY, name text NOT NULL, final boolean NOT NULL);
 INSERT INTO drill_shared.statuses SELECT n, 'status ' || n, n > 5 FROM generate_series(0, 7) n;
 CREATE FUNCTION drill_shared.touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at = now(); RETURN NEW; END';
+CREATE TABLE drill_shared.jobs (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, reference text NOT NULL);
+CREATE TABLE drill_shared.trash (reference text NOT NULL);
 GRANT USAGE ON SCHEMA drill_shared TO {ROLES};
+GRANT ALL ON drill_shared.jobs, drill_shared.trash TO {ROLES};
 GRANT SELECT ON drill_shared.statuses TO {ROLES};
 CREATE TABLE drill_shared.setup AS SELECT {ROWS} AS rows_each, '{PASSWORD}'::text AS password;
 ANALYZE drill_shared.statuses`
@@ -84,6 +87,9 @@ ALTER TABLE {T}_events ADD FOREIGN KEY (parent_id) REFERENCES {T};
 CREATE INDEX ON {T}_events (parent_id, id);
 CREATE VIEW {T}_summary WITH (security_invoker) AS SELECT t.id, t.reference, t.moves, t.last_op, s.name AS status, current_setting('app.user_id') AS viewer
 	FROM {T} t JOIN statuses s ON s.id = t.status_id;
+CREATE FUNCTION {T}_total(bigint) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT sum(quantity * price) FROM {T}_lines WHERE parent_id = $1';
+CREATE FUNCTION {T}_annotate(bigint, bigint, text, timestamptz) RETURNS void LANGUAGE plpgsql
+	AS 'BEGIN INSERT INTO {T}_notes (parent_id, op, expected, due_at) VALUES ($1, $2, $3, $4); END';
 GRANT SELECT, INSERT, UPDATE, DELETE ON {T}, {T}_lines, {T}_events, {T}_notes, {T}_summary TO {ROLES};
 GRANT USAGE ON SEQUENCE {T}_events_id_seq TO {ROLES};`
 

@@ -104,6 +104,7 @@ var (
 		newShape(10, `SELECT id, reference, moves, last_op, attributes ->> 'colour', coalesce(lower(title), '') FROM {T} WHERE id = $1 AND created_at >= '2024-01-01'`,
 			byID, brief(other, other)),
 		newShape(10, `SELECT t.id, t.reference, t.moves, t.last_op, EXISTS (SELECT 1 FROM {T}_events e WHERE e.parent_id = t.id) FROM {T} t WHERE t.id = $1`, byID, brief(other)),
+		newShape(20, `SELECT id, reference, moves, last_op, {T}_total(id) FROM {T} WHERE id = $1`, byID, brief(other)),
 		newShape(10, `WITH t AS (SELECT * FROM {T} WHERE id = $1) SELECT t.id, t.reference, t.moves, t.last_op, l.lines FROM t LEFT JOIN LATERAL `+
 			`(SELECT json_agg(json_build_object('quantity', quantity, 'price', price)) AS lines FROM {T}_lines WHERE parent_id = t.id) l ON true`, byID, brief(other)),
 	}, inLists(24)...)
@@ -123,6 +124,7 @@ var (
 		newShape(5, `INSERT INTO "{T}_notes" ("parent_id", "op", "expected", "author", "role", "due_at") VALUES ($1, $2, $3, $4, $5, $6)`,
 			values(rowID, opID, expected, userID, role, exactDue), nil),
 		newShape(3, `INSERT INTO {T}_notes (parent_id, op, expected, due_at) VALUES ($1, $2, $3, $4)`, values(rowID, opID, expected, localDue), nil),
+		newShape(1, `SELECT {T}_annotate($1, $2, $3, $4)`, values(rowID, opID, expected, exactDue), values(other)).mayBeEmpty(),
 		// The server reads this time when it parses the text, in the zone of that moment.
 		newShape(1, `INSERT INTO {T}_notes (parent_id, op, expected, due_at) VALUES ($1, $2, $3, '`+dueText+`')`, values(rowID, opID, expected), nil),
 	}
@@ -133,6 +135,7 @@ var (
 		newShape(2, `INSERT INTO {T}_lines VALUES ($1, 3, $2, 1, 9.99, 'surcharge') ON CONFLICT (parent_id, position) DO UPDATE SET price = excluded.price`,
 			values(rowID, reference), nil),
 		newShape(1, `DELETE FROM {T}_lines WHERE parent_id = $1 AND position = 3`, byID, nil),
+		newShape(1, `WITH gone AS (DELETE FROM {T}_lines WHERE parent_id = $1 AND position = 3 RETURNING reference) INSERT INTO trash SELECT reference FROM gone`, byID, nil),
 	}
 
 	setUser     = newShape(1, `SELECT set_config('app.user_id', $1, true)`, values(userID), values(userID)).mayBeEmpty()

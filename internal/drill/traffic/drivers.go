@@ -46,7 +46,7 @@ type conn interface {
 	// each lends the reply to read.
 	each(sql string, args []any, read func(rows) error) error
 	exec(sql string, args ...any) error
-	begin(repeatable bool) error
+	begin(options sql.TxOptions) error
 	commit() error
 	rollback() error
 	// cancel sends a cancel request, if the driver can without giving up the
@@ -169,9 +169,12 @@ func (c *pgxConn) exec(sql string, args ...any) error {
 	return err
 }
 
-func (c *pgxConn) begin(repeatable bool) error {
-	if repeatable {
+func (c *pgxConn) begin(options sql.TxOptions) error {
+	switch {
+	case options.Isolation == sql.LevelRepeatableRead:
 		return c.exec("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	case options.ReadOnly:
+		return c.exec("BEGIN READ ONLY")
 	}
 	return c.exec("BEGIN")
 }
@@ -277,11 +280,7 @@ func (c *pqConn) exec(sql string, args ...any) (err error) {
 	return err
 }
 
-func (c *pqConn) begin(repeatable bool) (err error) {
-	var options sql.TxOptions
-	if repeatable {
-		options.Isolation = sql.LevelRepeatableRead
-	}
+func (c *pqConn) begin(options sql.TxOptions) (err error) {
 	c.tx, err = c.db.BeginTx(context.Background(), &options)
 	return err
 }

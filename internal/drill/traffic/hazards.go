@@ -38,6 +38,9 @@ var duties = []duty{
 	{history.Procedures, inBursts((*session).moveWithTrigger)},
 	{history.Reread, (*session).moveSteadily}, {history.Reread, (*session).readTwice}, {history.Reread, (*session).readOnPrimary},
 	{history.Reread, (*session).readOnPrimary}, {history.Reread, (*session).readOnPrimary},
+	{history.Values, (*session).issueReceipts}, {history.Values, (*session).issueReceipts}, {history.Values, (*session).issueReceipts},
+	{history.Leaders, (*session).lead}, {history.Leaders, (*session).lead},
+	{history.Listeners, (*session).listen}, {history.Listeners, (*session).listen}, {history.Listeners, (*session).announce},
 }
 
 // ParseHazards returns the hazards in a comma-separated list of names, "all" or
@@ -94,8 +97,11 @@ func (t *Traffic) prepareHazards(ctx context.Context, db *pgx.Conn) error {
 	if slices.Contains(t.cfg.Hazards, history.Procedures) {
 		statements = append(statements, procedureSchema...)
 	}
+	if slices.Contains(t.cfg.Hazards, history.Values) {
+		statements = append(statements, receiptSchema)
+	}
 	if _, err := db.Exec(ctx, strings.Join(statements, "; ")); err != nil {
-		return fmt.Errorf("create the objects for the hazards, of which %s needs PostgreSQL: %w", history.Procedures, err)
+		return fmt.Errorf("create the objects for the hazards, of which %s and %s need PostgreSQL: %w", history.Procedures, history.Values, err)
 	}
 	return nil
 }

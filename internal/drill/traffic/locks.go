@@ -17,7 +17,7 @@ type lock struct {
 }
 
 const (
-	docks     = 3 // of each shard
+	docks     = 5 // of each shard
 	visitLoad = " INSERT INTO drill_loads (op, truck) SELECT $2::bigint, count(*) FROM held RETURNING truck"
 )
 
@@ -31,7 +31,11 @@ var (
 	// A visit replaces the dock's one job, so a late replay of the UPDATE finds another row.
 	predicateLock = lockBy(2, "UPDATE drill_jobs SET claims = claims + 1 WHERE dock = $1 RETURNING dock",
 		"DELETE FROM drill_jobs WHERE dock = $1 RETURNING dock), fresh AS (INSERT INTO drill_jobs SELECT dock, 0 FROM held)")
+	ledgerLock  = lock{dock: 3, take: rowLock.take}
+	sessionLock = lock{dock: 4, take: "SELECT pg_advisory_lock(6432, $1::int)"}
 )
+
+func (t *Traffic) dock(l lock) int32 { return int32(t.cfg.Shard*docks + l.dock) }
 
 func (t *Traffic) dockSchema() []string {
 	first := t.cfg.Shard * docks
@@ -43,7 +47,7 @@ func (t *Traffic) dockSchema() []string {
 }
 
 func (l lock) play(s *session) {
-	dock, op := int32(s.traffic.cfg.Shard*docks+l.dock), &s.op
+	dock, op := s.traffic.dock(l), &s.op
 	if s.random.IntN(3) == 0 {
 		s.act(history.Visit, dock, func() error {
 			s.committing, op.Releasing = true, op.Sent
@@ -66,6 +70,43 @@ func (l lock) play(s *session) {
 			return s.statement(s.commit)
 		})
 	}
+	s.rest(s.about(10 * ms))
+}
+
+// lead has a session advisory lock over several transactions. Half of the time it takes the lock twice, and lets go of one early.
+func (s *session) lead() {
+	dock, op := s.traffic.dock(sessionLock), &s.op
+	// The session had the lock when it sent any statement that is answered without an error.
+	asLeader := func(statement func() error) func() error {
+		return func() error {
+			s.rest(s.about(openFor / 3))
+			sent, err := s.traffic.Now(), statement()
+			if err == nil {
+				op.Releasing = sent
+			}
+			return err
+		}
+	}
+	succeeds := func(function string) func() error {
+		return asLeader(func() error {
+			var done bool
+			err := s.conn.query("SELECT "+function+"(6432, $1::int)", dock).Scan(&done)
+			if err == nil && !done {
+				s.traffic.noteWrongState(op.ID, function+" failed on a lock that the session had")
+			}
+			return err
+		})
+	}
+	s.act(history.Guard, dock, func() error {
+		return s.holding(s.say(sessionLock.take, dock), succeeds("pg_advisory_unlock"), func() error {
+			op.Slowest, op.Locked = 0, s.traffic.Now()
+			var work []func() error
+			if s.percent(50) {
+				work = append(work, succeeds("pg_try_advisory_lock"), succeeds("pg_advisory_unlock"))
+			}
+			return s.steps(append(work, s.say("BEGIN"), asLeader(s.load), asLeader(s.commit))...)
+		})
+	})
 	s.rest(s.about(10 * ms))
 }
 

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -43,13 +44,17 @@ type session struct {
 	running atomic.Pointer[conn] // set during an operation, for CancelRunning
 	due     atomic.Int64         // of the operation under way, or the last
 
-	duty     duty               // of a hazard's session
-	urge     chan time.Duration // starts a burst after that delay
-	bursting atomic.Bool
-	tickets  []history.Ticket
+	duty      duty               // of a hazard's session
+	urge      chan time.Duration // starts a burst after that delay
+	bursting  atomic.Bool
+	tickets   []history.Ticket
+	receipts  []history.Receipt
+	heard     []history.Notification
+	listensOn conn
 
 	op         history.Op
 	committing bool // the operation's commit may have been sent
+	spoilt     bool // it has left something in the session that the next must not find
 	ops        []history.Op
 }
 
@@ -190,7 +195,7 @@ func (s *session) perform(kind history.Kind, truck int32, due time.Duration, sen
 	t := s.traffic
 	s.op = history.Op{
 		ID: t.lastID.Add(1), Kind: kind, Truck: truck, Session: int32(s.index), Address: uint16(s.address),
-		Due: due, Sent: t.Now(), Alive: s.alive, Logins: s.logins, Hazard: s.duty.hazard,
+		Due: due, Sent: t.Now(), Alive: s.alive, Logins: s.logins, Hazard: s.duty.hazard, Holds: s.duty.hazard.Holds() || s.listensInApp(),
 	}
 	op := &s.op
 	if send == nil {
@@ -206,6 +211,10 @@ func (s *session) perform(kind history.Kind, truck int32, due time.Duration, sen
 		s.running.Store(nil)
 		if s.alive = op.Done; err != nil {
 			s.fail(err)
+		}
+		if s.spoilt {
+			s.spoilt = false
+			s.disconnect()
 		}
 	}
 	s.ops = append(s.ops, *op)
@@ -291,9 +300,16 @@ func (s *session) send() error {
 	}
 }
 
+func (s *session) blockOptions() (options sql.TxOptions) {
+	if s.op.Kind == history.Survey {
+		options.Isolation = sql.LevelRepeatableRead
+	}
+	return options
+}
+
 // transaction inserts a load, runs the other statements, and commits.
 func (s *session) transaction(statements ...func() error) error {
-	if err := s.statement(func() error { return s.conn.begin(s.op.Kind == history.Survey) }); err != nil {
+	if err := s.statement(func() error { return s.conn.begin(s.blockOptions()) }); err != nil {
 		return err
 	}
 	if err := s.statement(s.load); err != nil {

@@ -161,6 +161,9 @@ func (t *Traffic) ReadTables(ctx context.Context, dsn string) (history.Tables, e
 		if err != nil {
 			return err
 		}
+		if tables.Receipts, err = t.storedReceipts(ctx, db, ours); err != nil {
+			return err
+		}
 		var ping history.PingRow
 		return forEachRow(ctx, db, where(t.tables.pings, ours), []any{&ping.Op, &ping.Tenant, &ping.Expected},
 			func() { tables.Pings = append(tables.Pings, ping) })

@@ -163,6 +163,7 @@ func (t *Traffic) Finish(ctx context.Context) *history.Record {
 	for _, s := range t.sessions {
 		record.Ops, s.ops = append(record.Ops, s.ops...), nil
 		record.Tickets = append(record.Tickets, s.tickets...)
+		record.Receipts, record.Heard = append(record.Receipts, s.receipts...), append(record.Heard, s.heard...)
 	}
 	return record
 }
