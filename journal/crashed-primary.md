@@ -53,4 +53,5 @@ The reading of pages before a vote stays. It is all that keeps a node with lost 
 
 ## What is left
 
-A winner is not compared. It [finds an emptied file by itself](bugs/old-log-wins-alone.md), and is then refused. It does not find a table whose last pages a lost `VACUUM` has cut off.
+A winner is not compared. It [finds a lost truncation by itself](bugs/old-log-wins-alone.md), and is then refused. One by `VACUUM` that leaves some pages is found only if the server had its gate, and the data directory is not as old as the log.
+A crashed primary [that has slots](bugs/power-loss-drops-logical-slot.md) is not passed over if its log shares a file system with its tables.

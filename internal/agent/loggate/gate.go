@@ -27,6 +27,8 @@ type gate struct {
 	symbols symbols // nil until a process of the server has logged
 	senders senders
 
+	truncations truncations
+
 	proposing sync.Mutex // is held for a call of ALTER SYSTEM, since one that has begun again may overtake it
 }
 
@@ -53,7 +55,7 @@ func run(uid, gid string, command []string) (err error) {
 		ended <- runServer(command)
 	}()
 	if l := <-trapped; l != nil {
-		go l.serve(g.judge, g.judgeRename)
+		go l.serve(g.judge, g.judgeRename, g.judgeTruncation)
 		l.awaitLastUser()
 	}
 	return <-ended

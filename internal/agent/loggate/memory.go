@@ -17,6 +17,7 @@ const (
 	isSender    = "am_walsender"          // bool
 	commandText = "debug_query_string"    // *char
 	holdoffs    = "InterruptHoldoffCount" // uint32
+	lastRecord  = "XactLastRecEnd"        // XLogRecPtr
 	isExiting   = "proc_exit_inprogress"  // bool
 )
 
@@ -47,7 +48,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)

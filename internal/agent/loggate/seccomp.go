@@ -30,7 +30,7 @@ type response struct {
 	flags uint32
 }
 
-// trapStderr puts the calling thread, and all that it starts, under the filter. That may take in its renames too.
+// trapStderr puts the calling thread, and all that it starts, under the filter. That takes in its truncations, and perhaps its renames.
 //
 // A signal interrupts a write that waits, so an immediate shutdown is not held up. After any other the write begins again.
 func trapStderr(renames bool) (*listener, error) {
@@ -38,6 +38,7 @@ func trapStderr(renames bool) (*listener, error) {
 	const number, firstArgument = 0, 16 // in seccomp_data, on a little-endian machine
 	filter := []unix.SockFilter{
 		{Code: load, K: number},
+		{Code: equals, K: unix.SYS_FTRUNCATE, Jt: 3},
 		{Code: equals, K: unix.SYS_WRITE, Jf: 3},
 		{Code: load, K: firstArgument},
 		{Code: equals, K: uint32(syscall.Stderr), Jf: 1},
@@ -45,7 +46,7 @@ func trapStderr(renames bool) (*listener, error) {
 		{Code: verdict, K: unix.SECCOMP_RET_ALLOW},
 	}
 	if renames {
-		filter = slices.Insert(filter, 1, unix.SockFilter{Code: equals, K: renameCall, Jt: 3})
+		filter = slices.Insert(filter, 1, unix.SockFilter{Code: equals, K: renameCall, Jt: 4})
 	}
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return nil, err
@@ -72,13 +73,15 @@ func (l *listener) control(request uintptr, argument unsafe.Pointer) bool {
 }
 
 // serve never returns.
-func (l *listener) serve(judge func(write), judgeRename func(call write, source uint64)) {
+func (l *listener) serve(judge func(write), judgeRename func(call write, source uint64), judgeTruncation func(call write, fd uint64)) {
 	for {
 		var n notification
 		switch {
 		case !l.control(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&n)): // a signal has interrupted the call
 		case n.number == renameCall:
 			judgeRename(write{l, n.id, int(n.pid)}, n.arguments[renameSource])
+		case n.number == unix.SYS_FTRUNCATE:
+			judgeTruncation(write{l, n.id, int(n.pid)}, n.arguments[0])
 		default:
 			judge(write{l, n.id, int(n.pid)})
 		}

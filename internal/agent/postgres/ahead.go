@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/agent/loggate"
 	"holdfast/internal/cluster"
 )
 
@@ -22,11 +23,12 @@ const lookupPatience = 2 * time.Second
 
 // pageCheck is on the disk from before such a start, which ends all other signs that the server was a primary.
 type pageCheck struct {
-	PageSize int64       `json:",omitempty"`
-	Files    []string    `json:",omitempty"` // until they have been read
-	Emptied  []string    `json:",omitempty"` // likewise; see emptiedFiles
-	Ahead    cluster.LSN `json:",omitempty"` // afterwards, until the log has come so far
-	Proof    string      `json:",omitempty"` // a file that is ahead, and known to be a table's
+	PageSize int64              `json:",omitempty"`
+	Files    []string           `json:",omitempty"` // until they have been read
+	Emptied  []string           `json:",omitempty"` // likewise; see emptiedFiles
+	Cut      loggate.Truncation `json:",omitzero"`  // likewise
+	Ahead    cluster.LSN        `json:",omitempty"` // afterwards, until the log has come so far
+	Proof    string             `json:",omitempty"` // a file that is ahead, and known to be a table's
 }
 
 func (s *Server) pageCheckPath() string { return s.serverPath("pages") }
@@ -44,14 +46,16 @@ func (s *Server) writePageCheck(c pageCheck) error {
 // planPageCheck chooses the files before replay changes their times.
 func (l *ownLog) planPageCheck(ctx context.Context) error {
 	if !l.led {
-		return nil
+		return l.forgetTruncation() // a rewind leaves it
 	}
 	emptied, err := l.emptiedFiles(ctx)
 	if err != nil {
 		return err
 	}
-	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables(), Emptied: emptied})
+	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables(), Emptied: emptied, Cut: loggate.LastTruncation(l.opts.DataDir)})
 }
+
+func (s *Server) forgetTruncation() error { return removeIfExists(s.dataPath(loggate.TruncationNote)) }
 
 // pagesAhead is Ahead and Torn of cluster.Settled, for a detached server whose log ends there.
 func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (ahead cluster.LSN, torn string, err error) {
@@ -67,7 +71,14 @@ func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (ahead cluster
 		for _, name := range c.Emptied {
 			logged[name] = end + 1 // at least
 		}
-		c = s.newestInUse(ctx, logged)
+		// On a later timeline the note's position would mean nothing.
+		if err := cmp.Or(s.forgetTruncation(), syncDir(s.opts.DataDir)); err != nil {
+			return 0, "", err
+		}
+		cut := c.Cut
+		if c = s.newestInUse(ctx, logged); cluster.LSN(cut.Record) > end {
+			c.Ahead, c.Proof = max(c.Ahead, cluster.LSN(cut.Record)), cut.File
+		}
 	}
 	switch {
 	case ctx.Err() != nil:

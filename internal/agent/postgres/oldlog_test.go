@@ -285,3 +285,25 @@ func TestAnEmptiedFileShowsWhatALogHasLost(t *testing.T) {
 		}
 	})
 }
+
+func TestTheGateNotesAVacuumThatALogMayLose(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a", quiet)
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		a.exec("create table long as select generate_series(1, 2000) id", "create unlogged table scratch as table long", "checkpoint")
+		a.exec("delete from long where id > 1500", "delete from scratch where id > 500", "vacuum long, scratch")
+		if ahead := a.restart(); ahead != 0 {
+			t.Fatalf("with its whole log, its tables are said to reach %s", ahead)
+		}
+
+		a.promote(3)
+		a.exec("checkpoint")
+		file := a.text("select pg_relation_filepath('long')")
+		a.loseLogAfter(func() { a.exec("delete from long where id > 500", "vacuum long") })
+		testkit.Must(t, a.Start(a.ctx))
+		if settled, err := a.Settle(a.ctx); err != nil || !strings.Contains(settled.Torn, file+" ") {
+			t.Errorf("%s was shortened, and the server says %q, %v", file, settled.Torn, err)
+		}
+	})
+}
