@@ -9,6 +9,7 @@ type Search struct {
 
 // Holder is a transaction whose client believes that it holds locks.
 type Holder struct {
+	Database  string
 	XID       uint64
 	From      LSN   // it held them when the log ended here, or later
 	Savepoint bool  // see Doubt.Savepoint
@@ -19,6 +20,7 @@ type Holder struct {
 type Found struct {
 	Committed []bool // the token's marker is there, and its transaction has committed
 	KeptLocks []bool // see Verdict.KeptLocks
+	Trouble   string // what kept it from looking for some holders' tables, if anything
 }
 
 // LockWatch is told of a log's records in order, and finds the holders whose locks
@@ -27,8 +29,9 @@ type Found struct {
 type LockWatch struct {
 	holders []Holder
 	fates   []fate
-	sighted []int // those that have a Sight
-	exposed []int // those that have aborted, with nothing committed since
+	sighted []int       // those that have a Sight
+	unseen  [][]*Writer // for each holder, until it is excused
+	exposed []int       // those that have aborted, with nothing committed since
 }
 
 type fate uint8
@@ -42,7 +45,7 @@ const (
 
 // NewLockWatch returns a watch that has seen no record.
 func NewLockWatch(holders []Holder) *LockWatch {
-	w := &LockWatch{holders: holders, fates: make([]fate, len(holders))}
+	w := &LockWatch{holders: holders, fates: make([]fate, len(holders)), unseen: make([][]*Writer, len(holders))}
 	for i, h := range holders {
 		if h.Sight.To != 0 {
 			w.sighted = append(w.sighted, i)
@@ -84,8 +87,12 @@ func (w *LockWatch) Fork(at LSN) {
 // lived on into this epoch, where whoever got the locks may commit yet. Without an xid, there may have been one.
 func (w *LockWatch) Kept() []bool {
 	kept := make([]bool, len(w.fates))
-	for i, f := range w.fates {
-		kept[i] = f == holding && w.holders[i].XID != 0 || f == outlived
+	for i := range kept {
+		kept[i] = w.keptLocks(i) && len(w.unseen[i]) == 0
 	}
 	return kept
+}
+
+func (w *LockWatch) keptLocks(i int) bool {
+	return w.fates[i] == holding && w.holders[i].XID != 0 || w.fates[i] == outlived
 }

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -89,7 +90,7 @@ func TestAnIdleTransactionsAbortIsFoundFarBack(t *testing.T) {
 		kept := doubt(open)
 		other.run(t, "insert into t select generate_series(1, 50000)")
 		for _, d := range []control.Doubt{kept, overtaken} {
-			if v := resolveAll(t, p, []control.Doubt{d})[0]; v.KeptLocks != (d == kept) {
+			if v := resolveAll(t, p, []control.Doubt{d})[0]; v.KeptLocks != (reflect.DeepEqual(d, kept)) {
 				t.Errorf("%+v got %+v", d, v)
 			}
 		}

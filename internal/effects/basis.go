@@ -194,7 +194,9 @@ func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more b
 		if pending = pending[:len(pending)-1]; id == 0 || seen[id] {
 			continue
 		}
-		seen[id] = true
+		if seen[id] = true; a.reached.note(id) {
+			continue
+		}
 		var n *node
 		if u := a.catalog.unit(id); u != nil {
 			if n, pending = u.node(id), u.appendImplied(pending, id); len(a.names) == 0 || a.names[len(a.names)-1] != u.Name {
@@ -310,7 +312,7 @@ func (f *facts) add(other *facts) {
 	f.Flags, f.Isolation = f.Flags|other.Flags, max(f.Isolation, other.Isolation)
 	f.Sets, f.Gets = append(f.Sets, other.Sets...), append(f.Gets, other.Gets...)
 	f.Notices, f.Traits, f.Entered = f.Notices || other.Notices, f.Traits|other.Traits, append(f.Entered, other.Entered...)
-	f.GetsOwn = append(f.GetsOwn, other.GetsOwn...)
+	f.GetsOwn, f.Reads = append(f.GetsOwn, other.GetsOwn...), append(f.Reads, other.Reads...)
 	f.Currvals, f.Validates = append(f.Currvals, other.Currvals...), f.Validates || other.Validates
 	f.Spliced, f.Makes = append(f.Spliced, other.Spliced...), append(f.Makes, other.Makes...)
 	f.Declares, f.Retypes = append(f.Declares, other.Declares...), append(f.Retypes, other.Retypes...)

@@ -8,6 +8,9 @@ import "github.com/zeebo/xxh3"
 
 const bindingsUnit = nodeID(ofBody)
 
+// defaultPrivileges is the OID of their binding, which only DDL depends on.
+const defaultPrivileges = 826
+
 // binding is what such an object is called, and how it bears on who may use a schema.
 type binding struct {
 	OID    uint32 `json:"o"`
@@ -21,17 +24,18 @@ type binding struct {
 }
 
 // bindingsQuery leaves out temporary schemas. What a text search configuration or dictionary does counts as part of its name.
-// PostgreSQL's own share one row, and default privileges, casts, operator classes and conversions another.
+// PostgreSQL's own share one row, default privileges another, and casts, operator classes and conversions a third.
 const bindingsQuery = `select oid, nspname::text, concat(nspowner, nspacl), true, null::text, false from pg_namespace where oid >= 2200 and nspname !~ '^pg_(toast_)?temp_'
- union all select a.oid, rolname, concat(rolsuper, rolinherit, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false, null, false
+ union all select a.oid, rolname, concat(rolsuper, rolinherit, rolbypassrls, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false, null, false
   from pg_authid a left join (select member, sum(hash_record_extended((roleid, xmin), 0)) from pg_auth_members group by 1) m (oid, memberships) using (oid)
  union all select oid, name, null, false, null, false from (select oid, enumlabel from pg_enum
   union all select oid, spcname from pg_tablespace
   union all select 'pg_ts_config'::regclass, md5(concat((select sum(hash_record_extended((mapcfg, maptokentype, mapseqno, mapdict), 0)) from pg_ts_config_map where mapcfg < 16384), ' ',
    (select sum(hash_record_extended((dictname, dictnamespace, dictinitoption), 0)) from pg_ts_dict where oid < 16384), ' ',
    (select sum(hash_record_extended((oid, cfgname, cfgnamespace), 0)) from pg_ts_config where oid < 16384)))::name
-  union all select 'pg_default_acl'::regclass, sum(hash_record_extended((oid, xmin), 0))::text::name from (select oid, xmin from pg_default_acl
-   union all select oid, xmin from pg_cast where oid >= 16384 union all select oid, xmin from pg_opclass where oid >= 16384
+  union all select 'pg_default_acl'::regclass, sum(hash_record_extended((oid, xmin), 0))::text::name from pg_default_acl
+  union all select 'pg_cast'::regclass, sum(hash_record_extended((oid, xmin), 0))::text::name from (
+   select oid, xmin from pg_cast where oid >= 16384 union all select oid, xmin from pg_opclass where oid >= 16384
    union all select oid, xmin from pg_amop where oid >= 16384 union all select oid, xmin from pg_amproc where oid >= 16384
    union all select oid, xmin from pg_conversion where oid >= 16384) versions
   union all select oid, lanname from pg_language where lanispl) plain (oid, name)

@@ -111,6 +111,7 @@ func (w *walker) function(schema, name string, args arguments) {
 	known := builtin || c.Builtins == ""
 	if known {
 		w.Flags |= builtinEffects(name, volatile)
+		w.useBuiltin(name)
 	}
 	if schema != "pg_catalog" || !builtin {
 		found := w.find(name).functions

@@ -18,7 +18,6 @@ type catalog struct {
 	serial  uint32
 
 	storageSerial uint32 // of the last revision that changed a table's storage
-	definedSerial uint32 // see Analyzer.Definitions
 
 	units  [buckets]map[nodeID]*unit
 	digest [buckets]uint64
@@ -111,9 +110,7 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 		next.serial = c.serial
 		return &next, nil
 	}
-	if r.finish(); r.redefines() {
-		next.definedSerial = next.serial
-	}
+	r.finish()
 	return &next, nil
 }
 

@@ -24,7 +24,7 @@ func TestWhatCountsAsAChangeOfTheSchema(t *testing.T) {
 			next.read(t, conn, Changes{Names: []string{"g", "note", "scratch"}})
 			f.read(t, conn, Changes{All: true})
 			differs := func(a *Analyzer) bool {
-				return a.Definitions() != earlier.Definitions()
+				return a.Since(earlier).Any()
 			}
 			if differs(next.analyzer) != differs(f.analyzer) {
 				t.Errorf("after %s, a new primary does not agree with one that has read all", sql)

@@ -19,7 +19,7 @@ type Dependency uint8
 const (
 	// OnOwnRows is nothing more: the same reply shows that it changed the same rows, from the same data.
 	OnOwnRows Dependency = iota
-	// OnOtherRows is other rows. It does the same again if nothing has been committed since.
+	// OnOtherRows is other rows. It does the same again if no commit since has changed them: see Statement.RestsOn.
 	OnOtherRows
 	// OnChance is the clock, others' locks, or the order in which rows are found.
 	OnChance
@@ -32,11 +32,20 @@ const (
 	opens  Flags = 1 << 61 // it may leave a cursor, whose rows are read later under its snapshot
 )
 
-// takeDependency sums up the gathered flags, and takes them out.
-func (w *walker) takeDependency() Dependency {
-	dependency := w.dependency()
-	w.Flags &^= leans | wavers | opens
-	return dependency
+// dependencyNotes is what a walker keeps for settleDependency, beside its facts.
+type dependencyNotes struct {
+	cteReads        map[*pg.RangeVar]bool // the names in the present statement that mean CTEs, unless they are a write's target
+	storesValue     bool                  // that statement only computes a column of a trigger's row
+	counted         countedCTE
+	ifCountMisleads leaning  // what it rests on too, unless its count is of all its rows
+	namedRowsOf     []nodeID // its target, if the text or the reply tells which rows it writes
+}
+
+func (d *dependencyNotes) noteCTERead(name *pg.RangeVar) {
+	if d.cteReads == nil {
+		d.cteReads = map[*pg.RangeVar]bool{}
+	}
+	d.cteReads[name] = true
 }
 
 func (w *walker) dependency() Dependency {
@@ -56,8 +65,9 @@ func (w *walker) dependency() Dependency {
 
 // noteDependency looks at a whole statement.
 func (w *walker) noteDependency(tree *pg.Node) {
+	defer clear(w.cteReads)
 	if w.Flags&Holds != 0 && contains([]*pg.Node{tree}, func(node any) bool { return seeksObjects(node) || namesUnfollowed(node) }) {
-		w.Flags |= leans
+		w.leanOnAny()
 	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_PrepareStmt:
@@ -68,22 +78,63 @@ func (w *walker) noteDependency(tree *pg.Node) {
 			w.Flags |= opens
 		}
 		w.noteDependency(n.DeclareCursorStmt.Query)
+	case *pg.Node_ConstraintsSetStmt:
+		if len(n.ConstraintsSetStmt.Constraints) > 0 {
+			w.use(looksUpNames)
+		}
 	case *pg.Node_LockStmt:
+		for _, table := range n.LockStmt.Relations {
+			if name, ok := w.exact(w.src.resolve(table.GetRangeVar().Relname)); ok && w.top != nil {
+				w.top.locked = append(w.top.locked, name)
+			} else {
+				w.use(looksUpNames)
+			}
+		}
 		if n.LockStmt.Nowait && w.top == nil {
 			w.Flags |= wavers // a handler may take the error
 		}
 	case *pg.Node_ReindexStmt, *pg.Node_ClusterStmt, *pg.Node_AlterDatabaseSetStmt, *pg.Node_AlterRoleSetStmt,
 		*pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
-		w.Flags |= leans // they change no schema, so no look at the catalog follows their names
+		w.leanOnAny() // they change no schema, so no look at the catalog follows their names
 	case *pg.Node_CopyStmt:
-		w.Flags |= w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause)
+		w.lean(w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause))
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
 		*pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt, *pg.Node_ExplainStmt, *pg.Node_CreateTableAsStmt:
-		if c, counted := choiceOf(tree); counted && w.top != nil {
-			w.Flags |= w.leaningOf(c)
-		} else {
-			w.Flags |= w.leaning(w.top == nil || tree.GetInsertStmt() == nil, tree)
+		w.lean(w.leaningOfQuery(tree))
+	}
+}
+
+func (w *walker) leaningOfQuery(tree *pg.Node) leaning {
+	c, counted := choiceOf(tree)
+	switch insert := tree.GetInsertStmt(); {
+	case w.top == nil && counted && w.locksByKey(tree.GetSelectStmt(), c):
+		return w.leaningOfUncounted(c)
+	case w.top == nil:
+		return w.leaning(!w.storesValue, tree)
+	case counted:
+		if len(c.tables) == 1 && len(c.joined) == 0 && w.namesRows(c) {
+			w.noteNamedRows(c.tables[0].GetRangeVar())
 		}
+		return w.leaningOf(c)
+	case insert != nil:
+		w.noteNamedRows(insert.Relation)
+		if guard, query := w.guardOf(insert), insert.SelectStmt.GetSelectStmt(); guard != nil {
+			w.ifCountMisleads.add(w.leaning(true, guard))
+			l := w.leaning(false, slices.Concat(insert.WithClause.GetCtes(), query.WithClause.GetCtes(), insert.Cols, query.TargetList,
+				insert.OnConflictClause.GetTargetList(), insert.ReturningList)...)
+			if skipsUnseen(insert, false) {
+				l.add(w.leaningOn(insert.Relation, FreedKey))
+			}
+			return l
+		}
+	}
+	w.counted = w.findCountedCTE(tree)
+	return w.leaning(tree.GetInsertStmt() == nil, tree)
+}
+
+func (w *walker) noteNamedRows(table *pg.RangeVar) {
+	for _, read := range w.leaningOn(table, 0).reads {
+		w.namedRowsOf = append(w.namedRowsOf, read.id)
 	}
 }
 
@@ -113,21 +164,36 @@ type choice struct {
 	picks  []*pg.Node // what else decides which rows
 	values []*pg.Node
 	shown  []*pg.Node
+
+	told     []*pg.ColumnRef // those of its columns that the client is given as they are
+	passedOn bool            // what it returns goes to an outer statement
+}
+
+func choiceOfWrite(table *pg.RangeVar, with *pg.WithClause, where *pg.Node, joined, values, shown []*pg.Node) choice {
+	tables := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: table}}}
+	return choice{tables: tables, with: with, where: where, joined: joined, values: values, shown: shown, told: plainColumns(shown)}
+}
+
+func choiceOfUpdate(n *pg.UpdateStmt) choice {
+	return choiceOfWrite(n.Relation, n.WithClause, n.WhereClause, n.FromClause, n.TargetList, n.ReturningList)
+}
+
+func choiceOfDelete(n *pg.DeleteStmt) choice {
+	return choiceOfWrite(n.Relation, n.WithClause, n.WhereClause, n.UsingClause, nil, n.ReturningList)
 }
 
 func choiceOf(tree *pg.Node) (c choice, ok bool) {
-	table := func(r *pg.RangeVar) []*pg.Node { return []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: r}}} }
 	if n := tree.GetUpdateStmt(); n != nil {
-		return choice{table(n.Relation), n.WithClause, n.WhereClause, n.FromClause, nil, n.TargetList, n.ReturningList}, true
+		return choiceOfUpdate(n), true
 	}
 	if n := tree.GetDeleteStmt(); n != nil {
-		return choice{table(n.Relation), n.WithClause, n.WhereClause, n.UsingClause, nil, nil, n.ReturningList}, true
+		return choiceOfDelete(n), true
 	}
 	n := tree.GetSelectStmt()
 	if len(n.GetLockingClause()) == 0 || n.IntoClause != nil {
 		return c, false
 	}
-	c = choice{with: n.WithClause, where: n.WhereClause, shown: n.TargetList}
+	c = choice{with: n.WithClause, where: n.WhereClause, shown: n.TargetList, told: plainColumns(n.TargetList)}
 	if limits(n) || slices.ContainsFunc(n.LockingClause, func(l *pg.Node) bool { return skipsLocked(l.GetLockingClause()) }) {
 		c.picks = []*pg.Node{tree}
 	}
@@ -150,49 +216,65 @@ func limits(n *pg.SelectStmt) bool {
 
 func skipsLocked(n *pg.LockingClause) bool { return n.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip }
 
-func (w *walker) leaningOf(c choice) Flags {
+func (w *walker) leaningOf(c choice) leaning {
 	chooser := slices.Concat(c.with.GetCtes(), c.joined, c.picks, []*pg.Node{c.where})
-	choosing := w.leaning(true, chooser...)
+	choosing, byCode := w.leaning(true, chooser...), contains([]*pg.Node{c.where}, w.callsCode)
 	rest := w.leaning(false, slices.Concat(c.values, c.shown)...)
-	if choosing == 0 && !contains([]*pg.Node{c.where}, w.callsCode) || w.namesRows(c) && !c.usesMore() && (choosing&leans == 0 || !contains(chooser, w.mayKeepArguments)) {
+	if choosing.flags == 0 && !byCode || w.namesRows(c) && !w.usesMore(c) && (choosing.flags&leans == 0 || !contains(chooser, w.mayKeepArguments)) {
 		return rest
 	}
-	return choosing | rest | leans
+	rest.add(leaning{choosing.flags | leans, choosing.reads})
+	for _, table := range c.tables {
+		if table.GetRangeVar() != nil && (byCode || contains(chooser, w.acts)) { // that runs for the rows which are passed over too
+			rest.add(w.leaningOn(table.GetRangeVar(), AnyChange))
+		}
+	}
+	return rest
 }
 
 // usesMore reports whether what chooses the rows may do more than that.
-func (c choice) usesMore() bool {
+func (w *walker) usesMore(c choice) bool {
+	ofAnother := func(node any) bool {
+		column, ok := node.(*pg.ColumnRef)
+		return ok && !w.isOf(c.tables[0].GetRangeVar(), column)
+	}
 	return contains(c.with.GetCtes(), func(node any) bool {
 		switch node.(type) {
 		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
 			return true
 		}
 		return false
-	}) || (len(c.joined) > 0 || c.with != nil) && (contains(c.values, is[*pg.ColumnRef]) || contains(c.shown, is[*pg.FuncCall]))
+	}) || (len(c.joined) > 0 || c.with != nil) && (contains(c.values, ofAnother) || contains(c.shown, is[*pg.FuncCall]) || c.passedOn && contains(c.shown, ofAnother))
 }
 
 // namesRows reports whether the text or the reply has the key of each row.
 func (w *walker) namesRows(c choice) bool {
-	var shown, given []*pg.ColumnRef
 	var assigned []string
 	for _, target := range c.values {
 		assigned = append(assigned, w.src.resolve(target.GetResTarget().GetName()))
 	}
-	for _, target := range c.shown {
-		shown = append(shown, target.GetResTarget().GetVal().GetColumnRef())
+	given := w.givenColumns(c.tables, c.where)
+	return !slices.ContainsFunc(c.tables, func(table *pg.Node) bool {
+		return !w.hasKey(table.GetRangeVar(), given, c.told, assigned)
+	})
+}
+
+// givenColumns returns those that a condition sets equal to a constant, a parameter, or a variable of the code that it is in.
+func (w *walker) givenColumns(from []*pg.Node, where *pg.Node) (given []*pg.ColumnRef) {
+	isVariable := func(name *pg.ColumnRef) bool {
+		return w.top == nil && name != nil && len(from) == 1 && from[0].GetRangeVar() != nil &&
+			w.everyRelation(from[0].GetRangeVar(), func(u *unit) bool { return !w.mayBeOf(from[0].GetRangeVar(), u, name) })
 	}
-	for terms := []*pg.Node{c.where}; len(terms) > 0; terms = terms[1:] {
+	for terms := []*pg.Node{where}; len(terms) > 0; terms = terms[1:] {
 		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
 			terms = append(terms, and.Args...)
-		} else if e := terms[0].GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && isGiven(e.Rexpr) {
+		} else if e := terms[0].GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && (isGiven(e.Rexpr) || isVariable(e.Rexpr.GetColumnRef())) {
 			if _, operator := w.qualified(e.Name); operator == "=" {
 				given = append(given, e.Lexpr.GetColumnRef())
 			}
 		}
 	}
-	return !slices.ContainsFunc(c.tables, func(table *pg.Node) bool {
-		return !w.hasKey(table.GetRangeVar(), given, shown, assigned)
-	})
+	return given
 }
 
 func isGiven(node *pg.Node) bool {
@@ -205,7 +287,7 @@ func isGiven(node *pg.Node) bool {
 // hasKey reports whether the columns that are given or shown tell a table's rows apart. Rows that
 // agree in all are as good as one another. What an UPDATE assigns is shown with its new value, which tells nothing.
 func (w *walker) hasKey(table *pg.RangeVar, given, shown []*pg.ColumnRef, assigned []string) bool {
-	if table == nil || len(table.Alias.GetColnames()) > 0 {
+	if table == nil || w.cteReads[table] || len(table.Alias.GetColnames()) > 0 {
 		return false
 	}
 	givenNames, _ := w.columnsOf(table, given)
@@ -216,16 +298,12 @@ func (w *walker) hasKey(table *pg.RangeVar, given, shown []*pg.ColumnRef, assign
 	unknown := func(column string) bool {
 		return !slices.Contains(givenNames, column) && (!all && !slices.Contains(shownNames, column) || slices.Contains(assigned, column))
 	}
-	found, complete := w.relations(w.src.resolve(table.Schemaname), w.src.resolve(table.Relname))
-	return complete && !slices.ContainsFunc(found, func(r *relation) bool { return len(r.Key) == 0 || slices.ContainsFunc(r.Key, unknown) })
+	return w.everyRelation(table, func(u *unit) bool { return len(u.Key) > 0 && !slices.ContainsFunc(u.Key, unknown) })
 }
 
 // columnsOf names those of the columns that may be the table's, and tells whether one is its star.
 func (w *walker) columnsOf(table *pg.RangeVar, columns []*pg.ColumnRef) (names []string, all bool) {
-	called := table.Relname
-	if table.Alias != nil {
-		called = table.Alias.Aliasname
-	}
+	called := calledBy(table)
 	for _, column := range columns {
 		switch fields := column.GetFields(); {
 		case len(fields) == 0, len(fields) > 1 && fields[len(fields)-2].GetString_().GetSval() != called:
@@ -239,12 +317,15 @@ func (w *walker) columnsOf(table *pg.RangeVar, columns []*pg.ColumnRef) (names [
 	return names, all
 }
 
-// leaning gives the flags of some parts of a statement. Unless they are choosing rows, they only give values.
-func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
+// leaning is that of some parts of a statement. Unless they are choosing rows, they only give values.
+func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
+	var flags Flags
 	var inserted *pg.RangeVar
+	var tested *pg.SelectStmt // by EXISTS or IN, to which it is all one which rows its LIMIT takes
 	shown := len(parts) == 1 && showsOnly(parts[0].GetSelectStmt())
 	var visit func(node any)
 	visit = func(node any) {
+		defer func(outer bool) { choosing = outer }(choosing)
 		switch n := node.(type) {
 		case *pg.A_Const:
 			if choosing && w.src.now {
@@ -253,21 +334,35 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 			return
 		case *pg.InsertStmt:
 			if inserted = n.Relation; skipsUnseen(n, choosing) {
-				flags |= leans
+				l.add(w.leaningOn(n.Relation, FreedKey)) // nobody could add a row that conflicts with those which it did insert
 			}
+			choosing = false
+		case *pg.UpdateStmt:
+			l.add(w.leaningOfInner(n, choiceOfUpdate(n)))
+			return
+		case *pg.DeleteStmt:
+			l.add(w.leaningOfInner(n, choiceOfDelete(n)))
+			return
+		case *pg.MergeStmt:
+			l.add(w.leaningOn(n.Relation, AnyChange))
+		case *pg.OnConflictClause:
+			l.add(w.leaning(true, n.WhereClause))
 		case *pg.RangeVar:
-			if n != inserted {
-				flags |= leans
+			if n != inserted && !w.cteReads[n] {
+				l.add(w.leaningOn(n, AnyChange))
 			}
-		case *pg.SubLink, *pg.RangeSubselect, *pg.CommonTableExpr:
-			defer func(outer bool) { choosing = outer }(choosing)
+		case *pg.SubLink:
+			if choosing = true; n.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK || n.SubLinkType == pg.SubLinkType_ANY_SUBLINK && n.OperName == nil && sortsAll(n.Subselect.GetSelectStmt()) {
+				tested = n.Subselect.GetSelectStmt()
+			}
+		case *pg.RangeSubselect, *pg.CommonTableExpr:
 			choosing = true
 		case *pg.SelectStmt:
-			if limits(n) {
+			if limits(n) && (n != tested || len(n.LockingClause) > 0) && !w.limitIsSure(n) {
 				flags |= wavers
 			}
 			if !choosing {
-				flags |= w.leaning(true, slices.Concat(n.FromClause, []*pg.Node{n.WhereClause, n.HavingClause})...)
+				l.add(w.leaning(true, slices.Concat(n.FromClause, []*pg.Node{n.WhereClause, n.HavingClause})...))
 			}
 		case *pg.LockingClause:
 			if skipsLocked(n) || n.WaitPolicy == pg.LockWaitPolicy_LockWaitError && w.top == nil {
@@ -293,7 +388,8 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (flags Flags) {
 	for _, part := range parts {
 		visit(part)
 	}
-	return flags
+	l.flags |= flags
+	return l
 }
 
 // showsOnly reports whether a query only calls functions, and gives the client their results as they are.

@@ -167,7 +167,7 @@ var dependencies = map[Dependency]string{
 		select retry(1)
 		delete from jobs where id = newest()
 		insert into missing values (1)`,
-	OnChance: `update jobs set state = 'x' where id = (select id from jobs order by id limit 1)
+	OnChance: `update jobs set state = 'x' where id = (select id from jobs order by due limit 1)
 		update jobs set state = 'x' where id in (select id from jobs for update skip locked) returning state
 		update heap set v = 1 where id = (select id from heap limit 1) returning id
 		with j as (select id from jobs fetch first row only) delete from jobs using j where jobs.id = j.id returning j.id

@@ -181,6 +181,11 @@ type Statement struct {
 	Declares      []string   // the relations, columns and types from which variables in its code take their types, in order
 	Retypes       []string   // the relations that it makes, and the columns that it gives other types
 	Changes       *Changes   // with Schema, if it has DDL that is understood
+
+	RestsOn  []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
+	WritesTo []TableChanges // some of those that it may make
+	LooksUp  bool           // it may use objects beyond its Query's names, as DDL or a regclass value does
+	locked   []string       // the tables that LOCK names
 }
 
 // Query is what the statements of one SQL text can do, in order. Texts that

@@ -80,8 +80,6 @@ func userNode(k kind, oid uint32, slot action) nodeID {
 	return nodeOf(k, oid, slot)
 }
 
-func (l *loader) typeNode(oid uint32) nodeID { return userNode(ofType, oid, typeValue) }
-
 // addTree adds a stored tree to node, and returns the relations that it reads.
 func (l *loader) addTree(node nodeID, tree []byte) []uint32 {
 	if l.units[node.unit()] == nil || len(tree) == 0 {
@@ -110,6 +108,7 @@ func (l *loader) functionName(oid uint32) string {
 func (l *loader) useFunction(node nodeID, oid uint32) {
 	if f, builtin := l.functions[oid]; builtin {
 		l.flag(node, builtinEffects(f.name, f.volatile))
+		l.link(node, builtinNode(f.name))
 	}
 	l.link(node, userNode(ofFunction, oid, functionCall))
 	if name := l.functionName(oid); argumentsMatter[name] != 0 {
@@ -209,7 +208,7 @@ func (l *loader) function(r row) {
 		}
 	}
 	for oid := range strings.FieldsSeq(r.text(6)) {
-		l.link(rest, l.typeNode(parseOID(oid)))
+		l.link(rest, typeNode(parseOID(oid)))
 	}
 }
 

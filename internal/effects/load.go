@@ -50,7 +50,7 @@ const (
 		where ` + notableRelation
 	notableRelation = `relpersistence <> 't' and relkind not in ('i', 'I', 't')`
 	// notableColumn selects from pg_attribute the columns that can have effects.
-	notableColumn = `(atthasdef or attidentity <> '' or atttypid >= 16384) and not attisdropped`
+	notableColumn = `(atthasdef or attidentity <> '' or atttypid >= 16384 or atttypid in (` + lookupTypes + `)) and not attisdropped`
 	notableChild  = `pg_inherits join pg_class c on c.oid = inhrelid and ` + notableRelation
 	childQuery    = `select inhparent, inhrelid, relispartition from ` + notableChild
 )
@@ -110,7 +110,7 @@ var steps = []step{
 		from pg_type t where oid WANTED and ` + lasting("typnamespace"),
 		(*loader).dataType},
 	{ofType, `select contypid, conbin from pg_constraint where contypid WANTED and conbin is not null order by contypid, oid`,
-		func(l *loader, r row) { l.addTree(l.typeNode(r.oid(0)), r[1]) }},
+		func(l *loader, r row) { l.addTree(typeNode(r.oid(0)), r[1]) }},
 
 	{ofFunction, `select p.oid, prosrc, probin, prosqlbody, proargdefaults, array_to_string(proconfig, chr(1)),
 		concat(prorettype, ' ', array_to_string(coalesce(proallargtypes, proargtypes::oid[]), ' ')),
@@ -271,8 +271,8 @@ func (l *loader) systemRelation(u *unit, kind byte) {
 }
 
 func (l *loader) dataType(r row) {
-	u := l.newUnit(l.typeNode(r.oid(0)), r.text(1))
-	u.Also = cmp.Or(l.action(r.oid(5), actRow), l.typeNode(cmp.Or(r.oid(2), r.oid(3), r.oid(6))))
+	u := l.newUnit(typeNode(r.oid(0)), r.text(1))
+	u.Also = cmp.Or(l.action(r.oid(5), actRow), typeNode(cmp.Or(r.oid(2), r.oid(3), r.oid(6))))
 	u.Callable, u.Schema = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_"), r.text(7)
 	if l.addTree(u.ID.at(typeDefault), r[4]); r[4] != nil {
 		u.Source = xxh3.Hash(r[4]) // no lock keeps it as it is
@@ -281,7 +281,7 @@ func (l *loader) dataType(r row) {
 
 func (l *loader) column(r row) {
 	oid, dataType := r.oid(0), r.oid(2)
-	l.link(l.action(oid, actRow), l.typeNode(dataType))
+	l.link(l.action(oid, actRow), typeNode(dataType))
 	switch r.text(3) {
 	case "v":
 		l.addTree(l.action(oid, actRead), r[4])
@@ -391,8 +391,10 @@ func (l *loader) rule(r row) {
 var policyActions = map[string]action{"*": actRead, "r": actRead, "a": actInsert, "w": actRead, "d": actDelete}
 
 func (l *loader) policy(r row) {
-	node := l.action(r.oid(0), policyActions[r.text(1)])
-	l.flag(node, secured)
+	applies := l.action(r.oid(0), policyActions[r.text(1)])
+	node := policyOf(applies)
+	l.flag(applies, secured)
+	l.link(applies, node)
 	l.addTree(node, r[2])
 	l.readsClock(node, leans|wavers)
 }

@@ -41,7 +41,8 @@ const (
 	typeVarchar  = 1043
 	typeRegclass = 2205
 
-	lastTimeFunction = 8 // SVFOP_LOCALTIMESTAMP_N
+	lastTimeFunction = 8  // SVFOP_LOCALTIMESTAMP_N
+	currentSchema    = 14 // SVFOP_CURRENT_SCHEMA
 
 	columnCmin, columnCmax = "-3", "-5" // see walker.column
 )
@@ -62,6 +63,8 @@ type treeReader struct {
 	node      nodeID
 	relations []uint32 // all that the tree reads
 	defaults  bool     // a DEFAULT was seen in place of a value
+
+	regclasses int // the constants of that type, other than nextval's
 }
 
 // readTree returns the relations that the tree reads.
@@ -69,6 +72,9 @@ func (l *loader) readTree(node nodeID, text []byte) []uint32 {
 	r := treeReader{loader: l, text: string(text), node: node}
 	for r.text != "" {
 		r.value(r.token(), nil)
+	}
+	if r.regclasses > 0 {
+		l.link(node, looksUpNames)
 	}
 	return r.relations
 }
@@ -153,8 +159,11 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 	case "opfuncid":
 		r.useImplied(r.node, parseOID(value))
 	case "resulttype", "consttype", "row_typeid":
-		n.dataType = parseOID(value)
-		r.link(r.node, r.typeNode(n.dataType))
+		if n.dataType = parseOID(value); name == "consttype" && n.dataType == typeRegclass {
+			r.regclasses++
+		} else {
+			r.link(r.node, typeNode(n.dataType))
+		}
 	case "relid":
 		if n.relation = parseOID(value); n.relation != 0 {
 			r.relations = append(r.relations, n.relation)
@@ -177,6 +186,8 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 	case "op":
 		if n.tag == "SQLVALUEFUNCTION" && parseOID(value) <= lastTimeFunction {
 			r.flag(r.node, TransactionTime)
+		} else if n.tag == "SQLVALUEFUNCTION" && parseOID(value) == currentSchema {
+			r.link(r.node, looksUpNames)
 		}
 	case "args", "arg":
 		r.value(value, &n.args)
@@ -217,18 +228,21 @@ func (r *treeReader) call(n treeNode) treeNode {
 	name := r.functionName(n.function)
 	switch role := argumentsMatter[name]; {
 	case name == "regclass" && len(n.args) == 1:
+		r.link(r.node, looksUpNames)
 		return n.args[0]
 	case role == 0:
 		if r.useFunction(r.node, n.function); n.function >= firstUserOID {
 			r.loader.node(r.node).Passes = append(r.loader.node(r.node).Passes, passing{nodeOf(ofFunction, n.function, functionCall), n.constants()})
 		}
 	case role == advancesSequence && n.function < firstUserOID && len(n.args) > 0 && n.args[0].dataType == typeRegclass && len(n.args[0].datum) == 8:
+		r.regclasses--
 		r.flag(r.node, sequenceFlags(name))
 		r.link(r.node, r.action(uint32(binary.NativeEndian.Uint64(n.args[0].datum)), actAdvance))
 	default:
 		call := storedCall{Name: name, Args: n.constants()}
 		r.loader.node(r.node).Calls = append(r.loader.node(r.node).Calls, call)
 		n.call = len(r.loader.node(r.node).Calls)
+		r.link(r.node, builtinNode(name))
 		r.link(r.node, userNode(ofFunction, n.function, functionCall))
 	}
 	return n

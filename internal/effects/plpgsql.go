@@ -69,14 +69,16 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 			inner.Flags |= Unknown
 		}
 		inner.Flags, inner.Notices = inner.Flags|body.flags, inner.Notices || body.notices
-		inner.variables = body.variables
+		if inner.variables = body.variables; body.flags&leans != 0 {
+			inner.leanOnAny()
+		}
 		inner.declares(&body)
 		for i, p := range body.pieces {
 			p.place = i + 1
 			inner.assign(p)
 		}
 		for _, p := range body.pieces {
-			if inner.inCondition = p.decides; !inner.sql(p.sql) {
+			if inner.inCondition, inner.storesValue = p.decides, p.assigns == "new"; !inner.sql(p.sql) {
 				inner.Flags |= Unknown
 			} else if p.executes {
 				inner.dynamic(inner.valueOf(p))

@@ -70,7 +70,9 @@ func (w *walker) visit(node any) {
 func (w *walker) expression(node any) {
 	switch n := node.(type) {
 	case *pg.RangeVar:
-		if (n.Schemaname != "" || !slices.Contains(w.ctes, w.src.resolve(n.Relname))) && !w.standInView(n) {
+		if n.Schemaname == "" && slices.Contains(w.ctes, w.src.resolve(n.Relname)) {
+			w.noteCTERead(n)
+		} else if !w.standInView(n) {
 			w.actOn(n, actRead)
 		}
 	case *pg.FuncCall:
@@ -101,6 +103,12 @@ func (w *walker) expression(node any) {
 	case *pg.SQLValueFunction:
 		if n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N {
 			w.Flags |= TransactionTime
+		} else if n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
+			w.use(looksUpNames)
+		}
+	case *pg.InferClause:
+		if n.Conname != "" {
+			w.use(looksUpNames)
 		}
 	case *pg.SetToDefault:
 		w.usesDefault = true
@@ -122,6 +130,7 @@ func (w *walker) operator(parts []*pg.Node) {
 func (w *walker) useType(name string) bool {
 	found := w.find(name).types
 	w.useAll(found)
+	w.useBuiltin(name)
 	w.useAll(w.catalog.casts[name])
 	return slices.ContainsFunc(found, func(o object) bool { return o.Callable })
 }
@@ -158,6 +167,7 @@ func (w *walker) field(name string, ofRow bool) {
 	}
 	if _, builtin := w.catalog.builtins[name]; builtin && !ofRow {
 		w.callWith(name, nil)
+		w.useBuiltin(name)
 		w.Flags |= builtinFlags[name]&^TransactionTime | hiddenInCall(name)
 	}
 }

@@ -91,23 +91,24 @@ const (
 
 // facts is what something does by itself.
 type facts struct {
-	Flags     Flags     `json:"f,omitempty"`
-	Traits    Traits    `json:"tr,omitempty"`
-	Isolation Isolation `json:"i,omitempty"`
-	Sets      []Setting `json:"s,omitempty"`
-	Gets      []Setting `json:"g,omitempty"`
-	Sequences []uint32  `json:"q,omitempty"`
-	Currvals  []uint32  `json:"-"` // sequences whose values its text reads
-	Declares  []string  `json:"-"` // see Statement
-	GetsOwn   []string  `json:"-"`
-	Retypes   []string  `json:"-"`
-	Makes     []string  `json:"-"`
-	Spliced   []string  `json:"-"` // the fields of a trigger's that go unquoted into dynamic SQL
-	Notices   bool      `json:"-"` // its code may raise one
-	Validates bool      `json:"-"`
-	Entered   []nodeID  `json:"-"` // the wrappers whose bodies count as its own
-	Uses      []nodeID  `json:"u,omitempty"`
-	Changes   []string  `json:"x,omitempty"` // see walker.change
+	Flags     Flags       `json:"f,omitempty"`
+	Traits    Traits      `json:"tr,omitempty"`
+	Isolation Isolation   `json:"i,omitempty"`
+	Sets      []Setting   `json:"s,omitempty"`
+	Gets      []Setting   `json:"g,omitempty"`
+	Sequences []uint32    `json:"q,omitempty"`
+	Currvals  []uint32    `json:"-"` // sequences whose values its text reads
+	Declares  []string    `json:"-"` // see Statement
+	GetsOwn   []string    `json:"-"`
+	Retypes   []string    `json:"-"`
+	Makes     []string    `json:"-"`
+	Spliced   []string    `json:"-"` // the fields of a trigger's that go unquoted into dynamic SQL
+	Notices   bool        `json:"-"` // its code may raise one
+	Validates bool        `json:"-"`
+	Entered   []nodeID    `json:"-"` // the wrappers whose bodies count as its own
+	Reads     []tableRead `json:"-"`
+	Uses      []nodeID    `json:"u,omitempty"`
+	Changes   []string    `json:"x,omitempty"` // see walker.change
 }
 
 // code is analysed when a statement first reaches its node.

@@ -51,9 +51,7 @@ func (r *revision) replaceStorage(old, u *unit) {
 	bucket := u.ID.bucket()
 	own(&r.units[bucket], &r.ownUnits[bucket])[u.ID] = u
 	r.digest[bucket] += u.hash - old.hash
-	if r.storageSerial = r.serial; old.Indexes != u.Indexes {
-		r.definedSerial = r.serial
-	}
+	r.storageSerial = r.serial
 	r.history.storage.stamp(u.Name).Store(r.serial)
 	r.history.storage.latest.Store(r.serial)
 }

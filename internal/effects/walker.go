@@ -54,6 +54,7 @@ type analysis struct {
 	work      int // see maxWork
 
 	names, lacking []string // for its basis
+	reached        reached
 
 	withoutWrappers bool // a wrapper is itself being examined
 	hurried         bool // it is for Quick
@@ -91,6 +92,7 @@ type walker struct {
 	variables variables
 	called    map[string]bool // routines of the text that this statement has reached
 
+	dependencyNotes
 	target      target
 	switched    []Switch
 	inDDL       bool
@@ -252,13 +254,13 @@ func (w *walker) advanceUnknown() {
 
 // finish follows the graph from what the statement names, and sums up.
 func (w *walker) finish() Statement {
-	s := *w.top
+	s, own := *w.top, leaning{w.Flags & (leans | wavers), slices.Clip(w.Reads)}
+	w.reached = reached{}
 	if s.ParseDraws, s.DefersNotices = w.gather(); w.Flags&Defines == Defines {
 		w.usesUnnamed()
 	}
 	w.settleTarget(&s)
-	s.ReadsRows = w.Flags&leans != 0
-	s.Dependency = w.takeDependency()
+	w.settleDependency(&s, own)
 	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)
 	if s.Flags&anyWrite == anyWrite {
 		s.Flags, s.Sequences = s.Flags|runsCode|inlinable, append(s.Sequences, 0)

@@ -165,16 +165,6 @@ const LoadTime = `select pg_catalog.pg_conf_load_time()`
 // Snapshot says which commits the next statement sees, at the least.
 const Snapshot = `select pg_catalog.pg_current_snapshot()::pg_catalog.text`
 
-// Writers reads the end of the log, and after that the relations to which others may have changes pending. Spaces separate them.
-const Writers = `select pg_catalog.concat_ws(' ', pg_catalog.pg_current_wal_insert_lsn() operator(pg_catalog.-) '0/0'::pg_catalog.pg_lsn,
- (select pg_catalog.string_agg(distinct relation::pg_catalog.text, ' ') from pg_catalog.pg_locks
-  where mode operator(pg_catalog.!~~) '_%ShareLock' and (pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()) is not true))`
-
-// TablesRead lists the relations with files that the transaction has locked for reading, as OID:FILE and spaces between.
-const TablesRead = `select pg_catalog.string_agg(pg_catalog.concat(relation, ':', pg_catalog.pg_relation_filenode(relation)), ' ') from pg_catalog.pg_locks
- where mode operator(pg_catalog.=) 'AccessShareLock' and pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()
-  and case when pid operator(pg_catalog.=) pg_catalog.pg_backend_pid() then pg_catalog.pg_relation_filenode(relation) end is not null`
-
 // LastValue tells whether the user may read the sequence whose oid is $1, and then how far it has been drawn.
 const LastValue = `select pg_catalog.has_sequence_privilege($1, 'usage, select'),
  case when pg_catalog.has_sequence_privilege($1, 'usage, select') then pg_catalog.pg_sequence_last_value($1) end`

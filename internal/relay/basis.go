@@ -18,6 +18,7 @@ import (
 type comparison struct {
 	owesComparison    bool                // it has sent writes since basisHolds
 	comparisonRefresh schemawatch.Refresh // see awaitsSchema
+	replayedNames     *replayedNames
 }
 
 // asRun sums the attempt up for its basis.
@@ -29,7 +30,7 @@ func (w *work) asRun() replay.Run {
 }
 
 func (db *database) environment() replay.Environment {
-	return replay.Environment{Schema: db.analyzer.Definitions(), Settings: db.config.changes}
+	return replay.Environment{Schema: db.analyzer, Settings: db.config.changes}
 }
 
 // noteBasis follows a statement that is being sent.
@@ -45,6 +46,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	if w.owesComparison = true; w.comparisonRefresh == 0 && !db.whole && !db.analyzer.Builtin() {
 		w.comparisonRefresh = db.refreshes.Request(db.changing, "pg_namespace")
 	}
+	s.noteReplayedNames(st)
 	for name, changed := range db.config.changedAt {
 		if changed > w.basis.First().Settings && s.dependsOnServers(st, name) {
 			w.basis.Misread()
@@ -79,7 +81,8 @@ func (s *Session) basisHolds() bool {
 	if s.awaitsSchema() {
 		return false
 	}
-	if cause := w.basis.Outdated(s.class.db.environment()); cause != "" {
+	s.compareNames()
+	if cause := w.basis.Outdated(); cause != "" {
 		s.fail(errNotReplayed(cause))
 		return false
 	}

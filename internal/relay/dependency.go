@@ -11,11 +11,11 @@ import (
 
 // The same reply shows that a write did the same again only if it depends on its own rows alone.
 // Once the client has been answered for one that depends on other rows, its transaction is replayed
-// only if the old primary's history has no commit that the write did not see. After one that
+// only if the old primary's history has no commit to their tables that the write did not see. After one that
 // depends on chance it never is.
 
-// longestSnapshot is of some tens of open transactions. Among so many, one is sure to commit.
-const longestSnapshot = 400
+// longestSnapshot is of a few hundred open transactions.
+const longestSnapshot = 2048
 
 var sqlSnapshot = session.Own(probe.Snapshot)
 
@@ -23,47 +23,54 @@ var sqlSnapshot = session.Own(probe.Snapshot)
 type dependencies struct {
 	weakest effects.Dependency
 	sight   control.Sight // of the first that depends on more than its own rows, or earlier
-	heldCursors
+	tables  replay.Tables
+	mayHold bool // a cursor WITH HOLD may have been declared
 
 	suspended    map[string]bool // the portals that have more rows of some table to give
 	suspendedIn  uint64          // the epoch of their backend
 	lastRowsOwed bool            // one has ended in the present request
 }
 
-func (s *Session) dependencyOf(st *effects.Statement) effects.Dependency {
+// dependencyOf also returns the changes that would matter to it, or nil if any may.
+func (s *Session) dependencyOf(st *effects.Statement) (effects.Dependency, []effects.TableChanges) {
 	w, named := s.w, st.Kind == effects.Execute
 	if body := s.executes(st); body != nil {
 		if st.Flags&effects.Schema != 0 { // CREATE TABLE AS, whose rows no reply shows and whose query was judged as a read
-			return effects.OnChance
+			return effects.OnChance, nil
 		}
 		if st.ReadsRows && body[0].Flags&effects.Writes != 0 { // in its arguments
-			return max(body[0].Dependency, effects.OnOtherRows)
+			return max(body[0].Dependency, effects.OnOtherRows), nil
 		}
 		st = &body[0]
 	}
+	tables := st.RestsOn
+	if s.unseen(st) {
+		tables = nil
+	}
 	switch own := &w.schema; {
 	case st.Kind == effects.Prepare:
-		return effects.OnOwnRows
+		return effects.OnOwnRows, nil
 	case holdsRows(st) && w.block:
-		return max(st.Dependency, effects.OnOtherRows)
+		return max(st.Dependency, effects.OnOtherRows), tables
 	case st.Flags&(effects.Writes|effects.Schema) != effects.Writes || w.flags&effects.Schema == 0:
 	case own.untold || named || w.query == nil || w.query.DependsOn(&own.changes):
-		return max(st.Dependency, effects.OnOtherRows) // the catalog does not show what the transaction's own DDL has it set off
+		return max(st.Dependency, effects.OnOtherRows), nil // the catalog does not show what the transaction's own DDL has it set off
 	}
-	return st.Dependency
+	return st.Dependency, tables
 }
 
 // noteDependency records what a statement that is being executed depends on.
 func (s *Session) noteDependency(st *effects.Statement) {
-	w, on := s.w, s.dependencyOf(st)
+	w := s.w
+	on, tables := s.dependencyOf(st)
 	w.acted = w.acted || !provenRead(st) || st.RunsCode
 	if w.mayHold = w.mayHold || holdsCursor(st); on != effects.OnOwnRows {
-		w.noteLeaning(st)
+		w.tables.Add(tables)
 	}
 	if w.weakest = max(w.weakest, on); w.weakest != effects.OnOwnRows && w.sight.To == 0 {
 		w.sight.To = s.r.surelySeen()
 	}
-	if w.block && st.Dependency != effects.OnOwnRows && st.Kind != effects.Prepare {
+	if w.block && st.Dependency != effects.OnOwnRows && st.Kind != effects.Prepare && (on == effects.OnChance || tables == nil) {
 		s.listUnreplayable(replay.RiskOf(st.Dependency))
 	}
 }
@@ -75,9 +82,8 @@ func (r *Relay) surelySeen() control.LSN {
 
 // askSnapshot comes ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
 func (s *Session) askSnapshot(next []effects.Statement) {
-	s.askWriters(next)
 	for i := range next {
-		if s.w.sight.To == 0 && s.dependencyOf(&next[i]) == effects.OnOtherRows {
+		if on, _ := s.dependencyOf(&next[i]); s.w.sight.To == 0 && on == effects.OnOtherRows {
 			s.takeSight(&next[0])
 		}
 	}
@@ -157,7 +163,8 @@ func (w *work) weighPortals() {
 		return
 	}
 	if w.basis.Suspended(w.suspendedIn) {
-		w.restsOnMore, w.sight.To = true, max(w.sight.To, 1)
+		w.tables.Add(nil)
+		w.sight.To = max(w.sight.To, 1)
 	}
 }
 
@@ -171,7 +178,7 @@ func (d *dependencies) gotSnapshot(text []byte) {
 func (w *work) mustHaveSeen() control.Sight {
 	switch {
 	case w.basis.Dependency() != effects.OnOwnRows && w.xid != 0:
-		return w.narrow(w.sight)
+		return control.Sight{To: w.sight.To, Snapshot: w.sight.Snapshot, Tables: w.tables.List()}
 	case w.basis.Dependency() != effects.OnOwnRows:
 		return w.sight
 	case w.xid == 0: // the log does not show when it lost its locks, so any commit may have had them

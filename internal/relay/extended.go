@@ -183,6 +183,7 @@ func (s *Session) bind(msg []byte) {
 		}
 		s.foreseeSuspension(q.Statements, len(portalName) > 0, w.unread()[len(msg):])
 		s.note(q.Statements)
+		s.noteReplayedTypes(st)
 		if len(name) == 0 {
 			s.forward(msg)
 		} else {

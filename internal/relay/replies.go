@@ -90,10 +90,6 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotWriteSettings(e, row.Value())
 	case snapshotText:
 		w.gotSnapshot(row.Value())
-	case tableWriters:
-		w.gotWriters(row.Value())
-	case tablesRead:
-		w.gotTablesRead(row.Value())
 	case configLoadTime:
 		s.gotLoadTime(e.st, row.Value())
 	case lastValue:

@@ -115,7 +115,6 @@ func (s *Session) takeStock() bool {
 		return false
 	}
 	asked := s.checkSchema(support)
-	asked = s.askTablesRead() || asked
 	asked = s.askXID(nil) || asked || len(w.unasked) > 0
 	ask := sqlLastValueAndState
 	if s.class.db.analyzer.Builtin() {

@@ -90,8 +90,6 @@ const (
 	isolationLevel
 	transactionID
 	snapshotText
-	tableWriters
-	tablesRead
 	lastValue
 	configLoadTime
 	schemaChecked

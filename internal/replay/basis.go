@@ -15,11 +15,12 @@ type Basis struct {
 	lockEpoch  uint64             // in which it last had them
 	dependency effects.Dependency // the weakest of the writes that its client has been answered for
 
-	began    bool
-	first    Environment // of its first statement that is more than a read
-	computes bool        // code has given a setting its value, which no reply need show
-	misread  bool        // a replayed statement depends on a setting that has changed since
-	written  writtenUnder
+	began     bool
+	first     Environment // of its first statement that is more than a read
+	computes  bool        // code has given a setting its value, which no reply need show
+	misread   bool        // a replayed statement depends on a setting that has changed since
+	redefined bool        // or on such a definition
+	written   writtenUnder
 
 	fetchesInParts bool // its client has asked for some rows, other than for just the first
 	portalsLost    bool // a replay has not kept the snapshots of its portals
@@ -31,7 +32,7 @@ type Basis struct {
 
 // Environment is the state of a database, apart from its rows.
 type Environment struct {
-	Schema   effects.Version
+	Schema   *effects.Analyzer
 	Settings uint64 // counts the changes to the server's configuration
 }
 
@@ -98,12 +99,14 @@ func (b *Basis) First() Environment { return b.first }
 // Misread notes that a replayed statement depends on a setting that has changed since then.
 func (b *Basis) Misread() { b.misread = true }
 
-// Outdated says why a replay that has given the same replies may yet have done something else. Any change to the
-// schema counts: a constant or a parameter can name any object, and no lock keeps a name from coming to mean another.
-func (b *Basis) Outdated(now Environment) Cause {
+// Redefined notes that a replayed statement may use an object that has, since no lock keeps a name from coming to mean another.
+func (b *Basis) Redefined() { b.redefined = true }
+
+// Outdated says why a replay that has given the same replies may yet have done something else.
+func (b *Basis) Outdated() Cause {
 	switch {
 	case !b.Relied():
-	case now.Schema != b.first.Schema:
+	case b.redefined:
 		return SchemaChanged
 	case b.misread:
 		return SettingChanged

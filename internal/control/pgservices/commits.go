@@ -16,7 +16,8 @@ type event struct {
 	kind       string
 	xid        uint32
 	start, end control.LSN
-	suspect    bool // it commits changes to the catalog, with no marker
+	suspect    bool   // it commits changes to the catalog, with no marker
+	details    string // the description of a commit that has subtransactions, alters a relation or was prepared
 }
 
 // tidyQuery tells which of some transactions did nothing but drop functions. A session that
@@ -46,7 +47,7 @@ func tellWatch(ctx context.Context, tx pgx.Tx, search control.Search, events []e
 		case "COMMIT", "PREPARE", "COMMIT_PREPARED":
 			if !e.suspect || !slices.Contains(tidy, int64(e.xid)) {
 				locks.Commit()
-				locks.Missed(e.end, func(snapshot string) bool { return e.kind == "COMMIT" && shows(snapshot, e.xid) })
+				locks.MissedWriter(e.end, e.writer(), e.shownBy)
 			}
 		case "END_OF_RECOVERY", "CHECKPOINT_SHUTDOWN":
 			locks.Fork(e.start)
@@ -55,40 +56,13 @@ func tellWatch(ctx context.Context, tx pgx.Tx, search control.Search, events []e
 	return nil
 }
 
-// touchedQuery gives the log's last change to the rows of each of some files, for each transaction.
-const touchedQuery = `select file[1], xid::text::int8, (max(start_lsn) - '0/0')::int8
-from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn), regexp_matches(block_ref, ' rel \d+/\d+/(\d+) ', 'g') file
-where resource_manager in ('Heap', 'Heap2') and record_type !~ '^(PRUNE|VACUUM|FREEZE|VISIBLE|LOCK)' and file[1] = any(string_to_array($3, ','))
-group by 1, 2`
-
-// excuseUntouched returns the holders, without the Sight of those whose Files nobody else has written to.
-func excuseUntouched(ctx context.Context, tx pgx.Tx, search control.Search) ([]control.Holder, error) {
-	var files []string
-	for _, h := range search.Holders {
-		if h.Sight.Files != "" {
-			files = append(files, h.Sight.Files)
-		}
+func (e event) shownBy(snapshot string) bool {
+	if e.kind != "COMMIT_PREPARED" {
+		return shows(snapshot, e.xid)
 	}
-	if files == nil {
-		return search.Holders, nil
-	}
-	type touch struct {
-		File string
-		XID  uint32
-		At   uint64
-	}
-	rows, _ := tx.Query(ctx, touchedQuery, pgx.QueryExecModeExec, search.From.String(), search.To.String(), strings.Join(files, ",")) // the rows carry the error
-	touches, err := pgx.CollectRows(rows, pgx.RowToStructByPos[touch])
-	holders := slices.Clone(search.Holders)
-	for i, h := range holders {
-		own := strings.Split(h.Sight.Files, ",")
-		if h.Sight.Files != "" && !slices.ContainsFunc(touches, func(t touch) bool {
-			return t.XID != uint32(h.XID) && control.LSN(t.At) >= h.Sight.Untouched && slices.Contains(own, t.File)
-		}) {
-			holders[i].Sight = control.Sight{}
-		}
-	}
-	return holders, err
+	digits, _, _ := strings.Cut(e.details, ":")
+	xid, err := strconv.ParseUint(digits, 10, 32)
+	return err == nil && shows(snapshot, uint32(xid))
 }
 
 // shows tells whether a transaction had ended for a pg_snapshot, which reads xmin:xmax:running,running.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -82,7 +83,8 @@ select record_type, xid::text::int8, (start_lsn - '0/0')::int8, (end_lsn - '0/0'
   record_type = 'COMMIT' and description ~ 'inval msgs:( (catcache|snapshot) \d+)+$',
   record_type = 'COMMIT' and (description ~ 'subxacts:|inval msgs:' or xid in (select xid from records
     where resource_manager <> 'Transaction' and record_type !~ '^(FPI|PRUNE)' and starts_with(description, $3 || '0 bytes)') is not true)),
-  case when resource_manager = 'LogicalMessage' then description else '' end
+  case when resource_manager = 'LogicalMessage' then description else '' end,
+  case when record_type = 'COMMIT' and description ~ 'subxacts:|relcache' or record_type = 'COMMIT_PREPARED' then description else '' end
 from records
 where resource_manager = 'LogicalMessage' and starts_with(description, $3)
   or $4 and (resource_manager = 'Transaction' or resource_manager = 'XLOG' and record_type in ('END_OF_RECOVERY', 'CHECKPOINT_SHUTDOWN'))`
@@ -107,7 +109,7 @@ func (s *Services) scan(ctx context.Context, search control.Search) (found contr
 	pool := s.general
 	if search.To == 0 { // a scan that comes meanwhile does best to wait for it
 		pool = s.scans
-	} else if s.scanning.CompareAndSwap(false, true) {
+	} else if !slices.ContainsFunc(search.Holders, func(h control.Holder) bool { return h.Sight.Narrowed() }) && s.scanning.CompareAndSwap(false, true) {
 		defer s.scanning.Store(false)
 		pool = s.scans
 	}
@@ -134,18 +136,19 @@ func (s *Services) scan(ctx context.Context, search control.Search) (found contr
 			search.From = min(search.From, cmp.Or(h.Sight.To, search.From))
 		}
 	}
-	holders, err := excuseUntouched(ctx, tx, search)
-	if err != nil {
-		return found, err
-	}
-	locks := control.NewLockWatch(holders)
+	locks := control.NewLockWatch(search.Holders)
 	xids, err := readRecords(ctx, tx, search, locks)
 	if err != nil {
 		return found, err
 	}
+	if found.Committed, err = haveCommitted(ctx, tx, search.Tokens, xids); err != nil {
+		return found, err
+	}
+	if err := s.excuse(ctx, tx, search.To, locks); err != nil {
+		found.Trouble = err.Error()
+	}
 	found.KeptLocks = locks.Kept()
-	found.Committed, err = haveCommitted(ctx, tx, search.Tokens, xids)
-	return found, err
+	return found, nil
 }
 
 // quietTail is left to the full scan in any case, since a failover brings aborts of its own.
@@ -207,7 +210,7 @@ func readRecords(ctx context.Context, tx pgx.Tx, search control.Search, locks *c
 	var complete, worked bool
 	barriers, marked := map[uint32]bool{}, map[uint32]bool{}
 	rows, _ := tx.Query(ctx, recordsQuery, pgx.QueryExecModeExec, search.From.String(), search.To.String(), markerDescription, len(search.Holders) > 0)
-	_, err := pgx.ForEachRow(rows, []any{&e.kind, &e.xid, (*uint64)(&e.start), (*uint64)(&e.end), &e.suspect, &worked, &description}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&e.kind, &e.xid, (*uint64)(&e.start), (*uint64)(&e.end), &e.suspect, &worked, &description, &e.details}, func() error {
 		if description == "" {
 			if e.suspect = e.suspect && !marked[e.xid]; e.kind != "COMMIT" || worked || !barriers[e.xid] {
 				events = append(events, e)

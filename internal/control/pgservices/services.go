@@ -52,6 +52,9 @@ type Services struct {
 	general   *pgxpool.Pool
 	visits    chan struct{}
 	scanners  sync.Map // by server_version; see declareScanner
+
+	horizons  xidHorizons
+	stop      context.CancelFunc // ends their following
 	ddlSecret string
 
 	mu       sync.Mutex
@@ -78,7 +81,9 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 	local.RuntimeParams["synchronous_commit"] = "local"
 	roles := maintenance.Copy()
 	delete(roles.RuntimeParams, "default_transaction_isolation") // it reports the server's
-	return &Services{
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Services{
+		stop:      stop,
 		admin:     admin,
 		amend:     amend,
 		ddlSecret: rand.Text()[:secretLength],
@@ -90,6 +95,8 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}
+	go s.horizons.follow(ctx, s.general)
+	return s
 }
 
 func newPool(conn *pgx.ConnConfig, amend func(*pgx.ConnConfig), least, most int32) *pgxpool.Pool {
@@ -123,6 +130,7 @@ func (s *Services) Refresh(ctx context.Context) {
 
 // Close ends all connections. The contexts of all calls must have ended.
 func (s *Services) Close() {
+	s.stop()
 	s.positions.Close()
 	s.flushes.Close()
 	s.roles.Close()

@@ -33,7 +33,10 @@ type evidence struct {
 	near, far, idle wait.Batcher[Inquiry, []bool]
 }
 
-func (s Inquiry) isIdle() bool { return s.Token == "" && s.To-s.From > idleScan }
+// isSlow also holds for a transaction whose tables must be looked for, in a second scan.
+func (s Inquiry) isSlow() bool {
+	return s.Token == "" && (s.To-s.From > idleScan || s.Holder.Sight.Narrowed())
+}
 
 func newEvidence(t *term) *evidence {
 	e := &evidence{term: t}
@@ -126,7 +129,7 @@ func (t *term) admitsConnections(ctx context.Context, gone control.Backend) bool
 // Find implements Evidence.
 func (e *evidence) Find(ctx context.Context, s Inquiry) (bool, error) {
 	shared := &e.near
-	if s.isIdle() {
+	if s.isSlow() {
 		shared = &e.idle
 	} else if s.To-s.From > farScan {
 		shared = &e.far
@@ -152,7 +155,7 @@ func (e *evidence) scan(searches []Inquiry) ([]bool, error) {
 		}
 	}
 	patience := control.SlowQueryTimeout
-	if searches[0].isIdle() {
+	if searches[0].isSlow() {
 		patience = idlePatience
 	}
 	ctx, cancel := context.WithTimeout(e.term.ctx, patience)
@@ -166,6 +169,9 @@ func (e *evidence) scan(searches []Inquiry) ([]bool, error) {
 	if err != nil {
 		e.term.log.Warn("the search of the log failed", "doubts", len(searches), "error", err)
 		return nil, err
+	}
+	if found.Trouble != "" {
+		e.term.log.Warn("cannot tell which tables the last commits changed, so some replays fail", "error", found.Trouble)
 	}
 	e.term.log.Debug("log searched", "doubts", len(searches), "bytes", uint64(all.To-all.From), "took", time.Since(began))
 	answers := make([]bool, len(searches))

@@ -95,7 +95,7 @@ func (j Judge) committed(ctx context.Context, d control.Doubt, end control.LSN) 
 	return false, fmt.Errorf("the noted position is beyond this epoch's log: %w", control.ErrNoEvidence)
 }
 
-// sightScan is the most log in which it is worth looking for no commit at all.
+// sightScan is the most log in which it is worth looking at every commit.
 const sightScan = 8 << 20
 
 // keptLocks is false for want of a proof too, which costs only the replay.
@@ -110,6 +110,6 @@ func (j Judge) keptLocks(ctx context.Context, d control.Doubt, end control.LSN) 
 	case from >= end: // beyond the fork, as above
 		return true
 	}
-	kept, _ := j.Find(ctx, Inquiry{Holder: control.Holder{XID: d.XID, From: held.LSN, Savepoint: d.Savepoint, Sight: d.Sight}, From: from, To: end})
+	kept, _ := j.Find(ctx, Inquiry{Holder: control.Holder{Database: d.Backend.Database, XID: d.XID, From: held.LSN, Savepoint: d.Savepoint, Sight: d.Sight}, From: from, To: end})
 	return kept
 }

@@ -1,0 +1,223 @@
+package effects
+
+import (
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// A write that rests on other rows does the same again if no commit that it did not see has changed them. This file names their tables.
+
+// RowChanges is a set of ways in which a table's rows can change.
+type RowChanges uint8
+
+// The ways, as far as the log tells them apart.
+const (
+	NewKey      RowChanges = 1 << iota // an insert, or an update of the primary key
+	FreedKey                           // a delete, or an update of any indexed column
+	OtherChange                        // any other update
+	AnyChange   = NewKey | FreedKey | OtherChange
+)
+
+// TableChanges is some changes to one table.
+type TableChanges struct {
+	OID     uint32 // or SystemCatalogs
+	Changes RowChanges
+}
+
+// SystemCatalogs stands for all those that DDL changes.
+const SystemCatalogs = 0
+
+// otherCatalogs are the rest: large objects' data, statistics and replication origins.
+var otherCatalogs = []uint64{2613, 2619, 3429, 6000}
+
+// The most tables among a Statement's RestsOn and WritesTo. A name has one for each tenant's schema.
+const mostRestedOn, mostWrittenTo = 1024, 16
+
+// These nodes are in no unit. Reaching one says something of a statement.
+var (
+	readsCatalogs = databaseUnit.at(5)
+	readsAnyTable = databaseUnit.at(6)
+	looksUpNames  = databaseUnit.at(7)
+)
+
+// policyOf returns the node for the policies that apply to an action.
+func policyOf(id nodeID) nodeID { return id.at(firstPolicySlot + id.slot()) }
+
+const firstPolicySlot action = 0xff00
+
+// reached is what an analysis has met in the graph, beside facts.
+type reached struct {
+	catalogs, anyTable, lookups bool
+	written                     []TableChanges
+}
+
+var actionChanges = map[action]RowChanges{actInsert: NewKey, actUpdate: OtherChange, actDelete: FreedKey, actTruncate: AnyChange}
+
+// note reports whether that is all there is to the node.
+func (r *reached) note(id nodeID) (done bool) {
+	switch id {
+	case readsCatalogs:
+		r.catalogs, r.lookups = true, true
+	case readsAnyTable:
+		r.anyTable = true
+	case looksUpNames:
+		r.lookups = true
+	default:
+		if id.kind() == ofRelation && id.slot() >= actInsert && id.slot() <= actTruncate && len(r.written) < mostWrittenTo {
+			r.written = append(r.written, TableChanges{uint32(id.key()), actionChanges[id.slot()]})
+		}
+		return false
+	}
+	return true
+}
+
+// tableRead is a relation on whose rows a write may rest.
+type tableRead struct {
+	id      nodeID
+	changes RowChanges // that would matter
+}
+
+// leaning is what some parts of a statement rest on.
+type leaning struct {
+	flags Flags
+	reads []tableRead
+}
+
+func (l *leaning) add(other leaning) {
+	l.flags, l.reads = l.flags|other.flags&(leans|wavers), append(l.reads, other.reads...)
+}
+
+func (w *walker) lean(l leaning) { w.Flags, w.Reads = w.Flags|l.flags, append(w.Reads, l.reads...) }
+
+// leanOnAny is lean for tables that cannot be named.
+func (w *walker) leanOnAny() {
+	w.Flags |= leans
+	w.use(readsAnyTable)
+}
+
+// leaningOn is that of a read of a table.
+func (w *walker) leaningOn(table *pg.RangeVar, changes RowChanges) leaning {
+	l := leaning{flags: leans}
+	found, complete := w.relations(w.src.resolve(table.Schemaname), w.src.resolve(table.Relname))
+	if !complete || len(found) == 0 {
+		l.reads = append(l.reads, tableRead{readsAnyTable, changes})
+	}
+	for _, r := range found {
+		l.reads = append(l.reads, tableRead{r.Actions[actRead], changes})
+	}
+	return l
+}
+
+// settleDependency sums up the gathered flags, and takes them out. own is what the statement's text gave.
+func (w *walker) settleDependency(s *Statement, own leaning) {
+	met := w.reached
+	s.ReadsRows, s.WritesTo = (w.Flags|w.ifCountMisleads.flags)&leans != 0, met.written
+	unknown := w.Flags&notProven == notProven || w.Flags&Defines == Defines || w.Flags&(Schema|Opaque|unseen) != 0
+	s.LooksUp = unknown || met.lookups || slices.Contains(w.Sequences, 0)
+	if w.Flags&(runsCode|leans) != 0 { // a trigger or a rule can drop a row from the count
+		own.add(w.ifCountMisleads)
+		w.Flags |= own.flags
+	}
+	if s.Dependency = w.dependency(); s.Dependency != OnOwnRows || s.IsCursor {
+		all := w.gatherLeaning(own, nil)
+		if w.Flags&secured != 0 && !unknown {
+			all = w.withoutPolicies(own, all)
+			w.Flags = w.Flags&^(leans|wavers) | all.flags
+			s.Dependency = w.dependency()
+		}
+		if !unknown && !met.anyTable {
+			s.RestsOn = w.tablesOf(all.reads, met.catalogs, s.IsCursor || w.Flags&opens != 0)
+		}
+	}
+	if w.Flags &^= leans | wavers | opens; w.ifCountMisleads.flags != 0 {
+		s.Into = ""
+	}
+}
+
+// gatherLeaning adds that of all which the statement sets off, other than by the policies of some tables.
+func (w *walker) gatherLeaning(own leaning, without []nodeID) (all leaning) {
+	all.add(own)
+	w.reach(w.Uses, func(n *node) ([]nodeID, bool) {
+		f := w.factsOf(n)
+		if f == nil || n.ID.kind() == ofRelation && n.ID.slot() >= firstPolicySlot && slices.Contains(without, n.ID.unit()) && w.onlyReads(n.ID) {
+			return nil, f != nil
+		}
+		all.add(leaning{f.Flags, f.Reads})
+		if n.Flags&leans != 0 { // a stored tree
+			for _, id := range relationsRead(n) {
+				all.reads = append(all.reads, tableRead{id, AnyChange})
+			}
+		}
+		return f.Uses, true
+	})
+	return all
+}
+
+func relationsRead(n *node) []nodeID {
+	if n == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(n.Uses), func(id nodeID) bool { return id.kind() != ofRelation || id.slot() != actRead })
+}
+
+func (w *walker) onlyReads(id nodeID) bool {
+	only := true
+	w.follow([]nodeID{id}, func(_ *node, f *facts) { only = only && f.Flags&(Writes|setsAny) == 0 && len(f.Sets) == 0 })
+	return only
+}
+
+// withoutPolicies leaves out those of a table whose written rows are named by the text or the reply.
+// They can only refuse such a row, and the reply would show that. It does not hold if the table is also read.
+func (w *walker) withoutPolicies(own, all leaning) leaning {
+	rest := w.gatherLeaning(own, w.namedRowsOf)
+	read := w.withChildren(rest.reads)
+	if slices.ContainsFunc(w.namedRowsOf, func(id nodeID) bool { return read[id] != 0 }) {
+		return all
+	}
+	return rest
+}
+
+// withChildren adds partitions and the tables that inherit.
+func (w *walker) withChildren(reads []tableRead) map[nodeID]RowChanges {
+	all := map[nodeID]RowChanges{}
+	for reads = slices.Clone(reads); len(reads) > 0; reads = reads[1:] {
+		read, u := reads[0], w.catalog.unit(reads[0].id)
+		if all[read.id]&read.changes == read.changes {
+			continue
+		}
+		if all[read.id] |= read.changes; u != nil {
+			for _, child := range relationsRead(u.node(read.id)) {
+				reads = append(reads, tableRead{child, read.changes})
+			}
+		}
+	}
+	return all
+}
+
+// tablesOf returns a Statement's RestsOn. A cursor locks no row until it is fetched.
+func (w *walker) tablesOf(reads []tableRead, catalogs, cursor bool) (tables []TableChanges) {
+	all := w.withChildren(reads)
+	if len(all) > mostRestedOn {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		switch u := w.catalog.unit(id); {
+		case id.kind() != ofRelation, u == nil, u.Sequence, slices.Contains(otherCatalogs, id.key()):
+			return nil
+		case id.key() < firstUserOID && u.node(id.at(actInsert)) == nil: // a system view
+			return nil
+		case id.key() < firstUserOID:
+			catalogs = true
+		case cursor, all[id]&NewKey != 0 && slices.ContainsFunc(u.Nodes, func(n *node) bool { return n.Flags&secured != 0 }):
+			tables = append(tables, TableChanges{uint32(id.key()), AnyChange}) // a policy can go by any column
+		default:
+			tables = append(tables, TableChanges{uint32(id.key()), all[id]})
+		}
+	}
+	if catalogs {
+		tables = append(tables, TableChanges{SystemCatalogs, AnyChange})
+	}
+	return tables
+}

@@ -1,0 +1,100 @@
+package commit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"holdfast/internal/config"
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// Each case has tables of its own, so that the commits of all the others are there to be excused.
+const readTables = `create table source@ (id int primary key, n int, u int, big text); create index on source@ (u); insert into source@ values (1, 1), (2, 2);
+create table target@ (id int); create view view@ as table source@;
+create table parted@ (id int) partition by list (id); create table part@ partition of parted@ for values in (1); create table loose@ (id int); insert into loose@ values (2);
+create table counted@ (id int);
+create function count@() returns trigger language plpgsql as $$ begin update source@ set n = n + 1 where id = new.id; return new; end $$;
+create trigger t after insert on counted@ for each row execute function count@()`
+
+func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
+	const (
+		copied   = "insert into target@ select count(*) from view@"
+		parted   = "insert into target@ select count(*) from parted@"
+		skipping = "insert into source@ values (2), (5) on conflict do nothing"
+		late     = "insert into source@ values (3)"
+	)
+	cases := []struct{ name, pending, write, meanwhile, want string }{
+		// The log does not tell what it changed, so it would refuse all that came before it.
+		{"a prepared transaction", late, copied, "prepare transaction 'p'|commit prepared 'p'", notReplayed},
+		{"another table", "", copied, "insert into target@ values (1)", replayed},
+		{"an earlier write to another table", "insert into target@ values (1)", copied, "", replayed},
+		{"a write that is rolled back", "", copied, late + "|rollback", replayed},
+		{"a new row", "", copied, late, notReplayed},
+		{"a deleted row", "", copied, "delete from source@ where id = 2", notReplayed},
+		{"a large value", "", copied, "update source@ set big = (select string_agg(md5(g::text), '') from generate_series(1, 999) g) where id = 1", notReplayed},
+		{"an earlier write", late, copied, "", notReplayed},
+		{"a subtransaction", "", copied, "savepoint s|" + late + "|release s", notReplayed},
+		{"a partition's row", "", parted, "insert into part@ values (1)", notReplayed},
+		{"a new partition", "", parted, "alter table parted@ attach partition loose@ for values in (2)", notReplayed},
+		{"a counter beside a busy one", "", "insert into counted@ values (1)", "update source@ set n = 9 where id = 2|update source@ set u = 9 where id = 2", replayed},
+		{"a counter that has come", "", "insert into counted@ values (3)", late, notReplayed},
+		{"a counter that has taken the key", "", "insert into counted@ values (3)", "update source@ set id = 3 where id = 2", notReplayed},
+		{"skipping, beside a new row", "", skipping, late, replayed},
+		{"skipping a row that has gone", "", "with s as (" + skipping + ") select", "delete from source@ where id = 2", notReplayed},
+		{"an insert whose count shows its condition", "", "insert into source@ select 7 where not exists (select from source@ where id = 7)", late, replayed},
+		{"a comment", "", "insert into target@ values (length(obj_description('source@'::regclass)))", "comment on table source@ is 'new'", notReplayed},
+		{"the catalog, beside a new row", "", "insert into target@ values (length(obj_description('source@'::regclass)))", late, replayed},
+	}
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin, writer := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		for i := range cases {
+			admin.Exec(t, strings.ReplaceAll(readTables, "@", fmt.Sprint(i)))
+		}
+		var clients []*pgtest.Client
+		for i, c := range cases {
+			named := strings.NewReplacer("@", fmt.Sprint(i)).Replace
+			client := pgtest.Connect(t, r.DSN(0))
+			writer.Exec(t, "begin", named(c.pending))
+			client.Exec(t, "begin", named(c.write))
+			writer.Exec(t, strings.Split(named(c.meanwhile)+"|commit", "|")...)
+			clients = append(clients, client)
+		}
+		r.KillPrimary(t)
+		for i, c := range cases {
+			t.Run(c.name, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[i]) })
+		}
+	}, func(_ string, f *config.File) {
+		f.Agent.Settings = map[string]any{"autovacuum": "off", "max_prepared_transactions": 1}
+	})
+}
+
+func TestAWriteIsReplayedAcrossUnrelatedDDL(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin := pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, "create table t (id serial); create table u (id int primary key); create schema one; create table one.t (id serial); create table oids (o oid)")
+		cases := []struct{ session, write, want string }{
+			{"", "Query insert into t default values", replayed},
+			{"set search_path = one, public", "Run insert into t values ($1) <- 1 | Sync", replayed},
+			{"prepare put as insert into oids values (1)", "Query lock oids in row share mode; execute put", replayed},
+			{"set search_path = two, one", "Query insert into t values (1)", notReplayed},
+			{"begin; set local search_path = two, one", "Query insert into t values (1)", notReplayed},
+			{"", "Query insert into oids values ('u'::regclass)", notReplayed},
+		}
+		var clients []*pgtest.Client
+		for _, c := range cases {
+			client := pgtest.Connect(t, r.DSN(0))
+			client.Exec(t, c.session, "begin")
+			_, err := client.Must(c.write)
+			testkit.Must(t, err)
+			clients = append(clients, client)
+		}
+		admin.Exec(t, "create role visitor", "create table unrelated (id serial primary key)", "alter table u add v text", "create index on u (v)",
+			"create schema two; create table two.t (id serial)")
+		r.KillPrimary(t)
+		for i, c := range cases {
+			t.Run(c.write, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[i]) })
+		}
+	})
+}
