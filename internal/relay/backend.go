@@ -370,7 +370,7 @@ func (b *Backend) readyForQuery(msg []byte) {
 		switch {
 		case e.reads == requestEnded:
 			s.requestEnded(b.status)
-		case b.status != wire.Idle, w.unbegun:
+		case b.status != wire.Idle, w.backendBlock == unbegun:
 		case e.reads == transactionOver:
 			s.ended()
 		case e.reads == barrierDone && w.epilogue == sent:
@@ -433,7 +433,7 @@ func (b *Backend) forget(e *expect) {
 		}
 	case blockOpened:
 		if e.s != nil {
-			e.s.w.unbegun = true
+			e.s.w.backendBlock = unbegun
 		}
 	case schemaChecked:
 		b.checkFailed(false)

@@ -41,7 +41,7 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 		shares := s.hub == nil && !s.ownsLogin()
 		return shares, shares && s.listen(q, st, more)
 	case effects.Savepoint, effects.Release, effects.RollbackTo:
-		if w.wrapped {
+		if w.wrapped() {
 			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
 			return true, false
 		}
@@ -110,7 +110,7 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 		w.begin, w.beginFx = begin, st
 		s.startBlockClock()
 	}
-	w.block, w.wrapped, w.status = true, false, wire.InBlock
+	w.block, w.backendBlock, w.status = true, asClients, wire.InBlock
 	if st.Kind == effects.StartTransaction {
 		s.complete("START TRANSACTION")
 	} else {
@@ -156,7 +156,6 @@ func (s *Session) failBlock() {
 // reopenBlock gives the backend a failed block, after an error at the BEGIN that the client has
 // long had its answer to. Or the client's next statements would each commit on their own.
 func (s *Session) reopenBlock() {
-	s.w.unbegun = false
 	s.run(sqlBegin, support).reads = blockOpened
 	s.failBlock()
 }
@@ -263,8 +262,8 @@ func (s *Session) join(q *effects.Query, more bool) bool {
 	if !s.enter(q, nil, nil) {
 		return false
 	}
-	if w := s.w; more && !w.block && !w.wrapped {
-		s.wrap()
+	if w := s.w; more && !w.inBlock() {
+		s.wrap(forQuery)
 	}
 	return true
 }

@@ -36,9 +36,7 @@ type ending struct {
 	closedBy *effects.Statement // the client's COMMIT or ROLLBACK, if it is owed a tag
 	atCommit bool               // the client's COMMIT has been reached, and ends its block even if it cannot be sent
 	erred    bool               // in this segment
-	mustRoll bool               // an error has left the backend in a block that the client is out of
 	triggers
-	unbegun bool // an error, such as a cancel, has kept the backend from opening the client's block
 	refusal *wire.Error
 	refused *wire.Error // the proxy's own, which has ended the client's block
 
@@ -92,11 +90,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 	if marked && !s.heardTriggers() {
 		return false
 	}
-	inBlock := st != nil || w.wrapped
 	switch w.closedBy = st; {
 	case marked:
 		s.mark()
-		inBlock = inBlock || w.firedInBlock
 	case commits:
 		w.unmarked = w.unmarked || !w.replica && !w.commit.ByItself() && w.executed
 		w.commit.End()
@@ -106,7 +102,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 	switch {
 	case st != nil && !commits:
 		s.closeBlock(sqlRollback)
-	case inBlock:
+	case st != nil, w.wrapped(), w.backendBlock == forTriggers:
 		if w.seat.limited() {
 			s.secureCommit()
 		}
@@ -222,11 +218,11 @@ func (s *Session) settle() {
 		s.park(forRoom)
 		return
 	}
-	if w.unbegun && w.backendStatus == wire.Idle {
+	if w.backendBlock.move(unbegun, asClients) && w.backendStatus == wire.Idle {
 		s.reopenBlock()
 		return
 	}
-	if w.unbegun = false; w.backendStatus == wire.Idle {
+	if w.backendStatus == wire.Idle {
 		w.commit.Idle() // of a Query that needed no end of the proxy's
 	}
 	if w.erred = false; w.commit.Phase() == replay.Void {
@@ -238,8 +234,8 @@ func (s *Session) settle() {
 	case !s.judgedAgain(): // the schema may have changed under its statements
 	case w.backendStatus == wire.Failed && w.rollbacks > maxRetries:
 		b.lose(nil)
-	case w.backendStatus == wire.Failed && (w.wrapped || w.mustRoll): // a block that the client is not in
-		w.wrapped, w.mustRoll, w.rollbacks = false, true, w.rollbacks+1 // a cancel can fail this too
+	case w.backendStatus == wire.Failed && (w.wrapped() || w.backendBlock == toRollBack):
+		w.backendBlock, w.rollbacks = toRollBack, w.rollbacks+1 // a cancel can fail this too
 		w.commit.RollBack()
 		s.run(sqlRollback, epilogue)
 		s.send(syncMessage, epilogue).reads = transactionOver
@@ -269,7 +265,7 @@ func (s *Session) stayInBlock() {
 	w.drain, w.closedBy, w.epilogue = false, nil, notSent
 	w.commit.InBlock(w.backendStatus == wire.Failed)
 	w.noteAnswered()
-	if !w.wrapped {
+	if !w.wrapped() {
 		if w.status, w.block = w.backendStatus, true; w.begin == nil {
 			w.begin, w.beginFx = sqlBegin, plainBegin // opened by text that was not parsed
 		}

@@ -82,5 +82,5 @@ func (s *Session) mayGoOnAfterCopy() bool {
 		return false // another COPY may follow in the same text
 	}
 	c := &w.script
-	return e.sent == wire.Execute || w.wrapped && c.active && c.next == len(c.query.Statements)
+	return e.sent == wire.Execute || w.wrapped() && c.active && c.next == len(c.query.Statements)
 }

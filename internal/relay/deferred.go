@@ -24,7 +24,6 @@ func (w *work) mayDefer() bool { return w.flags&(effects.Deferred|effects.Opaque
 type triggers struct {
 	defersNotices bool // one may raise a notice
 	fired         bool
-	firedInBlock  bool // in one that was opened for them
 }
 
 // fireDeferred runs them once, as a commit would, which is without a statement_timeout.
@@ -33,8 +32,8 @@ func (s *Session) fireDeferred() {
 	if w.fired {
 		return
 	}
-	if w.fired, w.firedInBlock = true, !w.block && !w.wrapped; w.firedInBlock {
-		s.run(sqlBegin, closing) // or the server would log a warning for each of the two
+	if w.fired = true; !w.inBlock() {
+		s.wrap(forTriggers) // or the server would log a warning for each of the two
 	}
 	s.run(sqlLiftLimit, closing)
 	s.run(sqlFireDeferred, closing)

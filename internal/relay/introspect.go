@@ -93,7 +93,7 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 		return
 	}
 	s.followCounters(stmts)
-	if w.exposed != nil && (w.block || w.wrapped || !w.script.active) { // otherwise the epilogue is next
+	if w.exposed != nil && (w.inBlock() || !w.script.active) { // otherwise the epilogue is next
 		s.relistStatements(support)
 		s.caughtUp()
 	}

@@ -105,7 +105,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 
 func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden effects.Needs, flags effects.Flags) bool {
 	w := s.w
-	if flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped && len(stmts) == 1 {
+	if flags&effects.OwnTransaction != 0 && !w.inBlock() && len(stmts) == 1 {
 		needs, hidden = needs&effects.OwnPID, hidden&^effects.Notifies // it must come first in its transaction
 	}
 	met := s.met()

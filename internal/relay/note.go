@@ -42,7 +42,7 @@ func (s *Session) note(stmts []effects.Statement) {
 			s.backend.doubtStatements()
 		}
 		risk := replay.Risk{Barrier: flags&effects.Opaque != 0}
-		if flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped || flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction {
+		if flags&effects.OwnTransaction != 0 && !w.inBlock() || flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction {
 			risk.Reach = replay.Itself
 		} else if flags&effects.Outside != 0 {
 			risk.Reach = replay.Outside

@@ -15,7 +15,6 @@ import (
 // pipeline is where an attempt outside a block stands in that.
 type pipeline struct {
 	completed bool // an Execute of the client's has run
-	piped     bool // its wrapper outlasts the Query for which it was made
 }
 
 // hasImplicitBlocks reports whether the session's server is such a one.
@@ -40,14 +39,17 @@ func (w *work) noteCompleted(e *expect, msg []byte) {
 // joinsPipeline comes ahead of a script's first piece. If it returns false, the session waits for earlier replies.
 func (s *Session) joinsPipeline() bool {
 	w, single := s.w, len(s.w.script.query.Statements) <= 1
-	if w.piped = w.piped && single; !single || !w.implicit && !w.completed || w.block || w.wrapped || !s.hasImplicitBlocks() {
+	if !single {
+		w.backendBlock.move(untilSync, forQuery)
+	}
+	if !single || !w.implicit && !w.completed || w.inBlock() || !s.hasImplicitBlocks() {
 		return true
 	}
 	if !s.caughtUp() {
 		return false
 	}
-	if w.piped = w.completed; w.piped {
-		s.wrap()
+	if w.completed {
+		s.wrap(untilSync)
 	}
 	return true
 }
@@ -69,9 +71,6 @@ func (s *Session) comesFirst(stmts []effects.Statement) bool {
 	return true
 }
 
-// staysOpen reports whether the transaction goes on after the present script, though the client has begun no block.
-func (w *work) staysOpen() bool { return w.wrapped && w.piped }
-
 // readyStatus is for a ReadyForQuery.
 func (w *work) readyStatus() byte {
 	if w.staysOpen() {
@@ -79,6 +78,3 @@ func (w *work) readyStatus() byte {
 	}
 	return w.reportedStatus()
 }
-
-// commitsQuery reports whether the end of the wrapper is part of a Query's last statement.
-func (w *work) commitsQuery() bool { return w.wrapped && !w.piped }

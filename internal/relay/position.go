@@ -78,7 +78,7 @@ func (b *Backend) endStack() {
 	if last == nil {
 		return
 	}
-	if w := last.w; w.drain && !w.open && !w.wrapped && (len(b.users) == 1 || !b.r.frontier.Quiet()) {
+	if w := last.w; w.drain && !w.open && !w.wrapped() && (len(b.users) == 1 || !b.r.frontier.Quiet()) {
 		b.sendProbe()
 	}
 }

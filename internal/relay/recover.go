@@ -127,7 +127,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	if cause != nil && !aimedAtSession(cause.Code) {
 		cause = nil
-	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.mustRoll || !w.block && !w.staysOpen()) {
+	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen()) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)
@@ -249,7 +249,7 @@ func (s *Session) decide(killed *wire.Error) {
 	}
 	switch {
 	case action == replay.Acknowledge:
-		w.wrapped = false
+		w.backendBlock = asClients
 		s.conclude()
 	case action == replay.ReportNoReply:
 		s.failFrozen(errReplyLost)

@@ -185,9 +185,10 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	w.delta.Truncate(int(e.changes)) // the rest were skipped
 	if e.role == closing {
 		// The marker's error is the commit's, and a failed commit has no tag.
-		if w.mustRoll = true; w.commitsQuery() {
+		if w.commitsQuery() {
 			w.out.DropTag()
 		}
+		w.backendBlock = toRollBack
 	} else if w.overran && w.commitsQuery() {
 		w.out.DropTag()
 	}
@@ -202,7 +203,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	case e.reads == refusal:
 		told := s.report(s.forRequest(w.refusal))
 		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
-			w.refused, w.mustRoll = repeated(w.refusal), true
+			w.refused, w.backendBlock = repeated(w.refusal), toRollBack
 		}
 	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
 		told := s.forRequest(errNotRunAgain)

@@ -26,7 +26,7 @@ func (s *Session) signNotifications(stmts []effects.Statement) {
 		return
 	}
 	w, pid := s.w, strconv.AppendUint(nil, uint64(s.key.PID), 10)
-	lone := !w.block && !w.wrapped && w.script.active && len(w.script.query.Statements) == 1
+	lone := !w.inBlock() && w.script.active && len(w.script.query.Statements) == 1
 	if w.signed = true; w.snapshotTaken || lone || takesSnapshot(&stmts[0]) {
 		s.run(sqlSign, support, pid)
 	} else {

@@ -62,7 +62,7 @@ func readsSequence(stmts []effects.Statement) bool {
 // comesFirstInTransaction reports whether a statement could not commit by itself if one of the proxy's ran ahead of it.
 func (w *work) comesFirstInTransaction(stmts []effects.Statement) bool {
 	several := w.script.active && len(w.script.query.Statements) > 1
-	return !w.block && !w.wrapped && !several && anyOf(stmts, effects.OwnTransaction)
+	return !w.inBlock() && !several && anyOf(stmts, effects.OwnTransaction)
 }
 
 // lendSequencesAhead is lendSequences for such a statement, at the start of an attempt. The values outlast their own transaction, until the epilogue.

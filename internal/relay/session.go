@@ -325,7 +325,7 @@ func (s *Session) sync(msg []byte) {
 	w := s.w
 	switch {
 	case w.open && s.joinNext(msg):
-	case w.open && !w.block, w.wrapped, w.joined > 0:
+	case w.open && !w.block, w.wrapped(), w.joined > 0:
 		s.commit(nil)
 	case w.open && s.runsAhead(w.pos+len(msg)):
 		s.sendClose('S', noStatement, support)

@@ -279,7 +279,7 @@ func (s *Session) undoesStartup(st *effects.Statement) bool {
 
 // restoreStartup follows a RESET with the values from the startup packet.
 func (s *Session) restoreStartup(st *effects.Statement) {
-	if !s.undoesStartup(st) || !s.w.open && !s.w.block && !s.w.wrapped {
+	if !s.undoesStartup(st) || !s.w.open && !s.w.block && !s.w.wrapped() {
 		return
 	}
 	for name, value := range s.startup.All() {

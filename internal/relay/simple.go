@@ -124,7 +124,7 @@ func (s *Session) runScript() {
 
 func (s *Session) endScript() {
 	switch w := s.w; {
-	case !w.staysOpen() && (w.wrapped || w.open && !w.block):
+	case !w.staysOpen() && (w.wrapped() || w.open && !w.block):
 		s.commit(nil)
 	case w.open, w.pending > 0:
 		s.endSegment()
@@ -195,14 +195,14 @@ func (s *Session) runPiece() {
 		return
 	}
 	if s.needsWrapper(stmts, len(all) > 1, last) {
-		s.wrap()
+		s.wrap(forQuery)
 	}
 	msg := s.pieceMessage(c.next, end)
 	w.before, c.next = risks{w.flags, w.commit.Risk()}, end
 	s.note(stmts)
 	s.noteRun(stmts, nil)
 	s.completeSetsBefore(len(stmts))
-	joined := w.implicit && !w.block && !w.wrapped
+	joined := w.implicit && !w.inBlock()
 	s.forward(msg).fx = stmts
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
 		// From PostgreSQL 18 only a Sync ends that transaction, and one that
@@ -223,7 +223,7 @@ func (s *Session) runPiece() {
 		s.endSegment()
 	case !last:
 		s.endSegment()
-	case w.wrapped:
+	case w.wrapped():
 		// The commit follows at once, unless a replay must be verified first.
 	default:
 		w.unmarked = w.unmarked || !w.replica && w.flags&effects.Writes == 0
@@ -237,7 +237,7 @@ func (s *Session) runPiece() {
 // proxy's making, so that a marker, or the next piece, can join its transaction.
 func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bool {
 	w := s.w
-	if w.block || w.wrapped {
+	if w.inBlock() {
 		return false
 	}
 	flags := w.flags
@@ -262,11 +262,6 @@ func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bo
 func failsOutsideBlock(q *effects.Query) bool {
 	flags := q.Statements[0].Flags
 	return flags&effects.NeedsBlock != 0 && flags&effects.Unparsed == 0 && (startsWith(q, "lock") || startsWith(q, "declare"))
-}
-
-func (s *Session) wrap() {
-	s.run(sqlBegin, support)
-	s.w.wrapped = true
 }
 
 // pieceMessage returns the message that runs the statements from start to end.

@@ -148,7 +148,7 @@ func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 			!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Covers(name) || get.Param != 0 })
 	}
 	w := s.w
-	return (w.block || w.wrapped || !w.script.active) && !isBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
+	return (w.inBlock() || !w.script.active) && !isBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 			body := s.executes(&st)
 			return st.Kind != effects.Plain && body == nil || !blind(st) || body != nil && !blind(body[0])
@@ -262,7 +262,7 @@ func (s *Session) precautions(stmts []effects.Statement, bind []byte) (names []s
 			return
 		}
 		read := s.hasStrictReader(name)
-		late := !set.Local && (st.IsCursor || st.Flags&effects.OwnTransaction != 0 && !w.block && !w.wrapped)
+		late := !set.Local && (st.IsCursor || st.Flags&effects.OwnTransaction != 0 && !w.inBlock())
 		if read && c.names.missedLately(name, now) || (read || late) && s.r.sched.CanSpare(c.Class) {
 			names = append(names, name)
 		}

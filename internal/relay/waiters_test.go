@@ -38,7 +38,7 @@ func TestTheProxysOwnBlockIsNotTakenForAnIdleClients(t *testing.T) {
 	c := w.newClient()
 	w.want("a first write", c.query(insertRow), "")
 	c.s.Receive(simpleQuery(insertRow + "; select 1/0"))
-	w.playUntil(func() bool { return c.s.w.mustRoll })
+	w.playUntil(func() bool { return c.s.w.backendBlock == toRollBack })
 	s := w.servers[0]
 	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeIdleInBlock})
 	s.flush()

@@ -141,7 +141,7 @@ type attempt struct {
 	drain         bool      // nothing more is sent until pending is zero, and then step calls settle
 	copying       bool
 	cutShort      bool // by a timeout or a cancel
-	wrapped       bool // it is in a block of the proxy's making
+	backendBlock  backendBlock
 	backendStatus byte
 
 	flags          effects.Flags // of all its statements
