@@ -1,0 +1,104 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// heldByPlans lists expressions whose plans keep something of the session that had them made: a setting, or without one the time or the data.
+var heldByPlans = []struct{ expression, setting, value string }{
+	{expression: "'now'::timestamptz >= now()"},
+	{expression: "E'n\\157w'::timestamptz >= now()"},
+	{expression: "('{2000-01-01,NOW}'::timestamptz[])[2] >= now()"},
+	{expression: "frozen_time() >= now()"},
+	{expression: "frozen_count() = (select count(*) from visits)"},
+	{expression: "(1 ### 1) >= now()"},
+	{"frozen_setting()", "app.tenant", "a"},
+	{"frozen_name()", "application_name", "mine"},
+	{"frozen_user()", "role", "alice"},
+	{"extract(epoch from '2020-01-01'::timestamptz)", "timezone", "Asia/Tokyo"},
+	{"extract(month from '01/02/2020'::date)", "datestyle", "ISO, DMY"},
+	{"extract(epoch from '-1 2:00:00'::interval)", "intervalstyle", "sql_standard"},
+	{"(1 / 3::float8)::text", "extra_float_digits", "-5"},
+	{"'a'::bytea::text", "bytea_output", "escape"},
+	{"quote_ident('a')", "quote_all_identifiers", "on"},
+	{"('{null}'::text[])[1] is null", "array_nulls", "off"},
+	{"null = null", "transform_null_equals", "on"},
+	{"(select who from whose)", "search_path", "other, public"},
+	{"whoever()", "search_path", "other, public"},
+	{"'whose'::regclass::oid", "search_path", "other, public"},
+	{"(select count(*) from guarded)", "role", "alice"},
+	{"(select n from shuffled where n > 0 limit 1)", "enable_seqscan", "off"},
+}
+
+const heldByPlansSchema = `create table visits (); create table whose as select 'public' as who; create function whoever() returns text return 'public';
+	create schema other; create table other.whose as select 'other' as who; create function other.whoever() returns text return 'other';
+	create table guarded as select 1 as n; alter table guarded enable row level security; grant select on guarded to public;
+	create table shuffled (n int primary key); insert into shuffled values (2), (1); analyze shuffled;
+	create function frozen_time() returns timestamptz immutable language plpgsql as 'begin return now(); end';
+	create function frozen_time(int, int) returns timestamptz immutable return now(); create operator ### (leftarg = int, rightarg = int, function = frozen_time);
+	create function frozen_count() returns bigint immutable language sql as 'select count(*) from visits';
+	create function frozen_setting() returns text immutable language sql as $$ select coalesce(current_setting('app.tenant', true), '') $$;
+	create function frozen_name() returns text immutable return current_setting('application_name');
+	create function frozen_user() returns text immutable language sql as 'select current_user';
+	create function secret() returns int stable return 1; revoke execute on function secret from public;
+	create function tells() returns int language plpgsql as 'begin return (select secret() from whose); end';`
+
+// One backend serves a session that has a setting, in each way that it can have one, and then a session that lacks it.
+func TestNoPlanKeepsAnythingOfAnotherSession(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		createRoles(t, dsn)
+		schema, direct := heldByPlansSchema, cluster.PrimaryNode(t).DSN
+		fill := func(i int, text string) string {
+			c := heldByPlans[i]
+			list := "'" + strings.ReplaceAll(c.value, ", ", "', '") + "'"
+			return strings.NewReplacer("@", fmt.Sprint(i), "EXPRESSION", c.expression, "SETTING", c.setting, "LIST", list, "VALUE", "'"+c.value+"'").Replace(text)
+		}
+		for i, c := range heldByPlans {
+			schema += fill(i, `create function f@() returns text language plpgsql as $$ begin return EXPRESSION; end $$;
+				create function inlined@() returns text stable language sql as $$ select (EXPRESSION)::text $$;
+				create function stamp@() returns trigger language plpgsql as $$ declare v text := EXPRESSION; begin new.v := v; return new; end $$;
+				create table t@ (v text); grant all on t@ to public; create trigger stamp before insert on t@ for each row execute function stamp@();`)
+			if c.setting != "" {
+				schema += fill(i, `create function by_clause@() returns text language sql set SETTING = LIST as 'select f@()';
+					create function by_call@() returns text language plpgsql as $$ begin perform set_config('SETTING', VALUE, true); return f@(); end $$;`)
+			}
+		}
+		pgtest.Exec(t, dsn, schema)
+		visitor := pgtest.Connect(t, direct)
+		session := func(i int, steps ...string) {
+			t.Helper()
+			p := connectPair(t, dsn, direct)
+			defer p.close()
+			for _, step := range steps {
+				p.agree(t, fill(i, step))
+			}
+			visitor.Exec(t, "insert into visits default values")
+		}
+		const uses = "Parse s insert into t@ values (null) returning v, f@(), inlined@() | Bind - s | Execute - | Sync"
+		for i, c := range heldByPlans {
+			ways := [][]string{
+				{"Query set SETTING = LIST", uses},
+				{"Query set SETTING = LIST", uses, "Query reset SETTING"},
+				{"Query begin; set local SETTING = LIST", uses, "Query rollback"},
+				{"Query select by_clause@()"},
+				{"Query select by_call@()"},
+			}
+			if c.setting == "" {
+				ways = [][]string{{uses}}
+			}
+			for _, way := range ways {
+				session(i, append([]string{"Query discard plans"}, way...)...)
+				session(i, uses)
+			}
+		}
+		session(0, "Query select tells()")
+		session(0, "Query set role alice", "Query select tells()")
+	})
+}
