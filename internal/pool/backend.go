@@ -28,8 +28,9 @@ type Backend struct {
 	Progress time.Duration // when it was last given work while idle, or finished some
 	FreedAt  time.Duration // when a request last left it
 
-	load  float64 // of the requests that it has been granted since it was idle
-	shape *Shape  // of the last of them, which is the one that may be left waiting there
+	load   float64  // of the requests that it has been granted since it was idle
+	shape  *Shape   // of the last of them, which is the one that may be left waiting there
+	tables []*table // of its latest statement
 
 	lastShape           *Shape // the same, also once it has left
 	usedUp              bool   // that request was likely to leave it unfit

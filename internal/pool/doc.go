@@ -21,8 +21,8 @@
 //  1. Order. Replays go first, and then whoever has waited longest. While an outage's
 //     backlog lasts, a client that comes straight back keeps most of its place.
 //  2. Hoarding. The last idle backend is kept from a shape that has an eighth of the
-//     share, and slow shapes get three quarters of the share while there is other work.
-//     Others pass a request that waits for either reason, unless its shape keeps moving.
+//     share, and from a table that has half of the line (table.go). Slow shapes get three quarters of the share while
+//     there is other work. Others pass a request that waits for those reasons, unless its shape or table keeps moving.
 //  3. Refusal. A queue that moves, and still takes half of the timeout, is cut to what it
 //     serves in a quarter. A read that no backend can serve is sent back, for the primary.
 //  4. Choice. A request gets the idle backend that it rates best, and of equals the one

@@ -26,6 +26,8 @@ type Owner interface {
 	Warm(b *Backend) bool
 	// Spoils reports whether the request would make a backend unfit for those that it is kept for.
 	Spoils(b *Backend) bool
+	// Altered reports whether an open transaction is known to be changing a table's definition.
+	Altered(table string) bool
 }
 
 // Best ends the search for a backend.
@@ -61,6 +63,7 @@ type Line struct {
 	expected       int   // requests that wait for a new primary to serve
 	listed         bool  // in Scheduler.hungry
 	stuck          bool
+	tables         map[string]*table
 
 	idle          []*Backend // the most recently used last
 	open, opening int        // backends that are not closing, and of those the ones that are logging in

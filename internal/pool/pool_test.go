@@ -43,6 +43,8 @@ func (j *job) Warm(b *Backend) bool { return slices.Contains(j.rig.prepared[b], 
 
 func (j *job) Spoils(b *Backend) bool { return j.mark != 0 && j.rig.marks[b] != j.mark }
 
+func (j *job) Altered(table string) bool { return table == "altered" }
+
 func (j *job) Rate(b *Backend) int {
 	if mark := j.rig.marks[b]; j.Picky && mark != 0 && mark != j.mark {
 		return -1

@@ -14,6 +14,9 @@ type Shape struct {
 	discards int           // rises when it leaves a backend that must be closed, and falls with each request
 	running  int           // backends that it holds
 	movedAt  time.Duration // when it last gave one up, or took its first
+
+	names   []string // of its statement's tables
+	reaches []string // those, and the ones that its transactions have gone on to
 }
 
 // Shape returns the one with this key.
@@ -82,12 +85,19 @@ func (b *Backend) Hold(h *Shape, now time.Duration) {
 		if h.running++; h.running == 1 {
 			h.movedAt = now
 		}
+		b.holdTables(h.names, now)
+	} else {
+		b.holdTables(nil, now)
 	}
 }
 
 // guarded reports whether the request must leave the primary an idle backend. Statements that wait
 // for one row's lock keep their backends, and can come faster than anything shows that they are stuck.
 func (s *Scheduler) guarded(r *Request) bool {
+	return s.crowdsShape(r) || s.crowdsTable(r, 0)
+}
+
+func (s *Scheduler) crowdsShape(r *Request) bool {
 	return r.Shape != nil && !r.reads() && !r.Urgent && s.eighth() > 0 && r.Shape.running >= s.eighth() && r.Line.open > s.facts.Share/2
 }
 
@@ -101,5 +111,6 @@ func (s *Scheduler) hoards(r *Request, last bool) bool {
 			}
 		}
 	}
-	return slow >= Most(s.facts.Share) || s.awaitsAllowance(r) || last && s.guarded(r) && s.facts.Now-r.Shape.movedAt >= Stall
+	return slow >= Most(s.facts.Share) || s.awaitsAllowance(r) ||
+		last && (s.crowdsShape(r) && s.facts.Now-r.Shape.movedAt >= Stall || s.crowdsTable(r, Stall))
 }

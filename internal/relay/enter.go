@@ -25,8 +25,9 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.fail(s.doom)
 		return false
 	}
-	if q != nil {
+	if q != nil && q != w.query {
 		w.query = q
+		s.countAgainstTables(q)
 	}
 	if !s.judged(q, stmts) {
 		return false

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/effects"
 	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
@@ -39,6 +40,9 @@ func (s *Session) ask(req pool.Request) {
 	if b := s.privateBackend; b != nil && b.State == pool.Idle && b.lastUser == s {
 		req.Backend = &b.Backend
 	}
+	if w.shape != nil {
+		w.shape.Name(w.first.Names)
+	}
 	req.UsesUp = w.first != nil && usesUpBackend(w.first.Statements)
 	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered, !w.recovered && s.isPicky()
 	s.park(forBackend)
@@ -73,6 +77,10 @@ type asker Session
 
 func (a *asker) Warm(pb *pool.Backend) bool {
 	return a.w.alias == "" || backendOf(pb).statements[a.w.alias] != nil
+}
+
+func (a *asker) Altered(table string) bool {
+	return slices.Contains(a.class.db.coming.Names, table) || slices.Contains(a.class.db.changing.Names, table)
 }
 
 func backendOf(b *pool.Backend) *Backend { return b.Owner.(*Backend) }
@@ -138,6 +146,15 @@ func (b *Backend) last() *Session {
 		return b.users[n-1]
 	}
 	return nil
+}
+
+// countAgainstTables follows a transaction to a later statement.
+func (s *Session) countAgainstTables(q *effects.Query) {
+	if b := s.backend; b != nil && b.lastUser == s {
+		shape := s.class.Shape(q.ShapeID)
+		shape.Name(q.Names)
+		b.Continue(shape, s.r.now)
+	}
 }
 
 // stopCounting stops counting the session's backend against its shape.

@@ -2,7 +2,7 @@
 
 Steps: on a budget of 16, lock a table. Twenty clients each send a different write to it. Another writes elsewhere.
 Expected: that write succeeds, as directly.
-Today: the waiters have every backend, and it gets 53300.
+Before: the waiters had every backend, and it got 53300.
 """
 
 import time
