@@ -1,9 +1,11 @@
 package control_test
 
 import (
+	"cmp"
 	"testing"
 
 	"holdfast/internal/control"
+	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 )
@@ -66,4 +68,41 @@ func TestASessionsTidyingUpIsNoUseOfALock(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWhichUnseenCommitsAreExcused(t *testing.T) {
+	const table, child, since = 20000, 20001, 100
+	touches := control.Touches{
+		Since:   since,
+		Tables:  map[control.Table]control.Storage{{Database: "app", OID: table}: {Members: []uint32{table, child}, Files: []string{"a", "b"}}},
+		Changes: map[control.Touch]effects.RowChanges{{XID: 101, File: "b"}: effects.NewKey, {XID: 102, File: "a"}: effects.OtherChange, {XID: 103, File: "c"}: effects.AnyChange},
+	}
+	by := func(xids ...uint32) *control.Writer { return &control.Writer{XIDs: xids} }
+	for name, c := range map[string]struct {
+		writer          *control.Writer
+		database        string
+		afterFork, kept bool
+	}{
+		"another table":                  {writer: by(103), kept: true},
+		"a change that does not matter":  {writer: by(102), kept: true},
+		"one that does":                  {writer: by(101)},
+		"one in a subtransaction":        {writer: by(since, 101)},
+		"a start before the scan's":      {writer: by(since - 1)},
+		"an altered partition":           {writer: &control.Writer{XIDs: []uint32{103}, Altered: []uint32{child}}},
+		"another altered table":          {writer: &control.Writer{XIDs: []uint32{103}, Altered: []uint32{7}}, kept: true},
+		"a prepared transaction":         {},
+		"a table with no known files":    {writer: by(103), database: "other"},
+		"the table, on the new primary":  {writer: by(101), afterFork: true},
+		"another one on the new primary": {writer: by(103), afterFork: true, kept: true},
+	} {
+		sight := control.Sight{To: 1, Snapshot: "any", Tables: []effects.TableChanges{{OID: table, Changes: effects.NewKey}}}
+		watch := control.NewLockWatch([]control.Holder{{Database: cmp.Or(c.database, "app"), XID: 50, From: 1, Sight: sight}})
+		if c.afterFork {
+			watch.Fork(2)
+		}
+		watch.MissedWriter(3, c.writer, func(string) bool { return c.afterFork }) // a new primary may use an xid that the snapshot shows
+		if watch.Excuse(touches); watch.Kept()[0] != c.kept {
+			t.Errorf("%s: excused is %t", name, !c.kept)
+		}
+	}
 }

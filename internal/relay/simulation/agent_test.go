@@ -253,7 +253,7 @@ func (r *request) Find(_ context.Context, q agent.Inquiry) (bool, error) {
 			locks.Abort(uint32(rec.xid))
 		case rec.kind == commitRecord && !rec.barrier:
 			locks.Commit()
-			locks.Missed(rec.at, func(snapshot string) bool {
+			locks.MissedWriter(rec.at, &control.Writer{XIDs: []uint32{uint32(rec.xid)}}, func(snapshot string) bool {
 				visible, _ := strconv.Atoi(snapshot)
 				return int(rec.at) <= visible
 			})
@@ -261,6 +261,7 @@ func (r *request) Find(_ context.Context, q agent.Inquiry) (bool, error) {
 			locks.Fork(at)
 		}
 	}
+	r.w.excuse(locks, q)
 	return q.Token == "" && locks.Kept()[0], nil
 }
 

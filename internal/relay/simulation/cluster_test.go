@@ -21,6 +21,7 @@ type record struct {
 	kind  recordKind
 	xid   uint64
 	token string
+	table string // whose row it changes
 	*transaction
 }
 
@@ -96,9 +97,9 @@ func (c *cluster) visible() control.LSN {
 	return c.end()
 }
 
-func (c *cluster) shownWriters() (n int) {
+func (c *cluster) shownWriters(table string) (n int) {
 	for _, r := range c.log {
-		if r.kind == commitRecord && r.shown && len(r.writes) > 0 && !r.direct {
+		if r.kind == commitRecord && r.shown && slices.ContainsFunc(r.writes, func(w write) bool { return w.table() == table }) && !r.direct {
 			n++
 		}
 	}

@@ -152,12 +152,15 @@ func (s *server) run(what shape, n int) bool {
 	}
 	st.runs++
 	switch what {
-	case insertRow, notify:
+	case insertRow, insertAside, notify:
 		return s.insert(st)
 	case lockRow, define:
 		return s.lock(st) && s.insert(st)
 	case derive:
-		st.after = w.shownWriters()
+		st.after = w.shownWriters("t")
+		return s.insert(st)
+	case deriveAside:
+		st.after = w.shownWriters("u")
 		return s.insert(st)
 	case copyIn:
 		return s.copyIn()
@@ -191,7 +194,7 @@ func (s *server) insert(st *statement) bool {
 	if s.node != s.w.primary || s.sentToStandby {
 		return s.fail("25006")
 	}
-	s.log(record{})
+	s.log(record{table: st.table()})
 	s.write(st)
 	return true
 }

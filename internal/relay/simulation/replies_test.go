@@ -197,7 +197,7 @@ func (c *client) succeeded(st *statement) {
 		c.status = wire.InBlock
 	case freeAdvisory:
 		c.unsure = false
-	case insertRow, copyIn, notify, define, lockRow, derive:
+	case insertRow, copyIn, notify, define, lockRow, derive, insertAside, deriveAside:
 		c.write(st)
 	}
 	c.apply(st.shape, st.n)
@@ -334,7 +334,7 @@ func (c *client) rolledBack(x *exchange, status byte) {
 // noteLocks keeps what each write rested on, once the client may have acted on it.
 func (c *client) noteLocks() {
 	for _, w := range c.writes {
-		if (w.shape == lockRow || w.shape == derive) && w.toldOf < 0 {
+		if (w.shape == lockRow || w.shape == derive || w.shape == deriveAside) && w.toldOf < 0 {
 			w.toldOf = w.statement.after
 		}
 	}

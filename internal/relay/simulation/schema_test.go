@@ -16,9 +16,9 @@ import (
 const builtins = `"Server":18,"Builtins":"count current_setting int4 pg_advisory_lock pg_advisory_unlock_all set_config sum text",` +
 	`"Volatile":"pg_advisory_lock pg_advisory_unlock_all set_config",`
 
-// snapshot is a catalog with the one table and the one function.
+// snapshot is a catalog with the two tables and the one function.
 func (w *world) snapshot(function effects.Flags) []byte {
-	snapshot := effects.BuildCatalog([]effects.Table{{Name: "t"}}, nil, []effects.Function{{Name: "f", Flags: function}})
+	snapshot := effects.BuildCatalog([]effects.Table{{Name: "t"}, {Name: "u"}}, nil, []effects.Function{{Name: "f", Flags: function}})
 	if w.builtin {
 		return snapshot
 	}

@@ -22,10 +22,12 @@ const (
 	rollbackTo    shape = "rollback to a"
 	release       shape = "release a"
 
-	insertRow shape = "insert into t values (#)"
-	lockRow   shape = "update t set n = # where id = 'x'" // there is one row to lock
-	derive    shape = "insert into t select count(*) + # from t"
-	copyIn    shape = "copy t from stdin"
+	insertRow   shape = "insert into t values (#)"
+	lockRow     shape = "update t set n = # where id = 'x'" // there is one row to lock
+	derive      shape = "insert into t select count(*) + # from t"
+	insertAside shape = "insert into u values (#)"
+	deriveAside shape = "insert into t select count(*) + # from u"
+	copyIn      shape = "copy t from stdin"
 
 	readRow    shape = "select count(*) from t where n = #" // whether the statement's target has committed
 	readSlowly shape = "select sum(n) from t where n > #"
@@ -59,7 +61,7 @@ const (
 )
 
 var shapes = []shape{
-	begin, commit, rollback, savepoint, rollbackTo, release, insertRow, lockRow, derive, copyIn, readRow, readSlowly, readMany, copyOut, mistake, readState,
+	begin, commit, rollback, savepoint, rollbackTo, release, insertRow, lockRow, derive, insertAside, deriveAside, copyIn, readRow, readSlowly, readMany, copyOut, mistake, readState,
 	setTenant, setLocally, setByCall, setMemory, setName, resetAll, discardAll, makeTemp, dropTemp, takeAdvisory, freeAdvisory, holdCursor, closeCursors,
 	listen, unlisten, notify, define, call,
 }
