@@ -6,6 +6,8 @@ import "github.com/zeebo/xxh3"
 type Table struct {
 	Name      string
 	Sequences []uint32 // OIDs of the sequences that its defaults advance
+	Flags     Flags    // what else those may do
+	Columns   []Column // all of them, if they tell all that it generates
 }
 
 // Sequence describes a sequence of an engine that has no pg_catalog.
@@ -30,8 +32,14 @@ func BuildCatalog(tables []Table, sequences []Sequence, functions []Function) []
 	for _, t := range tables {
 		u := named(ofRelation, t.Name)
 		if len(t.Sequences) > 0 {
-			u.Nodes = []*node{{ID: u.ID.at(actDefaults), facts: facts{Flags: advances, Sequences: t.Sequences}}}
+			t.Flags |= advances
+		}
+		if t.Flags != 0 {
+			u.Nodes = []*node{{ID: u.ID.at(actDefaults), facts: facts{Flags: t.Flags, Sequences: t.Sequences}}}
 			u.Defaults = []object{{Node: u.ID.at(actDefaults)}}
+		}
+		if t.Columns != nil {
+			u.Storage, u.Layout = 1, builtLayout(t.Columns) // see definitionOf
 		}
 		snapshot = appendLine(snapshot, u)
 	}

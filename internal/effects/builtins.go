@@ -125,13 +125,14 @@ var replicatedViews = setOf(`pg_group pg_indexes pg_matviews pg_policies pg_publ
 // libraryFlags gives the effects of the C functions in well-known libraries.
 var libraryFlags = byName(map[Flags]string{
 	0: `_int address_standardizer bloom btree_gin btree_gist citext cube dict_int dict_snowball dict_xsyn
-		earthdistance fuzzystrmatch hll hstore insert_username ip4r isn ltree moddatetime pg_bigm pg_trgm pg_uuidv7
+		earthdistance fuzzystrmatch hll hstore insert_username ip4r isn ltree pg_bigm pg_trgm pg_uuidv7
 		pgcrypto pgxml plpgsql postgis postgis_raster postgis_sfcgal rum seg semver tablefunc tsm_system_rows
 		tsm_system_time unaccent uuid-ossp vector`,
 	PrimaryOnly | TransactionTime: `amcheck auto_explain old_snapshot pageinspect pg_buffercache pg_freespacemap
 		pg_logicalinspect pg_visibility pg_walinspect pgrowlocks pgstattuple sslinfo`,
 	PrimaryOnly | TransactionTime | ServerUse.hidden(): `pg_stat_statements`,
 
+	TransactionTime:      `moddatetime`,
 	writes:               `lo pg_prewarm`,
 	writes | ForceMarker: `tcn`,
 	outside:              `adminpack dblink file_fdw pg_surgery postgres_fdw`,

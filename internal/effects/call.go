@@ -107,6 +107,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 // function notes a call of any function of this name.
 func (w *walker) function(schema, name string, args arguments) {
 	c := w.catalog
+	w.noteGenerator(name == "nextval", MakesUUID(name))
 	volatile, builtin := c.builtins[name]
 	known := builtin || c.Builtins == ""
 	if known {

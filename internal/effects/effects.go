@@ -165,6 +165,8 @@ type Statement struct {
 	Namesakes     bool       // some of its Sequences share a name, so it most likely means only one of those
 	Overloads     bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ReadsRows     bool       // it may read rows that it does not lock
+	Keepable      bool       // it calls nextval, or inserts into a table with a default whose value a replay can keep
+	MakesUUID     bool       // its text or a default may make a random one
 	ParseDraws    bool       // a domain's check may draw on a sequence, and the server runs that as it parses a literal
 	DefersNotices bool       // it may leave a trigger for the commit that raises a notice
 	ReadOnly      bool       // BEGIN READ ONLY

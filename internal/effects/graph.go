@@ -18,8 +18,9 @@ type loader struct {
 	kinds   map[uint32]byte   // of the relations
 	telling map[uint32]string // users' functions whose arguments matter
 
-	libraries    []string
-	hasCFunction bool
+	uuidFunctions []uint32
+	libraries     []string
+	hasCFunction  bool
 }
 
 // builtins is what initdb has made, which does not change.

@@ -68,6 +68,8 @@ var steps = []step{
 
 	{ofWhole, relationQuery + ` and c.oid < 16384 and relnamespace = 11`, (*loader).relation},
 	{ofRelation, relationQuery + ` and c.oid WANTED`, (*loader).relation},
+	{ofRelation, layoutQuery, (*loader).layout},
+	{ofRelation, uuidFunctionsQuery, func(l *loader, r row) { l.uuidFunctions = append(l.uuidFunctions, r.oid(0)) }},
 	{ofRelation, `select attrelid, attname, atttypid, attgenerated, adbin,
 		case when attidentity <> '' then (select min(objid) from pg_depend where refclassid = 1259 and refobjid = attrelid
 			and refobjsubid = attnum and classid = 1259 and deptype = 'i') end, attnum
@@ -281,6 +283,7 @@ func (l *loader) dataType(r row) {
 
 func (l *loader) column(r row) {
 	oid, dataType := r.oid(0), r.oid(2)
+	l.generatedColumn(r)
 	l.link(l.action(oid, actRow), typeNode(dataType))
 	switch r.text(3) {
 	case "v":

@@ -235,6 +235,9 @@ func (w *walker) insert(n *pg.InsertStmt) {
 // defaultsBut notes the defaults of the columns that an insert does not give.
 func (w *walker) defaultsBut(given []string, targets []*relation) {
 	for _, r := range targets {
+		if w.generatedBut(given, r) {
+			continue
+		}
 		for _, column := range r.Defaults {
 			if column.Name == "" || !slices.Contains(given, column.Name) {
 				w.use(column.Node)
@@ -268,6 +271,9 @@ func (w *walker) visitAll(nodes []*pg.Node) {
 var childFields sync.Map
 
 func (w *walker) children(node any) { eachChild(node, w.visit) }
+
+// EachChild is eachChild for other packages.
+func EachChild(node any, visit func(any)) { eachChild(node, visit) }
 
 // eachChild visits every node that node points to. It goes by reflection, so no
 // corner of the grammar can hide a call.

@@ -24,7 +24,7 @@ func (l *loader) storage(r row) {
 	}
 }
 
-// definitionOf hashes a unit's encoding without its Storage and Indexes, which come last.
+// definitionOf hashes a unit's encoding without its Storage, Indexes and Layout, which come last.
 func definitionOf(u *unit, line []byte) uint64 {
 	end := []byte("}")
 	if u.Storage != 0 {

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/minidb/query"
 	"holdfast/internal/minidb/sqlerr"
 	"holdfast/internal/minidb/store"
 	"holdfast/internal/minidb/value"
@@ -219,8 +220,11 @@ func (a *Admin) Catalog(database string, snapshot *[]byte) error {
 		for _, r := range t.Relations() {
 			if r.Sequence != nil {
 				sequences = append(sequences, effects.Sequence{Name: r.Name, OID: r.OID})
-			} else {
-				tables = append(tables, effects.Table{Name: r.Name, Sequences: r.Advances})
+			}
+		}
+		for _, r := range t.Relations() {
+			if r.Sequence == nil {
+				tables = append(tables, query.Describe(r, sequences))
 			}
 		}
 		*snapshot = effects.BuildCatalog(tables, sequences, nil)

@@ -148,7 +148,8 @@ const Backend = `select pg_catalog.current_setting('default_transaction_isolatio
 const OwnRole = `set local role none`
 
 // XID gives the transaction an xid, and reads it. Its end is then in the log, ahead of anything done with its locks.
-const XID = `select pg_catalog.pg_current_xact_id()`
+// It also reads the time, which a replay may have to keep.
+const XID = `select pg_catalog.pg_current_xact_id(), pg_catalog.now()`
 
 // StoringSettings are those of PostgreSQL's own that decide what a statement stores. A reload can change them, and few are reported.
 var StoringSettings = strings.Fields(`search_path timezone timezone_abbreviations datestyle intervalstyle default_text_search_config

@@ -92,11 +92,17 @@ func (w world) dialAgent(f agentStream, dial func(context.Context) (net.Conn, er
 }
 
 func (w world) Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query)) {
+	var q *effects.Query
+	w.Compute(func() { q = a.Analyze(text, lexing) }, func(bool) { done(q) })
+}
+
+func (w world) Compute(work func(), done func(finished bool)) {
 	go func() {
-		var q *effects.Query
-		defer w.loop.Post(func() { done(q) })
+		finished := false
+		defer w.loop.Post(func() { done(finished) })
 		defer w.survive("the analysis of a statement")
-		q = a.Analyze(text, lexing)
+		work()
+		finished = true
 	}()
 }
 

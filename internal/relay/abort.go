@@ -41,6 +41,7 @@ func (s *Session) reset() {
 	w.out.Discard()
 	w.params = cmp.Or(w.initial, w.params)
 	w.portals = w.startPortal
+	w.rewindValues()
 	w.journal.Rewind()
 	s.statements.Undo(0)
 }
@@ -82,9 +83,14 @@ func (s *Session) diverged() {
 		s.rerun()
 		return
 	}
+	if w := s.w; w.journal.Verifying() && s.movable() && !w.cancelled() && w.values.Retry() {
+		s.rerun()
+		return
+	}
+	cause := s.w.values.Divergence()
 	s.r.counters.Diverged++
-	s.listUnreplayable(replay.RepliesDiffer)
-	s.fail(errNotReplayed(replay.RepliesDiffer))
+	s.listUnreplayable(cause)
+	s.fail(errNotReplayed(cause))
 }
 
 // fail gives up the transaction, and tells the client why.

@@ -264,6 +264,9 @@ func (b *Backend) stream(p []byte, midMessage bool) {
 	if s := b.queue.front().s; s != nil {
 		s.w.rowsSince = true
 		s.w.noteReplyTo(b.queue.front())
+		if e := b.queue.front(); e.values != 0 {
+			s.noteValues(e, p, true)
+		}
 		if s.pass(p, midMessage); b.rest == 0 && s.backend == b && (s.client.Torn() || s.w.out.Offered()) {
 			s.deliverPart(false) // until it has the rest, the client can be told nothing
 		}

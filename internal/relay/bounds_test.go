@@ -89,7 +89,7 @@ func TestAPieceIsPlacedWithoutCountingALongQueryAgain(t *testing.T) {
 	w.script = script{msg: wire.AppendText(nil, wire.Query, []byte(strings.Repeat(each, many))), query: &effects.Query{Statements: make([]effects.Statement, many)}}
 	for i := range many + 2 {
 		piece := i % many // and then from the start again
-		if c.s.pieceMessage(piece, piece+1); w.shift != piece*utf8.RuneCountInString(each) {
+		if c.s.pieceMessage(piece, piece+1, nil); w.shift != piece*utf8.RuneCountInString(each) {
 			t.Fatalf("piece %d is %d characters into its Query", piece, w.shift)
 		}
 	}

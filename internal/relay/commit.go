@@ -265,6 +265,7 @@ func (s *Session) stayInBlock() {
 	w.drain, w.closedBy, w.epilogue = false, nil, notSent
 	w.commit.InBlock(w.backendStatus == wire.Failed)
 	w.noteAnswered()
+	w.values.Answered()
 	if !w.wrapped() {
 		if w.status, w.block = w.backendStatus, true; w.begin == nil {
 			w.begin, w.beginFx = sqlBegin, plainBegin // opened by text that was not parsed

@@ -170,6 +170,7 @@ func (s *Session) bind(msg []byte) {
 		s.refuse(errFailedBlock)
 		return
 	}
+	bound := portal{st: st, query: q, local: local}
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {
@@ -178,13 +179,21 @@ func (s *Session) bind(msg []byte) {
 		}
 		w.executing = st
 		alias, ok := s.present(name, st, q, msg)
+		if ok {
+			bound.plan, ok = s.planBound(st, q.Statements, msg)
+		}
 		if !ok || !s.lendNeeds(q.Statements, msg) {
 			return
 		}
+		if text := bound.plan.Rewritten(); text != nil {
+			s.prepareKept(text, st, q.Statements)
+			alias = keptStatement
+		}
+		bound.values = s.noteBound(st, q.Statements, msg)
 		s.foreseeSuspension(q.Statements, len(portalName) > 0, w.unread()[len(msg):])
 		s.note(q.Statements)
 		s.noteReplayedTypes(st)
-		if len(name) == 0 {
+		if len(name) == 0 && alias != keptStatement {
 			s.forward(msg)
 		} else {
 			m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portalName), alias)
@@ -195,7 +204,7 @@ func (s *Session) bind(msg []byte) {
 		}
 	}
 	w.pos += len(msg)
-	bound := portal{st: st, query: q, local: local, replayed: w.journal.Verifying()}
+	bound.replayed = w.journal.Verifying()
 	if len(q.Statements) == 1 && len(q.Statements[0].Sets) > 0 {
 		bound.bind = msg
 	}
@@ -266,9 +275,9 @@ func (s *Session) execute(msg []byte) {
 		return
 	}
 	var stmts []effects.Statement
-	var bind []byte
+	var bound portal
 	if p := w.portals.get(name); p != nil {
-		stmts, bind = p.query.Statements, p.bind
+		stmts, bound = p.query.Statements, *p
 		if len(stmts) == 0 && p.local {
 			if s.caughtUp() {
 				w.pos += len(msg)
@@ -289,13 +298,13 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 	}
-	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.mayFetch(name, limit) {
+	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.plan) {
 		return
 	}
 	w.pos += len(msg)
-	s.noteRun(stmts, bind)
+	s.noteRun(stmts, bound.bind)
 	e := s.send(msg, client)
-	e.fx, e.name = stmts, string(name)
+	e.fx, e.name, e.values = stmts, string(name), bound.values
 	s.afterExecute(stmts)
 	s.followIntrospection(stmts)
 	if len(stmts) == 0 {

@@ -35,6 +35,11 @@ func (s *Session) charge() {
 		return
 	}
 	kept := w.pos + s.statements.Mark()*statementCost + len(w.checkpoint.script.msg)
+	if size := w.values.Size(); size > 0 && (w.journal.Charge(kept+size, &r.journals, r.journalCaps()) || w.journal.Verifying()) {
+		return
+	} else if size > 0 {
+		w.values.Forget() // its client may have seen none of them
+	}
 	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.limited() || w.joinable > 0 && w.replica {
 		return
 	}
@@ -42,6 +47,7 @@ func (s *Session) charge() {
 		return // it is small, and may have to run again with no fault
 	}
 	w.journal.Drop(&r.journals)
+	w.values.Forget()
 	w.checkpoint = cursor{}
 	r.counters.JournalOverflows++
 	s.listUnreplayable(replay.JournalFull)
@@ -54,6 +60,9 @@ func (s *Session) endJournal() {
 	w.journal.End(&s.r.journals)
 	w.out.End()
 
+	if w.values.Differs() {
+		s.seqHome = nil // so that the backend's are cleared before it uses any
+	}
 	s.keepMade()
 	s.noteHabits(w.delta.Made, true)
 	w.waits.endTransaction(s.r.cfg.Hold / 100)

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/effects"
+	"holdfast/internal/generated"
 	"holdfast/internal/session"
 )
 
@@ -15,6 +16,9 @@ type portal struct {
 
 	sent     bool // the backend has been sent an Execute of it
 	replayed bool // a replay has bound it again
+
+	values generated.Ticket
+	plan   *generated.Plan
 }
 
 // portals is those of a transaction. Nearly all have only the unnamed one.

@@ -27,6 +27,9 @@ func (s *Session) reply(e *expect, msg []byte) {
 	case wire.CommandComplete, wire.PortalSuspended:
 		w.noteReplyTo(e)
 	}
+	if e.values != 0 {
+		s.noteValues(e, msg, msg[0] == wire.DataRow)
+	}
 	if s.pass(msg, false); s.backend != b {
 		return // a replay has diverged
 	}
@@ -87,6 +90,7 @@ func (s *Session) read(e *expect, msg []byte) {
 		if xid := row.Value(); len(xid) == 8 {
 			w.xid = binary.BigEndian.Uint64(xid)
 		}
+		w.values.Began(row.Value())
 		s.gotWriteSettings(e, row.Value())
 	case snapshotText:
 		w.gotSnapshot(row.Value())
@@ -155,7 +159,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	case w.erred:
 		return // the proxy's own, behind a failed Query
-	case s.splitTrain():
+	case s.splitTrain(), s.refusesKept(code):
 		return
 	case w.ahead > 0:
 		s.diverged()

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
+	"holdfast/internal/replay"
 	"holdfast/internal/route"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -140,6 +141,10 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 	key := control.Reservation{Database: s.class.Database, Sequence: oid}
 	if file, increment := row.Value(), row.Value(); len(file) == 4 && len(increment) == 8 {
 		key.Floor.File, key.Floor.Descends = binary.BigEndian.Uint32(file), int64(binary.BigEndian.Uint64(increment)) < 0
+	}
+	if s.w.values.Behind(oid, n, key.Floor.Descends) {
+		s.fail(errNotReplayed(replay.SequenceBehind))
+		return
 	}
 	sequence, round := s.r.roomOf(key), c.join()
 	if db := s.class.db; sequence.mayBeSetBack(n, db.changes) || !s.r.usable(db) || !s.r.serving() {

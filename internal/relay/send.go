@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/generated"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -115,6 +116,7 @@ type expect struct {
 	undo    int32 // the mark in the session's statements before it
 	changes int32 // the length of the attempt's changes before it
 	oid     uint32
+	values  generated.Ticket // of the statement that it is executing
 
 	name string              // the statement that it prepares, the portal that it executes, or the settings that it reads
 	st   *session.Statement  // the statement that it prepares or describes

@@ -85,7 +85,7 @@ func (s *Session) takeSequencesBack() {
 // lendSequences gives rewritten calls the values from earlier transactions.
 func (s *Session) lendSequences(stmts []effects.Statement) {
 	w := s.w
-	if len(s.sequences) == 0 && !w.lentSequences || !readsSequence(stmts) || w.comesFirstInTransaction(stmts) {
+	if len(s.sequences) == 0 && !w.lentSequences && !w.values.Differs() || !readsSequence(stmts) || w.comesFirstInTransaction(stmts) {
 		return
 	}
 	text, doubted := s.sequencesFor(stmts)
@@ -114,9 +114,9 @@ func (s *Session) sequencesFor(stmts []effects.Statement) (text, doubted string)
 		changed = append(changed, session.Lastval) // the server forgets it with its sequence
 	}
 	if w.opaque || s.pin == pinOpaque {
-		return ",", "" // only the backend knows
+		return w.values.Lent() + ",", "" // only the backend knows
 	}
-	text = s.sequences.Text(slices.Concat(changed, w.delta.Advanced))
+	text = w.values.Lent() + s.sequences.Text(slices.Concat(changed, w.delta.Advanced))
 	if w.flags&(effects.Holds|effects.SetsSequence) != 0 {
 		changed = append(changed, session.Lastval) // see missedSequence
 	}
@@ -296,7 +296,9 @@ func (s *Session) readSequences() {
 
 func (s *Session) gotSequence(oid uint32, value []byte) {
 	text := ""
-	if len(value) == 8 && (s.w.ownedSequences || s.ownsSequences()) {
+	if kept, differs := s.w.values.Left(oid); differs {
+		text = kept
+	} else if len(value) == 8 && (s.w.ownedSequences || s.ownsSequences()) {
 		text = strconv.FormatInt(int64(binary.BigEndian.Uint64(value)), 10)
 	}
 	s.w.delta.Capture(oid, text)
@@ -308,7 +310,9 @@ func (s *Session) missedSequence(oid uint32, code []byte) {
 	w := s.w
 	unsure := oid == session.Lastval && s.sequences.Has(oid) &&
 		(w.flags&effects.Holds != 0 || w.flags&effects.SetsSequence != 0 && s.sequences.MayBeLast(w.delta.Advanced))
-	if string(code) != codeNotRunnable || unsure {
+	if kept, differs := w.values.Left(oid); differs {
+		w.delta.Capture(oid, kept)
+	} else if string(code) != codeNotRunnable || unsure {
 		w.delta.Capture(oid, session.Lost)
 	}
 }

@@ -145,6 +145,7 @@ func (s *Session) closeScript() {
 // alone reports whether a statement must be a piece of its own.
 func (s *Session) alone(st *effects.Statement) bool {
 	return st.Kind != effects.Plain || st.Needs&^constantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
+		s.w.values.Keeps() ||
 		precedesSnapshot(st) || // what the proxy sends ahead of the next may take it
 		s.maySkipNew(st) || // its neighbours could keep it from having a marker
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
@@ -191,19 +192,24 @@ func (s *Session) runPiece() {
 		}
 		return
 	}
-	if !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.query, stmts, nil) || !s.supply(stmts) || !s.lendNeeds(stmts, nil) {
+	if !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.query, stmts, nil) || !s.supply(stmts) {
+		return
+	}
+	plan, ok := s.planPiece(stmts)
+	if !ok || !s.lendNeeds(stmts, nil) || !s.admitValues(plan) {
 		return
 	}
 	if s.needsWrapper(stmts, len(all) > 1, last) {
 		s.wrap(forQuery)
 	}
-	msg := s.pieceMessage(c.next, end)
+	msg, values := s.pieceMessage(c.next, end, plan.Rewritten()), s.notePiece(stmts, c.next)
 	w.before, c.next = risks{w.flags, w.commit.Risk()}, end
 	s.note(stmts)
 	s.noteRun(stmts, nil)
 	s.completeSetsBefore(len(stmts))
 	joined := w.implicit && !w.inBlock()
-	s.forward(msg).fx = stmts
+	e := s.forward(msg)
+	e.fx, e.values = stmts, values
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
 		// From PostgreSQL 18 only a Sync ends that transaction, and one that
 		// comes straight after the Query leaves it half ended.
@@ -264,8 +270,8 @@ func failsOutsideBlock(q *effects.Query) bool {
 	return flags&effects.NeedsBlock != 0 && flags&effects.Unparsed == 0 && (startsWith(q, "lock") || startsWith(q, "declare"))
 }
 
-// pieceMessage returns the message that runs the statements from start to end.
-func (s *Session) pieceMessage(start, end int) []byte {
+// pieceMessage returns the message that runs the statements from start to end. kept, if any, takes the place of their text.
+func (s *Session) pieceMessage(start, end int, kept []byte) []byte {
 	w := s.w
 	c := &w.script
 	w.shift, w.rewritten = 0, nil
@@ -279,9 +285,12 @@ func (s *Session) pieceMessage(start, end int) []byte {
 	if start > 0 {
 		w.shift = c.charactersBefore(c.spans[start].Start)
 	}
+	if kept != nil {
+		text = kept
+	}
 	if w.rewritten = s.rewrite(text, stmts); w.rewritten != nil {
 		text = w.rewritten.Text
-	} else if len(text) == len(c.text()) {
+	} else if kept == nil && len(text) == len(c.text()) {
 		return c.msg
 	}
 	return wire.AppendText(nil, wire.Query, text)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/generated"
 	"holdfast/internal/outbox"
 	"holdfast/internal/replay"
 	"holdfast/internal/route"
@@ -88,6 +89,7 @@ type cursor struct {
 type txn struct {
 	placing
 	basis      replay.Basis
+	values     generated.Values
 	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
 	hadError   bool         // a server has given its client one
 	answeredTo int          // the place in the input up to which the client has had whole answers

@@ -141,6 +141,10 @@ func (w *simulation) Analyze(a *effects.Analyzer, text []byte, lexing effects.Le
 	w.later(func() { done(a.Analyze(text, lexing)) })
 }
 
+func (w *simulation) Compute(work func(), done func(bool)) {
+	w.later(func() { work(); done(true) })
+}
+
 func (w *simulation) Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error)) {
 	deadline := w.now + within
 	w.tasks = append(w.tasks, func() bool {

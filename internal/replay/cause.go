@@ -28,8 +28,12 @@ const (
 	TooSlow         Cause = "too_slow"
 	NoPrimary       Cause = "no_primary"
 
-	// ShowsGenerated refuses nothing. It is why a replay would most likely end with RepliesDiffer.
-	ShowsGenerated Cause = "shows_generated"
+	// Why the generated values that its client has seen cannot be kept.
+	ShowsGenerated  Cause = "shows_generated"
+	ValuesReordered Cause = "values_reordered"
+	SequenceBehind  Cause = "sequence_behind"
+	HiddenCurrval   Cause = "hidden_currval"
+	HiddenClock     Cause = "hidden_clock"
 )
 
 // The causes whose errors have words of their own.
@@ -77,7 +81,11 @@ var explanations = map[Cause]string{
 	TooManyAttempts:   "it was interrupted too often",
 	TooSlow:           "its replay did not finish in time",
 	NoPrimary:         "no primary was available in time",
-	ShowsGenerated:    "it returned rows after drawing on a sequence or the clock, so its replay would probably differ",
+	ShowsGenerated:    "its client has seen a generated value that a replay cannot keep",
+	ValuesReordered:   "a sequence value that its client has seen would come before one that was drawn earlier",
+	SequenceBehind:    "a sequence is now behind a value that its client has seen",
+	HiddenCurrval:     "it keeps sequence values from before the failure, which a statement's currval or lastval might not give",
+	HiddenClock:       "it keeps its time from before the failure, and a statement may read the clock where that cannot be put in",
 }
 
 // Explain gives the cause as a clause about the transaction, for its client.

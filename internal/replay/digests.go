@@ -22,18 +22,22 @@ type mark struct {
 // digests remembers everything that a client was given in one transaction,
 // at a fixed cost for each piece. The zero value is ready.
 type digests struct {
-	marks []mark
-	next  int // marks before it have been matched, or recorded, in this run
+	marks  []mark
+	next   int // marks before it have been matched, or recorded, in this run
+	passed int // their length
 }
 
 // Record notes output that goes to the client.
 func (d *digests) Record(p []byte) {
 	d.marks = append(d.marks, mark{len(p), xxh3.Hash128Seed(p, seed)})
-	d.next++
+	d.next, d.passed = d.next+1, d.passed+len(p)
 }
 
+// Passed returns how much of this run's output has been matched or recorded.
+func (d *digests) Passed() int { return d.passed }
+
 // Rewind starts another run, which must produce everything recorded so far.
-func (d *digests) Rewind() { d.next = 0 }
+func (d *digests) Rewind() { d.next, d.passed = 0, 0 }
 
 // Verifying reports whether this run has yet to match some recorded output.
 func (d *digests) Verifying() bool { return d.next < len(d.marks) }
@@ -50,7 +54,7 @@ func (d *digests) Verify(p []byte) (matched int, ok bool) {
 		if xxh3.Hash128Seed(p[matched:matched+m.length], seed) != m.digest {
 			return matched, false
 		}
-		matched += m.length
+		matched, d.passed = matched+m.length, d.passed+m.length
 	}
 	return matched, true
 }
@@ -63,7 +67,7 @@ func (d *digests) size() int { return len(d.marks) * markSize }
 
 // reset forgets the record.
 func (d *digests) reset() {
-	if d.marks, d.next = d.marks[:0], 0; cap(d.marks) > 64 {
+	if d.marks, d.next, d.passed = d.marks[:0], 0, 0; cap(d.marks) > 64 {
 		d.marks = nil
 	}
 }

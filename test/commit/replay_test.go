@@ -112,10 +112,13 @@ var replays = []interrupted{
 	{name: "error-now-succeeds", defines: true, want: notReplayed, before: []string{"Query begin; savepoint s; select * from soon", "Query rollback to s"},
 		meanwhile: "create table soon (); grant all on soon to public"},
 	{name: "notice-changed", want: notReplayed, before: []string{"Query begin; do $$ begin raise notice '%', gen_random_uuid(); end $$"}},
-	{name: "seen-sequence-value", want: notReplayed, before: []string{"Query begin; select nextval('ids')"},
+	{name: "seen-sequence-value", want: replayed, before: []string{"Query begin; select nextval('ids')"},
 		meanwhile: "select setval('ids', 1000)"},
 	{name: "setval", want: notReplayed, forbidden: true, before: []string{"Query begin; select setval('spare', 5)"}},
-	{name: "seen-time", want: notReplayed, before: []string{"Query begin; select now()"}},
+	{name: "sequence-set-back", want: notReplayed, admin: "create sequence back start 50; grant all on back to public",
+		before: []string{"Query begin; select nextval('back')"}, meanwhile: "select setval('back', 1)"},
+	{name: "seen-time", want: replayed, before: []string{"Query begin; select now()"}},
+	{name: "seen-clock", want: notReplayed, before: []string{"Query begin; select clock_timestamp()"}},
 	{name: "unlogged-table", want: notReplayed, forbidden: true, before: []string{"Query begin; insert into scratch values (1)"}},
 }
 

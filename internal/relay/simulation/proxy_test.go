@@ -197,6 +197,10 @@ func (p *proxy) Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing,
 	p.w.later(func() { done(a.Analyze(text, lexing)) })
 }
 
+func (p *proxy) Compute(work func(), done func(bool)) {
+	p.w.later(func() { work(); done(true) })
+}
+
 // feed is a connection to the primary's agent for the frontier.
 type feed struct {
 	relay.Link // of which the relay needs only the two below

@@ -1,0 +1,99 @@
+package generated
+
+import (
+	"bytes"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+const wholeTime = "pg_catalog.timestamptz"
+
+// keywordTypes is in the order of SQLValueFunctionOp.
+var keywordTypes = [...]string{"", "pg_catalog.date", "pg_catalog.timetz", "pg_catalog.timetz", wholeTime, wholeTime, "time", "time", "timestamp", "timestamp"}
+
+// clockType returns the type as which an expression gives the transaction's time, if that is all it does.
+func (m *planner) clockType(n *pg.Node) string {
+	keyword := n.GetSqlvalueFunction()
+	switch name, args := m.called(n); {
+	case (name == "now" || name == "transaction_timestamp") && len(args) == 0:
+		return wholeTime
+	case keyword == nil || int(keyword.Op) >= len(keywordTypes):
+		return ""
+	case keyword.Typmod >= 0:
+		return keywordTypes[keyword.Op] + "(" + strconv.Itoa(int(keyword.Typmod)) + ")"
+	}
+	return keywordTypes[keyword.Op]
+}
+
+func (m *planner) keepTime(n *pg.Node) {
+	if as := m.clockType(n); as != "" && !m.time.IsZero() {
+		if m.times[as] == nil {
+			m.times[as] = parseExpression("'" + m.time.UTC().Format("2006-01-02 15:04:05.999999-07") + "'::" + wholeTime + "::" + as)
+		}
+		m.replace(n, clone(m.times[as]))
+	}
+}
+
+// decodeTime gives the zero time for what is no timestamptz, in binary or the ISO style.
+func decodeTime(data []byte, binary bool) time.Time {
+	format := int16(pgtype.TextFormatCode)
+	if binary {
+		format = pgtype.BinaryFormatCode
+	}
+	var t pgtype.Timestamptz
+	if (&pgtype.TimestamptzCodec{}).PlanScan(nil, pgtype.TimestamptzOID, format, &t).Scan(data, &t) != nil {
+		return time.Time{}
+	}
+	return t.Time
+}
+
+// showsTime reports whether rows seem to have a time. That only spares a replay with the new one.
+func showsTime(rows []byte, t time.Time) bool {
+	if len(rows) == 0 || t.Nanosecond() == 0 {
+		return false
+	}
+	encoded, _ := (&pgtype.TimestamptzCodec{}).PlanEncode(nil, pgtype.TimestamptzOID, pgtype.BinaryFormatCode, pgtype.Timestamptz{}).
+		Encode(pgtype.Timestamptz{Time: t, Valid: true}, nil) // which cannot fail
+	return bytes.Contains(rows, encoded) || bytes.Contains(rows, t.UTC().AppendFormat(nil, ":05.999999"))
+}
+
+// The input of a time may be a word that stands for the transaction's. It may be within an array, a range, a row or JSON.
+const timeWord = `[^a-z]*\b(now|today|tomorrow|yesterday)\b([^a-z]*\b(at|[ap]m|[a-z]{1,4}t|utc|z|zulu|allballs|[a-z]+/[a-z_/]+)\b)*[^a-z]*`
+
+var (
+	isTime  = regexp.MustCompile(`(?i)^` + timeWord + `$`)
+	hasTime = regexp.MustCompile(`(?is)^` + timeWord + `$|^\s*[\[({](.*[\[({,"])?` + timeWord + `[\])},"]`)
+)
+
+// bindsTime reports whether a parameter may be one of those.
+func bindsTime(bind []byte, types []uint32) bool {
+	for i, data := range decodeBind(bind).Parameters {
+		pattern := hasTime
+		if i < len(types) && (types[i] == pgtype.TextOID || types[i] == pgtype.VarcharOID) {
+			pattern = isTime
+		}
+		if pattern.Match(data) {
+			return true
+		}
+	}
+	return false
+}
+
+// blankProse empties the constants that are assigned or compared and are no time. To the analysis, any with the word "now" may be.
+func blankProse(tree *pg.Node) {
+	spared := map[*pg.A_Const]bool{} // an argument may be a name, or SQL
+	for call := range find[*pg.FuncCall](tree) {
+		for c := range find[*pg.A_Const](call) {
+			spared[c] = true
+		}
+	}
+	for c := range find[*pg.A_Const](tree) {
+		if text := c.GetSval(); text != nil && !spared[c] && !hasTime.MatchString(text.Sval) {
+			text.Sval = ""
+		}
+	}
+}

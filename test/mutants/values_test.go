@@ -1,0 +1,76 @@
+package mutants
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"holdfast/internal/testkit"
+)
+
+var kill = flag.Bool("kill", false, "run the tests on each mutant of the rules for generated values, which takes ten minutes")
+
+// The tests that must fail, by the package and the start of the name.
+const (
+	byUnit       = "./internal/generated "
+	bySimulation = "./internal/relay/simulation TestKeptIDs"
+	byFailover   = "./test/commit TestReplayKeepsGeneratedValues/pg18/"
+)
+
+// valueRules has a mutant for each rule by which a replay keeps generated values.
+var valueRules = []struct{ file, rule, without, caught string }{
+	{"generated/values.go", "e.end > 0 && e.end <= told", "e.end > 0", bySimulation},
+	{"generated/admit.go", "v.current[oid] = session.Lost", "_ = oid", byUnit + "TestAnError"},
+	{"generated/admit.go", "!descends && last < s.most", "false", byUnit + "TestOnlyWhat"},
+	{"generated/admit.go", "case overlap(v.drawn, kept), ", "case ", byFailover + "an_unseen_draw"},
+	{"generated/admit.go", ", overlap(p.rest.Sequences, kept):", ":", byFailover + "an_unseen_draw_beside"},
+	{"generated/admit.go", "unseen || p.rest.Flags&effects.ReadsSequence != 0", "unseen", byFailover + "a_function's_lastval"},
+	{"generated/admit.go", ", len(kept) > 0 && v.lateReads:", ":", byFailover + "a_deferred"},
+	{"generated/admit.go", "p.byLastval && len(p.rest.Sequences) > 0", "false", byFailover + "lastval_may_be"},
+	{"generated/admit.go", " || overlap(slices.Concat(draws, q.lateDraws), []uint32{oid})", "", byFailover + "lastval_beside"},
+	{"generated/admit.go", " || p.rest.Flags&effects.TransactionTime != 0", "", byFailover + "a_trigger's_time"},
+	{"generated/admit.go", " || p.bindsTime", "", byFailover + "the_parameter_now"},
+	{"generated/admit.go", "if v.rewrites && ", "if false && ", byFailover + "no_right"},
+	{"generated/insert.go", "row[i], in.fills = clone(expression), true", "row[i] = clone(expression)", byFailover + "an_unseen_default"},
+	{"generated/insert.go", `== "excluded" &&`, `== "" &&`, byFailover + "an_upsert_uses"},
+	{"generated/insert.go", "return !in.table.Triggered()\n", "return true\n", byFailover + "an_upsert's_trigger"},
+	{"generated/insert.go", "case in.table.MayReplace(name), ", "case ", byFailover + "a_trigger_replaces"},
+	{"generated/insert.go", "in.query == nil && len(values) != len(sources)", "false", byFailover + "some_rows_were"},
+	{"generated/tree.go", "'one row too many'", "null", byFailover + "a_trigger_sends"},
+	{"generated/readback.go", "matches[i] && in.has(row, key, keys[i])", "keys != nil", byFailover + "another_key"},
+	{"generated/readback.go", " && n.LimitCount == nil", "", byFailover + "one_of_two"},
+	{"generated/readback.go", " && tree.GetUpdateStmt() == nil", "", byFailover + "changed_since"},
+	{"generated/readback.go", "!leavesAlone(tree, columns) || ", "", byFailover + "overwritten"},
+	{"relay/sequences.go", "text = w.values.Lent() + ", "text = ", byFailover + "currval"},
+}
+
+func TestEachRuleForGeneratedValuesHasItsMutant(t *testing.T) {
+	root, err := filepath.Abs("../..")
+	testkit.Must(t, err)
+	for _, m := range valueRules {
+		pkg, name, _ := strings.Cut(m.caught, " ")
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			file, dir := filepath.Join(root, "internal", m.file), t.TempDir()
+			text, err := os.ReadFile(file)
+			if testkit.Must(t, err); strings.Count(string(text), m.rule) != 1 {
+				t.Fatalf("%s should have %q once", m.file, m.rule)
+			}
+			if !*kill {
+				return
+			}
+			mutant, overlay := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json")
+			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{file: mutant}})
+			testkit.Must(t, err)
+			testkit.Must(t, os.WriteFile(overlay, replace, 0o600))
+			testkit.Must(t, os.WriteFile(mutant, []byte(strings.Replace(string(text), m.rule, m.without, 1)), 0o600))
+			command := testkit.Command(t, "go", "test", pkg, "-count=1", "-run", name)
+			command.Dir, command.Env = root, append(os.Environ(), "GOFLAGS=-overlay="+overlay) // for the test's own build of the proxy too
+			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+name) {
+				t.Errorf("the mutant has survived:\n%s", output)
+			}
+		})
+	}
+}
