@@ -14,6 +14,10 @@ type Redefinition struct {
 	units   map[nodeID]bool // the relations, types and functions that do
 	schemas []string        // whose rights do
 	roles   bool            // a role's memberships or attributes do
+
+	// These bear only on DDL.
+	listed   []string // the schemas that have come or gone
+	defaults bool     // the default privileges differ
 }
 
 // Since compares the analyzer's catalog with an earlier one of its database.
@@ -70,9 +74,11 @@ func (r *Redefinition) compareBindings(was, is []binding) {
 		b, stays := added[old.OID]
 		switch delete(added, old.OID); {
 		case !stays:
-			r.all = r.all || old.Within != ""
+			r.all, r.listed = r.all || old.Within != "", append(r.listed, old.Schema)
 			droppedRoles[old.Name] = droppedRoles[old.Name] || old.Rights != 0 && old.Schema == ""
-		case b == old, b.OID == defaultPrivileges:
+		case b == old:
+		case b.OID == defaultPrivileges:
+			r.defaults = true
 		case b.Name != old.Name || b.Within != old.Within:
 			r.all = true
 		case b.Schema != "":
@@ -83,7 +89,9 @@ func (r *Redefinition) compareBindings(was, is []binding) {
 	}
 	for _, b := range added {
 		r.all = r.all || b.Within != "" || droppedRoles[b.Name] || b.OID < firstUserOID
+		r.listed = append(r.listed, b.Schema)
 	}
+	r.listed = slices.DeleteFunc(r.listed, func(schema string) bool { return schema == "" })
 }
 
 // Affects reports whether a statement of q may do something else for it. mayName tells whether
@@ -95,10 +103,12 @@ func (r *Redefinition) Affects(q *Query, st *Statement, mayName func(schema stri
 		return false
 	case r.all || b == nil || st.LooksUp || q.ComputesNames() || r.roles && st.Secured:
 		return true
+	case st.Flags&Defines == Defines && (r.defaults || r.roles || slices.ContainsFunc(slices.Concat(r.schemas, r.listed), mayName)):
+		return true // it would make its object in another schema, or with other rights
 	case st.RunsCode || len(st.Sequences) > 0 && slices.Contains(b.names, "nextval"):
 		mayName = anySchema // those have texts of their own
 	}
-	names := sortedOnce(slices.Concat(b.names, st.locked))
+	names := sortedOnce(slices.Concat(b.names, st.words))
 	return r.reachesChange(r.was, names, mayName) || r.reachesChange(r.is, names, mayName) || r.rightsChoose(names, mayName)
 }
 

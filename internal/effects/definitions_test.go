@@ -23,7 +23,8 @@ var lookingUp = []string{
 	"insert into refs values ($1)", "insert into named default values", "insert into looked values ('x')", "insert into plain (v) values ($1::regtype)",
 	"insert into plain (id) values (nextval($1))", "insert into plain (v) values (current_schema)", "insert into plain (v) values (enum_last(null::mood))",
 	"insert into plain (v) values (pg_catalog.pg_has_role('clerk', 'member'))", "insert into plain (v) values (('x'::text).to_regclass)",
-	"insert into plain default values on conflict on constraint plain_pkey do nothing", "drop table plain", "insert into missing values (1)",
+	"insert into plain default values on conflict on constraint plain_pkey do nothing", "drop table plain cascade", "create table fresh (id int default nextval('s'))", "update missing set v = 1",
+	"create table fresh (r regclass default 'plain')", "create table fresh (r ref)", "alter table refs add check (r <> '{plain}')",
 }
 
 func TestWhichStatementsAChangeOfTheSchemaAffects(t *testing.T) {
@@ -31,27 +32,29 @@ func TestWhichStatementsAChangeOfTheSchemaAffects(t *testing.T) {
 		plain, qualified, locked = "insert into plain (v) values (lower($1))", "insert into other.plain default values", "lock plain"
 		moods, pairs, twice      = "insert into moods values ($1)", "insert into pairs values ($1)", "delete from twice"
 		secured, rated, cast     = "delete from secured", "select pg_notify('a', rate()::text)", "select pg_notify('a', 'sad'::mood::text)"
+		altered                  = "alter table plain alter v drop default"
+		made                     = "create table fresh (id serial primary key, m mood, at date default now())"
 	)
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn := connect(t, testkit.StartPostgres(t, version).DSN) // since it changes roles
 		execute(t, conn, redefinedSchema)
 		var f follower
 		f.read(t, conn, Changes{All: true})
-		all := []string{plain, qualified, locked, moods, pairs, twice, secured, rated, cast}
+		all := []string{plain, qualified, locked, moods, pairs, twice, secured, rated, cast, made, altered}
 		for _, change := range [][]string{
 			{"create table another (id serial primary key)"}, {"alter table unrelated add v text"}, {"create index on unrelated (v)"}, {"reindex table concurrently unrelated"},
 			{"drop table another"}, {"create role visitor"}, {"drop role visitor"}, {"create type color as enum ('red')"}, {"alter type mood add value 'glad'"},
-			{"create function another() returns int return 1"}, {"alter default privileges grant select on tables to clerk"},
+			{"create function another() returns int return 1"}, {"alter default privileges grant select on tables to clerk", made, altered},
 			{"create schema tenant; grant usage on schema tenant to clerk; create table tenant.plain (id serial); create type tenant.mood as enum ()"},
 			{"drop schema tenant cascade"},
 			{"alter table other.plain add v text", qualified},
 			{"alter type other.pair rename attribute a to c", pairs},
 			{"create or replace function rate() returns int language sql return 2", rated},
-			{"grant usage on schema front to clerk", twice, plain, qualified, locked},
-			{"grant keeper to clerk", twice, plain, qualified, locked, secured},
-			{"alter role clerk bypassrls", twice, plain, qualified, locked, secured},
-			{"create table front.plain (id int)", plain, qualified, locked},
-			{"create type front.mood as enum ()", moods, cast},
+			{"grant usage on schema front to clerk", twice, plain, qualified, locked, made, altered},
+			{"grant keeper to clerk", twice, plain, qualified, locked, secured, made, altered},
+			{"alter role clerk bypassrls", twice, plain, qualified, locked, secured, made, altered},
+			{"create table front.plain (id int)", plain, qualified, locked, altered},
+			{"create type front.mood as enum ()", moods, cast, made},
 			append([]string{"alter type mood rename value 'sad' to 'blue'"}, all...),
 			append([]string{`create collation front.c from "C"`}, all...),
 			append([]string{"alter schema other rename to former"}, all...),

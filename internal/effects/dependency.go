@@ -36,6 +36,7 @@ const (
 type dependencyNotes struct {
 	cteReads        map[*pg.RangeVar]bool // the names in the present statement that mean CTEs, unless they are a write's target
 	storesValue     bool                  // that statement only computes a column of a trigger's row
+	spellsAll       bool                  // it is DDL that uses only the objects which it names
 	counted         countedCTE
 	ifCountMisleads leaning  // what it rests on too, unless its count is of all its rows
 	namedRowsOf     []nodeID // its target, if the text or the reply tells which rows it writes
@@ -66,6 +67,9 @@ func (w *walker) dependency() Dependency {
 // noteDependency looks at a whole statement.
 func (w *walker) noteDependency(tree *pg.Node) {
 	defer clear(w.cteReads)
+	if w.spellsAll = w.top != nil && spellsAll(tree); w.spellsAll {
+		w.noteWords(tree)
+	}
 	if w.Flags&Holds != 0 && contains([]*pg.Node{tree}, func(node any) bool { return seeksObjects(node) || namesUnfollowed(node) }) {
 		w.leanOnAny()
 	}
@@ -85,7 +89,7 @@ func (w *walker) noteDependency(tree *pg.Node) {
 	case *pg.Node_LockStmt:
 		for _, table := range n.LockStmt.Relations {
 			if name, ok := w.exact(w.src.resolve(table.GetRangeVar().Relname)); ok && w.top != nil {
-				w.top.locked = append(w.top.locked, name)
+				w.top.words = append(w.top.words, name)
 			} else {
 				w.use(looksUpNames)
 			}

@@ -187,7 +187,7 @@ type Statement struct {
 	RestsOn  []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
 	WritesTo []TableChanges // some of those that it may make
 	LooksUp  bool           // it may use objects beyond its Query's names, as DDL or a regclass value does
-	locked   []string       // the tables that LOCK names
+	words    []string       // the names in LOCK or DDL, which its analysis does not rest on
 }
 
 // Query is what the statements of one SQL text can do, in order. Texts that

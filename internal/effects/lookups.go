@@ -3,6 +3,8 @@ package effects
 import (
 	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // Some types and functions look an object up by a name, or the name by its OID, that is only known as they run.
@@ -54,4 +56,47 @@ func (w *walker) useBuiltin(name string) {
 	if _, builtin := w.catalog.builtins[strings.TrimPrefix(name, "_")]; builtin || w.catalog.Builtins == "" {
 		w.use(builtinNode(name))
 	}
+}
+
+// spellsAll reports whether a statement is the usual DDL of a migration, whose objects are all among its words.
+func spellsAll(tree *pg.Node) bool {
+	switch tree.Node.(type) {
+	case *pg.Node_CreateStmt, *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_ViewStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateEnumStmt,
+		*pg.Node_CreateSchemaStmt, *pg.Node_DropStmt, *pg.Node_RenameStmt, *pg.Node_CommentStmt, *pg.Node_GrantStmt:
+		return !contains([]*pg.Node{tree}, func(node any) bool {
+			n, ok := node.(interface{ GetBehavior() pg.DropBehavior })
+			return ok && n.GetBehavior() == pg.DropBehavior_DROP_CASCADE
+		})
+	}
+	return false
+}
+
+// noteWords is for such DDL, most of whose names no analysis needs. Any of them may be an object's.
+func (w *walker) noteWords(node any) {
+	var word string
+	switch n := node.(type) {
+	case *pg.A_Const:
+		return
+	case *pg.String:
+		word = n.Sval
+	case *pg.RangeVar:
+		word = n.Relname
+	case *pg.SQLValueFunction:
+		if n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
+			w.use(looksUpNames)
+		}
+	}
+	if name, ok := w.exact(w.src.resolve(word)); !ok || w.catalog.mayHideLookup(name) {
+		w.use(looksUpNames)
+	} else if name != "" && !slices.Contains(w.top.words, name) {
+		w.top.words = append(w.top.words, name)
+		w.useBuiltin(name)
+	}
+	eachChild(node, w.noteWords)
+}
+
+// mayHideLookup reports whether a word may name a function, or a type or relation that is made of a lookup type or has checks.
+func (c *catalog) mayHideLookup(name string) bool {
+	a, n := newAnalysis(c), c.named(name)
+	return name == "nextval" || len(n.functions) > 0 || a.anyActs(n.types) || a.reached.lookups
 }

@@ -114,8 +114,9 @@ func (w *walker) leaningOn(table *pg.RangeVar, changes RowChanges) leaning {
 func (w *walker) settleDependency(s *Statement, own leaning) {
 	met := w.reached
 	s.ReadsRows, s.WritesTo = (w.Flags|w.ifCountMisleads.flags)&leans != 0, met.written
-	unknown := w.Flags&notProven == notProven || w.Flags&Defines == Defines || w.Flags&(Schema|Opaque|unseen) != 0
-	s.LooksUp = unknown || met.lookups || slices.Contains(w.Sequences, 0)
+	unfollowed := w.Flags&notProven == notProven || w.Flags&(Opaque|unseen) != 0
+	unknown := unfollowed || w.Flags&Defines == Defines || w.Flags&Schema != 0
+	s.LooksUp = met.lookups || s.Into == "" && (unfollowed || unknown && !w.spellsAll || slices.Contains(w.Sequences, 0))
 	if w.Flags&(runsCode|leans) != 0 { // a trigger or a rule can drop a row from the count
 		own.add(w.ifCountMisleads)
 		w.Flags |= own.flags

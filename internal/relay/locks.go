@@ -114,6 +114,9 @@ func (w *work) noteReplyTo(e *expect) {
 // noteLocksShown follows output that a client has been given for the first time.
 func (s *Session) noteLocksShown() {
 	w := s.w
+	if w.queried || w.flags&effects.Writes != 0 {
+		w.basis.Queried()
+	}
 	if w.inFlight && w.takenSince { // by a Flush, or in the first part of a result
 		w.atRisk, w.inSavepoint = true, w.inSavepoint || w.delta.HasSavepoint()
 	}

@@ -26,8 +26,8 @@ type replayedNames struct {
 
 type replayedStatement struct {
 	*effects.Statement
-	query *effects.Query
-	text  []byte // nil if it may name any schema
+	query *effects.Query // nil if it may use any object
+	text  []byte         // nil if it may name any schema
 }
 
 // noteReplayedNames follows such a statement as it is sent.
@@ -47,7 +47,9 @@ func (s *Session) noteReplayedNames(st *effects.Statement) {
 		q := s.statements.Get([]byte(st.Name)).Query
 		r.statements, text = append(r.statements, replayedStatement{&q.Statements[0], q, nil}), nil
 	}
-	if st.Kind == effects.Execute || st.Kind == effects.Plain && (st.Flags&(effects.Writes|effects.Opaque) != 0 || st.IsCursor || len(st.Sets) > 0 && !st.IsSet || st.SetsAny) {
+	if st.Unseen && !w.made.isPlain(st) {
+		r.statements = append(r.statements, replayedStatement{Statement: st})
+	} else if st.Kind == effects.Execute || st.Kind == effects.Plain && (st.Flags&(effects.Writes|effects.Opaque) != 0 || st.IsCursor || len(st.Sets) > 0 && !st.IsSet || st.SetsAny) {
 		r.statements = append(r.statements, replayedStatement{st, w.query, text})
 	}
 	s.compareNames()

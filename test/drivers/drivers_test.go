@@ -30,14 +30,11 @@ import (
 // Every client names itself in a setting and records the numbers 1 to 4 in the
 // ledger. It calls gate() between 2 and 3, inside a transaction. The gate is a
 // lock that the test holds on the primary, so only that server's death opens it.
-// Before that transaction it calls ready(), which returns once all have made their
-// tables, since DDL bars the replay of every write that is open in its database.
 const schema = `
 create role alice login password 'secret';
 grant all on schema public to alice;
 set role alice;
 create table ledger (driver text not null default current_setting('app.driver'), n int);
-create function ready() returns boolean language sql as 'select pg_catalog.pg_advisory_xact_lock_shared(2); select true';
 create function gate() returns boolean language sql as 'select pg_catalog.pg_advisory_xact_lock_shared(1); select true'`
 
 const (
@@ -107,9 +104,6 @@ func withPgx(ctx context.Context, dsn string) error {
 	if _, err := pool.Exec(ctx, record, 1); err != nil {
 		return err
 	}
-	if _, err := pool.Exec(ctx, "select ready()"); err != nil {
-		return err
-	}
 	err = pgx.BeginFunc(ctx, pool, func(tx pgx.Tx) error {
 		_, copyErr := tx.CopyFrom(ctx, pgx.Identifier{"ledger"}, []string{"n"}, pgx.CopyFromRows([][]any{{2}}))
 		batch := &pgx.Batch{}
@@ -140,7 +134,6 @@ func withLibpq(ctx context.Context, dsn string) error {
 		return err
 	}
 	_, first := record.ExecContext(ctx, 1)
-	_, ready := db.ExecContext(ctx, "select ready()")
 	tx, err := db.BeginTx(ctx, nil)
 	if err != nil {
 		return err
@@ -150,7 +143,7 @@ func withLibpq(ctx context.Context, dsn string) error {
 	_, third := tx.StmtContext(ctx, record).ExecContext(ctx, 3)
 	commit := tx.Commit()
 	_, fourth := record.ExecContext(ctx, 4)
-	return errors.Join(first, ready, second, gate, third, commit, fourth, record.Close(), db.Close())
+	return errors.Join(first, second, gate, third, commit, fourth, record.Close(), db.Close())
 }
 
 func startCluster(t *testing.T, version int) (cluster *testkit.Cluster, dsn string) {
@@ -162,7 +155,7 @@ func startCluster(t *testing.T, version int) (cluster *testkit.Cluster, dsn stri
 // runAcrossFailover starts the clients, kills the primary once all are at the gate, and returns their errors.
 func runAcrossFailover(t *testing.T, cluster *testkit.Cluster, dsn string, all map[string]client) map[string]error {
 	gatekeeper := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
-	gatekeeper.Exec(t, "select pg_advisory_lock(1), pg_advisory_lock(2)")
+	gatekeeper.Exec(t, "select pg_advisory_lock(1)")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testkit.Patience)
 	defer cancel()
 	type result struct {
@@ -173,15 +166,10 @@ func runAcrossFailover(t *testing.T, cluster *testkit.Cluster, dsn string, all m
 	for name, run := range all {
 		go func() { results <- result{name, run(ctx, dsn)} }()
 	}
-	awaitAllAt := func(locks string) {
-		waiting := "select pid from pg_locks where locktype = 'advisory' and objid in (" + locks + ") and objsubid = 1 and not granted"
-		for len(gatekeeper.Exec(t, waiting))+len(results) < len(all) {
-			time.Sleep(20 * time.Millisecond) // the context ends every client
-		}
+	const waiting = "select pid from pg_locks where locktype = 'advisory' and objid = 1 and objsubid = 1 and not granted"
+	for len(gatekeeper.Exec(t, waiting))+len(results) < len(all) {
+		time.Sleep(20 * time.Millisecond) // the context ends every client
 	}
-	awaitAllAt("1, 2") // pg_restore goes straight to the gate
-	gatekeeper.Exec(t, "select pg_advisory_unlock(2)")
-	awaitAllAt("1")
 	errs := map[string]error{}
 	for range len(results) {
 		r := <-results
@@ -282,7 +270,7 @@ func TestDumpAndRestoreAcrossAFailover(t *testing.T) {
 		archive := filepath.Join(t.TempDir(), "archive")
 		// Its workers share a snapshot, so they must all be on one server.
 		testkit.Must(t, program(filepath.Join(bin, "pg_dump"), "--format=directory", "--jobs=3", "--file", archive)(testkit.Context(t), dsn))
-		pgtest.Exec(t, dsn, "drop table stops, legs, ledger cascade; drop function gate, ready; select lo_unlink(oid) from pg_largeobject_metadata")
+		pgtest.Exec(t, dsn, "drop table stops, legs, ledger cascade; drop function gate; select lo_unlink(oid) from pg_largeobject_metadata")
 		cluster.Healthy(t)
 		restore := program(filepath.Join(bin, "pg_restore"), "--exit-on-error", "--dbname=app", archive)
 		testkit.Must(t, runAcrossFailover(t, cluster, dsn, map[string]client{"pg_restore": restore})["pg_restore"])

@@ -12,7 +12,6 @@ public class WithJdbc {
             plain.execute("set app.driver = 'jdbc'; create table jdbc_loads (id serial primary key, city text)");
             var record = conn.prepareStatement("insert into ledger (n) values (?)");
             record(record, 1);
-            plain.execute("select ready()");
 
             conn.setAutoCommit(false);
             record(record, 2);

@@ -5,7 +5,6 @@ set timezone = 'Asia/Tokyo';
 create table psql_loads (id serial primary key, city text);
 prepare record (int) as insert into ledger (n) values ($1);
 execute record (1);
-select ready();
 
 begin;
 execute record (2);

@@ -11,7 +11,6 @@ async def main():
         async with pool.acquire() as conn:
             record = await conn.prepare("insert into ledger (n) values ($1)")
             await record.fetch(1)
-            await conn.execute("select ready()")
             async with conn.transaction():
                 await record.fetch(2)
                 rows = await conn.cursor("select generate_series(1, 100)")

@@ -12,7 +12,6 @@ $db->do('insert into crates (label) values (?)', undef, 'first');
 $db->last_insert_id(undef, undef, 'crates', undef) == 1 or die 'last_insert_id';
 
 $record->execute(1);
-$db->do('select ready()');
 $db->begin_work;
 $record->execute(2);
 $db->pg_savepoint('mistake');

@@ -15,7 +15,6 @@ check($db->lastInsertId() == 1, 'lastInsertId');
 $db->pgsqlCopyFromArray('parcels', ["7\tcopied"]);
 
 $record(1);
-$db->query('select ready()');
 $db->beginTransaction();
 $record(2);
 $cursor = $db->prepare('select label from parcels order by id', [PDO::ATTR_CURSOR => PDO::CURSOR_SCROLL]);

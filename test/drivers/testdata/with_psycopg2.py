@@ -11,8 +11,6 @@ cur.execute("set app.driver = 'psycopg2'; set datestyle = 'ISO, DMY'")
 cur.execute("create table psycopg2_loads (id serial primary key, city text unique, extra jsonb)")
 cur.execute("insert into ledger (n) values (%s)", (1,))
 conn.commit()
-cur.execute("select ready()")
-conn.commit()
 
 cur.execute("insert into ledger (n) values (%s)", (2,))
 with conn.cursor("rows") as rows:

@@ -8,7 +8,6 @@ with psycopg.connect("", autocommit=True, prepare_threshold=0) as conn:
     conn.execute("select set_config(%s, %s, false)", ["app.driver", "psycopg3"])
     conn.execute("create table psycopg3_loads (id int primary key, city text)")
     conn.execute(RECORD, [1])
-    conn.execute("select ready()")
 
     with conn.pipeline(), conn.transaction():
         conn.execute(RECORD, [2])

@@ -13,7 +13,6 @@ end
 
 first = Pallet.create!(label: 'first')
 Entry.create!(n: 1)
-db.execute('select ready()')
 Entry.transaction do
   Entry.create!(n: 2)
   first.lock!.update!(label: 'locked')

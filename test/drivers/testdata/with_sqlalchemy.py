@@ -26,8 +26,6 @@ with orm.Session(engine) as session:
     session.add(Truck(plate="A1", loads=[Load(tonnes=3), Load(tonnes=4)]))
     session.execute(ledger.insert().values(n=1))
     session.commit()
-    session.execute(sa.text("select ready()"))
-    session.commit()
 
     truck = session.scalars(sa.select(Truck).with_for_update()).one()
     truck.loads[0].tonnes += 10

@@ -18,9 +18,6 @@ settings.configure(
     TIME_ZONE="Asia/Tokyo",
 )
 django.setup()
-call_command("migrate", "sessions")
-call_command("migrate", "freight", "0001")
-connection.cursor().execute("select ready()")
 call_command("migrate")
 
 from django.contrib.auth.models import User  # noqa: E402

@@ -9,7 +9,6 @@ const record = (n) => client.query({ name: 'record', text: 'insert into ledger (
 
 await client.query("set app.driver = 'node'; create table node_loads (id serial primary key, extra jsonb)")
 await record(1)
-await client.query('select ready()')
 
 await client.query('begin')
 await record(2)
