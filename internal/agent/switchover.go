@@ -195,5 +195,5 @@ func (a *Agent) majorityHasStopped(ctx context.Context) bool {
 		member, _ := record.Member(name)
 		return a.peers.refuses(ctx, member.AgentAddr)
 	})
-	return len(running) <= len(record.Voters)/2
+	return len(running) < cluster.Majority(len(record.Voters))
 }

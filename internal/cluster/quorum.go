@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Standing is how far a node's log can be relied on in a promotion.
@@ -52,13 +53,38 @@ func (t tally) best() (epoch uint64) {
 	return epoch
 }
 
+// Majority is the least number of that many voters of which any two sets overlap.
+func Majority(voters int) int { return voters/2 + 1 }
+
+// StandbysNeeded is how many standbys make a majority with the primary.
+func StandbysNeeded(voters int) int { return Majority(voters) - 1 }
+
 // commitQuorum is the quorum with which primary and standbys make a majority.
 func commitQuorum(voters []string, primary string) Quorum {
-	return Quorum{Standbys: without(voters, primary), Need: len(voters) / 2}
+	return Quorum{Standbys: without(voters, primary), Need: StandbysNeeded(len(voters))}
 }
 
 // met reports whether enough of the quorum's standbys satisfy ok.
 func (q Quorum) met(ok func(name string) bool) bool { return count(q.Standbys, ok) >= q.Need }
+
+// quorumTime returns the latest time, up to limit, that a quorum of the primary's standbys has reached in every set of voters.
+func quorumTime(voterSets [][]string, primary string, limit time.Time, of func(standby string) time.Time) time.Time {
+	for _, voters := range voterSets {
+		quorum := commitQuorum(voters, primary)
+		if quorum.Need == 0 {
+			continue
+		}
+		times := make([]time.Time, len(quorum.Standbys))
+		for i, name := range quorum.Standbys {
+			times[i] = of(name)
+		}
+		slices.SortFunc(times, time.Time.Compare)
+		if kth := times[len(times)-quorum.Need]; kth.Before(limit) {
+			limit = kth
+		}
+	}
+	return limit
+}
 
 func count(names []string, ok func(name string) bool) (n int) {
 	for _, name := range names {
@@ -70,10 +96,10 @@ func count(names []string, ok func(name string) bool) (n int) {
 }
 
 // blocking is the size of the smallest set that meets every majority.
-func blocking(voters []string) int { return len(voters) - len(voters)/2 }
+func blocking(voters []string) int { return len(voters) - Majority(len(voters)) + 1 }
 
 // staleDisks is how many of these voters' disks may be old or empty at once: any minority, and one of two.
-func staleDisks(voters []string) int { return min(len(voters)-1, max(1, (len(voters)-1)/2)) }
+func staleDisks(voters []string) int { return min(len(voters)-1, max(1, blocking(voters)-1)) }
 
 // covers reports whether the best log among these voters must hold every acknowledged commit.
 //
@@ -86,7 +112,7 @@ func covers(voters []string, standing func(name string) Standing) bool {
 	}
 	lost := have[Blank] + have[Damaged]
 	forgotten := max(lost, min(lost+have[Restarted], staleDisks(voters)))
-	return have[Absent]+forgotten <= len(voters)/2
+	return have[Absent]+forgotten < Majority(len(voters))
 }
 
 // canPromote reports whether a promotion may go ahead on these ballots.

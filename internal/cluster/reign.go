@@ -139,21 +139,7 @@ func (n *Node) onAck(from string, ack *Ack) {
 // this primary's grants.
 func (n *Node) leaseEnd(voterSets ...[]string) time.Time {
 	end := n.now.Add(time.Duration(leaseShare * float64(n.cfg.Lease)))
-	for _, voters := range voterSets {
-		quorum := commitQuorum(voters, n.name())
-		if quorum.Need == 0 {
-			continue
-		}
-		ends := make([]time.Time, len(quorum.Standbys))
-		for i, name := range quorum.Standbys {
-			ends[i] = n.reign.standby(name).leaseEnd
-		}
-		slices.SortFunc(ends, time.Time.Compare)
-		if kth := ends[len(ends)-quorum.Need]; kth.Before(end) {
-			end = kth
-		}
-	}
-	return end
+	return quorumTime(voterSets, n.name(), end, func(name string) time.Time { return n.reign.standby(name).leaseEnd })
 }
 
 func (n *Node) lead() {

@@ -69,7 +69,7 @@ func (n *Node) Snapshot() Snapshot {
 	s.Acknowledged = n.acknowledged()
 	// While the voters change, a position is safe if it meets the larger quorum.
 	s.Quorum = commitQuorum(n.record.Voters, n.name())
-	s.Quorum.Need = max(s.Quorum.Need, len(n.record.Next)/2)
+	s.Quorum.Need = max(s.Quorum.Need, StandbysNeeded(len(n.record.Next)))
 	for _, member := range n.record.Members {
 		if member.Name == n.name() {
 			continue

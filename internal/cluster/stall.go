@@ -84,7 +84,7 @@ func (n *Node) judgeStall() (replace bool) {
 		s := r.standby(name)
 		return n.since(s.heard) < n.cfg.Lease && !s.fitSince.IsZero() && n.since(s.fitSince) >= n.cfg.FailureTimeout
 	}
-	return n.stalledFor(n.cfg.stallTimeout()) != "" && count(without(r.voters, n.name()), fit) > len(r.voters)/2
+	return n.stalledFor(n.cfg.stallTimeout()) != "" && count(without(r.voters, n.name()), fit) >= Majority(len(r.voters))
 }
 
 // DiskWorks answers Output.TestDisk: a write that began at that time is durable.

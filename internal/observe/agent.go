@@ -33,6 +33,7 @@ import (
 
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/control/pgservices"
 	"holdfast/internal/control/server"
@@ -271,7 +272,7 @@ func (a *Agent) trouble(seen *sighting, obstacle string) string {
 	return obstacle
 }
 
-func (a *Agent) majority() int { return len(a.cfg.Nodes)/2 + 1 }
+func (a *Agent) majority() int { return cluster.Majority(len(a.cfg.Nodes)) }
 
 func (a *Agent) route(addr string) string {
 	if routed := a.cfg.Routes[addr]; routed != "" {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 )
 
@@ -97,7 +98,7 @@ func (q *rounds) majority(counts func(*Voter) bool) bool {
 				}
 			}
 		}
-		if members > 0 && counted <= members/2 {
+		if members > 0 && counted < cluster.Majority(members) {
 			return false
 		}
 	}

@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"holdfast/internal/cluster"
 )
 
 // A member with an old disk can form a majority with one that was away, and commit other entries in the places
@@ -86,7 +88,7 @@ func fillLog(ctx context.Context, server *etcdserver.EtcdServer) {
 func (own State) looksApart(c census, leads bool) int {
 	counts := map[State]int{}
 	for _, s := range c.states {
-		if counts[s]++; counts[s] <= len(c.members)/2 || s.Leader != own.Leader {
+		if counts[s]++; counts[s] < cluster.Majority(len(c.members)) || s.Leader != own.Leader {
 			continue
 		}
 		switch {

@@ -219,7 +219,7 @@ type census struct {
 	states, leaders      []State
 }
 
-func (c census) mostHaveLostData() bool { return c.silent == nil && len(c.data) <= len(c.members)/2 }
+func (c census) mostHaveLostData() bool { return c.silent == nil && len(c.data) < cluster.Majority(len(c.members)) }
 
 // survey also remembers the newest record that any member has.
 func (e *Embedded) survey(ctx context.Context) (c census) {

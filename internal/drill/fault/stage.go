@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/drill/history"
 	"holdfast/internal/local"
@@ -173,7 +174,7 @@ func (s *Stage) replica() string   { return s.aim(s.nodes[0]) }
 func (s *Stage) standbyCount() int { return len(s.nodes) - 1 }
 
 // quorum is the number of standbys that make a majority with the primary.
-func (s *Stage) quorum() int { return len(s.nodes) / 2 }
+func (s *Stage) quorum() int { return cluster.StandbysNeeded(len(s.nodes)) }
 
 func (s *Stage) replicas(count int) []string {
 	for _, name := range s.nodes[:count] {
