@@ -172,7 +172,7 @@ func agentConfig(f *config.File) agent.Config {
 	}
 	for _, n := range f.Nodes {
 		cfg.Members = append(cfg.Members, agent.Member{
-			Name: n.Name, SQLAddr: n.SQL, AgentAddr: n.Agent, EtcdPeerAddr: n.EtcdPeer, EtcdClientAddr: n.EtcdClient,
+			Name: n.Name, SQLAddr: n.SQL, AgentAddr: n.Agent, EtcdPeerAddr: n.EtcdPeer, EtcdClientAddr: n.EtcdClient, Placement: n.Placement(),
 		})
 	}
 	return cfg

@@ -81,6 +81,7 @@ func check(ctx context.Context, path string, offline bool) error {
 		c.credential(f)
 		c.proxy(f)
 		c.agent(f)
+		c.zones(f)
 		if !offline {
 			c.cluster(ctx, f)
 		}
@@ -172,6 +173,7 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 			}
 		}
 	}
+	c.runningZones(f, status)
 	if status.Budget != f.Backends {
 		c.warn("the file says backends = %d, but the primary's agent has %d; reload every agent", f.Backends, status.Budget)
 	}
@@ -187,7 +189,7 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 			fmt.Printf("note:    %s: %s\n", n.Name, n.Detail)
 		} else if status.Serving && n.Name != status.Primary && !n.Streaming {
 			c.warn("%s is not following the primary: %s", n.Name, strings.TrimSpace(n.Role+" "+n.Detail))
-		} else if status.Serving && n.Name != status.Primary && !n.Readable {
+		} else if status.Serving && n.Name != status.Primary && !n.Readable && !n.Placement().NoReads {
 			c.warn("%s serves no reads: %s", n.Name, cmp.Or(n.Detail, n.Role))
 		}
 		for _, finding := range findings {

@@ -67,6 +67,7 @@ func newDrillCommand(flags *flag.FlagSet) *drillCommand {
 	declareDrillCluster(flags, &c.local.Cluster)
 	flags.IntVar(&c.local.Cluster.Proxies, "proxies", 3, "proxies in the drill's own cluster")
 	flags.IntVar(&c.local.Cluster.Replicas, "replicas", 2, "standbys in it")
+	flags.IntVar(&c.local.Cluster.Zones, "zones", 0, "zones into which its nodes and proxies are dealt")
 	flags.IntVar(&c.local.Cluster.Backends, "backends", local.DefaultBackends, "its connection budget")
 	flags.StringVar(&c.local.Cluster.Base, "config", "", "configuration `file` that each of its members starts from")
 	flags.BoolVar(&c.local.Production, "production", false, "give its servers typical production settings: logging collector, archiving, extensions, timeouts and a German locale")
@@ -181,6 +182,11 @@ func (c *drillCommand) runLocal(ctx context.Context) (err error) {
 		if c.local.Cluster.Engine != "postgres" {
 			if c.local.Faults = slices.DeleteFunc(c.local.Faults, func(f fault.Fault) bool { return f.Postgres }); len(c.local.Faults) == 0 {
 				return usageError(c.faults + " needs --engine postgres")
+			}
+		}
+		if c.local.Cluster.Zones < 3 { // of fewer, one has half of the voters
+			if c.local.Faults = slices.DeleteFunc(c.local.Faults, func(f fault.Fault) bool { return f.Group == fault.ZoneGroup }); len(c.local.Faults) == 0 {
+				return usageError(c.faults + " needs --zones 3 or more")
 			}
 		}
 	}

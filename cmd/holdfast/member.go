@@ -15,6 +15,7 @@ func init() {
 		help: `
 A new standby joins when its agent is started. "add" waits until it has copied
 the database and counts towards the quorum, and lets a removed name join again.
+For a node with voter = false, it waits only until that is a member.
 
 "remove" takes a standby out of the quorum and out of etcd, and stops its
 server. It leaves the data where it is.
@@ -34,7 +35,7 @@ Both carry on in the cluster if the command is interrupted.`,
 				name, change, outcome := args[1], client.Remove, "has left the cluster"
 				if args[0] == "add" {
 					fmt.Printf("Waiting for the agent of %s to start and catch up.\n", name)
-					change, outcome = client.Add, "counts towards the quorum"
+					change, outcome = client.Add, "has joined the cluster"
 				}
 				if err := change(ctx, name); err != nil {
 					if ctx.Err() != nil {

@@ -46,7 +46,7 @@ func observerConfig(f *config.File) (cfg observe.Config, err error) {
 		User: a.PatroniUser, PatroniLogin: f.Agent.PatroniAPILogin.Reveal(), Password: a.SuperuserPassword.Reveal(), Backends: f.Backends,
 	}
 	for _, n := range f.Nodes {
-		cfg.Nodes = append(cfg.Nodes, observe.Node{Node: control.Node{Name: n.Name, SQLAddr: n.SQL, AgentAddr: n.Agent}, PatroniURL: n.Patroni})
+		cfg.Nodes = append(cfg.Nodes, observe.Node{Node: control.Node{Name: n.Name, SQLAddr: n.SQL, AgentAddr: n.Agent, Zone: n.Zone}, PatroniURL: n.Patroni})
 	}
 	cfg.PatroniCAs, err = a.PatroniAuthorities()
 	return cfg, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -94,9 +96,18 @@ func printDSN(info local.Info) error {
 
 func printStatus(out io.Writer, s control.Status) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	voters := slices.DeleteFunc(slices.Clone(s.Nodes), func(n control.NodeStatus) bool { return n.NoVote })
+	// The column is there only in a cluster that has zones.
+	zoned := slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Zone != "" })
+	withZone := func(name, zone string) string {
+		if !zoned {
+			return name
+		}
+		return name + "\t" + cmp.Or(printable(zone), "-")
+	}
 	switch {
 	case s.Serving:
-		fmt.Fprintf(w, "Epoch %d: %s is the primary, and commits wait for %d of %d standbys.\n", s.Epoch, s.Primary, s.Quorum, len(s.Nodes)-1)
+		fmt.Fprintf(w, "Epoch %d: %s is the primary, and commits wait for %d of %d standbys.\n", s.Epoch, s.Primary, s.Quorum, len(voters)-1)
 		if s.Successor != "" {
 			fmt.Fprintf(w, "Its successor is %s.\n", s.Successor)
 		}
@@ -114,7 +125,7 @@ func printStatus(out io.Writer, s control.Status) error {
 		fmt.Fprintln(w, "No primary is serving, and this agent knows of none before.")
 	}
 
-	fmt.Fprintln(w, "\nNODE\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\tPROMOTABLE\t")
+	fmt.Fprintln(w, withZone("\nNODE", "ZONE")+"\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\tPROMOTABLE\t")
 	for _, n := range s.Nodes {
 		position, lag, reads, promotable := "-", "-", "no", "-"
 		if n.Position != 0 {
@@ -131,7 +142,7 @@ func printStatus(out io.Writer, s control.Status) error {
 		} else if n.Promotable != nil {
 			promotable = "yes"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.SQLAddr, position, lag, reads, promotable, n.Detail)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", withZone(n.Name, n.Zone), n.Role, n.SQLAddr, position, lag, reads, promotable, n.Detail)
 	}
 	for _, n := range s.Nodes {
 		if n.Obstacle != "" && n.Obstacle != n.Detail {
@@ -139,9 +150,9 @@ func printStatus(out io.Writer, s control.Status) error {
 		}
 	}
 
-	fmt.Fprintf(w, "\nPROXY\tSHARE OF %d\tHELD\tWANTED\tBUSY\n", s.Budget)
+	fmt.Fprintf(w, "\n%s\tSHARE OF %d\tHELD\tWANTED\tBUSY\n", withZone("PROXY", "ZONE"), s.Budget)
 	for _, p := range s.Proxies {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\n", p.Name, p.Share, p.Held, p.Wanted, p.Busy)
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\n", withZone(p.Name, p.Zone), p.Share, p.Held, p.Wanted, p.Busy)
 	}
 	if len(s.Proxies) == 0 {
 		fmt.Fprintln(w, "(none)")

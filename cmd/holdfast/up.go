@@ -35,6 +35,7 @@ func setupUp(flags *flag.FlagSet) func(context.Context, []string) error {
 	flags.StringVar(&o.PGBin, "pg-bin", "", "`DIR` holds PostgreSQL's programs (default: the newest installed)")
 	flags.IntVar(&o.Proxies, "proxies", local.DefaultProxies, "run `N` proxies, on consecutive ports")
 	flags.IntVar(&o.Replicas, "replicas", local.DefaultReplicas, "give a new cluster `N` standbys; failover needs 2")
+	flags.IntVar(&o.Zones, "zones", 0, "deal the nodes and the proxies into `N` zones in turn")
 	flags.IntVar(&o.Backends, "backends", local.DefaultBackends, "let all proxies together hold `N` server connections")
 	flags.IntVar(&o.Port, "port", local.DefaultPort, "the first proxy listens on `PORT`")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a member that dies down")

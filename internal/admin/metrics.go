@@ -85,6 +85,7 @@ var proxyMetrics = []metric[snapshot]{
 		e(float64(s.Counters.PrimaryReads), "primary")
 		e(float64(s.Counters.ReplicaReads), "replica")
 	}},
+	single("reads_in_zone_total", "Reads served by a node in the proxy's zone.", func(s *snapshot) uint64 { return s.Counters.ZoneReads }),
 	single("reads_stacked_total", "Reads sent behind another on one server connection.", func(s *snapshot) uint64 { return s.Counters.Stacked }),
 	single("commits_followed_total", "Transactions sent behind another session's commit on one server connection.", func(s *snapshot) uint64 { return s.Counters.Followed }),
 	single("commits_async_total", "Commits that freed their server connection without waiting for the standbys.", func(s *snapshot) uint64 { return s.Counters.AsyncCommits }),

@@ -91,6 +91,7 @@ type nodeRow struct {
 	LagBytes uint64 `json:"lag_bytes"`
 	Detail   string `json:"detail"`
 	Obstacle string `json:"obstacle"`
+	Zone     string `json:"zone"`
 }
 
 type failoverRow struct {
@@ -226,6 +227,6 @@ func unreplayable(s *relay.Snapshot) []unreplayableRow {
 
 func nodes(s *control.Status) []nodeRow {
 	return mapped(s.Nodes, func(n control.NodeStatus) nodeRow {
-		return nodeRow{n.Name, n.Role, n.SQLAddr, n.Streaming, n.Readable, n.Position.String(), n.LagBytes, n.Detail, n.Obstacle}
+		return nodeRow{n.Name, n.Role, n.SQLAddr, n.Streaming, n.Readable, n.Position.String(), n.LagBytes, n.Detail, n.Obstacle, n.Zone}
 	})
 }

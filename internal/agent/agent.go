@@ -102,7 +102,7 @@ func (a *Agent) prepare() (err error) {
 		Name: a.cfg.Name, Dir: a.cfg.Dir, DataDir: a.cfg.DataDir, Listen: a.cfg.listenAddr(a.cfg.self().SQLAddr),
 		AgentPassword: a.identity.Password(engine.AgentRole), SuperuserPassword: a.cfg.SuperuserPassword,
 		MaxConnections: a.cfg.Backends, Settings: a.cfg.Settings, BinDir: a.cfg.PGBin, RunAs: a.cfg.RunAs,
-		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
+		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, ForReports: a.cfg.self().NoReads, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
 		Peers: a.peerServers, Leader: func() *cluster.Heartbeat { return a.published.snapshot().Leader },
 		SharesFiles: func() bool { return a.published.snapshot().SharesFiles },
 		Record:      a.published.record, Members: a.published.members, Changed: a.observeNow, Exited: func() { go a.post((*cluster.Node).Exited) },

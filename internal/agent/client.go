@@ -132,7 +132,7 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	return err
 }
 
-// Add lets the named agent join even if it is leaving or was removed, and waits until it votes.
+// Add lets the named agent join even if it is leaving or was removed, and waits until it votes, or is listed as a node that does not.
 func (c *Client) Add(ctx context.Context, name string) error {
 	for began := time.Now(); ; {
 		_, err := c.callAny(ctx, readmitPath, name)
@@ -146,7 +146,7 @@ func (c *Client) Add(ctx context.Context, name string) error {
 	}
 	return c.await(ctx, func(r cluster.Record) bool {
 		member, _ := r.Member(name)
-		return r.Next == nil && r.Votes(name) && !member.Leaving
+		return r.Next == nil && (r.Votes(name) || member.NonVoter) && !member.Leaving
 	})
 }
 

@@ -31,6 +31,7 @@ type Member struct {
 	// an odd number of them, or none if Config.Etcd names endpoints.
 	EtcdPeerAddr   string
 	EtcdClientAddr string
+	cluster.Placement
 }
 
 // Etcd names the user's own etcd.
@@ -166,5 +167,5 @@ func (c Config) route(addr string) string { return cmp.Or(c.Routes[addr], addr) 
 
 // listed is the member as the cluster's record has it.
 func (m Member) listed() cluster.Member {
-	return cluster.Member{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr}
+	return cluster.Member{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Placement: m.Placement}
 }

@@ -83,7 +83,7 @@ func (p *published) refresh() {
 	}
 	state := server.State{
 		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Cluster: s.Record.Identity(), Follows: s.Follows,
-		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Admitted: s.Admitted, Quorum: s.Quorum.Need, Braking: s.Braking,
+		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Quorum: s.Quorum.Need, Braking: s.Braking,
 	}
 	if s.Opening > state.Epoch {
 		state.Opening = s.Opening
@@ -91,11 +91,14 @@ func (p *published) refresh() {
 
 	state.Known = slices.Concat(s.Record.Removed, s.Record.Readmitted)
 	for _, m := range s.Record.Members {
-		node := control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Successor: m.Name == s.Successor, SharesFiles: s.SharesFiles}
+		node := control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Zone: m.Zone, Successor: m.Name == s.Successor, SharesFiles: s.SharesFiles}
 		for i, voters := range [][]string{s.Record.Voters, s.Record.Next} {
 			if slices.Contains(voters, m.Name) {
 				node.Votes |= 1 << i
 			}
+		}
+		if !m.NoReads && slices.Contains(s.Admitted, m.Name) {
+			state.Admitted = append(state.Admitted, m.Name)
 		}
 		state.Nodes, state.Known = append(state.Nodes, node), append(state.Known, m.Name)
 	}
@@ -137,11 +140,12 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 		}
 		if m.Leaving {
 			report.Role = "leaving"
-		} else if report.Role == "standby" && !s.Record.Votes(m.Name) {
+		} else if report.Role == "standby" && !s.Record.Votes(m.Name) && !m.NonVoter {
 			report.Role = "joining"
 		}
 		node := control.NodeStatus{
 			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Role: report.Role, Detail: cmp.Or(report.Problem, report.Warning),
+			Duties: control.DutiesOf(m.Placement), NoVote: !s.Record.Votes(m.Name),
 		}
 		if report.Promotable || report.Obstacle != "" { // an older agent says neither
 			node.Promotable, node.Obstacle = &report.Promotable, report.Obstacle

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,9 @@ func (m *managed) Barrier(ctx context.Context) (control.LSN, error) {
 // Audit implements server.Auditor.
 func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, error) {
 	findings, err := m.Services.Audit(ctx, backends)
+	if self := m.published.self; self.NonVoter && !m.published.snapshot().Record.Votes(self.Name) { // no failover waits for its replay
+		findings = slices.DeleteFunc(findings, func(f control.Finding) bool { return strings.HasPrefix(f.Text, "max_standby_streaming_delay ") })
+	}
 	silenced, failure := m.server.Silenced(ctx)
 	for _, fault := range append(m.server.Faults(), silenced...) {
 		findings = append(findings, control.Finding{Severe: true, Text: fault})

@@ -92,7 +92,7 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 	defer cancel()
 	for {
 		s := a.published.snapshot()
-		_, isMember := s.Record.Member(to)
+		member, isMember := s.Record.Member(to)
 		var unfit error
 		switch {
 		case !s.Serving || s.Record.Epoch != epoch:
@@ -101,6 +101,8 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 			return fmt.Errorf("%s is the primary already", to)
 		case to != "" && !isMember:
 			return fmt.Errorf("the cluster has no member %q", to)
+		case member.NonVoter && !s.Record.Votes(to):
+			return fmt.Errorf("%s has voter = false, so it cannot be the primary", to)
 		case len(s.Record.Members) == 1:
 			return errors.New("the cluster has no standby")
 		case to != "" && s.Reports[to].Delayed:

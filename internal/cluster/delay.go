@@ -4,19 +4,6 @@ package cluster
 // A voter must replay everything at a promotion, so such a standby gives up its vote,
 // by the usual change of voters. It then counts in no quorum and wins no election.
 
-// fewestVoters is the smallest number that survives the loss of one.
-const fewestVoters = 3
-
-// spareDelayed takes the delayed standbys out of a set of voters, as far as it can do without them.
-func (n *Node) spareDelayed(voters []string) []string {
-	for _, name := range voters {
-		if len(voters) > fewestVoters && name != n.name() && n.reign.standby(name).report.Delayed {
-			voters = without(voters, name)
-		}
-	}
-	return voters
-}
-
 // excused reports whether no promotion can need this node's log.
 func (n *Node) excused() bool { return !n.record.Votes(n.name()) }
 

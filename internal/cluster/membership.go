@@ -68,8 +68,8 @@ func (n *Node) proposeVoters() {
 			gone = append(gone, m.Name)
 		}
 	}
-	next = n.spareDelayed(next)
-	changed := !slices.Equal(next, n.record.Voters) && commitQuorum(next, n.name()).met(n.admits)
+	next = n.spareVoters(next)
+	changed := !sameNames(next, n.record.Voters) && commitQuorum(next, n.name()).met(n.admits)
 	if !changed && gone == nil {
 		return
 	}
@@ -85,6 +85,25 @@ func (n *Node) proposeVoters() {
 		rec.Removed = slices.Concat(rec.Removed, gone)
 		return true
 	})
+}
+
+// spareVoters takes out of a set the standbys that are delayed or ask for no vote, as far as it can do without them.
+// The delayed go first, and then those that have no vote now.
+func (n *Node) spareVoters(voters []string) []string {
+	delayed := func(name string) bool { return n.reign.standby(name).report.Delayed }
+	unwilling := func(name string) bool { return n.record.placement(name).NonVoter }
+	for _, spared := range []func(string) bool{delayed, func(name string) bool { return unwilling(name) && !n.record.Votes(name) }, unwilling} {
+		for _, name := range voters {
+			if len(voters) > FewestVoters && name != n.name() && spared(name) {
+				voters = without(voters, name)
+			}
+		}
+	}
+	return voters
+}
+
+func sameNames(a, b []string) bool {
+	return len(a) == len(b) && count(a, func(name string) bool { return slices.Contains(b, name) }) == len(b)
 }
 
 // mayVote is false for a standby whose promotion would end a delay, or lose a setting.

@@ -163,7 +163,7 @@ func (n *Node) advance() {
 		n.recallPromises()
 	}
 	member, listed := n.record.Member(n.name())
-	if moved := listed && !member.Leaving && member != n.cfg.Self; !n.informed && (!n.recall.stored || moved) || !listed && !n.removed() {
+	if moved := listed && !member.Leaving && !member.sameAddresses(n.cfg.Self); !n.informed && (!n.recall.stored || moved) || !listed && !n.removed() {
 		n.update(enrol(n.cfg.Self, n.cfg.Founders, n.cfg.Boot))
 	}
 	if why := n.outdated(); why != "" && n.reign != nil {
@@ -182,6 +182,7 @@ func (n *Node) advance() {
 		n.watchLeader()
 	}
 	n.offerVote()
+	n.keepPlacement()
 }
 
 // deliverOwn hands the node the first message that it has sent to itself.

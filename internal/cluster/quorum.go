@@ -53,6 +53,9 @@ func (t tally) best() (epoch uint64) {
 	return epoch
 }
 
+// FewestVoters is the smallest number that survives the loss of one.
+const FewestVoters = 3
+
 // Majority is the least number of that many voters of which any two sets overlap.
 func Majority(voters int) int { return voters/2 + 1 }
 

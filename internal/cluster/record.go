@@ -20,6 +20,7 @@ type Member struct {
 	SQLAddr   string
 	AgentAddr string
 	Leaving   bool `json:",omitempty"` // it is removed once no quorum counts on it
+	Placement
 }
 
 // Failover is one change of epoch, kept for operators.
@@ -167,10 +168,7 @@ func (r *Record) put(member Member) {
 func enrol(self Member, founders []Member, founding uint64) Change {
 	return func(r *Record) bool {
 		if r.Version == 0 {
-			r.Members, r.Founding = founders, founding
-			for _, m := range founders {
-				r.Voters = append(r.Voters, m.Name)
-			}
+			r.Members, r.Voters, r.Founding = founders, foundingVoters(founders), founding
 			return true
 		}
 		listed, _ := r.Member(self.Name)

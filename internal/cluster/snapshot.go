@@ -116,7 +116,7 @@ func (n *Node) Warn(now time.Time, warning string) Output {
 
 func (n *Node) report() Report {
 	s := &n.server
-	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: cmp.Or(n.outdated(), s.problem), Warning: cmp.Or(n.warning, s.status.Warning), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: cmp.Or(n.outdated(), s.problem), Warning: cmp.Or(n.warning, s.status.Warning, n.placementWarning()), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Stirring = s.status.Stirring && n.since(s.answered) < n.cfg.FailureTimeout
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {

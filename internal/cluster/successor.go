@@ -52,19 +52,19 @@ func (n *Node) nameSuccessor() {
 		return name == n.name() || member.Leaving || !n.admits(name) || r.standby(name).report.Delayed || r.standby(name).report.Settings.Differ
 	})
 	worth := func(name string) time.Duration {
-		report := r.standby(name).report
-		worth := min(report.Uptime, warmAfter)
+		worth := min(r.standby(name).report.Uptime, warmAfter)
 		if name == n.successor {
 			worth += sameAge
-		}
-		if report.Promotable {
-			worth += 2 * warmAfter
 		}
 		return worth
 	}
 	best := ""
 	if len(fit) > 0 {
-		best = slices.MaxFunc(fit, func(a, b string) int { return cmp.Compare(worth(a), worth(b)) })
+		best = slices.MaxFunc(fit, func(a, b string) int {
+			pa, pb, home := n.record.placement(a), n.record.placement(b), n.cfg.Self.Zone
+			return cmp.Or(compareBool(r.standby(a).report.Promotable, r.standby(b).report.Promotable), pa.rank(pb),
+				compareBool(pa.Zone != home, pb.Zone != home), cmp.Compare(worth(a), worth(b)))
+		})
 	}
 	if best != n.successor && best != "" {
 		n.note("%s is the successor", best)
@@ -74,11 +74,30 @@ func (n *Node) nameSuccessor() {
 
 // favourite is the voter that should win if it can, or nothing.
 func (n *Node) favourite() string {
-	vote := n.election.votes[n.successor]
-	if n.watch.prefer != "" || vote.System != "" && (vote.Standing != Trusted || vote.Odd) {
+	switch {
+	case n.watch.prefer != "":
 		return n.watch.prefer
+	case n.election.ready(n.successor):
+		return n.successor
 	}
-	return n.successor
+	return n.election.preferred()
+}
+
+// ready reports whether a member has voted with a log that it can be promoted on as it is.
+func (e *election) ready(name string) bool {
+	vote := e.votes[name]
+	return vote.System != "" && vote.Standing == Trusted && !vote.Odd
+}
+
+// preferred stands in for a successor that is lost too. It is the ready voter of the highest priority, if priorities differ.
+func (e *election) preferred() string {
+	ready := slices.DeleteFunc(slices.Clone(e.record.Members), func(m Member) bool { return m.Leaving || !e.ready(m.Name) })
+	if !slices.ContainsFunc(ready, func(m Member) bool { return m.rank(ready[0].Placement) != 0 }) {
+		return ""
+	}
+	return slices.MaxFunc(ready, func(a, b Member) int {
+		return cmp.Or(a.rank(b.Placement), e.votes[a.Name].Position.Compare(e.votes[b.Name].Position))
+	}).Name
 }
 
 // helpFavourite lets it draw level with the best voter, if that is soon done.

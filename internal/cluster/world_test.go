@@ -309,10 +309,10 @@ func (w *world) primary() *host {
 	return nil
 }
 
-// healthy means that every member is a voter, and primary or admitted.
+// healthy means that every member that wants to votes, and each is primary or admitted.
 func (w *world) healthy() bool {
 	p, r := w.primary(), w.record
-	return p != nil && r.Claimed == r.Epoch && r.Next == nil && len(r.Voters) == len(r.Members) &&
+	return p != nil && r.Claimed == r.Epoch && r.Next == nil && w.votersAreAsAsked() &&
 		len(r.Members)+len(r.Removed) == len(w.hosts) && len(p.node.Snapshot().Admitted) == len(r.Members)-1 &&
 		!slices.ContainsFunc(w.hosts, func(h *host) bool { return h.forgot && r.Votes(h.member.Name) })
 }

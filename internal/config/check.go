@@ -78,6 +78,7 @@ func (f *File) check() []problem {
 	c.proxy(&f.Proxy)
 	c.agent(f)
 	c.nodes(f.Nodes)
+	c.placements(f)
 	if f.UnderPatroni() {
 		c.patroni(f)
 	}

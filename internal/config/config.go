@@ -44,7 +44,7 @@ type Log struct {
 }
 
 // Node is a founding member of the cluster, at the addresses (host:port) by
-// which others reach it. The first is the primary of a new cluster.
+// which others reach it. The first of the highest priority is the primary of a new cluster.
 type Node struct {
 	Name  string `toml:"name"`
 	SQL   string `toml:"sql"`
@@ -54,6 +54,12 @@ type Node struct {
 	EtcdClient string `toml:"etcd_client,omitempty"`
 	// Patroni is the URL of the node's REST API, if Patroni manages the cluster.
 	Patroni string `toml:"patroni,omitempty"`
+
+	// These are nil or empty unless the file has them, since an earlier release would refuse them. See Placement.
+	Zone     string `toml:"zone,omitempty"`
+	Priority *int   `toml:"priority,omitempty"`
+	Voter    *bool  `toml:"voter,omitempty"`
+	Reads    *bool  `toml:"reads,omitempty"`
 }
 
 // Agent configures the agent beside a database server.
@@ -105,6 +111,7 @@ type Proxy struct {
 	// Credential is what 'holdfast credential' prints. By default it is read from CredentialFile.
 	Credential Secret `toml:"credential,omitempty"`
 	Name       string `toml:"name,omitempty"`
+	Zone       string `toml:"zone,omitempty"`
 	Listen     string `toml:"listen"`
 	// HTTP is the address of the status page, the metrics and the health checks.
 	HTTP string `toml:"http"`

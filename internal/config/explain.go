@@ -134,9 +134,9 @@ func expected(name string) string {
 			continue
 		}
 		switch k.value.Interface().(type) {
-		case bool:
+		case bool, *bool:
 			return "true or false, without quotes"
-		case int:
+		case int, *int:
 			return "a whole number, without quotes"
 		case string, Secret:
 			return "a string in quotes"

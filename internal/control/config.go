@@ -11,7 +11,7 @@ type ClientConfig struct {
 	Nodes  []string // the names of those that the configuration lists
 	// Credential is a proxy's, and is used if there is no Secret.
 	Secret, Credential string
-	Name               string // of this proxy, for display
+	Name, Zone         string // of this proxy, for display
 	Logger             *slog.Logger
 	// Routes maps an address that the cluster advertises to the one to dial in
 	// its place. Views carry the mapped addresses.

@@ -84,6 +84,8 @@ type NodeStatus struct {
 	// Promotable is nil for the primary, and wherever nobody can tell.
 	Promotable *bool  `json:"promotable,omitempty"`
 	Obstacle   string `json:"obstacle,omitempty"` // why it is not
+	Duties
+	NoVote bool `json:"no_vote,omitempty"` // no quorum counts on it now, whatever Voter says
 
 	// The Server fills in the rest, for the primary and for streaming standbys.
 
@@ -101,6 +103,7 @@ type ProxyStatus struct {
 	Held   int    `json:"held"`
 	Wanted int    `json:"wanted"`
 	Busy   int    `json:"busy"`
+	Zone   string `json:"zone,omitempty"`
 }
 
 // Failover is one change of epoch.

@@ -20,6 +20,7 @@ type Node struct {
 	Name      string
 	SQLAddr   string // host:port
 	AgentAddr string // host:port
+	Zone      string `json:",omitempty"`
 	Successor bool   `json:",omitempty"` // it will most likely be the next primary
 	// SharesFiles says that some of the cluster's nodes see the same files.
 	SharesFiles bool `json:",omitempty"`

@@ -58,6 +58,7 @@ type ProxyInfo struct {
 	PID    int    `json:"pid"`    // of its keeper
 	Config string `json:"config"` // the path by which ProxyPIDs finds all its processes
 	HTTP   string `json:"http"`   // the URL of its status page
+	Zone   string `json:"zone,omitempty"`
 }
 
 // NodeInfo is one node within Info. Its DSN goes straight to the server.
@@ -66,6 +67,7 @@ type NodeInfo struct {
 	DSN      string `json:"dsn"`
 	AgentPID int    `json:"agent_pid"`
 	DataDir  string `json:"data_dir"`
+	Zone     string `json:"zone,omitempty"`
 }
 
 // Start creates or reopens a cluster, and returns once a write can commit
@@ -227,9 +229,9 @@ func (c *Cluster) info() Info {
 	info := Info{Proxies: []ProxyInfo{}}
 	for _, m := range c.members {
 		if m.isNode() {
-			info.Nodes = append(info.Nodes, NodeInfo{Name: m.name, DSN: m.dsn, AgentPID: m.pid(), DataDir: c.dataDir(m.name)})
+			info.Nodes = append(info.Nodes, NodeInfo{Name: m.name, DSN: m.dsn, AgentPID: m.pid(), DataDir: c.dataDir(m.name), Zone: m.zone})
 		} else {
-			info.Proxies = append(info.Proxies, ProxyInfo{Name: m.name, DSN: m.dsn, PID: m.pid(), Config: c.ConfigPath(m.name), HTTP: m.http})
+			info.Proxies = append(info.Proxies, ProxyInfo{Name: m.name, DSN: m.dsn, PID: m.pid(), Config: c.ConfigPath(m.name), HTTP: m.http, Zone: m.zone})
 		}
 	}
 	return info

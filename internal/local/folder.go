@@ -30,6 +30,7 @@ type record struct {
 	Nodes    []int  `json:"nodes"`               // node n is called dbN
 	Etcd     int    `json:"etcd_nodes"`          // nodes up to this number embed etcd
 	LastNode int    `json:"last_node,omitempty"` // so that the number of a removed node is not used again
+	Zones    int    `json:"zones,omitempty"`
 	Secret   string `json:"secret"`
 	Password string `json:"password"`
 }
@@ -58,7 +59,7 @@ func openRecord(o Options) (record, error) {
 	case o.Engine != "" && o.Engine != r.Engine:
 		return r, fmt.Errorf("%s holds a cluster of the %s engine, not %s", o.Dir, r.Engine, o.Engine)
 	}
-	r.PGBin, r.Port = cmp.Or(o.PGBin, r.PGBin), o.Port
+	r.PGBin, r.Port, r.Zones = cmp.Or(o.PGBin, r.PGBin), o.Port, cmp.Or(o.Zones, r.Zones)
 	return r, nil
 }
 
@@ -76,7 +77,7 @@ func (r record) hasData(dir string) bool {
 
 func newRecord(o Options) (record, error) {
 	r := record{
-		Version: recordVersion, Engine: cmp.Or(o.Engine, DefaultEngine), PGBin: o.PGBin, Port: o.Port,
+		Version: recordVersion, Engine: cmp.Or(o.Engine, DefaultEngine), PGBin: o.PGBin, Port: o.Port, Zones: o.Zones,
 		Etcd: config.EtcdMembers(o.Replicas + 1), Secret: rand.Text(), Password: rand.Text(),
 	}
 	for n := 1; n <= o.Replicas+1; n++ {

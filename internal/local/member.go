@@ -23,6 +23,7 @@ const (
 
 // member is one agent or proxy, through all its restarts.
 type member struct {
+	zone    string
 	name    string
 	command string // "agent" or "proxy"
 	dsn     string

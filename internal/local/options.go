@@ -49,7 +49,9 @@ type Options struct {
 	PGBin   string
 	Proxies int
 	// Replicas is the number of standbys in a new Dir. An existing one keeps its nodes.
-	Replicas  int
+	Replicas int
+	// Zones is how many the members are dealt into. Zero means those of an existing Dir, or none.
+	Zones     int
 	Backends  int    // zero means DefaultBackends
 	Port      int    // zero means DefaultPort
 	Binary    string // of holdfast; empty means this program
@@ -81,6 +83,8 @@ func (o *Options) complete() (err error) {
 		return fmt.Errorf("the number of proxies must be from 0 to %d", maxProxies)
 	case o.Replicas < 0 || o.Replicas >= maxNodes:
 		return fmt.Errorf("the number of replicas must be from 0 to %d", maxNodes-1)
+	case o.Zones < 0 || o.Zones > maxNodes:
+		return fmt.Errorf("the number of zones must be from 0 to %d", maxNodes)
 	case o.Backends < 1:
 		return errors.New("the number of backends must be at least 1")
 	case o.Port < 1 || o.Port+PortSpan > 1<<16:

@@ -44,9 +44,17 @@ func (c *Cluster) dsn(addr string) string {
 	return u.String()
 }
 
+// zone is that of node n, and of proxy n.
+func (c *Cluster) zone(n int) string {
+	if c.record.Zones <= 0 {
+		return ""
+	}
+	return "zone" + strconv.Itoa((n-1)%c.record.Zones+1)
+}
+
 func (c *Cluster) node(n int) config.Node {
 	name, first := nodeName(n), 2*maxProxies+(n-1)*portsPerNode
-	node := config.Node{Name: name, SQL: c.addr(name, first), Agent: c.addr(name, first+1)}
+	node := config.Node{Name: name, SQL: c.addr(name, first), Agent: c.addr(name, first+1), Zone: c.zone(n)}
 	if n <= c.record.Etcd {
 		node.EtcdPeer, node.EtcdClient = c.addr(name, first+2), c.addr(name, first+3)
 	}
@@ -72,7 +80,7 @@ func (c *Cluster) sharedConfig() (f *config.File, err error) {
 // planNode writes the configuration of node n.
 func (c *Cluster) planNode(n int) (*member, error) {
 	node := c.node(n)
-	m := &member{name: node.Name, command: "agent", dsn: c.dsn(node.SQL), listens: []string{node.SQL, node.Agent}}
+	m := &member{name: node.Name, zone: node.Zone, command: "agent", dsn: c.dsn(node.SQL), listens: []string{node.SQL, node.Agent}}
 	if node.EtcdPeer != "" {
 		m.listens = append(m.listens, node.EtcdPeer, node.EtcdClient)
 	}
@@ -96,9 +104,10 @@ func (c *Cluster) planNode(n int) (*member, error) {
 func (c *Cluster) planProxy(n int) (*member, error) {
 	name := proxyName(n)
 	listen, http := c.addr(name, n-1), c.addr(name, maxProxies+n-1)
-	m := &member{name: name, command: "proxy", dsn: c.dsn(listen), http: "http://" + http, listens: []string{listen, http}}
+	m := &member{name: name, zone: c.zone(n), command: "proxy", dsn: c.dsn(listen), http: "http://" + http, listens: []string{listen, http}}
 	f, err := c.writeConfig(name, func(f *config.File) error {
 		f.Proxy.Name, f.Proxy.Listen, f.Proxy.HTTP = name, listen, http
+		f.Proxy.Zone = m.zone
 		return f.ForProxy()
 	})
 	if err == nil && f.Proxy.TLS.Cert == "" {

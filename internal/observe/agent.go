@@ -368,7 +368,7 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 	defer a.mu.Unlock()
 	status := control.Status{Failovers: a.grantor.current().Record.Failovers}
 	for _, n := range a.cfg.Nodes {
-		node := control.NodeStatus{Name: n.Name, SQLAddr: n.SQLAddr, AgentAddr: n.AgentAddr, Role: "unknown"}
+		node := control.NodeStatus{Name: n.Name, SQLAddr: n.SQLAddr, AgentAddr: n.AgentAddr, Role: "unknown", Duties: control.Duties{Zone: n.Zone}}
 		switch s, heard := a.heard(n.Name); {
 		case n.Name == a.self.Name:
 			node.Role, node.Detail = own.role(), a.trouble(own, obstacle)

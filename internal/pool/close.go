@@ -55,6 +55,8 @@ func (s *Scheduler) move(l *Line) Decision {
 			return s.mayTake(l, b, idled)
 		case r.Urgent && l.opening < l.urgent.len() && r.Owner.Rate(b) < 0:
 			return true
+		case s.zoned(l) && s.near(b.Node.Name) != s.near(to.Name):
+			return !b.reserved() && (idled > forgottenAfter || s.near(b.Node.Name) && b.Node.open > to.open+1)
 		}
 		return !b.reserved() && (b.Node.open > to.open+1 || to.open == 0 && idled > forgottenAfter) // reads are spread over the replicas
 	})

@@ -60,19 +60,23 @@ func (s *Scheduler) pick(r *Request) (best *Backend) {
 	if b := r.Backend; b != nil && b.Line == r.Line && b.State == Idle && s.serves(b.Node.Name, r) && r.Owner.Rate(b) >= 0 {
 		return b
 	}
+	zoned := s.zoned(r.Line)
 	if n := r.Line.class.successor; n != nil && s.crowded(n) {
-		best = s.pickBut(r, n)
+		best = s.pickBut(r, n, zoned)
 	}
 	if best == nil {
-		best = s.pickBut(r, nil)
+		best = s.pickBut(r, nil, zoned)
+	}
+	if best == nil && zoned && !s.staysNear(r) {
+		best = s.pickBut(r, nil, false)
 	}
 	return best
 }
 
-func (s *Scheduler) pickBut(r *Request, spared *Node) (best *Backend) {
+func (s *Scheduler) pickBut(r *Request, spared *Node, onlyNear bool) (best *Backend) {
 	top, left := -1, lookBack
 	for i := len(r.Line.idle) - 1; i >= 0 && left > 0 && top < Best; i-- {
-		if b := r.Line.idle[i]; b.Node != spared && s.serves(b.Node.Name, r) && !s.keptFrom(b, r) {
+		if b := r.Line.idle[i]; b.Node != spared && (!onlyNear || s.near(b.Node.Name)) && s.serves(b.Node.Name, r) && !s.keptFrom(b, r) {
 			if rating := r.Owner.Rate(b); rating > top {
 				best, top = b, rating
 			}
@@ -84,11 +88,11 @@ func (s *Scheduler) pickBut(r *Request, spared *Node) (best *Backend) {
 	return best
 }
 
-// serves reports whether one of its line's nodes has caught up with the request.
+// serves reports whether one of its line's nodes has caught up with the request, and is not too far away for it.
 func (s *Scheduler) serves(node string, r *Request) bool {
 	return r.Line.isPrimary() || slices.ContainsFunc(s.facts.Frontier.Replicas, func(replica control.Replica) bool {
 		return replica.Replayed >= r.After && replica.Name == node
-	})
+	}) && (s.near(node) || !s.staysNear(r))
 }
 
 func (s *Scheduler) start(r *Request, b *Backend) Decision {

@@ -38,8 +38,11 @@ func (s *Scheduler) planReserves() {
 		slack, writing = slack-c.Primary.target-c.Replicas.target, writing+c.Primary.target
 	}
 	for _, c := range s.classes {
-		others := float64(min(2, len(s.facts.Frontier.Replicas)-1))
+		others := float64(min(2, s.nearCount()-1))
 		kept := math.Ceil(max(min(others, c.Replicas.target), min(others, 1)*c.Replicas.load/2))
+		if !s.near(s.facts.Successor) {
+			kept = math.Ceil(c.Replicas.target) // its backends would take reads out of the zone
+		}
 		reserve := min(max(c.Primary.target, float64(min(c.Primary.open, s.facts.Share/4))), c.Replicas.target-kept+slack*c.Primary.target/max(1, writing))
 		if c.successor, c.kept, c.reserve = s.successor(c), int(kept), int(reserve); c.successor == nil || c.reserve < 2 || c.Primary.load < leastLoad {
 			c.successor, c.reserve = nil, 0
@@ -64,7 +67,7 @@ func (c *Class) lacksReserve() bool {
 // crowded reports whether the node is a successor that already runs its part of the reads.
 func (s *Scheduler) crowded(n *Node) bool {
 	c := n.Class
-	return n == c.successor && n.busy*len(s.facts.Frontier.Replicas) > c.Replicas.open-c.Replicas.opening-len(c.Replicas.idle)
+	return n == c.successor && n.busy*s.nearCount() > c.Replicas.open-c.Replicas.opening-len(c.Replicas.idle)
 }
 
 // fillReserve opens a backend on the successor, or closes one that nobody needs to make room for that.

@@ -23,6 +23,7 @@ type Facts struct {
 	Now, Heard time.Duration     // the latter is when the primary was last known to be alive
 	Frontier   *control.Frontier // its latest word
 	Successor  string            // the replica that will most likely be the next primary
+	Near       []string          // the replicas in the proxy's zone
 	Share      int               // of the fleet's budget
 	Serving    bool              // requests may be sent
 	LogLags    bool              // no write may start

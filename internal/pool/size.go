@@ -119,7 +119,7 @@ func (s *Scheduler) Wanted() int {
 	return wanted
 }
 
-// dial opens a backend for the line that is furthest below its target. A class that reads also gets one on each replica.
+// dial opens a backend for the line that is furthest below its target. A class that reads also gets one on each replica in its zone.
 func (s *Scheduler) dial() (d Decision) {
 	room, least := s.facts.Share-len(s.backends), math.Inf(1)
 	for _, l := range s.hungry {
@@ -165,7 +165,7 @@ func (s *Scheduler) toDial(l *Line) *Node {
 	if most := max(2, f.Share/20) + l.extraLogins; opening >= most && (!l.isPrimary() || opening >= l.urgent.len()) { // the fleet waits for all replays
 		return nil
 	}
-	rested := func(n *Node) bool { return f.Now >= n.restUntil }
+	rested := func(n *Node) bool { return f.Now >= n.restUntil && s.mayOpen(l, n) }
 	if c := l.class; !l.isPrimary() && c.lacksReserve() && rested(c.successor) && (l.First() == nil || s.serves(c.successor.Name, l.First())) {
 		return c.successor
 	}

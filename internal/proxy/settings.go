@@ -39,6 +39,7 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 		file: f,
 		relay: relay.Config{
 			Proxy:        control.ProxyNumber(p.admin.Name()),
+			Zone:         c.Zone,
 			ReplicaReads: c.ReplicaReads, SessionConsistency: c.Consistency == "session",
 			ReplicaWait: c.ReplicaWait.Duration, StackDepth: max(1, c.StackDepth),
 			Hold: hold, QueueTimeout: limits.QueueTimeout.Duration,
@@ -91,7 +92,7 @@ func (p *Proxy) reload(f *config.File) error {
 	f.ForgetAgentSecrets()
 	for key, same := range map[string]bool{
 		"proxy.credential": credential.SameKeys(p.credential), "proxy.name": f.Proxy.Name == old.Proxy.Name, "proxy.listen": f.Proxy.Listen == old.Proxy.Listen,
-		"proxy.http": f.Proxy.HTTP == old.Proxy.HTTP, "proxy.reuse_port": f.Proxy.ReusePort == old.Proxy.ReusePort,
+		"proxy.zone": f.Proxy.Zone == old.Proxy.Zone, "proxy.http": f.Proxy.HTTP == old.Proxy.HTTP, "proxy.reuse_port": f.Proxy.ReusePort == old.Proxy.ReusePort,
 	} {
 		if !same {
 			return fmt.Errorf("%s cannot change without a restart", key)

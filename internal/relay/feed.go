@@ -117,6 +117,7 @@ func (r *Relay) frontierMoved(resumed bool) {
 	r.tendReplays()
 	r.tendSeals()
 	r.sched.RoundTrip(r.now - r.frontier.Heard())
+	r.zone.Follow(r.cfg.Zone, &r.view, &r.frontier, r.cfg.ReplicaWait)
 	r.dropUnlistedReplicas()
 	r.claimCarried()
 	r.confirmBackends()

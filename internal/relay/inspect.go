@@ -16,6 +16,7 @@ type Counters struct {
 	Logins, Requests, Transactions uint64
 	BytesIn, BytesOut              uint64
 	PrimaryReads, ReplicaReads     uint64 // requests of proven reads only
+	ZoneReads                      uint64 // those of them that were served in the proxy's zone
 	Stacked                        uint64 // reads sent behind another
 	Evicted                        uint64 // of those, moved because the one ahead was slow
 	Followed                       uint64 // transactions sent behind another session's commit
@@ -284,6 +285,9 @@ func (c *Counters) countOver(w *work) {
 			c.ReplicaReads += 1 + uint64(w.joined)
 		} else if w.read {
 			c.PrimaryReads++
+		}
+		if b := w.request.Backend; (w.replica || w.read) && b != nil && backendOf(b).inZone() {
+			c.ZoneReads += 1 + uint64(w.joined)
 		}
 	}
 	if w.recovered && w.attempts > 0 {

@@ -89,7 +89,7 @@ func sessionOf(r *pool.Request) *Session { return (*Session)(r.Owner.(*asker)) }
 // schedule carries out the turn's decisions.
 func (r *Relay) schedule() {
 	r.sched.Begin(pool.Facts{
-		Now: r.now, Heard: r.frontier.Heard(), Frontier: &r.frontier.Latest, Successor: r.successor(),
+		Now: r.now, Heard: r.frontier.Heard(), Frontier: &r.frontier.Latest, Successor: r.successor(), Near: r.zone.Replicas,
 		Share: r.view.Share, Serving: r.serving(), LogLags: r.writesAwait != 0,
 		StackDepth: r.cfg.StackDepth, ReplicaWait: r.cfg.ReplicaWait, QueueTimeout: r.cfg.QueueTimeout,
 	})

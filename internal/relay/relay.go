@@ -86,6 +86,7 @@ type World interface {
 type Config struct {
 	Proxy uint32 // see control.ProxyNumber; it must never change
 
+	Zone               string // whose replicas are preferred, if any
 	ReplicaReads       bool
 	SessionConsistency bool          // a read need only see its own session's commits
 	ReplicaWait        time.Duration // for a replica to catch up, before the primary serves a read
@@ -145,6 +146,7 @@ type Relay struct {
 	exposures    []*exposure
 	visibility   visibility
 	lone         lone
+	zone         route.Zone
 	listed       []string // the replicas, as last acted on
 	servingSince time.Duration
 	pinWaiters   int // as of the last sweep

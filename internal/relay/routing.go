@@ -43,7 +43,7 @@ func (r *Relay) replicasKeepUp() bool {
 // tryReplica queues the session for the replicas, if one has caught up.
 func (s *Session) tryReplica() bool {
 	needed, known := s.needed()
-	if !known || !s.r.anyReplayed(needed) {
+	if !known || !s.r.anyReplayed(needed) || s.awaitsZone(needed) {
 		return false
 	}
 	s.ask(pool.Request{Line: &s.class.Replicas, After: needed})

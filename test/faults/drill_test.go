@@ -97,7 +97,7 @@ func checkImpact(t *testing.T, f report.Fault) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	const core = "crash-primary,kill-primary-host,freeze-primary-host,crash-winner,lose-tail,cancel-commits,strand-minority,strand-unattended-primary,old-witness-disk"
-	played := []string{tailFaults, fault.HazardGroup}
+	played := []string{tailFaults, fault.HazardGroup, fault.ZoneGroup}
 	for _, c := range []struct {
 		name              string
 		version, replicas int

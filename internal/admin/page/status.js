@@ -122,7 +122,7 @@ function nodeCard(node, cluster) {
   const place = leads ? "" : following ? "follower" : "follower detached";
   return html("div", { class: `node ${place}`, "data-name": node.name, "data-role": node.role },
     html("b", {}, node.name), html("span", { class: `badge ${tone}` }, node.role),
-    html("small", {}, node.sql_addr), html("small", { class: "state" }, note), ...obstacle);
+    html("small", {}, node.zone ? `${node.sql_addr} · zone ${node.zone}` : node.sql_addr), html("small", { class: "state" }, note), ...obstacle);
 }
 
 function showCluster({ cluster, cluster_known }) {
@@ -135,7 +135,8 @@ function showCluster({ cluster, cluster_known }) {
       html("small", {}, `${new Date(f.at).toLocaleString()} · epoch ${f.epoch} · ${f.reason}`))));
   show("budget", [`sharing ${count(cluster.budget)} server connections`]);
   showTable("proxies", cluster.proxies, {
-    Proxy: (p) => p.name, Busy: (p) => p.busy, Open: (p) => p.held, Wanted: (p) => p.wanted, Share: (p) => p.share,
+    Proxy: (p) => p.name, ...(cluster.proxies?.some((p) => p.zone) && { Zone: (p) => p.zone ?? "" }),
+    Busy: (p) => p.busy, Open: (p) => p.held, Wanted: (p) => p.wanted, Share: (p) => p.share,
     "": (p) => html("meter", { value: p.share, max: cluster.budget, "aria-label": "Share of the budget" }),
   });
 }

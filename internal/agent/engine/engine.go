@@ -33,6 +33,7 @@ type Options struct {
 	RunAs             string            // the system user for PostgreSQL when the agent is root
 	HBA               []string          // lines that go before the generated pg_hba.conf rules
 	Adopt             bool              // take over a data directory that Holdfast did not create
+	ForReports        bool              // long queries may hold up its replay, and must not hold up the primary's vacuum
 	CertFile, KeyFile string            // the cluster's identity, for the server's TLS
 
 	Log *slog.Logger

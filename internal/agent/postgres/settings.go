@@ -117,6 +117,9 @@ func (s *Server) defaults() map[string]string {
 		"default_text_search_config":     "pg_catalog.english",
 		"cluster_name":                   s.opts.Name,
 	}
+	if s.opts.ForReports {
+		d["hot_standby_feedback"], d["max_standby_streaming_delay"] = "off", "1h"
+	}
 	// Megabytes. Servers on loopback share their machine with the other members.
 	buffers, keep, checkpoint := uint64(256), uint64(1<<10), uint64(1<<10)
 	if !isLoopback(s.opts.Listen) {

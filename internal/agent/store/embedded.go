@@ -219,7 +219,9 @@ type census struct {
 	states, leaders      []State
 }
 
-func (c census) mostHaveLostData() bool { return c.silent == nil && len(c.data) < cluster.Majority(len(c.members)) }
+func (c census) mostHaveLostData() bool {
+	return c.silent == nil && len(c.data) < cluster.Majority(len(c.members))
+}
 
 // survey also remembers the newest record that any member has.
 func (e *Embedded) survey(ctx context.Context) (c census) {

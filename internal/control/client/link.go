@@ -72,7 +72,7 @@ func (l *link) run(ctx context.Context) {
 // converse runs one connection until it breaks.
 func (l *link) converse(ctx context.Context) (heard bool, err error) {
 	c := l.client
-	query := url.Values{"id": {c.id}, "name": {c.cfg.Name}, "replaces": {c.replaces}}
+	query := url.Values{"id": {c.id}, "name": {c.cfg.Name}, "zone": {c.cfg.Zone}, "replaces": {c.replaces}}
 	conn, err := control.OpenStream(ctx, (&net.Dialer{}).DialContext, c.tls, l.addr, control.PathLink+"?"+query.Encode())
 	if err != nil {
 		return false, err

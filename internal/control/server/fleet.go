@@ -54,16 +54,16 @@ type fleet struct {
 
 // member is one life of one proxy. Its fields are guarded by fleet.mu.
 type member struct {
-	id, name, addr string
-	present        context.Context // ends when it is given up for lost
-	lose           context.CancelFunc
-	conn           net.Conn // nil between links
-	wake           chan struct{}
-	deadline       time.Time // by which it must be heard again
-	last           control.Report
-	heard          time.Time // when that came, if on this link
-	backends       []control.Backend
-	replaced       bool // its successor is telling every agent that it is dead
+	id, name, zone, addr string
+	present              context.Context // ends when it is given up for lost
+	lose                 context.CancelFunc
+	conn                 net.Conn // nil between links
+	wake                 chan struct{}
+	deadline             time.Time // by which it must be heard again
+	last                 control.Report
+	heard                time.Time // when that came, if on this link
+	backends             []control.Backend
+	replaced             bool // its successor is telling every agent that it is dead
 
 	joined    bool // with the keeper
 	grant     budget.Grant
@@ -245,7 +245,7 @@ func (f *fleet) serveLink(w http.ResponseWriter, r *http.Request) {
 	}
 	defer control.HangUp(conn)
 	f.succeed(r.FormValue("replaces"))
-	m, wake := f.attach(r.FormValue("id"), r.FormValue("name"), conn)
+	m, wake := f.attach(r.FormValue("id"), r.FormValue("name"), r.FormValue("zone"), conn)
 	if m == nil {
 		return
 	}
@@ -278,7 +278,7 @@ func (f *fleet) succeed(id string) {
 
 // attach makes conn the proxy's link. It returns nil while an earlier life of
 // the proxy is being swept.
-func (f *fleet) attach(id, name string, conn net.Conn) (*member, <-chan struct{}) {
+func (f *fleet) attach(id, name, zone string, conn net.Conn) (*member, <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m := f.member(id)
@@ -288,7 +288,8 @@ func (f *fleet) attach(id, name string, conn net.Conn) (*member, <-chan struct{}
 	if m.conn != nil {
 		control.HangUp(m.conn)
 	}
-	m.name, m.addr, m.conn, m.wake, m.heard = name, conn.RemoteAddr().String(), conn, make(chan struct{}, 1), time.Time{}
+	m.name, m.zone = name, zone
+	m.addr, m.conn, m.wake, m.heard = conn.RemoteAddr().String(), conn, make(chan struct{}, 1), time.Time{}
 	wait.Nudge(m.wake)
 	return m, m.wake
 }
@@ -434,7 +435,7 @@ func (f *fleet) describe() (total int, proxies []control.ProxyStatus) {
 	defer f.mu.Unlock()
 	for _, m := range f.members {
 		if m.conn != nil {
-			proxies = append(proxies, control.ProxyStatus{Name: m.name, Addr: m.addr, Share: m.last.Claim, Held: m.last.Held, Wanted: m.last.Wanted, Busy: m.last.Busy})
+			proxies = append(proxies, control.ProxyStatus{Name: m.name, Zone: m.zone, Addr: m.addr, Share: m.last.Claim, Held: m.last.Held, Wanted: m.last.Wanted, Busy: m.last.Busy})
 		}
 	}
 	slices.SortFunc(proxies, func(a, b control.ProxyStatus) int {

@@ -33,7 +33,7 @@ func Catalog() []Fault {
 		group("primary", false, primaryFaults), group("replica", false, replicaFaults), group("proxy", false, proxyFaults),
 		group("etcd", false, etcdFaults), group("double", false, doubleFaults), group("disk", false, diskFaults),
 		group("planned", false, plannedFaults), group("network", true, networkFaults), group("tail", true, tailFaults),
-		group(KeeperGroup, false, keeperFaults), group(HazardGroup, false, hazardFaults),
+		group(KeeperGroup, false, keeperFaults), group(HazardGroup, false, hazardFaults), group(ZoneGroup, false, zoneFaults),
 	)
 }
 

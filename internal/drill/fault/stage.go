@@ -47,6 +47,8 @@ type Stage struct {
 	sandbox *Sandbox // nil outside one
 	random  *rand.Rand
 
+	struckZones map[string][]string // by fault
+
 	// The rest belongs to the fault being played.
 	ctx     context.Context //nolint:containedctx // It lives for one call of Play.
 	record  history.Fault
@@ -61,7 +63,7 @@ type Stage struct {
 // NewStage returns a stage for the cluster in dir. The same seed gives the same
 // order of faults, pauses and choices among equals.
 func NewStage(cluster *local.Cluster, dir string, clients Clients, sandbox *Sandbox, seed uint64) *Stage {
-	return &Stage{cluster: cluster, dir: dir, clients: clients, sandbox: sandbox, random: rand.New(rand.NewPCG(seed, 0))}
+	return &Stage{cluster: cluster, dir: dir, clients: clients, sandbox: sandbox, random: rand.New(rand.NewPCG(seed, 0)), struckZones: map[string][]string{}}
 }
 
 // Shuffle returns the faults in a seeded order.

@@ -165,6 +165,8 @@ type Fault struct {
 	// Addresses lists the proxies that were themselves killed or frozen. Their
 	// clients' data is checked like any other's, but their waits are not.
 	Addresses []uint16
+	// InZone lists the proxies of the zone that it struck, if it struck one.
+	InZone []uint16
 	// Thawed says that those proxies were only frozen, and so owe their clients
 	// their connections.
 	Thawed bool
@@ -175,7 +177,7 @@ type Fault struct {
 }
 
 // Served counts reads by the kind of server that answered them.
-type Served struct{ Primary, Replica int }
+type Served struct{ Primary, Replica, InZone int }
 
 // Record is everything known about one run of one load process.
 type Record struct {

@@ -65,6 +65,7 @@ func Build(record *history.Record) *Report {
 	}
 	if all := record.Served.Primary + record.Served.Replica; all > 0 {
 		r.ReadsCounted, r.ReplicaReads = true, r.Reads*record.Served.Replica/all
+		r.ZoneReads = r.Reads * record.Served.InZone / all
 	}
 	r.measureGaps(record)
 	r.finish(windows)
@@ -89,7 +90,9 @@ func (r *Report) measure(record *history.Record, op *history.Op, windows timelin
 	}
 	lostProxy := record.LostProxy(op)
 	for _, impact := range r.impacts(record, op.Done) {
-		impact.count(op, failure.Code, lostProxy)
+		if impact.count(op, failure.Code, lostProxy); op.Kind != history.Tally && inSparedZone(record, op) {
+			impact.OtherZonesWait = max(impact.OtherZonesWait, millis(op.Wait()))
+		}
 	}
 	if !lostProxy && op.Kind != history.Tally {
 		due := windows.at(record.Start.Add(op.Due).UnixMilli())
@@ -112,6 +115,13 @@ func (r *Report) measure(record *history.Record, op *history.Op, windows timelin
 	if op.Kind == history.Lookup {
 		r.Reads++
 	}
+}
+
+// inSparedZone reports whether the operation ran while a zone other than its proxy's was struck.
+func inSparedZone(record *history.Record, op *history.Op) bool {
+	return slices.ContainsFunc(record.Faults, func(f history.Fault) bool {
+		return len(f.InZone) > 0 && op.Done >= f.Start && op.Due <= f.End && !slices.Contains(f.InZone, op.Address)
+	})
 }
 
 func (i *Impact) count(op *history.Op, code string, lostProxy bool) {

@@ -59,6 +59,7 @@ func (r *Report) addTotals(shard *Report) {
 	r.Reads += shard.Reads
 	r.ReadsCounted = r.ReadsCounted || shard.ReadsCounted
 	r.ReplicaReads += shard.ReplicaReads
+	r.ZoneReads += shard.ZoneReads
 	r.Ordinary.add(shard.Ordinary)
 	r.Generated.add(shard.Generated)
 	r.Repeatable.add(shard.Repeatable)

@@ -48,6 +48,9 @@ func (r *Rescue) add(other Rescue) {
 // Impact is what clients suffered over some stretch of the run. Clients whose
 // own proxy was taken away by a fault count only in DroppedWithProxy.
 type Impact struct {
+	// OtherZonesWait is the longest wait of a client whose proxy is outside the zone that was struck.
+	OtherZonesWait Millis `json:"other_zones_wait_ms,omitempty"`
+
 	LongestWait Millis `json:"longest_wait_ms"` // from the scheduled time
 	// LongestWriteGap is the longest time without an acknowledged write.
 	LongestWriteGap Millis `json:"longest_write_gap_ms"`
@@ -106,6 +109,8 @@ type Report struct {
 	ReadsCounted bool    `json:"reads_counted"` // the proxies said where reads went
 	ReplicaReads int     `json:"replica_reads"` // that share of them
 	ReplicaShare float64 `json:"replica_share"`
+	ZoneReads    int     `json:"zone_reads,omitempty"` // served in their proxy's zone
+	ZoneShare    float64 `json:"zone_share,omitempty"`
 
 	Ordinary   Rescue `json:"ordinary_transactions"`
 	Generated  Rescue `json:"transactions_that_saw_generated_values"`

@@ -36,6 +36,12 @@ func (r *Report) figures() []figure {
 		{"Reads served by replicas", onReplicas},
 		{"Open transactions rescued", fmt.Sprintf("%v; having seen a generated id, %v; repeatable read, %v", r.Ordinary, r.Generated, r.Repeatable)},
 	}
+	if r.OtherZonesWait > 0 {
+		figures = append(figures, figure{"Longest wait outside a lost zone", r.OtherZonesWait.String()})
+	}
+	if r.ZoneReads > 0 {
+		figures = append(figures, figure{"Reads that stayed in their zone", fmt.Sprintf("%.1f%%", 100*r.ZoneShare)})
+	}
 	if n := r.Replaced(); n > 0 {
 		figures = append(figures, figure{"Workers and keepers ended", fmt.Sprint(n)})
 	}

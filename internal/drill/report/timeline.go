@@ -31,6 +31,7 @@ func (t timeline) at(unixMilli int64) *Window {
 func (r *Report) finish(windows timeline) {
 	if r.Reads > 0 {
 		r.ReplicaShare = float64(r.ReplicaReads) / float64(r.Reads)
+		r.ZoneShare = float64(r.ZoneReads) / float64(r.Reads)
 	}
 	all := Histogram{}
 	var p99s []Millis

@@ -33,6 +33,7 @@ func (t *Traffic) CountReads(ctx context.Context) {
 				}
 				t.served.Primary += now.Primary - last.Primary
 				t.served.Replica += now.Replica - last.Replica
+				t.served.InZone += now.InZone - last.InZone
 			}
 			t.counters[address] = now
 		})
@@ -59,6 +60,8 @@ func askConsole(ctx context.Context, dsn string) (served history.Served, err err
 			served.Primary = int(value)
 		case "reads.replica":
 			served.Replica = int(value)
+		case "reads_in_zone":
+			served.InZone = int(value)
 		}
 	})
 	return served, err
