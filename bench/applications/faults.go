@@ -109,19 +109,37 @@ func (b *bench) switchovers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n, err := b.suffer(ctx, sites, b.switchover, func(n int) bool {
+	var took []time.Duration
+	switchover := func(ctx context.Context, sites []*site, _ control.Status, gather func()) error {
+		gather()
+		for _, s := range sites {
+			s.recorder.interrupt()
+			s.recorder.resume()
+		}
+		began := time.Now()
+		if _, err := b.cluster.command(ctx, "switchover"); err != nil {
+			log.Print(err)
+			return errRefused
+		}
+		took = append(took, time.Since(began).Round(100*time.Millisecond))
+		return nil
+	}
+	n, err := b.suffer(ctx, sites, switchover, func(n int) bool {
 		log.Print("switchovers: ", n)
 		return n >= cmp.Or(b.faults, 10)
 	})
 	if err != nil {
 		return err
 	}
-	fmt.Printf("\n%d switchovers\n\n", n)
+	fmt.Printf("\n%d of %d switchovers were made, in %v\n\n", len(took), n, took)
 	return b.report(ctx, sites)
 }
 
 // A fault ends the primary's epoch. It calls gather just before it strikes.
 type fault func(ctx context.Context, sites []*site, status control.Status, gather func()) error
+
+// errRefused is a fault's answer if it has changed nothing.
+var errRefused = errors.New("refused")
 
 // suffer repeats a fault under load until there have been enough, and returns their number.
 func (b *bench) suffer(ctx context.Context, sites []*site, strike fault, enough func(n int) bool) (n int, err error) {
@@ -159,20 +177,12 @@ func (b *bench) sufferOnce(ctx context.Context, sites []*site, strike fault, gat
 	if err != nil {
 		return err
 	}
-	if err := strike(ctx, sites, status, gather); err != nil {
+	if err := strike(ctx, sites, status, gather); errors.Is(err, errRefused) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	_, err = b.cluster.healthy(ctx, status.Epoch)
-	return err
-}
-
-func (b *bench) switchover(ctx context.Context, sites []*site, _ control.Status, gather func()) error {
-	gather()
-	for _, s := range sites {
-		s.recorder.interrupt()
-		s.recorder.resume()
-	}
-	_, err := b.cluster.command(ctx, "switchover")
 	return err
 }
 
