@@ -150,8 +150,12 @@ func (s *Session) prepareKept(text []byte, st *session.Statement, stmts []effect
 	if rewritten := s.rewrite(text, stmts); rewritten != nil {
 		text = rewritten.Text
 	}
+	kept := *st
+	if kept.Text = text; slices.Contains(s.w.toRevise, st) {
+		kept.Parsed = nil // the settings of its Parse are still those of the backend
+	}
 	s.sendClose('S', keptStatement, support)
-	s.parseAs(keptStatement, &session.Statement{Text: text, Types: st.Types, Parsed: st.Parsed, Quiet: st.Quiet, Context: st.Context}, support)
+	s.parseAs(keptStatement, &kept, support)
 }
 
 // noteValues takes a reply to a client's statement, or part of a row, before it joins the output.

@@ -14,6 +14,7 @@ const (
 	commitRecord
 	abortRecord
 	forkRecord
+	drawRecord
 )
 
 // record is one of the log's. Each takes one position, so the first ends at 1.

@@ -24,6 +24,7 @@ type work struct {
 	barrier bool
 	guarded bool // it is committing, and takes no signal
 	async   bool
+	keptID  int // of the statement that is running
 }
 
 func (s *server) assignXID() {
@@ -102,16 +103,17 @@ func (s *server) execute(p portal) (tag string, ok bool) {
 	text := strings.TrimSpace(p.text)
 	tag, _, _ = strings.Cut(strings.ToUpper(text[:min(len(text), 12)]), " ")
 	s.active = true
+	text, s.keptID = withoutKeptID(text)
 	if !s.allows(text) || !s.wait(func() bool { return true }) {
 		return "", false
 	}
 	if is, ok := s.checkSchema(text, p.args); is {
 		return tag, ok
 	}
-	if text == probe.Lastval {
-		return "", s.fail("55000") // there is no sequence
+	if text == probe.Lastval || text == probe.Currval {
+		return "", s.fail("55000") // no client asks for them
 	}
-	if s.executeOwn(text, p.args) {
+	if s.readSequence(text) || s.executeOwn(text, p.args) {
 		return tag, true
 	}
 	what, n := shapeOf(strings.ToLower(text))
@@ -154,6 +156,8 @@ func (s *server) run(what shape, n int) bool {
 	switch what {
 	case insertRow, insertAside, notify:
 		return s.insert(st)
+	case drawID:
+		return s.insertNumbered(st)
 	case lockRow, define:
 		return s.lock(st) && s.insert(st)
 	case derive:
@@ -330,7 +334,7 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 	case probe.XIDAndSettings:
 		s.assignXID()
 		s.w.seen["probes for the xid and the settings"]++
-		s.row(asLSN(control.LSN(s.xid)), asLSN(0))
+		s.row(asLSN(control.LSN(s.xid)), asLSN(1), asLSN(0))
 	case probe.LoadTime:
 		s.row(asLSN(1))
 	case probe.Snapshot:

@@ -10,7 +10,7 @@ var kinds = map[string][]shape{
 	"plain":      {insertRow, insertRow, readRow, readRow, readRow, readState, readState},
 	"settings":   {setTenant, setTenant, setLocally, setByCall, setMemory, setName, resetAll, readState, readState},
 	"mistakes":   {mistake},
-	"locks":      {lockRow, lockRow, lockRow, derive, deriveAside, insertAside},
+	"locks":      {drawID, drawID, lockRow, lockRow, lockRow, derive, deriveAside, insertAside},
 	"slow reads": {readSlowly},
 	"results":    {readMany, copyOut},
 	"copies":     {copyIn, copyIn},

@@ -98,6 +98,8 @@ func (c *client) gotRow(x *exchange, value []byte) {
 		if start := st.chunk(x.rows - 1); !bytes.HasPrefix(value, start) || len(value) != len(start)+st.size {
 			c.failf("got %.20q, of %d bytes, as row %d of %v", value, len(value), x.rows-1, st)
 		}
+	case drawID:
+		c.gotID(st, got)
 	case readState:
 		want := c.describe(c.user)
 		if c.unsure {
@@ -164,7 +166,7 @@ func (c *client) notified(msg []byte) {
 
 func (c *client) completed(x *exchange, tag string) {
 	st := c.current(x)
-	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, readState: 1, readRow: 1, call: 1}[st.shape]
+	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, readState: 1, readRow: 1, drawID: 1, call: 1}[st.shape]
 	switch {
 	case c.misnamed && !slices.Contains([]shape{rollback, savepoint, rollbackTo, release}, st.shape): // a lost block takes these, and the name is judged again after them
 		c.failf("was last told the wrong name, %q", c.name)
@@ -197,7 +199,7 @@ func (c *client) succeeded(st *statement) {
 		c.status = wire.InBlock
 	case freeAdvisory:
 		c.unsure = false
-	case insertRow, copyIn, notify, define, lockRow, derive, insertAside, deriveAside:
+	case insertRow, drawID, copyIn, notify, define, lockRow, derive, insertAside, deriveAside:
 		c.write(st)
 	}
 	c.apply(st.shape, st.n)

@@ -18,7 +18,7 @@ const builtins = `"Server":18,"Builtins":"count current_setting int4 pg_advisory
 
 // snapshot is a catalog with the two tables and the one function.
 func (w *world) snapshot(function effects.Flags) []byte {
-	snapshot := effects.BuildCatalog([]effects.Table{{Name: "t"}, {Name: "u"}}, nil, []effects.Function{{Name: "f", Flags: function}})
+	snapshot := effects.BuildCatalog([]effects.Table{{Name: "t"}, {Name: "u"}, numbered}, nil, []effects.Function{{Name: "f", Flags: function}})
 	if w.builtin {
 		return snapshot
 	}

@@ -63,13 +63,13 @@ const (
 var shapes = []shape{
 	begin, commit, rollback, savepoint, rollbackTo, release, insertRow, lockRow, derive, insertAside, deriveAside, copyIn, readRow, readSlowly, readMany, copyOut, mistake, readState,
 	setTenant, setLocally, setByCall, setMemory, setName, resetAll, discardAll, makeTemp, dropTemp, takeAdvisory, freeAdvisory, holdCursor, closeCursors,
-	listen, unlisten, notify, define, call,
+	listen, unlisten, notify, define, call, drawID,
 }
 
 func (s shape) with(number string) string { return strings.Replace(string(s), "#", number, 1) }
 
 func (s shape) takesParameter() bool {
-	return slices.Contains([]shape{insertRow, lockRow, readRow, readSlowly, readMany, mistake, readState, takeAdvisory, call}, s)
+	return slices.Contains([]shape{insertRow, drawID, lockRow, readRow, readSlowly, readMany, mistake, readState, takeAdvisory, call}, s)
 }
 
 // shapeOf undoes with. A parameter gives the number 1.
@@ -115,7 +115,7 @@ type statement struct {
 
 	verdict  verdict
 	commits  []*transaction // that hold its row, in the surviving log
-	after    int            // in its latest run: whose lock it followed, or how many commits it counted
+	after    int            // in its latest run: whose lock it followed, how many commits it counted, or its id
 	toldOf   int            // after, when its client had its reply in an open block, or else -1
 	runs     int
 	happened bool // a client has been shown its row or its notification
