@@ -105,6 +105,8 @@ func (r *Redefinition) Affects(q *Query, st *Statement, mayName func(schema stri
 		return true
 	case st.Flags&Defines == Defines && (r.defaults || r.roles || slices.ContainsFunc(slices.Concat(r.schemas, r.listed), mayName)):
 		return true // it would make its object in another schema, or with other rights
+	case st.Flags&Defines == Defines && (slices.ContainsFunc(st.words, r.was.mayHideLookup) || slices.ContainsFunc(st.words, r.is.mayHideLookup)):
+		return true
 	case st.RunsCode || len(st.Sequences) > 0 && slices.Contains(b.names, "nextval"):
 		mayName = anySchema // those have texts of their own
 	}

@@ -86,7 +86,7 @@ func (w *walker) noteWords(node any) {
 			w.use(looksUpNames)
 		}
 	}
-	if name, ok := w.exact(w.src.resolve(word)); !ok || w.catalog.mayHideLookup(name) {
+	if name, ok := w.exact(w.src.resolve(word)); !ok {
 		w.use(looksUpNames)
 	} else if name != "" && !slices.Contains(w.top.words, name) {
 		w.top.words = append(w.top.words, name)
