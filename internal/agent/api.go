@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/control/server"
 	"holdfast/internal/httpjson"
 	"holdfast/internal/login"
+	"holdfast/internal/rawio"
 	"holdfast/internal/wait"
 )
 
@@ -65,7 +66,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	})
 	warden := login.NewWarden(a.identity, a.door())
 	web := server.NewHTTPServer(ctx, a.control.Guard(a.identity, warden, mux), a.log)
-	go web.Serve(tls.NewListener(listener, a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
+	go web.Serve(tls.NewListener(rawio.Listener(listener), a.identity.ServerTLS())) //nolint:errcheck // it ends only by Close
 	return func() { web.Close() }, nil
 }
 

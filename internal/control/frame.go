@@ -7,12 +7,13 @@ import (
 )
 
 // A frontier request is two numbers and a byte of flags. A reply is its own length,
-// eleven numbers, a byte of flags, and for each replica a position, the length of its
+// eleven numbers, a byte of flags and BusyProxies, and for each replica a position, the length of its
 // name and the name. Numbers are big-endian.
 const (
 	RequestSize      = 2*8 + 1
 	replyHeaderSize  = 4 + 11*8 + 1
 	replicaEntrySize = 8 + 1
+	replyFlags       = 3
 	maxReplySize     = 1 << 20
 )
 
@@ -64,7 +65,7 @@ func AppendFrontier(dst []byte, f *Frontier) []byte {
 	} {
 		dst = binary.BigEndian.AppendUint64(dst, v)
 	}
-	dst = append(dst, packFlags(f.Hold, f.Replaying, f.Wary))
+	dst = append(dst, packFlags(f.Hold, f.Replaying, f.Wary)|byte(min(f.BusyProxies, 0xff>>replyFlags))<<replyFlags)
 	for _, r := range f.Replicas {
 		dst = binary.BigEndian.AppendUint64(dst, uint64(r.Replayed))
 		dst = append(append(dst, byte(len(r.Name))), r.Name...) // a name has at most 63 bytes
@@ -92,6 +93,7 @@ func ParseFrontier(p []byte, f *Frontier) (n int, err error) {
 	f.Lease, f.Catalog, f.Written, f.AsyncBelow = time.Duration(number(3)), number(4), LSN(number(5)), LSN(number(6))
 	f.Inserted, f.Visible, f.Follows, f.Demand = LSN(number(7)), LSN(number(8)), number(9), number(10)
 	unpackFlags(p[replyHeaderSize-1], &f.Hold, &f.Replaying, &f.Wary)
+	f.BusyProxies = int(p[replyHeaderSize-1] >> replyFlags)
 
 	rest := p[replyHeaderSize:n]
 	previous := f.Replicas

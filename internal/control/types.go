@@ -62,6 +62,8 @@ type Frontier struct {
 	Catalog uint64
 	// Replicas lists the standbys that are on this history and may serve reads.
 	Replicas []Replica
+	// BusyProxies is how many ask often, up to 31. Each spaces its requests by it.
+	BusyProxies int
 
 	// Hold says that the primary may show commits that the quorum lacks, before
 	// the lease is over. What it says must then be kept from clients until it is safe.

@@ -93,9 +93,10 @@ func (r *Relay) askFrontier() time.Duration {
 	if r.feed == nil || r.feed.link == nil {
 		return feedRetry
 	}
-	polling := len(r.stale)+r.sched.Count(pool.Unconfirmed) > 0 || r.frontier.Moving() && r.awaitsSafe()
+	readers := len(r.stale) + len(r.unsafe) + len(r.visibility.waiters)
+	r.frontier.ReadersWait(readers, len(r.stale) > 0 || r.frontier.Moving() && r.awaitsSafe() || r.awaitsVisible())
+	polling := r.sched.Count(pool.Unconfirmed) > 0
 	polling = polling || r.sched.Count(pool.Carried) > 0 && r.diverted.len() > 0 // for a standby to be listed again
-	polling = polling || r.awaitsVisible()
 	polling = polling || r.replaying && (r.yielding || len(r.replays) > 0) || r.seals.awaited > r.seals.sealed
 	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.writesAwait != 0)
 	if r.frontier.Due(r.now, polling) <= 0 {

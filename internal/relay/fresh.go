@@ -45,8 +45,9 @@ func (s *Session) askFresh() {
 	default:
 		w.fresh = r.frontier.LazyTicket()
 	}
+	r.frontier.NoteReader(r.now, &s.reader)
 	if _, answered := r.frontier.FreshAt(w.fresh); !answered {
-		r.frontier.Ticket()
+		r.frontier.ReadTicket()
 	}
 	// What a replica says of a statement's columns is kept even if the read runs
 	// again, so it must have the latest schema.

@@ -74,7 +74,7 @@ func (s *Session) askProof() {
 		}
 	}
 	if w.replica && !s.awaitsProbe() {
-		r.frontier.Ticket()
+		r.frontier.ReadTicket()
 	}
 	if claim := &w.out.Claim; claim.Ticket != r.frontier.LazyTicket() {
 		claim.Ticket, claim.Replica = r.frontier.LazyTicket(), w.replica

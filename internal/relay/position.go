@@ -101,7 +101,7 @@ func (b *Backend) gotPosition(number uint32, msg []byte) {
 	b.probes.answered = number
 	shown := max(received, replayed)
 	if len(b.probes.behind) > 0 && (!receiving || shown > b.r.frontier.Latest.Safe) {
-		b.r.frontier.Ticket()
+		b.r.frontier.ReadTicket()
 	}
 	for _, waiting := range b.probes.behind {
 		if receiving && waiting.valid() {

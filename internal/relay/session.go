@@ -57,6 +57,7 @@ type Session struct {
 	toDrop int    // bytes still to come of a message that was too large
 	serial uint32 // of its current wait
 	closed bool
+	reader route.Reader
 
 	inherited uint8 // a bit for each of inheritable that is in startup, though not from the client
 

@@ -59,7 +59,7 @@ func (s *Session) primaryShowsEnough() bool {
 		w.due = r.now + s.holdLeft()
 	}
 	v.waiters = append(v.waiters, s.park(forPrimary))
-	r.frontier.Ticket()
+	r.frontier.ReadTicket()
 	return false
 }
 

@@ -41,6 +41,7 @@ type Frontier struct {
 	answered      Ticket // the latest request whose answer counts
 	wanted        Ticket
 	paced         bool
+	readers       readers
 	sentAt        [history]time.Duration // by ticket
 	fresh         [history]control.LSN   // by ticket
 	written       [history]control.LSN   // by ticket
@@ -71,17 +72,22 @@ func (f *Frontier) LazyTicket() Ticket {
 func (f *Frontier) Pace(held bool) { f.paced = held }
 
 // Due returns how long from now the next request should be sent. Polling says
-// that someone waits for a position to advance.
+// that someone other than a reader waits for a position to advance.
 func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
+	forReads := max(f.due(now, f.readers.wanted > f.sent, f.readers.polling), f.readsDueAt()-now)
+	return min(f.due(now, f.wanted > f.sent, polling), forReads)
+}
+
+func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
 	inFlight, gap := f.sent-f.replied, heartbeat
 	switch {
 	case inFlight == maxInFlight:
 		return heartbeat
-	case f.wanted > f.sent && inFlight == 0:
+	case wanted && inFlight == 0:
 		return 0
 	case polling && inFlight == 0:
 		gap = pollGap
-	case polling, f.wanted > f.sent:
+	case polling, wanted:
 		// Each request costs the primary's machine, and more would save little time.
 		gap = min(max(overlapGap, f.roundTrip/overlaps), heartbeat)
 	case f.paced:
@@ -94,6 +100,7 @@ func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 
 // Sent notes a request.
 func (f *Frontier) Sent(now time.Duration) {
+	f.payForRequest(now)
 	f.sent++
 	f.sentAt[f.sent%history] = now
 }

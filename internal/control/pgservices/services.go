@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/control/server"
+	"holdfast/internal/rawio"
 )
 
 // ApplicationName marks the services' own connections in pg_stat_activity.
@@ -109,6 +111,10 @@ func newPool(conn *pgx.ConnConfig, amend func(*pgx.ConnConfig), least, most int3
 	cfg.HealthCheckPeriod, cfg.MaxConnIdleTime, cfg.MaxConnLifetime = time.Second, time.Minute, forever
 	cfg.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
 		amend(c)
+		dial := c.DialFunc
+		c.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			return rawio.Conn(dial(ctx, network, addr))
+		}
 		return nil
 	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), cfg)

@@ -26,6 +26,9 @@ type frontier struct {
 	mu      sync.Mutex
 	catalog uint64
 	readers map[*reader]struct{}
+
+	busy      int // see Frontier.BusyProxies
+	countedAt time.Time
 }
 
 // reader is one frontier connection, kept until its last lease has run out.
@@ -35,7 +38,8 @@ type reader struct {
 	quoted uint64    // the one that it has acted on
 	until  time.Time // when its last lease runs out
 	// stale is when the last lease that came with a value before told runs out.
-	stale time.Time
+	stale   time.Time
+	answers int // since the busy ones were counted
 
 	listener commitmode.Listener // belongs to the exposures
 	proxy    string
@@ -178,7 +182,7 @@ func (f *frontier) answer(r *reader, asked control.FrontierRequest) control.Fron
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	r.quoted, reply.Catalog = asked.Catalog, f.catalog
+	r.quoted, reply.Catalog, reply.BusyProxies = asked.Catalog, f.catalog, f.countBusy(r)
 	if reply.Lease > 0 {
 		if r.told != f.catalog {
 			r.told, r.stale = f.catalog, r.until
@@ -188,6 +192,22 @@ func (f *frontier) answer(r *reader, asked control.FrontierRequest) control.Fron
 		}
 	}
 	return reply
+}
+
+// countBusy notes an answer, and returns how many proxies ask far more often than their leases need. The caller holds mu.
+func (f *frontier) countBusy(answered *reader) int {
+	const window, busyGap = 100 * time.Millisecond, 10 * time.Millisecond
+	answered.answers++
+	if elapsed := time.Since(f.countedAt); elapsed >= window {
+		f.busy, f.countedAt = 0, time.Now()
+		for r := range f.readers {
+			if time.Duration(r.answers)*busyGap >= elapsed {
+				f.busy++
+			}
+			r.answers = 0
+		}
+	}
+	return f.busy
 }
 
 func (f *frontier) retire(r *reader) {
