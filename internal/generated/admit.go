@@ -59,7 +59,7 @@ func (v *Values) refusal(p *Plan) replay.Cause {
 	switch {
 	case p.failed:
 		return replay.ShowsGenerated
-	case v.keepsTime && (unseen || p.rest.Flags&effects.TransactionTime != 0 || p.bindsTime):
+	case v.keepsTime && (unseen || p.rest.Flags&effects.TransactionTime != 0 || p.bindsTime || p.rest.Flags&effects.CopyIn != 0): // its data may say 'now'
 		return replay.HiddenClock
 	case overlap(v.drawn, kept), overlap(p.rest.Sequences, kept):
 		return replay.ValuesReordered

@@ -21,7 +21,9 @@ type Plan struct {
 	keepsTime     bool
 	time          time.Time
 	changes       int // of the attempt's sequences, when it was bound
-	bindsTime     bool
+	types         []uint32
+	bindsTime     bool // until it is made, only that it may
+	asItIs        bool // its text is not looked at
 	made          bool
 	admitted      bool
 
@@ -66,12 +68,13 @@ func (v *Values) Plan(st Statement, types []uint32, scope effects.Scope) *Plan {
 	if p := v.plan; p != nil && p.At == st.At && p.scope == scope && !p.admitted && bytes.Equal(p.Text, st.Text) && bytes.Equal(p.Bind, st.Bind) {
 		return p
 	}
-	bindsTime := v.keepsTime && bindsTime(st.Bind, types)
+	const quickBind = 4 << 10
+	bindsTime := v.keepsTime && (len(st.Bind) > quickBind || bindsTime(st.Bind, types))
 	if !Matters(st.Effects) && !st.Unseen && !bindsTime && st.Effects.Kind != effects.DiscardSequences {
 		return nil
 	}
 	p := &Plan{
-		Statement: st, scope: scope, rest: st.Effects, bindsTime: bindsTime,
+		Statement: st, scope: scope, rest: st.Effects, types: types, bindsTime: bindsTime,
 		keepsDoubtful: v.keepsDoubtful, keepsTime: v.keepsTime, time: v.time, changes: v.changes,
 	}
 	if at, found := v.find(st.At); found {
@@ -81,14 +84,19 @@ func (v *Values) Plan(st Statement, types []uint32, scope effects.Scope) *Plan {
 		}
 	}
 	onlyTime := !generates(st.Effects) && st.Effects.Flags&effects.ReadsSequence == 0
-	if p.made = st.Text == nil || st.Unseen || !Matters(st.Effects) || onlyTime && !v.keepsTime; !p.made {
+	p.asItIs = st.Text == nil || st.Unseen || !Matters(st.Effects) || onlyTime && !v.keepsTime
+	if p.made = p.asItIs && !bindsTime; !p.made {
 		p.detach()
 	}
 	return p
 }
 
-// detach copies what is the journal's.
-func (st *Statement) detach() { st.Text, st.Bind = bytes.Clone(st.Text), bytes.Clone(st.Bind) }
+// detach copies what is the journal's. A prepared statement has its own text.
+func (st *Statement) detach() {
+	if st.Bind = bytes.Clone(st.Bind); st.Bind == nil {
+		st.Text = bytes.Clone(st.Text)
+	}
+}
 
 // Made reports whether the plan is ready.
 func (p *Plan) Made() bool { return p == nil || p.made }
@@ -117,7 +125,9 @@ type planner struct {
 // Make parses the text, which can take long. It may run on any thread. A statement that it
 // cannot rewrite keeps its text and all its effects, and is then either refused or judged by its replies.
 func (p *Plan) Make() {
-	p.made = true
+	if p.made, p.bindsTime = true, p.bindsTime && bindsTime(p.Bind, p.types); p.asItIs {
+		return
+	}
 	tree := parse(p.Text, p.scope.Lexing)
 	if tree == nil || !evaluates(tree) {
 		p.showsUnkept = generates(p.Effects) && len(p.shown.rows) > 0

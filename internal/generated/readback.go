@@ -3,7 +3,6 @@ package generated
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -52,8 +51,7 @@ func (in *insertion) selections(columns []string) (found []selection) {
 	untouched := !in.Effects.RunsCode
 	for _, e := range in.later {
 		st := e.Effects
-		if e.followsGap || e.Unseen || st.Kind == effects.RollbackTo || st.Kind == effects.Execute || st.Flags&(effects.Opaque|effects.ResetsAll) != 0 || st.SetsAny ||
-			slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !strings.Contains(set.Name, ".") }) {
+		if e.mayChangeNames() || st.Kind == effects.RollbackTo || e.Text == nil {
 			break
 		}
 		if !e.Query.ComputesNames() && !slices.Contains(e.Query.Names(), table.Relname) {
@@ -79,6 +77,15 @@ func (in *insertion) selections(columns []string) (found []selection) {
 	return found
 }
 
+// mayChangeNames reports whether a name may mean another object from this statement on.
+func (e entry) mayChangeNames() bool {
+	st := e.Effects
+	return e.followsGap || e.Unseen || st.Flags&(effects.Opaque|effects.ResetsAll) != 0 || st.SetsAny ||
+		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
+			return slices.Contains([]string{"", "search_path", "role", "session_authorization"}, set.Name)
+		})
+}
+
 // leavesAlone reports whether the text of a write deletes nothing, and sets none of the columns.
 func leavesAlone(tree *pg.Node, columns []string) bool {
 	switch n := tree.GetNode().(type) {
@@ -95,7 +102,8 @@ func leavesAlone(tree *pg.Node, columns []string) bool {
 
 func (in *insertion) selectionOf(e entry, n *pg.SelectStmt) selection {
 	s := selection{entry: e, shown: shownColumns(n.TargetList, n.FromClause[0].GetRangeVar(), in.table, true), equal: map[int]value{}}
-	s.whole = e.oneRow && !e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil
+	s.whole = e.oneRow && !e.moreRows && len(column(e.rows, nil, 0)) == 1 && // the tag counts only the last Execute's
+		!e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil
 	for terms := []*pg.Node{n.WhereClause}; len(terms) > 0 && n.WhereClause != nil; terms = terms[1:] {
 		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
 			terms = append(terms, and.Args...)

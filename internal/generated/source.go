@@ -95,7 +95,7 @@ func (m *planner) readBack(s *source, only bool) []value {
 		return nil
 	}
 	for _, e := range m.later {
-		if e.Unseen || overlap(e.Effects.Sequences, s.sequences) {
+		if e.mayChangeNames() || overlap(e.Effects.Sequences, s.sequences) {
 			break
 		}
 		if only = only && len(e.Effects.Sequences) == 0; !e.told || e.Effects.Overloads {

@@ -92,7 +92,11 @@ func coalesce(args ...*pg.Node) *pg.Node {
 
 // inTurn gives each row of a query the next of some values. One row too many is an error, even if it would not be inserted.
 func inTurn(texts []string, builtinType string) *pg.Node {
-	return cast(parseExpression(`coalesce(('{`+strings.Join(texts, ",")+`}'::pg_catalog.text[])[pg_catalog.row_number() over ()], 'one row too many')`), builtinType)
+	next := parseExpression(`coalesce((''::pg_catalog.text[])[pg_catalog.row_number() over ()], 'one row too many')`)
+	for array := range find[*pg.TypeCast](next) {
+		array.Arg = literal("{" + strings.Join(texts, ",") + "}")
+	}
+	return cast(next, builtinType)
 }
 
 // lastName returns the last part of a dotted name.

@@ -32,7 +32,7 @@ type Statement struct {
 
 // Matters reports whether a statement may generate a value, or read one back.
 func Matters(st *effects.Statement) bool {
-	return generates(st) || st.Flags&(effects.ReadsSequence|effects.TransactionTime) != 0
+	return generates(st) || st.Flags&(effects.ReadsSequence|effects.TransactionTime|effects.CopyIn) != 0
 }
 
 // Unkeepable reports whether the rows of a statement are likely to show a generated value that no replay can keep.
@@ -56,6 +56,7 @@ type entry struct {
 type replies struct {
 	rows           []byte // whole DataRows, but for the last if there was no room
 	end            int    // of the latest, in the transaction's output
+	moreRows       bool   // only the first are kept of a statement that generates nothing
 	completed      bool
 	noRows, oneRow bool // by its tag
 	told           bool // the client has had all that, and so has a quorum
@@ -69,7 +70,7 @@ type Values struct {
 	disordered bool      // portals have run in another order
 	time       time.Time // of the run that the client knows
 
-	// What a replay keeps. The last two bring refusals of their own, so they are kept only if the client has seen them.
+	// What a replay keeps. Each costs time and brings refusals, so it waits for a sign that the client has seen such a value.
 	keepsShown, keepsDoubtful, keepsTime bool
 
 	run
@@ -80,7 +81,8 @@ type run struct {
 	sequences
 	began          [8]byte // its now(), in binary; zero if it has not been asked
 	latest         Ticket
-	watched        int // statements to come that may read a generated value back
+	generating     Ticket // of the last statement that may
+	watched        int    // statements to come that may read a generated value back
 	gap            bool
 	plan           *Plan        // that has been made for the next statement
 	rewrites       bool         // a text of a plan's has yet to be answered
@@ -90,7 +92,7 @@ type run struct {
 }
 
 // Watches reports whether statements that do not matter by themselves must be noted too.
-func (v *Values) Watches() bool { return v.watched > 0 }
+func (v *Values) Watches() bool { return v.watched > 0 || v.generating > v.latest }
 
 // Skip follows a statement that is not noted.
 func (v *Values) Skip() { v.gap = true }
@@ -108,6 +110,9 @@ func (v *Values) Note(st Statement) Ticket {
 	}
 	if !found {
 		v.entries, v.size = append(v.entries, e), v.size+int(unsafe.Sizeof(e))
+	}
+	if generates(st.Effects) {
+		v.generating = Ticket(at + 1)
 	}
 	return Ticket(at + 1)
 }
@@ -132,7 +137,9 @@ func (v *Values) open(t Ticket, end int) *entry {
 // Rows takes some of a statement's DataRows, or part of one, which end at that place in the output. At most so many bytes are kept in all.
 func (v *Values) Rows(t Ticket, rows []byte, end, most int) {
 	switch e := v.open(t, end); {
-	case e == nil, len(e.rows) > 0 && !generates(e.Effects):
+	case e == nil:
+	case len(e.rows) > 0 && !generates(e.Effects):
+		e.moreRows = true
 	case v.size+len(rows) > most:
 		v.Forget()
 	default:
@@ -172,17 +179,20 @@ func (v *Values) Rewind(told int) {
 			v.size -= len(e.rows)
 			e.replies = replies{} // a new primary may give these values to others
 		}
-		v.keepsShown = v.keepsShown || len(e.rows) > 0
+		if e.detach(); len(e.rows) > 0 && (e.Effects.Keepable || e.Effects.MakesUUID || e.Effects.Flags&effects.ReadsSequence != 0) {
+			v.keepsShown = true
+		}
 		if !v.keepsTime && showsTime(e.rows, v.time) {
 			v.keepsTime, v.keepsDoubtful = true, true
 		}
 	}
-	if v.run = (run{}); !v.keepsShown {
-		v.entries, v.size = nil, 0
-	}
-	for i := range v.entries {
-		v.entries[i].detach()
-	}
+	v.run = run{}
+}
+
+// mayHaveReadBack reports whether the client has had rows since a value was generated.
+func (v *Values) mayHaveReadBack() bool {
+	first := slices.IndexFunc(v.entries, func(e entry) bool { return generates(e.Effects) })
+	return first >= 0 && slices.ContainsFunc(v.entries[first:], func(e entry) bool { return e.told && len(e.rows) > 0 })
 }
 
 // Keeps reports whether statements must come by Plan and Admit, one at a time, until the transaction ends.
@@ -191,6 +201,8 @@ func (v *Values) Keeps() bool { return v.keepsShown || v.keepsTime }
 // Retry follows a replay that has diverged, and reports whether another would keep more.
 func (v *Values) Retry() bool {
 	switch {
+	case !v.Keeps() && v.mayHaveReadBack():
+		v.keepsShown = true
 	case v.passedDoubtful && !v.keepsDoubtful:
 		v.keepsDoubtful = true
 	case v.passedTime && !v.keepsTime:

@@ -1,9 +1,12 @@
 package generated
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/effects"
@@ -16,10 +19,10 @@ const sequence = 20001
 // transaction stands for the relay. test/commit has the rules that need a server's catalog.
 type transaction struct {
 	Values
-	t      *testing.T
-	scope  effects.Scope
-	sent   []Statement
-	output int
+	t             *testing.T
+	scope         effects.Scope
+	sent          []Statement
+	output, limit int
 }
 
 func begin(t *testing.T) *transaction {
@@ -28,7 +31,7 @@ func begin(t *testing.T) *transaction {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &transaction{t: t, scope: effects.Scope{Analyzer: a, Lexing: effects.Lexing{Encoding: "UTF8"}}}
+	return &transaction{t: t, limit: 1 << 10, scope: effects.Scope{Analyzer: a, Lexing: effects.Lexing{Encoding: "UTF8"}}}
 }
 
 // run is a first run, which gives rows of one column.
@@ -44,10 +47,10 @@ func (x *transaction) answer(st Statement, rows ...string) {
 	for _, row := range rows {
 		msg, _ := (&pgproto3.DataRow{Values: [][]byte{[]byte(row)}}).Encode(nil)
 		x.output += len(msg)
-		x.Rows(ticket, msg, x.output, 1<<10)
+		x.Rows(ticket, msg, x.output, x.limit)
 	}
 	x.output++
-	x.Completed(ticket, nil, x.output)
+	x.Completed(ticket, fmt.Append(nil, "SELECT ", len(rows)), x.output)
 }
 
 // again returns the text that a replay sends for a statement.
@@ -138,6 +141,28 @@ func TestRowsStayWithinTheirLimit(t *testing.T) {
 	if x.Rewind(x.output); x.Size() != 0 || x.Keeps() || x.Divergence() != replay.JournalFull {
 		t.Errorf("%d bytes are kept", x.Size())
 	}
+}
+
+func TestTooManyValuesAreRefused(t *testing.T) {
+	x := begin(t)
+	x.limit = 4 << 20
+	x.run("select gen_random_uuid() from t", slices.Repeat([]string{uuid.NewString()}, longestText/30)...)
+	x.Rewind(x.output)
+	if _, cause := x.again(0); cause != replay.ShowsGenerated {
+		t.Errorf("got %q", cause)
+	}
+}
+
+// Rewriting takes time, and the whole fleet waits.
+func TestNothingIsKeptUntilItSeemsToHaveBeenSeen(t *testing.T) {
+	x := begin(t)
+	x.run("insert into t (v) values ('a')")
+	x.run("select id from t where v = 'a'", "7")
+	if x.Rewind(x.output); x.Keeps() || !x.Retry() {
+		t.Fatal("only a second replay should keep anything")
+	}
+	x.Rewind(0)
+	x.want(0, "'7'")
 }
 
 func TestWordsForTheTime(t *testing.T) {

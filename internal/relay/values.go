@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -42,21 +41,26 @@ func (s *Session) notesValues(stmts []effects.Statement) bool {
 			return true
 		}
 	}
-	w.values.Skip()
 	return false
 }
 
 // notePiece follows statements of a Query that are being sent, and returns the ticket of the first.
 func (s *Session) notePiece(stmts []effects.Statement, start int) (first generated.Ticket) {
-	if c := &s.w.script; c.sets != nil || !s.notesValues(stmts) {
+	w := s.w
+	if !s.notesValues(stmts) || w.script.sets != nil {
+		w.values.Skip()
 		return 0
 	}
 	for i := range stmts {
 		var text []byte
-		if stmts[i].Flags&effects.ReadsSequence != 0 || s.w.values.Watches() {
+		if stmts[i].Flags&effects.ReadsSequence != 0 || w.values.Watches() {
 			text = s.statementText(start + i)
 		}
-		first = cmp.Or(first, s.w.values.Note(s.asGenerating(s.w.script.query, &stmts[i], start+i, text, nil)))
+		if ticket := w.values.Note(s.asGenerating(w.script.query, &stmts[i], start+i, text, nil)); i == 0 {
+			first = ticket
+		} else if first+ticket != 0 && (first == 0 || int(ticket-first) != i) {
+			w.values.Forget() // an earlier run has cut the Query elsewhere
+		}
 	}
 	return first
 }
@@ -78,6 +82,7 @@ func boundText(st *session.Statement) []byte {
 // noteBound is notePiece for a Bind.
 func (s *Session) noteBound(st *session.Statement, stmts []effects.Statement, bind []byte) generated.Ticket {
 	if len(stmts) != 1 || !s.notesValues(stmts) {
+		s.w.values.Skip()
 		return 0
 	}
 	return s.w.values.Note(s.asGenerating(st.Query, &stmts[0], 0, boundText(st), bind))

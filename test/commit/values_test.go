@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -192,11 +193,41 @@ func TestReplayKeepsGeneratedValues(t *testing.T) {
 				t.Fatalf("%s has failed with no fault", c.name)
 			}
 		}
-		r.KillPrimary(t)
+		for range 2 {
+			r.Healthy(t)
+			r.KillPrimary(t)
+			admin.Exec(t, "insert into ledger values ('waits for the replays')")
+		}
 		for slot, c := range cases {
 			t.Run(c.name, func(t *testing.T) { c.finish(t, clients[slot], seen[slot]) })
 		}
 	}, func(_ string, f *config.File) { f.Agent.Settings = map[string]any{"autovacuum": "off"} })
+}
+
+// Whoever waits for a row must not get it ahead of a replay: ids drawn under its lock would be
+// out of order, and an upsert would bring a deleted row back with its old id.
+func TestKeptValuesStayBehindTheirLocks(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin, first, second := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, valuesSchema, "insert into t values (-1, 'old')")
+		seen := first.Exec(t, "begin", "insert into t (v) values ('old'), ('a') on conflict (v) do update set n = 1 returning id")
+		_, err := second.Do("Query delete from t where v = 'old'; insert into t (v) values ('b') returning id | until nothing")
+		testkit.Must(t, err)
+		testkit.Eventually(t, "the second waits", func() error {
+			if pgtest.Exec(t, r.PrimaryNode(t).DSN, "select 1 from pg_locks where not granted") == nil {
+				return errors.New("not yet")
+			}
+			return nil
+		})
+		r.KillPrimary(t)
+		first.Exec(t, "commit")
+		replies, err := second.Must("until ReadyForQuery")
+		testkit.Must(t, err)
+		want := []string{seen[1] + " a", replies.Of("DataRow")[0] + " b"}
+		if got := admin.Exec(t, "select id, v from t order by id"); !slices.Equal(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	})
 }
 
 func (c generating) finish(t *testing.T, client *pgtest.Client, seen []string) {
