@@ -141,13 +141,16 @@ func (c *checklist) agent(f *config.File) {
 	if len(f.Nodes) < 3 {
 		c.warn("a failover needs at least 3 nodes, and the file names %d", len(f.Nodes))
 	}
-	var etcds int
+	var etcds, voters int
 	for _, n := range f.Nodes {
 		if n.EtcdPeer != "" {
 			etcds++
 		}
+		if !n.Placement().NonVoter {
+			voters++
+		}
 	}
-	if want := config.EtcdMembers(len(f.Nodes)); etcds > 0 && etcds < want {
+	if want := config.EtcdMembers(voters); etcds > 0 && etcds < want {
 		c.warn("etcd is embedded in only %d of the nodes, so it survives fewer losses than the database, and no failover is possible without it; give %d nodes etcd addresses", etcds, want)
 	}
 }

@@ -186,6 +186,9 @@ func (d *Local) playFaults(ctx context.Context, stage *fault.Stage, clients *tra
 			if played = append(played, record); err != nil {
 				return played, err
 			}
+			if d.Cluster.Zones > 0 {
+				clients.CountFaultReads(ctx)
+			}
 			failovers += record.Failovers
 			d.Watcher.Healed(record)
 		}

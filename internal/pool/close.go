@@ -41,8 +41,8 @@ func (s *Scheduler) closeOldest(may func(*Backend) bool) Decision {
 
 // move makes room for a line that the last turn left short. The backend serves nobody between its closing and the next login.
 func (s *Scheduler) move(l *Line) Decision {
-	r := l.First()
-	if l.lacks == 0 || r == nil || len(s.backends) < s.facts.Share || s.census[Closing] > 0 {
+	r, room := l.First(), s.facts.Share-len(s.backends)
+	if l.lacks == 0 || r == nil || s.census[Closing] > 0 || room > 0 && (!s.zoned(l) || l.deficit() > 0 || room > s.claimed()) {
 		return nil
 	}
 	to := s.toDial(l)
@@ -51,12 +51,14 @@ func (s *Scheduler) move(l *Line) Decision {
 		switch {
 		case to == nil:
 			return false
+		case b.Line == l && s.zoned(l) && !r.Urgent && s.near(b.Node.Name) != s.near(to.Name):
+			return !b.reserved() && s.mayCrossZones(b, to, r)
+		case room > 0: // though others claim it
+			return false
 		case b.Line != l:
 			return s.mayTake(l, b, idled)
 		case r.Urgent && l.opening < l.urgent.len() && r.Owner.Rate(b) < 0:
 			return true
-		case s.zoned(l) && s.near(b.Node.Name) != s.near(to.Name):
-			return !b.reserved() && (idled > forgottenAfter || s.near(b.Node.Name) && b.Node.open > to.open+1)
 		}
 		return !b.reserved() && (b.Node.open > to.open+1 || to.open == 0 && idled > forgottenAfter) // reads are spread over the replicas
 	})

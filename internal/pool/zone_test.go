@@ -53,3 +53,15 @@ func TestReadsLeaveAZoneThatIsBehindAndComeBack(t *testing.T) {
 		t.Errorf("only %.2f of the reads came back", share)
 	}
 }
+
+func TestReadsLeaveAZoneWithoutRoomAndComeBack(t *testing.T) {
+	g := zonedRig()
+	g.class.Node("replica0").Bar(g.facts.Now + 5*time.Second)
+	if share := g.nearShare(5*time.Second, 6, 0); share > 0.9 || share == 0 || g.class.Replicas.Waiting() > 6*6 {
+		t.Errorf("%.2f of the reads stayed, and %d wait", share, g.class.Replicas.Waiting())
+	}
+	g.nearShare(10*time.Second, 4, 0)
+	if share := g.nearShare(5*time.Second, 4, 0); share < 0.99 {
+		t.Errorf("only %.2f of the reads came back", share)
+	}
+}

@@ -177,7 +177,12 @@ type Fault struct {
 }
 
 // Served counts reads by the kind of server that answered them.
-type Served struct{ Primary, Replica, InZone int }
+type Served struct {
+	Primary, Replica int
+	InZone           int // of both, by a node in the proxy's zone
+	// InFault is those between a fault's start and the cluster's healing, when a zone may have no fresh replica.
+	InFault, InFaultInZone int
+}
 
 // Record is everything known about one run of one load process.
 type Record struct {

@@ -66,6 +66,7 @@ func Build(record *history.Record) *Report {
 	if all := record.Served.Primary + record.Served.Replica; all > 0 {
 		r.ReadsCounted, r.ReplicaReads = true, r.Reads*record.Served.Replica/all
 		r.ZoneReads = r.Reads * record.Served.InZone / all
+		r.FaultReads, r.FaultZoneReads = r.Reads*record.Served.InFault/all, r.Reads*record.Served.InFaultInZone/all
 	}
 	r.measureGaps(record)
 	r.finish(windows)

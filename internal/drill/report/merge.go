@@ -60,6 +60,8 @@ func (r *Report) addTotals(shard *Report) {
 	r.ReadsCounted = r.ReadsCounted || shard.ReadsCounted
 	r.ReplicaReads += shard.ReplicaReads
 	r.ZoneReads += shard.ZoneReads
+	r.FaultReads += shard.FaultReads
+	r.FaultZoneReads += shard.FaultZoneReads
 	r.Ordinary.add(shard.Ordinary)
 	r.Generated.add(shard.Generated)
 	r.Repeatable.add(shard.Repeatable)

@@ -111,6 +111,10 @@ type Report struct {
 	ReplicaShare float64 `json:"replica_share"`
 	ZoneReads    int     `json:"zone_reads,omitempty"` // served in their proxy's zone
 	ZoneShare    float64 `json:"zone_share,omitempty"`
+	// With zones: the part of Reads and of ZoneReads that fell within faults, and ZoneShare without them.
+	FaultReads     int     `json:"fault_reads,omitempty"`
+	FaultZoneReads int     `json:"fault_zone_reads,omitempty"`
+	CalmZoneShare  float64 `json:"calm_zone_share,omitempty"`
 
 	Ordinary   Rescue `json:"ordinary_transactions"`
 	Generated  Rescue `json:"transactions_that_saw_generated_values"`

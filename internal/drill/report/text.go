@@ -40,7 +40,7 @@ func (r *Report) figures() []figure {
 		figures = append(figures, figure{"Longest wait outside a lost zone", r.OtherZonesWait.String()})
 	}
 	if r.ZoneReads > 0 {
-		figures = append(figures, figure{"Reads that stayed in their zone", fmt.Sprintf("%.1f%%", 100*r.ZoneShare)})
+		figures = append(figures, figure{"Reads that stayed in their zone", fmt.Sprintf("%.1f%%; between faults, %.1f%%", 100*r.ZoneShare, 100*r.CalmZoneShare)})
 	}
 	if n := r.Replaced(); n > 0 {
 		figures = append(figures, figure{"Workers and keepers ended", fmt.Sprint(n)})

@@ -33,6 +33,9 @@ func (r *Report) finish(windows timeline) {
 		r.ReplicaShare = float64(r.ReplicaReads) / float64(r.Reads)
 		r.ZoneShare = float64(r.ZoneReads) / float64(r.Reads)
 	}
+	if calm := r.Reads - r.FaultReads; calm > 0 {
+		r.CalmZoneShare = min(1, float64(r.ZoneReads-r.FaultZoneReads)/float64(calm))
+	}
 	all := Histogram{}
 	var p99s []Millis
 	for _, start := range slices.Sorted(maps.Keys(windows)) {

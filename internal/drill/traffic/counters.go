@@ -41,6 +41,18 @@ func (t *Traffic) CountReads(ctx context.Context) {
 	asking.Wait()
 }
 
+// CountFaultReads is CountReads for the end of a fault, before which that was called.
+func (t *Traffic) CountFaultReads(ctx context.Context) {
+	t.mu.Lock()
+	before := t.served
+	t.mu.Unlock()
+	t.CountReads(ctx)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.served.InFault += t.served.Primary + t.served.Replica - before.Primary - before.Replica
+	t.served.InFaultInZone += t.served.InZone - before.InZone
+}
+
 func askConsole(ctx context.Context, dsn string) (served history.Served, err error) {
 	cfg, err := pgx.ParseConfig(dsn)
 	if err != nil {
