@@ -408,6 +408,11 @@ func BenchmarkCatalog(b *testing.B) {
 					}
 				})
 			}
+			b.Run("FullPassThatFindsNothing", func(b *testing.B) {
+				for b.Loop() {
+					f.read(b, conn, Changes{All: true})
+				}
+			})
 			b.Run("LoadCatalog", func(b *testing.B) {
 				for b.Loop() {
 					load(b, conn)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/zeebo/xxh3"
+
+	"holdfast/internal/probe"
 )
 
 // A backend hears of every change to its database's catalog, and drops parts of its
@@ -35,7 +37,8 @@ const (
  union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger
  union all select hash_record_extended((oid, xmin), 10) from pg_language
  union all select hash_record_extended((oid, xmin), 7) from pg_type where oid >= 16384 and typrelid = 0 and typelem = 0) rows (hash)`
-	smallRow = `select 0, 0, concat(sign, pg_conf_load_time()) from (` + smallCatalogs + `) small (sign)`
+	smallSign = `concat(sign, pg_conf_load_time(), (` + probe.MayAskChanged + `)) from (` + smallCatalogs + `) small (sign)`
+	smallRow  = `select 0, 0, ` + smallSign
 )
 
 // pollState is what a connection keeps between calls of Invalidated.
@@ -127,6 +130,9 @@ func stampQuery(condition string) string {
 	}
 	return strings.Join(parts, " union all ") + " order by 1"
 }
+
+// passQuery reads all the stamps, and as one more source the sign of the small catalogs.
+var passQuery = fmt.Sprintf("(%s) union all select %d, %s order by 1", stampQuery(">= 16384"), len(stampSources), smallSign)
 
 type stamps map[nodeID]uint64
 

@@ -31,7 +31,8 @@ type Store struct {
 	users    map[nodeID]int // of each function and body
 	builtins *builtins
 	horizon  string // see horizonQuery; as of the last pass
-	small    string // see smallCatalogs; as of the last reading, unless that was a full pass
+	small    string // see smallCatalogs; as of the last reading
+	passed   uint64 // edits, as of the last full pass
 }
 
 type stored struct {
@@ -225,7 +226,9 @@ func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err e
 	}
 	if err == nil {
 		s.apply(r.found, c.Names, c.All)
-		s.horizon, s.small = horizon, r.small
+		if s.horizon, s.small = horizon, r.small; c.All {
+			s.passed = s.edits
+		}
 	}
 	return err
 }
@@ -421,14 +424,21 @@ func (r *reading) leavesDangling() bool {
 	return false
 }
 
+// byStamps is a full pass. Statements wait for one after each ANALYZE and temporary table, so one that finds nothing runs a single prepared query.
 func (r *reading) byStamps(ctx context.Context) error {
+	const name = "holdfast_pass"
+	var ids []nodeID
 	stamps := stamps{}
-	r.small = "" // they may change, and change back to what the last sign says
-	err := eachRow(ctx, r.conn, "set local enable_seqscan = on;"+stampQuery(">= 16384"), stamps.add)
+	err := eachRow(ctx, r.conn, prepared(r.conn, name, passQuery, true)+"execute "+name, func(_ int, found row) {
+		if int(found.oid(0)) == len(stampSources) {
+			ids = r.noteSmall(ids, found.text(1))
+		} else {
+			stamps.add(0, found)
+		}
+	})
 	if err != nil {
 		return err
 	}
-	ids := []nodeID{databaseUnit, bindingsUnit}
 	for id, stamp := range stamps {
 		if old := r.get(id); old == nil || old.stamp != stamp {
 			ids = append(ids, id)
@@ -441,7 +451,10 @@ func (r *reading) byStamps(ctx context.Context) error {
 			}
 		}
 	}
-	if !r.whole || len(ids) > mostByOID {
+	if r.whole && len(ids) == 0 && len(r.found) == 0 && r.passed == r.edits {
+		return nil
+	}
+	if ids = append(slices.DeleteFunc(ids, unstamped), databaseUnit, bindingsUnit); !r.whole || len(ids) > mostByOID {
 		ids = nil
 	}
 	if _, err := r.load(ctx, ids); err != nil {
