@@ -134,17 +134,20 @@ func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
 	}
 	if code != "" {
 		i.Errors[code]++
-		if op.Kind == history.Lookup || op.Kind == history.Peek {
+		if (op.Kind == history.Lookup || op.Kind == history.Peek) && !lostState(op, code) {
 			i.ReadErrors++
 		}
 	}
 }
 
+// lostState reports whether the session was ended for what it held, and not for the statement that met the error.
+func lostState(op *history.Op, code string) bool { return op.Dropped && op.Holds && code == "08006" }
+
 func (i *Impact) countDrop(op *history.Op, code string, lostProxy bool) {
 	switch {
 	case op.Dropped && lostProxy:
 		i.DroppedWithProxy++
-	case op.Dropped && op.Holds && code == "08006":
+	case lostState(op, code):
 		i.DroppedWithState++
 	case op.Dropped:
 		i.Dropped++
