@@ -6,7 +6,8 @@ stream_set_blocking(STDIN, false);
 
 function place(PDO $db, string $order) {
     $db->beginTransaction();
-    $insert = $db->prepare('insert into orders (name) values (?) returning id, placed');
+    $time = mt_rand(0, 2) ? 'clock_timestamp()' : 'placed'; // a replay can match only the second
+    $insert = $db->prepare("insert into orders (name) values (?) returning id, $time");
     $insert->execute([$order]);
     $id = $insert->fetchColumn();
     $db->prepare('update stock set sold = sold + 1 where item = ?')->execute([mt_rand(1, 200)]);

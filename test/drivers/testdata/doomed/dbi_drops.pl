@@ -10,7 +10,7 @@ my $told = eval {
     {
         my $insert = $db->prepare('insert into ledger values (?, ?)');
         $insert->execute('dbi', $_) for 1, 2;
-        my $read = $db->prepare('select *, now() from ledger');
+        my $read = $db->prepare('select *, clock_timestamp() from ledger');
         $read->execute;
         print "open\n";
         <STDIN>;
