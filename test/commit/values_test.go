@@ -173,6 +173,7 @@ func TestReplayKeepsGeneratedValues(t *testing.T) {
 	for _, c := range otherRows {
 		c.admin = "insert into doc values (-1, '00000000-0000-4000-8000-000000000001', 'old')"
 		c.holds = "select count(*) = 2 and count(distinct u) = 2 from (select u::text from doc union all select v from stamp) both_tables"
+		c.before = append([]string{insertOne}, c.before...) // or the replay would look for nothing to keep
 		cases = append(cases, c)
 	}
 	eachRig(t, func(t *testing.T, r *rig) {
