@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -120,14 +121,14 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.end(e)
 		return
 	}
-	if w.started && s.backend != nil && (s.pin != "" || w.opaque || w.flags&effects.SessionLock != 0) {
-		s.doom = errHoldingLost(cmp.Or(s.pin, s.lostState(), "its advisory locks"))
+	if w.started && s.backend != nil && (s.pin != 0 || w.opaque || w.flags&effects.SessionLock != 0) {
+		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
 	}
 	if w.commit.Phase() != replay.Proven {
 		s.undoDiscard()
 	}
 	s.loseSequences()
-	if w.started || s.pin == "" {
+	if w.started || s.pin == 0 {
 		s.abandon()
 	}
 	if w.started || w.recovered {
@@ -177,7 +178,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 func (s *Session) abandon() {
 	w, b := s.w, s.backend
 	if b == nil {
-		s.setPin("")
+		s.setPin(0)
 		return
 	}
 	started := w != nil && w.started
@@ -186,7 +187,7 @@ func (s *Session) abandon() {
 		s.leaveUnjudged()
 	}
 	switch {
-	case s.pin != "":
+	case s.pin != 0:
 		b.tainted = true
 	case !started, w.seat.followed() && len(b.users) > 1:
 	case w.read, w.onlyPrepared():
@@ -197,7 +198,7 @@ func (s *Session) abandon() {
 		s.run(sqlRollback, support)
 		s.endSegment()
 	}
-	s.setPin("")
+	s.setPin(0)
 	b.orphan(s)
 	if running && s.closed && len(b.users) == 1 && !b.tainted {
 		b.signal()

@@ -13,7 +13,7 @@ import (
 // A transaction that may have committed can lose its backend before it is judged again. If it ran a new definition, that may
 // have left something in the session. The session ends only once that is found, before its client is answered or at its next statement.
 
-const lostToDefinition = "whatever a definition that had just changed has left in it"
+var errLostToDefinition = errStateLost(replay.SchemaChanged, "whatever a definition that had just changed has left in it")
 
 // unjudged is such a transaction whose client could be kept waiting no longer.
 type unjudged struct {
@@ -135,7 +135,7 @@ func (s *Session) judgedLate() bool {
 		}
 	})
 	if left {
-		s.fail(errHoldingLost(lostToDefinition))
+		s.fail(errLostToDefinition)
 	}
 	return !left
 }

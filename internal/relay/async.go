@@ -20,7 +20,7 @@ const lasting = effects.Holds | effects.Opaque | effects.Schema | effects.Outsid
 // was, so that there is nothing to take back if a failover undoes it.
 func (s *Session) leavesNothing() bool {
 	w := s.w
-	return w.flags&lasting == 0 && w.commit.Risk() == replay.Risk{} && !w.resync && s.pin == "" && s.nextPin() == "" &&
+	return w.flags&lasting == 0 && w.commit.Risk() == replay.Risk{} && !w.resync && s.pin == 0 && s.nextPin() == 0 &&
 		!w.delta.Any(session.Outlasting)
 }
 

@@ -52,7 +52,7 @@ func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.A
 func (b *Backend) owner() control.Owner {
 	o := control.Owner{Backend: b.id.PID}
 	if s := b.served(); s != nil && s.hub == nil {
-		o.Session, o.Sure = s.key.PID, s.pin != ""
+		o.Session, o.Sure = s.key.PID, s.pin != 0
 	}
 	return o
 }

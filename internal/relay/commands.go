@@ -326,7 +326,7 @@ type discarded struct {
 func (s *Session) undoDiscard() {
 	if d := s.w.discarded; d != nil {
 		if s.settings, s.sequences, s.eager = d.settings, d.sequences, (eagerSettings{}); d.listened {
-			s.doom = errHoldingLost(pinListen)
+			s.doom = errHoldingLost(session.Channels)
 		}
 	}
 }

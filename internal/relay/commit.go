@@ -44,7 +44,7 @@ type ending struct {
 	noticed   int // bytes, by its commit
 	retries   int
 	rollbacks int
-	holdings  string
+	holdings  leftBehind
 	resync    bool // the backend has lost the settings from the startup packet
 
 	discarded      *discarded
@@ -161,7 +161,7 @@ func (s *Session) sendEpilogue() {
 	s.readSettings(epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(epilogue)
-	if w.flags&effects.Holds != 0 && s.pin != pinOpaque { // even plain DDL, by a default search path
+	if w.flags&effects.Holds != 0 && s.pin != session.Unnamed { // even plain DDL, by a default search path
 		s.run(sqlHoldings, epilogue).reads = holdings
 	}
 	if w.commit.Risk().Barrier {
@@ -294,13 +294,13 @@ func (s *Session) finish() {
 		s.noteParameters()
 	}
 	s.setPin(s.nextPin())
-	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && s.pin != ""
+	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && s.pin != 0
 	s.observeCost()
-	if w.flags&effects.Opaque != 0 && s.pin == "" {
+	if w.flags&effects.Opaque != 0 && s.pin == 0 {
 		b.tainted = true // it failed, but may have got far enough
 	}
 
-	if s.pin == "" {
+	if s.pin == 0 {
 		s.release()
 	} else {
 		b.resume()

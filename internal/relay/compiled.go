@@ -130,7 +130,7 @@ func (c *compiled) isCurrent(s *Session) bool {
 			c.outdated, c.misleads = c.outdated || now.Hash != then.Hash, c.misleads || now.Misleads(then)
 		}
 	}
-	if s.w.started || s.pin != "" {
+	if s.w.started || s.pin != 0 {
 		return !c.misleads
 	}
 	return !c.outdated
@@ -215,7 +215,7 @@ func (s *Session) checkCompiled(stmts []effects.Statement) step {
 	}
 	var more needs
 	var declares []string
-	compiles, runsCode, foresees := false, false, !w.started && !w.read && s.pin == "" && s.told != nil
+	compiles, runsCode, foresees := false, false, !w.started && !w.read && s.pin == 0 && s.told != nil
 	for i := range stmts {
 		st := &stmts[i]
 		if body := s.executes(st); body != nil {

@@ -37,7 +37,7 @@ func (s *Session) gotSource(e *expect, row *wire.Reader) {
 	}
 }
 
-func (s *Session) hasRoomToPin() bool { return s.pin != "" || s.r.pinned < pool.Most(s.r.view.Share) }
+func (s *Session) hasRoomToPin() bool { return s.pin != 0 || s.r.pinned < pool.Most(s.r.view.Share) }
 
 // readPrivileged asks, in the epilogue, for a setting that not every user may read.
 func (s *Session) readPrivileged(name string) {

@@ -110,7 +110,7 @@ func (s *Session) admitted(needsCatalog bool) bool {
 
 func (s *Session) waitAtGate() {
 	r, w := s.r, s.w
-	if !w.started && s.pin == "" {
+	if !w.started && s.pin == 0 {
 		s.release()
 	}
 	if w.due == 0 {

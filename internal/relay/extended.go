@@ -331,7 +331,7 @@ func (s *Session) closeObject(msg []byte) {
 		return
 	}
 	// A portal may also be a cursor, which only the backend knows.
-	remote := w.pending > 0 || kind == 'P' && (w.started || s.pin != "" && !w.dead())
+	remote := w.pending > 0 || kind == 'P' && (w.started || s.pin != 0 && !w.dead())
 	if remote && !s.enter(nil, nil, nil) {
 		return
 	}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"strings"
 
 	"holdfast/internal/replay"
 	"holdfast/internal/wire"
@@ -38,26 +37,6 @@ var codeCauses = map[string]replay.Cause{
 	codeTooMany:       replay.OverLimit,
 	"53200":           replay.NoMemory,
 	"3D000":           replay.LoginRevoked,
-}
-
-// errHoldingLost is errStateLost for what pins a session, or would have.
-func errHoldingLost(what string) *wire.Error {
-	cause := replay.SessionSettings
-	switch {
-	case what == pinOpaque:
-		cause = replay.UnknownState
-	case what == lostToDefinition:
-		cause = replay.SchemaChanged
-	case strings.HasPrefix(what, pinListen):
-		cause = replay.Listener
-	case strings.Contains(what, pinTemporary):
-		cause = replay.TemporaryTables
-	case strings.Contains(what, "advisory locks"):
-		cause = replay.AdvisoryLocks
-	case strings.Contains(what, "held cursors"):
-		cause = replay.HeldCursors
-	}
-	return errStateLost(cause, what)
 }
 
 // report counts and logs an error of the proxy's that the client is being sent, and returns it.

@@ -61,7 +61,7 @@ func sortedUnion(a, b []string) []string {
 func (b *Backend) Fit(s *Session) fitness {
 	n := &s.w.needs
 	switch {
-	case s.pin != "":
+	case s.pin != 0:
 		return use
 	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
 		n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
@@ -89,7 +89,7 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	if w.status == wire.Failed {
 		return step{}
 	}
-	if !w.started && s.pin == "" && !w.needs.noTemp && s.changesTempBuffers(stmts) {
+	if !w.started && s.pin == 0 && !w.needs.noTemp && s.changesTempBuffers(stmts) {
 		return restartWith(needs{noTemp: true})
 	}
 	if next := s.checkComputed(stmts, bind); next.kind != proceed {

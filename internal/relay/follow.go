@@ -86,5 +86,5 @@ func (s *Session) lead() {
 // that others have been sent behind.
 func (s *Session) crowded() bool {
 	w, b := s.w, s.backend
-	return w.seat.followed() && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.commit.Risk().Barrier || s.nextPin() != "")
+	return w.seat.followed() && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.commit.Risk().Barrier || s.nextPin() != 0)
 }

@@ -258,7 +258,7 @@ func (r *Relay) DescribeClients() []ClientInfo {
 	for _, s := range r.sessions {
 		info := ClientInfo{
 			PID: s.key.PID, User: s.class.User, Database: s.class.Database, Address: s.address, State: "idle",
-			Age: r.now - s.since, Pin: s.pin, Settings: s.settings.Len(), Statements: s.statements.Len(),
+			Age: r.now - s.since, Pin: s.pin.String(), Settings: s.settings.Len(), Statements: s.statements.Len(),
 		}
 		info.Application, _ = s.settings.Get("application_name")
 		if s.w != nil {

@@ -199,7 +199,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if !w.surveyed && db.replicas.Have.Outdated(db.analyzer, q) {
 		w.solo = true
 	}
-	if w.refresh != 0 || s.pin == pinOpaque {
+	if w.refresh != 0 || s.pin == session.Unnamed {
 		return
 	}
 	// What follows a change that came through no proxy is usually a statement that names something new.
@@ -384,7 +384,7 @@ func (s *Session) lacksSettings(stmts []effects.Statement) (lacks bool) {
 			}
 		}
 	}
-	return lacks || s.pin != pinOpaque && !s.w.opaque && len(s.misread(stmts, nil)) > 0
+	return lacks || s.pin != session.Unnamed && !s.w.opaque && len(s.misread(stmts, nil)) > 0
 }
 
 // moreThan returns those of is's statements that differ from was's, without the settings that were known.

@@ -10,7 +10,7 @@ var closeNothing = wire.AppendText(nil, wire.Close, "S"+noStatement)
 
 // knock starts an attempt on a backend that was idle. A standby's FATAL ends no session, and a pinned backend's is always its session's.
 func (s *Session) knock() {
-	if b := s.backend; !b.replica && s.pin == "" && b.queue.len() == 0 {
+	if b := s.backend; !b.replica && s.pin == 0 && b.queue.len() == 0 {
 		s.send(closeNothing, prelude).reads = knocked
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -97,7 +98,7 @@ func (s *Session) subscribe(name string) bool {
 		s.dropUnheard()
 		s.refuse(c.failure)
 	case !c.live:
-		if !s.w.started && s.pin == "" {
+		if !s.w.started && s.pin == 0 {
 			s.release()
 		}
 		c.waiting = append(c.waiting, s.park(forHub))
@@ -262,7 +263,7 @@ func (h *hub) broadcast(msg []byte) {
 // missNotifications ends a listener, without cutting into a request.
 func (s *Session) missNotifications() {
 	s.stopListening()
-	if s.doom = errHoldingLost(pinListen + "; it may have missed notifications"); s.w == nil {
+	if s.doom = errStateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications"); s.w == nil {
 		s.end(s.doom)
 	}
 }

@@ -42,7 +42,7 @@ func (s *Session) borrows(needed *session.Settings, stmts []effects.Statement) b
 		return false
 	}
 	// A Query cannot share a transaction with the proxy's statement at no cost, unless it writes and so is wrapped anyway.
-	able := s.pin == "" && len(stmts) == 1 && needed != &s.settings &&
+	able := s.pin == 0 && len(stmts) == 1 && needed != &s.settings &&
 		(w.read && w.stackable() && !w.script.active || s.mayStackWrite() && stackableWrite(&stmts[0])) &&
 		!slices.ContainsFunc(stmts[0].Gets, func(get effects.Setting) bool { return get.Param != 0 })
 	if able && !needed.Within(&c.latest) {

@@ -2,10 +2,10 @@ package relay
 
 import (
 	"slices"
-	"strings"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -29,7 +29,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		if w.flags&effects.Schema != 0 || st.Validates {
 			s.backend.private = true // the catalog does not show what it may have left there
 		}
-		if s.noteSoil(st); s.unseen(st) && (s.pin != "" || !w.made.isPlain(st)) {
+		if s.noteSoil(st); s.unseen(st) && (s.pin != 0 || !w.made.isPlain(st)) {
 			flags |= s.class.db.analyzer.WithinReach()
 		}
 		if st.Splices {
@@ -60,7 +60,7 @@ func (s *Session) note(stmts []effects.Statement) {
 // unseen reports whether a statement may use objects that its analysis knows nothing of.
 // After DDL, and beside temporary objects, any name may mean one.
 func (s *Session) unseen(st *effects.Statement) bool {
-	redefined := s.w.flags&effects.Schema != 0 || s.w.flags&effects.Defines == effects.Defines || strings.Contains(s.pin, pinTemporary)
+	redefined := s.w.flags&effects.Schema != 0 || s.w.flags&effects.Defines == effects.Defines || s.pin&session.TemporaryObjects != 0
 	return st.Unseen || redefined && (takesSnapshot(st) || st.Flags&effects.Writes != 0)
 }
 

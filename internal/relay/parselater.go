@@ -36,7 +36,7 @@ func (w *work) onlyPrepared() bool {
 func (s *Session) leaveAfterPreparing() {
 	const patience = 250 * time.Millisecond // for a Bind that is on its way
 	r, w := s.r, s.w
-	if !w.onlyPrepared() || s.pin != "" || w.out.Len() > 0 || w.journal.Verifying() {
+	if !w.onlyPrepared() || s.pin != 0 || w.out.Len() > 0 || w.journal.Verifying() {
 		return
 	}
 	if idle := r.now - w.since; idle >= patience || idle >= sweepEvery && s.class.Primary.First() != nil {

@@ -4,37 +4,37 @@ import (
 	"strings"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
-// What can pin a session to its backend.
-const (
-	pinOpaque = "whatever a statement that is not understood, or a login trigger, left behind"
-	pinListen = "the channels that it listens on"
-
-	pinTemporary = "temporary tables" // among others
-)
-
-// nextPin says what will tie the session to its backend, by what the transaction is known to leave there.
-func (s *Session) nextPin() string {
-	w, pin := s.w, s.pin
-	switch {
-	case s.hub != nil && w.executed:
-		pin = pinListen
-	case w.opaque, w.blind, pin == pinOpaque, w.mayCommit && w.commit.ByItself():
-		pin = pinOpaque
-	case w.holdings == noHoldings:
-		pin = ""
-	case w.holdings != "":
-		pin = w.holdings
-	}
-	return pin
+// leftBehind is what a transaction leaves on its backend.
+type leftBehind struct {
+	read  bool // by the epilogue
+	found session.Holdings
 }
 
-func (s *Session) setPin(pin string) {
-	if s.pin == "" && pin != "" {
+// isNothing reports whether the backend is known to be free of holdings.
+func (l leftBehind) isNothing() bool { return l.read && l.found == 0 }
+
+// nextPin says what will tie the session to its backend, by what the transaction is known to leave there.
+func (s *Session) nextPin() session.Holdings {
+	switch w := s.w; {
+	case s.hub != nil && w.executed:
+		return session.Channels
+	case w.opaque, w.blind, s.pin == session.Unnamed, w.mayCommit && w.commit.ByItself():
+		return session.Unnamed
+	case w.holdings.read:
+		return w.holdings.found
+	}
+	return s.pin
+}
+
+func (s *Session) setPin(pin session.Holdings) {
+	if s.pin == 0 && pin != 0 {
 		s.r.pinned++
-	} else if s.pin != "" && pin == "" {
+	} else if s.pin != 0 && pin == 0 {
 		s.r.pinned--
 	}
 	s.pin = pin
@@ -46,18 +46,35 @@ func (s *Session) mayHaveAcquired() bool {
 	if value, _ := w.delta.Value("search_path"); value != nil {
 		path += *value
 	}
-	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings != "" || strings.Contains(path, "pg_temp"))
+	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings.read || strings.Contains(path, "pg_temp"))
 }
 
 func (w *work) gotHoldings(row *wire.Reader) {
-	var held []string
-	for _, what := range [...]string{pinTemporary, "advisory locks", "held cursors"} {
+	w.holdings.read, w.holdings.found = true, 0
+	for kind := session.TemporaryObjects; kind <= session.HeldCursors; kind <<= 1 {
 		if isTrue(row.Value()) {
-			held = append(held, what)
+			w.holdings.found |= kind
 		}
 	}
-	w.holdings = "its " + strings.Join(held, ", ")
 }
 
-// noHoldings is what gotHoldings makes of an empty list.
-const noHoldings = "its "
+// anyHoldings is what a transaction may have left if the epilogue has not said.
+const anyHoldings = session.TemporaryObjects | session.AdvisoryLocks | session.HeldCursors
+
+// errHoldingLost is errStateLost for what pins a session, or would have.
+func errHoldingLost(lost session.Holdings) *wire.Error {
+	cause := replay.HeldCursors
+	switch {
+	case lost&session.Unnamed != 0:
+		cause = replay.UnknownState
+	case lost&session.Channels != 0:
+		cause = replay.Listener
+	case lost&session.TemporaryObjects != 0:
+		cause = replay.TemporaryTables
+	case lost&session.AdvisoryLocks != 0:
+		cause = replay.AdvisoryLocks
+	}
+	return errStateLost(cause, lost.String())
+}
+
+var errChangesLost = errStateLost(replay.SessionSettings, "the settings or channels that its last transaction may have changed")

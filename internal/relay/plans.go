@@ -45,7 +45,7 @@ func hashPlanned(settings *session.Settings, a *effects.Analyzer) (hash uint64) 
 
 func (s *Session) planningOf(st *session.Statement) planning {
 	w, eager := s.w, s.eagerSettings()
-	if s.pin != "" || w.flags&effects.Opaque != 0 || s.parsesUnseen() ||
+	if s.pin != 0 || w.flags&effects.Opaque != 0 || s.parsesUnseen() ||
 		w.delta.Touches(func(name string) bool { return planMayHold(name, eager.analyzer) }) {
 		return planning{pid: s.key.PID, made: st.Made}
 	}

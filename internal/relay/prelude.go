@@ -16,7 +16,7 @@ var (
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
 	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.backend.Fit(s) >= reset
-	soiled = soiled || s.told == nil && s.pin == "" && !s.ownsLogin() && s.needsRights()
+	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && s.needsRights()
 	if soiled {
 		b.settings, b.schemas = session.Settings{}, 0
 	}
@@ -65,7 +65,7 @@ func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *sessio
 		}
 	})
 	switch {
-	case all, s.w.givenAll, s.pin != "": // the latter could not run again for lack of one
+	case all, s.w.givenAll, s.pin != 0: // the latter could not run again for lack of one
 		return &s.settings
 	case s.settings.Len() <= maxGivenWhole && s.told != nil && (len(stmts) == 0 || !s.onlyReplaces(stmts)):
 		more.Merge(&s.settings) // a copy, which may be borrowed

@@ -77,7 +77,7 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 			s.rerunAlone()
 		case s.told == nil && err.Code != codeCanceled:
 			s.end(err)
-		case s.pin != "":
+		case s.pin != 0:
 			s.end(errHoldingLost(s.pin))
 		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
 			s.end(errStateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
@@ -99,11 +99,11 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	case s.closed, w != nil && s.endedItself(cause):
 		return
 	case w != nil && w.started:
-	case s.pin != "" && s.midRequest && s.partlyDone:
+	case s.pin != 0 && s.midRequest && s.partlyDone:
 		s.doom = errHoldingLost(s.pin)
-		s.setPin("")
+		s.setPin(0)
 		return
-	case s.pin != "":
+	case s.pin != 0:
 		s.end(errHoldingLost(s.pin))
 		return
 	default:
@@ -233,13 +233,13 @@ func (s *Session) decide(killed *wire.Error) {
 	}
 	c.GiveUp()
 	lost, cause := s.lostState(), w.basis.Refusal(w.asRun())
-	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(), StateLost: lost != "" || killed != nil, Barred: cause != "", Attempts: w.attempts})
+	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(), StateLost: lost != nil || killed != nil, Barred: cause != "", Attempts: w.attempts})
 	s.abandon()
 	switch { // a session that is doomed already stays so
 	case killed != nil:
 		s.doom = killed
-	case lost != "":
-		s.doom = errHoldingLost(lost)
+	case lost != nil:
+		s.doom = lost
 	}
 	if w.params = w.initial; c.Phase() == replay.Proven {
 		w.out.Outlived()
@@ -276,28 +276,28 @@ func (s *Session) decide(killed *wire.Error) {
 }
 
 // lostState names session state that has gone with the backend, if any has.
-func (s *Session) lostState() string {
+func (s *Session) lostState() *wire.Error {
 	w := s.w
 	mayHaveCommitted := w.commit.Phase() != replay.Void
 	switch {
-	case s.pin != "":
-		return s.pin
+	case s.pin != 0:
+		return errHoldingLost(s.pin)
 	case w.opaque, w.blind && mayHaveCommitted:
-		return pinOpaque
-	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && w.holdings != noHoldings:
-		return "its temporary tables, advisory locks or held cursors"
+		return errHoldingLost(session.Unnamed)
+	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.isNothing():
+		return errHoldingLost(anyHoldings)
 	case w.flags&effects.SessionLock != 0 && (w.journal.Dropped() || w.journal.Told()) && w.flags&effects.Opaque == 0:
-		return "its advisory locks"
+		return errHoldingLost(session.AdvisoryLocks)
 	case s.leftUnjudged():
-		return lostToDefinition
+		return errLostToDefinition
 	case w.commit.Phase() == replay.Proven:
 		if name := w.delta.Unread(); name != "" {
-			return "the setting " + name
+			return errStateLost(replay.SessionSettings, "the setting "+name)
 		}
 	case mayHaveCommitted && w.delta.Any(session.Outlasting):
-		return "the settings or channels that its last transaction may have changed"
+		return errChangesLost
 	}
-	return ""
+	return nil
 }
 
 // overAnyway finishes a transaction that had failed or was being rolled back,

@@ -104,7 +104,7 @@ func (s *Session) refuse(e *wire.Error) {
 	case w.lost != nil:
 		s.raise(w.lost)
 	case !w.started:
-		if s.pin == "" {
+		if s.pin == 0 {
 			s.release()
 		}
 		s.raise(e)

@@ -42,7 +42,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	switch {
 	case names == nil:
 		return true
-	case s.pin == "" && (!w.started || w.basis.Refusal(w.asRun()) == "" && w.flags&(markable|effects.Holds|effects.Opaque) == 0):
+	case s.pin == 0 && (!w.started || w.basis.Refusal(w.asRun()) == "" && w.flags&(markable|effects.Holds|effects.Opaque) == 0):
 		if !s.caughtUp() {
 			return false
 		}
@@ -55,7 +55,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		return false
 	case sure == "":
 		return true
-	case s.pin != "" || w.flags&pinning != 0:
+	case s.pin != 0 || w.flags&pinning != 0:
 		s.refuse(explained(errResetInCode(codeUnsupported, sure), "The session is tied to a server connection that did not log in with that value.", "Send RESET as a statement."))
 	case s.caughtUp():
 		if !slices.Contains(s.class.resetLate, sure) {

@@ -259,8 +259,8 @@ func (s *Session) saveInput(p *progress) {
 func (s *Session) noteProgress(p *progress) {
 	w := s.w
 	p.midRequest, p.partlyDone, p.torn, p.cut, p.doom = s.midRequest, s.partlyDone, s.client.Torn(), s.toDrop > 0, s.doom
-	if what := s.heldByProcess(); what != "" && p.doom == nil {
-		p.doom = errHoldingLost(what)
+	if p.doom == nil {
+		p.doom = s.heldByProcess()
 	}
 	if w == nil {
 		s.kept.heir = nil
@@ -302,21 +302,21 @@ func (s *Session) noteProgress(p *progress) {
 }
 
 // heldByProcess names state of the session's that no successor can have, if there is any.
-func (s *Session) heldByProcess() string {
+func (s *Session) heldByProcess() *wire.Error {
 	switch w := s.w; {
-	case s.pin != "":
-		return s.pin
+	case s.pin != 0:
+		return errHoldingLost(s.pin)
 	case s.listening != nil:
-		return pinListen
+		return errHoldingLost(session.Channels)
 	case s.unjudged != nil:
-		return lostToDefinition
+		return errLostToDefinition
 	case w == nil:
 	case w.opaque:
-		return pinOpaque
+		return errHoldingLost(session.Unnamed)
 	case w.flags&effects.SessionLock != 0 && (w.journal.Dropped() || w.journal.Told()):
-		return "its advisory locks"
+		return errHoldingLost(session.AdvisoryLocks)
 	}
-	return ""
+	return nil
 }
 
 // notePlace reports whether a successor could go on from there. It cannot without the script.
@@ -350,9 +350,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	o.proven, o.rolledBack = o.marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.uncovered
 	if o.marked || o.uncovered {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
-		if what := s.lostIfCommitted(); what != "" {
-			o.doomIfCommitted = errHoldingLost(what)
-		}
+		o.doomIfCommitted = s.lostIfCommitted()
 	}
 	if o.marked {
 		r.keeping.scratch = s.appendToken(r.keeping.scratch[:0])
@@ -372,18 +370,18 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 }
 
 // lostIfCommitted is lostState for a successor, which has none of the values that have been read back, even if the commit is proven.
-func (s *Session) lostIfCommitted() string {
+func (s *Session) lostIfCommitted() *wire.Error {
 	switch w := s.w; {
 	case w.blind:
-		return pinOpaque
-	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && w.holdings != noHoldings && s.mayHaveAcquired():
-		return "its temporary tables, advisory locks or held cursors"
+		return errHoldingLost(session.Unnamed)
+	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && !w.holdings.isNothing() && s.mayHaveAcquired():
+		return errHoldingLost(anyHoldings)
 	case w.delta.Any(session.Outlasting):
-		return "the settings or channels that its last transaction may have changed"
+		return errChangesLost
 	case s.mayHaveRunNewDefinition():
-		return lostToDefinition
+		return errLostToDefinition
 	}
-	return ""
+	return nil
 }
 
 // mayHaveRunNewDefinition stands for judgedAfterLoss, for which a successor would lack the texts.

@@ -34,7 +34,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 	w, db := s.w, s.class.db
 	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || isBare(st) || len(st.Sets) > 0 && st.Sets[0].Reset
 	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.analyzer.Builtin() ||
-		w.flags&effects.Opaque != 0 || s.pin == pinOpaque { // those keep the backend
+		w.flags&effects.Opaque != 0 || s.pin == session.Unnamed { // those keep the backend
 		return
 	}
 	if w.flags&effects.Schema != 0 {

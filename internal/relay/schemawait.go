@@ -137,7 +137,7 @@ func (s *Session) mayLeadUnjudged() bool {
 // followsSuspect holds a read until those ahead of it have been judged, and runs it again if one of them never will be.
 func (s *Session) followsSuspect() bool {
 	switch b := s.backend; {
-	case !s.w.read || s.pin != "":
+	case !s.w.read || s.pin != 0:
 		return false
 	case s.w.behindLeaver && b.soiledBy == somebody:
 		s.rerun()

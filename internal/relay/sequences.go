@@ -113,7 +113,7 @@ func (s *Session) sequencesFor(stmts []effects.Statement) (text, doubted string)
 	if oid := s.sequences.Last(); oid != 0 && !s.class.db.analyzer.HasSequence(oid) {
 		changed = append(changed, session.Lastval) // the server forgets it with its sequence
 	}
-	if w.opaque || s.pin == pinOpaque {
+	if w.opaque || s.pin == session.Unnamed {
 		return w.values.Lent() + ",", "" // only the backend knows
 	}
 	text = w.values.Lent() + s.sequences.Text(slices.Concat(changed, w.delta.Advanced))

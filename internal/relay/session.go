@@ -46,8 +46,8 @@ type Session struct {
 	largeShape uint64 // of its last read that was too large for a replica
 
 	backend  *Backend
-	pin      string      // what ties it to its backend between transactions
-	doom     *wire.Error // ends it at its next request
+	pin      session.Holdings // what ties it to its backend between transactions
+	doom     *wire.Error      // ends it at its next request
 	unheard  *Unheard
 	unjudged *unjudged
 	hub      *hub // set if it is the proxy's own, which listens for others

@@ -214,7 +214,7 @@ func (s *Session) terminated() {
 	w, b := s.w, s.backend
 	alone := b != nil && !b.replica && len(b.users) == 1
 	acting := w != nil && (w.commit.Token != 0 || !w.commit.Covered() && (w.pending > 0 || w.commit.Ending()))
-	if s.doom = errShutdown; alone && (s.pin != "" || w != nil && w.started) {
+	if s.doom = errShutdown; alone && (s.pin != 0 || w != nil && w.started) {
 		b.tainted = true
 	}
 	switch {

@@ -117,7 +117,7 @@ func (r *Relay) standbys() (list []Standby) {
 
 func (s *Session) fetchTally(objects bool) {
 	r, w := s.r, s.w
-	if !w.started && s.pin == "" {
+	if !w.started && s.pin == 0 {
 		s.release()
 	}
 	waiting, standbys := s.park(forTask), r.standbys()

@@ -34,7 +34,7 @@ func (s *Session) takePrivateClass() bool {
 	shared.leave(r.now)
 	s.class, s.startup, s.eager = c, s.startup.Only(keptHere), eagerSettings{}
 	s.settings = s.startup.Clone()
-	s.setPin(pinOpaque)
+	s.setPin(session.Unnamed)
 	return true
 }
 

@@ -62,7 +62,7 @@ func (s *Session) isUnknown(name string) bool {
 		return true
 	}
 	return slices.Contains(s.unknown, name) ||
-		s.mayHaveComputed(name) && !s.settings.Has(name) && s.pin != pinOpaque && !s.w.opaque && !s.class.db.analyzer.OfModule(name) && !s.class.hasDefault(name)
+		s.mayHaveComputed(name) && !s.settings.Has(name) && s.pin != session.Unnamed && !s.w.opaque && !s.class.db.analyzer.OfModule(name) && !s.class.hasDefault(name)
 }
 
 func (c *class) hasDefault(name string) bool {
@@ -292,7 +292,7 @@ func (s *Session) keepMade() {
 	for _, name := range d.Made {
 		value, read := d.Value(name)
 		switch fate := d.Fate(name); {
-		case s.settings.Has(name), s.pin == pinOpaque:
+		case s.settings.Has(name), s.pin == session.Unnamed:
 		case fate == session.Skipped, read && value == nil:
 			s.class.names.noteMissed(name, s.r.now)
 		case fate == session.Proven, fate == session.Unnoted, fate == session.Expected && read:

@@ -32,7 +32,7 @@ func (s *Session) askedNames() (names []string, has bool) {
 
 // readUnnamed asks, if the attempt may have fired such a trigger.
 func (s *Session) readUnnamed(role role) {
-	if !s.w.doubts.unnamed || s.pin == pinOpaque {
+	if !s.w.doubts.unnamed || s.pin == session.Unnamed {
 		return
 	}
 	db := s.class.db

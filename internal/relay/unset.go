@@ -101,7 +101,7 @@ func (s *Session) appendUnsure(names []string) []string {
 // keepName has the session keep a name that it has made and has no value for. A
 // session that keeps its backend for good leaves that to the backend.
 func (s *Session) keepName(name string) {
-	if isCustom(name) && !s.settings.Has(name) && s.pin != pinOpaque {
+	if isCustom(name) && !s.settings.Has(name) && s.pin != session.Unnamed {
 		s.settings.Set(name, session.Blank)
 		s.eager = eagerSettings{}
 	}
@@ -110,7 +110,7 @@ func (s *Session) keepName(name string) {
 // resetTo gives the session other settings, and leaves it the custom names of those that it had.
 func (s *Session) resetTo(settings session.Settings) {
 	for name := range s.settings.All() {
-		if isCustom(name) && !settings.Has(name) && s.pin != pinOpaque { // see keepName; a LOAD may have reserved it since
+		if isCustom(name) && !settings.Has(name) && s.pin != session.Unnamed { // see keepName; a LOAD may have reserved it since
 			settings.Set(name, session.Blank)
 		}
 	}
@@ -214,7 +214,7 @@ func (s *Session) setsBlindly(st *effects.Statement, bind []byte) bool {
 }
 
 // backendKnowsBest reports whether the session may have made any name. It is then alone on a backend that had no other's.
-func (s *Session) backendKnowsBest() bool { return s.pin == pinOpaque || s.w.opaque || s.w.blind }
+func (s *Session) backendKnowsBest() bool { return s.pin == session.Unnamed || s.w.opaque || s.w.blind }
 
 // noteReads comes ahead of the checks of statements.
 func (s *Session) noteReads(stmts []effects.Statement, bind []byte) {
@@ -253,7 +253,7 @@ func (s *Session) checkNames(stmts []effects.Statement, bind []byte) step {
 // movable reports whether the transaction may start over on another backend.
 func (s *Session) movable() bool {
 	w := s.w
-	return s.pin == "" && w.basis.LockRefusal() == "" && w.flags&effects.Holds == 0 && (w.basis.Bar(w.asRun()) == "" || !w.snapshotTaken)
+	return s.pin == 0 && w.basis.LockRefusal() == "" && w.flags&effects.Holds == 0 && (w.basis.Bar(w.asRun()) == "" || !w.snapshotTaken)
 }
 
 // noteUnsetReads has later transactions prepared for what these statements read without the session having made it.
@@ -282,7 +282,7 @@ func (s *Session) refusalOfMisread(names []string) *wire.Error {
 		}
 	}
 	code, hint := codeSerialization, "Run the transaction again."
-	if s.pin != "" {
+	if s.pin != 0 {
 		code, hint = codeUnsupported, "Connect again."
 	}
 	return explained(because(replay.BackendUnfit, newError(code, `the setting "%s" cannot be shown as unset`, names[0])),

@@ -23,7 +23,7 @@ func TestThoseWhoWaitToPinLeaveABackendForOtherWork(t *testing.T) {
 	w.want("the other work", worker.answer(), "")
 	for _, c := range waiters {
 		w.wait(100 * time.Millisecond)
-		if c.s.pin != "" {
+		if c.s.pin != 0 {
 			c.s.Closed()
 		}
 	}

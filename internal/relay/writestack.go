@@ -110,7 +110,7 @@ func (s *Session) mayRunAgainAlone() bool {
 }
 
 func (s *Session) rollbackUndoesAll() bool {
-	return s.w.commit.Covered() && s.pin == "" && s.w.flags&effects.SetsSequence == 0
+	return s.w.commit.Covered() && s.pin == 0 && s.w.flags&effects.SetsSequence == 0
 }
 
 // runAgainAlone starts over with a write that has overrun and left its backend. It takes its turn like any other.
