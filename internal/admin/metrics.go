@@ -110,6 +110,8 @@ var proxyMetrics = []metric[snapshot]{
 	single("server_connections_lost_total", "Server connections that broke, or were given up at a failover.", func(s *snapshot) uint64 { return s.Counters.BackendsLost }),
 	single("replays_total", "Replays begun.", func(s *snapshot) uint64 { return s.Counters.Replays }),
 	single("replays_diverged_total", "Replays that gave different results, and so 40001.", func(s *snapshot) uint64 { return s.Counters.Diverged }),
+	single("advisory_locks_retaken_total", "Times that a session has kept its advisory locks across a change of primary.", func(s *snapshot) uint64 { return s.Counters.LocksRetaken }),
+	single("listeners_resumed_total", "Times that the listeners of a database have gone on across a change of primary.", func(s *snapshot) uint64 { return s.Counters.ListenedAgain }),
 	single("replays_late_total", "Replays that had not caught up when other work was let in, and so got 40001.", func(s *snapshot) uint64 { return s.Counters.LateReplays }),
 	single("server_connections_scrubbed_total", "Times that a server connection was reset for a session, after another's code.", func(s *snapshot) uint64 { return s.Counters.Scrubs }),
 	single("schema_stirs_total", "Times that a server connection had heard of a change to a relation or function, so that statements waited for the agent.", func(s *snapshot) uint64 { return s.Counters.Invalidations }),

@@ -61,6 +61,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 			r.Found, r.Err = a.engine.Inspect(ctx)
 		}
 	case cluster.OpSettle:
+		go a.control.NoteAttendance(context.WithoutCancel(ctx))
 		if patient, ok := a.engine.(engine.Patient); ok && op.Patient {
 			r.Settled, r.Err = patient.AwaitReplay(ctx)
 		} else {

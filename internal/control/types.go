@@ -135,6 +135,9 @@ type Doubt struct {
 	Savepoint bool `json:",omitempty"`
 	// Sight is zero, or asks that any other commit of its epoch count against KeptLocks. Then XID may be zero.
 	Sight Sight `json:",omitzero"`
+
+	// Claim is nil, or is the question. The Doubt then has no Token or XID.
+	Claim *Claim `json:",omitempty"`
 }
 
 // Verdict answers a Doubt. The backend can no longer commit, and the answer
@@ -148,6 +151,8 @@ type Verdict struct {
 	// KeptLocks says that the Doubt's XID was of an earlier epoch, and that nothing which
 	// survives of that epoch was committed after the transaction had given up its locks.
 	KeptLocks bool
+	// Granted answers a Claim.
+	Granted bool `json:",omitempty"`
 }
 
 // Usage is what a proxy reports to the keeper of the connection budget.

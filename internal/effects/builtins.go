@@ -64,7 +64,7 @@ var builtinFlags = byName(map[Flags]string{
 
 	writes | Holds | Acquires | SessionLock: `pg_advisory_lock pg_advisory_lock_shared pg_try_advisory_lock pg_try_advisory_lock_shared`,
 
-	writes | Holds: `pg_advisory_unlock pg_advisory_unlock_shared pg_advisory_unlock_all`,
+	writes | Holds | SessionLock: `pg_advisory_unlock pg_advisory_unlock_shared pg_advisory_unlock_all`,
 
 	// These read relations that are only named when they run, foreign ones too.
 	outside | Unlogged | ReadsAnySetting | TransactionTime: `table_to_xml table_to_xml_and_xmlschema schema_to_xml
@@ -132,12 +132,12 @@ var libraryFlags = byName(map[Flags]string{
 		pg_logicalinspect pg_visibility pg_walinspect pgrowlocks pgstattuple sslinfo`,
 	PrimaryOnly | TransactionTime | ServerUse.hidden(): `pg_stat_statements`,
 
-	TransactionTime:      `moddatetime`,
-	writes:               `lo pg_prewarm`,
-	writes | ForceMarker: `tcn`,
-	outside:              `adminpack dblink file_fdw pg_surgery postgres_fdw`,
-	Unknown:              `plperl plpython3 pltcl`,
-	anyWrite:             `autoinc postgis_topology refint`,
+	TransactionTime:                          `moddatetime`,
+	writes:                                   `lo pg_prewarm`,
+	writes | ForceMarker | Notifies.hidden(): `tcn`,
+	outside:                                  `adminpack dblink file_fdw pg_surgery postgres_fdw`,
+	Unknown:                                  `plperl plpython3 pltcl`,
+	anyWrite:                                 `autoinc postgis_topology refint`,
 })
 
 // upkeepLibraries have functions that reach beyond the transaction only to the server's own caches, maps and counters.

@@ -64,6 +64,7 @@ func (s *Session) withdraw(fatal *wire.Error) bool {
 // rerun starts over with a transaction that has had no effect.
 func (s *Session) rerun() {
 	if s.withdraw(nil) {
+		s.setLocksAside()
 		s.abandon()
 		s.rewind()
 	}
@@ -84,7 +85,7 @@ func (s *Session) diverged() {
 		s.rerun()
 		return
 	}
-	if w := s.w; w.journal.Verifying() && s.movable() && !w.cancelled() && w.values.Retry() {
+	if w := s.w; w.journal.Verifying() && (s.movable() || s.maySetLocksAside()) && !w.cancelled() && w.values.Retry() {
 		s.rerun()
 		return
 	}
@@ -121,7 +122,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.end(e)
 		return
 	}
-	if w.started && s.backend != nil && (s.pin != 0 || w.opaque || w.flags&effects.SessionLock != 0) {
+	if s.setLocksAside(); s.owesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.countedOn()) {
 		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
 	}
 	if w.commit.Phase() != replay.Proven {
@@ -177,7 +178,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 // abandon leaves the backend, whatever is running on it.
 func (s *Session) abandon() {
 	w, b := s.w, s.backend
-	if b == nil {
+	if s.dropLocks(); b == nil {
 		s.setPin(0)
 		return
 	}

@@ -31,6 +31,7 @@ type Backend struct {
 	notifications ring[heldNotification]
 	withheld      withheld
 	parting       parting
+	life          lifeSigns
 
 	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
 	queue      ring[expect]
@@ -288,9 +289,10 @@ func (b *Backend) message(msg []byte) {
 	case kind == wire.NotificationResponse:
 		b.notified(msg)
 	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
+		b.life.noteLastWords(msg)
 		b.endedWith(wire.ParseError(msg))
 	case kind == wire.NoticeResponse:
-		if b.queue.len() > 0 && b.queue.front().s != nil {
+		if b.life.noteLastWords(msg); b.queue.len() > 0 && b.queue.front().s != nil {
 			b.queue.front().s.notice(b.queue.front(), msg)
 		}
 	case b.queue.len() == 0:
@@ -318,6 +320,8 @@ func (b *Backend) reply(msg []byte) {
 			s.w.doubts.running = &e.fx[0]
 		}
 		s.reply(e, msg)
+	} else if e.reads == signOfLife && kind == wire.DataRow {
+		b.life.gotNotifying(msg)
 	} else if e.reads == replicaPosition && kind == wire.DataRow {
 		b.gotPosition(e.oid, msg)
 	} else if e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
@@ -379,6 +383,8 @@ func (b *Backend) readyForQuery(msg []byte) {
 		case e.reads == barrierDone && w.epilogue == sent:
 			s.passedBarrier()
 		}
+	} else if e.reads == signOfLife {
+		b.answeredPing(e.sent)
 	} else if e.reads == transactionOver && b.status != wire.Idle && len(b.users) > 0 {
 		b.lose(nil) // a client that has left has its block open, and others are behind it
 		return

@@ -32,7 +32,7 @@ func (r *Relay) report() {
 		return
 	}
 	report := control.Usage{Grant: r.view.Grant, Held: len(r.backends), Wanted: u.peak, Busy: r.Busy(""), Traffic: r.traffic}
-	if r.view.Draining && report.Busy == 0 {
+	if r.drain() {
 		report.Drained = r.view.Epoch
 	}
 	report.Backends = make([]control.Backend, 0, len(r.backends))
@@ -45,12 +45,14 @@ func (r *Relay) report() {
 	r.world.Report(report)
 }
 
+func (s *Session) busy() bool { return s.w.started && !s.w.replica || s.w.recovered }
+
 // Busy returns the number of transactions that are running on the primary or
 // recovering, in one database or with "" in all.
 func (r *Relay) Busy(database string) int {
 	n := 0
 	for _, s := range r.active {
-		if w := s.w; (w.started && !w.replica || w.recovered) && (database == "" || database == s.class.Database) {
+		if s.busy() && (database == "" || database == s.class.Database) {
 			n++
 		}
 	}

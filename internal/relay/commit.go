@@ -145,7 +145,7 @@ func (s *Session) mark() {
 	}
 	s.excuseLongCommit()
 	r.serial++
-	w.commit.Mark(replay.Marker{Token: r.serial, From: control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}, Async: async})
+	w.commit.Mark(replay.Marker{Token: s.tokenNumber(), From: control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}, Async: async})
 	if late {
 		s.sendMarkerFirst()
 	} else {
@@ -163,6 +163,7 @@ func (s *Session) sendEpilogue() {
 	s.relistStatements(epilogue)
 	if w.flags&effects.Holds != 0 && s.pin != session.Unnamed { // even plain DDL, by a default search path
 		s.run(sqlHoldings, epilogue).reads = holdings
+		s.listLocksAtEnd()
 	}
 	if w.commit.Risk().Barrier {
 		s.run(sqlBarrier, epilogue)
@@ -210,7 +211,7 @@ func (s *Session) weighCommit() {
 func (s *Session) settle() {
 	const maxRetries = 2
 	w, b := s.w, s.backend
-	if w.open { // only a Flush was waited for
+	if s.noteAlive(); w.open { // only a Flush was waited for
 		w.drain = false
 		return
 	}

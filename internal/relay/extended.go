@@ -205,7 +205,7 @@ func (s *Session) bind(msg []byte) {
 	}
 	w.pos += len(msg)
 	bound.replayed = w.journal.Verifying()
-	if len(q.Statements) == 1 && len(q.Statements[0].Sets) > 0 {
+	if len(q.Statements) == 1 && (len(q.Statements[0].Sets) > 0 || q.Statements[0].Flags&effects.SessionLock != 0) {
 		bound.bind = msg
 	}
 	w.portals.put(portalName, bound)
@@ -298,14 +298,19 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 	}
+	lock := s.lockStepOf(stmts, bound.bind)
+	if lock != nil && !s.mayRunLockStep(lock) {
+		return
+	}
 	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.plan) {
 		return
 	}
 	w.pos += len(msg)
 	s.noteRun(stmts, bound.bind)
 	e := s.send(msg, client)
-	e.fx, e.name, e.values = stmts, string(name), bound.values
+	e.fx, e.name, e.values, e.lock = stmts, string(name), bound.values, lock
 	s.afterExecute(stmts)
+	s.sentLockStep(lock, stmts)
 	s.followIntrospection(stmts)
 	if len(stmts) == 0 {
 		return

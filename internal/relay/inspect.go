@@ -40,6 +40,7 @@ type Counters struct {
 	Epochs, BackendsOpened, BackendsLost uint64
 	Replays, Rescued, Diverged           uint64
 	LateReplays                          uint64 // that had not caught up when other work was let in
+	LocksRetaken, ListenedAgain          uint64 // by sessions, and by hubs
 	JournalOverflows                     uint64
 
 	InDoubt, DoubtCommitted, DoubtAborted, DoubtUnknown uint64

@@ -64,6 +64,7 @@ func (s *Session) endJournal() {
 		s.seqHome = nil // so that the backend's are cleared before it uses any
 	}
 	s.keepMade()
+	s.keepLocks()
 	s.noteHabits(w.delta.Made, true)
 	w.waits.endTransaction(s.r.cfg.Hold / 100)
 	w.txn, w.attempt = txn{}, attempt{}

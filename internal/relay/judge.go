@@ -419,6 +419,7 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 	w.sight.To = max(w.sight.To, 1) // it is too late to find out what they saw
 	s.note(stmts)
 	s.noteRan(stmts, nil)
+	s.noteLateLocks(stmts)
 	if b := s.backend; s.needsSequences(stmts) && b.seqUsed {
 		b.seqOwner = nil // its values are now those of two sessions
 		for _, oid := range w.delta.Advanced {

@@ -25,14 +25,15 @@ type hubKey struct {
 // hub listens on one backend for all of a database's listeners. It gets that
 // backend by being the client of a session of its own.
 type hub struct {
-	r        *Relay
+	ownLink
 	key      hubKey
 	session  *Session
 	channels map[string]*channel
 	asked    []*channel  // one for each request that has no ReadyForQuery yet; nil for UNLISTEN
-	output   []byte      // from the session, not yet looked at
 	failure  *wire.Error // of the oldest request
 	sender   sender
+	heard    uint32 // as in control.Claim
+	gap      *gap
 	round    *channel // stands for the round trip of fetchNews that is under way
 	behind   []waiter // for the next
 }
@@ -203,14 +204,9 @@ func (r *Relay) hubFor(s *Session) *hub {
 	key := hubKey{s.class.db, s.told.Lexing.Encoding}
 	h := r.hubs[key]
 	if h == nil {
-		h = &hub{r: r, key: key, channels: map[string]*channel{}, asked: []*channel{nil}}
+		h = &hub{ownLink: ownLink{r: r}, key: key, channels: map[string]*channel{}}
 		r.hubs[key] = h
-		client := Client{Address: "listener"}
-		client.Settings.Set("client_encoding", key.encoding)
-		h.session = r.NewSession(&client)
-		h.session.hub = h
-		h.session.Start(h, s.class.Identity)
-		h.ask("LISTEN", &channel{name: probe.SenderChannel}, nil)
+		h.open(s.class.Identity)
 	}
 	return h
 }
@@ -241,8 +237,18 @@ func (s *Session) notified(msg []byte) {
 
 // broadcast hands a notification to the sessions that listen on its channel.
 func (h *hub) broadcast(msg []byte) {
+	if g := h.gap; g != nil {
+		if g.queue = append(g.queue, msg...); len(g.queue) > maxQueuedNotifications {
+			g.failed, h.r.hubNews = true, true
+		}
+		return
+	}
+	h.heard = cmp.Or(signedOff(msg), h.heard)
 	if msg = h.sender.named(msg); msg == nil {
 		return
+	}
+	if b := h.session.backend; b != nil && h.sender.session == 0 {
+		b.life.hasNews = true
 	}
 	c := h.channels[string(channelOf(msg))]
 	if c == nil {
@@ -275,7 +281,9 @@ func (r *Relay) tendHubs() {
 	}
 	r.hubNews = false
 	for key, h := range r.hubs {
-		h.read()
+		if h.read(); h.gap != nil {
+			h.closeGap()
+		}
 		h.fetchNews()
 		if len(h.channels) == 0 {
 			h.session.close()
@@ -294,6 +302,9 @@ func (h *hub) read() {
 		switch msg[0] {
 		case wire.ErrorResponse:
 			h.failure = withSeverity(wire.SeverityError, wire.ParseError(msg))
+			if h.gap != nil && !h.gap.reopen {
+				h.gap.failed = true
+			}
 		case wire.ReadyForQuery:
 			c, failure := h.asked[0], h.failure
 			if h.asked, h.failure = h.asked[1:], nil; c != nil {
@@ -335,23 +346,3 @@ func (h *hub) fail() {
 		}
 	}
 }
-
-// Write makes a hub the Link of its session.
-func (h *hub) Write(p []byte) {
-	h.output, h.r.hubNews = append(h.output, p...), true
-}
-
-// Lend is Write.
-func (h *hub) Lend(p []byte) { h.Write(p) }
-
-// Buffered is zero: a hub takes everything at once.
-func (h *hub) Buffered() int { return 0 }
-
-// Pause does nothing, nor do Resume, CloseWrite and Close: a hub has no socket.
-func (h *hub) Pause()      {}
-func (h *hub) Resume()     {}
-func (h *hub) CloseWrite() {}
-func (h *hub) Close()      {}
-
-// Abort has the hub notice that its session has ended.
-func (h *hub) Abort() { h.r.hubNews = true }

@@ -44,8 +44,9 @@ type tenure struct {
 // turns is the relay's part in letting replays go first.
 type turns struct {
 	replays   []*Session // that are doubted or regaining
-	replaying bool       // the frontier said so when it was last acted on
-	yielding  bool       // a client waits for the replays to be over
+	claims    []*lockClaim
+	replaying bool // the frontier said so when it was last acted on
+	yielding  bool // a client waits for the replays to be over
 }
 
 var sqlXID, sqlXIDAndSettings = session.Own(probe.XID), session.Own(probe.XIDAndSettings)
@@ -163,7 +164,7 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 	switch {
 	case w.basis.Locks() == replay.Regaining:
 		return !w.journal.Verifying()
-	case !r.frontier.Latest.Replaying:
+	case !r.frontier.Latest.Replaying, s.goesFirst():
 		return false
 	case !w.block && w.flags&markable == 0 && provenReads(stmts):
 		return false
@@ -176,7 +177,7 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 
 // hasReplaysBehind reports whether some replay has yet to catch up with its client.
 func (r *Relay) hasReplaysBehind() bool {
-	return slices.ContainsFunc(r.replays, func(s *Session) bool { return s.awaitsLocks() && s.w.caughtUp == 0 })
+	return r.hasClaimsBehind() || slices.ContainsFunc(r.replays, func(s *Session) bool { return s.awaitsLocks() && s.w.caughtUp == 0 })
 }
 
 func (s *Session) awaitsLocks() bool {
@@ -186,7 +187,7 @@ func (s *Session) awaitsLocks() bool {
 // tendReplays settles the replays that the latest frontier shows to be in time, or too late.
 func (r *Relay) tendReplays() {
 	f := &r.frontier.Latest
-	if len(r.replays) > 0 {
+	if r.tendClaims(); len(r.replays) > 0 {
 		for _, s := range snapshot(r.replays) {
 			if s.awaitsLocks() && f.Epoch > s.w.basis.LockEpoch() {
 				s.settleReplay()

@@ -24,7 +24,7 @@ func (s *Session) hasNews() bool {
 
 // fetchNews begins a round trip for those who are waiting, unless one is under way.
 func (h *hub) fetchNews() {
-	if h.round == nil && len(h.behind) > 0 {
+	if h.round == nil && h.gap == nil && len(h.behind) > 0 {
 		h.round, h.behind = &channel{name: probe.SenderChannel, waiting: h.behind}, nil
 		h.ask("LISTEN", h.round, h.round)
 	}

@@ -93,6 +93,9 @@ func (s *Session) offer(midMessage, keepTag bool) bool {
 	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
 		s.sealOutput()
 	}
+	if s.locks != nil {
+		s.locks.noteOffered(s.w.pending == 0)
+	}
 	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
 		return s.give()
 	}
@@ -116,7 +119,9 @@ func (s *Session) give() bool {
 	}
 	if sent > 0 {
 		s.charge()
-		s.noteLocksShown()
+		if s.noteLocksShown(); s.locks != nil {
+			s.locks.noteTold()
+		}
 		s.r.counters.BytesOut += uint64(sent)
 	}
 	return true

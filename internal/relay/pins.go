@@ -3,6 +3,7 @@ package relay
 import (
 	"strings"
 
+	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
 	"holdfast/internal/session"
@@ -13,6 +14,26 @@ import (
 type leftBehind struct {
 	read  bool // by the epilogue
 	found session.Holdings
+
+	statements int               // that have been sent
+	asksMore   bool              // one of them may ask for a holding other than an advisory lock
+	xactLocks  bool              // or for an advisory lock of the transaction's
+	unsure     control.Assurance // what its commit cannot give
+}
+
+// note follows a statement that is being sent. unseen says that it may do more than its analysis shows.
+func (l *leftBehind) note(st *effects.Statement, unseen bool) {
+	l.statements++
+	l.asksMore = l.asksMore || st.Flags&effects.Acquires != 0 && (st.Flags&effects.SessionLock == 0 || st.RunsCode || st.IsCursor || st.Flags&effects.Defines == effects.Defines)
+	if st.Flags&effects.Locks != 0 && !st.IsLock {
+		l.xactLocks, l.unsure = true, l.unsure|control.NoUnloggedLock
+	}
+	if (st.Needs|st.Hidden)&effects.Notifies != 0 {
+		l.unsure |= control.NoNotification
+	}
+	if unseen || st.Flags&(effects.Opaque|effects.Outside) != 0 {
+		l.unsure = control.FullAssurance
+	}
 }
 
 // isNothing reports whether the backend is known to be free of holdings.
@@ -34,6 +55,7 @@ func (s *Session) nextPin() session.Holdings {
 func (s *Session) setPin(pin session.Holdings) {
 	if s.pin == 0 && pin != 0 {
 		s.r.pinned++
+		s.pinnedAt = s.r.now
 	} else if s.pin != 0 && pin == 0 {
 		s.r.pinned--
 	}

@@ -192,7 +192,7 @@ func (c *class) turnAway(each func(*Session)) {
 // mayPin reports whether the session may tie up its backend. One that has run a statement does not wait
 // for open transactions, since they may be waiting for its locks, and the server could not see that deadlock.
 func (s *Session) mayPin() bool {
-	if s.pin != 0 || s.w.flags&pinning != 0 {
+	if s.pin != 0 || s.w.flags&pinning != 0 || s.goesFirst() {
 		return true
 	}
 	room := pool.Most(s.r.view.Share) - s.r.pinned

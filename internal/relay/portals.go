@@ -10,7 +10,7 @@ import (
 type portal struct {
 	st    *session.Statement
 	query *effects.Query
-	bind  []byte // its Bind, if that may name a setting
+	bind  []byte // its Bind, if that may name a setting or a lock
 	done  bool   // a command that the proxy runs has been executed
 	local bool   // the backend does not know it
 

@@ -37,7 +37,7 @@ func (b *Backend) noteBreak() {
 	if b.State >= pool.Closing || b.queue.len() == 0 || b.warned {
 		return
 	}
-	if s := b.served(); s != nil && s.w.executed && s.w.began != 0 && !s.w.journal.Verifying() {
+	if s := b.served(); s != nil && s.w != nil && s.w.executed && s.w.began != 0 && !s.w.journal.Verifying() && !s.onlyAwaitsLock() {
 		s.w.basis.Broke(s.w.began, b.id.Node)
 	}
 }
@@ -45,7 +45,7 @@ func (b *Backend) noteBreak() {
 // served returns the session that the backend is working or waiting for, if any.
 func (b *Backend) served() *Session {
 	switch {
-	case b.queue.len() > 0:
+	case b.queue.len() > 0 && b.queue.front().reads != signOfLife:
 		return b.queue.front().s
 	case len(b.users) > 0:
 		return b.users[0]
@@ -95,10 +95,22 @@ const silentReplica = 1500 * time.Millisecond
 // interrupted starts the recovery of a session whose backend is gone.
 func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	r, w := s.r, s.w
+	if s.hub != nil && !s.closed {
+		s.hub.noteGap(b)
+	}
 	switch {
 	case s.closed, w != nil && s.endedItself(cause):
 		return
 	case w != nil && w.started:
+		if s.onlyAwaitsLock() {
+			w.attempts = 0 // it may wait through any number of failovers
+		}
+		s.claimLocks(b)
+	case s.pin != 0 && s.claimLocks(b):
+		if w != nil && w.wait == forRoom {
+			s.wake()
+		}
+		return
 	case s.pin != 0 && s.midRequest && s.partlyDone:
 		s.doom = errHoldingLost(s.pin)
 		s.setPin(0)
@@ -228,7 +240,7 @@ func (w *work) clientsPlace() (live cursor, owed bool) {
 // it ended the connection on purpose; the proxy does not undo that.
 func (s *Session) decide(killed *wire.Error) {
 	w, c := s.w, &s.w.commit
-	if killed == nil && !s.judgedAfterLoss() {
+	if killed == nil && (s.awaitsClaim() || !s.judgedAfterLoss()) {
 		return
 	}
 	c.GiveUp()
@@ -286,7 +298,7 @@ func (s *Session) lostState() *wire.Error {
 		return errHoldingLost(session.Unnamed)
 	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.isNothing():
 		return errHoldingLost(anyHoldings)
-	case w.flags&effects.SessionLock != 0 && (w.journal.Dropped() || w.journal.Told()) && w.flags&effects.Opaque == 0:
+	case s.locks.countedOn() && w.flags&effects.Opaque == 0, s.locks != nil && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
 		return errHoldingLost(session.AdvisoryLocks)
 	case s.leftUnjudged():
 		return errLostToDefinition

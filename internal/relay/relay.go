@@ -162,6 +162,7 @@ type Relay struct {
 
 	paused       map[string]bool // by database; "" is all of them
 	pausesBarred bool
+	switchover   switchover
 	closing      bool   // a drain has begun
 	drainBelow   uint64 // sessions end as they become idle; see DrainShare
 	journals     replay.Ledger
@@ -282,7 +283,7 @@ func (r *Relay) Turn() time.Duration {
 	if r.hubNews || len(r.yielded) > 0 {
 		return 0
 	}
-	if len(r.stacks)+len(r.stale) > 0 || r.sched.Hungry() {
+	if len(r.stacks)+len(r.stale) > 0 || r.sched.Hungry() || r.view.Draining {
 		sleep = min(sleep, watchEvery)
 	}
 	if len(r.stale) > 0 {
@@ -312,6 +313,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	}
 	r.tendVoters()
 	r.fenceLeftovers()
+	r.pingHolders()
 	r.stopWastedReads()
 	r.tendPools()
 	r.tendCatalogs()

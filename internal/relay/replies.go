@@ -20,6 +20,9 @@ func (s *Session) reply(e *expect, msg []byte) {
 		return
 	}
 	w, b := s.w, s.backend
+	if e.lock != nil {
+		msg = e.lock.hear(msg)
+	}
 	switch msg[0] {
 	case wire.DataRow, wire.CopyData, functionCallResponse:
 		w.rowsSince = true
@@ -112,6 +115,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.timed = true
 	case changedNames:
 		w.schema.gotNames(row.Value())
+	case locksListed:
+		s.gotLocks(e, &row)
 	case holdings:
 		w.gotHoldings(&row)
 	}
@@ -133,7 +138,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
 	case e.role == closing && code != codeNoBlock:
 		s.commitNotice(msg)
-	case e.role == client:
+	case e.role == client && (e.lock == nil || e.lock.hear(msg) != nil):
 		b := s.backend
 		w.rowsSince = true
 		w.noteReplyTo(e)

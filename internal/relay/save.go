@@ -310,11 +310,11 @@ func (s *Session) heldByProcess() *wire.Error {
 		return errHoldingLost(session.Channels)
 	case s.unjudged != nil:
 		return errLostToDefinition
+	case s.lacksLocks(), s.owesUnlock(), s.locks.countedOn():
+		return errHoldingLost(session.AdvisoryLocks)
 	case w == nil:
 	case w.opaque:
 		return errHoldingLost(session.Unnamed)
-	case w.flags&effects.SessionLock != 0 && (w.journal.Dropped() || w.journal.Told()):
-		return errHoldingLost(session.AdvisoryLocks)
 	}
 	return nil
 }

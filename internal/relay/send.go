@@ -76,6 +76,8 @@ const (
 	moduleLoaded
 	sequenceValue
 	holdings
+	locksListed
+	signOfLife
 	changedNames
 	sequencesCleared
 	portalClosed
@@ -121,6 +123,7 @@ type expect struct {
 	name string              // the statement that it prepares, the portal that it executes, or the settings that it reads
 	st   *session.Statement  // the statement that it prepares or describes
 	fx   []effects.Statement // what it executes
+	lock *lockStep           // that it runs, or whose locks it lists
 }
 
 // awaitsReady reports whether only a ReadyForQuery ends the replies.

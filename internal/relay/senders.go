@@ -17,7 +17,7 @@ import (
 // That makes the commit take the server's one lock for notifying. So it is not done for a trigger or
 // function that only may notify, unless the session listens, and could take its own for another's.
 
-var sqlSign = session.Own(probe.Sign, oidText)
+var sqlSign, sqlSignOff = session.Own(probe.Sign, oidText), session.Own(probe.SignOff)
 
 // signNotifications comes before each statement that may notify, since a savepoint can undo it. The server drops repeats.
 // A query would take the snapshot, so NOTIFY does it while the client could still choose an isolation level.
@@ -42,11 +42,22 @@ func (s *Session) endNotifications() {
 	if s.w.flags&effects.Deferred != 0 {
 		s.run(sqlFireDeferred, closing)
 	}
-	s.run(sqlSign, closing, []byte{})
+	s.run(sqlSignOff, closing)
 }
 
 // sender is the transaction whose notifications a hub is receiving.
 type sender struct{ backend, session uint32 }
+
+// signedOff returns the xid of the transaction whose notifications this one ends, or zero.
+func signedOff(msg []byte) uint32 {
+	body := wire.Body(msg)
+	if body.Int32(); string(body.String()) != probe.SenderChannel {
+		return 0
+	}
+	_, digits, _ := bytes.Cut(body.String(), []byte(probe.SignOffPrefix))
+	xid, _ := strconv.ParseUint(string(digits), 10, 64)
+	return uint32(xid)
+}
 
 // named returns a notification with its session's PID, or nil if it is the proxy's own.
 func (from *sender) named(msg []byte) []byte {

@@ -52,6 +52,10 @@ type Session struct {
 	unjudged *unjudged
 	hub      *hub // set if it is the proxy's own, which listens for others
 
+	pinnedAt time.Duration
+	locks    *lockHolder
+	retakes  *lockClaim // set if it is the proxy's own, which takes another's advisory locks again
+
 	w      *work
 	kept   *kept  // nil if it would not outlive the process
 	toDrop int    // bytes still to come of a message that was too large

@@ -146,6 +146,7 @@ func (s *Session) closeScript() {
 func (s *Session) alone(st *effects.Statement) bool {
 	return st.Kind != effects.Plain || st.Needs&^constantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
 		s.w.values.Keeps() ||
+		s.mayBeLockStatement(st) ||
 		precedesSnapshot(st) || // what the proxy sends ahead of the next may take it
 		s.maySkipNew(st) || // its neighbours could keep it from having a marker
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
@@ -192,6 +193,10 @@ func (s *Session) runPiece() {
 		}
 		return
 	}
+	lock := s.lockStepOf(stmts, nil)
+	if lock != nil && !s.mayRunLockStep(lock) {
+		return
+	}
 	if !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.query, stmts, nil) || !s.supply(stmts) {
 		return
 	}
@@ -209,7 +214,7 @@ func (s *Session) runPiece() {
 	s.completeSetsBefore(len(stmts))
 	joined := w.implicit && !w.inBlock()
 	e := s.forward(msg)
-	e.fx, e.values = stmts, values
+	e.fx, e.values, e.lock = stmts, values, lock
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
 		// From PostgreSQL 18 only a Sync ends that transaction, and one that
 		// comes straight after the Query leaves it half ended.
@@ -217,6 +222,7 @@ func (s *Session) runPiece() {
 		s.send(syncMessage, support)
 	}
 	s.afterExecute(stmts)
+	s.sentLockStep(lock, stmts)
 	s.followIntrospection(stmts)
 	switch {
 	case last && !w.open && leavesBlockAsItIs(&stmts[0]) && s.runsAhead(w.pos):

@@ -24,6 +24,11 @@ func newTokens() tokens {
 	return tokens{cipher: block}
 }
 
+// tokenNumber is for the session's commit. Its last two bits are a control.Assurance.
+func (s *Session) tokenNumber() uint64 {
+	return s.r.serial<<2 | uint64(control.FullAssurance&^s.w.holdings.unsure)
+}
+
 // appendToken gives the token of the session's commit. It ends with the client, for whoever must account for a lost proxy.
 func (s *Session) appendToken(dst []byte) []byte {
 	var address netip.AddrPort
@@ -38,5 +43,7 @@ func (r *Relay) appendSecret(dst []byte, number uint64) []byte {
 	clear(block)
 	binary.BigEndian.PutUint64(block, number)
 	r.tokens.cipher.Encrypt(block, block)
-	return control.TokenDigits.AppendEncode(dst, block)
+	dst = control.TokenDigits.AppendEncode(dst, block)
+	(control.Assurance(number) & control.FullAssurance).AddTo(dst)
+	return dst
 }

@@ -30,8 +30,8 @@ var errNoPrimary = errors.New("no primary is known")
 func (c *Client) Resolve(ctx context.Context, d control.Doubt) (v control.Verdict, err error) {
 	err = c.retry(ctx, func(ctx context.Context, addr string) error {
 		c.mu.Lock()
-		// A fence can take any time, and would keep the other verdicts waiting.
-		together := d.Finished || d.Backend.Node != c.view.Primary
+		// A fence or a claim can take any time, and would keep the other verdicts waiting.
+		together := d.Claim == nil && (d.Finished || d.Backend.Node != c.view.Primary)
 		c.mu.Unlock()
 		if !together {
 			return c.call(ctx, addr, control.PathResolve, d, &v)

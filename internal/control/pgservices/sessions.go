@@ -43,7 +43,7 @@ const FirstWithLoginTriggers = 17
 func Harden(admin *pgx.ConnConfig) *pgx.ConnConfig {
 	admin = admin.Copy()
 	maps.Copy(admin.RuntimeParams, sessionSettings)
-	admin.OnNotice = noteCutWait
+	admin.OnNotice, admin.Tracer = noteCutWait, &ownLogins
 	return admin
 }
 

@@ -51,6 +51,8 @@ type Server struct {
 	workers   atomic.Pointer[context.CancelFunc] // ends the hold on them
 	warden    Warden                             // from Guard
 	seal      *seal                              // belongs to Run
+
+	attendance attendance
 }
 
 // term is the time for which this node is the primary of one epoch.
@@ -69,6 +71,7 @@ type term struct {
 	reserved   *reservations
 	frontier   *frontier
 	evidence   *evidence
+	claims     *claims // nil unless the database is a Witness
 	mode       *modeKeeper
 	unheld     unheld
 	visibility visibility
@@ -95,7 +98,7 @@ func New(cfg Config) *Server {
 	handle(s, control.PathStatus, s.status)
 	handle(s, control.PathCancel, func(ctx context.Context, b control.Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
 	handle(s, control.PathBroadcast, s.fleet.broadcast)
-	handleInTerm(s, control.PathResolve, (*term).resolve)
+	handleInTerm(s, control.PathResolve, (*term).resolveOne)
 	handleInTerm(s, control.PathResolveAll, (*term).resolveAll)
 	handleInTerm(s, control.PathCommits, (*term).lastCommits)
 	handleInTerm(s, control.PathReserve, (*term).reserve)
@@ -154,7 +157,7 @@ func (s *Server) newTerm(ctx context.Context, state State) *term {
 	t.ctx, t.end = context.WithCancel(ctx)
 	t.evidence, t.frontier, t.catalogs = newEvidence(t), newFrontier(t), newCatalogs(t)
 	t.unheld.proxies = map[string]struct{}{}
-	t.mode = newModeKeeper(t)
+	t.mode, t.claims = newModeKeeper(t), newClaims(t)
 	t.roles.Run = t.queryRoles
 	go t.tendExposures()
 	go t.evictSquatters()

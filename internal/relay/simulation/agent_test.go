@@ -30,6 +30,7 @@ type term struct {
 	permit     control.LSN
 	plainUntil time.Duration // the end of the last lease that came without Hold
 	exposures  int
+	visited    bool // see visit
 
 	generation uint64
 	behaviour  behaviour // of the function, as last read
@@ -54,7 +55,9 @@ func (w *world) newTerm() {
 		readers: map[*proxy]*reader{}, announced: map[string]announcement{}, generation: w.epoch << 20,
 	}
 	w.term, w.lastAsync = t, 0
-	t.readCatalog()
+	if t.readCatalog(); w.tenures > 0 && w.oneIn(6) {
+		t.visit()
+	}
 	for _, p := range w.proxies {
 		t.readers[p] = &reader{}
 		w.later(p.tellView)
@@ -147,7 +150,7 @@ func (t *term) readCatalog() {
 const runsCode effects.Flags = 1 << 31
 
 func (t *term) catalog() control.Catalog {
-	flags := map[behaviour]effects.Flags{writesRow: effects.Writes, readsTenant: effects.ReadsAnySetting, takesLock: effects.Writes | effects.Holds | effects.Acquires}[t.behaviour]
+	flags := map[behaviour]effects.Flags{writesRow: effects.Writes, readsTenant: effects.ReadsAnySetting, takesLock: effects.Writes | effects.Holds | effects.Acquires | effects.SessionLock}[t.behaviour]
 	c := control.Catalog{
 		Generation: t.generation, ChangedAt: t.generation, Whole: true,
 		Snapshot: t.w.snapshot(flags | runsCode),
@@ -217,6 +220,9 @@ func (r *request) wait(over func() bool) error {
 }
 
 func (r *request) settle(d control.Doubt) (control.Verdict, error) {
+	if d.Claim != nil {
+		return agent.Judge{Node: r.node.name, Epoch: r.epoch, Evidence: r}.SettleClaim(context.Background(), d, r)
+	}
 	return agent.Judge{Node: r.node.name, Epoch: r.epoch, Evidence: r}.Settle(context.Background(), d)
 }
 

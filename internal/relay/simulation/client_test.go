@@ -106,7 +106,7 @@ const hugeChunks = 80
 
 func (c *client) newStatement(what shape) *statement {
 	w := c.w
-	st := &statement{shape: what, n: len(w.drawn), by: c, drawnAt: w.visible(), toldOf: -1}
+	st := &statement{shape: what, n: len(w.drawn), by: c, drawnAt: w.visible(), toldOf: -1, toldTenure: w.toldTenure}
 	w.drawn = append(w.drawn, st)
 	switch what {
 	case insertRow, lockRow, call, copyIn:

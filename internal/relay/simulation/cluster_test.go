@@ -22,7 +22,8 @@ type record struct {
 	kind  recordKind
 	xid   uint64
 	token string
-	table string // whose row it changes
+	event *control.Event // of a backend that lists its locks
+	table string         // whose row it changes
 	*transaction
 }
 

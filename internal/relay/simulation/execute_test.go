@@ -18,13 +18,14 @@ import (
 
 // work is a backend's open transaction.
 type work struct {
-	active  bool
-	xid     uint64
-	logged  bool // so that its commit waits for the standbys
-	barrier bool
-	guarded bool // it is committing, and takes no signal
-	async   bool
-	keptID  int // of the statement that is running
+	active    bool
+	xid       uint64
+	logged    bool // so that its commit waits for the standbys
+	barrier   bool
+	guarded   bool // it is committing, and takes no signal
+	async     bool
+	signedOff bool
+	keptID    int // of the statement that is running
 }
 
 func (s *server) assignXID() {
@@ -61,6 +62,7 @@ func (s *server) commit() {
 		}
 		w.show(t)
 		w.broadcast(t)
+		s.signOff()
 		w.justCommitted = true
 	}
 	s.finish(true)
@@ -179,6 +181,8 @@ func (s *server) run(what shape, n int) bool {
 		return s.wait(func() bool { st.by.excusedAt = w.now; return w.now >= until })
 	case readMany, copyOut:
 		return s.sendMany(st)
+	case tryContested, freeContested:
+		s.contend(st, what)
 	case mistake:
 		return s.fail("22012")
 	case readState:
@@ -345,7 +349,7 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 	case probe.LiftLimit:
 		s.assign("statement_timeout", nil, true)
 	case probe.Holdings:
-		s.row(asBool(s.temp != 0), asBool(len(s.advisory) > 0), asBool(s.cursor != 0))
+		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0))
 	case probe.Copy:
 		value, _ := s.setting(string(args[1]))
 		s.assign(string(args[0]), &value, true)
@@ -357,7 +361,7 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 	case probe.Sign:
 		s.row(nil)
 	case probe.Disown:
-		s.advisory = nil
+		s.advisory, s.contested = nil, 0
 	case probe.Position:
 		s.row(asBool(s.node != s.w.primary), asLSN(s.node.received), asLSN(s.node.replayed))
 	case `LISTEN "news"`:
@@ -366,7 +370,7 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.apply(unlisten, 0)
 	case `LISTEN "` + probe.SenderChannel + `"`:
 	default:
-		return s.setOrGet(text, args)
+		return s.setOrGet(text, args) || s.executeForHoldings(text, args)
 	}
 	return true
 }

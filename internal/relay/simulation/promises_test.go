@@ -13,7 +13,7 @@ func TestPromisesHoldForEveryKindOfTraffic(t *testing.T) {
 	wanted := []string{
 		"told 40001", "told 08007", "told 57P03", "told 53300", "told 57014", "ended by 08006",
 		"paused a client", "paused a server", "drained a client", "drained a server", "notifications", "looks at the catalog",
-		"the function wrote", "the function tenan", "kept its locks", "a shown commit was lost",
+		"the function wrote", "the function tenan", "kept its locks", "locks retaken", "listened again", "a shown commit was lost",
 		"rescued", "diverged", "doubt committed", "doubt aborted", "on replicas", "journal overflows", "scrubs",
 		"schema checks", "a schema check was set off", "schema checks that can fail a write", "unannounced definition", "probes for the xid and the settings",
 	}
@@ -92,7 +92,7 @@ func (w *world) checkAtRest() {
 		c := s.Counters
 		for what, n := range map[string]uint64{
 			"rescued": c.Rescued, "diverged": c.Diverged, "doubt committed": c.DoubtCommitted, "doubt aborted": c.DoubtAborted,
-			"on replicas": c.ReplicaReads, "scrubs": c.Scrubs, "journal overflows": c.JournalOverflows,
+			"on replicas": c.ReplicaReads, "scrubs": c.Scrubs, "locks retaken": c.LocksRetaken, "listened again": c.ListenedAgain, "journal overflows": c.JournalOverflows,
 		} {
 			w.seen[what] += int(n)
 		}

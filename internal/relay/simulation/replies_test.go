@@ -19,6 +19,7 @@ type beliefs struct {
 	unsure     bool // of its advisory locks
 	mayHaveSet bool // the tenant, by a statement that failed
 	misnamed   bool
+	tenure     int
 	doomed     bool               // its block has done what only a lost one may
 	snapshot   map[*statement]int // in a repeatable-read block, how often each read had run when it was answered
 	name       string             // application_name, as reported
@@ -100,7 +101,10 @@ func (c *client) gotRow(x *exchange, value []byte) {
 		}
 	case drawID:
 		c.gotID(st, got)
+	case tryContested, freeContested:
+		c.contended(st, got == "t")
 	case readState:
+		c.checkTenure(st)
 		want := c.describe(c.user)
 		if c.unsure {
 			got, _, _ = strings.Cut(got, "locks")
@@ -166,7 +170,7 @@ func (c *client) notified(msg []byte) {
 
 func (c *client) completed(x *exchange, tag string) {
 	st := c.current(x)
-	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, readState: 1, readRow: 1, drawID: 1, call: 1}[st.shape]
+	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, tryContested: 1, freeContested: 1, readState: 1, readRow: 1, drawID: 1, call: 1}[st.shape]
 	switch {
 	case c.misnamed && !slices.Contains([]shape{rollback, savepoint, rollbackTo, release}, st.shape): // a lost block takes these, and the name is judged again after them
 		c.failf("was last told the wrong name, %q", c.name)
@@ -236,7 +240,7 @@ func (c *client) failed(x *exchange, e *wire.Error) {
 		what = x.statements[x.done].shape
 	}
 	// An error at the commit takes the place of the last statement's tag.
-	c.unsure = c.unsure || what == takeAdvisory || what == freeAdvisory
+	c.unsure = c.unsure || what == takeAdvisory || what == freeAdvisory || what == tryContested || what == freeContested
 	c.mayHaveSet = c.mayHaveSet || slices.ContainsFunc(x.statements[max(0, x.done-1):], func(st *statement) bool { return st.shape == setByCall || st.shape == setLocally })
 	var due bool
 	switch e.Code {

@@ -13,8 +13,8 @@ import (
 // the server's own functions, the schema check, and changes that are announced to nobody.
 
 // builtins are those that the clients and the proxy call.
-const builtins = `"Server":18,"Builtins":"count current_setting int4 pg_advisory_lock pg_advisory_unlock_all set_config sum text",` +
-	`"Volatile":"pg_advisory_lock pg_advisory_unlock_all set_config",`
+const builtins = `"Server":18,"Builtins":"count current_setting int4 pg_advisory_lock pg_advisory_unlock pg_advisory_unlock_all pg_try_advisory_lock set_config sum text",` +
+	`"Volatile":"pg_advisory_lock pg_advisory_unlock pg_advisory_unlock_all pg_try_advisory_lock set_config",`
 
 // snapshot is a catalog with the two tables and the one function.
 func (w *world) snapshot(function effects.Flags) []byte {

@@ -128,7 +128,7 @@ func (s *server) idle() bool { return s.status == wire.Idle && !s.active }
 
 func (s *server) sendNews() {
 	for _, n := range s.news {
-		s.say(&pgproto3.NotificationResponse{PID: 1, Channel: "news", Payload: n})
+		s.say(&pgproto3.NotificationResponse{PID: 1, Channel: channelOf(n), Payload: n})
 	}
 	s.news = nil
 	s.flush()

@@ -63,7 +63,7 @@ const (
 var shapes = []shape{
 	begin, commit, rollback, savepoint, rollbackTo, release, insertRow, lockRow, derive, insertAside, deriveAside, copyIn, readRow, readSlowly, readMany, copyOut, mistake, readState,
 	setTenant, setLocally, setByCall, setMemory, setName, resetAll, discardAll, makeTemp, dropTemp, takeAdvisory, freeAdvisory, holdCursor, closeCursors,
-	listen, unlisten, notify, define, call, drawID,
+	tryContested, freeContested, listen, unlisten, notify, define, call, drawID,
 }
 
 func (s shape) with(number string) string { return strings.Replace(string(s), "#", number, 1) }
@@ -112,6 +112,8 @@ type statement struct {
 	drawnAt control.LSN // up to where the primary showed all
 	by      *client
 	locks   bool // a definition under which the function takes an advisory lock
+
+	tenure, toldTenure int // that it has begun, and the latest that anybody knew of when it was drawn
 
 	verdict  verdict
 	commits  []*transaction // that hold its row, in the surviving log
@@ -166,6 +168,7 @@ type scope struct {
 	saved      state // at the start of the transaction
 	savepoints []state
 	advisory   []int
+	contested  int // how often it holds that lock
 }
 
 func (s *scope) setting(name string) (string, bool) {
@@ -190,7 +193,7 @@ func (s *scope) describe(user string) string {
 	tenant, _ := s.setting("app.tenant")
 	memory, _ := s.setting("work_mem")
 	name, _ := s.setting("application_name")
-	return fmt.Sprintf("%s: tenant %q, memory %q, name %q, temp %d, cursor %d, locks %v", user, tenant, memory, name, s.temp, s.cursor, s.advisory)
+	return fmt.Sprintf("%s: tenant %q, memory %q, name %q, temp %d, cursor %d, locks %v and %d", user, tenant, memory, name, s.temp, s.cursor, s.advisory, s.contested)
 }
 
 // apply does what a statement that succeeds does to its session.
@@ -212,7 +215,7 @@ func (s *scope) apply(what shape, n int) {
 	case resetAll:
 		s.settings, s.local = nil, nil
 	case discardAll:
-		s.state, s.advisory = state{}, nil
+		s.state, s.advisory, s.contested = state{}, nil, 0
 	case makeTemp:
 		s.temp = max(s.temp, n)
 	case dropTemp:
@@ -220,7 +223,7 @@ func (s *scope) apply(what shape, n int) {
 	case takeAdvisory:
 		s.advisory = append(s.advisory, n)
 	case freeAdvisory:
-		s.advisory = nil
+		s.advisory, s.contested = nil, 0
 	case holdCursor:
 		s.cursor = n
 	case closeCursors:

@@ -38,6 +38,7 @@ type world struct {
 	seeded.Recorder
 	climate
 	cluster
+	contest
 	t    *testing.T
 	seen seeded.Totals
 	now  time.Duration

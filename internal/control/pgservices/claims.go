@@ -1,0 +1,114 @@
+package pgservices
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/control"
+	"holdfast/internal/probe"
+)
+
+// eventsQuery gives Holdfast's messages, the commits and the forks. A commit comes with the OID of the database whose rows it has changed.
+// It is left out if it has changed only pg_replication_origin, as a reservation does.
+const eventsQuery = `with records as materialized (
+  select resource_manager, record_type, xid, end_lsn, case when resource_manager = 'LogicalMessage' then description end as description,
+    case when resource_manager = 'Heap' then block_ref end as block
+  from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)),
+writers as (
+  select xid, max(split_part(block, '/', 2)) as database, bool_and(block like '%/0/6000 %') as reserves from records where block is not null group by xid)
+select record_type, xid::text::int8, (end_lsn - '0/0')::int8, coalesce(description, database, '')
+from records left join writers using (xid)
+where starts_with(description, $3) or starts_with(description, 'non-' || $3)
+  or resource_manager = 'Transaction' and record_type in ('COMMIT', 'COMMIT_PREPARED') and reserves is not true
+  or resource_manager = 'XLOG' and record_type in ('END_OF_RECOVERY', 'CHECKPOINT_SHUTDOWN')
+order by end_lsn`
+
+// Events implements server.Witness.
+func (s *Services) Events(ctx context.Context, from, to control.LSN) ([]control.Event, error) {
+	tx, err := s.general.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
+	r := eventReader{assurances: map[uint32]control.Assurance{}}
+	if err := tx.QueryRow(ctx, `select json_object_agg(oid, datname) from pg_database`).Scan(&r.databases); err != nil {
+		return nil, err
+	}
+	if err := s.declareScanner(ctx, tx); err != nil {
+		return nil, fmt.Errorf("load pg_walinspect: %w", err)
+	}
+	var kind, detail string
+	var e control.Event
+	rows, _ := tx.Query(ctx, eventsQuery, pgx.QueryExecModeExec, from.String(), to.String(), markerDescription) // the rows carry the error
+	_, err = pgx.ForEachRow(rows, []any{&kind, &e.XID, (*uint64)(&e.End), &detail}, func() error { return r.read(kind, e, detail) })
+	if err == nil && e.End < to {
+		err = errors.New("the scan of the log stopped before its barrier")
+	}
+	return r.events, err
+}
+
+// eventReader takes the rows of eventsQuery.
+type eventReader struct {
+	databases  map[string]string            // by OID
+	assurances map[uint32]control.Assurance // of the transactions that have yet to commit
+	events     []control.Event
+}
+
+// databaseName is empty unless the name is sure to be spelt as clients spell it.
+func (r *eventReader) databaseName(oid string) string {
+	if name := r.databases[oid]; len(name) < 63 && !strings.ContainsFunc(name, func(c rune) bool { return c > '~' }) {
+		return name
+	}
+	return ""
+}
+
+func (r *eventReader) read(kind string, e control.Event, detail string) error {
+	switch {
+	case strings.HasPrefix(kind, "COMMIT"):
+		e.Database, e.Assurance = r.databaseName(detail), r.assurances[e.XID]
+		if delete(r.assurances, e.XID); e.Assurance == control.FullAssurance {
+			return nil
+		}
+	case kind != "MESSAGE":
+		e.Kind = control.ForkEvent
+		clear(r.assurances) // the next server may use an xid again
+	case strings.Count(detail, payloadDescription) > 1:
+		return nil // it has another prefix, which pg_walinspect does not quote
+	case strings.HasPrefix(detail, barrierDescription):
+		if _, marked := r.assurances[e.XID]; !marked {
+			r.assurances[e.XID] = control.FullAssurance
+		}
+		return nil
+	case strings.HasPrefix(detail, markerDescription):
+		token, _, err := parseMarker(detail)
+		r.assurances[e.XID] = control.AssuranceOf(token)
+		return err
+	case !r.readLocks(&e, detail):
+		return nil
+	}
+	r.events = append(r.events, e)
+	return nil
+}
+
+// readLocks reports whether a message is a probe.LocksRecord.
+func (r *eventReader) readLocks(e *control.Event, description string) bool {
+	_, digits, _ := strings.Cut(description, " bytes):")
+	payload, _ := hex.DecodeString(strings.ReplaceAll(digits, " ", ""))
+	rest, is := strings.CutPrefix(string(payload), probe.LocksRecord)
+	fields := strings.SplitN(rest, " ", 3)
+	if !is || len(fields) < 3 {
+		return false
+	}
+	pid, _ := strconv.ParseUint(fields[0], 10, 32)
+	e.Kind, e.PID, e.Database = control.LocksEvent, uint32(pid), r.databaseName(fields[1])
+	if locks, complete := probe.ParseAdvisoryLocks(fields[2]); complete {
+		e.Locks = locks
+	}
+	return true
+}

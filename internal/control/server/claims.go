@@ -1,0 +1,105 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"holdfast/internal/control"
+	"holdfast/internal/wait"
+)
+
+// ClaimEvidence is what a Judge needs for claims, besides its Evidence.
+type ClaimEvidence interface {
+	// Events lists those that end after from, and no later than to.
+	Events(ctx context.Context, from, to control.LSN) ([]control.Event, error)
+	// Undisturbed tells whether only the fleet and the agent have used the database since the promotion.
+	Undisturbed(ctx context.Context, database string) (bool, error)
+}
+
+// longestClaim is the most WAL that is read for a claim, which the fleet may be waiting for.
+const longestClaim = 48 << 20
+
+// SettleClaim answers a Doubt that has a Claim. Whatever cannot be proven is refused.
+func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence) (v control.Verdict, err error) {
+	c := d.Claim
+	if c.Retaken {
+		if v.Epoch = j.Epoch; d.Backend.Epoch == j.Epoch {
+			v.Granted, err = e.Undisturbed(ctx, d.Backend.Database)
+		}
+		return v, err
+	}
+	if v, err = j.Settle(ctx, d); err != nil || d.Backend.Epoch == j.Epoch || c.Since.Epoch != d.Backend.Epoch || c.Since.LSN == 0 {
+		return v, err
+	}
+	end := j.FirstBarrier()
+	if c.Listens {
+		if end, err = j.Barrier(ctx); err != nil {
+			return v, err
+		}
+	}
+	var events []control.Event
+	switch {
+	case end > c.Since.LSN+longestClaim:
+		return v, nil
+	case end > c.Since.LSN:
+		events, err = e.Events(ctx, c.Since.LSN, end)
+	}
+	v.Granted = err == nil && c.Stands(d.Backend, events)
+	return v, nil
+}
+
+// Witness is a Database that has the evidence for claims. On any other they are all refused.
+type Witness interface {
+	// Events is as in ClaimEvidence. A barrier ends at to.
+	Events(ctx context.Context, from, to control.LSN) ([]control.Event, error)
+	Attendance(ctx context.Context) (Attendance, error)
+}
+
+// claims is one term's ClaimEvidence.
+type claims struct {
+	term    *term
+	db      Witness
+	scans   wait.Batcher[[2]control.LSN, []control.Event]
+	samples wait.Batcher[struct{}, Attendance]
+}
+
+func newClaims(t *term) *claims {
+	db, able := t.db.(Witness)
+	if !able {
+		return nil
+	}
+	c := &claims{term: t, db: db}
+	c.scans.Run, c.scans.Linger, c.samples.Run = c.scan, control.DoubtLinger, c.sample
+	return c
+}
+
+// resolveOne is resolve for a doubt that comes by itself, as a claim does.
+func (t *term) resolveOne(ctx context.Context, d control.Doubt) (control.Verdict, error) {
+	if d.Claim == nil {
+		return t.resolve(ctx, d)
+	}
+	if t.claims == nil {
+		return control.Verdict{Epoch: t.epoch}, nil
+	}
+	return Judge{t.node, t.epoch, t.evidence}.SettleClaim(ctx, d, t.claims)
+}
+
+// Events implements ClaimEvidence.
+func (c *claims) Events(ctx context.Context, from, to control.LSN) ([]control.Event, error) {
+	events, _, err := c.scans.Ask(ctx, [2]control.LSN{from, to})
+	return slices.DeleteFunc(slices.Clone(events), func(e control.Event) bool { return e.End <= from || e.End > to }), err
+}
+
+func (c *claims) scan(ranges [][2]control.LSN) ([]control.Event, error) {
+	from, to := ranges[0][0], ranges[0][1]
+	for _, r := range ranges {
+		from, to = min(from, r[0]), max(to, r[1])
+	}
+	ctx, cancel := context.WithTimeout(c.term.ctx, idlePatience)
+	defer cancel()
+	events, err := c.db.Events(ctx, from, to)
+	if err != nil {
+		c.term.log.Warn("the search of the log failed", "claims", len(ranges), "error", err)
+	}
+	return events, err
+}

@@ -1,0 +1,118 @@
+package relay
+
+import (
+	"strconv"
+	"time"
+
+	"holdfast/internal/control"
+	"holdfast/internal/probe"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
+
+// A new primary looks through the WAL for whatever a lost backend's session may have missed, from where that backend was
+// last seen alive. So that this is not far, one that holds advisory locks or listens is asked for a sign of life while the WAL grows.
+
+const (
+	pingEvery = 250 * time.Millisecond
+	// pingAfterNews is for a hub that has had a notification whose commit it cannot name.
+	pingAfterNews = 20 * time.Millisecond
+)
+
+var notifyingMessage = wire.AppendText(nil, wire.Query, probe.Notifying)
+
+// lifeSigns is how long a backend is known to have lived.
+type lifeSigns struct {
+	since, upTo control.LSN // as in control.Claim
+	end         backendEnd
+
+	pingedAt    time.Duration
+	pingedAbove control.LSN // zero unless its answer will prove something
+	pingedUpTo  control.LSN
+	hasNews     bool // see pingAfterNews
+}
+
+type backendEnd uint8
+
+const (
+	endUnknown      backendEnd = iota
+	endedWithServer            // it has said so
+	endedAlone                 // with a FATAL, after which it frees its locks
+)
+
+func (l *lifeSigns) seen(since, upTo control.LSN) {
+	if upTo != 0 {
+		since = min(since, upTo)
+	}
+	l.since, l.upTo = max(l.since, since), max(l.upTo, upTo)
+}
+
+// noteLastWords takes a FATAL or a notice. No client can choose the routine that it names.
+func (l *lifeSigns) noteLastWords(msg []byte) {
+	switch routine := string(wire.Field(msg, 'R')); {
+	case routine == "quickdie", routine == "secure_read", routine == "secure_write":
+		l.end = endedWithServer
+	case msg[0] == wire.ErrorResponse:
+		l.end = endedAlone
+	}
+}
+
+// claim completes one for what the backend had.
+func (b *Backend) claim(c control.Claim) *control.Claim {
+	c.Since, c.UpTo = control.Position{Epoch: b.id.Epoch, LSN: b.life.since}, b.life.upTo
+	return &c
+}
+
+// noteAlive follows the last reply to what a session has sent. For a hub that proves nothing, but no commit before its first LISTEN matters.
+func (s *Session) noteAlive() {
+	if s.locks != nil || s.retakes != nil || s.hub != nil && s.pin == 0 {
+		s.backend.life.seen(s.w.sentAbove, 0)
+	}
+}
+
+// pingHolders is part of the sweep.
+func (r *Relay) pingHolders() {
+	if r.pinned == 0 || !r.serving() {
+		return
+	}
+	for _, b := range r.backends {
+		age := r.now - b.life.pingedAt
+		if age >= pingEvery && b.life.since < r.frontier.Latest.Safe || age >= pingAfterNews && b.life.hasNews {
+			b.ping()
+		}
+	}
+}
+
+// ping leaves a block alone, since any message would restart its idle timeout.
+func (b *Backend) ping() {
+	if len(b.users) != 1 || b.queue.len() > 0 || b.status != wire.Idle || b.cancels > 0 {
+		return
+	}
+	s, l := b.users[0], &b.life
+	if s.w != nil && s.w.started || s.pin != session.AdvisoryLocks && s.pin != session.Channels || s.class.db.analyzer.Builtin() {
+		return
+	}
+	l.pingedAt, l.pingedAbove, l.pingedUpTo = b.r.now, b.r.frontier.Latest.Safe, 0
+	if s.hub != nil {
+		b.sendAlone(notifyingMessage, expect{role: optional, reads: signOfLife})
+	} else {
+		b.sendAlone(syncMessage, expect{role: optional, reads: signOfLife})
+	}
+}
+
+// gotNotifying takes the row of probe.Notifying.
+func (l *lifeSigns) gotNotifying(msg []byte) {
+	row := wire.Body(msg)
+	row.Uint16()
+	if end, err := strconv.ParseUint(string(row.Value()), 10, 64); err == nil && string(row.Value()) == "f" {
+		l.pingedUpTo = control.LSN(end)
+	}
+}
+
+// answeredPing takes its ReadyForQuery.
+func (b *Backend) answeredPing(sent byte) {
+	if l := &b.life; sent == wire.Sync || l.pingedUpTo != 0 && b.notifications.len() == 0 {
+		l.seen(l.pingedAbove, l.pingedUpTo)
+		l.hasNews = false
+	}
+}
