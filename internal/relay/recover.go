@@ -320,6 +320,8 @@ func (s *Session) overAnyway() bool {
 	switch {
 	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() && !w.showsNone || w.flags&effects.SessionLock != 0 || w.lacksChain():
 		return false
+	case w.drew && w.out.Len() > 0 && s.unsealed(w.rowsSince):
+		return false // its replies may show a value that the new primary will issue again
 	case w.closedBy != nil && w.commit.Failed():
 		s.loseSequences()
 		w.out.Outlived() // it was held for those values, if at all
