@@ -156,7 +156,9 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 // shapeSeed outlasts any one Analyzer, as a ShapeID must.
 var shapeSeed = maphash.MakeSeed()
 
-func unparsed() []Statement { return []Statement{{Flags: Unknown | Unparsed | CopyIn, RunsCode: true}} }
+func unparsed() []Statement {
+	return []Statement{{Flags: Unknown | Unparsed | CopyIn, RunsCode: true, Traits: Unread}}
+}
 
 // maxGuessedStatements bounds the room made for a text's semicolons, which may all be in its constants.
 const maxGuessedStatements = 512

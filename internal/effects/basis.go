@@ -323,8 +323,12 @@ func (f *facts) add(other *facts) {
 func (w *walker) gather() (parseDraws, defersNotices bool) {
 	var late, checks []nodeID
 	var free [][]string
-	var switching []*node
+	var switching, running []*node
+	own := w.Flags
 	w.follow(w.Uses, func(n *node, f *facts) {
+		if n.Flags&runsCode != 0 {
+			running = append(running, n)
+		}
 		if n.Switches != nil {
 			switching = append(switching, n)
 		}
@@ -338,6 +342,7 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 			late = append(late, f.Uses...)
 		}
 	})
+	w.settleTraits(running, own)
 	for _, id := range w.Entered {
 		if u := w.catalog.unit(id); u != nil && u.node(id) != nil && u.node(id).Switches != nil {
 			switching = append(switching, u.node(id))

@@ -114,6 +114,9 @@ func (w *walker) function(schema, name string, args arguments) {
 		w.Flags |= builtinEffects(name, volatile)
 		w.useBuiltin(name)
 	}
+	if volatile {
+		w.Traits |= callsVolatile
+	}
 	if schema != "pg_catalog" || !builtin {
 		found := w.find(name).functions
 		for _, f := range found {

@@ -111,6 +111,9 @@ func (l *loader) useFunction(node nodeID, oid uint32) {
 		l.flag(node, builtinEffects(f.name, f.volatile))
 		l.link(node, builtinNode(f.name))
 	}
+	if l.functions[oid].volatile && node.kind() == ofFunction {
+		l.node(node).Traits |= callsVolatile
+	}
 	l.link(node, userNode(ofFunction, oid, functionCall))
 	if name := l.functionName(oid); argumentsMatter[name] != 0 {
 		l.node(node).Calls = append(l.node(node).Calls, storedCall{Name: name})
@@ -163,6 +166,8 @@ func (l *loader) function(r row) {
 		l.defineCFunction(u, volatile, r.flag(20), libraryName(r.text(2)), source)
 		if n := l.node(u.ID); n.Flags == statelessC && r.flag(15) {
 			n.Traits |= SetsUnnamed
+		} else if volatile {
+			n.Traits |= callsVolatile
 		}
 	default:
 		l.flag(u.ID, Unknown)
@@ -202,7 +207,9 @@ func (l *loader) function(r row) {
 	}
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
 		name, value, _ := strings.Cut(clause, "=")
-		name = strings.ToLower(name)
+		if name = strings.ToLower(name); planMayHoldClause(name) {
+			l.node(rest).Traits |= hasSetClause
+		}
 		if l.node(u.ID).noteSwitch(name, value); routineSetting(name) {
 			l.addSetting(rest, Setting{Name: name, Local: true})
 			l.flag(rest, undoes.hidden())

@@ -60,8 +60,10 @@ var steps = []step{
 		(*loader).builtin},
 	{ofBuiltin, `select typname from pg_type where oid < 16384 and typrelid = 0 and typname !~ '^_'`,
 		func(l *loader, r row) { l.names = append(l.names, r.text(0)) }},
-	{ofAny, `select current_setting('server_version_num')::int / 10000, getdatabaseencoding() = 'UTF8'`,
-		func(l *loader, r row) { l.Server, l.UTF8 = int(r.oid(0)), r.flag(1) }},
+	{ofAny, `select current_setting('server_version_num')::int / 10000, getdatabaseencoding() = 'UTF8', has_schema_privilege('public', to_regnamespace('public'), 'usage')`,
+		func(l *loader, r row) {
+			l.Server, l.UTF8, l.OpenPublic, l.TellsTraits = int(r.oid(0)), r.flag(1), r.flag(2), true
+		}},
 	{ofAny, `select oid, proname from pg_proc where oid::bigint >= 16384
 		and proname = any('{` + strings.Join(slices.Collect(maps.Keys(argumentsMatter)), ",") + `}')`,
 		func(l *loader, r row) { l.telling[r.oid(0)] = r.text(1) }},

@@ -64,6 +64,7 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 	w.within(len(text), func(inner *walker) {
 		body := cutter{scanner: inner.scan(text), variables: variables{}}
 		maps.Copy(body.variables, params)
+		inner.noteBody(text)
 		defer inner.noteTrap(&body, len(inner.Currvals))
 		if !body.cut() {
 			inner.Flags |= Unknown

@@ -197,6 +197,8 @@ type database struct {
 	UnknownModule  bool     `json:",omitempty"` // a module may own any setting
 	RunsDo         bool     `json:",omitempty"` // see Analyzer.RunsDo
 	TellsChanges   bool     `json:",omitempty"` // see Analyzer.TellsChanges
+	TellsTraits    bool     `json:",omitempty"` // the agent gives the nodes theirs
+	OpenPublic     bool     `json:",omitempty"` // every role may use the schema public
 }
 
 // relation is a unit as a name leads to it.

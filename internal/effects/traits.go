@@ -1,9 +1,124 @@
 package effects
 
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+)
+
 // Traits is a set of things that a statement's code may leave on its backend, beyond what Flags and Sets say.
 type Traits uint16
 
 const (
 	// SetsUnnamed means that it may fire a C trigger of an unknown library, which can change any setting for the session.
 	SetsUnnamed Traits = 1 << iota
+	// Unread means that not all of that code has been analysed, so that it may leave anything.
+	Unread
+	// PlansByZone means that a plan of the code may hold the time zone, or the style of dates or intervals.
+	PlansByZone
+	// PlansByRole means that one may hold a right that is checked only when it is made.
+	PlansByRole
+	// PlansByMoment means that one may hold a value of that moment: the constant 'now', or the result of a function that is falsely labelled IMMUTABLE.
+	PlansByMoment
+	// PlansSwitched means that one function may have another planned under its own settings or role.
+	PlansSwitched
+
+	// These are only gathered.
+	callsVolatile // a function of PostgreSQL's or of a library's
+	hasSetClause  // for a setting that a plan may hold
 )
+
+// noteBody takes the text of a function or a DO block. The plans of the latter do not outlast it.
+func (w *walker) noteBody(text string) {
+	if w.inCatalog {
+		w.Traits |= w.catalog.bodyTraits(w.scan(text))
+	}
+}
+
+// bodyTraits returns what the text of a function adds to its plans.
+func (c *catalog) bodyTraits(s scanner) (traits Traits) {
+	var previous token
+	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
+		switch {
+		case s.is(t, ".") && previous.isName():
+			if c.mayBeClosedSchema(s.name(previous)) {
+				traits |= PlansByRole
+			}
+		case t.kind != tokenString, s.is(previous, "raise", "exception", "warning", "notice", "info", "log", "debug"):
+		case s.mayMeanNow(t) && (bytes.IndexByte(s.bytes(t), '\\') < 0 || mayBeRelativeTime.MatchString(s.value(t))):
+			traits |= PlansByMoment
+		case bytes.ContainsAny(s.bytes(t), "0123456789"):
+			traits |= PlansByZone
+		}
+	}
+	return traits
+}
+
+var mayBeRelativeTime = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b|` + hole)
+
+// mayBeClosedSchema reports whether a name is that of a schema which not every role need be allowed to use.
+func (c *catalog) mayBeClosedSchema(name string) bool {
+	u := c.unit(bindingsUnit)
+	return u != nil && slices.ContainsFunc(u.Bindings, func(b binding) bool { return b.Schema == name }) && (name != "public" || !c.OpenPublic)
+}
+
+// planMayHoldClause is false for the SET clauses that no plan holds, or that count as a Switch.
+func planMayHoldClause(name string) bool {
+	return !strings.Contains(name, ".") && !strings.HasSuffix(name, "_timeout") &&
+		!slices.Contains([]string{"", "search_path", "role", "session_authorization", "client_min_messages", "application_name", "row_security", "synchronous_commit"}, name)
+}
+
+// interpreted reports whether a node stands for the call of a function in SQL or PL/pgSQL.
+func (n *node) interpreted() bool {
+	return n.ID.kind() == ofFunction && n.ID.slot() == functionRest && n.Flags&runsCode != 0
+}
+
+// settleTraits sums them up. reached is the nodes that the statement sets off and that run code, and own is the flags of its text.
+func (w *walker) settleTraits(reached []*node, own Flags) {
+	var immutables, underClause, underRole []nodeID
+	for _, n := range reached {
+		if !n.interpreted() {
+			w.Traits |= Unread
+			continue
+		}
+		if n.Flags&immutable != 0 {
+			immutables = append(immutables, n.ID.unit())
+		}
+		if n.Flags&(immutable|inlinable) != 0 {
+			w.Traits |= PlansByRole
+		}
+		switch call := w.catalog.unit(n.ID).node(n.ID.unit()); {
+		case call == nil:
+		case n.Traits&hasSetClause != 0:
+			underClause = append(underClause, w.setOffBy(call)...)
+		case slices.Contains(call.Switches, Switch{Name: "role"}):
+			underRole = append(underRole, w.setOffBy(call)...)
+		}
+	}
+	if own&runsCode != 0 && !w.top.MayCommit || w.Flags&(unseen|Opaque) != 0 || w.Flags&anyWrite == anyWrite || reached != nil && !w.catalog.TellsTraits {
+		w.Traits |= Unread
+	}
+	w.follow(immutables, func(n *node, f *facts) {
+		const pure = runsCode | immutable | inlinable | SeesTimeout | leans | wavers
+		if w.Traits |= PlansByZone; n.ID.kind() == ofRelation || slices.ContainsFunc(f.Uses, func(id nodeID) bool { return id.kind() == ofRelation }) ||
+			f.Flags&^(pure|(compiles|undoes|traps).hidden()) != 0 || len(f.Gets)+len(f.GetsOwn) > 0 || f.Traits&callsVolatile != 0 {
+			w.Traits |= PlansByMoment
+		}
+	})
+	w.follow(underClause, func(n *node, _ *facts) {
+		if n.interpreted() {
+			w.Traits |= PlansSwitched
+		}
+	})
+	functions, embedded := 0, false
+	w.follow(underRole, func(n *node, f *facts) {
+		if n.interpreted() {
+			functions, embedded = functions+1, embedded || n.Flags&(immutable|inlinable) != 0
+		}
+		if f.Traits&PlansByRole != 0 || functions > 1 && embedded {
+			w.Traits |= PlansSwitched
+		}
+	})
+	w.Traits &^= callsVolatile | hasSetClause
+}

@@ -172,6 +172,7 @@ func (w *walker) sql(text string) bool {
 func (w *walker) sqlBody(text string, params variables) {
 	w.within(len(text), func(inner *walker) {
 		inner.variables, inner.inSQLFunction = params, true
+		inner.noteBody(text)
 		if !inner.sql(text) {
 			inner.Flags |= Unknown
 		}

@@ -62,6 +62,7 @@ type Backend struct {
 	seqOwner        *Session
 	seqUsed         bool
 	use             history
+	plans           codePlans
 	soiledBy        *Session // whose code it has run since it was last scrubbed
 	ranUnseen       bool     // that may have prepared statements, or deallocated them
 	compiled        compiled
@@ -446,6 +447,8 @@ func (b *Backend) forget(e *expect) {
 		}
 	case schemaChecked:
 		b.checkFailed(false)
+	case plansDiscarded:
+		b.plans.doubt()
 	case moduleLoaded:
 		b.modules = nil
 	case portalClosed:

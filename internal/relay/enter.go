@@ -74,6 +74,8 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.fail(errNotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}
+	} else if s.backend.plans.admit(s, stmts, bind) {
+		s.discardPlansLate(stmts)
 	}
 	if w.sentAbove = r.frontier.Latest.Safe; w.heldAbove == 0 {
 		w.heldAbove = w.sentAbove

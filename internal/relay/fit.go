@@ -146,7 +146,7 @@ func (a *asker) Rate(pb *pool.Backend) int {
 		return 0
 	case rating > 0:
 		return 1 + rating
-	case b.lastUser != s && !a.Warm(pb):
+	case b.lastUser != s && (!a.Warm(pb) || !b.plans.suit(s)):
 		return 0
 	case own && (b.lastUser != s || s.sparing()):
 		return 1

@@ -17,9 +17,13 @@ var (
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
 	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.backend.Fit(s) >= reset
 	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && s.needsRights()
-	if soiled {
+	if b.plans.begin(); soiled {
 		b.settings, b.schemas = session.Settings{}, 0
+		if b.soiledBy == somebody || b.use.since != s.class.db.analyzer.Version() {
+			b.plans.doubt() // they may be of code that was never seen, or have names that now mean something else
+		}
 	}
+	discards := b.plans.admit(s, stmts, bind)
 	kept, borrows := needed, s.borrows(needed, stmts)
 	if borrows {
 		kept = &s.r.kept
@@ -28,10 +32,13 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
 	modules, proves := s.unloaded(stmts, bind, s.w.block), s.provesAhead(stmts)
-	if soiled || first || proves || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
+	if soiled || discards || first || proves || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, prelude)
 		if soiled {
 			s.scrub()
+		}
+		if discards {
+			s.discardPlans(prelude)
 		}
 		if s.applySettings(kept); b.settings.Has("search_path") {
 			b.schemas = s.eager.schemas

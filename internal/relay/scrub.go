@@ -1,34 +1,39 @@
 package relay
 
 import (
+	"slices"
+
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
 )
 
 // What a function does to its session is predicted from its text, as of the catalog at
-// hand. That can be wrong: the function may just have been replaced, or may build its SQL.
-// So once a backend has run users' code, nothing on it is trusted for another session.
+// hand. A function that has just been replaced is found by the schema check. But one may build its SQL,
+// or be written in C. Once a backend has run such code, nothing on it is trusted for another session.
 
 var sqlScrub = [...]*session.Statement{
 	sqlResetAll, session.Own(probe.Disown), session.Own("CLOSE ALL"), session.Own("UNLISTEN *"), session.Own("DISCARD TEMP"), sqlDiscardSequences,
 }
 
-var (
-	sqlDiscardPlans  = session.Own("DISCARD PLANS")
-	sqlDeallocateAll = session.Own("DEALLOCATE ALL")
-)
+var sqlDeallocateAll = session.Own("DEALLOCATE ALL")
 
 // noteSoil follows a statement that is being sent.
 func (s *Session) noteSoil(st *effects.Statement) {
 	b, unseen := s.backend, s.unseen(st)
-	if st.RunsCode || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
+	if st.Traits&effects.Unread != 0 || st.RunsCode && s.mayLeaveMore(st) || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
 		b.soiledBy, b.ranUnseen = s, b.ranUnseen || unseen
 	}
 	// The server parses a statement again when a connection gets its first temporary table, and never for a later one.
 	if st.Flags&(effects.Defines|effects.Acquires|effects.Opaque) == effects.Defines|effects.Acquires {
 		b.private = true
 	}
+}
+
+// mayLeaveMore reports whether code that has been analysed may leave more than is read back: a setting
+// that it changes with another role's rights, or whatever a definition does that is just being changed.
+func (s *Session) mayLeaveMore(st *effects.Statement) bool {
+	return s.w.stale || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local })
 }
 
 // history is what a backend has run since it was last scrubbed.
@@ -46,8 +51,7 @@ func (s *Session) noteUse() {
 	}
 }
 
-// scrub opens a prelude with what DISCARD ALL does. A plan can hold the settings and the time of whoever
-// had it made, also within a function. Statements stay unless code may have changed them.
+// scrub opens a prelude with what DISCARD ALL does. Statements stay unless code may have changed them, and codeplans.go sees to plans.
 func (s *Session) scrub() {
 	b := s.backend
 	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, history{}, nil, false
@@ -57,12 +61,11 @@ func (s *Session) scrub() {
 		s.run(st, prelude)
 	}
 	if s.class.db.analyzer.Builtin() {
-		return // it has no plans, and no code that could prepare a statement
+		return // it has no code that could prepare a statement
 	}
 	if b.ranUnseen {
 		b.ranUnseen = false
 		s.run(sqlDeallocateAll, prelude)
 		clear(b.statements)
 	}
-	s.run(sqlDiscardPlans, prelude)
 }

@@ -74,6 +74,7 @@ const (
 	privilegedValue
 	assignedSettings
 	moduleLoaded
+	plansDiscarded
 	sequenceValue
 	holdings
 	locksListed

@@ -45,6 +45,7 @@ const heldByPlansSchema = `create table visits (); create table whose as select 
 	create function frozen_setting() returns text immutable language sql as $$ select coalesce(current_setting('app.tenant', true), '') $$;
 	create function frozen_name() returns text immutable return current_setting('application_name');
 	create function frozen_user() returns text immutable language sql as 'select current_user';
+	create procedure commits(out v text) language plpgsql as 'begin commit; v := f0(); end';
 	create function secret() returns int stable return 1; revoke execute on function secret from public;
 	create function tells() returns int language plpgsql as 'begin return (select secret() from whose); end';`
 
@@ -98,7 +99,35 @@ func TestNoPlanKeepsAnythingOfAnotherSession(t *testing.T) {
 				session(i, uses)
 			}
 		}
+		session(0, "Parse s select 1 | Run call commits(null) | Sync")
 		session(0, "Query select tells()")
 		session(0, "Query set role alice", "Query select tells()")
 	})
+}
+
+// debug_print_plan shows one write for each request, and a second if its trigger is planned too.
+func TestSessionsShareThePlansOfOrdinaryCode(t *testing.T) {
+	t.Parallel()
+	_, _, dsn := startSmall(t, 18, 1)
+	createRoles(t, dsn)
+	pgtest.Exec(t, dsn, `create table t (id serial, n int, at timestamptz); create table audit (n int); grant all on t, audit, t_id_seq to public;
+		create function twice(int) returns int immutable language sql as 'select 2 * $1';
+		create function log() returns trigger language plpgsql as $$ begin new.at := now(); insert into audit values (1); return new; end $$;
+		create trigger log before insert on t for each row execute function log()`)
+	for _, step := range []string{
+		"set timezone = 'Etc/GMT+@' | Query insert into t (n) values (1)",
+		"begin | Query select set_config('app.tenant', '@', true) | Query insert into t (n) values (twice(1)) | Query commit",
+		"begin | Run select set_config('role', $1, true), set_config('app.tenant', '@', true) <- alice | Sync | Query insert into t (n) values (twice(1)) | Query commit",
+	} {
+		for i := range 8 {
+			client := pgtest.Connect(t, dsn)
+			client.Exec(t, "set debug_print_plan = on; set client_min_messages = log")
+			replies, err := client.Must("Query " + strings.ReplaceAll(step, "@", fmt.Sprint(i)))
+			testkit.Must(t, err)
+			if plans := strings.Count(fmt.Sprintf("%#v", replies), "{MODIFYTABLE"); i > 0 && plans != 1 {
+				t.Errorf("%s: %d writes were planned for session %d", step, plans, i)
+			}
+			client.Close()
+		}
+	}
 }
