@@ -221,6 +221,7 @@ func (s *server) readyForQuery() {
 		}
 	}
 	s.reported = now
+	s.sentToStandby = s.node != s.w.primary || s.sentToStandby && len(s.out) > 0 // more may come before the flush is over
 	s.say(&pgproto3.ReadyForQuery{TxStatus: s.status})
 	s.flush()
 }
