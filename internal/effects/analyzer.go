@@ -178,6 +178,7 @@ func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 			statements = slices.Grow(statements, min(bytes.Count(s.text[s.pos:], []byte{';'})+1, maxGuessedStatements))
 		}
 		statements, earlier = append(statements, statement), earlier|statement.Flags
+		forgetDropped(statements)
 	}
 	if cap(statements) > 2*len(statements) {
 		return slices.Clone(statements) // the cache counts only those that there are

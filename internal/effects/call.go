@@ -150,7 +150,11 @@ func (w *walker) callRoutines(name string) bool {
 	if len(routines) == 0 || w.called[name] {
 		return len(routines) > 0
 	}
-	w.Flags |= notProven
+	if slices.ContainsFunc(routines, routine.outlastsCall) {
+		w.Flags |= notProven
+	} else {
+		w.Flags, w.Traits = w.Flags|writes|ReadsAnySetting, w.Traits|callsTemporary
+	}
 	for _, r := range routines {
 		w.within(len(r.src.canonical), func(inner *walker) {
 			inner.called[name], inner.src = true, r.src

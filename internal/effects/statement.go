@@ -2,7 +2,6 @@ package effects
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -319,7 +318,7 @@ func (w *walker) definition(tree *pg.Node) {
 		}
 		w.routines[name] = append(w.routines[name], routine{w.src, n.CreateFunctionStmt})
 		w.storesAll(n.CreateFunctionStmt.Options)
-		w.Validates = true
+		w.Validates = w.Validates || w.top == nil || !w.onTemporaryFunctions(tree)
 	case *pg.Node_AlterFunctionStmt:
 		w.storesAll(n.AlterFunctionStmt.Actions)
 	case *pg.Node_CreateTrigStmt:
@@ -348,23 +347,18 @@ func (w *walker) definition(tree *pg.Node) {
 		w.Flags |= runsCode // it may validate a check
 		w.visit(n.AlterDomainStmt.Def.GetConstraint().GetRawExpr())
 	}
-	if w.Flags |= changesSchema &^ Schema; !w.onTemporaryFunctions(tree) {
-		w.Flags |= Schema
+	switch {
+	case !w.onTemporaryFunctions(tree):
+		w.Flags |= changesSchema
+	case w.top == nil:
+		w.Flags |= Defines
+	default:
+		w.temporaryFunction(tree)
 	}
 	if tree.GetDropStmt() == nil && bytes.Contains(w.src.canonical, []byte(" pg_temp . ")) {
 		w.Flags |= Acquires
 	}
 	w.use(w.catalog.DDL)
-}
-
-// onTemporaryFunctions reports whether DDL makes or drops nothing else. No catalog has those, and code that calls one counts as unknown.
-func (w *walker) onTemporaryFunctions(tree *pg.Node) bool {
-	temporary := func(name []*pg.Node) bool { return len(name) == 2 && name[0].GetString_().GetSval() == "pg_temp" }
-	if drop := tree.GetDropStmt(); drop != nil {
-		return drop.Behavior != pg.DropBehavior_DROP_CASCADE &&
-			!slices.ContainsFunc(drop.Objects, func(object *pg.Node) bool { return !temporary(object.GetObjectWithArgs().GetObjname()) })
-	}
-	return temporary(tree.GetCreateFunctionStmt().GetFuncname())
 }
 
 func (w *walker) create(r *pg.RangeVar) {

@@ -23,10 +23,15 @@ const (
 	PlansByMoment
 	// PlansSwitched means that one function may have another planned under its own settings or role.
 	PlansSwitched
+	// MakesTemporaryFunction and DropsTemporaryFunction are DDL that gives no name another meaning, since
+	// a call must say pg_temp. Statement.Name is the function's.
+	MakesTemporaryFunction
+	DropsTemporaryFunction
 
 	// These are only gathered.
-	callsVolatile // a function of PostgreSQL's or of a library's
-	hasSetClause  // for a setting that a plan may hold
+	callsVolatile  // a function of PostgreSQL's or of a library's
+	hasSetClause   // for a setting that a plan may hold
+	callsTemporary // function that the same text has made, and whose plans go with it
 )
 
 // noteBody takes the text of a function or a DO block. The plans of the latter do not outlast it.
@@ -120,5 +125,8 @@ func (w *walker) settleTraits(reached []*node, own Flags) {
 			w.Traits |= PlansSwitched
 		}
 	})
-	w.Traits &^= callsVolatile | hasSetClause
+	if w.Traits&callsTemporary != 0 {
+		w.Flags |= runsCode | inlinable
+	}
+	w.Traits &^= callsVolatile | hasSetClause | callsTemporary
 }

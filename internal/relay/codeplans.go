@@ -34,6 +34,8 @@ type codePlans struct {
 	under  [aspects]choice
 	period *configPeriod
 
+	temporaryFunctions int // that the backend has made
+
 	// These are of the transaction that the backend was last sent.
 	changes []settingChange
 	ran     bool           // code
@@ -146,6 +148,10 @@ func (s *Session) valueGiven(st *effects.Statement, set effects.Setting, name st
 func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (discards bool) {
 	w, db := s.w, s.class.db
 	var own [aspects]choice
+	// The server parses all statements again for a connection's first temporary object, which to this session a table may be.
+	discards = p.temporaryFunctions > 0 && !s.backend.private && slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		return st.Flags&(effects.Defines|effects.Unparsed) == effects.Defines
+	})
 	for i := range stmts {
 		st := &stmts[i]
 		if st.Kind == effects.Prepare {
@@ -175,7 +181,7 @@ func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (d
 			own[of].note(s, hash)
 		}
 	}
-	if own[ofSettings].hash == 0 {
+	if own[ofSettings].hash == 0 && !discards {
 		return false
 	}
 	if discards = discards && w.status != wire.Failed && !db.analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {

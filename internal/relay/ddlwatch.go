@@ -52,7 +52,8 @@ func (r *Relay) noteWhole(db *database, whole bool) {
 // owesProof reports whether statements may fire the trigger, which must then know that they come from a proxy.
 func (s *Session) owesProof(stmts []effects.Statement) bool {
 	return s.class.db.watched.secret != "" && slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return st.Flags&effects.Defines == effects.Defines && st.Flags&effects.Unparsed == 0 && st.Kind != effects.DiscardAll
+		return st.Traits&(effects.MakesTemporaryFunction|effects.DropsTemporaryFunction) != 0 ||
+			st.Flags&effects.Defines == effects.Defines && st.Flags&effects.Unparsed == 0 && st.Kind != effects.DiscardAll
 	})
 }
 

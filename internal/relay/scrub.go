@@ -24,6 +24,11 @@ func (s *Session) noteSoil(st *effects.Statement) {
 	if st.Traits&effects.Unread != 0 || st.RunsCode && s.mayLeaveMore(st) || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
 		b.soiledBy, b.ranUnseen = s, b.ranUnseen || unseen
 	}
+	if st.Traits&effects.MakesTemporaryFunction != 0 {
+		const most = 1000 // PL/pgSQL never frees one that it has compiled
+		b.plans.temporaryFunctions++
+		b.tainted = b.tainted || b.plans.temporaryFunctions > most
+	}
 	// The server parses a statement again when a connection gets its first temporary table, and never for a later one.
 	if st.Flags&(effects.Defines|effects.Acquires|effects.Opaque) == effects.Defines|effects.Acquires {
 		b.private = true

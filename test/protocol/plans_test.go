@@ -131,3 +131,25 @@ func TestSessionsShareThePlansOfOrdinaryCode(t *testing.T) {
 		}
 	}
 }
+
+// The backend then has a temporary schema, so the server would not parse a statement again for a later session's first temporary table.
+func TestATemporaryFunctionLeavesItsBackendToOthers(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		pgtest.Exec(t, dsn, "create table t (id int primary key); insert into t values (1)")
+		const attempt = `Query create or replace function pg_temp.attempt(out made t, out problem text) returns record language plpgsql as $$ begin insert into t values (@) returning * into made; ` +
+			`exception when unique_violation then get stacked diagnostics problem = pg_exception_detail; end $$; select * from pg_temp.attempt(); drop function if exists pg_temp.attempt()`
+		backends := map[string]bool{}
+		for _, id := range []string{"1", "2", "1 / 0", "3"} {
+			p := connectPair(t, dsn, cluster.PrimaryNode(t).DSN)
+			p.agree(t, "Query begin | "+strings.ReplaceAll(attempt, "@", id)+" | Query rollback", strings.ReplaceAll(attempt, "@", "1"))
+			backends[pgtest.Exec(t, dsn, "set holdfast.pids = backend", "select pg_backend_pid() from txid_current()")[0]] = true
+		}
+		if len(backends) != 1 {
+			t.Errorf("the sessions used %d backends", len(backends))
+		}
+		const count = "Bind - s | Execute - | Sync"
+		connectPair(t, dsn, cluster.PrimaryNode(t).DSN).agree(t, "Parse s select count(*) from t, txid_current() | Sync", count, "Query create temp table t (id int)", count)
+	})
+}

@@ -1,0 +1,53 @@
+package effects
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// Sequelize makes, calls and drops a temporary function in one Query, for each row that it may have to create.
+
+func inTemporarySchema(name []*pg.Node) bool {
+	return len(name) == 2 && name[0].GetString_().GetSval() == "pg_temp"
+}
+
+// onTemporaryFunctions reports whether DDL makes or drops nothing else. No catalog has those, and code that calls one counts as unknown.
+func (w *walker) onTemporaryFunctions(tree *pg.Node) bool {
+	if drop := tree.GetDropStmt(); drop != nil {
+		return drop.Behavior != pg.DropBehavior_DROP_CASCADE &&
+			!slices.ContainsFunc(drop.Objects, func(object *pg.Node) bool { return !inTemporarySchema(object.GetObjectWithArgs().GetObjname()) })
+	}
+	return inTemporarySchema(tree.GetCreateFunctionStmt().GetFuncname())
+}
+
+// temporaryFunction analyses such DDL as a statement of its own.
+func (w *walker) temporaryFunction(tree *pg.Node) {
+	w.Flags |= writes | Holds
+	if drop := tree.GetDropStmt(); drop != nil {
+		w.Traits |= DropsTemporaryFunction
+		_, w.top.Name = w.qualified(drop.Objects[0].GetObjectWithArgs().GetObjname())
+		return
+	}
+	w.Flags, w.Traits = w.Flags|ReadsAnySetting, w.Traits|MakesTemporaryFunction // by SET ... FROM CURRENT
+	_, w.top.Name = w.qualified(tree.GetCreateFunctionStmt().Funcname)
+}
+
+// outlastsCall reports whether a routine may leave plans on the backend: its own, or others' made under its settings.
+func (r routine) outlastsCall() bool {
+	return !inTemporarySchema(r.stmt.Funcname) || slices.ContainsFunc(r.stmt.Options, func(option *pg.Node) bool {
+		return option.GetDefElem().GetDefname() == "set" || option.GetDefElem().GetDefname() == "security"
+	})
+}
+
+// forgetDropped takes Acquires from the statement that made a temporary function, if the last drops it in the same transaction.
+func forgetDropped(statements []Statement) {
+	const near = 8
+	drop := &statements[len(statements)-1]
+	for i := len(statements) - 2; drop.Traits&DropsTemporaryFunction != 0 && i >= max(0, len(statements)-near) && statements[i].Kind == Plain; i-- {
+		if st := &statements[i]; st.Traits&MakesTemporaryFunction != 0 && st.Name == drop.Name && !st.RunsCode {
+			st.Flags &^= Acquires
+			return
+		}
+	}
+}
