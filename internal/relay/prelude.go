@@ -59,6 +59,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 
 // maxGivenWhole is the most settings that a backend is given whether or not anything is known to read
 // them. With 256 that leaves a twelfth of the speed: see journal/session-settings.md.
+// A replica is given none of those, since a read there can always run again.
 const maxGivenWhole = 64
 
 // neededSettings returns the session's settings that a backend must have for the
@@ -74,7 +75,7 @@ func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *sessio
 	switch {
 	case all, s.w.givenAll, s.pin != 0: // the latter could not run again for lack of one
 		return &s.settings
-	case s.settings.Len() <= maxGivenWhole && s.told != nil && (len(stmts) == 0 || !s.onlyReplaces(stmts)):
+	case s.settings.Len() <= maxGivenWhole && !s.w.replica && s.told != nil && (len(stmts) == 0 || !s.onlyReplaces(stmts)):
 		more.Merge(&s.settings) // a copy, which may be borrowed
 		return more
 	case more.Len() == 0:
