@@ -173,18 +173,19 @@ func (l *loader) load(ctx context.Context, conn *pgconn.PgConn, ids []nodeID) er
 	// A catalog's statistics are out of date just when it is being changed.
 	query := []string{"set local enable_seqscan = " + strconv.FormatBool(ids == nil)}
 	var wanted []step
-	for _, s := range steps {
-		condition := ">= 16384"
+	for i, s := range steps {
+		sql := strings.ReplaceAll(s.query, "WANTED", ">= 16384")
 		switch {
 		case s.of == ofBuiltin && len(l.functions) > 0, s.of == ofWhole && ids != nil:
 			continue
 		case s.of > ofDatabase || ids == nil:
 		case oids[s.of] == nil:
 			continue
-		default:
-			condition = "= any('{" + strings.Join(oids[s.of], ",") + "}'::oid[])"
+		case sql != s.query: // planning it would take most of the time
+			name := fmt.Sprint("holdfast_load_", i)
+			sql = prepared(conn, name, strings.ReplaceAll(s.query, "WANTED", "= any($1::oid[])"), false) + "execute " + name + " ('{" + strings.Join(oids[s.of], ",") + "}')"
 		}
-		wanted, query = append(wanted, s), append(query, strings.ReplaceAll(s.query, "WANTED", condition))
+		wanted, query = append(wanted, s), append(query, sql)
 	}
 	err := eachRow(ctx, conn, strings.Join(query, ";\n"), func(result int, r row) { wanted[result].row(l, r) })
 	l.finish()

@@ -67,9 +67,10 @@ type watch struct {
 	passTook      time.Duration
 
 	// These are guarded by catalogs.mu.
-	asked     time.Time
-	changedAt uint64
-	announced map[string]announcement
+	asked       time.Time
+	changedAt   uint64
+	announcedAt time.Time
+	announced   map[string]announcement
 }
 
 type announcement struct {
@@ -136,7 +137,8 @@ func (w *watch) announce(change control.SchemaChange) uint64 {
 	if !reflect.DeepEqual(w.announced[change.ID].SchemaChange, change) {
 		w.changedAt = w.term.frontier.bumpCatalog()
 	}
-	w.announced[change.ID] = announcement{change, time.Now()}
+	w.announcedAt = time.Now()
+	w.announced[change.ID] = announcement{change, w.announcedAt}
 	return w.changedAt
 }
 
@@ -172,14 +174,15 @@ func (w *watch) look(ctx context.Context, l control.Look) (reply control.Looked,
 // lookNow costs one poll if the catalog has not had an invalidation, and nothing has been announced.
 func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) {
 	var names, doubted []string
-	all := false
+	all, named := false, true
 	for _, l := range asked {
+		named = named && len(l.At.Names)+len(l.Doubted) > 0
 		all, names, doubted = all || l.At.All, append(names, l.At.Names...), append(doubted, l.Doubted...)
 	}
 	w.work.Lock()
 	defer w.work.Unlock()
 	store := w.store.Load()
-	if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog) {
+	if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog && !(named && w.migrating())) {
 		err, names = w.read(store, effects.Changes{All: true}), nil
 	}
 	// Only a full pass vouches for every name. A quick one misses what has left no new row.
@@ -190,6 +193,13 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 		err = w.read(store, effects.Changes{Names: names})
 	}
 	return reply, err
+}
+
+// migrating reports whether DDL is under way, or has just been. More is then likely to outdate a full pass at once.
+func (w *watch) migrating() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.announcedAt) < pollInterval
 }
 
 // poll asks whether the catalog has had an invalidation. The caller holds work.
