@@ -35,7 +35,9 @@ type Backend struct {
 	lastShape           *Shape // the same, also once it has left
 	usedUp              bool   // that request was likely to leave it unfit
 	openedAt, keptUntil time.Duration
-	unsuitedTo          uint64 // the number of the latest picky request that it has been found not to suit
+	servedAt            time.Duration // when a request last ended on it
+	shunned             int           // requests that have left it unused since
+	unsuitedTo          uint64        // the number of the latest picky request that it has been found not to suit
 }
 
 // Class is the requests that can use each other's backends.

@@ -48,6 +48,17 @@ func (s *Scheduler) Discard(b *Backend) {
 	}
 }
 
+// Shun says that a request has left a backend unused, for one that suits it. It reports whether so many have that
+// the backend is worth replacing. It would otherwise be idle for ever, and each request would be given it first.
+func (s *Scheduler) Shun(b *Backend) bool {
+	const inARow, lasting = 32, 5 * Stall
+	if b.shunned++; b.shunned < inARow || s.facts.Now-max(b.servedAt, b.openedAt) < lasting || !s.CanSpare(b.Node.Class) {
+		return false
+	}
+	b.lastShape = nil // which is not to blame
+	return true
+}
+
 // discardWeight is how many requests that leave their backend fit make up for one that does not.
 const discardWeight = 16
 

@@ -71,3 +71,22 @@ func TestBackendsAreKeptForRequestsThatOthersWouldSpoilThemFor(t *testing.T) {
 		t.Errorf("%d backends were opened, and %d of 10,000 picky requests served", g.dialled, g.servedApart)
 	}
 }
+
+func TestABackendIsReplacedOnceNoRequestCanUseIt(t *testing.T) {
+	g := newRig(4)
+	g.run(time.Second, g.flood)
+	b := g.backends[0]
+	shunnedFor := func(d time.Duration) (replaced bool) {
+		b.Learn(&Request{Shape: &Shape{}}, g.facts.Now, g.facts.Now, false)
+		g.run(d, func() { replaced = g.Shun(b) || replaced })
+		return replaced
+	}
+	for range 10 {
+		if shunnedFor(2 * Stall) {
+			t.Fatal("a backend was replaced that some requests still use")
+		}
+	}
+	if !shunnedFor(time.Second) {
+		t.Error("a backend was kept that none uses")
+	}
+}

@@ -44,6 +44,7 @@ func (h *Shape) Unstack() { h.cost = max(h.cost, 2*unstackable) }
 // Learn notes how long a request has kept its backend, alone or stacked among other reads. It comes before NoteFreed.
 func (b *Backend) Learn(r *Request, sentAt, now time.Duration, stacked bool) {
 	h, l := r.Shape, b.Line
+	b.servedAt, b.shunned = now, 0
 	took, first := now-max(sentAt, b.FreedAt), b.Progress <= sentAt
 	if r.reads() {
 		// A stack's first read bears the round trip, or else a Sync that was sent ahead of it.

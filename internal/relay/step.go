@@ -64,6 +64,9 @@ func (s *Session) restart(more needs) {
 		s.rerun()
 		return
 	}
+	if b := s.backend; s.isPicky() && s.r.sched.Shun(&b.Backend) {
+		b.tainted = true
+	}
 	w.seat, w.unstacked, w.short = alone, true, false
 	s.release()
 	s.route()
