@@ -1,6 +1,6 @@
 # Keeping one session's state from another
 
-**Decision.** A backend that has run users' code is scrubbed before another session gets it. What a statement does to its session is noted when it is executed. A custom setting that a session
+**Decision.** A backend that has run users' code is scrubbed before another session gets it. That has since been narrowed to [code that the analysis cannot read](plans-stay.md). What a statement does to its session is noted when it is executed. A custom setting that a session
 has never made is read only on a backend that has never had it.
 
 ## The problem

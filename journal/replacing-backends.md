@@ -48,13 +48,23 @@ An application that needs a new backend for every request, as one does that conn
 On a quiet 32-core machine, three alternating runs of 3 s: 11,146 (10,757-12,243) a second with `nullif` on commit 72a1acf and 31,977 (29,513-32,120) on b12ae56; without it, 11,269 (10,475-12,161) and 29,207 (28,524-29,998).
 The former opened 574 to 672 backends in a run, and the latter 0 to 3, none for a setting.
 
-## A loss that is not explained
+## Backends that nobody could use
 
-In `experiments/safety-costs/run.sh`, blocks that write run at 0.69 to 0.77 of commit 72a1acf's rate. Our first guess was [the rounds](rounds.md), and was wrong: commits 6e53935 and eb93683, before and after them, gave 4,021 and 3,856 blocks a second.
+In `experiments/safety-costs/run.sh`, blocks that write ran at 0.69 to 0.77 of commit 72a1acf's rate. Our first guess was [the rounds](rounds.md), and was wrong: commits 6e53935 and eb93683, before and after them, gave 4,021 and 3,856 blocks a second.
 On a new cluster the same blocks lose about 10%, with the proxy's core the limit in both builds.
 
-The script runs a load in which half of the sessions make `app.tenant` before it runs the blocks, whose sessions lack that name. They are therefore picky, and the pool turns over only a quarter of a line for such requests.
-A run on a busy machine still showed moves and logins 2 to 7 s into the blocks, where 72a1acf had none, but no loss of throughput. So that cause is likely and not shown.
+The script runs a load in which half of the sessions make `app.tenant` before it runs the blocks, whose sessions lack that name. The pool replaced backends only until the picky queue moved.
+The rest still knew the name, and so stayed idle for ever. Each block was given one of those first, left it, and queued again as picky, where nobody follows a commit.
+
+A backend is now replaced once 32 requests in a row have left it unused, over at least 250 ms, while half of the allowance is left. Counts for the script's two runs of blocks, of 3 s each on four busy cores:
+
+| | Blocks | Moves | Commits followed | Backends opened |
+|---|---|---|---|---|
+| 72a1acf | 14,900 | 132 | 12,390 | 48 |
+| 58f7389 | 18,300 | 15,546 | 0 | 37 |
+| With that rule | 16,800 | 224 | 14,303 | 49 |
+
+Those cores were too busy for the rates to mean anything. The 10% on a new cluster is another matter, and this rule does not touch it.
 
 ## The figures of the release before
 
