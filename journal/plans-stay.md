@@ -26,7 +26,7 @@ The server itself plans again for another search path, and under row security fo
 | Decide at checkout | Only argued. The proxy does not know then what a block will run, so sessions that run no code would pay too |
 | **Decide at each statement that runs code, for four aspects apart** | Built. A value from `SET LOCAL` or `set_config` is known by what is bound to it, or by the statement's text, so equal transactions share their plans |
 
-`TestNoPlanKeepsAnythingOfAnotherSession` was written first. It has 22 expressions, each in a function, an inlined function and a trigger, and five ways to have a setting. It fails on a build that never discards.
+`TestNoPlanKeepsAnythingOfAnotherSession` was written first. It has 22 expressions, each in a function, an inlined function and a trigger, and six ways to have a setting. It fails on a build that never discards.
 
 The scrub guarded against two things that no analysis can see: dynamic SQL, which is still scrubbed after, and a function that has just been replaced. [The schema check](direct-changes.md) now finds the latter before the backend is given up.
 A catalog from an agent of an earlier build does not tell of `SET` clauses, so under one all code counts as unread.
@@ -49,7 +49,7 @@ The last two run no code, and show the noise.
 ## What is left
 
 - Under a queue, the next session takes whichever backend comes free. Sessions that differ in an aspect which their code shows then still pay.
-- Dynamic SQL pays as much as before.
+- Dynamic SQL is still followed by the scrub. It keeps its statements and plans only if it splices no free text.
 - A direct `REVOKE` of `USAGE` on `public`, or a reload, is heeded by shared plans only once the proxy has heard of it, within about 0.1 s.
 
 ## Temporary functions

@@ -101,7 +101,8 @@ func (w *walker) settleTraits(reached []*node, own Flags) {
 			underRole = append(underRole, w.setOffBy(call)...)
 		}
 	}
-	if own&runsCode != 0 && !w.top.MayCommit || w.Flags&(unseen|Opaque) != 0 || w.Flags&anyWrite == anyWrite || reached != nil && !w.catalog.TellsTraits {
+	if own&runsCode != 0 && !w.top.MayCommit || w.Flags&(splices.hidden()|Opaque) != 0 || w.Flags&unseen != 0 && w.Flags&Holds != 0 ||
+ w.Flags&anyWrite == anyWrite || reached != nil && !w.catalog.TellsTraits {
 		w.Traits |= Unread
 	}
 	w.follow(immutables, func(n *node, f *facts) {

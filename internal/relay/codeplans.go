@@ -157,7 +157,7 @@ func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (d
 		if st.Kind == effects.Prepare {
 			continue
 		}
-		unseen := s.unseen(st) || w.stale && takesSnapshot(st)
+		unseen := s.unseen(st) && s.unbounded(st) || w.stale && takesSnapshot(st)
 		traits := st.Traits
 		// A deferred trigger, a cursor or a portal may have its code planned after a later change.
 		if (bind == nil || len(bind) > 0) && p.noteChanges(s, st, bind) && p.ran {

@@ -22,7 +22,7 @@ var sqlDeallocateAll = session.Own("DEALLOCATE ALL")
 func (s *Session) noteSoil(st *effects.Statement) {
 	b, unseen := s.backend, s.unseen(st)
 	if st.Traits&effects.Unread != 0 || st.RunsCode && s.mayLeaveMore(st) || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
-		b.soiledBy, b.ranUnseen = s, b.ranUnseen || unseen
+		b.soiledBy, b.ranUnseen = s, b.ranUnseen || unseen && s.unbounded(st)
 	}
 	if st.Traits&effects.MakesTemporaryFunction != 0 {
 		const most = 1000 // PL/pgSQL never frees one that it has compiled
@@ -33,6 +33,14 @@ func (s *Session) noteSoil(st *effects.Statement) {
 	if st.Flags&(effects.Defines|effects.Acquires|effects.Opaque) == effects.Defines|effects.Acquires {
 		b.private = true
 	}
+}
+
+// unbounded is false for a statement that is unseen only because its code computes names or constants.
+// Its analysis then has every object that those could be.
+func (s *Session) unbounded(st *effects.Statement) bool {
+	asWritten := *st
+	asWritten.Unseen = false
+	return st.Traits&effects.Unread != 0 || s.w.stale || s.unseen(&asWritten)
 }
 
 // mayLeaveMore reports whether code that has been analysed may leave more than is read back: a setting

@@ -68,7 +68,8 @@ func TestNoPlanKeepsAnythingOfAnotherSession(t *testing.T) {
 				create table t@ (v text); grant all on t@ to public; create trigger stamp before insert on t@ for each row execute function stamp@();`)
 			if c.setting != "" {
 				schema += fill(i, `create function by_clause@() returns text language sql set SETTING = LIST as 'select f@()';
-					create function by_call@() returns text language plpgsql as $$ begin perform set_config('SETTING', VALUE, true); return f@(); end $$;`)
+					create function by_call@() returns text language plpgsql as $$ begin perform set_config('SETTING', VALUE, true); return f@(); end $$;
+					create function by_text@(name text) returns text language plpgsql as $$ begin execute format('set local %I = %L', name || '', VALUE); return f@(); end $$;`)
 			}
 		}
 		pgtest.Exec(t, dsn, schema)
@@ -90,6 +91,7 @@ func TestNoPlanKeepsAnythingOfAnotherSession(t *testing.T) {
 				{"Query begin; set local SETTING = LIST", uses, "Query rollback"},
 				{"Query select by_clause@()"},
 				{"Query select by_call@()"},
+				{"Query select by_text@('SETTING')"},
 			}
 			if c.setting == "" {
 				ways = [][]string{{uses}}
@@ -112,7 +114,7 @@ func TestSessionsShareThePlansOfOrdinaryCode(t *testing.T) {
 	createRoles(t, dsn)
 	pgtest.Exec(t, dsn, `create table t (id serial, n int, at timestamptz); create table audit (n int); grant all on t, audit, t_id_seq to public;
 		create function twice(int) returns int immutable language sql as 'select 2 * $1';
-		create function log() returns trigger language plpgsql as $$ begin new.at := now(); insert into audit values (1); return new; end $$;
+		create function log() returns trigger language plpgsql as $$ begin new.at := now(); insert into audit values (1); execute format('table %I', 'audit'); return new; end $$;
 		create trigger log before insert on t for each row execute function log()`)
 	for _, step := range []string{
 		"set timezone = 'Etc/GMT+@' | Query insert into t (n) values (1)",
