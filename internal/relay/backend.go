@@ -435,7 +435,7 @@ func (b *Backend) forget(e *expect) {
 	}
 	switch e.reads {
 	case sequencesCleared:
-		if e.s != nil {
+		if b.seqUsed = true; e.s != nil {
 			e.s.w.ownedSequences = false
 		}
 		if b.seqOwner == e.s || !slices.Contains(b.users, b.seqOwner) { // one that is behind it clears them again

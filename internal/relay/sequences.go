@@ -26,6 +26,9 @@ func (s *Session) claimSequences(stmts []effects.Statement, role role) {
 		}
 		b.seqOwner, b.seqUsed, s.seqHome = s, true, b
 		s.sequences.Moved()
+	} else if b.seqUsed && b.seqOwner != s && !s.w.comesFirstInTransaction(stmts) && slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.RunsCode }) {
+		s.run(sqlDiscardSequences, role).reads = sequencesCleared // the function may just have been made to draw
+		b.seqOwner, b.seqUsed = nil, false
 	}
 }
 
