@@ -23,8 +23,8 @@ func TestSwitchingSettingsDoesNotAllocate(t *testing.T) {
 	m.round()
 	before := m.relay.counters.SettingsApplied
 	m.round()
-	if applied := m.relay.counters.SettingsApplied - before; applied != 2*sessions*own {
-		t.Errorf("%d settings were sent, want %d: all that differ", applied, 2*sessions*own)
+	if applied := m.relay.counters.SettingsApplied - before; applied != sessions*own {
+		t.Errorf("%d settings were sent, want %d: all that differ, but for the custom ones, which a replica is spared", applied, sessions*own)
 	}
 	if perRequest := testing.AllocsPerRun(20, m.round) / sessions; perRequest > 0.05 {
 		t.Errorf("%.2f allocations for each request", perRequest)

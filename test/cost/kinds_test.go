@@ -7,11 +7,11 @@ package cost
 // most is what a transaction may cost, once its sessions and backends are warm. See counts for the columns.
 var most = map[string]counts{
 	"point read":      {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"function read":   {added: 11, plans: 5, packets: 2, frontiers: 1, rounds: 1},
+	"function read":   {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"single write":    {added: 2, packets: 2, rounds: 1},
-	"function write":  {added: 11, plans: 5, packets: 2, rounds: 1},
+	"function write":  {added: 2, packets: 2, rounds: 1},
 	"TPC-B":           {added: 8, packets: 6, rounds: 5},
-	"ORM's block":     {added: 19, plans: 12, packets: 6, rounds: 3},
+	"ORM's block":     {added: 10, packets: 6, rounds: 3},
 	"row security":    {added: 6, packets: 4, rounds: 3},
 	"job queue":       {added: 5, packets: 3, rounds: 2},
 	"no row matched":  {added: 4, packets: 2, rounds: 1},
