@@ -102,7 +102,7 @@ func (w *walker) settleTraits(reached []*node, own Flags) {
 		}
 	}
 	if own&runsCode != 0 && !w.top.MayCommit || w.Flags&(splices.hidden()|Opaque) != 0 || w.Flags&unseen != 0 && w.Flags&Holds != 0 ||
- w.Flags&anyWrite == anyWrite || reached != nil && !w.catalog.TellsTraits {
+		w.Flags&anyWrite == anyWrite || reached != nil && !w.catalog.TellsTraits {
 		w.Traits |= Unread
 	}
 	w.follow(immutables, func(n *node, f *facts) {

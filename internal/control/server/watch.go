@@ -182,7 +182,7 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 	w.work.Lock()
 	defer w.work.Unlock()
 	store := w.store.Load()
-	if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog && !(named && w.migrating())) {
+	if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog && (!named || !w.migrating())) {
 		err, names = w.read(store, effects.Changes{All: true}), nil
 	}
 	// Only a full pass vouches for every name. A quick one misses what has left no new row.
