@@ -381,7 +381,7 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
 			}
 		case *pg.FuncCall:
 			switch _, name := w.qualified(n.Funcname); {
-			case strings.HasPrefix(name, "pg_try_advisory") && (w.top == nil || !shown):
+			case strings.HasPrefix(name, "pg_try_advisory_xact") && (w.top == nil || !shown): // no replay runs a statement that took a session lock
 				flags |= leans | wavers
 			case choosing && (mayVary(name) || name == "nextval" && w.top != nil):
 				flags |= wavers

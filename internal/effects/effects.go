@@ -55,8 +55,8 @@ const (
 	// than only releasing one. DDL that makes a temporary object just because of
 	// the search path, or of what it depends on, has only Holds.
 	Acquires
-	// SessionLock goes with Acquires for a session advisory lock, which a
-	// rollback does not release and so a replay cannot stand for.
+	// SessionLock goes with Holds if it may free a session advisory lock or,
+	// with Acquires, take one. No rollback undoes either.
 	SessionLock
 	// Deferred means that it may leave a constraint or trigger for the commit to run.
 	Deferred

@@ -306,7 +306,7 @@ func (s *Session) owesUnlock() bool { return s.locks != nil && s.locks.unlock !=
 // maySetLocksAside reports whether the attempt is a replay that a rollback would leave with just the locks that it began with.
 func (s *Session) maySetLocksAside() bool {
 	w, h := s.w, s.locks
-	return h != nil && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.recovered && w.block && !w.commit.Ending() &&
+	return h != nil && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.recovered && w.block && w.epilogue == notSent && w.commit.Covered() &&
 		len(h.steps) == h.earlier && w.flags&(effects.Opaque|effects.CopyIn) == 0
 }
 

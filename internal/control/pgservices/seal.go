@@ -145,8 +145,10 @@ func moveOn(ctx context.Context, conn *pgx.Conn, c reservationColumns) error {
 			return err
 		}
 	}
-	_, err := conn.Exec(ctx, sealQuery, c.sequences, c.spans)
-	return err
+	var last pgx.Batch
+	last.Queue(sealQuery, c.sequences, c.spans)
+	last.Queue(flushQuery) // which tells listeners' claims that this commit is no direct connection's
+	return conn.SendBatch(ctx, &last).Close()
 }
 
 // raise uses setval, since the floor may be too far to draw up to. The rollback leaves that standing.

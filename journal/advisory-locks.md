@@ -1,0 +1,76 @@
+# Advisory locks and listeners across a failover
+
+**Decision.** A session's advisory locks are taken again at the start of the next epoch, and a hub listens again, if the WAL and the new primary's
+own counts prove that nothing came between. Whatever is not proven gets 08006, as all of it did before.
+
+## The problem
+
+Session advisory locks were the largest single cause of failed rescues under real applications: 73 of 210, all MediaWiki's. A planned switchover ended
+those sessions too. Two sessions that queue for one lock, as in a leader election, held a switchover up for 21 s in the drill, since the waiter counted as a running transaction.
+
+These are the statements, from the programs' sources:
+
+| Program | Takes a lock with |
+|---|---|
+| Rails, Flyway | `SELECT pg_try_advisory_lock(123)` |
+| golang-migrate | `SELECT pg_advisory_lock($1)` |
+| MediaWiki | `SELECT (CASE WHEN pg_try_advisory_lock('123') THEN EXTRACT(epoch from clock_timestamp()) ELSE NULL END)`, often within a block. It tests one by a try and an unlock in one `CASE` |
+
+## Knowing the counts
+
+`pg_locks` shows a lock once, however often it was taken.
+
+| Option | Result |
+|---|---|
+| Count on the server: take the lock for the transaction as a guard, unlock until that fails, and lock again | Only argued. Exact for any statement, but the failing unlock writes a warning to the server's log each time, and a cancel in the middle loses the lock with no fault at all |
+| Rewrite each call so that it notes its key in a setting | Only argued. It changes users' plans and texts, an error rolls the notes back, and it reaches no function |
+| Read the keys and results in the proxy alone | Only argued. It knows nothing of `hashtext('name')`, or of MediaWiki's results |
+| **List the locks after the statement, and search for the counts that explain that list** | Exact for all of the programs above. It only reads |
+
+A lock that a function or a query over a table has taken is *uncounted*. Job queues take theirs so. It is taken again once, so the job runs to its end with no second worker.
+Its unlock could not be answered, since the client may have taken it twice, so the session ends there. Answering the unlock and ending the session afterwards would fail
+no request, but a client with a count of two would have had a true answer and no lock.
+
+## Replays
+
+We first meant to take back the locks of the transaction's start and run its lock statements again. That fails in three ways. MediaWiki's reply has the clock in it. A lock that
+the transaction has since freed may be another's by now. And a try that failed succeeds if the real holder's retake is a moment slower.
+So a replay gives those statements their first replies, and the session gets its locks as the client last knew them.
+
+An unlock that was in flight may have run, so its lock is not taken again. A plain one is then told that it has freed it. Any other form ends the session.
+
+## Nobody else before the old primary's end
+
+An idle holder has no xid, so the end of its backend leaves nothing in the WAL.
+
+| Option | Result |
+|---|---|
+| Take a verdict from a later epoch as proof | Wrong. A paused proxy hears of its backend's end and of the crash together. The simulation's mutant `locks-wal` is this |
+| A temporary object as a tombstone, which an exiting backend drops before it frees its locks | Only argued. It is the one complete proof, but it needs a privilege, fires event triggers, and spoils the backend for the pool |
+| Proxies remember what they have granted | Only argued. The one that granted it may be dead |
+| **Each acquisition writes the backend's locks to the WAL, and its reply waits for the quorum** | Complete for clients of the proxies. It costs those who take locks, and nobody else |
+
+Transaction-level locks conflict with session locks, and must not pay for a record. A token's last digit had two bits to spare, so a marker now says for nothing whether its transaction may have
+had such a lock, or notified. A commit without that word counts against every claim in its database, and so does any commit of a direct connection.
+A backend that has ended with a FATAL of its own is never claimed. One that has said that its server is ending needs no search.
+
+What is left is a connection that is cut without a word, whose lock a direct connection or a transaction-level request takes and frees without writing, after which the primary dies before it can answer the proxy's question.
+No record of that exists anywhere, and no data shows it.
+
+## Nobody else on the new primary
+
+Proxies wait at the gate. Direct connections cannot be kept out: they log in as the same roles from the same hosts as the proxies do. So the agent lists its server's sessions and counts of logins when it votes,
+and again after the retake. Every session that was at work must be a proxy's or an agent's, and every login must be accounted for. One that came and went shows as a login too many.
+
+## Listeners
+
+A hub notes the xid of the last transaction that it has heard from, which the proxy's closing notification now carries. Notifications arrive in the order of their commits. For those that have none, from triggers and
+direct connections, it asks its backend for the end of the WAL and whether any commit holds the lock for notifying. A heartbeat `NOTIFY` would prove the same, but takes an xid and that lock four times a second, and keeps an idle cluster writing.
+After listening again, the hub asks whether any later commit may have notified. That search runs into the new epoch, so it covers direct connections there as well.
+
+A commit that survived while its notification was still waiting for the standbys ends the listeners. To deliver it we would have to put payloads into the WAL, which no trigger's can be.
+
+## A switchover
+
+A pin under 2 s old is most likely within one web request, so its session may go on during the drain, and is waited for. That ends 4 s after the first attempt, so that a stream of new pins cannot put a switchover off for ever.
+A request that only waits for an advisory lock no longer counts as running.

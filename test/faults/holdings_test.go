@@ -1,0 +1,352 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/local"
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+// holdingsRig is a cluster with two proxies, whose connections to the servers can be cut.
+type holdingsRig struct {
+	*testkit.Cluster
+	tap *pgtest.Tap
+}
+
+type holdingsStep struct {
+	name string
+	run  func(*holdingsRig, *testing.T)
+}
+
+func runHoldings(t *testing.T, steps ...holdingsStep) {
+	t.Parallel()
+	for _, version := range []int{15, 18} {
+		t.Run(strconv.Itoa(version), func(t *testing.T) {
+			t.Parallel()
+			r := &holdingsRig{}
+			r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{PGBin: testkit.PGBin(t, version), Proxies: 2})
+			pgtest.Exec(t, r.DSN(0), "create table log (who text); create table counter (n int); insert into counter values (0)")
+			for _, step := range steps {
+				t.Run(step.name, func(t *testing.T) {
+					r.Healthy(t)
+					step.run(r, t)
+				})
+			}
+		})
+	}
+}
+
+func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
+	runHoldings(t,
+		holdingsStep{"idle holders keep modes, forms and counts", (*holdingsRig).idleHolders},
+		holdingsStep{"holders in transactions", (*holdingsRig).busyHolders},
+		holdingsStep{"a lock whose release was in flight is not taken again", (*holdingsRig).releaseInFlight},
+		holdingsStep{"a late claim is refused", (*holdingsRig).lateClaim},
+		holdingsStep{"so is one that another client has had since the backend's end", (*holdingsRig).overtakenBefore},
+		holdingsStep{"so is one that a direct connection could have got ahead of", (*holdingsRig).overtakenAfter},
+	)
+}
+
+func TestHolderAndListenerRideThroughTenCrashes(t *testing.T) {
+	runHoldings(t,
+		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
+		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
+		holdingsStep{"a switchover", (*holdingsRig).switchover},
+	)
+}
+
+// crash returns once other work runs on the next primary.
+func (r *holdingsRig) crash(t *testing.T) {
+	r.KillPrimary(t)
+	pgtest.Exec(t, r.DSN(1), "insert into log values ('other work')")
+}
+
+func wantRow(t *testing.T, c *pgtest.Client, sql, want string) {
+	t.Helper()
+	if got := c.Exec(t, sql); !slices.Equal(got, []string{want}) {
+		t.Errorf("%s gave %q, want %q", sql, got, want)
+	}
+}
+
+func wantFailure(t *testing.T, c *pgtest.Client, sql, want string) {
+	t.Helper()
+	if replies, _ := c.Do("Query " + sql); replies.Failure() != want {
+		t.Errorf("%s should get %q, and got\n%s", sql, want, replies)
+	}
+}
+
+// wantHeld checks that the holder must free a lock so many times before another session can have it.
+func (r *holdingsRig) wantHeld(t *testing.T, holder *pgtest.Client, mode, key string, times int) {
+	t.Helper()
+	other := pgtest.Connect(t, r.DSN(1))
+	for range times {
+		wantRow(t, other, "select pg_try_advisory_xact_lock("+key+")", "f")
+		wantRow(t, other, "select pg_try_advisory_xact_lock_shared("+key+")", map[string]string{"": "f", "_shared": "t"}[mode])
+		wantRow(t, holder, "select pg_advisory_unlock"+mode+"("+key+")", "t")
+	}
+	wantRow(t, other, "select pg_try_advisory_xact_lock("+key+")", "t")
+}
+
+func (r *holdingsRig) session(t *testing.T, proxy int, texts ...string) *pgtest.Client {
+	c := pgtest.Connect(t, r.DSN(proxy))
+	c.Exec(t, texts...)
+	return c
+}
+
+// waiter asks for a lock, and returns once the server has it waiting.
+func (r *holdingsRig) waiter(t *testing.T, key string) (granted chan error) {
+	c, granted := pgtest.Connect(t, r.DSN(1)), make(chan error, 1)
+	go func() {
+		_, err := c.Must("Query select pg_advisory_lock(" + key + ")")
+		granted <- err
+	}()
+	testkit.Eventually(t, "the waiter waits", func() error {
+		if rows := pgtest.Exec(t, r.PrimaryNode(t).DSN, "select from pg_locks where not granted and objid = "+key); len(rows) == 0 {
+			return fmt.Errorf("nobody does")
+		}
+		return nil
+	})
+	return granted
+}
+
+func (r *holdingsRig) idleHolders(t *testing.T) {
+	many := r.session(t, 0, "select pg_advisory_lock(-1)", "select pg_try_advisory_lock('-1'), pg_advisory_lock_shared(2)",
+		"select pg_advisory_lock(-3, -4); select pg_try_advisory_lock_shared(2); select pg_advisory_lock(-1)", "select pg_advisory_unlock(-1)",
+		"begin", "select pg_advisory_lock(hashtext('rolled back'))", "rollback")
+	_, err := many.Must("Run select pg_advisory_lock($1, $2) <- -3 0xfffffffc | Sync")
+	testkit.Must(t, err)
+	leader, job := r.session(t, 1, "select pg_advisory_lock(5)"), r.session(t, 1, "select n from counter where pg_try_advisory_lock(n + 6) limit 1")
+	wantRow(t, many, "select pg_try_advisory_lock(abs(5))", "f")
+	granted := r.waiter(t, "5")
+	r.crash(t)
+	r.wantHeld(t, many, "", "-1", 2)
+	r.wantHeld(t, many, "_shared", "2", 2)
+	r.wantHeld(t, many, "", "-3, -4", 2)
+	r.wantHeld(t, many, "", "hashtext('rolled back')", 1)
+	if wantRow(t, leader, "select 1", "1"); len(granted) > 0 {
+		t.Errorf("the waiter's request has ended with %v", <-granted)
+		return
+	}
+	wantRow(t, leader, "select pg_advisory_unlock(5)", "t")
+	testkit.Must(t, testkit.Receive(t, granted))
+
+	// A query may have taken a lock any number of times, so an unlock cannot be answered.
+	job.Exec(t, "insert into log values ('the job is done')")
+	wantRow(t, many, "select pg_try_advisory_lock(6)", "f")
+	wantFailure(t, job, "select pg_advisory_unlock(6)", "FATAL 08006")
+}
+
+func (r *holdingsRig) busyHolders(t *testing.T) {
+	const timed = "select (case when pg_try_advisory_lock('%d') then extract(epoch from clock_timestamp()) else null end) as acquired"
+	wiki := r.session(t, 0, "begin", fmt.Sprintf(timed, 11), "insert into log values ('wiki')", fmt.Sprintf(timed, 12), "select pg_advisory_unlock(12)",
+		"select (case(pg_try_advisory_lock('19')) when false then false else pg_advisory_unlock('19') end) as unlocked")
+	successor := r.session(t, 1, "select pg_advisory_lock(12)", "begin", "insert into log values ('successor')")
+	_, err := successor.Must("Run select pg_try_advisory_lock($1) <- 11 | Run select pg_advisory_lock($1) <- 12 | Sync")
+	testkit.Must(t, err)
+	snapshot := r.session(t, 0, "begin isolation level repeatable read", "select pg_advisory_lock(13)")
+	stale := r.session(t, 1, "select pg_advisory_lock(14)", "begin", "select n from counter", "insert into log values ('stale')")
+	pgtest.Exec(t, r.DSN(0), "update counter set n = n + 1")
+	r.crash(t)
+	wiki.Exec(t, "commit")
+	successor.Exec(t, "commit")
+	for _, c := range []*pgtest.Client{snapshot, stale} {
+		wantFailure(t, c, "select 1", "ERROR 40001")
+		c.Exec(t, "rollback")
+	}
+	wantRow(t, stale, "select string_agg(who, ',' order by who) from log where who in ('wiki', 'successor', 'stale')", "successor,wiki")
+	r.wantHeld(t, wiki, "", "11", 1)
+	r.wantHeld(t, successor, "", "12", 2)
+	r.wantHeld(t, snapshot, "", "13", 1)
+	r.wantHeld(t, stale, "", "14", 1)
+}
+
+func (r *holdingsRig) releaseInFlight(t *testing.T) {
+	var holders []*pgtest.Client
+	for i, unlock := range []string{"pg_advisory_unlock(20)", "pg_advisory_unlock_all()"} {
+		holder, cut := r.session(t, 0, fmt.Sprintf("select pg_advisory_lock(%d)", 20+i)), r.tap.CutTagged(pgtest.ToProxy, 0)
+		_, err := holder.Do("Query select " + unlock + " /* " + cut.Tag + " */ | until nothing")
+		testkit.Must(t, err)
+		testkit.Receive(t, cut.Fired)
+		holders = append(holders, holder)
+	}
+	next := r.session(t, 1, "select pg_advisory_lock(20), pg_advisory_lock(21)")
+	r.crash(t)
+	if replies, err := holders[0].Do("until ReadyForQuery"); err != nil || !slices.Equal(replies.Of("DataRow"), []string{"t"}) || len(replies) != 4 {
+		t.Errorf("the unlock got %v\n%s", err, replies)
+	}
+	if replies, _ := holders[1].Do("until ReadyForQuery"); replies.Failure() != "FATAL 08006" {
+		t.Errorf("the unlock of all got\n%s", replies)
+	}
+	wantRow(t, holders[0], "select pg_try_advisory_lock(20)", "f")
+	r.wantHeld(t, next, "", "20", 1)
+	r.wantHeld(t, next, "", "21", 1)
+}
+
+func (r *holdingsRig) pauseFirstProxy(t *testing.T) (resume func()) {
+	resume = testkit.Freeze(t, r.ProxyPIDs("proxy1")...)
+	t.Cleanup(resume)
+	return resume
+}
+
+func (r *holdingsRig) lateClaim(t *testing.T) {
+	holder, resume := r.session(t, 0, "select pg_advisory_lock(30)"), r.pauseFirstProxy(t)
+	r.crash(t)
+	pgtest.Exec(t, r.DSN(1), "select pg_advisory_lock(30)", "select pg_advisory_unlock(30)")
+	resume()
+	wantFailure(t, holder, "select 1", "FATAL 08006")
+}
+
+// The first proxy hears of its backends' end and of the crash together, and is in time.
+func (r *holdingsRig) overtakenBefore(t *testing.T) {
+	for _, overtake := range []func(){
+		func() { pgtest.Exec(t, r.DSN(1), "select pg_advisory_lock(40)", "select pg_advisory_unlock(40)") },
+		func() {
+			pgtest.Exec(t, r.DSN(1), "select pg_advisory_xact_lock(40); insert into log values ('overtaker')")
+		},
+		func() {
+			pgtest.Exec(t, r.PrimaryNode(t).DSN, "select pg_advisory_lock(40)", "insert into log values ('overtaker')")
+		},
+	} {
+		r.Healthy(t)
+		cut := r.tap.CutTagged(pgtest.ToProxy, 1<<20)
+		severed, terminated := r.session(t, 0, "select pg_advisory_lock(40) -- "+cut.Tag), r.session(t, 0, "select pg_advisory_lock(41)")
+		resume := r.pauseFirstProxy(t)
+		cut.SeverCarriers()
+		overtake()
+		pgtest.Exec(t, r.PrimaryNode(t).DSN, "select pg_terminate_backend(pid) from pg_locks where locktype = 'advisory' and objid = 41", "select pg_advisory_lock(41)")
+		r.KillPrimary(t)
+		resume()
+		wantFailure(t, severed, "select 1", "FATAL 08006")
+		wantFailure(t, terminated, "select 1", "FATAL 08006")
+	}
+}
+
+// Each visitor waits on a standby, takes the lock as soon as that is promoted, and frees it.
+func (r *holdingsRig) overtakenAfter(t *testing.T) {
+	holder := r.session(t, 0, "select pg_advisory_lock(50)")
+	for _, standby := range r.Standbys(t) {
+		_, err := pgtest.Connect(t, standby.DSN).Do("Query set statement_timeout = '10s' | Query do $$begin while pg_is_in_recovery() loop perform pg_sleep(0.001); end loop; " +
+			"perform pg_try_advisory_xact_lock(50); end$$ | until ReadyForQuery")
+		testkit.Must(t, err)
+	}
+	r.crash(t)
+	wantFailure(t, holder, "select 1", "FATAL 08006")
+}
+
+func (r *holdingsRig) listener(t *testing.T, proxy int, channel string) *pgx.Conn {
+	conn, err := pgx.Connect(testkit.Context(t), r.DSN(proxy))
+	testkit.Must(t, err)
+	t.Cleanup(func() { conn.Close(context.Background()) })
+	_, err = conn.Exec(testkit.Context(t), "listen "+channel)
+	testkit.Must(t, err)
+	return conn
+}
+
+func wantNotification(t *testing.T, conn *pgx.Conn, payload string) {
+	t.Helper()
+	if n, err := conn.WaitForNotification(testkit.Context(t)); err != nil || n.Payload != payload {
+		t.Fatalf("the listener got %+v, %v, want %q", n, err, payload)
+	}
+}
+
+// contend has two sessions write and try for a lock, back to back, until the test ends.
+func (r *holdingsRig) contend(t *testing.T, key string) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var contenders sync.WaitGroup
+	for proxy := range 2 {
+		c := pgtest.Connect(t, r.DSN(proxy))
+		contenders.Go(func() {
+			for ctx.Err() == nil {
+				replies, err := c.Do("Query select pg_try_advisory_lock(" + key + ") | Query insert into log values ('contender')")
+				if err != nil || slices.Contains(replies.Of("DataRow"), "t") {
+					t.Errorf("a contender got %v\n%s", err, replies)
+					return
+				}
+			}
+		})
+	}
+	return func() { cancel(); contenders.Wait() }
+}
+
+func (r *holdingsRig) tenCrashes(t *testing.T) {
+	holder, listeners := r.session(t, 0, "select pg_advisory_lock(60)", "select pg_advisory_lock(60)"), []*pgx.Conn{r.listener(t, 0, "news"), r.listener(t, 1, "news")}
+	granted, stop := r.waiter(t, "60"), r.contend(t, "60")
+	defer stop()
+	notify := func(payload string) {
+		pgtest.Exec(t, r.DSN(1), "notify news, '"+payload+"'")
+		for _, l := range listeners {
+			wantNotification(t, l, payload)
+		}
+	}
+	for i := range 10 {
+		r.Healthy(t)
+		if i%2 == 1 {
+			holder.Exec(t, "begin", "insert into log values ('holder')")
+		}
+		notify(fmt.Sprint("before ", i))
+		r.KillPrimary(t)
+		notify(fmt.Sprint("after ", i))
+		holder.Exec(t, "select 1; commit")
+	}
+	stop()
+	wantRow(t, holder, "select count(*) from log where who = 'holder'", "5")
+	if wantRow(t, holder, "select pg_advisory_unlock(60)", "t"); len(granted) > 0 {
+		t.Fatalf("the waiter's request has ended with %v", <-granted)
+	}
+	wantRow(t, holder, "select pg_advisory_unlock(60)", "t")
+	testkit.Must(t, testkit.Receive(t, granted))
+}
+
+// The first proxy's connection is cut while it stands still, so a notification commits that it never gets.
+func (r *holdingsRig) missedNotification(t *testing.T) {
+	pgtest.Exec(t, r.DSN(0), "create function announce(text) returns void language plpgsql as $$begin perform pg_notify($1, 'missed'); end$$")
+	for _, direct := range []bool{false, true} {
+		r.Healthy(t)
+		cut, from := r.tap.CutTagged(pgtest.ToProxy, 1<<20), r.DSN(1)
+		if direct {
+			from = r.PrimaryNode(t).DSN
+		}
+		listener, resume := r.session(t, 0, "listen "+cut.Tag), r.pauseFirstProxy(t)
+		cut.SeverCarriers()
+		pgtest.Exec(t, from, "select announce('"+cut.Tag+"')")
+		r.KillPrimary(t)
+		resume()
+		if replies, _ := listener.Do("until ErrorResponse"); replies.Failure() != "FATAL 08006" {
+			t.Errorf("direct is %v, and the listener got\n%s", direct, replies)
+		}
+	}
+}
+
+func (r *holdingsRig) switchover(t *testing.T) {
+	holder, listener := r.session(t, 0, "select pg_advisory_lock(70)"), r.listener(t, 0, "news")
+	granted := r.waiter(t, "70")
+	pgtest.Exec(t, r.PrimaryNode(t).DSN, "notify news, 'direct'")
+	wantNotification(t, listener, "direct")
+	snapshot := r.session(t, 1, "begin isolation level repeatable read", "update counter set n = n + 1")
+	brief := r.session(t, 0, "create temp table scratch as select 1")
+	switched, console := make(chan error, 1), pgtest.Connect(t, strings.Replace(r.DSN(0), "/app", "/holdfast", 1))
+	go func() { switched <- r.Switchover(testkit.Context(t), "") }()
+	for !strings.Contains(fmt.Sprint(console.Exec(t, "show state")), "switching") && len(switched) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	snapshot.Exec(t, "select 1", "commit")
+	for range 50 {
+		wantRow(t, brief, "table scratch", "1")
+	}
+	brief.Exec(t, "drop table scratch")
+	testkit.Must(t, testkit.Receive(t, switched))
+	brief.Exec(t, "notify news, 'switched'")
+	wantNotification(t, listener, "switched")
+	wantRow(t, holder, "select pg_advisory_unlock(70)", "t")
+	testkit.Must(t, testkit.Receive(t, granted))
+}
