@@ -97,6 +97,7 @@ type FrontierRequest struct {
 	Demand  uint64 // the same, of Frontier.Demand
 
 	Replaying    bool // it has replays that must get their locks back, and have yet to
+	Gaining      bool // fewer of those are left than at its last request
 	Waiting      bool // it has work that waits for the replays to be over
 	NeedsFlush   bool // it has a reply that waits for Safe to reach Inserted
 	NeedsVisible bool // it has a statement that waits for Frontier.Visible to advance

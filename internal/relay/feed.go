@@ -103,8 +103,9 @@ func (r *Relay) askFrontier() time.Duration {
 		r.frontier.Sent(r.now)
 		request := control.FrontierRequest{
 			Catalog: r.catalogQuote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),
-			Replaying: r.hasReplaysBehind(), Waiting: r.yielding, NeedsFlush: r.seals.awaited > r.seals.sealed,
+			Waiting: r.yielding, NeedsFlush: r.seals.awaited > r.seals.sealed,
 		}
+		request.Replaying, request.Gaining = r.replayProgress()
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], request)
 		r.feed.link.Write(r.scratch)
 		r.counters.FrontierRequests++

@@ -46,6 +46,7 @@ type turns struct {
 	replays   []*Session // that are doubted or regaining
 	claims    []*lockClaim
 	replaying bool // the frontier said so when it was last acted on
+	behind    int  // replays that had yet to catch up, at the last request for the frontier
 	yielding  bool // a client waits for the replays to be over
 }
 
@@ -175,9 +176,16 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 	return true
 }
 
-// hasReplaysBehind reports whether some replay has yet to catch up with its client.
-func (r *Relay) hasReplaysBehind() bool {
-	return r.hasClaimsBehind() || slices.ContainsFunc(r.replays, func(s *Session) bool { return s.awaitsLocks() && s.w.caughtUp == 0 })
+// replayProgress reports whether some replay has yet to catch up with its client, and whether fewer have than at the last call.
+func (r *Relay) replayProgress() (replaying, gaining bool) {
+	behind := 0
+	for _, s := range r.replays {
+		if s.awaitsLocks() && s.w.caughtUp == 0 {
+			behind++
+		}
+	}
+	gaining, r.behind = behind < r.behind, behind
+	return behind > 0 || r.hasClaimsBehind(), gaining
 }
 
 func (s *Session) awaitsLocks() bool {

@@ -10,7 +10,8 @@ import (
 // How long waiting work is kept back for one proxy's replays.
 const (
 	gateSilence = 250 * time.Millisecond // if it does not ask for the frontier
-	gateLimit   = time.Second            // if it does
+	gateStall   = time.Second            // if it does: from when one last caught up
+	gateLimit   = 5 * time.Second        // while they keep doing so, which leaves half of what a request may wait
 )
 
 // gate gives the start of an epoch to the replays, so that they get their locks
@@ -26,8 +27,9 @@ type gate struct {
 
 // asker is a proxy that has been given a lease in this epoch.
 type asker struct {
-	done bool
-	at   time.Time
+	done   bool
+	at     time.Time
+	gained time.Duration // how long work had waited when one of its replays last caught up
 }
 
 // newGate returns a lifted gate if follows is zero: an agent that did not open the epoch cannot know what has run in it.
@@ -54,13 +56,17 @@ func (g *gate) lift() {
 func (g *gate) decide(reply *control.Frontier, proxy string, asked control.FrontierRequest, proxies map[string]bool, now time.Time) (waited time.Duration, lifts bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.askers[proxy] = asker{done: g.askers[proxy].done || !asked.Replaying, at: now}
 	if asked.Waiting && g.waiting.IsZero() {
 		g.waiting = now
 	}
 	if !g.waiting.IsZero() {
 		waited = now.Sub(g.waiting)
 	}
+	a := g.askers[proxy]
+	if a.done, a.at = a.done || !asked.Replaying, now; asked.Gaining {
+		a.gained = waited
+	}
+	g.askers[proxy] = a
 	lifts = !g.lifted && !g.awaitsAny(proxies, waited, now)
 	g.lifted = g.lifted || lifts
 	reply.Replaying, reply.Follows = !g.lifted, g.follows
@@ -72,7 +78,7 @@ func (g *gate) awaitsAny(proxies map[string]bool, waited time.Duration, now time
 		a, asked := g.askers[id]
 		limit := gateSilence
 		if asked && now.Sub(a.at) < gateSilence {
-			limit = gateLimit
+			limit = min(a.gained+gateStall, gateLimit)
 		}
 		if (linked || asked) && !a.done && waited < limit {
 			return true

@@ -75,3 +75,19 @@ func TestFollowsGoesToRequestsThatCameBeforeTheGateWasLifted(t *testing.T) {
 	}, 3)
 	expect("a later one", opened, leased, 0)
 }
+
+func TestWorkWaitsWhileReplaysKeepCatchingUp(t *testing.T) {
+	for lastGain, want := range map[time.Duration]time.Duration{
+		0: time.Second, 1500 * time.Millisecond: 2500 * time.Millisecond, time.Minute: 5 * time.Second,
+	} {
+		g, origin := newGate(3), time.Unix(1, 0)
+		for at := time.Duration(0); g.stands(); at += 100 * time.Millisecond {
+			var asked control.FrontierRequest
+			sent := control.FrontierRequest{Replaying: true, Waiting: true, Gaining: at <= lastGain && at%(500*time.Millisecond) == 0}
+			control.ParseFrontierRequest(control.AppendFrontierRequest(nil, sent), &asked)
+			if waited, lifts := g.decide(&control.Frontier{}, "a", asked, map[string]bool{"a": true}, origin.Add(at)); lifts && waited != want {
+				t.Errorf("the last replay caught up after %v, and work waited %v", lastGain, waited)
+			}
+		}
+	}
+}
