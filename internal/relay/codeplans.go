@@ -49,12 +49,8 @@ type settingChange struct {
 	value uint64
 }
 
-// doubt has the next session that runs code discard them, if there are any.
-func (p *codePlans) doubt() {
-	if p.under[ofSettings].hash != 0 {
-		p.under[ofSettings] = choice{hash: unknownChoice}
-	}
-}
+// doubt has the next session that runs code discard them.
+func (p *codePlans) doubt() { p.under[ofSettings] = choice{hash: unknownChoice} }
 
 func (p *codePlans) begin() { p.changes, p.ran, p.traits = p.changes[:0], false, 0 }
 
