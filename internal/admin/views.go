@@ -104,10 +104,11 @@ type failoverRow struct {
 }
 
 type unreplayableRow struct {
-	Count   uint64  `json:"transactions"`
-	Percent float64 `json:"percent"`
-	Reason  string  `json:"reason"`
-	Shape   string  `json:"statement"`
+	Count    uint64  `json:"transactions"`
+	Percent  float64 `json:"percent"`
+	Reason   string  `json:"reason"`
+	Shape    string  `json:"statement"`
+	Database string  `json:"database"`
 }
 
 func (a *Admin) views() []console.Command {
@@ -221,7 +222,7 @@ func unreplayable(s *relay.Snapshot) []unreplayableRow {
 	})
 	return mapped(s.Unreplayable, func(u relay.Unreplayable) unreplayableRow {
 		hundredths := 10_000 * u.Count / max(s.Counters.Transactions, u.Count)
-		return unreplayableRow{u.Count, float64(hundredths) / 100, u.Reason, u.Shape}
+		return unreplayableRow{u.Count, float64(hundredths) / 100, u.Reason, u.Shape, u.Database}
 	})
 }
 

@@ -18,20 +18,22 @@ type Holder struct {
 
 // Found answers a Search, in its order.
 type Found struct {
-	Committed []bool // the token's marker is there, and its transaction has committed
-	KeptLocks []bool // see Verdict.KeptLocks
-	Trouble   string // what kept it from looking for some holders' tables, if anything
+	Committed []bool   // the token's marker is there, and its transaction has committed
+	KeptLocks []bool   // see Verdict.KeptLocks
+	Suspects  []string // see Verdict.Suspects; nil if no holder has any
+	Trouble   string   // what kept it from looking for some holders' tables, if anything
 }
 
 // LockWatch is told of a log's records in order, and finds the holders whose locks
 // cannot have passed to a transaction that committed. A server logs an abort
 // before it frees any lock, so that commit would follow the holder's abort.
 type LockWatch struct {
-	holders []Holder
-	fates   []fate
-	sighted []int       // those that have a Sight
-	unseen  [][]*Writer // for each holder, until it is excused
-	exposed []int       // those that have aborted, with nothing committed since
+	holders  []Holder
+	fates    []fate
+	sighted  []int       // those that have a Sight
+	unseen   [][]*Writer // for each holder, until it is excused
+	suspects []string
+	exposed  []int // those that have aborted, with nothing committed since
 }
 
 type fate uint8

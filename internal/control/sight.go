@@ -2,7 +2,10 @@ package control
 
 import (
 	"iter"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"holdfast/internal/effects"
 )
@@ -84,30 +87,39 @@ type Touches struct {
 	Changes map[Touch]effects.RowChanges
 }
 
-// Excuse clears the holders none of whose unseen Writers changed their tables.
+// mostSuspects bounds the length of a guard.
+const mostSuspects = 1024
+
+// Excuse clears the holders whose unseen Writers changed none of their tables, other than in ways that they can guard against.
 func (w *LockWatch) Excuse(t Touches) {
+	w.suspects = make([]string, len(w.holders))
 	for i, writers := range w.unseen {
-		h := w.holders[i]
+		h, suspects := w.holders[i], map[string]bool{}
 		if !slices.ContainsFunc(h.Sight.Tables, func(table effects.TableChanges) bool {
 			storage, known := t.Tables[Table{h.Database, table.OID}]
-			return !known || slices.ContainsFunc(writers, func(writer *Writer) bool { return t.mayChange(writer, storage, table.Changes) })
-		}) {
-			w.unseen[i] = nil
+			return !known || slices.ContainsFunc(writers, func(writer *Writer) bool { return t.bars(writer, storage, table, suspects) })
+		}) && len(suspects) <= mostSuspects {
+			w.unseen[i], w.suspects[i] = nil, strings.Join(slices.Sorted(maps.Keys(suspects)), ",")
 		}
 	}
 }
 
-func (t Touches) mayChange(writer *Writer, table Storage, matter effects.RowChanges) bool {
+// Guarded returns a Found's Suspects.
+func (w *LockWatch) Guarded() []string { return w.suspects }
+
+func (t Touches) bars(writer *Writer, storage Storage, table effects.TableChanges, suspects map[string]bool) bool {
 	if int32(writer.XIDs[0]-t.Since) < 0 {
 		return true
 	}
-	if slices.ContainsFunc(writer.Altered, func(oid uint32) bool { return oid == 0 || slices.Contains(table.Members, oid) }) {
+	if slices.ContainsFunc(writer.Altered, func(oid uint32) bool { return oid == 0 || slices.Contains(storage.Members, oid) }) {
 		return true
 	}
 	for _, xid := range writer.XIDs {
-		for _, file := range table.Files {
-			if t.Changes[Touch{xid, file}]&matter != 0 {
+		for _, file := range storage.Files {
+			if made := t.Changes[Touch{xid, file}] & table.Changes; made&^table.Guarded != 0 {
 				return true
+			} else if made != 0 {
+				suspects[strconv.FormatUint(uint64(xid), 10)] = true
 			}
 		}
 	}

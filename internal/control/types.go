@@ -152,6 +152,8 @@ type Verdict struct {
 	// KeptLocks says that the Doubt's XID was of an earlier epoch, and that nothing which
 	// survives of that epoch was committed after the transaction had given up its locks.
 	KeptLocks bool
+	// Suspects is empty, or a condition of that: the replay may use no row that these xids made in the Guarded tables of its Sight. Commas separate them.
+	Suspects string `json:",omitempty"`
 	// Granted answers a Claim.
 	Granted bool `json:",omitempty"`
 }

@@ -17,9 +17,9 @@ func (w *walker) leaningOfUncounted(c choice) leaning {
 	l := w.leaning(true, slices.Concat(c.with.GetCtes(), c.joined, c.shown, []*pg.Node{c.where})...)
 	l.add(w.leaning(false, c.values...))
 	if len(c.joined) == 0 && !contains([]*pg.Node{c.where}, w.callsCode) && w.usesOnlyKey(table, c.where) {
-		l.add(w.leaningOn(table, NewKey))
+		l.add(w.leaningOnScan(table, NewKey, NewKey))
 	} else {
-		l.add(w.leaningOn(table, AnyChange))
+		l.add(w.leaningOnScan(table, AnyChange, AnyChange))
 	}
 	return l
 }
@@ -212,20 +212,21 @@ func (w *walker) mayBeOf(table *pg.RangeVar, u *unit, column *pg.ColumnRef) bool
 	return slices.ContainsFunc(column.Fields, func(field *pg.Node) bool {
 		name := w.src.resolve(field.GetString_().GetSval())
 		exact, ok := w.exact(name)
-		return !ok || exact != name || name == w.src.resolve(calledBy(table)) || len(column.Fields) == 1 && (systemColumns[name] || len(u.Columns) == 0 || u.hasColumn(name))
+		return !ok || exact != name || name == w.src.resolve(CalledBy(table)) || len(column.Fields) == 1 && (systemColumns[name] || len(u.Columns) == 0 || u.hasColumn(name))
 	})
 }
 
 // isOf reports whether a name surely means a column of the table. One that a joined table had too would be an error.
 func (w *walker) isOf(table *pg.RangeVar, column *pg.ColumnRef) bool {
 	if len(column.Fields) == 2 {
-		return column.Fields[0].GetString_().GetSval() == calledBy(table)
+		return column.Fields[0].GetString_().GetSval() == CalledBy(table)
 	}
 	_, name := w.qualified(column.Fields)
 	return len(column.Fields) == 1 && w.everyRelation(table, func(u *unit) bool { return u.hasColumn(name) })
 }
 
-func calledBy(table *pg.RangeVar) string {
+// CalledBy returns the name that qualifies a table's columns.
+func CalledBy(table *pg.RangeVar) string {
 	if table.Alias != nil {
 		return table.Alias.Aliasname
 	}

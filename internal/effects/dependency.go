@@ -37,6 +37,8 @@ type dependencyNotes struct {
 	cteReads        map[*pg.RangeVar]bool // the names in the present statement that mean CTEs, unless they are a write's target
 	storesValue     bool                  // that statement only computes a column of a trigger's row
 	spellsAll       bool                  // it is DDL that uses only the objects which it names
+	guardable       map[*pg.RangeVar]bool // nil if the statement can have no guard
+	showsRows       bool                  // see onlyShowsRest
 	counted         countedCTE
 	ifCountMisleads leaning  // what it rests on too, unless its count is of all its rows
 	namedRowsOf     []nodeID // its target, if the text or the reply tells which rows it writes
@@ -109,6 +111,9 @@ func (w *walker) noteDependency(tree *pg.Node) {
 }
 
 func (w *walker) leaningOfQuery(tree *pg.Node) leaning {
+	if w.top != nil {
+		w.findGuardable(tree)
+	}
 	c, counted := choiceOf(tree)
 	switch insert := tree.GetInsertStmt(); {
 	case w.top == nil && counted && w.locksByKey(tree.GetSelectStmt(), c):
@@ -132,7 +137,9 @@ func (w *walker) leaningOfQuery(tree *pg.Node) leaning {
 			return l
 		}
 	}
-	w.counted = w.findCountedCTE(tree)
+	if w.counted, w.showsRows = w.findCountedCTE(tree), w.onlyShowsRest(tree); w.showsRows {
+		return w.leaning(true, tree.GetSelectStmt().WithClause.Ctes...)
+	}
 	return w.leaning(tree.GetInsertStmt() == nil, tree)
 }
 
@@ -307,7 +314,7 @@ func (w *walker) hasKey(table *pg.RangeVar, given, shown []*pg.ColumnRef, assign
 
 // columnsOf names those of the columns that may be the table's, and tells whether one is its star.
 func (w *walker) columnsOf(table *pg.RangeVar, columns []*pg.ColumnRef) (names []string, all bool) {
-	called := calledBy(table)
+	called := CalledBy(table)
 	for _, column := range columns {
 		switch fields := column.GetFields(); {
 		case len(fields) == 0, len(fields) > 1 && fields[len(fields)-2].GetString_().GetSval() != called:
@@ -353,7 +360,7 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
 			l.add(w.leaning(true, n.WhereClause))
 		case *pg.RangeVar:
 			if n != inserted && !w.cteReads[n] {
-				l.add(w.leaningOn(n, AnyChange))
+				l.add(w.leaningOnScan(n, AnyChange, NewKey))
 			}
 		case *pg.SubLink:
 			if choosing = true; n.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK || n.SubLinkType == pg.SubLinkType_ANY_SUBLINK && n.OperName == nil && sortsAll(n.Subselect.GetSelectStmt()) {

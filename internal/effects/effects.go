@@ -185,6 +185,7 @@ type Statement struct {
 	Changes       *Changes   // with Schema, if it has DDL that is understood
 
 	RestsOn  []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
+	Guards   []string       // the tables in its text on which a replay can be made to fail if it uses a new row
 	WritesTo []TableChanges // some of those that it may make
 	LooksUp  bool           // it may use objects beyond its Query's names, as DDL or a regclass value does
 	words    []string       // the names in LOCK or DDL, which its analysis does not rest on

@@ -24,6 +24,7 @@ const (
 type TableChanges struct {
 	OID     uint32 // or SystemCatalogs
 	Changes RowChanges
+	Guarded RowChanges `json:",omitempty"` // those of them that a replay can look for row by row: see Statement.Guards
 }
 
 // SystemCatalogs stands for all those that DDL changes.
@@ -66,7 +67,7 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.lookups = true
 	default:
 		if id.kind() == ofRelation && id.slot() >= actInsert && id.slot() <= actTruncate && len(r.written) < mostWrittenTo {
-			r.written = append(r.written, TableChanges{uint32(id.key()), actionChanges[id.slot()]})
+			r.written = append(r.written, TableChanges{OID: uint32(id.key()), Changes: actionChanges[id.slot()]})
 		}
 		return false
 	}
@@ -77,6 +78,8 @@ func (r *reached) note(id nodeID) (done bool) {
 type tableRead struct {
 	id      nodeID
 	changes RowChanges // that would matter
+	guarded RowChanges
+	name    string // in the text, if any are guarded
 }
 
 // leaning is what some parts of a statement rest on.
@@ -102,10 +105,10 @@ func (w *walker) leaningOn(table *pg.RangeVar, changes RowChanges) leaning {
 	l := leaning{flags: leans}
 	found, complete := w.relations(w.src.resolve(table.Schemaname), w.src.resolve(table.Relname))
 	if !complete || len(found) == 0 {
-		l.reads = append(l.reads, tableRead{readsAnyTable, changes})
+		l.reads = append(l.reads, tableRead{id: readsAnyTable, changes: changes})
 	}
 	for _, r := range found {
-		l.reads = append(l.reads, tableRead{r.Actions[actRead], changes})
+		l.reads = append(l.reads, tableRead{id: r.Actions[actRead], changes: changes})
 	}
 	return l
 }
@@ -113,7 +116,7 @@ func (w *walker) leaningOn(table *pg.RangeVar, changes RowChanges) leaning {
 // settleDependency sums up the gathered flags, and takes them out. own is what the statement's text gave.
 func (w *walker) settleDependency(s *Statement, own leaning) {
 	met := w.reached
-	s.ReadsRows, s.WritesTo = (w.Flags|w.ifCountMisleads.flags)&leans != 0, met.written
+	s.ReadsRows, s.WritesTo = (w.Flags|w.ifCountMisleads.flags)&leans != 0 || w.showsRows, met.written
 	unfollowed := w.Flags&notProven == notProven || w.Flags&(Opaque|unseen) != 0
 	unknown := unfollowed || w.Flags&Defines == Defines || w.Flags&Schema != 0
 	s.LooksUp = met.lookups || s.Into == "" && (unfollowed || unknown && !w.spellsAll || slices.Contains(w.Sequences, 0))
@@ -130,6 +133,7 @@ func (w *walker) settleDependency(s *Statement, own leaning) {
 		}
 		if !unknown && !met.anyTable {
 			s.RestsOn = w.tablesOf(all.reads, met.catalogs, s.IsCursor || w.Flags&opens != 0)
+			w.settleGuards(s, all.reads)
 		}
 	}
 	if w.Flags &^= leans | wavers | opens; w.ifCountMisleads.flags != 0 {
@@ -148,7 +152,7 @@ func (w *walker) gatherLeaning(own leaning, without []nodeID) (all leaning) {
 		all.add(leaning{f.Flags, f.Reads})
 		if n.Flags&leans != 0 { // a stored tree
 			for _, id := range relationsRead(n) {
-				all.reads = append(all.reads, tableRead{id, AnyChange})
+				all.reads = append(all.reads, tableRead{id: id, changes: AnyChange})
 			}
 		}
 		return f.Uses, true
@@ -190,7 +194,7 @@ func (w *walker) withChildren(reads []tableRead) map[nodeID]RowChanges {
 		}
 		if all[read.id] |= read.changes; u != nil {
 			for _, child := range relationsRead(u.node(read.id)) {
-				reads = append(reads, tableRead{child, read.changes})
+				reads = append(reads, tableRead{id: child, changes: read.changes})
 			}
 		}
 	}
@@ -211,14 +215,14 @@ func (w *walker) tablesOf(reads []tableRead, catalogs, cursor bool) (tables []Ta
 			return nil
 		case id.key() < firstUserOID:
 			catalogs = true
-		case cursor, all[id]&NewKey != 0 && slices.ContainsFunc(u.Nodes, func(n *node) bool { return n.Flags&secured != 0 }):
-			tables = append(tables, TableChanges{uint32(id.key()), AnyChange}) // a policy can go by any column
+		case cursor, all[id]&NewKey != 0 && u.isSecured():
+			tables = append(tables, TableChanges{OID: uint32(id.key()), Changes: AnyChange}) // a policy can go by any column
 		default:
-			tables = append(tables, TableChanges{uint32(id.key()), all[id]})
+			tables = append(tables, TableChanges{OID: uint32(id.key()), Changes: all[id]})
 		}
 	}
 	if catalogs {
-		tables = append(tables, TableChanges{SystemCatalogs, AnyChange})
+		tables = append(tables, TableChanges{OID: SystemCatalogs, Changes: AnyChange})
 	}
 	return tables
 }

@@ -148,6 +148,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		owed, w.live.pos = false, w.live.pos-w.live.closes
 	}
 	w.live.closes = 0
+	w.lostReads = w.lostReads || e.Cause == string(replay.SnapshotIsolation) && w.live.block && !owed && w.onlyReadItsSnapshot()
 
 	if w.commit.Phase() != replay.Proven {
 		w.params = cmp.Or(w.initial, w.params)

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/replay"
 	"holdfast/internal/schemawatch"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // The transaction's replay.Basis decides whether it may be replayed. This file tells it what the attempt does, and what has changed around it.
@@ -18,15 +19,23 @@ import (
 type comparison struct {
 	owesComparison    bool                // it has sent writes since basisHolds
 	comparisonRefresh schemawatch.Refresh // see awaitsSchema
+	hasGuard          *effects.Statement  // the one that is about to be executed, if it does
 	replayedNames     *replayedNames
 }
 
 // asRun sums the attempt up for its basis.
 func (w *work) asRun() replay.Run {
 	return replay.Run{
-		Flags: w.flags, Dropped: w.journal.Dropped(), Read: w.read, Uncovered: !w.commit.Covered(),
+		Flags: w.flags, Dropped: w.journal.Dropped(), Read: w.read, Uncovered: !w.commit.Covered(), Verifying: w.journal.Verifying(),
 		Snapshot: w.snapshot && w.executed && (!w.onlyReads || w.journal.Told()),
 	}
+}
+
+// onlyReadItsSnapshot reports whether a block at repeatable read has nothing to commit. Its replies were proven before they
+// were given, so it needs no server for its COMMIT. Nor would a server fail that of a serializable one that has not written.
+func (w *work) onlyReadItsSnapshot() bool {
+	const harmless = effects.PrimaryOnly | effects.NeedsBlock | effects.ReadsAnySetting | effects.TransactionTime | effects.SeesTimeout
+	return w.snapshot && w.flags&^harmless == 0 && !w.erred && !w.hadError && !w.journal.Verifying() && !w.delta.Any(session.Outlasting)
 }
 
 func (db *database) environment() replay.Environment {
@@ -39,6 +48,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	if provenRead(st) {
 		return // its replies are all that it does
 	}
+	s.noteWrites(st)
 	if w.basis.Sent(st, db.environment()); !w.journal.Verifying() || !w.basis.Relied() {
 		return
 	}
@@ -72,10 +82,27 @@ func (s *Session) dependsOnServers(st *effects.Statement, name string) bool {
 	return st.Flags&effects.ReadsAnySetting != 0 || s.unseen(st) || slices.ContainsFunc(st.Gets, names)
 }
 
+// skipsCatalog reports whether a request that has had its replies need not wait for the catalog.
+//
+// A new primary can take far longer to read its catalog than a replay takes, and the fleet waits for the replays' locks.
+// So a replay waits for the catalog only after its last statement, and by then it no longer counts as behind.
+func (s *Session) skipsCatalog() bool {
+	const ready = wire.HeaderSize + 1 // which the proxy is yet to add
+	w := s.w
+	if w.basis.Locks() != replay.Regaining || w.caughtUp != 0 || w.pending > 0 || !w.block || w.backendStatus == wire.Idle || w.commit.Ending() {
+		return false
+	}
+	left := w.journal.Unverified() - w.out.Len() // of what its client has had
+	if left == ready || left <= 0 {
+		w.caughtUp = s.r.frontier.Ticket()
+	}
+	return left > ready
+}
+
 // basisHolds comes when a replay has had its replies. If it returns false, the session is waiting, or the transaction has failed.
 func (s *Session) basisHolds() bool {
 	w := s.w
-	if !w.owesComparison {
+	if !w.owesComparison || s.skipsCatalog() {
 		return true
 	}
 	if s.awaitsSchema() {

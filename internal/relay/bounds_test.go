@@ -41,10 +41,10 @@ func TestAListenCostsTheSameBesideManyChannels(t *testing.T) {
 func TestUnreplayableShapesPastTheLimitShareARow(t *testing.T) {
 	r := newSimulation(t, 1, 2).relay
 	for i := range 10_000 {
-		r.noteBarred(&effects.Query{Shape: strconv.Itoa(i)}, "why")
+		r.forecast.count(barredShape{"app", strconv.Itoa(i), "why"})
 	}
-	if others := r.barred[barredShape{"(others)", "why"}]; len(r.barred) != 1001 || others != 9000 {
-		t.Errorf("%d rows, and %d others", len(r.barred), others)
+	if others := r.forecast.barred[barredShape{"", "(others)", "why"}]; len(r.forecast.barred) != 1001 || others != 9000 {
+		t.Errorf("%d rows, and %d others", len(r.forecast.barred), others)
 	}
 }
 

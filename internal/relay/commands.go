@@ -204,7 +204,9 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 		return s.commit(st)
 	}
 	commits, failure := st.Kind == effects.Commit, w.lost
-
+	if failure != nil && !failure.Repeated && w.untold && w.lostReads && !st.Chain { // see onlyReadItsSnapshot
+		failure, w.status = nil, wire.InBlock
+	}
 	tag := commandTag(commits && w.status != wire.Failed)
 	s.leaveBlock(st.Chain && (failure == nil || !commits))
 	if commits && failure != nil {

@@ -26,6 +26,9 @@ type dependencies struct {
 	tables  replay.Tables
 	mayHold bool // a cursor WITH HOLD may have been declared
 
+	firstResting *effects.Query // on tables that are known, for the forecast
+	writesBefore uint64
+
 	suspended    map[string]bool // the portals that have more rows of some table to give
 	suspendedIn  uint64          // the epoch of their backend
 	lastRowsOwed bool            // one has ended in the present request
@@ -63,6 +66,7 @@ func (s *Session) dependencyOf(st *effects.Statement) (effects.Dependency, []eff
 func (s *Session) noteDependency(st *effects.Statement) {
 	w := s.w
 	on, tables := s.dependencyOf(st)
+	w.checkGuard(st)
 	w.acted = w.acted || !provenRead(st) || st.RunsCode
 	if w.mayHold = w.mayHold || holdsCursor(st); on != effects.OnOwnRows {
 		w.tables.Add(tables)
@@ -70,8 +74,11 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	if w.weakest = max(w.weakest, on); w.weakest != effects.OnOwnRows && w.sight.To == 0 {
 		w.sight.To = s.r.surelySeen()
 	}
-	if w.block && st.Dependency != effects.OnOwnRows && st.Kind != effects.Prepare && (on == effects.OnChance || tables == nil) {
-		s.listUnreplayable(replay.RiskOf(st.Dependency))
+	if !w.block || on == effects.OnOwnRows {
+		return
+	}
+	if s.watchTables(tables); on == effects.OnChance || tables == nil {
+		s.listUnreplayable(replay.RiskOf(on))
 	}
 }
 

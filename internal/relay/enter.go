@@ -70,7 +70,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.failBlock()
 			return false
 		}
-		if w.ran && w.snapshot && !w.onlyReads {
+		if w.ran && w.snapshot && !w.onlyReads && !w.basis.Fresh() {
 			s.fail(errNotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
-	"holdfast/internal/effects"
 	"holdfast/internal/pool"
-	"holdfast/internal/replay"
 )
 
 // Counters only ever grow.
@@ -81,44 +79,6 @@ func (r *Relay) logVerdict(d control.Doubt, v control.Verdict, err error, took t
 	r.log.Info("commit in doubt", append(attrs, "verdict", verdict)...)
 }
 
-type barredShape struct{ shape, reason string }
-
-// noteBarred counts a transaction that a statement made unreplayable.
-func (r *Relay) noteBarred(q *effects.Query, why string) {
-	const maxShapes = 1000
-	key := barredShape{reason: why}
-	if q != nil {
-		key.shape = q.Shape
-	}
-	if len(r.barred) >= maxShapes && r.barred[key] == 0 {
-		key.shape = "(others)"
-	}
-	r.barred[key]++
-}
-
-// noteShown is told of each statement that has returned rows. A replay is still
-// tried after one that drew on a sequence or the clock, but will hardly match.
-func (s *Session) noteShown(stmts []effects.Statement) {
-	w := s.w
-	if !w.block || w.listed {
-		return
-	}
-	const stamps = effects.Writes | effects.TransactionTime
-	for i := range stmts {
-		if len(stmts[i].Sequences) > 0 || stmts[i].Flags&stamps == stamps {
-			s.listUnreplayable(replay.ShowsGenerated)
-		}
-	}
-}
-
-// listUnreplayable counts a transaction once, under the first reason.
-func (s *Session) listUnreplayable(cause replay.Cause) {
-	if w := s.w; !w.listed {
-		w.listed = true
-		s.r.noteBarred(w.query, cause.Explain())
-	}
-}
-
 // Snapshot is the relay's state at one moment.
 type Snapshot struct {
 	View         control.View
@@ -156,8 +116,8 @@ type BackendInfo struct {
 
 // Unreplayable counts transactions that a statement kept from being replayed.
 type Unreplayable struct {
-	Shape, Reason string
-	Count         uint64
+	Database, Shape, Reason string
+	Count                   uint64
 }
 
 // ClientInfo describes a session.
@@ -201,8 +161,8 @@ func (r *Relay) Snapshot() Snapshot {
 	for _, b := range r.backends {
 		snap.Backends = append(snap.Backends, BackendInfo{b.id, b.class.User, backendStates[b.State], r.now - b.Since, len(b.users), len(b.statements)})
 	}
-	for key, n := range r.barred {
-		snap.Unreplayable = append(snap.Unreplayable, Unreplayable{key.shape, key.reason, n})
+	for key, n := range r.forecast.barred {
+		snap.Unreplayable = append(snap.Unreplayable, Unreplayable{key.database, key.shape, key.reason, n})
 	}
 	return snap
 }

@@ -63,6 +63,7 @@ func (s *Session) endJournal() {
 	if w.values.Differs() {
 		s.seqHome = nil // so that the backend's are cleared before it uses any
 	}
+	s.foreseeChanges()
 	s.keepMade()
 	s.keepLocks()
 	s.noteHabits(w.delta.Made, true)

@@ -241,6 +241,9 @@ func (w *work) rely(on relied) {
 // may have done beyond their analyses. If it returns false, the session is waiting, or has left its backend.
 func (s *Session) judgedAgain() bool {
 	r, w, db := s.r, s.w, s.class.db
+	if s.skipsCatalog() {
+		return true
+	}
 	if w.refreshAfter == 0 && !db.changing.Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(&db.changing) }) {
 		w.refreshAfter = db.refreshes.Request(db.changing)
 	}

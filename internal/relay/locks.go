@@ -116,7 +116,7 @@ func (w *work) noteReplyTo(e *expect) {
 // noteLocksShown follows output that a client has been given for the first time.
 func (s *Session) noteLocksShown() {
 	w := s.w
-	if w.queried || w.flags&effects.Writes != 0 {
+	if s.foreseeLoss(); w.queried || w.flags&effects.Writes != 0 {
 		w.basis.Queried()
 	}
 	if w.inFlight && w.takenSince { // by a Flush, or in the first part of a result
@@ -154,7 +154,7 @@ func (s *Session) askAboutLocks(d *control.Doubt) {
 
 // caughtUpWithClient follows the last match of a replay.
 func (s *Session) caughtUpWithClient() {
-	if s.w.due = 0; s.w.basis.Locks() == replay.Regaining {
+	if s.w.due = 0; s.w.basis.Locks() == replay.Regaining && s.w.caughtUp == 0 {
 		s.w.caughtUp = s.r.frontier.Ticket()
 	}
 }

@@ -188,6 +188,7 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 		if doubt.Token != "" && err == nil {
 			w.commit.Judge(v.Committed)
 		}
+		w.basis.Suspect(v.Suspects)
 		w.basis.Judge(err == nil && v.KeptLocks)
 		// A server that ends one connection and carries on has done so on purpose.
 		if err != nil || v.Epoch != backend.Epoch || v.Incidental {
@@ -287,11 +288,9 @@ func (s *Session) decide(killed *wire.Error) {
 	}
 }
 
-// lostState names session state that has gone with the backend, if any has.
-func (s *Session) lostState() *wire.Error {
-	w := s.w
-	mayHaveCommitted := w.commit.Phase() != replay.Void
-	switch {
+// lostHoldings is the part of lostState that is known beforehand.
+func (s *Session) lostHoldings(mayHaveCommitted bool) *wire.Error {
+	switch w := s.w; {
 	case s.pin != 0:
 		return errHoldingLost(s.pin)
 	case w.opaque, w.blind && mayHaveCommitted:
@@ -300,6 +299,17 @@ func (s *Session) lostState() *wire.Error {
 		return errHoldingLost(anyHoldings)
 	case s.locks.countedOn() && w.flags&effects.Opaque == 0, s.locks != nil && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
 		return errHoldingLost(session.AdvisoryLocks)
+	}
+	return nil
+}
+
+// lostState names session state that has gone with the backend, if any has.
+func (s *Session) lostState() *wire.Error {
+	w := s.w
+	mayHaveCommitted := w.commit.Phase() != replay.Void
+	switch lost := s.lostHoldings(mayHaveCommitted); {
+	case lost != nil:
+		return lost
 	case s.leftUnjudged():
 		return errLostToDefinition
 	case w.commit.Phase() == replay.Proven:
@@ -312,7 +322,7 @@ func (s *Session) lostState() *wire.Error {
 	return nil
 }
 
-// overAnyway finishes a transaction that had failed or was being rolled back,
+// overAnyway finishes a transaction that had failed, was being rolled back or had nothing to commit,
 // and reports whether it was one. There is no point in replaying it, unless it
 // took a session lock, which a rollback leaves and the client will count on.
 func (s *Session) overAnyway() bool {
@@ -325,6 +335,8 @@ func (s *Session) overAnyway() bool {
 	case w.closedBy != nil && w.commit.Failed():
 		s.loseSequences()
 		w.out.Outlived() // it was held for those values, if at all
+		s.conclude()
+	case w.closedBy != nil && w.onlyReadItsSnapshot():
 		s.conclude()
 	case w.status == wire.Failed && !w.owed && !w.delta.HasSavepoint():
 		s.loseSequences()

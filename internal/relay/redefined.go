@@ -81,19 +81,14 @@ func (s *Session) compareNames() {
 	r.compared = len(r.statements)
 }
 
-const (
-	usualPath     = `"$user", public`
-	usualPathHash = 7463518782477527009 // as in control.ServerSettings
-)
-
 // simpleName has only one spelling, but for its case and for escapes.
 var simpleName = regexp.MustCompile(`^[\w-]{1,62}$`)
 
 // mayName reports whether a text, or the search path with which the transaction began, may lead to a schema.
 func (s *Session) mayName(text []byte, schema string) bool {
 	path := s.searchPath()
-	if path == "" && s.class.db.config.values["search_path"] == usualPathHash {
-		path = usualPath
+	if path == "" && s.class.db.config.values["search_path"] == defaultPathHash {
+		path = defaultPath
 	}
 	if text == nil || path == "" || !simpleName.MatchString(schema) || schema == "pg_catalog" || s.leadsTo(path, schema) {
 		return true

@@ -181,7 +181,7 @@ type Relay struct {
 
 	counters Counters
 	traffic  control.Traffic
-	barred   map[barredShape]uint64
+	forecast forecast
 }
 
 // New returns a relay that serves nobody until it has a view.
@@ -197,7 +197,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		controls:  map[string]*session.Statement{},
 		variants:  map[ownVariant]*session.Statement{},
 		paused:    map[string]bool{},
-		barred:    map[barredShape]uint64{},
+		forecast:  forecast{written: map[watchedChange]*lastWrites{}},
 		claimant:  rand.Text()[:13], tokens: newTokens(),
 	}
 }

@@ -207,7 +207,7 @@ func (s *Session) runPiece() {
 	if s.needsWrapper(stmts, len(all) > 1, last) {
 		s.wrap(forQuery)
 	}
-	msg, values := s.pieceMessage(c.next, end, plan.Rewritten()), s.notePiece(stmts, c.next)
+	msg, values := s.pieceMessage(c.next, end, s.guardedPiece(plan.Rewritten(), stmts)), s.notePiece(stmts, c.next)
 	w.before, c.next = risks{w.flags, w.commit.Risk()}, end
 	s.note(stmts)
 	s.noteRun(stmts, nil)

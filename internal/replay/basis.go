@@ -23,6 +23,9 @@ type Basis struct {
 	redefined bool        // or on such a definition
 	written   writtenUnder
 
+	suspects  string // as in control.Verdict
+	unguarded bool   // a replayed statement may have used a row of theirs
+
 	fetchesInParts bool // its client has asked for some rows, other than for just the first
 	portalsLost    bool // a replay has not kept the snapshots of its portals
 
@@ -43,6 +46,7 @@ type Run struct {
 	Dropped   bool          // its journal has been
 	Snapshot  bool          // it has used a snapshot that lasts for the transaction, to write or to answer its client
 	Read      bool          // it has only proven reads
+	Verifying bool          // it is a replay whose replies are yet to be matched
 	Uncovered bool          // a marker would not tell all that it has done
 }
 
@@ -112,10 +116,25 @@ func (b *Basis) Misread() { b.misread = true }
 // Redefined notes that a replayed statement may use an object that has, since no lock keeps a name from coming to mean another.
 func (b *Basis) Redefined() { b.redefined = true }
 
+// Suspect takes the agent's condition for a replay: the transactions whose rows it may not use. It comes before Judge.
+func (b *Basis) Suspect(xids string) {
+	if b.locks == Doubted {
+		b.suspects = xids
+	}
+}
+
+// Suspects returns them.
+func (b *Basis) Suspects() string { return b.suspects }
+
+// Unguarded notes that a replayed statement could not be kept from those.
+func (b *Basis) Unguarded() { b.unguarded = true }
+
 // Outdated says why a replay that has given the same replies may yet have done something else.
 func (b *Basis) Outdated() Cause {
 	switch {
 	case !b.Relied():
+	case b.unguarded:
+		return RowsChanged
 	case b.redefined:
 		return SchemaChanged
 	case b.misread:

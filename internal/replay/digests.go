@@ -42,6 +42,14 @@ func (d *digests) Rewind() { d.next, d.passed = 0, 0 }
 // Verifying reports whether this run has yet to match some recorded output.
 func (d *digests) Verifying() bool { return d.next < len(d.marks) }
 
+// Unverified returns the length of that output.
+func (d *digests) Unverified() (length int) {
+	for _, m := range d.marks[d.next:] {
+		length += m.length
+	}
+	return length
+}
+
 // Verify compares the front of this run's output with the record. It returns
 // how many bytes matched, which the caller must drop, or false if they differ.
 // Output too short to judge is left for a later call.

@@ -38,7 +38,7 @@ func (b *Basis) Doubt(r Run) bool {
 	switch {
 	case b.locks != Locked:
 		return false
-	case b.dependency == effects.OnChance || b.Bar(r) != "":
+	case b.dependency == effects.OnChance || r.Verifying || b.Bar(r) != "":
 		b.locks = Forfeit
 		return false
 	}

@@ -33,7 +33,7 @@ func (t *Tables) List() []effects.TableChanges {
 	}
 	all := slices.Concat(t.lists...)
 	slices.SortFunc(all, func(a, b effects.TableChanges) int {
-		return cmp.Or(cmp.Compare(a.OID, b.OID), cmp.Compare(a.Changes, b.Changes))
+		return cmp.Or(cmp.Compare(a.OID, b.OID), cmp.Compare(a.Changes, b.Changes), cmp.Compare(a.Guarded, b.Guarded))
 	})
 	return slices.Compact(all)
 }

@@ -85,7 +85,7 @@ var replays = []interrupted{
 		before: []string{"Run begin | Run delete from jobs where id = (select max(id) from jobs where id % 14 = 0) | Sync"}},
 	{name: "a-copy-would-take-later-data", want: notReplayed, forbidden: true, meanwhile: "update jobs set state = 'later' where id = 15",
 		before: []string{"Query begin; prepare copy as insert into prices select state, id from jobs where id = 15", "Query execute copy"}},
-	{name: "a-count-was-not-shown", want: notReplayed, forbidden: true, meanwhile: "insert into jobs values (40, 'done')",
+	{name: "a-count-was-not-shown", want: notReplayed, meanwhile: "insert into jobs values (40, 'done')",
 		before: []string{"Query begin; with gone as (delete from jobs where id = 40) select 1"}},
 	{name: "its-own-trigger-would-read-later-data", want: notReplayed, forbidden: true, meanwhile: "update jobs set state = 'later' where id = 13",
 		admin: `create table fresh (v text); grant all on fresh to public; create function look() returns trigger language plpgsql as

@@ -86,8 +86,8 @@ func TestALevelRaisedByAReloadIsNotReplayed(t *testing.T) {
 		writer.Exec(t, "insert into ledger values ('raised')")
 		r.KillPrimary(t)
 		for _, client := range clients {
-			if replies, err := client.Do("Query commit"); err != nil || replies.Failure() != notReplayed {
-				t.Errorf("COMMIT got %v\n%s", err, replies)
+			if replies, err := client.Do("Query select 1; commit"); err != nil || replies.Failure() != notReplayed {
+				t.Errorf("its next request got %v\n%s", err, replies)
 			}
 		}
 	})

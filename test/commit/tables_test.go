@@ -23,6 +23,8 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		copied   = "insert into target@ select count(*) from view@"
 		parted   = "insert into target@ select count(*) from parted@"
 		skipping = "insert into source@ values (2), (5) on conflict do nothing"
+		tallied  = "insert into target@ values ((select count(*) from source@ s where n = 1 and id > 0))"
+		hidden   = "with given as (select 1 n), w as (update source@ s set u = 1 from given where s.n = given.n) select count(*) from source@ join given using (n) where id = 1"
 		late     = "insert into source@ values (3)"
 	)
 	cases := []struct{ name, pending, write, meanwhile, want string }{
@@ -44,6 +46,12 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"skipping, beside a new row", "", skipping, late, replayed},
 		{"skipping a row that has gone", "", "with s as (" + skipping + ") select", "delete from source@ where id = 2", notReplayed},
 		{"an insert whose count shows its condition", "", "insert into source@ select 7 where not exists (select from source@ where id = 7)", late, replayed},
+		{"a new row that a subselect passes over", "", tallied, late, replayed},
+		{"a new row that it counts", "", tallied, "savepoint s|insert into source@ values (3, 1)", notReplayed},
+		{"a row that has left it", "", tallied, "update source@ set n = 5 where id = 1", notReplayed},
+		{"a new row that it counts, where no guard can go", "", "select 1; " + tallied, "insert into source@ values (3, 1)", notReplayed},
+		{"a changed row that a CTE passes over", "", hidden, "update source@ set n = 5 where id = 2", replayed},
+		{"a changed row that it writes", "", hidden, "update source@ set n = 1 where id = 2", notReplayed},
 		{"a comment", "", "insert into target@ values (length(obj_description('source@'::regclass)))", "comment on table source@ is 'new'", notReplayed},
 		{"the catalog, beside a new row", "", "insert into target@ values (length(obj_description('source@'::regclass)))", late, replayed},
 	}

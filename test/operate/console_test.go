@@ -71,7 +71,7 @@ func TestConsole(t *testing.T) {
 		shows(t, admin, "show config", "key=proxy.console.admins", "value=[oncall]")
 		run(t, app, "begin isolation level serializable", "insert into loads values (41)", "commit")
 		shows(t, admin, "show unreplayable", "transactions=1", "reason=it is repeatable read or serializable")
-		const generate = "insert into tickets default values returning id"
+		const generate = "delete from tickets where random() < random()"
 		run(t, app, "create table tickets (id serial)", generate, "begin", "insert into tickets default values", "commit")
 		run(t, app, "begin", generate, generate, "commit", "begin", generate, "commit")
 		shows(t, admin, "show unreplayable", "transactions=2", "statement="+generate)

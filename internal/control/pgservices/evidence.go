@@ -147,7 +147,7 @@ func (s *Services) scan(ctx context.Context, search control.Search) (found contr
 	if err := s.excuse(ctx, tx, search.To, locks); err != nil {
 		found.Trouble = err.Error()
 	}
-	found.KeptLocks = locks.Kept()
+	found.KeptLocks, found.Suspects = locks.Kept(), locks.Guarded()
 	return found, nil
 }
 

@@ -179,7 +179,9 @@ func (e *evidence) scan(searches []Inquiry) ([]bool, error) {
 		if s.Token != "" {
 			answers[i] = found.Committed[places[i]]
 		} else {
-			answers[i] = found.KeptLocks[places[i]]
+			if answers[i] = found.KeptLocks[places[i]]; found.Suspects != nil {
+				*s.Suspects = found.Suspects[places[i]]
+			}
 		}
 	}
 	return answers, nil

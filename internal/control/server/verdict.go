@@ -32,6 +32,7 @@ type Inquiry struct {
 	Token    string
 	Holder   control.Holder
 	From, To control.LSN
+	Suspects *string // which Find sets for a holder, before it says yes
 }
 
 // Settle proves three things in order: that the backend can add nothing to
@@ -70,7 +71,7 @@ func (j Judge) Settle(ctx context.Context, d control.Doubt) (control.Verdict, er
 	var locks sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	locks.Go(func() { v.KeptLocks = j.keptLocks(ctx, d, end) }) // beside the marker's search, so that they share a scan
+	locks.Go(func() { v.KeptLocks, v.Suspects = j.keptLocks(ctx, d, end) }) // beside the marker's search, so that they share a scan
 	if v.Committed, err = j.committed(ctx, d, end); v.Committed || err != nil {
 		cancel() // there will be no replay
 	}
@@ -99,17 +100,20 @@ func (j Judge) committed(ctx context.Context, d control.Doubt, end control.LSN) 
 const sightScan = 8 << 20
 
 // keptLocks is false for want of a proof too, which costs only the replay.
-func (j Judge) keptLocks(ctx context.Context, d control.Doubt, end control.LSN) bool {
+func (j Judge) keptLocks(ctx context.Context, d control.Doubt, end control.LSN) (bool, string) {
 	held := cmp.Or(d.Held, d.From)
 	from := min(held.LSN, cmp.Or(d.Sight.To, held.LSN))
 	switch {
 	case d.XID == 0 && d.Sight.To == 0 || d.Backend.Epoch == j.Epoch || held.Epoch != d.Backend.Epoch || held.LSN == 0:
-		return false
+		return false, ""
 	case d.Sight.To != 0 && end > d.Sight.To+sightScan:
-		return false
+		return false, ""
 	case from >= end: // beyond the fork, as above
-		return true
+		return true, ""
 	}
-	kept, _ := j.Find(ctx, Inquiry{Holder: control.Holder{Database: d.Backend.Database, XID: d.XID, From: held.LSN, Savepoint: d.Savepoint, Sight: d.Sight}, From: from, To: end})
-	return kept
+	holder, suspects := control.Holder{Database: d.Backend.Database, XID: d.XID, From: held.LSN, Savepoint: d.Savepoint, Sight: d.Sight}, ""
+	if kept, _ := j.Find(ctx, Inquiry{Holder: holder, From: from, To: end, Suspects: &suspects}); !kept {
+		return false, ""
+	}
+	return true, suspects
 }

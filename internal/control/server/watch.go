@@ -57,6 +57,7 @@ type watch struct {
 	looks    wait.Batcher[control.Look, control.Looked]
 	ready    chan struct{} // closed once the store is whole, or err is set
 	err      error
+	wanted   atomic.Bool // somebody has waited for that
 
 	work          sync.Mutex // held to read the server's catalog into the store, and for these
 	invalidated   bool       // since the last full pass
@@ -151,6 +152,7 @@ func (w *watch) end(ctx context.Context, change control.SchemaChange) (uint64, e
 }
 
 func (w *watch) awaitWhole(ctx context.Context) error {
+	w.wanted.Store(true)
 	select {
 	case <-w.ready:
 		return w.err
@@ -236,6 +238,10 @@ func (w *watch) read(store *effects.Store, c effects.Changes) error {
 // readWhole fills a store of its own, so that looks go on meanwhile. What they found is found again before it takes over.
 func (w *watch) readWhole() error {
 	t, store := w.term, &effects.Store{}
+	// The fleet waits for the replays, and they for looks at single names, which this would slow.
+	for began := time.Now(); t.gate.stands() && !w.wanted.Load() && time.Since(began) < gateLimit && t.ctx.Err() == nil; {
+		wait.Sleep(t.ctx, 5*time.Millisecond)
+	}
 	select {
 	case w.reading <- struct{}{}:
 		defer func() { <-w.reading }()

@@ -1,0 +1,43 @@
+package relay
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestWhatOfARepeatableReadBlockOutlivesAFailover(t *testing.T) {
+	const begin, level, set = "begin isolation level repeatable read", "set transaction isolation level serializable", "set work_mem = 100"
+	for _, c := range []struct {
+		before     []string
+		next, want string
+	}{
+		{[]string{begin}, insertRow, ""},
+		{[]string{"begin", level, set}, insertRow, ""},
+		{[]string{begin, readCount}, "commit", ""},
+		{[]string{"begin", level, readCount}, "commit", ""},
+		{[]string{begin, readCount}, readCount, codeSerialization},
+		{[]string{begin, readCount}, insertRow, codeSerialization},
+		{[]string{begin, set, readCount}, "commit", codeSerialization},
+		{[]string{begin, insertRow}, "commit", codeSerialization},
+	} {
+		for _, sent := range []bool{false, true} {
+			w := newSimulation(t, 1, 2)
+			client := w.newClient()
+			client.knows(begin, level, set)
+			for _, text := range c.before {
+				w.want(text, client.query(text), "")
+			}
+			if sent {
+				client.s.Receive(simpleQuery(c.next))
+			}
+			if w.failOver(); !sent {
+				client.answer()
+				client.s.Receive(simpleQuery(c.next))
+			}
+			w.want(fmt.Sprint(c, ", sent before the crash: ", sent), client.answer(), c.want)
+			if c.next != "commit" {
+				w.want(fmt.Sprint(c, ", and then COMMIT"), client.query("commit"), c.want)
+			}
+		}
+	}
+}
