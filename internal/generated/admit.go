@@ -177,7 +177,8 @@ func (v *Values) Failed(code string) replay.Cause {
 		v.current[oid] = session.Lost
 	}
 	if v.rewrites && (strings.HasPrefix(code, "42") || strings.HasPrefix(code, "0A")) {
-		return replay.ShowsGenerated
+		v.unkept = replay.ShowsGenerated
+		return v.unkept
 	}
 	return ""
 }

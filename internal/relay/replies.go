@@ -164,7 +164,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	case w.erred:
 		return // the proxy's own, behind a failed Query
-	case s.splitTrain(), s.refusesKept(code):
+	case s.splitTrain():
 		return
 	case w.ahead > 0:
 		s.diverged()
@@ -208,7 +208,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		w.flags = w.before.flags
 		w.commit.NotRun(w.before.Risk)
 	}
-	switch {
+	switch unkept := w.values.Failed(string(code)); {
 	case e.reads == refusal:
 		told := s.report(s.forRequest(w.refusal))
 		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
@@ -221,6 +221,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		}
 	case w.targets != nil && w.targets.refusal != nil:
 		msg, w.targets.refusal = s.report(s.forRequest(w.targets.refusal)).Append(nil), nil
+	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error
+		msg = s.report(s.forRequest(errNotReplayed(unkept))).Append(nil)
 	case string(code) == codeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
 		msg = errFailedBlock.Append(nil)

@@ -177,16 +177,6 @@ func (s *Session) noteValues(e *expect, p []byte, isRow bool) {
 	}
 }
 
-// refusesKept takes a server's error. If that may be about a plan's text, as when the role may not
-// insert into an added column, the client's own would not have had it, and the transaction fails.
-func (s *Session) refusesKept(code []byte) bool {
-	cause := s.w.values.Failed(string(code))
-	if cause != "" {
-		s.fail(errNotReplayed(cause))
-	}
-	return cause != ""
-}
-
 // rewindValues comes before the journal's own Rewind.
 func (w *work) rewindValues() {
 	if w.journal.Verifying() {
