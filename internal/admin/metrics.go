@@ -85,6 +85,7 @@ var proxyMetrics = []metric[snapshot]{
 		e(float64(s.Counters.PrimaryReads), "primary")
 		e(float64(s.Counters.ReplicaReads), "replica")
 	}},
+	single("block_reads_total", "Reads within transaction blocks that replicas have answered.", func(s *snapshot) uint64 { return s.Counters.BlockReads }),
 	single("reads_in_zone_total", "Reads served by a node in the proxy's zone.", func(s *snapshot) uint64 { return s.Counters.ZoneReads }),
 	single("reads_stacked_total", "Reads sent behind another on one server connection.", func(s *snapshot) uint64 { return s.Counters.Stacked }),
 	single("commits_followed_total", "Transactions sent behind another session's commit on one server connection.", func(s *snapshot) uint64 { return s.Counters.Followed }),

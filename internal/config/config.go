@@ -118,7 +118,10 @@ type Proxy struct {
 	// Agents are added to those of Nodes; see File.AgentAddrs.
 	Agents       []string `toml:"agents,omitempty"`
 	ReplicaReads bool     `toml:"replica_reads"`
-	Consistency  string   `toml:"consistency"` // global or session
+	// BlockReads has standbys answer reads within transaction blocks, which spares the primary their CPU. It is off since each then takes longer.
+	// Turn it on if blocks that read the same tables many times keep the primary busy. See journal/block-reads.md.
+	BlockReads  bool   `toml:"block_reads"`
+	Consistency string `toml:"consistency"` // global or session
 	// ReplicaWait is how long a read waits for a replica to catch up before the primary serves it.
 	ReplicaWait Duration `toml:"replica_wait"`
 	// StackDepth is how many sessions' short reads, or single writes, may be in flight on one backend.

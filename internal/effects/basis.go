@@ -329,7 +329,7 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 		if n.Flags&runsCode != 0 {
 			running = append(running, n)
 		}
-		if n.Switches != nil {
+		if w.noteOtherTables(n); n.Switches != nil {
 			switching = append(switching, n)
 		}
 		if n.ID.kind() == ofType && n.ID.slot() == typeValue {

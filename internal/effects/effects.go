@@ -184,11 +184,13 @@ type Statement struct {
 	Retypes       []string   // the relations that it makes, and the columns that it gives other types
 	Changes       *Changes   // with Schema, if it has DDL that is understood
 
-	RestsOn  []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
-	Guards   []string       // the tables in its text on which a replay can be made to fail if it uses a new row
-	WritesTo []TableChanges // some of those that it may make
-	LooksUp  bool           // it may use objects beyond its Query's names, as DDL or a regclass value does
-	words    []string       // the names in LOCK or DDL, which its analysis does not rest on
+	RestsOn    []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
+	Guards     []string       // the tables in its text on which a replay can be made to fail if it uses a new row
+	WritesTo   []TableChanges // some of those that it may make
+	Tables     []string       // those that a SELECT names, as it spells them
+	Detachable bool           // it needs nothing of its transaction but the locks on those, and a snapshot
+	LooksUp    bool           // it may use objects beyond its Query's names, as DDL or a regclass value does
+	words      []string       // the names in LOCK or DDL, which its analysis does not rest on
 }
 
 // Query is what the statements of one SQL text can do, in order. Texts that

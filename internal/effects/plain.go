@@ -73,8 +73,8 @@ type plainReader struct {
 
 var plainReaders = sync.Pool{New: func() any { return new(plainReader) }}
 
-// noEffects is the answer for most plain SELECTs, which they share.
-var noEffects, onlyReads = []Statement{{}}, []Statement{{ReadsRows: true}}
+// noEffects is the answer for most plain SELECTs of no table, which they share.
+var noEffects = []Statement{{}}
 
 // plainSelect analyses text if it is one plain SELECT, and otherwise returns nil.
 // If hurried, it also returns nil rather than read a function's body.
@@ -95,6 +95,7 @@ func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 		return nil, nil
 	}
 	r.use(c.Always)
+	r.top.Detachable = true
 	for r.advance(); r.token.kind != tokenEnd; r.advance() {
 		if !r.read() {
 			return nil, nil
@@ -108,7 +109,7 @@ func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 		return nil, nil
 	case st.Flags == 0 && st.Hidden == 0 && !st.RunsCode && !st.MakesUUID && !st.Secured && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
 		if st.ReadsRows {
-			return onlyReads, r.basis()
+			return onlyReading(st.Tables, st.Detachable), r.basis()
 		}
 		return noEffects, r.basis()
 	default:
@@ -181,6 +182,9 @@ func (r *plainReader) readName(place *uint8) bool {
 		return false
 	}
 	meaning, qualified, called := cueNone, r.is(r.before, "."), r.is(r.ahead, "(")
+	if called || r.is(r.before, ":", "::", "as") {
+		r.mayConvertTo(string(name))
+	}
 	if r.token.kind == tokenWord && !qualified {
 		meaning = cues[string(name)]
 	}
@@ -227,6 +231,7 @@ func (r *plainReader) readRelation(name string) bool {
 	}
 	r.wantsRelation, r.Flags = false, r.Flags|leans
 	r.act(schema, name, actRead)
+	r.listTable(schema, name)
 	return !r.is(r.ahead, ".", "(")
 }
 

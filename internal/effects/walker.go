@@ -93,17 +93,18 @@ type walker struct {
 	called    map[string]bool // routines of the text that this statement has reached
 
 	dependencyNotes
-	target      target
-	switched    []Switch
-	inDDL       bool
-	fillsTable  bool           // that DDL is CREATE TABLE AS
-	conditions  []*pg.A_Expr   // see noteCondition
-	inCondition bool           // the statement is the SELECT of one
-	sureSets    int            // those of Sets that the statement cannot skip
-	shownPIDs   int            // calls of pg_backend_pid() that are not just compared
-	inCatalog   bool           // the code is a stored function's
-	usesDefault bool           // a DEFAULT was seen in place of a value
-	query       *pg.SelectStmt // the innermost SELECT
+	target        target
+	switched      []Switch
+	inDDL         bool
+	leadsToTables bool           // see noteOtherTables
+	fillsTable    bool           // that DDL is CREATE TABLE AS
+	conditions    []*pg.A_Expr   // see noteCondition
+	inCondition   bool           // the statement is the SELECT of one
+	sureSets      int            // those of Sets that the statement cannot skip
+	shownPIDs     int            // calls of pg_backend_pid() that are not just compared
+	inCatalog     bool           // the code is a stored function's
+	usesDefault   bool           // a DEFAULT was seen in place of a value
+	query         *pg.SelectStmt // the innermost SELECT
 
 	columns        []string // the qualified ones
 	hasScalarAlias bool     // FROM has a function
@@ -130,7 +131,9 @@ func (w *walker) run(src *source) bool {
 		if targets := tree.GetSelectStmt().GetTargetList(); w.inCondition && len(targets) == 1 {
 			w.noteCondition(targets[0].GetResTarget().GetVal())
 		}
-		w.statement(tree)
+		if w.statement(tree); w.top != nil {
+			w.listTables(tree)
+		}
 		w.noteDependency(tree)
 		w.settleColumns()
 	}
@@ -285,6 +288,7 @@ func (w *walker) finish() Statement {
 	} else {
 		s.Namesakes = shared
 	}
+	w.settleTables(&s)
 	return s
 }
 

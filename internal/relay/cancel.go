@@ -35,6 +35,9 @@ func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	s.kept.touch()
 	switch w.cancelOwed = 0; {
+	case w.wait == forDelegate:
+		w.cancelOwed = w.began // see stoppedByCancel
+		w.reads.delegate.giveUp()
 	case w.wait == forNews: // it comes too late
 	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
 		w.cancelOwed = w.began // it may have committed, or the backend is still on its earlier statements

@@ -346,7 +346,9 @@ func (s *Session) acknowledge() {
 		s.diverged()
 		return
 	}
-	r.counters.countOver(w)
+	if s.serves == nil {
+		r.counters.countOver(w)
+	}
 	s.noteResultSize()
 	if w.commit.Token != 0 || w.commit.ByItself() {
 		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.commit.Failed()

@@ -43,7 +43,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.route()
 		return false
 	}
-	if !s.settlesDoubts(stmts, bind) {
+	if !s.primaryShowsBlockEnough() || !s.settlesDoubts(stmts, bind) {
 		return false
 	}
 	s.noteReads(stmts, bind)

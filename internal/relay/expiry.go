@@ -28,6 +28,9 @@ type expiry struct {
 
 // becameIdle runs when the session has nothing to do and is outside a transaction.
 func (s *Session) becameIdle() {
+	if s.serves != nil {
+		return
+	}
 	r := s.r
 	s.notify()
 	if r.movable != nil {

@@ -233,7 +233,7 @@ func (s *Session) describe(msg []byte) {
 			w.pos += len(msg)
 			s.answer(wire.NoData)
 		}
-	} else if s.enter(nil, nil, nil) {
+	} else if (p == nil || p.delegated == nil || s.bindAgain(p)) && s.enter(nil, nil, nil) {
 		w.pos += len(msg)
 		s.send(msg, client)
 	}
@@ -283,6 +283,10 @@ func (s *Session) execute(msg []byte) {
 				w.pos += len(msg)
 				s.answer(wire.EmptyQueryResponse)
 			}
+			return
+		}
+		if p.delegated != nil && w.lost == nil {
+			s.executeAgain(msg)
 			return
 		}
 		if p.done {

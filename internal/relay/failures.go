@@ -42,7 +42,7 @@ var codeCauses = map[string]replay.Cause{
 // report counts and logs an error of the proxy's that the client is being sent, and returns it.
 func (s *Session) report(e *wire.Error) *wire.Error {
 	switch ends := e.Severity == wire.SeverityFatal; {
-	case s.hub != nil, s.retakes != nil, e.Repeated:
+	case s.hub != nil, s.serves != nil, s.retakes != nil, e.Repeated:
 	case s.told == nil, !ends && e.Code != codeSerialization && e.Code != codeOutcomeUnknown:
 		increment(&s.r.counters.Errors, e.Code)
 	default:

@@ -14,6 +14,7 @@ type Counters struct {
 	Logins, Requests, Transactions uint64
 	BytesIn, BytesOut              uint64
 	PrimaryReads, ReplicaReads     uint64 // requests of proven reads only
+	BlockReads                     uint64 // reads within transaction blocks that replicas have answered
 	ZoneReads                      uint64 // those of them that were served in the proxy's zone
 	Stacked                        uint64 // reads sent behind another
 	Evicted                        uint64 // of those, moved because the one ahead was slow
@@ -141,7 +142,7 @@ var (
 		running: "active", forInput: "idle in transaction", forReplies: "active", forRoom: "active",
 		forPrimary: "waiting for a primary", forFresh: "waiting for a replica", forBackend: "waiting for a backend",
 		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active",
-		forHub: "waiting for a backend", forNews: "active",
+		forHub: "waiting for a backend", forNews: "active", forDelegate: "active",
 	}
 )
 

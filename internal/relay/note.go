@@ -14,6 +14,7 @@ func (s *Session) note(stmts []effects.Statement) {
 	w := s.w
 	w.executed = true
 	s.noteUse()
+	s.noteBlockReads(stmts)
 	for i := range stmts {
 		st := &stmts[i]
 		flags := st.Flags

@@ -117,7 +117,7 @@ func (s *Session) give() bool {
 	if wasBehind && !w.journal.Verifying() {
 		s.caughtUpWithClient()
 	}
-	if sent > 0 {
+	if sent > 0 && s.serves == nil {
 		s.charge()
 		if s.noteLocksShown(); s.locks != nil {
 			s.locks.noteTold()
@@ -180,7 +180,7 @@ func (s *Session) ready() {
 	if s.deliver() && w.out.Len() > 0 {
 		s.diverged() // the first run's output ended here
 	}
-	if !w.journal.Verifying() && !repeated { // or the client's next request would lose the time that it has waited
+	if !w.journal.Verifying() && !repeated && s.serves == nil { // or the client's next request would lose the time that it has waited
 		w.due, w.answeredTo, w.answeredIn = 0, w.pos, w.savepoint
 		s.r.counters.Requests++
 		if w.began > 0 {

@@ -13,7 +13,9 @@ import (
 
 // enqueue has the session wait for a backend on the primary.
 func (s *Session) enqueue() {
-	if s.primaryShowsEnough() {
+	if s.serves != nil {
+		s.leaveToOwner()
+	} else if s.primaryShowsEnough() {
 		s.ask(pool.Request{Line: &s.class.Primary})
 	}
 }

@@ -17,6 +17,8 @@ type portal struct {
 	sent     bool // the backend has been sent an Execute of it
 	replayed bool // a replay has bound it again
 
+	delegated []byte // its Bind, if a replica has run it in the backend's place
+
 	values generated.Ticket
 	plan   *generated.Plan
 }

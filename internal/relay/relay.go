@@ -88,6 +88,7 @@ type Config struct {
 
 	Zone               string // whose replicas are preferred, if any
 	ReplicaReads       bool
+	BlockReads         bool
 	SessionConsistency bool          // a read need only see its own session's commits
 	ReplicaWait        time.Duration // for a replica to catch up, before the primary serves a read
 	StackDepth         int           // reads, or writes, that may share a backend at once
@@ -145,6 +146,7 @@ type Relay struct {
 	laggedAt     control.LSN // a position that no replica reached in time
 	exposures    []*exposure
 	visibility   visibility
+	delegates    delegates
 	lone         lone
 	zone         route.Zone
 	listed       []string // the replicas, as last acted on
@@ -276,11 +278,12 @@ func (r *Relay) Turn() time.Duration {
 	r.tendReplays()
 	r.routeStale(false)
 	r.unblockStacks()
+	r.tendDelegates()
 	r.schedule()
 	r.report()
 	r.followCommits() // after the report, which must show the writers as wanting backends
 	sleep := min(r.nextSweep-r.now, r.askFrontier(), r.sendRound())
-	if r.hubNews || len(r.yielded) > 0 {
+	if r.hubNews || r.delegates.news || len(r.yielded) > 0 {
 		return 0
 	}
 	if len(r.stacks)+len(r.stale) > 0 || r.sched.Hungry() || r.view.Draining {

@@ -50,7 +50,8 @@ type Session struct {
 	doom     *wire.Error      // ends it at its next request
 	unheard  *Unheard
 	unjudged *unjudged
-	hub      *hub // set if it is the proxy's own, which listens for others
+	hub      *hub      // set if it is the proxy's own, which listens for others
+	serves   *delegate // set if it is the proxy's own, which reads for another's block
 
 	pinnedAt time.Duration
 	locks    *lockHolder
@@ -172,6 +173,9 @@ func (s *Session) close() {
 	if s.w == nil || !s.w.pumping {
 		s.shed()
 	}
+	if s.serves != nil {
+		return
+	}
 	delete(s.r.sessions, s.key)
 	delete(s.r.expiring, s)
 	s.class.leave(s.r.now)
@@ -282,6 +286,9 @@ func (s *Session) handle(msg []byte) {
 	default:
 		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
 			w.began = s.r.now
+		}
+		if s.awaitsDelegate(msg) {
+			return
 		}
 		if kind == wire.Query || kind == wire.FunctionCall || kind == oversizedSimple || kind == wire.Flush || !s.raisesLoss(kind) {
 			s.dispatch(msg)

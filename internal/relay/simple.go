@@ -136,7 +136,9 @@ func (s *Session) endScript() {
 
 func (s *Session) closeScript() {
 	if s.w.script.msg[0] == wire.Query {
-		s.w.keepQuery()
+		if s.w.keepQuery(); s.w.portals.unnamed.delegated != nil {
+			s.w.portals.remove(nil)
+		}
 		s.statements.Put("", nil)
 	}
 	s.w.script = script{}

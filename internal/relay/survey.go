@@ -13,7 +13,7 @@ func (s *Session) survey() bool {
 	w := s.w
 	w.first, w.read, w.short, w.callsCode, w.joinable = w.query, false, false, false, 0
 	if w.first != nil {
-		w.shape = s.class.Shape(w.first.ShapeID)
+		w.shape = s.class.Shape(s.shapeKey(w.first))
 	}
 	v := surveyor{s: s, read: !w.block && s.told != nil && s.hub == nil && !w.misjudged, short: !w.distrust}
 	switch {

@@ -18,19 +18,20 @@ const keptBuffer = replay.KeptBuffer
 type wait uint8
 
 const (
-	running    wait = iota
-	forInput        // the client's next message
-	forReplies      // everything it has sent to be answered
-	forRoom         // a socket to drain, a cancel to land, or the next turn
-	forPrimary      // a lease, a current catalog or the end of a pause
-	forFresh        // a replica to catch up
-	forBackend      // its turn in a pool
-	forPin          // room under the cap on pinned backends
-	forSafe         // the quorum to have what its server showed
-	forVerdict      // the outcome of its commit
-	forTask         // an analysis or a catalog announcement
-	forHub          // its channel to be listened on
-	forNews         // its hub to have every notification
+	running     wait = iota
+	forInput         // the client's next message
+	forReplies       // everything it has sent to be answered
+	forRoom          // a socket to drain, a cancel to land, or the next turn
+	forPrimary       // a lease, a current catalog or the end of a pause
+	forFresh         // a replica to catch up
+	forBackend       // its turn in a pool
+	forPin           // room under the cap on pinned backends
+	forSafe          // the quorum to have what its server showed
+	forVerdict       // the outcome of its commit
+	forTask          // an analysis or a catalog announcement
+	forHub           // its channel to be listened on
+	forDelegate      // a replica to answer a read of its block
+	forNews          // its hub to have every notification
 )
 
 // work is the state of a session that is not idle. Idle sessions have none.
@@ -123,6 +124,7 @@ type attempt struct {
 	doubts doubts
 	proof
 	quarantine
+	reads blockReads
 	judgement
 	schema schemaChange
 	made   made

@@ -11,7 +11,7 @@ import (
 	"holdfast/internal/testkit"
 )
 
-var kill = flag.Bool("kill", false, "run the tests on each mutant of the rules for generated values, which takes ten minutes")
+var kill = flag.Bool("kill", false, "run the tests on each mutant of a rule, which takes ten minutes")
 
 // The tests that must fail, by the package and the start of the name.
 const (
@@ -20,8 +20,11 @@ const (
 	byFailover   = "./test/commit TestReplayKeepsGeneratedValues/pg18/"
 )
 
+// mutation takes a rule out of a file under internal.
+type mutation struct{ file, rule, without, caught string }
+
 // valueRules has a mutant for each rule by which a replay keeps generated values.
-var valueRules = []struct{ file, rule, without, caught string }{
+var valueRules = []mutation{
 	{"generated/values.go", "e.end > 0 && e.end <= told", "e.end > 0", bySimulation},
 	{"generated/admit.go", "v.current[oid] = session.Lost", "_ = oid", byUnit + "TestAnError"},
 	{"generated/admit.go", "!descends && last < s.most", "false", byUnit + "TestOnlyWhat"},
@@ -47,10 +50,12 @@ var valueRules = []struct{ file, rule, without, caught string }{
 	{"relay/sequences.go", "text = w.values.Lent() + ", "text = ", byFailover + "currval"},
 }
 
-func TestEachRuleForGeneratedValuesHasItsMutant(t *testing.T) {
+func TestEachRuleForGeneratedValuesHasItsMutant(t *testing.T) { tryMutants(t, valueRules) }
+
+func tryMutants(t *testing.T, all []mutation) {
 	root, err := filepath.Abs("../..")
 	testkit.Must(t, err)
-	for _, m := range valueRules {
+	for _, m := range all {
 		pkg, name, _ := strings.Cut(m.caught, " ")
 		t.Run(filepath.Base(name), func(t *testing.T) {
 			file, dir := filepath.Join(root, "internal", m.file), t.TempDir()

@@ -136,7 +136,7 @@ func (c *client) ask(plan []shape) {
 	w, x := c.w, &exchange{mustSee: map[*statement]bool{}}
 	for _, what := range plan {
 		st := c.newStatement(what)
-		x.statements, x.mustSee[st] = append(x.statements, st), st.target != nil && st.target.verdict == committed
+		x.statements, x.mustSee[st] = append(x.statements, st), st.target != nil && st.target.verdict == committed && !w.sessionConsistency
 		if what == discardAll {
 			c.discards++
 		}

@@ -25,7 +25,8 @@ type work struct {
 	guarded   bool // it is committing, and takes no signal
 	async     bool
 	signedOff bool
-	keptID    int // of the statement that is running
+	reader    *client // for whom it has read t, and so locked it
+	keptID    int     // of the statement that is running
 }
 
 func (s *server) assignXID() {
@@ -155,6 +156,7 @@ func (s *server) run(what shape, n int) bool {
 		w.failf("%v of %s has run as %s", st, st.by.user, s.user)
 	}
 	st.runs++
+	s.lockTable(st)
 	switch what {
 	case insertRow, insertAside, notify:
 		return s.insert(st)
@@ -175,7 +177,7 @@ func (s *server) run(what shape, n int) bool {
 		if s.wrote(st.target) {
 			rows++
 		}
-		s.row([]byte(strconv.Itoa(rows)))
+		s.row([]byte(strconv.Itoa(rows) + s.unlocked(st)))
 	case readSlowly:
 		until := w.now + time.Duration(st.size)*time.Millisecond
 		return s.wait(func() bool { st.by.excusedAt = w.now; return w.now >= until })

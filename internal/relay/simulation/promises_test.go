@@ -92,7 +92,7 @@ func (w *world) checkAtRest() {
 		c := s.Counters
 		for what, n := range map[string]uint64{
 			"rescued": c.Rescued, "diverged": c.Diverged, "doubt committed": c.DoubtCommitted, "doubt aborted": c.DoubtAborted,
-			"on replicas": c.ReplicaReads, "scrubs": c.Scrubs, "locks retaken": c.LocksRetaken, "listened again": c.ListenedAgain, "journal overflows": c.JournalOverflows,
+			"on replicas": c.ReplicaReads, "in blocks on replicas": c.BlockReads, "scrubs": c.Scrubs, "locks retaken": c.LocksRetaken, "listened again": c.ListenedAgain, "journal overflows": c.JournalOverflows,
 		} {
 			w.seen[what] += int(n)
 		}

@@ -114,6 +114,7 @@ func (c *client) gotRow(x *exchange, value []byte) {
 			c.failf("has the session\n%s, in place of\n%s", got, want)
 		}
 	case readRow:
+		got = c.checkLocked(got)
 		if c.snapshot != nil {
 			c.snapshot[st] = st.runs
 		}

@@ -30,6 +30,7 @@ const (
 	copyIn      shape = "copy t from stdin"
 
 	readRow    shape = "select count(*) from t where n = #" // whether the statement's target has committed
+	readAside  shape = "select from u where n = #"
 	readSlowly shape = "select sum(n) from t where n > #"
 	readMany   shape = "select * from t limit #"
 	copyOut    shape = "copy (select * from t limit #) to stdout"
@@ -61,7 +62,7 @@ const (
 )
 
 var shapes = []shape{
-	begin, commit, rollback, savepoint, rollbackTo, release, insertRow, lockRow, derive, insertAside, deriveAside, copyIn, readRow, readSlowly, readMany, copyOut, mistake, readState,
+	begin, commit, rollback, savepoint, rollbackTo, release, insertRow, lockRow, derive, insertAside, deriveAside, copyIn, readRow, readAside, readSlowly, readMany, copyOut, mistake, readState,
 	setTenant, setLocally, setByCall, setMemory, setName, resetAll, discardAll, makeTemp, dropTemp, takeAdvisory, freeAdvisory, holdCursor, closeCursors,
 	tryContested, freeContested, listen, unlisten, notify, define, call, drawID,
 }

@@ -31,6 +31,8 @@ type climate struct {
 	modes                  bool        // the commit mode changes
 	builtin                bool        // the engine is the built-in database, and not PostgreSQL
 	mix                    mix
+	blockReads             bool
+	sessionConsistency     bool
 }
 
 type world struct {

@@ -1,0 +1,85 @@
+package effects
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/zeebo/xxh3"
+)
+
+// The server locks every table that a SELECT names, whatever its plan, until the transaction ends. This file lists those, and
+// tells whether the statement needs anything else of its transaction. If not, a standby can answer it once they are locked.
+
+// listTables takes a statement of the client's own text, after it has been walked.
+func (w *walker) listTables(tree *pg.Node) {
+	if w.top.Detachable = tree.GetSelectStmt() != nil; !w.top.Detachable {
+		return
+	}
+	contains([]*pg.Node{tree}, func(node any) bool {
+		var name string
+		switch n := node.(type) {
+		case *pg.RangeVar:
+			if !w.cteReads[n] {
+				w.listTable(w.src.resolve(n.Schemaname), w.src.resolve(n.Relname))
+			}
+		case *pg.TypeName:
+			_, name = w.qualified(n.Names)
+		case *pg.FuncCall:
+			_, name = w.qualified(n.Funcname)
+		}
+		w.mayConvertTo(name)
+		return false
+	})
+}
+
+func (w *walker) listTable(schema, name string) {
+	st := w.top
+	if strings.Contains(schema+name, `"`) || strings.Contains(schema+name, hole) {
+		st.Detachable = false
+		return
+	}
+	if schema != "" {
+		name = schema + `"` + name
+	}
+	if !slices.Contains(st.Tables, name) {
+		st.Tables = append(st.Tables, name)
+	}
+}
+
+// mayConvertTo notes a type. Those of time take a text 'now' or 'today', which may come from a column, for the transaction's.
+func (w *walker) mayConvertTo(name string) {
+	switch name {
+	case "date", "time", "timetz", "timestamp", "timestamptz", "daterange", "tsrange", "tstzrange":
+		w.top.Detachable = false
+	}
+}
+
+// settleTables comes when the rest of the statement is known.
+func (w *walker) settleTables(s *Statement) {
+	s.Detachable = s.Detachable && len(s.Tables) > 0 && !w.leadsToTables && s.Flags == 0 && s.Needs|s.Hidden == 0 &&
+		len(s.Sets)+len(s.Gets)+len(s.GetsOwn) == 0 && !s.RunsCode && !s.SetsAny && !s.MakesUUID && !w.reached.catalogs && !w.reached.anyTable
+}
+
+// noteOtherTables follows a node that the statement reaches. Which partitions or children are locked depends on the plan, and a view may lead to some.
+func (w *walker) noteOtherTables(n *node) {
+	w.leadsToTables = w.leadsToTables || w.top != nil && w.top.Detachable && len(relationsRead(n)) > 0
+}
+
+// recentReads lets the many shapes that only read the same tables share one Statement.
+var recentReads [1024]atomic.Pointer[[1]Statement]
+
+func onlyReading(tables []string, detachable bool) []Statement {
+	var hash uint64
+	for _, table := range tables {
+		hash += xxh3.HashString(table)
+	}
+	slot := &recentReads[hash%uint64(len(recentReads))]
+	shared := slot.Load()
+	if shared == nil || shared[0].Detachable != detachable || !slices.Equal(shared[0].Tables, tables) {
+		shared = &[1]Statement{{ReadsRows: true, Tables: tables, Detachable: detachable}}
+		slot.Store(shared)
+	}
+	return shared[:]
+}

@@ -1,0 +1,30 @@
+# Reads within a block on replicas
+
+**Decision.** The block stays on the primary, and a replica answers its later reads of tables that it has locked. That is off by default (`proxy.block_reads`).
+
+## The problem
+
+A block of sysbench's 14 reads costs the primary about 2 ms while the standbys idle. We once ran a `READ ONLY` block's statements as separate reads, and [removed that](clean-backends.md#read-only-blocks): they held no lock, and `now()` moved.
+
+## The options
+
+| | Verdict |
+|---|---|
+| The whole block on a replica | Prototyped. Its locks stop nothing on the primary. Each of ten conflicting commands stopped replay for 1 s, and then ended the block |
+| No block on any server, and a test of the WAL for lock records | Argued only. DDL does not wait, a reader can get 40001, and `now()` in a default or a trigger is late |
+| The same, with DDL waiting for the fleet's readers at its announcement | Argued only. Direct `LOCK TABLE`, `TRUNCATE`, `VACUUM FULL` and `CLUSTER` fire no event trigger, and no server would see a deadlock through such a wait |
+| **The block on the primary, with its first read of each table** | Chosen. The locks, the time, deadlocks and timeouts are the server's own. The primary still pays for `BEGIN`, one read and `COMMIT`, and lends a backend for longer |
+
+The block needs two backends at once. In place of a second attempt within the session, a *delegate*, which is a session of the proxy's own, runs each read as any other, and the block takes only a whole and successful reply.
+So the proofs of P6 and P7 are not written twice, and after any trouble the primary runs the read. An ORM's single read needs no rule, since a table's first read never moves.
+
+## Choosing by itself failed
+
+We meant to turn it on only while that pays. [`balance.go`](../experiments/block-reads/balance.go) sent one read in 64 to a replica, and more while those were answered sooner.
+It never sent more. The primary's agent waits for the same CPU as the backends, so on a saturated core a frontier request took 2 to 20 ms where a read took 1 to 8.
+The replicas are quicker only once nearly all reads have moved. A trial of everything at once would find that, and would slow the loads on which it loses. It was not built.
+
+## What we guessed wrong
+
+- **That a delegate could queue as any read does.** The blocks held the whole share, each waited 250 ms for a replica's backend, and none ended to free one: 19 blocks a second. It now queues for `replica_wait`, and only while the replicas' line has room.
+- **That it could share its statement's shape.** The pool charges a block's time to its first statement. That shape became slow, so its reads were passed over, which kept the blocks slow: 4 of 13 reads moved, at half the rate of none.

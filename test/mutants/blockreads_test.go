@@ -1,0 +1,31 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
+	const (
+		rules, delegate, analysis = "relay/blockreads.go", "relay/delegate.go", "effects/locked.go"
+
+		bySimulation = "./internal/relay/simulation TestPromisesHoldWhenReplicasAnswerReadsInBlocks"
+		byServers    = "./test/protocol TestReplicasAnswerReadsWithinBlocks/pg18/"
+		byAnalysis   = "./internal/effects TestWhichTablesAReadLocks"
+	)
+	tryMutants(t, []mutation{
+		{rules, "!slices.Contains(reads.locked, table) })", "false })", bySimulation},
+		{rules, "!provenRead(st) || ", "", bySimulation},
+		{rules, "w.snapshot || ", "", byServers + "snapshots"},
+		{rules, " && !relativeTime.Match(bind.Rest)", "", byServers + "time"},
+		{rules, "db.changes == s.w.reads.changes && ", "", byServers + "names"},
+		{rules, "min(d, limit/200)", "d", byServers + "timeouts"},
+		{rules, "s.mayHaveOwnObjects() || ", "", byServers + "names"},
+		{delegate, "s.w.reads.delegate == nil || s.primaryShowsEnough()", "true", bySimulation},
+		{delegate, "s.floor, s.seen, s.reader;", "1, s.seen, s.reader;", bySimulation},
+		{delegate, "s.floor, s.seen, s.reader;", "s.floor, seen{}, s.reader;", bySimulation},
+		{delegate, " settings: s.settings.Clone(), eager: *s.eagerSettings(),", "", byServers + "replies"},
+		{delegate, "own.w == nil && !isWholeResult(d.reply) || ", "", byServers + "replies"},
+		{delegate, ", delegated: read.bind", "", byServers + "replies"},
+		{analysis, " && !w.leadsToTables", "", byAnalysis},
+		{analysis, " && s.Flags == 0", "", byAnalysis},
+		{analysis, "if !w.cteReads[n] {", "if true {", byAnalysis},
+	})
+}
