@@ -231,6 +231,9 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 		for i, w := range witnesses {
 			group.Go(func() {
 				replies, err := clients[i].Do(w.step)
+				if heard := replies.Of("NotificationResponse"); len(heard) == 1 && strings.Contains(heard[0], "afterwards") {
+					return // the listener has gone on, and has missed only what was lost
+				}
 				all := strings.Join(replies.Brief(), "\n") + replies.String()
 				if !strings.Contains(all, w.want) || slices.ContainsFunc([]string{"seen 1", "seen1", "Notification"}, func(leak string) bool { return strings.Contains(all, leak) }) {
 					t.Errorf("%.100s: %v, want %q in\n%.500s", w.step, err, w.want, all)
@@ -239,6 +242,7 @@ func TestNobodyLearnsOfACommitThatIsThenLost(t *testing.T) {
 		}
 		r.awaitHeld(t, primary, began, clients[:len(clients)-1]) // the listener was notified as the commit became visible
 		r.KillPrimary(t)
+		pgtest.Exec(t, r.DSN(0), "notify news, 'afterwards'")
 		if group.Wait(); commit() != notReplayed {
 			t.Error("the lost commit did not get 40001")
 		}

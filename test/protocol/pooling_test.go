@@ -122,13 +122,24 @@ func TestBackendKeepsABoundedNumberOfStatements(t *testing.T) {
 func TestLostStateEndsTheSessionAndIsNamed(t *testing.T) {
 	holdings := map[string]string{
 		"temporary": "create temp table scratch ()",
-		"advisory":  "select pg_advisory_lock(1)",
-		"cursor":    "declare h cursor with hold for select 1",
-		"notificat": "listen news",
+		"advisory":  "select pg_advisory_lock(generate_series(1, 257))", // past the limit of what is carried, as is the next
+		"cursor":    "declare h cursor with hold for select generate_series(1, 2001)",
 	}
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, _, dsn := startSmall(t, version, 40)
+		// The client sends nothing: the holder of a lock must hear of its loss unasked.
+		wantEnded := func(client *pgtest.Client, word string) {
+			replies, err := client.Do("until EOF")
+			if err != nil || replies.Failure() != stateLost || !strings.Contains(replies[0].Detail, word) {
+				t.Errorf("want %s that says %q, got %v\n%s", stateLost, word, err, replies)
+			}
+		}
+		listener := pgtest.Connect(t, dsn)
+		listener.Exec(t, "listen news")
+		pgtest.Connect(t, cluster.PrimaryNode(t).DSN).Terminate(t, cluster,
+			"from pg_stat_activity where backend_type = 'client backend' and usename !~ '^holdfast' and pid <> pg_backend_pid()")
+		wantEnded(listener, "notificat")
 		clients := map[string]*pgtest.Client{}
 		for word, sql := range holdings {
 			clients[word] = pgtest.Connect(t, dsn)
@@ -136,11 +147,7 @@ func TestLostStateEndsTheSessionAndIsNamed(t *testing.T) {
 		}
 		cluster.KillPrimary(t)
 		for word, client := range clients {
-			// The client sends nothing: the holder of a lock must hear of its loss unasked.
-			replies, err := client.Do("until EOF")
-			if err != nil || replies.Failure() != stateLost || !strings.Contains(replies[0].Detail, word) {
-				t.Errorf("%s: want %s that names it, got %v\n%s", holdings[word], stateLost, err, replies)
-			}
+			wantEnded(client, word)
 		}
 	})
 }
