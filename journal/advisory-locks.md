@@ -45,7 +45,7 @@ An idle holder has no xid, so the end of its backend leaves nothing in the WAL.
 
 | Option | Result |
 |---|---|
-| Take a verdict from a later epoch as proof | Wrong. A paused proxy hears of its backend's end and of the crash together. The simulation's mutant `locks-wal` is this |
+| Take a verdict from a later epoch as proof | Wrong. A paused proxy hears of its backend's end and of the crash together |
 | A temporary object as a tombstone, which an exiting backend drops before it frees its locks | Only argued. It is the one complete proof, but it needs a privilege, fires event triggers, and spoils the backend for the pool |
 | Proxies remember what they have granted | Only argued. The one that granted it may be dead |
 | **Each acquisition writes the backend's locks to the WAL, and its reply waits for the quorum** | Complete for clients of the proxies. It costs those who take locks, and nobody else |
