@@ -20,7 +20,7 @@ func TestACommitThatAWriteDidNotSeeCountsAgainstIt(t *testing.T) {
 			b.run(t, "begin; insert into t values ('open')")
 			d := b.doubt("", from)
 			d.XID, d.Sight.To = uint64(count(t, b.Conn, "select txid_current()")), from.Safe
-			testkit.Must(t, b.QueryRow(testkit.Context(t), probe.Snapshot).Scan(&d.Sight.Snapshot))
+			testkit.Must(t, b.QueryRow(testkit.Context(t), probe.Snapshot.Query()).Scan(&d.Sight.Snapshot))
 			return d
 		}
 		before := begin()

@@ -116,6 +116,9 @@ const Currval = `select pg_catalog.currval($1)` + briefly
 // Lastval reads the session's latest sequence value.
 const Lastval = `select pg_catalog.lastval()` + briefly
 
+// CurrvalAndLastval reads both.
+const CurrvalAndLastval = `select pg_catalog.currval($1), pg_catalog.lastval()` + briefly
+
 // SequenceSetting carries a session's sequence values to a statement that asks
 // for them on another backend. It reads ",OID=VALUE,OID=VALUE,", and OID 0 is lastval.
 const SequenceSetting = "holdfast.sequences"
@@ -147,28 +150,8 @@ const Backend = `select pg_catalog.current_setting('default_transaction_isolatio
 // OwnRole lets the rest of the transaction see the backend's own activity, whatever role its defaults name.
 const OwnRole = `set local role none`
 
-// XID gives the transaction an xid, and reads it. Its end is then in the log, ahead of anything done with its locks.
-// It also reads the time, which a replay may have to keep.
-const XID = `select pg_catalog.pg_current_xact_id(), pg_catalog.now()`
-
-// StoringSettings are those of PostgreSQL's own that decide what a statement stores. A reload can change them, and few are reported.
-var StoringSettings = strings.Fields(`search_path timezone timezone_abbreviations datestyle intervalstyle default_text_search_config
-	lc_monetary lc_numeric lc_time standard_conforming_strings array_nulls transform_null_equals extra_float_digits bytea_output xmlbinary xmloption
-	quote_all_identifiers session_replication_role default_tablespace default_table_access_method`)
-
-// XIDAndSettings is XID with a hash of their values.
-var XIDAndSettings = XID + `, pg_catalog.hashtextextended(pg_catalog.concat_ws(';', pg_catalog.current_setting('` +
-	strings.Join(StoringSettings, `'), pg_catalog.current_setting('`) + `')), 0)`
-
 // LoadTime differs once the backend has read the server's configuration again.
 const LoadTime = `select pg_catalog.pg_conf_load_time()`
-
-// Snapshot says which commits the next statement sees, at the least.
-const Snapshot = `select pg_catalog.pg_current_snapshot()::pg_catalog.text`
-
-// LastValue tells whether the user may read the sequence whose oid is $1, and then how far it has been drawn.
-const LastValue = `select pg_catalog.has_sequence_privilege($1, 'usage, select'),
- case when pg_catalog.has_sequence_privilege($1, 'usage, select') then pg_catalog.pg_sequence_last_value($1) end`
 
 // Disown takes back what RESET ALL leaves of another session's identity and locks, and gives no row.
 const Disown = `select where pg_catalog.set_config('session_authorization', null, false) is null

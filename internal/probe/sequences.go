@@ -18,7 +18,3 @@ var SettleDoubted = Qualified(`do $$ declare entry @text; begin
 
 // MayDo tells whether every user may run SettleDoubted.
 const MayDo = `select exists (select from pg_language where lanname = 'plpgsql' and has_language_privilege('public', oid, 'usage'))`
-
-// LastValueAndState is LastValue with the sequence's file number, which a restart or an ALTER SEQUENCE changes, and its increment.
-const LastValueAndState = LastValue + `, pg_catalog.pg_relation_filenode($1),
- case when pg_catalog.has_sequence_privilege($1, 'usage, select') then (pg_catalog.pg_sequence_parameters($1)).increment end`

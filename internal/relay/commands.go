@@ -133,8 +133,9 @@ func (s *Session) openBlock() {
 	}
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
 	if level == effects.DefaultIsolation && !w.snapshot && (w.block || w.journal.Verifying()) {
-		s.run(sqlIsolation, support).reads = isolationLevel // a reload may have raised the default, and nothing reports that
-		if !w.block {
+		// A reload may have raised the default, and nothing reports that.
+		if w.own |= owesIsolation; !w.block {
+			s.askFacts(w.owedIsolation(), 0)
 			s.send(syncMessage, support) // from PostgreSQL 18 the batch would otherwise count as a block
 		}
 	}

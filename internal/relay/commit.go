@@ -81,35 +81,16 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.park(forRoom)
 		return false
 	}
-	if w.asksChain(st) && !w.fired {
+	if w.asksChain(st) && !w.own.has(firedDeferred) {
 		s.readChain(commits)
 	}
-	if commits && !w.fired && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
+	if commits && !w.own.has(firedDeferred) && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
 		s.reviveChanges()
 	}
 	if marked && !s.heardTriggers() {
 		return false
 	}
-	switch w.closedBy = st; {
-	case marked:
-		s.mark()
-	case commits:
-		w.unmarked = w.unmarked || !w.replica && !w.commit.ByItself() && w.executed
-		w.commit.End()
-	default:
-		w.commit.RollBack()
-	}
-	switch {
-	case st != nil && !commits:
-		s.closeBlock(sqlRollback)
-	case st != nil, w.wrapped(), w.backendBlock == forTriggers:
-		if w.seat.limited() {
-			s.secureCommit()
-		}
-		s.closeBlock(sqlCommit)
-	}
-	s.send(syncMessage, closing).reads = transactionOver
-	s.sendEpilogue()
+	s.sendAtCommit(st, commits, marked)
 	w.drain = true
 	return true
 }
@@ -139,6 +120,8 @@ func (s *Session) mark() {
 			s.readSettings(closing)
 		}
 		s.flush()
+	} else if b := s.backend; !async && b.checks.Pending(w.check) && b.Line.Waiting() > 0 {
+		s.flush() // another session may follow the commit once the check is answered
 	}
 	if w.mayDefer() && !w.triggersMaySet && !late {
 		s.fireDeferred()
@@ -157,7 +140,9 @@ func (s *Session) mark() {
 // the commit without waiting, and is sent again if that assumption fails.
 func (s *Session) sendEpilogue() {
 	w := s.w
-	w.epilogue = sent
+	if w.epilogue = sent; w.own.has(putOffCheck) {
+		s.checkSchema(optional) // a failed block could not run it
+	}
 	s.readSettings(epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(epilogue)

@@ -23,16 +23,15 @@ func (w *work) mayDefer() bool { return w.flags&(effects.Deferred|effects.Opaque
 // triggers is what an attempt knows of its deferred triggers.
 type triggers struct {
 	defersNotices bool // one may raise a notice
-	fired         bool
 }
 
 // fireDeferred runs them once, as a commit would, which is without a statement_timeout.
 func (s *Session) fireDeferred() {
 	w := s.w
-	if w.fired {
+	if w.own.has(firedDeferred) {
 		return
 	}
-	if w.fired = true; !w.inBlock() {
+	if w.own |= firedDeferred; !w.inBlock() {
 		s.wrap(forTriggers) // or the server would log a warning for each of the two
 	}
 	s.run(sqlLiftLimit, closing)
@@ -49,7 +48,9 @@ func (s *Session) heardTriggers() bool {
 }
 
 // mayLackNotices reports whether such triggers were left to a commit whose reply has not come.
-func (w *work) mayLackNotices() bool { return w.defersNotices && !w.fired && w.pending > 0 }
+func (w *work) mayLackNotices() bool {
+	return w.defersNotices && !w.own.has(firedDeferred) && w.pending > 0
+}
 
 // leavesDeferred reports whether the triggers are left to the commit itself. SET CONSTRAINTS also makes immediate
 // the checks that they queue in turn. A statement that may come to that runs while the fleet holds, which needs no such care.

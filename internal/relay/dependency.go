@@ -5,7 +5,6 @@ import (
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/replay"
-	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -16,8 +15,6 @@ import (
 
 // longestSnapshot is of a few hundred open transactions.
 const longestSnapshot = 2048
-
-var sqlSnapshot = session.Own(probe.Snapshot)
 
 // dependencies is what an attempt's writes depend on.
 type dependencies struct {
@@ -87,21 +84,23 @@ func (r *Relay) surelySeen() control.LSN {
 	return max(1, min(r.visibility.visible, r.frontier.Latest.Safe))
 }
 
-// askSnapshot comes ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
-func (s *Session) askSnapshot(next []effects.Statement) {
+// snapshotFor comes ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
+func (s *Session) snapshotFor(next []effects.Statement) probe.Facts {
 	for i := range next {
 		if on, _ := s.dependencyOf(&next[i]); s.w.sight.To == 0 && on == effects.OnOtherRows {
-			s.takeSight(&next[0])
+			return s.takeSight(&next[0])
 		}
 	}
+	return 0
 }
 
-// takeSight notes which commits the next statement sees.
-func (s *Session) takeSight(next *effects.Statement) {
+// takeSight notes which commits the next statement sees, and returns what to ask for that.
+func (s *Session) takeSight(next *effects.Statement) probe.Facts {
 	w := s.w
 	if w.sight.To = s.r.surelySeen(); s.mayQueryAhead(next) {
-		s.run(sqlSnapshot, support).reads = snapshotText
+		return probe.Snapshot
 	}
+	return 0
 }
 
 // mayQueryAhead reports whether a query for the sake of a replay may come before a statement.
@@ -127,7 +126,7 @@ func (s *Session) foreseeSuspension(stmts []effects.Statement, named bool, rest 
 			break
 		}
 	}
-	s.takeSight(&stmts[0])
+	s.askFacts(s.takeSight(&stmts[0]), 0)
 }
 
 // noteSuspended follows the PortalSuspended of an Execute.

@@ -29,7 +29,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		w.query = q
 		s.countAgainstTables(q)
 	}
-	if !s.judged(q, stmts) {
+	if !s.checkedBefore(stmts) || !s.judged(q, stmts) {
 		return false
 	}
 	if s.lacksLocks() || s.yieldsToReplays(stmts) {
@@ -62,11 +62,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !w.started {
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
 		w.queued = r.now - w.since
-		if s.knock(); !s.prelude(stmts, bind) {
-			s.limitTime(stmts)
-		}
-		s.lendSequencesAhead(stmts)
-		if s.openBlock(); w.status == wire.Failed {
+		if s.sendAtCheckout(stmts, bind); w.status == wire.Failed {
 			s.failBlock()
 			return false
 		}
@@ -82,12 +78,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	}
 	if w.status != wire.Failed {
 		w.queried = w.queried || anyQuery(stmts)
-		if w.block && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
-			s.askXID(stmts)
-			s.askSnapshot(stmts)
-		}
-		s.loadModules(s.unloaded(stmts, bind, false), support)
-		s.lend(stmts, bind)
+		s.sendBeforeStatements(stmts, bind)
 	}
 	return true
 }

@@ -19,6 +19,7 @@ type quarantine struct {
 	holdFor      time.Duration // what was left of its limit then
 	waitedBefore bool          // it had had a long wait by then
 	vouchedBy    control.Round // the one that was asked for with its latest request
+	owesRound    bool          // none was; see askRound
 	released     *Backend      // on which it finished, if it has
 }
 
@@ -28,7 +29,7 @@ func (s *Session) heard() {
 	if !w.replica {
 		s.sawPrimary()
 	}
-	if w.replica || frontier.Holds(s.r.now) {
+	if w.replica || w.owesRound || frontier.Holds(s.r.now) {
 		w.out.Doubt(frontier.LazyTicket())
 	}
 }
@@ -37,7 +38,7 @@ func (s *Session) heard() {
 // to its client. If not, the current step will run again when it may.
 func (s *Session) mayAnswer() bool {
 	w := s.w
-	if s.takeStock() && !s.caughtUp() || w.check != 0 && !s.judgedAgain() || !s.basisHolds() || s.awaitsSeal() {
+	if s.sendAtRequestEnd() && !s.caughtUp() || w.check != 0 && !s.judgedAgain() || !s.basisHolds() || s.awaitsSeal() {
 		return false
 	}
 	if w.out.Unproven() {
@@ -67,7 +68,7 @@ func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.out.Claim.Ticket 
 // askProof has releaseProven called once all that the session has heard by now may be proven.
 func (s *Session) askProof() {
 	r, w := s.r, s.w
-	if w.heldAt == 0 {
+	if s.askOwedRound(); w.heldAt == 0 {
 		w.heldAt, w.holdFor = r.now, s.holdLeft()
 		if w.waitedBefore = s.waitedSoFar() >= r.longWait(); !w.replica {
 			r.counters.Held++

@@ -253,7 +253,7 @@ func (s *Session) judgedAgain() bool {
 		}
 	}
 	// More of its statements are to come, and then their check.
-	early := s.owesCheck() && !w.commit.Failed() && w.backendStatus == wire.InBlock
+	early := s.owesCheck() && (!w.commit.Failed() && w.backendStatus == wire.InBlock || w.own.has(putOffCheck) && !w.commit.Ending())
 	if w.check != 0 && !early && !s.refreshForCheck() {
 		return false
 	}

@@ -6,9 +6,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
-	"holdfast/internal/probe"
 	"holdfast/internal/replay"
-	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -26,12 +24,13 @@ import (
 type tenure struct {
 	dependencies
 	comparison
-	showsLocks  bool // its replies tell of a statement that may have taken some
-	offersLocks bool // so do those that are set aside for its client, which may wait for a proof while more come
-	xidAsked    bool
-	xid         uint64
-	sentAbove   control.LSN // the safe position when its latest statement was sent
-	heldAbove   control.LSN // the same, for the latest that has been answered
+	showsLocks     bool // its replies tell of a statement that may have taken some
+	offersLocks    bool // so do those that are set aside for its client, which may wait for a proof while more come
+	xid            uint64
+	xidState       xidState
+	changesAtWrite int32       // the length of its changes to the session, at its first write
+	sentAbove      control.LSN // the safe position when its latest statement was sent
+	heldAbove      control.LSN // the same, for the latest that has been answered
 
 	// An error frees the locks that were taken since the latest savepoint.
 	inFlight    bool // a statement has been sent since the last answer
@@ -50,38 +49,13 @@ type turns struct {
 	yielding  bool // a client waits for the replays to be over
 }
 
-var sqlXID, sqlXIDAndSettings = session.Own(probe.XID), session.Own(probe.XIDAndSettings)
-
-// askXID comes ahead of a block's first write, or follows it if a query there would take the snapshot too soon.
-func (s *Session) askXID(next []effects.Statement) (asked bool) {
-	w := s.w
-	if w.xid != 0 || w.xidAsked {
-		return false
-	}
-	flags := w.flags
-	for i := range next {
-		if flags |= s.flagsOf(&next[i]); holdsRows(&next[i]) {
-			flags |= effects.Writes // it relies on its tables' locks
-		}
-	}
-	if flags&effects.Writes == 0 || w.basis.Bar(w.asRun()) != "" || !w.snapshotTaken && (len(next) == 0 || !takesSnapshot(&next[0])) {
-		return false
-	}
-	w.xidAsked = true
-	ask := sqlXIDAndSettings
-	if s.class.db.analyzer.Builtin() {
-		ask = sqlXID // its defaults are fixed
-	}
-	s.run(ask, support).reads = transactionID
-	return true
-}
-
 // gotWriteSettings takes their hash. The same text can store other values on a server that is configured otherwise.
-func (s *Session) gotWriteSettings(e *expect, hash []byte) {
+func (s *Session) gotWriteSettings(hash []byte) {
 	if len(hash) != 8 {
 		return
 	}
-	if cause := s.w.basis.WritesUnder([8]byte(hash), e.changes); cause != "" {
+	s.w.own |= heardSettings
+	if cause := s.w.basis.WritesUnder([8]byte(hash), s.w.changesAtWrite); cause != "" {
 		s.fail(errNotReplayed(cause))
 	}
 }
@@ -94,6 +68,7 @@ func (t *tenure) noteSent(st *effects.Statement, flags effects.Flags) {
 		t.takenSince, t.atRisk = true, true // an error now ends an outer savepoint, perhaps before the next answer
 	} else if flags&effects.Writes != 0 {
 		t.takenSince = true
+		t.mayHaveXID()
 	}
 	t.inFlight = true
 }
@@ -101,7 +76,10 @@ func (t *tenure) noteSent(st *effects.Statement, flags effects.Flags) {
 // noteAnswered follows the last reply to what has been sent, if the transaction is still open.
 // An error leaves the risk as it was, since that answer may yet be withheld from the client.
 func (w *work) noteAnswered() {
-	if w.xidAsked, w.heldAbove, w.inFlight = false, w.sentAbove, false; w.backendStatus != wire.Failed {
+	if w.xidState != xidNone {
+		w.xidState = xidUnasked // an error may have skipped the question
+	}
+	if w.heldAbove, w.inFlight = w.sentAbove, false; w.backendStatus != wire.Failed {
 		w.atRisk, w.inSavepoint = w.takenSince, w.delta.HasSavepoint()
 	}
 }

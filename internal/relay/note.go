@@ -39,7 +39,9 @@ func (s *Session) note(stmts []effects.Statement) {
 		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0
 		s.noteSequences(st)
 		w.holdings.note(st, s.unseen(st) || w.stale)
-		w.made.add(st)
+		if w.made.add(st); flags&effects.Writes != 0 {
+			w.mayHaveXID()
+		}
 		if w.flags |= flags; flags&effects.Opaque != 0 {
 			s.backend.doubtStatements()
 		}

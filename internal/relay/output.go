@@ -29,7 +29,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
 			return
 		case untold:
-		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.drew || held >= holdBackUnproven):
+		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.drew && (midMessage || !w.awaitsXID()) || held >= holdBackUnproven):
 			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
 				return
 			}

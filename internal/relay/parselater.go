@@ -28,7 +28,7 @@ func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 
 // onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.
 func (w *work) onlyPrepared() bool {
-	return w.started && w.open && w.pending == 0 && !w.inBlock() && !w.executed && !w.implicit && w.delta.Len() == 0 && len(w.delta.Advanced) == 0 && !w.lentForSession
+	return w.started && w.open && w.pending == 0 && !w.inBlock() && !w.executed && !w.implicit && w.delta.Len() == 0 && len(w.delta.Advanced) == 0 && !w.own.has(lentForSession)
 }
 
 // leaveAfterPreparing frees the backend of a client that has had those replies by a Flush, and sends nothing more.

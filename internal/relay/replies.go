@@ -1,11 +1,11 @@
 package relay
 
 import (
-	"encoding/binary"
 	"strconv"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -87,22 +87,15 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotSource(e, &row)
 	case sequenceValue:
 		s.gotSequence(e.oid, row.Value())
+	case sequenceAndLastval:
+		s.gotSequence(e.oid, row.Value())
+		s.gotSequence(session.Lastval, row.Value())
 	case markerWritten:
 		w.commit.Logged = true
-	case transactionID:
-		if xid := row.Value(); len(xid) == 8 {
-			w.xid = binary.BigEndian.Uint64(xid)
-		}
-		w.values.Began(row.Value())
-		s.gotWriteSettings(e, row.Value())
-	case snapshotText:
-		w.gotSnapshot(row.Value())
+	case transactionFacts:
+		s.gotFacts(*e, &row)
 	case configLoadTime:
 		s.gotLoadTime(e.st, row.Value())
-	case lastValue:
-		s.gotLastValue(e.oid, &row)
-	case isolationLevel:
-		s.gotIsolation(row.Value())
 	case signalRights:
 		w.targets.gotRights(&row)
 	case parseSettings:
@@ -158,8 +151,11 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		w.epilogue = failed
 		return
 	case e.role == optional:
-		if e.reads == sequenceValue {
+		if e.reads == sequenceValue || e.reads == sequenceAndLastval {
 			s.missedSequence(e.oid, code)
+		}
+		if e.reads == sequenceAndLastval {
+			s.missedSequence(session.Lastval, code)
 		}
 		return
 	case w.erred:

@@ -91,6 +91,7 @@ func TestNoReplyLeavesOnceTheStandbysHavePromisedALaterEpoch(t *testing.T) {
 		"a read in a block":         {text: "begin; " + readCount},
 		"an error":                  {text: "select 1/0"},
 		"a reply that is held, too": {text: readCount, holding: true},
+		"a single write that fails": {text: "insert into t values (1/0)", holding: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, client := newElectorate(t, 2)
@@ -125,6 +126,15 @@ func TestARoundNeedsAMajorityAndSparesThePrimary(t *testing.T) {
 	w.agents["a"].silent = false
 	w.wait(20 * time.Millisecond)
 	w.want("once the primary has vouched for the others", c.answer(), "")
+}
+
+func TestAHeldCommitOfASingleWriteNeedsNoRound(t *testing.T) {
+	w, c := newElectorate(t, 2)
+	w.wantAsync, w.window = true, 1<<20
+	w.wait(2 * time.Second)
+	before := w.relay.counters.Rounds
+	w.want("the answer", c.query(insertRow), "")
+	w.want("rounds", w.relay.counters.Rounds, before)
 }
 
 func TestARoundNeedsBothSetsOfVoters(t *testing.T) {

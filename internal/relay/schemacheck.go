@@ -49,6 +49,45 @@ func (s *Session) needCheck(st *effects.Statement) {
 
 func (s *Session) owesCheck() bool { return !s.backend.checks.Sent(s.w.check) }
 
+// putsOffCheck reports whether the check that a request needs is left to the end of its block. Until then the block keeps
+// its backend, with whatever a new definition has left there. But a statement may have gone without a setting, and
+// an error within a savepoint gives the check up. Without the event trigger, any direct DDL would be found that late.
+func (s *Session) putsOffCheck() bool {
+	w := s.w
+	if !s.owesCheck() {
+		return false
+	}
+	if w.own &^= putOffCheck; s.promptChecks > 0 {
+		s.promptChecks--
+		return false
+	}
+	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
+	if w.block && !w.recovered && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
+		s.class.db.watched.secret != "" && !withoutTrigger && !s.differsInSettings() {
+		w.own |= putOffCheck
+	}
+	return w.own.has(putOffCheck)
+}
+
+// needCheckFirst is the effects that depend on what earlier statements did, cannot be undone, or would set a check off.
+const needCheckFirst = lasting | effects.ReadsSequence
+
+// checkedBefore has such statements, and a savepoint, wait for a check that was put off. It spares the session's next ones that round trip.
+// If it returns false, the session is waiting, or has left its backend.
+func (s *Session) checkedBefore(stmts []effects.Statement) bool {
+	w := s.w
+	if !w.own.has(putOffCheck) || w.check == 0 || w.status == wire.Failed ||
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&needCheckFirst != 0 || st.Kind == effects.Savepoint }) {
+		return true
+	}
+	s.promptChecks = 100
+	if s.checkSchema(support); !s.caughtUp() || !s.judgedAgain() {
+		return false
+	}
+	w.own &^= putOffCheck
+	return true
+}
+
 // checkSchema sends the check that the session's statements need, and reports whether they needed one.
 func (s *Session) checkSchema(role role) bool {
 	if !s.owesCheck() || s.w.read && s.backend.checks.gathering {

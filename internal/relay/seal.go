@@ -9,7 +9,6 @@ import (
 	"holdfast/internal/probe"
 	"holdfast/internal/replay"
 	"holdfast/internal/route"
-	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -22,26 +21,21 @@ import (
 // maxReadAtOnce is the most sequences that are read after one request.
 const maxReadAtOnce = 8
 
-var (
-	sqlLastValue         = session.Own(probe.LastValue, oidOID)
-	sqlLastValueAndState = session.Own(probe.LastValueAndState, oidOID)
-	anySequence          = []uint32{0}
-)
+var anySequence = []uint32{0}
 
 // draws is what an attempt has taken from sequences since it last answered its client.
 type draws struct {
-	unasked        []uint32
-	byCursors      []uint32 // what a FETCH may draw on, for as long as the attempt lasts
-	unanswered     int      // readings that have been asked for
-	unreadable     bool     // the value of one cannot be read
-	drew           bool     // at any time
-	round          uint64   // that must be sealed before it shows a value; zero if none must
-	heldFor        uint64   // the round on which its unproven output rests
-	showsNone      bool     // that output is held only for the sake of currval
-	lentForSession bool     // see lendSequencesAhead
-	setsBack       bool     // it may have called setval, and the other proxies have yet to be told
-	justSet        bool     // and has not told them of the latest
-	rowsSince      bool     // there have been rows, notices or errors since the first of them, which may show it
+	unasked    []uint32
+	byCursors  []uint32 // what a FETCH may draw on, for as long as the attempt lasts
+	unanswered int      // readings that have been asked for
+	unreadable bool     // the value of one cannot be read
+	drew       bool     // at any time
+	round      uint64   // that must be sealed before it shows a value; zero if none must
+	heldFor    uint64   // the round on which its unproven output rests
+	showsNone  bool     // that output is held only for the sake of currval
+	setsBack   bool     // it may have called setval, and the other proxies have yet to be told
+	justSet    bool     // and has not told them of the latest
+	rowsSince  bool     // there have been rows, notices or errors since the first of them, which may show it
 }
 
 // sealRound is the draws of one stretch of time.
@@ -108,26 +102,19 @@ func (s *Session) noteDraws(st *effects.Statement) {
 	}
 }
 
-// takeStock asks what a failover would need to know of a transaction that stays
-// open when its client is answered, and reports whether there was anything to ask.
-func (s *Session) takeStock() bool {
+// askWithLastValues also reads the sequences that have been drawn on, and reports whether there was anything to ask.
+func (s *Session) askWithLastValues(f probe.Facts) bool {
 	w := s.w
-	if !w.started || w.read || w.commit.Ending() || w.erred || w.status == wire.Failed {
-		return false
-	}
-	asked := s.checkSchema(support)
-	asked = s.askXID(nil) || asked || len(w.unasked) > 0
-	ask := sqlLastValueAndState
-	if s.class.db.analyzer.Builtin() {
-		ask = sqlLastValue // it keeps no reservations
+	if len(w.unasked) == 0 {
+		s.askFacts(f, 0)
+		return f != 0
 	}
 	for _, oid := range w.unasked {
-		e := s.run(ask, support, binary.BigEndian.AppendUint32(nil, oid))
-		e.reads, e.oid = lastValue, oid
-		w.unanswered++
+		s.askFacts(f|probe.LastValue|probe.SequenceState, oid)
+		f = 0
 	}
-	w.unasked = w.unasked[:0]
-	return asked
+	w.unanswered, w.unasked = w.unanswered+len(w.unasked), w.unasked[:0]
+	return true
 }
 
 func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {

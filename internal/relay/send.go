@@ -44,6 +44,7 @@ var (
 	sqlLiftLimit         = session.Own(probe.LiftLimit)
 	sqlCopy              = session.Own(probe.Copy, oidText, oidText)
 	sqlCurrval           = session.Own(probe.Currval, oidRegclass)
+	sqlCurrvalAndLastval = session.Own(probe.CurrvalAndLastval, oidRegclass)
 	sqlLastval           = session.Own(probe.Lastval)
 	sqlHoldings          = session.Own(probe.Holdings)
 
@@ -76,6 +77,7 @@ const (
 	moduleLoaded
 	plansDiscarded
 	sequenceValue
+	sequenceAndLastval
 	holdings
 	locksListed
 	signOfLife
@@ -91,10 +93,7 @@ const (
 	countersFlushed
 	countersReset
 	signalRights
-	isolationLevel
-	transactionID
-	snapshotText
-	lastValue
+	transactionFacts
 	configLoadTime
 	schemaChecked
 	knocked      // on the message that goes ahead of all that an attempt sends
@@ -113,6 +112,7 @@ type expect struct {
 	sent   byte
 	role   role
 	reads  reading
+	facts  probe.Facts
 	simple bool // it is part of running a Query
 	wasted bool // it is a client's part of a read that nobody waits for any more
 

@@ -74,13 +74,13 @@ func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
 		text, _ := s.sequencesFor(stmts)
 		s.set(probe.SequenceSetting, &text, false, prelude)
 		s.send(syncMessage, prelude)
-		w.lentForSession = true
+		w.own |= lentForSession
 	}
 }
 
 // takeSequencesBack is part of the epilogue.
 func (s *Session) takeSequencesBack() {
-	if s.w.lentForSession {
+	if s.w.own.has(lentForSession) {
 		s.set(probe.SequenceSetting, nil, false, epilogue)
 	}
 }
@@ -88,11 +88,11 @@ func (s *Session) takeSequencesBack() {
 // lendSequences gives rewritten calls the values from earlier transactions.
 func (s *Session) lendSequences(stmts []effects.Statement) {
 	w := s.w
-	if len(s.sequences) == 0 && !w.lentSequences && !w.values.Differs() || !readsSequence(stmts) || w.comesFirstInTransaction(stmts) {
+	if len(s.sequences) == 0 && !w.own.has(lentSequences) && !w.values.Differs() || !readsSequence(stmts) || w.comesFirstInTransaction(stmts) {
 		return
 	}
 	text, doubted := s.sequencesFor(stmts)
-	w.lentSequences = true
+	w.own |= lentSequences
 	if s.set(probe.SequenceSetting, &text, true, support); doubted != "" && s.class.db.analyzer.RunsDo() {
 		s.set(probe.DoubtedSetting, &doubted, true, support)
 		s.run(sqlSettleDoubted, support)
@@ -165,10 +165,16 @@ func (s *Session) holdsTrapped(stmts []effects.Statement) bool {
 }
 
 func (s *Session) noteSequences(st *effects.Statement) {
-	d := &s.w.delta
 	// DDL seldom draws, so after that it is only an older value that must not stand.
-	if d.Advanced = s.sequences.Affected(d.Advanced, s.drawnBy(st)); s.mayDrawUnseen(st) && (len(s.sequences) > 0 || st.Flags&effects.Schema == 0) {
-		d.Advanced = s.sequences.Affected(d.Advanced, anySequence)
+	if s.mayAdvance(s.drawnBy(st)); s.mayDrawUnseen(st) && (len(s.sequences) > 0 || st.Flags&effects.Schema == 0) {
+		s.mayAdvance(anySequence)
+	}
+}
+
+func (s *Session) mayAdvance(oids []uint32) {
+	w := s.w
+	if w.delta.Advanced = s.sequences.Affected(w.delta.Advanced, oids); slices.Contains(oids, 0) {
+		w.own |= owesLastvalAlone
 	}
 }
 
@@ -193,7 +199,7 @@ func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 		}
 		for _, name := range names {
 			named := s.class.db.analyzer.Drawing(name, s.told.Lexing)
-			s.w.delta.Advanced = s.sequences.Affected(s.w.delta.Advanced, s.drawnBy(&named))
+			s.mayAdvance(s.drawnBy(&named))
 		}
 	}
 }
@@ -275,8 +281,13 @@ func (s *Session) searchPath() string {
 
 // readSequences asks for the values that the transaction may have changed. One
 // that it did not is an error, which skips the rest, so each gets a Sync of its own.
+// With one sequence, lastval has changed only if that has.
 func (s *Session) readSequences() {
 	advanced := s.w.delta.Advanced
+	together := len(advanced) == 2 && !s.w.own.has(owesLastvalAlone) && s.w.flags&(lasting|effects.SetsSequence) == 0
+	if together {
+		advanced = advanced[1:]
+	}
 	for i, oid := range slices.Backward(advanced) {
 		if i < len(advanced)-1 {
 			s.send(syncMessage, optional)
@@ -284,13 +295,14 @@ func (s *Session) readSequences() {
 		if !s.w.open {
 			s.borrowRoleAgain()
 		}
-		var e *expect
-		if oid == session.Lastval {
-			e = s.run(sqlLastval, optional)
-		} else {
-			e = s.run(sqlCurrval, optional, binary.BigEndian.AppendUint32(nil, oid))
+		read, reads, args := sqlCurrval, sequenceValue, [][]byte{binary.BigEndian.AppendUint32(nil, oid)}
+		if together {
+			read, reads = sqlCurrvalAndLastval, sequenceAndLastval
+		} else if oid == session.Lastval {
+			read, args = sqlLastval, nil
 		}
-		e.reads, e.oid = sequenceValue, oid
+		e := s.run(read, optional, args...)
+		e.reads, e.oid = reads, oid
 	}
 	if s.w.open {
 		s.send(syncMessage, optional)

@@ -285,8 +285,12 @@ func (s *server) execute(p bound) bool {
 	case text == probe.LimitTime:
 		s.local["statement_timeout"] = "100"
 		row(nil)
-	case text == probe.XID:
-		row(s.assignXID())
+	case probe.FactsIn(text)&(probe.XID|probe.XIDIfAssigned) != 0:
+		if probe.FactsIn(text)&probe.Isolation != 0 {
+			s.say(&pgproto3.DataRow{Values: [][]byte{[]byte("read committed"), s.assignXID()}})
+		} else {
+			row(s.assignXID())
+		}
 	case text == probe.LiftLimit:
 		delete(s.local, "statement_timeout")
 	case verb == "INSERT" && s.overruns(s.world.overruns):

@@ -66,8 +66,9 @@ type Session struct {
 
 	inherited uint8 // a bit for each of inheritable that is in startup, though not from the client
 
-	midRequest bool // the client has yet to be sent a ReadyForQuery
-	migrating  bool // its last transaction changed the schema
+	midRequest   bool  // the client has yet to be sent a ReadyForQuery
+	promptChecks uint8 // how many of its next schema checks may not be put off
+	migrating    bool  // its last transaction changed the schema
 
 	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
 	privateBackend *Backend // the last that it has made unfit for others
@@ -321,7 +322,7 @@ func (s *Session) dispatch(msg []byte) {
 	case wire.Close:
 		s.closeObject(msg)
 	case wire.Flush:
-		if s.takeStock(); s.caughtUp() && s.mayAnswer() {
+		if s.sendAtRequestEnd(); s.caughtUp() && s.mayAnswer() {
 			s.w.pos, s.w.closes = s.w.pos+len(msg), 0
 			s.deliver()
 		}
@@ -344,7 +345,7 @@ func (s *Session) sync(msg []byte) {
 		s.runAhead()
 		w.pos, w.closes = w.pos+len(msg), 0
 	case w.open, w.pending > 0:
-		s.takeStock()
+		s.sendAtRequestEnd()
 		s.endSegment()
 	case s.mayAnswer() && s.hasNews():
 		w.pos, w.closes = w.pos+len(msg), 0

@@ -233,7 +233,7 @@ func (s *Session) runPiece() {
 	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0:
 		s.endSegment()
 	case w.block, w.staysOpen():
-		s.takeStock()
+		s.sendAtRequestEnd()
 		s.endSegment()
 	case !last:
 		s.endSegment()

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/pool"
+	"holdfast/internal/replay"
 )
 
 // A reply that is held for a claim anyway waits there for its round too. Any other that is quicker than its round
@@ -24,10 +25,21 @@ type withheldPiece struct {
 	round control.Round
 }
 
-// askRound comes before a request is sent to the session's backend.
+// askRound comes before a request is sent to the session's backend. A single write whose reply will be held goes without:
+// the quorum cannot have its commit if a later epoch has begun. It gets a round only if it turns out to commit nothing.
 func (s *Session) askRound() {
+	if s.w.owesRound = s.w.lone && s.r.frontier.Latest.Hold; s.w.owesRound {
+		return
+	}
 	s.w.vouchedBy = s.r.rounds.ask()
 	s.backend.withheld.round = s.w.vouchedBy
+}
+
+// askOwedRound comes when such a write's replies begin to wait for their proof.
+func (s *Session) askOwedRound() {
+	if w := s.w; w.owesRound && (!w.commit.Logged || w.commit.Phase() != replay.Confirmed) {
+		w.vouchedBy = s.r.rounds.ask()
+	}
 }
 
 // awaitsRound reports whether a held reply must go on waiting for its round.

@@ -147,6 +147,7 @@ type attempt struct {
 	cutShort      bool // by a timeout or a cancel
 	backendBlock  backendBlock
 	backendStatus byte
+	own           ownStatements
 
 	flags          effects.Flags // of all its statements
 	before         risks         // as they were before the latest Query
@@ -178,9 +179,9 @@ type risks struct {
 
 // marks let a step that has had to wait run twice.
 type marks struct {
-	warned, rebegun, lentSequences bool
-	executing                      *session.Statement
-	checking, changedShape         *session.Statement
+	warned, rebegun        bool
+	executing              *session.Statement
+	checking, changedShape *session.Statement
 }
 
 // dead reports whether the client is in a failed block that no backend has.

@@ -113,10 +113,10 @@ func (s *server) execute(p portal) (tag string, ok bool) {
 	if is, ok := s.checkSchema(text, p.args); is {
 		return tag, ok
 	}
-	if text == probe.Lastval || text == probe.Currval {
+	if text == probe.Lastval || text == probe.Currval || text == probe.CurrvalAndLastval {
 		return "", s.fail("55000") // no client asks for them
 	}
-	if s.readSequence(text) || s.executeOwn(text, p.args) {
+	if s.executeOwn(text, p.args) {
 		return tag, true
 	}
 	what, n := shapeOf(strings.ToLower(text))
@@ -334,17 +334,8 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.log(record{})
 		s.barrier, s.guarded, s.cancelled = true, true, false
 		s.row()
-	case probe.XID:
-		s.assignXID()
-		s.row(asLSN(control.LSN(s.xid)))
-	case probe.XIDAndSettings:
-		s.assignXID()
-		s.w.seen["probes for the xid and the settings"]++
-		s.row(asLSN(control.LSN(s.xid)), asLSN(1), asLSN(0))
 	case probe.LoadTime:
 		s.row(asLSN(1))
-	case probe.Snapshot:
-		s.row([]byte(strconv.Itoa(int(s.w.visible()))))
 	case probe.LimitTime:
 		s.assign("statement_timeout", new("100"), true)
 		s.row(nil)
@@ -372,7 +363,7 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.apply(unlisten, 0)
 	case `LISTEN "` + probe.SenderChannel + `"`:
 	default:
-		return s.setOrGet(text, args) || s.executeForHoldings(text, args)
+		return s.tellFacts(probe.FactsIn(text)) || s.setOrGet(text, args) || s.executeForHoldings(text, args)
 	}
 	return true
 }

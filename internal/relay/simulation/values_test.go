@@ -7,7 +7,6 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
-	"holdfast/internal/probe"
 	"holdfast/internal/testkit/seeded"
 )
 
@@ -53,15 +52,6 @@ func (s *server) insertNumbered(st *statement) bool {
 		s.log(record{kind: drawRecord})
 	}
 	s.row([]byte(strconv.Itoa(st.after)))
-	return true
-}
-
-// readSequence runs a statement if it is one of the proxy's readings.
-func (s *server) readSequence(text string) bool {
-	if text != probe.LastValue && text != probe.LastValueAndState {
-		return false
-	}
-	s.row(asBool(true), asLSN(control.LSN(s.w.lastID())))
 	return true
 }
 
