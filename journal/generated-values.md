@@ -44,7 +44,7 @@ A row that the proxy had but its client did not is dropped, since no seal covers
 The second analysis is what makes the list short. Whatever the rewriting does not understand stays in the text, keeps its effects, and meets these rules.
 The new text comes from the parser's library, which can leave out parentheses, so it is parsed again and must give the same tree.
 
-`go test ./test/mutants -run EachRule -timeout 30m -kill` takes out each of 23 rules, and a test fails for each. CI only checks that the mutants still apply.
+`go test ./test/mutants -run EachRule -timeout 30m -kill` takes out each of 29 rules, and a test fails for each. CI only checks that the mutants still apply.
 
 ## Keeping no more than was seen
 

@@ -265,13 +265,16 @@ func (c *catalog) bodyOf(function nodeID) code {
 	return code{}
 }
 
-// CodeMentions reports whether a function that q may run could have a word in it.
-func (s Scope) CodeMentions(q *Query, word string) bool {
-	mention := regexp.MustCompile(`(?i)(^|\W)` + regexp.QuoteMeta(strings.ToValidUTF8(word, "")) + `($|\W)`)
-	return q.ComputesNames() || slices.ContainsFunc(q.Names(), func(name string) bool {
-		return slices.ContainsFunc(s.catalog.named(name).functions, func(f object) bool {
-			body := s.catalog.bodyOf(f.Node)
-			return mention.MatchString(body.SQL+body.PLpgSQL) || !body.hasCode() && !s.IsPlain(name)
+// CodeMayChange reports whether a function that q may run could update or delete rows of the table, by whatever way.
+func (t *Target) CodeMayChange(q *Query) (changes bool) {
+	w := walker{analysis: newAnalysis(t.catalog)}
+	for _, name := range q.Names() {
+		w.useAll(t.catalog.named(name).functions)
+	}
+	w.follow(w.Uses, func(_ *node, f *facts) {
+		changes = changes || f.Flags&(unseen|Schema) != 0 || slices.ContainsFunc(f.Uses, func(id nodeID) bool {
+			return slices.Contains([]action{actUpdate, actDelete, actTruncate}, id.slot()) && slices.Contains(t.tables, t.catalog.unit(id))
 		})
 	})
+	return changes || q.ComputesNames()
 }

@@ -1,6 +1,7 @@
 package generated
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -160,6 +161,9 @@ func (q *sequences) reach(oid uint32, s span) {
 	}
 	q.reached[oid] = s
 }
+
+// Kept lists the sequences of which values have been kept.
+func (q *sequences) Kept() []uint32 { return slices.Sorted(maps.Keys(q.reached)) }
 
 // Behind takes a reading of a sequence, and reports whether that has yet to issue a kept value.
 func (q *sequences) Behind(oid uint32, last int64, descends bool) bool {

@@ -22,7 +22,7 @@ type Plan struct {
 	time          time.Time
 	changes       int // of the attempt's sequences, when it was bound
 	types         []uint32
-	bindsTime     bool // until it is made, only that it may
+	bindsTime     bool // an input may be 'now'
 	asItIs        bool // its text is not looked at
 	made          bool
 	admitted      bool
@@ -68,9 +68,10 @@ func (v *Values) Plan(st Statement, types []uint32, scope effects.Scope) *Plan {
 	if p := v.plan; p != nil && p.At == st.At && p.scope == scope && !p.admitted && bytes.Equal(p.Text, st.Text) && bytes.Equal(p.Bind, st.Bind) {
 		return p
 	}
-	const quickBind = 4 << 10
-	bindsTime := v.keepsTime && (len(st.Bind) > quickBind || bindsTime(st.Bind, types))
-	if !Matters(st.Effects) && !st.Unseen && !bindsTime && st.Effects.Kind != effects.DiscardSequences {
+	const quick = 4 << 10 // bytes that are searched on the caller's thread
+	bindsTime := v.keepsTime && (len(st.Bind) > quick || bindsTime(st.Bind, types))
+	matters := Matters(st.Effects) || v.keepsTime && (len(st.Text) > quick || mayCast.Match(st.Text))
+	if !matters && !st.Unseen && !bindsTime && st.Effects.Kind != effects.DiscardSequences {
 		return nil
 	}
 	p := &Plan{
@@ -84,7 +85,7 @@ func (v *Values) Plan(st Statement, types []uint32, scope effects.Scope) *Plan {
 		}
 	}
 	onlyTime := !generates(st.Effects) && st.Effects.Flags&effects.ReadsSequence == 0
-	p.asItIs = st.Text == nil || st.Unseen || !Matters(st.Effects) || onlyTime && !v.keepsTime
+	p.asItIs = st.Text == nil || st.Unseen || !matters || onlyTime && !v.keepsTime
 	if p.made = p.asItIs && !bindsTime; !p.made {
 		p.detach()
 	}
@@ -134,6 +135,7 @@ func (p *Plan) Make() {
 		return
 	}
 	m := planner{Plan: p, top: tree.GetInsertStmt(), times: map[string]*pg.Node{}}
+	p.bindsTime = p.bindsTime || p.keepsTime && m.castsToTime(tree)
 	m.keepShown(tree)
 	for n := range find[*pg.InsertStmt](tree) {
 		if !slices.Contains(m.handled, n) {

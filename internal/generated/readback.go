@@ -2,7 +2,9 @@ package generated
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -38,7 +40,7 @@ func (in *insertion) selectedLater(i int, sources []*source) (values []value) {
 			return nil
 		}
 	}
-	if values == nil || in.table.MayReplace(c.Name) || slices.ContainsFunc(in.table.Key, in.table.MayReplace) || in.scope.CodeMentions(in.Query, c.Name) {
+	if values == nil || in.table.MayReplace(c.Name) || slices.ContainsFunc(in.table.Key, in.table.MayReplace) || in.table.CodeMayChange(in.Query) {
 		return nil
 	}
 	copy(sources, found)
@@ -59,7 +61,7 @@ func (in *insertion) selections(columns []string) (found []selection) {
 		}
 		tree := parse(e.Text, in.scope.Lexing)
 		if st.Flags&effects.Writes != 0 {
-			if !leavesAlone(tree, columns) || in.scope.CodeMentions(e.Query, columns[0]) {
+			if !in.leavesAlone(tree, st, columns) || in.table.CodeMayChange(e.Query) {
 				break
 			}
 			untouched = untouched && !st.RunsCode && tree.GetUpdateStmt() == nil
@@ -68,7 +70,7 @@ func (in *insertion) selections(columns []string) (found []selection) {
 		if len(n.GetFromClause()) != 1 || n.WithClause != nil || n.GroupClause != nil || !e.told {
 			continue
 		}
-		if from := n.FromClause[0].GetRangeVar(); from.GetRelname() == table.Relname && from.Schemaname == table.Schemaname && from.Alias.GetColnames() == nil {
+		if from := n.FromClause[0].GetRangeVar(); in.names(from) && from.Alias.GetColnames() == nil {
 			s := in.selectionOf(e, n)
 			s.whole = s.whole && untouched && from.Inh
 			found = append(found, s)
@@ -77,22 +79,23 @@ func (in *insertion) selections(columns []string) (found []selection) {
 	return found
 }
 
-// mayChangeNames reports whether a name may mean another object from this statement on.
+// mayChangeNames reports whether a name or a constant may mean something else from this statement on.
 func (e entry) mayChangeNames() bool {
 	st := e.Effects
 	return e.followsGap || e.Unseen || st.Flags&(effects.Opaque|effects.ResetsAll) != 0 || st.SetsAny ||
-		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
-			return slices.Contains([]string{"", "search_path", "role", "session_authorization"}, set.Name)
-		})
+		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !strings.Contains(set.Name, ".") })
 }
 
-// leavesAlone reports whether the text of a write deletes nothing, and sets none of the columns.
-func leavesAlone(tree *pg.Node, columns []string) bool {
+// leavesAlone reports whether a write that reaches the table deletes nothing, and sets none of the columns.
+// A view, a rule, a foreign key, a trigger or a computed column could do that under another name.
+func (in *insertion) leavesAlone(tree *pg.Node, st *effects.Statement, columns []string) bool {
 	switch n := tree.GetNode().(type) {
 	case *pg.Node_InsertStmt:
-		return n.InsertStmt.WithClause == nil && n.InsertStmt.OnConflictClause.GetTargetList() == nil
+		into := n.InsertStmt.Relation
+		return n.InsertStmt.WithClause == nil && n.InsertStmt.OnConflictClause.GetTargetList() == nil && in.scope.Target(into.Schemaname, into.Relname) != nil
 	case *pg.Node_UpdateStmt:
-		return n.UpdateStmt.WithClause == nil &&
+		return n.UpdateStmt.WithClause == nil && in.names(n.UpdateStmt.Relation) && !st.RunsCode &&
+			!slices.ContainsFunc(in.table.Generated, func(c effects.Column) bool { return c.Computed && slices.Contains(columns, c.Name) }) &&
 			!slices.ContainsFunc(n.UpdateStmt.TargetList, func(set *pg.Node) bool { return slices.Contains(columns, set.GetResTarget().Name) })
 	case *pg.Node_SelectStmt:
 		return n.SelectStmt.WithClause == nil
@@ -100,10 +103,24 @@ func leavesAlone(tree *pg.Node, columns []string) bool {
 	return false
 }
 
+func (in *insertion) names(table *pg.RangeVar) bool {
+	return table.GetRelname() == in.stmt.Relation.Relname && table.Schemaname == in.stmt.Relation.Schemaname
+}
+
+// onlyColumns reports whether a query gives and sorts by nothing else. A function that returns a set can leave a row out.
+func onlyColumns(n *pg.SelectStmt) bool {
+	return !slices.ContainsFunc(slices.Concat(n.TargetList, n.SortClause), func(item *pg.Node) bool {
+		return item.GetResTarget().GetVal().GetColumnRef() == nil && item.GetSortBy().GetNode().GetColumnRef() == nil
+	})
+}
+
+// dated text depends on the settings of its Parse, which may have been in an earlier transaction.
+var dated = regexp.MustCompile(`^\s*\d{1,4}[-/:.]\d`)
+
 func (in *insertion) selectionOf(e entry, n *pg.SelectStmt) selection {
 	s := selection{entry: e, shown: shownColumns(n.TargetList, n.FromClause[0].GetRangeVar(), in.table, true), equal: map[int]value{}}
 	s.whole = e.oneRow && !e.moreRows && len(column(e.rows, nil, 0)) == 1 && // the tag counts only the last Execute's
-		!e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil
+		!e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil && onlyColumns(n)
 	for terms := []*pg.Node{n.WhereClause}; len(terms) > 0 && n.WhereClause != nil; terms = terms[1:] {
 		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
 			terms = append(terms, and.Args...)
@@ -166,5 +183,5 @@ func (in *insertion) has(row, place int, v value) bool {
 	case in.columns[i].UUID && !own.binary:
 		return string(own.data) == v.uuid().String()
 	}
-	return own.binary == v.binary && bytes.Equal(own.data, v.data)
+	return own.binary == v.binary && bytes.Equal(own.data, v.data) && !dated.Match(v.data)
 }

@@ -35,10 +35,9 @@ func Matters(st *effects.Statement) bool {
 	return generates(st) || st.Flags&(effects.ReadsSequence|effects.TransactionTime|effects.CopyIn) != 0
 }
 
-// Unkeepable reports whether the rows of a statement are likely to show a generated value that no replay can keep.
+// Unkeepable reports whether the rows of a statement are likely to show a sequence value that no replay can keep.
 func Unkeepable(st *effects.Statement, unseen bool) bool {
-	const stamps = effects.Writes | effects.TransactionTime
-	return (len(st.Sequences) > 0 || st.RunsCode && st.Flags&stamps == stamps) && (unseen || !st.Keepable)
+	return len(st.Sequences) > 0 && (unseen || !st.Keepable)
 }
 
 func generates(st *effects.Statement) bool { return len(st.Sequences) > 0 || st.MakesUUID }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/effects"
+	"holdfast/internal/generated"
 	"holdfast/internal/replay"
 	"holdfast/internal/session"
 )
@@ -53,13 +54,13 @@ func (s *Session) listAs(q *effects.Query, reason string) {
 	s.r.forecast.count(key)
 }
 
-// noteShown is told of each statement that has returned rows. A replay keeps no value of one whose text or objects it does not have.
+// noteShown is told of each statement that has returned rows. A replay keeps no value of one whose text or objects it does not have, nor one that code makes.
 func (s *Session) noteShown(stmts []effects.Statement) {
 	if w := s.w; !w.block || w.listed {
 		return
 	}
 	for i := range stmts {
-		if body := s.executes(&stmts[i]); body != nil && len(body[0].Sequences) > 0 || stmts[i].Unseen && len(stmts[i].Sequences) > 0 {
+		if body := s.executes(&stmts[i]); body != nil && len(body[0].Sequences) > 0 || generated.Unkeepable(&stmts[i], s.unseen(&stmts[i])) {
 			s.listUnreplayable(replay.ShowsGenerated)
 		}
 	}

@@ -146,6 +146,8 @@ func (s *Session) admitValues(plan *generated.Plan) bool {
 	cause := s.w.values.Admit(plan)
 	if cause != "" {
 		s.fail(errNotReplayed(cause))
+	} else if d := &s.w.delta; plan != nil {
+		d.Advanced = s.sequences.Affected(d.Advanced, s.w.values.Kept()) // among many tenants, the analysis does not name them
 	}
 	return cause == ""
 }

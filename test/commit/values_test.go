@@ -145,6 +145,7 @@ var traps = []generating{
 		before: []string{showTime, "Query insert into period default values"}},
 	{name: "a view's time afterwards", refused: replay.HiddenClock, admin: "create view clock as select now()", before: []string{showTime}, after: []string{"Run select * from clock | Sync"}},
 	{name: "a default's time in a COPY", refused: replay.HiddenClock, before: []string{showTime, "Query copy doc (v) from stdin | CopyData a<0a> | CopyDone"}},
+	{name: "a computed now", refused: replay.HiddenClock, before: []string{showTime, "Query insert into stamp values ('a', ('n' || 'ow')::timestamptz)"}},
 	{name: "the constant now", refused: replay.HiddenClock, before: []string{showTime, "Query insert into stamp values ('a', 'now')"}},
 	{name: "the parameter now", refused: replay.HiddenClock, before: []string{showTime, "Run insert into stamp values ('a', $1) <- now | Sync"}},
 	{name: "no right to the column", refused: replay.ShowsGenerated, admin: "revoke insert on doc from public; grant insert (v) on doc to public",
@@ -153,6 +154,18 @@ var traps = []generating{
 
 // These read an older row. The new one must not get its values.
 var otherRows = []generating{
+	{name: "an empty set hides the new row", before: []string{"Query insert into doc (v) values ('old')", "Query select u, generate_series(id, -1) from doc where v = 'old'"}},
+	{name: "a view moves the keys", admin: "create view keys as select id k from doc", before: []string{"Query insert into doc (id) values (5)",
+		"Query update keys set k = 6 where k = 5", "Query update keys set k = 5 where k = -1", "Query select u from doc where id = 5"}},
+	{name: "a trigger moves the keys", admin: `create table moved (like doc including all); insert into moved table doc;
+		create function shift() returns trigger language plpgsql as $$ begin new.id := old.id + 6; return new; end $$;
+		create trigger shift before update on moved for each row execute function shift()`, before: []string{"Query insert into moved (id) values (5)",
+		"Query update moved set v = '' where id = 5", "Query update moved set v = '' where id = -1", "Query select u from moved where id = 5"},
+		holds: "select count(distinct u) = 2 from moved"},
+	{name: "a function moves the keys", admin: "create function swap_keys() returns void language sql as $$ update doc set id = 6 where id = 5; update doc set id = 5 where id = -1 $$",
+		before: []string{"Query insert into doc (id) values (5)", "Query select swap_keys()", "Query select u from doc where id = 5"}},
+	{name: "another time zone", admin: "update doc set at = 'Jan 1 2020 00:00+09'", before: []string{"Query set timezone = utc", "Query insert into doc (at) values ('Jan 1 2020')",
+		"Query set timezone = 'Asia/Tokyo'", "Query select u from doc where at = 'Jan 1 2020'"}},
 	{name: "another key", before: []string{"Query insert into doc (v) values ('a') returning id", "Query select u from doc where id = -1"}},
 	{name: "one of two", before: []string{"Query insert into doc (v) values ('old')", "Query select u from doc where v = 'old' order by id limit 1"}},
 	{name: "changed since", before: []string{"Query insert into doc (v) values ('old')", "Query update doc set v = 'new' where id > 0", "Query select u from doc where v = 'old'"}},
@@ -171,8 +184,8 @@ var fromTables = []generating{
 func TestReplayKeepsGeneratedValues(t *testing.T) {
 	cases := slices.Concat(keeping, traps, fromTables)
 	for _, c := range otherRows {
-		c.admin = "insert into doc values (-1, '00000000-0000-4000-8000-000000000001', 'old')"
-		c.holds = "select count(*) = 2 and count(distinct u) = 2 from (select u::text from doc union all select v from stamp) both_tables"
+		c.admin = "insert into doc values (-1, '00000000-0000-4000-8000-000000000001', 'old');" + c.admin
+		c.holds = cmp.Or(c.holds, "select count(*) = 2 and count(distinct u) = 2 from (select u::text from doc union all select v from stamp) both_tables")
 		c.before = append([]string{insertOne}, c.before...) // or the replay would look for nothing to keep
 		cases = append(cases, c)
 	}

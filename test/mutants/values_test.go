@@ -46,7 +46,13 @@ var valueRules = []mutation{
 	{"generated/readback.go", "matches[i] && in.has(row, key, keys[i])", "keys != nil", byFailover + "another_key"},
 	{"generated/readback.go", " && n.LimitCount == nil", "", byFailover + "one_of_two"},
 	{"generated/readback.go", " && tree.GetUpdateStmt() == nil", "", byFailover + "changed_since"},
-	{"generated/readback.go", "!leavesAlone(tree, columns) || ", "", byFailover + "overwritten"},
+	{"generated/readback.go", "!in.leavesAlone(tree, st, columns) || ", "", byFailover + "overwritten"},
+	{"generated/readback.go", " && onlyColumns(n)", "", byFailover + "an_empty_set"},
+	{"generated/readback.go", " && in.names(n.UpdateStmt.Relation)", "", byFailover + "a_view_moves"},
+	{"generated/readback.go", "Relation) && !st.RunsCode", "Relation)", byFailover + "a_trigger_moves"},
+	{"generated/readback.go", " || in.table.CodeMayChange(e.Query)", "", byFailover + "a_function_moves"},
+	{"generated/readback.go", `!strings.Contains(set.Name, ".")`, `strings.Contains(set.Name, "path")`, byFailover + "another_time_zone"},
+	{"generated/plan.go", " && m.castsToTime(tree)", " && false", byFailover + "a_computed_now"},
 	{"relay/sequences.go", "text = w.values.Lent() + ", "text = ", byFailover + "currval"},
 }
 
