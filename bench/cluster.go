@@ -43,6 +43,7 @@ type bench struct {
 // A site is a build and its cluster.
 type site struct {
 	binary      string
+	folder      string
 	firstPort   int
 	config, dsn string
 	cluster     *local.Cluster // nil if the cluster is elsewhere
@@ -147,7 +148,8 @@ func (b *bench) needCluster(ctx context.Context) (err error) {
 		return nil
 	}
 	if b.config == "" {
-		if b.cluster, err = b.startLocal(ctx, b.path(fmt.Sprint("cluster", b.firstPort)), b.firstPort, 0); err != nil {
+		b.folder = b.path(fmt.Sprint("cluster", b.firstPort))
+		if b.cluster, err = b.startLocal(ctx, b.folder, b.firstPort, 0); err != nil {
 			return err
 		}
 		if err := b.cluster.WaitHealthy(ctx); err != nil {
@@ -195,6 +197,18 @@ func primaryOf(ctx context.Context, c *local.Cluster) (local.NodeInfo, error) {
 	}
 	nodes := c.Info().Nodes
 	return nodes[slices.IndexFunc(nodes, func(n local.NodeInfo) bool { return n.Name == name })], nil
+}
+
+// keptPrimary fails after a failover, since all later figures would be of the wrong server.
+func (s *site) keptPrimary(ctx context.Context) error {
+	if s.cluster == nil {
+		return nil
+	}
+	node, err := primaryOf(ctx, s.cluster)
+	if err == nil && node.DSN != s.dsn {
+		err = fmt.Errorf("the primary was replaced\n%s", local.LogTails(s.folder, 4))
+	}
+	return err
 }
 
 func (s *site) stop() {

@@ -137,6 +137,9 @@ func (b *bench) run(ctx context.Context, chosen []comparison) (err error) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if err := errors.Join(b.keptPrimary(ctx), b.earlier.keptPrimary(ctx)); err != nil && !b.fleet { // whose runs follow the primary
+			return err
+		}
 	}
 	if errors.Join(failures...) != nil {
 		return errors.New("some sides failed")
