@@ -316,8 +316,10 @@ func (in *insertion) store() {
 
 // selectFromQuery wraps the client's query. Its bare constants and parameters move out, since only there do they take the types of the table's columns.
 func (in *insertion) selectFromQuery(outer *pg.SelectStmt, row []*pg.Node) {
+	// A grouping set can turn even a constant into NULL.
+	moves := !slices.ContainsFunc(in.query.GroupClause, func(key *pg.Node) bool { return key.GetGroupingSet() != nil })
 	for i, target := range plainTargets(in.query) {
-		if target.GetAConst() != nil || target.GetParamRef() != nil {
+		if moves && (target.GetAConst() != nil || target.GetParamRef() != nil) {
 			row[i], target.Node = &pg.Node{Node: target.Node}, null().Node
 		}
 	}

@@ -21,8 +21,6 @@ const catalogRetry = 20 * time.Millisecond
 
 // Catalogs is the part of the World that knows of schemas. See control.Client.
 type Catalogs interface {
-	// Compute runs work on another thread. It has not finished if it has panicked.
-	Compute(work func(), done func(finished bool))
 	// Catalog brings have up to date, or if that is nil makes a first analyzer.
 	Catalog(database string, have *effects.Analyzer, done func(*effects.Analyzer, control.Catalog, error))
 	CatalogNews(have map[string]uint64, done func(control.CatalogNews, error))

@@ -65,6 +65,8 @@ type World interface {
 	Catalogs
 	// Analyze gives nil if the analysis has panicked.
 	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
+	// Compute runs work on another thread. It has not finished if it has panicked.
+	Compute(work func(), done func(finished bool))
 	Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error))
 	Cancel(b control.Backend, done func(error))
 	// Expose calls granted once the whole fleet holds the primary's replies, unless end has

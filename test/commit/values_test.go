@@ -70,6 +70,7 @@ var keeping = []generating{
 		before: []string{"Query insert into t (v) values ('z') on conflict do nothing returning id", insertOne}},
 	{name: "unnest", before: []string{"Run insert into t (v, n) select unnest($1::text[]), $2 returning id <- {a,b,c} 5 | Sync"}, stored: allOfT},
 	{name: "sorted values", before: []string{"Query insert into t (v) select p from (values ('b', 1), ('a', 0)) x (p, i) order by i returning id"}, stored: allOfT},
+	{name: "a grouped constant", before: []string{"Query insert into t (v) select 'a' group by rollup (1) returning id"}, holds: "select count(*) = 2 and count(v) = 1 from t"},
 	{name: "in a CTE", before: []string{"Query with i as (insert into t (v) values ('a'), ('b') returning *) select id from i"}, stored: allOfT},
 	{name: "upsert", admin: "insert into t values (-1, 'b')", stored: allOfT,
 		before: []string{"Query insert into t (v) values ('a'), ('b'), ('c') on conflict (v) do update set n = 1 returning id"}},
