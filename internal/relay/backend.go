@@ -93,6 +93,9 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	for name, value := range g.Parameters {
 		b.report(name, value)
 	}
+	if b.State != pool.Dialing || b.standby != b.replica {
+		r.usage.brief = append(r.usage.brief, briefLogin{b.id, r.now})
+	}
 	switch {
 	case b.State != pool.Dialing:
 		link.Close()
@@ -181,7 +184,9 @@ func (b *Backend) Closed() {
 
 // Receive takes input from the server.
 func (b *Backend) Receive(p []byte) {
-	if b.r.now = b.r.world.Now(); !b.withhold(p) {
+	if b.r.now = b.r.world.Now(); b.life.awaited {
+		b.life.noteLateWords(p)
+	} else if !b.withhold(p) {
 		b.read(p)
 	}
 }

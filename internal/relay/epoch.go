@@ -18,7 +18,10 @@ func (r *Relay) changeOver() {
 	r.sched.NewEpoch(r.view.Primary)
 	for _, b := range snapshot(r.backends) {
 		if !b.carry() {
-			b.lose(nil)
+			b.life.awaited = len(b.users) == 1 && b.users[0].locks != nil
+			if b.lose(nil); b.life.awaited && !slices.ContainsFunc(r.claims, func(c *lockClaim) bool { return c.from == b }) {
+				b.abort()
+			}
 		}
 	}
 	for _, s := range snapshot(r.active) {

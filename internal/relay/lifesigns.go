@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"strconv"
 	"time"
 
@@ -25,6 +26,7 @@ var notifyingMessage = wire.AppendText(nil, wire.Query, probe.Notifying)
 type lifeSigns struct {
 	since, upTo control.LSN // as in control.Claim
 	end         backendEnd
+	awaited     bool // its epoch is over, but a FATAL that has yet to be read would bear on a claim
 
 	pingedAt    time.Duration
 	pingedAbove control.LSN // zero unless its answer will prove something
@@ -54,6 +56,13 @@ func (l *lifeSigns) noteLastWords(msg []byte) {
 		l.end = endedWithServer
 	case msg[0] == wire.ErrorResponse:
 		l.end = endedAlone
+	}
+}
+
+// noteLateWords takes input that may begin within a message.
+func (l *lifeSigns) noteLateWords(p []byte) {
+	if _, fields, fatal := bytes.Cut(p, []byte("\x00VFATAL\x00")); fatal {
+		l.noteLastWords(wire.End(append(wire.Begin(nil, wire.ErrorResponse), fields...), 0))
 	}
 }
 

@@ -42,6 +42,7 @@ type lockClaim struct {
 	stage   claimStage
 	session *Session
 	deputy  *Session
+	from    *Backend // that had them, if it is lost
 	locks   []probe.AdvisoryLock
 	epoch   uint64 // in which it last had them
 	due     time.Duration
@@ -72,7 +73,7 @@ func (s *Session) claimLocks(b *Backend) bool {
 	}
 	c := s.newClaim(readyToRetake)
 	c.locks, c.epoch, h.guessed = locks, b.id.Epoch, len(held.Uncounted()) > 0
-	if b.life.end != endedWithServer {
+	if c.from = b; b.life.end != endedWithServer {
 		c.stage = askingAboutOld
 		c.ask(control.Doubt{Backend: b.id, Claim: b.claim(control.Claim{Locks: locks})}, func() { c.stage = readyToRetake })
 	}
@@ -186,7 +187,7 @@ func (c *lockClaim) advance() {
 	_, answered := r.frontier.FreshAt(c.ticket)
 	switch follows := f.Follows == c.epoch; {
 	case c.stage == closedClaim:
-	case s.closed, s.doom != nil && !c.awaited(), deputy != nil && deputy.closed, r.now >= c.due:
+	case s.closed, s.doom != nil && !c.awaited(), deputy != nil && deputy.closed, r.now >= c.due, c.from != nil && c.from.life.end == endedAlone:
 		c.refuse()
 	case c.stage == granted, f.Epoch <= c.epoch:
 	case c.stage == provingInTime && answered && follows:
@@ -256,6 +257,9 @@ func passBackend(from, to *Session) {
 func (c *lockClaim) close() {
 	if c.stage, c.session.locks.claim = closedClaim, nil; c.deputy != nil {
 		c.deputy.close()
+	}
+	if c.from != nil && c.from.life.awaited {
+		c.from.abort()
 	}
 }
 

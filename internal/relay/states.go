@@ -68,6 +68,9 @@ func (b *Backend) retire() {
 	b.r.reserve(&b.reserved, 0)
 	b.queue, b.seqOwner, b.statements = ring[expect]{}, nil, map[string]*prepared{}
 	switch {
+	case b.link == nil && b.replica && b.id.Node == b.r.view.Primary: // its agent must learn whose login that is
+	case b.life.awaited:
+		b.resume()
 	case b.link == nil:
 		b.cancelDial()
 	case !b.replica && b.id.Epoch != b.r.view.Epoch:

@@ -105,9 +105,9 @@ func (r *holdingsRig) session(t *testing.T, proxy int, texts ...string) *pgtest.
 
 // waiter asks for a lock, and returns once the server has it waiting.
 func (r *holdingsRig) waiter(t *testing.T, key string) (granted chan error) {
-	c, granted := pgtest.Connect(t, r.DSN(1)), make(chan error, 1)
+	c, granted := r.patient(t, 1), make(chan error, 1)
 	go func() {
-		_, err := c.Must("Query select pg_advisory_lock(" + key + ")")
+		_, err := c.Exec(t.Context(), "select pg_advisory_lock("+key+")")
 		granted <- err
 	}()
 	testkit.Eventually(t, "the waiter waits", func() error {
@@ -243,11 +243,17 @@ func (r *holdingsRig) overtakenAfter(t *testing.T) {
 	wantFailure(t, holder, "select 1", "FATAL 08006")
 }
 
-func (r *holdingsRig) listener(t *testing.T, proxy int, channel string) *pgx.Conn {
+// patient returns a client that waits for a reply for as long as it is told to.
+func (r *holdingsRig) patient(t *testing.T, proxy int) *pgx.Conn {
 	conn, err := pgx.Connect(testkit.Context(t), r.DSN(proxy))
 	testkit.Must(t, err)
-	t.Cleanup(func() { conn.Close(context.Background()) })
-	_, err = conn.Exec(testkit.Context(t), "listen "+channel)
+	t.Cleanup(func() { conn.PgConn().Conn().Close() })
+	return conn
+}
+
+func (r *holdingsRig) listener(t *testing.T, proxy int, channel string) *pgx.Conn {
+	conn := r.patient(t, proxy)
+	_, err := conn.Exec(testkit.Context(t), "listen "+channel)
 	testkit.Must(t, err)
 	return conn
 }
@@ -318,7 +324,7 @@ func (r *holdingsRig) missedNotification(t *testing.T) {
 		}
 		listener, resume := r.session(t, 0, "listen "+cut.Tag), r.pauseFirstProxy(t)
 		cut.SeverCarriers()
-		pgtest.Exec(t, from, "select announce('"+cut.Tag+"')")
+		pgtest.Exec(t, from, "select announce('"+cut.Tag+"'); insert into log values ('so the commit waits for the standbys')")
 		r.KillPrimary(t)
 		resume()
 		if replies, _ := listener.Do("until ErrorResponse"); replies.Failure() != "FATAL 08006" {
