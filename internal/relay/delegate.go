@@ -124,7 +124,7 @@ func (d *delegate) overdue() bool {
 func isWholeResult(reply []byte) bool {
 	for msg := range wire.Messages(reply) {
 		switch reply = reply[len(msg):]; msg[0] {
-		case wire.ParseComplete, wire.BindComplete, wire.RowDescription, wire.DataRow:
+		case wire.ParseComplete, wire.BindComplete, wire.RowDescription, wire.NoData, wire.DataRow:
 		case wire.CommandComplete:
 			return slices.Equal(reply, readyAndIdle)
 		default:

@@ -79,3 +79,27 @@ func TestPromisesHoldWhenReplicasAnswerReadsInBlocks(t *testing.T) {
 		return w.finish()
 	})
 }
+
+// The committer stands still once the standbys have its commit, so only they show it.
+func TestABlockSeesOnThePrimaryWhatAReplicaHasShownIt(t *testing.T) {
+	const early = "a block saw a commit before the primary showed it"
+	seeded.Each(t, max(48, *seeded.Schedules/4), []string{early}, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+		w := newWorld(t, seed, seen)
+		w.blockReads, w.modes, w.replayDelay = true, false, 1
+		return stage(w, seed, func(w *world, a, b *client, _ int) {
+			a.do(readRow, begin, readRow)
+			row, until := b.newStatement(insertRow), w.now+hold/10
+			unshown := w.logCommit(w.newXID(), []write{{statement: row}}, false)
+			row.verdict, w.flushed = unknown, w.end()
+			w.when(func() bool { return w.now >= until }, func() { w.show(unshown) })
+			for i := range w.recent {
+				w.recent[i] = row
+			}
+			w.pass(100)
+			a.plan = [][]shape{{readRow}, {readRow}, {insertAside}, {readRow}, {commit}}
+			if w.pass(400); a.known[row] && !unshown.shown {
+				w.note(early)
+			}
+		})
+	})
+}
