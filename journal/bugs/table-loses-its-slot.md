@@ -1,7 +1,7 @@
 # A failover at the end of a table's first copy can leave it without rows
 
 Status: fixed
-Cases: `first_table_sync_hangs`, `table_sync_hangs_without_agent`, `busy_table_misses_changes`
+Cases: `first_table_sync_hangs`, `table_sync_hangs_without_agent`, `busy_table_misses_changes`, `recopy_loses_archived_rows`
 
 **Found by** the developers, by reading, and since reproduced.
 
@@ -54,6 +54,9 @@ A primary's agent looks every second for tables whose workers keep failing, so t
 
 With 200,000 rows, a writer on the publisher, the agent stopped and the worker terminated at the drop, the table was ready 1.0 to 1.6 s after the failover in four runs on 15 and 18, and equal to the publisher's.
 The copy of the slot is still tried first, since it never shows the table without its rows.
+
+**Wrong guess: that the publisher still has the rows.** A tester, a model, published only inserts, as for an archive, and purged a row on the publisher. The second copy lost it. It also gave new values to a serial column of the subscriber's own, so that a foreign key dangled.
+No release had that. A table is now copied again only if every kind of change and every stored column is published.
 
 **Limits.** [The manual](../../docs/operations.md#logical-subscriptions) lists the tables that the agent leaves alone, with an error. Nothing is deleted there, and the table never counts as ready.
 A row of the subscriber's that is exactly 2³² transactions older than one of the worker's would be taken for the worker's.

@@ -85,6 +85,8 @@ func checkImpact(t *testing.T, f report.Fault) {
 	switch {
 	case among(t, f.Name, unnoticed) && (f.Failovers > 0 || f.ReadErrors > 0):
 		t.Errorf("%s caused %d failovers, and %d errors for readers", f.Name, f.Failovers, f.ReadErrors)
+	case among(t, f.Name, unnoticed) && f.DroppedWithState > 0:
+		t.Errorf("%s ended %d sessions", f.Name, f.DroppedWithState)
 	case among(t, f.Name, decided) && (f.Failovers == 0 || f.ReadErrors+f.Errors["08007"]+f.Errors["57P03"] > 0):
 		t.Errorf("%s caused %d failovers, and the errors %v (%d for readers)", f.Name, f.Failovers, f.Errors, f.ReadErrors)
 	case f.Name == "switchover" && len(f.Errors) > 0:

@@ -40,6 +40,7 @@ const (
 	copiedQuery = `select to_json(t) from (
   select srrelid::regclass::text as table, nspname as schema, relname as name, relowner::regrole::text as owner, external_id as origin,
          srsubid::int8 as subscription, subpublications::text as publications, subslotname as source, greatest(remote_lsn, srsublsn) as whole,
+         array(select attname from pg_attribute where attrelid = srrelid and attnum > 0 and not attisdropped and attgenerated = '')::text as columns,
          format('pg_%s_sync_%s_%s', srsubid, srrelid, (system_identifier + 2::numeric ^ 64)::numeric(20) % (2::numeric ^ 64)::numeric(20)) as slot
     from pg_subscription_rel sr join pg_subscription s on s.oid = srsubid join pg_class c on c.oid = srrelid join pg_namespace n on n.oid = relnamespace,
          pg_control_system(), pg_replication_origin_status
@@ -51,6 +52,11 @@ const (
   pg_copy_logical_replication_slot(trial.slot_name, %s, false) copied`
 	findSlot  = `select slot_name, plugin from pg_replication_slots where slot_name = `
 	findTable = `select pubname, tablename from pg_publication_tables where pubname = any (%s) and schemaname = %s and tablename = %s`
+	// Added to findTable, this finds a publication from which a second copy need not bring back what the first has stored:
+	// it leaves out some kind of change, or one of those columns. Before version 15 there are no column lists.
+	isPartial = ` and not ((select pubinsert and pubupdate and pubdelete and pubtruncate from pg_publication p where p.pubname = pg_publication_tables.pubname)
+  and to_jsonb(%s::text[]) <@ coalesce(to_jsonb(pg_publication_tables) -> 'attnames', (select jsonb_agg(attname) from pg_attribute
+       where attrelid = format('%%I.%%I', schemaname, tablename)::regclass and attgenerated = '')))`
 )
 
 // copiedTable has had its first copy, and has not caught up.
@@ -59,6 +65,7 @@ type copiedTable struct {
 	Schema, Name string
 	Origin       string
 	Publications string // an array
+	Columns      string // the same, without the generated ones
 	Subscription uint32
 	Source, Slot string // the subscription's slot, and the table's
 	Whole        string // the position up to which it has all changes
@@ -150,7 +157,7 @@ func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) er
 func (t copiedTable) mend(ctx context.Context, config *pgx.ConnConfig, conn *pgx.Conn) (news string, err error) {
 	visit, cancel := context.WithTimeout(ctx, mendPatience)
 	defer cancel()
-	var found, copied, published bool
+	var found, copied, published, partial bool
 	err = visitPublisher(visit, config, t.Subscription, func(p *publisher) (err error) {
 		if found, err = p.any(visit, findSlot+literal(t.Slot)); found || err != nil {
 			return err
@@ -162,7 +169,10 @@ func (t copiedTable) mend(ctx context.Context, config *pgx.ConnConfig, conn *pgx
 		if copied, err = p.any(visit, fmt.Sprintf(copySlot, trial, literal(t.Whole), literal(t.Slot))); copied || err != nil {
 			return err
 		}
-		published, err = p.any(visit, fmt.Sprintf(findTable, literal(t.Publications), literal(t.Schema), literal(t.Name)))
+		publications := fmt.Sprintf(findTable, literal(t.Publications), literal(t.Schema), literal(t.Name))
+		if published, err = p.any(visit, publications); err == nil {
+			partial, err = p.any(visit, publications+fmt.Sprintf(isPartial, literal(t.Columns)))
+		}
 		return err
 	})
 	switch {
@@ -170,6 +180,8 @@ func (t copiedTable) mend(ctx context.Context, config *pgx.ConnConfig, conn *pgx
 		return "", err
 	case copied:
 		return "gave a subscription's table the slot that its last worker had dropped", nil
+	case partial:
+		err = errors.New("not all of its changes and columns are published")
 	case published:
 		err = t.undoCopy(context.WithoutCancel(ctx), conn)
 	default:

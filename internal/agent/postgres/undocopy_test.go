@@ -69,6 +69,8 @@ func TestATableThatHasMissedChangesIsCopiedAgainAndKeepsOtherRows(t *testing.T) 
 			make, undo, reason string
 		}{
 			{publisher, `alter publication feed drop table "it's"`, `alter publication feed add table "it's"`, "no longer published"},
+			{publisher, "alter publication feed set (publish = 'insert, update, truncate')", "alter publication feed set (publish = 'insert, update, delete, truncate')", "not all of its"},
+			{blocker, `alter table "it's" add own int default 7`, `alter table "it's" drop own`, "not all of its"},
 			{blocker, `alter table "it's" drop constraint key`, `alter table "it's" add primary key (id)`, "no unique index"},
 			{blocker, "create trigger t before update on part for each row execute function suppress_redundant_updates_trigger(); alter table part enable always trigger t",
 				"alter table part enable trigger t", "fires on a replica"},
