@@ -190,7 +190,7 @@ func (b *Backend) gotCheck(msg []byte) {
 		b.r.advance(db)
 	}
 	for i := 0; i < len(b.users); i++ {
-		if s := b.users[i]; s.w.wait == forReplies && s.w.pending == 0 {
+		if s := b.users[i]; s.w != nil && s.w.wait == forReplies && s.w.pending == 0 { // a pinned session may be idle
 			if s.wake(); s.backend != b {
 				i--
 			}

@@ -10,12 +10,12 @@ var most = map[string]counts{
 	"function read":   {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"single write":    {added: 2, packets: 2, rounds: 1},
 	"function write":  {added: 2, packets: 2, rounds: 1},
-	"TPC-B":           {added: 8, packets: 6, rounds: 5},
-	"ORM's block":     {added: 10, packets: 6, rounds: 3},
+	"TPC-B":           {added: 3, packets: 6, rounds: 5},
+	"ORM's block":     {added: 6, packets: 5, rounds: 3},
 	"row security":    {added: 6, packets: 4, rounds: 3},
-	"job queue":       {added: 5, packets: 3, rounds: 2},
-	"no row matched":  {added: 4, packets: 2, rounds: 1},
-	"read-only block": {added: 4, packets: 3, rounds: 2},
+	"job queue":       {added: 3, packets: 3, rounds: 2},
+	"no row matched":  {added: 3, packets: 2, rounds: 1},
+	"read-only block": {added: 3, packets: 3, rounds: 2},
 }
 
 const schema = `
