@@ -100,3 +100,21 @@ func TestEveryFunctionOfAnObjectsNameLooksItUp(t *testing.T) {
 		}
 	})
 }
+
+func TestANewEnumLabelAffectsWhatHidesAnInputsError(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, `create type mood as enum ('sad'); create table t (ok bool, m mood default json_value('"glad"', '$' returning mood))`)
+	var f follower
+	f.read(t, conn, Changes{All: true})
+	earlier := f.analyzer
+	execute(t, conn, "alter type mood add value 'glad'")
+	f.read(t, conn, Changes{All: true})
+	for _, text := range []string{
+		"insert into t default values", "insert into t (m) values (json_value($1::jsonb, '$' returning mood null on error))",
+		"insert into t (m) select m from json_table($1::jsonb, '$' columns (m mood))", "insert into t (ok, m) values (jsonb_populate_record_valid(null::t, $1), null)",
+	} {
+		if q := f.analyzer.Analyze([]byte(text), Lexing{}); !f.analyzer.Since(earlier).Affects(q, &q.Statements[0], func(string) bool { return true }) {
+			t.Errorf("%s is not affected", text)
+		}
+	}
+}

@@ -25,7 +25,7 @@ var isLookupType = func() map[uint32]bool {
 var (
 	lookupPrefixes = strings.Fields(`pg_ reg _reg to_reg acl _acl hash_acl makeaclitem has_ enum_ current_schema format_type oidvectortypes row_security_active
 		currval setval brin_ gin_clean_ currtid array_in record_in domain_in range_in multirange_in satisfies_hash_partition nameconcatoid
-		query_to_xml cursor_to_xml table_to_xml schema_to_xml database_to_xml ts_parse ts_token_type`)
+		query_to_xml cursor_to_xml table_to_xml schema_to_xml database_to_xml ts_parse ts_token_type jsonb_populate_record_valid`)
 	plainPrefixes = strings.Fields(`regexp_ regr_ pg_advisory_ pg_try_advisory_ pg_notify pg_sleep pg_current_ pg_backend_pid pg_trigger_depth
 		pg_logical_emit_message pg_column_size pg_lsn pg_snapshot pg_is_in_recovery pg_catalog`)
 )
@@ -77,6 +77,8 @@ func (w *walker) noteWords(node any) {
 	switch n := node.(type) {
 	case *pg.A_Const:
 		return
+	case *pg.JsonFuncExpr, *pg.JsonTable:
+		w.use(looksUpNames)
 	case *pg.String:
 		word = n.Sval
 	case *pg.RangeVar:

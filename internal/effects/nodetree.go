@@ -139,6 +139,8 @@ func (r *treeReader) object() treeNode {
 			call := &r.loader.node(r.node).Calls[n.args[0].call-1]
 			call.Lenient = argumentsMatter[call.Name] == getsSetting
 		}
+	case "JSONEXPR":
+		r.link(r.node, looksUpNames) // as in a statement's text
 	case "SETTODEFAULT":
 		r.defaults = true
 	case "QUERY":

@@ -106,6 +106,8 @@ func (w *walker) expression(node any) {
 		} else if n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
 			w.use(looksUpNames)
 		}
+	case *pg.JsonFuncExpr, *pg.JsonTable:
+		w.use(looksUpNames) // ON ERROR can hide that an enum lacked a label
 	case *pg.InferClause:
 		if n.Conname != "" {
 			w.use(looksUpNames)
