@@ -52,4 +52,6 @@ Those rows stay because the product does not meet the strict form, because that 
 | None | `putOffALoss` | Restored | It is gone, since a lost block keeps its savepoints |
 | ac1669f | No lone `RELEASE` in `errors-and-savepoints` | Restored | It must succeed, and the next statement must get the 40001 |
 | None | In `deferred-new`, a direct connection can see the commit early | Narrower | The trigger itself turns the wait off. To fire it earlier [gave wrong errors](bugs/own-deferred-trigger-run-early.md). No client of a proxy sees it |
-| None | In `TestClientsWorkAcrossAFailover`, every driver makes its tables before any opens the block that is interrupted | Narrower | The old test was right, and commit 72a1acf passes it. [Unrelated DDL now bars a replay](replay-basis.md#what-it-costs), so most drivers got 40001. The checks are the same. This verdict is that of the model that made the change |
+| b21374e | In `TestClientsWorkAcrossAFailover`, every driver made its tables before any opened the block that is interrupted | Restored | [Unrelated DDL no longer bars a replay](narrower-refusals.md) |
+| None | `a-count-was-not-shown` lets a replay be tried | As strict | It must still get 40001 and store nothing. Its [guard](narrower-refusals.md#by-row) now finds the new row |
+| None | `TestALevelRaisedByAReloadIsNotReplayed` sends a query before its `COMMIT` | As strict | The `COMMIT` of a block that has only read is now acknowledged |

@@ -1,6 +1,6 @@
 # One owner for whether a transaction may be replayed
 
-**Decision.** `replay.Basis` records what the first run depended on, and every refusal is a typed `replay.Cause`. Any change to the database's schema bars the replay of a write that its client has been answered for.
+**Decision.** `replay.Basis` records what the first run depended on, and every refusal is a typed `replay.Cause`. At first any change to the database's schema barred the replay of a write, as told below. [That has since been narrowed](narrower-refusals.md).
 
 ## The problem
 

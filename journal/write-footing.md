@@ -3,7 +3,7 @@
 **Decision.** The analysis says what each write rests on, its *footing*. One that rests on its own rows is replayed as before. One that rests on other rows is replayed only if
 the surviving log has no commit that it did not see. One that rests on chance is not replayed.
 
-The code now calls that its `Dependency`: on its own rows, on other rows, or on chance.
+Commits now [count only for the tables that were read](narrower-refusals.md). The code calls that its `Dependency`: on its own rows, on other rows, or on chance.
 
 ## The problem
 
