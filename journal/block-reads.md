@@ -18,6 +18,21 @@ A block of sysbench's 14 reads costs the primary about 2 ms while the standbys i
 The block needs two backends at once. In place of a second attempt within the session, a *delegate*, which is a session of the proxy's own, runs each read as any other, and the block takes only a whole and successful reply.
 So the proofs of P6 and P7 are not written twice, and after any trouble the primary runs the read. An ORM's single read needs no rule, since a table's first read never moves.
 
+## What it gains and costs
+
+[`measure.py`](../experiments/block-reads): PostgreSQL 18 as 1+2, 32 backends, on three cores of a busy machine. The primary has one, both standbys one, and the proxy shares the third with `pgbench`.
+Off, then on. Medians of three alternating runs of 2 s with 64 clients, and one run with two. CPU is in µs for a block, agents included.
+
+| | Blocks a second | Primary | Standbys | Proxy |
+|---|---|---|---|---|
+| 14 reads, 64 clients | 624, 562 | 1,366, 855 | 325, 983 | 813, 927 |
+| And four writes | 481, 436 | 1,826, 1,410 | 622, 1,358 | 995, 1,116 |
+| 14 reads, 2 clients | 514, 228 | 1,245, 2,293 | 604, 2,941 | 1,151, 1,996 |
+| And four writes | 309, 168 | 2,326, 3,443 | 1,193, 3,638 | 1,615, 2,927 |
+
+Replicas answered 12 or 13 of the 14 reads. With many clients a core of the primary does 1.6 and 1.3 times the work. The rate did not rise, and this rig has no core to spare for the moved reads;
+an earlier single run under more noise gave 203 and 428. So the aims of 2 and 1.4 times PgBouncer are not shown. With few clients it loses on every count, since few reads share a frontier request. That is why it is off.
+
 ## Choosing by itself failed
 
 We meant to turn it on only while that pays. [`balance.go`](../experiments/block-reads/balance.go) sent one read in 64 to a replica, and more while those were answered sooner.
@@ -28,3 +43,8 @@ The replicas are quicker only once nearly all reads have moved. A trial of every
 
 - **That a delegate could queue as any read does.** The blocks held the whole share, each waited 250 ms for a replica's backend, and none ended to free one: 19 blocks a second. It now queues for `replica_wait`, and only while the replicas' line has room.
 - **That it could share its statement's shape.** The pool charges a block's time to its first statement. That shape became slow, so its reads were passed over, which kept the blocks slow: 4 of 13 reads moved, at half the rate of none.
+
+## How we know that it is right
+
+The simulation plays reading blocks among all its other traffic and faults, and `TestReplicasAnswerReadsWithinBlocks` compares them with a direct connection. Each of 15 mutants in `test/mutants` is caught.
+One survived at first: it let a block's next statement run on the primary before that showed what a replica had. It now has a scene of its own.

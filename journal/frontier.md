@@ -44,6 +44,34 @@ to 2,100-3,700, and its samples from 740-1,170 to 290-650. Resting 300 µs betwe
 ([`paced-samples.patch`](../experiments/replica-reads)) halved the samples again. That saved about 0.06 of a core, on a rig too
 noisy to show what it cost in latency, so it is not in the product.
 
+## Spacing the requests of reads
+
+A request still cost the primary's host about 210 µs on a busy machine, 130 of them in the agent, and a proxy asked back to back. The agent's profile had 33% in system calls, 21% in Go's scheduler, and 22% in its monitor thread, which each call wakes.
+
+| Option | Verdict |
+|---|---|
+| Use a position that is up to a millisecond old, and delay each acknowledgement as much | Argued only. It rests on clocks, and a direct connection's commit is not delayed |
+| The agent rests between samples | Built earlier. It still reads and answers every request |
+| One budget of 1,000 requests a second for the fleet | Argued only. Twelve proxies would each wait 12 ms |
+| **Each proxy waits 0.75 ms, and 0.25 ms for each busy proxy** | Chosen. That is 1,000 a second for one, 2,300 for four, 3,200 for twelve, and never 4,000 |
+| **Raw system calls on the agent's sockets** | Chosen too. By itself it takes 18% off the agent, as the row for four clients shows |
+
+Waiting gains nothing once every reader waits, so the gap shrinks while fewer than 16 are yet to come. Many proxies with a few eager clients each can therefore pass the bound. Four unused gaps can be saved up, so a light load does not wait.
+
+[`measure.py`](../experiments/frontier-cost): PostgreSQL 18 as 1+2, everything on three cores of a machine at a load of 60. Before, then after; medians of three alternating runs of 2 s. The latencies are mostly queueing for those cores.
+
+| Proxies, clients | Reads a second | A read, ms | Requests a second | The agent, % of a core | Its sessions |
+|---|---|---|---|---|---|
+| Idle | | | 47, 46 | 10.3, 9.0 | 6.0, 5.7 |
+| 1, 4 | 3,979, 4,151 | 1.00, 0.96 | 2,129, 2,198 | 37.3, 30.4 | 22.4, 22.9 |
+| 1, 64 | 20,806, 21,125 | 3.08, 3.03 | 1,045, 863 | 22.6, 17.5 | 14.8, 13.8 |
+| 1, 64 | 5,000 | 2.28, 2.33 | 1,587, 837 | 29.6, 19.2 | 18.6, 14.7 |
+| 4, 128 | 5,000 | 8.11, 7.01 | 1,953, 1,664 | 29.9, 25.4 | 18.9, 18.4 |
+| 1, 64, beside 100 writes a second | 4,000 | 3.22, 3.32 | 1,231, 857 | 29.7, 21.5 | 19.9, 17.2 |
+| 4, 128, beside those | 4,000 | 3.33, 3.67 | 3,406, 1,855 | 35.6, 26.0 | 23.0, 20.0 |
+
+The idle cost is nearly as it was. Half of it is the runtime's waking for many small timers: the status poll, the watches for DDL and the heartbeats. They set how soon a failure or a change is found, and were left alone.
+
 ## Rules that turned out to be needed
 
 - **Safe is a running maximum.** When a standby acknowledges and dies, the quorum's position in the view drops.
