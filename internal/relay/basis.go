@@ -86,6 +86,7 @@ func (s *Session) dependsOnServers(st *effects.Statement, name string) bool {
 //
 // A new primary can take far longer to read its catalog than a replay takes, and the fleet waits for the replays' locks.
 // So a replay waits for the catalog only after its last statement, and by then it no longer counts as behind.
+// One whose replies differ still does, since it may run again and keep more generated values.
 func (s *Session) skipsCatalog() bool {
 	const ready = wire.HeaderSize + 1 // which the proxy is yet to add
 	w := s.w
@@ -93,7 +94,7 @@ func (s *Session) skipsCatalog() bool {
 		return false
 	}
 	left := w.journal.Unverified() - w.out.Len() // of what its client has had
-	if left == ready || left <= 0 {
+	if (left == ready || left <= 0) && w.journal.WouldVerify(wire.AppendReady(slices.Clip(w.out.Bytes()), w.backendStatus)) {
 		w.caughtUp = s.r.frontier.Ticket()
 	}
 	return left > ready

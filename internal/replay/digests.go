@@ -67,6 +67,13 @@ func (d *digests) Verify(p []byte) (matched int, ok bool) {
 	return matched, true
 }
 
+// WouldVerify reports whether Verify would accept that output, and changes nothing.
+func (d *digests) WouldVerify(p []byte) bool {
+	trial := *d
+	_, ok := trial.Verify(p)
+	return ok
+}
+
 // Told reports whether the client has been given anything.
 func (d *digests) Told() bool { return len(d.marks) > 0 }
 
