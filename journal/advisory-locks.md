@@ -74,3 +74,10 @@ A commit that survived while its notification was still waiting for the standbys
 
 A pin under 2 s old is most likely within one web request, so its session may go on during the drain, and is waited for. That ends 4 s after the first attempt, so that a stream of new pins cannot put a switchover off for ever.
 A request that only waits for an advisory lock no longer counts as running.
+
+MediaWiki keeps a block open while it writes to its cache on a second connection, often through another proxy. Holding all traffic for longer could never end such a block. So the first half of the long attempt holds only new blocks throughout, and the rest in pulses.
+
+## What we got wrong
+
+- A proxy that had been paused heard of the new epoch before it read its holder's FATAL, closed that connection unread, and took the lock again. It now reads on until the claim is settled.
+- A login that a change of epoch cut short was in no report, and looked like a direct connection. That is our reading of one needless refusal; we did not reproduce it.

@@ -18,6 +18,10 @@ const (
 	drainWindow     = 150 * time.Millisecond
 	longDrainWindow = 4 * time.Second // well within what a statement may wait
 	drainRest       = 500 * time.Millisecond
+	// An application may finish a block only after a statement on another connection. So the long attempt begins in
+	// pulses. Between them proxies let single statements through, and still hold new blocks.
+	pulsedDrainWindow         = longDrainWindow / 2
+	drainPulse, betweenPulses = 60 * time.Millisecond, 30 * time.Millisecond
 	// nearEnough is the replay backlog with which a successor may begin.
 	nearEnough = 4 << 20
 	// successorPatience is how long a switchover to any standby holds out for the named successor.
@@ -134,14 +138,28 @@ func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window tim
 	}
 	ctx, cancel := context.WithTimeout(ctx, window)
 	defer cancel()
-	a.published.drain(epoch)
-	if err := a.control.WaitDrained(ctx); err != nil {
+	if err := a.drain(ctx, epoch, window == longDrainWindow); err != nil {
 		return "", errors.New("running transactions did not finish")
 	}
 	if _, err := a.database.Barrier(ctx); err != nil {
 		return "", fmt.Errorf("no commit reached the standbys: %w", err)
 	}
 	return a.awaitSuccessor(ctx, to, 0)
+}
+
+func (a *Agent) drain(ctx context.Context, epoch uint64, inPulses bool) error {
+	began := time.Now()
+	for a.published.drain(epoch); inPulses && time.Since(began) < pulsedDrainWindow; a.published.drain(epoch) {
+		pulse, cancel := context.WithTimeout(ctx, drainPulse)
+		err := a.control.WaitDrained(pulse)
+		if cancel(); err == nil {
+			return nil
+		}
+		if a.published.drain(0); wait.Sleep(ctx, betweenPulses) != nil {
+			return err
+		}
+	}
+	return a.control.WaitDrained(ctx)
 }
 
 // awaitSuccessor waits until the named standby, or any voter, has flushed the

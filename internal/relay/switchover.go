@@ -12,10 +12,12 @@ import (
 
 const (
 	briefPin = 2 * time.Second
-	// pinPatience is counted from a switchover's first attempt. It ends within the one long attempt that the agent makes.
+	// pinPatience is counted from a switchover's first attempt. It ends within the first long attempt that the agent makes.
 	pinPatience = 4 * time.Second
 	// attemptsApart is more than the time between the attempts of one switchover.
 	attemptsApart = 2 * time.Second
+	// pulsesApart is more than the time for which the agent lets single statements through within an attempt.
+	pulsesApart = 100 * time.Millisecond
 	// hubPatience is how long a hub gets to learn that it has had every notification.
 	hubPatience = 30 * time.Millisecond
 )
@@ -54,6 +56,12 @@ func (r *Relay) drain() bool {
 		}
 	}
 	return heardAll || r.now-d.idleSince > hubPatience
+}
+
+// awaitsNextPulse reports whether the session would begin a block while a switchover is only letting the open ones finish.
+func (s *Session) awaitsNextPulse() bool {
+	r, d := s.r, &s.r.switchover
+	return s.w.block && d.epoch == r.view.Epoch && r.now-d.last < pulsesApart
 }
 
 // mayFinish reports whether the session has a pin that a switchover waits for.

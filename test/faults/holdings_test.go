@@ -62,6 +62,7 @@ func TestHolderAndListenerRideThroughTenCrashes(t *testing.T) {
 		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
 		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
 		holdingsStep{"a switchover", (*holdingsRig).switchover},
+		holdingsStep{"one under blocks that wait for a second connection", (*holdingsRig).twoConnections},
 	)
 }
 
@@ -331,6 +332,31 @@ func (r *holdingsRig) missedNotification(t *testing.T) {
 			t.Errorf("direct is %v, and the listener got\n%s", direct, replies)
 		}
 	}
+}
+
+// The blocks overlap, so that there is no moment without one.
+func (r *holdingsRig) twoConnections(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var users sync.WaitGroup
+	for i := range 6 {
+		main, cache := r.session(t, i%2, "begin", "insert into log values ('page')"), r.session(t, 1-i%2)
+		users.Go(func() {
+			for ctx.Err() == nil {
+				_, err := cache.Must(strings.Repeat("Query insert into log select pg_sleep(0.01) | ", 5+i) + "Query select 1")
+				if err == nil {
+					_, err = main.Must("Query commit | Query begin | Query insert into log values ('page')")
+				}
+				if err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	err := r.Switchover(testkit.Context(t), "")
+	stop()
+	users.Wait()
+	testkit.Must(t, err)
 }
 
 func (r *holdingsRig) switchover(t *testing.T) {
