@@ -303,6 +303,9 @@ func (s *Session) execute(msg []byte) {
 		}
 	}
 	lock := s.lockStepOf(stmts, bound.bind)
+	if lock != nil && lock.calls != nil && bound.sent {
+		lock = nil // the first Execute has made its calls
+	}
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}

@@ -124,7 +124,7 @@ func (r *holdingsRig) idleHolders(t *testing.T) {
 	many := r.session(t, 0, "select pg_advisory_lock(-1)", "select pg_try_advisory_lock('-1'), pg_advisory_lock_shared(2)",
 		"select pg_advisory_lock(-3, -4); select pg_try_advisory_lock_shared(2); select pg_advisory_lock(-1)", "select pg_advisory_unlock(-1)",
 		"begin", "select pg_advisory_lock(hashtext('rolled back'))", "rollback")
-	_, err := many.Must("Run select pg_advisory_lock($1, $2) <- -3 0xfffffffc | Sync")
+	_, err := many.Must("Parse - select pg_advisory_lock($1, $2) | Bind - - -3 0xfffffffc | Execute - 1 | Execute - 1 | Sync")
 	testkit.Must(t, err)
 	leader, job := r.session(t, 1, "select pg_advisory_lock(5)"), r.session(t, 1, "select n from counter where pg_try_advisory_lock(n + 6) limit 1")
 	wantRow(t, many, "select pg_try_advisory_lock(abs(5))", "f")
