@@ -49,12 +49,16 @@ func (w *walker) listTable(schema, name string) {
 }
 
 // mayConvertTo notes a type. Those of time take a text 'now' or 'today', which may come from a column, for the transaction's.
+// A user's type or a row may contain one.
 func (w *walker) mayConvertTo(name string) {
-	switch name {
-	case "date", "time", "timetz", "timestamp", "timestamptz", "daterange", "tsrange", "tstzrange":
+	element := strings.TrimPrefix(name, "_")
+	if convertsTimes[element] || len(w.catalog.named(name).types)+len(w.catalog.named(element).types)+len(w.catalog.named(element).relations) > 0 {
 		w.top.Detachable = false
 	}
 }
+
+var convertsTimes = setOf(`date time timetz timestamp timestamptz daterange tsrange tstzrange datemultirange tsmultirange tstzmultirange
+	json_populate_record json_populate_recordset jsonb_populate_record jsonb_populate_recordset`)
 
 // settleTables comes when the rest of the statement is known.
 func (w *walker) settleTables(s *Statement) {

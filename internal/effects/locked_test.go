@@ -20,6 +20,12 @@ const locks = `select id from counters where id = $1 -> counters
 	select who::text::timestamptz from members -> + members
 	select cast(who::text as date) from members -> + members
 	select date(who::text) from only members -> + members
+	select who::text::stamp from members -> + members
+	select who::text::public.stamp from members -> + members
+	select who::text::pg_catalog.date from members -> + members
+	select who::text::_timestamptz from members -> + members
+	select who::text::orders from members -> + members
+	select jsonb_populate_record(c, $1) from counters c -> + counters
 	select * from events -> + events
 	select * from early -> early
 	select * from elder -> + elder
@@ -36,7 +42,7 @@ const locks = `select id from counters where id = $1 -> counters
 func TestWhichTablesAReadLocks(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
-		execute(t, conn, tablesSchema)
+		execute(t, conn, tablesSchema+"; create domain stamp as timestamptz")
 		a := AnalyzerOf(t, load(t, conn))
 		for line := range strings.Lines(locks) {
 			text, want, _ := strings.Cut(strings.TrimSpace(line), " -> ")

@@ -182,7 +182,7 @@ func (r *plainReader) readName(place *uint8) bool {
 		return false
 	}
 	meaning, qualified, called := cueNone, r.is(r.before, "."), r.is(r.ahead, "(")
-	if called || r.is(r.before, ":", "::", "as") {
+	if called || qualified || r.is(r.before, ":", "::", "as") {
 		r.mayConvertTo(string(name))
 	}
 	if r.token.kind == tokenWord && !qualified {
