@@ -38,7 +38,7 @@ Whatever the interrupted transactions had been answered, they held together on t
 A replay may commit if nobody can have had its locks, either before the fork or after it.
 
 **After the fork: the gate.** An epoch begins with a flag in the frontier, under which proxies send only replays and proven reads. The primary's agent lifts it when
-every linked proxy has said that it has caught up. Limits run only from when some work is waiting: 250 ms for a proxy that is silent, and 1 s for one that keeps asking.
+every linked proxy has said that it has caught up. Limits run only from when some work is waiting: 250 ms for a proxy that is silent, and 1 s for one that keeps asking. That second [now counts from the last replay that caught up](real-applications.md#late-replays), up to 5 s.
 A proxy learns that it was in time from an answer to a request that it sent after catching up, and that arrived before the gate was lifted. No clock is part of that proof.
 The answer names the epoch that came before, so a proxy that slept through a whole one is refused. An agent that has restarted cannot know, and vouches for nothing.
 

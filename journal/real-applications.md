@@ -1,0 +1,54 @@
+# Measuring with real programs
+
+**Decision.** `scripts/applications` runs thirteen programs behind a recorder on the wire, and counts without asking the proxy. [The manual](../docs/performance.md#real-programs) has the method and the figures.
+
+## The problem
+
+We wrote the drill's traffic, so it has the habits that we thought of. A first trial of six web applications saved 45 of 179 transactions that had written. Nobody else could repeat it, and its users seldom shared rows.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| How to interrupt 100 transactions of each | Crash at random | In the first trial a crash hit one to five transactions of a web application, reads included |
+| | **Stop blocks at a random statement just before** | About 30 crashes. Blocks stay open longer, so more of them conflict, and few are hit within their commit |
+| Had another client changed what it read? | Any commit to the same table | Only argued. It would excuse nearly every failure |
+| | Run its reads again in a snapshot on a standby | Failed: the election ended those sessions |
+| | **Run them again there, while all messages wait** | 5 were set apart beside 1,752 that count. A read of a table that the block had written is not checked, and the standby can lag |
+| How to run any build | Write its configuration with this tree's code | Failed: 72a1acf refused a newer key |
+| | **Its own `up`, `status` and `switchover`** | Works for both builds |
+
+The audit's first finding, 29 wrong ids in River, was ours. River logs to standard output, which shifted the answers by a line.
+
+## What each change gained
+
+Single runs on 5 starved cores. Other changes came between them too.
+
+| Commit | New since the row above | Rescued | What was left |
+|---|---|---|---|
+| 72a1acf | | 635 of 2,096; 11 to 69% of a program's | Generated values, writes that rest on other rows, advisory locks |
+| f92e23e | Only commits to the tables that were read count | 10 to 77% | Most of those transactions had seen an id too |
+| 52fcb1f | [Generated values are kept](generated-values.md) | 19 to 86% | A quarter of all were late. Advisory locks |
+| a1ccd3f | Locks are taken again, and work waits while replays catch up | 100%, but Gitea 91% and River 92% | Both read a busy table by key |
+| c07cf6d | Only rows that a condition accepts count, and replays do not wait for the catalog | 97 to 100%, but River 61% | See below |
+| 68e2745 | A replay that differs is still behind | 1,748 of 1,752 | 4 of PDO's, with `locks_lost` |
+
+## Late replays
+
+With three programs the replays took 70 to 185 ms. With thirteen they reached [the limit of 1 s](replay-order.md) in 32 of 34 crashes. We first blamed the load, made users pause 1 s in place of 0.3 s,
+and lowered the programs' priority. That halved the share that was late, until kept values let more replays run to their end.
+
+A proxy now says when fewer of its replays are behind, and the second counts from then, up to 5 s. One that is stuck still costs 1 s. That alone left none of about 1,100 late, and other writes waited 1.3 to 2.3 s.
+With replays not waiting for the catalog as well, they waited 0.7 to 1.9 s.
+
+That second change took a replay to have caught up once its replies had the right length. But an upsert's id is kept only on a second attempt, which a replay that has its locks back may not make.
+River lost 59 of 152. The replies are now compared first. Only this benchmark has shown that fault; no test in CI forces it.
+
+## Switchovers
+
+None failed a request. But 72a1acf refused 1 of 10 after 30 s, and f739046 refused 4, with waits of over 4 s. `SHOW CLIENTS` had MediaWiki's sessions idle in a transaction while others of its sessions were held:
+a request uses a second connection for its cache.
+
+## With no fault
+
+On 7ce6ea7, with programs, servers and proxies on the same 5 cores, medians of five runs of 1.5 s gave these shares of the direct rate: PDO 18%, River 22%, Sequelize 37%, Rails 40%, Django's admin 56% and Miniflux 109%.
