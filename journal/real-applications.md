@@ -14,7 +14,7 @@ We wrote the drill's traffic, so it has the habits that we thought of. A first t
 | | **Stop blocks at a random statement just before** | About 30 crashes. Blocks stay open longer, so more of them conflict, and few are hit within their commit |
 | Had another client changed what it read? | Any commit to the same table | Only argued. It would excuse nearly every failure |
 | | Run its reads again in a snapshot on a standby | Failed: the election ended those sessions |
-| | **Run them again there, while all messages wait** | 5 were set apart beside 1,752 that count. A read of a table that the block had written is not checked, and the standby can lag |
+| | **Run them again there, while all messages wait** | 5 were set apart beside 1,752 that count. A read of a table that the block had written is not checked, and the standby can lag. Two that were rescued also differed, by just their own updates |
 | How to run any build | Write its configuration with this tree's code | Failed: 72a1acf refused a newer key |
 | | **Its own `up`, `status` and `switchover`** | Works for both builds |
 
@@ -47,7 +47,7 @@ River lost 59 of 152. The replies are now compared first. Only this benchmark ha
 ## Switchovers
 
 None failed a request. But 72a1acf refused 1 of 10 after 30 s, and f739046 refused 4, with waits of over 4 s. `SHOW CLIENTS` had MediaWiki's sessions idle in a transaction while others of its sessions were held:
-a request uses a second connection for its cache.
+a request uses a second connection for its cache. 791f721 allows for that, and still refused 2 on starved cores. We have not found why.
 
 ## With no fault
 
