@@ -24,6 +24,12 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 		}
 	}
 	discards := b.plans.admit(s, stmts, bind)
+	if s.w.givenAll && !s.class.db.analyzer.Builtin() { // nothing of the proxy's may run later
+		discards = true
+		for of := range b.plans.under {
+			b.plans.under[of] = choice{unknownChoice, s}
+		}
+	}
 	kept, borrows := needed, s.borrows(needed, stmts)
 	if borrows {
 		kept = &s.r.kept
