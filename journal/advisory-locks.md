@@ -81,4 +81,4 @@ MediaWiki keeps a block open while it writes to its cache on a second connection
 
 - A proxy that had been paused heard of the new epoch before it read its holder's FATAL, closed that connection unread, and took the lock again. It now reads on until the claim is settled.
 - A second Execute of a portal counted its calls again, so a lock came back with the wrong count.
-- A login that a change of epoch cut short was in no report, and looked like a direct connection. That is our reading of one needless refusal; we did not reproduce it.
+- A backend that was closed within moments of its login was in no report, and looked like a direct connection. Reports now keep each closed one for 100 ms. That is our reading of three needless refusals.

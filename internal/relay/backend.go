@@ -93,11 +93,9 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	for name, value := range g.Parameters {
 		b.report(name, value)
 	}
-	if b.State != pool.Dialing || b.standby != b.replica {
-		r.usage.brief = append(r.usage.brief, briefLogin{b.id, r.now})
-	}
 	switch {
 	case b.State != pool.Dialing:
+		b.keepInReports()
 		link.Close()
 	case b.standby != b.replica:
 		b.Node.Rest(r.now + dialRetry)

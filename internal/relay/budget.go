@@ -21,10 +21,16 @@ type usage struct {
 	brief []briefLogin
 }
 
-// briefLogin is a backend that was closed as soon as it opened. Its agent would take it for a direct connection if no report had it.
+// briefLogin is a backend that has just been closed, perhaps as soon as it opened. Its agent would take it for a direct connection if no report had it.
 type briefLogin struct {
 	id control.Backend
 	at time.Duration
+}
+
+func (b *Backend) keepInReports() {
+	if u := &b.r.usage; b.id.PID != 0 {
+		u.brief = append(u.brief, briefLogin{b.id, b.r.now})
+	}
 }
 
 func (r *Relay) report() {

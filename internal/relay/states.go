@@ -63,6 +63,7 @@ func (b *Backend) retire() {
 	if b.State >= pool.Closing {
 		return
 	}
+	b.keepInReports()
 	b.parting = parting{b.r.now, b.mayHoldLocks()}
 	b.enter(pool.Closing)
 	b.r.reserve(&b.reserved, 0)
