@@ -62,6 +62,9 @@ No record of that exists anywhere, and no data shows it.
 Proxies wait at the gate. Direct connections cannot be kept out: they log in as the same roles from the same hosts as the proxies do. So the agent lists its server's sessions and counts of logins when it votes,
 and again after the retake. Every session that was at work must be a proxy's or an agent's, and every login must be accounted for. One that came and went shows as a login too many.
 
+That count is the weak part. A backend that finds the statistics locked adds its login later, and a visitor that came and went in just that failover would make the sum right again.
+On a loaded machine the count has also been off with no direct connection, in 1 of over 100 crashes, which ends the holders. We have not found why. The agent's log gives the difference as `unknown_logins`.
+
 ## Listeners
 
 A hub notes the xid of the last transaction that it has heard from, which the proxy's closing notification now carries. Notifications arrive in the order of their commits. For those that have none, from triggers and

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -126,29 +127,29 @@ func (c *claims) Undisturbed(ctx context.Context, database string) (bool, error)
 		return false, nil
 	}
 	var active []uint32
-	for counted := false; ; {
-		if !counted {
+	for unknown := int64(-1); ; {
+		if unknown != 0 {
 			now, _, err := c.samples.Ask(ctx, struct{}{})
 			if err != nil {
 				return false, err
 			}
-			active, counted = now.since(before, database)
+			active, unknown = now.since(before, database)
 		}
 		_, fleet := t.attendance.read()
 		active = slices.DeleteFunc(active, func(pid uint32) bool { return fleet[pid] != "" || t.fleet.hasBackend(pid) })
-		if counted && len(active) == 0 {
+		if unknown == 0 && len(active) == 0 {
 			return true, nil
 		}
 		if time.Now().After(due) || wait.Sleep(ctx, 2*time.Millisecond) != nil {
-			t.log.Info("a direct connection may have come before a holder of advisory locks", "database", database, "pids", active, "unknown_logins", !counted)
+			t.log.Info("a direct connection may have come before a holder of advisory locks", "database", database, "pids", active, "unknown_logins", unknown)
 			return false, nil
 		}
 	}
 }
 
 // since lists the sessions of a database, other than agents', that may have done anything since an earlier time.
-// It returns false if others may have come and gone.
-func (now *Attendance) since(before *Attendance, database string) (active []uint32, complete bool) {
+// Unless unknown is zero, others may have come and gone. It is negative if the count of logins lags.
+func (now *Attendance) since(before *Attendance, database string) (active []uint32, unknown int64) {
 	logins := before.Logins[database]
 	for pid, s := range now.Sessions {
 		was, stayed := before.Sessions[pid]
@@ -169,5 +170,8 @@ func (now *Attendance) since(before *Attendance, database string) (active []uint
 			logins.Count++
 		}
 	}
-	return active, logins == now.Logins[database]
+	if logins.Since != now.Logins[database].Since {
+		return active, math.MaxInt64
+	}
+	return active, now.Logins[database].Count - logins.Count
 }

@@ -28,8 +28,8 @@ func TestEveryDirectConnectionShowsInTheAttendance(t *testing.T) {
 	} {
 		now := Attendance{Sessions: maps.Clone(before.Sessions), Logins: maps.Clone(before.Logins), Known: maps.Clone(before.Known)}
 		c.change(&now)
-		if active, complete := now.since(&before, "d"); !slices.Equal(active, c.active) || complete != c.complete {
-			t.Errorf("if one %s, got %v, %v", name, active, complete)
+		if active, unknown := now.since(&before, "d"); !slices.Equal(active, c.active) || (unknown == 0) != c.complete {
+			t.Errorf("if one %s, got %v, %v", name, active, unknown)
 		}
 	}
 }
