@@ -43,3 +43,8 @@ Our first two tries changed nothing, because they hooked the last of three place
 ## What is not covered
 
 A direct connection to the new primary does not wait for the replays. Its commits count up to the epoch's first barrier, and not after. Other replays cannot commit before the wait is over.
+
+## Starting repeatable read afresh
+
+A repeatable-read transaction whose client had seen only `BEGIN` and `SET` was started again, since that client knows nothing of a snapshot. The cut tests then saw its first `INSERT` on two connections.
+P4 says that such transactions are never replayed, so this was taken out. The acknowledgement of a block that has only read stays.

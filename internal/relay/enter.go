@@ -66,7 +66,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.failBlock()
 			return false
 		}
-		if w.ran && w.snapshot && !w.onlyReads && !w.basis.Fresh() {
+		if w.ran && w.snapshot && !w.onlyReads {
 			s.fail(errNotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}

@@ -94,9 +94,7 @@ func (w *work) noteReplyTo(e *expect) {
 // noteLocksShown follows output that a client has been given for the first time.
 func (s *Session) noteLocksShown() {
 	w := s.w
-	if s.foreseeLoss(); w.queried || w.flags&effects.Writes != 0 {
-		w.basis.Queried()
-	}
+	s.foreseeLoss()
 	if w.inFlight && w.takenSince { // by a Flush, or in the first part of a result
 		w.atRisk, w.inSavepoint = true, w.inSavepoint || w.delta.HasSavepoint()
 	}

@@ -11,8 +11,6 @@ func TestWhatOfARepeatableReadBlockOutlivesAFailover(t *testing.T) {
 		before     []string
 		next, want string
 	}{
-		{[]string{begin}, insertRow, ""},
-		{[]string{"begin", level, set}, insertRow, ""},
 		{[]string{begin, readCount}, "commit", ""},
 		{[]string{"begin", level, readCount}, "commit", ""},
 		{[]string{begin, readCount}, readCount, codeSerialization},

@@ -15,7 +15,6 @@ type Basis struct {
 	lockEpoch  uint64             // in which it last had them
 	dependency effects.Dependency // the weakest of the writes that its client has been answered for
 
-	queried   bool // see Fresh
 	began     bool
 	first     Environment // of its first statement that is more than a read
 	computes  bool        // code has given a setting its value, which no reply need show
@@ -71,16 +70,7 @@ func (b *Basis) Bar(r Run) Cause {
 }
 
 // Refusal says why a replay may not start now.
-func (b *Basis) Refusal(r Run) Cause {
-	r.Snapshot = r.Snapshot && b.queried
-	return cmp.Or(b.Bar(r), b.LockRefusal())
-}
-
-// Queried notes that the client may have been answered for more than BEGIN and SET.
-func (b *Basis) Queried() { b.queried = true }
-
-// Fresh reports whether it has not. It then knows nothing of any snapshot, so the transaction can start again at any isolation level.
-func (b *Basis) Fresh() bool { return !b.queried }
+func (b *Basis) Refusal(r Run) Cause { return cmp.Or(b.Bar(r), b.LockRefusal()) }
 
 // OutOfMemory notes that the proxy had no room for a reply.
 func (b *Basis) OutOfMemory() { b.barred = NoMemory }

@@ -26,7 +26,7 @@ var basisRules = []mutation{
 	{"effects/tables.go", "return read[id] != 0", "return read == nil", byTables},
 	{"effects/definitions.go", " || st.LooksUp", "", byNames},
 	{"effects/definitions.go", " || r.rightsChoose(names, mayName)", "", byNames},
-	{"replay/basis.go", "r.Snapshot && b.queried", "false", byLevels},
+	{"replay/basis.go", "case r.Snapshot:", "case false:", byLevels},
 	{"relay/basis.go", " && w.flags&^harmless == 0", " && harmless != 0", byLevels},
 }
 

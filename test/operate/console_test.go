@@ -76,7 +76,7 @@ func TestConsole(t *testing.T) {
 		run(t, app, "begin", generate, generate, "commit", "begin", generate, "commit")
 		shows(t, admin, "show unreplayable", "transactions=2", "statement="+generate)
 		shows(t, admin, "show unreplayable", "transactions=1", "statement=create database other")
-		shows(t, admin, "show stats", "name=transactions_unreplayable", "value=4")
+		shows(t, admin, "show stats", "name=transactions_unreplayable", "value=6") // with the two of the session that has a temporary table
 
 		slow := func() int { return sample(t, c, `_count`) - sample(t, c, `_bucket{le="0.256"}`) }
 		before := slow()
