@@ -114,7 +114,7 @@ func (w *walker) function(schema, name string, args arguments) {
 		w.Flags |= builtinEffects(name, volatile)
 		w.useBuiltin(name)
 	}
-	if volatile {
+	if builtin && !slices.Contains(pureBuiltins, name) {
 		w.Traits |= callsVolatile
 	}
 	if schema != "pg_catalog" || !builtin {

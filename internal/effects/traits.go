@@ -19,7 +19,7 @@ const (
 	PlansByZone
 	// PlansByRole means that one may hold a right that is checked only when it is made.
 	PlansByRole
-	// PlansByMoment means that one may hold a value of that moment: the constant 'now', or the result of a function that is falsely labelled IMMUTABLE.
+	// PlansByMoment means that one may hold a value of that moment: the constant 'now', the type of a record's field, or the result of a function that is falsely labelled IMMUTABLE.
 	PlansByMoment
 	// PlansSwitched means that one function may have another planned under its own settings or role.
 	PlansSwitched
@@ -29,7 +29,7 @@ const (
 	DropsTemporaryFunction
 
 	// These are only gathered.
-	callsVolatile  // a function of PostgreSQL's or of a library's
+	callsVolatile  // a library's function, or any of PostgreSQL's that is not in pureBuiltins
 	hasSetClause   // for a setting that a plan may hold
 	callsTemporary // function that the same text has made, and whose plans go with it
 )
@@ -45,7 +45,12 @@ func (w *walker) noteBody(text string) {
 func (c *catalog) bodyTraits(s scanner) (traits Traits) {
 	var previous token
 	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
+		if t.kind == tokenString && strings.Contains(s.value(t), ".") {
+			traits |= PlansByRole // it may be a regclass or the like that names a schema
+		}
 		switch {
+		case s.is(t, "record", "cursor"): // a loop over a cursor declares its own record
+			traits |= PlansByMoment
 		case s.is(t, ".") && previous.isName():
 			if c.mayBeClosedSchema(s.name(previous)) {
 				traits |= PlansByRole
@@ -59,6 +64,11 @@ func (c *catalog) bodyTraits(s scanner) (traits Traits) {
 	}
 	return traits
 }
+
+// pureBuiltins are common functions whose results depend only on their arguments and on settings that a plan is known to hold.
+var pureBuiltins = strings.Fields(`abs array_length array_to_string btrim cardinality ceil char_length concat concat_ws date_part date_trunc
+	decode encode extract floor initcap left length lower lpad ltrim md5 mod position power regexp_replace repeat replace reverse right round
+	rpad rtrim sha256 split_part sqrt string_to_array strpos substr substring translate trunc upper`)
 
 var mayBeRelativeTime = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b|` + hole)
 

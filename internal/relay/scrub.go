@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"slices"
-
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
@@ -44,9 +42,9 @@ func (s *Session) unbounded(st *effects.Statement) bool {
 }
 
 // mayLeaveMore reports whether code that has been analysed may leave more than is read back: a setting
-// that it changes with another role's rights, or whatever a definition does that is just being changed.
+// that it changes with another role's rights or that only seems to be local, or whatever a definition does that is just being changed.
 func (s *Session) mayLeaveMore(st *effects.Statement) bool {
-	return s.w.stale || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local })
+	return s.w.stale || len(st.Sets) > 0
 }
 
 // history is what a backend has run since it was last scrubbed.

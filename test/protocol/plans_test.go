@@ -15,6 +15,8 @@ var heldByPlans = []struct{ expression, setting, value string }{
 	{expression: "E'n\\157w'::timestamptz >= now()"},
 	{expression: "('{2000-01-01,NOW}'::timestamptz[])[2] >= now()"},
 	{expression: "frozen_time() >= now()"},
+	{expression: "frozen_start() >= now()"},
+	{"'other.whose'::regclass::oid", "role", "alice"},
 	{expression: "frozen_count() = (select count(*) from visits)"},
 	{expression: "(1 ### 1) >= now()"},
 	{"frozen_setting()", "app.tenant", "a"},
@@ -41,6 +43,11 @@ const heldByPlansSchema = `create table visits (); create table whose as select 
 	create table shuffled (n int primary key); insert into shuffled values (2), (1); analyze shuffled;
 	create function frozen_time() returns timestamptz immutable language plpgsql as 'begin return now(); end';
 	create function frozen_time(int, int) returns timestamptz immutable return now(); create operator ### (leftarg = int, rightarg = int, function = frozen_time);
+	create function frozen_start() returns timestamptz immutable language plpgsql as 'begin return statement_timestamp(); end';
+	create function field(wide bool) returns text language plpgsql as
+		'declare r record; begin if wide then select 1::int8 as id into r; else select 1 as id into r; end if; return r.id; end';
+	create function enter(brief bool) returns void language plpgsql as
+		$$ declare local bool; begin if brief then local := true; end if; perform set_config('app.tenant', 'a', local); end $$;
 	create function frozen_count() returns bigint immutable language sql as 'select count(*) from visits';
 	create function frozen_setting() returns text immutable language sql as $$ select coalesce(current_setting('app.tenant', true), '') $$;
 	create function frozen_name() returns text immutable return current_setting('application_name');
@@ -102,6 +109,10 @@ func TestNoPlanKeepsAnythingOfAnotherSession(t *testing.T) {
 			}
 		}
 		session(0, "Parse s select 1 | Run call commits(null) | Sync")
+		session(0, "Query select field(false) from txid_current()")
+		session(0, "Query select field(true) from txid_current()")
+		session(0, "Query select enter(false) from txid_current()")
+		session(0, "Query select current_setting('app.tenant', true) is distinct from 'a' from txid_current()")
 		session(0, "Query select tells()")
 		session(0, "Query set role alice", "Query select tells()")
 	})
