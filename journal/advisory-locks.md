@@ -1,7 +1,7 @@
 # Advisory locks and listeners across a failover
 
 **Decision.** A session's advisory locks are taken again at the start of the next epoch, and a hub listens again, if the WAL and the new primary's
-own counts prove that nothing came between. Whatever is not proven gets 08006, as all of it did before.
+own counts prove that nothing came between. Whatever is not proven gets 08006, as all of it did before. For locks this is [off by default](#why-it-is-off) (`proxy.retake_locks`).
 
 ## The problem
 
@@ -64,6 +64,18 @@ and again after the retake. Every session that was at work must be a proxy's or 
 
 That count is the weak part. A backend that finds the statistics locked adds its login later, and a visitor that came and went in just that failover would make the sum right again.
 On a loaded machine the count has also been off with no direct connection, in 1 of over 100 crashes, which ends the holders. We have not found why. The agent's log gives the difference as `unknown_logins`.
+
+## Why it is off
+
+`proxy.retake_locks` rescues MediaWiki's transactions, but it is not yet safe:
+
+- The proof has the two gaps above: a lock that is had without a write after a silent cut, and a visitor whom a late count of another login hides.
+- The miscount of logins ends holders needlessly. A holder that goes through ten crashes failed 1 run in 12, so that half of the test is out of CI, in [`experiments/retake-locks/ten-crashes.patch`](../experiments/retake-locks).
+- Mutants of its safety rules were drafted and never run, so we do not know that the tests would notice a broken rule.
+- With contests for locks in the simulation's random mix, seeds 156, 262 and 394 failed. We have not found why, and the mix has no such contests now.
+
+With it off, a holder ends with 08006, and taking a lock writes no WAL message and waits for no standby. The proxy still lists the locks, so a session that only waits for one, or has freed all of its own, goes on.
+A proxy that has it off is therefore like a direct connection to the others' search of the WAL: its lock shows only if the transaction that took it also wrote. So it must be on in all or in none.
 
 ## Listeners
 

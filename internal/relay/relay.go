@@ -91,6 +91,7 @@ type Config struct {
 	Zone               string // whose replicas are preferred, if any
 	ReplicaReads       bool
 	BlockReads         bool
+	RetakeLocks        bool
 	SessionConsistency bool          // a read need only see its own session's commits
 	ReplicaWait        time.Duration // for a replica to catch up, before the primary serves a read
 	StackDepth         int           // reads, or writes, that may share a backend at once

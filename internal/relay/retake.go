@@ -14,7 +14,7 @@ import (
 	"holdfast/internal/wire"
 )
 
-// A session keeps its advisory locks across a failover if nobody else can have had them in between:
+// With Config.RetakeLocks, a session keeps its advisory locks across a failover if nobody else can have had them in between:
 //
 //   - Its backend ended with its server, or the surviving WAL shows that nobody took them after it was last seen.
 //   - No direct connection has been at work on the new primary before they were taken again.
@@ -62,7 +62,7 @@ func (s *Session) claimLocks(b *Backend) bool {
 	}
 	held, unlock, kept := h.withoutFreesInFlight(held)
 	locks, few := held.Each()
-	if !kept || !few || len(locks) > 0 && b.life.end == endedAlone {
+	if !kept || !few || len(locks) > 0 && (!r.cfg.RetakeLocks || b.life.end == endedAlone) {
 		return false
 	}
 	if s.setPin(0); w != nil && w.started {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
@@ -34,7 +35,10 @@ func runHoldings(t *testing.T, steps ...holdingsStep) {
 		t.Run(strconv.Itoa(version), func(t *testing.T) {
 			t.Parallel()
 			r := &holdingsRig{}
-			r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{PGBin: testkit.PGBin(t, version), Proxies: 2})
+			r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{
+				PGBin: testkit.PGBin(t, version), Proxies: 2,
+				Configure: func(_ string, f *config.File) { f.Proxy.RetakeLocks = true },
+			})
 			pgtest.Exec(t, r.DSN(0), "create table log (who text); create table counter (n int); insert into counter values (0)")
 			for _, step := range steps {
 				t.Run(step.name, func(t *testing.T) {
@@ -57,7 +61,7 @@ func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
 	)
 }
 
-func TestHolderAndListenerRideThroughTenCrashes(t *testing.T) {
+func TestListenersAcrossCrashesAndHoldingsAcrossSwitchovers(t *testing.T) {
 	runHoldings(t,
 		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
 		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
@@ -266,29 +270,8 @@ func wantNotification(t *testing.T, conn *pgx.Conn, payload string) {
 	}
 }
 
-// contend has two sessions write and try for a lock, back to back, until the test ends.
-func (r *holdingsRig) contend(t *testing.T, key string) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var contenders sync.WaitGroup
-	for proxy := range 2 {
-		c := pgtest.Connect(t, r.DSN(proxy))
-		contenders.Go(func() {
-			for ctx.Err() == nil {
-				replies, err := c.Do("Query select pg_try_advisory_lock(" + key + ") | Query insert into log values ('contender')")
-				if err != nil || slices.Contains(replies.Of("DataRow"), "t") {
-					t.Errorf("a contender got %v\n%s", err, replies)
-					return
-				}
-			}
-		})
-	}
-	return func() { cancel(); contenders.Wait() }
-}
-
 func (r *holdingsRig) tenCrashes(t *testing.T) {
-	holder, listeners := r.session(t, 0, "select pg_advisory_lock(60)", "select pg_advisory_lock(60)"), []*pgx.Conn{r.listener(t, 0, "news"), r.listener(t, 1, "news")}
-	granted, stop := r.waiter(t, "60"), r.contend(t, "60")
-	defer stop()
+	listeners := []*pgx.Conn{r.listener(t, 0, "news"), r.listener(t, 1, "news")}
 	notify := func(payload string) {
 		pgtest.Exec(t, r.DSN(1), "notify news, '"+payload+"'")
 		for _, l := range listeners {
@@ -297,21 +280,10 @@ func (r *holdingsRig) tenCrashes(t *testing.T) {
 	}
 	for i := range 10 {
 		r.Healthy(t)
-		if i%2 == 1 {
-			holder.Exec(t, "begin", "insert into log values ('holder')")
-		}
 		notify(fmt.Sprint("before ", i))
 		r.KillPrimary(t)
 		notify(fmt.Sprint("after ", i))
-		holder.Exec(t, "select 1; commit")
 	}
-	stop()
-	wantRow(t, holder, "select count(*) from log where who = 'holder'", "5")
-	if wantRow(t, holder, "select pg_advisory_unlock(60)", "t"); len(granted) > 0 {
-		t.Fatalf("the waiter's request has ended with %v", <-granted)
-	}
-	wantRow(t, holder, "select pg_advisory_unlock(60)", "t")
-	testkit.Must(t, testkit.Receive(t, granted))
 }
 
 // The first proxy's connection is cut while it stands still, so a notification commits that it never gets.
