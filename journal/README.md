@@ -12,7 +12,7 @@ README's [known issues](../README.md#known-issues), and [one file](bugs/not-bugs
 
 ## Bugs
 
-[`bugs`](bugs) has a file for each bug or kind of bug: 326 found, 306 fixed and 20 open. The README's [known issues](../README.md#known-issues) list the open ones,
+[`bugs`](bugs) has a file for each bug or kind of bug: 333 found, 317 fixed and 16 open. The README's [known issues](../README.md#known-issues) list the open ones,
 and the corners that a fixed one's file names as left. [The gate](data-gate.md) lists every place that can destroy data.
 
 ## Commit and replay
@@ -25,6 +25,10 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Replays must get their locks back first](replay-order.md)
 - [The same reply is not the same write](write-footing.md)
 - [One owner for whether a transaction may be replayed](replay-basis.md)
+- [Refusing a replay only for what it read or named](narrower-refusals.md)
+- [A replay keeps the values that its client has seen](generated-values.md)
+- [Advisory locks and listeners across a failover](advisory-locks.md)
+- [Measuring with real programs](real-applications.md)
 - [A new primary must not issue a value that a client has seen](sequence-seal.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
 - [A client can cut short the wait for the standbys](cut-waits.md)
@@ -58,6 +62,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [A rebuild that is interrupted](resumed-rebuilds.md)
 - [A rewind of our own](rewind.md)
 - [A crashed primary's files](crashed-primary.md)
+- [Zones, priorities and nodes that do not vote](zones.md)
 - [An archive with no hole](archive.md)
 - [Subscriptions that outlive a failover](subscriptions.md)
 - [Settings that differ between servers, and standbys that are delayed](server-settings.md)
@@ -96,6 +101,10 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [One scheduler in place of the pooling heuristics](scheduler.md)
 - [One connection budget for the fleet](budget.md)
 - [How fast backends are replaced](replacing-backends.md)
+- [Measuring what a transaction costs each host](cost-benchmark.md)
+- [Plans stay](plans-stay.md)
+- [What the proxy adds to a transaction](own-statements.md)
+- [Reads within a block on replicas](block-reads.md)
 - [A hot row, and overload](pile-ups.md)
 - [One client must not take a proxy down](memory-bound.md)
 - [How the proxy does its I/O](io-design.md)
