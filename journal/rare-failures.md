@@ -93,3 +93,14 @@ Three tests slept where they should have waited. When we looked at what had happ
 | `TestOldAndEmptyDisksHeal`: no promotion on an old disk's word | The old disk's etcd member had been replaced, so etcd had no majority and nobody voted. The rule was not tried at all | First with the present etcd, until an agent logs that it has both ballots and they are too few; then with the old one |
 | `TestNobodyLearnsOfACommitThatIsThenLost` | On a busy machine the `COPY` was still running, even after 2 s | Waits until each reply is held, or its backend can get no further. The `COPY` has as many bytes in fewer rows, since the standbys depose the primary after 3 s |
 | `TestAWriteFollowsACommitOnItsBackend` | Later cases relied on the earlier ones' 60 ms to make a statement count as slow | A case of its own, whose statement always takes 200 ms. It failed at once on the new scheduler, which counted a committing backend as slow still |
+
+## Not fixed
+
+Each of these failed while 32 cores had a load of over 100, and passed in a later whole run on an otherwise idle machine. That pass does not show their causes.
+
+| Test | What happened | What is known |
+|---|---|---|
+| `TestRandomProgramsWithAFailover`, seed 58, and one form of `TestReplayKeepsGeneratedValues` | 40001: another transaction may have had its locks | Probably a replay that was late. The second came after the fleet's wait had been raised to 5 s |
+| `TestRollingUpgradeFailsNoTransaction` | A client's connection closed with no error | An agent took over a second to restart, and its primary was replaced. Why the connection closed is not known |
+| `TestDrill` in `test/patroni` | Five violations of P7, and a backlog of 75 s | P1 to P6 held. Not diagnosed |
+| `TestWorkersAreKilledUnderLoad`, and the drill's `keeper` faults | XX000 | [An innocent request is blamed](bugs/innocent-request-is-blamed.md) |
