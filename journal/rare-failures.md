@@ -104,3 +104,6 @@ Each of these failed while 32 cores had a load of over 100, and passed in a late
 | `TestRollingUpgradeFailsNoTransaction` | A client's connection closed with no error | An agent took over a second to restart, and its primary was replaced. Why the connection closed is not known |
 | `TestDrill` in `test/patroni` | Five violations of P7, and a backlog of 75 s | P1 to P6 held. Not diagnosed |
 | `TestWorkersAreKilledUnderLoad`, and the drill's `keeper` faults | XX000 | [An innocent request is blamed](bugs/innocent-request-is-blamed.md) |
+
+One failed on an otherwise idle machine, in one of two whole runs. In `TestAdvisoryLocksAcrossAFailover` on PostgreSQL 15, a direct connection waited on each standby to take the lock after the promotion, and the holder went on where it should have got 08006.
+Either the proof behind `proxy.retake_locks` has a third gap, or the test does not force its race. That is not diagnosed, and the test is unchanged.
