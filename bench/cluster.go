@@ -37,6 +37,7 @@ type bench struct {
 	app       *url.Userinfo // appRole's login
 	poolerCPU string        // which nothing else that the bench starts may use
 	hostCPUs  []string      // the same for each node, under --host-cores
+	otherCPUs string        // all but those
 	running   string        // the comparison and side
 	verifier  string        // the user's, while it is not the usual one
 }
@@ -50,7 +51,8 @@ type site struct {
 	cluster     *local.Cluster // nil if the cluster is elsewhere
 	primary     *url.URL
 	standbys    []*url.URL
-	hasApp      bool // the app mix's tables are loaded
+	hasApp      bool               // the app mix's tables are loaded
+	capacities  map[string]float64 // by mix, once measured
 }
 
 func (b *bench) swapBuilds() { b.site, b.earlier = b.earlier, b.site }
@@ -108,11 +110,12 @@ func (b *bench) prepare(ctx context.Context) (err error) {
 		}
 		cpus = cpus[need:]
 	}
+	b.otherCPUs = strings.Join(cpus, ",")
 	return command(ctx, "taskset", "-apc", strings.Join(cpus[:max(1, len(cpus)-1)], ","), strconv.Itoa(os.Getpid()))
 }
 
 // startLocal starts a primary and its standbys on this machine.
-func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int) (*local.Cluster, error) {
+func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int, changes ...func(*config.File)) (*local.Cluster, error) {
 	return local.Start(ctx, local.Options{
 		Dir: dir, Engine: "postgres", PGBin: b.pgBin, Binary: b.binary,
 		Proxies: proxies, Replicas: b.replicas, Backends: b.backends, Port: port,
@@ -122,6 +125,9 @@ func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int) (
 			if b.hostCores > 0 && proxies == 0 {
 				f.Agent.FailureTimeout = config.Duration{Duration: 10 * time.Second} // direct clients can starve an agent that shares their few cores
 			}
+			for _, change := range changes {
+				change(f)
+			}
 		},
 		Marshal: withoutDefaults, Wrap: b.onOwnCores,
 	})
@@ -130,6 +136,9 @@ func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int) (
 func (b *bench) onOwnCores(member string) []string {
 	if n, err := strconv.Atoi(strings.TrimPrefix(member, "db")); err == nil && n <= len(b.hostCPUs) {
 		return []string{"taskset", "-c", b.hostCPUs[n-1]}
+	}
+	if b.hostCPUs != nil {
+		return []string{"taskset", "-c", b.otherCPUs}
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ const (
 func millis(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 func (b *bench) comparisons() []comparison {
-	all := b.costs()
+	all := append(b.costs(), b.peaks()...)
 	for _, mode := range []string{"simple", "extended", "prepared"} {
 		all = append(all, b.throughput("reads/"+mode, "point reads by 1,000 clients", pointReads(mode, manyClients)))
 	}

@@ -32,9 +32,9 @@ type options struct {
 	only, sides                         *regexp.Regexp
 	runs, backends, port                int
 	replicas, rowBytes, sessions        int
-	clients, hostCores                  int
+	clients, hostCores, peakSessions    int
 	fleet                               bool
-	fleetRate                           float64
+	fleetRate, capacityGiven            float64
 	rows                                int64
 	warmup, window, p99Limit            time.Duration
 }
@@ -76,6 +76,8 @@ func main() {
 	flag.BoolVar(&o.fleet, "fleet", false, "compare fleets of 12 poolers, in place of one pooler")
 	flag.IntVar(&o.sessions, "sessions", 40_000, "sessions of the fleet")
 	flag.Float64Var(&o.fleetRate, "rate", 60_000, "transactions a second offered to the fleet")
+	flag.IntVar(&o.peakSessions, "peak-sessions", 2000, "sessions in the peak comparisons")
+	flag.Float64Var(&o.capacityGiven, "capacity", 0, "`rate` that the peak comparisons take for the capacity (default: measure each build's)")
 	list := flag.Bool("list", false, "list the comparisons")
 	flag.Parse()
 
@@ -94,6 +96,8 @@ func main() {
 		log.Fatal("bench: --runs, --replicas and --for must be positive, and --rows at least 1000")
 	case o.clients < 1 || o.clients > manyClients || o.hostCores < 0:
 		log.Fatalf("bench: --clients must be from 1 to %d, and --host-cores not negative", manyClients)
+	case o.peakSessions < 1 || o.capacityGiven < 0:
+		log.Fatal("bench: --peak-sessions must be positive, and --capacity not negative")
 	case (given.config == "") != (given.dsn == ""):
 		log.Fatal("bench: --config and --dsn go together")
 	case o.fleet && (o.backends < fleetSize || o.sessions < 10*fleetShards):

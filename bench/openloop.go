@@ -64,6 +64,10 @@ var capacityColumns = append([]string{"Closed loop"}, openColumns...)
 // highestRate finds the highest open-loop rate at which the p99 is within the
 // limit, by bisection below what a closed loop reaches. Zeros mean that it found none.
 func (b *bench) highestRate(play player) ([]float64, error) {
+	return highestRateWithin(b.p99Limit, play)
+}
+
+func highestRateWithin(limit time.Duration, play player) ([]float64, error) {
 	const steps = 4
 	closed, err := play(0)
 	if err != nil {
@@ -79,7 +83,7 @@ func (b *bench) highestRate(play player) ([]float64, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case float64(r.P99) <= millis(b.p99Limit) && len(r.Errors) == 0:
+		case float64(r.P99) <= millis(limit) && len(r.Errors) == 0:
 			best, low = r, rate
 		default:
 			high = rate

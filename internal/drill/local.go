@@ -101,7 +101,11 @@ func (d *Local) Run(ctx context.Context) (*history.Record, error) {
 	if err := cluster.WaitHealthy(starting); err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
-	return d.exercise(ctx, cluster, sandbox)
+	cfg, _ := d.trafficOn(cluster)
+	if err := cfg.CreateTables(ctx, cfg.DSNs[0], d.Trucks, d.RowBytes); err != nil {
+		return nil, err
+	}
+	return d.Exercise(ctx, cluster, sandbox)
 }
 
 // mountDisks gives each node a disk of its own, if a fault is going to fill one.
@@ -126,12 +130,12 @@ func (d *Local) mountDisks(sandbox *fault.Sandbox) (unmount func(), err error) {
 	return unmount, nil
 }
 
-func (d *Local) exercise(ctx context.Context, cluster *local.Cluster, sandbox *fault.Sandbox) (*history.Record, error) {
-	cfg := d.Traffic
+// trafficOn returns the traffic through the cluster's proxies, and the hazards that its engine cannot play.
+func (d *Local) trafficOn(cluster *local.Cluster) (cfg traffic.Config, leftOut []history.Hazard) {
+	cfg = d.Traffic
 	for _, proxy := range cluster.Info().Proxies {
 		cfg.DSNs = append(cfg.DSNs, proxy.DSN)
 	}
-	var leftOut []history.Hazard
 	cfg.Hazards = slices.DeleteFunc(slices.Clone(cfg.Hazards), func(h history.Hazard) bool {
 		lacking := h.NeedsPostgres() && d.Cluster.Engine != "postgres"
 		if lacking {
@@ -139,9 +143,12 @@ func (d *Local) exercise(ctx context.Context, cluster *local.Cluster, sandbox *f
 		}
 		return lacking
 	})
-	if err := cfg.CreateTables(ctx, cfg.DSNs[0], d.Trucks, d.RowBytes); err != nil {
-		return nil, err
-	}
+	return cfg, leftOut
+}
+
+// Exercise plays the traffic and the faults on a running cluster that has the tables. The sandbox may be nil.
+func (d *Local) Exercise(ctx context.Context, cluster *local.Cluster, sandbox *fault.Sandbox) (*history.Record, error) {
+	cfg, leftOut := d.trafficOn(cluster)
 	clients, err := traffic.Open(ctx, cfg)
 	if err != nil {
 		return nil, err
