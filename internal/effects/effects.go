@@ -204,6 +204,8 @@ type Query struct {
 	Confirmed bool
 
 	basis atomic.Pointer[basis] // nil if it holds for any catalog
+
+	timeInput atomic.Uint32 // see MayMakeTimeFromText
 }
 
 // Lexing is the session state that decides how text is cut into tokens.

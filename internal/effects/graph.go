@@ -148,6 +148,7 @@ func (l *loader) function(r row) {
 	language, volatile, aggregate := r.text(9), r.flag(10), r.flag(12)
 	u.Unary, u.OfRow, u.Varies = r.flag(11), r.flag(11) && r.flag(13), !r.flag(14)
 	u.Source = xxh3.HashString(r.text(3) + r.text(4) + r.text(5) + r.text(19))
+	u.noteSignature(r.text(6), r.text(16), language != "sql" || r[7] != nil)
 	var body code
 	switch source := r.text(1); {
 	case aggregate:
@@ -281,6 +282,9 @@ func (l *loader) operator(r row) {
 }
 
 func (l *loader) cast(r row) {
+	if throughText := r.flag(6); throughText {
+		l.units[databaseUnit].noteFromText(r.oid(2))
+	}
 	if explicit := r.flag(3); !explicit {
 		// It runs only where there is a value of its source type.
 		if r.oid(1) >= firstUserOID {

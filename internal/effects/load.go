@@ -139,7 +139,8 @@ var steps = []step{
 	{ofDatabase, probe.MayDo, func(l *loader, r row) { l.RunsDo = r.flag(0) }},
 	{ofDatabase, `select oprname, oprcode::oid, oprleft, oprright, oid from pg_operator where oid >= 16384 and ` + lasting("oprnamespace") + ` order by oid`,
 		(*loader).operator},
-	{ofDatabase, `select castfunc, castsource, casttarget, castcontext = 'e' and casttarget <> 114, typname, c.oid from pg_cast c
+	{ofDatabase, `select castfunc, castsource, casttarget, castcontext = 'e' and casttarget <> 114, typname, c.oid,
+		castmethod = 'i' and castcontext <> 'e' from pg_cast c
 		join pg_type t on t.oid = casttarget where c.oid >= 16384 order by c.oid`,
 		(*loader).cast},
 	// Sorts can run the functions of an operator class too.
@@ -277,7 +278,8 @@ func (l *loader) systemRelation(u *unit, kind byte) {
 
 func (l *loader) dataType(r row) {
 	u := l.newUnit(typeNode(r.oid(0)), r.text(1))
-	u.Also = cmp.Or(l.action(r.oid(5), actRow), typeNode(cmp.Or(r.oid(2), r.oid(3), r.oid(6))))
+	madeOf := cmp.Or(r.oid(2), r.oid(3), r.oid(6))
+	u.Also, u.typed(madeOf).Value = cmp.Or(l.action(r.oid(5), actRow), typeNode(madeOf)), madeOf
 	u.Callable, u.Schema = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_"), r.text(7)
 	if l.addTree(u.ID.at(typeDefault), r[4]); r[4] != nil {
 		u.Source = xxh3.Hash(r[4]) // no lock keeps it as it is
@@ -307,6 +309,8 @@ func (l *loader) columns(r row) {
 		for column := range strings.SplitSeq(r.text(1), "\x01") {
 			dataType, name, _ := strings.Cut(column, " ")
 			u.Columns = append(append(u.Columns, shortHash(name)...), shortHash(dataType)...)
+			oid, _, _ := strings.Cut(dataType, ",")
+			u.noteField(name, parseOID(oid))
 		}
 	}
 }

@@ -47,8 +47,6 @@ const (
 	columnCmin, columnCmax = "-3", "-5" // see walker.column
 )
 
-var timeTypes = map[uint32]bool{1082: true, 1083: true, 1114: true, 1184: true, 1266: true}
-
 var commandActions = map[int][]action{
 	commandUpdate: {actUpdate},
 	commandInsert: {actInsert, actDefaults},
@@ -134,6 +132,11 @@ func (r *treeReader) object() treeNode {
 		if timeTypes[n.dataType] {
 			r.flag(r.node, TransactionTime) // the text may be 'now'
 		}
+		r.units[r.node.unit()].noteFromText(n.dataType)
+	case "JSONRETURNING":
+		r.units[r.node.unit()].noteFromText(n.dataType)
+	case "TABLEFUNC":
+		r.units[r.node.unit()].noteFromText(typeAnyElement)
 	case "NULLIFEXPR", "COALESCEEXPR":
 		if len(n.args) == 2 && n.args[0].call > 0 && n.args[1].constant() == "" {
 			call := &r.loader.node(r.node).Calls[n.args[0].call-1]
@@ -166,6 +169,8 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 		} else {
 			r.link(r.node, typeNode(n.dataType))
 		}
+	case "typid":
+		n.dataType = parseOID(value)
 	case "relid":
 		if n.relation = parseOID(value); n.relation != 0 {
 			r.relations = append(r.relations, n.relation)
@@ -228,6 +233,9 @@ func (r *treeReader) query(n treeNode) {
 
 func (r *treeReader) call(n treeNode) treeNode {
 	name := r.functionName(n.function)
+	if fillsRow(name) || inputFunctions[name] {
+		r.units[r.node.unit()].noteFromText(typeAnyElement)
+	}
 	switch role := argumentsMatter[name]; {
 	case name == "regclass" && len(n.args) == 1:
 		r.link(r.node, looksUpNames)

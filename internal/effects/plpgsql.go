@@ -139,6 +139,8 @@ type cutter struct {
 	variables variables
 	types     []string
 	flags     Flags
+	stored    []store
+	declared  []declared
 
 	columns        []string // those that %TYPE names, by columnOf
 	unqualified    []string // those of types that the search path resolves
@@ -288,20 +290,21 @@ func (c *cutter) assignment(tokens []token) {
 		c.spoil(target)
 	}
 	if len(target) > 0 {
-		c.give(target[0], value)
+		c.give(target, value)
 	}
 }
 
-func (c *cutter) give(target token, value []token) {
+func (c *cutter) give(target, value []token) {
 	if len(value) == 0 {
 		return
 	}
 	p := piece{sql: "select " + c.textOf(value)}
 	if len(value) != 1 || !c.is(value[0], "null") {
-		p.assigns = c.variableName(target)
+		p.assigns = c.variableName(target[0])
 		p.appends = slices.ContainsFunc(value, func(t token) bool { return c.variableName(t) == p.assigns })
 	}
 	c.pieces = append(c.pieces, p)
+	c.stores(target)
 }
 
 func (c *cutter) declaration(tokens []token) {
@@ -310,13 +313,16 @@ func (c *cutter) declaration(tokens []token) {
 	}
 	if head, query := c.until(tokens[1:], "for", "is"); c.starts(head, "alias") {
 		c.alias(tokens[0], drop(query, 1))
+		c.declared = append(c.declared, declared{tokens[:1], tokens[1:]})
 		return
 	} else if c.starts(head, "cursor", "scroll", "no") && len(query) > 0 {
 		c.noteTypes(head) // of its arguments
+		c.declared = append(c.declared, declared{typeName: head})
 		c.query(query[1:])
 		return
 	}
 	typeName, value := c.assignedValue(tokens[1:])
+	c.declared = append(c.declared, declared{tokens[:1], typeName})
 	known := len(c.columns)
 	c.noteTypes(typeName)
 	name := c.name(tokens[0])
@@ -332,7 +338,7 @@ func (c *cutter) declaration(tokens []token) {
 	if len(typeName) == 0 || !tameTypes[c.variableName(typeName[0])] || c.starts(typeName[1:], ".", "%") {
 		c.variables[name].textual = true
 	}
-	c.give(tokens[0], value)
+	c.give(tokens[:1], value)
 }
 
 // noteTypes takes each name for that of a type.
@@ -362,6 +368,7 @@ func (c *cutter) alias(name token, of []token) {
 func (c *cutter) loop(head []token, overArray bool) {
 	targets, source := c.until(head, "in")
 	c.spoil(targets)
+	c.storesUnknown(targets)
 	if source = drop(source, 1); overArray || c.starts(source, "reverse") {
 		source = drop(source, 1)
 	}
@@ -394,6 +401,7 @@ func (c *cutter) simple(tokens []token) {
 	case "end", "null":
 	case "get":
 		c.spoil(rest)
+		c.storesUnknown(rest)
 	case "perform", "assert":
 		c.pieces = append(c.pieces, piece{sql: "select " + c.textOf(rest)})
 	case "exit", "continue":
@@ -404,9 +412,9 @@ func (c *cutter) simple(tokens []token) {
 		case c.starts(rest, "query") && len(rest) > 1:
 			c.query(rest[1:])
 		case c.starts(rest, "next"):
-			c.expression(rest[1:])
+			c.result(rest[1:])
 		default:
-			c.expression(rest)
+			c.result(rest)
 		}
 	case "raise":
 		c.raise(rest)
@@ -420,6 +428,7 @@ func (c *cutter) simple(tokens []token) {
 	case "fetch", "move", "close":
 		c.flags |= PrimaryOnly | fetches
 		c.spoil(rest)
+		c.storesUnknown(rest)
 		if count, from := c.until(rest, "from", "in"); len(from) > 0 && len(count) > 1 && !c.is(count[1], "all") {
 			if c.starts(count, "absolute", "relative", "forward", "backward") {
 				count = count[1:]
@@ -429,8 +438,15 @@ func (c *cutter) simple(tokens []token) {
 	default:
 		if word == "call" {
 			c.spoil(rest)
+			c.storesUnknown(rest)
 		}
 		c.query(tokens)
+	}
+}
+
+func (c *cutter) result(value []token) {
+	if c.expression(value); len(value) > 0 {
+		c.stores(nil)
 	}
 }
 
@@ -452,17 +468,23 @@ func (c *cutter) raise(tokens []token) {
 // query reads an SQL statement, or an EXECUTE that makes one.
 func (c *cutter) query(tokens []token) {
 	before, after := c.withoutInto(tokens)
+	targets := tokens[len(before) : len(tokens)-len(after)]
 	if !c.starts(before, "execute") {
 		p := piece{sql: c.textOf(before) + " " + c.textOf(after)}
-		if targets := tokens[len(before) : len(tokens)-len(after)]; len(targets) == 2 && targets[1].isName() {
+		if len(targets) == 2 && targets[1].isName() {
 			p.assigns = c.name(targets[1])
 		} else {
 			c.spoil(targets)
 		}
-		c.pieces = append(c.pieces, p)
+		if c.pieces = append(c.pieces, p); len(targets) > 1 && c.is(targets[1], "strict") {
+			c.stores(targets[2:])
+		} else if len(targets) > 1 {
+			c.stores(targets[1:])
+		}
 		return
 	}
-	c.spoil(tokens[len(before) : len(tokens)-len(after)])
+	c.spoil(targets)
+	c.storesUnknown(targets)
 	command, values := c.until(before[1:], "using")
 	c.pieces = append(c.pieces, piece{sql: "select " + c.textOf(command), executes: true})
 	c.expression(drop(values, 1))

@@ -164,10 +164,11 @@ type unit struct {
 	OfRow    bool      `json:"r,omitempty"`
 	Wrapper  *wrapper  `json:"w,omitempty"`
 	Database *database `json:"D,omitempty"`
-	Bindings []binding `json:"b,omitempty"` // by OID
-	Storage  uint64    `json:"F,omitempty"` // a hash of a table's file and indexes; see definitionOf
-	Indexes  uint32    `json:"X,omitempty"` // a hash of their names
-	Layout   *layout   `json:"G,omitempty"` // it follows from the rest, but an older agent leaves it out
+	Bindings []binding `json:"b,omitempty"`  // by OID
+	Storage  uint64    `json:"F,omitempty"`  // a hash of a table's file and indexes; see definitionOf
+	Indexes  uint32    `json:"X,omitempty"`  // a hash of their names
+	Layout   *layout   `json:"G,omitempty"`  // it follows from the rest, but an older agent leaves it out
+	Typing   *typing   `json:"ty,omitempty"` // likewise
 
 	hash       uint64 // of its encoding
 	definition uint64 // the same, without Storage

@@ -24,11 +24,13 @@ func (l *loader) storage(r row) {
 	}
 }
 
-// definitionOf hashes a unit's encoding without its Storage, Indexes and Layout, which come last.
+// definitionOf hashes a unit's encoding without its Storage, Indexes, Layout and Typing, which come last.
 func definitionOf(u *unit, line []byte) uint64 {
 	end := []byte("}")
 	if u.Storage != 0 {
 		end = []byte(`,"F":`)
+	} else if u.Typing != nil {
+		end = []byte(`,"ty":{`)
 	}
 	return xxh3.Hash(line[:max(0, bytes.LastIndex(line, end))])
 }

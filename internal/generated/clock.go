@@ -3,7 +3,6 @@ package generated
 import (
 	"bytes"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
@@ -78,28 +77,6 @@ func bindsTime(bind []byte, types []uint32) bool {
 			pattern = isTime
 		}
 		if pattern.Match(data) {
-			return true
-		}
-	}
-	return false
-}
-
-var mayCast = regexp.MustCompile(`(?i)::|\bcast\b|\b(date|time\w*)"?\s*\(`)
-
-func isTimeType(name string) bool {
-	return slices.Contains([]string{"date", "time", "timetz", "timestamp", "timestamptz",
-		"daterange", "tsrange", "tstzrange", "datemultirange", "tsmultirange", "tstzmultirange"}, name)
-}
-
-// castsToTime reports whether a statement may turn text that is stored or computed into a time. That text could be one of those words.
-func (m *planner) castsToTime(tree *pg.Node) bool {
-	for n := range find[*pg.Node](tree) {
-		to, from := lastName(n.GetTypeCast().GetTypeName().GetNames()), n.GetTypeCast().GetArg()
-		if call := n.GetFuncCall(); len(call.GetArgs()) == 1 {
-			to, from = lastName(call.Funcname), call.Args[0]
-		}
-		if isTimeType(to) && from.GetAConst() == nil && from.GetParamRef() == nil && m.clockType(from) == "" &&
-			!isTimeType(lastName(from.GetTypeCast().GetTypeName().GetNames())) {
 			return true
 		}
 	}

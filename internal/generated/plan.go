@@ -23,6 +23,7 @@ type Plan struct {
 	changes       int // of the attempt's sequences, when it was bound
 	types         []uint32
 	bindsTime     bool // an input may be 'now'
+	mayConvert    bool // or it may turn other text into a time
 	asItIs        bool // its text is not looked at
 	made          bool
 	admitted      bool
@@ -70,12 +71,12 @@ func (v *Values) Plan(st Statement, types []uint32, scope effects.Scope) *Plan {
 	}
 	const quick = 4 << 10 // bytes that are searched on the caller's thread
 	bindsTime := v.keepsTime && (len(st.Bind) > quick || bindsTime(st.Bind, types))
-	matters := Matters(st.Effects) || v.keepsTime && (len(st.Text) > quick || mayCast.Match(st.Text))
-	if !matters && !st.Unseen && !bindsTime && st.Effects.Kind != effects.DiscardSequences {
+	matters, mayConvert := Matters(st.Effects), v.keepsTime && st.mayConvert()
+	if !matters && !st.Unseen && !bindsTime && !mayConvert && st.Effects.Kind != effects.DiscardSequences {
 		return nil
 	}
 	p := &Plan{
-		Statement: st, scope: scope, rest: st.Effects, types: types, bindsTime: bindsTime,
+		Statement: st, scope: scope, rest: st.Effects, types: types, bindsTime: bindsTime, mayConvert: mayConvert,
 		keepsDoubtful: v.keepsDoubtful, keepsTime: v.keepsTime, time: v.time, changes: v.changes,
 	}
 	if at, found := v.find(st.At); found {
@@ -86,10 +87,15 @@ func (v *Values) Plan(st Statement, types []uint32, scope effects.Scope) *Plan {
 	}
 	onlyTime := !generates(st.Effects) && st.Effects.Flags&effects.ReadsSequence == 0
 	p.asItIs = st.Text == nil || st.Unseen || !matters || onlyTime && !v.keepsTime
-	if p.made = p.asItIs && !bindsTime; !p.made {
+	if p.made = p.asItIs && !bindsTime && !mayConvert; !p.made {
 		p.detach()
 	}
 	return p
+}
+
+// mayConvert is false if the statement is known to turn no text into a time.
+func (st *Statement) mayConvert() bool {
+	return (st.Effects.Kind == effects.Plain || st.Effects.Kind == effects.Execute) && !st.Effects.IsSet && !st.Query.MakesNoTimeFromText()
 }
 
 // detach copies what is the journal's. A prepared statement has its own text.
@@ -126,7 +132,8 @@ type planner struct {
 // Make parses the text, which can take long. It may run on any thread. A statement that it
 // cannot rewrite keeps its text and all its effects, and is then either refused or judged by its replies.
 func (p *Plan) Make() {
-	if p.made, p.bindsTime = true, p.bindsTime && bindsTime(p.Bind, p.types); p.asItIs {
+	p.mayConvert = p.mayConvert && (p.Text == nil || p.scope.MayMakeTimeFromText(p.Query, p.Text))
+	if p.made, p.bindsTime = true, p.mayConvert || p.bindsTime && bindsTime(p.Bind, p.types); p.asItIs {
 		return
 	}
 	tree := parse(p.Text, p.scope.Lexing)
@@ -135,7 +142,6 @@ func (p *Plan) Make() {
 		return
 	}
 	m := planner{Plan: p, top: tree.GetInsertStmt(), times: map[string]*pg.Node{}}
-	p.bindsTime = p.bindsTime || p.keepsTime && m.castsToTime(tree)
 	m.keepShown(tree)
 	for n := range find[*pg.InsertStmt](tree) {
 		if !slices.Contains(m.handled, n) {

@@ -103,6 +103,10 @@ var keeping = []generating{
 	{name: "prepared in another time zone", stored: "Query select id from doc order by v", holds: "select array_agg(extract(hour from at at time zone 'UTC') order by v) = '{3,17}' from doc",
 		before: []string{"Query set timezone = 'Asia/Tokyo'", "Parse s insert into doc (v, at) values ('a', '2020-01-01 12:00') returning id | Sync",
 			"Run set timezone = 'America/Lima' | Call s | Run insert into doc (v, at) values ('b', '2020-01-01 12:00') returning id | Sync"}},
+	{name: "a trigger that sets text and another time", before: []string{showTime, "Query insert into post (v, at) values ('A', now())"}, stored: "Query select at from post",
+		admin: `create table post (v text, at timestamptz, updated_at timestamptz); create function tidy() returns trigger language plpgsql as
+			$$ begin new.v := lower(new.v); new.updated_at := greatest(new.at, clock_timestamp()); return new; end $$;
+			create trigger tidy before insert on post for each row execute function tidy()`},
 	{name: "time before any write", before: []string{"Query select now()"}, after: []string{"Query insert into doc default values"}, stored: "Query select at from doc"},
 	{name: "forms of time", admin: `create table times (a timestamp(3) default current_timestamp, b timestamp default (now() at time zone 'Asia/Tokyo'), c date default current_date,
 			d timestamptz default now() + interval '1 month -2 days 3 s', e time default localtime(2), f timestamptz default current_timestamp(1))`,
@@ -147,6 +151,8 @@ var traps = []generating{
 	{name: "a view's time afterwards", refused: replay.HiddenClock, admin: "create view clock as select now()", before: []string{showTime}, after: []string{"Run select * from clock | Sync"}},
 	{name: "a default's time in a COPY", refused: replay.HiddenClock, before: []string{showTime, "Query copy doc (v) from stdin | CopyData a<0a> | CopyDone"}},
 	{name: "a computed now", refused: replay.HiddenClock, before: []string{showTime, "Query insert into stamp values ('a', ('n' || 'ow')::timestamptz)"}},
+	{name: "a function's stored now", refused: replay.HiddenClock, before: []string{showTime, "Query insert into stamp values ('a', stored())"},
+		admin: "create table words as select 'now'::text w; create function stored() returns timestamptz language plpgsql as $$ begin return (select w from words); end $$"},
 	{name: "the constant now", refused: replay.HiddenClock, before: []string{showTime, "Query insert into stamp values ('a', 'now')"}},
 	{name: "the parameter now", refused: replay.HiddenClock, before: []string{showTime, "Run insert into stamp values ('a', $1) <- now | Sync"}},
 	{name: "no right to the column", refused: replay.ShowsGenerated, admin: "revoke insert on doc from public; grant insert (v) on doc to public",

@@ -52,7 +52,7 @@ var valueRules = []mutation{
 	{"generated/readback.go", "Relation) && !st.RunsCode", "Relation)", byFailover + "a_trigger_moves"},
 	{"generated/readback.go", " || in.table.CodeMayChange(e.Query)", "", byFailover + "a_function_moves"},
 	{"generated/readback.go", `!strings.Contains(set.Name, ".")`, `strings.Contains(set.Name, "path")`, byFailover + "another_time_zone"},
-	{"generated/plan.go", " && m.castsToTime(tree)", " && false", byFailover + "a_computed_now"},
+	{"generated/plan.go", "p.mayConvert || p.bindsTime", "p.bindsTime", byFailover + "a_computed_now"},
 	{"relay/sequences.go", "text = w.values.Lent() + ", "text = ", byFailover + "currval"},
 }
 

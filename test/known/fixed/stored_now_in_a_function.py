@@ -2,7 +2,7 @@
 
 Steps: insert with RETURNING of a default now(), insert what such a function gives, fail over, commit.
 Expected: both rows have the same time, or 40001.
-Today: COMMIT, with two times.
+Before: COMMIT, with two times.
 """
 
 import time
