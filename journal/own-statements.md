@@ -63,4 +63,5 @@ Why row security gained nothing was not found. In `test/cost` its check is not p
 ## What it costs
 
 - If a block's first write returns over 1 MiB, or a row that is passed on in parts, and the primary dies within that result, the block is replayed only if nothing else has committed since.
-- An unannounced default that draws on a sequence can show its value before the block is checked. A failover before the agent's poll finds the change could issue that value again.
+- One check was [not enough for a block that is shown rows](bugs/unannounced-draw-issued-again.md) after a write, a function or a view. The statement of facts now has the check as a column, about 5 µs by the table above,
+  and no kind in `test/cost` has a statement more. Rows that follow a later write, a function or a view, with no facts to ask, take one. A data error or a notice of such a statement waits for the quorum.

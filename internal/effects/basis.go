@@ -199,6 +199,7 @@ func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more b
 		}
 		var n *node
 		if u := a.catalog.unit(id); u != nil {
+			a.reached.view = a.reached.view || id == u.ID && u.isView()
 			if n, pending = u.node(id), u.appendImplied(pending, id); len(a.names) == 0 || a.names[len(a.names)-1] != u.Name {
 				a.names = append(a.names, u.Name)
 			}

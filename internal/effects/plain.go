@@ -107,7 +107,7 @@ func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 	switch st := r.finish(); {
 	case r.gaveUp, st.Flags&Writes != 0, len(st.Sets) > 0: // a replay needs to know which rows it reads, and every type that it names
 		return nil, nil
-	case st.Flags == 0 && st.Hidden == 0 && !st.RunsCode && !st.MakesUUID && !st.Secured && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
+	case st.Flags == 0 && st.Traits&ReadsView == 0 && st.Hidden == 0 && !st.RunsCode && !st.MakesUUID && !st.Secured && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
 		if st.ReadsRows {
 			return onlyReading(st.Tables, st.Detachable), r.basis()
 		}

@@ -50,8 +50,8 @@ const firstPolicySlot action = 0xff00
 
 // reached is what an analysis has met in the graph, beside facts.
 type reached struct {
-	catalogs, anyTable, lookups bool
-	written                     []TableChanges
+	catalogs, anyTable, lookups, view bool
+	written                           []TableChanges
 }
 
 var actionChanges = map[action]RowChanges{actInsert: NewKey, actUpdate: OtherChange, actDelete: FreedKey, actTruncate: AnyChange}

@@ -5,9 +5,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// Traits is a set of things that a statement's code may leave on its backend, beyond what Flags and Sets say.
+// Traits is a set of things that a statement does, or that its code may leave on its backend, beyond what Flags and Sets say.
 type Traits uint16
 
 const (
@@ -27,12 +29,29 @@ const (
 	// a call must say pg_temp. Statement.Name is the function's.
 	MakesTemporaryFunction
 	DropsTemporaryFunction
+	// ReadsView means that it may use a user's view.
+	ReadsView
+	// ReturnsNoRows means INSERT, UPDATE or DELETE without RETURNING.
+	ReturnsNoRows
 
 	// These are only gathered.
 	callsVolatile  // a library's function, or any of PostgreSQL's that is not in pureBuiltins
 	hasSetClause   // for a setting that a plan may hold
 	callsTemporary // function that the same text has made, and whose plans go with it
 )
+
+// isView also holds for a foreign table.
+func (u *unit) isView() bool {
+	return u.ID.kind() == ofRelation && u.ID.key() >= firstUserOID && u.Storage == 0 && !u.Sequence && !u.Unlogged
+}
+
+// noteReturning takes a statement of the client's own text.
+func (w *walker) noteReturning(tree *pg.Node) {
+	insert, update, del := tree.GetInsertStmt(), tree.GetUpdateStmt(), tree.GetDeleteStmt()
+	if (insert != nil || update != nil || del != nil) && len(insert.GetReturningList())+len(update.GetReturningList())+len(del.GetReturningList()) == 0 {
+		w.Traits |= ReturnsNoRows
+	}
+}
 
 // noteBody takes the text of a function or a DO block. The plans of the latter do not outlast it.
 func (w *walker) noteBody(text string) {

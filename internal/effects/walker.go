@@ -133,6 +133,7 @@ func (w *walker) run(src *source) bool {
 		}
 		if w.statement(tree); w.top != nil {
 			w.listTables(tree)
+			w.noteReturning(tree)
 		}
 		w.noteDependency(tree)
 		w.settleColumns()
@@ -262,6 +263,9 @@ func (w *walker) finish() Statement {
 	w.reached = reached{}
 	if s.ParseDraws, s.DefersNotices = w.gather(); w.Flags&Defines == Defines {
 		w.usesUnnamed()
+	}
+	if w.reached.view {
+		w.Traits |= ReadsView
 	}
 	w.settleTarget(&s)
 	w.settleDependency(&s, own)

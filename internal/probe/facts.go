@@ -3,11 +3,13 @@ package probe
 import "strings"
 
 // Facts is a set of things that the proxy asks of an open transaction. Any set takes one statement, whose columns come in this order.
-type Facts uint8
+type Facts uint16
 
 const (
+	// Invalidated is the SchemaCheck.
+	Invalidated Facts = 1 << iota
 	// Isolation is its level. Unlike SHOW, the statement takes the snapshot.
-	Isolation Facts = 1 << iota
+	Isolation
 	// XID gives the transaction an xid, and reads it. Its end is then in the log, ahead of anything done with its locks.
 	XID
 	// XIDIfAssigned is NULL for a transaction that has changed and locked no row, whose commit then needs no marker.
@@ -22,6 +24,9 @@ const (
 	LastValue
 	// SequenceState is that sequence's file number, which a restart or an ALTER SEQUENCE changes, and its increment.
 	SequenceState
+
+	// AllFacts is the largest set.
+	AllFacts = SequenceState<<1 - 1
 )
 
 // StoringSettings are those of PostgreSQL's own that decide what a statement stores. A reload can change them, and few are reported.
@@ -32,6 +37,7 @@ var StoringSettings = strings.Fields(`search_path timezone timezone_abbreviation
 const mayReadSequence = `pg_catalog.has_sequence_privilege($1, 'usage, select')`
 
 var factColumns = [...]string{
+	invalidated,
 	`pg_catalog.current_setting('transaction_isolation')`,
 	`pg_catalog.pg_current_xact_id()`,
 	`pg_catalog.pg_current_xact_id_if_assigned()`,

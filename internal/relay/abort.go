@@ -118,6 +118,9 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if e.Severity == wire.SeverityFatal && told != e {
 		s.doom, e = e, told
 	}
+	if s.told == nil && e.Code == codeSerialization {
+		e = errNoPrimary // a login has no transaction to run again
+	}
 	if s.told == nil || s.client.Torn() || e.Severity == wire.SeverityFatal {
 		s.end(e)
 		return

@@ -267,7 +267,7 @@ func (b *Backend) mayStream() bool {
 
 func (b *Backend) stream(p []byte, midMessage bool) {
 	if s := b.queue.front().s; s != nil {
-		s.w.rowsSince = true
+		s.w.noteRows()
 		s.w.noteReplyTo(b.queue.front())
 		if e := b.queue.front(); e.values != 0 {
 			s.noteValues(e, p, true)
@@ -318,7 +318,11 @@ func (b *Backend) reply(msg []byte) {
 	}
 	if e.reads == schemaChecked && kind == wire.DataRow {
 		e.reads = nothing
-		b.gotCheck(msg)
+		answered := *e
+		if b.gotCheck(msg); answered.facts != 0 && answered.s != nil {
+			answered.reads = transactionFacts
+			answered.s.read(&answered, msg)
+		}
 	} else if s := e.s; s != nil {
 		if kind == wire.RowDescription && e.sent == wire.Query && len(e.fx) > 0 {
 			s.w.doubts.running = &e.fx[0]

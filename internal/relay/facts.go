@@ -14,7 +14,7 @@ import (
 // has no xid, and is still a read: it needs no marker and no wait for the standbys. See journal/own-statements.md.
 
 // sqlFacts has the statement for each set.
-var sqlFacts = func() (all [1 << 8]*session.Statement) {
+var sqlFacts = func() (all [probe.AllFacts + 1]*session.Statement) {
 	for i := range all {
 		if f := probe.Facts(i); f&probe.LastValue != 0 {
 			all[i] = session.Own(f.Query(), oidOID)
@@ -51,13 +51,18 @@ func (s *Session) askFacts(f probe.Facts, sequence uint32) {
 	default:
 		e = s.run(sqlFacts[f], support)
 	}
-	e.reads, e.facts, e.oid = transactionFacts, f, sequence
+	if e.reads, e.facts, e.oid = transactionFacts, f, sequence; f&probe.Invalidated != 0 {
+		s.backend.checks.Send(false)
+		e.reads = schemaChecked
+	}
 }
 
 func (s *Session) gotFacts(e expect, row *wire.Reader) {
 	w, b := s.w, s.backend
-	for f := probe.Facts(1); f != 0 && s.backend == b; f <<= 1 { // an answer can fail a replay
+	for f := probe.Facts(1); f <= e.facts && s.backend == b; f <<= 1 { // an answer can fail a replay
 		switch e.facts & f {
+		case probe.Invalidated:
+			row.Value() // the backend has taken it
 		case probe.Isolation:
 			s.gotIsolation(row.Value())
 		case probe.XID, probe.XIDIfAssigned:

@@ -43,8 +43,8 @@ func (s *Session) charge() {
 	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.limited() || w.joinable > 0 && w.replica {
 		return
 	}
-	if w.read && !w.journal.Told() {
-		return // it is small, and may have to run again with no fault
+	if w.read && !w.journal.Told() || s.awaitsFailingCheck() || w.overran {
+		return // it may have to run again with no fault
 	}
 	w.journal.Drop(&r.journals)
 	w.values.Forget()

@@ -91,6 +91,7 @@ func (s *Session) deliverAhead() bool { return s.offer(false, s.w.script.active 
 
 func (s *Session) offer(midMessage, keepTag bool) bool {
 	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
+		w.assumeLateDraw()
 		s.sealOutput()
 	}
 	if s.locks != nil {

@@ -56,8 +56,14 @@ func (s *Session) sendAtRequestEnd() bool {
 	if !w.started || w.read || w.commit.Ending() || w.erred || w.status == wire.Failed {
 		return false
 	}
-	asked := !s.putsOffCheck() && s.checkSchema(support)
-	return s.askWithLastValues(s.factsAfter()|w.owedIsolation()) || asked
+	facts, putOff := s.factsAfter()|w.owedIsolation(), s.putsOffCheck()
+	if s.owesCheck() && (!putOff || w.late != noLateDraw) && (facts&^probe.Isolation != 0 || len(w.unasked) > 0) {
+		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement
+	} else if !putOff && s.checkSchema(support) {
+		s.askWithLastValues(facts)
+		return true
+	}
+	return s.askWithLastValues(facts)
 }
 
 // sendAtCommit sends the marker, the end of the transaction and the epilogue. st is as for commit.

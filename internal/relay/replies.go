@@ -25,7 +25,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 	}
 	switch msg[0] {
 	case wire.DataRow, wire.CopyData, functionCallResponse:
-		w.rowsSince = true
+		w.noteRows()
 		fallthrough
 	case wire.CommandComplete, wire.PortalSuspended:
 		w.noteReplyTo(e)
@@ -133,7 +133,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		s.commitNotice(msg)
 	case e.role == client && (e.lock == nil || e.lock.hear(msg) != nil):
 		b := s.backend
-		w.rowsSince = true
+		w.noteRows()
 		w.noteReplyTo(e)
 		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && (!w.commit.Ending() || w.asked > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress
@@ -171,7 +171,12 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.rerunAlone()
 		return
 	}
-	w.commit.Fail()
+	if w.commit.Fail(); mayQuoteValue(code) {
+		w.noteRows()
+	}
+	if e.role != loan {
+		w.assumeLateDraw()
+	}
 	w.rowsSince, w.unreadable = true, w.unreadable || w.drew && e.role == closing // a deferred trigger may have drawn
 	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == loan
 	if string(code) == codeCanceled {

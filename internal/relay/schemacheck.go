@@ -44,6 +44,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
 		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
+		w.noteLateDraw(st)
 	}
 }
 
@@ -62,7 +63,7 @@ func (s *Session) putsOffCheck() bool {
 		return false
 	}
 	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
-	if w.block && !w.recovered && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
+	if w.block && !w.recovered && w.late < willShowLateDraw && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
 		s.class.db.watched.secret != "" && !withoutTrigger && !s.differsInSettings() {
 		w.own |= putOffCheck
 	}
@@ -140,8 +141,13 @@ func (s *Session) checkedForCommit(commits bool) bool {
 func (s *Session) mayFailByCheck() bool {
 	const crowd = 32 // sessions, none of which can expect a sequence's values to have no gap
 	w, db, checks := s.w, s.class.db, &s.backend.checks
-	able := w.lone && !w.unstacked && !w.recovered && w.shape.Quick() && (len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
+	able := w.lone && !w.unstacked && !w.recovered && !w.journal.Dropped() && w.shape.Quick() &&
+		(len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
 	return (w.seat.limited() || able && s.differsInSettings()) && checks.heard == db.news() && checks.Settled() && s.vouched() && s.leavesNothing()
+}
+
+func (s *Session) awaitsFailingCheck() bool {
+	return s.w.check != 0 && s.backend != nil && s.backend.checks.Fails(s.w.check)
 }
 
 // news changes whenever the proxy learns of something that will set its backends' checks off.

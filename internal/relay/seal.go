@@ -35,7 +35,8 @@ type draws struct {
 	showsNone  bool     // that output is held only for the sake of currval
 	setsBack   bool     // it may have called setval, and the other proxies have yet to be told
 	justSet    bool     // and has not told them of the latest
-	rowsSince  bool     // there have been rows, notices or errors since the first of them, which may show it
+	late       lateDraw
+	rowsSince  bool // there have been rows, notices or errors since the first of them, which may show it
 }
 
 // sealRound is the draws of one stretch of time.
@@ -100,6 +101,12 @@ func (s *Session) noteDraws(st *effects.Statement) {
 			w.unasked = append(w.unasked, oid)
 		}
 	}
+}
+
+// noteRows follows a row, a notice or an error for the client.
+func (d *draws) noteRows() {
+	d.rowsSince = true
+	d.late.reach(showsLateDraw)
 }
 
 // askWithLastValues also reads the sequences that have been drawn on, and reports whether there was anything to ask.

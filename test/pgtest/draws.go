@@ -16,6 +16,7 @@ import (
 type Draws struct {
 	all     []*drawer
 	running sync.WaitGroup
+	direct  *Client // a superuser on the primary
 }
 
 const firstValue = "777001"
@@ -26,6 +27,8 @@ type drawer struct {
 	busy         bool   // it has been in use, and so is reserved
 	once         string // a request that shows its one value before the proxy can have read it
 	own          string // DDL of the transaction's own, which makes once draw
+	unannounced  bool   // or of a direct connection that bypasses the event trigger
+	first        string // a request between that and once
 	setval       string // runs once it is reserved, through another proxy
 	direct       bool   // or on the primary itself
 	then         string // its draw after that, if another
@@ -60,11 +63,26 @@ func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
 			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', 1)", direct: true},
 			&drawer{create: "create sequence X", draw: next, busy: true, setval: "select setval('X', 1)", direct: true, then: next + " from generate_series(1, 66)"},
 			&drawer{create: "create sequence X increment -1", draw: next, busy: true, setval: "select setval('X', -1)", direct: true})
+		const create = "create sequence X start " + firstValue + "; create table X_t (id int, n int check (n > 0)); create view X_v as select 1::int8 as id;" +
+			"create function X_f() returns int8 language plpgsql as 'begin return 1; end'"
+		const byDefault, function = "alter table X_t alter id set default nextval('X')", "create or replace function X_f() returns int8 language plpgsql as "
+		for _, q := range []*drawer{
+			{own: byDefault, once: "insert into X_t default values returning id"},
+			{own: byDefault, first: "insert into X_t default values", once: "table X_t"},
+			{own: byDefault, once: "insert into X_t (n) values (0)"},
+			{own: byDefault, once: "insert into X_t default values returning id; rollback"},
+			{own: byDefault, once: "insert into X_t default values returning id, repeat('x', 1500000)"},
+			{own: "create or replace view X_v as select nextval('X') as id", once: "select id from X_v"},
+			{own: function + "$$ begin return nextval('X'); end $$", once: "select X_f()"},
+			{own: function + "$$ begin raise notice '%', nextval('X'); return 1; end $$", once: "select X_f()"},
+		} {
+			q.create, q.draw, q.unannounced = create, next, true
+			d.all = append(d.all, q)
+		}
 		for own, once := range map[string]string{
-			"alter table X_t alter id set default nextval('X')":       "insert into X_t default values returning id",
+			byDefault: "insert into X_t default values returning id",
 			"create or replace view X_v as select nextval('X') as id": "table X_v",
 		} {
-			const create = "create sequence X start " + firstValue + "; create table X_t (id int); create view X_v as select 1::int8 as id"
 			d.all = append(d.all, &drawer{create: create, draw: next, own: own, once: once})
 		}
 	}
@@ -72,11 +90,14 @@ func OpenDraws(t *testing.T, dsn, name string, builtin bool) *Draws {
 	for i, q := range d.all {
 		named := strings.NewReplacer("X", fmt.Sprint(name, i))
 		q.draw, q.once, q.client = named.Replace(q.draw), named.Replace(q.once), Connect(t, dsn)
-		q.own, q.setval, q.then = named.Replace(q.own), named.Replace(q.setval), named.Replace(q.then)
+		q.own, q.first, q.setval, q.then = named.Replace(q.own), named.Replace(q.first), named.Replace(q.setval), named.Replace(q.then)
 		admin.Exec(t, named.Replace(q.create))
 	}
 	for _, q := range d.all {
-		if q.client.Exec(t, "begin isolation level repeatable read", "select 1", q.own); q.cursor {
+		if q.client.Exec(t, "begin isolation level repeatable read", "select 1"); !q.unannounced {
+			q.client.Exec(t, q.own)
+		}
+		if q.cursor {
 			q.client.Exec(t, "declare ids cursor for "+q.draw+" from (select generate_series(1, 100000000)) many")
 		}
 	}
@@ -101,7 +122,7 @@ func (q *drawer) next() error {
 // Reserve draws until the busy sequences are reserved, and then sets some. The primary's DSN is a superuser's.
 func (d *Draws) Reserve(t *testing.T, primary, otherProxy, name string) {
 	direct, busy := Connect(t, primary), slices.DeleteFunc(slices.Clone(d.all), func(q *drawer) bool { return !q.busy })
-	if len(busy) == 0 {
+	if d.direct = direct; len(busy) == 0 {
 		return
 	}
 	testkit.Eventually(t, "the busy sequences are reserved", func() error {
@@ -147,7 +168,13 @@ func (d *Draws) ShowReserved() error {
 // Start has each transaction draw for as long as it is answered, and gives them a moment. The standbys must be stalled.
 func (d *Draws) Start(t *testing.T) {
 	for _, q := range d.all {
+		if q.unannounced { // the agent's poll seldom comes before the draw
+			d.direct.Exec(t, "set synchronous_commit = local; set holdfast.node = test; "+q.own)
+		}
 		d.running.Go(func() {
+			if q.first != "" {
+				_, _ = q.client.Do("Query " + q.first)
+			}
 			if q.once != "" {
 				replies, _ := q.client.Do("Query " + q.once) // the failover may end the connection inside a row
 				if strings.Contains(strings.Join(replies.Brief(), " ")+replies.String(), firstValue) {

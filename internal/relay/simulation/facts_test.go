@@ -12,6 +12,8 @@ func (s *server) tellFacts(asked probe.Facts) bool {
 	var row [][]byte
 	for f := probe.Facts(1); f != 0; f <<= 1 {
 		switch asked & f {
+		case probe.Invalidated:
+			row = append(row, asBool(s.heardOfChange()))
 		case probe.Isolation:
 			row = append(row, []byte("read committed"))
 		case probe.XID:
