@@ -15,6 +15,7 @@ import (
 
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/priority"
 	"holdfast/internal/config"
 )
 
@@ -69,6 +70,7 @@ func runAgent(ctx context.Context, path string) error {
 	if _, err := f.Self(); err != nil {
 		return err
 	}
+	priority.Claim()
 	if f.UnderPatroni() {
 		return runObserver(ctx, f, path, signals)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/priority"
 	"holdfast/internal/cluster"
 	"holdfast/internal/minidb"
 	"holdfast/internal/wait"
@@ -109,6 +110,7 @@ func (s *Server) launch(ctx context.Context) error {
 	if err := s.process.Start(cmd); err != nil {
 		return err
 	}
+	_ = priority.Set(cmd.Process.Pid, priority.Ordinary) // one process cannot starve the agent
 	for s.Instance() != "" {
 		if _, err := s.Status(ctx); err == nil {
 			return nil

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"holdfast/internal/agent/priority"
 	"holdfast/internal/wait"
 )
 
@@ -162,11 +164,17 @@ func Output(cmd *exec.Cmd) ([]byte, error) {
 
 // Collect is Output for a command that has its own way of being stopped.
 func Collect(cmd *exec.Cmd) ([]byte, error) {
-	output, err := cmd.CombinedOutput()
-	if err != nil {
-		return output, fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, lastLines(output))
+	var output bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &output, &output
+	err := cmd.Start()
+	if err == nil {
+		_ = priority.Set(cmd.Process.Pid, priority.Ordinary) // one process cannot starve the agent
+		err = cmd.Wait()
 	}
-	return output, nil
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, lastLines(output.Bytes()))
+	}
+	return output.Bytes(), err
 }
 
 func lastLines(output []byte) string {

@@ -103,6 +103,15 @@ func Tend(postmaster int) (lack string) {
 	return risk + "the server was started without " + name + "; restart it"
 }
 
+// Above returns the id of that postmaster's gate, or zero.
+func Above(postmaster int) int {
+	child, _ := statOf(postmaster) // one that has gone has no parent
+	if gate, _ := statOf(child.PPID); gate.Comm == name || gate.Comm == idleName {
+		return gate.PID
+	}
+	return 0
+}
+
 func statOf(pid int) (procfs.ProcStat, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {

@@ -44,6 +44,7 @@ type Server struct {
 	oldLocks    oldLocks     // likewise
 	copies      copyKeeper   // likewise
 	unshared    sharingWatch // likewise
+	priorities  priorities   // likewise
 	unpausedAt  time.Time    // likewise: when replay was last seen not to be paused
 	restoring   atomic.Bool  // see restoreDatabase
 

@@ -97,6 +97,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	if chores {
 		go s.doChores(paused)
 	}
+	s.tendPriorities(ctx, instance)
 	s.tendSlots(ctx, instance)
 	s.tendSubscriptions(instance, subscribed, standby)
 	if !exists(s.unfinishedPath()) {

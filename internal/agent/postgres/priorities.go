@@ -1,0 +1,63 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/priority"
+)
+
+// prioritiesInterval is how long a new process can be in the wrong class.
+const prioritiesInterval = 200 * time.Millisecond
+
+// The checkpointer, autovacuum and the like take the same locks as the clients' backends, so they share their class.
+const urgencyQuery = `
+select json_object_agg(pid, backend_type in ('startup', 'walreceiver', 'walwriter')
+       or usesysid is not distinct from '` + engine.AgentRole + `'::regrole and application_name <> '` + rebuildName + `')
+  from pg_stat_get_activity(null) where usesysid is not null or backend_type not in ('client backend', 'walsender')`
+
+// priorities is what the agent has done about the classes of its server's processes.
+type priorities struct {
+	at       time.Time
+	instance string
+	done     map[int]bool
+	warned   bool
+}
+
+// tendPriorities gives each new process its class.
+func (s *Server) tendPriorities(ctx context.Context, instance string) {
+	p, postmaster := &s.priorities, s.process.PID()
+	if postmaster == 0 || time.Since(p.at) < prioritiesInterval {
+		return
+	}
+	var classes map[int]priority.Class
+	if p.at = time.Now(); s.status.row(ctx, urgencyQuery, &classes) != nil { // the next Status fails too
+		return
+	}
+	var trouble error
+	if p.instance != instance {
+		p.instance, p.done, trouble = instance, nil, priority.KeepFromChildren(postmaster)
+	}
+	gate := loggate.Above(postmaster)
+	if classes[postmaster] = priority.Urgent; gate != 0 {
+		classes[gate] = priority.Urgent
+	}
+	done := make(map[int]bool, len(classes))
+	for pid, class := range classes {
+		if done[pid] = true; p.done[pid] || pid != postmaster && pid != gate && !isChild(pid, postmaster) {
+			continue
+		}
+		if err := priority.Set(pid, class); errors.Is(err, priority.ErrLater) {
+			done[pid] = false
+		} else if err != nil && isChild(pid, postmaster) {
+			trouble = err
+		}
+	}
+	if p.done = done; trouble != nil && !p.warned {
+		p.warned = true
+		s.opts.Log.Warn("cannot set the priority of the server's processes, so a busy server can starve this agent; run it as the server's user, or with CAP_SYS_NICE", "error", trouble)
+	}
+}
