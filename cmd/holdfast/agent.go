@@ -104,6 +104,7 @@ func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, tryR
 	for ; received == syscall.SIGUSR2; received = <-signals {
 		err := tryRestart()
 		if err == nil {
+			a.AnnounceRestart(ctx)
 			return agent.ErrRestart
 		}
 		logger.Error("restart refused; this agent carries on", "error", err)

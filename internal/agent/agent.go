@@ -144,6 +144,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	if a.embedded != nil {
 		background.Go(func() {
 			if err := a.embedded.Run(life); err != nil {
+				a.AnnounceRestart(ctx)
 				fail(fmt.Errorf("%w: %w", ErrRestart, err))
 			}
 		})

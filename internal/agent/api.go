@@ -73,7 +73,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error) {
 	primary := a.published.snapshot()
 	// Standbys take a moment to come back after a change of primary.
-	for began := time.Now(); time.Since(began) < 3*a.cfg.FailureTimeout; primary = a.published.snapshot() {
+	for began := time.Now(); time.Since(began) < 3*a.rules.Patience(); primary = a.published.snapshot() {
 		if trial := primary.Record; !errors.Is(trial.Remove(name, primary.Admitted), cluster.ErrTooFewLeft) || wait.Sleep(ctx, awaitPause) != nil {
 			break
 		}

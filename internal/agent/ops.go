@@ -124,7 +124,7 @@ func (a *Agent) pollStatus(ctx context.Context) {
 			continue
 		}
 		asked := time.Now()
-		attempt, cancel := context.WithTimeout(ctx, 2*a.cfg.FailureTimeout)
+		attempt, cancel := context.WithTimeout(ctx, 2*a.rules.Patience())
 		status, err := a.engine.Status(attempt)
 		cancel()
 		answer := &status

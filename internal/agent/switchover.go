@@ -92,7 +92,7 @@ func windowOf(attempt int) time.Duration {
 
 // checkSuccessor gives standbys that are a few heartbeats late the time to be heard.
 func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) error {
-	ctx, cancel := context.WithTimeout(ctx, a.cfg.FailureTimeout)
+	ctx, cancel := context.WithTimeout(ctx, a.rules.Patience())
 	defer cancel()
 	for {
 		s := a.published.snapshot()
@@ -127,7 +127,7 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 // quiesce stops the traffic and returns a standby that has the whole log.
 func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window time.Duration) (string, error) {
 	// Transactions cannot finish while commits hang.
-	probing, stop := context.WithTimeout(ctx, a.cfg.FailureTimeout)
+	probing, stop := context.WithTimeout(ctx, a.rules.Patience())
 	defer stop()
 	if _, err := a.database.Barrier(probing); err != nil && ctx.Err() == nil {
 		return "", errNoCommit
@@ -198,7 +198,7 @@ func (a *Agent) awaitEpochAfter(ctx context.Context, epoch uint64) (cluster.Fail
 		}
 		select {
 		case <-changed:
-		case <-time.After(a.cfg.FailureTimeout):
+		case <-time.After(a.rules.Patience()):
 			if a.majorityHasStopped(ctx) {
 				return cluster.Failover{}, errors.New("the primary has stepped down, but too few agents are left to elect another")
 			}

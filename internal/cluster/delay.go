@@ -22,7 +22,7 @@ func (n *Node) mayRebuild(why string) bool {
 // holdsBack reports whether the server has log left that it may take its time over. It connects only after that.
 func (n *Node) holdsBack() bool {
 	s := &n.server
-	return n.excused() && s.status.Delayed && (s.status.Waiting || s.replayed.still < n.cfg.FailureTimeout)
+	return n.excused() && s.status.Delayed && (s.status.Waiting || s.replayed.still < n.cfg.Patience())
 }
 
 func (n *Node) delayWarning() string {

@@ -155,11 +155,11 @@ func (n *Node) elect() {
 func (n *Node) abandonIfHopeless(ballots tally) {
 	e := n.election
 	for name, ballot := range ballots {
-		if ballot.Standing == Absent && n.since(e.heard[name]) < n.cfg.FailureTimeout {
+		if ballot.Standing == Absent && n.since(e.heard[name]) < n.cfg.Patience() {
 			ballots[name] = Ballot{Standing: Trusted, Holds: n.promised}
 		}
 	}
-	if n.since(e.began) > n.cfg.FailureTimeout && !e.record.canPromote(ballots) {
+	if n.since(e.began) > n.cfg.Patience() && !e.record.canPromote(ballots) {
 		n.election = nil
 		n.suspect("too few members voted")
 	}

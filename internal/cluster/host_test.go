@@ -151,7 +151,7 @@ func (h *host) startAgent() {
 		return
 	}
 	w := h.w
-	cfg := cluster.Config{Self: h.member, Founders: w.initial, Adopt: h.adopt, Boot: w.rng.Uint64() >> 1, FailureTimeout: failureTimeout, Lease: lease}
+	cfg := cluster.Config{Self: h.member, Founders: w.initial, Adopt: h.adopt, Boot: w.rng.Uint64() >> 1, FailureTimeout: w.failureTimeout, Lease: lease}
 	node := cluster.NewNode(h.clock(), cfg, h.disk.saved)
 	h.node = node
 	var repeat func(interval time.Duration, run func())

@@ -36,7 +36,7 @@ func (n *Node) giveUp(beat *Heartbeat, ends LSN, why string) bool {
 	granted := beat.Leave == s.plea.ID
 	if !granted && (!beat.Discard || s.state != settled) {
 		problem := why + "; its data is kept until a majority without it has every commit"
-		if s.state != damaged && s.problem != problem && n.since(s.pleadedAt) > n.cfg.FailureTimeout { // a failed start has said more
+		if s.state != damaged && s.problem != problem && n.since(s.pleadedAt) > n.cfg.Patience() { // a failed start has said more
 			s.problem = problem
 			n.note("%s", problem)
 		}
@@ -55,7 +55,7 @@ func (n *Node) giveUp(beat *Heartbeat, ends LSN, why string) bool {
 // its old database stays until it has a whole copy of the primary's, which has every commit. It reports whether that has begun.
 func (n *Node) copyBeside(beat *Heartbeat, why string) bool {
 	s := &n.server
-	if s.state != damaged || !errors.Is(s.startErr, ErrUnreplayable) || n.since(s.pleadedAt) < 2*n.cfg.FailureTimeout {
+	if s.state != damaged || !errors.Is(s.startErr, ErrUnreplayable) || n.since(s.pleadedAt) < 2*n.cfg.Patience() {
 		return false
 	}
 	upstream := beat.Upstream
@@ -143,14 +143,14 @@ func (n *Node) lacksBarrier(plea Plea) bool {
 // Until it has committed, their logs may be the only other copies of some commits, so the shortest go first.
 func (n *Node) neededDiscards() []string {
 	r := n.reign
-	if r.appointed == nil || n.since(r.appointedAt) < n.cfg.FailureTimeout/2 {
+	if r.appointed == nil || n.since(r.appointedAt) < n.cfg.Patience()/2 {
 		return nil
 	}
 	quorum := commitQuorum(r.voters, n.name())
 	var behind, diverged []string
 	for _, name := range quorum.Standbys {
 		switch s := r.standby(name); {
-		case n.since(s.heard) > n.cfg.FailureTimeout:
+		case n.since(s.heard) > n.cfg.Patience():
 		case s.holding.leave != 0:
 			quorum.Need--
 		case s.report.Diverged:

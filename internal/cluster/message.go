@@ -40,6 +40,8 @@ type Heartbeat struct {
 	// Starved says that the primary has had no lease for a while. Its standbys
 	// then replace it as if it were silent: it may be unable to hear them.
 	Starved bool
+	// Restarts says that the silence after this may last for RestartGrace.
+	Restarts bool `json:",omitempty"`
 	// Stall says why commits have stood still for a while, and asks the standbys
 	// whether they are Fit. With Replace, those that are should take over.
 	Stall   string `json:",omitempty"`

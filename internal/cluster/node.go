@@ -308,7 +308,7 @@ func (n *Node) due(next *time.Time, interval time.Duration) bool {
 
 // complains reports whether it is time to log why what began then is not done.
 func (n *Node) complains(began time.Time) bool {
-	waited, patience := n.since(began), 2*n.cfg.FailureTimeout
+	waited, patience := n.since(began), 2*n.cfg.Patience()
 	if n.record.Epoch == 0 {
 		patience *= 10 // a database has to be created and copied
 	}

@@ -34,7 +34,7 @@ func (n *Node) obstacle() string {
 		return "it has not been checked yet"
 	case n.since(s.rehearsal.at) > rehearsalLife:
 		return "its check does not finish"
-	case n.since(s.observed) > n.cfg.FailureTimeout:
+	case n.since(s.observed) > n.cfg.Patience():
 		return "its server does not answer its agent"
 	case s.status.Flushed.LSN > s.status.Replayed+largeBacklog:
 		return fmt.Sprintf("it would first have to replay over %d MB", largeBacklog>>20)

@@ -26,6 +26,7 @@ type reign struct {
 	flushed     progress
 	stall       string // see Heartbeat.Stall
 	brake       brake
+	restarts    bool // see Heartbeat.Restarts
 }
 
 // standby is what the primary knows of another member.
@@ -176,7 +177,8 @@ func (n *Node) lead() {
 			Upstream: Upstream{Name: n.name(), SQLAddr: n.cfg.Self.SQLAddr, Epoch: n.promised, History: r.history},
 			System:   n.system(),
 			Open:     r.appointed == nil,
-			Starved:  n.since(r.leasedAt) > n.cfg.FailureTimeout/2,
+			Starved:  n.since(r.leasedAt) > n.cfg.Patience()/2,
+			Restarts: r.restarts,
 			Stall:    r.stall,
 			Replace:  replace,
 			Leave:    n.leaveFor(member.Name),

@@ -76,7 +76,7 @@ func foundedApart(name string) string {
 
 // rivalry is the complaint about a rival, if that time is recent.
 func (n *Node) rivalry(at time.Time) string {
-	if n.since(at) > n.cfg.FailureTimeout {
+	if n.since(at) > n.cfg.Patience() {
 		return ""
 	}
 	return foundedApart(n.rival.name)

@@ -332,7 +332,7 @@ func (n *Node) tendServer() {
 		if s.op.Upstream.Epoch < n.promised {
 			n.stopServer()
 		}
-	case n.reign != nil && n.reign.history != nil && silence > n.cfg.FailureTimeout:
+	case n.reign != nil && n.reign.history != nil && silence > n.answerPatience():
 		if n.couldElect() { // or else its only chance is to answer again
 			n.resign("the server on " + n.name() + " does not answer")
 		}
@@ -464,7 +464,7 @@ func (n *Node) join() {
 		n.replace(beat, tooFarBehind)
 	case s.settled.Unchecked:
 		n.compare(beat)
-	case s.stuck > 1 && n.since(s.changed) < n.cfg.FailureTimeout: // without leave it tries again
+	case s.stuck > 1 && n.since(s.changed) < n.cfg.Patience(): // without leave it tries again
 		n.replace(beat, "the server cannot stream, and a restart has not helped")
 	default:
 		n.note("following %s in epoch %d from %s", beat.Upstream.Name, n.promised, at)
@@ -509,7 +509,7 @@ func (n *Node) keepFollowing() {
 		n.settle()
 	case beat == nil, n.holdsBack(), s.closed() && beat.Streams:
 		s.streamed = n.now
-	case n.since(s.streamed) <= n.cfg.FailureTimeout || !s.answered.After(s.changed):
+	case n.since(s.streamed) <= n.cfg.Patience() || !s.answered.After(s.changed):
 	case max(s.status.Flushed.LSN, s.settled.Position.LSN) < beat.Oldest:
 		if n.mayRebuild(tooFarBehind) {
 			n.settle() // which tells for certain where its log ends

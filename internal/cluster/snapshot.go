@@ -62,7 +62,7 @@ func (n *Node) Snapshot() Snapshot {
 	}
 	s.Serving, s.LeaseEnd, s.Reports = true, n.leaseEnd(n.record.voterSets()...), map[string]Report{}
 	if !commitQuorum(n.record.Voters, n.name()).met(func(name string) bool {
-		return n.since(later(n.reign.openedAt, n.reign.standby(name).streamed)) < n.cfg.FailureTimeout
+		return n.since(later(n.reign.openedAt, n.reign.standby(name).streamed)) < n.cfg.Patience()
 	}) {
 		s.LeaseEnd = time.Time{} // a commit would hang, so proxies had better not send one
 	}
@@ -117,8 +117,8 @@ func (n *Node) Warn(now time.Time, warning string) Output {
 func (n *Node) report() Report {
 	s := &n.server
 	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: cmp.Or(n.outdated(), s.problem), Warning: cmp.Or(n.warning, s.status.Warning, n.placementWarning()), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
-	r.Stirring = s.status.Stirring && n.since(s.answered) < n.cfg.FailureTimeout
-	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.FailureTimeout
+	r.Stirring = s.status.Stirring && n.since(s.answered) < n.cfg.Patience()
+	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.Patience()
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
 		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)
 	}

@@ -13,7 +13,7 @@ import (
 
 // stallTimeout is how long the log must stand still. A busy disk pauses for
 // longer than a heartbeat does.
-func (c Config) stallTimeout() time.Duration { return 3 * c.FailureTimeout }
+func (c Config) stallTimeout() time.Duration { return 3 * c.Patience() }
 
 // tablesPatience is how many times longer a write to the tables' disks may take, since a checkpoint can keep them busy for seconds.
 const tablesPatience = 10
@@ -72,7 +72,7 @@ func (n *Node) stalledFor(limit time.Duration) string {
 // disks share could be seen on theirs a moment before it is seen here.
 func (n *Node) judgeStall() (replace bool) {
 	r := n.reign
-	if r.history == nil && n.since(r.appointedAt) > n.cfg.FailureTimeout {
+	if r.history == nil && n.since(r.appointedAt) > n.cfg.Patience() {
 		n.out.TestDisk = true // there is no log to watch yet
 	}
 	stall := n.stalledFor(n.cfg.stallTimeout() / 2)
@@ -82,7 +82,7 @@ func (n *Node) judgeStall() (replace bool) {
 	r.stall = stall
 	fit := func(name string) bool {
 		s := r.standby(name)
-		return n.since(s.heard) < n.cfg.Lease && !s.fitSince.IsZero() && n.since(s.fitSince) >= n.cfg.FailureTimeout
+		return n.since(s.heard) < n.cfg.Lease && !s.fitSince.IsZero() && n.since(s.fitSince) >= n.cfg.Patience()
 	}
 	return n.stalledFor(n.cfg.stallTimeout()) != "" && count(without(r.voters, n.name()), fit) >= Majority(len(r.voters))
 }
@@ -96,7 +96,7 @@ func (n *Node) DiskWorks(now, began time.Time) Output {
 // so is not itself the reason for the stall. One that has lost its connection
 // makes no new one until it has replayed what it holds.
 func (n *Node) fit() bool {
-	s, recent := &n.server, n.cfg.FailureTimeout
+	s, recent := &n.server, n.cfg.Patience()
 	return (s.trusted || n.awaitsPromotion()) && s.op == nil && s.state >= settled && !n.diverged() && s.status.Unwritten < recent &&
 		n.since(s.diskWorked) < recent && n.since(s.observed) < recent && (s.status.Streaming || s.replayed.still >= recent)
 }

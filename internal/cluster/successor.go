@@ -111,7 +111,7 @@ func (n *Node) helpFavourite(best string) {
 
 // helpHeir has it go on fetching for as long as that gets it further.
 func (n *Node) helpHeir(name, best string) {
-	e, patience := n.election, heirPatience*n.cfg.FailureTimeout
+	e, patience := n.election, heirPatience*n.cfg.Patience()
 	if vote := e.votes[e.fetcher]; e.fetch != nil && vote.Run != e.fetch.Run {
 		if e.fetch = nil; vote.Position.LSN <= e.fetchFrom {
 			e.vainTries++

@@ -125,7 +125,7 @@ func (n *Node) watchLeader() {
 		n.suspect("the cluster is new")
 	case w.leader == n.name() && w.appoint == nil:
 		n.suspect(n.name() + " has restarted")
-	case n.since(w.heard) >= n.cfg.FailureTimeout:
+	case n.since(w.heard) >= n.allowedSilence():
 		n.suspect(cmp.Or(w.leader, "the primary") + " is silent")
 	}
 	if w.reason == "" {

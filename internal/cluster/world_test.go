@@ -31,6 +31,8 @@ type world struct {
 	initial []cluster.Member
 	flaws   flaws
 
+	failureTimeout time.Duration // of the agents that start from now on
+
 	cut      map[[2]*host]bool // from, to
 	lossy    bool              // messages are also lost, repeated and held up at random
 	record   cluster.Record
@@ -83,7 +85,7 @@ func (t *timeline) Pop() any {
 }
 
 func newWorld(seed uint64, size int, flaws flaws) *world {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]*host]bool{}, opening: map[uint64]announcement{}, flaws: flaws}
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]*host]bool{}, opening: map[uint64]announcement{}, flaws: flaws, failureTimeout: failureTimeout}
 	for range size {
 		w.initial = append(w.initial, w.addHost().member)
 	}

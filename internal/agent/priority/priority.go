@@ -8,11 +8,13 @@
 package priority
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,7 +24,8 @@ const (
 	raised = -15
 	// lowering makes it 9. With more, any other program could starve a backend that holds a lock.
 	lowering = 10
-	lowest   = 19
+
+	highest, lowest = -20, 19
 )
 
 // Class is a kind of work.
@@ -51,19 +54,24 @@ type levels struct {
 	hasSession      bool // false on a kernel without autogroups
 }
 
+type agent struct {
+	levels
+	mayRaise bool
+}
+
 // own is nil unless this process is an agent.
-var own atomic.Pointer[levels]
+var own atomic.Pointer[agent]
 
 // Claim makes this process an agent, and raises its priority if it may. A nice value that it was started with stays.
 func Claim() {
 	self := os.Getpid()
-	if at := levelsOf(self); at.thread == 0 {
-		_ = setThreads(self, raised) // it takes a privilege
+	at := levelsOf(self)
+	mayRaise := unix.Setpriority(unix.PRIO_PROCESS, self, highest) == nil
+	_ = setThreads(self, cmp.Or(at.thread, raised)) // the levels tell what has come of it
+	for tries := 0; at.session == 0 && tries < 20 && errors.Is(setSession(self, raised), ErrLater); tries++ {
+		time.Sleep(25 * time.Millisecond)
 	}
-	if at := levelsOf(self); at.session == 0 && at.thread < 0 {
-		_ = setSession(self, at.thread) // likewise
-	}
-	own.Store(new(levelsOf(self)))
+	own.Store(&agent{levelsOf(self), mayRaise})
 }
 
 // ErrLater means that the kernel, which changes ten sessions a second for those without privilege, wants to be asked again.
@@ -87,7 +95,7 @@ func Set(pid int, class Class) error {
 
 // KeepFromChildren has those of a raised process begin at nice 0.
 func KeepFromChildren(pid int) error {
-	if agent := own.Load(); agent != nil && agent.thread < 0 {
+	if agent := own.Load(); agent != nil && agent.mayRaise {
 		return unix.SchedSetAttr(pid, &unix.SchedAttr{Flags: unix.SCHED_FLAG_RESET_ON_FORK, Nice: int32(agent.thread)}, 0)
 	}
 	return nil
