@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
@@ -122,9 +121,6 @@ func (b *bench) startLocal(ctx context.Context, dir string, port, proxies int, c
 		Configure: func(_ string, f *config.File) {
 			f.Agent.Settings = maps.Clone(serverSettings)
 			f.Agent.Settings["max_connections"] = 100 + 2*b.backends + 3*b.clients // for the direct side
-			if b.hostCores > 0 && proxies == 0 {
-				f.Agent.FailureTimeout = config.Duration{Duration: 10 * time.Second} // direct clients can starve an agent that shares their few cores
-			}
 			for _, change := range changes {
 				change(f)
 			}

@@ -101,7 +101,7 @@ Each of these failed while 32 cores had a load of over 100, and passed in a late
 | Test | What happened | What is known |
 |---|---|---|
 | `TestRandomProgramsWithAFailover`, seed 58, and one form of `TestReplayKeepsGeneratedValues` | 40001: another transaction may have had its locks | Probably a replay that was late. The second came after the fleet's wait had been raised to 5 s |
-| `TestRollingUpgradeFailsNoTransaction` | A client's connection closed with no error | An agent took over a second to restart, and its primary was replaced. Why the connection closed is not known |
+| `TestRollingUpgradeFailsNoTransaction` | A client's connection closed with no error | [Since fixed](bugs/slow-restart-fails-over.md) |
 | `TestDrill` in `test/patroni` | Five violations of P7, and a backlog of 75 s | P1 to P6 held. Not diagnosed |
 | `TestWorkersAreKilledUnderLoad`, and the drill's `keeper` faults | XX000 | [An innocent request is blamed](bugs/innocent-request-is-blamed.md) |
 

@@ -17,6 +17,6 @@ Cases: `starved_proxy_refuses_late`, D33, D34, D37, D46, D47, D48
 
 **Direct clients starve the agent.** On Linux 6.18, 64 direct clients that read in a closed loop from a node of two cores had its primary replaced within 10 s, in 7 of 9 clusters. On Linux 7.3 that did not happen in three.
 About half of the time the agent was silent for a second, and otherwise its server did not answer it. Excusing a server whose backend the kernel lists as runnable was built, and changed nothing: 7 of 9 again. The agent needs priority over its server.
-The benchmark's `--host-cores` therefore sets `failure_timeout` to 10 s.
+[It now has that](../agent-priority.md), which `TestAgentsAndReplicationOutrankClients` checks.
 
 **Test.** An expected failure in `test/known` starves one proxy by signals, and gets 57P03 after 10.9 s with no failover. The other rows take a fleet, a saturated machine or gigabytes of log, beside which no other test could run.

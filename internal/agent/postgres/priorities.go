@@ -51,7 +51,7 @@ func (s *Server) tendPriorities(ctx context.Context, instance string) {
 			continue
 		}
 		if err := priority.Set(pid, class); errors.Is(err, priority.ErrLater) {
-			done[pid] = false
+			done[pid], p.at = false, time.Now().Add(-prioritiesInterval/2)
 		} else if err != nil && isChild(pid, postmaster) {
 			trouble = err
 		}
