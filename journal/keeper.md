@@ -46,7 +46,7 @@ The successor rebuilds that cursor and calls the code that fails a transaction a
 | Who reads a checkpoint | Only workers. The keeper passes a file and a number | A keeper that parses, which would have to be upgraded with them |
 | A replacement's binary and configuration | The dead worker's, from a descriptor and from shared memory | The installed ones, which may be half written or never meant to apply yet |
 | The dead worker's share of the budget | The new one names it, and the agents sweep it at once | Waiting 0.75 s for its link to be given up |
-| A request that crashes workers | A flag in its slot while the loop runs it or its text is parsed; refused after two | Counting every request that was under way, which refuses the innocent after two kills |
+| A request that crashes workers | A flag in its slot while the loop runs it or its text is parsed; refused after two. [A kill from outside does not count](bugs/innocent-request-is-blamed.md) | Counting every request that was under way, which refuses the innocent after two kills |
 
 ## The keeper's own death
 

@@ -26,6 +26,8 @@ const (
 	Size = 1 << 30
 	// TurnsAt is where the writer counts the turns of its loop, in eight bytes.
 	TurnsAt = 8
+	// KilledAt is a byte that the keeper sets if the writer was killed from outside.
+	KilledAt = 16
 
 	formatAt   = 0
 	settingsAt = 32

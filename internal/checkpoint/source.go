@@ -66,7 +66,7 @@ func (s *Source) Note(cell uint32) ([]byte, error) {
 type Saved struct {
 	*Source
 	Record []byte
-	// Running says that the process was at work on the connection's request when it ended.
+	// Running says that the process was at work on the connection's request when it crashed, hung or ran out of memory.
 	Running bool
 
 	cell  *cell
@@ -85,7 +85,7 @@ func (s *Source) Read(cell uint32) (*Saved, error) {
 	}
 	split := last - int(record[last])
 	saved := &Saved{Source: s, Record: record[:split], cell: cellAt(s.memory, cell)}
-	saved.Running = saved.cell.running != 0
+	saved.Running = saved.cell.running != 0 && s.memory[KilledAt] == 0
 	r := NewReader(record[split:last])
 	for i := range saved.tapes {
 		t := &saved.tapes[i]

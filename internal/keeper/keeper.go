@@ -44,6 +44,7 @@ type worker struct {
 	served       bool   // it does, or has
 	turns        uint64
 	stillFor     int // ticks
+	oomKills     int // when it came
 }
 
 // keeper runs on one goroutine, and waits only in poll.
@@ -253,6 +254,11 @@ func (k *keeper) reap() {
 		if status.Signaled() {
 			k.log.Error("a worker has died", "pid", pid, "signal", status.Signal().String())
 		}
+		for _, w := range k.workers {
+			if w.pid == pid {
+				w.noteCause(status)
+			}
+		}
 		if pid != k.starting {
 			continue
 		}
@@ -279,7 +285,7 @@ func (k *keeper) admit() {
 			closeAll(m.fds...)
 			continue
 		}
-		w := &worker{pid: int(m.number), channel: m.fds[0], arena: k.sockets.newArena(m.fds[1])}
+		w := &worker{pid: int(m.number), channel: m.fds[0], arena: k.sockets.newArena(m.fds[1]), oomKills: oomKills()}
 		if k.workers = append(k.workers, w); k.stopping && w.pid != k.starting {
 			w.signal(k.stopSignal)
 		}
@@ -351,6 +357,7 @@ func (k *keeper) appoint(w *worker, m message) {
 // lose follows the end of a worker's channel. That closes only when its last thread has ended, so it can use no socket again.
 func (k *keeper) lose(w *worker) {
 	closeAll(w.channel)
+	w.noteCause(exitStatus(w.pid))
 	if n := k.sockets.orphan(w); n > 0 || k.serving == w && !k.closed && !k.stopping {
 		k.log.Error("a worker has ended; another takes its connections", "pid", w.pid, "connections", n)
 	}

@@ -120,7 +120,7 @@ func (s *Session) judgedLate() bool {
 		return false
 	}
 	if late := db.firstUnanalysed(u.relied, u.lexing); late != nil {
-		waiting := s.park(forTask)
+		waiting := s.park(forParser)
 		s.analyzeAfterLoss(late, u.lexing, waiting, waiting.wake)
 		return false
 	}

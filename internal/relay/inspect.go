@@ -141,7 +141,7 @@ var (
 	waitNames = [...]string{
 		running: "active", forInput: "idle in transaction", forReplies: "active", forRoom: "active",
 		forPrimary: "waiting for a primary", forFresh: "waiting for a replica", forBackend: "waiting for a backend",
-		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active",
+		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active", forParser: "active",
 		forHub: "waiting for a backend", forNews: "active", forDelegate: "active",
 	}
 )

@@ -66,7 +66,7 @@ func (s *Session) analyze(text []byte) *effects.Query {
 	if done := &w.analyzed; done.analyzer == a && bytes.Equal(done.text, text) {
 		return done.query
 	}
-	waiting := s.park(forTask)
+	waiting := s.park(forParser)
 	if !s.staysPut(text) {
 		text = bytes.Clone(text)
 	}

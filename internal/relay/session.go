@@ -191,7 +191,7 @@ func (s *Session) pump() {
 	w.pumping = true
 	s.kept.setRunning(true)
 	s.guarded(s.runSteps)
-	s.kept.setRunning(w.wait == forTask && !w.schema.publishing) // its text is being parsed
+	s.kept.setRunning(w.wait == forParser)
 	w.pumping = false
 	switch {
 	case s.closed:

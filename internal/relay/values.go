@@ -111,7 +111,7 @@ func (s *Session) planValues(st generated.Statement, types []uint32, lexing effe
 	if plan.Made() {
 		return plan, true
 	}
-	waiting := s.park(forTask)
+	waiting := s.park(forParser)
 	s.r.world.Compute(plan.Make, func(finished bool) {
 		switch {
 		case !waiting.valid():

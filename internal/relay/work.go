@@ -28,7 +28,8 @@ const (
 	forPin           // room under the cap on pinned backends
 	forSafe          // the quorum to have what its server showed
 	forVerdict       // the outcome of its commit
-	forTask          // an analysis or a catalog announcement
+	forTask          // an answer of an agent's, or a newer catalog
+	forParser        // its text to be analysed off the loop
 	forHub           // its channel to be listened on
 	forDelegate      // a replica to answer a read of its block
 	forNews          // its hub to have every notification
