@@ -2,6 +2,7 @@ package effects
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -47,6 +48,7 @@ type arguments []argument
 type argument struct {
 	texts          func() []string // the values that it may have, with holes
 	tame           func() bool     // see splices.go
+	notNull        func() bool     // it certainly is not NULL, of which texts says nothing
 	literal        bool            // it is constant text
 	param          int             // the bound parameter that it is, if any
 	null, constant bool
@@ -63,7 +65,9 @@ func (a arguments) texts(i int) []string { return a.at(i).texts() }
 func (a arguments) param(i int) int      { return a.at(i).param }
 
 // isTrue tells whether the argument is certainly true.
-func (a arguments) isTrue(i int) bool { return a.isAmong(i, "true", "t", "on", "yes", "1") }
+func (a arguments) isTrue(i int) bool {
+	return a.isAmong(i, "true", "t", "on", "yes", "1") && a.at(i).notNull()
+}
 
 func (a arguments) isFalse(i int) bool { return a.isAmong(i, "false", "f", "off", "no", "0") }
 
@@ -81,7 +85,24 @@ func constantArguments(texts []string) arguments {
 
 func constantArgument(text string) argument {
 	known := text != hole
-	return argument{texts: func() []string { return []string{text} }, tame: func() bool { return known }, literal: known, constant: known}
+	isKnown := func() bool { return known }
+	return argument{texts: func() []string { return []string{text} }, tame: isKnown, notNull: isKnown, literal: known, constant: known}
+}
+
+// notNull is false for a subquery, which may find no row, and for a variable, which may not have been assigned yet.
+func (w *walker) notNull(node *pg.Node) bool {
+	var v *variable
+	switch n := w.withoutCasts(node).GetNode().(type) {
+	case *pg.Node_AConst:
+		return !n.AConst.Isnull
+	case *pg.Node_CoalesceExpr:
+		return slices.ContainsFunc(n.CoalesceExpr.Args, w.notNull)
+	case *pg.Node_ParamRef:
+		v = w.variables["$"+strconv.Itoa(int(n.ParamRef.Number))]
+	case *pg.Node_ColumnRef:
+		v = w.variables[w.src.resolve(n.ColumnRef.Fields[0].GetString_().GetSval())]
+	}
+	return v != nil && v.givenNotNull != nil && len(v.sources) == 0 && v.givenNotNull()
 }
 
 func (w *walker) call(n *pg.FuncCall) arguments {
@@ -90,6 +111,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 	for i, arg := range n.Args {
 		args[i].texts = func() []string { return w.texts(arg) }
 		args[i].tame, args[i].literal = func() bool { return w.taming().tame(arg) }, w.isLiteral(arg)
+		args[i].notNull = func() bool { return w.notNull(arg) }
 		if name == "set_config" {
 			constant := w.withoutCasts(arg).GetAConst()
 			args[i].null, args[i].constant = constant.GetIsnull(), constant != nil
@@ -99,6 +121,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 			args[i].param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
 		}
 	}
+	w.Traits |= temporarySchemaTraits(name, args, n == w.comparedCall)
 	w.ownCall(n, schema, name, args)
 	w.readsSequence(schema, name, args)
 	return args

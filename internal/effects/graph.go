@@ -110,6 +110,9 @@ func (l *loader) useFunction(node nodeID, oid uint32) {
 	if f, builtin := l.functions[oid]; builtin {
 		l.flag(node, builtinEffects(f.name, f.volatile))
 		l.link(node, builtinNode(f.name))
+		if traits := temporarySchemaTraits(f.name, nil, true); traits != 0 {
+			l.node(node).Traits |= traits
+		}
 	}
 	if l.functions[oid].volatile && node.kind() == ofFunction {
 		l.node(node).Traits |= callsVolatile

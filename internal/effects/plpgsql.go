@@ -29,6 +29,7 @@ type variables map[string]*variable
 type variable struct {
 	initial         func() []string // of a parameter
 	earlier, latest []string
+	givenNotNull    func() bool // of a parameter
 	appended        bool
 	spoiled         bool // it is also set by other means than assignment
 

@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -48,6 +49,34 @@ func forgetDropped(statements []Statement) {
 		if st := &statements[i]; st.Traits&MakesTemporaryFunction != 0 && st.Name == drop.Name && !st.RunsCode {
 			st.Flags &^= Acquires
 			return
+		}
+	}
+}
+
+// These Traits say what a statement may find on its backend.
+const (
+	// ShowsTemporarySchema means that its result may tell whether there is a temporary schema.
+	ShowsTemporarySchema Traits = 1 << (15 - iota)
+	// ComparesTemporarySchema means that it only asks which rows are of that schema.
+	ComparesTemporarySchema
+)
+
+// temporarySchemaTraits says what a call of one of PostgreSQL's functions can tell of the backend's temporary schema.
+func temporarySchemaTraits(name string, args arguments, compared bool) Traits {
+	switch tells := name == "pg_my_temp_schema" || name == "current_schemas" && !args.isFalse(0); {
+	case tells && !compared:
+		return ShowsTemporarySchema
+	case tells, name == "pg_is_other_temp_schema":
+		return ComparesTemporarySchema
+	}
+	return 0
+}
+
+// noteComparedCall remembers a call that is compared with a column, until it is visited.
+func (w *walker) noteComparedCall(n *pg.A_Expr) {
+	for _, sides := range [...][2]*pg.Node{{n.Lexpr, n.Rexpr}, {n.Rexpr, n.Lexpr}} {
+		if call := cmp.Or(sides[0].GetAIndirection().GetArg(), sides[0]).GetFuncCall(); call != nil && sides[1].GetColumnRef() != nil {
+			w.comparedCall = call
 		}
 	}
 }

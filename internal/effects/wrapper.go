@@ -70,7 +70,7 @@ func (w *walker) callFunction(f object, args arguments) {
 	}
 	params := variables{}
 	for i, name := range f.Wrapper.Params {
-		v := &variable{initial: func() []string { return args.texts(i) }, givenTame: args.at(i).tame, textual: true}
+		v := &variable{initial: func() []string { return args.texts(i) }, givenTame: args.at(i).tame, givenNotNull: args.at(i).notNull, textual: true}
 		if bound := args.param(i); bound > 0 && i < len(f.Wrapper.Texts) && f.Wrapper.Texts[i] {
 			v.initial = func() []string { return []string{boundHole + strconv.Itoa(bound) + hole} }
 		}

@@ -33,20 +33,22 @@ type Backend struct {
 	parting       parting
 	life          lifeSigns
 
-	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
-	queue      ring[expect]
-	in         []byte // the start of a message
-	reserved   int    // of the relay's memory, for the rest of that
-	rest       int    // bytes still to come of a message that is being streamed
-	types      []byte // of the statement being described
-	status     byte
-	paused     bool
-	warned     bool // that another process has crashed
-	cancels    int  // on their way to it; until they land it gets nothing new
-	portalLeft bool // the proxy's own portal may still be open
-	usedTemp   bool // it may have had a temporary table
-	tainted    bool // it may hold state that nobody can name
-	private    bool // the same, but its last user may have it again
+	users         []*Session // in the order of their messages; several only in a stack, or if one follows a commit
+	queue         ring[expect]
+	in            []byte // the start of a message
+	reserved      int    // of the relay's memory, for the rest of that
+	rest          int    // bytes still to come of a message that is being streamed
+	types         []byte // of the statement being described
+	status        byte
+	paused        bool
+	warned        bool // that another process has crashed
+	cancels       int  // on their way to it; until they land it gets nothing new
+	portalLeft    bool // the proxy's own portal may still be open
+	hasTempSchema bool // or may have
+
+	usedTemp bool // it may have had a temporary table
+	tainted  bool // it may hold state that nobody can name
+	private  bool // the same, but its last user may have it again
 
 	settings        session.Settings // where they differ from a new connection's
 	schemas         uint32           // where its search path leads, as in eagerSettings; only a hint

@@ -27,10 +27,14 @@ type needs struct {
 	startup []string // it must have logged in with the session's values of these settings
 	modules bool     // it has started over to load a module first
 	spare   bool     // unset is only a precaution, and not worth a login that fails
+
+	noTempSchema bool // it must have no temporary schema, or the session one of its own
 }
 
 // picky reports whether a backend can fail them for good.
-func (n *needs) picky() bool { return len(n.unset) > 0 || n.noTemp || n.path || n.noPath }
+func (n *needs) picky() bool {
+	return len(n.unset) > 0 || n.noTemp || n.noTempSchema || n.path || n.noPath
+}
 
 // require adds to the needs of the transaction's later attempts.
 func (s *Session) require(more needs) {
@@ -40,7 +44,7 @@ func (s *Session) require(more needs) {
 		n.spare = more.spare && (n.spare || len(n.unset) == 0)
 	}
 	n.unset, n.noTemp, n.modules = sortedUnion(n.unset, more.unset), n.noTemp || more.noTemp, n.modules || more.modules
-	n.path, n.noPath = n.path || more.path, n.noPath || more.noPath
+	n.path, n.noPath, n.noTempSchema = n.path || more.path, n.noPath || more.noPath, n.noTempSchema || more.noTempSchema
 	if more.startup != nil {
 		s.joinWithStartup(more.startup)
 	}
@@ -64,7 +68,7 @@ func (b *Backend) Fit(s *Session) fitness {
 	case s.pin != 0:
 		return use
 	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
-		n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
+		n.noTempSchema && b.hasTempSchema && !s.hasTempSchema, n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
 		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || b.loginFailedAt() < s.w.began):
 		return replace
 	case b.soiledBy != nil && b.soiledBy != s:
@@ -91,6 +95,9 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	}
 	if !w.started && s.pin == 0 && !w.needs.noTemp && s.changesTempBuffers(stmts) {
 		return restartWith(needs{noTemp: true})
+	}
+	if next := s.checkTemporarySchema(stmts); next.kind != proceed {
+		return next
 	}
 	if next := s.checkComputed(stmts, bind); next.kind != proceed {
 		return next

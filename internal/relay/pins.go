@@ -59,7 +59,9 @@ func (s *Session) setPin(pin session.Holdings) {
 	} else if s.pin != 0 && pin == 0 {
 		s.r.pinned--
 	}
-	s.pin = pin
+	if s.pin = pin; pin&session.TemporaryObjects != 0 && s.backend != nil {
+		s.noteTemporarySchema()
+	}
 }
 
 // mayHaveAcquired reports whether the transaction may have left something that pins. Plain DDL does if the search path says so.

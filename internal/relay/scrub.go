@@ -24,12 +24,14 @@ func (s *Session) noteSoil(st *effects.Statement) {
 	}
 	if st.Traits&effects.MakesTemporaryFunction != 0 {
 		const most = 1000 // PL/pgSQL never frees one that it has compiled
+		s.noteTemporarySchema()
 		b.plans.temporaryFunctions++
 		b.tainted = b.tainted || b.plans.temporaryFunctions > most
 	}
 	// The server parses a statement again when a connection gets its first temporary table, and never for a later one.
 	if st.Flags&(effects.Defines|effects.Acquires|effects.Opaque) == effects.Defines|effects.Acquires {
 		b.private = true
+		s.noteTemporarySchema()
 	}
 }
 

@@ -72,6 +72,7 @@ type Session struct {
 
 	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
 	privateBackend *Backend // the last that it has made unfit for others
+	hasTempSchema  bool     // it may have made one
 
 	compilesAnew bool // its next transaction takes no function that another session has compiled
 	pinnedBefore bool // see wouldLikeFresh
