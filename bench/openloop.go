@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,8 +40,13 @@ func play(ctx context.Context, l drill.Load) (*report.Report, error) {
 
 // broken returns a report that did not pass as an error.
 func broken(r *report.Report) error {
-	var text strings.Builder
-	return errors.Join(r.WriteText(&text), errors.New(text.String()))
+	reasons := slices.Clone(r.Problems)
+	for _, v := range r.Verdicts {
+		if v.Violations > 0 {
+			reasons = append(reasons, fmt.Sprintf("%d violations of %v, such as: %s", v.Violations, v.Promise, v.Examples[0]))
+		}
+	}
+	return errors.New(strings.Join(reasons, "; "))
 }
 
 func errorCount(r *report.Report) (n float64) {

@@ -192,6 +192,9 @@ func (b *bench) peakRow(offered float64, record *history.Record, r *report.Repor
 		waits = append(waits, r.LongestWait)
 	}
 	log.Printf("%s: longest waits %v, errors %v", b.running, waits, r.Errors)
+	for code, message := range r.ErrorExamples {
+		log.Printf("%s: %s: %s", b.running, code, message)
+	}
 	slices.Sort(waits)
 	return []float64{
 		offered, r.TPS, float64(r.P99), float64(r.LongestWait), float64(waits[len(waits)/2]), millis(slowest), float64(r.LongestWriteGap),
