@@ -1,7 +1,7 @@
 # Advisory locks and listeners across a failover
 
 **Decision.** A session's advisory locks are taken again at the start of the next epoch, and a hub listens again, if the WAL and the new primary's
-own counts prove that nothing came between. Whatever is not proven gets 08006, as all of it did before. For locks this is [off by default](#why-it-is-off) (`proxy.retake_locks`).
+agent prove that nothing came between. Whatever is not proven gets 08006, as all of it did before. For locks this is [off by default](#why-it-is-off) (`proxy.retake_locks`).
 
 ## The problem
 
@@ -59,18 +59,13 @@ No record of that exists anywhere, and no data shows it.
 
 ## Nobody else on the new primary
 
-Proxies wait at the gate. Direct connections cannot be kept out: they log in as the same roles from the same hosts as the proxies do. So the agent lists its server's sessions and counts of logins when it votes,
-and again after the retake. Every session that was at work must be a proxy's or an agent's, and every login must be accounted for. One that came and went shows as a login too many.
-
-That count is the weak part. A backend that finds the statistics locked adds its login later, and a visitor that came and went in just that failover would make the sum right again.
-On a loaded machine the count has also been off with no direct connection, in 1 of over 100 crashes, which ends the holders. We have not found why. The agent's log gives the difference as `unknown_logins`.
+Proxies wait at the gate. For direct connections the agent first listed its server's sessions and counted its logins, which was wrong both ways. It now [holds the locks itself](direct-connections.md#advisory-locks) from before the promotion.
 
 ## Why it is off
 
 `proxy.retake_locks` rescues MediaWiki's transactions, but it is not yet safe:
 
-- The proof has the two gaps above: a lock that is had without a write after a silent cut, and a visitor whom a late count of another login hides.
-- The miscount of logins ends holders needlessly. A holder that goes through ten crashes failed 1 run in 12, so that half of the test is out of CI, in [`experiments/retake-locks/ten-crashes.patch`](../experiments/retake-locks).
+- The proof has the gap above: a lock that is had without a write after a silent cut.
 - Mutants of its safety rules were drafted and never run, so we do not know that the tests would notice a broken rule.
 - With contests for locks in the simulation's random mix, seeds 156, 262 and 394 failed. We have not found why, and the mix has no such contests now.
 

@@ -32,7 +32,7 @@ A row that the proxy had but its client did not is dropped, since no seal covers
 |---|---|---|
 | An id is drawn under a lock | 47 of 80 ledgers were out of order | None new. [Replays go first](replay-order.md) |
 | A default keeps a counter | It was skipped, and numbers came twice | Only a default that is exactly `nextval`, a UUID or the time is replaced |
-| An upsert shows an older row's id | A deleted id came back | The lock keeps that row there. Nothing may use the proposed id, and `currval` becomes unknown. A direct connection can still get ahead |
+| An upsert shows an older row's id | A deleted id came back | The lock keeps that row there. Nothing may use the proposed id, and `currval` becomes unknown. A direct connection that gets ahead [fails the replay](direct-connections.md) |
 | `DO NOTHING` skips some rows | The id went to another row | Every row must have come back. For a query, one row too many is an error |
 | An unseen draw comes first | It was now the greater | Refused |
 | A function calls `currval` | It linked the wrong row | Refused. A call in the statement gets its value as [after a change of backend](sequence-values.md) |

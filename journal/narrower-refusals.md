@@ -42,7 +42,7 @@ Our first two tries changed nothing, because they hooked the last of three place
 
 ## What is not covered
 
-A direct connection to the new primary does not wait for the replays. Its commits count up to the epoch's first barrier, and not after. Other replays cannot commit before the wait is over.
+This search ends at the epoch's first barrier. Later commits of direct connections have [a check of their own](direct-connections.md).
 
 ## Starting repeatable read afresh
 

@@ -105,5 +105,4 @@ Each of these failed while 32 cores had a load of over 100, and passed in a late
 | `TestDrill` in `test/patroni` | Five violations of P7, and a backlog of 75 s | P1 to P6 held. Not diagnosed |
 | `TestWorkersAreKilledUnderLoad`, and the drill's `keeper` faults | XX000 | [An innocent request is blamed](bugs/innocent-request-is-blamed.md) |
 
-One failed on an otherwise idle machine, in one of two whole runs. In `TestAdvisoryLocksAcrossAFailover` on PostgreSQL 15, a direct connection waited on each standby to take the lock after the promotion, and the holder went on where it should have got 08006.
-Either the proof behind `proxy.retake_locks` has a third gap, or the test does not force its race. That is not diagnosed, and the test is unchanged.
+`TestAdvisoryLocksAcrossAFailover` failed once on an otherwise idle machine. It [did not force its race](direct-connections.md#what-we-got-wrong), and now does.

@@ -61,7 +61,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 			r.Found, r.Err = a.engine.Inspect(ctx)
 		}
 	case cluster.OpSettle:
-		go a.control.NoteAttendance(context.WithoutCancel(ctx))
+		a.control.HoldPlaces()
 		if patient, ok := a.engine.(engine.Patient); ok && op.Patient {
 			r.Settled, r.Err = patient.AwaitReplay(ctx)
 		} else {
@@ -79,6 +79,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 			heir.Inherit(op.Overrides)
 		}
 		a.control.HoldWorkers()
+		a.control.AwaitPlaces(ctx)
 		r.History, r.Err = a.engine.Promote(ctx, op.Epoch, op.Quorum)
 	case cluster.OpSetQuorum:
 		r.Err = a.engine.SetQuorum(ctx, op.Quorum)
@@ -94,6 +95,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		}
 	case cluster.OpFollow:
 		r.Err = a.engine.Follow(ctx, op.Upstream)
+		a.control.ReleasePlaces()
 	case cluster.OpRebuild:
 		r.Err = a.engine.Rebuild(ctx, op.Upstream)
 	}

@@ -122,7 +122,7 @@ type Proxy struct {
 	// Turn it on if blocks that read the same tables many times keep the primary busy. See journal/block-reads.md.
 	BlockReads bool `toml:"block_reads"`
 	// RetakeLocks lets a session keep its advisory locks across a failover, so that MediaWiki's transactions are rescued. It is off since the proof
-	// that nobody else had them has two gaps, and a miscount of logins sometimes ends holders needlessly. Turn it on, in every proxy,
+	// that nobody else had them has a gap, after a cut of the connection. Turn it on, in every proxy,
 	// if a rare second holder does less harm than ending every holder at each failover. See journal/advisory-locks.md.
 	RetakeLocks bool   `toml:"retake_locks"`
 	Consistency string `toml:"consistency"` // global or session

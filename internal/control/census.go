@@ -3,6 +3,8 @@ package control
 import (
 	"encoding/json"
 	"time"
+
+	"holdfast/internal/probe"
 )
 
 // Only its proxy knows a session. So a proxy that needs to know of all sessions, or to
@@ -19,6 +21,8 @@ type Question struct {
 	// Activity asks what each session is doing, and ASCII that its text be made so.
 	Activity, ASCII bool     `json:",omitempty"`
 	Signals         []Signal `json:",omitempty"`
+	// Locks asks for the advisory locks that sessions would claim after a failover. A voter's agent asks that by itself.
+	Locks bool `json:",omitempty"`
 }
 
 // Signal is pg_cancel_backend or pg_terminate_backend, for a session's PID or a spare backend's.
@@ -33,8 +37,9 @@ type Answer struct {
 	PIDs      map[string][]uint32 `json:",omitempty"` // by user
 	Claimed   bool                `json:",omitempty"`
 	Sessions  int
-	Activity  []Activity `json:"-"`          // it travels as Rows
-	Signalled []uint32   `json:",omitempty"` // those of the PIDs that it has
+	Activity  []Activity                      `json:"-"`          // it travels as Rows
+	Signalled []uint32                        `json:",omitempty"` // those of the PIDs that it has
+	Locks     map[string][]probe.AdvisoryLock `json:",omitempty"` // by database
 	// Moving says that sessions are on their way to another process, and may be in nobody's answer.
 	Moving bool `json:",omitempty"`
 

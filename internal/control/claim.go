@@ -13,7 +13,7 @@ type Claim struct {
 
 	// Locks are its session advisory locks. Has nobody else had one of them before its primary ended?
 	Locks []probe.AdvisoryLock `json:",omitempty"`
-	// Retaken says that the backend is the one that has them now. Has no direct connection been able to take them since the promotion?
+	// Retaken says that the backend is one of the new primary's, and is asking for them. The agent is to pass them on.
 	Retaken bool `json:",omitempty"`
 
 	// Listens says that it listened, as another does by now. Has nothing been notified in between?

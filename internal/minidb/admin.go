@@ -200,6 +200,15 @@ func (a *Admin) Search(search control.Search, found *control.Found) error {
 	return err
 }
 
+// ChangedInEpoch tells whether a commit has changed a row or the schema since the promotion.
+func (a *Admin) ChangedInEpoch(_ None, changed *bool) error {
+	history, end := a.s.history(), a.s.store.Log.End()
+	if err := a.s.store.Log.Flushed.Wait(a.s.ctx, end); err != nil {
+		return err
+	}
+	return a.s.store.Read(wal.LSN(history[len(history)-1].Start), end, func(e *store.Event) { *changed = *changed || e.Changes })
+}
+
 // Roles describes the users of some logins.
 func (a *Admin) Roles(logins []control.Login, roles *[]control.Role) error {
 	return a.onPrimary(func(*store.Txn) {

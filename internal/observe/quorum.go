@@ -73,6 +73,7 @@ type services interface {
 	server.CommitLister
 	server.Reserver
 	server.Subscriber
+	server.Contested
 }
 
 // Positions counts the named standbys. In an open epoch, none counts until a majority of

@@ -44,18 +44,34 @@ func ParseAdvisoryLocks(list string) (locks []AdvisoryLock, complete bool) {
 	return locks, len(locks) <= MostAdvisoryLocks
 }
 
-// Retake returns the statement that takes the locks for the session without waiting. It gives a row if it gets them all.
+// String spells the lock as such a list does.
+func (l AdvisoryLock) String() string {
+	parts, mode := 1, "ExclusiveLock"
+	if l.Pair {
+		parts = 2
+	}
+	if l.Shared {
+		mode = "ShareLock"
+	}
+	return fmt.Sprintf("%d:%d:%d:%s", uint32(l.Key>>32), uint32(l.Key), parts, mode)
+}
+
+// Call returns that of a function such as pg_advisory_lock, in the form for this lock.
+func (l AdvisoryLock) Call(function string) string {
+	if l.Shared {
+		function += "_shared"
+	}
+	if l.Pair {
+		return fmt.Sprintf("pg_catalog.%s('%d', '%d')", function, int32(l.Key>>32), int32(l.Key))
+	}
+	return fmt.Sprintf("pg_catalog.%s('%d')", function, l.Key)
+}
+
+// Retake returns the statement that waits for the locks in order, and takes them for the session.
 func Retake(locks []AdvisoryLock) string {
 	calls := make([]string, len(locks))
 	for i, l := range locks {
-		name, key := "pg_catalog.pg_try_advisory_lock", fmt.Sprintf("'%d'", l.Key)
-		if l.Shared {
-			name += "_shared"
-		}
-		if l.Pair {
-			key = fmt.Sprintf("'%d', '%d'", int32(l.Key>>32), int32(l.Key))
-		}
-		calls[i] = name + "(" + key + ")"
+		calls[i] = l.Call("pg_advisory_lock")
 	}
-	return "select where " + strings.Join(calls, " and ")
+	return "select " + strings.Join(calls, ", ")
 }

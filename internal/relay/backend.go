@@ -97,7 +97,6 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	}
 	switch {
 	case b.State != pool.Dialing:
-		b.keepInReports()
 		link.Close()
 	case b.standby != b.replica:
 		b.Node.Rest(r.now + dialRetry)

@@ -15,22 +15,9 @@ const (
 
 // usage is the state of the reports to the keeper of the budget.
 type usage struct {
-	last  control.Usage
-	at    time.Duration
-	peak  int // of what was wanted since
-	brief []briefLogin
-}
-
-// briefLogin is a backend that has just been closed, perhaps as soon as it opened. Its agent would take it for a direct connection if no report had it.
-type briefLogin struct {
-	id control.Backend
-	at time.Duration
-}
-
-func (b *Backend) keepInReports() {
-	if u := &b.r.usage; b.id.PID != 0 {
-		u.brief = append(u.brief, briefLogin{b.id, b.r.now})
-	}
+	last control.Usage
+	at   time.Duration
+	peak int // of what was wanted since
 }
 
 func (r *Relay) report() {
@@ -54,13 +41,7 @@ func (r *Relay) report() {
 			report.Backends = append(report.Backends, b.id)
 		}
 	}
-	for len(u.brief) > 0 && u.brief[0].at < u.at-10*reportEvery {
-		u.brief = u.brief[1:]
-	}
-	for _, login := range u.brief {
-		report.Backends = append(report.Backends, login.id)
-	}
-	*u = usage{last: report, at: r.now, brief: u.brief}
+	*u = usage{last: report, at: r.now}
 	r.world.Report(report)
 }
 

@@ -32,6 +32,9 @@ func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.A
 			list(b.class.User, b.id.PID+probe.SparePIDs)
 		}
 	}
+	if q.Locks {
+		a.Locks = r.claimableLocks()
+	}
 	lists := q.Activity && a.Sessions <= control.MaxActivity
 	if lists {
 		a.Activity = make([]control.Activity, 0, a.Sessions)

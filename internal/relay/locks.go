@@ -109,6 +109,9 @@ func (s *Session) noteLocksShown() {
 
 // doubtLocks follows the loss of the backend.
 func (s *Session) doubtLocks() {
+	if s.w.caughtUp != 0 { // the agent may not hear that it has fallen behind again, and so not look for rivals
+		s.w.basis.TooLate()
+	}
 	if w := s.w; w.basis.Doubt(w.asRun()) {
 		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.mayBeFreed = errorLost && w.atRisk && (w.inSavepoint || w.delta.HasSavepoint())

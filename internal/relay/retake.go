@@ -17,7 +17,7 @@ import (
 // With Config.RetakeLocks, a session keeps its advisory locks across a failover if nobody else can have had them in between:
 //
 //   - Its backend ended with its server, or the surviving WAL shows that nobody took them after it was last seen.
-//   - No direct connection has been at work on the new primary before they were taken again.
+//   - The new primary's agent has had them since before the promotion, and has passed them straight on.
 //   - That was in the very next epoch, while the whole fleet sent nothing but replays.
 //
 // A session of the proxy's own takes them, and then hands its backend over.
@@ -29,8 +29,9 @@ type claimStage uint8
 const (
 	askingAboutOld claimStage = iota // primary
 	readyToRetake
-	retaking
+	awaitingBackend
 	askingAboutNew
+	retaking
 	provingInTime
 	granted // the deputy has the backend until the session is free to take it
 	closedClaim
@@ -43,6 +44,7 @@ type lockClaim struct {
 	session *Session
 	deputy  *Session
 	from    *Backend // that had them, if it is lost
+	to      *Backend // that the agent is to pass them to
 	locks   []probe.AdvisoryLock
 	epoch   uint64 // in which it last had them
 	due     time.Duration
@@ -79,6 +81,34 @@ func (s *Session) claimLocks(b *Backend) bool {
 	}
 	r.log.Debug("claiming advisory locks", "pid", s.key.PID, "locks", len(locks))
 	return true
+}
+
+// claimableLocks lists, by database, those that are claimed or would be if the primary were lost now.
+func (r *Relay) claimableLocks() map[string][]probe.AdvisoryLock {
+	all := map[string][]probe.AdvisoryLock{}
+	add := func(s *Session, locks []probe.AdvisoryLock) {
+		if len(locks) > 0 {
+			all[s.class.Database] = append(all[s.class.Database], locks...)
+		}
+	}
+	for _, c := range r.claims {
+		if c.stage != closedClaim {
+			add(c.session, c.locks)
+		}
+	}
+	for _, b := range r.backends {
+		if len(b.users) != 1 || b.users[0].locks == nil {
+			continue
+		}
+		h := b.users[0].locks
+		for _, steps := range []int{h.told, h.offered} { // replies that are set aside may yet be given
+			held, _ := h.after(steps)
+			held, _, _ = h.withoutFreesInFlight(held)
+			locks, _ := held.Each()
+			add(b.users[0], locks)
+		}
+	}
+	return all
 }
 
 // withoutFreesInFlight takes out a lock that a plain unlock was on its way to free, and returns that step. It returns false if any other may have been freed.
@@ -197,19 +227,33 @@ func (c *lockClaim) advance() {
 	case !follows || !f.Replaying:
 		c.refuse()
 	case c.stage == readyToRetake && r.serving():
-		c.stage = retaking
+		c.stage = awaitingBackend
 		c.appointDeputy().Receive(wire.AppendText(nil, wire.Query, probe.Retake(c.locks)))
 	case c.stage == retaking && deputy.w == nil:
 		c.checkRetaken()
+	}
+	if c.stage == awaitingBackend {
+		c.askForLocks()
 	}
 	if c.stage == granted && !s.closed && (s.w == nil || !s.w.started) && deputy.backend != nil && deputy.backend.queue.len() == 0 {
 		c.handOver()
 	}
 }
 
+// askForLocks has the agent pass them on, once the deputy's request is on its way.
+func (c *lockClaim) askForLocks() {
+	switch c.to = c.deputy.backend; {
+	case c.to != nil:
+		c.stage = askingAboutNew
+		c.ask(control.Doubt{Backend: c.to.id, Finished: true, Claim: &control.Claim{Locks: c.locks, Retaken: true}}, func() { c.stage = retaking })
+	case c.deputy.w == nil:
+		c.refuse()
+	}
+}
+
 // checkRetaken follows the deputy's request.
 func (c *lockClaim) checkRetaken() {
-	rows, failed := 0, c.deputy.backend == nil
+	rows, failed := 0, c.deputy.backend != c.to
 	for msg := range wire.Messages(c.output) {
 		if failed = failed || msg[0] == wire.ErrorResponse; msg[0] == wire.DataRow {
 			rows++
@@ -219,10 +263,7 @@ func (c *lockClaim) checkRetaken() {
 		c.refuse()
 		return
 	}
-	c.stage = askingAboutNew
-	c.ask(control.Doubt{Backend: c.deputy.backend.id, Finished: true, Claim: &control.Claim{Retaken: true}}, func() {
-		c.stage, c.ticket = provingInTime, c.r.frontier.Ticket()
-	})
+	c.stage, c.ticket = provingInTime, c.r.frontier.Ticket()
 }
 
 func (c *lockClaim) awaited() bool { return c.decides.s != nil && c.decides.valid() }

@@ -63,13 +63,11 @@ func (b *Backend) retire() {
 	if b.State >= pool.Closing {
 		return
 	}
-	b.keepInReports()
 	b.parting = parting{b.r.now, b.mayHoldLocks()}
 	b.enter(pool.Closing)
 	b.r.reserve(&b.reserved, 0)
 	b.queue, b.seqOwner, b.statements = ring[expect]{}, nil, map[string]*prepared{}
 	switch {
-	case b.link == nil && b.replica && b.id.Node == b.r.view.Primary: // its agent must learn whose login that is
 	case b.life.awaited:
 		b.resume()
 	case b.link == nil:

@@ -19,13 +19,17 @@ const Uncounted = -1
 // Locks is a session's advisory locks. A value is never changed.
 type Locks []HeldLock
 
-// Each lists every lock as often as it is held, and an uncounted one once. It returns false if the list would be too long.
+// Each lists every lock as often as it is held, and an uncounted one once. Exclusive ones come first. It returns false if the list would be too long.
 func (l Locks) Each() (all []probe.AdvisoryLock, ok bool) {
 	for _, held := range l {
 		if len(all)+held.Count > probe.MostAdvisoryLocks {
 			return nil, false
 		}
-		all = append(all, slices.Repeat([]probe.AdvisoryLock{held.AdvisoryLock}, max(1, held.Count))...)
+		at := slices.IndexFunc(all, func(lock probe.AdvisoryLock) bool { return lock.Shared })
+		if held.Shared || at < 0 {
+			at = len(all)
+		}
+		all = slices.Insert(all, at, slices.Repeat([]probe.AdvisoryLock{held.AdvisoryLock}, max(1, held.Count))...)
 	}
 	return all, true
 }

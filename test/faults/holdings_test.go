@@ -57,11 +57,12 @@ func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
 		holdingsStep{"a lock whose release was in flight is not taken again", (*holdingsRig).releaseInFlight},
 		holdingsStep{"a late claim is refused", (*holdingsRig).lateClaim},
 		holdingsStep{"so is one that another client has had since the backend's end", (*holdingsRig).overtakenBefore},
-		holdingsStep{"so is one that a direct connection could have got ahead of", (*holdingsRig).overtakenAfter},
+		holdingsStep{"a direct connection cannot get ahead of a holder", (*holdingsRig).visitorsAfter},
+		holdingsStep{"unless it had the lock on the standby", (*holdingsRig).heldOnStandby},
 	)
 }
 
-func TestListenersAcrossCrashesAndHoldingsAcrossSwitchovers(t *testing.T) {
+func TestHolderAndListenerRideThroughTenCrashes(t *testing.T) {
 	runHoldings(t,
 		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
 		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
@@ -115,13 +116,17 @@ func (r *holdingsRig) waiter(t *testing.T, key string) (granted chan error) {
 		_, err := c.Exec(t.Context(), "select pg_advisory_lock("+key+")")
 		granted <- err
 	}()
+	awaitWaiter(t, r.PrimaryNode(t).DSN, key)
+	return granted
+}
+
+func awaitWaiter(t *testing.T, primary, key string) {
 	testkit.Eventually(t, "the waiter waits", func() error {
-		if rows := pgtest.Exec(t, r.PrimaryNode(t).DSN, "select from pg_locks where not granted and objid = "+key); len(rows) == 0 {
+		if rows := pgtest.Exec(t, primary, "select from pg_locks where not granted and objid = "+key); len(rows) == 0 {
 			return fmt.Errorf("nobody does")
 		}
 		return nil
 	})
-	return granted
 }
 
 func (r *holdingsRig) idleHolders(t *testing.T) {
@@ -236,15 +241,42 @@ func (r *holdingsRig) overtakenBefore(t *testing.T) {
 	}
 }
 
-// Each visitor waits on a standby, takes the lock as soon as that is promoted, and frees it.
-func (r *holdingsRig) overtakenAfter(t *testing.T) {
-	holder := r.session(t, 0, "select pg_advisory_lock(50)")
+// failOverAheadOfClaims returns the new primary while the tap keeps back the statements that take locks again.
+func (r *holdingsRig) failOverAheadOfClaims(t *testing.T) (primary string, resume func()) {
+	resume = r.tap.Hold("pg_catalog.pg_advisory_lock(")
+	t.Cleanup(resume)
+	return crashForNext(t, r.Cluster).DSN, resume
+}
+
+// The visitors come and go, and write nothing. A waiter that is first in the queue does get its lock.
+func (r *holdingsRig) visitorsAfter(t *testing.T) {
+	holder, ousted := r.session(t, 0, "select pg_advisory_lock(50), pg_advisory_lock_shared(50), pg_advisory_lock_shared(51)"), r.session(t, 0, "select pg_advisory_lock(52)")
+	primary, resume := r.failOverAheadOfClaims(t)
+	visitor, waiter := pgtest.Connect(t, primary), pgtest.Connect(t, primary)
+	wantRow(t, visitor, "select pg_try_advisory_xact_lock_shared(50) or pg_try_advisory_xact_lock(51)", "f")
+	_, err := waiter.Do("Query select pg_advisory_xact_lock(52) | until nothing")
+	testkit.Must(t, err)
+	awaitWaiter(t, primary, "52")
+	visitor.Exec(t, "insert into log values ('a monitor')")
+	visitor.Close()
+	resume()
+	wantFailure(t, ousted, "select 1", "FATAL 08006")
+	_, err = waiter.Must("until ReadyForQuery")
+	testkit.Must(t, err)
+	wantRow(t, holder, "select pg_advisory_unlock_shared(50)", "t")
+	r.wantHeld(t, holder, "", "50", 1)
+	r.wantHeld(t, holder, "_shared", "51", 1)
+}
+
+func (r *holdingsRig) heldOnStandby(t *testing.T) {
+	holder, visitors := r.session(t, 0, "select pg_advisory_lock(55)"), map[string]*pgtest.Client{}
 	for _, standby := range r.Standbys(t) {
-		_, err := pgtest.Connect(t, standby.DSN).Do("Query set statement_timeout = '10s' | Query do $$begin while pg_is_in_recovery() loop perform pg_sleep(0.001); end loop; " +
-			"perform pg_try_advisory_xact_lock(50); end$$ | until ReadyForQuery")
-		testkit.Must(t, err)
+		visitors[standby.DSN] = pgtest.Connect(t, standby.DSN)
+		visitors[standby.DSN].Exec(t, "select pg_advisory_lock(55)")
 	}
-	r.crash(t)
+	primary, resume := r.failOverAheadOfClaims(t)
+	wantRow(t, visitors[primary], "select pg_advisory_unlock(55)", "t")
+	resume()
 	wantFailure(t, holder, "select 1", "FATAL 08006")
 }
 
@@ -270,8 +302,29 @@ func wantNotification(t *testing.T, conn *pgx.Conn, payload string) {
 	}
 }
 
+// contend has two sessions write and try for a lock, back to back, until the test ends.
+func (r *holdingsRig) contend(t *testing.T, key string) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var contenders sync.WaitGroup
+	for proxy := range 2 {
+		c := pgtest.Connect(t, r.DSN(proxy))
+		contenders.Go(func() {
+			for ctx.Err() == nil {
+				replies, err := c.Do("Query select pg_try_advisory_lock(" + key + ") | Query insert into log values ('contender')")
+				if err != nil || slices.Contains(replies.Of("DataRow"), "t") {
+					t.Errorf("a contender got %v\n%s", err, replies)
+					return
+				}
+			}
+		})
+	}
+	return func() { cancel(); contenders.Wait() }
+}
+
 func (r *holdingsRig) tenCrashes(t *testing.T) {
-	listeners := []*pgx.Conn{r.listener(t, 0, "news"), r.listener(t, 1, "news")}
+	holder, listeners := r.session(t, 0, "select pg_advisory_lock(60)", "select pg_advisory_lock(60)"), []*pgx.Conn{r.listener(t, 0, "news"), r.listener(t, 1, "news")}
+	granted, stop := r.waiter(t, "60"), r.contend(t, "60")
+	defer stop()
 	notify := func(payload string) {
 		pgtest.Exec(t, r.DSN(1), "notify news, '"+payload+"'")
 		for _, l := range listeners {
@@ -280,10 +333,21 @@ func (r *holdingsRig) tenCrashes(t *testing.T) {
 	}
 	for i := range 10 {
 		r.Healthy(t)
+		if i%2 == 1 {
+			holder.Exec(t, "begin", "insert into log values ('holder')")
+		}
 		notify(fmt.Sprint("before ", i))
 		r.KillPrimary(t)
 		notify(fmt.Sprint("after ", i))
+		holder.Exec(t, "select 1; commit")
 	}
+	stop()
+	wantRow(t, holder, "select count(*) from log where who = 'holder'", "5")
+	if wantRow(t, holder, "select pg_advisory_unlock(60)", "t"); len(granted) > 0 {
+		t.Fatalf("the waiter's request has ended with %v", <-granted)
+	}
+	wantRow(t, holder, "select pg_advisory_unlock(60)", "t")
+	testkit.Must(t, testkit.Receive(t, granted))
 }
 
 // The first proxy's connection is cut while it stands still, so a notification commits that it never gets.

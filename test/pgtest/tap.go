@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdfast/internal/wire"
@@ -32,6 +33,7 @@ type Tap struct {
 	tagged    map[string]*Cut
 	untagged  *Cut
 	requests  *Requests // nil unless they are recorded
+	held      atomic.Pointer[hold]
 }
 
 // Cut stops one connection once a number of messages have passed. From then on
@@ -181,6 +183,18 @@ func (c *Cut) SeverProxySide() (deliver func()) {
 	}
 }
 
+type hold struct {
+	text []byte
+	over chan struct{}
+}
+
+// Hold keeps back the requests that have some text, and whatever follows them on their connections.
+func (t *Tap) Hold(text string) (release func()) {
+	h := &hold{[]byte(text), make(chan struct{})}
+	t.held.Store(h)
+	return sync.OnceFunc(func() { close(h.over) })
+}
+
 func hangUp(closers ...io.Closer) {
 	for _, closer := range closers {
 		_ = closer.Close() // closing twice is routine here
@@ -241,6 +255,9 @@ func (t *Tap) pump(l *link, direction Direction, from, to net.Conn) {
 		whole := 0
 		for size := wire.Size(pending); size > 0 && whole+size <= len(pending); size = wire.Size(pending[whole:]) {
 			whole += size
+		}
+		if h := t.held.Load(); h != nil && direction == ToServer && bytes.Contains(pending[:whole], h.text) {
+			<-h.over
 		}
 		if passing := t.admit(l, direction, pending[:whole]); passing > 0 {
 			_, _ = to.Write(pending[:passing]) // the other pump sees a closed peer

@@ -52,6 +52,13 @@ func (d database) Search(ctx context.Context, s control.Search) (control.Found, 
 	return minidb.Call[control.Found](ctx, d.admin, "Search", s)
 }
 
+func (d database) WatchRivals(context.Context) server.RivalWatch { return d }
+
+// Overtaken goes by any change to any table.
+func (d database) Overtaken(ctx context.Context) (bool, error) {
+	return minidb.Call[bool](ctx, d.admin, "ChangedInEpoch", minidb.None{})
+}
+
 func (d database) Roles(ctx context.Context, logins []control.Login) ([]control.Role, error) {
 	return minidb.Call[[]control.Role](ctx, d.admin, "Roles", logins)
 }

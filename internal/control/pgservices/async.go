@@ -12,13 +12,17 @@ import (
 const (
 	flushQuery = `select pg_logical_emit_message(true, '` + probe.MarkerPrefix + `', '')`
 	padQuery   = flushQuery + `, pg_logical_emit_message(false, '` + probe.MarkerPrefix + `', repeat(' ', $1))`
+	ownXID     = `, pg_current_xact_id()`
 )
 
 // Flush implements server.Database.
 func (s *Services) Flush(ctx context.Context, padding int) (err error) {
 	if padding == 0 {
 		// Without arguments, Exec would have the statement parsed each time.
-		return s.flushes.QueryRow(ctx, flushQuery).Scan(nil)
+		var xid uint64
+		err = s.flushes.QueryRow(ctx, flushQuery+ownXID).Scan(nil, &xid)
+		s.noteOwnCommit(xid)
+		return err
 	}
 	_, err = s.flushes.Exec(ctx, padQuery, padding)
 	return err

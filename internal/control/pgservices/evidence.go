@@ -3,6 +3,7 @@ package pgservices
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -17,11 +18,17 @@ import (
 )
 
 // Barrier implements server.Database.
-func (s *Services) Barrier(ctx context.Context) (position control.LSN, err error) {
-	err = s.general.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
-		row, err := Confirm(ctx, pooled.Conn().PgConn(), flushQuery) // probe.Barrier waits for a lock that any role can take
+func (s *Services) Barrier(ctx context.Context) (control.LSN, error) {
+	return s.commitOwn(ctx, s.general)
+}
+
+// commitOwn commits a barrier's message, and returns its end. It waits for the standbys if that pool's connections do.
+func (s *Services) commitOwn(ctx context.Context, pool *pgxpool.Pool) (position control.LSN, err error) {
+	err = pool.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
+		row, err := Confirm(ctx, pooled.Conn().PgConn(), flushQuery+ownXID) // probe.Barrier waits for a lock that any role can take
 		if err == nil {
-			position = binaryLSN(row[len(row)-1])
+			position = binaryLSN(row[0])
+			s.noteOwnCommit(binary.BigEndian.Uint64(row[1]))
 		}
 		return err
 	})

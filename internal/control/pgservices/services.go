@@ -55,6 +55,8 @@ type Services struct {
 	visits    chan struct{}
 	scanners  sync.Map // by server_version; see declareScanner
 
+	places    placeholder
+	rivals    atomic.Pointer[rivalWatch] // during the replays
 	horizons  xidHorizons
 	stop      context.CancelFunc // ends their following
 	ddlSecret string
@@ -97,6 +99,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}
+	s.places.connect, s.places.databases = s.connect, map[string]*placesIn{}
 	go s.horizons.follow(ctx, s.general)
 	return s
 }

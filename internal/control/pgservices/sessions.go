@@ -43,7 +43,7 @@ const FirstWithLoginTriggers = 17
 func Harden(admin *pgx.ConnConfig) *pgx.ConnConfig {
 	admin = admin.Copy()
 	maps.Copy(admin.RuntimeParams, sessionSettings)
-	admin.OnNotice, admin.Tracer = noteCutWait, &ownLogins
+	admin.OnNotice = noteCutWait
 	return admin
 }
 

@@ -9,11 +9,6 @@ import (
 )
 
 const (
-	// A worker advances its origin as it commits, before it frees any lock. One that copies a table drops its origin in the end.
-	appliedQuery = `select subscribed, subscribed and (exists (select from pg_stat_subscription where relid is not null)
-  or exists (select from pg_replication_origin_status where starts_with(external_id, 'pg_') and local_lsn > coalesce(pg_last_wal_replay_lsn(), '0/0')))
-from (select exists (select from pg_subscription where subenabled) subscribed) s`
-
 	// The databases are no more than the connections that watchers have yet to open.
 	subscribersQuery = `select distinct datname from pg_subscription join pg_database d on d.oid = subdbid where subenabled limit $1`
 	// A worker reads this catalog before its first change of each table. A standby cannot lock it.
@@ -21,12 +16,6 @@ from (select exists (select from pg_subscription where subenabled) subscribed) s
 
 	awaitPromotion = `select pg_is_in_recovery() from pg_sleep(0.001)`
 )
-
-// Applied implements server.Subscriber.
-func (s *Services) Applied(ctx context.Context) (subscribed, applied bool, err error) {
-	err = s.general.QueryRow(ctx, appliedQuery).Scan(&subscribed, &applied)
-	return subscribed, applied, err
-}
 
 // HoldWorkers implements server.Subscriber.
 func (s *Services) HoldWorkers(ctx context.Context) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/control"
+	"holdfast/internal/probe"
 	"holdfast/internal/wait"
 )
 
@@ -12,8 +13,8 @@ import (
 type ClaimEvidence interface {
 	// Events lists those that end after from, and no later than to.
 	Events(ctx context.Context, from, to control.LSN) ([]control.Event, error)
-	// Undisturbed tells whether only the fleet and the agent have used the database since the promotion.
-	Undisturbed(ctx context.Context, database string) (bool, error)
+	// Pass gives a backend the advisory locks that it asks for in this order. It reports whether nobody else can have had them since the promotion.
+	Pass(ctx context.Context, to control.Backend, locks []probe.AdvisoryLock) (bool, error)
 }
 
 // longestClaim is the most WAL that is read for a claim, which the fleet may be waiting for.
@@ -24,7 +25,7 @@ func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence
 	c := d.Claim
 	if c.Retaken {
 		if v.Epoch = j.Epoch; d.Backend.Epoch == j.Epoch {
-			v.Granted, err = e.Undisturbed(ctx, d.Backend.Database)
+			v.Granted, err = e.Pass(ctx, d.Backend, c.Locks)
 		}
 		return v, err
 	}
@@ -52,15 +53,14 @@ func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence
 type Witness interface {
 	// Events is as in ClaimEvidence. A barrier ends at to.
 	Events(ctx context.Context, from, to control.LSN) ([]control.Event, error)
-	Attendance(ctx context.Context) (Attendance, error)
+	Placeholder() Placeholder
 }
 
 // claims is one term's ClaimEvidence.
 type claims struct {
-	term    *term
-	db      Witness
-	scans   wait.Batcher[[2]control.LSN, []control.Event]
-	samples wait.Batcher[struct{}, Attendance]
+	term  *term
+	db    Witness
+	scans wait.Batcher[[2]control.LSN, []control.Event]
 }
 
 func newClaims(t *term) *claims {
@@ -69,7 +69,7 @@ func newClaims(t *term) *claims {
 		return nil
 	}
 	c := &claims{term: t, db: db}
-	c.scans.Run, c.scans.Linger, c.samples.Run = c.scan, control.DoubtLinger, c.sample
+	c.scans.Run, c.scans.Linger = c.scan, control.DoubtLinger
 	return c
 }
 
@@ -82,6 +82,17 @@ func (t *term) resolveOne(ctx context.Context, d control.Doubt) (control.Verdict
 		return control.Verdict{Epoch: t.epoch}, nil
 	}
 	return Judge{t.node, t.epoch, t.evidence}.SettleClaim(ctx, d, t.claims)
+}
+
+// Pass implements ClaimEvidence.
+func (c *claims) Pass(ctx context.Context, to control.Backend, locks []probe.AdvisoryLock) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, gateLimit)
+	defer cancel()
+	passed, err := c.db.Placeholder().Pass(ctx, to, locks)
+	if !passed {
+		c.term.log.Info("another session may have come before a holder of advisory locks", "database", to.Database, "error", err)
+	}
+	return passed, nil
 }
 
 // Events implements ClaimEvidence.

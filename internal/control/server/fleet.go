@@ -345,7 +345,6 @@ func (f *fleet) hear(m *member, conn net.Conn, r control.Report) {
 		f.habit = r.Habit
 	}
 	if r.Backends != nil {
-		f.server.attendance.note(*r.Backends, m.backends)
 		m.backends = *r.Backends
 	}
 	if time.Since(m.updated) >= control.Heartbeat/2 {

@@ -104,26 +104,34 @@ func (f *fleet) linked() map[string]bool {
 func (t *term) gated(proxy string, answer func(control.FrontierRequest) control.Frontier) func(control.FrontierRequest) (control.Frontier, bool) {
 	<-t.sealed // it ends with the term
 	return func(asked control.FrontierRequest) (control.Frontier, bool) {
-		early := t.gate.stands()
+		if !t.gate.stands() {
+			t.endReplays()
+			return answer(asked), true
+		}
+		overtaken := t.rivals.check(proxy, asked)
 		reply := answer(asked)
-		if !early || reply.Lease == 0 {
+		if reply.Lease == 0 {
 			return reply, true
 		}
-		switch overtaken, err := t.overtaken(); {
-		case err != nil:
-			t.log.Warn("cannot tell whether a subscription has come before the replays", "error", err)
-			time.Sleep(voidPause)
-			reply = control.Frontier{Epoch: reply.Epoch, Catalog: reply.Catalog}
-		case overtaken:
-			t.log.Info("a subscription has come before the replays, and those that are left fail", "epoch", t.epoch)
+		if overtaken() {
+			t.log.Info("a commit that passed no proxy has come before a replay, and those that are left fail", "epoch", t.epoch)
 			t.gate.lift()
-			t.releaseWorkers()
-		default:
-			if waited, lifts := t.gate.decide(&reply, proxy, asked, t.fleet.linked(), time.Now()); lifts {
-				t.releaseWorkers()
-				t.log.Info("the replays are over", "epoch", t.epoch, "other_work_waited", waited.Round(100*time.Microsecond))
-			}
+		} else if waited, lifts := t.gate.decide(&reply, proxy, asked, t.fleet.linked(), time.Now()); lifts {
+			t.log.Info("the replays are over", "epoch", t.epoch, "other_work_waited", waited.Round(100*time.Microsecond))
+		}
+		if !reply.Replaying {
+			t.endReplays()
 		}
 		return reply, true
 	}
+}
+
+// endReplays returns before any proxy is told that they are over.
+func (t *term) endReplays() {
+	t.replayed.Do(func() {
+		if t.releaseWorkers(); t.rivals.end != nil {
+			t.rivals.end()
+		}
+		t.ReleasePlaces()
+	})
 }

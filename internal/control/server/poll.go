@@ -21,9 +21,16 @@ func (f *fleet) offerPolls() {
 
 // poll fails unless every linked proxy answers: a session that is left out would seem not to exist.
 func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply, error) {
+	reply := control.PollReply{Began: time.Now()}
+	err := f.pollEach(ctx, q, func(a control.Answer) { reply.Answers = append(reply.Answers, a) })
+	return reply, err
+}
+
+// pollEach passes each answer on as it comes.
+func (f *fleet) pollEach(ctx context.Context, q control.Question, take func(control.Answer)) error {
 	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()
-	reply, id, answers, asked := control.PollReply{Began: time.Now()}, rand.Text(), make(chan control.Answer), 0
+	id, answers, asked := rand.Text(), make(chan control.Answer), 0
 	f.polls.Store(id, func(a control.Answer) {
 		select {
 		case answers <- a:
@@ -39,12 +46,12 @@ func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply
 	for range asked {
 		select {
 		case a := <-answers:
-			reply.Answers = append(reply.Answers, a)
+			take(a)
 		case <-ctx.Done():
-			return reply, errUnanswered
+			return errUnanswered
 		}
 	}
-	return reply, nil
+	return nil
 }
 
 func (f *fleet) takeAnswer(_ context.Context, a control.PollAnswer) (struct{}, error) {

@@ -51,8 +51,7 @@ type Server struct {
 	workers   atomic.Pointer[context.CancelFunc] // ends the hold on them
 	warden    Warden                             // from Guard
 	seal      *seal                              // belongs to Run
-
-	attendance attendance
+	places    places
 }
 
 // term is the time for which this node is the primary of one epoch.
@@ -66,7 +65,8 @@ type term struct {
 	sealed <-chan struct{} // see seal.first
 	opener *atomic.Uint64  // see seal.barrier
 
-	unsubscribed atomic.Bool // no subscription ran as it began
+	rivals   rivals
+	replayed sync.Once // see endReplays
 
 	reserved   *reservations
 	frontier   *frontier
@@ -159,6 +159,7 @@ func (s *Server) newTerm(ctx context.Context, state State) *term {
 	t.unheld.proxies = map[string]struct{}{}
 	t.mode, t.claims = newModeKeeper(t), newClaims(t)
 	t.roles.Run = t.queryRoles
+	t.watchRivals()
 	go t.tendExposures()
 	go t.evictSquatters()
 	return t

@@ -3,16 +3,12 @@ package server
 import (
 	"context"
 	"time"
-
-	"holdfast/internal/control"
 )
 
 // Subscriber is a Database with workers that write by themselves, and so pass no gate.
 type Subscriber interface {
 	// HoldWorkers keeps them from writing, from the promotion until ctx ends, unless it is too slow for them.
 	HoldWorkers(ctx context.Context) error
-	// Applied says whether there are any, and whether one may have committed since the promotion.
-	Applied(ctx context.Context) (subscribed, applied bool, err error)
 }
 
 // workersWait is the longest that they wait for the replays.
@@ -29,7 +25,7 @@ func (s *Server) HoldWorkers() {
 	go func() {
 		defer release()
 		if err := db.HoldWorkers(ctx); err != nil {
-			s.log.Debug("cannot keep subscriptions waiting for the replays", "error", err) // overtaken will tell
+			s.log.Debug("cannot keep subscriptions waiting for the replays", "error", err) // the RivalWatch will tell
 		}
 	}()
 }
@@ -38,19 +34,4 @@ func (s *Server) releaseWorkers() {
 	if release := s.workers.Load(); release != nil {
 		(*release)()
 	}
-}
-
-// overtaken reports whether a worker may have had a replay's locks.
-func (t *term) overtaken() (bool, error) {
-	db, able := t.db.(Subscriber)
-	if !able || t.unsubscribed.Load() {
-		return false, nil
-	}
-	ctx, cancel := context.WithTimeout(t.ctx, control.QueryTimeout)
-	defer cancel()
-	subscribed, applied, err := db.Applied(ctx)
-	if err == nil && !subscribed {
-		t.unsubscribed.Store(true)
-	}
-	return applied, err
 }

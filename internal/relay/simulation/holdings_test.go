@@ -49,7 +49,7 @@ func (s *server) contend(st *statement, what shape) {
 	s.row([]byte(strconv.FormatBool(done)[:1]))
 }
 
-var retakenKey = regexp.MustCompile(`pg_catalog.pg_try_advisory_lock\('(-?\d+)'\)`)
+var retakenKey = regexp.MustCompile(`pg_catalog.pg_advisory_lock\('(-?\d+)'\)`)
 
 // executeForHoldings is part of executeOwn.
 func (s *server) executeForHoldings(text string, args [][]byte) bool {
@@ -113,7 +113,9 @@ func (t *term) visit() {
 	t.visited, t.w.toldTenure = true, t.w.tenures
 }
 
-func (r *request) Undisturbed(context.Context, string) (bool, error) { return !r.visited, nil }
+func (r *request) Pass(context.Context, control.Backend, []probe.AdvisoryLock) (bool, error) {
+	return !r.visited, nil
+}
 
 func (r *request) Events(_ context.Context, from, to control.LSN) (events []control.Event, _ error) {
 	assured := map[uint64]control.Assurance{}
