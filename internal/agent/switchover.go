@@ -57,6 +57,9 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	}
 	preparing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if to, err = a.awaitSlotCopies(preparing, to); err != nil {
+		return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
+	}
 	defer a.published.drain(0)
 	a.log.Info("beginning a switchover")
 	for attempt := 0; ; attempt++ {

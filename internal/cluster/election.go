@@ -202,6 +202,7 @@ func (n *Node) appoint(candidates []string) {
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].SortsOtherwise && name != n.watch.prefer })
 	// Once it has won, nobody's files can show what a crashed primary's lack.
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].mayLackLog() })
+	heirs = spare(heirs, func(name string) bool { return e.votes[name].LacksSlots && name != n.watch.prefer })
 	isHeir := func(name string) bool { return slices.Contains(heirs, name) }
 	merit := func(name string) int {
 		member, _ := e.record.Member(name)

@@ -142,6 +142,8 @@ type Settled struct {
 	LogWhole bool `json:",omitempty"`
 	// SortsOtherwise says that its Collations are not those by which the indexes were built.
 	SortsOtherwise bool `json:",omitempty"`
+	// LacksSlots says that it has no copy of a logical slot that should follow the primary.
+	LacksSlots bool `json:",omitempty"`
 }
 
 // mayLackLog is true of a server whose files may have changes that its log has lost.
@@ -196,6 +198,7 @@ type Status struct {
 	Archived Position  // primary only: see Heartbeat.Archived
 	Bulletin *Bulletin // primary only
 	Settings Settings  // standby only
+	Slots    Slots     // standby only
 	Warning  string
 }
 

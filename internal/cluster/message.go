@@ -77,6 +77,7 @@ type Report struct {
 	Trusted    bool
 	Diverged   bool // it keeps a log that is off the primary's history
 	Rebuilding bool
+	Slots      Slots `json:",omitzero"`
 	Streaming  bool
 	Flushed    Position // valid while Streaming
 	Replayed   LSN

@@ -131,6 +131,7 @@ func (n *Node) report() Report {
 		r.Obstacle = n.obstacle()
 		r.Promotable = r.Obstacle == ""
 	}
+	r.Slots = s.status.Slots
 	r.Replayed, r.Delayed, r.Locked, r.Settings, r.Jammed = s.status.Replayed, s.status.Delayed, s.status.Locked, s.status.Settings, s.jammed
 	if n.isOpen() && n.reign.stall != "" {
 		r.Warning = "commits stand still: " + n.reign.stall

@@ -82,6 +82,8 @@ type Client struct {
 	Settings    []Setting
 	Role        control.Role
 	Credentials Credentials
+	// Replication says that it has asked for a logical replication connection.
+	Replication bool
 	// Cancel, if set, is the only field besides Conn. Close Conn once the request
 	// has been acted on: clients wait for that before their next statement.
 	Cancel *control.CancelKey

@@ -207,8 +207,8 @@ func TestLoginsEndAsInPostgreSQL(t *testing.T) {
 		if got := psql(t, addr, "user=carded sslmode=require sslcert="+foreign.CertFile+" sslkey="+foreign.KeyFile); strings.Contains(got, "in as") {
 			t.Errorf("a certificate from another authority got in: %s", got)
 		}
-		if got := psql(t, addr, "user=scram replication=database"); !strings.Contains(got, "replication connections are not supported") {
-			t.Errorf("a replication connection: %s", got)
+		if got := psql(t, addr, "user=scram replication=true"); !strings.Contains(got, "replication connections are not supported") {
+			t.Errorf("a physical replication connection: %s", got)
 		}
 	})
 }

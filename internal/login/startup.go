@@ -114,8 +114,8 @@ func (l *attempt) readParameters(body []byte) error {
 	if c.Database == "" {
 		c.Database = c.User
 	}
-	if !isFalse(replication) {
-		refusal := fatal(codeNotSupported, "replication connections are not supported here")
+	if c.Replication = replication == "database"; !c.Replication && !isFalse(replication) {
+		refusal := fatal(codeNotSupported, "physical replication connections are not supported here")
 		refusal.Hint = "Connect to the database server directly."
 		return refusal
 	}

@@ -36,17 +36,18 @@ type Dialogue struct {
 	missed  bool // it was woken while it ran
 
 	// The script's side, which the loop touches only while the script waits.
-	in, out  []byte
-	ended    bool // nothing will follow in
-	unheard  bool // output goes nowhere
-	backlog  int  // output that the socket has yet to take
-	deadline time.Time
-	alarm    *time.Timer
-	aside    bool // it is to be resumed off the loop
-	away     bool // it has been
-	moving   bool // it waits only to get on or off the loop
-	done     bool
-	handedOn bool
+	in, out   []byte
+	ended     bool // nothing will follow in
+	unheard   bool // output goes nowhere
+	backlog   int  // output that the socket has yet to take
+	deadline  time.Time
+	interrupt func() bool // see InterruptReads
+	alarm     *time.Timer
+	aside     bool // it is to be resumed off the loop
+	away      bool // it has been
+	moving    bool // it waits only to get on or off the loop
+	done      bool
+	handedOn  bool
 }
 
 // coroutine runs one script after another.
@@ -239,9 +240,14 @@ func (d *Dialogue) Close() error {
 	return nil
 }
 
+// InterruptReads has a Read fail as at a deadline, and not wait, while other is true. That is checked after each Wake.
+func (d *Dialogue) InterruptReads(other func() bool) { d.interrupt = other }
+
 func (d *Dialogue) Read(p []byte) (int, error) {
-	if err := d.Await(func() bool { return len(d.in) > 0 || d.ended }); err != nil {
+	if err := d.Await(func() bool { return len(d.in) > 0 || d.ended || d.interrupt != nil && d.interrupt() }); err != nil {
 		return 0, err
+	} else if len(d.in) == 0 && !d.ended {
+		return 0, os.ErrDeadlineExceeded
 	} else if len(d.in) == 0 {
 		return 0, io.EOF
 	}

@@ -29,7 +29,7 @@ func (p *Proxy) accept() {
 // admit logs a client in and hands it to the relay or the console. It runs on the loop.
 func (p *Proxy) admit(d *netloop.Dialogue) {
 	defer p.survive("a login")
-	if p.sessions.Load()+p.arriving.Load() >= int64(p.current.Load().sockets) {
+	if p.sessions.Load()+p.arriving.Load()+2*p.tunnels.Load() >= int64(p.current.Load().sockets) {
 		_, _ = d.Write(errNoRoom.Append(nil)) // the first write never waits
 		p.admin.LoginFailed(errNoRoom)
 		return
@@ -39,6 +39,14 @@ func (p *Proxy) admit(d *netloop.Dialogue) {
 	if err == nil && c.Cancel == nil && admin.IsConsole(c.Database) {
 		p.arriving.Add(-1)
 		d.Aside(func() { p.admin.ServeConsole(p.front, consoleConn{c.Conn, d}, c.User) })
+		c.Conn.Close()
+		return
+	}
+	if err == nil && c.Replication {
+		p.arriving.Add(-1)
+		p.tunnels.Add(1)
+		defer p.tunnels.Add(-1)
+		d.Aside(func() { p.tunnel(d, c) })
 		c.Conn.Close()
 		return
 	}

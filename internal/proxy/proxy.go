@@ -48,6 +48,7 @@ type Proxy struct {
 
 	sessions atomic.Int64 // in the relay, as of the last turn
 	arriving atomic.Int64 // connections that are logging in
+	tunnels  atomic.Int64 // replication connections, of two sockets each
 	draining atomic.Bool
 	// interrupted ends at a SIGINT, which hurries a drain.
 	interrupted context.Context

@@ -12,9 +12,9 @@ The slot's `confirmed_flush_lsn` cannot show that, since the consumer may be ahe
 That covers copied failover slots, slots made on a standby, and a former primary's slot that was in use when [it should have gone](stranded-logical-slot.md). A rewind removes a node's slots anyway.
 Under Patroni an agent drops them before it opens an epoch after another node's; see also [its permanent slots](patroni-slot-skips-commits.md).
 
-**Not built.** `synchronized_standby_slots` would let a slot survive, but it waits for every slot that it lists, and not for a quorum.
+**Later,** [failover slots were made to survive](../change-streams.md).
 
-**Cost.** A failover slot is of no use. A promotion reads `pg_replslot` three times, and syncs a file for each slot of the user's.
+**Cost.** A promotion reads `pg_replslot` three times, and syncs a file for each slot of the user's.
 
 **Left.** A primary whose disk goes back, and that wins all the same, has lost log that its consumer may have read, as a lone server would.
 A standby that stays one keeps its slots, which is right for a consumer that has read from it alone. One that moves there from a namesake on the dead primary is not noticed.

@@ -117,6 +117,12 @@ type Heir interface {
 	Inherit(cluster.Overrides)
 }
 
+// SlotCarrier is an Engine whose standbys keep copies of the primary's logical slots.
+type SlotCarrier interface {
+	// ListSlots returns the cluster.Slots.Has of a standby that has them all. It may run beside any other method.
+	ListSlots(ctx context.Context) (string, error)
+}
+
 // Braker is an Engine whose primary can write faster than its standbys replay.
 type Braker interface {
 	// Brake delays each flush of the primary's log by that much, until the next

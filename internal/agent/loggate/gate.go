@@ -139,7 +139,10 @@ func (g *gate) holdFor(w write) (_ hold, err error) {
 		return holdCommit(p, position)
 	}
 	if bytes.Contains(title, []byte(" walsender ")) {
-		return g.senders.holdStart(p)
+		if hold, err := g.senders.holdStart(p); hold != nil || err != nil {
+			return hold, err
+		}
+		return holdConsumer(p)
 	}
 	return nil, nil
 }

@@ -18,6 +18,7 @@ const (
 	commandText = "debug_query_string"    // *char
 	holdoffs    = "InterruptHoldoffCount" // uint32
 	lastRecord  = "XactLastRecEnd"        // XLogRecPtr
+	mySlot      = "MyReplicationSlot"     // *ReplicationSlot
 	isExiting   = "proc_exit_inprogress"  // bool
 )
 
@@ -48,7 +49,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)

@@ -2,7 +2,7 @@
 //
 // A logical sender does not wait for the standbys, so its consumer may have been sent commits that a failover loses.
 // It then resumes at a position of the old timeline, and the new primary passes over its own commits below that.
-// So a new primary keeps a slot only if it has written the log that the slot's consumer has read.
+// So a new primary keeps a slot only if it has written the log that the slot's consumer has read, or if the consumer was held back.
 package logicalslot
 
 import (

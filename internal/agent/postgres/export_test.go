@@ -44,4 +44,6 @@ func (s *Server) Reaches(ctx context.Context, timeline, segmentSize uint64) (boo
 	return s.reaches(ctx, timeline, segmentSize)
 }
 
+func (s *Server) BoundSlots(ctx context.Context) error { return s.boundSlots(ctx) }
+
 func (s *Server) LiftDelay(ctx context.Context, delay string) error { return s.liftDelay(ctx, delay) }

@@ -13,9 +13,9 @@ import (
 	"holdfast/internal/agent/logicalslot"
 )
 
-// A logical slot does not follow a failover. Its consumer does, so the slot would keep all log on the former primary
+// A logical slot's consumer follows a failover, so the slot would keep all log on the former primary
 // for ever. A primary's slots are therefore marked when it restarts, and the logical ones go once another node has taken over.
-// Those are also the only ones that a new primary may keep: see package logicalslot.
+// A new primary may keep only those, and its copies of failover slots: see package logicalslot, and failoverslots.go.
 
 // The marks are files in a slot's directory, and go with it.
 const (
@@ -44,7 +44,7 @@ func (s *Server) markStandbySlots() error {
 func (s *Server) slotsWith(file string) (slots []string) {
 	paths, _ := filepath.Glob(s.dataPath("pg_replslot", "*", file)) // fails only on a bad pattern
 	for _, path := range paths {
-		if slot := filepath.Base(filepath.Dir(path)); !strings.HasPrefix(slot, slotPrefix) && slot != archiveSlot {
+		if slot := filepath.Base(filepath.Dir(path)); !strings.HasPrefix(slot, slotPrefix) && slot != archiveSlot && slot != anchorSlot {
 			slots = append(slots, slot)
 		}
 	}
@@ -64,30 +64,43 @@ func (s *Server) addMarks(mark string, slots []string) error {
 
 // dropStaleSlots comes before a barrier, so that no epoch opens with one, whichever agent has promoted the server.
 func (s *Server) dropStaleSlots(ctx context.Context, own *session) error {
+	if err := s.failover.lock(ctx); err != nil {
+		return err
+	}
+	defer s.failover.mu.Unlock()
 	stale := s.slotsWith(staleMark)
 	if stale == nil {
 		return nil
 	}
-	err := own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error { return logicalslot.Drop(ctx, conn, s.opts.Log, stale) })
-	for _, physical := range stale {
+	inherited, err := s.inheritedSlots(ctx, own)
+	if err != nil {
+		return err
+	}
+	unsafe := slices.DeleteFunc(slices.Clone(stale), func(slot string) bool { return slices.Contains(inherited, slot) })
+	err = own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		return logicalslot.Drop(ctx, conn, s.opts.Log, unsafe)
+	})
+	for _, kept := range stale {
 		if err == nil {
-			err = removeIfExists(s.dataPath("pg_replslot", physical, staleMark))
+			err = removeIfExists(s.dataPath("pg_replslot", kept, staleMark))
 		}
 	}
 	return err
 }
 
 // dropStrandedSlots leaves one that is in use, as a standby allows from PostgreSQL 16 on.
+// One that came to this node as a copy is a copy again.
 func (s *Server) dropStrandedSlots(ctx context.Context) (err error) {
 	if s.opts.Leader() == nil {
 		return nil
 	}
 	for _, slot := range s.slotsWith(primaryMark) {
-		var physical, dropped bool
-		failure := once(ctx, s.admin, `select count(*) filter (where slot_type = 'physical') > 0,
-			count(case when slot_type = 'logical' and not active then pg_drop_replication_slot(slot_name)::text end) > 0
-			from pg_replication_slots where pg_is_in_recovery() and slot_name = `+literal(slot), &physical, &dropped)
-		if physical {
+		var stays, dropped bool
+		failure := once(ctx, s.admin, `select count(*) filter (where stays) > 0,
+			count(case when not stays and not active then pg_drop_replication_slot(slot_name)::text end) > 0
+			from (select *, slot_type = 'physical' or to_jsonb(s) @> '{"synced": true}' as stays from pg_replication_slots s) slots
+			where pg_is_in_recovery() and slot_name = `+literal(slot), &stays, &dropped)
+		if stays {
 			failure = removeIfExists(s.dataPath("pg_replslot", slot, primaryMark))
 		} else if dropped {
 			s.opts.Log.Warn("dropped a logical slot that was left from this node's time as the primary", "slot", slot)

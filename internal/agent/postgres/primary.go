@@ -29,6 +29,8 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := s.spareArchivedHistories(ctx, settled.Epoch, epoch); err != nil {
 		return nil, err
 	}
+	s.failover.promoting.Store(true)
+	defer s.failover.promoting.Store(false)
 	s.settled = nil
 	s.setRole(epoch, 0)
 	if err := cmp.Or(s.endAdoption(), s.writeHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
@@ -95,7 +97,7 @@ func (s *Server) SetQuorum(ctx context.Context, quorum cluster.Quorum) error {
 	s.mu.Lock()
 	r := role{quorum: &quorum, epoch: s.epoch}
 	s.mu.Unlock()
-	if err := errors.Join(s.applyRole(ctx, r), wait.Sleep(ctx, reloadMargin)); err != nil {
+	if err := s.withoutChosenStandbys(ctx, func() error { return errors.Join(s.applyRole(ctx, r), wait.Sleep(ctx, reloadMargin)) }); err != nil {
 		return err
 	}
 	if before == "" && quorum.Need > 0 {
@@ -131,6 +133,9 @@ func (s *Server) commitBarrier(ctx context.Context) error {
 	own := session{config: s.admin, rescue: s.rescue, spares: s.spares}
 	defer own.close()
 	if err := s.dropStaleSlots(ctx, &own); err != nil {
+		return err
+	}
+	if _, err := s.ListSlots(ctx); err != nil {
 		return err
 	}
 	return own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {

@@ -54,6 +54,7 @@ type Server struct {
 	archive       archiveKeeper
 	sharing       settingsKeeper
 	subscriptions subscriptionKeeper
+	failover      failoverKeeper
 
 	roleMu      sync.Mutex // orders the writes of role.conf
 	overridesMu sync.Mutex // and the agent's of postgresql.auto.conf
@@ -167,6 +168,7 @@ func (s *Server) setRole(epoch, following uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.epoch, s.following, s.oldest, s.choresAt = epoch, following, 0, time.Time{}
+	s.failover.interruptSync()
 }
 
 // Instance implements engine.Engine.
@@ -370,6 +372,7 @@ func (s *Server) Close() {
 	s.ops.close()
 	s.status.close()
 	s.archive.close()
+	s.failover.close()
 	s.hold.close()
 	s.dropSpares()
 }

@@ -50,7 +50,7 @@ const receiverTimeout = "10s"
 
 // managed is what the agent changes while the server runs, or derives from the node's addresses.
 var managed = []string{
-	"primary_conninfo", "primary_slot_name", "synchronous_standby_names",
+	"primary_conninfo", "primary_slot_name", "synchronous_standby_names", awaitedSlots,
 	"listen_addresses", "port", "data_directory", "config_file", "hba_file",
 }
 
@@ -172,7 +172,8 @@ func (s *Server) configure(ctx context.Context, r role) error {
 	}
 	files := map[string]string{
 		"postgresql.conf": "# Written by the agent at every start of the server.\n" + formatSettings(s.defaults()) +
-			s.usersInclude() + formatSettings(user) + "include 'role.conf'\n",
+			s.usersInclude() + formatSettings(user) + "include 'role.conf'\ninclude '" + slotSettings + "'\n",
+		slotSettings:  s.firstSlotSettings(),
 		"pg_hba.conf": s.hba(),
 	}
 	if s.hasTLS() {

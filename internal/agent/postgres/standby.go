@@ -30,6 +30,7 @@ func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Sett
 	settled, err := s.settleFully(ctx, patient)
 	if err == nil {
 		settled.Adopted, settled.SortsOtherwise = s.isAdopted(), s.sortsOtherwise(ctx)
+		settled.LacksSlots = s.failover.copies.Load().lacksAny()
 		settled.Ahead, settled.Torn, err = s.pagesAhead(ctx, settled.Position.LSN)
 	}
 	return settled, err
@@ -212,6 +213,7 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 		_ = wake(brief, s.startup) // that only costs time
 		cancel()
 	}
-	conninfo := s.conninfo(upstream.SQLAddr, standbyName(s.opts.Name, upstream.Epoch))
+	// The receiver ignores the last word. It keeps the login that copies failover slots from counting as a client's.
+	conninfo := s.conninfo(upstream.SQLAddr, standbyName(s.opts.Name, upstream.Epoch)) + " replication=database"
 	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slotName(s.opts.Name)}), s.reload())
 }

@@ -106,6 +106,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.tendUnshared(instance, standby)
 		s.tendArchive(&status, instance, standby, archiving)
 		s.tendSettings(&status, instance, standby, loaded)
+		s.tendFailoverSlots(&status, instance, standby)
 	}
 	status.Warning = cmp.Or(status.Warning, ungated)
 	if delay != "" { // on a primary, ALTER SYSTEM would wait for the next Status
@@ -141,6 +142,9 @@ func (s *Server) doChores(paused bool) {
 	}
 	if err := s.dropStrandedSlots(context.Background()); err != nil {
 		s.opts.Log.Warn("cannot drop a former primary's logical slots", "error", err)
+	}
+	if err := s.boundSlots(context.Background()); err != nil {
+		s.opts.Log.Warn("cannot bound the log that logical slots keep", "error", err)
 	}
 	if paused && s.outgrown() {
 		s.opts.Log.Info("restarting the standby with the primary's larger limits")

@@ -28,11 +28,12 @@ const newestVersion = 19
 type tools struct {
 	bin     string
 	version int
+	minor   int
 	dataDir string
 	owner   *syscall.Credential // nil unless the agent is root, whom PostgreSQL refuses
 }
 
-var versionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
+var versionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)\.?(\d*)`)
 
 func findTools(opts engine.Options) (t tools, err error) {
 	if t.bin = cmp.Or(opts.BinDir, newestInstalled()); t.bin == "" {
@@ -49,6 +50,7 @@ func findTools(opts engine.Options) (t tools, err error) {
 	}
 	if match := versionPattern.FindSubmatch(output); match != nil {
 		t.version, _ = strconv.Atoi(string(match[1])) // digits
+		t.minor, _ = strconv.Atoi(string(match[2]))   // a beta has none
 	}
 	if t.version < oldestVersion {
 		return t, fmt.Errorf("%s has %s; Holdfast needs %d or newer", t.bin, strings.TrimSpace(string(output)), oldestVersion)

@@ -62,8 +62,10 @@ select true, format('the standby %s streams through no replication slot, so it c
 from pg_stat_replication r where sync_priority > 0 and not exists (select from pg_replication_slots where active_pid = r.pid)
   and substring(current_setting('synchronous_standby_names') from '(\d+)\s*\(')::int > 1
 union all
-select false, format('the logical replication slot %s sees commit markers, and a failover does not carry it over', slot_name)
-from pg_replication_slots where slot_type = 'logical'`
+select false, format('a failover does not carry the logical replication slot %s over; that takes its option failover, '
+  'and PostgreSQL 17.7, 18.1 or later run by Holdfast''s own agents', slot_name)
+from pg_replication_slots where slot_type = 'logical' and not temporary
+  and not exists (select from pg_replication_origin where starts_with(roname, 'holdfast slot ') and split_part(roname, ' ', 4) = slot_name)`
 
 // auditedDatabases bounds the databases that an audit enters.
 const auditedDatabases = 50

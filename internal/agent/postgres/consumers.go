@@ -1,0 +1,166 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"holdfast/internal/agent/loggate"
+	"holdfast/internal/cluster"
+)
+
+// A failover slot's sender waits for every standby in synchronized_standby_slots. Any voters, as many as a commit needs, make a majority
+// with the primary. So the agent names just that many, and swaps one that falls behind for another.
+
+const (
+	awaitedSlots = "synchronized_standby_slots"
+	// noStandby is no slot's name, so the senders wait.
+	noStandby = "holdfast_awaits_a_quorum"
+	// swapAfter is how far behind the quorum a standby may be. It is up to twice that before it is swapped.
+	swapAfter = 250 * time.Millisecond
+
+	// Only a standby that has been told of this epoch has a priority. Another may claim to have log that is of an older one.
+	votersQuery = `select coalesce(substring(current_setting('synchronous_standby_names') from '^ANY (\d+)')::int, 0),
+  string_to_array(current_setting('` + awaitedSlots + `'), ','),
+  (select json_object_agg(slot_name, (flush_lsn - '0/0')::int8) from pg_stat_get_wal_senders() join pg_replication_slots on active_pid = pid
+    where starts_with(slot_name, '` + slotPrefix + `') and state = 'streaming' and sync_priority > 0 and restart_lsn <= pg_current_wal_flush_lsn() and flush_lsn is not null)`
+)
+
+// standbyChooser remembers where the quorum has been.
+type standbyChooser struct {
+	due, next cluster.LSN // a standby that lacks the first is behind
+	at        time.Time   // when the quorum had next
+}
+
+// choose returns the slots to wait for. It keeps the present ones unless there is reason to change, since that takes a reload.
+func (c *standbyChooser) choose(now time.Time, need int, present []string, flushed map[string]cluster.LSN) []string {
+	if need == 0 {
+		return nil
+	} else if len(flushed) < need {
+		return present
+	}
+	best := slices.SortedFunc(maps.Keys(flushed), func(a, b string) int { return cmp.Or(cmp.Compare(flushed[b], flushed[a]), cmp.Compare(a, b)) })[:need]
+	if now.Sub(c.at) >= swapAfter {
+		c.due, c.next, c.at = c.next, flushed[best[need-1]], now
+	}
+	if len(present) == need && !slices.ContainsFunc(present, func(slot string) bool { return flushed[slot] < max(c.due, 1) }) {
+		return present
+	}
+	return best
+}
+
+func (s *Server) chooseStandbys(ctx context.Context, conn *session, c *standbyChooser) error {
+	if err := s.failover.lock(ctx); err != nil {
+		return err
+	}
+	defer s.failover.mu.Unlock()
+	var need int
+	var present []string
+	var flushed map[string]cluster.LSN
+	if err := conn.row(ctx, votersQuery, &need, &present, &flushed); err != nil {
+		return err
+	}
+	if chosen := c.choose(time.Now(), need, present, flushed); !slices.Equal(chosen, present) {
+		return s.setSlotSetting(awaitedSlots, new(strings.Join(chosen, ",")))
+	}
+	return nil
+}
+
+// withoutChosenStandbys is for a change of the quorum, after which they may no longer be enough.
+func (s *Server) withoutChosenStandbys(ctx context.Context, change func() error) error {
+	if err := s.failover.lock(ctx); err != nil {
+		return err
+	}
+	defer s.failover.mu.Unlock()
+	if s.carriesSlots() {
+		if err := s.setSlotSetting(awaitedSlots, new(noStandby)); err != nil {
+			return err
+		}
+	}
+	return change()
+}
+
+// holdConsumers has the gate do so from now on, and after any restart.
+func (s *Server) holdConsumers() error {
+	dir := s.dataPath(loggate.Consumers)
+	if exists(dir) {
+		return nil
+	}
+	draft := dir + ".new"
+	return cmp.Or(os.MkdirAll(draft, 0o700), s.tools.own(draft), os.Rename(draft, dir), syncDir(s.opts.DataDir))
+}
+
+// stopHoldingConsumers is for a server that has no failover slot and lists none. The quorum must know that first.
+func (s *Server) stopHoldingConsumers(ctx context.Context, conn *session, standby bool) error {
+	dir := s.dataPath(loggate.Consumers)
+	if !exists(dir) {
+		return nil
+	}
+	if !standby {
+		if err := s.commitBarrier(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.failover.lock(ctx); err != nil {
+		return err
+	}
+	defer s.failover.mu.Unlock()
+	var some bool
+	if err := conn.row(ctx, slotStateQuery, nil, nil, &some); some || err != nil {
+		return err
+	}
+	if err := os.RemoveAll(dir); !errors.Is(err, syscall.ENOTEMPTY) { // another has just come, and goes next time
+		return err
+	}
+	return nil
+}
+
+func (s *Server) heldConsumers() []fs.DirEntry {
+	held, _ := os.ReadDir(s.dataPath(loggate.Consumers)) // there need be no such directory
+	return held
+}
+
+// admitConsumers lets those go on that a primary's gate holds, once the quorum has the listing and all log that they can know of.
+// It does not wait for that.
+func (s *Server) admitConsumers(ctx context.Context) {
+	held := s.heldConsumers()
+	if len(held) == 0 || s.failover.promoting.Load() || !s.failover.admitting.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer s.failover.admitting.Store(false)
+		err := s.commitBarrier(ctx)
+		for _, consumer := range held {
+			if err == nil {
+				err = removeIfExists(s.dataPath(loggate.Consumers, consumer.Name()))
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			s.opts.Log.Warn("a logical slot's consumer has to wait", "error", err)
+			time.Sleep(slotRetry)
+		}
+	}()
+}
+
+// turnConsumersAway is for a former primary. As a standby it would send them the end of its log, which the quorum may lack.
+func (s *Server) turnConsumersAway(ctx context.Context, conn *session) error {
+	for _, consumer := range s.heldConsumers() {
+		pid, slot, _ := strings.Cut(consumer.Name(), ".")
+		var standby bool
+		if err := conn.row(ctx, `select pg_is_in_recovery(), count(pg_terminate_backend(pid)) from pg_stat_get_wal_senders(), pg_replication_slots
+			where failover and pid::text = `+literal(pid)+` and slot_name = `+literal(slot), &standby, nil); err != nil || !standby {
+			return err
+		}
+		if err := removeIfExists(s.dataPath(loggate.Consumers, consumer.Name())); err != nil {
+			return err
+		}
+	}
+	return nil
+}

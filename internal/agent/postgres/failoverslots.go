@@ -1,0 +1,229 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdfast/internal/agent/loggate"
+	"holdfast/internal/cluster"
+	"holdfast/internal/wait"
+)
+
+// A logical slot with the option failover follows the primary. That takes three things:
+//
+//   - The primary holds its consumer back until a quorum has the log: see consumers.go.
+//   - It lists the slots that it holds back, as rows of pg_replication_origin, which are in the log. This file does that.
+//   - Each standby keeps a copy of the listed slots: see slotcopies.go.
+//
+// A new primary keeps a copy only if the last epoch in its log has listed the slot. journal/change-streams.md has the reasons.
+
+const (
+	// slotSettings is the settings file for all of that.
+	slotSettings = "slots.conf"
+	// idleSlotInterval is how often a server that has no failover slot is looked at.
+	idleSlotInterval = 500 * time.Millisecond
+
+	// A slot's confirmed position when it was first listed tells it from an earlier one of that name.
+	listed = `(select roname, m[1]::int8 as epoch, m[2] as name, m[3]::pg_lsn as since
+  from pg_replication_origin, regexp_match(roname, '^holdfast slot (\d{1,18}) (\w+) ([0-9A-F]{1,8}/[0-9A-F]{1,8})$') m where m is not null) listed`
+	failoverSlots = `(select * from pg_replication_slots
+  where failover and not temporary and invalidation_reason is null and confirmed_flush_lsn is not null) slots`
+	isListedSlot = `slot_name = name and confirmed_flush_lsn >= since`
+
+	relistQuery = `with wanted as materialized (
+  select slot_name::text, concat_ws(' ', 'holdfast slot %d', slot_name, coalesce((select max(since) from ` + listed + ` where name = slot_name), confirmed_flush_lsn)) as entry
+    from ` + failoverSlots + ` where %t)
+select (select coalesce(string_agg(slot_name, ' ' order by slot_name collate "C"), '') from wanted),
+       (select count(pg_replication_origin_drop(roname)::text) from ` + listed + ` where roname not in (select entry from wanted)),
+       (select count(pg_replication_origin_create(entry)) from wanted where entry not in (select roname from pg_replication_origin))`
+
+	slotStateQuery = `select current_setting('wal_level') = 'logical', pg_is_in_recovery(),
+  exists (select from pg_replication_slots where failover or synced and pg_is_in_recovery())
+  or exists (select from pg_replication_origin where starts_with(roname, 'holdfast slot '))`
+)
+
+// failoverKeeper is the state of the work on failover slots.
+type failoverKeeper struct {
+	instance  string // whose slots are being watched; it belongs to Status, as does stop
+	stop      context.CancelFunc
+	promoting atomic.Bool // the copies are yet to be marked
+	admitting atomic.Bool // see admitConsumers
+	bounding  atomic.Bool // see boundSlots
+	copies    atomic.Pointer[copyState]
+	syncing   atomic.Pointer[context.CancelFunc] // see interruptSync
+
+	// mu is held to change the listing or slotSettings, and throughout a change of the quorum.
+	mu sync.Mutex
+}
+
+// lock can be given up, since the holder may be waiting for a frozen server.
+func (k *failoverKeeper) lock(ctx context.Context) (err error) {
+	for err == nil && !k.mu.TryLock() {
+		err = wait.Sleep(ctx, time.Millisecond)
+	}
+	return err
+}
+
+// carriesSlots is false of a server that an earlier release has started, whose gate holds no consumer.
+func (s *Server) carriesSlots() bool {
+	settings, _ := os.ReadFile(s.serverPath("postgresql.conf")) // it has been written at the start
+	return s.tools.hasFailoverSlots() && bytes.Contains(settings, []byte(slotSettings))
+}
+
+// hasFailoverSlots leaves out the releases in which parallel queries fail while synchronized_standby_slots names a missing slot.
+func (t tools) hasFailoverSlots() bool {
+	return t.version > 18 || t.version == 18 && t.minor >= 1 || t.version == 17 && t.minor >= 7
+}
+
+// tendFailoverSlots is Status's part.
+func (s *Server) tendFailoverSlots(status *cluster.Status, instance string, standby bool) {
+	k := &s.failover
+	if k.instance != instance {
+		k.close()
+		var ctx context.Context
+		ctx, k.stop = context.WithCancel(context.Background())
+		k.instance = instance
+		k.copies.Store(nil)
+		go s.watchFailoverSlots(ctx, instance)
+	}
+	if standby && !s.opts.ForReports {
+		k.copies.Load().report(status)
+	}
+}
+
+func (k *failoverKeeper) close() {
+	if k.instance = ""; k.stop != nil {
+		k.stop()
+	}
+}
+
+// watchFailoverSlots ends with the instance, or at once if that can have none.
+func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
+	if !s.carriesSlots() {
+		return
+	}
+	conn := s.listingSession()
+	defer conn.close()
+	var chooser standbyChooser
+	copier := slotCopier{Server: s}
+	for logged := ""; instance == s.Instance(); {
+		var decodes, standby, some bool
+		pause, err := slotInterval, conn.row(ctx, slotStateQuery, &decodes, &standby, &some)
+		switch {
+		case err != nil:
+			err = nil // Status reports a server that does not answer
+		case !decodes:
+			return
+		case !some:
+			s.failover.copies.Store(nil)
+			pause, err = idleSlotInterval, s.stopHoldingConsumers(ctx, conn, standby)
+		case standby:
+			err = errors.Join(s.turnConsumersAway(ctx, conn), copier.step(ctx, conn))
+		default:
+			err = s.chooseStandbys(ctx, conn, &chooser)
+			_, failure := s.relist(ctx, conn)
+			err = errors.Join(err, failure)
+			s.admitConsumers(ctx)
+		}
+		if err != nil && ctx.Err() == nil && err.Error() != logged {
+			logged = err.Error()
+			s.opts.Log.Warn("cannot look after the failover slots", "error", err)
+		}
+		if wait.Sleep(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+// listingSession does not wait for the standbys. Whatever rests on the listing has a barrier of its own.
+func (s *Server) listingSession() *session {
+	conn := localSession(s.Admin())
+	conn.rescue = s.rescue
+	return conn
+}
+
+// ListSlots implements engine.SlotCarrier.
+func (s *Server) ListSlots(ctx context.Context) (string, error) {
+	if s.slotsWith("state") == nil && !exists(s.dataPath(loggate.Consumers)) || !s.carriesSlots() {
+		return "", nil
+	}
+	conn := s.listingSession()
+	defer conn.close()
+	return s.relist(ctx, conn)
+}
+
+// relist brings a primary's listing up to date, and returns the names in it. It leaves the last epoch's for dropStaleSlots to go by.
+func (s *Server) relist(ctx context.Context, conn *session) (names string, err error) {
+	if err := s.failover.lock(ctx); err != nil {
+		return "", err
+	}
+	defer s.failover.mu.Unlock()
+	epoch, _ := s.epochs()
+	if epoch == 0 || s.failover.promoting.Load() || s.slotsWith(staleMark) != nil {
+		return "", nil
+	}
+	var some bool
+	if err := conn.row(ctx, "select exists (select from "+failoverSlots+")", &some); err != nil {
+		return "", err
+	}
+	if some = some && s.Ungated() == ""; some {
+		if err := s.holdConsumers(); err != nil {
+			return "", err
+		}
+	}
+	err = conn.row(ctx, fmt.Sprintf(relistQuery, epoch, some), &names, nil, nil)
+	return names, err
+}
+
+// inheritedSlots names the slots of a new primary whose consumers have read nothing beyond its fork.
+func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []string, err error) {
+	if !s.carriesSlots() {
+		return nil, nil
+	}
+	epoch, _ := s.epochs()
+	history, err := s.readHistory(epoch)
+	if err != nil || len(history) < 2 {
+		return nil, err
+	}
+	const query = `select array(select name from ` + listed + ` join ` + failoverSlots + ` on ` + isListedSlot + ` where epoch = %d)`
+	err = conn.row(ctx, fmt.Sprintf(query, history[len(history)-2].Epoch), &names)
+	return names, err
+}
+
+// epochs returns the one that the server leads and the one that it follows. At least one is zero.
+func (s *Server) epochs() (leads, follows uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.epoch, s.following
+}
+
+// firstSlotSettings lets no consumer read anything after a promotion, until chooseStandbys has run.
+func (s *Server) firstSlotSettings() string {
+	if !s.tools.hasFailoverSlots() {
+		return ""
+	}
+	return formatSettings(map[string]string{awaitedSlots: noStandby, "sync_replication_slots": "off"})
+}
+
+// setSlotSetting removes it if value is nil. The caller holds the keeper's lock.
+func (s *Server) setSlotSetting(name string, value *string) error {
+	text, err := os.ReadFile(s.serverPath(slotSettings))
+	if err != nil {
+		return err
+	}
+	settings := parseOverrides(text)
+	before := settings[name]
+	if delete(settings, name); value != nil {
+		settings[name] = quote(*value)
+	}
+	if settings[name] == before {
+		return nil
+	}
+	return errors.Join(s.tools.writeQuickly(s.serverPath(slotSettings), string(settings.text())), s.reload())
+}

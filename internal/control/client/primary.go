@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"holdfast/internal/control"
+)
+
+// WithPrimary repeats an attempt on whichever node is the primary, until one succeeds.
+// The context that it returns ends when another epoch is known, or the link to that node's agent breaks.
+func (c *Client) WithPrimary(ctx context.Context, attempt func(context.Context, control.Node) error) (epoch context.Context, err error) {
+	err = c.retry(ctx, func(ctx context.Context, _ string) error {
+		c.mu.Lock()
+		view := c.view
+		epoch = c.reach
+		c.mu.Unlock()
+		i := slices.IndexFunc(view.Nodes, func(n control.Node) bool { return n.Name == view.Primary })
+		if i < 0 {
+			return errors.New("no primary is known")
+		}
+		return attempt(ctx, view.Nodes[i])
+	})
+	return epoch, err
+}

@@ -1,0 +1,127 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/control"
+	"holdfast/internal/login"
+	"holdfast/internal/netloop"
+	"holdfast/internal/relay"
+	"holdfast/internal/wire"
+)
+
+// A logical replication connection is passed to the primary as it is. It ends with that epoch or this process,
+// and its consumer connects again, since only the consumer knows how far it has come.
+
+const (
+	tunnelChunk = 64 << 10
+	// tunnelPatience is how long such a login waits for a primary.
+	tunnelPatience = 10 * time.Second
+)
+
+// tunnel runs aside from the loop, until either side hangs up.
+func (p *Proxy) tunnel(d *netloop.Dialogue, c *login.Client) {
+	server, epoch, err := p.dialSender(c)
+	if err != nil {
+		refusal, refused := errors.AsType[*wire.Error](err)
+		if !refused {
+			refusal = &wire.Error{Severity: wire.SeverityFatal, Code: "57P03", Message: "no primary could be reached"}
+		}
+		p.log.Info("replication connection refused", "address", d.RemoteAddr().String(), "error", err)
+		_, _ = c.Conn.Write(refusal.Append(nil)) // the client may have gone
+		return
+	}
+	ctx, cancel := context.WithCancel(p.front)
+	defer cancel()
+	defer context.AfterFunc(epoch, cancel)()
+	context.AfterFunc(ctx, func() { server.Conn.Close() })
+	defer context.AfterFunc(ctx, func() { d.Close() })()
+	if _, err := c.Conn.Write(greeting(server)); err == nil {
+		copyBothWays(ctx, d, c.Conn, server.Conn)
+	}
+}
+
+// dialSender also returns a context that ends with the primary's epoch.
+func (p *Proxy) dialSender(c *login.Client) (server *login.Server, epoch context.Context, err error) {
+	ctx, cancel := context.WithTimeout(p.front, tunnelPatience)
+	defer cancel()
+	who := relay.Identity{User: c.User, Database: c.Database, Credentials: newWarrant(c.Credentials, c.Role.Pass, time.Now())}
+	settings := append(slices.Clone(c.Settings), login.Setting{Name: "replication", Value: "database"})
+	var refusal *wire.Error
+	epoch, err = p.agents.WithPrimary(ctx, func(ctx context.Context, primary control.Node) (err error) {
+		if server, err = p.logIn(ctx, primary, who, settings); errors.As(err, &refusal) && refusal.Code[:min(2, len(refusal.Code))] != "57" {
+			return nil // one of that class is starting or stopping
+		}
+		if refusal = nil; err == nil && slices.Contains(server.Params, login.Setting{Name: "in_hot_standby", Value: "on"}) {
+			return errors.Join(fmt.Errorf("%s is a standby", primary.Name), server.Conn.Close())
+		}
+		return err
+	})
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	return server, epoch, err
+}
+
+// greeting has a key that cancels nothing.
+func greeting(server *login.Server) []byte {
+	var messages []pgproto3.BackendMessage
+	for _, param := range server.Params {
+		messages = append(messages, &pgproto3.ParameterStatus{Name: param.Name, Value: param.Value})
+	}
+	out := slices.Clone(server.Notices)
+	for _, m := range append(messages, &pgproto3.BackendKeyData{ProcessID: server.PID, SecretKey: make([]byte, 4)}, &pgproto3.ReadyForQuery{TxStatus: 'I'}) {
+		out, _ = m.Encode(out) // fails only for a gigabyte
+	}
+	return out
+}
+
+// copyBothWays takes turns, since only the dialogue's own script may use the client's connection.
+func copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.Conn) {
+	down := make(chan []byte, 1) // nil is the end
+	go func() {
+		defer d.Wake()
+		var buffers [3][tunnelChunk]byte // one is being written, one waits, and one is being read into
+		for i := 0; ; i++ {
+			buffer := buffers[i%len(buffers)][:]
+			n, err := server.Read(buffer)
+			select {
+			case down <- buffer[:n]:
+				d.Wake()
+			case <-ctx.Done():
+				return
+			}
+			if err != nil {
+				select {
+				case down <- nil:
+				case <-ctx.Done():
+				}
+				return
+			}
+		}
+	}()
+	d.InterruptReads(func() bool { return len(down) > 0 })
+	for up := make([]byte, tunnelChunk); ; {
+		n, err := client.Read(up)
+		if err == nil {
+			_, err = server.Write(up[:n])
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			chunk := <-down
+			if chunk == nil {
+				return
+			}
+			_, err = client.Write(chunk)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
