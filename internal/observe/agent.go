@@ -208,6 +208,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() { a.keepWatermark(ctx) })
 	group.Go(func() { a.keepLog(ctx) })
 	group.Go(func() { a.holdWorkers(ctx) })
+	group.Go(func() { a.unblockStandby(ctx) })
 	group.Go(func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, patroniInterval) {
 			a.askPatroni(ctx)

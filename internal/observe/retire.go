@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +18,7 @@ import (
 )
 
 // Patroni makes a permanent slot again if it is dropped, and the consumer then goes on with a gap. So an unsafe one is retired:
-// taken out of Patroni's configuration, and dropped. For as long as Patroni refuses that, a temporary slot takes its name.
+// taken out of Patroni's configuration, and dropped. For as long as Patroni refuses that, a file takes its name.
 
 // retirement is guarded by Agent.mu. Only the running reign changes it.
 type retirement struct {
@@ -29,11 +30,54 @@ type retirement struct {
 	refusal error    // Patroni's
 }
 
-// blockQuery leaves the session with a temporary slot for each name, and no other. They keep no log.
-const blockQuery = `select (select count(pg_drop_replication_slot(slot_name)::text) from pg_replication_slots
-    where active_pid = pg_backend_pid() and slot_name::text <> all (coalesce($1::text[], '{}'))),
-  (select count(pg_create_physical_replication_slot(name, false, true)) from unnest($1::text[]) name
-    where name not in (select slot_name::text from pg_replication_slots where active_pid = pg_backend_pid()))`
+// A server makes a slot in a directory with this suffix, and cannot if a file has that name. It passes over such a file when it starts.
+const blockedQuery = `select array(select left(name, -4) from pg_ls_dir('pg_replslot') name
+  where name ~ '^\w+\.tmp$' and not (pg_stat_file('pg_replslot/' || name, true)).isdir),
+  array(select slot_name::text from pg_replication_slots)`
+
+const blockTries = 10
+
+var slotName = regexp.MustCompile(`^[a-z0-9_]+$`)
+
+// blockSlots keeps anybody from making a slot with just those names. That outlasts the agent and the server.
+// It leaves out those that exist, which could not be dropped otherwise, and reports whether all was as wanted before.
+func blockSlots(ctx context.Context, conn *pgx.Conn, names []string) (settled bool, err error) {
+	var blocked, existing []string
+	if err := conn.QueryRow(ctx, blockedQuery).Scan(&blocked, &existing); err != nil {
+		return false, err
+	}
+	settled = true
+	for _, name := range slices.Concat(names, blocked) {
+		wanted, program := slices.Contains(names, name), "rm -f "
+		if wanted && slices.Contains(existing, name) {
+			wanted, settled = false, false
+		}
+		if wanted == slices.Contains(blocked, name) || !slotName.MatchString(name) {
+			continue
+		} else if wanted {
+			program = "dd if=/dev/null conv=fsync status=none of="
+		}
+		if _, err := conn.Exec(ctx, "copy (select where false) to program '"+program+"pg_replslot/"+name+".tmp'"); err != nil {
+			return false, err
+		}
+		settled = false
+	}
+	return settled, nil
+}
+
+// unblockStandby lets Patroni copy slots to a server that was blocking them as the primary.
+func (a *Agent) unblockStandby(ctx context.Context) {
+	for done := false; ctx.Err() == nil; wait.Sleep(ctx, patroniInterval) {
+		if seen := a.server.latest.Load(); !seen.Up || seen.Primary {
+			done = false
+		} else if !done {
+			if conn, err := pgx.ConnectConfig(ctx, a.server.admin()); err == nil {
+				done, _ = blockSlots(ctx, conn, nil) // it is tried again
+				conn.Close(ctx)
+			}
+		}
+	}
+}
 
 // permanentSlots names the logical slots that Patroni makes again if they are missing. It takes any with a plugin for one.
 func (c *dynamicConfig) permanentSlots() (names []string) {
@@ -89,11 +133,15 @@ func (r *reign) retire(listedAt map[string]time.Time, unusable func()) error {
 		if refusal == nil {
 			blocked, pause = nil, retryInterval
 		}
-		if err := logicalslot.Drop(r.ctx, conn, r.log, left); err != nil {
-			return err
+		// The application must not wait for a block that fails.
+		// Patroni may make a slot between its drop and its block.
+		var err error
+		for try, settled := 0, false; !settled && try < blockTries; try++ {
+			settled, err = blockSlots(r.ctx, conn, blocked)
+			if err := logicalslot.Drop(r.ctx, conn, r.log, left); err != nil {
+				return err
+			}
 		}
-		// With no slot free this fails, as Patroni's try does. The application must not wait for that.
-		_, err := conn.Exec(r.ctx, blockQuery, blocked)
 		if unusable(); err != nil {
 			return err
 		}

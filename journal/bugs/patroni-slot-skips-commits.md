@@ -9,7 +9,7 @@ Cases: `patroni_slot_skips_commits`
 
 **Fix.** The new primary's agent takes the slot out of Patroni's configuration and drops it. Patroni then drops the standbys' copies.
 It does so ahead of the first barrier, which waits until Patroni names a standby. A consumer that was quicker still is cut off, and gets the same error.
-If Patroni refuses the change, a temporary physical slot takes the name, so that neither Patroni nor the consumer can use it. The watermark carries those names to later epochs.
+If Patroni refuses the change, a file takes the name under which the server would make the slot, so that nobody can. The watermark carries those names to later epochs.
 
 A slot stays if it was on the node before the promotion, and the last record before the fork is a shutdown checkpoint. So a switchover keeps it, as under commit 72a1acf.
 The old primary may have started again after that record, with no standby. It opened no epoch then, but logged a few records, so the new primary skips a whole segment before it serves.
@@ -26,7 +26,8 @@ The old primary may have started again after that record, with no standby. It op
 
 **Cost.** A permanent slot no longer survives a crash, even if its consumer had read nothing that was lost: only the consumer knows its position. The agents now make one change to Patroni's configuration.
 
-**Left.** If Patroni refuses the agent, the block lasts only while the agent runs. A consumer that reconnects in its absence streams with a gap until it is back, and gets the error again then.
+**Left.** A direct consumer that reconnects before the new primary's agent has run streams with a gap, and gets the error only then. One that connects through a proxy cannot.
+The block was at first a temporary physical slot, which went with the agent's session.
 The fix misses a primary that restarts, is never followed again, and logs over a segment for direct clients.
 
 **Tests.** `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` and `TestAnUnsafeSlotIsBlockedWhilePatroniKeepsIt` in `test/patroni`.

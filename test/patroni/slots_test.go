@@ -150,9 +150,10 @@ func TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover(t *testing.T) {
 
 func TestAnUnsafeSlotIsBlockedWhilePatroniKeepsIt(t *testing.T) {
 	const (
-		listing = `{"slots": {"feed": {"database": "postgres", "plugin": "test_decoding"}}, "synchronous_node_count": 2}`
-		consume = "select (count(*) >= 0)::text from pg_logical_slot_peek_changes('feed', null, null)"
-		inUse   = "55006"
+		listing          = `{"slots": {"feed": {"database": "postgres", "plugin": "test_decoding"}}, "synchronous_node_count": 2}`
+		consume          = "select (count(*) >= 0)::text from pg_logical_slot_peek_changes('feed', null, null)"
+		create           = "select pg_create_logical_replication_slot('feed', 'test_decoding')::text"
+		missing, blocked = "42704", "58P02"
 	)
 	r := startWith(t, peers.Object{"wal_level": "logical"})
 	old, epoch := r.primary(), r.healthy().Epoch
@@ -179,13 +180,16 @@ func TestAnUnsafeSlotIsBlockedWhilePatroniKeepsIt(t *testing.T) {
 	for restarts := range 2 {
 		if restarts > 0 {
 			r.processes[next.Name].Kill()
+			testkit.Must(t, r.rest(next, http.MethodPost, "/restart", "{}"))
+			r.awaitAnswer(next, create, blocked)
+			r.awaitAnswer(next, consume, missing)
 			r.launch(next.Name)
 		}
 		r.awaitEpochAfter(epoch)
 		status, err := r.agents.Status(testkit.Context(t))
 		testkit.Must(t, err)
 		epoch, next = status.Epoch, r.patroni.Members[slices.IndexFunc(r.patroni.Members, func(m *peers.PatroniMember) bool { return m.Name == status.Primary })]
-		r.awaitAnswer(next, consume, inUse)
+		r.awaitAnswer(next, consume, missing)
 	}
 	output, err := testkit.Command(t, r.binary, "check", "--config", r.path(next.Name, ".toml")).CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "the logical slot feed is blocked") {
@@ -193,7 +197,7 @@ func TestAnUnsafeSlotIsBlockedWhilePatroniKeepsIt(t *testing.T) {
 	}
 
 	testkit.Must(t, r.rest(next, http.MethodPatch, "/config", `{"slots": null}`))
-	r.awaitAnswer(next, consume, "42704")
+	r.awaitAnswer(next, "select (pg_stat_file('pg_replslot/feed.tmp', true) is null)::text", "true")
 	testkit.Must(t, r.rest(next, http.MethodPatch, "/config", listing))
 	r.awaitAnswer(next, consume, "true")
 }
