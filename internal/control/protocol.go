@@ -45,6 +45,7 @@ const (
 	PathTally         = "tally"
 	PathReveal        = "reveal"
 	PathRenew         = "renew"
+	PathTableWaits    = "table-waits"
 	PathDoor          = "door"
 )
 

@@ -24,6 +24,8 @@ type rig struct {
 	marks    map[*Backend]int
 	usedUp   map[*Backend]bool
 
+	tableLocked bool
+
 	dialled, closed, served, servedApart, parsed int
 	longest                                      time.Duration
 }
@@ -116,6 +118,10 @@ func (g *rig) carryOut(d Decision) {
 	case Dial:
 		g.dialled++
 		g.Add(&Backend{}, d.Node, now)
+	case Inquire:
+		if g.tableLocked {
+			d.Answer(len(d.Backends), now)
+		}
 	case Close:
 		g.closed++
 		g.Enter(d.Backend, Closing, now)

@@ -67,6 +67,7 @@ type Scheduler struct {
 	replaced       allowance
 	pickyCount     uint64
 	reconsideredAt time.Duration
+	inquiredAt     time.Duration
 
 	sampled float64 // for how many times loadOver the loads have been
 
@@ -110,6 +111,9 @@ func (s *Scheduler) Next() Decision {
 				return d
 			}
 		}
+	}
+	if d := s.inquire(); d != nil {
+		return d
 	}
 	if d := s.fillReserve(); d != nil {
 		return d

@@ -44,3 +44,28 @@ func TestThoseWhoWaitForOneTableLeaveOthersABackend(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondWriteGetsTheLastBackendUnlessTheWholeTableIsLocked(t *testing.T) {
+	for _, whole := range []bool{false, true} {
+		g := newRig(16)
+		g.tableLocked = whole
+		send := func(key uint64, table string) *Request {
+			j := &job{rig: g}
+			j.Request = Request{Owner: j, Line: &g.class.Primary, Place: g.facts.Now, Shape: g.class.Shape(key)}
+			j.Shape.Name(func() []string { return []string{table} })
+			g.Enqueue(&j.Request, g.facts.Now)
+			g.run(2*Stall, func() {
+				for b := range g.running {
+					g.running[b] += time.Hour
+				}
+			})
+			return &j.Request
+		}
+		for range 20 {
+			send(1, "locked")
+		}
+		if second, bystander := send(2, "locked"), send(3, "other"); (second.Backend == nil) != whole || (bystander.Backend != nil) != whole {
+			t.Errorf("locked: %v; the second write has a backend: %v; one for another table: %v", whole, second.Backend != nil, bystander.Backend != nil)
+		}
+	}
+}

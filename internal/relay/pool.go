@@ -88,6 +88,14 @@ func (a *asker) Altered(table string) bool {
 func backendOf(b *pool.Backend) *Backend { return b.Owner.(*Backend) }
 func sessionOf(r *pool.Request) *Session { return (*Session)(r.Owner.(*asker)) }
 
+func pidsOf(backends []*pool.Backend) []uint32 {
+	pids := make([]uint32, len(backends))
+	for i, b := range backends {
+		pids[i] = backendOf(b).id.PID
+	}
+	return pids
+}
+
 // schedule carries out the turn's decisions.
 func (r *Relay) schedule() {
 	r.sched.Begin(pool.Facts{
@@ -104,6 +112,8 @@ func (r *Relay) schedule() {
 			sessionOf(d.Request).wake()
 		case pool.Close:
 			backendOf(d.Backend).retire()
+		case pool.Inquire:
+			r.world.WaitingForTables(d.Backends[0].Node.Name, pidsOf(d.Backends), func(n int) { d.Answer(n, r.world.Now()) })
 		case pool.Grant:
 			r.grant(sessionOf(d.Request), backendOf(d.Backend))
 		case pool.Dial:

@@ -78,6 +78,8 @@ type World interface {
 	Carry(epoch uint64, within time.Duration, done func(carried bool))
 	Census(q control.Question, done func(*control.Census, error))
 	Signal(signals []control.Signal, done func(error))
+	// WaitingForTables counts those of some backends that are known to wait for a table's lock.
+	WaitingForTables(node string, pids []uint32, done func(int))
 	// Tally asks each standby, and gives the sum of the answers as JSON and what has failed for each.
 	Tally(standbys []Standby, request control.TallyRequest, done func(sum string, failures []error))
 	// Report may keep u.

@@ -80,6 +80,8 @@ func (w *simulation) Now() time.Duration { return w.now }
 
 func (w *simulation) Clock() time.Time { return time.Unix(0, 0).Add(w.now) }
 
+func (w *simulation) WaitingForTables(string, []uint32, func(int)) {}
+
 func (w *simulation) Carry(uint64, time.Duration, func(bool)) {}
 
 func (w *simulation) Tally([]Standby, control.TallyRequest, func(string, []error)) {}

@@ -1,7 +1,7 @@
 # Statements that wait for a table's lock can take every backend
 
 Status: open
-Cases: `table_lock_beside_a_common_write`, `table_lock_takes_every_backend` (fixed), K24, D35
+Cases: `table_lock_under_a_burst`, `table_lock_beside_a_common_write` (fixed), `table_lock_takes_every_backend` (fixed), K24, D35
 
 **Found by** the developers and by a review of commit 3599dc4. Twenty different writes to a locked table, on a budget of 16, gave a write to another table 53300.
 
@@ -13,7 +13,9 @@ Cases: `table_lock_beside_a_common_write`, `table_lock_takes_every_backend` (fix
 **Fixed.** A table now counts only the shapes that are too rare to be held back themselves. While DDL on it is announced, it counts all of them, reads too.
 A transaction counts against the table of its latest statement, and is held back for any table that its like have gone on to.
 
-**Still open.** Under a lock that nobody has announced, a common write takes all backends but one, and any other statement for that table takes the last. Reads can take all of the replicas' backends, as they can in the first 50 ms of an announced one.
-To tell these from a hot row takes the agent's reading of `pg_locks` on every server, and a way to take a backend back from a waiter, which would lose its place at the lock. Neither has been built.
+Under a lock that nobody has announced, a common write still took all backends but one, and any other statement for that table took the last.
+Now, when a table's backends have stood still for 50 ms, the proxy asks their node's agent whether they wait for a relation's lock. If so, the table counts as if DDL on it were announced.
 
-**Test.** `TestThoseWhoWaitForOneTableLeaveOthersABackend` in `internal/pool`, and an expected failure in `test/known`.
+**Still open.** A burst can take every backend within those 50 ms. That takes a way to get a backend back from a waiter, which would lose its place at the lock, and has not been built.
+
+**Test.** Those of `internal/pool/table_test.go`, and an expected failure in `test/known`.

@@ -93,6 +93,7 @@ func New(cfg Config) *Server {
 	handle(s, control.PathHello, func(context.Context, struct{}) (control.Hello, error) {
 		return control.Hello{Clock: time.Since(s.fleet.origin)}, nil
 	})
+	handle(s, control.PathTableWaits, s.waitingForTables)
 	handle(s, control.PathAudit, s.audit)
 	handle(s, control.PathTally, s.tally)
 	handle(s, control.PathStatus, s.status)

@@ -2,7 +2,7 @@
 
 Steps: on a budget of 16, lock a table. Twenty clients send one write to it, and then one sends another. A third writes elsewhere.
 Expected: that write succeeds, as directly. CONTROL=1 takes the lock by ALTER TABLE.
-Today: it gets 53300. The first write might only be waiting for a row, so the second is given the last backend.
+Before: it got 53300. The first write might only have been waiting for a row, so the second was given the last backend.
 """
 
 import os

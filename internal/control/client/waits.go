@@ -1,0 +1,13 @@
+package client
+
+import (
+	"context"
+
+	"holdfast/internal/control"
+)
+
+// WaitingForTables counts those of some backends on a node that wait for a table's lock.
+func (c *Client) WaitingForTables(ctx context.Context, node string, pids []uint32) (n int, err error) {
+	err = c.callNode(ctx, node, control.PathTableWaits, pids, &n)
+	return n, err
+}
