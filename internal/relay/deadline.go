@@ -102,7 +102,7 @@ func (s *Session) waitedSoFar() time.Duration {
 // queuedTooLong takes the total of the waits. Those for a primary do not count
 // against QueueTimeout, or one that is shorter than a failover would fail every request.
 func (s *Session) queuedTooLong(total time.Duration) bool {
-	limit := justShortOf(s.r.cfg.QueueTimeout)
+	limit := s.r.justShortOf(s.r.cfg.QueueTimeout)
 	return s.w.waits.queued >= limit || total+s.timeToRun() >= max(limit, s.r.holdLimit())
 }
 
@@ -118,7 +118,7 @@ func (s *Session) timeToRun() time.Duration {
 // longWait is one that has used a good part of a request's time.
 func (r *Relay) longWait() time.Duration { return r.cfg.Hold / 10 }
 
-func (r *Relay) holdLimit() time.Duration { return justShortOf(r.cfg.Hold) }
+func (r *Relay) holdLimit() time.Duration { return r.justShortOf(r.cfg.Hold) }
 
 // holdLeft is how much longer a request that has run may wait. It most likely needs only a moment, and always gets that.
 func (s *Session) holdLeft() time.Duration {
@@ -156,7 +156,33 @@ func (s *Session) givesUpReplyAt() time.Duration {
 }
 
 // justShortOf is when a refusal is sent, so that it arrives within the limit.
-func justShortOf(limit time.Duration) time.Duration { return limit - limit/20 }
+func (r *Relay) justShortOf(limit time.Duration) time.Duration {
+	return limit - limit/20 - min(r.starvation.expected(r.now), limit/5)
+}
+
+// starvation is the last two times for which the proxy did not run. One alone may be a freeze, which says nothing of the next.
+type starvation struct {
+	gaps [2]time.Duration
+	at   time.Duration // when the latter ended
+}
+
+func (s *starvation) note(gap, now time.Duration) {
+	if gap < 20*sweepEvery {
+		return
+	}
+	if now-gap-s.at > gap {
+		s.gaps[1] = 0
+	}
+	s.gaps, s.at = [2]time.Duration{s.gaps[1], gap}, now
+}
+
+// expected returns how long it may be until the proxy next runs.
+func (s *starvation) expected(now time.Duration) time.Duration {
+	if gap := min(s.gaps[0], s.gaps[1]); now-s.at < gap {
+		return gap
+	}
+	return 0
+}
 
 // checkDeadline refuses the session's request if it has waited too long.
 func (s *Session) checkDeadline(elapsed time.Duration) {

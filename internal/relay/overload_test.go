@@ -4,6 +4,8 @@ import (
 	"holdfast/internal/pool"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // All times in these tests are simulated.
@@ -183,5 +185,22 @@ func TestASlowQuorumDoesNotSendReadsToThePrimary(t *testing.T) {
 	}
 	if c := w.relay.counters; c.ReplicaReads < 500 || c.PrimaryReads > c.ReplicaReads/10 {
 		t.Errorf("the replica served %d reads and the primary %d", c.ReplicaReads, c.PrimaryReads)
+	}
+}
+
+func TestAStarvedProxyRefusesInTime(t *testing.T) {
+	const gap = 1500 * time.Millisecond
+	w := newSimulation(t, 1, 2)
+	w.relay.cfg.QueueTimeout, w.relay.cfg.Hold = 10*time.Second, 10*time.Second
+	holders, c := w.newCrowd("u", lockRow, 2), w.newClient()
+	w.rowHolder, holders.perTurn = &server{}, 2
+	w.play(200*time.Millisecond, holders)
+	c.s.Receive(encode(&pgproto3.Query{String: insertRow}))
+	began := w.now
+	for w.play(20 * time.Millisecond); c.s.w != nil && w.now-began < time.Minute; w.play(20 * time.Millisecond) {
+		w.now += gap
+	}
+	if waited := w.now - began; c.answer() == "" || waited < 7*time.Second || waited > 10*time.Second {
+		t.Errorf("it was answered after %v", waited)
 	}
 }

@@ -149,6 +149,7 @@ type pools struct {
 	writesAwait   control.LSN   // to be safe, before more of them start; zero if they may
 	writesResumed time.Duration // when they last could again
 	usage         usage
+	starvation    starvation
 }
 
 // lingering is a client connection that has been sent its last message.

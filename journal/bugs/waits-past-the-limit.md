@@ -1,7 +1,7 @@
 # Under overload, a statement can wait for more than 10 s
 
 Status: open
-Cases: `starved_proxy_refuses_late`, D33, D34, D37, D46, D47, D48
+Cases: `starved_proxy_refuses_late` (fixed), D33, D34, D37, D46, D47, D48
 
 **Found by** the runs on separate machines, and by drills on starved cores.
 
@@ -19,4 +19,6 @@ Cases: `starved_proxy_refuses_late`, D33, D34, D37, D46, D47, D48
 About half of the time the agent was silent for a second, and otherwise its server did not answer it. Excusing a server whose backend the kernel lists as runnable was built, and changed nothing: 7 of 9 again. The agent needs priority over its server.
 [It now has that](../agent-priority.md), which `TestAgentsAndReplicationOutrankClients` checks.
 
-**Test.** An expected failure in `test/known` starves one proxy by signals, and gets 57P03 after 10.9 s with no failover. The other rows take a fleet, a saturated machine or gigabytes of log, beside which no other test could run.
+**A proxy that ran for 20 ms in each 1.5 s** refused after 10.9 s. After two such gaps in a row it now expects a third, and refuses that much sooner, by up to a fifth of the limit.
+
+**Test.** `TestAStarvedProxyRefusesInTime`. The other rows take a fleet, a saturated machine or gigabytes of log, beside which no other test could run.

@@ -3,7 +3,7 @@
 Steps: slow statements hold every backend, and another client writes. The proxy then gets 20 ms of every 1.5 s.
 It is starved by signals, so that the rest of the machine is not. With CONTROL=1 it runs freely.
 Expected: a refusal within 10 s.
-Today: the refusal is due at 9.5 s, and comes when the proxy next runs.
+Before: the refusal was due at 9.5 s, and came when the proxy next ran.
 """
 
 import os
