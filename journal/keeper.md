@@ -101,7 +101,6 @@ A proxy of commit 72a1acf was upgraded twice under 600 writing transactions a se
 
 ## What is left
 
-- If something that a commit under way depends on is being redefined, its session ends after the acknowledgement. A successor lacks the texts to find out whether the new definition has left anything there.
 - A worker that replaces a dead one cannot send `KILL` or `PAUSE` to the older workers that an upgrade has left.
 - A transaction that changes a setting and commits as the worker dies ends its session, since the values are read back only afterwards.
 - If the keeper dies while it alone holds a socket, as during a recovery, that connection closes.

@@ -125,17 +125,20 @@ func (s *Session) judgedLate() bool {
 		return false
 	}
 	s.unjudged = nil
-	left := leftState(u.relied, func(st *effects.Statement) {
-		drawn := s.sequences.Affected(nil, st.Sequences)
-		if st.Unseen {
-			drawn = s.sequences.Affected(drawn, anySequence)
-		}
-		for _, oid := range drawn {
-			s.sequences.Set(oid, session.Lost)
-		}
-	})
+	left := leftState(u.relied, s.loseSequencesOf)
 	if left {
 		s.fail(errLostToDefinition)
 	}
 	return !left
+}
+
+// loseSequencesOf is for a statement whose draws were not read back.
+func (s *Session) loseSequencesOf(st *effects.Statement) {
+	drawn := s.sequences.Affected(nil, st.Sequences)
+	if st.Unseen {
+		drawn = s.sequences.Affected(drawn, anySequence)
+	}
+	for _, oid := range drawn {
+		s.sequences.Set(oid, session.Lost)
+	}
 }

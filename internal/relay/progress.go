@@ -47,6 +47,7 @@ type transactionEnd struct {
 	proven          bool
 	uncovered       bool // it may take effect where no marker shows it
 	doomIfCommitted *wire.Error
+	debts           schemaDebts
 
 	replied    bool   // reply is all that the client is owed if it has committed, or else if rolledBack
 	rolledBack bool   // by the client
@@ -71,7 +72,7 @@ type place struct {
 
 func (p *progress) append(dst []byte) []byte {
 	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
-		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack)
+		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met)
 	if dst = appendError(dst, p.doom); !p.active {
 		return dst
 	}
@@ -93,12 +94,12 @@ func (p *progress) append(dst []byte) []byte {
 	if p.replied {
 		dst = checkpoint.AppendBytes(checkpoint.AppendBytes(dst, p.reply), p.statements)
 	}
-	return dst
+	return p.debts.append(dst)
 }
 
 func (p *progress) read(r *checkpoint.Reader) {
 	r.Flags(&p.active, &p.midRequest, &p.partlyDone, &p.torn, &p.cut, &p.restarts, &p.owed, &p.untold, &p.failedBefore,
-		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack)
+		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met)
 	if p.doom = readError(r); !p.active {
 		return
 	}
@@ -118,6 +119,7 @@ func (p *progress) read(r *checkpoint.Reader) {
 	if p.replied {
 		p.reply, p.statements = r.Bytes(), r.Bytes()
 	}
+	p.debts.read(r)
 }
 
 // input returns how much of the latest input a successor needs.

@@ -178,11 +178,24 @@ func (s *Session) judgeInherited(h *heir) {
 	if h.uncovered && !h.marked {
 		c.Run(replay.Risk{Reach: replay.Itself})
 	}
-	if c.Lose(); h.proven {
-		c.Judge(true)
+	judge := func(known, committed bool) {
+		finish := func() { // until then the commit is in doubt, which is what a timeout must find
+			if known {
+				c.Judge(committed)
+			}
+			s.carryOn(h)
+		}
+		if known && committed {
+			s.paySchemaDebts(h, finish)
+			return
+		}
+		if h.debts.setBack { // no rollback undoes it
+			s.announceInherited(&h.debts, func() {})
+		}
+		finish()
 	}
-	if h.proven || !h.marked && !h.uncovered {
-		s.carryOn(h)
+	if c.Lose(); h.proven || !h.marked && !h.uncovered {
+		judge(h.proven, h.proven)
 		return
 	}
 	if h.marked {
@@ -193,13 +206,9 @@ func (s *Session) judgeInherited(h *heir) {
 		if r.now = r.world.Now(); h.marked {
 			r.logVerdict(h.doubt, v, err, r.now-asked)
 		}
-		if !h.waiting.valid() {
-			return
+		if h.waiting.valid() {
+			s.guarded(func() { judge(h.marked && err == nil, v.Committed) })
 		}
-		if h.marked && err == nil {
-			c.Judge(v.Committed)
-		}
-		s.guarded(func() { s.carryOn(h) })
 	})
 }
 

@@ -352,11 +352,12 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
 		o.doomIfCommitted = s.lostIfCommitted()
 	}
+	s.noteSchemaDebts(o)
 	if o.marked {
 		r.keeping.scratch = s.appendToken(r.keeping.scratch[:0])
 		o.doubt.Token = string(r.keeping.scratch)
 	}
-	o.replied = (o.marked && !c.Failed() && w.flags&(effects.Schema|effects.Outside) == 0 || o.rolledBack && !w.out.Unproven() && !w.rowsSince) &&
+	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && !w.rowsSince) &&
 		w.asked == 0 && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
 	if o.replied = o.replied && !k.tooLarge; !o.replied {
 		return
@@ -378,18 +379,10 @@ func (s *Session) lostIfCommitted() *wire.Error {
 		return errHoldingLost(anyHoldings)
 	case w.delta.Any(session.Outlasting):
 		return errChangesLost
-	case s.mayHaveRunNewDefinition():
+	case w.check != 0 && slices.ContainsFunc(w.relied, s.mayHaveChanged): // last, since a successor may lift it
 		return errLostToDefinition
 	}
 	return nil
-}
-
-// mayHaveRunNewDefinition stands for judgedAfterLoss, for which a successor would lack the texts.
-func (s *Session) mayHaveRunNewDefinition() bool {
-	db := s.class.db
-	return s.w.check != 0 && slices.ContainsFunc(s.w.relied, func(on relied) bool {
-		return !db.changing.Empty() && on.query.DependsOn(&db.changing) || db.analyzer.ChangedSince(on.query, on.version)
-	})
 }
 
 // touchCommits follows news of the catalog, which bears on the checkpoints of commits that are under way.

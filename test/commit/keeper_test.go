@@ -105,6 +105,50 @@ func TestWorkerDiesAsACommitChangesItsSession(t *testing.T) {
 	})
 }
 
+func TestWorkerDiesAsTheSchemaChanges(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		kill := func() { testkit.Must(t, syscall.Kill(local.WorkerPIDs(r.ConfigPath("proxy1"))[0], syscall.SIGKILL)) }
+		client, migration, primary := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN), &scene{primary: pgtest.Connect(t, r.PrimaryNode(t).DSN)}
+		client.Exec(t, "set app.tenant = 7", "insert into ledger values ('warm')")
+		migration.Exec(t, "begin; lock ledger")
+		cut := r.tap.CutTagged(pgtest.ToProxy, 0)
+		ended := begin(client, "Query insert into ledger values ('"+cut.Tag+"')")
+		primary.awaitBackend(t, "relation")
+		migration.Exec(t, "alter table ledger add note text", "grant create on schema public to public", "commit")
+		primary.await(t, tagged(cut.Tag))
+		kill()
+		if got := ended(); got != inDoubt {
+			t.Errorf("the write that met a new column got %q", got)
+		}
+		if replies, err := client.Do("Query show app.tenant"); err != nil || replies.Failure() != "" {
+			t.Errorf("its session has ended:\n%s", replies)
+		}
+
+		ddl := shape{name: "ddl", steps: []string{`Query begin; create table "TAG" (); drop table "TAG"`, insertText, "Query commit", "Query select 1"}}
+		counting := &attempt{shape: ddl, direction: pgtest.ToProxy, after: math.MaxInt}
+		hangUp := counting.connect(t, r, 0)
+		counting.start()
+		hangUp()
+		messages, _ := counting.cut.Disarm()
+		var attempts []*attempt
+		for after := range messages {
+			attempts = append(attempts, &attempt{shape: ddl, direction: pgtest.ToProxy, after: after})
+			defer attempts[after].connect(t, r, after)()
+		}
+		for _, a := range attempts {
+			a.start()
+		}
+		kill()
+		inParallel(attempts, func(a *attempt) { <-a.done })
+		rows := r.rows(t)
+		for _, a := range attempts {
+			if want := []string{notReplayed, ""}[rows[a.cut.Tag]]; a.err != nil || a.replies.Failure() != want {
+				t.Errorf("%s: %v, want %q\n%s", a, a.err, want, a.replies)
+			}
+		}
+	})
+}
+
 // judgeAfterKill is judge for a worker's death, after which only a transaction whose client has seen none of it runs again.
 func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int) (ending string) {
 	t.Helper()
