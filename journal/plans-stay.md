@@ -50,8 +50,7 @@ The last two run no code, and show the noise.
 
 - Under a queue, the next session takes whichever backend comes free. Sessions that differ in an aspect which their code shows then still pay.
 - Dynamic SQL is still followed by the scrub. It keeps its statements and plans only if it splices no free text.
-- A reload is heeded by shared plans only once the proxy has heard of it. A session's first call 20 ms after one got a constant folded under the old `bytea_output`, and 300 ms after it the right one. Commit 58f7389 was right at once.
-- A direct `REVOKE` of `USAGE` on `public` was heeded at once in six of six tries, with the event trigger. Without that it may be as late as a reload.
+- A direct `REVOKE` of `USAGE` on `public` was heeded at once in six of six tries, with the event trigger. Without that it may be as late as the agent's poll.
 
 ## What the first version missed
 
@@ -62,7 +61,7 @@ The last two run no code, and show the noise.
 | `statement_timestamp()` in an `IMMUTABLE` function passed for pure, as it is not volatile | Only listed built-in functions are pure |
 | `set_config` with a variable that is true or NULL passed for local, and the setting reached the next session (`optional_word_leaks_role`) | Code that changes any setting is followed by the scrub |
 
-The figures above are from before these changes.
+[Three more](bugs/shared-code-keeps-anothers.md) were found later. The figures above are from before these changes.
 
 ## Temporary functions
 

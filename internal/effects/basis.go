@@ -317,6 +317,7 @@ func (f *facts) add(other *facts) {
 	f.Currvals, f.Validates = append(f.Currvals, other.Currvals...), f.Validates || other.Validates
 	f.Spliced, f.Makes = append(f.Spliced, other.Spliced...), append(f.Makes, other.Makes...)
 	f.Declares, f.Retypes = append(f.Declares, other.Declares...), append(f.Retypes, other.Retypes...)
+	f.DeclaredIn = append(f.DeclaredIn, other.DeclaredIn...)
 	f.Sequences, f.Changes = append(f.Sequences, other.Sequences...), append(f.Changes, other.Changes...)
 }
 

@@ -252,7 +252,7 @@ func (q *Query) size() int {
 		size += entryOverhead/2 + nameOverhead*(len(b.names)+len(b.lacking))
 	}
 	for _, s := range q.Statements {
-		size += entryOverhead*(1+len(s.Sets)+len(s.Gets)) + len(s.Name) + 4*len(s.Sequences) + 8*(len(s.RestsOn)+len(s.WritesTo)) + nameOverhead*(len(s.Declares)+len(s.Retypes))
+		size += entryOverhead*(1+len(s.Sets)+len(s.Gets)) + len(s.Name) + 4*len(s.Sequences) + 8*(len(s.TypeSchemas)+len(s.RestsOn)+len(s.WritesTo)) + nameOverhead*(len(s.Declares)+len(s.Retypes))
 		if s.Changes != nil {
 			size += nameOverhead * len(s.Changes.Names)
 		}

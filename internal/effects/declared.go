@@ -15,6 +15,7 @@ import (
 
 // declares notes the names in the types of a body's variables.
 func (w *walker) declares(body *cutter) {
+	w.noteTypeSchemas(body)
 	for _, name := range body.types {
 		w.useType(name)
 		if found := w.find(name); len(found.relations)+len(found.types) > 0 {

@@ -184,6 +184,8 @@ type Statement struct {
 	Retypes       []string   // the relations that it makes, and the columns that it gives other types
 	Changes       *Changes   // with Schema, if it has DDL that is understood
 
+	TypeSchemas []TypeSchema // of Declares, in order
+
 	RestsOn    []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
 	Guards     []string       // the tables in its text on which a replay can be made to fail if it uses a new row
 	WritesTo   []TableChanges // some of those that it may make

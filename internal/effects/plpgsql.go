@@ -143,8 +143,9 @@ type cutter struct {
 	stored    []store
 	declared  []declared
 
-	columns        []string // those that %TYPE names, by columnOf
-	unqualified    []string // those of types that the search path resolves
+	columns        []string    // those that %TYPE names, by columnOf
+	unqualified    []string    // those of types that the search path resolves
+	qualified      [][2]string // each of the others, after the name that precedes it
 	trapsUndefined bool
 }
 
@@ -353,6 +354,8 @@ func (c *cutter) noteTypes(tokens []token) {
 		}
 		if c.types = append(c.types, c.name(t)); i == 0 || !c.is(tokens[i-1], ".") {
 			c.unqualified = append(c.unqualified, c.name(t))
+		} else if i > 1 && tokens[i-2].isName() {
+			c.qualified = append(c.qualified, [2]string{c.name(tokens[i-2]), c.name(t)})
 		}
 	}
 }

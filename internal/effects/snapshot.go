@@ -109,6 +109,8 @@ type facts struct {
 	Reads     []tableRead `json:"-"`
 	Uses      []nodeID    `json:"u,omitempty"`
 	Changes   []string    `json:"x,omitempty"` // see walker.change
+
+	DeclaredIn []declaredIn `json:"-"`
 }
 
 // code is analysed when a statement first reaches its node.

@@ -64,14 +64,14 @@ func (w *walker) noteBody(text string) {
 func (c *catalog) bodyTraits(s scanner) (traits Traits) {
 	var previous token
 	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
-		if t.kind == tokenString && strings.Contains(s.value(t), ".") {
+		if t.kind == tokenString && strings.ContainsAny(s.value(t), "."+hole) {
 			traits |= PlansByRole // it may be a regclass or the like that names a schema
 		}
 		switch {
 		case s.is(t, "record", "cursor"): // a loop over a cursor declares its own record
 			traits |= PlansByMoment
 		case s.is(t, ".") && previous.isName():
-			if c.mayBeClosedSchema(s.name(previous)) {
+			if c.closedSchemas(s.name(previous)) != nil {
 				traits |= PlansByRole
 			}
 		case t.kind != tokenString, s.is(previous, "raise", "exception", "warning", "notice", "info", "log", "debug"):
@@ -90,12 +90,6 @@ var pureBuiltins = strings.Fields(`abs array_length array_to_string btrim cardin
 	rpad rtrim sha256 split_part sqrt string_to_array strpos substr substring translate trunc upper`)
 
 var mayBeRelativeTime = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b|` + hole)
-
-// mayBeClosedSchema reports whether a name is that of a schema which not every role need be allowed to use.
-func (c *catalog) mayBeClosedSchema(name string) bool {
-	u := c.unit(bindingsUnit)
-	return u != nil && slices.ContainsFunc(u.Bindings, func(b binding) bool { return b.Schema == name }) && (name != "public" || !c.OpenPublic)
-}
 
 // planMayHoldClause is false for the SET clauses that no plan holds, or that count as a Switch.
 func planMayHoldClause(name string) bool {

@@ -81,11 +81,15 @@ func (w *walker) callFunction(f object, args arguments) {
 	}
 	w.use(f.Wrapper.Rest)
 	w.Entered = append(w.Entered, f.Node)
+	declared := len(w.DeclaredIn)
 	w.within(0, func(inner *walker) {
 		inner.src, inner.inDDL, inner.inCatalog = &source{}, false, true
 		inner.sqlBody(f.Wrapper.SQL, params)
 		inner.plpgsqlBody(f.Wrapper.PLpgSQL, params)
 	})
+	for i := declared; i < len(w.DeclaredIn) && w.catalog.unit(f.Node).node(f.Node).switchesRole(); i++ {
+		w.DeclaredIn[i].Caller = false
+	}
 }
 
 // boundHole, a parameter's number and a hole stand for a bound value in a wrapper.

@@ -35,6 +35,8 @@ type codePlans struct {
 	period *configPeriod
 
 	temporaryFunctions int // that the backend has made
+	schemas            schemaUse
+	triggers           unnamedTriggers
 
 	// These are of the transaction that the backend was last sent.
 	changes []settingChange
@@ -52,7 +54,9 @@ type settingChange struct {
 // doubt has the next session that runs code discard them.
 func (p *codePlans) doubt() { p.under[ofSettings] = choice{hash: unknownChoice} }
 
-func (p *codePlans) begin() { p.changes, p.ran, p.traits = p.changes[:0], false, 0 }
+func (p *codePlans) begin() {
+	p.changes, p.ran, p.traits, p.schemas.asked = p.changes[:0], false, 0, nil
+}
 
 // aspectOf says how a plan can hold a setting. The server itself plans again for another search path.
 func aspectOf(name string, a *effects.Analyzer) (_ aspect, held bool) {
@@ -92,7 +96,7 @@ func (p *codePlans) present(s *Session, of aspect) uint64 {
 		if c.of == of && c.value == 0 {
 			return unknownChoice
 		} else if c.of == of {
-			hash = hash + c.value | 2
+			hash = hash + 3*c.value | 2 // or the session's value and the transaction's could change places
 		}
 	}
 	return hash
@@ -195,14 +199,14 @@ func (s *Session) discardPlans(role role) {
 	s.run(sqlDiscardPlans, role).reads = plansDiscarded
 }
 
-// discardPlansLate is for statements that the prelude did not know of. One that may commit must be the first to run in its transaction.
-func (s *Session) discardPlansLate(stmts []effects.Statement) {
-	if s.w.executed || !s.w.comesFirstInTransaction(stmts) {
-		s.discardPlans(support)
+// runAheadOf sends statements of the proxy's just before the client's. One that may commit, or that fails outside a block, must be the first to run in its transaction.
+func (s *Session) runAheadOf(stmts []effects.Statement, send func(role)) {
+	if w := s.w; w.executed || !w.comesFirstInTransaction(stmts) && (w.inBlock() || !anyOf(stmts, effects.NeedsBlock)) {
+		send(support)
 		return
 	}
 	s.run(sqlBeginPrelude, prelude)
-	s.discardPlans(prelude)
+	send(prelude)
 	s.run(sqlCommit, prelude)
 	s.w.implicit = false
 }

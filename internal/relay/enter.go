@@ -71,7 +71,10 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			return false
 		}
 	} else if s.backend.plans.admit(s, stmts, bind) {
-		s.discardPlansLate(stmts)
+		s.runAheadOf(stmts, s.discardPlans)
+	}
+	if !s.take(s.checkSchemaRights(stmts, bind)) {
+		return false
 	}
 	if w.sentAbove = r.frontier.Latest.Safe; w.heldAbove == 0 {
 		w.heldAbove = w.sentAbove

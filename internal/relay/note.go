@@ -100,6 +100,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		}
 		if s.noteComputedReads(st); st.Traits&effects.SetsUnnamed != 0 {
 			w.doubts.unnamed, w.doubts.unnamedUnread = true, true
+			s.backend.plans.triggers.fire(s)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"holdfast/internal/effects"
@@ -32,8 +33,9 @@ type configPeriod struct {
 }
 
 type loadTime struct {
-	latest int64
-	askAt  time.Duration
+	latest  int64
+	askAt   time.Duration
+	discard *session.Statement // the plans, if it has been loaded since
 }
 
 func (r *reloads) period() *configPeriod {
@@ -41,6 +43,28 @@ func (r *reloads) period() *configPeriod {
 		r.current = &configPeriod{}
 	}
 	return r.current
+}
+
+func (r *reloads) of(node string) *loadTime {
+	if r.byNode == nil {
+		r.byNode = map[string]*loadTime{}
+	}
+	if r.byNode[node] == nil {
+		r.byNode[node] = new(loadTime)
+	}
+	return r.byNode[node]
+}
+
+// hear takes the time at which a node's backend has loaded the configuration, and reports whether that ends the period.
+// An idle backend loads the files only at its next message, so one reload can end several.
+func (r *reloads) hear(name string, value []byte, now int64) bool {
+	node := r.of(name)
+	if len(value) != 8 || int64(binary.BigEndian.Uint64(value)) <= node.latest {
+		return false
+	}
+	node.latest, node.discard = int64(binary.BigEndian.Uint64(value)), nil
+	r.period().endedAt, r.current = now, nil
+	return true
 }
 
 // covers reports whether a statement was prepared before the period's end.
@@ -57,14 +81,7 @@ func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 	if !s.w.block && !syncsOrRuns(name, rest) {
 		return // from PostgreSQL 18 the question would keep the batch's next statement from running outside a block
 	}
-	node := db.reloads.byNode[s.backend.id.Node]
-	if node == nil {
-		if node = new(loadTime); db.reloads.byNode == nil {
-			db.reloads.byNode = map[string]*loadTime{}
-		}
-		db.reloads.byNode[s.backend.id.Node] = node
-	}
-	if s.r.now >= node.askAt {
+	if node := db.reloads.of(s.backend.id.Node); s.r.now >= node.askAt {
 		node.askAt = s.r.now + loadTimeEvery
 		e := s.run(sqlLoadTime, support)
 		e.reads, e.st = configLoadTime, st
@@ -89,16 +106,62 @@ func syncsOrRuns(statement, input []byte) bool {
 	return false
 }
 
-// gotLoadTime takes the answer. An idle backend loads the files only at its next message, so one reload can end several periods.
+// gotLoadTime takes the answer.
 func (s *Session) gotLoadTime(st *session.Statement, value []byte) {
 	b, r := s.backend, &s.class.db.reloads
-	node := r.byNode[b.id.Node]
-	if len(value) != 8 || int64(binary.BigEndian.Uint64(value)) <= node.latest {
+	if p := b.statements[st.Alias]; r.hear(b.id.Node, value, st.Made) && p != nil && !st.Beside {
+		p.period = r.period() // that Parse has just made it
+	}
+}
+
+// heedReload comes ahead of statements that may run code by other sessions' plans. On a connection of its own a session would make
+// those at its first run of a shape, and then keep them. So at that run the backend discards them if it has had a reload that the proxy has yet to hear of.
+func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
+	b, db := s.backend, s.class.db
+	if !b.plans.ran || b.plans.under[ofSettings].isFreeFor(s) || bind != nil && len(bind) == 0 || s.w.query == nil || db.analyzer.Builtin() ||
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.RunsCode && st.Kind != effects.Prepare && !isBare(&st) }) {
 		return
 	}
-	node.latest = int64(binary.BigEndian.Uint64(value))
-	r.period().endedAt, r.current = st.Made, nil
-	if p := b.statements[st.Alias]; p != nil && !st.Beside {
-		p.period = r.period() // that Parse has just made it
+	run := uint32(session.HashPair(b.id.Node, "") + s.w.query.ShapeID)
+	if _, has := slices.BinarySearch(s.codeRuns, run); has {
+		return
+	}
+	node, discard := db.reloads.of(b.id.Node), sqlDiscardPlans
+	if node.latest == 0 {
+		node.latest = b.firstLogin() // no backend has plans from before an earlier one
+	}
+	if node.discard == nil {
+		node.discard = session.Own(probe.DiscardPlansIfReloaded(node.latest))
+	}
+	if db.analyzer.RunsDo() {
+		discard = node.discard
+	}
+	s.runAheadOf(stmts, func(role role) {
+		s.run(discard, role)
+		e := s.run(sqlLoadTime, role)
+		e.reads, e.oid = reloadHeeded, run
+	})
+}
+
+// firstLogin returns when the oldest of the proxy's backends on the same node started.
+func (b *Backend) firstLogin() int64 {
+	first := b.id.Started
+	for _, other := range b.r.backends {
+		if other.id.Node == b.id.Node && other.id.Started != 0 {
+			first = min(first, other.id.Started)
+		}
+	}
+	return first
+}
+
+// heededReload takes the answer. Other backends' plans from before a reload now go by the end of the period.
+func (s *Session) heededReload(run uint32, value []byte) {
+	const most = 256
+	s.class.db.reloads.hear(s.backend.id.Node, value, s.r.world.Clock().UnixMicro())
+	if len(s.codeRuns) == most {
+		s.codeRuns = s.codeRuns[:0]
+	}
+	if i, has := slices.BinarySearch(s.codeRuns, run); !has {
+		s.codeRuns = slices.Insert(s.codeRuns, i, run)
 	}
 }

@@ -96,6 +96,10 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotFacts(*e, &row)
 	case configLoadTime:
 		s.gotLoadTime(e.st, row.Value())
+	case reloadHeeded:
+		s.heededReload(e.oid, row.Value())
+	case schemaClosed:
+		s.backend.plans.schemas.gotClosed(row.Value())
 	case signalRights:
 		w.targets.gotRights(&row)
 	case parseSettings:

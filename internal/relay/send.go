@@ -95,6 +95,8 @@ const (
 	signalRights
 	transactionFacts
 	configLoadTime
+	reloadHeeded
+	schemaClosed
 	schemaChecked
 	knocked      // on the message that goes ahead of all that an attempt sends
 	requestEnded // on the last message of a request that a replay has not waited for

@@ -71,6 +71,7 @@ type Session struct {
 	migrating    bool  // its last transaction changed the schema
 
 	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
+	codeRuns       []uint32 // in order, the shapes and nodes for which it has heeded any reload
 	privateBackend *Backend // the last that it has made unfit for others
 	hasTempSchema  bool     // it may have made one
 

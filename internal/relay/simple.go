@@ -178,8 +178,10 @@ func (s *Session) runPiece() {
 	if c.sets != nil {
 		end = len(all)
 	}
-	for end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) && !s.awaitsOutcome(all[c.next:end], all[end:]) {
-		end++
+	for newRole := false; end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) && !s.awaitsOutcome(all[c.next:end], all[end:]); end++ {
+		if newRole = newRole || setsRole(all[end-1]); newRole && all[end].TypeSchemas != nil {
+			break // see checkSchemaRights
+		}
 	}
 	stmts, last := all[c.next:end], end == len(all)
 	if c.sets != nil {

@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -19,6 +20,31 @@ var sqlAssigned = session.Own(probe.Assigned, oidText)
 
 // askedSince begins the entry of Session.unknown that lists, between spaces, what has been asked for since its first such trigger.
 const askedSince = "?" + followed
+
+// unnamedTriggers is what such triggers may have left on a backend. A scrub empties a custom setting, but the backend keeps its name.
+type unnamedTriggers struct {
+	by     choice   // who has fired them
+	unread *Session // who has since the backend last answered
+	asked  []string // in order, the names that are known to have been made or not
+	asking []string
+}
+
+func (t *unnamedTriggers) fire(s *Session) {
+	if t.by.note(s, unknownChoice); t.unread != nil && t.unread != s {
+		t.asked = nil
+	}
+	t.unread = s
+}
+
+// mayShow reports whether a read could find a setting that another session's trigger has made.
+func (t *unnamedTriggers) mayShow(s *Session, get effects.Setting, name string) bool {
+	if get.Lenient || t.by.isFreeFor(s) {
+		return false
+	}
+	_, asked := slices.BinarySearch(t.asked, name)
+	_, configured := s.class.db.config.values[name]
+	return get.Computed || isCustom(name) && (!asked || t.unread != nil && t.unread != s) && !configured && s.lacks(name)
+}
 
 // askedNames returns that list, if there is one.
 func (s *Session) askedNames() (names []string, has bool) {
@@ -45,6 +71,7 @@ func (s *Session) readUnnamed(role role) {
 		return !isCustom(name) || !effects.IsASCII(name) || strings.ContainsAny(name, " \x00"+anyRest) || db.analyzer.OfModule(name)
 	})
 	list := strings.Join(names, " ")
+	s.backend.plans.triggers.asking = names
 	if !has {
 		s.unknown = append(s.unknown, askedSince+list)
 	}
@@ -54,6 +81,9 @@ func (s *Session) readUnnamed(role role) {
 // gotUnnamed takes the answer. Before the commit a value may be a local one, and only shows that there is something to lose.
 func (s *Session) gotUnnamed(role role, list []byte) {
 	d, b := &s.w.delta, s.backend
+	if t := &b.plans.triggers; role == epilogue {
+		t.asked, t.unread = t.asking, nil
+	}
 	for entry := range strings.FieldsSeq(string(list)) {
 		first, second, _ := strings.Cut(entry, ":")
 		name, value := fromHex(first), fromHex(second)
@@ -88,13 +118,19 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
 			name, _ := s.settingName(get, bind)
-			if get.Computed || !isCustom(name) {
-				continue
-			}
 			if db.readNames == nil {
 				db.readNames = map[string]bool{}
 			}
-			remember(db.readNames, most, name, true)
+			named := !get.Computed && isCustom(name)
+			if named {
+				remember(db.readNames, most, name, true)
+			}
+			if s.backend.plans.triggers.mayShow(s, get, name) && stmts[i].Kind != effects.Prepare && !setsSurely(stmts[:i], name) {
+				return s.needsFreshBackend(errTriggerOfAnother)
+			}
+			if !named {
+				continue
+			}
 			_, configured := db.config.values[name]
 			if asked, has := s.askedNames(); has && !slices.Contains(asked, name) && !configured && s.lacks(name) && !setsSurely(stmts[:i], name) {
 				return refuseWith(errSetByTrigger(name))
@@ -103,6 +139,9 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 	}
 	return step{}
 }
+
+var errTriggerOfAnother = explained(because(replay.BackendUnfit, newError(codeSerialization, "cannot tell whether a setting is unset or empty")),
+	"Another session has fired a C trigger of an unknown extension, on the server connection to which the transaction is tied.", "Run the transaction again, or connect again.")
 
 func errSetByTrigger(name string) *wire.Error {
 	return explained(newError(codeNotRunnable, `cannot tell whether a trigger has made the setting "%s"`, name),

@@ -71,7 +71,8 @@ func TestASessionKeepsWhatAnUnknownTriggerSets(t *testing.T) {
 		path, direct := filepath.Join(testkit.Dir(t), "mine.so"), cluster.PrimaryNode(t).DSN
 		testkit.Must(t, os.WriteFile(path, library, 0o755))
 		pgtest.Exec(t, direct, `create function look() returns trigger language c as '`+path+`', 'check_primary_key';
-			create view keys as select 1 as id from set_config('work_mem', '77MB', false) a, set_config('audit.last', 'x', false) b, set_config('audit.rare', 'y', false) c;
+			create view keys as select 1 as id from set_config('work_mem', '77MB', false) a, set_config('audit.last', 'x', false) b, set_config('audit.rare', 'y', false) c,
+				set_config('audit.n1', 'z', false) d, set_config('audit.late', 'z', false) e;
 			create view last as select nullif(current_setting('audit.last', true), '');
 			create table t (id int); create trigger look after insert on t for each row execute function look(id, keys, id)`)
 		const insert, read, rare = "Query insert into t values (1)", "Query select current_setting('work_mem'), * from last", "Query select current_setting('audit.rare')"
@@ -86,6 +87,10 @@ func TestASessionKeepsWhatAnUnknownTriggerSets(t *testing.T) {
 		p.agree(t, "Run insert into t values (1) | Sync")
 		pgtest.Exec(t, dsn, "select txid_current()")
 		p.agree(t, rare, read)
+		for _, name := range []string{"'audit.n' || n", "'audit.late'"} {
+			p.agree(t, insert)
+			connectPair(t, dsn, direct).agree(t, "Query select current_setting("+name+", true) from generate_series(1, 2) n, txid_current()")
+		}
 		wantPinned(t, dsn, 0)
 	})
 }
