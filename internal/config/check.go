@@ -93,6 +93,8 @@ func (c *checker) proxy(p *Proxy) {
 	for _, addr := range p.Agents {
 		c.dialAddr("proxy.agents", addr)
 	}
+	_, err := p.Balancers()
+	c.require(err == nil, "proxy.proxy_protocol_networks", "%v", err)
 	c.oneOf("proxy.consistency", p.Consistency, "global", "session")
 	c.require(p.TLS.Cert == "" || p.TLS.Key != "", "proxy.tls.cert_file", "needs key_file too")
 	c.require(p.TLS.Key == "" || p.TLS.Cert != "", "proxy.tls.key_file", "needs cert_file too")

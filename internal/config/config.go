@@ -138,6 +138,8 @@ type Proxy struct {
 	UpgradeTimeout Duration `toml:"upgrade_timeout"`
 	// ReusePort lets several proxies listen on one address.
 	ReusePort bool `toml:"reuse_port"`
+	// ProxyProtocolNetworks are the load balancers, which name each client in a PROXY protocol header.
+	ProxyProtocolNetworks []string `toml:"proxy_protocol_networks,omitempty"`
 	// HBA is the path of a file in the form of pg_hba.conf.
 	HBA        string     `toml:"hba_file,omitempty"`
 	TLS        ClientTLS  `toml:"tls"`

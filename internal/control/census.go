@@ -21,6 +21,8 @@ type Question struct {
 	// Activity asks what each session is doing, and ASCII that its text be made so.
 	Activity, ASCII bool     `json:",omitempty"`
 	Signals         []Signal `json:",omitempty"`
+	// Clients asks for the number of theirs, and for all applicants. Spare has their backends closed that outnumber their clients.
+	Clients, Spare *Limited `json:",omitempty"`
 	// Locks asks for the advisory locks that sessions would claim after a failover. A voter's agent asks that by itself.
 	Locks bool `json:",omitempty"`
 }
@@ -42,6 +44,9 @@ type Answer struct {
 	Locks     map[string][]probe.AdvisoryLock `json:",omitempty"` // by database
 	// Moving says that sessions are on their way to another process, and may be in nobody's answer.
 	Moving bool `json:",omitempty"`
+
+	Clients    []Clients   `json:",omitempty"`
+	Applicants []Applicant `json:",omitempty"`
 
 	Rows json.RawMessage `json:",omitempty"`
 }

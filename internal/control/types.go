@@ -186,6 +186,8 @@ type Role struct {
 	DatabaseExists bool
 	CanConnect     bool
 	Iterations     int `json:",omitempty"` // the server's for a new SCRAM verifier, if it has that setting
+	// Limits are zero for a superuser.
+	Limits ConnectionLimits `json:",omitzero"`
 	// Profile changes when the defaults of the role or the database change, when either is dropped
 	// and made again, with the server's default isolation level, and with a first login trigger.
 	Profile string

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -56,6 +57,8 @@ type Config struct {
 	TLS *tls.Config
 	// Rules is nil to admit every user by password, from anywhere.
 	Rules Rules
+	// Balancers are the networks whose connections begin with a PROXY protocol header. Only AcceptShared reads one.
+	Balancers []netip.Prefix
 	// Roles looks a user up, waiting until ctx ends if it must. A *wire.Error
 	// goes to the client as it is, and any other error as 57P03.
 	Roles func(ctx context.Context, user, database string) (control.Role, error)
@@ -229,10 +232,7 @@ func (l *attempt) run() error {
 }
 
 func (l *attempt) chooseRule() (*Rule, error) {
-	who := applicant{user: l.client.User, database: l.client.Database, secure: l.secure != nil}
-	if peer, ok := l.conn.RemoteAddr().(*net.TCPAddr); ok {
-		who.addr = peer.AddrPort().Addr().Unmap().WithZone("")
-	}
+	who := applicant{user: l.client.User, database: l.client.Database, secure: l.secure != nil, addr: addressOf(l.conn.RemoteAddr())}
 	rule, err := l.Rules.match(who, func() ([]string, error) {
 		err := l.lookUp()
 		return l.client.Role.MemberOf, err

@@ -13,6 +13,8 @@ import (
 // may block only in the connection's own methods. A netloop.Dialogue is one.
 type Shared interface {
 	Conn() net.Conn
+	// SetRemoteAddr changes what Conn gives as its peer's address.
+	SetRemoteAddr(net.Addr)
 	// Aside runs f where it may block and compute.
 	Aside(f func())
 	// Rejoin says that f needs no more of that after its next wait.
@@ -30,7 +32,16 @@ func (a *Acceptor) AcceptShared(ctx context.Context, s Shared) (*Client, error) 
 	l.transport.shared = s
 	l.role = func(user, database string) (control.Role, error) { return p.await(ctx, s, user, database) }
 	_ = conn.SetDeadline(time.Now().Add(p.Timeout)) // a broken connection fails its first read
-	err := l.run()
+	var err error
+	if p.isBalancer(conn.RemoteAddr()) {
+		var client net.Addr
+		if client, err = readProxyHeader(conn); err == nil {
+			s.SetRemoteAddr(client)
+		}
+	}
+	if err == nil {
+		err = l.run()
+	}
 	_ = conn.SetDeadline(time.Time{})
 	l.transport.shared = nil // TLS keeps the transport for life
 	return l.end(err)

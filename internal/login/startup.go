@@ -41,6 +41,9 @@ func (l *attempt) startup() error {
 			askedTLS, askedGSS = true, true
 			continue
 		}
+		if beginsProxyHeader(header[:]) {
+			return errUnexpectedProxyHeader(l.conn.RemoteAddr())
+		}
 		size := binary.BigEndian.Uint32(header[:])
 		if size < startupHeaderSize || size > maxStartupSize {
 			refusal := fatal(codeProtocolViolation, "invalid length of startup packet")

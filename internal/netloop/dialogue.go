@@ -291,5 +291,8 @@ func (d *Dialogue) SetWriteDeadline(t time.Time) error { return d.SetDeadline(t)
 // RemoteAddr returns the peer's address.
 func (d *Dialogue) RemoteAddr() net.Addr { return d.remote }
 
+// SetRemoteAddr is for a peer that speaks for another.
+func (d *Dialogue) SetRemoteAddr(addr net.Addr) { d.remote = addr }
+
 // LocalAddr returns the unspecified address, since finding the real one costs a system call.
 func (d *Dialogue) LocalAddr() net.Addr { return &net.TCPAddr{} }

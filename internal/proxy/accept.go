@@ -51,6 +51,11 @@ func (p *Proxy) admit(d *netloop.Dialogue) {
 		return
 	}
 	defer p.arriving.Add(-1)
+	if err == nil && c.Cancel == nil {
+		if err = p.adoptWithinLimits(d, c); err == nil {
+			return
+		}
+	}
 	_, refused := errors.AsType[*wire.Error](err)
 	switch address := d.RemoteAddr().String(); {
 	case refused:
@@ -58,11 +63,9 @@ func (p *Proxy) admit(d *netloop.Dialogue) {
 		d.Aside(func() { p.log.Info("login refused", "address", address, "error", err) }) // the log may block
 	case err != nil:
 		p.log.Debug("login abandoned", "address", address, "error", err)
-	case c.Cancel != nil:
+	default:
 		d.Aside(func() { p.cancel(*c.Cancel) })
 		c.Conn.Close()
-	default:
-		p.adopt(d, c, address)
 	}
 }
 
@@ -80,8 +83,8 @@ func (c consoleConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
-	client := relay.Client{Address: address}
+func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client) error {
+	client := relay.Client{Address: d.RemoteAddr().String()}
 	for _, setting := range c.Settings {
 		if earlier, has := client.Settings.Get(setting.Name); has && setting.Name == "datestyle" {
 			setting.Value = session.DateStyle(earlier, setting.Value)
@@ -91,12 +94,12 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client, address string) {
 	s := p.relay.NewSession(&client)
 	link, err := d.HandOn(c.Conn, s)
 	if err != nil {
-		p.log.Debug("login abandoned", "address", address, "error", err)
-		return
+		return err
 	}
 	p.sessions.Add(1)
 	w := newWarrant(c.Credentials, c.Role.Pass, time.Now())
 	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Outset: c.Role.Outset, Credentials: w})
+	return nil
 }
 
 // cancelFromAfar acts on a CancelRequest that another proxy has passed on.

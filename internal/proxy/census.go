@@ -23,7 +23,14 @@ func (w world) Signal(signals []control.Signal, done func(error)) {
 // answer puts another proxy's question, or this one's, to the relay.
 func (p *Proxy) answer(q control.Question) (a control.Answer) {
 	done := make(chan control.Answer, 1)
-	p.loop.Post(func() { p.relay.Answer(q, p.started, func(a control.Answer) { done <- a }) })
+	p.loop.Post(func() {
+		p.relay.Answer(q, p.started, func(a control.Answer) {
+			if q.Clients != nil {
+				p.admissions.complete(&a)
+			}
+			done <- a
+		})
+	})
 	select {
 	case a = <-done:
 	case <-p.life.Done():

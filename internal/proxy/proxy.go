@@ -66,6 +66,8 @@ type Proxy struct {
 	arrivals *arrivals
 	standing standingNote // only on the loop
 
+	admissions admissions // only on the loop
+
 	// The rest is for upgrades.
 	process     *handover.Process
 	successors  chan handover.Started // holds one
@@ -110,6 +112,9 @@ func New(path, version string) (*Proxy, error) {
 	}
 	if p.arrivals, err = newArrivals(p); err != nil {
 		return nil, err
+	}
+	if p.admissions.applicants = map[control.Applicant]struct{}{}; worker.Previous != nil {
+		p.admissions.arrivedAt = time.Now()
 	}
 	p.loop.KeepIn(worker.Arena, worker)
 	p.relay.KeepIn(worker.Arena, encodeLogin)

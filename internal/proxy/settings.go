@@ -62,6 +62,9 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 	if s.backendTLS, err = c.BackendTLS.Load(); err != nil {
 		return nil, err
 	}
+	if s.login.Balancers, err = c.Balancers(); err != nil {
+		return nil, err
+	}
 	if s.login.Rules, err = login.ReadRules(c.HBA); err != nil {
 		return nil, fmt.Errorf("proxy.hba_file: %w", err)
 	}

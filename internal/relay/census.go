@@ -21,6 +21,9 @@ func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.A
 		PIDs: map[string][]uint32{}, Sessions: r.Clients(), Moving: r.movedAt != 0 && r.now-r.movedAt < transit,
 		Claimed: q.Claimant != "" && q.Claimant != r.claimant && r.numbering.claims(q.From),
 	}
+	if a.Clients = r.countClients(q.Clients); q.Spare != nil {
+		r.closeSpare(q.Spare)
+	}
 	list := func(user string, pid uint32) {
 		if pid >= q.From && pid <= q.To {
 			a.PIDs[user] = append(a.PIDs[user], pid)

@@ -44,6 +44,7 @@ type class struct {
 	probeAt  time.Duration // before then, its backends are sent no probe
 
 	primaryFailedAt time.Duration // when a login on the primary last failed, or zero if one has succeeded since
+	askingForRoom   bool
 
 	names           nameUse
 	logins          classLogins

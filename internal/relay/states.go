@@ -132,6 +132,9 @@ func (b *Backend) DialFailed(err error) {
 	b.Node.Rest(r.now + dialRetry)
 	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) {
 		b.Node.Bar(r.now + dialRetry)
+		if refusal.Code == codeTooMany {
+			r.askForRoom(c)
+		}
 		b.refused(refusal)
 	}
 }

@@ -1,13 +1,15 @@
 # CONNECTION LIMIT does not count clients
 
-Status: no bug
+Status: fixed
 Cases: `connection_limit_counts_backends`, D43 (the limit)
 
 **Found by** the developers, and since reproduced. A role with a `CONNECTION LIMIT` of 2 had three clients.
 
-**Cause.** The server counts backends, and no proxy counts a role's clients across the fleet.
+**Cause.** The server counts backends, and no proxy counted a role's clients across the fleet.
 
-**Left on purpose.** A login of such a role could take a census first. But commit 3599dc4 documents that the limit counts server connections.
-A role with a limit of 20 and a thousand pooled clients works today, as behind PgBouncer, and would then be locked out.
+**Left at first,** since a role with a limit of 20 and a thousand pooled clients works behind PgBouncer. But in a fleet it did not work well either: one proxy took the backends,
+and with a limit of 3, 823 of 866 statements were refused. The changelog gives the upgrade step.
 
-[The manual](../../docs/compatibility.md) lists it as a difference, and the case has been removed.
+**Fix.** [The primary's agent counts the clients](../connection-limits.md) for each login that has a limit.
+
+**Test.** `TestConnectionLimitsCountTheFleetsClients`.

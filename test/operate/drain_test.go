@@ -22,8 +22,8 @@ import (
 	"holdfast/internal/testkit"
 )
 
-// startBalancer runs the manual's HAProxy example in front of two proxies, and returns its DSN and its log.
-func startBalancer(t *testing.T, c *testkit.Cluster) (dsn, log string) {
+// startBalancer runs the manual's HAProxy example in front of two proxies, and returns its DSN and its log. edits are pairs of old and new text.
+func startBalancer(t *testing.T, c *testkit.Cluster, edits ...string) (dsn, log string) {
 	manual, err := os.ReadFile("../../docs/deploy.md")
 	testkit.Must(t, err)
 	example := string(regexp.MustCompile("(?s)```haproxy\n(.*?)```").FindSubmatch(manual)[1])
@@ -41,7 +41,7 @@ func startBalancer(t *testing.T, c *testkit.Cluster) (dsn, log string) {
 		t.Fatalf("the example has addresses that this test does not know:\n%s", example)
 	}
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
-	testkit.Must(t, os.WriteFile(path, []byte("global\n    maxconn 200\n    nbthread 1\n"+example), 0o600))
+	testkit.Must(t, os.WriteFile(path, []byte("global\n    maxconn 200\n    nbthread 1\n"+strings.NewReplacer(edits...).Replace(example)), 0o600))
 	balancer, err := peers.Start(path+".log", "/usr/sbin/haproxy", "-db", "-f", path)
 	testkit.Must(t, err)
 	t.Cleanup(balancer.Kill)

@@ -27,6 +27,7 @@ const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit
   d.oid is not null,
   (d.datallowconn and d.datconnlimit <> -2 and (d.datconnlimit <> 0 or r.rolsuper)
     and has_database_privilege(r.oid, d.oid, 'connect')) is true,
+  case when r.rolsuper then 0 else greatest(r.rolconnlimit, 0) end, case when r.rolsuper then 0 else greatest(d.datconnlimit, 0) end,
   coalesce(r.oid, 0), coalesce(d.oid, 0), coalesce(nullif(r.rolname, login.usename::name), '')::text,
   ` + loginTrigger + ` is true, coalesce(d.xmin, '0'), coalesce(pg_encoding_to_char(d.encoding), '')::text,
   array(select unnest(setconfig) ` + ownDefaults + ` order by setrole <> 0, setdatabase <> 0),
@@ -128,7 +129,7 @@ func (reader *roleReader) readRoles(ctx context.Context, conn *pgx.Conn, logins 
 	all, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (r found, err error) {
 		o := &r.Outset
 		o.Edits.Before = reader.edits
-		err = row.Scan(&r.Exists, &r.CanLogin, &r.Superuser, &r.Expired, &r.Password, &r.MemberOf, &r.DatabaseExists, &r.CanConnect,
+		err = row.Scan(&r.Exists, &r.CanLogin, &r.Superuser, &r.Expired, &r.Password, &r.MemberOf, &r.DatabaseExists, &r.CanConnect, &r.Limits.Role, &r.Limits.Database,
 			&o.RoleOID, &o.DatabaseOID, &o.Renamed, &o.LoginTrigger, &o.Version, &r.encoding, &r.assignments, &o.Rows,
 			&r.isolation, &loaded, &o.Edits.After)
 		return r, err

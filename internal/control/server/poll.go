@@ -17,6 +17,7 @@ var errUnanswered = errors.New("a proxy does not answer")
 func (f *fleet) offerPolls() {
 	handle(f.server, control.PathPoll, f.poll)
 	handle(f.server, control.PathAnswer, f.takeAnswer)
+	f.offerAdmissions()
 }
 
 // poll fails unless every linked proxy answers: a session that is left out would seem not to exist.

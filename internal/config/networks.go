@@ -1,0 +1,24 @@
+package config
+
+import (
+	"fmt"
+	"net/netip"
+)
+
+// Balancers returns ProxyProtocolNetworks, in which an address stands for itself alone.
+func (p *Proxy) Balancers() (networks []netip.Prefix, _ error) {
+	for _, text := range p.ProxyProtocolNetworks {
+		network, _ := netip.ParsePrefix(text) // invalid on failure
+		if addr, err := netip.ParseAddr(text); err == nil && addr.Zone() == "" {
+			network = netip.PrefixFrom(addr, addr.BitLen())
+		}
+		if !network.IsValid() || network.Addr().Is4In6() {
+			return nil, fmt.Errorf(`%q is not an address or a network such as "192.0.2.0/24"`, text)
+		}
+		if network != network.Masked() {
+			return nil, fmt.Errorf("%q has bits set past its mask; write %q or %q", text, network.Addr(), network.Masked())
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
+}
