@@ -34,10 +34,13 @@ func (d *lateDraw) reach(step lateDraw) {
 	}
 }
 
-// assumeLateDraw has the output so far wait for the quorum, if it may show such a value.
-func (d *draws) assumeLateDraw() {
-	if d.late == showsLateDraw {
-		d.late, d.drew, d.unreadable = mayDrawLate, true, true
+// assumeLateDraw has the output so far wait for the quorum, if it may show such a value. What a replay only matches is not shown.
+func (w *work) assumeLateDraw() {
+	if w.late != showsLateDraw || w.journal.Unverified() >= w.out.Len() && w.journal.Verifying() {
+		return
+	}
+	if w.late, w.drew, w.unreadable = mayDrawLate, true, true; w.pending == 0 {
+		w.late = noLateDraw
 	}
 }
 

@@ -171,6 +171,7 @@ func (s *Session) unsealed(shown bool) bool {
 
 // awaitsSeal reports whether the session must wait before it answers, and then parks it.
 func (s *Session) awaitsSeal() bool {
+	s.w.assumeLateDraw() // an error may have cost it the check
 	if s.tellOfSetval(); !s.unsealed(s.w.rowsSince) {
 		return false
 	}

@@ -38,3 +38,15 @@ func TestABlockKnowsInTimeWhatAnUnannouncedChangeMadeItDo(t *testing.T) {
 		}
 	})
 }
+
+// The error skips the check, and the next statement needs none of its own.
+func TestRowsFollowAWriteThatWasNeverChecked(t *testing.T) {
+	t.Parallel()
+	_, _, dsn := startSmall(t, 18, 1)
+	client := pgtest.Connect(t, dsn)
+	client.Exec(t, "create table t (n int not null)", "begin", "savepoint a")
+	_, err := client.Do("Query insert into t values (null) | Query rollback to a")
+	testkit.Must(t, err)
+	wantRows(t, client, "Query show work_mem", "4MB")
+	wantRows(t, client, "Query select 7", "7")
+}
