@@ -76,6 +76,7 @@ func (f *File) check() []problem {
 	c.oneOf("log.format", f.Log.Format, "text", "json")
 	c.require(len(f.AgentAddrs()) > 0, "node", "the file names no server; add a [[node]] for each, or set proxy.agents")
 	c.proxy(&f.Proxy)
+	c.quotas(f.Proxy.Quotas)
 	c.agent(f)
 	c.nodes(f.Nodes)
 	c.placements(f)

@@ -146,6 +146,7 @@ type Proxy struct {
 	BackendTLS BackendTLS `toml:"backend_tls"`
 	Limits     Limits     `toml:"limits"`
 	Console    Console    `toml:"console"`
+	Quotas     []Quota    `toml:"quota,omitempty"`
 }
 
 // Console says who may use the admin console, besides superusers.

@@ -45,6 +45,7 @@ type Class struct {
 	Owner             any
 	Primary, Replicas Line
 
+	quota  *quota // nil if it has none
 	nodes  map[string]*Node
 	shapes map[uint64]*Shape
 
@@ -134,7 +135,9 @@ func (s *Scheduler) count(b *Backend, n int) {
 		b.Line.opening += n
 	}
 	if b.State == Busy {
-		b.Node.busy += n
+		if b.Node.busy += n; b.Node.Class.quota != nil {
+			b.Node.Class.quota.busy += n
+		}
 	}
 	if b.State < Closing {
 		b.Line.open, b.Node.open = b.Line.open+n, b.Node.open+n

@@ -25,7 +25,7 @@ func (s *Scheduler) grant(l *Line) Decision {
 		}
 	}
 	last := len(l.idle) == 1
-	if r := s.inTurn(l, last); r != nil && !s.heldBack(r, last) && !s.awaitsWindow(r) {
+	if r := s.inTurn(l, last); r != nil && !s.heldBack(r, last) && !s.overQuota(r) && !s.awaitsWindow(r) {
 		if b := s.pick(r); b != nil {
 			return s.start(r, b)
 		}
@@ -97,7 +97,7 @@ func (s *Scheduler) serves(node string, r *Request) bool {
 
 func (s *Scheduler) start(r *Request, b *Backend) Decision {
 	s.Enter(b, Busy, s.facts.Now)
-	if b.Progress = s.facts.Now; s.windowed(r) {
+	if b.Progress, b.Line.grantedAt = s.facts.Now, s.facts.Now; s.windowed(r) {
 		s.window.running = append(s.window.running, b)
 	}
 	return Grant{s.seat(r, b)}
@@ -153,6 +153,7 @@ func (s *Scheduler) candidate(b *Backend, at Vacancy) *Request {
 	case r.reads() || r.Urgent || s.heldBack(r, last):
 	case at == BehindWrites && r.Kind == ShortWrite && r.Shape.Quick():
 		return r
+	case len(s.hungry) > 1 && s.overQuota(r):
 	case at == BehindCommit && !s.overShare() && !slices.ContainsFunc(s.hungry, func(l *Line) bool { return l.lacks > 0 && s.mayTake(l, b, 0) }):
 		return r // otherwise the backend must come free
 	}

@@ -76,6 +76,7 @@ type Line struct {
 
 	extraLogins int // allowed beyond the least
 	dialedAt    time.Duration
+	grantedAt   time.Duration
 }
 
 func (l *Line) isPrimary() bool { return l == &l.class.Primary }

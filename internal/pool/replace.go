@@ -99,7 +99,7 @@ func (s *Scheduler) keptFrom(b *Backend, r *Request) bool {
 // grantPicky gives an idle backend to the oldest picky request that it suits. Kept ones go first, so that few need to be.
 func (s *Scheduler) grantPicky(l *Line) Decision {
 	for _, kept := range [...]bool{true, false} {
-		for i := len(l.idle) - 1; i >= 0 && l.picky.len() > 0 && l.urgent.len() == 0; i-- {
+		for i := len(l.idle) - 1; i >= 0 && l.picky.len() > 0 && l.urgent.len() == 0 && s.quotaRoom(l.class) > 0; i-- {
 			if b := l.idle[i]; s.kept(b) == kept {
 				if r := s.firstSuited(b); r != nil {
 					s.Keep(b)
@@ -145,7 +145,7 @@ func (s *Scheduler) replace(l *Line) Decision {
 	}
 	to := s.toDial(l)
 	switch {
-	case to == nil || l.opening >= l.picky.len() || full && s.census[Closing] > 0:
+	case to == nil || s.overQuota(r) || l.opening >= l.picky.len() || full && s.census[Closing] > 0:
 		return nil
 	case l.roomMade && !full:
 		l.roomMade = false

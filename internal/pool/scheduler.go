@@ -58,6 +58,7 @@ type Scheduler struct {
 	facts    Facts
 	primary  string
 	classes  []*Class
+	quotas   []*quota
 	backends []*Backend // all that count against the share
 	census   [Gone]int  // of those, by state
 	hungry   []*Line    // those that have a queue, or have had one in this turn
@@ -82,6 +83,7 @@ type Scheduler struct {
 
 // Begin starts a turn.
 func (s *Scheduler) Begin(f Facts) {
+	s.takeTurns()
 	due := f.Now-s.plannedAt >= brief || f.Share != s.facts.Share
 	if s.facts, s.step, s.cursor = f, 0, 0; due {
 		s.backlog = s.backlog && (!f.Serving || f.Now-s.resumedAt < backlogFor)

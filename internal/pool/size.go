@@ -31,8 +31,12 @@ func (s *Scheduler) plan() {
 	for _, b := range s.backends {
 		b.Line.load += weight * b.load
 	}
-	part := s.equalPart()
+	each := s.equalPart()
 	for _, c := range s.classes {
+		part := each * c.weight()
+		if q := c.quota; q != nil {
+			part = max(part, float64(s.part(q.Least)))
+		}
 		primary := s.demand(&c.Primary)
 		c.Replicas.target = max(0, min(s.demand(&c.Replicas), part-min(primary, max(1, part/2))))
 		c.Primary.target = min(primary, part-c.Replicas.target)
@@ -46,15 +50,15 @@ func (s *Scheduler) demand(l *Line) float64 {
 	return headroom * l.load
 }
 
-// equalPart returns the most that a class may have of the share, if those that want less get what they want.
+// equalPart returns the most that a class may have of the share for each unit of its weight, if those that want less get what they want.
 func (s *Scheduler) equalPart() (part float64) {
 	for {
 		left, others := float64(s.facts.Share), 0.0
 		for _, c := range s.classes {
-			if demand := s.demand(&c.Primary) + s.demand(&c.Replicas); demand <= part {
+			if demand := s.demand(&c.Primary) + s.demand(&c.Replicas); demand <= part*c.weight() {
 				left -= demand
 			} else {
-				others++
+				others += c.weight()
 			}
 		}
 		if others == 0 || left/others <= part {
@@ -80,6 +84,9 @@ func (s *Scheduler) want(l *Line) float64 {
 	r, waiting := s.head(l, false), l.Waiting()-l.picky.len()
 	if older := l.passed.first(); older != nil && s.awaitsAllowance(older) {
 		waiting -= l.passed.len()
+	}
+	if r != nil && !r.Urgent && len(s.quotas) > 0 { // a line that has no backend could not take its turn
+		waiting = min(waiting, int(float64(max(s.quotaRoom(l.class), 1-l.open))/s.weight(r)))
 	}
 	switch {
 	case r == nil:
@@ -116,7 +123,7 @@ func (s *Scheduler) Wanted() int {
 	for _, l := range s.hungry {
 		wanted += min(l.lacks, burst+(l.lacks-burst)/4) + min(l.picky.len(), 1)
 	}
-	return wanted
+	return wanted + min(wanted, 1)*s.keptForOthers(nil)
 }
 
 // dial opens a backend for the line that is furthest below its target. A class that reads also gets one on each replica in its zone.

@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/config"
 	"holdfast/internal/control"
 	"holdfast/internal/login"
+	"holdfast/internal/pool"
 	"holdfast/internal/relay"
 )
 
@@ -51,6 +52,12 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 			Roles: p.admin.Role, Ask: world{p}.askRole, Reveal: p.agents.Reveal, Denied: admin.Denied,
 			Timeout: limits.LoginTimeout.Duration, Secret: p.credential.Salts(),
 		},
+	}
+	for _, q := range c.Quotas {
+		least, most, weight := q.Values()
+		s.relay.Quotas = append(s.relay.Quotas, relay.Quota{
+			User: q.User, Database: q.Database, Quota: pool.Quota{Least: float64(least) / 100, Most: float64(most) / 100, Weight: weight},
+		})
 	}
 	err := errors.Join(f.ProxySecrets(), s.fitFileLimit())
 	if err != nil {

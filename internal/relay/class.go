@@ -89,6 +89,7 @@ func (r *Relay) newClass(who Identity) *class {
 	who.member = true
 	c := &class{Identity: who, db: db, greetings: map[uint64]greeting{}}
 	c.Class, r.classes[classKey{who.User, who.Database, who.Profile}] = r.sched.NewClass(c), c
+	r.assignQuota(c)
 	return c
 }
 

@@ -101,6 +101,8 @@ type Config struct {
 	Hold         time.Duration // the longest wait for a primary
 	QueueTimeout time.Duration // the longest wait for a backend
 
+	Quotas []Quota // a session has the first that matches
+
 	MaxClients        int
 	MaxMessage        int
 	MaxSettings       int // in one session
@@ -193,7 +195,7 @@ type Relay struct {
 
 // New returns a relay that serves nobody until it has a view.
 func New(cfg Config, world World, log *slog.Logger) *Relay {
-	return &Relay{
+	r := &Relay{
 		cfg: cfg, world: world, log: log,
 		sessions:  map[control.CancelKey]*Session{},
 		classes:   map[classKey]*class{},
@@ -207,10 +209,15 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		forecast:  forecast{written: map[watchedChange]*lastWrites{}},
 		claimant:  rand.Text()[:13], tokens: newTokens(),
 	}
+	r.applyQuotas()
+	return r
 }
 
 // Reconfigure changes the settings for all work from now on.
-func (r *Relay) Reconfigure(cfg Config) { r.cfg = cfg }
+func (r *Relay) Reconfigure(cfg Config) {
+	r.cfg = cfg
+	r.applyQuotas()
+}
 
 // SetView tells the relay how the cluster stands.
 func (r *Relay) SetView(v control.View) {
