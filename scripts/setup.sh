@@ -3,6 +3,7 @@
 # shellcheck shell=bash
 
 export HOLDFAST_PG18=${HOLDFAST_PG18:-/opt/holdfast/pg18}
+export HOLDFAST_HELM=${HOLDFAST_HELM:-/opt/holdfast/helm} HOLDFAST_KUBERNETES=${HOLDFAST_KUBERNETES:-/opt/holdfast/kubernetes}
 
 say() { printf '==> %s\n' "$*" >&2; }
 
@@ -126,4 +127,18 @@ need_linter() {
 build() {
 	say "building bin/holdfast (the first build takes a few minutes)"
 	go build -o bin/holdfast ./cmd/holdfast
+}
+
+need_helm() { [ -x "$HOLDFAST_HELM/bin/helm" ] || install_conda "$HOLDFAST_HELM" kubernetes-helm; }
+
+need_kubernetes() { [ -x "$HOLDFAST_KUBERNETES/bin/kube-apiserver" ] || install_conda "$HOLDFAST_KUBERNETES" kubernetes-server; }
+
+# The binary is static but for libc, so each module's licence travels with it.
+third_party_licences() {
+	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/holdfast | sort -u |
+		while read -r module dir; do
+			printf '\n======== %s\n\n' "$module"
+			find "$dir" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -print0 |
+				sort -z | xargs -0r cat
+		done
 }

@@ -75,6 +75,9 @@ func runAgent(ctx context.Context, path string) error {
 		return runObserver(ctx, f, path, signals)
 	}
 	cfg, logger := agentConfig(f), f.Logger()
+	if cfg.AwaitOwnNames(ctx, logger) != nil {
+		return nil //nolint:nilerr // it was told to stop
+	}
 	a, err := agent.New(cfg, logger)
 	if err != nil {
 		return err

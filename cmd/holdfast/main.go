@@ -43,6 +43,9 @@ type usageError string
 func (e usageError) Error() string { return string(e) }
 
 func main() {
+	if os.Getpid() == 1 && len(os.Args) > 1 && (os.Args[1] == "agent" || os.Args[1] == "proxy") {
+		os.Exit(runAsFirstProcess())
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// One request to stop often arrives twice, as from a wrapper and from its process group.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -44,7 +45,18 @@ func (p *Proxy) openBackend(ctx context.Context, node control.Node, who relay.Id
 	for _, param := range server.Params {
 		g.Parameters[param.Name] = param.Value
 	}
-	if err := inspect(ctx, server.Conn, &who.Outset, &g); err != nil {
+	list, reached := questions(&who.Outset, &g), node.Name
+	if _, err := netip.ParseAddrPort(node.SQLAddr); err != nil { // a host name
+		list = slices.Insert(list, len(list)-1, question{text: probe.ServerName, read: func(row [][]byte) {
+			if name, named := strings.CutPrefix(string(slices.Concat(row...)), probe.ServerNamePrefix); named {
+				reached = name
+			}
+		}})
+	}
+	if err = inspect(ctx, server.Conn, list, &g); err == nil && reached != node.Name {
+		err = fmt.Errorf("%s leads to the server of %s", node.SQLAddr, reached)
+	}
+	if err != nil {
 		return nil, g, errors.Join(fmt.Errorf("inspecting a new backend: %w", err), server.Conn.Close())
 	}
 	return server.Conn, g, nil
@@ -97,10 +109,10 @@ func questions(o *control.Outset, g *relay.Greeting) []question {
 }
 
 // inspect asks the questions, in one round trip.
-func inspect(ctx context.Context, conn net.Conn, o *control.Outset, g *relay.Greeting) error {
+func inspect(ctx context.Context, conn net.Conn, open []question, g *relay.Greeting) error {
 	keepOpen := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	defer keepOpen()
-	front, open := pgproto3.NewFrontend(conn, conn), questions(o, g)
+	front := pgproto3.NewFrontend(conn, conn)
 	for _, q := range open {
 		front.Send(&pgproto3.Parse{Query: q.text})
 		front.Send(&pgproto3.Bind{Parameters: q.args, ResultFormatCodes: []int16{pgproto3.BinaryFormat}})

@@ -15,8 +15,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
+	"holdfast/internal/probe"
 )
 
 // fixed is what the promises rest on. It goes on the command line, which
@@ -140,6 +143,9 @@ func memorySize() uint64 {
 	text, _ := os.ReadFile("/proc/meminfo")
 	var kilobytes uint64
 	_, _ = fmt.Sscanf(string(text), "MemTotal: %d kB", &kilobytes)
+	if limit, err := memlimit.FromCgroup(); err == nil { // it fails where there is none
+		return min(limit, kilobytes<<10)
+	}
 	return kilobytes << 10
 }
 
@@ -212,6 +218,7 @@ func (s *Server) serverArgs() []string {
 	settings := maps.Clone(fixed)
 	settings["listen_addresses"], settings["port"], settings["data_directory"] = host, port, s.opts.DataDir
 	settings["config_file"], settings["hba_file"] = s.serverPath("postgresql.conf"), s.serverPath("pg_hba.conf")
+	settings[probe.ServerNameSetting] = probe.ServerNamePrefix + s.opts.Name
 	args := []string{"-D", s.opts.DataDir}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		args = append(args, "-c", name+"="+settings[name])

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+)
+
+// runAsFirstProcess is for a container. Its first process inherits every orphan, and must collect them. That would take the exit statuses
+// of a command's own children, so the command runs as a child, and gets the signals. It returns the exit status.
+func runAsFirstProcess() int {
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR2)
+	path, err := os.Executable()
+	cmd := &exec.Cmd{Path: path, Args: os.Args, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Err: err}
+	if err := cmd.Start(); err != nil {
+		fmt.Fprintln(os.Stderr, "holdfast:", err)
+		return 1
+	}
+	// A proxy's processes replace each other, so it lasts until the last has gone.
+	isProxy := os.Args[1] == "proxy"
+	go func() {
+		for received := range signals {
+			if cmd.Process.Signal(received) != nil && isProxy {
+				signalChildren(received.(syscall.Signal))
+			}
+		}
+	}()
+	for last := 0; ; {
+		var status syscall.WaitStatus
+		pid, err := syscall.Wait4(-1, &status, 0, nil)
+		if errors.Is(err, syscall.EINTR) {
+			continue
+		} else if err != nil {
+			return last
+		}
+		if last = status.ExitStatus(); status.Signaled() {
+			last = 128 + int(status.Signal())
+		}
+		if pid == cmd.Process.Pid && !isProxy {
+			return last
+		}
+	}
+}
+
+func signalChildren(sig syscall.Signal) {
+	all, _ := procfs.AllProcs() // a container has /proc
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && stat.PPID == os.Getpid() {
+			_ = syscall.Kill(p.PID, sig) // it may have ended
+		}
+	}
+}

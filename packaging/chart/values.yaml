@@ -1,0 +1,40 @@
+# Where you have pushed what scripts/image builds, with its tag.
+image: ""
+imagePullSecrets: []
+
+# A Secret of yours with the keys "secret" and "password". Without one, the chart makes both at random.
+existingSecret: ""
+clusterDomain: cluster.local
+
+# Server connections that all proxies together may hold.
+backends: 100
+
+agents:
+  replicas: 3
+  # "required" puts each on a host of its own, and evenly into zones. "preferred" is for a trial on fewer hosts, or without zones.
+  spread: required
+  cpu: 1
+  # The server takes a quarter as shared_buffers.
+  memory: 2Gi
+  storage: 20Gi
+  storageClass: ""
+  # A rolling restart waits this long after each pod, so that DNS caches have its new address.
+  minReadySeconds: 35
+  # Server settings, as in agent.settings.
+  settings: {}
+  nodeSelector: {}
+  tolerations: []
+
+proxies:
+  replicas: 2
+  cpu: 1
+  memory: 1Gi
+  serviceType: ClusterIP
+  # A Secret of the type kubernetes.io/tls, for clients.
+  tlsSecret: ""
+  # Rules in the form of pg_hba.conf.
+  hba: ""
+  # How long a proxy that is stopping lets transactions finish.
+  drainSeconds: 30
+  nodeSelector: {}
+  tolerations: []
