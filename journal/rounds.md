@@ -14,7 +14,7 @@ A pause can fall between any two instructions, so only a word from another host,
 | `CLOCK_BOOTTIME`, or the wall clock | Free, and the wall clock would pass the case, which stops only one clock. A real pause stops them all |
 | The primary's agent asks the standbys for each frontier request | Two round trips in series, and every read in a block would need a frontier request, which costs the primary a query. Argued only |
 | The proxy asks every standby | Twice the cost with three nodes, six times with seven. Argued only |
-| **The proxy asks as few standbys as will do** | Chosen. It asks all after 1 ms without an answer, and in every 64th round, so it finds the nearest |
+| **The proxy asks as few standbys as will do** | Chosen. It asks all once an answer is 1 ms later than twice the usual, and in every 64th round, so it finds the nearest |
 
 The primary counts unasked: a node votes only with its server stopped, and the reply or the frontier shows that it ran. A proxy that reaches no standby's agent asks the primary's after 20 ms,
 which answers once a quorum has acknowledged a later heartbeat. That needs no clock either, but each request then takes 20 to 120 ms. While the voters change, a round needs a majority of both sets.
@@ -53,6 +53,14 @@ A round costs the proxy about 30 µs and a standby's agent about 60, mostly to w
 
 This is a cost on every transaction for a rare fault, and no sound design without one was found. Where the nearest standby is further from the proxy than the primary is, a short statement takes that round trip. That was not measured.
 An autocommit write proves itself by its commit, and could do without a round unless it fails. That was not built.
+
+## On a real network
+
+The first timers were constants that suited loopback: a repeat to every standby after 1 ms, and a new round each 0.25 ms. With round trips of 6 ms every standby always seemed silent.
+[The fleet](fleet-at-peak.md) then sent four times as many packets for rounds as for statements, and a lone read in the simulation took 33 questions where 3 would do.
+
+The timers now follow the measured round trip, and at most two rounds overlap. That read takes under 3.3 questions (`TestDistantStandbysAreNotTakenForSilent`).
+Asking one witness, whose own lease an election would wait out, would cost a third as much with seven nodes. It was not built: it fails if three hosts are paused together, which is a weaker promise.
 
 ## What is left
 

@@ -16,8 +16,8 @@ import (
 // It costs the primary's host nothing unless they are silent. See journal/rounds.md.
 
 const (
-	roundGap       = 250 * time.Microsecond // before a round may follow one that is unanswered
-	askAllAfter    = time.Millisecond       // without an answer, every standby is asked
+	roundGap       = 250 * time.Microsecond // the least before a round may follow one that is unanswered
+	askAllAfter    = time.Millisecond       // once an answer is that much overdue, every standby is asked
 	askPrimaryFrom = 20 * time.Millisecond  // and then the primary, which vouches for them after its next heartbeat
 	slowestRetry   = 25 * time.Millisecond
 	askAllEvery    = 64 // rounds, to find a nearer standby
@@ -33,6 +33,10 @@ type rounds struct {
 	sentAt, movedAt         time.Duration // movedAt is when that was, or when one was last confirmed
 	awaited                 bool          // a held reply lacks only its round
 	withholding             []*Backend
+
+	roundTrip time.Duration // until the standbys confirm a round, smoothed
+	timed     control.Round // one at a time
+	timedAt   time.Duration
 }
 
 // Voter is the connection to one voter's agent.
@@ -134,27 +138,33 @@ func (r *Relay) sendRound() time.Duration {
 		r.counters.Rounds++
 	}
 	q.sent, q.sentAt = q.sent+1, r.now
+	if q.stands(q.timed) {
+		q.timed, q.timedAt = q.sent, r.now
+	}
 
-	waited, asked := r.now-q.movedAt, func(v *Voter) bool { return v.asked == q.sent }
+	overdue, asked := q.overdue(r.now), func(v *Voter) bool { return v.asked == q.sent }
 	for _, v := range q.voters {
-		if !v.isPrimary() && v.unanswered < mostUnanswered && (waited >= askAllAfter || q.sent%askAllEvery == 0 || !q.majority(asked)) {
+		if !v.isPrimary() && v.unanswered < mostUnanswered && (overdue >= askAllAfter || q.sent%askAllEvery == 0 || !q.majority(asked)) {
 			v.ask(q.sent)
 		}
 	}
 	for _, v := range q.voters {
-		if v.isPrimary() && v.unanswered == 0 && waited >= askPrimaryFrom {
+		if v.isPrimary() && v.unanswered == 0 && overdue >= askPrimaryFrom {
 			v.ask(q.sent)
 		}
 	}
 	return q.gap(r.now)
 }
 
+// overdue is negative while an answer may well be on its way.
+func (q *rounds) overdue(now time.Duration) time.Duration { return now - q.movedAt - 2*q.roundTrip }
+
 // gap is the time between rounds while none is answered. One that only repeats the last may take its time.
 func (q *rounds) gap(now time.Duration) time.Duration {
 	if q.wanted > q.sent {
-		return roundGap
+		return max(roundGap, q.roundTrip/2)
 	}
-	return min(max(askAllAfter, (now-q.movedAt)/4), slowestRetry)
+	return askAllAfter + max(-q.overdue(q.sentAt), min(q.overdue(now)/4, slowestRetry), 0)
 }
 
 func (v *Voter) ask(round control.Round) {
@@ -203,10 +213,14 @@ func (v *Voter) hear(round control.Round, vouch control.Vouch) {
 		v.vouched = round
 		copy(q.voters[1:], q.voters[:slices.Index(q.voters, v)])
 		q.voters[0] = v
+		timing := !q.stands(q.timed)
 		for _, other := range q.voters {
 			if !q.stands(other.vouched) && q.majority(func(v *Voter) bool { return v.vouched >= other.vouched }) {
 				q.confirmed = other.vouched
 			}
+		}
+		if timing && q.stands(q.timed) {
+			q.roundTrip += (min(v.r.now-q.timedAt, 2*q.roundTrip+askAllAfter, slowestRetry) - q.roundTrip) / 8 // one stall says little
 		}
 	}
 }

@@ -19,6 +19,8 @@ type votingAgent struct {
 	silent    bool
 	promised  uint64 // if it is above the view's epoch
 	questions int
+	distance  time.Duration   // until it answers
+	arrivals  []time.Duration // of the questions that it has yet to answer
 }
 
 // giveVotes makes a voter of every node.
@@ -33,7 +35,7 @@ func (w *simulation) giveVotes() {
 func (w *simulation) DialVoter(to *Voter, _ control.View, node string) {
 	a := w.agents[node]
 	w.later(func() {
-		a.pipe, a.to = pipe{}, to
+		a.pipe, a.to, a.arrivals = pipe{}, to, nil
 		to.Connected(&a.pipe)
 		w.tasks = append(w.tasks, func() bool { return w.serveRounds(node, a) })
 	})
@@ -45,7 +47,11 @@ func (w *simulation) serveRounds(node string, a *votingAgent) bool {
 		a.to.Closed()
 		return true
 	}
-	for ; len(a.out) > 0 && !a.silent && w.random.IntN(3) > 0; a.questions++ {
+	for len(a.arrivals) < len(a.out)/control.RoundQuestionSize {
+		a.arrivals = append(a.arrivals, w.now)
+	}
+	for ; len(a.out) > 0 && !a.silent && w.now >= a.arrivals[0]+a.distance && w.random.IntN(3) > 0; a.questions++ {
+		a.arrivals = a.arrivals[1:]
 		round, epoch := control.ParseRoundQuestion(a.out)
 		vouch := control.ForItself
 		if a.out = a.out[control.RoundQuestionSize:]; max(a.promised, w.view.Epoch) > epoch {
@@ -126,6 +132,28 @@ func TestARoundNeedsAMajorityAndSparesThePrimary(t *testing.T) {
 	w.agents["a"].silent = false
 	w.wait(20 * time.Millisecond)
 	w.want("once the primary has vouched for the others", c.answer(), "")
+}
+
+func TestDistantStandbysAreNotTakenForSilent(t *testing.T) {
+	const standbys, needed, reads = 6, 3, 100
+	w, c := newElectorate(t, standbys)
+	w.relay.cfg.ReplicaReads = false
+	for _, a := range w.agents {
+		a.distance = 6 * time.Millisecond
+	}
+	questions := func() (n int) {
+		for range reads {
+			w.want("the answer", c.query(readCount), "")
+		}
+		for _, a := range w.agents {
+			n, a.questions = n+a.questions, 0
+		}
+		return n
+	}
+	questions() // to learn the distance
+	if n := questions(); n > needed*reads*11/10 {
+		t.Fatalf("%d reads took %d questions, where %d each would do", reads, n, needed)
+	}
 }
 
 func TestAHeldCommitOfASingleWriteNeedsNoRound(t *testing.T) {
