@@ -20,8 +20,15 @@ const (
 
 	// leastGain is the rate, against the best without it, at which the mode has proven itself.
 	leastGain = 1.1
-	// A trial, and the rest after one that failed, double from the first to the last.
-	firstTrial, lastTrial = 2 * time.Second, 64 * time.Second
+	// A trial is trialGrowth times as long as the last, if the queue was back within missedWithin of that one's end.
+	firstTrial, lastTrial     = 2 * time.Second, 10 * time.Minute
+	trialGrowth, missedWithin = 8, 15 * time.Second
+	// The rest after a trial that failed doubles from firstTrial to this.
+	lastRest = 64 * time.Second
+	// A new primary's traffic is not of its usual kind for settling, nor at its usual speed for warming.
+	settling, warming = 2 * Interval, 8 * time.Second
+	// backlogRate is the commits a second that leave a queue after a failover, even if there was none before.
+	backlogRate = 500
 	// rateHalfLife smooths the rate of commits, and bestHalfLife forgets the best.
 	rateHalfLife, bestHalfLife = 200 * time.Millisecond, 5 * time.Second
 	// roundTrip stands for a write's way to the server and its work there.
@@ -75,7 +82,9 @@ type Policy struct {
 	streak  time.Duration // for which the traffic has spoken for a change
 	window  uint64
 
-	rate, best float64 // commits a second: lately, and at most while the server waited
+	rate, best float64       // commits a second: lately, and at most while the server waited
+	fitting    float64       // lately, in traffic that fits the mode
+	unsettled  time.Duration // what is left of settling
 
 	now      time.Duration
 	waited   time.Duration // the wait that began the last trial, or a longer one that ended it
@@ -95,6 +104,9 @@ func (p *Policy) Observe(o Observation) {
 		p.best = max(p.best*fade(bestHalfLife), min(rate, 2*p.rate))
 	}
 	fits := rate >= leastRate && o.Commits >= commitsToBegin*o.delayed() && !o.Braking && !o.Sending
+	if p.fitting *= fade(rateHalfLife); fits {
+		p.fitting += rate * (1 - fade(rateHalfLife))
+	}
 	p.curious = fits && !p.wanted
 	if p.wanted {
 		p.review(o)
@@ -116,9 +128,9 @@ func (p *Policy) persists(holds bool, elapsed, limit time.Duration) bool {
 }
 
 func (p *Policy) begin(wait time.Duration) {
-	// A load just past what the server can wait for shows no gain, yet its queue is back at once.
-	if missed := p.rest == 0 && p.endedAt > 0 && p.now-p.endedAt < firstTrial; missed {
-		p.trial = min(2*p.trial, lastTrial)
+	// A load just past what the server can wait for shows no gain, yet its queue is soon back.
+	if missed := p.rest == 0 && p.endedAt > 0 && p.now-p.endedAt < missedWithin; missed {
+		p.trial = min(trialGrowth*p.trial, lastTrial)
 	} else {
 		p.trial = firstTrial
 	}
@@ -129,7 +141,13 @@ func (p *Policy) begin(wait time.Duration) {
 // runs out. Whether writers would still queue without it cannot be seen, only tried.
 func (p *Policy) review(o Observation) {
 	switch {
-	case p.persists(o.Commits < commitsToGoOn*o.delayed(), o.Elapsed, endAfter), o.Braking, o.Sending,
+	case o.Braking, o.Sending:
+		p.wanted, p.streak = false, 0
+	case p.unsettled > 0 && p.now < firstTrial:
+		if o.Traffic != (Traffic{}) {
+			p.unsettled -= Interval
+		}
+	case p.persists(o.Commits < commitsToGoOn*o.delayed(), o.Elapsed, endAfter),
 		o.delayed() > commitsToGoOn*o.Commits+leastRate: // no passing burst looks like that
 		p.wanted, p.streak = false, 0
 	case o.Mode != Async:
@@ -142,16 +160,16 @@ func (p *Policy) review(o Observation) {
 		// If the writers wait all the same, it is not for the standbys.
 		if !o.queues() && o.wait() < p.waited/2 {
 			p.rest = 0
-		} else if p.now-p.endedAt > 2*lastTrial {
+		} else if p.now-p.endedAt > 2*lastRest {
 			p.rest = firstTrial
 		} else {
-			p.rest = min(max(2*p.rest, firstTrial), lastTrial)
+			p.rest = min(max(2*p.rest, firstTrial), lastRest)
 		}
 		p.wanted, p.streak, p.endedAt, p.waited = false, 0, p.now, max(p.waited, o.wait())
 	}
 }
 
-// Habit is what a policy that wants the mode leaves to the next epoch's. It is zero for one that does not.
+// Habit is what a policy leaves to the next epoch's. It is zero unless that should begin with the mode on.
 type Habit struct {
 	Best          int
 	Waited, Trial time.Duration
@@ -159,7 +177,7 @@ type Habit struct {
 
 // Habit returns it.
 func (p *Policy) Habit() Habit {
-	if !p.wanted {
+	if !p.wanted && p.fitting < backlogRate {
 		return Habit{}
 	}
 	return Habit{Best: int(p.best), Waited: p.waited, Trial: p.trial}
@@ -168,7 +186,8 @@ func (p *Policy) Habit() Habit {
 // Resume has a new policy go on from there. The writes that have waited for the epoch come all at once.
 func (p *Policy) Resume(h Habit) {
 	if h != (Habit{}) {
-		p.wanted, p.best, p.waited, p.trial, p.window = true, float64(h.Best), h.Waited, min(h.Trial, lastTrial), MaxWindow
+		p.wanted, p.best, p.waited, p.trial, p.window = true, float64(h.Best), h.Waited, min(max(h.Trial, warming), lastTrial), MaxWindow
+		p.unsettled = settling
 	}
 }
 

@@ -148,3 +148,40 @@ func TestNextEpochKeepsTheModeOnlyWhileItPays(t *testing.T) {
 		}
 	}
 }
+
+// The server can wait for these writes, but for a second in every five.
+func TestTheModeStaysOnForAQueueThatKeepsComingBack(t *testing.T) {
+	var f fleet
+	for range 120 {
+		f.play(load{writes: 3500, sync: 4000, async: 7000}, 4*time.Second)
+		f.play(load{writes: 3500, sync: 3000, async: 7000}, time.Second)
+	}
+	if f.switches > 4 {
+		t.Errorf("it was turned on %d times in ten minutes", f.switches)
+	}
+	if f.play(calm, 3*time.Second); f.Wanted() {
+		t.Error("it has outlasted the load")
+	}
+}
+
+func TestABacklogOfWritesMeetsTheModeOn(t *testing.T) {
+	var old fleet
+	if old.play(mix, 10*time.Second); old.Habit() != (Habit{}) {
+		t.Error("the mix has left a habit")
+	}
+	writes := load{writes: 3500, sync: 4000, async: 7000}
+	if old.play(writes, 10*time.Second); old.Wanted() {
+		t.Fatal("the mode is on without a queue")
+	}
+	next := fleet{opening: 3}
+	next.Resume(old.Habit())
+	next.play(load{}, 3*Interval)                                         // the replays
+	next.play(load{writes: 100, delayed: 5000, async: 7000}, Interval)    // reads that no replica takes yet
+	next.play(load{writes: 3500, sync: 2000, async: 3400}, 3*time.Second) // cold backends
+	if !next.Wanted() || next.switches != 1 {
+		t.Errorf("after %d switches, wanted is %v", next.switches, next.Wanted())
+	}
+	if next.play(writes, warming); next.Wanted() {
+		t.Error("it stays on without a gain")
+	}
+}

@@ -45,7 +45,7 @@ func (s *Session) mayAnswer() bool {
 		s.awaitProof()
 		return false
 	}
-	if w.started && !w.replica {
+	if w.executed && !w.replica {
 		s.r.traffic.Inside++
 	}
 	return true
