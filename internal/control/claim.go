@@ -20,6 +20,8 @@ type Claim struct {
 	Listens bool `json:",omitempty"`
 	// Heard is the xid of the last transaction whose notifications it is known to have had, or zero.
 	Heard uint32 `json:",omitempty"`
+	// Until is the end of the new primary's WAL at some time after that other began to listen, or zero.
+	Until LSN `json:",omitempty"`
 }
 
 // Assurance is what a commit is known not to have done. A token has it in the two bits that its secret's last digit has to spare.
@@ -81,7 +83,7 @@ func (c *Claim) Stands(b Backend, events []Event) bool {
 			return stands // what follows is for Retaken
 		case e.Kind == ForkEvent:
 			forked = true
-		case e.End <= c.UpTo && !forked, e.Database != "" && e.Database != b.Database:
+		case e.End <= c.UpTo && !forked, c.Until != 0 && e.End > c.Until, e.Database != "" && e.Database != b.Database:
 		case c.Listens && e.Kind == CommitEvent: // notifications arrive in the order of their commits
 			stands = e.XID == c.Heard && !forked || stands && e.Assurance&NoNotification != 0
 		case c.Listens:

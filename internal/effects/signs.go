@@ -91,8 +91,8 @@ union all select 2, contypid, '' from pg_constraint where contypid >= 16384 and 
 union all select 3, oid, proname::text from pg_proc where oid >= 16384 and RECENT
 union all `+smallRow, "RECENT", "age(xmin) between 0 and (select age($1::xid))")
 
-// horizonQuery gives the oldest transaction whose work the snapshot may lack.
-const horizonQuery = `select pg_snapshot_xmin(pg_current_snapshot())::xid`
+// horizonQuery gives the oldest transaction whose work the snapshot may lack, and when the server started.
+const horizonQuery = `select pg_snapshot_xmin(pg_current_snapshot())::xid, extract(epoch from pg_postmaster_start_time())`
 
 // A unit's stamp is the sum of a hash of the version, xmin, of every row that it is made from.
 // The first source of each kind has one row for each unit that there is.

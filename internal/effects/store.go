@@ -31,6 +31,7 @@ type Store struct {
 	users    map[nodeID]int // of each function and body
 	builtins *builtins
 	horizon  string // see horizonQuery; as of the last pass
+	started  string // likewise
 	small    string // see smallCatalogs; as of the last reading
 	passed   uint64 // edits, as of the last full pass
 }
@@ -212,8 +213,13 @@ func (s *Store) Replace(snapshot []byte) error {
 func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err error) {
 	r := reading{Store: s, conn: conn, found: map[nodeID]*stored{}, small: s.small}
 	defer func() { err = errors.Join(err, conn.Exec(ctx, "rollback").Close()) }()
-	var horizon string
-	err = eachRow(ctx, conn, "begin isolation level repeatable read read only;"+safeSettings+horizonQuery, func(_ int, r row) { horizon = r.text(0) })
+	var horizon, started string
+	err = eachRow(ctx, conn, "begin isolation level repeatable read read only;"+safeSettings+horizonQuery, func(_ int, r row) {
+		horizon, started = r.text(0), r.text(1)
+	})
+	if r.afresh = !s.whole || started != s.started; r.afresh && s.whole { // after a rewind, the same xid can stand for another change
+		c.All, r.found, s.builtins = true, s.all(), nil
+	}
 	switch {
 	case err != nil, c.All:
 	case len(c.Names) == 0 && s.whole:
@@ -227,7 +233,7 @@ func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err e
 	if err == nil {
 		s.apply(r.found, c.Names, c.All)
 		if s.horizon, s.small = horizon, r.small; c.All {
-			s.passed = s.edits
+			s.passed, s.started = s.edits, started
 		}
 	}
 	return err
@@ -239,9 +245,10 @@ const mostByOID = 10_000
 // reading is one transaction's look at the catalog.
 type reading struct {
 	*Store
-	conn  *pgconn.PgConn
-	found map[nodeID]*stored // nil for what is gone
-	small string
+	conn   *pgconn.PgConn
+	found  map[nodeID]*stored // nil for what is gone
+	small  string
+	afresh bool // no stamp in the store counts
 }
 
 // execute runs a query that the connection keeps prepared. Most looks find nothing, and statements wait for them.
@@ -451,10 +458,10 @@ func (r *reading) byStamps(ctx context.Context) error {
 			}
 		}
 	}
-	if r.whole && len(ids) == 0 && len(r.found) == 0 && r.passed == r.edits {
+	if !r.afresh && len(ids) == 0 && len(r.found) == 0 && r.passed == r.edits {
 		return nil
 	}
-	if ids = append(slices.DeleteFunc(ids, unstamped), databaseUnit, bindingsUnit); !r.whole || len(ids) > mostByOID {
+	if ids = append(slices.DeleteFunc(ids, unstamped), databaseUnit, bindingsUnit); r.afresh || len(ids) > mostByOID {
 		ids = nil
 	}
 	if _, err := r.load(ctx, ids); err != nil {

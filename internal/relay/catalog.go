@@ -91,10 +91,21 @@ func (r *Relay) catalogCurrent(db *database, refresh schemawatch.Refresh) bool {
 
 // advance starts the fetch and the refresh that are due.
 func (r *Relay) advance(db *database) {
-	if db.refreshes.Fetched(db.generation); r.now < db.retryAt || !r.serving() {
-		return
+	if db.refreshes.Fetched(db.generation); r.now >= db.retryAt && r.serving() {
+		r.askOfCatalog(db)
 	}
-	if !db.fetching && db.generation < max(r.frontier.Latest.Catalog, db.refreshes.Generation()) {
+}
+
+// expectCatalog asks a new primary's agent while its epoch opens, so that the answers come with the first lease.
+func (r *Relay) expectCatalog(db *database) {
+	if db.loaded && !db.fetching {
+		db.refreshes.Request(effects.Changes{}) // for the carried backends
+		r.askOfCatalog(db)
+	}
+}
+
+func (r *Relay) askOfCatalog(db *database) {
+	if !db.fetching && db.generation < max(1, r.frontier.Latest.Catalog, db.refreshes.Generation()) {
 		r.fetchCatalog(db)
 	}
 	if request, begins := db.refreshes.Begin(); begins {

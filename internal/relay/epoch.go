@@ -44,6 +44,7 @@ func (r *Relay) changeOver() {
 	for _, s := range r.active {
 		if (s.w.wait == forPrimary || s.w.wait == forVerdict) && !r.holding(s.class.db) {
 			r.sched.Expect(s.class.Class) // the server has little else to do while its epoch opens
+			r.expectCatalog(s.class.db)
 		}
 	}
 }

@@ -116,6 +116,8 @@ func (r *Relay) askFrontier() time.Duration {
 // frontierMoved acts on a new answer.
 func (r *Relay) frontierMoved(resumed bool) {
 	r.noteLogLag()
+	r.timeline.noteAnswer(r.now, r.frontier.Latest.Replaying)
+	r.boundGaps()
 	r.tendReplays()
 	r.tendSeals()
 	r.sched.RoundTrip(r.now - r.frontier.Heard())

@@ -212,8 +212,16 @@ func (r *Relay) hubFor(s *Session) *hub {
 }
 
 func (h *hub) ask(command string, c, answerTo *channel) {
+	h.askAll(command, []string{c.name}, answerTo)
+}
+
+func (h *hub) askAll(command string, channels []string, answerTo *channel) {
+	var statements []string
+	for _, name := range channels {
+		statements = append(statements, command+` "`+strings.ReplaceAll(name, `"`, `""`)+`"`)
+	}
 	h.asked = append(h.asked, answerTo)
-	h.session.Receive(wire.AppendText(nil, wire.Query, command+` "`+strings.ReplaceAll(c.name, `"`, `""`)+`"`))
+	h.session.Receive(wire.AppendText(nil, wire.Query, strings.Join(statements, "; ")))
 }
 
 // notified takes a notification from the session's own backend. Only a hub's

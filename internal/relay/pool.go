@@ -46,7 +46,7 @@ func (s *Session) ask(req pool.Request) {
 		w.shape.Name(w.first.Names)
 	}
 	req.UsesUp = w.first != nil && usesUpBackend(w.first.Statements)
-	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered, !w.recovered && s.isPicky()
+	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.isPicky()
 	s.park(forBackend)
 	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
 		s.fail(errNoBackend)
@@ -190,7 +190,9 @@ func (s *Session) release() {
 		s.privateBackend = b
 		s.r.sched.Keep(&b.Backend)
 	}
-	b.resume()
+	if ahead := b.served(); ahead == nil || ahead == s || ahead.client.Buffered() <= highWater { // or it stays paused for that client
+		b.resume()
+	}
 	b.offer()
 }
 

@@ -191,6 +191,7 @@ type Relay struct {
 	counters Counters
 	traffic  control.Traffic
 	forecast forecast
+	timeline timeline
 }
 
 // New returns a relay that serves nobody until it has a view.
@@ -243,6 +244,7 @@ func (r *Relay) SetView(v control.View) {
 func (r *Relay) enterEpoch() {
 	r.log.Info("new epoch", "epoch", r.view.Epoch, "primary", r.view.Primary)
 	r.counters.Epochs++
+	r.beginTimeline()
 	r.frontier.NewEpoch()
 	r.visibleInNewEpoch()
 	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
@@ -327,6 +329,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	if r.serving() {
 		r.openGate()
 	}
+	r.tendTimeline()
 	r.tendVoters()
 	r.fenceLeftovers()
 	r.pingHolders()

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/probe"
+	"holdfast/internal/route"
 	"holdfast/internal/wire"
 )
 
@@ -15,12 +16,13 @@ import (
 
 // gap is the time from the loss of a hub's backend until that is known.
 type gap struct {
-	doubt  control.Doubt
-	due    time.Duration
-	reopen bool     // the hub's session has lost its backend
-	asker  *Session // that was listening when the agent was asked
-	failed bool
-	queue  []byte // notifications from the new backend
+	doubt     control.Doubt
+	due       time.Duration
+	reopen    bool         // the hub's session has lost its backend
+	asker     *Session     // that was listening when the ticket was taken
+	listening route.Ticket // whose answer ends the gap in the WAL; zero once the agent has been asked
+	failed    bool
+	queue     []byte // notifications from the new backend
 }
 
 // noteGap follows the loss of the hub's backend. If it had yet to make up for the last, that gap goes on.
@@ -37,14 +39,14 @@ func (h *hub) noteGap(b *Backend) {
 	h.sender, h.heard, r.hubNews = sender{}, 0, true
 }
 
-// open gives the hub a session.
-func (h *hub) open(who Identity) {
+// open gives the hub a session, which listens on those channels in one round trip.
+func (h *hub) open(who Identity, channels ...string) {
 	client := Client{Address: "listener"}
 	client.Settings.Set("client_encoding", h.key.encoding)
 	h.session, h.asked, h.failure = h.r.NewSession(&client), []*channel{nil}, nil
 	h.session.hub = h
 	h.session.Start(&h.ownLink, who)
-	h.ask("LISTEN", &channel{name: probe.SenderChannel}, nil)
+	h.askAll("LISTEN", append([]string{probe.SenderChannel}, channels...), nil)
 }
 
 // closeGap takes the next step to that end. If there is none, it closes the hub's session.
@@ -54,32 +56,51 @@ func (h *hub) closeGap() {
 	case g.failed || r.now >= g.due || len(h.channels) == 0:
 		h.session.close()
 		r.frontier.Ticket() // the fleet may wait to hear it
-	case g.reopen && h.session.closed:
+	case g.reopen:
+		h.session.close() // a request that was under way may have kept it open
 		g.reopen = false
 		h.listenAgain()
 	case len(h.asked) == 0 && g.asker != h.session && !h.session.closed:
-		asker := h.session
-		g.asker = asker
-		r.world.Resolve(g.doubt, g.due-r.now, func(v control.Verdict, err error) {
-			if r.now, r.hubNews = r.world.Now(), true; asker.closed {
-				return
-			}
-			if g.failed = g.failed || err != nil || !v.Granted; !g.failed {
-				h.resume()
-			}
-		})
+		g.asker, g.listening = h.session, r.frontier.Ticket()
 	}
+}
+
+// isDeaf reports whether the fleet must wait for the hub, since a notification would end its listeners' sessions.
+func (h *hub) isDeaf() bool { return h.gap != nil && (h.gap.asker != h.session || h.gap.reopen) }
+
+// boundGaps follows each frontier. The one that tells the fleet to go on was read before any work could.
+func (r *Relay) boundGaps() {
+	for _, h := range r.hubs {
+		if g := h.gap; g != nil && g.listening != 0 && !h.isDeaf() {
+			if _, answered := r.frontier.FreshAt(g.listening); answered {
+				h.askOfGap(r.frontier.Latest.Inserted)
+			}
+		}
+	}
+}
+
+func (h *hub) askOfGap(until control.LSN) {
+	r, g := h.r, h.gap
+	asker, doubt, claim := g.asker, g.doubt, *g.doubt.Claim
+	g.listening, claim.Until, doubt.Claim = 0, until, &claim
+	r.world.Resolve(doubt, g.due-r.now, func(v control.Verdict, err error) {
+		if r.now, r.hubNews = r.world.Now(), true; asker.closed {
+			return
+		}
+		if g.failed = g.failed || err != nil || !v.Granted; !g.failed {
+			h.resume()
+		}
+	})
 }
 
 func (h *hub) listenAgain() {
 	if h.round != nil {
 		h.behind, h.round = append(h.behind, h.round.waiting...), nil
 	}
-	h.open(h.session.class.Identity)
-	for _, name := range slices.Sorted(maps.Keys(h.channels)) {
-		if c := h.channels[name]; c.live {
-			h.ask("LISTEN", c, nil)
-		} else {
+	names := slices.Sorted(maps.Keys(h.channels))
+	h.open(h.session.class.Identity, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !h.channels[name].live })...)
+	for _, name := range names {
+		if c := h.channels[name]; !c.live {
 			h.ask("LISTEN", c, c)
 		}
 	}
@@ -89,7 +110,6 @@ func (h *hub) resume() {
 	queue := h.gap.queue
 	h.gap = nil
 	h.r.counters.ListenedAgain++
-	h.r.frontier.Ticket()
 	for msg := range wire.Messages(queue) {
 		h.broadcast(msg)
 	}

@@ -390,7 +390,7 @@ func (s *Session) goesFirst() bool { return s.retakes != nil || s.hub != nil && 
 // hasClaimsBehind reports whether other work must wait for that.
 func (r *Relay) hasClaimsBehind() bool {
 	for _, h := range r.hubs {
-		if h.gap != nil {
+		if h.isDeaf() {
 			return true
 		}
 	}

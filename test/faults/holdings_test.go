@@ -14,6 +14,7 @@ import (
 
 	"holdfast/internal/config"
 	"holdfast/internal/local"
+	"holdfast/internal/probe"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -66,6 +67,7 @@ func TestHolderAndListenerRideThroughTenCrashes(t *testing.T) {
 	runHoldings(t,
 		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
 		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
+		holdingsStep{"one that waits for its notifications goes on", (*holdingsRig).busyListener},
 		holdingsStep{"a switchover", (*holdingsRig).switchover},
 		holdingsStep{"one under blocks that wait for a second connection", (*holdingsRig).twoConnections},
 	)
@@ -348,6 +350,27 @@ func (r *holdingsRig) tenCrashes(t *testing.T) {
 	}
 	wantRow(t, holder, "select pg_advisory_unlock(60)", "t")
 	testkit.Must(t, testkit.Receive(t, granted))
+}
+
+// The crash cuts into the round trip with which a listener's request ends.
+func (r *holdingsRig) busyListener(t *testing.T) {
+	listener, answered := r.listener(t, 0, "busy"), make(chan error, 1)
+	release := r.tap.Hold(`LISTEN "` + probe.SenderChannel + "\"\x00")
+	go func() {
+		_, err := listener.Exec(t.Context(), "insert into log values ('listener')")
+		answered <- err
+	}()
+	testkit.Eventually(t, "the listener's write has committed", func() error {
+		if len(pgtest.Exec(t, r.DSN(0), "select from log where who = 'listener' for update")) == 0 {
+			return fmt.Errorf("it has not")
+		}
+		return nil
+	})
+	r.KillPrimary(t)
+	release()
+	pgtest.Exec(t, r.DSN(1), "notify busy, 'after'")
+	testkit.Must(t, testkit.Receive(t, answered))
+	wantNotification(t, listener, "after")
 }
 
 // The first proxy's connection is cut while it stands still, so a notification commits that it never gets.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/effects"
 )
@@ -35,8 +34,8 @@ type watcher struct {
 
 // CatalogInvalidated implements server.Database.
 func (s *Services) CatalogInvalidated(ctx context.Context, database string) (invalidated bool, err error) {
-	err = s.inDatabase(ctx, database, func(conn *pgconn.PgConn) error {
-		invalidated, err = effects.Invalidated(ctx, conn)
+	err = s.inDatabase(ctx, database, func(conn *pgx.Conn) error {
+		invalidated, err = effects.Invalidated(ctx, conn.PgConn())
 		return err
 	})
 	return invalidated, err
@@ -45,17 +44,18 @@ func (s *Services) CatalogInvalidated(ctx context.Context, database string) (inv
 // ReadCatalog implements server.Database. A first reading of the whole can
 // take seconds, for which it must not keep the watcher from others.
 func (s *Services) ReadCatalog(ctx context.Context, database string, into *effects.Store, c effects.Changes) error {
+	read := func(conn *pgx.Conn) error { return into.Read(ctx, conn.PgConn(), c) }
 	if c.All && !into.Whole() {
-		return s.visit(ctx, database, func(conn *pgx.Conn) error { return into.Read(ctx, conn.PgConn(), c) })
+		return s.visit(ctx, database, read)
 	}
-	return s.inDatabase(ctx, database, func(conn *pgconn.PgConn) error { return into.Read(ctx, conn, c) })
+	return s.inDatabase(ctx, database, read)
 }
 
 // inDatabase runs f on the database's watcher or, if all watchers are taken, on a visit.
-func (s *Services) inDatabase(ctx context.Context, database string, f func(*pgconn.PgConn) error) (err error) {
+func (s *Services) inDatabase(ctx context.Context, database string, f func(*pgx.Conn) error) (err error) {
 	w := s.lockWatcher(database)
 	if w == nil {
-		return s.visit(ctx, database, func(conn *pgx.Conn) error { return f(conn.PgConn()) })
+		return s.visit(ctx, database, f)
 	}
 	defer w.mu.Unlock()
 	defer w.idle.Reset(watcherIdleLimit)
@@ -72,7 +72,7 @@ func (s *Services) inDatabase(ctx context.Context, database string, f func(*pgco
 		}
 		w.checked = time.Now()
 	}
-	if err = f(w.conn.PgConn()); err != nil {
+	if err = f(w.conn); err != nil {
 		w.disconnect()
 	}
 	return err

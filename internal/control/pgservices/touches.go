@@ -129,7 +129,7 @@ func (s *Services) storageOf(ctx context.Context, tables map[string][]uint32) (f
 	var all sync.WaitGroup
 	for database, oids := range tables {
 		all.Go(func() {
-			err := s.visit(ctx, database, func(conn *pgx.Conn) error {
+			err := s.inDatabase(ctx, database, func(conn *pgx.Conn) error {
 				table, storage := control.Table{Database: database}, control.Storage{}
 				rows, _ := conn.Query(ctx, storageQuery, oids) // the rows carry the error
 				_, err := pgx.ForEachRow(rows, []any{&table.OID, &storage.Members, &storage.Files}, func() error {

@@ -20,7 +20,7 @@ func (s *Server) offerCatalogs() {
 func (t *term) catalog(ctx context.Context, r control.CatalogRequest) (reply control.Catalog, err error) {
 	c := t.catalogs
 	w := c.watch(r.Database)
-	if len(r.Have) == 0 || w.wasGone {
+	if <-w.begun; len(r.Have) == 0 || w.wasGone {
 		if _, err := w.look(ctx, control.Look{At: effects.Changes{All: true}}); err != nil {
 			return reply, err
 		}

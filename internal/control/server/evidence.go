@@ -95,6 +95,7 @@ func (t *term) resolve(ctx context.Context, d control.Doubt) (control.Verdict, e
 	if err != nil {
 		return v, err
 	}
+	t.timeline.note(lastVerdict)
 	t.log.Debug("doubt settled", "token", d.Token, "committed", v.Committed, "kept_locks", v.KeptLocks, "took", time.Since(began))
 	if d.Terminated && d.Backend.Node == t.node {
 		v.Incidental = t.fleet.hasSwept(d.Backend) || !t.admitsConnections(ctx, d.Backend)

@@ -102,17 +102,29 @@ func (f *frontier) takeSample([]struct{}) (sample, error) {
 	return s, nil
 }
 
+// serveFrontier takes a connection while the epoch opens, so that its first request is here by the end of that.
 func (s *Server) serveFrontier(w http.ResponseWriter, r *http.Request) {
-	t := s.awaitTerm(r.Context())
-	if t == nil || r.FormValue("epoch") != strconv.FormatUint(t.epoch, 10) {
+	isAsked := func(epoch uint64) bool { return epoch != 0 && r.FormValue("epoch") == strconv.FormatUint(epoch, 10) }
+	askedTerm := func() *term {
+		if t := s.awaitTerm(r.Context()); t != nil && isAsked(t.epoch) {
+			return t
+		}
+		return nil
+	}
+	if state, _ := s.host.State(); !isAsked(state.Opening) && askedTerm() == nil {
 		http.Error(w, control.ErrNotServing.Error(), control.StatusOf(control.ErrNotServing))
 		return
 	}
-	conn, end, err := control.AcceptStreamUntil(t.ctx, w)
+	conn, err := control.AcceptStream(w)
 	if err != nil {
 		return
 	}
-	defer end()
+	defer control.HangUp(conn)
+	t := askedTerm()
+	if t == nil {
+		return
+	}
+	defer context.AfterFunc(t.ctx, func() { control.HangUp(conn) })()
 	// A proxy that has lost its share must not renew its lease before it learns that.
 	defer context.AfterFunc(s.fleet.presence(r.FormValue("id")), func() { control.HangUp(conn) })()
 	t.frontier.serve(conn, r.FormValue("id"), &reader{proxy: r.FormValue("id")})

@@ -103,6 +103,7 @@ func (f *fleet) linked() map[string]bool {
 // gated waits for the seal, and then adds the gate's part to a proxy's answers. A void answer decides nothing.
 func (t *term) gated(proxy string, answer func(control.FrontierRequest) control.Frontier) func(control.FrontierRequest) (control.Frontier, bool) {
 	<-t.sealed // it ends with the term
+	noteLease := sync.OnceFunc(func() { t.timeline.note(lastProxyLeased) })
 	return func(asked control.FrontierRequest) (control.Frontier, bool) {
 		if !t.gate.stands() {
 			t.endReplays()
@@ -113,11 +114,12 @@ func (t *term) gated(proxy string, answer func(control.FrontierRequest) control.
 		if reply.Lease == 0 {
 			return reply, true
 		}
-		if overtaken() {
+		if noteLease(); overtaken() {
 			t.log.Info("a commit that passed no proxy has come before a replay, and those that are left fail", "epoch", t.epoch)
 			t.gate.lift()
 		} else if waited, lifts := t.gate.decide(&reply, proxy, asked, t.fleet.linked(), time.Now()); lifts {
-			t.log.Info("the replays are over", "epoch", t.epoch, "other_work_waited", waited.Round(100*time.Microsecond))
+			t.timeline.note(replaysOver)
+			t.log.With("epoch", t.epoch, "other_work_waited", waited.Round(100*time.Microsecond)).Info("the replays are over", t.timeline.attributes()...)
 		}
 		if !reply.Replaying {
 			t.endReplays()

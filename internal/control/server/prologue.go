@@ -31,10 +31,7 @@ func (s *Server) announce(ctx context.Context, state State) State {
 			// These outlast the prologue, since to call one off would close the connection that it warms.
 			go s.db.Roles(ctx, []control.Login{{}}) //nolint:errcheck // each new backend will wait for a lookup, and the first is slow
 			go s.db.Search(ctx, control.Search{})   //nolint:errcheck // it only gets ready: the fleet will wait for the replays' verdicts
-			for database := range s.fleet.databases() {
-				// A replay may wait for a look, and the first costs a login and cold caches.
-				go s.db.CatalogInvalidated(ctx, database) //nolint:errcheck // after an error, the term asks again
-			}
+			s.copies.notePromotion()
 		}
 	}
 	if state.Opening != 0 {
@@ -55,16 +52,18 @@ func (s *Server) awaitTerm(ctx context.Context) *term {
 	return s.term.Load()
 }
 
-// databases returns some of those in which proxies have backends on this node.
-func (f *fleet) databases() map[string]bool {
-	const most = 4 // more would keep the server from its standbys
+// databases returns some of those in which proxies have backends on this node, and prefers the ones that it returned before.
+func (f *fleet) databases(before map[string]bool) map[string]bool {
+	const most = 4 // more would keep a new primary from its standbys
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	names := map[string]bool{}
-	for _, m := range f.members {
-		for _, b := range m.backends {
-			if len(names) < most {
-				names[b.Database] = true
+	for _, anyOne := range []bool{false, true} {
+		for _, m := range f.members {
+			for _, b := range m.backends {
+				if len(names) < most && (anyOne || before[b.Database]) {
+					names[b.Database] = true
+				}
 			}
 		}
 	}

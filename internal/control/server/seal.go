@@ -36,10 +36,11 @@ const (
 // that an open transaction of an earlier epoch was shown.
 type seal struct {
 	*Server
-	epoch uint64
-	end   context.CancelFunc
-	first chan struct{} // closed once the moves are safe; no lease is given before
-	held  reservations
+	epoch    uint64
+	end      context.CancelFunc
+	first    chan struct{} // closed once the moves are safe; no lease is given before
+	held     reservations
+	timeline *timeline
 	// barrier is one that has committed while the epoch was opening, so that the first verdicts wait for none.
 	barrier atomic.Uint64
 }
@@ -56,7 +57,7 @@ func (s *Server) keepSealing(ctx context.Context, state State) {
 		s.seal = nil
 	}
 	if s.seal == nil && mine && state.Epoch > 0 {
-		s.seal = &seal{Server: s, epoch: state.Epoch, first: make(chan struct{})}
+		s.seal = &seal{Server: s, epoch: state.Epoch, first: make(chan struct{}), timeline: &timeline{promoted: time.Now()}}
 		ctx, s.seal.end = context.WithCancel(ctx)
 		go s.seal.run(ctx)
 		if state.Opening != 0 {
@@ -68,6 +69,7 @@ func (s *Server) keepSealing(ctx context.Context, state State) {
 func (s *seal) commitBarrier(ctx context.Context) {
 	if position, err := s.db.Barrier(ctx); err == nil { // or else a verdict asks for its own
 		s.barrier.Store(uint64(position))
+		s.timeline.note(barrierCommitted)
 	}
 }
 
@@ -75,7 +77,7 @@ func (s *seal) run(ctx context.Context) {
 	began := time.Now()
 	release := sync.OnceFunc(func() {
 		close(s.first)
-		s.log.Debug("sequences sealed", "took", time.Since(began))
+		s.timeline.note(sequencesSealed)
 	})
 	defer release()
 	db, able := s.db.(Reserver)

@@ -51,6 +51,7 @@ type Server struct {
 	workers   atomic.Pointer[context.CancelFunc] // ends the hold on them
 	warden    Warden                             // from Guard
 	seal      *seal                              // belongs to Run
+	copies    *copies                            // likewise; nil during a term
 	places    places
 }
 
@@ -61,9 +62,10 @@ type term struct {
 	ctx   context.Context // ends with the term
 	end   context.CancelFunc
 
-	gate   *gate
-	sealed <-chan struct{} // see seal.first
-	opener *atomic.Uint64  // see seal.barrier
+	gate     *gate
+	sealed   <-chan struct{} // see seal.first
+	opener   *atomic.Uint64  // see seal.barrier
+	timeline *timeline
 
 	rivals   rivals
 	replayed sync.Once // see endReplays
@@ -141,6 +143,8 @@ func (s *Server) Run(ctx context.Context) {
 		}
 		if t == nil && state.Primary == s.node && state.Epoch > 0 {
 			t = s.newTerm(ctx, state)
+		} else if t == nil {
+			s.keepCopies(ctx)
 		}
 		s.term.Store(t)
 		s.fleet.setState(s.announce(ctx, state))
@@ -154,7 +158,8 @@ func (s *Server) Run(ctx context.Context) {
 }
 
 func (s *Server) newTerm(ctx context.Context, state State) *term {
-	t := &term{Server: s, epoch: state.Epoch, gate: newGate(state.Follows), sealed: s.seal.first, opener: &s.seal.barrier, reserved: &s.seal.held}
+	t := &term{Server: s, epoch: state.Epoch, gate: newGate(state.Follows), sealed: s.seal.first, opener: &s.seal.barrier, reserved: &s.seal.held, timeline: s.seal.timeline}
+	t.timeline.note(epochOpened)
 	t.ctx, t.end = context.WithCancel(ctx)
 	t.evidence, t.frontier, t.catalogs = newEvidence(t), newFrontier(t), newCatalogs(t)
 	t.unheld.proxies = map[string]struct{}{}

@@ -38,6 +38,7 @@ const (
 // catalogs watches the databases that proxies use during one term.
 type catalogs struct {
 	term    *term
+	copies  *copies // or nil
 	reading chan struct{}
 	mu      sync.Mutex
 	watches map[string]*watch
@@ -55,6 +56,7 @@ type watch struct {
 	wasGone  bool
 	store    atomic.Pointer[effects.Store]
 	looks    wait.Batcher[control.Look, control.Looked]
+	begun    chan struct{} // closed once adopt has returned
 	ready    chan struct{} // closed once the store is whole, or err is set
 	err      error
 	wanted   atomic.Bool // somebody has waited for that
@@ -80,7 +82,7 @@ type announcement struct {
 }
 
 func newCatalogs(t *term) *catalogs {
-	c := &catalogs{term: t, reading: make(chan struct{}, firstReadings), watches: map[string]*watch{}, gone: map[string]bool{}}
+	c := &catalogs{term: t, copies: t.endCopies(), reading: make(chan struct{}, firstReadings), watches: map[string]*watch{}, gone: map[string]bool{}}
 	if db, able := t.db.(Triggered); able {
 		go c.tendTriggers(db)
 		go c.announceDirectDDL(db)
@@ -94,7 +96,7 @@ func (c *catalogs) watch(database string) *watch {
 	w := c.watches[database]
 	if w == nil {
 		w = &watch{
-			catalogs: c, database: database, wasGone: c.gone[database], ready: make(chan struct{}),
+			catalogs: c, database: database, wasGone: c.gone[database], begun: make(chan struct{}), ready: make(chan struct{}),
 			changedAt: c.term.frontier.catalogValue(), announced: map[string]announcement{},
 		}
 		w.invalidations = rand.Uint64()
@@ -163,7 +165,7 @@ func (w *watch) awaitWhole(ctx context.Context) error {
 
 // look reads some objects as they are after the call began.
 func (w *watch) look(ctx context.Context, l control.Look) (reply control.Looked, err error) {
-	if l.At.All {
+	if <-w.begun; l.At.All {
 		err = w.awaitWhole(ctx)
 	}
 	if err == nil {
@@ -280,7 +282,11 @@ func (w *watch) readWhole() error {
 func (w *watch) run() {
 	t := w.term
 	var rested time.Time // the quick passes so far are paid for by then
-	var whole, failing, reminded bool
+	var failing, reminded bool
+	whole := w.adopt()
+	if whole {
+		w.noteWhole()
+	}
 	_ = w.tendTrigger(w.database) // tendTriggers reports a failure, and tries again
 	for pause := time.Duration(0); wait.Sleep(t.ctx, pause) == nil; {
 		var err error
@@ -289,7 +295,7 @@ func (w *watch) run() {
 			pause, err = w.tend(&rested)
 		} else if err = w.readWhole(); err == nil {
 			whole = true
-			close(w.ready)
+			w.noteWhole()
 		}
 		gone := errors.Is(err, control.ErrNoDatabase)
 		if err != nil && !gone && !failing && t.lease() > 0 {
@@ -313,6 +319,11 @@ func (w *watch) run() {
 			t.frontier.bumpCatalog() // whoever still uses the database asks again
 		}
 	}
+}
+
+func (w *watch) noteWhole() {
+	close(w.ready)
+	w.term.timeline.note(catalogReady)
 }
 
 func (w *watch) retire(gone bool) {
