@@ -44,6 +44,11 @@ A standby cannot drop a copy. So the agent lowers `max_slot_wal_keep_size` and r
 With `wal_level = replica`: one query at each start of the server. With `logical` and no failover slot: a query twice a second. In neither case does a failover run another statement.
 With slots, the first barrier has a login and five statements more, each standby logs in to the primary once a second, and a swap is a reload.
 
+## Measured
+
+On three shared cores with PostgreSQL 18, five nodes went through 20 failovers in 125 s. The subscription got each of 26,589 commits once and in order. `pg_recvlogical` missed none and got no other,
+but got most several times: it waits 5 s to reconnect, and the next failover often came before it had confirmed anything. A dead standby held the streams for 0.16 to 0.42 s, and a frozen one for 0.6 s, on 17 too.
+
 ## Left
 
 - A standby's copy may be a little ahead of the new primary's. PostgreSQL then copies no further slot there until that consumer has moved on. The copies that it has stay good.

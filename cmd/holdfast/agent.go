@@ -121,7 +121,7 @@ func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, tryR
 			<-signals
 			hurry()
 		}()
-		if _, err := a.Switchover(ctx, "", handOverTimeout); err != nil && !errors.Is(err, agent.ErrNotPrimary) {
+		if err := a.HandOver(ctx, handOverTimeout); err != nil && !errors.Is(err, agent.ErrNotPrimary) {
 			logger.Warn("stopping without a switchover", "reason", err)
 		}
 	}

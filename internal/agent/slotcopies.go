@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,18 @@ import (
 
 // slotPatience is ample for a standby to copy a slot that has just been made.
 const slotPatience = 10 * time.Second
+
+var errLacksSlots = errors.New("the successor has not copied all of the logical slots")
+
+// HandOver is Switchover for an agent that stops whatever the outcome, so that a refusal would save no slot.
+func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
+	_, err := a.Switchover(ctx, "", timeout)
+	if errors.Is(err, errLacksSlots) {
+		a.log.Warn("handing over without a logical slot", "reason", errors.Unwrap(err))
+		_, err = a.switchOver(ctx, "", timeout, false)
+	}
+	return err
+}
 
 // awaitSlotCopies comes before a switchover. If there are failover slots, it returns a standby that has them all, and otherwise to.
 func (a *Agent) awaitSlotCopies(ctx context.Context, to string) (string, error) {
@@ -33,7 +46,7 @@ func (a *Agent) awaitSlotCopies(ctx context.Context, to string) (string, error) 
 		_ = wait.Sleep(ctx, 5*cluster.TickInterval) // the next call fails too
 		lacking := slots
 		if slots, err = carrier.ListSlots(ctx); ctx.Err() != nil {
-			return "", fmt.Errorf("the successor has not copied all of the logical slots %s; 'holdfast status' says why", lacking)
+			return "", fmt.Errorf("%w %s; 'holdfast status' says why", errLacksSlots, lacking)
 		}
 	}
 	return to, err

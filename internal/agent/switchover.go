@@ -39,6 +39,10 @@ var errNoCommit = errors.New("commits do not reach the standbys")
 // returns once the next has opened. If they have not finished within the
 // timeout, or no standby is fit to take over, nothing changes.
 func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration) (cluster.Failover, error) {
+	return a.switchOver(ctx, to, timeout, true)
+}
+
+func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration, withSlots bool) (cluster.Failover, error) {
 	if !a.switching.TryLock() {
 		return cluster.Failover{}, errors.New("another switchover is under way")
 	}
@@ -57,7 +61,10 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	}
 	preparing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if to, err = a.awaitSlotCopies(preparing, to); err != nil {
+	if withSlots {
+		to, err = a.awaitSlotCopies(preparing, to)
+	}
+	if err != nil {
 		return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
 	}
 	defer a.published.drain(0)

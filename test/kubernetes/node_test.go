@@ -177,7 +177,7 @@ func (n *nodes) runPod(ctx context.Context, p *pod) error {
 			}
 		}
 		select {
-		case <-ended:
+		case <-ended: //nolint:errcheck // the test counts these
 			n.restarts.Add(1)
 			_ = wait.Sleep(ctx, time.Second)
 		case <-ctx.Done():
@@ -265,7 +265,7 @@ func (n *nodes) probe(ctx context.Context, p *pod) {
 			_, err := p.exec(ctx, probe.Exec.Command...)
 			return err == nil
 		}
-		request, _ := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("http://%s:%d%s", p.addr, probe.HTTPGet.Port, probe.HTTPGet.Path), nil)
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s:%d%s", p.addr, probe.HTTPGet.Port, probe.HTTPGet.Path), nil)
 		response, err := http.DefaultClient.Do(request)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}

@@ -36,9 +36,12 @@ type rig struct {
 	probes int64 // the events that awaitConsumers has written, as writer 0
 }
 
-func start(t *testing.T, version, standbys int) *rig {
-	c := testkit.StartCluster(t, local.Options{PGBin: testkit.PGBin(t, version), Replicas: standbys, Configure: func(_ string, f *config.File) {
+func start(t *testing.T, version, standbys int, changes ...func(string, *config.File)) *rig {
+	c := testkit.StartCluster(t, local.Options{PGBin: testkit.PGBin(t, version), Replicas: standbys, Configure: func(member string, f *config.File) {
 		f.Agent.Settings = map[string]any{"wal_level": "logical", "shared_buffers": "32MB"}
+		for _, change := range changes {
+			change(member, f)
+		}
 	}})
 	pgtest.Exec(t, c.DSN(0), "create table events (id int8 primary key)", "create publication events for table events")
 	return &rig{T: t, Cluster: c}

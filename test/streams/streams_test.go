@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"holdfast/internal/config"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
@@ -118,6 +119,35 @@ func checkStream(got, committed []int64, reconnections int) error {
 		}
 	}
 	return nil
+}
+
+func TestAStandbyWithoutTheSlotIsPassedOver(t *testing.T) {
+	t.Parallel()
+	r := start(t, 18, 2, func(member string, f *config.File) {
+		f.Agent.Settings["hot_standby_feedback"] = member != "db3"
+		f.Nodes[2].Priority = new(9)
+	})
+	if r.PrimaryNode(t).Name == "db3" {
+		testkit.Must(t, r.Switchover(testkit.Context(t), "db1"))
+		r.Healthy(t)
+	}
+	pgtest.Exec(t, r.DSN(0), "select pg_create_logical_replication_slot('feed', 'test_decoding', failover => true)")
+	says := func(want string, args ...string) error {
+		if output, _ := testkit.Command(t, testkit.Binary(t), append(args, "--config", r.ConfigPath("db1"))...).CombinedOutput(); !strings.Contains(string(output), want) {
+			return errors.New(string(output))
+		}
+		return nil
+	}
+	testkit.Must(t, says("has not copied all of the logical slots feed", "switchover", "--to", "db3", "--timeout", "2s"))
+	testkit.Eventually(t, "a warning", func() error { return says("hot_standby_feedback", "status") })
+	const slots = "select slot_name from pg_replication_slots where failover and not temporary"
+	old := r.PrimaryNode(t).Name
+	r.awaitAnswer(r.Standbys(t)[0].DSN, slots, "feed")
+	testkit.Must(t, r.Hold(old))
+	r.crash()
+	if next := r.PrimaryNode(t); len(pgtest.Exec(t, next.DSN, slots)) != 1 {
+		t.Errorf("%s has won without the slot", next.Name)
+	}
 }
 
 func TestASlotThatCannotFollowIsClearlyGone(t *testing.T) {
