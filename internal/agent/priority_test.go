@@ -40,7 +40,7 @@ func TestAgentsAndReplicationOutrankClients(t *testing.T) {
 				client := int(conn.PgConn().PID())
 				var replication, own int
 				testkit.Must(t, conn.QueryRow(r.ctx(), `select coalesce((select pid from pg_stat_wal_receiver), (select pid from pg_stat_replication where sync_priority > 0)),
-					(select pid from pg_stat_activity where usename = 'holdfast_agent' and backend_type = 'client backend' order by backend_start limit 1)`).Scan(&replication, &own))
+					(select pid from pg_stat_activity where application_name = 'holdfast agent' and backend_type = 'client backend' order by backend_start limit 1)`).Scan(&replication, &own))
 				_, _, _, postmaster := niceness(t, client)
 				_, _, _, gate := niceness(t, postmaster)
 				for name, pid := range map[string]int{"agent": node.AgentPID, "gate": gate, "postmaster": postmaster, "replication": replication, "agent's backend": own} {

@@ -54,15 +54,16 @@ func awaitExit(process *os.Process) error {
 	return cmp.Or(handleErr, err)
 }
 
-// exiting reports whether the kernel has begun to take a process apart.
+// exiting reports whether the kernel has begun to take a process apart, or will as soon as that gets a core.
 func exiting(pid int) bool {
-	const flagsField, pfExiting = 6, 0x4
+	const flagsField, pendingField, pfExiting = 6, 28, 0x4
 	fields := stat(pid)
-	if len(fields) <= flagsField {
+	if len(fields) <= pendingField {
 		return false
 	}
-	flags, _ := strconv.ParseUint(fields[flagsField], 10, 64) // digits
-	return flags&pfExiting != 0
+	flags, _ := strconv.ParseUint(fields[flagsField], 10, 64)     // digits
+	pending, _ := strconv.ParseUint(fields[pendingField], 10, 64) // likewise
+	return flags&pfExiting != 0 || pending&(1<<(unix.SIGKILL-1)) != 0
 }
 
 // Child returns a process's oldest child that has such a command line, or zero.

@@ -14,16 +14,18 @@ import (
 const prioritiesInterval = 200 * time.Millisecond
 
 // The checkpointer, autovacuum and the like take the same locks as the clients' backends, so they share their class.
+// So do the backends that answer proxies: the sooner they answer, the more often they are asked.
 const urgencyQuery = `
 select json_object_agg(pid, backend_type in ('startup', 'walreceiver', 'walwriter')
-       or usesysid is not distinct from '` + engine.AgentRole + `'::regrole and application_name <> '` + rebuildName + `')
+       or usesysid is not distinct from '` + engine.AgentRole + `'::regrole
+          and (application_name = '` + agentName + `' or backend_type = 'walsender' and application_name <> '` + rebuildName + `'))
   from pg_stat_get_activity(null) where usesysid is not null or backend_type not in ('client backend', 'walsender')`
 
 // priorities is what the agent has done about the classes of its server's processes.
 type priorities struct {
 	at       time.Time
 	instance string
-	done     map[int]bool
+	done     map[int]bool // false for those that are confined until the kernel takes their class
 	warned   bool
 }
 
@@ -50,7 +52,13 @@ func (s *Server) tendPriorities(ctx context.Context, instance string) {
 		if done[pid] = true; p.done[pid] || pid != postmaster && pid != gate && !isChild(pid, postmaster) {
 			continue
 		}
-		if err := priority.Set(pid, class); errors.Is(err, priority.ErrLater) {
+		err := priority.Set(pid, class)
+		_, waited := p.done[pid]
+		waits := errors.Is(err, priority.ErrLater)
+		if waits != waited && class == priority.Ordinary {
+			priority.Confine(pid, postmaster, waits)
+		}
+		if waits {
 			done[pid], p.at = false, time.Now().Add(-prioritiesInterval/2)
 		} else if err != nil && isChild(pid, postmaster) {
 			trouble = err

@@ -98,7 +98,7 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 	p.custom = slices.Compact(slices.Sorted(slices.Values(p.custom)))
 
 	config := admin.Config.Copy()
-	config.RuntimeParams = map[string]string{"application_name": "holdfast agent"}
+	config.RuntimeParams = map[string]string{"application_name": agentName}
 	maps.Copy(config.RuntimeParams, startup)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {

@@ -20,6 +20,9 @@ import (
 	"holdfast/internal/wait"
 )
 
+// agentName is the application_name of the sessions that watch and promote a server.
+const agentName = "holdfast agent"
+
 // connConfig describes the agent's connection to a server. Its settings are
 // proof against whatever defaults the server and its databases have been given.
 func (s *Server) connConfig(addr string) (*pgx.ConnConfig, error) {
@@ -33,7 +36,7 @@ func (s *Server) connConfig(addr string) (*pgx.ConnConfig, error) {
 	}
 	config.Password = s.opts.AgentPassword
 	config = pgservices.Harden(config)
-	maps.Copy(config.RuntimeParams, map[string]string{"application_name": "holdfast agent", "log_statement": "none", "log_min_duration_statement": "-1"})
+	maps.Copy(config.RuntimeParams, map[string]string{"application_name": agentName, "log_statement": "none", "log_min_duration_statement": "-1"})
 	if s.tools.version >= pgservices.FirstWithLoginTriggers {
 		pgservices.HardenRecent(config)
 	}

@@ -93,6 +93,18 @@ func Set(pid int, class Class) error {
 	return err
 }
 
+// Confine keeps a process that has got ErrLater off one of its parent's cores, if there are several. With false it ends that.
+func Confine(pid, parent int, confined bool) {
+	var cores unix.CPUSet
+	if unix.SchedGetaffinity(parent, &cores) != nil {
+		return
+	}
+	for core, all := 0, cores.Count(); confined && all > 1 && cores.Count() == all; core++ {
+		cores.Clear(core)
+	}
+	_ = unix.SchedSetaffinity(pid, &cores) // it may have ended
+}
+
 // KeepFromChildren has those of a raised process begin at nice 0.
 func KeepFromChildren(pid int) error {
 	if agent := own.Load(); agent != nil && agent.mayRaise {
