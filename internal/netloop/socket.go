@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"holdfast/internal/retransmit"
 	"holdfast/internal/tlsrecord"
 )
 
@@ -46,7 +47,7 @@ type socket struct {
 // Dial opens a connection that a Loop can adopt. The loop ends it if the
 // server's host stops acknowledging for 5 seconds.
 func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAliveConfig: serverKeepAlive}
+	dialer := net.Dialer{KeepAliveConfig: serverKeepAlive, Control: retransmit.Control}
 	c, err := dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,7 @@ type Backend struct {
 	types         []byte // of the statement being described
 	status        byte
 	paused        bool
+	heard         bool // since the last sweep
 	warned        bool // that another process has crashed
 	cancels       int  // on their way to it; until they land it gets nothing new
 	portalLeft    bool // the proxy's own portal may still be open
@@ -183,7 +184,7 @@ func (b *Backend) Closed() {
 
 // Receive takes input from the server.
 func (b *Backend) Receive(p []byte) {
-	if b.r.now = b.r.world.Now(); b.life.awaited {
+	if b.r.now, b.heard = b.r.world.Now(), true; b.life.awaited {
 		b.life.noteLateWords(p)
 	} else if !b.withhold(p) {
 		b.read(p)

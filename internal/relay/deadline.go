@@ -45,8 +45,11 @@ func (s *Session) noteMessage(kind byte) {
 	}
 }
 
-// end follows a request.
-func (p *preamble) end() {
+// end follows a request that took that long. One that ran nothing has waited for all of it, if only behind a slow commit. A longer time was a lock's.
+func (p *preamble) end(took, longest time.Duration) {
+	if took-p.waiting < longest {
+		p.waiting = max(p.waiting, took)
+	}
 	if p.whole {
 		p.waiting = 0
 	}
@@ -83,12 +86,22 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 		w.waits.queued = min(w.waits.queued+elapsed, now-w.began)
 	}
 	if !s.r.serving() { // an outage counts from its start, wherever the request was then
-		start := max(s.r.frontier.KeptUp(), w.began)
+		start := s.outageStart()
 		elapsed = max(now-max(start, w.waits.upTo), now-start-w.waits.total)
 	}
 	w.waits.total, w.waits.upTo = min(w.waits.total+elapsed, now-w.began), now
 	s.preamble.waiting = w.waits.total
 	return s.waitedSoFar()
+}
+
+// outageStart is from when an outage counts against the request. A primary is often slow before it fails, so a long outage
+// takes in the time that the request had been running. A short one does not, and nor does any for a statement that is long by itself.
+func (s *Session) outageStart() time.Duration {
+	r, began := s.r, s.w.began
+	if start := r.frontier.KeptUp(); r.now-start < 2*r.longWait() || start-began >= r.cfg.Hold/2 {
+		return max(start, began)
+	}
+	return began
 }
 
 // waitedSoFar is the total for the present request.
@@ -151,7 +164,7 @@ func (s *Session) awaitedInOutage() bool {
 // leaves the last tenth of its time for a verdict, but first gives a lease that has only lapsed a moment.
 func (s *Session) givesUpReplyAt() time.Duration {
 	r, w := s.r, s.w
-	start, left := max(r.frontier.KeptUp(), w.began, w.waits.upTo), r.holdLimit()-s.waitedSoFar()
+	start, left := max(s.outageStart(), w.waits.upTo), r.holdLimit()-s.waitedSoFar()
 	return max(start+left-r.cfg.Hold/10, r.frontier.Heard()+r.cfg.Hold/25)
 }
 

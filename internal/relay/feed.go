@@ -47,7 +47,7 @@ func (f *Feed) Receive(p []byte) {
 		f.in = f.in[:copy(f.in, f.in[n:])]
 		wasServing, catalog, demand := r.serving(), r.frontier.Latest.Catalog, r.frontier.Latest.Demand
 		leaseEnd := r.frontier.Heard() + r.frontier.Latest.Lease
-		if r.frontier.Answer(r.now, &f.answer, r.view.Epoch) {
+		if r.reaches.leaveOut(&f.answer); r.frontier.Answer(r.now, &f.answer, r.view.Epoch) {
 			if f.answer.Catalog != catalog {
 				r.catalogMoved(catalog, leaseEnd)
 			}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/effects"
@@ -68,7 +69,7 @@ func (s *Session) boundAlias() string {
 // keepPlace notes the end of a request, before readyAt does.
 func (s *Session) keepPlace() {
 	r, w := s.r, s.w
-	s.preamble.end()
+	s.preamble.end(r.now-cmp.Or(w.began, r.now), r.cfg.Hold/2)
 	if s.place = r.sched.Place(w.began, s.place, s.readyAt); w.servedFor == w.began && w.request.Line == &s.class.Primary {
 		s.place = pool.AfterTurn(s.place, r.now)
 	}

@@ -62,6 +62,8 @@ type World interface {
 	DialFrontier(f *Feed, v control.View)
 	// DialVoter connects to a node's agent for rounds, then calls the voter's Connected or Closed.
 	DialVoter(to *Voter, v control.View, node string)
+	// Reach tells whether a node's host answers a connection to its server, within about half a second.
+	Reach(node control.Node, done func(reached bool))
 	Catalogs
 	// Analyze gives nil if the analysis has panicked.
 	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
@@ -125,6 +127,7 @@ type Relay struct {
 	feed     *Feed
 	redial   time.Duration // when the feed may be dialled again
 	rounds   rounds
+	reaches  reaches
 
 	sessions  map[control.CancelKey]*Session
 	classes   map[classKey]*class
@@ -331,6 +334,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	}
 	r.tendTimeline()
 	r.tendVoters()
+	r.tendReach()
 	r.fenceLeftovers()
 	r.pingHolders()
 	r.stopWastedReads()

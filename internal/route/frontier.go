@@ -31,6 +31,7 @@ type Frontier struct {
 	Latest control.Frontier
 
 	leaseEnd time.Duration
+	outage   outage
 	moved    time.Duration // when Fresh last changed
 	used     time.Duration // when a ticket was last taken, roughly
 	heard    time.Duration // when the latest answer was asked for
@@ -120,6 +121,9 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 	}
 	f.answered, f.heard = f.replied, f.sentAt[f.replied%history]
 	f.roundTrip += (min(now-f.heard, 2*f.roundTrip+overlapGap) - f.roundTrip) / 16 // one stall says little
+	if !f.Live(now) {
+		f.noteLapse(now)
+	}
 	if f.leaseEnd = f.heard + a.Lease; a.Fresh != f.Latest.Fresh {
 		f.moved = f.heard
 	}
@@ -169,10 +173,6 @@ func (f *Frontier) RoundTrip() time.Duration { return f.roundTrip }
 
 // Heard returns when the primary was last known to be serving.
 func (f *Frontier) Heard() time.Duration { return f.heard }
-
-// KeptUp returns when commits were last known to be going through. A primary whose
-// standbys have stopped goes on serving for a while, and its commits wait meanwhile.
-func (f *Frontier) KeptUp() time.Duration { return f.keptUp }
 
 // Advanced returns when the quorum was last known to be making progress.
 func (f *Frontier) Advanced() time.Duration { return f.advanced }

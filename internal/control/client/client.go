@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/retransmit"
 	"holdfast/internal/wait"
 )
 
@@ -81,7 +82,7 @@ func New(cfg control.ClientConfig) (*Client, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	c := &Client{cfg: cfg, id: rand.Text(), origin: time.Now(), tls: secure, links: map[string]*link{}, expected: expected}
 	c.http = &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: control.SilenceLimit}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: control.SilenceLimit, Control: retransmit.Control}).DialContext,
 		TLSClientConfig:     secure.Clone(),
 		TLSHandshakeTimeout: control.SilenceLimit,
 		// A failover brings hundreds of calls at once, and they must not each shake hands.

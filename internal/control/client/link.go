@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/retransmit"
 )
 
 const (
@@ -73,7 +74,7 @@ func (l *link) run(ctx context.Context) {
 func (l *link) converse(ctx context.Context) (heard bool, err error) {
 	c := l.client
 	query := url.Values{"id": {c.id}, "name": {c.cfg.Name}, "zone": {c.cfg.Zone}, "replaces": {c.replaces}}
-	conn, err := control.OpenStream(ctx, (&net.Dialer{}).DialContext, c.tls, l.addr, control.PathLink+"?"+query.Encode())
+	conn, err := control.OpenStream(ctx, (&net.Dialer{Control: retransmit.Control}).DialContext, c.tls, l.addr, control.PathLink+"?"+query.Encode())
 	if err != nil {
 		return false, err
 	}
