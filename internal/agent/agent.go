@@ -104,6 +104,7 @@ func (a *Agent) prepare() (err error) {
 		MaxConnections: a.cfg.Backends, Settings: a.cfg.Settings, BinDir: a.cfg.PGBin, RunAs: a.cfg.RunAs,
 		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, ForReports: a.cfg.self().NoReads, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
 		Peers: a.peerServers, Leader: func() *cluster.Heartbeat { return a.published.snapshot().Leader },
+		WantsCauses: func() bool { return a.published.snapshot().WantsCauses },
 		SharesFiles: func() bool { return a.published.snapshot().SharesFiles },
 		Record:      a.published.record, Members: a.published.members, Changed: a.observeNow, Exited: func() { go a.post((*cluster.Node).Exited) },
 	})

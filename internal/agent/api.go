@@ -17,6 +17,7 @@ import (
 	"holdfast/internal/httpjson"
 	"holdfast/internal/login"
 	"holdfast/internal/rawio"
+	"holdfast/internal/retransmit"
 	"holdfast/internal/wait"
 )
 
@@ -40,7 +41,7 @@ type request struct {
 
 // serve answers other agents and tools, which must hold the secret, and proxies.
 func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
-	listener, err := net.Listen("tcp", a.cfg.listenAddr(a.cfg.self().AgentAddr))
+	listener, err := (&net.ListenConfig{Control: retransmit.Control}).Listen(ctx, "tcp", a.cfg.listenAddr(a.cfg.self().AgentAddr))
 	if err != nil {
 		return nil, err
 	}

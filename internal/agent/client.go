@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/httpjson"
+	"holdfast/internal/retransmit"
 	"holdfast/internal/wait"
 )
 
@@ -57,7 +58,7 @@ func newClient(agents []string, identity *control.Identity, routes map[string]st
 }
 
 func (c *Client) dial(ctx context.Context, network, addr string) (*tls.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: c.tls}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout, Control: retransmit.Control}, Config: c.tls}
 	conn, err := dialer.DialContext(ctx, network, cmp.Or(c.routes[addr], addr))
 	if err != nil {
 		return nil, err

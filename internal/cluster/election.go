@@ -58,7 +58,7 @@ func (n *Node) offerVote() {
 	if w.caller == "" {
 		return
 	}
-	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted), Odd: s.odd, Jammed: s.jammed, Uptime: n.uptime()}
+	vote := Vote{Run: s.run, LeaseLeft: n.until(w.granted), Odd: s.odd, Jammed: s.jammed, SlowDisk: n.diskSlowFor() >= slowWait, Uptime: n.uptime()}
 	if s.op == nil && s.state == settled && !s.foreign {
 		vote.Ballot, vote.Settled = n.ballot(), s.settled
 	} else if s.op == nil && (s.state == blank || s.state == damaged) || s.spared != 0 && !s.runs() || n.ballot().Bound != (Position{}) {
@@ -203,6 +203,7 @@ func (n *Node) appoint(candidates []string) {
 	// Once it has won, nobody's files can show what a crashed primary's lack.
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].mayLackLog() })
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].LacksSlots && name != n.watch.prefer })
+	heirs = spare(heirs, func(name string) bool { return e.votes[name].SlowDisk && name != n.watch.prefer })
 	isHeir := func(name string) bool { return slices.Contains(heirs, name) }
 	merit := func(name string) int {
 		member, _ := e.record.Member(name)

@@ -188,6 +188,9 @@ type Status struct {
 	Delayed   bool // standby only: it has been told to replay late
 	Waiting   bool // standby only: it does not stream, and has log whose time has not come
 	Locked    bool // standby only: a read may wait there for a transaction that died with an earlier primary
+	Syncing   bool // primary only: a process is in a write or a sync of the log, and Flushed has not moved since the last Status
+	// Busy says that the log waits for a processor, a checkpoint or a disk that has much to do. See Snapshot.WantsCauses.
+	Busy bool
 	// Unwritten is how long a trial write to the tables' disks has been under way.
 	Unwritten time.Duration
 	// Senders is how far each standby that streams from a primary has flushed. It speaks for those that take no connections.

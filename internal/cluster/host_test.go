@@ -46,7 +46,10 @@ type host struct {
 	expected   uint64 // the epoch of its last OpExpect
 	restsUntil time.Time
 	frozen     bool
+	testedAt   time.Duration // when the last test of its disk ends
 	stalled    bool          // its disk takes no write
+	slowBy     time.Duration // how long a test of that disk takes, even while it is stalled
+	busy       bool          // see Status.Busy
 	jammedAt   time.Duration // since when its tables' disk has taken no write; zero if it does
 	stirring   bool          // its server says that it is getting on with a large record
 	unheard    bool          // its server's log reaches no standby, and they do not notice
@@ -191,6 +194,7 @@ func (h *host) observe(node *cluster.Node) {
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
 		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0, Stirring: h.stirring,
 	}
+	status.Syncing, status.Busy = status.Flushing, h.busy
 	if h.jammedAt != 0 {
 		status.Unwritten = h.w.now - h.jammedAt
 	}
@@ -254,8 +258,9 @@ func (h *host) post(node *cluster.Node, event func(*cluster.Node, time.Time) clu
 			h.op = out.Op.ID
 			h.schedule(node, *out.Op, w.delay(30*ms))
 		}
-		if began := h.clock(); out.TestDisk && !h.stalled {
-			w.after(w.delay(5*ms), func() {
+		if began := h.clock(); out.TestDisk && (!h.stalled || h.slowBy > 0) && w.now >= h.testedAt {
+			h.testedAt = w.now + h.slowBy
+			w.after(h.slowBy+w.delay(5*ms), func() {
 				h.post(node, func(n *cluster.Node, now time.Time) cluster.Output { return n.DiskWorks(now, began) })
 			})
 		}

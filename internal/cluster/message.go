@@ -42,10 +42,13 @@ type Heartbeat struct {
 	Starved bool
 	// Restarts says that the silence after this may last for RestartGrace.
 	Restarts bool `json:",omitempty"`
-	// Stall says why commits have stood still for a while, and asks the standbys
+	// Stall says why commits have stood still for a while or been slow, and asks the standbys
 	// whether they are Fit. With Replace, those that are should take over.
 	Stall   string `json:",omitempty"`
 	Replace bool   `json:",omitempty"`
+	Lags    bool   `json:",omitempty"` // the standby has not flushed what it was sent, and should test its disk
+	// Lapsed is how long the primary has lately been cut off from its quorum. That counts towards its next silence.
+	Lapsed time.Duration `json:",omitempty"`
 	// Leave is the Plea that has been granted. Discard lets a standby that cannot follow
 	// be rebuilt without that, because the epoch cannot open without it. See Upstream.Keep.
 	Leave   uint64 `json:",omitempty"`
@@ -88,6 +91,9 @@ type Report struct {
 	Fit        bool   `json:",omitempty"` // it could take over from a stalled primary
 	Promotable bool   `json:",omitempty"` // for operators, like the next
 	Obstacle   string `json:",omitempty"` // why it is not
+
+	Quick    time.Duration `json:",omitempty"` // if Fit and streaming: the longest that its own disk or receiver has lately taken
+	SlowDisk bool          `json:",omitempty"` // and has been for a while
 
 	Settings Settings      `json:",omitzero"`
 	Uptime   time.Duration `json:",omitempty"` // since it caught up
@@ -135,6 +141,7 @@ type Vote struct {
 	LeaseLeft time.Duration // of any lease that the sender has granted
 	Odd       bool          `json:",omitempty"` // it is delayed, or its settings are not the primary's
 	Jammed    bool          `json:",omitempty"` // a disk with its tables has stalled, so its promotion would hang
+	SlowDisk  bool          `json:",omitempty"` // its promotion would take seconds
 	Uptime    time.Duration `json:",omitempty"` // as in a Report
 }
 

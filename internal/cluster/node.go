@@ -91,6 +91,7 @@ type Node struct {
 	updateAt time.Time // the earliest time for the next
 
 	server   server
+	disk     diskSpeed
 	watch    watch
 	bid      bid
 	election *election // while this node has claimed the promised epoch and gathers votes
@@ -144,6 +145,7 @@ func (n *Node) step(now time.Time, event func()) Output {
 		n.note("this agent did not run for %s", pause.Round(time.Millisecond))
 		n.watch.heard, n.server.answered = now, now
 	}
+	n.notePause(now)
 	n.now = now
 	event()
 	for again := true; again; again = n.deliverOwn() {
@@ -170,6 +172,7 @@ func (n *Node) advance() {
 		n.resign(why)
 	}
 	n.tendServer()
+	defer n.tendDisk()
 	if !n.informed || n.removed() {
 		return
 	}

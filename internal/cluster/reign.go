@@ -26,6 +26,7 @@ type reign struct {
 	flushed     progress
 	stall       string // see Heartbeat.Stall
 	brake       brake
+	speed       logSpeed
 	restarts    bool // see Heartbeat.Restarts
 }
 
@@ -168,6 +169,10 @@ func (n *Node) lead() {
 		n.abdicate()
 		return
 	}
+	stall := r.stall
+	if slow, fails := n.judgeSpeed(); !replace && (fails || stall == "") {
+		stall, replace = slow, fails
+	}
 	for _, member := range n.record.Members {
 		if member.Name == n.name() {
 			continue
@@ -179,8 +184,9 @@ func (n *Node) lead() {
 			Open:     r.appointed == nil,
 			Starved:  n.since(r.leasedAt) > n.cfg.Patience()/2,
 			Restarts: r.restarts,
-			Stall:    r.stall,
+			Stall:    stall,
 			Replace:  replace,
+			Lapsed:   n.lapsed(),
 			Leave:    n.leaveFor(member.Name),
 			Discard:  slices.Contains(needed, member.Name),
 			Oldest:   n.server.status.Oldest,
@@ -189,6 +195,7 @@ func (n *Node) lead() {
 			Successor: n.successor,
 		}
 		_, beat.Streams = n.server.status.Senders[member.Name]
+		beat.Lags = beat.Streams && r.standby(member.Name).received.still >= slowWait
 		if r.history == nil {
 			beat.Fork = n.server.settled.Position.LSN
 		}

@@ -98,11 +98,8 @@ func TestNoNeedlessFailover(t *testing.T) {
 				w.after(3*failureTimeout+w.upTo(100*ms), h.thaw)
 			}
 		},
-		"the primary's disk stalls twice, with a moment of work between": func(w *world, p *host, _ []*host) {
-			p.stalled = true
-			w.after(stallTimeout*9/10-100*ms, func() { p.stalled = false })
-			w.after(stallTimeout*9/10, func() { p.stalled = true })
-			w.after(stallTimeout*18/10, func() { p.stalled = false })
+		"the primary's disk stalls twice, with seconds of work between": func(w *world, p *host, _ []*host) {
+			w.after(7500*ms, w.stutter(stallTimeout*9/10-100*ms, 2300*ms, func(on bool) { p.stalled = on }))
 		},
 		"every disk stalls, and the primary's is the last to recover": func(w *world, p *host, standbys []*host) {
 			for i, h := range append(standbys, p) {

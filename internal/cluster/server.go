@@ -229,6 +229,7 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		s.jammed = status.Unwritten >= n.cfg.stallTimeout()
 		if s.state == following {
 			s.odd = status.Delayed || status.Settings.Differ
+			n.observeReceiver(status)
 		}
 		if streams {
 			s.streamed, s.stuck, s.failures, s.problem = now, 0, 0, ""
@@ -236,6 +237,7 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		if r := n.reign; r != nil && r.history != nil {
 			s.failures, s.problem = 0, ""
 			r.flushed.observe(now, status.Flushed.LSN, status.Flushing && !status.Stirring)
+			n.observeSpeed(status)
 			for name, standby := range r.standbys {
 				standby.catchUp.observe(asked, *status)
 				standby.holding.pleaded.observe(asked, *status)

@@ -53,6 +53,14 @@ var faults = []fault{
 		h.stalled = true
 		return func() { w.after(w.upTo(8*time.Second), func() { h.stalled = false }) }
 	}},
+	{"slow the disk", func(w *world, h *host) func() {
+		end := h.slowDisk(300*ms + w.upTo(time.Second))
+		return func() { w.after(w.upTo(5*time.Second), end) }
+	}},
+	{"flap", func(w *world, h *host) func() {
+		end := w.stutter(300*ms+w.upTo(600*ms), 200*ms+w.upTo(700*ms), h.isolate)
+		return func() { w.after(w.upTo(3*time.Second), end) }
+	}},
 	{"cut replication", func(w *world, h *host) func() {
 		h.unheard = true
 		return func() { w.after(w.upTo(8*time.Second), func() { h.unheard = false }) }

@@ -27,6 +27,8 @@ type Snapshot struct {
 	Leader *Heartbeat
 	// SharesFiles says that two members have the same Config.Host. A node knows that from its appointment on.
 	SharesFiles bool
+	// WantsCauses says that replication has been slow, so that Status.Busy is worth its cost.
+	WantsCauses bool
 
 	// The rest is set only on the primary of Record.Epoch.
 
@@ -50,7 +52,7 @@ func (n *Node) Snapshot() Snapshot {
 	if n.reign != nil && n.record.Epoch == n.promised {
 		s.Follows = n.reign.follows
 	}
-	s.SharesFiles = n.reign != nil && n.sharesFiles()
+	s.SharesFiles, s.WantsCauses = n.reign != nil && n.sharesFiles(), n.wantsCauses()
 	if !n.isOpen() {
 		if beat := n.upstream(); beat != nil && beat.Open && (n.server.following == n.promised || !s.Runs) {
 			s.Leader = beat
@@ -121,6 +123,9 @@ func (n *Node) report() Report {
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.Patience()
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
 		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)
+	}
+	if r.Quick, r.SlowDisk = n.quick(), n.diskSlowFor() >= n.cfg.Patience(); r.SlowDisk {
+		r.Warning = cmp.Or(r.Warning, "the disk of its log is slow")
 	}
 	if s.status.Delayed {
 		r.Warning = n.delayWarning()

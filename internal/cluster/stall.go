@@ -9,7 +9,7 @@ import (
 // log does not reach the standbys. It only says so. Its standbys replace it, by
 // the usual election, and so only if they and the store are able to.
 //
-// Overload slows the log but does not stop it, so nothing here looks at rates.
+// Overload slows the log but does not stop it, so nothing here looks at rates. slow.go does.
 
 // stallTimeout is how long the log must stand still. A busy disk pauses for
 // longer than a heartbeat does.
@@ -85,11 +85,6 @@ func (n *Node) judgeStall() (replace bool) {
 		return n.since(s.heard) < n.cfg.Lease && !s.fitSince.IsZero() && n.since(s.fitSince) >= n.cfg.Patience()
 	}
 	return n.stalledFor(n.cfg.stallTimeout()) != "" && count(without(r.voters, n.name()), fit) >= Majority(len(r.voters))
-}
-
-// DiskWorks answers Output.TestDisk: a write that began at that time is durable.
-func (n *Node) DiskWorks(now, began time.Time) Output {
-	return n.step(now, func() { n.server.diskWorked = began })
 }
 
 // fit reports whether this standby could do better than a stalled primary, and

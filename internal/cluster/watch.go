@@ -127,6 +127,8 @@ func (n *Node) watchLeader() {
 		n.suspect(n.name() + " has restarted")
 	case n.since(w.heard) >= n.allowedSilence():
 		n.suspect(cmp.Or(w.leader, "the primary") + " is silent")
+	case n.flapsAgain():
+		n.suspect(slowNetwork(w.leader))
 	}
 	if w.reason == "" {
 		if leader, ok := n.record.Member(w.leader); ok && n.leaderIsLate() && n.due(&w.probeAt, pollInterval) {

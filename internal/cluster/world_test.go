@@ -36,6 +36,7 @@ type world struct {
 	cut      map[[2]*host]bool // from, to
 	lossy    bool              // messages are also lost, repeated and held up at random
 	record   cluster.Record
+	writeGap time.Duration // the least between commits
 	noStore  bool
 	embedded bool // see embeddedStore
 
@@ -246,7 +247,7 @@ func (w *world) replicate() {
 			w.acknowledged, s.waiting = append(w.acknowledged, s.waiting[0]), s.waiting[1:]
 		}
 		if s.announced && !h.stalled && w.now >= s.writeAt && w.chance(0.4) {
-			s.waiting, s.writeAt = append(s.waiting, h.append(s.epoch)), w.now+s.brake
+			s.waiting, s.writeAt = append(s.waiting, h.append(s.epoch)), w.now+max(s.brake, w.writeGap)
 		}
 	}
 	for _, h := range w.hosts {

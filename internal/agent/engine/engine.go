@@ -45,6 +45,8 @@ type Options struct {
 	Peers func() []string
 	// SharesFiles is cluster.Snapshot.SharesFiles.
 	SharesFiles func() bool
+	// WantsCauses is cluster.Snapshot.WantsCauses.
+	WantsCauses func() bool
 	// Leader is cluster.Snapshot.Leader.
 	Leader func() *cluster.Heartbeat
 	// Carry waits until the primary's settings, with a change that is proposed, would survive any failover.

@@ -68,6 +68,7 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		},
 		SharesFiles: func() bool { return false },
 		Members:     func() []string { return *n.members.Load() },
+		WantsCauses: func() bool { return false },
 		Peers:       func() []string { return *n.peers.Load() }, Leader: func() *cluster.Heartbeat { return n.beats.Load().Load() }, Changed: func() {},
 		Log: slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
 	}

@@ -38,15 +38,17 @@ type Server struct {
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status session
-	flusher     flusher      // belongs to Status
-	slots       slotKeeper   // likewise
-	stamper     stamper      // likewise
-	oldLocks    oldLocks     // likewise
-	copies      copyKeeper   // likewise
-	unshared    sharingWatch // likewise
-	priorities  priorities   // likewise
-	unpausedAt  time.Time    // likewise: when replay was last seen not to be paused
-	restoring   atomic.Bool  // see restoreDatabase
+	flusher     flusher       // belongs to Status
+	logDevice   engine.Device // likewise
+	hastened    int           // likewise: see hastenRetransmits
+	slots       slotKeeper    // likewise
+	stamper     stamper       // likewise
+	oldLocks    oldLocks      // likewise
+	copies      copyKeeper    // likewise
+	unshared    sharingWatch  // likewise
+	priorities  priorities    // likewise
+	unpausedAt  time.Time     // likewise: when replay was last seen not to be paused
+	restoring   atomic.Bool   // see restoreDatabase
 
 	spares chan *pgx.Conn // see Rehearse
 	hold   replayHold

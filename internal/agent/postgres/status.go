@@ -79,6 +79,9 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	if !standby && status.Flushed.LSN != s.flusher.at {
 		s.process.Hurry()
 	}
+	if err := s.findCauses(ctx, &status, standby, unflushed); err != nil {
+		return status, err
+	}
 	if !standby {
 		status.Flushed.Epoch, status.Flushing = epoch, s.awaitsFlush(status.Flushed.LSN, unflushed)
 	}
@@ -98,6 +101,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		go s.doChores(paused)
 	}
 	s.tendPriorities(ctx, instance)
+	s.hastenRetransmits()
 	s.tendSlots(ctx, instance)
 	s.tendSubscriptions(instance, subscribed, standby)
 	if !exists(s.unfinishedPath()) {

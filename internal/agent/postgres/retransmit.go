@@ -1,0 +1,15 @@
+package postgres
+
+import "holdfast/internal/retransmit"
+
+// hastenRetransmits acts once on each postmaster, whose connections take their options from its listening sockets.
+func (s *Server) hastenRetransmits() {
+	postmaster := s.process.PID()
+	if postmaster == 0 || postmaster == s.hastened {
+		return
+	}
+	s.hastened = postmaster
+	if err := retransmit.InProcess(postmaster); err != nil {
+		s.opts.Log.Info("the server keeps TCP's own backoff, so a link that flaps will cost longer waits", "reason", err)
+	}
+}
