@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"holdfast/internal/drill/fault"
@@ -108,7 +107,7 @@ func (d *Local) Run(ctx context.Context) (*history.Record, error) {
 	return d.Exercise(ctx, cluster, sandbox)
 }
 
-// mountDisks gives each node a disk of its own, if a fault is going to fill one.
+// mountDisks gives each node a disk of its own, if a fault needs that.
 // Those disks are in memory, where fsync is free, so other drills do without.
 func (d *Local) mountDisks(sandbox *fault.Sandbox) (unmount func(), err error) {
 	var mounted []string
@@ -117,7 +116,7 @@ func (d *Local) mountDisks(sandbox *fault.Sandbox) (unmount func(), err error) {
 			_ = sandbox.UnmountDisk(dir) // it goes with this process anyway
 		}
 	}
-	if !slices.ContainsFunc(d.Faults, func(f fault.Fault) bool { return strings.HasPrefix(f.Name, "full-") }) {
+	if !slices.ContainsFunc(d.Faults, func(f fault.Fault) bool { return f.OwnDisks }) {
 		return unmount, nil
 	}
 	for n := range d.Cluster.Replicas + 1 {

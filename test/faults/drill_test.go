@@ -60,17 +60,19 @@ func runDrill(t *testing.T, version int, args ...string) *report.Report {
 	return r
 }
 
+const slowPrimary = "slow-primary-disk,slow-replication"
+
 // What clients may be told, beyond what the promises themselves allow.
 var (
 	// unnoticed faults cause no failover, and no error for an autocommit read.
-	unnoticed = []string{"replica", "proxy", "lose-etcd-quorum", "isolate-replica", "strand-replica", "add-standby"}
+	unnoticed = []string{"replica", "proxy", "lose-etcd-quorum", "isolate-replica", "strand-replica", "add-standby", "slow-replica-disk", "hide-replica", "flap-replica"}
 	// decided faults end in a failover that leaves no commit in doubt and no
 	// statement refused.
 	decided = []string{
 		"crash-primary", "crash-postmaster", "crash-backend", "stop-primary-server", "kill-primary-host", "restart-primary",
 		"freeze-primary-host", "freeze-primary-server", "freeze-primary-agent", "isolate-primary", "mute-primary", "deafen-primary",
 		"depose-primary", "lose-tail", "lose-tail-after-reconnect", "crash-primary-while-lagging", "crash-primary-during-long-query", "switchover",
-		"kill-agent-and-postmaster", "orphan-unreplicated-commits", "stall-primary-disk", "cut-replication", tailFaults,
+		"kill-agent-and-postmaster", "orphan-unreplicated-commits", "stall-primary-disk", "cut-replication", tailFaults, slowPrimary,
 	}
 )
 
@@ -89,6 +91,8 @@ func checkImpact(t *testing.T, f report.Fault) {
 		t.Errorf("%s ended %d sessions", f.Name, f.DroppedWithState)
 	case among(t, f.Name, decided) && (f.Failovers == 0 || f.ReadErrors+f.Errors["08007"]+f.Errors["57P03"] > 0):
 		t.Errorf("%s caused %d failovers, and the errors %v (%d for readers)", f.Name, f.Failovers, f.Errors, f.ReadErrors)
+	case f.Name == "hide-replica" && f.LongestWait >= 5000: // when TCP gives up
+		t.Errorf("a replica that could not be reached cost %v", f.LongestWait)
 	case f.Name == "switchover" && len(f.Errors) > 0:
 		t.Errorf("a switchover gave clients the errors %v", f.Errors)
 	}
@@ -113,6 +117,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		{"disk", 15, 2, 100, "disk"},
 		{"primary", 18, 2, 100, "primary,etcd"},
 		{"others", 15, 2, 50, "replica,proxy"},
+		{"slow primary", 15, 2, 50, slowPrimary + ",crash-beside-slow-disk,crash-with-slow-disks"},
+		{"slow links", 18, 2, 50, "slow-replica-disk,hide-replica,flap-primary,flap-replica,flap-proxy"},
 		{"keeper", 18, 2, 50, fault.KeeperGroup},
 		{"wide", 18, 6, 300, core + ",lose-tail-after-reconnect"},
 		{"builtin", builtin, 2, 300, core + ",lag-replica,empty-replica-disk,switchover"},

@@ -21,6 +21,8 @@ type Fault struct {
 	// Sandboxed says that it filters packets or mounts a disk, and so must run
 	// inside the sandbox.
 	Sandboxed bool
+	// OwnDisks says that each node needs a disk to itself, to be filled or to have no other load.
+	OwnDisks bool
 	// Postgres says that it cannot be played on the built-in database.
 	Postgres bool
 	// strike does the damage, and returns when it should be mended.
@@ -33,7 +35,7 @@ func Catalog() []Fault {
 		group("primary", false, primaryFaults), group("replica", false, replicaFaults), group("proxy", false, proxyFaults),
 		group("etcd", false, etcdFaults), group("double", false, doubleFaults), group("disk", false, diskFaults),
 		group("planned", false, plannedFaults), group("network", true, networkFaults), group("tail", true, tailFaults),
-		group(KeeperGroup, false, keeperFaults), group(HazardGroup, false, hazardFaults), group(ZoneGroup, false, zoneFaults),
+		group(KeeperGroup, false, keeperFaults), group(HazardGroup, false, hazardFaults), group(ZoneGroup, false, zoneFaults), group("slow", false, slowFaults),
 	)
 }
 
@@ -288,11 +290,11 @@ var diskFaults = []Fault{
 		s.stallLog(s.primary())
 		s.awaitFailover()
 	}},
-	{Name: "full-primary-disk", About: "the primary's disk is full for 3 s", Sandboxed: true, strike: func(s *Stage) {
+	{Name: "full-primary-disk", About: "the primary's disk is full for 3 s", Sandboxed: true, OwnDisks: true, strike: func(s *Stage) {
 		s.fill(s.primary())
 		s.sleep(3 * time.Second)
 	}},
-	{Name: "full-replica-disk", About: "a replica's disk is full across a crash of the primary", Sandboxed: true, strike: func(s *Stage) {
+	{Name: "full-replica-disk", About: "a replica's disk is full across a crash of the primary", Sandboxed: true, OwnDisks: true, strike: func(s *Stage) {
 		s.fill(s.replica())
 		s.sleep(time.Second)
 		s.signal(syscall.SIGKILL, s.server(s.primary()))
