@@ -1,6 +1,7 @@
 package retransmit
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -26,7 +27,7 @@ func InProcess(pid int) error {
 		if fd, failure := unix.PidfdGetfd(process, number, 0); failure == nil {
 			Promptly(fd)
 			unix.Close(fd)
-		} else if failure != unix.EBADF { //nolint:errorlint // a bare errno
+		} else if !errors.Is(failure, unix.EBADF) {
 			return os.NewSyscallError("pidfd_getfd", failure)
 		}
 	}
