@@ -1,7 +1,7 @@
 # Advisory locks and listeners across a failover
 
 **Decision.** A session's advisory locks are taken again at the start of the next epoch, and a hub listens again, if the WAL and the new primary's
-agent prove that nothing came between. Whatever is not proven gets 08006, as all of it did before. For locks this is [off by default](#why-it-is-off) (`proxy.retake_locks`).
+agent prove that nothing came between. Whatever is not proven gets 08006, as all of it did before. For locks that includes [a backend whose end nobody saw](#why-unproven-ends-are-off), unless `proxy.retake_unproven_locks` is on.
 
 ## The problem
 
@@ -61,16 +61,25 @@ No record of that exists anywhere, and no data shows it.
 
 Proxies wait at the gate. For direct connections the agent first listed its server's sessions and counted its logins, which was wrong both ways. It now [holds the locks itself](direct-connections.md#advisory-locks) from before the promotion.
 
-## Why it is off
+## Why unproven ends are off
 
-`proxy.retake_locks` rescues MediaWiki's transactions, but it is not yet safe:
+We looked for a way to close the gap above, and found none that is cheap. All were only argued.
 
-- The proof has the gap above: a lock that is had without a write after a silent cut.
-- Mutants of its safety rules were drafted and never run, so we do not know that the tests would notice a broken rule.
-- With contests for locks in the simulation's random mix, seeds 156, 262 and 394 failed. We have not found why, and the mix has no such contests now.
+| Option | Result |
+|---|---|
+| The tombstone, or the agent's lock on the backend's temporary schema, which its exit waits for | A backend must be prepared outside a block, and MediaWiki takes its locks within one. The schema shows in `current_schemas` |
+| A second backend that waits for each lock | It doubles the holders' backends, and keeps other shared takers out |
+| The log's gate holds a backend that has lost its client | An idle one that reads a plain end of input logs nothing |
+| The old primary's agent logs each backend's exit | It narrows the gap to a millisecond, and does not close it |
+| **Go by how the connection ended** | Exact where the host outlives the server. It cannot cover a silent host |
 
-With it off, a holder ends with 08006, and taking a lock writes no WAL message and waits for no standby. The proxy still lists the locks, so a session that only waits for one, or has freed all of its own, goes on.
-A proxy that has it off is therefore like a direct connection to the others' search of the WAL: its lock shows only if the transaction that took it also wrote. So it must be on in all or in none.
+A backend that ends by itself sends a FATAL first. The exceptions are one that has lost its client, one that is blocked in a write, and one in a commit's wait, which sends a warning.
+So an orderly close with little output and no such word means a kill, after which no lock is ever freed. A relay can close a connection too, so the server must see the proxy's own address and port.
+A reset may follow a lost FATAL, and counts only on the loopback.
+
+`proxy.retake_unproven_locks` trusts the WAL alone, and so rescues MediaWiki's transactions when a host is lost too. Every proxy writes the records, so it need not be set alike.
+
+Contests for a lock are in the simulation's random mix. Three seeds of an earlier mix had failed, which was never committed. None fails with the present one, and we do not know why those did.
 
 ## Listeners
 

@@ -28,6 +28,7 @@ No proxy commits during the replays, so every commit but the agent's is a rival'
 `LOCK TABLE` and advisory locks leave nothing in the WAL, so those meet any commit in their database. A rival's own next transaction has the same locks. It shows that it is no replay by ending within 20 ms.
 
 The first look scans the WAL since the promotion, beside the verdicts. A later one compares two snapshots, beside the frontier's own query, and scans only if a transaction other than a barrier has committed.
+On loaded cores the first took 8 to 16 ms and a later one 1 ms. At first every request of a proxy with replays waited for a look, and a slow one made that proxy seem silent. Now only one that follows a catching up does.
 A failover with no replays makes none. One overlap fails all the replays that are left, since the frontier has one answer for a proxy. The built-in database goes by any change.
 
 A rival that takes a replay's lock and commits nothing is not seen, as it is not [before the fork](replay-order.md#the-choice).
@@ -43,7 +44,7 @@ The holder's new backend then queues for each lock. The agent frees it once `pg_
 | Both hold it shared, and the holder upgrades | Only argued. A shared visitor fits beside them |
 | The proxy takes it on the successor by itself | Only argued. If a host dies in silence, the proxy hears of that only after the promotion |
 
-A promotion waits for no proxy, and up to 50 ms for locks that are being taken. Patroni gives no notice of a promotion, so holders end there.
+At first a promotion waited for no proxy. On starved cores the election often beat the answers, and holders ended. It now waits up to 250 ms, but only for live proxies whose sessions have used such locks in the last minute. Patroni gives no notice of a promotion, so holders end there.
 
 ## What we got wrong
 

@@ -121,11 +121,11 @@ type Proxy struct {
 	// BlockReads has standbys answer reads within transaction blocks, which spares the primary their CPU. It is off since each then takes longer.
 	// Turn it on if blocks that read the same tables many times keep the primary busy. See journal/block-reads.md.
 	BlockReads bool `toml:"block_reads"`
-	// RetakeLocks lets a session keep its advisory locks across a failover, so that MediaWiki's transactions are rescued. It is off since the proof
-	// that nobody else had them has a gap, after a cut of the connection. Turn it on, in every proxy,
-	// if a rare second holder does less harm than ending every holder at each failover. See journal/advisory-locks.md.
-	RetakeLocks bool   `toml:"retake_locks"`
-	Consistency string `toml:"consistency"` // global or session
+	// RetakeUnprovenLocks lets a session keep its advisory locks also when the primary's host has fallen silent, or a relay stands between. It is off
+	// since the backend may then have ended earlier, and a taker who wrote nothing leaves no trace. Turn it on if that does less harm than
+	// ending every holder at such a failover. See journal/advisory-locks.md.
+	RetakeUnprovenLocks bool   `toml:"retake_unproven_locks"`
+	Consistency         string `toml:"consistency"` // global or session
 	// ReplicaWait is how long a read waits for a replica to catch up before the primary serves it.
 	ReplicaWait Duration `toml:"replica_wait"`
 	// StackDepth is how many sessions' short reads, or single writes, may be in flight on one backend.

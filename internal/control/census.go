@@ -35,6 +35,7 @@ type Signal struct {
 
 // Answer is one proxy's.
 type Answer struct {
+	Proxy     string              // the ID of its link
 	Owners    []Owner             `json:",omitempty"`
 	PIDs      map[string][]uint32 `json:",omitempty"` // by user
 	Claimed   bool                `json:",omitempty"`

@@ -26,7 +26,7 @@ var errBadFrontier = errors.New("malformed frontier reply")
 // each gets one reply, in order.
 func AppendFrontierRequest(dst []byte, r FrontierRequest) []byte {
 	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, r.Catalog), r.Demand)
-	return append(dst, packFlags(r.Replaying, r.Waiting, r.NeedsVisible, r.NeedsFlush, r.Gaining))
+	return append(dst, packFlags(r.Replaying, r.Waiting, r.NeedsVisible, r.NeedsFlush, r.Gaining, r.ProvesNothing))
 }
 
 // ParseFrontierRequest reads the request at the start of p and returns its length,
@@ -36,7 +36,7 @@ func ParseFrontierRequest(p []byte, r *FrontierRequest) int {
 		return 0
 	}
 	r.Catalog, r.Demand = binary.BigEndian.Uint64(p), binary.BigEndian.Uint64(p[8:])
-	unpackFlags(p[16], &r.Replaying, &r.Waiting, &r.NeedsVisible, &r.NeedsFlush, &r.Gaining)
+	unpackFlags(p[16], &r.Replaying, &r.Waiting, &r.NeedsVisible, &r.NeedsFlush, &r.Gaining, &r.ProvesNothing)
 	return RequestSize
 }
 

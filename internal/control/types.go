@@ -96,11 +96,12 @@ type FrontierRequest struct {
 	Catalog uint64 // the latest Frontier.Catalog that it has acted on
 	Demand  uint64 // the same, of Frontier.Demand
 
-	Replaying    bool // it has replays that must get their locks back, and have yet to
-	Gaining      bool // fewer of those are left than at its last request
-	Waiting      bool // it has work that waits for the replays to be over
-	NeedsFlush   bool // it has a reply that waits for Safe to reach Inserted
-	NeedsVisible bool // it has a statement that waits for Frontier.Visible to advance
+	Replaying     bool // it has replays that must get their locks back, and have yet to
+	Gaining       bool // fewer of those are left than at its last request
+	ProvesNothing bool // no replay that has caught up will take the answer to say that it was in time
+	Waiting       bool // it has work that waits for the replays to be over
+	NeedsFlush    bool // it has a reply that waits for Safe to reach Inserted
+	NeedsVisible  bool // it has a statement that waits for Frontier.Visible to advance
 }
 
 // Replica is a standby that may serve reads.
@@ -165,6 +166,7 @@ type Usage struct {
 	Wanted   int       // connections that it could keep busy
 	Busy     int       // transactions running on the primary
 	Drained  uint64    // the epoch in which it has seen Draining with nothing busy
+	Locks    bool      // its sessions use advisory locks, so a promotion should wait to hear which
 	Backends []Backend // so that they can be ended if the proxy falls silent
 	Traffic  Traffic
 }

@@ -50,6 +50,7 @@ type Conn struct {
 	writeClosed bool // no more output is accepted
 	writeEnded  bool // and none will be sent
 	readEnded   bool
+	hungUp      bool // see HungUp
 	receiving   bool // the handler is in Receive
 	dismissed   bool // it was closed in answer to its input, with nothing to send
 
@@ -148,6 +149,9 @@ func (c *Conn) Close() {
 // Abort resets the connection at once. Unsent output is dropped, including
 // what the kernel holds.
 func (c *Conn) Abort() { c.release(true) }
+
+// HungUp reports whether the input has ended with the peer's own close, so that all it sent has arrived. After a reset some may be lost.
+func (c *Conn) HungUp() bool { return c.hungUp }
 
 // received is called by the driver with bytes from the socket.
 func (c *Conn) received(p []byte) {

@@ -237,7 +237,7 @@ func (k *epollLink) receive() {
 		}
 		k.conn.received(input[:n])
 	default:
-		k.ended = true
+		k.ended, k.conn.hungUp = true, errno == 0 && !k.failed && k.conn.state == open
 		k.update()
 		k.conn.ended()
 	}

@@ -8,3 +8,6 @@ const Owner = `select pg_catalog.to_regrole(pg_catalog.quote_ident(session_user)
 // DefaultRows gives the xmin of each row of defaults for the roles in $1 and the databases in $2, both oid[].
 const DefaultRows = `select xmin from pg_catalog.pg_db_role_setting
  where setrole operator(pg_catalog.=) any ($1::pg_catalog.oid[]) and setdatabase operator(pg_catalog.=) any ($2::pg_catalog.oid[])`
+
+// Peer gives the address and port that the server sees its client at, as binary inet and int4.
+const Peer = `select pg_catalog.inet_client_addr(), pg_catalog.inet_client_port()`

@@ -45,7 +45,7 @@ func (p *Proxy) openBackend(ctx context.Context, node control.Node, who relay.Id
 	for _, param := range server.Params {
 		g.Parameters[param.Name] = param.Value
 	}
-	list, reached := questions(&who.Outset, &g), node.Name
+	list, reached := questions(server.Conn.LocalAddr(), &who.Outset, &g), node.Name
 	if _, err := netip.ParseAddrPort(node.SQLAddr); err != nil { // a host name
 		list = slices.Insert(list, len(list)-1, question{text: probe.ServerName, read: func(row [][]byte) {
 			if name, named := strings.CutPrefix(string(slices.Concat(row...)), probe.ServerNamePrefix); named {
@@ -83,7 +83,7 @@ type question struct {
 }
 
 // questions open their own block, because a standby refuses any query under a default of serializable.
-func questions(o *control.Outset, g *relay.Greeting) []question {
+func questions(own net.Addr, o *control.Outset, g *relay.Greeting) []question {
 	list := []question{{text: "BEGIN ISOLATION LEVEL READ COMMITTED"}, {text: probe.OwnRole}, {text: probe.Backend, read: func(row [][]byte) {
 		if len(row) == 2 && len(row[1]) == 8 {
 			g.Isolation, g.Started = string(row[0]), int64(binary.BigEndian.Uint64(row[1]))
@@ -94,6 +94,12 @@ func questions(o *control.Outset, g *relay.Greeting) []question {
 			if len(row) == 2 && len(row[0]) == 4 {
 				database, _ := strconv.ParseUint(string(row[1]), 10, 32) // zero is no database's
 				g.RoleOID, g.DatabaseOID = binary.BigEndian.Uint32(row[0]), uint32(database)
+			}
+		}}, question{text: probe.Peer, read: func(row [][]byte) {
+			const inetHeader = 4
+			if tcp, is := own.(*net.TCPAddr); is && len(row) == 2 && len(row[0]) > inetHeader && len(row[1]) == 4 {
+				g.Loopback = tcp.IP.IsLoopback()
+				g.EndToEnd = tcp.IP.Equal(row[0][inetHeader:]) && tcp.Port == int(binary.BigEndian.Uint32(row[1]))
 			}
 		}})
 	}

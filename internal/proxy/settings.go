@@ -41,7 +41,7 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 		relay: relay.Config{
 			Proxy:        control.ProxyNumber(p.admin.Name()),
 			Zone:         c.Zone,
-			ReplicaReads: c.ReplicaReads, BlockReads: c.BlockReads, RetakeLocks: c.RetakeLocks, SessionConsistency: c.Consistency == "session",
+			ReplicaReads: c.ReplicaReads, BlockReads: c.BlockReads, RetakeUnprovenLocks: c.RetakeUnprovenLocks, SessionConsistency: c.Consistency == "session",
 			ReplicaWait: c.ReplicaWait.Duration, StackDepth: max(1, c.StackDepth),
 			Hold: hold, QueueTimeout: limits.QueueTimeout.Duration,
 			MaxClients: limits.Clients, MaxMessage: limits.Message.Bytes,

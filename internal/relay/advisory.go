@@ -14,7 +14,7 @@ import (
 )
 
 // The proxy follows a session's advisory locks, so that retake.go can take them again after a failover. The backend lists
-// them after each statement that may have changed them. With Config.RetakeLocks, after one that may have taken some it also writes that list to the
+// them after each statement that may have changed them. After one that may have taken some it also writes that list to the
 // WAL, and the reply waits for the quorum. So a new primary knows of every lock that any client has been told it has.
 //
 // No rollback undoes such a statement, and so no replay runs it again. It gets the reply that it had, and the session gets the locks as they last were.
@@ -167,6 +167,9 @@ func (s *Session) addLockStep(step *lockStep) {
 	if s.locks == nil {
 		s.locks = &lockHolder{}
 	}
+	if step.takes {
+		s.r.noteLockInUse()
+	}
 	w, h := s.w, s.locks
 	if len(h.steps) == mostLockSteps {
 		h.steps, h.offered, h.told, h.earlier = []*lockStep{{takes: true}}, 1, 1, 0
@@ -176,7 +179,7 @@ func (s *Session) addLockStep(step *lockStep) {
 	step.feigned = h.unlock != nil && h.unlock.at == step.at
 	h.steps = append(h.steps, step)
 	unfollowed := slices.ContainsFunc(h.steps, func(step *lockStep) bool { return step.calls == nil && !step.listed })
-	if step.sound = !unfollowed && !w.holdings.xactLocks; step.takes && (step.calls == nil || !s.r.cfg.RetakeLocks) {
+	if step.sound = !unfollowed && !w.holdings.xactLocks; step.takes && step.calls == nil {
 		w.holdings.unsure |= control.NoUnloggedLock
 	}
 }
@@ -193,7 +196,7 @@ func (s *Session) listLocks(step *lockStep, role role) {
 		return
 	}
 	logs := []byte{0}
-	if s.r.cfg.RetakeLocks && (step.takes || role == epilogue) {
+	if step.takes || role == epilogue {
 		logs[0] = 1
 	}
 	e := s.run(sqlAdvisoryLocks, role, logs)

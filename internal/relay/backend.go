@@ -82,6 +82,8 @@ type Greeting struct {
 	Started    int64
 	Parameters map[string]string
 	Isolation  string // default_transaction_isolation
+	EndToEnd   bool   // the server sees the proxy's own address and port, so no relay can have closed the connection in its name
+	Loopback   bool   // so no packet is lost
 
 	RoleOID, DatabaseOID uint32 // zero if the Identity has none
 	Rows                 uint64 // on a standby, as in control.Outset
@@ -93,6 +95,7 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	r := b.r
 	r.now, b.link = r.world.Now(), link
 	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, isSnapshot(g.Isolation)
+	b.life.endToEnd, b.life.loopback = g.EndToEnd, g.Loopback
 	for name, value := range g.Parameters {
 		b.report(name, value)
 	}
@@ -176,6 +179,7 @@ func (b *Backend) Closed() {
 		return
 	}
 	b.r.now = b.r.world.Now()
+	b.noteHangUp()
 	b.noteUnfenced()
 	b.noteBreak()
 	b.lose(nil)
@@ -184,10 +188,13 @@ func (b *Backend) Closed() {
 
 // Receive takes input from the server.
 func (b *Backend) Receive(p []byte) {
+	b.life.backlog += len(p)
 	if b.r.now, b.heard = b.r.world.Now(), true; b.life.awaited {
 		b.life.noteLateWords(p)
 	} else if !b.withhold(p) {
-		b.read(p)
+		if b.read(p); b.queue.len() == 0 {
+			b.life.backlog = 0
+		}
 	}
 }
 

@@ -18,7 +18,11 @@ type usage struct {
 	last control.Usage
 	at   time.Duration
 	peak int // of what was wanted since
+
+	locksUntil time.Duration // for control.Usage.Locks, which should not change with each lock
 }
+
+func (r *Relay) noteLockInUse() { r.usage.locksUntil = r.now + time.Minute }
 
 func (r *Relay) report() {
 	u := &r.usage
@@ -27,11 +31,12 @@ func (r *Relay) report() {
 		wanted = max(wanted, r.pinned+1)
 	}
 	u.peak = max(u.peak, wanted)
-	urgent := r.view.Draining || u.peak > r.view.Share && u.peak > u.last.Wanted || len(r.backends) < u.last.Held
+	locks := r.now < u.locksUntil
+	urgent := r.view.Draining || locks != u.last.Locks || u.peak > r.view.Share && u.peak > u.last.Wanted || len(r.backends) < u.last.Held
 	if since := r.now - u.at; since < reportEvery && (!urgent || since < time.Millisecond) {
 		return
 	}
-	report := control.Usage{Grant: r.view.Grant, Held: len(r.backends), Wanted: u.peak, Busy: r.Busy(""), Traffic: r.traffic}
+	report := control.Usage{Grant: r.view.Grant, Held: len(r.backends), Wanted: u.peak, Busy: r.Busy(""), Locks: locks, Traffic: r.traffic}
 	if r.drain() {
 		report.Drained = r.view.Epoch
 	}
@@ -40,8 +45,11 @@ func (r *Relay) report() {
 		if b.id.PID != 0 {
 			report.Backends = append(report.Backends, b.id)
 		}
+		if len(b.users) == 1 && b.users[0].locks != nil {
+			r.noteLockInUse()
+		}
 	}
-	*u = usage{last: report, at: r.now}
+	*u = usage{last: report, at: r.now, locksUntil: u.locksUntil}
 	r.world.Report(report)
 }
 

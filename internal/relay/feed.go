@@ -105,7 +105,7 @@ func (r *Relay) askFrontier() time.Duration {
 			Catalog: r.catalogQuote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),
 			Waiting: r.yielding, NeedsFlush: r.seals.awaited > r.seals.sealed,
 		}
-		request.Replaying, request.Gaining = r.replayProgress()
+		r.tellOfReplays(&request)
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], request)
 		r.feed.link.Write(r.scratch)
 		r.counters.FrontierRequests++

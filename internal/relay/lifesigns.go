@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/pool"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -28,6 +29,9 @@ type lifeSigns struct {
 	end         backendEnd
 	awaited     bool // its epoch is over, but a FATAL that has yet to be read would bear on a claim
 
+	endToEnd, loopback bool // as in Greeting
+	backlog            int  // the bytes that it has sent since it last owed no reply
+
 	pingedAt    time.Duration
 	pingedAbove control.LSN // zero unless its answer will prove something
 	pingedUpTo  control.LSN
@@ -39,6 +43,7 @@ type backendEnd uint8
 const (
 	endUnknown      backendEnd = iota
 	endedWithServer            // it has said so
+	endedByKill                // its host has closed the connection, and it had said nothing
 	endedAlone                 // with a FATAL, after which it frees its locks
 )
 
@@ -54,9 +59,27 @@ func (l *lifeSigns) noteLastWords(msg []byte) {
 	switch routine := string(wire.Field(msg, 'R')); {
 	case routine == "quickdie", routine == "secure_read", routine == "secure_write":
 		l.end = endedWithServer
-	case msg[0] == wire.ErrorResponse:
+	case msg[0] == wire.ErrorResponse, string(wire.Field(msg, 'C')) == "57P01" && routine == "SyncRepWaitForLSN":
 		l.end = endedAlone
 	}
+}
+
+// leastBuffered is what the sockets between a server and a proxy are sure to take without blocking.
+const leastBuffered = 4 << 10
+
+// noteHangUp follows the end of the connection. A backend that ends by itself says so first, unless it is blocked in a write.
+// One that is killed frees no lock, and takes its server with it.
+func (b *Backend) noteHangUp() {
+	link, tells := b.link.(interface{ HungUp() bool })
+	heardAll := b.life.loopback || tells && link.HungUp()
+	if l := &b.life; heardAll && l.endToEnd && l.backlog < leastBuffered && l.end == endUnknown && (b.State < pool.Closing || l.awaited) {
+		l.end = endedByKill
+	}
+}
+
+// mayHaveKeptLocks reports whether the way in which the backend has ended allows a claim.
+func (b *Backend) mayHaveKeptLocks() bool {
+	return b.life.end == endedWithServer || b.life.end == endedByKill || b.life.end == endUnknown && b.r.cfg.RetakeUnprovenLocks
 }
 
 // noteLateWords takes input that may begin within a message.

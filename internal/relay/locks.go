@@ -109,9 +109,6 @@ func (s *Session) noteLocksShown() {
 
 // doubtLocks follows the loss of the backend.
 func (s *Session) doubtLocks() {
-	if s.w.caughtUp != 0 { // the agent may not hear that it has fallen behind again, and so not look for rivals
-		s.w.basis.TooLate()
-	}
 	if w := s.w; w.basis.Doubt(w.asRun()) {
 		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.mayBeFreed = errorLost && w.atRisk && (w.inSavepoint || w.delta.HasSavepoint())
@@ -155,16 +152,18 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 	return true
 }
 
-// replayProgress reports whether some replay has yet to catch up with its client, and whether fewer have than at the last call.
-func (r *Relay) replayProgress() (replaying, gaining bool) {
-	behind := 0
+// tellOfReplays completes a request for the frontier.
+func (r *Relay) tellOfReplays(request *control.FrontierRequest) {
+	behind, caughtUp := 0, false
 	for _, s := range r.replays {
 		if s.awaitsLocks() && s.w.caughtUp == 0 {
 			behind++
+		} else if s.awaitsLocks() {
+			caughtUp = true
 		}
 	}
-	gaining, r.behind = behind < r.behind, behind
-	return behind > 0 || r.hasClaimsBehind(), gaining
+	request.Replaying, request.Gaining, request.ProvesNothing = behind > 0 || r.hasClaimsBehind(), behind < r.behind, !caughtUp
+	r.behind = behind
 }
 
 func (s *Session) awaitsLocks() bool {

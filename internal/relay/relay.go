@@ -92,13 +92,13 @@ type World interface {
 type Config struct {
 	Proxy uint32 // see control.ProxyNumber; it must never change
 
-	Zone               string // whose replicas are preferred, if any
-	ReplicaReads       bool
-	BlockReads         bool
-	RetakeLocks        bool
-	SessionConsistency bool          // a read need only see its own session's commits
-	ReplicaWait        time.Duration // for a replica to catch up, before the primary serves a read
-	StackDepth         int           // reads, or writes, that may share a backend at once
+	Zone                string // whose replicas are preferred, if any
+	ReplicaReads        bool
+	BlockReads          bool
+	RetakeUnprovenLocks bool
+	SessionConsistency  bool          // a read need only see its own session's commits
+	ReplicaWait         time.Duration // for a replica to catch up, before the primary serves a read
+	StackDepth          int           // reads, or writes, that may share a backend at once
 
 	Hold         time.Duration // the longest wait for a primary
 	QueueTimeout time.Duration // the longest wait for a backend

@@ -14,9 +14,10 @@ import (
 	"holdfast/internal/wire"
 )
 
-// With Config.RetakeLocks, a session keeps its advisory locks across a failover if nobody else can have had them in between:
+// A session keeps its advisory locks across a failover if nobody else can have had them in between:
 //
-//   - Its backend ended with its server, or the surviving WAL shows that nobody took them after it was last seen.
+//   - Its backend said that its server was ending. Or it was killed, and the surviving WAL shows no taker since it was last seen.
+//     With Config.RetakeUnprovenLocks the WAL's word is enough.
 //   - The new primary's agent has had them since before the promotion, and has passed them straight on.
 //   - That was in the very next epoch, while the whole fleet sent nothing but replays.
 //
@@ -64,7 +65,7 @@ func (s *Session) claimLocks(b *Backend) bool {
 	}
 	held, unlock, kept := h.withoutFreesInFlight(held)
 	locks, few := held.Each()
-	if !kept || !few || len(locks) > 0 && (!r.cfg.RetakeLocks || b.life.end == endedAlone) {
+	if !kept || !few || len(locks) > 0 && !b.mayHaveKeptLocks() && !b.life.awaited {
 		return false
 	}
 	if s.setPin(0); w != nil && w.started {
@@ -224,7 +225,7 @@ func (c *lockClaim) advance() {
 		c.stage = granted
 		r.counters.LocksRetaken++
 		c.resume()
-	case !follows || !f.Replaying:
+	case !follows || !f.Replaying, c.stage == readyToRetake && !c.from.mayHaveKeptLocks():
 		c.refuse()
 	case c.stage == readyToRetake && r.serving():
 		c.stage = awaitingBackend

@@ -22,7 +22,8 @@ import (
 // holdingsRig is a cluster with two proxies, whose connections to the servers can be cut.
 type holdingsRig struct {
 	*testkit.Cluster
-	tap *pgtest.Tap
+	tap      *pgtest.Tap
+	consoles []*pgtest.Client
 }
 
 type holdingsStep struct {
@@ -30,17 +31,24 @@ type holdingsStep struct {
 	run  func(*holdingsRig, *testing.T)
 }
 
-func runHoldings(t *testing.T, steps ...holdingsStep) {
+// runHoldings has the defaults and no tap, unless it is to be tapped. No end of a connection is proven through a tap,
+// so there the first proxy takes unproven locks again.
+func runHoldings(t *testing.T, tapped bool, steps ...holdingsStep) {
 	t.Parallel()
 	for _, version := range []int{15, 18} {
 		t.Run(strconv.Itoa(version), func(t *testing.T) {
 			t.Parallel()
-			r := &holdingsRig{}
-			r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{
-				PGBin: testkit.PGBin(t, version), Proxies: 2,
-				Configure: func(_ string, f *config.File) { f.Proxy.RetakeLocks = true },
-			})
+			r, o := &holdingsRig{}, local.Options{PGBin: testkit.PGBin(t, version), Proxies: 2}
+			if tapped {
+				o.Configure = func(name string, f *config.File) { f.Proxy.RetakeUnprovenLocks = name == "proxy1" }
+				r.Cluster, r.tap = pgtest.StartTapped(t, o)
+			} else {
+				r.Cluster = testkit.StartCluster(t, o)
+			}
 			pgtest.Exec(t, r.DSN(0), "create table log (who text); create table counter (n int); insert into counter values (0)")
+			for proxy := range 2 {
+				r.consoles = append(r.consoles, pgtest.Connect(t, strings.Replace(r.DSN(proxy), "/app", "/holdfast", 1)))
+			}
 			for _, step := range steps {
 				t.Run(step.name, func(t *testing.T) {
 					r.Healthy(t)
@@ -52,22 +60,24 @@ func runHoldings(t *testing.T, steps ...holdingsStep) {
 }
 
 func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
-	runHoldings(t,
-		holdingsStep{"idle holders keep modes, forms and counts", (*holdingsRig).idleHolders},
-		holdingsStep{"holders in transactions", (*holdingsRig).busyHolders},
+	runHoldings(t, true,
 		holdingsStep{"a lock whose release was in flight is not taken again", (*holdingsRig).releaseInFlight},
-		holdingsStep{"a late claim is refused", (*holdingsRig).lateClaim},
-		holdingsStep{"so is one that another client has had since the backend's end", (*holdingsRig).overtakenBefore},
+		holdingsStep{"a claim is refused if another client has had the lock since the backend's end", (*holdingsRig).overtakenBefore},
+		holdingsStep{"by default so is any after a silent cut", (*holdingsRig).silentCut},
 		holdingsStep{"a direct connection cannot get ahead of a holder", (*holdingsRig).visitorsAfter},
 		holdingsStep{"unless it had the lock on the standby", (*holdingsRig).heldOnStandby},
+		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
+		holdingsStep{"one that waits for its notifications goes on", (*holdingsRig).busyListener},
 	)
 }
 
-func TestHolderAndListenerRideThroughTenCrashes(t *testing.T) {
-	runHoldings(t,
+func TestHoldersAndListenersWithTheDefaults(t *testing.T) {
+	runHoldings(t, false,
+		holdingsStep{"idle holders keep modes, forms and counts", (*holdingsRig).idleHolders},
+		holdingsStep{"holders in transactions", (*holdingsRig).busyHolders},
+		holdingsStep{"a late claim is refused", (*holdingsRig).lateClaim},
+		holdingsStep{"so is one whose backend was ended in a blocked write", (*holdingsRig).endedInAWrite},
 		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
-		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
-		holdingsStep{"one that waits for its notifications goes on", (*holdingsRig).busyListener},
 		holdingsStep{"a switchover", (*holdingsRig).switchover},
 		holdingsStep{"one under blocks that wait for a second connection", (*holdingsRig).twoConnections},
 	)
@@ -191,7 +201,7 @@ func (r *holdingsRig) releaseInFlight(t *testing.T) {
 		testkit.Receive(t, cut.Fired)
 		holders = append(holders, holder)
 	}
-	next := r.session(t, 1, "select pg_advisory_lock(20), pg_advisory_lock(21)")
+	next := r.session(t, 0, "select pg_advisory_lock(20), pg_advisory_lock(21)")
 	r.crash(t)
 	if replies, err := holders[0].Do("until ReadyForQuery"); err != nil || !slices.Equal(replies.Of("DataRow"), []string{"t"}) || len(replies) != 4 {
 		t.Errorf("the unlock got %v\n%s", err, replies)
@@ -236,10 +246,62 @@ func (r *holdingsRig) overtakenBefore(t *testing.T) {
 		cut.SeverCarriers()
 		overtake()
 		pgtest.Exec(t, r.PrimaryNode(t).DSN, "select pg_terminate_backend(pid) from pg_locks where locktype = 'advisory' and objid = 41", "select pg_advisory_lock(41)")
-		r.KillPrimary(t)
-		resume()
+		r.crashBehind(t, resume)
 		wantFailure(t, severed, "select 1", "FATAL 08006")
 		wantFailure(t, terminated, "select 1", "FATAL 08006")
+	}
+}
+
+// The taker writes nothing, and the proxy hears of the cut and of the crash together.
+func (r *holdingsRig) silentCut(t *testing.T) {
+	cut := r.tap.CutTagged(pgtest.ToProxy, 1<<20)
+	holder := r.session(t, 1, "select pg_advisory_lock(45) -- "+cut.Tag)
+	resume := testkit.Freeze(t, r.ProxyPIDs("proxy2")...)
+	t.Cleanup(resume)
+	cut.SeverCarriers()
+	pgtest.Exec(t, r.PrimaryNode(t).DSN, "select pg_advisory_xact_lock(45)")
+	r.crashBehind(t, resume)
+	wantFailure(t, holder, "select 1", "FATAL 08006")
+}
+
+// crashBehind resumes a proxy once the primary is dead, and in time for the election.
+func (r *holdingsRig) crashBehind(t *testing.T, resume func()) {
+	primary := r.PrimaryNode(t)
+	var voters []int
+	for _, n := range r.Standbys(t) {
+		voters = append(voters, local.ServerPIDs(n.DataDir)...)
+	}
+	defer testkit.Freeze(t, voters...)()
+	local.KillServer(primary.DataDir)
+	resume()
+	for _, console := range r.consoles {
+		console.Exec(t, "show state")
+	}
+}
+
+// PostgreSQL then closes the connection without a word, as if the backend had been killed.
+func (r *holdingsRig) endedInAWrite(t *testing.T) {
+	direct := pgtest.Connect(t, r.PrimaryNode(t).DSN)
+	direct.Exec(t, "begin", "lock counter")
+	holder := r.session(t, 0, "select pg_advisory_lock(46)")
+	_, err := holder.Do("Query select repeat('x', 1000) from counter, generate_series(1, 30000) | until nothing")
+	testkit.Must(t, err)
+	await := func(event string) {
+		testkit.Eventually(t, "the holder waits for "+event, func() error {
+			if direct.Exec(t, "select pg_stat_clear_snapshot()"); direct.Exec(t, "select 1 from pg_stat_activity where wait_event = '"+event+"'") == nil {
+				return fmt.Errorf("not yet")
+			}
+			return nil
+		})
+	}
+	await("relation")
+	resume := r.pauseFirstProxy(t)
+	direct.Exec(t, "rollback")
+	await("ClientWrite")
+	direct.Exec(t, "select pg_terminate_backend(pid) from pg_stat_activity where wait_event = 'ClientWrite'", "select pg_advisory_xact_lock(46)")
+	r.crashBehind(t, resume)
+	if replies, _ := holder.Do("until ReadyForQuery"); !holder.Ended && replies.Failure() != "FATAL 08006" {
+		t.Errorf("the holder goes on after %q", replies.Failure())
 	}
 }
 
@@ -425,7 +487,7 @@ func (r *holdingsRig) switchover(t *testing.T) {
 	wantNotification(t, listener, "direct")
 	snapshot := r.session(t, 1, "begin isolation level repeatable read", "update counter set n = n + 1")
 	brief := r.session(t, 0, "create temp table scratch as select 1")
-	switched, console := make(chan error, 1), pgtest.Connect(t, strings.Replace(r.DSN(0), "/app", "/holdfast", 1))
+	switched, console := make(chan error, 1), r.consoles[0]
 	go func() { switched <- r.Switchover(testkit.Context(t), "") }()
 	for !strings.Contains(fmt.Sprint(console.Exec(t, "show state")), "switching") && len(switched) == 0 {
 		time.Sleep(time.Millisecond)

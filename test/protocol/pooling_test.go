@@ -122,7 +122,7 @@ func TestBackendKeepsABoundedNumberOfStatements(t *testing.T) {
 func TestLostStateEndsTheSessionAndIsNamed(t *testing.T) {
 	holdings := map[string]string{
 		"temporary": "create temp table scratch ()",
-		"advisory":  "select pg_advisory_lock(1)",
+		"advisory":  "select pg_advisory_lock(n) from generate_series(1, 257) n",
 		"cursor":    "declare h cursor with hold for select generate_series(1, 2001)",
 	}
 	t.Parallel()

@@ -98,7 +98,7 @@ func (l *link) answer(ctx context.Context, p control.Poll) {
 	if c.events.Question != nil {
 		reply.Answer = c.events.Question(p.Question)
 	}
-	if len(reply.Activity) > 0 {
+	if reply.Proxy = c.id; len(reply.Activity) > 0 {
 		reply.Rows, _ = json.Marshal(reply.Activity) // no field can fail
 	}
 	if err := c.call(ctx, l.addr, control.PathAnswer, reply, &struct{}{}); err != nil {

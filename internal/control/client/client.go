@@ -247,6 +247,11 @@ func (c *Client) renewReach() {
 func (c *Client) SetUsage(u control.Usage) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if u.Locks && !c.share.usage.Locks { // the standbys' agents must know before an election
+		for _, l := range c.links {
+			wait.Nudge(l.wake)
+		}
+	}
 	c.share.used(u, c.view)
 	c.wakeUrgent()
 }

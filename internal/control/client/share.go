@@ -61,7 +61,7 @@ func (s *share) used(u control.Usage, v control.View) {
 // report says what an agent should hear, less the clock and the backends.
 func (s *share) report(v control.View, toKeeper bool) control.Report {
 	u := s.usage
-	r := control.Report{Epoch: v.Epoch, Claim: s.claim, Bound: max(s.highest, u.Held), Habit: s.habit}
+	r := control.Report{Epoch: v.Epoch, Claim: s.claim, Bound: max(s.highest, u.Held), Habit: s.habit, Locks: u.Locks}
 	if toKeeper {
 		r.Seq, r.Held, r.Wanted, r.Peak, r.Busy = s.seq, u.Held, u.Wanted, s.peak, u.Busy
 		r.Traffic = u.Traffic

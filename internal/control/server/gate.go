@@ -27,9 +27,10 @@ type gate struct {
 
 // asker is a proxy that has been given a lease in this epoch.
 type asker struct {
-	done   bool
-	at     time.Time
-	gained time.Duration // how long work had waited when one of its replays last caught up
+	done    bool
+	excused bool // its answer is still being worked out, so it is not silent
+	at      time.Time
+	gained  time.Duration // how long work had waited when one of its replays last caught up
 }
 
 // newGate returns a lifted gate if follows is zero: an agent that did not open the epoch cannot know what has run in it.
@@ -50,6 +51,14 @@ func (g *gate) lift() {
 	g.lifted = true
 }
 
+func (g *gate) excuse(proxy string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a := g.askers[proxy]
+	a.excused = true
+	g.askers[proxy] = a
+}
+
 // decide completes an answer to a request that arrived while the gate stood. Proxies
 // has those that are not given up for lost, and says of each whether it is linked. If this answer
 // lifts the gate, it returns how long work has waited.
@@ -63,7 +72,7 @@ func (g *gate) decide(reply *control.Frontier, proxy string, asked control.Front
 		waited = now.Sub(g.waiting)
 	}
 	a := g.askers[proxy]
-	if a.done, a.at = a.done || !asked.Replaying, now; asked.Gaining {
+	if a.done, a.excused, a.at = a.done || !asked.Replaying, false, now; asked.Gaining {
 		a.gained = waited
 	}
 	g.askers[proxy] = a
@@ -77,7 +86,7 @@ func (g *gate) awaitsAny(proxies map[string]bool, waited time.Duration, now time
 	for id, linked := range proxies {
 		a, asked := g.askers[id]
 		limit := gateSilence
-		if asked && now.Sub(a.at) < gateSilence {
+		if a.excused || asked && now.Sub(a.at) < gateSilence {
 			limit = min(a.gained+gateStall, gateLimit)
 		}
 		if (linked || asked) && !a.done && waited < limit {
@@ -109,7 +118,7 @@ func (t *term) gated(proxy string, answer func(control.FrontierRequest) control.
 			t.endReplays()
 			return answer(asked), true
 		}
-		overtaken := t.rivals.check(proxy, asked)
+		overtaken := t.lookForRivals(proxy, asked)
 		reply := answer(asked)
 		if reply.Lease == 0 {
 			return reply, true

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"holdfast/internal/control"
@@ -23,21 +22,16 @@ type Placeholder interface {
 	Release()
 }
 
-const (
-	// placeholderLife bounds the time from a vote or a promotion to the last claim.
-	placeholderLife = 10 * time.Second
-	// takingPatience is the longest that a promotion waits for locks which are being taken.
-	takingPatience = 50 * time.Millisecond
-)
+// placeholderLife bounds the time from a vote or a promotion to the last claim.
+const placeholderLife = 10 * time.Second
 
 // places is the Server's use of its Placeholder.
 type places struct {
-	taking atomic.Int32
-
 	mu     sync.Mutex
 	expiry *time.Timer // nil unless places are held
 	ctx    context.Context
 	end    context.CancelFunc
+	served *sync.Map // the IDs of the proxies whose locks have been taken since the vote
 }
 
 // HoldPlaces comes when this node may be about to be promoted. It does not wait.
@@ -54,26 +48,43 @@ func (s *Server) HoldPlaces() {
 		p.expiry = time.AfterFunc(placeholderLife, s.ReleasePlaces)
 	}
 	p.expiry.Reset(placeholderLife)
-	ctx := p.ctx
-	go s.fleet.pollEach(ctx, control.Question{Locks: true}, func(a control.Answer) { //nolint:errcheck // a silent proxy's claims are refused
+	ctx, served := p.ctx, &sync.Map{}
+	p.served = served
+	take := func(a control.Answer) {
+		var all sync.WaitGroup
 		for database, locks := range a.Locks {
-			p.taking.Add(1)
-			go func() {
-				defer p.taking.Add(-1)
+			all.Go(func() {
 				if err := db.Placeholder().Take(ctx, database, locks); err != nil && ctx.Err() == nil {
 					s.log.Warn("cannot keep advisory locks for their holders", "database", database, "error", err)
 				}
-			}()
+			})
 		}
-	})
+		all.Wait()
+		served.Store(a.Proxy, nil)
+	}
+	go s.fleet.pollEach(ctx, control.Question{Locks: true}, func(a control.Answer) { go take(a) }) //nolint:errcheck // a silent proxy's claims are refused
 }
 
-// AwaitPlaces comes just before a promotion. It waits for no proxy.
+// AwaitPlaces comes just before a promotion. It waits only for live proxies whose sessions use such locks.
 func (s *Server) AwaitPlaces(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, takingPatience)
+	s.places.mu.Lock()
+	served := s.places.served
+	s.places.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, gateSilence)
 	defer cancel()
-	_ = waitUntil(ctx, func() bool { return s.places.taking.Load() == 0 }) // Take goes on, and may yet be in time
-	s.HoldPlaces()                                                         // a primary that lives may have granted more since the vote
+	_ = waitUntil(ctx, func() bool { return served == nil || s.fleet.hasLocksOnlyAmong(served) }) // the rest may yet be in time
+	s.HoldPlaces()                                                                                // a primary that lives may have granted more since the vote
+}
+
+func (f *fleet) hasLocksOnlyAmong(proxies *sync.Map) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for id, m := range f.members {
+		if _, among := proxies.Load(id); !among && m.last.Locks && m.conn != nil && time.Since(m.heard) < 2*control.Heartbeat {
+			return false
+		}
+	}
+	return true
 }
 
 // ReleasePlaces comes when this node has not won, or the replays are over.

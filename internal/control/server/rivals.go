@@ -2,7 +2,8 @@ package server
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
+	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/wait"
@@ -25,9 +26,9 @@ type RivalWatch interface {
 
 // rivals is one term's use of that.
 type rivals struct {
-	looks  wait.Batcher[struct{}, bool]
-	behind sync.Map           // by proxy: whether it had replays to go at its last request that was answered
-	end    context.CancelFunc // nil if nothing is watched
+	looks wait.Batcher[struct{}, bool]
+	begun atomic.Bool
+	end   context.CancelFunc // nil if nothing is watched
 }
 
 func (t *term) watchRivals() {
@@ -41,7 +42,9 @@ func (t *term) watchRivals() {
 	t.rivals.looks.Run = func([]struct{}) (bool, error) {
 		ctx, cancel := context.WithTimeout(t.ctx, gateStall)
 		defer cancel()
+		began := time.Now()
 		overtaken, err := watch.Overtaken(ctx)
+		t.log.Debug("looked for commits ahead of the replays", "took", time.Since(began))
 		if err != nil {
 			t.log.Warn("cannot tell what has committed ahead of the replays", "error", err)
 		}
@@ -49,20 +52,21 @@ func (t *term) watchRivals() {
 	}
 }
 
-// check starts a look if the request follows a replay's catching up, and returns what waits for its result.
-// A proxy's first request cannot, since a replay needs a lease. It starts one all the same, as the first look is the slow one.
-func (r *rivals) check(proxy string, asked control.FrontierRequest) (overtaken func() bool) {
-	wasBehind, _ := r.behind.Load(proxy)
-	if r.looks.Run == nil || wasBehind != true && !asked.Replaying {
+// lookForRivals starts a look if the answer may prove a replay to be in time, and returns what waits for its result.
+// The first look is the slow one, so it starts as soon as there are replays.
+func (t *term) lookForRivals(proxy string, asked control.FrontierRequest) (overtaken func() bool) {
+	r := &t.rivals
+	if r.looks.Run == nil || asked.ProvesNothing {
+		if r.looks.Run != nil && asked.Replaying && !r.begun.Swap(true) {
+			go r.looks.Await(struct{}{}) //nolint:errcheck // it has no error
+		}
 		return func() bool { return false }
 	}
 	result := make(chan bool, 1)
+	t.gate.excuse(proxy)
 	go func() {
 		overtaken, _ := r.looks.Await(struct{}{}) // it has no error
 		result <- overtaken
 	}()
-	return func() bool {
-		defer r.behind.Store(proxy, asked.Replaying)
-		return wasBehind == true && <-result
-	}
+	return func() bool { return <-result }
 }

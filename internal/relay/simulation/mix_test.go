@@ -16,6 +16,7 @@ var kinds = map[string][]shape{
 	"copies":     {copyIn, copyIn},
 	"savepoints": {savepoint, savepoint, rollbackTo, release},
 	"pins":       {makeTemp, dropTemp, takeAdvisory, freeAdvisory, freeAdvisory, holdCursor, closeCursors, discardAll, readState},
+	"contests":   {tryContested, tryContested, freeContested, freeContested},
 	"listeners":  {listen, unlisten, notify, notify, notify},
 	"schema":     {define, call, call, call, call, call},
 }

@@ -33,7 +33,7 @@ type proxy struct {
 func (w *world) newProxy(share int) *proxy {
 	p := &proxy{w: w, share: share}
 	cfg := relay.Config{
-		ReplicaReads: true, RetakeLocks: true, ReplicaWait: 10 * time.Millisecond, StackDepth: w.pick(4, 16), Hold: hold, QueueTimeout: hold,
+		ReplicaReads: true, RetakeUnprovenLocks: true, ReplicaWait: 10 * time.Millisecond, StackDepth: w.pick(4, 16), Hold: hold, QueueTimeout: hold,
 		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 256, BackendStatements: w.pick(16, 64),
 		MaxJournal: w.pick(4<<10, 4<<20), MaxJournals: 1 << 28, MaxMemory: 1 << 30,
 	}

@@ -1,0 +1,34 @@
+package mutants
+
+import "testing"
+
+const (
+	byLockScene = "./internal/relay/simulation TestHoldersAndListenersInRareScenes"
+	byTapped    = "./test/faults TestAdvisoryLocksAcrossAFailover/18/"
+	byHolders   = "./test/faults TestHoldersAndListenersWithTheDefaults/18/"
+	byRivals    = "./test/faults TestADirectCommitAheadOfAReplay/pg18/"
+)
+
+// holdingRules has a mutant for each rule by which locks and listeners outlive a backend.
+var holdingRules = []mutation{
+	{"control/claim.go", "case e.PID != b.PID:", "case false:", byLockScene},
+	{"control/claim.go", " && e.Assurance&NoNotification != 0", "", byLockScene},
+	{"control/claim.go", "stands && e.Assurance&NoUnloggedLock != 0", "stands && e.Assurance <= FullAssurance", byTapped + "a_claim_is_refused"},
+	{"relay/retake.go", "switch follows := f.Follows == c.epoch; {", "f = &control.Frontier{Epoch: f.Epoch, Replaying: true}\nswitch follows := true; {", byLockScene},
+	{"relay/retake.go", "follows := f.Follows == c.epoch; {", "follows := f.Follows != 0; {", byLockScene},
+	{"relay/retake.go", "case frees == 0 || frees < lock.Count:", "case true:", byTapped + "a_lock_whose_release"},
+	{"relay/advisory.go", "w.round, w.rowsSince = s.r.seals.join(), true", "", byLockScene},
+	{"relay/advisory.go", "step.mayFreeOneOf(held.Uncounted())", "false", byHolders + "idle_holders"},
+	{"relay/pins.go", "(st.Needs|st.Hidden)&effects.Notifies", "st.Needs&effects.Notifies", byTapped + "a_listener"},
+	{"relay/lifesigns.go", "l.end = endedAlone", "", byTapped + "a_claim_is_refused"},
+	{"relay/lifesigns.go", " && l.endToEnd", "", byTapped + "by_default"},
+	{"relay/lifesigns.go", " && l.backlog < leastBuffered", "", byHolders + "so_is_one_whose"},
+	{"control/pgservices/placeholder.go", "return d.passed[exclusive] == pid, nil", "return true, nil", byTapped + "unless"},
+	{"control/pgservices/placeholder.go", "err != nil || !first", "err != nil", byTapped + "a_direct_connection"},
+	{"control/pgservices/placeholder.go", "RowsAffected() == 0", "RowsAffected() < 0", "./internal/control/pgservices TestALockTakenOnAPrimary"},
+	{"control/pgservices/rivals.go", "for _, xid := range writer.XIDs {", "for _, xid := range writer.XIDs[:1] {", byRivals + "it_changes_a_row"},
+	{"control/pgservices/rivals.go", "or locktype = 'advisory' and", "or false and", byRivals + "it_has_had_an"},
+	{"relay/locks.go", "caughtUp = true", "", byRivals + "it_has_had_a_written"},
+}
+
+func TestEachRuleForHoldingsHasItsMutant(t *testing.T) { tryMutants(t, holdingRules) }
