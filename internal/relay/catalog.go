@@ -62,6 +62,7 @@ type database struct {
 	habits     map[habit]bool
 	readNames  map[string]bool // the custom settings that clients have read
 	retyping   retyping
+	pins       pinHabits
 	freshPinAt time.Duration // see wouldLikeFresh
 	config     serverConfig
 	reloads    reloads

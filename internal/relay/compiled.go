@@ -166,7 +166,8 @@ func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 		return true
 	}
 	temporary := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
-	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || s.r.now < db.freshPinAt && !temporary && (s.pinnedBefore || !c.hasOthersTypes(s)) {
+	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) ||
+		(s.r.now < db.freshPinAt || s.pinsRoutinely(stmts)) && !temporary && (s.pinnedBefore || !c.hasOthersTypes(s)) {
 		return false
 	}
 	db.freshPinAt, s.pinnedBefore = s.r.now+every, true
@@ -261,6 +262,9 @@ func (s *Session) checkCompiled(stmts []effects.Statement) step {
 	}
 	if s.movable() {
 		return restartWith(more)
+	}
+	if s.pin != 0 {
+		s.class.db.pins.unforeseeable = true
 	}
 	if w.flags&effects.Schema != 0 {
 		s.class.db.retyping = retyping{c.opener, s.r.now + 10*time.Minute}

@@ -37,6 +37,7 @@ func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
 // sendBeforeStatements asks what a replay of them would need, and gives the backend what they may read.
 func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	w := s.w
+	s.notePinHabits(stmts, bind)
 	s.heedReload(stmts, bind)
 	var facts probe.Facts
 	if w.block && len(stmts) > 0 && (bind == nil || len(bind) > 0) {

@@ -173,7 +173,7 @@ func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []st
 	})
 	pins := anyOf(stmts, effects.Acquires)
 	endsAtOnce := !w.block && !pins && (w.read || w.lone || w.script.active && len(w.script.query.Statements) == 1)
-	if pins && !w.started || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st, bind) }) {
+	if pins && !w.started && !s.pinsRoutinely(stmts) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st, bind) }) {
 		return s.lacking(slices.Collect(maps.Keys(s.backend.defined))) // it will keep the backend, and may read anything
 	}
 	if w.foreseen || onlySets || endsAtOnce || !w.script.active && len(bind) == 0 {
