@@ -194,6 +194,7 @@ func (l *loader) function(r row) {
 	}
 	if language == "sql" {
 		l.flag(rest, inlinable)
+		l.node(rest).OpenToAll = r.flag(21)
 	}
 	l.link(u.ID, rest)
 	if mayWrap.MatchString(body.PLpgSQL) {

@@ -135,10 +135,11 @@ type node struct {
 	ID nodeID `json:"id"`
 	facts
 	code
-	Free     []string  `json:"e,omitempty"`  // those fields of its triggers that may hold free text
-	Switches []Switch  `json:"sw,omitempty"` // of a function
-	Passes   []passing `json:"ps,omitempty"`
-	analysed analysedCode
+	Free      []string  `json:"e,omitempty"`  // those fields of its triggers that may hold free text
+	Switches  []Switch  `json:"sw,omitempty"` // of a function
+	Passes    []passing `json:"ps,omitempty"`
+	OpenToAll bool      `json:"oa,omitempty"` // PUBLIC may execute the function
+	analysed  analysedCode
 }
 
 // acts reports whether the node does anything beside setting others off.

@@ -102,6 +102,11 @@ func (n *node) interpreted() bool {
 	return n.ID.kind() == ofFunction && n.ID.slot() == functionRest && n.Flags&runsCode != 0
 }
 
+// embedsRight reports whether a plan that has folded or inlined a function may be good only for the role that had it made.
+func (n *node) embedsRight() bool {
+	return n.Flags&immutable != 0 || n.Flags&inlinable != 0 && !n.OpenToAll
+}
+
 // settleTraits sums them up. reached is the nodes that the statement sets off and that run code, and own is the flags of its text.
 func (w *walker) settleTraits(reached []*node, own Flags) {
 	var immutables, underClause, underRole []nodeID
@@ -113,7 +118,7 @@ func (w *walker) settleTraits(reached []*node, own Flags) {
 		if n.Flags&immutable != 0 {
 			immutables = append(immutables, n.ID.unit())
 		}
-		if n.Flags&(immutable|inlinable) != 0 {
+		if n.embedsRight() {
 			w.Traits |= PlansByRole
 		}
 		switch call := w.catalog.unit(n.ID).node(n.ID.unit()); {
@@ -143,7 +148,7 @@ func (w *walker) settleTraits(reached []*node, own Flags) {
 	functions, embedded := 0, false
 	w.follow(underRole, func(n *node, f *facts) {
 		if n.interpreted() {
-			functions, embedded = functions+1, embedded || n.Flags&(immutable|inlinable) != 0
+			functions, embedded = functions+1, embedded || n.embedsRight()
 		}
 		if f.Traits&PlansByRole != 0 || functions > 1 && embedded {
 			w.Traits |= PlansSwitched
