@@ -29,6 +29,7 @@ type visibility struct {
 	reign   uint32
 	primary string
 	visible control.LSN
+	askedAt time.Duration // when the agent was last asked to look at the locks
 	movedAt time.Duration // when that last advanced
 
 	seen    control.LSN // the most, of any session
@@ -66,7 +67,11 @@ func (s *Session) primaryShowsEnough() bool {
 // needsVisible reports whether the agent should look at the locks, if a long transaction keeps it from knowing otherwise.
 func (r *Relay) needsVisible() bool {
 	v := &r.visibility
-	return r.awaitsVisible() || v.seen > v.visible && r.now-v.movedAt >= visibleAge
+	needs := r.now-v.askedAt >= r.frontier.VisibleGap() && (r.awaitsVisible() || v.seen > v.visible && r.now-v.movedAt >= visibleAge)
+	if needs {
+		v.askedAt = r.now
+	}
+	return needs
 }
 
 // awaitsVisible reports whether the frontier is worth polling for that.

@@ -38,14 +38,16 @@ type Frontier struct {
 	advanced time.Duration // when Safe last changed
 	keptUp   time.Duration // when it last did, or had nothing to catch up with
 
-	sent, replied Ticket // requests, counted over all connections
-	answered      Ticket // the latest request whose answer counts
-	wanted        Ticket
-	paced         bool
-	readers       readers
-	sentAt        [history]time.Duration // by ticket
-	fresh         [history]control.LSN   // by ticket
-	written       [history]control.LSN   // by ticket
+	sent, replied      Ticket // requests, counted over all connections
+	answered           Ticket // the latest request whose answer counts
+	wanted             Ticket
+	paced              bool
+	spared             time.Duration // see Spare
+	queueing, queuedAt time.Duration
+	readers            readers
+	sentAt             [history]time.Duration // by ticket
+	fresh              [history]control.LSN   // by ticket
+	written            [history]control.LSN   // by ticket
 
 	// The quorum may lag by more than the history, so one ticket at a time is followed until it is safe.
 	safe, followed Ticket
@@ -87,10 +89,10 @@ func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
 	case wanted && inFlight == 0:
 		return 0
 	case polling && inFlight == 0:
-		gap = pollGap
+		gap = min(max(pollGap, f.spared/4), mostSpared*pollGap)
 	case polling, wanted:
 		// Each request costs the primary's machine, and more would save little time.
-		gap = min(max(overlapGap, f.roundTrip/overlaps), heartbeat)
+		gap = min(max(overlapGap, f.roundTrip/overlaps, min(f.spared/4, mostSpared*pollGap)), heartbeat)
 	case f.paced:
 		gap = min(max(overlapGap, f.roundTrip), longestPace)
 	case inFlight == 0 && f.heard == f.sentAt[f.sent%history] && f.heard-max(f.moved, f.used) > idleAfter && !f.Latest.Hold:

@@ -11,6 +11,8 @@ const (
 	readBurst = 4
 	// worthAGap is how many readers must be yet to come for a whole gap to be worth waiting.
 	worthAGap = 16
+	// One part in sparedPart of the primary's queueing time makes a gap, of up to mostSpared times the least.
+	sparedPart, mostSpared = 8, 5
 	// A session counts as a reader for one or two of these.
 	readerWindow = 25 * time.Millisecond
 )
@@ -56,8 +58,22 @@ func (f *Frontier) ReadersWait(waiting int, polling bool) {
 }
 
 func (f *Frontier) readGap() time.Duration {
-	return leastReadGap + readGapPerProxy*time.Duration(max(1, f.Latest.BusyProxies))
+	least := leastReadGap + readGapPerProxy*time.Duration(max(1, f.Latest.BusyProxies))
+	return min(max(least, f.spared), mostSpared*least, heartbeat/2)
 }
+
+// Spare takes the time for which requests queue for the primary. A small part of that is then added to the gaps, since the
+// primary needs its CPU more than anybody needs a quick answer. See journal/primary-cpu.md.
+func (f *Frontier) Spare(now, queueing time.Duration) {
+	if queueing != f.queueing {
+		f.queueing, f.queuedAt, f.spared = queueing, now, queueing/sparedPart
+	} else if now-f.queuedAt > quietAfter {
+		f.spared = 0 // it is an average over requests, and there have been none
+	}
+}
+
+// VisibleGap returns the least time between requests that have the agent read the locks, which costs as much as ten others.
+func (f *Frontier) VisibleGap() time.Duration { return min(4*f.spared, heartbeat) }
 
 // readsDueAt returns the earliest time for their next request. A few clients that all wait already would gain nothing by a gap.
 func (f *Frontier) readsDueAt() time.Duration {
