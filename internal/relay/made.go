@@ -8,8 +8,9 @@ import (
 
 // made is what an attempt's own DDL has added, which no catalog shows yet.
 type made struct {
-	tables []string
-	code   bool // or anything else that is not effects.Statement.Inert
+	anything bool // if only a temporary object, other than a function
+	tables   []string
+	code     bool // or anything else that is not effects.Statement.Inert
 }
 
 // maxMade bounds the tables that are remembered.

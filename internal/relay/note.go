@@ -42,6 +42,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		if w.made.add(st); flags&effects.Writes != 0 {
 			w.mayHaveXID()
 		}
+		w.made.anything = w.made.anything || flags&effects.Defines == effects.Defines
 		if w.flags |= flags; flags&effects.Opaque != 0 {
 			s.backend.doubtStatements()
 		}
@@ -64,7 +65,7 @@ func (s *Session) note(stmts []effects.Statement) {
 // unseen reports whether a statement may use objects that its analysis knows nothing of.
 // After DDL, and beside temporary objects, any name may mean one.
 func (s *Session) unseen(st *effects.Statement) bool {
-	redefined := s.w.flags&effects.Schema != 0 || s.w.flags&effects.Defines == effects.Defines || s.pin&session.TemporaryObjects != 0
+	redefined := s.w.flags&effects.Schema != 0 || s.w.made.anything || s.pin&session.TemporaryObjects != 0
 	return st.Unseen || redefined && (takesSnapshot(st) || st.Flags&effects.Writes != 0)
 }
 
