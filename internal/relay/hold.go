@@ -151,10 +151,14 @@ func (s *Session) heldSince() time.Duration {
 }
 
 // sources says where the replies came from that have been held since the last answer.
-type sources struct{ replica, primary bool }
+type sources struct {
+	replica, primary bool
+	open             bool // a transaction on the primary, which keeps its backend meanwhile
+}
 
 func (from *sources) note(s *Session) {
 	from.replica, from.primary = from.replica || s.w.replica, from.primary || !s.w.replica
+	from.open = from.open || !s.w.replica && s.backend != nil
 }
 
 // awaitsSafe reports whether any reply of a replica is held.

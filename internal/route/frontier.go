@@ -41,7 +41,7 @@ type Frontier struct {
 	sent, replied      Ticket // requests, counted over all connections
 	answered           Ticket // the latest request whose answer counts
 	wanted             Ticket
-	paced              bool
+	paced, pacedOpen   bool
 	spared             time.Duration // see Spare
 	queueing, queuedAt time.Duration
 	readers            readers
@@ -72,7 +72,8 @@ func (f *Frontier) LazyTicket() Ticket {
 
 // Pace says whether replies of the primary are held. They get a request each
 // round trip, since more would cost the primary more than they save.
-func (f *Frontier) Pace(held bool) { f.paced = held }
+// They get fewer while the primary is spared, unless one is of a transaction that is still open.
+func (f *Frontier) Pace(held, open bool) { f.paced, f.pacedOpen = held, open }
 
 // Due returns how long from now the next request should be sent. Polling says
 // that someone other than a reader waits for a position to advance.
@@ -93,6 +94,8 @@ func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
 	case polling, wanted:
 		// Each request costs the primary's machine, and more would save little time.
 		gap = min(max(overlapGap, f.roundTrip/overlaps, min(f.spared/4, mostSpared*pollGap)), heartbeat)
+	case f.paced && !f.pacedOpen:
+		gap = min(max(overlapGap, f.roundTrip, min(f.spared, f.readGap())), longestPace)
 	case f.paced:
 		gap = min(max(overlapGap, f.roundTrip), longestPace)
 	case inFlight == 0 && f.heard == f.sentAt[f.sent%history] && f.heard-max(f.moved, f.used) > idleAfter && !f.Latest.Hold:
