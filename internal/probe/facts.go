@@ -16,6 +16,8 @@ const (
 	XIDIfAssigned
 	// StartTime is now(), which a replay may have to keep.
 	StartTime
+	// LoadedAt is as LoadTime.
+	LoadedAt
 	// SettingsHash is that of the StoringSettings.
 	SettingsHash
 	// Snapshot says which commits the next statement sees, at the least.
@@ -42,6 +44,7 @@ var factColumns = [...]string{
 	`pg_catalog.pg_current_xact_id()`,
 	`pg_catalog.pg_current_xact_id_if_assigned()`,
 	`pg_catalog.now()`,
+	`pg_catalog.pg_conf_load_time()`,
 	`pg_catalog.hashtextextended(pg_catalog.concat_ws(';', pg_catalog.current_setting('` + strings.Join(StoringSettings, `'), pg_catalog.current_setting('`) + `')), 0)`,
 	`pg_catalog.pg_current_snapshot()::pg_catalog.text`,
 	mayReadSequence + `, case when ` + mayReadSequence + ` then pg_catalog.pg_sequence_last_value($1) end`,

@@ -66,8 +66,10 @@ type Backend struct {
 	seqUsed         bool
 	use             history
 	plans           codePlans
-	soiledBy        *Session // whose code it has run since it was last scrubbed
-	ranUnseen       bool     // that may have prepared statements, or deallocated them
+	storing         storingKey // as of the last first write
+	storingHash     []byte     // that was kept for that
+	soiledBy        *Session   // whose code it has run since it was last scrubbed
+	ranUnseen       bool       // that may have prepared statements, or deallocated them
 	compiled        compiled
 	defined         map[string]bool // the custom settings that it may have come to know
 	starts          []string        // with anyName, how those names begin

@@ -32,8 +32,9 @@ func databaseKey(who *Identity) string {
 
 // class is the sessions that can use each other's backends.
 type class struct {
-	rights      schemaRights
-	undelegated map[uint64]time.Duration // until when a shape stays on the primary within a block
+	rights        schemaRights
+	storingHashes map[storingKey][]byte
+	undelegated   map[uint64]time.Duration // until when a shape stays on the primary within a block
 
 	Identity
 	*pool.Class

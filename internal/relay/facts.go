@@ -39,6 +39,8 @@ const (
 func (s *Session) askFacts(f probe.Facts, sequence uint32) {
 	if s.class.db.analyzer.Builtin() {
 		f &^= probe.SettingsHash | probe.SequenceState // its defaults are fixed, and it keeps no reservations
+	} else if f&probe.SettingsHash != 0 {
+		f = f&^probe.SettingsHash | s.factsForHash()
 	}
 	var e *expect
 	switch {
@@ -69,8 +71,12 @@ func (s *Session) gotFacts(e expect, row *wire.Reader) {
 			w.gotXID(row.Value())
 		case probe.StartTime:
 			w.values.Began(row.Value())
-		case probe.SettingsHash:
-			s.gotWriteSettings(row.Value())
+		case probe.LoadedAt:
+			if at := row.Value(); e.facts&probe.SettingsHash != 0 {
+				s.gotLoadedAt(at, row.Value())
+			} else {
+				s.gotLoadedAt(at, nil)
+			}
 		case probe.Snapshot:
 			w.gotSnapshot(row.Value())
 		case probe.LastValue:

@@ -16,6 +16,7 @@ type ownStatements uint8
 const (
 	owesIsolation  ownStatements = 1 << iota
 	heardSettings                // their hash, of its first write
+	owesSettings                 // see gotLoadedAt
 	putOffCheck                  // its client has been answered ahead of the schema check
 	lentSequences                // to the transaction
 	lentForSession               // see lendSequencesAhead
@@ -58,7 +59,7 @@ func (s *Session) sendAtRequestEnd() bool {
 	if !w.started || w.read || w.commit.Ending() || w.erred || w.status == wire.Failed {
 		return false
 	}
-	facts, putOff := s.factsAfter()|w.owedIsolation(), s.putsOffCheck()
+	facts, putOff := s.factsAfter()|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()
 	if s.owesCheck() && (!putOff || w.late != noLateDraw) && (facts&^probe.Isolation != 0 || len(w.unasked) > 0) {
 		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement
 	} else if !putOff && s.checkSchema(support) {

@@ -22,6 +22,7 @@ type eagerSettings struct {
 	idleTimeout time.Duration
 	context     uint64 // identifies those that can affect how text is parsed
 	planned     uint64 // and those that a plan may hold
+	storing     uint64 // see hashStoring
 	aspects     [aspects]uint64
 	agreed      uint64 // identifies a backend's parameters and the client's that differed only by these
 	schemas     uint32 // identifies the search path, as far as it names schemas that exist
@@ -47,6 +48,7 @@ func (s *Session) eagerSettings() *eagerSettings {
 			schemas = session.HashPair("search_path", path)
 		}
 		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: idle, context: parsing.Hash(), planned: hashPlanned(&eager, a), aspects: hashAspects(&eager, a), schemas: uint32(schemas)}
+		s.eager.storing = hashStoring(&eager)
 		if level, has := eager.Get("default_transaction_isolation"); has && isSnapshot(level) {
 			s.eager.isolation = effects.Snapshot
 		} else if has {

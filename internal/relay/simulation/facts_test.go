@@ -23,7 +23,7 @@ func (s *server) tellFacts(asked probe.Facts) bool {
 			if row = append(row, nil); s.xid != 0 {
 				row[len(row)-1] = asLSN(control.LSN(s.xid))
 			}
-		case probe.StartTime:
+		case probe.StartTime, probe.LoadedAt:
 			row = append(row, asLSN(1))
 		case probe.LastValue:
 			row = append(row, asBool(true), asLSN(control.LSN(s.w.lastID())))
