@@ -73,3 +73,20 @@ func TestOtherTicketsDoNotWaitForReads(t *testing.T) {
 		t.Error("an urgent request waits")
 	}
 }
+
+func TestReadsAskLessOftenOnlyWhileThePrimaryHasAQueue(t *testing.T) {
+	var f Frontier
+	for _, c := range []struct{ at, queueing, gap time.Duration }{
+		{time.Second, 4 * time.Millisecond, time.Millisecond},
+		{2 * time.Second, 24 * time.Millisecond, 3 * time.Millisecond},
+		{3 * time.Second, time.Second, 5 * time.Millisecond},
+		{4 * time.Second, time.Second, time.Millisecond}, // no request has renewed it
+	} {
+		if f.Spare(c.at, c.queueing); f.readGap() != c.gap {
+			t.Errorf("at %v, a queue of %v gives a gap of %v, want %v", c.at, c.queueing, f.readGap(), c.gap)
+		}
+	}
+	if f.VisibleGap() != 0 {
+		t.Errorf("without a queue the locks are read only every %v", f.VisibleGap())
+	}
+}

@@ -17,8 +17,6 @@ For about 0.1 s after one, a new session's function gave a constant that had bee
 | A statement that fails if the time has moved | It would end an open block, and every promotion reloads |
 | Ask in the schema check | A block has had its answer by then |
 
-**Not covered.** A session that ran a statement before the reload may have the old plans for all the code that it can reach, until the proxy hears. Directly it keeps only those of the branches that it took, but for life.
-
 ## The right to use a schema
 
 A role passed the `USAGE` check by another's plan if the function spelt the schema with Unicode or octal escapes. Such a name now counts as any schema's.
@@ -26,10 +24,10 @@ A role passed the `USAGE` check by another's plan if the function spelt the sche
 It also passed for a variable's type, which PL/pgSQL looks up once for the life of a backend. A backend for each role would have cost a login for most of PostgREST's requests.
 So the backend is asked whether the role has the right, once for each role and catalog, and only a role that lacks it moves to a fresh backend. A transaction that cannot move gets 40001.
 
-**Not covered.** The question is for the statement's role, and not for one that a function switches to. Nor is it asked where functions of one name declare types of one name in several schemas, as each tenant would need a backend of its own. Such a role gets a variable of that type, and no row.
-
 ## A C trigger's setting
 
 The scrub empties it, but the next session read `''` for NULL, by a computed name or by one that nothing had read before. Such a read now moves to a backend on which no other session has fired the trigger.
+
+[Two forms are left](shared-code-is-not-always-checked.md).
 
 **Tests.** `TestAFirstCallAfterAReloadHasNoOlderConstant`, `TestNoRoleGetsAnothersRightToASchema` and `TestASessionKeepsWhatAnUnknownTriggerSets` in `test/protocol`.
