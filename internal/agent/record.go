@@ -47,7 +47,7 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 			Listen:   store.Peer{PeerAddr: a.cfg.listenAddr(self.EtcdPeerAddr), ClientAddr: a.cfg.listenAddr(self.EtcdClientAddr)},
 			CertFile: a.certFile, KeyFile: a.keyFile, ServerName: control.ServerName, Log: a.log,
 			Ask:   a.askHolding,
-			Heirs: func() []string { return a.published.snapshot().Admitted },
+			Heirs: func() []string { return a.published.snapshot().StoreLeaders(a.cfg.Name) },
 		}, a.store)
 	}
 	return nil

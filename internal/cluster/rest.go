@@ -12,6 +12,8 @@ func (n *Node) Rest() time.Duration {
 		return max(time.Millisecond, n.until(n.reign.beatAt))
 	case s.state == following && n.upstream() != nil && !n.aboutToStream():
 		return max(TickInterval, n.until(w.heard.Add(2*n.cfg.HeartbeatInterval())))
+	case s.state == following && w.reason == "":
+		return min(TickInterval, max(time.Millisecond, n.until(w.heard.Add(n.allowedSilence()))))
 	}
 	return TickInterval
 }

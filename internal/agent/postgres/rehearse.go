@@ -64,7 +64,7 @@ func (s *Server) Rehearse(ctx context.Context) error {
 		}},
 		{"its agent cannot signal the server", func() error { return errors.Join(syscall.Kill(startup, 0), s.process.Signal(0)) }},
 		{"a module of the contrib package is missing", func() error { return trial.exec(ctx, loadModules) }},
-		{"its agent gets no replication connection", func() error { return s.tryReplicating(ctx) }},
+		{"its agent gets no replication connection", func() error { return s.renewSpareSender(ctx) }},
 		{"its agent cannot write the server's settings", func() error { return s.tryWriting(s.serverPath("rehearsal")) }},
 		{"its settings files have an error", func() error { return s.acceptSettings(ctx, &trial) }},
 		{"its log's disk takes no new file", func() error { return engine.TestDisk(s.LogDir()) }},
@@ -88,15 +88,6 @@ func obstacle(failure string, err error) error {
 	}
 	text, _, _ := strings.Cut(err.Error(), "\n")
 	return fmt.Errorf("%s: %s", failure, text)
-}
-
-func (s *Server) tryReplicating(ctx context.Context) error {
-	conn, err := s.replicate(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	return conn.Exec(ctx, "IDENTIFY_SYSTEM").Close()
 }
 
 func (s *Server) tryWriting(path string) error {
@@ -139,6 +130,7 @@ func (s *Server) dropSpare() {
 }
 
 func (s *Server) dropSpares() {
+	s.setSpareSender(nil)
 	for range spareSessions {
 		s.dropSpare()
 	}

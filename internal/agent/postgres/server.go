@@ -50,8 +50,9 @@ type Server struct {
 	unpausedAt  time.Time     // likewise: when replay was last seen not to be paused
 	restoring   atomic.Bool   // see restoreDatabase
 
-	spares chan *pgx.Conn // see Rehearse
-	hold   replayHold
+	spares      chan *pgx.Conn // see Rehearse
+	spareSender atomic.Pointer[pgconn.PgConn]
+	hold        replayHold
 
 	archive       archiveKeeper
 	sharing       settingsKeeper

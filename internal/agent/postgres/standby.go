@@ -68,7 +68,7 @@ func (s *Server) settleAt(ctx context.Context, patient bool) (cluster.Settled, e
 	var identify *pgconn.PgConn
 	var loginErr error
 	var login sync.WaitGroup
-	login.Go(func() { identify, loginErr = s.replicate(ctx) })
+	login.Go(func() { identify, loginErr = s.takeSender(ctx) })
 	end, err := s.awaitEndOfLog(ctx, patient)
 	if login.Wait(); loginErr != nil {
 		return cluster.Settled{}, loginErr
@@ -77,7 +77,7 @@ func (s *Server) settleAt(ctx context.Context, patient bool) (cluster.Settled, e
 	if err != nil {
 		return cluster.Settled{}, err
 	}
-	results, err := identify.Exec(ctx, "IDENTIFY_SYSTEM").ReadAll()
+	results, err := identify.Exec(ctx, identifySystem).ReadAll()
 	if err != nil {
 		return cluster.Settled{}, err
 	}

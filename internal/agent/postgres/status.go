@@ -83,6 +83,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		return status, err
 	}
 	if !standby {
+		s.setSpareSender(nil) // a rehearsal may have overlapped the promotion
 		status.Flushed.Epoch, status.Flushing = epoch, s.awaitsFlush(status.Flushed.LSN, unflushed)
 	}
 	if !standby && (barred || !verifies(verifier, s.opts.AgentPassword)) {

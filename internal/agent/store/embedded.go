@@ -80,7 +80,7 @@ type EmbeddedConfig struct {
 	// Ask returns another member's Holding, by way of its agent.
 	Ask func(ctx context.Context, name string) (Holding, error)
 	// Heirs lists the members that should have the leadership in place of this
-	// one. It is empty unless this node is the primary.
+	// one. It is empty unless this node might fail together with the primary.
 	Heirs func() []string
 }
 

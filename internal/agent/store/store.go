@@ -19,14 +19,7 @@ import (
 	"holdfast/internal/cluster"
 )
 
-const (
-	// attemptTimeout is short because a request that etcd has forwarded to a dead
-	// leader is never answered. A slow write still lands, and the watch reports it.
-	attemptTimeout = 500 * time.Millisecond
-	// hedgeDelay is how long one endpoint has before the next is asked as well.
-	hedgeDelay = 40 * time.Millisecond
-	retryPause = 200 * time.Millisecond
-)
+const retryPause = 200 * time.Millisecond
 
 // ErrNewerFormat means that a later version of Holdfast has written the record.
 var ErrNewerFormat = errors.New("the cluster's record needs a newer holdfast")
@@ -121,7 +114,11 @@ func (s *Store) Remember(r cluster.Record) cluster.Record {
 // Update applies change in one linearizable step and returns the stored record.
 // The change may run several times, also on its own result.
 func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Record, error) {
-	return hedge(ctx, s, func(ctx context.Context, client *clientv3.Client) (cluster.Record, error) {
+	return s.update(ctx, change, s.urgentTurns())
+}
+
+func (s *Store) update(ctx context.Context, change cluster.Change, turns []turn) (cluster.Record, error) {
+	return askInTurns(ctx, s, turns, func(ctx context.Context, client *clientv3.Client) (cluster.Record, error) {
 		if next, done, err := s.updateKnown(ctx, client, change); done || err != nil {
 			return next, err
 		}
@@ -192,48 +189,7 @@ func (s *Store) updateKnown(ctx context.Context, client *clientv3.Client, change
 
 // Read returns the record as it is now.
 func (s *Store) Read(ctx context.Context) (cluster.Record, error) {
-	return s.Update(ctx, func(*cluster.Record) bool { return false })
-}
-
-// hedge asks one endpoint after another, without giving up on the earlier
-// ones, and returns the first success.
-func hedge[T any](ctx context.Context, s *Store, ask func(context.Context, *clientv3.Client) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+hedgeDelay*time.Duration(len(s.endpoints)))
-	defer cancel()
-	type answer struct {
-		value T
-		err   error
-		from  int
-	}
-	answers, first := make(chan answer, len(s.endpoints)), int(s.preferred.Load())
-	for turn := range s.endpoints {
-		timer := time.AfterFunc(time.Duration(turn)*hedgeDelay, func() {
-			a := answer{from: (first + turn) % len(s.endpoints)}
-			var client *clientv3.Client
-			if client, a.err = s.endpoints[a.from].connect(ctx); a.err == nil {
-				a.value, a.err = ask(ctx, client)
-			}
-			answers <- a
-		})
-		defer timer.Stop()
-	}
-	var zero T
-	var failure error
-	for range s.endpoints {
-		select {
-		case a := <-answers:
-			if a.err == nil {
-				s.preferred.Store(int32(a.from))
-				return a.value, nil
-			}
-			if failure == nil || errors.Is(failure, context.DeadlineExceeded) {
-				failure = a.err
-			}
-		case <-ctx.Done():
-			return zero, fmt.Errorf("etcd: %w", errors.Join(failure, ctx.Err()))
-		}
-	}
-	return zero, fmt.Errorf("etcd: %w", failure)
+	return s.update(ctx, func(*cluster.Record) bool { return false }, s.turns())
 }
 
 // Watch reports changes of the record, from any goroutine and in any order,
