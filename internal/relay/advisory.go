@@ -43,6 +43,7 @@ type lockStep struct {
 	calls   []effects.LockCall // nil unless it is a lock statement
 	takes   bool
 	sound   bool // the list that follows it will have no lock of the transaction's, and miss none that is yet to be taken
+	follows bool // another statement whose reply the client has not had, and which a replay must not run without the locks
 	feigned bool // its lock has gone with an earlier backend, so it is told that it has freed it
 
 	begun, done bool
@@ -83,7 +84,7 @@ func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *lockStep {
 	st := &stmts[0]
 	switch _, _, flags := s.needsOf(stmts); {
 	case flags&effects.SessionLock != 0:
-		step := &lockStep{at: w.placeInInput(), takes: flags&effects.Acquires != 0}
+		step := &lockStep{at: w.placeInInput(), takes: flags&effects.Acquires != 0, follows: s.owesStatement()}
 		if len(stmts) == 1 && w.script.sets == nil {
 			step.calls = st.LockCalls(s.commandText(), s.told.Lexing, func(param int) (int64, bool) { return boundInteger(bind, param) })
 		}
@@ -94,6 +95,19 @@ func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *lockStep {
 		return &lockStep{at: w.placeInInput()}
 	}
 	return nil
+}
+
+// owesStatement reports whether the client has yet to hear the end of one that has been sent.
+func (s *Session) owesStatement() bool {
+	if s.w.inFlight || s.client.Torn() {
+		return true
+	}
+	for msg := range wire.Messages(s.w.out.Bytes()) {
+		if msg[0] == wire.CommandComplete || msg[0] == wire.PortalSuspended {
+			return true
+		}
+	}
+	return false
 }
 
 func boundInteger(bind []byte, param int) (int64, bool) {

@@ -142,7 +142,7 @@ func (h *lockHolder) withoutFreesInFlight(held session.Locks) (kept session.Lock
 }
 
 func (step *lockStep) onlyFrees(lock probe.AdvisoryLock) bool {
-	return len(step.calls) == 1 && step.calls[0].Action == effects.FreeLock && step.calls[0].Alone && step.calls[0].KeyKnown && step.calls[0].Lock == lock
+	return !step.follows && len(step.calls) == 1 && step.calls[0].Action == effects.FreeLock && step.calls[0].Alone && step.calls[0].KeyKnown && step.calls[0].Lock == lock
 }
 
 // forgetUntoldSteps leaves the transaction with the steps that its client knows of, and the locks that it will have after them.
