@@ -25,6 +25,15 @@ type Question struct {
 	Clients, Spare *Limited `json:",omitempty"`
 	// Locks asks for the advisory locks that sessions would claim after a failover. A voter's agent asks that by itself.
 	Locks bool `json:",omitempty"`
+	// ReplaysOf asks for the tables of that epoch's replays, and Kept lets work on all others go on. The primary's agent says both by itself.
+	ReplaysOf uint64        `json:",omitempty"`
+	Kept      *ReplayTables `json:",omitempty"`
+}
+
+// ReplayTables is all that some replays may read, write or lock before they have caught up.
+type ReplayTables struct {
+	Epoch uint64
+	Names map[string][]string // by database
 }
 
 // Signal is pg_cancel_backend or pg_terminate_backend, for a session's PID or a spare backend's.
@@ -43,6 +52,7 @@ type Answer struct {
 	Activity  []Activity                      `json:"-"`          // it travels as Rows
 	Signalled []uint32                        `json:",omitempty"` // those of the PIDs that it has
 	Locks     map[string][]probe.AdvisoryLock `json:",omitempty"` // by database
+	Replays   *ReplayTables                   `json:",omitempty"` // nil if they need the whole primary
 	// Moving says that sessions are on their way to another process, and may be in nobody's answer.
 	Moving bool `json:",omitempty"`
 

@@ -97,7 +97,7 @@ type FrontierRequest struct {
 	Demand  uint64 // the same, of Frontier.Demand
 
 	Replaying     bool // it has replays that must get their locks back, and have yet to
-	Gaining       bool // fewer of those are left than at its last request
+	Gaining       bool // one of those has made headway since its last request
 	ProvesNothing bool // no replay that has caught up will take the answer to say that it was in time
 	Waiting       bool // it has work that waits for the replays to be over
 	NeedsFlush    bool // it has a reply that waits for Safe to reach Inserted

@@ -38,6 +38,12 @@ func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.A
 	if q.Locks {
 		a.Locks = r.claimableLocks()
 	}
+	if q.ReplaysOf != 0 {
+		a.Replays = r.tablesOfReplays(q.ReplaysOf)
+	}
+	if q.Kept != nil {
+		r.keepForReplays(q.Kept)
+	}
 	lists := q.Activity && a.Sessions <= control.MaxActivity
 	if lists {
 		a.Activity = make([]control.Activity, 0, a.Sessions)

@@ -208,7 +208,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	}
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
 	// And no check tells in time that a variable's type has changed while there was no agent.
-	if !db.whole && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) {
+	if !db.whole && (db.generation != 0 || !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {
@@ -216,8 +216,10 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	}
 }
 
+const mostRelied = 1024
+
 func (w *work) rely(on relied) {
-	const searched, most = 16, 1024
+	const searched = 16
 	if w.refreshAfter = 0; w.firstJudged == 0 {
 		w.firstJudged = on.version
 	}
@@ -231,8 +233,8 @@ func (w *work) rely(on relied) {
 	}
 	if w.relied == nil || w.journal.Dropped() && w.pending == 0 { // then nothing else keeps its input
 		w.relied = w.reliedRoom[:0]
-	} else if len(w.relied) == most {
-		w.relied = slices.Delete(w.relied, 0, most/2) // they have most likely been judged again by now
+	} else if len(w.relied) == mostRelied {
+		w.relied = slices.Delete(w.relied, 0, mostRelied/2) // they have most likely been judged again by now
 	}
 	w.relied = append(w.relied, on)
 }

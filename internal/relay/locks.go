@@ -44,8 +44,9 @@ type tenure struct {
 type turns struct {
 	replays   []*Session // that are doubted or regaining
 	claims    []*lockClaim
+	tables    replayTables
 	replaying bool // the frontier said so when it was last acted on
-	behind    int  // replays that had yet to catch up, at the last request for the frontier
+	behind    int  // steps that replays had yet to take, at the last request for the frontier
 	yielding  bool // a client waits for the replays to be over
 }
 
@@ -113,6 +114,7 @@ func (s *Session) doubtLocks() {
 		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.mayBeFreed = errorLost && w.atRisk && (w.inSavepoint || w.delta.HasSavepoint())
 		s.r.replays = append(s.r.replays, s)
+		s.r.tables.noteFirstRun(s)
 	}
 }
 
@@ -143,7 +145,7 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 		return !w.journal.Verifying()
 	case !r.frontier.Latest.Replaying, s.goesFirst():
 		return false
-	case !w.block && w.flags&markable == 0 && provenReads(stmts):
+	case !w.block && w.flags&markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
 		return false
 	case w.began != 0 && !r.yielding:
 		r.yielding = true
@@ -152,14 +154,20 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 	return true
 }
 
-// tellOfReplays completes a request for the frontier.
+// tellOfReplays completes a request for the frontier. A replay gains as it has its verdict, gets a backend, and catches up.
 func (r *Relay) tellOfReplays(request *control.FrontierRequest) {
 	behind, caughtUp := 0, false
 	for _, s := range r.replays {
-		if s.awaitsLocks() && s.w.caughtUp == 0 {
-			behind++
-		} else if s.awaitsLocks() {
+		switch {
+		case !s.awaitsLocks():
+		case s.w.caughtUp != 0:
 			caughtUp = true
+		case s.w.basis.Locks() == replay.Doubted:
+			behind += 3
+		case s.backend == nil:
+			behind += 2
+		default:
+			behind++
 		}
 	}
 	request.Replaying, request.Gaining, request.ProvesNothing = behind > 0 || r.hasClaimsBehind(), behind < r.behind, !caughtUp
@@ -180,6 +188,7 @@ func (r *Relay) tendReplays() {
 			}
 		}
 		if r.replays = slices.DeleteFunc(r.replays, func(s *Session) bool { return !s.awaitsLocks() }); len(r.replays) == 0 {
+			r.tables.firstRuns = nil
 			r.frontier.Ticket() // the fleet waits to hear it
 		}
 	}

@@ -255,7 +255,7 @@ func (r *Relay) enterEpoch() {
 	r.forgetGenerations()
 	r.changeOver()
 	r.seals.newEpoch()
-	r.yielding = false
+	r.yielding, r.tables.kept = false, nil
 }
 
 // snapshot copies a list that the caller's loop will change.

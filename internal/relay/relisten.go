@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/probe"
 	"holdfast/internal/route"
+	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
@@ -18,6 +19,7 @@ import (
 type gap struct {
 	doubt     control.Doubt
 	due       time.Duration
+	greeted   *session.Parameters
 	reopen    bool         // the hub's session has lost its backend
 	asker     *Session     // that was listening when the ticket was taken
 	listening route.Ticket // whose answer ends the gap in the WAL; zero once the agent has been asked
@@ -33,7 +35,7 @@ func (h *hub) noteGap(b *Backend) {
 	}
 	if h.gap == nil {
 		claim := b.claim(control.Claim{Listens: true, Heard: h.heard})
-		h.gap = &gap{doubt: control.Doubt{Backend: b.id, Claim: claim}, due: r.now + r.holdLimit()}
+		h.gap = &gap{doubt: control.Doubt{Backend: b.id, Claim: claim}, due: r.now + r.holdLimit(), greeted: h.session.greeted}
 	}
 	h.gap.reopen, h.gap.failed = true, h.gap.failed || len(h.gap.queue) > 0
 	h.sender, h.heard, r.hubNews = sender{}, 0, true

@@ -16,7 +16,8 @@ import (
 	"holdfast/internal/wait"
 )
 
-// No proxy commits during the replays, so any commit but the agent's is a rival's. The log names the tables whose rows it
+// A proxy's commit during the replays keeps off their tables, and has a marker. Any other but the agent's is a rival's.
+// The log names the tables whose rows it
 // changed or locked. A replay has a lock on each table that it has used, until it commits. The two must not meet.
 
 const (
@@ -32,7 +33,7 @@ from pg_current_snapshot() later, cast($1::text as pg_snapshot) earlier`
 
 	// rivalsQuery gives the changed files and Holdfast's messages, and then the commits.
 	rivalsQuery = `select distinct resource_manager, case when resource_manager = 'Transaction' then record_type else '' end, xid::text::int8,
-  case when resource_manager = 'Transaction' then description else '' end,
+  case when resource_manager = 'Transaction' then description when resource_manager = 'LogicalMessage' and not starts_with(description, $3 || '0 bytes)') then 'marker' else '' end,
   case when resource_manager like 'Heap%' then regexp_match(block_ref, ' rel (\d+)/(\d+)/(\d+) ')::oid[] end
 from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)
 where resource_manager in ('Heap', 'Heap2') and record_type !~ '^(PRUNE|VACUUM|FREEZE|VISIBLE|INPLACE|NEW_CID)'
@@ -68,6 +69,7 @@ type rivalWatch struct {
 	snapshot string      // all the commits that it shows are accounted for
 	scanned  control.LSN // and the log up to here
 	open     map[uint32][]file
+	marked   map[uint32]bool // those of them that are a proxy's
 	changed  map[file]bool
 
 	databases, relations []uint32 // in pairs
@@ -76,7 +78,7 @@ type rivalWatch struct {
 
 // WatchRivals implements server.Contested.
 func (s *Services) WatchRivals(ctx context.Context) server.RivalWatch {
-	w := &rivalWatch{Services: s, open: map[uint32][]file{}, changed: map[file]bool{}}
+	w := &rivalWatch{Services: s, open: map[uint32][]file{}, marked: map[uint32]bool{}, changed: map[file]bool{}}
 	s.rivals.Store(w)
 	context.AfterFunc(ctx, func() { s.rivals.CompareAndSwap(w, nil) })
 	return w
@@ -149,6 +151,9 @@ func (w *rivalWatch) readLog(ctx context.Context) error {
 	rows, _ := tx.Query(ctx, rivalsQuery, pgx.QueryExecModeExec, w.scanned.String(), end.String(), markerDescription)
 	_, err = pgx.ForEachRow(rows, []any{&manager, &e.kind, &e.xid, &e.details, &touched}, func() error {
 		switch {
+		case manager == "Transaction" && w.marked[e.xid]:
+		case manager == "LogicalMessage" && e.details != "":
+			w.marked[e.xid] = true
 		case manager == "Transaction":
 			w.noteCommit(e.writer(), fresh)
 		case touched != nil:

@@ -95,7 +95,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		flushes:   newPool(local, amend, 1, 1),
 		roles:     newPool(roles, amend, 1, 1),
 		scans:     newPool(maintenance, amend, 1, 1),
-		general:   newPool(maintenance, amend, 2, generalConnections),
+		general:   newPool(maintenance, amend, generalConnections, generalConnections),
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}

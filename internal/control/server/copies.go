@@ -33,6 +33,7 @@ type copies struct {
 type catalogCopy struct {
 	store       *effects.Store
 	invalidated bool // since its last pass
+	prepared    bool // the queries for a look at some names have run
 	passedAt    time.Time
 	passTook    time.Duration
 }
@@ -112,6 +113,8 @@ func (k *copies) update(ctx context.Context, database string, promoted bool) {
 	c.invalidated = db.ReadCatalog(ctx, database, c.store, effects.Changes{All: true}) != nil
 	if c.passedAt, c.passTook = time.Now(), time.Since(began); first {
 		c.invalidated, c.passTook = true, 0 // that was on another connection, and one more pass prepares this one's queries
+	} else if !c.prepared && !promoted {
+		c.prepared = db.ReadCatalog(ctx, database, c.store, effects.Changes{Names: []string{effects.CastsAndOperators}}) == nil
 	}
 	if !brief {
 		if k.mu.Lock(); k.ctx.Err() == nil {

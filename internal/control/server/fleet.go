@@ -354,6 +354,9 @@ func (f *fleet) hear(m *member, conn net.Conn, r control.Report) {
 	if f.keeper == nil || r.Epoch != f.state.Epoch {
 		return
 	}
+	if t := f.server.term.Load(); t != nil && t.epoch == r.Epoch {
+		t.gate.hear(m.id, 0, m.heard)
+	}
 	said := budget.Report{Seq: r.Seq, Bound: r.Bound, Wanted: r.Wanted, Peak: r.Peak}
 	if m.joined {
 		f.keeper.Report(m.id, said)

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,8 +11,8 @@ import (
 
 // How long waiting work is kept back for one proxy's replays.
 const (
-	gateSilence = 250 * time.Millisecond // if it does not ask for the frontier
-	gateStall   = time.Second            // if it does: from when one last caught up
+	gateSilence = 250 * time.Millisecond // if it does not ask for the frontier, or say that it knows the epoch
+	gateStall   = time.Second            // if it does: from when one last made headway
 	gateLimit   = 5 * time.Second        // while they keep doing so, which leaves half of what a request may wait
 )
 
@@ -23,14 +25,18 @@ type gate struct {
 	lifted  bool
 	waiting time.Time // since when some work has; until then the gate harms nobody
 	askers  map[string]asker
+
+	narrowed time.Time // since when other work has run on some tables
+	named    []string  // the proxies that have had a say in which
 }
 
-// asker is a proxy that has been given a lease in this epoch.
+// asker is a proxy that has been heard from in this epoch.
 type asker struct {
-	done    bool
-	excused bool // its answer is still being worked out, so it is not silent
-	at      time.Time
-	gained  time.Duration // how long work had waited when one of its replays last caught up
+	done   bool
+	waits  bool // it has work that does
+	asking int  // requests that are being answered
+	at     time.Time
+	gained time.Duration // how long work had waited when one of its replays last made headway
 }
 
 // newGate returns a lifted gate if follows is zero: an agent that did not open the epoch cannot know what has run in it.
@@ -51,12 +57,37 @@ func (g *gate) lift() {
 	g.lifted = true
 }
 
-func (g *gate) excuse(proxy string) {
+func (g *gate) keepsAll() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	a := g.askers[proxy]
-	a.excused = true
-	g.askers[proxy] = a
+	return !g.lifted && g.narrowed.IsZero()
+}
+
+func (g *gate) holdsWork() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.waiting.IsZero()
+}
+
+// narrow comes before work is let onto the tables that these proxies' replays do not use. It reports whether that is the first time.
+func (g *gate) narrow(proxies []string, now time.Time) (first bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if first = g.narrowed.IsZero(); first {
+		g.narrowed, g.named = now, proxies
+	}
+	g.named = slices.DeleteFunc(g.named, func(id string) bool { return !slices.Contains(proxies, id) })
+	return first && !g.lifted
+}
+
+// hear notes a proxy's sign of life. It is not silent while this agent keeps it waiting: asking is 1 as that begins, and -1 as it ends.
+func (g *gate) hear(proxy string, asking int, now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if a := g.askers[proxy]; !g.lifted {
+		a.asking, a.at = a.asking+asking, now
+		g.askers[proxy] = a
+	}
 }
 
 // decide completes an answer to a request that arrived while the gate stood. Proxies
@@ -65,28 +96,39 @@ func (g *gate) excuse(proxy string) {
 func (g *gate) decide(reply *control.Frontier, proxy string, asked control.FrontierRequest, proxies map[string]bool, now time.Time) (waited time.Duration, lifts bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if asked.Waiting && g.waiting.IsZero() {
-		g.waiting = now
-	}
-	if !g.waiting.IsZero() {
-		waited = now.Sub(g.waiting)
-	}
 	a := g.askers[proxy]
-	if a.done, a.excused, a.at = a.done || !asked.Replaying, false, now; asked.Gaining {
-		a.gained = waited
-	}
+	a.done, a.waits, a.at = a.done || !asked.Replaying, asked.Waiting, now
 	g.askers[proxy] = a
-	lifts = !g.lifted && !g.awaitsAny(proxies, waited, now)
+	if waited = g.noteWaiting(now); asked.Gaining {
+		a.gained = waited
+		g.askers[proxy] = a
+	}
+	whole := g.narrowed.IsZero()
+	lifts = !g.lifted && (!g.awaitsAny(proxies, waited, now) || !whole && now.Sub(g.narrowed) >= gateLimit)
 	g.lifted = g.lifted || lifts
-	reply.Replaying, reply.Follows = !g.lifted, g.follows
+	if reply.Replaying = !g.lifted; whole || slices.Contains(g.named, proxy) {
+		reply.Follows = g.follows
+	}
 	return waited, lifts
+}
+
+// noteWaiting returns how long some work has waited. That starts over if a narrower gate has let it all go.
+func (g *gate) noteWaiting(now time.Time) time.Duration {
+	for _, a := range g.askers {
+		if a.waits {
+			g.waiting = cmp.Or(g.waiting, now)
+			return now.Sub(g.waiting)
+		}
+	}
+	g.waiting = time.Time{}
+	return 0
 }
 
 func (g *gate) awaitsAny(proxies map[string]bool, waited time.Duration, now time.Time) bool {
 	for id, linked := range proxies {
 		a, asked := g.askers[id]
 		limit := gateSilence
-		if a.excused || asked && now.Sub(a.at) < gateSilence {
+		if asked && (a.asking > 0 || now.Sub(a.at) < gateSilence) {
 			limit = min(a.gained+gateStall, gateLimit)
 		}
 		if (linked || asked) && !a.done && waited < limit {
@@ -118,6 +160,8 @@ func (t *term) gated(proxy string, answer func(control.FrontierRequest) control.
 			t.endReplays()
 			return answer(asked), true
 		}
+		t.gate.hear(proxy, 1, time.Now())
+		defer func() { t.gate.hear(proxy, -1, time.Now()) }()
 		overtaken := t.lookForRivals(proxy, asked)
 		reply := answer(asked)
 		if reply.Lease == 0 {

@@ -91,3 +91,29 @@ func TestWorkWaitsWhileReplaysKeepCatchingUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxyThatTheAgentKeepsWaitingIsNotSilent(t *testing.T) {
+	g, origin, both := newGate(3), time.Unix(1, 0), map[string]bool{"a": true, "b": true}
+	g.hear("b", 1, origin)
+	for _, at := range []time.Duration{0, gateStall - 1, gateStall} {
+		if _, lifts := g.decide(&control.Frontier{}, "a", control.FrontierRequest{Waiting: true}, both, origin.Add(at)); lifts != (at == gateStall) {
+			t.Errorf("after %v, lifted is %t", at, lifts)
+		}
+	}
+}
+
+func TestANarrowedGateVouchesOnlyForThoseWhoNamedTheirTables(t *testing.T) {
+	g, origin, both := newGate(3), time.Unix(1, 0), map[string]bool{"a": true, "b": true}
+	ask := func(proxy string, waiting bool, at time.Duration) (reply control.Frontier) {
+		g.decide(&reply, proxy, control.FrontierRequest{Replaying: true, Waiting: waiting}, both, origin.Add(at))
+		return reply
+	}
+	ask("a", true, 0)
+	g.narrow([]string{"a"}, origin)
+	if named, late := ask("a", false, 2*gateStall), ask("b", false, 2*gateStall); named.Follows != 3 || !named.Replaying || late.Follows != 0 {
+		t.Errorf("they got %+v and %+v", named, late)
+	}
+	if ask("a", false, gateLimit).Replaying {
+		t.Error("it stands for ever")
+	}
+}

@@ -23,15 +23,15 @@ func (f *fleet) offerPolls() {
 // poll fails unless every linked proxy answers: a session that is left out would seem not to exist.
 func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply, error) {
 	reply := control.PollReply{Began: time.Now()}
-	err := f.pollEach(ctx, q, func(a control.Answer) { reply.Answers = append(reply.Answers, a) })
+	_, err := f.pollEach(ctx, q, func(a control.Answer) { reply.Answers = append(reply.Answers, a) })
 	return reply, err
 }
 
-// pollEach passes each answer on as it comes.
-func (f *fleet) pollEach(ctx context.Context, q control.Question, take func(control.Answer)) error {
+// pollEach passes each answer on as it comes, and returns the proxies that were asked.
+func (f *fleet) pollEach(ctx context.Context, q control.Question, take func(control.Answer)) (asked []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()
-	id, answers, asked := rand.Text(), make(chan control.Answer), 0
+	id, answers := rand.Text(), make(chan control.Answer)
 	f.polls.Store(id, func(a control.Answer) {
 		select {
 		case answers <- a:
@@ -40,7 +40,7 @@ func (f *fleet) pollEach(ctx context.Context, q control.Question, take func(cont
 	})
 	defer f.polls.Delete(id)
 	f.tell(func(m *member) {
-		if asked++; len(m.polls) < maxQueuedCancels {
+		if asked = append(asked, m.id); len(m.polls) < maxQueuedCancels {
 			m.polls = append(m.polls, control.Poll{ID: id, Question: q})
 		}
 	})
@@ -49,10 +49,10 @@ func (f *fleet) pollEach(ctx context.Context, q control.Question, take func(cont
 		case a := <-answers:
 			take(a)
 		case <-ctx.Done():
-			return errUnanswered
+			return nil, errUnanswered
 		}
 	}
-	return nil
+	return asked, nil
 }
 
 func (f *fleet) takeAnswer(_ context.Context, a control.PollAnswer) (struct{}, error) {

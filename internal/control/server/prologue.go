@@ -31,6 +31,7 @@ func (s *Server) announce(ctx context.Context, state State) State {
 			// These outlast the prologue, since to call one off would close the connection that it warms.
 			go s.db.Roles(ctx, []control.Login{{}}) //nolint:errcheck // each new backend will wait for a lookup, and the first is slow
 			go s.db.Search(ctx, control.Search{})   //nolint:errcheck // it only gets ready: the fleet will wait for the replays' verdicts
+			go s.db.Positions(ctx)                  //nolint:errcheck // likewise
 			s.copies.notePromotion()
 		}
 	}

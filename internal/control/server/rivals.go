@@ -63,7 +63,6 @@ func (t *term) lookForRivals(proxy string, asked control.FrontierRequest) (overt
 		return func() bool { return false }
 	}
 	result := make(chan bool, 1)
-	t.gate.excuse(proxy)
 	go func() {
 		overtaken, _ := r.looks.Await(struct{}{}) // it has no error
 		result <- overtaken

@@ -70,6 +70,7 @@ func (s *seal) commitBarrier(ctx context.Context) {
 	if position, err := s.db.Barrier(ctx); err == nil { // or else a verdict asks for its own
 		s.barrier.Store(uint64(position))
 		s.timeline.note(barrierCommitted)
+		_, _ = s.db.Positions(ctx) // the first reading of each standby is slow, and the first lease would wait for it
 	}
 }
 

@@ -166,6 +166,7 @@ func (s *Server) newTerm(ctx context.Context, state State) *term {
 	t.mode, t.claims = newModeKeeper(t), newClaims(t)
 	t.roles.Run = t.queryRoles
 	t.watchRivals()
+	go t.narrowGate()
 	go t.tendExposures()
 	go t.evictSquatters()
 	return t

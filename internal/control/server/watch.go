@@ -241,7 +241,7 @@ func (w *watch) read(store *effects.Store, c effects.Changes) error {
 func (w *watch) readWhole() error {
 	t, store := w.term, &effects.Store{}
 	// The fleet waits for the replays, and they for looks at single names, which this would slow.
-	for began := time.Now(); t.gate.stands() && !w.wanted.Load() && time.Since(began) < gateLimit && t.ctx.Err() == nil; {
+	for began := time.Now(); t.gate.keepsAll() && !w.wanted.Load() && time.Since(began) < gateLimit && t.ctx.Err() == nil; {
 		wait.Sleep(t.ctx, 5*time.Millisecond)
 	}
 	select {
