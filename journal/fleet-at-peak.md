@@ -31,5 +31,5 @@ No promise was broken, and 9,232 of 9,239 open transactions were rescued. But an
 | The schema check keeps firing | 1,600 times a second, with 380 calls of the agent. The mix makes temporary functions |
 | The pool never rests | It opened 50 to 160 backends a second with no fault. The successor had 90 for the primary's 215, and the other standbys as few as one for each proxy |
 | A failover's steps | Decided within 10 to 50 ms, opened 150 to 290 ms later, and the replays held other work for a further 0.4 to 1.3 s |
-| Rejoining | A rewound node replayed for 24 to 44 s, and each further failover made it rewind again |
+| Rejoining | A rewound node replayed for 24 to 44 s, and each further failover made it start over. There had been no checkpoint since before the 5 GB were loaded, so it replayed all of them. Later runs have one after the load |
 | Logins | 40,000 `app` sessions took 20 to 25 s to open, with the primary's agent at a whole core |
