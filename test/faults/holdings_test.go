@@ -194,9 +194,9 @@ func (r *holdingsRig) busyHolders(t *testing.T) {
 
 func (r *holdingsRig) releaseInFlight(t *testing.T) {
 	var holders []*pgtest.Client
-	for i, unlock := range []string{"pg_advisory_unlock(20)", "pg_advisory_unlock_all()", "1; begin; update counter set n = n; select pg_advisory_unlock(22)"} {
+	for i, unlock := range []string{"select %s pg_advisory_unlock(20)", "select %s pg_advisory_unlock_all()", "begin; update counter set n = n; select %s pg_advisory_unlock(22)"} {
 		holder, cut := r.session(t, 0, fmt.Sprintf("select pg_advisory_lock(%d)", 20+i)), r.tap.CutTagged(pgtest.ToProxy, 0)
-		_, err := holder.Do("Query select " + unlock + " /* " + cut.Tag + " */ | until nothing")
+		_, err := holder.Do("Query " + fmt.Sprintf(unlock, "/* "+cut.Tag+" */") + " | until nothing")
 		testkit.Must(t, err)
 		testkit.Receive(t, cut.Fired)
 		holders = append(holders, holder)
@@ -209,7 +209,7 @@ func (r *holdingsRig) releaseInFlight(t *testing.T) {
 	if replies, _ := holders[1].Do("until ReadyForQuery"); replies.Failure() != "FATAL 08006" {
 		t.Errorf("the unlock of all got\n%s", replies)
 	}
-	if replies, _ := holders[2].Do("until ReadyForQuery"); replies.Failure() == "" {
+	if replies, _ := holders[2].Do("until ReadyForQuery"); replies.Failure() != "FATAL 08006" {
 		t.Errorf("a write ahead of its unlock got\n%s", replies)
 	}
 	wantRow(t, holders[0], "select pg_try_advisory_lock(20)", "f")
