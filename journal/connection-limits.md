@@ -3,13 +3,16 @@
 ## CONNECTION LIMIT
 
 **Decision.** The lookup that every login makes also returns the two limits. If there is one, the proxy asks the primary's agent, which polls all proxies once for each batch of such logins and decides them in order.
-It remembers only whom it has admitted and no poll has yet shown as a session. The other options were weighed, not built.
+It remembers whom it has admitted and no poll has yet shown as a session. The other options were weighed, not built.
 
 | Option | Why not |
 |---|---|
 | A count in the agent, raised at a login and lowered at a logout | Each failover, crash and upgrade must repair it, and every logout is a message |
 | Counts in the proxies' periodic reports | A client that leaves and comes back at the limit is refused until the next report |
 | Each proxy polls, and counts all who are logging in | Safe, but 30 logins at once against a limit of 6 can all be refused. It is also a poll for each login |
+
+A poll lacks the clients of a worker that has just died. Waiting only the 0.5 s for which the agent keeps a dead link let one client too many in, once in 14 runs, when the next worker took 1.3 s to start.
+It now allows 3 s. So that every stop of a proxy does not hold up logins for that long, it admits those who fit beside the last whole count and all admitted since.
 
 The server still counts backends against the same limit. A proxy whose clients have left could keep them all, idle, while another proxy's clients starve.
 So a backend that is refused with 53300 has every proxy close those that outnumber its clients. Closing them at each logout would make a client that connects for each request open a backend each time.

@@ -15,7 +15,7 @@ import (
 )
 
 // arrivalGap is the longest that a worker is expected to wait for the next session of another's.
-const arrivalGap = 250 * time.Millisecond
+const arrivalGap = time.Second
 
 // admissions is what a count of the fleet's clients needs besides the relay's sessions. It is for the loop.
 type admissions struct {

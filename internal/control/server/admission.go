@@ -3,21 +3,25 @@ package server
 import (
 	"context"
 	"errors"
+	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/wait"
 )
 
-// CONNECTION LIMIT counts the clients of all proxies. The agent keeps no count, which every failure
+// CONNECTION LIMIT counts the clients of all proxies. The agent keeps no exact count, which every failure
 // would spoil. It polls the proxies for each batch of limited logins, and decides those in order.
 
 var errUncounted = errors.New("a proxy's clients cannot be counted yet")
 
-// admitted is the applicants that have been let in, and that no poll has yet shown as sessions, by ID.
-type admitted map[string]bool
+// admissions is what one batch leaves for the next.
+type admissions struct {
+	admitted map[string]bool // applicants that no poll has yet shown as sessions
+	most     clientCounts    // the last whole count, and all who have been admitted since
+}
 
 func (f *fleet) offerAdmissions() {
-	earlier := admitted{}
+	all := admissions{most: newClientCounts()}
 	batches := &wait.Batcher[control.Admission, map[string]control.Full]{Run: func(batch []control.Admission) (map[string]control.Full, error) {
 		limited := &control.Limited{Roles: map[uint32]bool{}, Databases: map[uint32]bool{}}
 		for _, a := range batch {
@@ -27,10 +31,7 @@ func (f *fleet) offerAdmissions() {
 		if err != nil {
 			return nil, err
 		}
-		if f.awaitsRedial() {
-			return nil, errUncounted
-		}
-		return earlier.decide(batch, reply.Answers)
+		return all.decide(batch, reply.Answers, !f.mayLackProxy()), nil
 	}}
 	handle(f.server, control.PathAdmit, func(ctx context.Context, a control.Admission) (control.Full, error) {
 		decisions, _, err := batches.Ask(ctx, a)
@@ -42,53 +43,65 @@ func (f *fleet) offerAdmissions() {
 	})
 }
 
-// awaitsRedial reports whether a proxy has lost its link, and has not yet been given up.
-func (f *fleet) awaitsRedial() bool {
+// mayLackProxy reports whether a link has ended lately. Its proxy's next worker is given as long as a silent one.
+func (f *fleet) mayLackProxy() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, m := range f.members {
-		if m.conn == nil && m.addr != "" && m.present.Err() == nil {
-			return true
-		}
-	}
-	return false
+	return time.Since(f.unlinkedAt) < control.SilenceLimit
 }
 
-// decide leaves out an applicant whose own proxy was not polled.
-func (earlier *admitted) decide(batch []control.Admission, answers []control.Answer) (map[string]control.Full, error) {
-	roles, databases, in := map[uint32]int{}, map[uint32]int{}, admitted{}
-	count := func(role, database uint32, n int) {
-		roles[role] += n
-		databases[database] += n
-	}
+// decide leaves out an applicant whose own proxy was not polled. If the answers may lack
+// clients, it admits those for whom the last whole count has left room, and leaves out the others.
+func (all *admissions) decide(batch []control.Admission, answers []control.Answer, whole bool) map[string]control.Full {
+	counted, in := newClientCounts(), map[string]bool{}
 	for _, answer := range answers {
-		if answer.Moving {
-			return nil, errUncounted
-		}
+		whole = whole && !answer.Moving
 		for _, c := range answer.Clients {
-			count(c.RoleOID, c.DatabaseOID, c.Count)
+			counted.add(c.RoleOID, c.DatabaseOID, c.Count)
 		}
 		for _, a := range answer.Applicants {
-			if in[a.ID] = (*earlier)[a.ID]; in[a.ID] {
-				count(a.RoleOID, a.DatabaseOID, 1)
+			if in[a.ID] = all.admitted[a.ID]; in[a.ID] {
+				counted.add(a.RoleOID, a.DatabaseOID, 1)
 			}
 		}
 	}
-	decisions := map[string]control.Full{}
+	most, decisions := all.most, map[string]control.Full{}
 	for _, a := range batch {
-		already, listed := in[a.ID]
-		full := control.Full{
-			Role:     !already && a.Limits.Role > 0 && roles[a.RoleOID] >= a.Limits.Role,
-			Database: !already && a.Limits.Database > 0 && databases[a.DatabaseOID] >= a.Limits.Database,
-		}
-		if !listed {
-			continue
-		}
-		if decisions[a.ID] = full; !already && full == (control.Full{}) {
-			in[a.ID] = true
-			count(a.RoleOID, a.DatabaseOID, 1)
+		if whole {
+			most.roles[a.RoleOID], most.databases[a.DatabaseOID] = counted.roles[a.RoleOID], counted.databases[a.DatabaseOID]
 		}
 	}
-	*earlier = in
-	return decisions, nil
+	for _, a := range batch {
+		_, knowsRole := most.roles[a.RoleOID]
+		_, knowsDatabase := most.databases[a.DatabaseOID]
+		switch already, listed := in[a.ID]; {
+		case !listed:
+		case already:
+			decisions[a.ID] = control.Full{}
+		case counted.full(a) != control.Full{}:
+			decisions[a.ID] = counted.full(a)
+		case knowsRole && knowsDatabase && most.full(a) == control.Full{}:
+			decisions[a.ID], in[a.ID] = control.Full{}, true
+			counted.add(a.RoleOID, a.DatabaseOID, 1)
+			most.add(a.RoleOID, a.DatabaseOID, 1)
+		}
+	}
+	all.admitted = in
+	return decisions
+}
+
+type clientCounts struct{ roles, databases map[uint32]int }
+
+func newClientCounts() clientCounts { return clientCounts{map[uint32]int{}, map[uint32]int{}} }
+
+func (c clientCounts) add(role, database uint32, n int) {
+	c.roles[role] += n
+	c.databases[database] += n
+}
+
+func (c clientCounts) full(a control.Admission) control.Full {
+	return control.Full{
+		Role:     a.Limits.Role > 0 && c.roles[a.RoleOID] >= a.Limits.Role,
+		Database: a.Limits.Database > 0 && c.databases[a.DatabaseOID] >= a.Limits.Database,
+	}
 }

@@ -50,6 +50,8 @@ type fleet struct {
 	keptCancels  []keptCancel
 	traffic      control.Traffic  // that the proxies have reported since it was last taken
 	habit        commitmode.Habit // the keeper's own, or else the last that a proxy has passed on
+
+	unlinkedAt time.Time // when a link last ended; under mu
 }
 
 // member is one life of one proxy. Its fields are guarded by fleet.mu.
@@ -318,7 +320,7 @@ func (f *fleet) detach(m *member, conn net.Conn) {
 	if m.conn != conn {
 		return
 	}
-	m.conn = nil
+	m.conn, f.unlinkedAt = nil, time.Now()
 	if soon := time.Now().Add(control.RedialLimit); soon.Before(m.deadline) {
 		m.deadline = soon
 	}
