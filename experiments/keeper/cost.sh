@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Alternates two builds on one cluster, and prints the rate and the proxy's processor time for each load, and its memory for each idle session.
 #
-# usage: cost.sh BINARY BINARY PORT ROUNDS
+# usage: cost.sh BINARY BINARY PORT ROUNDS [IDLE_SESSIONS]
 set -euo pipefail
-builds=("$(realpath "$1")" "$(realpath "$2")") port=$3 rounds=$4
+builds=("$(realpath "$1")" "$(realpath "$2")") port=$3 rounds=$4 idle=${5:-5000}
 dir=$(mktemp -d)
 chmod 755 "$dir"
 cd "$dir"
@@ -37,6 +37,7 @@ load() {
 	awk -v name="$name $(basename "$build")" -v used=$(($(nanoseconds) - before)) '
 		/actually processed/ { n = $NF } /^tps/ { print name, $3, used / n / 1000 }' out >>results
 }
+touch results
 for _ in $(seq "$rounds"); do
 	for build in "${builds[@]}"; do
 		install "$build"
@@ -58,9 +59,10 @@ for build in "${builds[@]}"; do
 	install "$build"
 	pgbench -n -T 1 -S -c 8 "$url" >/dev/null
 	before=$(memory)
-	pgbench -n -f idle.sql -c 5000 -T 600 -P 1 "$url" >idle.log 2>&1 &
-	until grep -q ^progress idle.log; do sleep 0.5; done
-	echo "$(basename "$build"): $((($(memory) - before) * 1024 / 5000)) bytes for each of 5,000 sessions; $(grep RssShmem "/proc/$(worker)/status"), the keeper $(grep RssAnon "/proc/$keeper/status")"
+	: >idle.log
+	pgbench -n -f idle.sql -c "$idle" -T 600 -P 1 "$url" >idle.log 2>&1 &
+	until grep -q ^progress idle.log; do kill -0 $! && sleep 0.5 || exit 1; done
+	echo "$(basename "$build"): $((($(memory) - before) * 1024 / idle)) bytes for each of $idle sessions; $(grep RssShmem "/proc/$(worker)/status"), the keeper $(grep RssAnon "/proc/$keeper/status")"
 	kill $!
 	wait $! || true
 done
