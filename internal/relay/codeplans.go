@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/schemawatch"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -38,6 +39,10 @@ type codePlans struct {
 	schemas            schemaUse
 	triggers           unnamedTriggers
 
+	// A session has left before it was known what it had run. This is the first check since, and the catalog of that time.
+	unjudged   schemawatch.Check
+	unjudgedAt effects.Version
+
 	// These are of the transaction that the backend was last sent.
 	changes []settingChange
 	ran     bool           // code
@@ -53,6 +58,15 @@ type settingChange struct {
 
 // doubt has the next session that runs code discard them.
 func (p *codePlans) doubt() { p.under[ofSettings] = choice{hash: unknownChoice} }
+
+// judge doubts them after such a session, unless the catalog has turned out to be as it was. That is so after ANALYZE or a temporary object.
+func (p *codePlans) judge(checks *schemawatch.Checks, db *database) {
+	needed, known := checks.Needed()
+	if p.unjudged != 0 && (!checks.Answered(p.unjudged) || !known || !db.refreshes.CoverAll(needed) || db.analyzer.Version() != p.unjudgedAt) {
+		p.doubt()
+	}
+	p.unjudged = 0
+}
 
 func (p *codePlans) begin() {
 	p.changes, p.ran, p.traits, p.schemas.asked = p.changes[:0], false, 0, nil
@@ -168,6 +182,7 @@ func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (d
 		if unseen || traits&effects.Unread != 0 || st.Flags&effects.Opaque != 0 {
 			traits = ^effects.Traits(0)
 		}
+		p.judge(&s.backend.checks.Checks, db)
 		p.ran, p.traits = true, p.traits|traits
 		for of := range aspects {
 			if of != ofSettings && traits&shownBy[of] == 0 {

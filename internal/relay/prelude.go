@@ -19,8 +19,10 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && s.needsRights()
 	if b.plans.begin(); soiled {
 		b.settings, b.schemas = session.Settings{}, 0
-		if b.soiledBy == somebody || b.use.since != s.class.db.analyzer.Version() {
+		if now := s.class.db.analyzer.Version(); b.use.since != now || b.plans.unjudged != 0 && b.plans.unjudgedAt != now {
 			b.plans.doubt() // they may be of code that was never seen, or have names that now mean something else
+		} else if b.soiledBy == somebody {
+			b.plans.unjudged, b.plans.unjudgedAt = b.checks.Next(), now
 		}
 	}
 	discards := b.plans.admit(s, stmts, bind)
