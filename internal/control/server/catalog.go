@@ -67,7 +67,7 @@ func (t *term) announceChange(ctx context.Context, change control.SchemaChange) 
 	} else if generation, err = w.end(ctx, change); err != nil {
 		return none, err
 	}
-	if err = waitUntil(ctx, func() bool { return t.frontier.allKnow(generation) }); err == nil && change.Setval {
+	if err = t.frontier.awaitKnown(ctx, generation); err == nil && change.Setval {
 		err = t.reserved.dropFloors(ctx, change.Database, began)
 	}
 	return none, err

@@ -26,6 +26,7 @@ type frontier struct {
 	mu      sync.Mutex
 	catalog uint64
 	readers map[*reader]struct{}
+	quoted  chan struct{} // closed when one next quotes another catalog value
 
 	busy      int // see Frontier.BusyProxies
 	countedAt time.Time
@@ -48,7 +49,7 @@ type reader struct {
 
 func newFrontier(t *term) *frontier {
 	// The catalog value starts above any of an earlier epoch, and far from any that an earlier agent has given.
-	f := &frontier{term: t, catalog: t.epoch<<43 + rand.Uint64N(1<<42), readers: map[*reader]struct{}{}}
+	f := &frontier{term: t, catalog: t.epoch<<43 + rand.Uint64N(1<<42), readers: map[*reader]struct{}{}, quoted: make(chan struct{})}
 	f.samples.Run, f.flush = f.takeSample, make(chan time.Duration, 1)
 	go f.keepFlushing()
 	return f
@@ -194,6 +195,10 @@ func (f *frontier) answer(r *reader, asked control.FrontierRequest) control.Fron
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if asked.Catalog != r.quoted {
+		close(f.quoted)
+		f.quoted = make(chan struct{})
+	}
 	r.quoted, reply.Catalog, reply.BusyProxies = asked.Catalog, f.catalog, f.countBusy(r)
 	if reply.Lease > 0 {
 		if r.told != f.catalog {
@@ -240,6 +245,24 @@ func (f *frontier) bumpCatalog() uint64 {
 	f.mu.Unlock()
 	f.term.fleet.announceCatalog()
 	return value
+}
+
+// awaitKnown returns once allKnow. It also polls, for a silent proxy's lease to run out.
+func (f *frontier) awaitKnown(ctx context.Context, value uint64) error {
+	for {
+		f.mu.Lock()
+		quoted := f.quoted
+		f.mu.Unlock()
+		if f.allKnow(value) {
+			return nil
+		}
+		select {
+		case <-quoted:
+		case <-time.After(2 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // allKnow tells whether no proxy can still act on a catalog value before this one.
