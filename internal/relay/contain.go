@@ -11,7 +11,7 @@ import (
 // state belongs to one session and its backend, so those are given up and the rest go on.
 // What breaks in the pools or the frontier still ends the process.
 
-var errBroken = withSeverity(wire.SeverityFatal, explained(because(replay.InternalError, newError("XX000", "the proxy has met an internal error")),
+var errBroken = withSeverity(wire.SeverityFatal, explained(because(replay.InternalError, newError(codeInternal, "the proxy has met an internal error")),
 	"Its log has the details.", "Connect again."))
 
 // guarded runs some of a session's rules.

@@ -31,6 +31,7 @@ const (
 	codeAdminShutdown    = "57P01"
 	codeCrashShutdown    = "57P02"
 	codeNoPrimary        = "57P03"
+	codeInternal         = "XX000"
 )
 
 func newError(code, format string, args ...any) *wire.Error {

@@ -327,6 +327,8 @@ func (s *Session) missedSequence(oid uint32, code []byte) {
 		(w.flags&effects.Holds != 0 || w.flags&effects.SetsSequence != 0 && s.sequences.MayBeLast(w.delta.Advanced))
 	if kept, differs := w.values.Left(oid); differs {
 		w.delta.Capture(oid, kept)
+	} else if string(code) == codeInternal && oid != session.Lastval && !s.class.db.analyzer.HasSequence(oid) {
+		w.delta.Capture(oid, session.Dropped) // or each later migration would ask for it again
 	} else if string(code) != codeNotRunnable || unsure {
 		w.delta.Capture(oid, session.Lost)
 	}

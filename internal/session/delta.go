@@ -261,7 +261,9 @@ func (d *Delta) Capture(oid uint32, value string) {
 // KeepSequences gives the session the captured values.
 func (d *Delta) KeepSequences(in *Sequences) {
 	for _, c := range d.captured {
-		if c.value != "" {
+		if c.value == Dropped {
+			in.Delete(c.oid)
+		} else if c.value != "" {
 			in.Set(c.oid, c.value)
 			(*in)[len(*in)-1].held = true // even if it could not be read
 		}

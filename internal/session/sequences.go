@@ -13,6 +13,9 @@ const Lastval = 0
 // It is no number, so asking for it is an error and never an older value.
 const Lost = "lost with the server connection"
 
+// Dropped is captured for a sequence that no longer exists, and has the session forget it.
+const Dropped = "dropped"
+
 // Sequences is what currval and lastval answer in a session.
 type Sequences []sequenceValue
 

@@ -88,3 +88,19 @@ func TestAStreamOfPinsReplacesNoBackend(t *testing.T) {
 		p.close()
 	}
 }
+
+func TestASessionForgetsTheSequencesThatItHasDropped(t *testing.T) {
+	t.Parallel()
+	_, tap, dsn := startSmall(t, 18, 1)
+	tap.Requests()
+	client := pgtest.Connect(t, dsn)
+	for range 10 {
+		client.Exec(t, "create table t (id serial)")
+		client.Exec(t, "insert into t default values")
+		tap.Requests()
+		client.Exec(t, "begin; drop table t; create table u (); insert into u default values; drop table u; commit")
+	}
+	if reads := slices.DeleteFunc(tap.Requests().Statements, func(text string) bool { return text != probe.Currval }); len(reads) > 2 {
+		t.Errorf("the last migration was followed by %d calls of currval", len(reads))
+	}
+}
