@@ -1,0 +1,64 @@
+# Where the primary's CPU went
+
+**Decision.** Keep backends warm, and ask the agent less often while requests queue for the primary.
+
+## The problem
+
+The `app` mix got less from three servers than direct connections get from the primary alone, although 85% of it is reads.
+We guessed that reads were staying on the primary, or that the temporary function set off too many checks. Both were wrong: replicas served all reads outside blocks, and the catalog took 7%.
+
+This is a saturated primary on one core of a busy machine, by each process's time: PostgreSQL 18 as 1+2, 192 sessions in a closed loop, 32 backends. One run each.
+
+| Share of the core | Direct | Before | After |
+|---|---|---|---|
+| Operations a second | 1,718 | 910 | 1,903 |
+| Clients' backends that lived through the 4 s, or began in them | 87% | 30% | 52% |
+| Those that ended | | 8% | 9% |
+| The agent | 7% | 22% | 15% |
+| Its reading of positions | 1% | 7% | 3% |
+| Its reading of the locks, for which commits are visible | | 15% | 4% |
+| Its watch on the catalog | | 7% | 4% |
+| WAL senders | 3% | 4% | 7% |
+
+So the agent had more than the clients, and the clients' backends were cold:
+
+| Cause | Change |
+|---|---|
+| Each held cursor or advisory lock asked for a backend that had no other session's settings or functions, in case it went on to read them. That replaced one for every 400 operations | Only the first six of a stream do, and then one in 20 s. The rest avoid the names that anything is known to read, as a block does |
+| A plan that has inlined a SQL function holds the right to execute it, so 2% of the reads had all plans discarded for another role | Not if `PUBLIC` may execute it |
+| 1,450 frontier requests a second. The locks were read whenever a transaction took over 2 ms, which one always does | Requests are spaced by an eighth of the primary's queueing time, up to five times the usual gap. The locks get half of it, up to 25 ms |
+| A temporary function's flags and those of a later insert added up to DDL's, so `DEALLOCATE ALL` and `DISCARD PLANS` followed | Only one statement's flags count |
+| A session that left before its check was answered had the plans discarded: 60 times in 20 s | The question is put off until code runs. By then a refresh has mostly shown that nothing changed |
+
+Spacing only under a queue leaves latency alone where the primary has room. A limit on the agent's own duty was only argued: it would slow a lone client beside one long transaction.
+
+## What a statement of the proxy's costs
+
+[An earlier bill](own-statements.md#the-bill) ran each statement 200 times over. Among other work the caches are cold, and it costs four times as much.
+Here `pgbench` added each to an ORM's block on direct connections. All variants ran at once on one core, so that they had the same noise.
+
+| | The backend's µs | More than the block alone |
+|---|---|---|
+| The block alone, twice | 429, 434 | |
+| `select 1` | 450 | 18 |
+| `SHOW transaction_isolation` | 458 | 26 |
+| The marker | 486 | 54 |
+| The same without its four settings | 465 | 33 |
+| The schema check | 485 | 53 |
+| The check and the marker | 521 | 89 |
+| Both in one statement | 522 | 90 |
+| The hash of twenty settings | 497 | 65 |
+| A sequence's state | 486 | 54 |
+| `currval` after the commit | 484 | 52 |
+
+Merging gains nothing: the cost is in setting up each call of a function. So the hash is now kept by the session's values and `pg_conf_load_time()`, and only that time is asked for.
+The check, the marker, the xid, the sequence and `currval` are then over 1.4 times that block. Within 1.2 would take a module in the server.
+
+## What is left
+
+- The pool still moves one to four backends a second between its lines under this load.
+- An idle agent and its sessions take over a tenth of that core. Its profile has no part above 20%, which is Go's monitor thread.
+- In the server's log of the mix, the proxy's statements have 32% of the time: the check 12%, the settings 8% and the marker 4%. A block is checked at each request while its backend knows a custom setting that its session lacks.
+- `ANALYZE` and temporary objects still set the check off. A backend cannot tell their invalidations from DDL's.
+- On point reads, 54% of a proxy's time is in system calls, and 37% in sending alone. The keeper's checkpoints take 5.5%, against an aim of 3%. No function of the relay's has over 1.2%.
+- With four nodes or more a commit still waits for the agent, since [the gate](log-gate.md#what-it-does-not-replace) does not see a sender without a slot. Those requests are spaced like the others.
