@@ -4,7 +4,7 @@
 
 ## The bill
 
-Each statement 200 times in one pipeline, on PostgreSQL 18. The caches are hot, so these are lower bounds.
+Each statement 200 times in one pipeline, on PostgreSQL 18. The caches are hot, so these are lower bounds: [among other work](primary-cpu.md#what-a-statement-of-the-proxys-costs) they cost four times as much.
 
 | | µs |
 |---|---|
