@@ -79,7 +79,8 @@ A reset may follow a lost FATAL, and counts only on the loopback.
 
 `proxy.retake_unproven_locks` trusts the WAL alone, and so rescues MediaWiki's transactions when a host is lost too. Every proxy writes the records, so it need not be set alike.
 
-Contests for a lock are in the simulation's random mix. Three seeds of an earlier mix had failed, which was never committed. None fails with the present one, and we do not know why those did.
+Contests for a lock are in the simulation's random mix, where they found two faults. Statements that were pipelined ahead of an unlock ran again without the lock.
+And a primary whose epoch never opened could have given the lock to a direct connection. Both now end the holder.
 
 ## Listeners
 
@@ -87,7 +88,11 @@ A hub notes the xid of the last transaction that it has heard from, which the pr
 direct connections, it asks its backend for the end of the WAL and whether any commit holds the lock for notifying. A heartbeat `NOTIFY` would prove the same, but takes an xid and that lock four times a second, and keeps an idle cluster writing.
 After listening again, the hub asks whether any later commit may have notified. That search runs into the new epoch, so it covers direct connections there as well.
 
-A commit that survived while its notification was still waiting for the standbys ends the listeners. To deliver it we would have to put payloads into the WAL, which no trigger's can be.
+A commit that survived while its notification was still waiting for the standbys at first ended the listeners. About 1 in 100 of the `app` mix's transactions notifies, so at peak that is likely in any crash.
+Where the text or the parameters show every notification, the closing statement now also writes them to the WAL, in the same call. A trigger's cannot be known, nor one from a query over a table.
+A WAL message does not show its database, and any role can write one. So a copy counts only if its transaction changed rows in the listeners' database.
+
+Sequelize's temporary functions made their transactions count as ones that may notify, which ended the listeners in about half of the mix's crashes. The analysis follows such calls, so they no longer do.
 
 ## A switchover
 

@@ -31,6 +31,8 @@ The first look scans the WAL since the promotion, beside the verdicts. A later o
 On loaded cores the first took 8 to 16 ms and a later one 1 ms. At first every request of a proxy with replays waited for a look, and a slow one made that proxy seem silent. Now only one that follows a catching up does.
 A failover with no replays makes none. One overlap fails all the replays that are left, since the frontier has one answer for a proxy. The built-in database goes by any change.
 
+Any commit on a primary in between, whose epoch never opened, fails the replays too.
+
 A rival that takes a replay's lock and commits nothing is not seen, as it is not [before the fork](replay-order.md#the-choice).
 
 ## Advisory locks

@@ -20,6 +20,8 @@ type Claim struct {
 	Listens bool `json:",omitempty"`
 	// Heard is the xid of the last transaction whose notifications it is known to have had, or zero.
 	Heard uint32 `json:",omitempty"`
+	// TakesCopies says that it has had all or none of each transaction's, and so can be given the rest.
+	TakesCopies bool `json:",omitempty"`
 	// Until is the end of the new primary's WAL at some time after that other began to listen, or zero.
 	Until LSN `json:",omitempty"`
 }
@@ -57,8 +59,9 @@ type Event struct {
 	End      LSN
 	Database string // empty if the WAL does not show it
 
-	XID       uint32 // of a commit
-	Assurance Assurance
+	XID           uint32 // of a commit
+	Assurance     Assurance
+	Notifications []byte // all that it sent, as NotificationResponses; nil if that is not known
 
 	PID   uint32               // of a backend that has listed its locks
 	Locks []probe.AdvisoryLock // nil if there were too many
@@ -74,18 +77,22 @@ const (
 	ForkEvent // the server that wrote the WAL up to here has ended
 )
 
-// Stands judges a claim by the events since its position, once its backend's epoch has ended.
-func (c *Claim) Stands(b Backend, events []Event) bool {
+// Stands judges a claim by the events since its position, once its backend's epoch has ended. A listener's may stand only with some notifications.
+func (c *Claim) Stands(b Backend, events []Event) (stands bool, missed []byte) {
 	stands, forked := true, false
 	for _, e := range events {
 		switch {
 		case e.Kind == ForkEvent && !c.Listens:
-			return stands // what follows is for Retaken
+			return stands, nil // what follows is for Retaken
 		case e.Kind == ForkEvent:
 			forked = true
 		case e.End <= c.UpTo && !forked, c.Until != 0 && e.End > c.Until, e.Database != "" && e.Database != b.Database:
-		case c.Listens && e.Kind == CommitEvent: // notifications arrive in the order of their commits
-			stands = e.XID == c.Heard && !forked || stands && e.Assurance&NoNotification != 0
+		case c.Listens && e.Kind == CommitEvent && e.XID == c.Heard && !forked: // notifications arrive in the order of their commits
+			stands, missed = true, nil
+		case c.Listens && e.Kind == CommitEvent && e.Assurance&NoNotification == 0:
+			// Any role can write such a copy, so only its rows tell in which database.
+			stands = stands && !forked && c.TakesCopies && (c.Heard != 0 || c.UpTo != 0) && e.Notifications != nil && e.Database == b.Database
+			missed = append(missed, e.Notifications...)
 		case c.Listens:
 		case e.Kind == CommitEvent:
 			stands = stands && e.Assurance&NoUnloggedLock != 0
@@ -94,7 +101,7 @@ func (c *Claim) Stands(b Backend, events []Event) bool {
 		}
 	}
 	// A safe position can lie in a record that was never completed, and so beyond the fork.
-	return stands && (forked || !c.Listens)
+	return stands && (forked || !c.Listens), missed
 }
 
 func (c *Claim) conflictsWith(lock probe.AdvisoryLock) bool {

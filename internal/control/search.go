@@ -28,12 +28,13 @@ type Found struct {
 // cannot have passed to a transaction that committed. A server logs an abort
 // before it frees any lock, so that commit would follow the holder's abort.
 type LockWatch struct {
-	holders  []Holder
-	fates    []fate
-	sighted  []int       // those that have a Sight
-	unseen   [][]*Writer // for each holder, until it is excused
-	suspects []string
-	exposed  []int // those that have aborted, with nothing committed since
+	holders   []Holder
+	fates     []fate
+	sighted   []int       // those that have a Sight
+	unseen    [][]*Writer // for each holder, until it is excused
+	suspects  []string
+	exposed   []int // those that have aborted, with nothing committed since
+	committed bool  // since the last fork
 }
 
 type fate uint8
@@ -73,16 +74,19 @@ func (w *LockWatch) Commit() {
 			w.fates[i] = overtaken
 		}
 	}
-	w.exposed = w.exposed[:0]
+	w.exposed, w.committed = w.exposed[:0], true
 }
 
 // Fork notes that the server which wrote the log up to there has ended. Its successor may use an xid again.
 func (w *LockWatch) Fork(at LSN) {
 	for i, h := range w.holders {
-		if h.From <= at && w.fates[i] != overtaken {
+		if w.fates[i] == outlived && w.committed { // on a primary whose epoch never opened, so by no proxy
+			w.fates[i] = overtaken
+		} else if h.From <= at && w.fates[i] != overtaken {
 			w.fates[i] = outlived
 		}
 	}
+	w.committed = false
 }
 
 // Kept gives the result. An abort with no fork after it is on a server that has

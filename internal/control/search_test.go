@@ -112,3 +112,16 @@ func TestOnlyTheHoldersOwnServerCountsAgainstIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitOnAPrimaryInBetweenMayHaveHadTheLocks(t *testing.T) {
+	for _, commits := range []bool{false, true} {
+		watch := control.NewLockWatch([]control.Holder{{XID: 7, From: 1}})
+		watch.Commit()
+		if watch.Fork(10); commits {
+			watch.Commit()
+		}
+		if watch.Fork(20); watch.Kept()[0] == commits {
+			t.Errorf("commits is %v, and so is kept", commits)
+		}
+	}
+}

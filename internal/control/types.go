@@ -157,6 +157,8 @@ type Verdict struct {
 	Suspects string `json:",omitempty"`
 	// Granted answers a Claim.
 	Granted bool `json:",omitempty"`
+	// Missed is the NotificationResponses that a hub must pass on first, in hex.
+	Missed string `json:",omitempty"`
 }
 
 // Usage is what a proxy reports to the keeper of the connection budget.

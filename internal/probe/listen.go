@@ -3,6 +3,12 @@ package probe
 // SignOff ends the notifications that Sign has begun. Its payload is SignOffPrefix and the transaction's xid.
 const SignOff = `select pg_catalog.pg_notify('` + SenderChannel + `', pg_catalog.concat('` + SignOffPrefix + `', pg_catalog.pg_current_xact_id()))`
 
+// NotificationsRecord begins a transactional WAL message. All of its transaction's NotificationResponses follow, in hex.
+const NotificationsRecord = "notified:"
+
+// SignOffWithRecord also writes one, from the text $1.
+const SignOffWithRecord = SignOff + `, pg_catalog.pg_logical_emit_message(true, '` + MarkerPrefix + `', pg_catalog.concat('` + NotificationsRecord + `', $1))`
+
 // SignOffPrefix tells that payload from a PID.
 const SignOffPrefix = "x"
 

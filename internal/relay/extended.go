@@ -205,7 +205,7 @@ func (s *Session) bind(msg []byte) {
 	}
 	w.pos += len(msg)
 	bound.replayed = w.journal.Verifying()
-	if len(q.Statements) == 1 && (len(q.Statements[0].Sets) > 0 || q.Statements[0].Flags&effects.SessionLock != 0) {
+	if len(q.Statements) == 1 && (len(q.Statements[0].Sets) > 0 || q.Statements[0].Flags&effects.SessionLock != 0 || q.Statements[0].Needs&effects.Notifies != 0) {
 		bound.bind = msg
 	}
 	w.portals.put(portalName, bound)
@@ -318,6 +318,9 @@ func (s *Session) execute(msg []byte) {
 	e.fx, e.name, e.values, e.lock = stmts, string(name), bound.values, lock
 	s.afterExecute(stmts)
 	s.sentLockStep(lock, stmts)
+	if len(stmts) == 1 && stmts[0].Needs&effects.Notifies != 0 && !bound.sent && !bound.st.SQL {
+		s.copyNotification(&stmts[0], bound.st.Written(), bound.bind, bound.st.ParameterTypes(), bound.st.Parsed.Lexing)
+	}
 	s.followIntrospection(stmts)
 	if len(stmts) == 0 {
 		return

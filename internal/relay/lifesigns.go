@@ -145,6 +145,8 @@ func (l *lifeSigns) gotNotifying(msg []byte) {
 func (b *Backend) answeredPing(sent byte) {
 	if l := &b.life; sent == wire.Sync || l.pingedUpTo != 0 && b.notifications.len() == 0 {
 		l.seen(l.pingedAbove, l.pingedUpTo)
-		l.hasNews = false
+		if l.hasNews = false; len(b.users) == 1 && b.users[0].hub != nil {
+			b.users[0].hub.midway = false
+		}
 	}
 }

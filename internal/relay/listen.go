@@ -33,6 +33,7 @@ type hub struct {
 	failure  *wire.Error // of the oldest request
 	sender   sender
 	heard    uint32 // as in control.Claim
+	midway   bool   // it may have had only some of a transaction's
 	gap      *gap
 	round    *channel // stands for the round trip of fetchNews that is under way
 	behind   []waiter // for the next
@@ -251,7 +252,8 @@ func (h *hub) broadcast(msg []byte) {
 		}
 		return
 	}
-	h.heard = cmp.Or(signedOff(msg), h.heard)
+	xid := signedOff(msg)
+	h.heard, h.midway = cmp.Or(xid, h.heard), xid == 0
 	if msg = h.sender.named(msg); msg == nil {
 		return
 	}

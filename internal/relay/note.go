@@ -38,7 +38,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		}
 		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0
 		s.noteSequences(st)
-		w.holdings.note(st, s.unseen(st) || w.stale)
+		w.holdings.note(st, s.escapesAnalysis(st))
 		if w.made.add(st); flags&effects.Writes != 0 {
 			w.mayHaveXID()
 		}

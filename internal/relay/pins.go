@@ -17,8 +17,20 @@ type leftBehind struct {
 
 	statements int               // that have been sent
 	asksMore   bool              // one of them may ask for a holding other than an advisory lock
-	xactLocks  bool              // or for an advisory lock of the transaction's
+	redefines  bool              // or is DDL, other than of temporary functions
+	xactLocks  bool              // or asks for an advisory lock of the transaction's
 	unsure     control.Assurance // what its commit cannot give
+	copies     copies
+}
+
+// escapesAnalysis is unseen, but for the transaction's temporary functions. A call of one is followed, or else counts as unknown.
+func (s *Session) escapesAnalysis(st *effects.Statement) bool {
+	const temporary = effects.MakesTemporaryFunction | effects.DropsTemporaryFunction
+	l := &s.w.holdings
+	l.redefines = l.redefines || s.w.flags&effects.Schema != 0
+	escapes := s.w.stale || s.unseen(st) && (st.Unseen || l.redefines || s.pin&session.TemporaryObjects != 0)
+	l.redefines = l.redefines || st.Flags&effects.Defines == effects.Defines && (st.Traits&temporary == 0 || st.RunsCode)
+	return escapes
 }
 
 // note follows a statement that is being sent. unseen says that it may do more than its analysis shows.
@@ -28,12 +40,20 @@ func (l *leftBehind) note(st *effects.Statement, unseen bool) {
 	if st.Flags&effects.Locks != 0 && !st.IsLock {
 		l.xactLocks, l.unsure = true, l.unsure|control.NoUnloggedLock
 	}
-	if (st.Needs|st.Hidden)&effects.Notifies != 0 {
+	if l.copies.note(st); st.Hidden&effects.Notifies != 0 {
 		l.unsure |= control.NoNotification
 	}
 	if unseen || st.Flags&(effects.Opaque|effects.Outside) != 0 {
 		l.unsure = control.FullAssurance
 	}
+}
+
+// assurance is what the commit can give.
+func (l *leftBehind) assurance() control.Assurance {
+	if l.copies.expected > 0 {
+		return control.NoUnloggedLock &^ l.unsure
+	}
+	return control.FullAssurance &^ l.unsure
 }
 
 // isNothing reports whether the backend is known to be free of holdings.

@@ -10,7 +10,7 @@ import (
 type portal struct {
 	st    *session.Statement
 	query *effects.Query
-	bind  []byte // its Bind, if that may name a setting or a lock
+	bind  []byte // its Bind, if that may name a setting, a lock or a notification
 	done  bool   // a command that the proxy runs has been executed
 	local bool   // the backend does not know it
 

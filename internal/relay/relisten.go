@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"encoding/hex"
 	"maps"
 	"slices"
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/route"
 	"holdfast/internal/session"
@@ -13,7 +15,7 @@ import (
 )
 
 // A hub whose primary has gone listens again on the next. Its listeners go on if the WAL then shows
-// no commit that may have notified, from the last that it has heard of. Otherwise their sessions end.
+// no commit that may have notified, from the last that it has heard of, other than with copies. Otherwise their sessions end.
 
 // gap is the time from the loss of a hub's backend until that is known.
 type gap struct {
@@ -34,7 +36,7 @@ func (h *hub) noteGap(b *Backend) {
 		return
 	}
 	if h.gap == nil {
-		claim := b.claim(control.Claim{Listens: true, Heard: h.heard})
+		claim := b.claim(control.Claim{Listens: true, Heard: h.heard, TakesCopies: !h.midway})
 		h.gap = &gap{doubt: control.Doubt{Backend: b.id, Claim: claim}, due: r.now + r.holdLimit(), greeted: h.session.greeted}
 	}
 	h.gap.reopen, h.gap.failed = true, h.gap.failed || len(h.gap.queue) > 0
@@ -89,10 +91,22 @@ func (h *hub) askOfGap(until control.LSN) {
 		if r.now, r.hubNews = r.world.Now(), true; asker.closed {
 			return
 		}
-		if g.failed = g.failed || err != nil || !v.Granted; !g.failed {
+		missed, _ := hex.DecodeString(v.Missed) // the agent has made it
+		if g.failed = g.failed || err != nil || !v.Granted || !h.mayPass(missed); !g.failed {
+			g.queue = append(missed, g.queue...)
 			h.resume()
 		}
 	})
+}
+
+// mayPass reports whether copies of notifications, which are in UTF-8, suit the hub's listeners.
+func (h *hub) mayPass(copies []byte) bool {
+	for msg := range wire.Messages(copies) {
+		if h.key.encoding != "UTF8" && !effects.IsASCII(msg[wire.HeaderSize+4:]) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *hub) listenAgain() {

@@ -19,7 +19,7 @@ import (
 //   - Its backend said that its server was ending. Or it was killed, and the surviving WAL shows no taker since it was last seen.
 //     With Config.RetakeUnprovenLocks the WAL's word is enough.
 //   - The new primary's agent has had them since before the promotion, and has passed them straight on.
-//   - That was in the very next epoch, while the whole fleet sent nothing but replays.
+//   - That was in the very next epoch, since one that never opened may have had a primary too, and while the whole fleet sent nothing but replays.
 //
 // A session of the proxy's own takes them, and then hands its backend over.
 
@@ -65,7 +65,7 @@ func (s *Session) claimLocks(b *Backend) bool {
 	}
 	held, unlock, kept := h.withoutFreesInFlight(held)
 	locks, few := held.Each()
-	if !kept || !few || len(locks) > 0 && !b.mayHaveKeptLocks() && !b.life.awaited {
+	if !kept || !few || (unlock != nil || len(locks) > 0 && !b.life.awaited) && !b.mayHaveKeptLocks() {
 		return false
 	}
 	if s.setPin(0); w != nil && w.started {
@@ -112,7 +112,8 @@ func (r *Relay) claimableLocks() map[string][]probe.AdvisoryLock {
 	return all
 }
 
-// withoutFreesInFlight takes out a lock that a plain unlock was on its way to free, and returns that step. It returns false if any other may have been freed.
+// withoutFreesInFlight takes out a lock that a plain unlock was on its way to free, and returns that step. It returns false if any other may have been freed,
+// or if a statement ahead of the unlock would have to run again without its lock.
 func (h *lockHolder) withoutFreesInFlight(held session.Locks) (kept session.Locks, unlock *lockStep, ok bool) {
 	untold := h.steps[h.told:]
 	for _, lock := range held {
@@ -216,7 +217,7 @@ func (r *Relay) tendClaims() {
 func (c *lockClaim) advance() {
 	r, s, deputy, f := c.r, c.session, c.deputy, &c.r.frontier.Latest
 	_, answered := r.frontier.FreshAt(c.ticket)
-	switch follows := f.Follows == c.epoch; {
+	switch follows := f.Follows == c.epoch && f.Epoch == c.epoch+1; {
 	case c.stage == closedClaim:
 	case s.closed, s.doom != nil && !c.awaited(), deputy != nil && deputy.closed, r.now >= c.due, c.from != nil && c.from.life.end == endedAlone:
 		c.refuse()

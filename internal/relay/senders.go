@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
@@ -18,6 +19,8 @@ import (
 // function that only may notify, unless the session listens, and could take its own for another's.
 
 var sqlSign, sqlSignOff = session.Own(probe.Sign, oidText), session.Own(probe.SignOff)
+
+var sqlSignOffWithRecord = session.Own(probe.SignOffWithRecord, oidText)
 
 // signNotifications comes before each statement that may notify, since a savepoint can undo it. The server drops repeats.
 // A query would take the snapshot, so NOTIFY does it while the client could still choose an isolation level.
@@ -42,7 +45,12 @@ func (s *Session) endNotifications() {
 	if s.w.flags&effects.Deferred != 0 {
 		s.run(sqlFireDeferred, closing)
 	}
-	s.run(sqlSignOff, closing)
+	if record := s.w.holdings.record(); record != nil {
+		s.run(sqlSignOffWithRecord, closing, record)
+	} else {
+		s.run(sqlSignOff, closing)
+	}
+	s.w.holdings.unsure |= control.NoNotification // a claim must find each commit that its hub may have heard of
 }
 
 // sender is the transaction whose notifications a hub is receiving.

@@ -214,6 +214,11 @@ func (s *Session) runPiece() {
 	msg, values := s.pieceMessage(c.next, end, s.guardedPiece(plan.Rewritten(), stmts)), s.notePiece(stmts, c.next)
 	w.before, c.next = risks{w.flags, w.commit.Risk()}, end
 	s.note(stmts)
+	for i := range stmts {
+		if stmts[i].Needs&effects.Notifies != 0 && c.sets == nil {
+			s.copyNotification(&stmts[i], s.statementText(end-len(stmts)+i), nil, nil, s.told.Lexing)
+		}
+	}
 	s.noteRun(stmts, nil)
 	s.completeSetsBefore(len(stmts))
 	joined := w.implicit && !w.inBlock()

@@ -67,6 +67,7 @@ func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
 		holdingsStep{"a direct connection cannot get ahead of a holder", (*holdingsRig).visitorsAfter},
 		holdingsStep{"unless it had the lock on the standby", (*holdingsRig).heldOnStandby},
 		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
+		holdingsStep{"or gets it from the log", (*holdingsRig).copiedNotifications},
 		holdingsStep{"one that waits for its notifications goes on", (*holdingsRig).busyListener},
 	)
 }
@@ -438,23 +439,48 @@ func (r *holdingsRig) busyListener(t *testing.T) {
 	wantNotification(t, listener, "after")
 }
 
-// The first proxy's connection is cut while it stands still, so a notification commits that it never gets.
+// listenerBehind returns one whose hub's connection was cut while its proxy stood still, something was committed, and the primary died.
+func (r *holdingsRig) listenerBehind(t *testing.T, commit func(channel string)) (listener *pgx.Conn, channel string) {
+	r.Healthy(t)
+	cut := r.tap.CutTagged(pgtest.ToProxy, 1<<20)
+	listener = r.listener(t, 0, cut.Tag)
+	pgtest.Exec(t, r.DSN(1), "insert into log values ('heard'); notify "+cut.Tag+", 'heard'")
+	wantNotification(t, listener, "heard")
+	resume := r.pauseFirstProxy(t)
+	cut.SeverCarriers()
+	commit(cut.Tag)
+	r.crashBehind(t, resume)
+	return listener, cut.Tag
+}
+
 func (r *holdingsRig) missedNotification(t *testing.T) {
+	const write = "; insert into log values ('so the commit waits for the standbys')"
 	pgtest.Exec(t, r.DSN(0), "create function announce(text) returns void language plpgsql as $$begin perform pg_notify($1, 'missed'); end$$")
-	for _, direct := range []bool{false, true} {
-		r.Healthy(t)
-		cut, from := r.tap.CutTagged(pgtest.ToProxy, 1<<20), r.DSN(1)
-		if direct {
-			from = r.PrimaryNode(t).DSN
+	for sql, direct := range map[string]bool{
+		"notify CHANNEL; select announce('CHANNEL')" + write:                                                        false,
+		"begin; savepoint s; notify CHANNEL; rollback to s; release s; notify CHANNEL, 'kept'" + write + "; commit": false,
+		"select announce('CHANNEL')" + write:                                                                        true,
+		"select pg_logical_emit_message(true, 'holdfast', 'notified:410000000b00000001630000')":                     true,
+	} {
+		listener, _ := r.listenerBehind(t, func(channel string) {
+			pgtest.Exec(t, map[bool]string{false: r.DSN(1), true: r.PrimaryNode(t).DSN}[direct], strings.ReplaceAll(sql, "CHANNEL", channel))
+		})
+		if _, err := listener.WaitForNotification(testkit.Context(t)); err == nil || !strings.Contains(err.Error(), "08006") {
+			t.Errorf("after %s, the listener got %v", sql, err)
 		}
-		listener, resume := r.session(t, 0, "listen "+cut.Tag), r.pauseFirstProxy(t)
-		cut.SeverCarriers()
-		pgtest.Exec(t, from, "select announce('"+cut.Tag+"'); insert into log values ('so the commit waits for the standbys')")
-		r.KillPrimary(t)
-		resume()
-		if replies, _ := listener.Do("until ErrorResponse"); replies.Failure() != "FATAL 08006" {
-			t.Errorf("direct is %v, and the listener got\n%s", direct, replies)
-		}
+	}
+}
+
+func (r *holdingsRig) copiedNotifications(t *testing.T) {
+	listener, channel := r.listenerBehind(t, func(channel string) {
+		_, err := r.session(t, 1).Must(strings.ReplaceAll("Query insert into log values ('a'); notify CHANNEL, 'it''s'; notify CHANNEL; notify other; select pg_notify('CHANNEL', '') | "+
+			"Query begin | Run select pg_catalog.pg_notify($1, $2::text) <- CHANNEL é | Sync | Query insert into log values ('b') | Query commit", "CHANNEL", channel))
+		testkit.Must(t, err)
+		r.session(t, 1, "begin", "create function pg_temp.f() returns int language sql as 'select 1'; select pg_temp.f(); drop function pg_temp.f()", "insert into log values ('c')", "commit")
+	})
+	pgtest.Exec(t, r.DSN(1), "notify "+channel+", 'next'")
+	for _, payload := range []string{"it's", "", "é", "next"} {
+		wantNotification(t, listener, payload)
 	}
 }
 

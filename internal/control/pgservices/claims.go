@@ -1,17 +1,21 @@
 package pgservices
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/control"
 	"holdfast/internal/probe"
+	"holdfast/internal/wire"
 )
 
 // eventsQuery gives Holdfast's messages, the commits and the forks. A commit comes with the OID of the database whose rows it has changed.
@@ -36,7 +40,7 @@ func (s *Services) Events(ctx context.Context, from, to control.LSN) ([]control.
 		return nil, err
 	}
 	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
-	r := eventReader{assurances: map[uint32]control.Assurance{}}
+	r := eventReader{assurances: map[uint32]control.Assurance{}, copies: map[uint32][]byte{}}
 	if err := tx.QueryRow(ctx, `select json_object_agg(oid, datname) from pg_database`).Scan(&r.databases); err != nil {
 		return nil, err
 	}
@@ -57,6 +61,7 @@ func (s *Services) Events(ctx context.Context, from, to control.LSN) ([]control.
 type eventReader struct {
 	databases  map[string]string            // by OID
 	assurances map[uint32]control.Assurance // of the transactions that have yet to commit
+	copies     map[uint32][]byte            // of their notifications
 	events     []control.Event
 }
 
@@ -71,19 +76,22 @@ func (r *eventReader) databaseName(oid string) string {
 func (r *eventReader) read(kind string, e control.Event, detail string) error {
 	switch {
 	case strings.HasPrefix(kind, "COMMIT"):
-		e.Database, e.Assurance = r.databaseName(detail), r.assurances[e.XID]
+		e.Database, e.Assurance, e.Notifications = r.databaseName(detail), r.assurances[e.XID], r.copies[e.XID]
 		if delete(r.assurances, e.XID); e.Assurance == control.FullAssurance {
 			return nil
 		}
 	case kind != "MESSAGE":
 		e.Kind = control.ForkEvent
 		clear(r.assurances) // the next server may use an xid again
+		clear(r.copies)
 	case strings.Count(detail, payloadDescription) > 1:
 		return nil // it has another prefix, which pg_walinspect does not quote
 	case strings.HasPrefix(detail, barrierDescription):
 		if _, marked := r.assurances[e.XID]; !marked {
 			r.assurances[e.XID] = control.FullAssurance
 		}
+		return nil
+	case strings.HasPrefix(detail, markerDescription) && r.readCopies(e.XID, detail):
 		return nil
 	case strings.HasPrefix(detail, markerDescription):
 		token, _, err := parseMarker(detail)
@@ -96,11 +104,36 @@ func (r *eventReader) read(kind string, e control.Event, detail string) error {
 	return nil
 }
 
-// readLocks reports whether a message is a probe.LocksRecord.
-func (r *eventReader) readLocks(e *control.Event, description string) bool {
+// cutPayload returns the rest of a message that begins as given.
+func cutPayload(description, start string) (string, bool) {
 	_, digits, _ := strings.Cut(description, " bytes):")
 	payload, _ := hex.DecodeString(strings.ReplaceAll(digits, " ", ""))
-	rest, is := strings.CutPrefix(string(payload), probe.LocksRecord)
+	return strings.CutPrefix(string(payload), start)
+}
+
+// readCopies reports whether a message is a probe.NotificationsRecord. It keeps none that is malformed, since listeners get those bytes.
+func (r *eventReader) readCopies(xid uint32, description string) bool {
+	digits, is := cutPayload(description, probe.NotificationsRecord)
+	messages, _ := hex.DecodeString(digits)
+	for rest := messages; is && len(rest) > 0; {
+		var n pgproto3.NotificationResponse
+		size := wire.Size(rest)
+		if size < wire.HeaderSize+4 || size > len(rest) || n.Decode(rest[wire.HeaderSize:size]) != nil || !utf8.ValidString(n.Channel+n.Payload) {
+			break
+		}
+		if again, _ := n.Encode(nil); !bytes.Equal(again, rest[:size]) {
+			break
+		}
+		if rest = rest[size:]; len(rest) == 0 {
+			r.copies[xid] = messages
+		}
+	}
+	return is
+}
+
+// readLocks reports whether a message is a probe.LocksRecord.
+func (r *eventReader) readLocks(e *control.Event, description string) bool {
+	rest, is := cutPayload(description, probe.LocksRecord)
 	fields := strings.SplitN(rest, " ", 3)
 	if !is || len(fields) < 3 {
 		return false

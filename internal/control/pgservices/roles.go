@@ -48,8 +48,9 @@ const (
 
 // The function behind the last column lasts as long as its connection, whose commits
 // wait for nobody. Where pageinspect is missing, which the audit reports, it shows no page.
+// The message tells listeners' claims that this commit is no direct connection's.
 const (
-	declarePages = `set synchronous_commit = off; set local session_replication_role = replica;
+	declarePages = `set synchronous_commit = off; set local session_replication_role = replica; ` + flushQuery + `;
 create function pg_temp.raw_page(text, int8) returns bytea strict language `
 	realPages = `c as '$libdir/pageinspect', 'get_raw_page_1_9'`
 	noPages   = `sql as 'select null::bytea'`

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/hex"
 	"slices"
 
 	"holdfast/internal/control"
@@ -45,7 +46,9 @@ func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence
 	case end > c.Since.LSN:
 		events, err = e.Events(ctx, c.Since.LSN, end)
 	}
-	v.Granted = err == nil && c.Stands(d.Backend, events)
+	if stands, missed := c.Stands(d.Backend, events); stands && err == nil {
+		v.Granted, v.Missed = true, hex.EncodeToString(missed)
+	}
 	return v, nil
 }
 

@@ -18,15 +18,15 @@ import (
 
 // work is a backend's open transaction.
 type work struct {
-	active    bool
-	xid       uint64
-	logged    bool // so that its commit waits for the standbys
-	barrier   bool
-	guarded   bool // it is committing, and takes no signal
-	async     bool
-	signedOff bool
-	reader    *client // for whom it has read t, and so locked it
-	keptID    int     // of the statement that is running
+	active               bool
+	xid                  uint64
+	logged               bool // so that its commit waits for the standbys
+	barrier              bool
+	guarded              bool // it is committing, and takes no signal
+	async                bool
+	signedOff, notifying bool
+	reader               *client // for whom it has read t, and so locked it
+	keptID               int     // of the statement that is running
 }
 
 func (s *server) assignXID() {
@@ -52,6 +52,12 @@ func (s *server) endImplicit() {
 
 func (s *server) commit() {
 	w := s.w
+	if s.signedOff { // such commits take turns, under one lock
+		s.await(func() bool {
+			return !slices.ContainsFunc(w.servers, func(o *server) bool { return o != s && !o.dead && o.notifying })
+		})
+		s.notifying = true
+	}
 	if s.xid != 0 {
 		t := w.logCommit(s.xid, s.writes, s.barrier)
 		s.trace("logs its commit at " + t.at.String())

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -57,13 +58,15 @@ func (s *server) executeForHoldings(text string, args [][]byte) bool {
 	switch keys := retakenKey.FindAllStringSubmatch(text, -1); {
 	case text == probe.AdvisoryLocks:
 		s.listLocks(args[0][0] != 0)
+	case text == probe.SignOffWithRecord:
+		copies, _ := hex.DecodeString(string(args[0]))
+		w.append(record{event: &control.Event{XID: uint32(s.xid), Notifications: copies}})
+		fallthrough
 	case text == probe.SignOff:
 		s.signedOff = true
 		s.row(nil)
 	case text == probe.Notifying:
-		busy := slices.ContainsFunc(w.unshown, func(t *transaction) bool {
-			return slices.ContainsFunc(t.writes, func(w write) bool { return w.shape == notify })
-		})
+		busy := slices.ContainsFunc(w.unshown, (*transaction).notifies)
 		s.row([]byte(strconv.Itoa(int(w.end()))), []byte(strconv.FormatBool(busy)[:1]))
 	case keys == nil:
 		return false
@@ -89,6 +92,10 @@ func (s *server) listLocks(logs bool) {
 		s.w.willSend(text, text)
 	}
 	s.row(list, position)
+}
+
+func (t *transaction) notifies() bool {
+	return slices.ContainsFunc(t.writes, func(w write) bool { return w.shape == notify })
 }
 
 // signOff follows the notifications of a commit.
@@ -118,15 +125,17 @@ func (r *request) Pass(context.Context, control.Backend, []probe.AdvisoryLock) (
 }
 
 func (r *request) Events(_ context.Context, from, to control.LSN) (events []control.Event, _ error) {
-	assured := map[uint64]control.Assurance{}
+	assured, copies := map[uint64]control.Assurance{}, map[uint32][]byte{}
 	for at := from; at < to; at++ {
 		switch rec := r.w.log[at]; {
+		case rec.event != nil && rec.event.Notifications != nil:
+			copies[rec.event.XID] = rec.event.Notifications
 		case rec.event != nil:
 			events = append(events, *rec.event)
 		case rec.kind == markerRecord:
 			assured[rec.xid] = control.AssuranceOf(rec.token)
 		case rec.kind == commitRecord && !rec.barrier:
-			events = append(events, control.Event{End: rec.at, XID: uint32(rec.xid), Assurance: assured[rec.xid]})
+			events = append(events, control.Event{End: rec.at, XID: uint32(rec.xid), Database: "d", Assurance: assured[rec.xid], Notifications: copies[uint32(rec.xid)]})
 		case rec.kind == forkRecord:
 			events = append(events, control.Event{Kind: control.ForkEvent, End: at + 1})
 		}
@@ -173,6 +182,24 @@ var holdingScenes = map[string]func(w *world, a, b *client, step int){
 		w.pass(step * 4)
 		w.outage(0)
 		a.do(commit, freeContested)
+	},
+	"a primary in between never opens its epoch": func(w *world, a, _ *client, _ int) {
+		a.do(tryContested)
+		w.outage(0)
+		w.passUntil(func() bool { return !w.dead })
+		w.term.visit()
+		w.outage(0)
+		w.passUntil(func() bool { return w.opened })
+		a.do(freeContested)
+	},
+	"a release is in flight behind other work": func(w *world, a, _ *client, step int) {
+		a.do(tryContested)
+		for _, s := range w.servers {
+			s.paused = s.paused || s.contested > 0
+		}
+		a.ask([]shape{readState, freeContested})
+		w.pass(step)
+		w.outage(0)
 	},
 	"the holder's proxy is late": func(w *world, a, b *client, step int) {
 		a.do(tryContested)

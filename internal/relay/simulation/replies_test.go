@@ -257,6 +257,11 @@ func (c *client) failed(x *exchange, e *wire.Error) {
 		_, hasTenant := c.setting("app.tenant")
 		moves := !hasTenant && slices.ContainsFunc(x.statements[x.done:], func(st *statement) bool { return st.shape == readState })
 		due = c.w.faults || c.refused || c.w.seen["ran schema"] > 0 || moves || strings.Contains(e.Message, "unset")
+		// So does the first that does not make the setting, after blocks that began with the same read did.
+		if !due && !hasTenant && c.status != wire.Idle && len(c.writes) == 0 && strings.Contains(e.Detail, "other results") {
+			c.w.seen["a block broke a habit"]++
+			due = c.w.seen["a block broke a habit"] == 1
+		}
 	case "08007":
 		due = c.w.faults || what == call // a second run has found it redefined
 	case "57P03", outOfMemory:

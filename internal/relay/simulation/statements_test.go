@@ -194,7 +194,7 @@ func (s *scope) describe(user string) string {
 	tenant, _ := s.setting("app.tenant")
 	memory, _ := s.setting("work_mem")
 	name, _ := s.setting("application_name")
-	return fmt.Sprintf("%s: tenant %q, memory %q, name %q, temp %d, cursor %d, locks %v and %d", user, tenant, memory, name, s.temp, s.cursor, s.advisory, s.contested)
+	return fmt.Sprintf("%s: tenant %q, memory %q, name %q, temp %d, cursor %d, locks %v and %d", user, tenant, memory, name, s.temp, s.cursor, s.advisory, min(1, s.contested)) // only an unlock shows a count
 }
 
 // apply does what a statement that succeeds does to its session.
