@@ -15,7 +15,7 @@ A poll lacks the clients of a worker that has just died. Waiting only the 0.5 s 
 It now allows 3 s. So that every stop of a proxy does not hold up logins for that long, it admits those who fit beside the last whole count and all admitted since.
 
 The server still counts backends against the same limit. A proxy whose clients have left could keep them all, idle, while another proxy's clients starve.
-So a backend that is refused with 53300 has every proxy close those that outnumber its clients. Closing them at each logout would make a client that connects for each request open a backend each time.
+So a backend that is refused with 53300 has every proxy close those that outnumber its clients, or else one that is idle. Without the latter, the agent's own connection to the database starved the last client, in 2 runs of 37. Closing them at each logout would make a client that connects for each request open a backend each time.
 
 ## The PROXY protocol
 

@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"strings"
+
 	"holdfast/internal/control"
 	"holdfast/internal/pool"
+	"holdfast/internal/wire"
 )
 
 // CONNECTION LIMIT counts clients, but each server also applies it to its own connections. Those
@@ -30,26 +33,35 @@ func (r *Relay) countClients(l *control.Limited) (counts []control.Clients) {
 }
 
 // askForRoom follows a server's refusal of a backend for one too many.
-func (r *Relay) askForRoom(c *class) {
-	if c.askingForRoom || !c.hasOIDs() {
+func (r *Relay) askForRoom(c *class, refusal *wire.Error) {
+	ofRole, ofDatabase := strings.Contains(refusal.Message, c.User), strings.Contains(refusal.Message, c.Database) // in any language
+	if c.askingForRoom || !c.hasOIDs() || !ofRole && !ofDatabase {
 		return
 	}
 	c.askingForRoom = true
-	limited := &control.Limited{Roles: map[uint32]bool{c.Outset.RoleOID: true}, Databases: map[uint32]bool{c.Outset.DatabaseOID: true}}
+	limited := &control.Limited{Roles: map[uint32]bool{c.Outset.RoleOID: ofRole}, Databases: map[uint32]bool{c.Outset.DatabaseOID: ofDatabase}}
 	r.world.Census(control.Question{Spare: limited}, func(*control.Census, error) { c.askingForRoom = false }) // the next refusal asks again
 }
 
 // closeSpare leaves each class no more backends on the primary than it has sessions, as far as they are idle.
+// If there are none such it closes one that has idled, since the agent and direct connections take some of the limit.
 func (r *Relay) closeSpare(l *control.Limited) {
-	open := map[*class]int{}
+	open, closed := map[*class]int{}, false
+	var idled *Backend
 	for _, idle := range [...]bool{false, true} {
 		for _, b := range snapshot(r.backends) {
 			if b.id.Node != r.view.Primary || b.State == pool.Closing || idle != (b.State == pool.Idle) || !b.class.countsAgainst(l) {
 				continue
 			}
 			if open[b.class]++; idle && open[b.class] > b.class.sessions {
+				closed = true
 				b.retire()
+			} else if idle && r.now-b.Since > pool.Stall {
+				idled = b
 			}
 		}
+	}
+	if !closed && idled != nil {
+		idled.retire()
 	}
 }

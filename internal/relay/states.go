@@ -133,7 +133,7 @@ func (b *Backend) DialFailed(err error) {
 	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) {
 		b.Node.Bar(r.now + dialRetry)
 		if refusal.Code == codeTooMany {
-			r.askForRoom(c)
+			r.askForRoom(c, refusal)
 		}
 		b.refused(refusal)
 	}

@@ -150,7 +150,19 @@ func TestConnectionLimitsCountTheFleetsClients(t *testing.T) {
 		leave(conns...)
 	}
 
-	conns := storm("team", "", `role "team"`, 0)
+	// The second proxy's idle clients and a direct connection have all the backends.
+	conns := storm("team", "", `role "team"`, 1)
+	work(conns)
+	leave(conns[0])
+	direct := testkit.Connect(t, in.PrimaryNode(t).DSN)
+	run(t, direct, "select pg_terminate_backend(min(pid), 10000) from pg_stat_activity where usename = 'team'")
+	direct = testkit.Connect(t, dsn(t, in.PrimaryNode(t).DSN, "team", ""))
+	conns[0] = testkit.Connect(t, dsn(t, in.DSN(0), "team", ""))
+	work(conns[:1])
+	leave(conns...)
+	testkit.Must(t, direct.Close(ctx))
+
+	conns = storm("team", "", `role "team"`, 0)
 	for _, event := range []func(){in.killWorker, func() { in.upgradeFully(0) }, func() { in.KillPrimary(t) }} {
 		event()
 		refused(t, dsn(t, in.DSN(1), "team", ""), "53300")
