@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -39,24 +40,25 @@ type host struct {
 	cramped  bool // its disk has no room for a second database
 	closed   bool // its standby takes no connections
 
-	server     *server
-	orphans    bool // backends of a killed server may still answer
-	node       *cluster.Node
-	op         uint64 // the latest that the agent has asked for
-	expected   uint64 // the epoch of its last OpExpect
-	restsUntil time.Time
-	frozen     bool
-	testedAt   time.Duration // when the last test of its disk ends
-	stalled    bool          // its disk takes no write
-	slowBy     time.Duration // how long a test of that disk takes, even while it is stalled
-	busy       bool          // see Status.Busy
-	jammedAt   time.Duration // since when its tables' disk has taken no write; zero if it does
-	stirring   bool          // its server says that it is getting on with a large record
-	unheard    bool          // its server's log reaches no standby, and they do not notice
-	backlog    []func()
-	delayed    bool    // its replay is slow on purpose
-	hurried    int     // how often it was made to catch up all the same
-	replayRate float64 // entries a second; zero for no limit
+	server      *server
+	orphans     bool // backends of a killed server may still answer
+	node        *cluster.Node
+	op          uint64 // the latest that the agent has asked for
+	expected    uint64 // the epoch of its last OpExpect
+	restsUntil  time.Time
+	frozen      bool
+	testedAt    time.Duration // when the last test of its disk ends
+	stalled     bool          // its disk takes no write
+	slowBy      time.Duration // how long a test of that disk takes, even while it is stalled
+	busy        bool          // see Status.Busy
+	sendsAtMost int           // entries at a time, if not the usual
+	jammedAt    time.Duration // since when its tables' disk has taken no write; zero if it does
+	stirring    bool          // its server says that it is getting on with a large record
+	unheard     bool          // its server's log reaches no standby, and they do not notice
+	backlog     []func()
+	delayed     bool    // its replay is slow on purpose
+	hurried     int     // how often it was made to catch up all the same
+	replayRate  float64 // entries a second; zero for no limit
 
 	// What a proxy may believe, on the world's clock.
 	leaseEpoch uint64
@@ -140,7 +142,7 @@ func (h *host) stream() {
 		return
 	}
 	if have <= len(source.disk.log) && source.disk.log[have-1] == h.disk.log[have-1] && h.w.chance(0.7) {
-		upTo := min(len(source.disk.log), have+1+h.w.rng.IntN(40))
+		upTo := min(len(source.disk.log), have+1+h.w.rng.IntN(cmp.Or(source.sendsAtMost, 40)))
 		h.disk.log = source.disk.log[:upTo:upTo]
 		s.backlog += float64(upTo - have)
 	}

@@ -33,6 +33,7 @@ const (
 // logStage times one wait after another of the log: for the primary's disk, for the quorum, or for the network.
 type logStage struct {
 	reached, awaited LSN
+	waitedFrom       LSN
 	waiting          time.Duration // for awaited, as far as the samples prove
 	samples, busy    int           // of that wait and of the spell
 	spell            slowSpell
@@ -44,13 +45,14 @@ type slowSpell struct {
 	total       time.Duration
 	began, last time.Time
 	from        LSN
+	lastRate    float64 // within the last wait, which may only have been for the backlog of a pause
 }
 
 // observe takes a sample that follows the last by that much.
 func (g *logStage) observe(now time.Time, elapsed, slow time.Duration, reached, wanted LSN, busy bool) {
 	p, was := &g.spell, g.waiting
 	if g.reached = reached; reached >= g.awaited {
-		if g.awaited, g.waiting = wanted, 0; now.Sub(p.last) > slowMemory {
+		if g.waitedFrom, g.awaited, g.waiting = reached, wanted, 0; now.Sub(p.last) > slowMemory {
 			g.spell, g.samples, g.busy = slowSpell{}, 0, 0
 		}
 		return
@@ -67,7 +69,7 @@ func (g *logStage) observe(now time.Time, elapsed, slow time.Duration, reached, 
 	if was < slow {
 		p.waits, p.total = p.waits+1, p.total+was
 	}
-	p.total, p.last = p.total+elapsed, now
+	p.total, p.last, p.lastRate = p.total+elapsed, now, float64(reached-g.waitedFrom)/g.waiting.Seconds()
 }
 
 // fails reports whether the spell is more than one pause, has cost enough, and is not due to load.
@@ -77,7 +79,7 @@ func (g *logStage) fails(now time.Time, patience time.Duration, peakRate float64
 	if p.waits < 2 || p.total < patience || p.total.Seconds()*p.mean().Seconds() < patience.Seconds()*graveWait.Seconds() {
 		return false
 	}
-	return 3*g.busy < g.samples && float64(g.reached-p.from)/now.Sub(p.began).Seconds() < max(lightLoad, peakRate/2)
+	return 3*g.busy < g.samples && max(p.lastRate, float64(g.reached-p.from)/now.Sub(p.began).Seconds()) < max(lightLoad, peakRate/2)
 }
 
 func (p slowSpell) mean() time.Duration { return p.total / time.Duration(p.waits) }

@@ -72,6 +72,10 @@ func TestASlowPrimaryStaysIfNobodyWouldDoBetter(t *testing.T) {
 			w.writeGap = 0
 			p.slowSenders(800 * ms)
 		},
+		"it works off the backlog of one pause": func(w *world, p *host, _ []*host) {
+			w.writeGap, p.unheard, p.sendsAtMost = 0, true, 1
+			w.after(2500*ms, func() { p.unheard = false })
+		},
 		"the receivers lack time": func(_ *world, p *host, s []*host) {
 			s[0].busy, s[1].busy = true, true
 			p.slowSenders(time.Second)

@@ -8,8 +8,11 @@ func (s *Snapshot) StoreLeaders(self string) []string {
 	besidePrimary := func(name string) bool {
 		return s.Record.placement(name).Zone == s.Record.placement(s.Record.Primary).Zone
 	}
+	if s.Leader != nil && s.Self.SlowDisk { // each write would wait for it
+		return slices.DeleteFunc([]string{s.Leader.Successor}, func(name string) bool { return name == "" || name == self })
+	}
 	if s.Leader == nil || !besidePrimary(self) {
-		return spare(s.Admitted, besidePrimary)
+		return spare(spare(s.Admitted, func(name string) bool { return s.Reports[name].SlowDisk }), besidePrimary)
 	}
 	return slices.DeleteFunc([]string{s.Leader.Successor}, func(name string) bool { return name == "" || besidePrimary(name) })
 }

@@ -28,3 +28,15 @@ func TestTheStoreIsLedFromOutsideThePrimarysZone(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStoreIsNotLedFromASlowDisk(t *testing.T) {
+	slow := cluster.Report{SlowDisk: true}
+	for self, s := range map[string]cluster.Snapshot{
+		"primary": {Admitted: []string{"slow", "quick"}, Reports: map[string]cluster.Report{"slow": slow}},
+		"slow":    {Self: slow, Leader: &cluster.Heartbeat{Successor: "quick"}},
+	} {
+		if got := strings.Join(s.StoreLeaders(self), " "); got != "quick" {
+			t.Errorf("the %s node passes it to %q", self, got)
+		}
+	}
+}
