@@ -28,3 +28,44 @@ The classes come from `pg_stat_activity`, five times a second. A title would not
 The checkpointer and autovacuum are therefore ordinary. Such a wait can still be long, so a server's answer has at least 1 s, whatever `failure_timeout` is. Heartbeats wait for no lock.
 
 **Why raise where allowed.** A lowered backend also yields to every other program on its host, and the kernel lets an unprivileged user change only ten autogroups a second.
+
+## What we got wrong
+
+All of this ran on a quiet machine with Linux 6.18 and autogroups, PostgreSQL 18 as 1+2, and two cores for the primary. There were three runs of each.
+[The switches](../experiments/failure-timers/priority-switches.patch) are kept.
+
+**At first every backend of the agent's was urgent, and a saturated primary served a quarter less.** We take the cause to be the frontier: a backend that waits for the CPU answers many requests at once,
+and one that never waits is asked again and again. The `app` mix was offered at 4,000 a second (`peak/overload`):
+
+| Urgent | Served a second |
+|---|---|
+| Nothing | 2,823, 3,350, 3,477 |
+| The agent, all its backends and replication | 2,236, 2,473, 2,474 |
+| The same without replication | 2,326, 2,519, 2,605 |
+| The same as `SCHED_BATCH`, with replication | 2,549, 2,554, 2,764 |
+| **Without the backends that answer proxies** | 3,278, 3,328, 3,339 |
+| And without replication | 3,055, 3,189, 3,226 |
+| And as `SCHED_BATCH` | 3,564, 3,593, 3,614 |
+
+`SCHED_BATCH` keeps a waking process from taking the core at once. A failover is a chain of dozens of such wakings, so it was left out. What it would cost there was not measured.
+With the primary's position read at most every 4 ms, the chosen row gave 3,740 to 3,939. Proxies now ask a busy primary less often instead.
+
+**Ten autogroups a second are too few.** An unprivileged agent needed 8 s for 80 backends, and meanwhile its server did not answer it.
+Now those that wait to be lowered stay off one core. Giving the server 5 s to answer also prevented the failover, but writes through the proxy then ran at 32 to 130 a second, against 460 to 493.
+
+## Needless failovers
+
+`busy-server.sh` ran for 15 s, with direct readers, a quarter as many writers through a proxy, checkpoints and vacuum:
+
+| User | Readers | `failure_timeout` | Runs of three with a failover, before | After |
+|---|---|---|---|---|
+| root | 64 | 1 s | 3 | 0 |
+| root | 64 | 300 ms | 3 | 0 |
+| root | 256 | 300 ms | 3 | 0 |
+| Unprivileged | 64 | 1 s | 3 | 0, in 11 s |
+| Unprivileged | 64 | 300 ms | | 0 |
+
+Before, an agent went without running for up to 12 s. Root's rows are from the first form, in which all the agent's backends were urgent.
+
+**Not run:** under systemd, or in a container. There the threads' nice values count, which a test checks.
+An unprivileged agent's server gives each new backend the agent's own priority for up to 0.2 s, so a flood of short direct connections still competes with it.
