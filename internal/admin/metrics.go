@@ -100,14 +100,16 @@ var proxyMetrics = []metric[snapshot]{
 	single("received_bytes_total", "Bytes from clients.", func(s *snapshot) uint64 { return s.Counters.BytesIn }),
 	single("sent_bytes_total", "Bytes to clients.", func(s *snapshot) uint64 { return s.Counters.BytesOut }),
 	single("settings_applied_total", "Settings sent to a server connection that changed hands.", func(s *snapshot) uint64 { return s.Counters.SettingsApplied }),
-	{"agent_requests_total", "kind", "Requests to agents: for the frontier, for a standby's word that the epoch stands, and other calls.", func(s *snapshot, e emit) {
+	{"agent_requests_total", "kind", "Requests to agents: for the frontier, for a standby's word that the epoch stands, for a server's load, and other calls.", func(s *snapshot, e emit) {
 		e(float64(s.Counters.FrontierRequests), "frontier")
 		e(float64(s.Counters.Rounds), "round")
+		e(float64(s.Counters.Measures), "load")
 		e(float64(s.Counters.AgentCalls), "call")
 	}},
 	single("cancels_total", "Cancel requests for this proxy's sessions.", func(s *snapshot) uint64 { return s.Counters.Cancels }),
 	single("notifications_total", "Notifications received for listeners.", func(s *snapshot) uint64 { return s.Counters.Notifications }),
 	single("server_connections_opened_total", "Server connections opened.", func(s *snapshot) uint64 { return s.Counters.BackendsOpened }),
+	single("successor_statements_planned_total", "Statements that idle server connections of the successor have planned, to fill their caches.", func(s *snapshot) uint64 { return s.Counters.Samples }),
 	single("server_connections_lost_total", "Server connections that broke, or were given up at a failover.", func(s *snapshot) uint64 { return s.Counters.BackendsLost }),
 	single("replays_total", "Replays begun.", func(s *snapshot) uint64 { return s.Counters.Replays }),
 	single("replays_diverged_total", "Replays that gave different results, and so 40001.", func(s *snapshot) uint64 { return s.Counters.Diverged }),

@@ -41,6 +41,7 @@ const (
 type Report struct {
 	Seq    uint64 // of the latest Grant that it has received from this keeper
 	Bound  int    // it holds no more than this, and will not, short of a later Grant
+	Held   int    // connections that it has
 	Wanted int    // connections that it could keep busy now
 	Peak   int    // the greatest Wanted since its last report
 }
@@ -58,7 +59,7 @@ type proxy struct {
 	bound         int
 	seq           uint64
 	pending       bool // the latest grant is unanswered, and no other may follow it yet
-	wanted        int
+	wanted, held  int
 	recent, habit float64
 	load          float64 // the average of usage
 	stuck         bool
@@ -127,6 +128,7 @@ func (k *Keeper) Report(id string, r Report) {
 	if p.wanted == 0 && p.share == 0 {
 		p.turnSince = k.now
 	}
+	p.held = r.Held
 	peak := float64(max(r.Wanted, r.Peak))
 	p.wanted, p.recent, p.habit = r.Wanted, max(p.recent, peak), max(p.habit, peak)
 }
@@ -197,15 +199,17 @@ func (k *Keeper) age(now time.Duration) {
 // connection and open another. When there are too few, none moves until a proxy's
 // average has outgrown its share.
 func (k *Keeper) worthMoving(targets map[*proxy]int) bool {
-	since, needed := k.now-k.aimedAt, 0
+	since, needed, unused := k.now-k.aimedAt, 0, 0
 	for _, p := range k.proxies {
 		needed += min(p.demand(), k.total)
+		unused += p.goal - min(p.held, p.goal, int(4*p.recent))
 	}
-	slack := needed <= k.total-k.unclaimed
+	// Busy proxies put what they can spare on the successor, and each move would then close one of those.
+	slack := needed <= k.total-k.unclaimed && unused >= k.total/8
 	for p, target := range targets {
 		waiting := p.goal < min(p.wanted, target)
 		farOff := p.goal < target-target/4-1
-		starved := p.goal <= target/2 || p.load > float64(p.goal) && since >= shiftInterval
+		starved := p.goal <= target/2 && (needed > k.total || 2*p.load > float64(p.goal)) || p.load > float64(p.goal) && since >= shiftInterval
 		if waiting && (slack || starved) || slack && farOff && since >= calmInterval {
 			return true
 		}

@@ -43,6 +43,7 @@ const (
 	PathCatalogLook   = "catalog-look"
 	PathCatalogChange = "catalog-change"
 	PathTally         = "tally"
+	PathLoad          = "load"
 	PathReveal        = "reveal"
 	PathRenew         = "renew"
 	PathTableWaits    = "table-waits"

@@ -28,6 +28,8 @@ type Backend struct {
 	Progress time.Duration // when it was last given work while idle, or finished some
 	FreedAt  time.Duration // when a request last left it
 
+	seatedAt time.Duration // when it last took a place within its node's limit
+
 	load   float64  // of the requests that it has been granted since it was idle
 	shape  *Shape   // of the last of them, which is the one that may be left waiting there
 	tables []*table // of its latest statement
@@ -49,7 +51,9 @@ type Class struct {
 	nodes  map[string]*Node
 	shapes map[uint64]*Shape
 
+	sched    *Scheduler
 	replaced allowance
+	peak     float64 // see samplePeak; zero if no primary has been measured
 
 	successor     *Node // nil unless it is to have a reserve
 	reserve, kept int   // backends that it should have, and that the other replicas keep together
@@ -60,6 +64,9 @@ type Node struct {
 	Class *Class
 	Name  string
 
+	server *server
+	limit  limit
+
 	open, busy              int
 	fastestLogin, restUntil time.Duration
 	barred                  bool // the next login is likely to fail as the last did
@@ -67,7 +74,7 @@ type Node struct {
 
 // NewClass returns a class, which lasts until Forget.
 func (s *Scheduler) NewClass(owner any) *Class {
-	c := &Class{Owner: owner, nodes: map[string]*Node{}, shapes: map[uint64]*Shape{}}
+	c := &Class{Owner: owner, sched: s, nodes: map[string]*Node{}, shapes: map[uint64]*Shape{}}
 	c.Primary.class, c.Replicas.class, s.classes = c, c, append(s.classes, c)
 	return c
 }
@@ -78,7 +85,7 @@ func (s *Scheduler) Forget(c *Class) { s.classes, s.reserving.owed = without(s.c
 // Node returns the one with this name.
 func (c *Class) Node(name string) *Node {
 	if c.nodes[name] == nil {
-		c.nodes[name] = &Node{Class: c, Name: name}
+		c.nodes[name] = &Node{Class: c, Name: name, server: c.sched.server(name)}
 	}
 	return c.nodes[name]
 }
@@ -110,6 +117,7 @@ func (s *Scheduler) Enter(b *Backend, state State, now time.Duration) {
 		l.idle = without(l.idle, b)
 	case b.State == Busy:
 		b.Hold(nil, now)
+		b.Node.limit.running = without(b.Node.limit.running, b)
 		s.window.running, b.load = without(s.window.running, b), 0
 	}
 	s.count(b, -1)

@@ -75,7 +75,8 @@ func (s *Scheduler) mayTake(to *Line, b *Backend, idled time.Duration) bool {
 		return kept == nil || b.FreedAt != 0 // its work has no other way, so it waits only until the backend has had a turn
 	case len(from.idle) == 1 && kept != nil && (from.passed.len() > 0 || s.guarded(kept)):
 		return false // it idles on purpose, for work that is not hoarding
-	case idled > 2*Stall && s.mayBreakIn(to), idled > forgottenAfter && !b.reserved() && left >= min(1, from.target) && s.facts.Now-r.queuedAt >= brief/2:
+	case idled > 2*Stall && s.mayBreakIn(to) && (from.class.successor == nil || s.facts.Now-to.movedAt >= 5*Stall),
+		idled > forgottenAfter && !b.reserved() && left >= min(1, from.target) && s.facts.Now-r.queuedAt >= brief/2:
 		return true // its line is not using it, and the other stands still or has more than a burst
 	case from == &to.class.Replicas && s.facts.Now-from.askedAt < forgottenAfter:
 		// More backends would not help a primary that is swamped, and reads should not feel its queue.

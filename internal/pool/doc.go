@@ -6,7 +6,7 @@
 //
 //   - of a request: Enqueue, Cancel, and Learn at its end;
 //   - of a backend: Add, Enter (Idle is how it comes free), Hold, NoteFreed, Keep and Discard;
-//   - of the servers: NewEpoch, Expect, Resume, RoundTrip and Rest.
+//   - of the servers: NewEpoch, Expect, Resume, RoundTrip, Measured and Rest.
 //
 // Once in each turn the caller gives the facts to [Scheduler.Begin], and carries out what [Scheduler.Next]
 // decides until that is nil. [Scheduler.Behind] fills a place behind a request that has been sent. The relay's
@@ -23,7 +23,7 @@
 //  2. Hoarding. The last idle backend is kept from a shape that has an eighth of the
 //     share, and from a table that has half of the line (table.go). Slow shapes get three quarters of the share while
 //     there is other work. Others pass a request that waits for those reasons, unless its shape or table keeps moving.
-//  3. Refusal. A queue that moves, and still takes half of the timeout, is cut to what it
+//  3. Refusal. An overloaded queue is held to half a second (overload.go). Another that moves, and still takes half of the timeout, is cut to what it
 //     serves in a quarter. A read that no backend can serve is sent back, for the primary.
 //  4. Choice. A request gets the idle backend that it rates best, and of equals the one
 //     used last, so that few stay warm.
@@ -44,12 +44,14 @@
 //     still, or that is a whole backend below its target while another is one above.
 //     One that has been forgotten for seconds goes to any queue. Replicas that are being
 //     read keep a sixteenth of the share, and up to half while the primary is swamped.
-//  9. Reserve. The successor, which will most likely be the next primary, gets the backends that a backlog
-//     would start with (reserve.go). They come slowly from unclaimed room and from the other replicas, which keep
+//  9. Reserve. The successor, which will most likely be the next primary, gets the backends that the primary's
+//     work could use with a backlog (reserve.go). They come slowly from unclaimed room and from the other replicas, which keep
 //     half of their line's load. They serve reads, but more than an even part only while no other is idle.
 //  10. Replacing. A picky request waits apart, for the first backend that suits it. A class may have 20 a second
 //     opened for those or closed as unfit, and a proxy 40 (replace.go). Beyond that only the requests that cause it wait.
 //     Up to a quarter of a line is kept from requests that would spoil it for them, and only that quarter turns over.
 //  11. Zones. A read takes a backend in the proxy's zone, and one is opened there for it (zone.go). It goes to another
 //     zone if no replica there has caught up with it, or once it has queued for half of ReplicaWait.
+//  12. Limits. A class keeps no more backends at work on a node than its cores can use, and opens none beyond that (limit.go).
+//  13. Quotas. An operator may keep a part of the share for some classes, hold them to one, or weigh them (quota.go).
 package pool

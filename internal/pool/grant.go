@@ -57,7 +57,7 @@ func (s *Scheduler) heldBack(r *Request, last bool) bool {
 
 // pick returns the idle backend that suits the request best, or nil.
 func (s *Scheduler) pick(r *Request) (best *Backend) {
-	if b := r.Backend; b != nil && b.Line == r.Line && b.State == Idle && s.serves(b.Node.Name, r) && r.Owner.Rate(b) >= 0 {
+	if b := r.Backend; b != nil && b.Line == r.Line && b.State == Idle && s.serves(b.Node.Name, r) && s.admits(b.Node, r) && r.Owner.Rate(b) >= 0 {
 		return b
 	}
 	zoned := s.zoned(r.Line)
@@ -76,7 +76,7 @@ func (s *Scheduler) pick(r *Request) (best *Backend) {
 func (s *Scheduler) pickBut(r *Request, spared *Node, onlyNear bool) (best *Backend) {
 	top, left := -1, lookBack
 	for i := len(r.Line.idle) - 1; i >= 0 && left > 0 && top < Best; i-- {
-		if b := r.Line.idle[i]; b.Node != spared && (!onlyNear || s.near(b.Node.Name)) && s.serves(b.Node.Name, r) && !s.keptFrom(b, r) {
+		if b := r.Line.idle[i]; b.Node != spared && (!onlyNear || s.near(b.Node.Name)) && s.admits(b.Node, r) && s.serves(b.Node.Name, r) && !s.keptFrom(b, r) {
 			if rating := r.Owner.Rate(b); rating > top {
 				best, top = b, rating
 			}
@@ -106,6 +106,7 @@ func (s *Scheduler) start(r *Request, b *Backend) Decision {
 // seat takes a request out of its queue for a backend.
 func (s *Scheduler) seat(r *Request, b *Backend) *Request {
 	now := s.facts.Now
+	r.queue.flow.served.count++
 	if r.queue.served, r.queue.movedAt = r.queue.served+1, now; r.Line.isPrimary() {
 		s.PrimaryDelay += (now - r.queuedAt - s.PrimaryDelay) / 8
 	}
@@ -116,6 +117,7 @@ func (s *Scheduler) seat(r *Request, b *Backend) *Request {
 		r.Shape.discards = max(0, r.Shape.discards-1)
 	}
 	b.Hold(r.Shape, now)
+	s.countAgainstLimit(r, b)
 	return r.Cancel()
 }
 

@@ -43,6 +43,8 @@ type Request struct {
 	Backend *Backend      // the one that it would like, if any, and then the one that it is granted
 	Kind    Kind
 	Urgent  bool // it is a replay, or has had its turn and lost its backend
+	Begun   bool // it goes on with work that has had a turn, and is not refused for a queue's length
+	Paced   bool // see Pace
 	UsesUp  bool // its text shows that it will leave its backend unfit for others
 	Picky   bool // only some backends will do, and there may be none; not with Urgent
 
@@ -119,7 +121,7 @@ func (s *Scheduler) Enqueue(r *Request, now time.Duration) bool {
 	} else if r.Picky {
 		s.pickyCount++
 		q, r.Place, r.number = &l.picky, now, s.pickyCount
-	} else if q.over(+1) || (r.Shape.slow() || r.usesUp()) && l.passed.over(+1) {
+	} else if !q.takes(r, now) || !r.Begun && (r.Shape.slow() || r.usesUp()) && l.passed.over(+1) {
 		return false
 	}
 	if l.Waiting() == 0 {
@@ -145,9 +147,10 @@ func (s *Scheduler) list(l *Line) {
 func (s *Scheduler) refuse(l *Line) Decision {
 	f := &s.facts
 	for _, q := range [...]*queue{&l.urgent, &l.normal, &l.passed, &l.picky} {
-		switch r := q.first(); {
-		case q.over(0):
+		if r := q.oneTooMany(); r != nil {
 			return Refuse{r.Cancel()}
+		}
+		switch r := q.first(); {
 		case r == nil || l.isPrimary():
 		case f.Now-r.queuedAt < s.ReplicaWait(f.ReplicaWait) && (l.target >= 1 || len(s.backends) < f.Share):
 		case s.emptiest(l, r, func(n *Node) bool { return n.open > 0 && (!r.Urgent && !r.Picky || f.Now >= n.restUntil) }) == nil:

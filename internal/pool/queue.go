@@ -14,6 +14,7 @@ type queue struct {
 	limit          int // on its length, while it is overloaded
 	served         int // since the time below
 	since, movedAt time.Duration
+	flow           flow
 }
 
 func (q *queue) all() []*Request { return q.items[q.head:] }
@@ -52,7 +53,9 @@ func (r *Request) Cancel() *Request {
 }
 
 // over reports whether the queue is too long, with so many more in it.
-func (q *queue) over(more int) bool { return q.limit > 0 && q.len()+more > q.limit }
+func (q *queue) over(more int) bool {
+	return q.limit > 0 && q.len()+more > q.limit || q.flow.most > 0 && q.len()+more > q.flow.most
+}
 
 // setLimit holds a queue that has moved steadily, and still takes half of the timeout, to what it
 // serves in a quarter. One that does not move may only be behind a lock or an outage.

@@ -43,7 +43,11 @@ func (s *Scheduler) planReserves() {
 		if !s.near(s.facts.Successor) {
 			kept = math.Ceil(c.Replicas.target) // its backends would take reads out of the zone
 		}
-		reserve := min(max(c.Primary.target, float64(min(c.Primary.open, s.facts.Share/4))), c.Replicas.target-kept+slack*c.Primary.target/max(1, writing))
+		wanted := math.Ceil(c.peak)
+		if wanted == 0 {
+			wanted = max(c.Primary.target, float64(min(c.Primary.open, s.facts.Share/4)))
+		}
+		reserve := min(wanted, c.Replicas.target-kept+slack*c.Primary.target/max(1, writing))
 		if c.successor, c.kept, c.reserve = s.successor(c), int(kept), int(reserve); c.successor == nil || c.reserve < 2 || c.Primary.load < leastLoad {
 			c.successor, c.reserve = nil, 0
 		}
@@ -78,7 +82,7 @@ func (s *Scheduler) fillReserve() Decision {
 			return Dial{n}
 		}
 	}
-	if f.Now-r.at < reserveEvery || !f.Serving || s.backlog || f.Now-f.Heard >= Stall {
+	if f.Now-r.at < reserveEvery || !s.calm() {
 		return nil
 	}
 	r.at, r.owed = f.Now, nil
@@ -105,4 +109,26 @@ func (s *Scheduler) fillReserve() Decision {
 		r.owed = c.successor
 	}
 	return d
+}
+
+// Reserves reports whether the class keeps backends on the successor.
+func (c *Class) Reserves() bool { return c.successor != nil }
+
+// Spares lists the successor's idle backends, if nobody is about to need them or its cores. One may be made Busy for a moment.
+func (s *Scheduler) Spares() (spares []*Backend) {
+	for _, c := range s.classes {
+		if l, n := &c.Replicas, c.successor; n != nil && s.calm() && l.Waiting() == 0 && len(l.idle) > 1 && !s.isCrowded(n.server) {
+			for _, b := range l.idle {
+				if b.Node == n {
+					spares = append(spares, b)
+				}
+			}
+		}
+	}
+	return spares
+}
+
+// calm reports whether there is no outage, nor the backlog of one.
+func (s *Scheduler) calm() bool {
+	return s.facts.Serving && !s.backlog && s.facts.Now-s.facts.Heard < Stall
 }

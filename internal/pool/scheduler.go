@@ -64,6 +64,9 @@ type Scheduler struct {
 	hungry   []*Line    // those that have a queue, or have had one in this turn
 	window   window
 
+	servers          map[string]*server
+	measureCheckedAt time.Duration
+
 	reserving      reserving
 	replaced       allowance
 	pickyCount     uint64
@@ -76,6 +79,8 @@ type Scheduler struct {
 	backlog      bool // queues may hold what an outage has left behind
 
 	resumedAt     time.Duration // when the primary last began to serve
+	recoveredAt   time.Duration // the same, of a new one
+	watchedAt     time.Duration
 	plannedAt     time.Duration
 	quickAt       time.Duration // when a shape that is not slow was last served
 	withinShareAt time.Duration // when there were last no more backends than the share
@@ -87,6 +92,11 @@ func (s *Scheduler) Begin(f Facts) {
 	due := f.Now-s.plannedAt >= brief || f.Share != s.facts.Share
 	if s.facts, s.step, s.cursor = f, 0, 0; due {
 		s.backlog = s.backlog && (!f.Serving || f.Now-s.resumedAt < backlogFor)
+		for _, c := range s.classes {
+			s.watchFlow(&c.Primary.normal, f.Now-s.watchedAt)
+			s.watchFlow(&c.Replicas.normal, f.Now-s.watchedAt)
+		}
+		s.watchedAt = f.Now
 		s.plan()
 		s.planReserves()
 		s.reconsider()
@@ -123,6 +133,9 @@ func (s *Scheduler) Next() Decision {
 	if d := s.dial(); d != nil {
 		return d
 	}
+	if d := s.measure(); d != nil {
+		return d
+	}
 	s.hungry = slices.DeleteFunc(s.hungry, func(l *Line) bool {
 		l.listed = l.Waiting()+l.expected > 0
 		l.stuck = s.facts.Serving && l.isPrimary() && l.Waiting() > 0 && l.opening == 0 && !s.willRedial(l.class.Node(s.primary))
@@ -143,6 +156,7 @@ func (s *Scheduler) NewEpoch(primary string) {
 	s.primary, s.backlog, s.window = primary, s.resumedAt != 0, window{}
 	for _, c := range s.classes {
 		c.successor = nil
+		s.passLimit(c, primary)
 		c.Node(primary).restUntil, c.Primary.expected, c.Primary.extraLogins = 0, 0, 0
 	}
 }
@@ -155,7 +169,9 @@ func (s *Scheduler) Expect(c *Class) {
 
 // Resume says that the primary serves, after a time in which it did not.
 func (s *Scheduler) Resume(now time.Duration) {
-	s.resumedAt = now
+	if s.resumedAt = now; s.backlog {
+		s.recoveredAt = now
+	}
 	for _, l := range s.hungry {
 		l.movedAt, l.expected = now, 0
 	}

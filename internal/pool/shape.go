@@ -15,6 +15,7 @@ type Shape struct {
 	running  int           // backends that it holds
 	movedAt  time.Duration // when it last gave one up, or took its first
 
+	tables  uint64   // identifies names
 	names   []string // of its statement's tables
 	reaches []string // those, and the ones that its transactions have gone on to
 }
@@ -55,7 +56,7 @@ func (b *Backend) Learn(r *Request, sentAt, now time.Duration, stacked bool) {
 		}
 	}
 	switch {
-	case took > Stall && (!first || !stacked): // that one may only have waited for the server
+	case took > l.class.sched.stretched(Stall, b.Node) && (!first || !stacked): // that one may only have waited for the server
 		h.cost = min(slowCost+unstackable, h.cost+unstackable)
 	case r.reads() && took > l.Patience() && h.cost < 2*unstackable:
 		h.cost = min(2*unstackable, h.cost+unstackable/2)

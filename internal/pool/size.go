@@ -37,6 +37,7 @@ func (s *Scheduler) plan() {
 		if q := c.quota; q != nil {
 			part = max(part, float64(s.part(q.Least)))
 		}
+		s.samplePeak(c, weight)
 		primary := s.demand(&c.Primary)
 		c.Replicas.target = max(0, min(s.demand(&c.Replicas), part-min(primary, max(1, part/2))))
 		c.Primary.target = min(primary, part-c.Replicas.target)
@@ -92,9 +93,9 @@ func (s *Scheduler) want(l *Line) float64 {
 	case r == nil:
 		return 0
 	case s.windowed(r):
-		return float64(min(waiting, s.windowRoom()))
+		return float64(min(waiting, s.windowRoom(), s.roomFor(r)))
 	default:
-		return float64(waiting) * s.weight(r)
+		return min(float64(waiting)*s.weight(r), float64(s.roomFor(r)))
 	}
 }
 
@@ -172,7 +173,7 @@ func (s *Scheduler) toDial(l *Line) *Node {
 	if most := max(2, f.Share/20) + l.extraLogins; opening >= most && (!l.isPrimary() || opening >= l.urgent.len()) { // the fleet waits for all replays
 		return nil
 	}
-	rested := func(n *Node) bool { return f.Now >= n.restUntil && s.mayOpen(l, n) }
+	rested := func(n *Node) bool { return f.Now >= n.restUntil && s.mayOpen(l, n) && s.couldUseAnother(n, l) }
 	if c := l.class; !l.isPrimary() && c.lacksReserve() && rested(c.successor) && (l.First() == nil || s.serves(c.successor.Name, l.First())) {
 		return c.successor
 	}

@@ -3,6 +3,8 @@ package pool
 import (
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Statements of many shapes can wait for one table's lock, so the last idle backend is kept from a table as it is from a shape.
@@ -62,8 +64,14 @@ func (h *Shape) Name(list func() []string) {
 		names := append([]string{}, list()...)
 		h.names = names[:min(len(names), mostNames)]
 		h.reaches = slices.Clone(h.names)
+		for _, name := range names {
+			h.tables += xxh3.HashString(name)
+		}
 	}
 }
+
+// Tables identifies those, and is zero if there are none.
+func (h *Shape) Tables() uint64 { return h.tables }
 
 // Continue says that the backend's request has gone on to a statement of another shape, as others that begin like it may.
 func (b *Backend) Continue(h *Shape, now time.Duration) {

@@ -1,10 +1,25 @@
 package proxy
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"holdfast/internal/control"
+)
 
 func (w world) WaitingForTables(node string, pids []uint32, done func(int)) {
 	w.call(callTimeout, func(ctx context.Context) func() {
 		n, _ := w.agents.WaitingForTables(ctx, node, pids) // then none is known to
 		return func() { done(n) }
+	})
+}
+
+// loadTimeout is how long a silent agent can leave its node's limits as they are.
+const loadTimeout = 500 * time.Millisecond
+
+func (w world) Load(node string, pids []uint32, done func(control.Load, error)) {
+	w.aside(loadTimeout, func(ctx context.Context) func() {
+		load, err := w.agents.Load(ctx, node, pids)
+		return func() { done(load, err) }
 	})
 }

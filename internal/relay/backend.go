@@ -30,6 +30,7 @@ type Backend struct {
 	checks        schemaChecks
 	notifications ring[heldNotification]
 	withheld      withheld
+	warmth        warmth
 	parting       parting
 	life          lifeSigns
 
@@ -402,6 +403,8 @@ func (b *Backend) readyForQuery(msg []byte) {
 		case e.reads == barrierDone && w.epilogue == sent:
 			s.passedBarrier()
 		}
+	} else if e.reads == sampleEnded {
+		b.sampleEnded()
 	} else if e.reads == signOfLife {
 		b.answeredPing(e.sent)
 	} else if e.reads == transactionOver && b.status != wire.Idle && len(b.users) > 0 {

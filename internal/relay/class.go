@@ -48,6 +48,7 @@ type class struct {
 	askingForRoom   bool
 
 	names           nameUse
+	samples         samples
 	logins          classLogins
 	private         *session.Settings        // the startup packet of its one session, if it is a private class
 	startup         session.Settings         // what its backends get of its sessions' startup packets

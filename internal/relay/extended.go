@@ -193,6 +193,7 @@ func (s *Session) bind(msg []byte) {
 		s.foreseeSuspension(q.Statements, len(portalName) > 0, w.unread()[len(msg):])
 		s.note(q.Statements)
 		s.noteReplayedTypes(st)
+		s.noteSample(q, st, body.Rest)
 		if len(name) == 0 && alias != keptStatement {
 			s.forward(msg)
 		} else {

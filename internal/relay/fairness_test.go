@@ -121,7 +121,7 @@ func TestAFloodFromOneUserHardlyDelaysAnother(t *testing.T) {
 func makeSlow(s *Session, text string) {
 	shape := s.class.Shape(s.class.db.analyzer.Analyze([]byte(text), s.told.Lexing).ShapeID)
 	for range 4 {
-		new(pool.Backend).Learn(&pool.Request{Shape: shape}, 0, time.Second, false)
+		(&pool.Backend{Line: &s.class.Primary, Node: s.class.Node("a")}).Learn(&pool.Request{Shape: shape}, 0, time.Second, false)
 	}
 }
 

@@ -27,15 +27,16 @@ const (
 
 // fleet is real relays and a real keeper on 1+6, under an open load. Time is simulated.
 type fleet struct {
-	t       testing.TB
-	random  *rand.Rand
-	now     time.Duration
-	total   int
-	keeper  *budget.Keeper // nil if the shares are fixed
-	proxies []*fleetProxy
-	writes  float64 // the part of the load; half of them are transactions, unless it is all
-	stalled map[string]time.Duration
-	took    []time.Duration
+	t                              testing.TB
+	random                         *rand.Rand
+	now                            time.Duration
+	total                          int
+	oneWay, hostStall, clientStall time.Duration
+	keeper                         *budget.Keeper // nil if the shares are fixed
+	proxies                        []*fleetProxy
+	writes                         float64 // the part of the load; half of them are transactions, unless it is all
+	stalled                        map[string]time.Duration
+	took                           []time.Duration
 }
 
 // fleetProxy is the world of one relay of a fleet.
@@ -91,20 +92,35 @@ type caller struct {
 
 // newFleet returns 12 proxies, of which the busiest has three times the load of the idlest.
 func newFleet(t testing.TB, seed uint64, total int, writes float64) *fleet {
+	return newFleetIn(t, seed, total, writes, 1)
+}
+
+// newFleetIn deals them and the nodes into zones. With several, round trips take 8 ms, hosts stall for longer, there is a successor, and a fifth of the clients are another user's.
+func newFleetIn(t testing.TB, seed uint64, total int, writes float64, zones int) *fleet {
 	f := &fleet{
-		t: t, random: rand.New(rand.NewPCG(seed, 3)), now: time.Hour, total: total, writes: writes,
+		t: t, random: rand.New(rand.NewPCG(seed, 3)), now: time.Hour, total: total, oneWay: time.Duration(zones) * oneWay, writes: writes,
 		keeper: budget.NewKeeper(total, 0), stalled: map[string]time.Duration{},
+	}
+	if f.hostStall = hostStall; zones > 1 {
+		f.hostStall, f.clientStall = 4*hostStall, 6*hostStall
 	}
 	f.keeper.Release(total)
 	f.keeper.Plan(f.now)
 	for i := range 12 {
 		p := &fleetProxy{simulation: newSimulation(t, seed+uint64(i), total), fleet: f, name: strconv.Itoa(i)}
 		p.addFollowers(5)
-		p.writeRate, p.quorumDelay, p.standbyDelay, p.answerDelay = 0.3, 4, 4, 2*oneWay
+		for n := 0; zones > 1 && n < len(p.view.Nodes); n++ {
+			p.view.Nodes[n].Zone, p.view.Nodes[n].Successor, p.relay.cfg.Zone = strconv.Itoa(n%zones), n == 1, strconv.Itoa(i%zones)
+		}
+		p.writeRate, p.quorumDelay, p.standbyDelay, p.answerDelay = 0.3, 4, 4, 2*f.oneWay
 		p.relay.world, p.relay.cfg.StackDepth, p.shown = p, 16, p.view
 		p.granted(f.keeper.Join(p.name, 0, budget.Report{}))
-		for range int(4000 * loadOf(i)) {
-			s, link := p.connect()
+		for n := range int(4000 * loadOf(i)) {
+			user := "u"
+			if zones > 1 && n%5 == 0 {
+				user = "v"
+			}
+			s, link := p.connectAs(user)
 			p.calling = append(p.calling, &caller{session: s, link: link, due: f.now})
 		}
 		f.proxies = append(f.proxies, p)
@@ -160,14 +176,19 @@ func (f *fleet) turn() {
 	f.now += fleetTurn
 	for _, n := range f.proxies[0].view.Nodes {
 		if f.random.Float64() < 2*fleetTurn.Seconds() {
-			f.stalled[n.Name] = f.now + time.Duration(f.random.ExpFloat64()*float64(hostStall))
+			f.stalled[n.Name] = f.now + time.Duration(f.random.ExpFloat64()*float64(f.hostStall))
 		}
 	}
 	held := 0
 	for _, p := range f.proxies {
 		p.grants.deliver(f.now, p.granted)
 		p.noteStalls()
-		p.call()
+		if f.clientStall > 0 && f.random.Float64() < 3*fleetTurn.Seconds() {
+			f.stalled[p.name] = f.now + time.Duration(f.random.ExpFloat64()*float64(f.clientStall))
+		}
+		if f.now >= f.stalled[p.name] {
+			p.call()
+		}
 		p.remotes = slices.DeleteFunc(p.remotes, p.carry)
 		p.turn(1)
 		held += len(p.relay.backends)
@@ -183,7 +204,7 @@ func (f *fleet) turn() {
 	if f.keeper != nil && f.now%time.Millisecond == 0 {
 		for _, g := range f.keeper.Plan(f.now) {
 			i, _ := strconv.Atoi(g.Proxy)
-			f.proxies[i].grants.send(f.now+oneWay, g)
+			f.proxies[i].grants.send(f.now+f.oneWay, g)
 		}
 	}
 }
@@ -204,7 +225,7 @@ func (p *fleetProxy) granted(g budget.Grant) {
 }
 
 func (p *fleetProxy) Report(u control.Usage) {
-	p.reports.send(p.now+oneWay, budget.Report{Seq: p.seq, Bound: max(p.shown.Share, u.Held), Wanted: u.Wanted})
+	p.reports.send(p.now+p.fleet.oneWay, budget.Report{Seq: p.seq, Bound: max(p.shown.Share, u.Held), Held: u.Held, Wanted: u.Wanted})
 }
 
 func (p *fleetProxy) Dial(b *Backend, node control.Node, _ Identity) func() {
@@ -232,7 +253,7 @@ func (p *fleetProxy) carry(r *remote) bool {
 		if !r.used {
 			r.used, r.busyUntil = true, f.now+coldStart
 		}
-		r.up.send(f.now+f.about(oneWay), r.near.out)
+		r.up.send(f.now+f.about(f.oneWay), r.near.out)
 		r.near.out = nil
 	}
 	r.up.deliver(f.now, func(b []byte) { s.out = append(s.out, b...) })
@@ -242,7 +263,7 @@ func (p *fleetProxy) carry(r *remote) bool {
 			r.busyUntil = f.now + f.about(commitWait)
 		}
 		if len(s.flushed) > 0 {
-			r.down.send(max(f.now, r.busyUntil)+f.about(oneWay), s.flushed)
+			r.down.send(max(f.now, r.busyUntil)+f.about(f.oneWay), s.flushed)
 			s.flushed = nil
 		}
 	}
@@ -289,7 +310,7 @@ func (p *fleetProxy) call() {
 			case wire.ErrorResponse:
 				f.t.Fatalf("a client got %q", msg)
 			case wire.ReadyForQuery:
-				c.sendAt = f.now + f.about(2*oneWay)
+				c.sendAt = f.now + f.about(2*f.oneWay)
 			}
 		}
 		switch {

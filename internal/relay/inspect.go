@@ -36,6 +36,9 @@ type Counters struct {
 
 	AgentCalls, FrontierRequests, Rounds uint64
 
+	Samples  uint64 // of the primary's statements, sent to the successor's backends
+	Measures uint64 // of a server's runnable backends
+
 	Epochs, BackendsOpened, BackendsLost uint64
 	Replays, Rescued, Diverged           uint64
 	LateReplays                          uint64 // that had not caught up when other work was let in

@@ -14,6 +14,9 @@ func (s *Session) note(stmts []effects.Statement) {
 	w := s.w
 	w.executed = true
 	s.noteUse()
+	if c := &w.script; c.active && c.msg[0] == wire.Query {
+		s.noteSample(c.query, nil, nil)
+	}
 	s.noteBlockReads(stmts)
 	for i := range stmts {
 		st := &stmts[i]

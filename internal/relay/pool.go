@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/control"
 	"holdfast/internal/effects"
 	"holdfast/internal/pool"
 	"holdfast/internal/wire"
@@ -36,7 +37,12 @@ func (s *Session) ask(req pool.Request) {
 	}
 	if w.began != 0 && w.began != w.servedFor { // a request's later transactions queue afresh
 		req.Place = r.sched.Place(w.began, s.place, s.readyAt)
+		req.Paced = s.pace.Note(w.began, s.readyAt)
 	}
+	if s.waitedToPrepare() > 0 && w.began != w.servedFor { // it is the second half of a statement
+		req.Place, req.Begun = min(req.Place, s.place), true
+	}
+	req.Begun = req.Begun || s.partlyDone || s.serves != nil
 	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}
@@ -119,8 +125,19 @@ func (r *Relay) schedule() {
 			r.grant(sessionOf(d.Request), backendOf(d.Backend))
 		case pool.Dial:
 			r.dial(d.Node)
+		case pool.Measure:
+			r.measure(d)
 		}
 	}
+}
+
+func (r *Relay) measure(m pool.Measure) {
+	if len(m.Backends) == 0 {
+		r.sched.Measured(m.Node, control.Load{}, true)
+		return
+	}
+	r.counters.Measures++
+	r.world.Load(m.Node, pidsOf(m.Backends), func(load control.Load, err error) { r.sched.Measured(m.Node, load, err == nil) })
 }
 
 // grant gives an idle backend to a request, and to those that can go out with it.

@@ -84,6 +84,8 @@ type World interface {
 	WaitingForTables(node string, pids []uint32, done func(int))
 	// Tally asks each standby, and gives the sum of the answers as JSON and what has failed for each.
 	Tally(standbys []Standby, request control.TallyRequest, done func(sum string, failures []error))
+	// Load asks a node's agent how many backends want its cores.
+	Load(node string, pids []uint32, done func(control.Load, error))
 	// Report may keep u.
 	Report(u control.Usage)
 }
@@ -339,6 +341,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	r.pingHolders()
 	r.stopWastedReads()
 	r.tendPools()
+	r.warmSuccessor()
 	r.tendCatalogs()
 	r.liftIdleTimeouts()
 	r.refreshClasses()

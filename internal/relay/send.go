@@ -102,6 +102,7 @@ const (
 	requestEnded // on the last message of a request that a replay has not waited for
 
 	barrierDone
+	sampleEnded
 	statementShape
 	firstColumns
 	replicaPosition // on every message of a probe, whose number is in oid

@@ -56,3 +56,19 @@ func TestReadsLeaveAReplicaThatStaysBehind(t *testing.T) {
 		t.Errorf("replicas served %d reads and the primary %d", now.ReplicaReads-before.ReplicaReads, now.PrimaryReads-before.PrimaryReads)
 	}
 }
+
+func TestAFleetInThreeZonesRestsWithAWarmSuccessor(t *testing.T) {
+	t.Parallel()
+	f := newFleetIn(t, 1, 400, 0.15, 3)
+	f.offer(10_000)
+	f.run(8 * time.Second)
+	got, open := f.run(4*time.Second), map[string]int{}
+	for _, p := range f.proxies {
+		for _, b := range p.relay.backends {
+			open[b.id.Node]++
+		}
+	}
+	if got.logins > 20 || got.p99 > 400*time.Millisecond || open["b"] < 90 {
+		t.Errorf("%+v, with the backends %v", got, open)
+	}
+}

@@ -152,6 +152,7 @@ type pools struct {
 	writesAwait   control.LSN   // to be safe, before more of them start; zero if they may
 	writesResumed time.Duration // when they last could again
 	usage         usage
+	warmedAt      time.Duration
 	starvation    starvation
 }
 

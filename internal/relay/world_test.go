@@ -84,6 +84,8 @@ func (w *simulation) WaitingForTables(string, []uint32, func(int)) {}
 
 func (w *simulation) Carry(uint64, time.Duration, func(bool)) {}
 
+func (w *simulation) Load(string, []uint32, func(control.Load, error)) {}
+
 func (w *simulation) Tally([]Standby, control.TallyRequest, func(string, []error)) {}
 
 func (w *simulation) Report(control.Usage) {}
@@ -266,9 +268,11 @@ func (w *simulation) record(kind string) func([]byte) {
 	return func(p []byte) { transcript.Add(w.now, p) }
 }
 
-func (w *simulation) connect() (*Session, *pipe) {
+func (w *simulation) connect() (*Session, *pipe) { return w.connectAs("u") }
+
+func (w *simulation) connectAs(user string) (*Session, *pipe) {
 	s, link := w.relay.NewSession(&Client{}), &pipe{watch: w.checkShown, record: w.record("client")}
-	s.Start(link, Identity{User: "u", Database: "d"})
+	s.Start(link, Identity{User: user, Database: "d"})
 	return s, link
 }
 

@@ -11,3 +11,9 @@ func (c *Client) WaitingForTables(ctx context.Context, node string, pids []uint3
 	err = c.callNode(ctx, node, control.PathTableWaits, pids, &n)
 	return n, err
 }
+
+// Load measures a node's server.
+func (c *Client) Load(ctx context.Context, node string, pids []uint32) (load control.Load, err error) {
+	err = c.callNode(ctx, node, control.PathLoad, pids, &load)
+	return load, err
+}

@@ -359,7 +359,7 @@ func (f *fleet) hear(m *member, conn net.Conn, r control.Report) {
 	if t := f.server.term.Load(); t != nil && t.epoch == r.Epoch {
 		t.gate.hear(m.id, 0, m.heard)
 	}
-	said := budget.Report{Seq: r.Seq, Bound: r.Bound, Wanted: r.Wanted, Peak: r.Peak}
+	said := budget.Report{Seq: r.Seq, Bound: r.Bound, Held: r.Held, Wanted: r.Wanted, Peak: r.Peak}
 	if m.joined {
 		f.keeper.Report(m.id, said)
 	} else {

@@ -53,6 +53,8 @@ type Server struct {
 	seal      *seal                              // belongs to Run
 	copies    *copies                            // likewise; nil during a term
 	places    places
+
+	runQueue runQueue
 }
 
 // term is the time for which this node is the primary of one epoch.
@@ -98,6 +100,7 @@ func New(cfg Config) *Server {
 	handle(s, control.PathTableWaits, s.waitingForTables)
 	handle(s, control.PathAudit, s.audit)
 	handle(s, control.PathTally, s.tally)
+	handle(s, control.PathLoad, s.load)
 	handle(s, control.PathStatus, s.status)
 	handle(s, control.PathCancel, func(ctx context.Context, b control.Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
 	handle(s, control.PathBroadcast, s.fleet.broadcast)
