@@ -141,6 +141,7 @@ type Statement struct {
 	Assigns       bool       // SET, not LOCAL, of Sets[0] to constants
 	Shows         bool       // SHOW, which looks its setting up when it is parsed
 	IsNotify      bool       // NOTIFY, which takes neither a snapshot nor a lock
+	IsFetch       bool       // FETCH or MOVE
 	IsLock        bool       // LOCK TABLE, which takes no snapshot
 	IsSet         bool       // any form of SET or RESET, even SET CONSTRAINTS, which takes none either
 	RunsCode      bool       // it may run a function that is not built in, which could do more than is known of it

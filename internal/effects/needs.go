@@ -87,14 +87,20 @@ func hiddenInView(name string) Flags {
 }
 
 func listing(view string) Flags {
-	if view == "pg_settings" {
+	switch view {
+	case "pg_settings":
 		return lists
+	case "pg_cursors":
+		return fetches
 	}
 	return 0
 }
 
 // hiddenInCall does the same for one of PostgreSQL's functions.
 func hiddenInCall(name string) Flags {
+	if name == "pg_cursor" || strings.HasPrefix(name, "cursor_to_xml") {
+		return fetches
+	}
 	return (standInCalls[name].needs&^ComputedNames | otherCalls[name]).hidden()
 }
 

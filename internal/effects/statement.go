@@ -116,6 +116,9 @@ func (w *walker) sessionStatement(tree *pg.Node) bool {
 		}
 	case *pg.Node_FetchStmt:
 		w.Flags |= writes | fetches // the cursor's other effects are reported where it is declared
+		if w.ownText() {
+			w.top.IsFetch = true
+		}
 	case *pg.Node_ClosePortalStmt:
 		w.Flags |= PrimaryOnly | Holds
 	case *pg.Node_LoadStmt:

@@ -41,7 +41,9 @@ func (s *Session) reset() {
 	w.basis.Restart()
 	w.out.Discard()
 	w.params = cmp.Or(w.initial, w.params)
-	w.portals = w.startPortal
+	if w.portals = w.startPortal; s.cursors != nil {
+		s.cursors.now = s.cursors.start
+	}
 	w.rewindValues()
 	w.journal.Rewind()
 	s.statements.Undo(0)
@@ -158,7 +160,9 @@ func (s *Session) failFrozen(e *wire.Error) {
 	}
 	w.cursor, w.due = w.live, 0
 	w.out.Discard()
-	w.portals = w.portals.local()
+	if w.portals = w.portals.local(); s.cursors != nil {
+		s.cursors.now = s.cursors.told
+	}
 	s.endJournal()
 	s.settleListening()
 	if !w.block {

@@ -258,6 +258,10 @@ func (b *Backend) take(p []byte) int {
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
+	case n > mostCursorBytes && isRow(p) && b.queue.len() > 0 && b.queue.front().reads == cursorRows:
+		b.rest = n - len(p)
+		b.stream(p, false)
+		return len(p)
 	case n >= largeMessage:
 		b.roomForReply(n)
 	}
@@ -278,7 +282,9 @@ func (b *Backend) mayStream() bool {
 }
 
 func (b *Backend) stream(p []byte, midMessage bool) {
-	if s := b.queue.front().s; s != nil {
+	if s := b.queue.front().s; s != nil && b.queue.front().reads == cursorRows {
+		s.w.holdings.cursor.unfit = true
+	} else if s != nil {
 		s.w.noteRows()
 		s.w.noteReplyTo(b.queue.front())
 		if e := b.queue.front(); e.values != 0 {

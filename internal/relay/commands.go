@@ -345,7 +345,9 @@ func (s *Session) discardAll() {
 		w.discarded = &discarded{s.settings, s.sequences, s.listening != nil}
 	}
 	s.statements.DropNamed()
-	s.stopListening()
+	if s.stopListening(); s.cursors != nil {
+		s.cursors.now = nil
+	}
 	s.resetTo(s.startup.Clone())
 	s.forgetSequences()
 	b.forgetEverything()

@@ -63,6 +63,9 @@ const (
 // commit ends the backend's transaction. st is the client's COMMIT or
 // ROLLBACK, or nil for the end of an implicit transaction.
 func (s *Session) commit(st *effects.Statement) bool {
+	if !s.copiedCursor() {
+		return false
+	}
 	w := s.w
 	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
 	marked := commits && !w.commit.ByItself() && (w.block || w.flags&markable != 0)
@@ -311,6 +314,7 @@ func (s *Session) conclude() {
 		return
 	}
 	w.delta.KeepSequences(&s.sequences)
+	s.keepCursor()
 	s.migrating = w.flags&effects.Schema != 0 || s.migrating && !w.executed
 	s.acknowledge()
 }

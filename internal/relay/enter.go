@@ -50,7 +50,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(s.checkCompiled(stmts)) || !s.take(s.checkRoom()) {
 		return false
 	}
-	if !s.take(s.checkTerms(stmts)) || s.cannotBeUndone(stmts) && !s.betweenRows() {
+	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.betweenRows() {
 		return false
 	}
 	if !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts) {

@@ -206,7 +206,7 @@ func (s *Session) bind(msg []byte) {
 	}
 	w.pos += len(msg)
 	bound.replayed = w.journal.Verifying()
-	if len(q.Statements) == 1 && (len(q.Statements[0].Sets) > 0 || q.Statements[0].Flags&effects.SessionLock != 0 || q.Statements[0].Needs&effects.Notifies != 0) {
+	if len(q.Statements) == 1 && readsItsBind(&q.Statements[0]) {
 		bound.bind = msg
 	}
 	w.portals.put(portalName, bound)
@@ -224,7 +224,7 @@ func parameters(bind []byte) wire.Reader {
 func (s *Session) describe(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	kind, name := body.Byte(), body.String()
-	if !s.wellFormed(&body, name) {
+	if !s.wellFormed(&body, name) || s.cursors != nil && s.describeCursor(msg, kind, name) {
 		return
 	}
 	if kind == 'S' {
@@ -295,6 +295,12 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteDependency
+		if handled, done := s.cursorCommand(p.query, stmts, false, p, limit); handled {
+			if done {
+				w.pos += len(msg)
+			}
+			return
+		}
 		if handled, done := s.command(p.query, stmts, false); handled {
 			if done {
 				w.pos += len(msg)
@@ -302,6 +308,8 @@ func (s *Session) execute(msg []byte) {
 			}
 			return
 		}
+	} else if s.executeCursor(msg, name, limit) {
+		return
 	}
 	lock := s.lockStepOf(stmts, bound.bind)
 	if lock != nil && lock.calls != nil && bound.sent {
@@ -326,6 +334,7 @@ func (s *Session) execute(msg []byte) {
 	if len(stmts) == 0 {
 		return
 	}
+	s.copyCursor(stmts, w.executing.Text)
 	switch st := &stmts[0]; {
 	case st.Flags&(effects.CopyIn|effects.Unparsed) != 0:
 		s.caughtUp() // the backend takes nothing but data during a COPY
@@ -346,6 +355,9 @@ func (s *Session) closeObject(msg []byte) {
 		s.refuse(newError(codeProtocol, "invalid CLOSE message subtype %d", kind))
 		return
 	}
+	if _, kept := s.cursors.all().Get(string(name)); kept && !s.caughtUp() { // an error would skip this
+		return
+	}
 	// A portal may also be a cursor, which only the backend knows.
 	remote := w.pending > 0 || kind == 'P' && (w.started || s.pin != 0 && !w.dead())
 	if remote && !s.enter(nil, nil, nil) {
@@ -363,7 +375,9 @@ func (s *Session) closeObject(msg []byte) {
 	if kind == 'S' {
 		s.statements.Put(string(name), nil)
 	} else {
-		w.portals.remove(name)
+		if w.portals.remove(name); s.cursors != nil {
+			s.cursors.now = s.cursors.now.Without(string(name))
+		}
 		w.notePortalOver(string(name))
 	}
 	if !remote {

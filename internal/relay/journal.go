@@ -13,6 +13,7 @@ func (s *Session) keepJournal() {
 		w.pos, w.answeredTo = 0, w.answeredTo-w.pos
 	}
 	if between {
+		s.settleCursors()
 		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()
 	}
 	if between || dropped && w.pending == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one

@@ -97,6 +97,9 @@ func (s *Session) offer(midMessage, keepTag bool) bool {
 	if s.locks != nil {
 		s.locks.noteOffered(s.w.pending == 0)
 	}
+	if k := s.cursors; k != nil {
+		k.offered = k.now
+	}
 	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
 		return s.give()
 	}
@@ -122,6 +125,9 @@ func (s *Session) give() bool {
 		s.charge()
 		if s.noteLocksShown(); s.locks != nil {
 			s.locks.noteTold()
+		}
+		if k := s.cursors; k != nil {
+			k.told = k.offered
 		}
 		s.r.counters.BytesOut += uint64(sent)
 	}

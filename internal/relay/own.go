@@ -31,6 +31,7 @@ func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
 	if s.knock(); !s.prelude(stmts, bind) {
 		s.limitTime(stmts)
 	}
+	s.returnCursors(stmts, bind, true)
 	s.lendSequencesAhead(stmts)
 	s.openBlock()
 }
@@ -49,6 +50,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	}
 	s.askFacts(facts, 0)
 	s.loadModules(s.unloaded(stmts, bind, false), support)
+	s.returnCursors(stmts, bind, false)
 	s.lend(stmts, bind)
 }
 

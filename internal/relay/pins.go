@@ -21,6 +21,9 @@ type leftBehind struct {
 	xactLocks  bool              // or asks for an advisory lock of the transaction's
 	unsure     control.Assurance // what its commit cannot give
 	copies     copies
+
+	cursor    *cursorCopy
+	rewritten [][]byte // see writtenOut
 }
 
 // escapesAnalysis is unseen, but for the transaction's temporary functions. A call of one is followed, or else counts as unknown.

@@ -10,9 +10,11 @@ import (
 type portal struct {
 	st    *session.Statement
 	query *effects.Query
-	bind  []byte // its Bind, if that may name a setting, a lock or a notification
+	bind  []byte // its Bind, if readsItsBind
 	done  bool   // a command that the proxy runs has been executed
 	local bool   // the backend does not know it
+
+	fetched *fetched // what it has yet to give, if it has fetched from a cursor that the proxy keeps
 
 	sent     bool // the backend has been sent an Execute of it
 	replayed bool // a replay has bound it again
@@ -63,4 +65,9 @@ func (ps *portals) local() portals {
 		return portals{unnamed: ps.unnamed}
 	}
 	return portals{}
+}
+
+// readsItsBind reports whether that may name a setting, a lock or a notification, or ask for a cursor's rows.
+func readsItsBind(st *effects.Statement) bool {
+	return len(st.Sets) > 0 || st.Flags&effects.SessionLock != 0 || st.Needs&effects.Notifies != 0 || st.Fetches
 }

@@ -172,6 +172,7 @@ type Relay struct {
 	turns
 	memory
 	seals   seals
+	cursors cursorStore
 	keeping keeping
 
 	paused       map[string]bool // by database; "" is all of them

@@ -71,6 +71,9 @@ func (s *Session) read(e *expect, msg []byte) {
 	w, row := s.w, wire.Body(msg)
 	if kind := msg[0]; e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
 		s.described(e, s.backend.types, msg)
+	} else if e.reads == cursorRows {
+		w.holdings.cursor.take(msg)
+		return
 	} else if e.reads == requestEnded && kind == wire.CloseComplete {
 		s.requestEnded(wire.InBlock)
 	} else if kind != wire.DataRow {
@@ -112,6 +115,10 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.timed = true
 	case changedNames:
 		w.schema.gotNames(row.Value())
+	case cursorScrolls:
+		w.holdings.cursor.Scrolls = isTrue(row.Value())
+	case rewrittenRows:
+		w.holdings.rewritten = append(w.holdings.rewritten, snapshot(msg))
 	case locksListed:
 		s.gotLocks(e, &row)
 	case holdings:
@@ -164,6 +171,9 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	case w.erred:
 		return // the proxy's own, behind a failed Query
+	case e.reads == cursorRows && string(code) == codeCanceled && !w.cancelled(): // no timeout applies where the commit reads them
+		s.declareAgain()
+		return
 	case s.splitTrain():
 		return
 	case w.ahead > 0:
@@ -175,6 +185,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.rerunAlone()
 		return
 	}
+	w.holdings.rewritten = nil
 	if w.commit.Fail(); mayQuoteValue(code) {
 		w.noteRows()
 	}

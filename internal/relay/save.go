@@ -310,6 +310,8 @@ func (s *Session) heldByProcess() *wire.Error {
 		return errHoldingLost(session.Channels)
 	case s.unjudged != nil:
 		return errLostToDefinition
+	case s.cursors != nil:
+		return errHoldingLost(session.HeldCursors)
 	case s.lacksLocks(), s.owesUnlock(), s.locks.countedOn():
 		return errHoldingLost(session.AdvisoryLocks)
 	case w == nil:
@@ -373,6 +375,8 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 // lostIfCommitted is lostState for a successor, which has none of the values that have been read back, even if the commit is proven.
 func (s *Session) lostIfCommitted() *wire.Error {
 	switch w := s.w; {
+	case w.holdings.cursor != nil:
+		return errHoldingLost(session.HeldCursors)
 	case w.blind:
 		return errHoldingLost(session.Unnamed)
 	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && !w.holdings.isNothing() && s.mayHaveAcquired():

@@ -34,16 +34,17 @@ type queuing struct {
 
 // placing is where the attempts of a transaction may not run, after what the earlier ones met.
 type placing struct {
-	likesFresh bool // see wouldLikeFresh
-	needs      needs
-	opener     string // the shape of the read with which its block began, if that bears on those
-	unstacked  bool
-	givenAll   bool         // its backend gets every setting beforehand, however many there are
-	solo       bool         // it must run on the primary, alone
-	misjudged  bool         // the survey took it for a read, and was wrong
-	distrust   bool         // a standby refused it, so it counts as a write
-	missed     route.Ticket // the proof's, of an attempt that ran on a replica too early or was evicted
-	evicted    bool         // from behind a slow read
+	likesFresh  bool // see wouldLikeFresh
+	needs       needs
+	opener      string // the shape of the read with which its block began, if that bears on those
+	unstacked   bool
+	givenAll    bool         // its backend gets every setting beforehand, however many there are
+	solo        bool         // it must run on the primary, alone
+	cursorUnfit bool         // its cursor must stay on the backend
+	misjudged   bool         // the survey took it for a read, and was wrong
+	distrust    bool         // a standby refused it, so it counts as a write
+	missed      route.Ticket // the proof's, of an attempt that ran on a replica too early or was evicted
+	evicted     bool         // from behind a slow read
 }
 
 // routing is where an attempt may run, and does.

@@ -80,6 +80,9 @@ const (
 	sequenceAndLastval
 	holdings
 	locksListed
+	cursorRows
+	cursorScrolls
+	rewrittenRows
 	signOfLife
 	changedNames
 	sequencesCleared

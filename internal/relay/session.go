@@ -43,6 +43,7 @@ type Session struct {
 	sequences  session.Sequences
 	seqHome    *Backend // where it last used a sequence
 	listening  *listening
+	cursors    *keptCursors
 	floor      route.Ticket // taken after the primary last told it anything
 	seen       seen
 	largeShape uint64 // of its last read that was too large for a replica
@@ -175,6 +176,7 @@ func (s *Session) close() {
 	s.closed = true
 	s.abandon()
 	s.stopListening()
+	s.dropCursors()
 	if s.w == nil || !s.w.pumping {
 		s.shed()
 	}

@@ -148,7 +148,7 @@ func (s *Session) closeScript() {
 func (s *Session) alone(st *effects.Statement) bool {
 	return st.Kind != effects.Plain || st.Needs&^constantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
 		s.w.values.Keeps() ||
-		s.mayBeLockStatement(st) ||
+		s.mayBeLockStatement(st) || s.cursors != nil && (st.Fetches || st.IsCursor || st.Flags == effects.PrimaryOnly|effects.Holds) ||
 		precedesSnapshot(st) || // what the proxy sends ahead of the next may take it
 		s.maySkipNew(st) || // its neighbours could keep it from having a marker
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
@@ -191,7 +191,11 @@ func (s *Session) runPiece() {
 		s.refuse(errLexingChanged)
 		return
 	}
-	if handled, done := s.command(c.query, stmts, !last); handled {
+	handled, done := s.cursorCommand(c.query, stmts, !last, nil, 0)
+	if !handled {
+		handled, done = s.command(c.query, stmts, !last)
+	}
+	if handled {
 		if done {
 			c.next = end
 		}
@@ -232,6 +236,7 @@ func (s *Session) runPiece() {
 	}
 	s.afterExecute(stmts)
 	s.sentLockStep(lock, stmts)
+	s.copyCursor(stmts, c.text())
 	s.followIntrospection(stmts)
 	switch {
 	case last && !w.open && leavesBlockAsItIs(&stmts[0]) && s.runsAhead(w.pos):

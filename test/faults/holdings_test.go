@@ -74,6 +74,8 @@ func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
 
 func TestHoldersAndListenersWithTheDefaults(t *testing.T) {
 	runHoldings(t, false,
+		holdingsStep{"a small held cursor survives, and a large one pins", (*holdingsRig).cursorsSurvive},
+		holdingsStep{"kept cursors answer as PostgreSQL's do", (*holdingsRig).cursorsMatch},
 		holdingsStep{"idle holders keep modes, forms and counts", (*holdingsRig).idleHolders},
 		holdingsStep{"holders in transactions", (*holdingsRig).busyHolders},
 		holdingsStep{"a late claim is refused", (*holdingsRig).lateClaim},
@@ -273,7 +275,9 @@ func (r *holdingsRig) crashBehind(t *testing.T, resume func()) {
 	primary := r.PrimaryNode(t)
 	var voters []int
 	for _, n := range r.Standbys(t) {
-		voters = append(voters, local.ServerPIDs(n.DataDir)...)
+		pid, err := strconv.Atoi(pgtest.Exec(t, n.DSN, "select pid from pg_stat_activity where backend_type = 'startup'")[0])
+		testkit.Must(t, err)
+		voters = append(voters, pid)
 	}
 	defer testkit.Freeze(t, voters...)()
 	local.KillServer(primary.DataDir)

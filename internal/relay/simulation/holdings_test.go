@@ -58,6 +58,8 @@ func (s *server) executeForHoldings(text string, args [][]byte) bool {
 	switch keys := retakenKey.FindAllStringSubmatch(text, -1); {
 	case text == probe.AdvisoryLocks:
 		s.listLocks(args[0][0] != 0)
+	case text == probe.Scrolls:
+		s.row(asBool(true))
 	case text == probe.SignOffWithRecord:
 		copies, _ := hex.DecodeString(string(args[0]))
 		w.append(record{event: &control.Event{XID: uint32(s.xid), Notifications: copies}})

@@ -259,7 +259,12 @@ func (s *server) extended(kind byte, body *wire.Reader) bool {
 		}
 		s.say(&pgproto3.NoData{})
 	case wire.Execute:
-		p, ok := s.portals[string(body.String())]
+		name := string(body.String())
+		if name == "c" && s.cursor != 0 { // it has more rows than the proxy keeps
+			s.say(&pgproto3.PortalSuspended{})
+			return true
+		}
+		p, ok := s.portals[name]
 		if !ok {
 			return s.fail("34000")
 		}

@@ -1,0 +1,118 @@
+package effects
+
+import (
+	"hash/maphash"
+	"math"
+	"strconv"
+)
+
+// CursorVerb is what a command does to a cursor. It is also its tag.
+type CursorVerb string
+
+// The verbs.
+const (
+	DeclareCursor   CursorVerb = "DECLARE CURSOR"
+	FetchCursor     CursorVerb = "FETCH"
+	MoveCursor      CursorVerb = "MOVE"
+	CloseCursor     CursorVerb = "CLOSE CURSOR"
+	CloseAllCursors CursorVerb = "CLOSE CURSOR ALL"
+)
+
+// Direction is that of a FETCH or a MOVE.
+type Direction uint8
+
+// The directions, as PostgreSQL's grammar reduces them.
+const (
+	Forward Direction = iota
+	Backward
+	Absolute
+	Relative
+)
+
+// AllRows is the Count of FETCH ALL.
+const AllRows = math.MaxInt32
+
+// CursorCommand is a statement about a cursor. Its Verb is empty if it is none.
+type CursorCommand struct {
+	Verb CursorVerb
+	Name string
+
+	Binary, Scroll, NoScroll bool
+
+	Direction Direction
+	Count     int
+}
+
+var directions = map[string]CursorCommand{
+	"next": {Direction: Forward, Count: 1}, "prior": {Direction: Backward, Count: 1}, "first": {Direction: Absolute, Count: 1}, "last": {Direction: Absolute, Count: -1},
+	"forward": {Direction: Forward, Count: 1}, "backward": {Direction: Backward, Count: 1}, "absolute": {Direction: Absolute}, "relative": {Direction: Relative},
+}
+
+// CursorCommand reads the statement's text, whose counts the cache of analyses ignores.
+func (st *Statement) CursorCommand(text []byte, lexing Lexing) (c CursorCommand) {
+	if st.Flags&Unparsed != 0 || !st.IsCursor && !st.Fetches && st.Flags&Holds == 0 {
+		return c
+	}
+	s := scanner{text: text, dialect: lexing.dialect()}
+	var words []token
+	for t := s.code(); t.kind != tokenEnd && len(words) < 8; t = s.code() {
+		if !s.is(t, ";") {
+			words = append(words, t)
+		}
+	}
+	if len(words) < 2 {
+		return c
+	}
+	last := words[len(words)-1]
+	switch {
+	case s.is(words[0], "declare"):
+		c.Verb, last = DeclareCursor, words[1]
+		for i := 2; i < len(words) && !s.is(words[i], "cursor"); i++ {
+			c.Binary, c.NoScroll = c.Binary || s.is(words[i], "binary"), c.NoScroll || s.is(words[i], "no")
+			c.Scroll = !c.NoScroll && (c.Scroll || s.is(words[i], "scroll"))
+		}
+	case s.is(words[0], "close") && s.is(last, "all"):
+		c.Verb = CloseAllCursors
+	case s.is(words[0], "close"):
+		c.Verb = CloseCursor
+	case s.is(words[0], "fetch"):
+		c = s.direction(FetchCursor, words[1:len(words)-1])
+	case s.is(words[0], "move"):
+		c = s.direction(MoveCursor, words[1:len(words)-1])
+	default:
+		return c
+	}
+	c.Name = s.name(last)
+	return c
+}
+
+func (s *scanner) direction(verb CursorVerb, words []token) CursorCommand {
+	c, sign := directions["next"], 1
+	for _, t := range words {
+		switch {
+		case s.is(t, "all"):
+			c.Count = AllRows
+		case t.kind == tokenNumber:
+			n, err := strconv.ParseInt(string(s.bytes(t)), 10, 32)
+			if err != nil {
+				n, _ = strconv.ParseInt(string(s.bytes(t)), 0, 32) // as in 0x10 or 1_000
+			}
+			c.Count = sign * int(n)
+		case string(s.bytes(t)) == "-":
+			sign = -1
+		case t.kind == tokenWord && !s.is(t, "from", "in"):
+			c = directions[s.name(t)]
+		}
+	}
+	c.Verb = verb
+	return c
+}
+
+// CursorShape is a hash of a DECLARE without its constants and the cursor's name, which drivers number.
+func CursorShape(text []byte, lexing Lexing) uint64 {
+	s := scanner{text: text[:min(len(text), maxLookupText)], dialect: lexing.dialect()}
+	s.code()
+	s.code()
+	key, _ := appendKey(make([]byte, 0, 3*len(s.text)+32), &scanner{text: s.text[s.pos:], dialect: s.dialect})
+	return maphash.Bytes(shapeSeed, key)
+}
