@@ -202,7 +202,7 @@ func (k *Keeper) worthMoving(targets map[*proxy]int) bool {
 	since, needed, unused := k.now-k.aimedAt, 0, 0
 	for _, p := range k.proxies {
 		needed += min(p.demand(), k.total)
-		unused += p.goal - min(p.held, p.goal, int(4*p.recent))
+		unused += p.goal - min(p.held, p.goal, int(16*p.recent))
 	}
 	// Busy proxies put what they can spare on the successor, and each move would then close one of those.
 	slack := needed <= k.total-k.unclaimed && unused >= k.total/8

@@ -15,6 +15,9 @@ func (s *Scheduler) overShare() bool { return len(s.backends)-s.census[Closing] 
 func (s *Scheduler) shrink() Decision {
 	now := s.facts.Now
 	if s.overShare() {
+		if d := s.closeOldest(func(b *Backend) bool { return now-b.Since > forgottenAfter && !b.reserved() }); d != nil {
+			return d
+		}
 		return s.closeOldest(func(b *Backend) bool {
 			return b.State == Carried || float64(b.Line.open) > b.Line.target || now-s.withinShareAt > Stall/2
 		})
@@ -84,7 +87,8 @@ func (s *Scheduler) mayTake(to *Line, b *Backend, idled time.Duration) bool {
 			return false
 		}
 	}
-	return to.deficit() > 0 && left >= from.target // so no move can be undone by the next
+	// No move can be undone by the next, and one for a small difference is rare, since targets waver.
+	return to.deficit() > 0 && left >= from.target && (to.rising() || 4*to.deficit() > to.open || s.facts.Now-max(to.dialedAt, from.dialedAt) > forgottenAfter)
 }
 
 // mayBreakIn reports whether a line may have room that others are owed. Its open transactions

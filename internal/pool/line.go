@@ -71,6 +71,7 @@ type Line struct {
 	open, opening int        // backends that are not closing, and of those the ones that are logging in
 	lacks         int        // further ones that its queue could use, as of the last turn
 	load, target  float64    // in backends
+	usual         float64    // the load over a longer time
 
 	askedAt time.Duration // when the latest request came
 	movedAt time.Duration // when a backend was last given back, or the queue began

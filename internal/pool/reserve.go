@@ -103,6 +103,9 @@ func (s *Scheduler) fillReserve() Decision {
 		if b.Line == &c.Replicas {
 			return b.Node != c.successor && c.elsewhere() > c.kept+1
 		}
+		if l := b.Line; l.isPrimary() && 2*c.successor.open < c.reserve+1 && f.Now-b.Since > forgottenAfter && float64(l.open-1) >= max(l.target, l.class.peak) {
+			return true // it is left from a burst, and a failover would have far too few
+		}
 		return f.Now-max(b.Since, b.Line.dialedAt) > unneededAfter && float64(b.Line.open-1) >= b.Line.target && !b.reserved()
 	})
 	if d != nil {

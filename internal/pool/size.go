@@ -9,6 +9,8 @@ import (
 const (
 	// loadOver is the time over which a line's load is averaged.
 	loadOver = time.Second
+	// usualOver is how many times longer its usual load is.
+	usualOver = 5
 	// headroom is a line's target against that average.
 	headroom = 1.5
 	// burst is how many further backends a line asks for, one for each who waits.
@@ -25,6 +27,7 @@ func (s *Scheduler) plan() {
 	s.sampled += weight
 	for _, c := range s.classes {
 		for _, l := range [...]*Line{&c.Primary, &c.Replicas} {
+			l.usual += weight / usualOver * (l.load - l.usual)
 			l.load += weight * (min(s.want(l), float64(f.Share)) - l.load)
 		}
 	}
@@ -69,6 +72,9 @@ func (s *Scheduler) equalPart() (part float64) {
 	}
 }
 
+// rising reports whether the line's load is well above what it has been.
+func (l *Line) rising() bool { return l.load > 1.4*l.usual }
+
 // deficit is how many whole backends the line is below its target.
 func (l *Line) deficit() int { return max(0, int(l.target)-l.open) }
 
@@ -108,10 +114,22 @@ func (s *Scheduler) shortage(l *Line) int {
 	n, ceiling := int(math.Ceil(s.want(l)))-l.opening, max(1, float64(f.Share/4), l.target)
 	if !f.Serving && l.expected > 0 {
 		n = min(l.expected, int(ceiling)) - l.open
+	} else if s.onlyBursts(l) {
+		n = 0
 	} else if s.backlog && s.sampled > 3 && l.isPrimary() && !s.stalled(l) && l.urgent.len() == 0 {
 		n = min(n, int(math.Ceil(ceiling*(1+2*float64(f.Now-s.resumedAt)/float64(backlogFor))))-l.open)
 	}
 	return max(0, n)
+}
+
+// onlyBursts reports whether a line that has several times its load will be through its queue before a new backend could pay for itself.
+func (s *Scheduler) onlyBursts(l *Line) bool {
+	r, now := l.normal.first(), s.facts.Now
+	if r == nil || l.normal.len() < l.Waiting() || !l.isPrimary() || s.backlog || l.load < 1 || l.rising() || float64(l.open) < 2*l.load+2 || s.stalled(l) {
+		return false
+	}
+	capacity := l.normal.flow.served.perSecond * float64(l.open) / l.load
+	return (now-r.queuedAt).Seconds()+float64(l.Waiting())/capacity < 2*Stall.Seconds()
 }
 
 // stalled reports whether all of a primary's line is held by work that does not end.
