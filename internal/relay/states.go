@@ -121,7 +121,7 @@ func (b *Backend) DialFailed(err error) {
 	if b.enter(pool.Gone); !current {
 		return
 	}
-	if r.now > c.failedAt+time.Second {
+	if c.failedAt == 0 || r.now > c.failedAt+time.Second {
 		r.log.Warn("cannot open a backend", "node", b.id.Node, "user", c.User, "database", c.Database, "error", err)
 	}
 	if c.failedAt = r.now; b.replica {

@@ -78,8 +78,9 @@ func TestAProxyRefusesAServerThatIsNotTheOneItsNameStoodFor(t *testing.T) {
 	}
 	text, err := os.ReadFile(c.ConfigPath("proxy1"))
 	testkit.Must(t, err)
-	text = fmt.Appendf([]byte(strings.Replace(string(text), "[routes]\n", "", 1)), "\n[routes]\n%q = %q\n",
-		addr[standbys[0].Name], strings.Replace(addr[standbys[1].Name], "127.0.0.1", "localhost", 1))
+	text = fmt.Appendf([]byte(strings.Replace(string(text), "[routes]\n", "", 1)), "\n[routes]\n%q = %q\n%q = %q\n", // a light load may use either alone
+		addr[standbys[0].Name], strings.Replace(addr[standbys[1].Name], "127.0.0.1", "localhost", 1),
+		addr[standbys[1].Name], strings.Replace(addr[standbys[0].Name], "127.0.0.1", "localhost", 1))
 	testkit.Must(t, errors.Join(os.WriteFile(c.ConfigPath("proxy1"), text, 0o600), c.Kill("proxy1")))
 	c.Healthy(t)
 	testkit.Eventually(t, "the proxy notices", func() error {
