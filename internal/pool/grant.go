@@ -106,8 +106,11 @@ func (s *Scheduler) start(r *Request, b *Backend) Decision {
 // seat takes a request out of its queue for a backend.
 func (s *Scheduler) seat(r *Request, b *Backend) *Request {
 	now := s.facts.Now
-	r.queue.flow.served.count++
-	if r.queue.served, r.queue.movedAt = r.queue.served+1, now; r.Line.isPrimary() {
+	if !r.Begun { // it has not come through the queue
+		r.queue.flow.served.count++
+		r.queue.served++
+	}
+	if r.queue.movedAt = now; r.Line.isPrimary() {
 		s.PrimaryDelay += (now - r.queuedAt - s.PrimaryDelay) / 8
 	}
 	if r.Backend, b.load = b, min(1, b.load+s.weight(r)); !r.Shape.slow() {

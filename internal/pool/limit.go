@@ -40,6 +40,7 @@ type Measure struct {
 
 // server is a node, for all classes.
 type server struct {
+	full           bool // its cores have next to no idle time
 	asked          bool
 	askedAt, retry time.Duration
 	covers         time.Duration // the time that the answer is of
@@ -161,7 +162,7 @@ func (s *Scheduler) Measured(node string, load control.Load, known bool) {
 	// Where other work has most of the cores, each backend that gave way would only leave it more.
 	own := min(1, load.Running/(ownPart*cores))
 	at.crowding += (own*own*load.Runnable/enough - at.crowding) * min(1, float64(at.covers)/float64(2*measureSoon))
-	if at.asked = false; !known {
+	if at.asked, at.full = false, known && load.Idle < 3*idleEnough && load.Runnable > cores; !known {
 		at.retry, at.crowding = s.facts.Now+measureRetry, 0
 	}
 	for _, c := range s.classes {
@@ -184,7 +185,7 @@ func (m *limit) adjust(crowding, idle, step float64, open, share int, catchingUp
 	case m.pressed&3 == 3: // so the measurement is of a time in which the limit was reached
 		m.most = m.most*(1+max(idle/10, math.Pow(max(0, 1-crowding), 2))) + step
 	case m.pressed&1 != 0:
-		m.most += step
+		m.most += max(step, 1-2*crowding)
 	}
 	m.most, m.pressed, m.used = max(leastLimit, min(m.most, float64(share))), m.pressed<<1, false
 }

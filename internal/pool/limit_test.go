@@ -278,11 +278,11 @@ func TestAQueueThatIsNoOverloadIsNotRefused(t *testing.T) {
 			h.failOver(3*time.Second, h.open(0.9))
 			return h.open(0.9)
 		},
-		"a server that is slow for a while": func(h *host) func() {
+		"a network that is slow for a while": func(h *host) func() {
 			load, until := h.open(0.7), h.now+3*time.Second
 			return func() {
-				if h.cores = 2; h.now < until {
-					defer func() { h.cores = 0.3 }()
+				if h.trip = time.Millisecond; h.now < until {
+					h.trip = 800 * time.Millisecond
 				}
 				load()
 			}
@@ -300,10 +300,10 @@ func TestWorkThatHasBegunIsNotTheOneRefused(t *testing.T) {
 	h := newHost(1, 2, time.Millisecond)
 	p, load := h.proxies[0], h.open(3)
 	var begun []*task
-	for range 50 {
-		h.run(100*time.Millisecond, load)
+	for range 500 {
+		h.run(brief, load)
 		next := &task{proxy: p, statements: 1}
-		next.Request = Request{Owner: next, Line: &p.class.Primary, Place: h.now, Begun: true}
+		next.Request = Request{Owner: next, Line: &p.class.Primary, Place: h.now - time.Minute, Begun: true}
 		p.Enqueue(&next.Request, h.now)
 		begun = append(begun, next)
 	}

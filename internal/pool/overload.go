@@ -9,7 +9,7 @@ import "time"
 const (
 	// flowOver is the time over which a queue's rates are averaged, and bestOver that for which its best is remembered.
 	flowOver, bestOver = 400 * time.Millisecond, 10 * time.Second
-	// recoveryTime is how long after an outage no overload is taken to begin.
+	// recoveryTime is how long after an outage any queue is put down to it.
 	recoveryTime = 10 * time.Second
 	// pause is a time between a client's requests that shows that it does not just send as fast as it can.
 	pause = 100 * time.Millisecond
@@ -41,7 +41,7 @@ func (r *rate) sample(elapsed time.Duration) {
 type flow struct {
 	arrived, paced, served rate
 	best                   float64 // of served
-	excess                 float64 // those waiting who would be even if it had always served so many
+	excused                int     // those waiting whom an outage, a slow spell or a burst accounts for
 	length                 int
 	lengthAt               time.Duration
 	growth                 [2]int // of that, the last two times
@@ -50,15 +50,11 @@ type flow struct {
 }
 
 // watchFlow finds out whether a queue is overloaded. It is then held to what it serves in half of the wait that showed it.
-func (s *Scheduler) watchFlow(q *queue, elapsed time.Duration) {
-	f, now := &q.flow, s.facts.Now
+func (s *Scheduler) watchFlow(l *Line, elapsed time.Duration) {
+	q, f, now := &l.normal, &l.normal.flow, s.facts.Now
 	if !s.facts.Serving {
 		f.arrived.count, f.paced.count, f.fullAt = 0, 0, now
 		return
-	}
-	f.excess = max(0, min(f.excess+float64(f.arrived.count)-f.best*elapsed.Seconds(), float64(q.len())))
-	if s.recoveredAt != 0 && now-s.recoveredAt < recoveryTime {
-		f.excess = 0
 	}
 	f.arrived.sample(elapsed)
 	f.paced.sample(elapsed)
@@ -68,15 +64,22 @@ func (s *Scheduler) watchFlow(q *queue, elapsed time.Duration) {
 	if now-f.lengthAt >= patience/2 {
 		f.lengthAt, f.length, f.growth = now, q.len(), [2]int{f.growth[1], q.len() - f.length}
 	}
+	sudden := int(served * patience.Seconds())
+	if f.excused = min(f.excused, q.len()); s.recoveredAt != 0 && now-s.recoveredAt < recoveryTime || q.len() > 0 && served < f.best/3 && !s.usesAllCores(l) ||
+		f.lengthAt == now && f.growth[1] > sudden && f.growth[0] <= sudden/2 {
+		f.excused = q.len()
+	}
 
-	if r := q.first(); r != nil && now-max(r.queuedAt, q.since) > patience && min(f.growth[0], f.growth[1]) > 0 &&
-		f.excess > float64(q.len())/3 && f.paced.perSecond > f.arrived.perSecond/2 {
+	if r := q.oldest(); r != nil && now-max(r.queuedAt, q.since) > patience && 2*q.len() > 3*f.excused &&
+		f.growth[0]+f.growth[1] > 0 && f.paced.perSecond > f.arrived.perSecond/3 {
 		f.fullAt = now
 	} else if f.most == 0 || now-f.fullAt > patience {
 		f.most = 0
 		return
 	}
-	f.most = 1 + int(max(served, f.best/2)*patience.Seconds()/2)
+	if f.most == 0 || now-q.movedAt < Stall { // or any stall would empty it
+		f.most = 2 + int(served*patience.Seconds()/2)
+	}
 }
 
 // oneTooMany returns the oldest request of a queue that is too long, of those that may be refused, or nil.
@@ -91,6 +94,9 @@ func (q *queue) oneTooMany() *Request {
 
 // takes counts a request that has come, and reports whether there is room for it.
 func (q *queue) takes(r *Request, now time.Duration) bool {
+	if r.Begun {
+		return true
+	}
 	if q.flow.arrived.count++; r.Paced {
 		q.flow.paced.count++
 	}
@@ -98,5 +104,21 @@ func (q *queue) takes(r *Request, now time.Duration) bool {
 		return true
 	}
 	q.flow.fullAt = now
-	return r.Begun
+	return false
+}
+
+// oldest passes those that have only just come, and are first because they go on with earlier work.
+func (q *queue) oldest() *Request {
+	for _, r := range q.all() {
+		if !r.Begun {
+			return r
+		}
+	}
+	return nil
+}
+
+// usesAllCores tells a line whose statements have become dearer from one that waits for a disk or a lock.
+func (s *Scheduler) usesAllCores(l *Line) (all bool) {
+	s.nodesOf(l.normal.first(), func(n *Node) { all = all || n.server.full && s.facts.Now-n.server.askedAt < 3*measureEvery })
+	return all
 }

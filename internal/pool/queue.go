@@ -64,7 +64,7 @@ func (q *queue) setLimit(now, timeout time.Duration) {
 	if stood || q.len() <= q.limit/2 {
 		q.limit = 0
 	}
-	if r := q.first(); r == nil || stood || now-r.queuedAt < timeout/16 {
+	if r := q.oldest(); r == nil || stood || now-r.queuedAt < timeout/16 {
 		q.since, q.served = now, 0
 	} else if now-max(r.queuedAt, q.since) > timeout/2 {
 		q.limit = max(1, int(float64(q.served)*float64(timeout/4)/float64(now-q.since)))

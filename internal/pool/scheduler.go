@@ -93,8 +93,8 @@ func (s *Scheduler) Begin(f Facts) {
 	if s.facts, s.step, s.cursor = f, 0, 0; due {
 		s.backlog = s.backlog && (!f.Serving || f.Now-s.resumedAt < backlogFor)
 		for _, c := range s.classes {
-			s.watchFlow(&c.Primary.normal, f.Now-s.watchedAt)
-			s.watchFlow(&c.Replicas.normal, f.Now-s.watchedAt)
+			s.watchFlow(&c.Primary, f.Now-s.watchedAt)
+			s.watchFlow(&c.Replicas, f.Now-s.watchedAt)
 		}
 		s.watchedAt = f.Now
 		s.plan()
