@@ -22,6 +22,11 @@ func (s *Services) Barrier(ctx context.Context) (control.LSN, error) {
 	return s.commitOwn(ctx, s.general)
 }
 
+// LocalBarrier implements server.Ending.
+func (s *Services) LocalBarrier(ctx context.Context) (control.LSN, error) {
+	return s.commitOwn(ctx, s.flushes)
+}
+
 // commitOwn commits a barrier's message, and returns its end. It waits for the standbys if that pool's connections do.
 func (s *Services) commitOwn(ctx context.Context, pool *pgxpool.Pool) (position control.LSN, err error) {
 	err = pool.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,35 +12,20 @@ import (
 	"holdfast/internal/wait"
 )
 
-const (
-	// farScan is the length of log past which a doubt is kept from delaying the others.
-	farScan = 32 << 20
-	// idleScan is the same for the locks of a transaction that has been idle. Replays wait
-	// for that answer and the fleet waits for them, so it has only idlePatience.
-	idleScan, idlePatience = 1 << 20, 2 * time.Second
-)
-
 // evidence settles the commits in doubt of one term.
 type evidence struct {
+	*scans
 	term     *term
 	barriers wait.Batcher[struct{}, control.LSN]
 	first    atomic.Uint64 // this term's first barrier; earlier epochs end before it
 	proven   atomic.Uint64 // its latest
 	took     atomic.Int64  // the time that a barrier takes, smoothed
 	nudging  atomic.Bool
-
-	near, far, idle wait.Batcher[Inquiry, []bool]
-}
-
-// isSlow also holds for a transaction whose tables must be looked for, in a second scan.
-func (s Inquiry) isSlow() bool {
-	return s.Token == "" && (s.To-s.From > idleScan || s.Holder.Sight.Narrowed())
 }
 
 func newEvidence(t *term) *evidence {
-	e := &evidence{term: t}
-	e.barriers.Run, e.near.Run, e.far.Run, e.idle.Run = e.commitBarrier, e.scan, e.scan, e.scan
-	e.near.Linger, e.idle.Linger = control.DoubtLinger, control.DoubtLinger
+	e := &evidence{scans: t.newScans(t.ctx), term: t}
+	e.barriers.Run = e.commitBarrier
 	return e
 }
 
@@ -95,28 +79,11 @@ func (t *term) resolve(ctx context.Context, d control.Doubt) (control.Verdict, e
 	if err != nil {
 		return v, err
 	}
-	t.timeline.note(lastVerdict)
 	t.log.Debug("doubt settled", "token", d.Token, "committed", v.Committed, "kept_locks", v.KeptLocks, "took", time.Since(began))
 	if d.Terminated && d.Backend.Node == t.node {
 		v.Incidental = t.fleet.hasSwept(d.Backend) || !t.admitsConnections(ctx, d.Backend)
 	}
 	return v, nil
-}
-
-// resolveAll is resolve for doubts that need no fence, of which none takes much longer than the rest.
-func (t *term) resolveAll(ctx context.Context, doubts []control.Doubt) ([]control.Outcome, error) {
-	outcomes := make([]control.Outcome, len(doubts))
-	var all sync.WaitGroup
-	for i, d := range doubts {
-		all.Go(func() {
-			v, err := t.resolve(ctx, d)
-			if outcomes[i].Verdict = v; err != nil {
-				outcomes[i].Error, outcomes[i].Status = err.Error(), control.StatusOf(err)
-			}
-		})
-	}
-	all.Wait()
-	return outcomes, nil
 }
 
 // admitsConnections tells a server that carries on from one that is shutting
@@ -125,65 +92,4 @@ func (t *term) resolveAll(ctx context.Context, doubts []control.Doubt) ([]contro
 func (t *term) admitsConnections(ctx context.Context, gone control.Backend) bool {
 	err := t.db.Cancel(ctx, gone)
 	return err == nil || errors.Is(err, control.ErrNoDatabase)
-}
-
-// Find implements Evidence.
-func (e *evidence) Find(ctx context.Context, s Inquiry) (bool, error) {
-	shared := &e.near
-	if s.isSlow() {
-		shared = &e.idle
-	} else if s.To-s.From > farScan {
-		shared = &e.far
-	}
-	answers, i, err := shared.Ask(ctx, s)
-	if errors.Is(err, errSharedScan) {
-		answers, err = e.scan([]Inquiry{s})
-		i = 0
-	}
-	return err == nil && answers[i], err
-}
-
-// errSharedScan says that a scan failed, though perhaps only for another doubt.
-var errSharedScan = errors.New("a shared scan failed")
-
-func (e *evidence) scan(searches []Inquiry) ([]bool, error) {
-	all, places := control.Search{From: searches[0].From}, make([]int, len(searches))
-	for i, s := range searches {
-		if all.From, all.To = min(all.From, s.From), max(all.To, s.To); s.Token != "" {
-			places[i], all.Tokens = len(all.Tokens), append(all.Tokens, s.Token)
-		} else {
-			places[i], all.Holders = len(all.Holders), append(all.Holders, s.Holder)
-		}
-	}
-	patience := control.SlowQueryTimeout
-	if searches[0].isSlow() {
-		patience = idlePatience
-	}
-	ctx, cancel := context.WithTimeout(e.term.ctx, patience)
-	defer cancel()
-	began := time.Now()
-	found, err := e.term.db.Search(ctx, all)
-	// Whatever is wrong with a holder's part of the log must not cost a marker its verdict.
-	if len(searches) > 1 && ctx.Err() == nil && (errors.Is(err, control.ErrNoEvidence) || err != nil && len(all.Holders) > 0) {
-		return nil, errSharedScan
-	}
-	if err != nil {
-		e.term.log.Warn("the search of the log failed", "doubts", len(searches), "error", err)
-		return nil, err
-	}
-	if found.Trouble != "" {
-		e.term.log.Warn("cannot tell which tables the last commits changed, so some replays fail", "error", found.Trouble)
-	}
-	e.term.log.Debug("log searched", "doubts", len(searches), "bytes", uint64(all.To-all.From), "took", time.Since(began))
-	answers := make([]bool, len(searches))
-	for i, s := range searches {
-		if s.Token != "" {
-			answers[i] = found.Committed[places[i]]
-		} else {
-			if answers[i] = found.KeptLocks[places[i]]; found.Suspects != nil {
-				*s.Suspects = found.Suspects[places[i]]
-			}
-		}
-	}
-	return answers, nil
 }

@@ -61,6 +61,7 @@ func (s *Server) keepSealing(ctx context.Context, state State) {
 		ctx, s.seal.end = context.WithCancel(ctx)
 		go s.seal.run(ctx)
 		if state.Opening != 0 {
+			s.early.Store(s.newEarlyEvidence(ctx, state.Epoch))
 			go s.seal.commitBarrier(ctx)
 		}
 	}

@@ -46,7 +46,8 @@ type Server struct {
 	fleet     *fleet
 	record    *modeRecord
 	exposures *exposures
-	term      atomic.Pointer[term] // nil unless this node is the primary
+	term      atomic.Pointer[term]          // nil unless this node is the primary
+	early     atomic.Pointer[earlyEvidence] // of the latest epoch for which it was promoted
 	prologue  prologue
 	workers   atomic.Pointer[context.CancelFunc] // ends the hold on them
 	warden    Warden                             // from Guard
@@ -105,7 +106,7 @@ func New(cfg Config) *Server {
 	handle(s, control.PathCancel, func(ctx context.Context, b control.Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
 	handle(s, control.PathBroadcast, s.fleet.broadcast)
 	handleInTerm(s, control.PathResolve, (*term).resolveOne)
-	handleInTerm(s, control.PathResolveAll, (*term).resolveAll)
+	handle(s, control.PathResolveAll, s.resolveAll)
 	handleInTerm(s, control.PathCommits, (*term).lastCommits)
 	handleInTerm(s, control.PathReserve, (*term).reserve)
 	handleInTerm(s, control.PathExpose, (*term).expose)
