@@ -61,6 +61,11 @@ PostgreSQL has no setting for that, and the replies are sent from its sockets, s
 
 Only the last was built. It does not see a TCP relay that accepts connections and passes nothing on.
 
+## A successor on a crowded hypervisor
+
+On separate machines, one VM lost a quarter of its CPU time to steal for minutes, and the others 1 to 7%. It was the successor, and a crash cost 14.7 s against 1.45 s on a good one.
+Steal now counts in the choice. How late the agent wakes was the other candidate, but its priority hides a shortage, and mere load would move the successor. The rule is tested only in the simulation.
+
 ## What is left
 
 - One pause of the disk or of replication still costs up to 3 s and a failover. So does a slowness whose first wait is that long, as when the standbys get one large message in many slow pieces.

@@ -116,6 +116,7 @@ func (a *Agent) fetch(ctx context.Context, op cluster.Op) {
 
 // pollStatus tells the rules how far the server has come, and that it answers.
 func (a *Agent) pollStatus(ctx context.Context) {
+	var steal stealMeter
 	for {
 		select {
 		case <-a.observe:
@@ -129,6 +130,7 @@ func (a *Agent) pollStatus(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, 2*a.rules.Patience())
 		status, err := a.engine.Status(attempt)
 		cancel()
+		status.Stolen = steal.percent()
 		answer := &status
 		if err != nil {
 			a.log.Debug("engine: status", "error", err)

@@ -191,6 +191,8 @@ type Status struct {
 	Syncing   bool // primary only: a process is in a write or a sync of the log, and Flushed has not moved since the last Status
 	// Busy says that the log waits for a processor, a checkpoint or a disk that has much to do. See Snapshot.WantsCauses.
 	Busy bool
+	// Stolen is the percentage of the CPU time that the host has lately wanted, and its hypervisor has given to others.
+	Stolen int
 	// Unwritten is how long a trial write to the tables' disks has been under way.
 	Unwritten time.Duration
 	// Senders is how far each standby that streams from a primary has flushed. It speaks for those that take no connections.

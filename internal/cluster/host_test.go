@@ -52,6 +52,7 @@ type host struct {
 	slowBy      time.Duration // how long a test of that disk takes, even while it is stalled
 	busy        bool          // see Status.Busy
 	sendsAtMost int           // entries at a time, if not the usual
+	stolen      int           // see Status.Stolen
 	jammedAt    time.Duration // since when its tables' disk has taken no write; zero if it does
 	stirring    bool          // its server says that it is getting on with a large record
 	unheard     bool          // its server's log reaches no standby, and they do not notice
@@ -196,7 +197,7 @@ func (h *host) observe(node *cluster.Node) {
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
 		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0, Stirring: h.stirring,
 	}
-	status.Syncing, status.Busy = status.Flushing, h.busy
+	status.Syncing, status.Busy, status.Stolen = status.Flushing, h.busy, h.stolen
 	if h.jammedAt != 0 {
 		status.Unwritten = h.w.now - h.jammedAt
 	}

@@ -94,6 +94,7 @@ type Report struct {
 
 	Quick    time.Duration `json:",omitempty"` // if Fit and streaming: the longest that its own disk or receiver has lately taken
 	SlowDisk bool          `json:",omitempty"` // and has been for a while
+	Stolen   int           `json:",omitempty"` // see Status.Stolen
 
 	Settings Settings      `json:",omitzero"`
 	Uptime   time.Duration `json:",omitempty"` // since it caught up

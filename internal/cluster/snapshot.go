@@ -124,6 +124,7 @@ func (n *Node) report() Report {
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
 		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)
 	}
+	r.Stolen = s.status.Stolen
 	if r.Quick, r.SlowDisk = n.quick(), n.diskSlowFor() >= n.cfg.Patience(); r.SlowDisk {
 		r.Warning = cmp.Or(r.Warning, "the disk of its log is slow")
 	}

@@ -64,7 +64,8 @@ func (n *Node) nameSuccessor() {
 			pa, pb, home := n.record.placement(a), n.record.placement(b), n.cfg.Self.Zone
 			return cmp.Or(compareBool(r.standby(a).report.Promotable, r.standby(b).report.Promotable),
 				compareBool(!r.standby(a).report.Slots.Lacks, !r.standby(b).report.Slots.Lacks),
-				compareBool(!r.standby(a).report.SlowDisk, !r.standby(b).report.SlowDisk), pa.rank(pb),
+				compareBool(!r.standby(a).report.SlowDisk, !r.standby(b).report.SlowDisk),
+				compareBool(!n.shortOfCPU(a, fit), !n.shortOfCPU(b, fit)), pa.rank(pb),
 				compareBool(pa.Zone != home, pb.Zone != home), cmp.Compare(worth(a), worth(b)))
 		})
 	}
