@@ -220,7 +220,7 @@ func (s *Session) runAheadOf(stmts []effects.Statement, send func(role)) {
 		send(support)
 		return
 	}
-	s.run(sqlBeginPrelude, prelude)
+	s.run(sqlBegin, prelude) // with no level, since a Parse may have taken the snapshot
 	send(prelude)
 	s.run(sqlCommit, prelude)
 	s.w.implicit = false

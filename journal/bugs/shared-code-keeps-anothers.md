@@ -1,7 +1,7 @@
 # Code that another session has run keeps its constants, its rights or a setting's name
 
 Status: fixed
-Cases: `code_plan_outlasts_reload`, `shared_code_passes_closed_schema`, `c_trigger_name_reaches_next`
+Cases: `code_plan_outlasts_reload`, `shared_code_passes_closed_schema`, `c_trigger_name_reaches_next`, `call_under_repeatable_read_ends_session`
 
 **Found by** a tester, a model, once [plans were kept](../plans-stay.md) between sessions.
 
@@ -10,6 +10,7 @@ Cases: `code_plan_outlasts_reload`, `shared_code_passes_closed_schema`, `c_trigg
 For about 0.1 s after one, a new session's function gave a constant that had been folded under the old settings. The proxy heard of the reload only from the agent.
 
 **Fix.** Directly, a session plans a function at its first call and keeps that plan. So ahead of a session's first run of a shape by others' plans, a `DO` block discards them if `pg_conf_load_time()` has moved. Later runs pay nothing.
+Ahead of a procedure that commits, that has a transaction of its own. Its first version asked for read committed, which fails behind a Parse under another default, and so ended the session.
 
 | Only argued | Why not |
 |---|---|

@@ -23,6 +23,7 @@ func TestAFirstCallAfterAReloadHasNoOlderConstant(t *testing.T) {
 			{"Query prepare s as select f()", "Query execute s"},
 			{"Query begin", "Query select f(); commit"},
 			{"Query select 1", "Query call p(null)"},
+			{"Query set default_transaction_isolation = 'repeatable read'", "Run call p(null) | Sync"},
 		} {
 			output, want := []string{"escape", "hex"}[i%2], []string{"a", `"\\x61"`}[i%2]
 			reader := pgtest.Connect(t, dsn)
