@@ -23,11 +23,19 @@ const inTheWayQuery = `select exists (select from pg_locks
 where locktype = 'object' and classid = 'pg_database'::regclass and mode in ('AccessExclusiveLock', 'ShareLock')
   and objid = (select oid from pg_database where datname = current_database()))`
 
+// takesPlaceQuery tells whether the database's CONNECTION LIMIT is reached only because of the agent's own connections.
+const takesPlaceQuery = `select exists (select from pg_database d
+where datname = current_database() and datconnlimit between 0 and pg_stat_get_db_numbackends(oid)
+  and datconnlimit > (select count(*) from pg_stat_activity where datid = d.oid and backend_type = 'client backend'
+                         and (usename, application_name) <> (session_user, '` + ApplicationName + `')))`
+
 // watcher keeps a connection to a database whose catalog is being polled.
 type watcher struct {
 	mu      sync.Mutex
 	conn    *pgx.Conn
 	checked time.Time // for being in the way
+	counted time.Time // the database's connections
+	cramped bool      // it took a client's place then, so it leaves after each use
 	idle    *time.Timer
 	retired bool
 }
@@ -72,10 +80,18 @@ func (s *Services) inDatabase(ctx context.Context, database string, f func(*pgx.
 		}
 		w.checked = time.Now()
 	}
-	if err = f(w.conn); err != nil {
+	if err = f(w.conn); err != nil || w.takesPlace(ctx) {
 		w.disconnect()
 	}
 	return err
+}
+
+func (w *watcher) takesPlace(ctx context.Context) bool {
+	if time.Since(w.counted) < yieldInterval {
+		return w.cramped
+	}
+	w.counted = time.Now()
+	return w.conn.QueryRow(ctx, takesPlaceQuery).Scan(&w.cramped) != nil || w.cramped
 }
 
 func (s *Services) lockWatcher(database string) *watcher {
