@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -28,7 +29,7 @@ import (
 var image = flag.String("image", "", "what scripts/image has built")
 
 func TestPodsRideThroughRollingRestarts(t *testing.T) {
-	if os.Getpid() != 1 {
+	if links, _ := net.Interfaces(); os.Getppid() != 1 || slices.ContainsFunc(links, func(l net.Interface) bool { return l.Flags&net.FlagUp != 0 }) {
 		t.Fatal("run this by scripts/pods, which gives it a network of its own")
 	}
 	testkit.Must(t, shell(`mount --mkdir -t tmpfs netns /run/netns; ip link set lo up
