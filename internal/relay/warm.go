@@ -75,7 +75,7 @@ func (s *Session) noteSample(q *effects.Query, st *session.Statement, values []b
 	if shape.Name(q.Names); shape.Tables() == 0 {
 		return
 	}
-	key := shape.Tables() + uint64(s.eagerSettings().schemas)<<8 + uint64(q.Shape[0])
+	key := shape.Tables() + uint64(s.eagerSettings().schemas)<<8 + session.HashPair("verb", q.Shape[:min(1, len(q.Shape))])
 	p := c.samples.byKey[key]
 	if p == nil && len(c.samples.byKey) < mostSamples || p != nil && p.judged != c.db.analyzer.Version() {
 		fresh := s.newSample(q, st, values)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -96,6 +97,8 @@ func TestTheSuccessorPlansTheWritesAndRunsNothing(t *testing.T) {
 			}
 			return nil
 		})
+		long := "INSERT INTO t VALUES (1)" + strings.Repeat(", (1)", 100_000) // its analysis has no shape
+		execute(t, testkit.Connect(t, dsn), long)
 		stop()
 		testkit.Must(t, writers.Wait())
 		if folded, calls := count("plans", "folded"), count("calls", ""); folded+calls > 0 {
