@@ -217,7 +217,7 @@ func (b *Backend) checkFailed(ran bool) {
 func (b *Backend) invalidate(n schemawatch.Check) {
 	b.r.counters.Invalidations++
 	if b.checks.Invalidate(n, b.class.db.refreshes.Next()); b.replica {
-		b.checks.AwaitPrimary(b.r.frontier.Ticket(), b.r.now+slowestFrontier)
+		b.checks.AwaitPrimary(b.r.frontier.ReadTicket(), b.r.now+slowestFrontier)
 	}
 	if b.checks.left {
 		b.soiledBy = somebody

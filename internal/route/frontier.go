@@ -79,7 +79,11 @@ func (f *Frontier) Pace(held, open bool) { f.paced, f.pacedOpen = held, open }
 // that someone other than a reader waits for a position to advance.
 func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 	forReads := max(f.due(now, f.readers.wanted > f.sent, f.readers.polling), f.readsDueAt()-now)
-	return min(f.due(now, f.wanted > f.sent, polling), forReads)
+	due := min(f.due(now, f.wanted > f.sent, polling), forReads)
+	if f.wanted > f.sent || f.Latest.Replaying {
+		return due
+	}
+	return max(due, f.sentAt[f.sent%history]+f.fleetGap()-now)
 }
 
 func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {

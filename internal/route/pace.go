@@ -62,6 +62,12 @@ func (f *Frontier) readGap() time.Duration {
 	return min(max(least, f.spared), mostSpared*least, heartbeat/2)
 }
 
+// fleetGap is the least time between requests that are not urgent, whoever wants them. It holds a large fleet to about 3,000 a second.
+func (f *Frontier) fleetGap() time.Duration {
+	const few, perProxy = 3, 400 * time.Microsecond
+	return min(perProxy*time.Duration(max(0, f.Latest.BusyProxies-few)), longestPace)
+}
+
 // Spare takes the time for which requests queue for the primary. A small part of that is then added to the gaps, since the
 // primary needs its CPU more than anybody needs a quick answer. See journal/primary-cpu.md.
 func (f *Frontier) Spare(now, queueing time.Duration) {

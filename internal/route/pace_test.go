@@ -90,3 +90,23 @@ func TestReadsAskLessOftenOnlyWhileThePrimaryHasAQueue(t *testing.T) {
 		t.Errorf("without a queue the locks are read only every %v", f.VisibleGap())
 	}
 }
+
+func TestALargeFleetPollsNoMoreThanASmallOne(t *testing.T) {
+	const proxies = 12
+	var f Frontier
+	requests := 0
+	f.Pace(true, true)
+	for now := time.Minute; now < time.Minute+time.Second; now += 10 * time.Microsecond {
+		if f.Due(now, true) <= 0 {
+			f.Sent(now)
+			f.Answer(now, &control.Frontier{Epoch: 1, Lease: time.Second, BusyProxies: proxies}, 1)
+			requests += proxies
+		}
+	}
+	if requests > 3400 {
+		t.Errorf("%d proxies send %d requests a second", proxies, requests)
+	}
+	if f.Ticket(); f.Due(f.Heard(), false) > 0 {
+		t.Error("an urgent request waits")
+	}
+}
