@@ -69,6 +69,7 @@ type services interface {
 	server.Database
 	server.Auditor
 	server.Triggered
+	server.Checker
 	server.Tallier
 	server.CommitLister
 	server.Reserver
