@@ -33,6 +33,13 @@ Off, then on. Medians of three alternating runs of 2 s with 64 clients, and one 
 Replicas answered 12 or 13 of the 14 reads. With many clients a core of the primary does 1.6 and 1.3 times the work. The rate did not rise, and this rig has no core to spare for the moved reads;
 an earlier single run under more noise gave 203 and 428. So the aims of 2 and 1.4 times PgBouncer are not shown. With few clients it loses on every count, since few reads share a frontier request. That is why it is off.
 
+On a quiet machine, with two cores for each node and 64 clients, `go run ./bench --only ^cost/oltp` confirmed it. Medians of three runs, off and then on:
+
+| | Blocks a second | The primary's µs |
+|---|---|---|
+| 14 reads | 946, 479 | 1,900, 903 |
+| And four writes | 703, 428 | 2,783, 1,763 |
+
 ## Choosing by itself failed
 
 We meant to turn it on only while that pays. [`balance.go`](../experiments/block-reads/balance.go) sent one read in 64 to a replica, and more while those were answered sooner.

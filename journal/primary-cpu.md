@@ -32,6 +32,43 @@ So the agent had more than the clients, and the clients' backends were cold:
 
 Spacing only under a queue leaves latency alone where the primary has room. A limit on the agent's own duty was only argued: it would slow a lone client beside one long transaction.
 
+## What each change gains
+
+`go run ./bench --only ^cost/app --host-cores 2`, 4 s after 9 s, three runs of each build. Each row adds to the one above. **The host was short of CPU in five rounds of six**, so only the whole gain is beyond the noise.
+
+| | A second | The primary's µs | Its agent's part |
+|---|---|---|---|
+| Direct | 4,150 (3,390-4,760) | 510 | 22 |
+| Before | 2,163 (1,596-2,580) | 903 | 170 |
+| Pins | 2,255 (1,547-2,827) | 796 | 145 |
+| SQL functions | 2,506 (1,695-2,819) | 773 | 145 |
+| Spacing | 2,922 (2,704-3,974) | 581 | 90 |
+| The temporary function | 4,038 (1,814-4,340) | 466 | 68 |
+| Spacing for held commits, and the hash below | 2,980 (2,763-4,008) | 565 | 91 |
+
+"Before" is far below the 0.9 times direct that commit d2ad233 had on a quiet host, with a shorter run. We did not find how much of that was the host.
+With the rest, and the pool's changes, a quiet host gave 4,146 (3,235-4,990) against 3,881 directly.
+
+## A large fleet
+
+Twelve proxies sent 6,400 frontier requests a second for 4,800 operations, since only the readers' were bounded. And each temporary function set off the check of all 400 backends, at different times, which made 400 polls of the catalog a second.
+Now all requests that are not urgent have a gap that grows with the fleet. A refresh within 25 ms of a poll makes only the proxies' own check, and polls if that finds anything.
+
+Twelve proxies and 1+4 on ten quiet cores, with the mix at 1,500 a second. Medians of three runs, with CPU in % of a core:
+
+| | Before | After |
+|---|---|---|
+| Frontier requests a second | 4,103 | 2,239 |
+| The agent | 92 | 72 |
+| Its session that watches the catalog | 18 | 9 |
+| The whole primary | 222 (214-222) | 189 (176-191) |
+| p50 and p99, ms | 4.5, 39 | 7.0, 42 |
+
+## Migrations
+
+The agent polled each millisecond for the fleet to know of a change, three times for each transaction, and is now woken. A session also asked for `currval` of every sequence that it had ever dropped, after each migration.
+Together these took four transactions from 7.1 a second, on 72a1acf, to 9.6, against 23.8 directly. They were not timed apart.
+
 ## What a statement of the proxy's costs
 
 [An earlier bill](own-statements.md#the-bill) ran each statement 200 times over. Among other work the caches are cold, and it costs four times as much.
@@ -52,13 +89,13 @@ Here `pgbench` added each to an ORM's block on direct connections. All variants 
 | `currval` after the commit | 484 | 52 |
 
 Merging gains nothing: the cost is in setting up each call of a function. So the hash is now kept by the session's values and `pg_conf_load_time()`, and only that time is asked for.
-The check, the marker, the xid, the sequence and `currval` are then over 1.4 times that block. Within 1.2 would take a module in the server.
+The check, the marker, the xid, the sequence and `currval` still add about half to that block's backend. We see no way to 1.2 without a module in the server.
 
 ## What is left
 
-- The pool still moves one to four backends a second between its lines under this load.
+- The pool still opens about five backends a second in that fleet.
 - An idle agent and its sessions take over a tenth of that core. Its profile has no part above 20%, which is Go's monitor thread.
 - In the server's log of the mix, the proxy's statements have 32% of the time: the check 12%, the settings 8% and the marker 4%. A block is checked at each request while its backend knows a custom setting that its session lacks.
-- `ANALYZE` and temporary objects still set the check off. A backend cannot tell their invalidations from DDL's.
+- `ANALYZE` and temporary objects still set the check off. A backend cannot tell their invalidations from DDL's, so each backend's next request waits for a call to the agent.
 - On point reads, 54% of a proxy's time is in system calls, and 37% in sending alone. The keeper's checkpoints take 5.5%, against an aim of 3%. No function of the relay's has over 1.2%.
 - With four nodes or more a commit still waits for the agent, since [the gate](log-gate.md#what-it-does-not-replace) does not see a sender without a slot. Those requests are spaced like the others.
