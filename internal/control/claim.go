@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/probe"
@@ -77,31 +78,51 @@ const (
 	ForkEvent // the server that wrote the WAL up to here has ended
 )
 
-// Stands judges a claim by the events since its position, once its backend's epoch has ended. A listener's may stand only with some notifications.
-func (c *Claim) Stands(b Backend, events []Event) (stands bool, missed []byte) {
-	stands, forked := true, false
+// Judge goes by the events since a position, once the backend's epoch has ended. It says why the claim falls, if it does.
+// A listener's may stand only with some notifications.
+func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, missed []byte) {
+	forked := false
+	if from > c.Since.LSN {
+		refusal = "too much has been logged since its backend was last heard from"
+	}
 	for _, e := range events {
 		switch {
+		case e.End <= c.Since.LSN:
 		case e.Kind == ForkEvent && !c.Listens:
-			return stands, nil // what follows is for Retaken
+			return refusal, nil // what follows is for Retaken
 		case e.Kind == ForkEvent:
 			forked = true
 		case e.End <= c.UpTo && !forked, c.Until != 0 && e.End > c.Until, e.Database != "" && e.Database != b.Database:
 		case c.Listens && e.Kind == CommitEvent && e.XID == c.Heard && !forked: // notifications arrive in the order of their commits
-			stands, missed = true, nil
+			refusal, missed = "", nil
 		case c.Listens && e.Kind == CommitEvent && e.Assurance&NoNotification == 0:
-			// Any role can write such a copy, so only its rows tell in which database.
-			stands = stands && !forked && c.TakesCopies && (c.Heard != 0 || c.UpTo != 0) && e.Notifications != nil && e.Database == b.Database
-			missed = append(missed, e.Notifications...)
+			refusal, missed = cmp.Or(refusal, c.lacksCopies(e, forked)), append(missed, e.Notifications...)
 		case c.Listens:
-		case e.Kind == CommitEvent:
-			stands = stands && e.Assurance&NoUnloggedLock != 0
-		case e.PID != b.PID:
-			stands = stands && e.Locks != nil && !slices.ContainsFunc(e.Locks, c.conflictsWith)
+		case e.Kind == CommitEvent && e.Assurance&NoUnloggedLock == 0:
+			refusal = "a transaction has committed on a direct connection, or under a lock of its own"
+		case e.Kind == LocksEvent && e.PID != b.PID && (e.Locks == nil || slices.ContainsFunc(e.Locks, c.conflictsWith)):
+			refusal = "another session has had one of its locks"
 		}
 	}
-	// A safe position can lie in a record that was never completed, and so beyond the fork.
-	return stands && (forked || !c.Listens), missed
+	if c.Listens && !forked { // a safe position can lie in a record that was never completed
+		refusal = "its position is beyond the promotion"
+	}
+	return refusal, missed
+}
+
+// lacksCopies says why a hub cannot be given the notifications of a commit, if it cannot.
+func (c *Claim) lacksCopies(e Event, forked bool) string {
+	switch {
+	case forked:
+		return "the new primary may have notified before the proxy listened again"
+	case e.Notifications == nil:
+		return "a commit may have notified without a copy: a direct connection's, autovacuum's, or one that ran such code"
+	case e.Database == "": // any role can write a copy, so only rows tell in which database
+		return "a commit has notified and changed no row"
+	case !c.TakesCopies || c.Heard == 0 && c.UpTo == 0:
+		return "the proxy may have had some of a commit's notifications"
+	}
+	return ""
 }
 
 func (c *Claim) conflictsWith(lock probe.AdvisoryLock) bool {

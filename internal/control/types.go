@@ -156,7 +156,8 @@ type Verdict struct {
 	// Suspects is empty, or a condition of that: the replay may use no row that these xids made in the Guarded tables of its Sight. Commas separate them.
 	Suspects string `json:",omitempty"`
 	// Granted answers a Claim.
-	Granted bool `json:",omitempty"`
+	Granted bool   `json:",omitempty"`
+	Refusal string `json:",omitempty"` // says why not, for the log
 	// Missed is the NotificationResponses that a hub must pass on first, in hex.
 	Missed string `json:",omitempty"`
 }

@@ -34,10 +34,9 @@ const AllRows = math.MaxInt32
 
 // CursorCommand is a statement about a cursor. Its Verb is empty if it is none.
 type CursorCommand struct {
-	Verb CursorVerb
-	Name string
-
-	Binary, Scroll, NoScroll bool
+	Verb   CursorVerb
+	Name   string
+	Binary bool
 
 	Direction Direction
 	Count     int
@@ -68,8 +67,7 @@ func (st *Statement) CursorCommand(text []byte, lexing Lexing) (c CursorCommand)
 	case s.is(words[0], "declare"):
 		c.Verb, last = DeclareCursor, words[1]
 		for i := 2; i < len(words) && !s.is(words[i], "cursor"); i++ {
-			c.Binary, c.NoScroll = c.Binary || s.is(words[i], "binary"), c.NoScroll || s.is(words[i], "no")
-			c.Scroll = !c.NoScroll && (c.Scroll || s.is(words[i], "scroll"))
+			c.Binary = c.Binary || s.is(words[i], "binary")
 		}
 	case s.is(words[0], "close") && s.is(last, "all"):
 		c.Verb = CloseAllCursors

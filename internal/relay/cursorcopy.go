@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
@@ -30,10 +31,11 @@ const rowsStatement = session.ReservedPrefix + "rows"
 
 var sqlScrolls = session.Own(probe.Scrolls, oidText)
 
-// unreadableTypes have a text that cannot be read back, or not to the same value under other settings: pseudo-types, money and names of objects.
-var unreadableTypes = []uint32{
-	24, 194, 790, 791, 1008, 2202, 2203, 2204, 2205, 2206, 2207, 2208, 2209, 2210, 2211, 2249, 2275, 2277, 2278, 2287,
-	3361, 3402, 3734, 3735, 3769, 3770, 4089, 4090, 4096, 4097, 4191, 4192, 5017,
+// keptTypes have a text that any backend reads back to the same value, whatever DDL has run since. Their arrays follow them.
+var keptTypes = []uint32{
+	16, 17, 19, 20, 21, 23, 25, 26, 114, 650, 700, 701, 829, 869, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1266, 1560, 1562, 1700, 2950, 3614, 3802,
+	3904, 3906, 3908, 3910, 3912, 3926,
+	199, 1000, 1001, 1005, 1007, 1009, 1014, 1015, 1016, 1021, 1022, 1041, 1115, 1182, 1185, 1231, 2951, 3807,
 }
 
 // cursorCopy is one that an attempt is reading.
@@ -67,11 +69,9 @@ func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
 	if declared.Verb != effects.DeclareCursor || declared.Binary || !effects.IsASCII(declared.Name) || s.r.cursors.unfit[shape] {
 		return
 	}
-	result := &session.Result{Scrolls: declared.Scroll, Parameters: s.told, Unreported: s.unreportedOutput()}
+	result := &session.Result{Parameters: s.told, Unreported: s.unreportedOutput()}
 	w.holdings.cursor = &cursorCopy{Cursor: session.Cursor{Result: result, Name: declared.Name}, shape: shape}
-	if !declared.Scroll && !declared.NoScroll {
-		s.run(sqlScrolls, closing, []byte(declared.Name)).reads = cursorScrolls
-	}
+	s.run(sqlScrolls, closing, []byte(declared.Name)).reads = cursorScrolls
 	s.send(s.r.named(wire.Describe, 'P', declared.Name), closing).reads = cursorRows
 	execute := binary.BigEndian.AppendUint32(wire.AppendString(wire.Begin(nil, wire.Execute), declared.Name), mostCursorRows+1)
 	s.send(wire.End(execute, 0), closing).reads = cursorRows
@@ -82,11 +82,20 @@ func (s *Session) mayCopyCursor(st *effects.Statement) bool {
 	const harmless = effects.PrimaryOnly | effects.Holds | effects.Acquires | effects.ForceMarker | effects.ReadsAnySetting | effects.TransactionTime
 	r, w := s.r, s.w
 	single := w.script.active && len(w.script.query.Statements) == 1 && w.commitsQuery() || !w.script.active && bytes.HasPrefix(w.unread(), syncMessage)
-	digits := s.unreportedOutput()
 	return single && !w.block && w.holdings.statements == 1 && !w.cursorUnfit && s.pin == 0 && s.locks == nil && w.params == nil &&
 		st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Needs == 0 && !s.class.db.analyzer.Builtin() &&
 		len(s.cursors.all()) < mostCursors && r.cursors.bytes < r.cfg.MaxMemory/cursorsPart &&
-		strings.HasPrefix(s.told.Get("DateStyle"), "ISO") && s.told.Get("IntervalStyle") != "sql_standard" && digits[0] != '0' && digits[0] != '-'
+		strings.HasPrefix(s.told.Get("DateStyle"), "ISO") && s.told.Get("IntervalStyle") != "sql_standard" && !roundsFloats(s.unreportedOutput())
+}
+
+// gotScrolls takes the row of probe.Scrolls.
+func (c *cursorCopy) gotScrolls(row *wire.Reader) {
+	c.Scrolls = isTrue(row.Value())
+	c.unfit = roundsFloats(string(row.Value()))
+}
+
+func roundsFloats(digits string) bool {
+	return strings.HasPrefix(digits, "0") || strings.HasPrefix(digits, "-")
 }
 
 // take takes a reply to the Describe or the Execute.
@@ -96,7 +105,7 @@ func (c *cursorCopy) take(msg []byte) {
 	case msg[0] == wire.RowDescription:
 		c.Description = bytes.Clone(msg)
 		columns := columnsOf(msg)
-		c.unfit = len(columns) == 0 || slices.ContainsFunc(columns, func(col column) bool { return slices.Contains(unreadableTypes, col.oid) })
+		c.unfit = len(columns) == 0 || slices.ContainsFunc(columns, func(col column) bool { return !slices.Contains(keptTypes, col.oid) })
 	case msg[0] == wire.DataRow:
 		row := wire.Body(msg)
 		c.Rows = append(c.Rows, bytes.Clone(msg))
@@ -212,8 +221,17 @@ func (s *Session) namesCursor(bind []byte) bool {
 	if s.w.script.active {
 		text = s.w.script.text()
 	}
-	text = bytes.ToLower(slices.Concat(text, bind))
-	return slices.ContainsFunc(s.cursors.now, func(c session.Cursor) bool { return bytes.Contains(text, []byte(strings.ToLower(c.Name))) })
+	words := func(of string) string {
+		return " " + strings.Join(strings.FieldsFunc(strings.ToLower(of), func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }), " ") + " "
+	}
+	spelt := words(string(text))
+	if len(bind) > 0 {
+		values := parameters(bind)
+		for range values.Uint16() {
+			spelt += words(string(values.Value()))
+		}
+	}
+	return slices.ContainsFunc(s.cursors.now, func(c session.Cursor) bool { return strings.Contains(spelt, words(c.Name)) })
 }
 
 // returnsCursors is needsCursors. But a rollback would close those that are declared within a transaction, so there it passes over code that most likely has its own.

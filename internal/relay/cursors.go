@@ -47,6 +47,8 @@ func (s *Session) dropCursors() {
 	}
 }
 
+const codeDuplicateCursor = "42P03"
+
 var (
 	errNoScroll = &wire.Error{
 		Severity: wire.SeverityError, Code: codeNotRunnable, Message: "cursor can only scan forward", Hint: "Declare it with SCROLL option to enable backward scan.",
@@ -93,7 +95,7 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 		k.now = nil
 		return false, false // the backend may have more
 	case command.Verb == effects.DeclareCursor:
-		s.refuse(newError("42P03", `cursor "%s" already exists`, c.Name))
+		s.refuse(newError(codeDuplicateCursor, `cursor "%s" already exists`, c.Name))
 		return true, false
 	case command.Verb == effects.CloseCursor:
 		if k.now = k.now.Without(c.Name); c.Returned {
@@ -147,7 +149,10 @@ func (s *Session) writtenOut(q *effects.Query, more bool, result *session.Result
 		w.holdings.rewritten = nil
 		return again
 	}
-	recoded := now.Lexing.Encoding != result.Parameters.Lexing.Encoding || w.delta.Touches(func(name string) bool { return name == "client_encoding" || name == "" })
+	set, _ := s.settings.Get("client_encoding")
+	first, _ := s.startup.Get("client_encoding")
+	recoded := now.Lexing.Encoding != result.Parameters.Lexing.Encoding ||
+		w.delta.Has(session.Changed, "client_encoding") || w.delta.Has(session.Changed, "") || w.delta.Any(session.ResetAll) && set != first
 	if recoded && slices.ContainsFunc(rows, hasOtherThanASCII) {
 		s.refuse(errCursorEncoding)
 	} else if s.join(q, more) {

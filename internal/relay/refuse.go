@@ -130,7 +130,7 @@ func (s *Session) wakeToRefuse(e *wire.Error) {
 // serverWouldGive reports whether the proxy raises an error only in the server's place.
 func serverWouldGive(e *wire.Error) bool {
 	switch e.Code {
-	case codeProtocol, codeFailedBlock, codeNoBlock, codeNoStatement, codeNoRights, codeDuplicatePrepare, codeNotRunnable, codeCanceled:
+	case codeProtocol, codeFailedBlock, codeNoBlock, codeNoStatement, codeNoRights, codeDuplicatePrepare, codeDuplicateCursor, codeNotRunnable, codeCanceled:
 		return true
 	}
 	return e == errResultChanged

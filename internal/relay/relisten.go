@@ -95,6 +95,8 @@ func (h *hub) askOfGap(until control.LSN) {
 		if g.failed = g.failed || err != nil || !v.Granted || !h.mayPass(missed); !g.failed {
 			g.queue = append(missed, g.queue...)
 			h.resume()
+		} else {
+			r.log.Info("listeners may have missed notifications", "database", doubt.Backend.Database, "reason", v.Refusal, "error", err)
 		}
 	})
 }

@@ -116,7 +116,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case changedNames:
 		w.schema.gotNames(row.Value())
 	case cursorScrolls:
-		w.holdings.cursor.Scrolls = isTrue(row.Value())
+		w.holdings.cursor.gotScrolls(&row)
 	case rewrittenRows:
 		w.holdings.rewritten = append(w.holdings.rewritten, snapshot(msg))
 	case locksListed:

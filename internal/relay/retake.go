@@ -185,6 +185,7 @@ func (c *lockClaim) ask(d control.Doubt, next func()) {
 		switch r.now = r.world.Now(); {
 		case c.stage == closedClaim:
 		case err != nil || !v.Granted:
+			r.log.Info("a claim to advisory locks is refused", "pid", c.session.key.PID, "reason", v.Refusal, "error", err)
 			c.session.guarded(c.refuse)
 		default:
 			next()

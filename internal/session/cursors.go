@@ -59,7 +59,7 @@ func (c *Cursor) Fetch(command effects.CursorCommand) (rows [][]byte) {
 	to, back := from+count, count < 0
 	switch command.Direction {
 	case effects.Backward:
-		to, back = from-count, count > 0
+		to, back = from-count, count > 0 && (from > 0 || count != effects.AllRows || command.Verb != effects.MoveCursor)
 	case effects.Absolute:
 		if to, back = count, count < 0 || count <= from && from > 0; count < 0 {
 			to += end

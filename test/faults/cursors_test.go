@@ -21,6 +21,7 @@ func (r *holdingsRig) cursorsMatch(t *testing.T) {
 		"Parse - fetch @ from c | Describe S - | Bind - - =>binary | Describe P - | Execute - | Sync", "Parse - fetch @ from c | Bind - - | Execute - 2 | Execute - | Sync",
 		"Query begin | Query insert into log values ('x') | Query fetch @ from c | Query rollback", "Query begin | Query select 1/0 | Query fetch c | Query rollback",
 		"Query begin; set local timezone = 'Asia/Tokyo'; fetch @ from c | Query rollback", "Query set datestyle = 'SQL, DMY'; set bytea_output = escape | Query fetch @ from c | Query reset all",
+		"Query move backward all in c", "Query begin | Query reset all | Query fetch c | Query declare c cursor for select 1 | Query fetch c | Query rollback",
 		"Describe P c | Execute c 2 | Sync", "Query declare c cursor with hold for select 1", "Run select 1/0 | Run fetch c | Close P c | Sync",
 	}
 	endings := []string{"Query close c", "Query close all", "Run close c | Sync", "Close P c | Sync", "Query discard all", "Query begin; close c; rollback",

@@ -11,12 +11,13 @@ const (
 
 // holdingRules has a mutant for each rule by which locks and listeners outlive a backend.
 var holdingRules = []mutation{
-	{"control/claim.go", "case e.PID != b.PID:", "case false:", byLockScene},
-	{"control/claim.go", " && e.Notifications != nil", "", byTapped + "a_listener"},
-	{"control/claim.go", "stands, missed = true, nil", "stands = true", byLockScene},
-	{"control/claim.go", " && e.Database == b.Database", "", byTapped + "a_listener"},
+	{"control/claim.go", "e.PID != b.PID", "false", byLockScene},
+	{"control/claim.go", "case e.Notifications == nil:", "case false:", byTapped + "a_listener"},
+	{"control/claim.go", `refusal, missed = "", nil`, `refusal = ""`, byLockScene},
+	{"control/claim.go", `case e.Database == "":`, "case false:", byTapped + "a_listener"},
+	{"control/claim.go", "from > c.Since.LSN", "false", "./internal/control/server TestAClaimIsJudged"},
 	{"relay/copies.go", " && !c.doubted", "", byTapped + "a_listener"},
-	{"control/claim.go", "stands && e.Assurance&NoUnloggedLock != 0", "stands && e.Assurance <= FullAssurance", byTapped + "a_claim_is_refused"},
+	{"control/claim.go", "e.Assurance&NoUnloggedLock == 0", "false", byTapped + "a_claim_is_refused"},
 	{"relay/retake.go", "switch follows := f.Follows == c.epoch && f.Epoch == c.epoch+1; {", "f = &control.Frontier{Epoch: f.Epoch, Replaying: true}\nswitch follows := true; {", byLockScene},
 	{"relay/retake.go", " && f.Epoch == c.epoch+1", "", byLockScene},
 	{"relay/retake.go", "!step.follows && ", "", byLockScene},

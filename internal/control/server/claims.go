@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"slices"
@@ -21,6 +22,9 @@ type ClaimEvidence interface {
 // longestClaim is the most WAL that is read for a claim, which the fleet may be waiting for.
 const longestClaim = 48 << 20
 
+// claimMargin is how much is read at first, and how far before a claim's position in the end.
+const claimMargin = 2 << 20
+
 // SettleClaim answers a Doubt that has a Claim. Whatever cannot be proven is refused.
 func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence) (v control.Verdict, err error) {
 	c := d.Claim
@@ -39,17 +43,25 @@ func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence
 			return v, err
 		}
 	}
-	var events []control.Event
-	switch {
-	case end > c.Since.LSN+longestClaim:
-		return v, nil
-	case end > c.Since.LSN:
-		events, err = e.Events(ctx, c.Since.LSN, end)
+	// A hub's last commit is most likely near the fork, however old its position. And a commit's marker and rows can lie before that position.
+	fork := j.FirstBarrier()
+	for reach, from := control.LSN(claimMargin), max(c.Since.LSN, fork-min(fork, claimMargin)); ; from = fork - min(fork, reach) {
+		var events []control.Event
+		if end > from {
+			if events, err = e.Events(ctx, from, end); err != nil {
+				v.Refusal = cmp.Or(v.Refusal, err.Error())
+				return v, nil
+			}
+		}
+		refusal, missed := c.Judge(d.Backend, from, events)
+		if v.Granted, v.Refusal = refusal == "", refusal; v.Granted {
+			v.Missed = hex.EncodeToString(missed)
+		}
+		if v.Granted || reach == longestClaim || from == 0 || from+claimMargin <= c.Since.LSN {
+			return v, nil
+		}
+		reach = min(4*reach, longestClaim, fork+claimMargin-min(fork, c.Since.LSN))
 	}
-	if stands, missed := c.Stands(d.Backend, events); stands && err == nil {
-		v.Granted, v.Missed = true, hex.EncodeToString(missed)
-	}
-	return v, nil
 }
 
 // Witness is a Database that has the evidence for claims. On any other they are all refused.
