@@ -92,6 +92,9 @@ A commit that survived while its notification was still waiting for the standbys
 Where the text or the parameters show every notification, the closing statement now also writes them to the WAL, in the same call. A trigger's cannot be known, nor one from a query over a table.
 A WAL message does not show its database, and any role can write one. So a copy counts only if its transaction changed rows in the listeners' database.
 
+On 12 proxies with 10 ms round trips, most hubs were still refused, and no log said why. We found two causes by reading. Such commits can keep their lock taken all the time, so that no ping proves anything and the position grows too old.
+And one that queued for that lock wrote its copy before the position. The search now starts 2 MB before the fork, and widens. It has not been measured there again.
+
 Sequelize's temporary functions made their transactions count as ones that may notify, which ended the listeners in about half of the mix's crashes. The analysis follows such calls, so they no longer do.
 
 ## A switchover

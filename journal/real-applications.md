@@ -47,7 +47,7 @@ River lost 59 of 152. The replies are now compared first. Only this benchmark ha
 ## Switchovers
 
 None failed a request. But 72a1acf refused 1 of 10 after 30 s, and f739046 refused 4, with waits of over 4 s. `SHOW CLIENTS` had MediaWiki's sessions idle in a transaction while others of its sessions were held:
-a request uses a second connection for its cache. 791f721 allows for that, and still refused 2 on starved cores. We have not found why.
+a request uses a second connection for its cache. 791f721 allows for that, and still refused 2 on starved cores. There, slow blocks always overlap, so only the one long attempt could succeed. It is now repeated once whatever outlasted it has ended.
 
 ## With no fault
 

@@ -33,6 +33,8 @@ const (
 // ErrNotPrimary is Switchover's answer on any other node.
 var ErrNotPrimary = errors.New("this agent's server is not the primary")
 
+var errUndrained = errors.New("running transactions did not finish")
+
 var errNoCommit = errors.New("commits do not reach the standbys")
 
 // Switchover lets running transactions finish, ends this node's epoch and
@@ -81,6 +83,9 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Resign(now, "switchover", successor) })
 			return a.awaitEpochAfter(ctx, epoch)
 		}
+		if attempt > longAttempt && errors.Is(err, errUndrained) && a.control.HasOnlyBriefWork() {
+			attempt = longAttempt - 1 // whatever outlasted that one has ended
+		}
 		a.published.drain(0)
 		if wait.Sleep(preparing, drainRest) != nil {
 			return cluster.Failover{}, fmt.Errorf("nothing was changed, because within %s %w", timeout, err)
@@ -88,13 +93,15 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 	}
 }
 
+const longAttempt = 2
+
 // windowOf is how long a switchover's attempt may hold traffic. Only one is long: a transaction that
 // outlasts that is a report or a backup, and holding everybody again and again would not end it.
 func windowOf(attempt int) time.Duration {
 	switch attempt {
 	case 0:
 		return drainWindow
-	case 2:
+	case longAttempt:
 		return longDrainWindow
 	}
 	return 2 * drainWindow
@@ -149,7 +156,7 @@ func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window tim
 	ctx, cancel := context.WithTimeout(ctx, window)
 	defer cancel()
 	if err := a.drain(ctx, epoch, window == longDrainWindow); err != nil {
-		return "", errors.New("running transactions did not finish")
+		return "", errUndrained
 	}
 	if _, err := a.database.Barrier(ctx); err != nil {
 		return "", fmt.Errorf("no commit reached the standbys: %w", err)

@@ -93,6 +93,7 @@ type Report struct {
 	Seq                      uint64
 	Held, Wanted, Peak, Busy int
 	Drained                  uint64  // the Drain under which it has nothing busy
+	Brief                    bool    `json:",omitempty"` // as in Usage
 	Traffic                  Traffic `json:",omitzero"`
 }
 

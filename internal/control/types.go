@@ -169,6 +169,7 @@ type Usage struct {
 	Wanted   int       // connections that it could keep busy
 	Busy     int       // transactions running on the primary
 	Drained  uint64    // the epoch in which it has seen Draining with nothing busy
+	Brief    bool      // it sees Draining, and none of its transactions has run for long
 	Locks    bool      // its sessions use advisory locks, so a promotion should wait to hear which
 	Backends []Backend // so that they can be ended if the proxy falls silent
 	Traffic  Traffic

@@ -37,7 +37,7 @@ func (r *Relay) report() {
 		return
 	}
 	report := control.Usage{Grant: r.view.Grant, Held: len(r.backends), Wanted: u.peak, Busy: r.Busy(""), Locks: locks, Traffic: r.traffic}
-	if r.drain() {
+	if report.Brief = r.view.Draining && r.hasOnlyBriefWork(); r.drain() {
 		report.Drained = r.view.Epoch
 	}
 	report.Backends = make([]control.Backend, 0, len(r.backends))

@@ -58,6 +58,12 @@ func (r *Relay) drain() bool {
 	return heardAll || r.now-d.idleSince > hubPatience
 }
 
+// hasOnlyBriefWork reports whether another long attempt may see the end of all that is running.
+func (r *Relay) hasOnlyBriefWork() bool {
+	const long = 4 * time.Second
+	return !slices.ContainsFunc(r.active, func(s *Session) bool { return s.busy() && !s.onlyAwaitsLock() && r.now-s.w.sentAt >= long })
+}
+
 // awaitsNextPulse reports whether the session would begin a block while a switchover is only letting the open ones finish.
 func (s *Session) awaitsNextPulse() bool {
 	r, d := s.r, &s.r.switchover

@@ -64,7 +64,7 @@ func (s *share) report(v control.View, toKeeper bool) control.Report {
 	r := control.Report{Epoch: v.Epoch, Claim: s.claim, Bound: max(s.highest, u.Held), Habit: s.habit, Locks: u.Locks}
 	if toKeeper {
 		r.Seq, r.Held, r.Wanted, r.Peak, r.Busy = s.seq, u.Held, u.Wanted, s.peak, u.Busy
-		r.Traffic = u.Traffic
+		r.Traffic, r.Brief = u.Traffic, u.Brief
 		if u.Drained == v.Epoch && u.Grant >= s.drainGrant {
 			r.Drained = s.drain
 		}
