@@ -15,11 +15,15 @@
 So a backend that is dialled by a host name is asked whose server it is. `cluster_name` would not do, since users set it, and a custom setting can be set by a session.
 Agents are not asked: a wrong one drops a message that is for another, and a round that counts one twice matters only while a proxy's clock has stopped.
 
-**Measured** by `scripts/pods` on three shared cores, with 16 clients, in one run. No client had an error but a drain's 57P01.
+**Measured** by `scripts/pods` on three shared cores, with 16 clients, in four runs. No client had an error but a drain's 57P01. The table has the longest wait.
 
-| Event | The longest wait |
-|---|---|
-| A rolling restart of all five pods, with new addresses | 0.37 s |
-| The primary's eviction | 0.48 s |
-| A crash of the primary's container | 0.49 s |
-| The keepers' deaths, and growing to five nodes | 0.95 s |
+| Event | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| A rolling restart of all five pods, with new addresses | 0.37 s | 3.6 s | 0.31 s | 3.3 s |
+| The primary's eviction | 0.48 s | 2.6 s | 0.46 s | 2.6 s |
+| A crash of the primary's container | 0.49 s | 2.9 s | 0.55 s | 2.2 s |
+| The keepers' deaths, and growing to five nodes | 0.95 s | stuck | stuck | 4.1 s |
+
+The machine's load average was near 200 around the last three. The slow runs also made a third of the commits. The likely cause is that a pod's backends have nice 10, and the test gives it no CPU cgroup; that was not checked.
+
+In the stuck runs a deleted pod's agent ended and its container did not. The test was then the first process of its namespace, and collected no orphans, so a probe that was cut short would stay a zombie and hold the container. It now runs below a shell.
