@@ -47,11 +47,24 @@ and one that never waits is asked again and again. The `app` mix was offered at 
 | And without replication | 3,055, 3,189, 3,226 |
 | And as `SCHED_BATCH` | 3,564, 3,593, 3,614 |
 
-`SCHED_BATCH` keeps a waking process from taking the core at once. A failover is a chain of dozens of such wakings, so it was left out. What it would cost there was not measured.
 With the primary's position read at most every 4 ms, the chosen row gave 3,740 to 3,939. Proxies now ask a busy primary less often instead.
 
 **Ten autogroups a second are too few.** An unprivileged agent needed 8 s for 80 backends, and meanwhile its server did not answer it.
 Now those that wait to be lowered stay off one core. Giving the server 5 s to answer also prevented the failover, but writes through the proxy then ran at 32 to 130 a second, against 460 to 493.
+
+## What it gains and costs by itself
+
+The `app` mix ran at 1,680 a second. The last column is from another, noisy machine, with one writer beside four long queries on one core.
+
+| | Longest wait in 15 crashes, ms | From a cold start, ms | That writer's transactions a second |
+|---|---|---|---|
+| No priority | 1,110 (741 to 1,449) | 139, 186, 514 | 123, 136 |
+| **Priority** | 777 (405 to 1,301) | 350, 438, 450 | 102, 140 |
+| And `SCHED_BATCH` for the agent and its whole server | 659 (552 to 1,385) | 210, 298, 449 | 52, 54 |
+| Or for the agent alone | Not run | Not run | 86, 90 |
+
+**A cold start is slower with priority.** At 1,400 a second, the median of six went from 222 ms to 335. The cause was not found.
+`SCHED_BATCH` keeps a waking process from taking the core at once. That wins some of it back, but halves the speed of short transactions beside long ones, so it was left out.
 
 ## Needless failovers
 
@@ -66,6 +79,8 @@ Now those that wait to be lowered stay off one core. Giving the server 5 s to an
 | Unprivileged | 64 | 300 ms | | 0 |
 
 Before, an agent went without running for up to 12 s. Root's rows are from the first form, in which all the agent's backends were urgent.
+
+Half an hour of the same, as root at 300 ms with 64 readers on one core of Linux 7.3, had no failover. In the first 21 minutes, whose logs were read, no agent suspected the primary.
 
 **Not run:** under systemd, or in a container. There the threads' nice values count, which a test checks.
 An unprivileged agent's server gives each new backend the agent's own priority for up to 0.2 s, so a flood of short direct connections still competes with it.

@@ -27,6 +27,8 @@ On a quiet machine with a real disk, with two cores a node and the `app` mix at 
 
 The timeout counts from the last heartbeat, as the lease does, so the lease is over by then. The 351 had the successor fetch log.
 
+With one or two of the three agents from commit 72a1acf, six crashes and six freezes each ended in a new epoch.
+
 ## etcd
 
 These were found by reading. Unit tests have them; no run on separate machines has.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/wait"
 )
@@ -49,7 +50,9 @@ func (c *Client) agentsOf(cluster string) (n int) {
 	return n
 }
 
-func (c *Client) isMajority(cluster string, of int) bool { return c.agentsOf(cluster) > of/2 }
+func (c *Client) isMajority(name string, of int) bool {
+	return c.agentsOf(name) >= cluster.Majority(of)
+}
 
 // succeeds reports whether a cluster answers in the place of a member. What runs on a host that was removed is no successor.
 func (c *Client) succeeds(cluster string) bool {
