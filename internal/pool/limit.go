@@ -226,3 +226,7 @@ func (s *Scheduler) stretched(d time.Duration, n *Node) time.Duration {
 	}
 	return time.Duration(float64(d) * min(4, 2*n.server.crowding))
 }
+
+func (s *Scheduler) isFull(at *server) bool {
+	return at.full && s.facts.Now-at.askedAt < 3*measureEvery
+}

@@ -119,6 +119,6 @@ func (q *queue) oldest() *Request {
 
 // usesAllCores tells a line whose statements have become dearer from one that waits for a disk or a lock.
 func (s *Scheduler) usesAllCores(l *Line) (all bool) {
-	s.nodesOf(l.normal.first(), func(n *Node) { all = all || n.server.full && s.facts.Now-n.server.askedAt < 3*measureEvery })
+	s.nodesOf(l.normal.first(), func(n *Node) { all = all || s.isFull(n.server) })
 	return all
 }

@@ -120,7 +120,7 @@ func (c *Class) Reserves() bool { return c.successor != nil }
 // Spares lists the successor's idle backends, if nobody is about to need them or its cores. One may be made Busy for a moment.
 func (s *Scheduler) Spares() (spares []*Backend) {
 	for _, c := range s.classes {
-		if l, n := &c.Replicas, c.successor; n != nil && s.calm() && l.Waiting() == 0 && len(l.idle) > 1 && !s.isCrowded(n.server) {
+		if l, n := &c.Replicas, c.successor; n != nil && s.calm() && l.Waiting() == 0 && len(l.idle) > 1 && !s.isFull(n.server) {
 			for _, b := range l.idle {
 				if b.Node == n {
 					spares = append(spares, b)
