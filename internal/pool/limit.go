@@ -34,8 +34,8 @@ const (
 
 // Measure asks how many backends are runnable on a server. It is answered with Measured.
 type Measure struct {
-	Node     string
-	Backends []*Backend // the proxy's that count; none is in a long statement, which no limit would shorten
+	Node        string
+	Quick, Slow []*Backend // the latter have work that no limit holds back
 }
 
 // server is a node, for all classes.
@@ -43,6 +43,7 @@ type server struct {
 	full           bool // its cores have next to no idle time
 	asked          bool
 	askedAt, retry time.Duration
+	stretch        float64       // how many times longer a statement takes for want of a core
 	covers         time.Duration // the time that the answer is of
 	crowding       float64       // over 1, it has more runnable backends than it needs
 }
@@ -64,7 +65,7 @@ func (s *Scheduler) room(n *Node) int {
 		return math.MaxInt32
 	}
 	running := n.limit.running
-	for len(running) > 0 && s.facts.Now-running[0].seatedAt >= s.stretched(countsFor, n) {
+	for len(running) > 0 && s.facts.Now-running[0].seatedAt >= min(4*countsFor, s.stretched(countsFor, n)) {
 		running = slices.Delete(running, 0, 1)
 	}
 	n.limit.running = running
@@ -77,8 +78,8 @@ func (s *Scheduler) admits(n *Node, r *Request) bool { return !r.limited() || s.
 func (s *Scheduler) countAgainstLimit(r *Request, b *Backend) {
 	if m := &b.Node.limit; !r.Shape.slow() {
 		m.running, b.seatedAt = append(without(m.running, b), b), s.facts.Now
-		m.used = m.used || len(m.running) >= leastLimit
 	}
+	b.Node.limit.used = b.Node.limit.used || b.Node.busy >= leastLimit
 }
 
 // nodesOf calls each for the line's nodes that could serve the request.
@@ -140,8 +141,12 @@ func (s *Scheduler) measure() Decision {
 		}
 		m := Measure{Node: n.Name}
 		for _, b := range s.backends {
-			if b.Node.server == at && (b.State == Idle || b.State == Busy && now-b.Progress < s.stretched(countsFor/2, n)) && !b.lastShape.slow() {
-				m.Backends = append(m.Backends, b)
+			switch {
+			case b.Node.server != at || b.State != Idle && b.State != Busy:
+			case b.lastShape.slow() || b.State == Busy && now-b.Progress >= max(countsFor/2, s.stretched(Stall, n)):
+				m.Slow = append(m.Slow, b)
+			default:
+				m.Quick = append(m.Quick, b)
 			}
 		}
 		at.asked, at.askedAt, at.covers = true, now, now-at.askedAt
@@ -159,6 +164,7 @@ func (s *Scheduler) Measured(node string, load control.Load, known bool) {
 	if s.backlog && node == s.primary {
 		enough -= runnableBeside // they would have to be opened
 	}
+	at.stretch = (load.Runnable + load.Slow) / cores
 	// Where other work has most of the cores, each backend that gave way would only leave it more.
 	own := min(1, load.Running/(ownPart*cores))
 	at.crowding += (own*own*load.Runnable/enough - at.crowding) * min(1, float64(at.covers)/float64(2*measureSoon))
@@ -215,16 +221,12 @@ func (s *Scheduler) passLimit(c *Class, to string) {
 	}
 }
 
-func (s *Scheduler) isCrowded(at *server) bool {
-	return at.crowding > 1 && s.facts.Now-at.askedAt < 3*measureEvery
-}
-
 // stretched returns what takes the place of a time on a crowded server, where quick work would otherwise be taken for slow or stuck.
 func (s *Scheduler) stretched(d time.Duration, n *Node) time.Duration {
-	if !s.isCrowded(n.server) {
+	if s.facts.Now-n.server.askedAt >= 3*measureEvery {
 		return d
 	}
-	return time.Duration(float64(d) * min(4, 2*n.server.crowding))
+	return time.Duration(float64(d) * max(1, n.server.stretch/2))
 }
 
 func (s *Scheduler) isFull(at *server) bool {

@@ -21,6 +21,7 @@ type host struct {
 	lockedTo  time.Duration // until then, transactions that are marked wait
 	down      bool
 	paced     bool
+	learns    bool // whether the transactions are slow
 	proxies   []*hostProxy
 	tasks     []*task
 	runnable  float64 // in seconds so far
@@ -69,7 +70,7 @@ func (h *host) capacity() float64 { return h.cores * 250 }
 
 func (h *host) send(p *hostProxy, locks bool) *task {
 	t := &task{proxy: p, statements: 4, cpu: -0.001, locks: locks}
-	if t.Request = (Request{Owner: t, Line: &p.class.Primary, Place: h.now, Paced: h.paced}); !p.Enqueue(&t.Request, h.now) {
+	if t.Request = (Request{Owner: t, Line: &p.class.Primary, Place: h.now, Shape: p.class.Shape(0), Paced: h.paced}); !p.Enqueue(&t.Request, h.now) {
 		h.refused++
 	}
 	return t
@@ -129,6 +130,9 @@ func (h *host) compute() {
 			return false
 		}
 		h.served, t.proxy.served, h.longest = h.served+1, t.proxy.served+1, max(h.longest, h.now-t.Place)
+		if h.learns {
+			t.Backend.Learn(&t.Request, t.Backend.Since, h.now, false)
+		}
 		t.Backend.NoteFreed(h.now)
 		t.proxy.Enter(t.Backend, Idle, h.now)
 		return true
@@ -157,7 +161,11 @@ func (h *host) turn(p *hostProxy) {
 		case Refuse:
 			h.refused, h.longest = h.refused+1, max(h.longest, h.now-d.Place)
 		case Measure:
-			p.Measured(d.Node, control.Load{Runnable: (h.runnable - p.runnable) / (h.now - p.askedAt).Seconds(), Running: (1 - h.idle) * h.cores, Cores: int(h.cores), Idle: h.idle}, true)
+			load := control.Load{Runnable: (h.runnable - p.runnable) / (h.now - p.askedAt).Seconds(), Running: (1 - h.idle) * h.cores, Cores: int(h.cores), Idle: h.idle}
+			if len(d.Slow) > len(d.Quick) && h.learns {
+				load.Runnable, load.Running, load.Slow = 0, 0, load.Runnable
+			}
+			p.Measured(d.Node, load, true)
 			p.runnable, p.askedAt = h.runnable, h.now
 		}
 	}
@@ -309,5 +317,14 @@ func TestWorkThatHasBegunIsNotTheOneRefused(t *testing.T) {
 	}
 	if h.run(time.Second, load); h.refused == 0 || slices.ContainsFunc(begun, func(t *task) bool { return t.statements > 0 }) {
 		t.Errorf("one has not run, and %d others were refused", h.refused)
+	}
+}
+
+func TestWorkThatIsSlowOnlyInACrowdIsLimitedAgain(t *testing.T) {
+	h := newHost(1, 2, slice)
+	h.learns, h.proxies[0].class.Shape(0).cost = true, 100*slowCost
+	h.run(10*time.Second, h.closed(300))
+	if h.run(time.Second, h.closed(300)); h.busy > 20 {
+		t.Errorf("%.0f backends are at work", h.busy)
 	}
 }

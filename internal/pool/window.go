@@ -30,9 +30,9 @@ type window struct {
 	prompt  time.Duration   // the round trip to this primary when it is not busy
 }
 
-// windowed reports whether the request needs a place in the window.
+// windowed reports whether the request needs a place in the window. The first of each class does not, or a flood would keep out the others.
 func (s *Scheduler) windowed(r *Request) bool {
-	return s.facts.Frontier.AsyncBelow != 0 && r.Kind >= Write && !r.Urgent && !r.Shape.slow()
+	return s.facts.Frontier.AsyncBelow != 0 && r.Kind >= Write && !r.Urgent && !r.Shape.slow() && r.Line.class.Node(s.primary).busy > 0
 }
 
 func (s *Scheduler) windowSize() int { return max(leastWindow, s.eighth()) + s.window.extra }

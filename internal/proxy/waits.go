@@ -17,9 +17,9 @@ func (w world) WaitingForTables(node string, pids []uint32, done func(int)) {
 // loadTimeout is how long a silent agent can leave its node's limits as they are.
 const loadTimeout = 500 * time.Millisecond
 
-func (w world) Load(node string, pids []uint32, done func(control.Load, error)) {
+func (w world) Load(node string, request control.LoadRequest, done func(control.Load, error)) {
 	w.aside(loadTimeout, func(ctx context.Context) func() {
-		load, err := w.agents.Load(ctx, node, pids)
+		load, err := w.agents.Load(ctx, node, request)
 		return func() { done(load, err) }
 	})
 }

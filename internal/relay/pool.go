@@ -132,12 +132,12 @@ func (r *Relay) schedule() {
 }
 
 func (r *Relay) measure(m pool.Measure) {
-	if len(m.Backends) == 0 {
+	if len(m.Quick)+len(m.Slow) == 0 {
 		r.sched.Measured(m.Node, control.Load{}, true)
 		return
 	}
 	r.counters.Measures++
-	r.world.Load(m.Node, pidsOf(m.Backends), func(load control.Load, err error) { r.sched.Measured(m.Node, load, err == nil) })
+	r.world.Load(m.Node, control.LoadRequest{Quick: pidsOf(m.Quick), Slow: pidsOf(m.Slow)}, func(load control.Load, err error) { r.sched.Measured(m.Node, load, err == nil) })
 }
 
 // grant gives an idle backend to a request, and to those that can go out with it.

@@ -85,7 +85,7 @@ type World interface {
 	// Tally asks each standby, and gives the sum of the answers as JSON and what has failed for each.
 	Tally(standbys []Standby, request control.TallyRequest, done func(sum string, failures []error))
 	// Load asks a node's agent how many backends want its cores.
-	Load(node string, pids []uint32, done func(control.Load, error))
+	Load(node string, request control.LoadRequest, done func(control.Load, error))
 	// Report may keep u.
 	Report(u control.Usage)
 }

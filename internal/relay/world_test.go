@@ -84,7 +84,7 @@ func (w *simulation) WaitingForTables(string, []uint32, func(int)) {}
 
 func (w *simulation) Carry(uint64, time.Duration, func(bool)) {}
 
-func (w *simulation) Load(string, []uint32, func(control.Load, error)) {}
+func (w *simulation) Load(string, control.LoadRequest, func(control.Load, error)) {}
 
 func (w *simulation) Tally([]Standby, control.TallyRequest, func(string, []error)) {}
 

@@ -13,7 +13,7 @@ func (c *Client) WaitingForTables(ctx context.Context, node string, pids []uint3
 }
 
 // Load measures a node's server.
-func (c *Client) Load(ctx context.Context, node string, pids []uint32) (load control.Load, err error) {
-	err = c.callNode(ctx, node, control.PathLoad, pids, &load)
+func (c *Client) Load(ctx context.Context, node string, request control.LoadRequest) (load control.Load, err error) {
+	err = c.callNode(ctx, node, control.PathLoad, request, &load)
 	return load, err
 }

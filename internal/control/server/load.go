@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,10 +37,11 @@ type runQueue struct {
 type cpuReading struct {
 	at                time.Time
 	totals            procfs.ProcSchedstat
+	slow              bool
 	running, runnable float64 // parts of the time since the reading before
 }
 
-func (s *Server) load(_ context.Context, pids []uint32) (load control.Load, err error) {
+func (s *Server) load(_ context.Context, request control.LoadRequest) (load control.Load, err error) {
 	if _, postgres := s.db.(Tallier); !postgres {
 		return load, errNoProcesses // the built-in database's PIDs are not the kernel's
 	}
@@ -47,7 +49,7 @@ func (s *Server) load(_ context.Context, pids []uint32) (load control.Load, err 
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	for _, pid := range pids {
+	for i, pid := range slices.Concat(request.Quick, request.Slow) {
 		process, err := procfs.NewProc(int(pid))
 		if err != nil || !q.isBackend(process) {
 			continue // it has ended
@@ -56,7 +58,7 @@ func (s *Server) load(_ context.Context, pids []uint32) (load control.Load, err 
 		if err != nil || totals.RunTimeslices == 0 {
 			continue
 		}
-		if q.note(pid, totals, now); allowed.Count() == 0 {
+		if q.note(pid, totals, i >= len(request.Quick), now); allowed.Count() == 0 {
 			_ = unix.SchedGetaffinity(int(pid), &allowed) // the next will do
 		}
 	}
@@ -64,7 +66,7 @@ func (s *Server) load(_ context.Context, pids []uint32) (load control.Load, err 
 	if cores == 0 {
 		return load, errNoProcesses
 	}
-	load.Running, load.Runnable = q.sum(now)
+	load.Running, load.Runnable, load.Slow = q.sum(now)
 	if load.Cores = cores; cores == allowed.Count() { // under a quota, idle cores are of no use
 		load.Idle, err = q.idle.read(&allowed, now)
 	}
@@ -107,8 +109,8 @@ func (q *runQueue) isBackend(process procfs.Proc) bool {
 	return name == "postgres" || name == "postmaster"
 }
 
-func (q *runQueue) note(pid uint32, totals procfs.ProcSchedstat, now time.Time) {
-	next := cpuReading{at: now, totals: totals}
+func (q *runQueue) note(pid uint32, totals procfs.ProcSchedstat, slow bool, now time.Time) {
+	next := cpuReading{at: now, totals: totals, slow: slow}
 	if last, known := q.readings[pid]; known && now.After(last.at) {
 		part := func(from, to uint64) float64 { return max(0, float64(to)-float64(from)) / float64(now.Sub(last.at)) }
 		next.running = part(last.totals.RunningNanoseconds, totals.RunningNanoseconds)
@@ -121,13 +123,15 @@ func (q *runQueue) note(pid uint32, totals procfs.ProcSchedstat, now time.Time) 
 	q.readings[pid] = next
 }
 
-func (q *runQueue) sum(now time.Time) (running, runnable float64) {
+func (q *runQueue) sum(now time.Time) (running, runnable, slow float64) {
 	for pid, r := range q.readings {
 		if age := now.Sub(r.at); age > readingKept {
 			delete(q.readings, pid)
+		} else if age < readingLasts && r.slow {
+			slow += r.runnable
 		} else if age < readingLasts {
 			running, runnable = running+r.running, runnable+r.runnable
 		}
 	}
-	return running, runnable
+	return running, runnable, slow
 }

@@ -60,9 +60,9 @@ func (p *proxy) turn() {
 	}
 }
 
-func (p *proxy) Now() time.Duration                               { return p.w.now }
-func (p *proxy) Clock() time.Time                                 { return time.Unix(0, 0).Add(p.w.now) }
-func (p *proxy) Load(string, []uint32, func(control.Load, error)) {}
+func (p *proxy) Now() time.Duration                                          { return p.w.now }
+func (p *proxy) Clock() time.Time                                            { return time.Unix(0, 0).Add(p.w.now) }
+func (p *proxy) Load(string, control.LoadRequest, func(control.Load, error)) {}
 
 func (p *proxy) WaitingForTables(string, []uint32, func(int)) {}
 
