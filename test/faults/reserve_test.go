@@ -97,7 +97,7 @@ func TestTheSuccessorPlansTheWritesAndRunsNothing(t *testing.T) {
 			}
 			return nil
 		})
-		long := "INSERT INTO t VALUES (1)" + strings.Repeat(", (1)", 100_000) // its analysis has no shape
+		long := "/*" + strings.Repeat("x", 140_000) + "*/ INSERT INTO t VALUES (1)" // its analysis has no shape
 		execute(t, testkit.Connect(t, dsn), long)
 		stop()
 		testkit.Must(t, writers.Wait())
