@@ -1,5 +1,7 @@
 # A warm successor
 
+*Its backends now [plan samples](few-backends.md) of the primary's statements.*
+
 **Decision.** The primary names its successor. That standby wins elections by fetching the little log that it lacks, and proxies keep backends open on it.
 Those backends do not plan the writes in advance. This reverses part of [an earlier entry](failover-wait.md).
 

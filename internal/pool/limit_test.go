@@ -328,3 +328,13 @@ func TestWorkThatIsSlowOnlyInACrowdIsLimitedAgain(t *testing.T) {
 		t.Errorf("%.0f backends are at work", h.busy)
 	}
 }
+
+func TestEarlierCheapWorkDoesNotExcuseAnOverload(t *testing.T) {
+	h := newHost(1, 16, slice)
+	h.run(2*time.Second, h.open(0.9))
+	h.run(time.Second, func() {})
+	h.trip = 100 * time.Millisecond // the share then carries 500 a second
+	if h.run(8*time.Second, h.open(0.25)); h.longest > 2*time.Second {
+		t.Errorf("one waited %v", h.longest)
+	}
+}

@@ -40,7 +40,7 @@ func (r *rate) sample(elapsed time.Duration) {
 // flow is what passes through a queue.
 type flow struct {
 	arrived, paced, served rate
-	best                   float64 // of served
+	best                   float64 // of served, since a queue began to stand
 	excused                int     // those waiting whom an outage, a slow spell or a burst accounts for
 	length                 int
 	lengthAt               time.Duration
@@ -61,6 +61,9 @@ func (s *Scheduler) watchFlow(l *Line, elapsed time.Duration) {
 	f.served.sample(elapsed)
 	served, patience := f.served.perSecond, max(time.Second, s.facts.QueueTimeout/10)
 	f.best = max(served, f.best*max(0, 1-float64(elapsed)/float64(bestOver)))
+	if r := q.oldest(); r == nil || now-r.queuedAt < Stall {
+		f.best = served
+	}
 	if now-f.lengthAt >= patience/2 {
 		f.lengthAt, f.length, f.growth = now, q.len(), [2]int{f.growth[1], q.len() - f.length}
 	}
@@ -70,7 +73,7 @@ func (s *Scheduler) watchFlow(l *Line, elapsed time.Duration) {
 		f.excused = q.len()
 	}
 
-	if r := q.oldest(); r != nil && now-max(r.queuedAt, q.since) > patience && 2*q.len() > 3*f.excused &&
+	if r := q.oldest(); r != nil && now-r.queuedAt > patience && now-q.since > patience/3 && 2*q.len() > 3*f.excused &&
 		f.growth[0]+f.growth[1] > 0 && f.paced.perSecond > f.arrived.perSecond/3 {
 		f.fullAt = now
 	} else if f.most == 0 || now-f.fullAt > patience {
