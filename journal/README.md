@@ -28,6 +28,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Refusing a replay only for what it read or named](narrower-refusals.md)
 - [A replay keeps the values that its client has seen](generated-values.md)
 - [Advisory locks and listeners across a failover](advisory-locks.md)
+- [Direct connections on a new primary](direct-connections.md)
+- [Held cursors as values](held-cursors.md)
 - [Measuring with real programs](real-applications.md)
 - [A new primary must not issue a value that a client has seen](sequence-seal.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
@@ -41,6 +43,15 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Whole transactions beside PgBouncer](transactions-speed.md)
 - [What the runs at full size found](fleet.md)
 - [Traffic worth tuning on](application-traffic.md)
+
+## A failover at peak
+
+- [The fleet at peak, on separate machines](fleet-at-peak.md)
+- [The agent goes ahead of its server's clients](agent-priority.md)
+- [From the primary's death to the election](election-time.md)
+- [From the promotion to the last waiting client](failover-path.md)
+- [Few backends, a warm successor, and overload](few-backends.md)
+- [Slow nodes, and links that flap](slow-failures.md)
 
 ## Promotion
 
@@ -65,6 +76,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Zones, priorities and nodes that do not vote](zones.md)
 - [An archive with no hole](archive.md)
 - [Subscriptions that outlive a failover](subscriptions.md)
+- [Logical slots follow the primary](change-streams.md)
+- [An image and a chart](kubernetes.md)
 - [Settings that differ between servers, and standbys that are delayed](server-settings.md)
 - [Keeping the promises in front of Patroni](patroni.md)
 
@@ -82,6 +95,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [One PID for a session](session-pids.md)
 - [What a session sees of itself, and PostgreSQL's regression suite](introspection.md)
 - [Logging in without a password list](login.md)
+- [Who the client is, and how many there are](connection-limits.md)
 - [A credential for proxies](proxy-credential.md)
 - [Which defaults was a backend given?](role-defaults.md)
 - [A backend's login is not its client's](backend-logins.md)
@@ -102,6 +116,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [One connection budget for the fleet](budget.md)
 - [How fast backends are replaced](replacing-backends.md)
 - [Measuring what a transaction costs each host](cost-benchmark.md)
+- [Where the primary's CPU went](primary-cpu.md)
 - [Plans stay](plans-stay.md)
 - [What the proxy adds to a transaction](own-statements.md)
 - [Reads within a block on replicas](block-reads.md)

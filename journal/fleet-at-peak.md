@@ -33,3 +33,41 @@ No promise was broken, and 9,232 of 9,239 open transactions were rescued. But an
 | A failover's steps | Decided within 10 to 50 ms, opened 150 to 290 ms later, and the replays held other work for a further 0.4 to 1.3 s |
 | Rejoining | A rewound node replayed for 24 to 44 s, and each further failover made it start over. There had been no checkpoint since before the 5 GB were loaded, so it replayed all of them. Later runs have one after the load |
 | Logins | 40,000 `app` sessions took 20 to 25 s to open, with the primary's agent at a whole core |
+
+## As the changes came in
+
+Each build had fresh machines, and one run. Their hypervisors withheld from 1% to 28% of their time, so the rows differ by more than the code. All have `app` at 4,800 a second, with faults 12 s apart.
+
+| Commit | What it adds | p99 before | Crashes, s | Freeze, s | 53300 | 08006 | Rescued |
+|---|---|---|---|---|---|---|---|
+| 9538a46 | | 371 ms | 19, 22 | 16 | 8,791 | 215 | 1,999 of 2,001 |
+| 63a2d75 | [Rounds by distance](rounds.md), [priority](agent-priority.md), [the catalog ready](failover-path.md), [warmer plans](primary-cpu.md) | 1.7 s cold, later 230 ms | 1.5, 14.7 | 5.1 | 3,856 | 311 | 1,491 of 1,494 |
+| 7a389b3 | [A warm successor](few-backends.md) | 262 ms | 0.9, 2.4, 14 | 20.5 | 1,745 | 473 | 1,226 of 1,229 |
+| def3093 | Less churn, bounded polling, a successor chosen by its host's steal, and a timeout of 300 ms | 128 ms | 1.1, 1.0, 0.8 | 1.8 | None | 2 | 162 of 164 |
+| The same at 3,000, later | | 120 ms | 2.5, 2.7, 1.3 | | None | 162 | 40 of 40 |
+
+The counts of rescues include transactions that were open during mere stalls, so they flatter the worse runs.
+
+- The three waits of over 10 s in the second and third rows were on winners that lost 15% to 28% of their time to the hypervisor. The last build's machines were better, so its choice of successor is not shown to be what helped.
+- The last row is worse than the one at a higher rate. In its second crash the last proxy had its lease only after 387 ms. The first, whose steps took 183 ms, is not explained.
+- Timing rounds by distance took the standbys' agents from 5,000-9,000 packets a second each to 2,200-4,200, and their hosts from 45% busy to 30%.
+- Bounding the polling took frontier requests from 6,400 a second to 3,300.
+- At 300 ms, seven minutes and ten faults had no needless failover.
+- With a checkpoint on every node after the load, the dead rejoined in 2.6 to 3.7 s.
+
+The plain mix at 60,000 was served at 46,374, 54,988 and 56,921 a second by the first, second and fourth builds, with a p99 of 11, 6.6 and 5.6 s. The last refused 12,622 requests.
+
+A wrong guess: logins seemed four times slower with the new pool. The script had let an idle host fix the next run's start while the last was still going.
+
+## What binds
+
+The steps of a failover now end about 0.3 s after a crash. The rest is the backlog, on a primary with little to spare: at 4,800 a second, of which 720 write, its eight cores are 72% busy.
+At 3,000 a second a profile gave PostgreSQL 2.7 cores, a third of that in the kernel; the agent 0.8; and the tunnel 0.9, with half a core more that only `top` shows. That is about 5 ms for each transaction, several times what one machine needs.
+
+| Still there | Why it matters |
+|---|---|
+| 150 to 220 backends on the primary, of which about 30 are in use | A stall fills them, the limit by run queue does not bind below full CPU, and each must be kept warm |
+| Temporary functions set off the schema check 1,000 times a second, with 400 calls of the agent | Each invalidates caches in every backend, and the statement behind it waits a round trip with its backend held |
+| Every commit waits for the agent too, with four nodes or more | A round trip, and most of the frontier requests |
+| 5,000 rounds a second, to three standbys each | A third of each proxy's packets |
+| 20 to 100 backends opened a second | Seven nodes and two users leave each proxy's lines with one or two backends |
