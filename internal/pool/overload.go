@@ -62,18 +62,19 @@ func (s *Scheduler) watchFlow(l *Line, elapsed time.Duration) {
 	served, patience := f.served.perSecond, max(time.Second, s.facts.QueueTimeout/10)
 	f.best = max(served, f.best*max(0, 1-float64(elapsed)/float64(bestOver)))
 	if r := q.oldest(); r == nil || now-r.queuedAt < Stall {
-		f.best = served
+		f.best = min(f.best, max(served, f.arrived.perSecond))
 	}
+	waiting := q.len() + l.passed.len()
 	if now-f.lengthAt >= patience/2 {
-		f.lengthAt, f.length, f.growth = now, q.len(), [2]int{f.growth[1], q.len() - f.length}
+		f.lengthAt, f.length, f.growth = now, waiting, [2]int{f.growth[1], waiting - f.length}
 	}
 	sudden := int(served * patience.Seconds())
-	if f.excused = min(f.excused, q.len()); s.recoveredAt != 0 && now-s.recoveredAt < recoveryTime || q.len() > 0 && served < f.best/3 && !s.usesAllCores(l) ||
+	if f.excused = min(f.excused, waiting); s.recoveredAt != 0 && now-s.recoveredAt < recoveryTime || q.len() > 0 && served < f.best/3 && !s.usesAllCores(l) ||
 		f.lengthAt == now && f.growth[1] > sudden && f.growth[0] <= sudden/2 {
-		f.excused = q.len()
+		f.excused = waiting
 	}
 
-	if r := q.oldest(); r != nil && now-r.queuedAt > patience && now-q.since > patience/3 && 2*q.len() > 3*f.excused &&
+	if r := q.oldest(); r != nil && now-r.queuedAt > patience && now-q.since > patience/3 && 2*waiting > 3*f.excused &&
 		f.growth[0]+f.growth[1] > 0 && f.paced.perSecond > f.arrived.perSecond/3 {
 		f.fullAt = now
 	} else if f.most == 0 || now-f.fullAt > patience {
