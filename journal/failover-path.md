@@ -62,3 +62,24 @@ All three causes of flapping still held. A request that only prepared a write co
 In the policy's model, a server that falls behind for one second in five now changes mode at most four times in ten minutes.
 
 A load that `sync` just carries has no room for a backlog. So an epoch begins in `async` after 500 single writes a second, also if the mode was off. That costs such a load about 2 ms a write for 8 s.
+
+## At peak
+
+`go run ./bench --only '^peak/'` on 32 cores, with two cores a node, 120 backends and fixed rates: `app` at 1,400 and 1,800 a second, and single writes at 2,660. Those are 70% and 90% of what commit 9538a46 carried, and were not found again for later ones.
+Each figure is a crash's longest wait in ms: the median, and the range.
+
+| Commit | `app` at 1,400 | `app` at 1,800 | Single writes | Crashes |
+|---|---|---|---|---|
+| f75fd54, before | 1,743 (1,420 to 3,573) | 6,710 (1,870 to 14,013) | 1,620 (1,540 to 6,264) | 5, 3, 5 |
+| 3f7296d: all of the above, and smaller changes to elections and to a transaction's cost | 557 (236 to 875) | 788 (557 to 901) | 491 (362 to 686) | 15, 9, 15 |
+| 7a389b3: and the warm successor | 431 (245 to 629) | 620 (434 to 919) | 531 (418 to 750) | 15, 9, 15 |
+| And the WAL searched while the epoch opens | 397 (234 to 792) | 623 (436 to 895) | 467 (338 to 763) | 15, 9, 15 |
+
+No run had a 08007, and every read-committed transaction that the drill counts was rescued. The errors were repeatable-read transactions and listeners, and in later runs a holder of an advisory lock.
+
+The early search brought the last verdict from about 28 ms after the opening to 17. The gain in the longest wait is within the noise.
+
+**The aim of 0.25 s is missed.** Proxies hear of the promotion about 70 ms after the crash, and have a lease at 130 ms. Other work runs at 200 ms, or at 120 ms with no replays. The rest is the backlog on the winner's two cores.
+There a poll of the catalog that costs 1 ms waited up to 100 ms for a core. So [we gave those backends priority](../experiments/urgent-control) through a failover.
+The catalog was then ready within 6 ms of the opening, against 3 to 54 ms. But the replays ended no sooner, and the longest wait was 371 ms (242 to 631) against 407 (317 to 592), and for writes 527 against 416. It was not kept.
+One more run of each is left out, because the host took the cores: their waits reached 1.8 s with the change, and 3.9 s without.
