@@ -253,6 +253,9 @@ func (q *Query) size() int {
 	}
 	for _, s := range q.Statements {
 		size += entryOverhead*(1+len(s.Sets)+len(s.Gets)) + len(s.Name) + 4*len(s.Sequences) + 8*(len(s.TypeSchemas)+len(s.RestsOn)+len(s.WritesTo)) + nameOverhead*(len(s.Declares)+len(s.Retypes))
+		if s.TypeRights != nil {
+			size += nameOverhead + len(s.TypeRights.Lists)
+		}
 		if s.Changes != nil {
 			size += nameOverhead * len(s.Changes.Names)
 		}

@@ -42,7 +42,7 @@ func (a *Analyzer) Alters(c *Changes) bool {
 	})
 }
 
-// TellsChanges reports whether any user may run probe.Changed.
+// TellsChanges reports whether any user may run probe.Changed and probe.ClosedSchemas.
 func (a *Analyzer) TellsChanges() bool { return a.catalog.TellsChanges }
 
 // changesOf sums up what walker.change has noted.

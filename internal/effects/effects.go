@@ -185,7 +185,8 @@ type Statement struct {
 	Retypes       []string   // the relations that it makes, and the columns that it gives other types
 	Changes       *Changes   // with Schema, if it has DDL that is understood
 
-	TypeSchemas []TypeSchema // of Declares, in order
+	TypeSchemas []uint32    // of Declares, in order, if not every role need be allowed to use them
+	TypeRights  *TypeRights // who must be
 
 	RestsOn    []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
 	Guards     []string       // the tables in its text on which a replay can be made to fail if it uses a new row

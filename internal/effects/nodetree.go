@@ -121,6 +121,7 @@ func (r *treeReader) object() treeNode {
 		}
 	}
 	r.flag(r.node, nodeEffects(n.tag))
+	r.noteFolding(n)
 	switch n.tag {
 	case "FUNCEXPR":
 		return r.call(n)

@@ -79,12 +79,20 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 			p.place = i + 1
 			inner.assign(p)
 		}
+		sets, after := len(inner.Sets), len(inner.Uses)
+		loops := slices.ContainsFunc(body.tokens, func(t token) bool { return body.is(t, "loop", "cursor", "open") })
 		for _, p := range body.pieces {
 			if inner.inCondition, inner.storesValue = p.decides, p.assigns == "new"; !inner.sql(p.sql) {
 				inner.Flags |= Unknown
 			} else if p.executes {
 				inner.dynamic(inner.valueOf(p))
 			}
+			if !loops && !namesRole(inner.Sets[sets:]) {
+				after = len(inner.Uses)
+			}
+		}
+		if namesRole(inner.Sets[sets:]) {
+			inner.AfterRole = append(inner.AfterRole, inner.Uses[after:]...)
 		}
 	})
 }

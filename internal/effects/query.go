@@ -68,6 +68,9 @@ func (w *walker) visit(node any) {
 
 // expression notes what a node does by itself, apart from its children.
 func (w *walker) expression(node any) {
+	if w.inCatalog && w.foldsSetting(node) {
+		w.Traits |= FoldsSetting
+	}
 	switch n := node.(type) {
 	case *pg.RangeVar:
 		if n.Schemaname == "" && slices.Contains(w.ctes, w.src.resolve(n.Relname)) {

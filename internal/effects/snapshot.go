@@ -111,6 +111,7 @@ type facts struct {
 	Changes   []string    `json:"x,omitempty"` // see walker.change
 
 	DeclaredIn []declaredIn `json:"-"`
+	AfterRole  []nodeID     `json:"-"` // those of a PL/pgSQL body's Uses that may follow its own change of the role
 }
 
 // code is analysed when a statement first reaches its node.
@@ -143,7 +144,7 @@ type node struct {
 }
 
 // acts reports whether the node does anything beside setting others off.
-func (n *node) acts() bool { return n.Flags != 0 || n.hasCode() }
+func (n *node) acts() bool { return n.Flags != 0 || n.Traits&FoldsSetting != 0 || n.hasCode() }
 
 // Keys match whatever their case, and none may change its type while proxies and agents of two builds run together. "t" has been a number.
 type unit struct {

@@ -38,6 +38,10 @@ const (
 	callsVolatile  // a library's function, or any of PostgreSQL's that is not in pureBuiltins
 	hasSetClause   // for a setting that a plan may hold
 	callsTemporary // function that the same text has made, and whose plans go with it
+
+	// FoldsSetting means that a plan of the code may hold a constant that was read or computed under the server's settings.
+	// It comes last, since agents send these by number.
+	FoldsSetting
 )
 
 // isView also holds for a foreign table.
@@ -66,6 +70,9 @@ func (c *catalog) bodyTraits(s scanner) (traits Traits) {
 	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
 		if t.kind == tokenString && strings.ContainsAny(s.value(t), "."+hole) {
 			traits |= PlansByRole // it may be a regclass or the like that names a schema
+		}
+		if t.kind == tokenString && readBySetting.MatchString(s.value(t)) {
+			traits |= FoldsSetting
 		}
 		switch {
 		case s.is(t, "record", "cursor"): // a loop over a cursor declares its own record

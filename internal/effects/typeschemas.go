@@ -3,15 +3,18 @@ package effects
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // PL/pgSQL checks the right to use the schema of a variable's type only at a backend's first call of the function.
 
-// TypeSchema is such a schema, if not every role need have that right.
-type TypeSchema struct {
-	OID    uint32
-	Caller bool // the statement's own role may need it, and not only one that a function switches to
+// TypeRights says which roles may need that right to which schemas, for one statement.
+type TypeRights struct {
+	Lists []byte // the parameter of probe.ClosedSchemas
+	Hash  uint64
 }
 
 // closedSchemas returns the OIDs of the schemas that a name may stand for, and that not every role need be allowed to use.
@@ -29,17 +32,19 @@ func (c *catalog) closedSchemas(name string) (oids []uint32) {
 	return oids
 }
 
-// declaredIn is a TypeSchema with the name that is looked up there.
+// declaredIn is a schema, with the name that is looked up there.
 type declaredIn struct {
-	TypeSchema
-	name string
+	schema   uint32
+	name     string
+	switched bool   // by a wrapper that does not run as its caller
+	function uint32 // that has the variable, if known
 }
 
 // noteTypeSchemas takes a body's variables. Where the search path chooses among several types, see Statement.Compiles.
 func (w *walker) noteTypeSchemas(body *cutter) {
 	note := func(schema, name string) {
 		for _, oid := range w.catalog.closedSchemas(schema) {
-			w.DeclaredIn = append(w.DeclaredIn, declaredIn{TypeSchema{oid, true}, name})
+			w.DeclaredIn = append(w.DeclaredIn, declaredIn{schema: oid, name: name})
 		}
 	}
 	for _, parts := range body.qualified {
@@ -60,36 +65,145 @@ func (n *node) switchesRole() bool {
 	return n != nil && slices.Contains(n.Switches, Switch{Name: "role"})
 }
 
-// typeSchemas follows gather, before which the statement had its own.
-func (w *walker) typeSchemas(own []declaredIn) (schemas []TypeSchema) {
-	if len(w.DeclaredIn) == 0 {
-		return nil
+// declaredBy returns those of a function's own body.
+func (w *walker) declaredBy(function *node) (found []declaredIn) {
+	for _, id := range function.Uses {
+		if u := w.catalog.unit(id); id.kind() == ofBody && u != nil && u.node(id) != nil {
+			if f := w.factsOf(u.node(id)); f != nil {
+				found = append(found, f.DeclaredIn...)
+			}
+		}
 	}
-	namesakes := false
-	w.reach(w.Uses, func(n *node) ([]nodeID, bool) {
+	for i := range found {
+		found[i].function = uint32(function.ID.key())
+	}
+	return found
+}
+
+// declaredBeneath adds those of all the code that these nodes set off under one role.
+func (w *walker) declaredBeneath(found []declaredIn, from []nodeID) []declaredIn {
+	w.reach(from, func(n *node) ([]nodeID, bool) {
 		f := w.factsOf(n)
 		if f == nil || n.switchesRole() {
 			return nil, f != nil
 		}
-		own = append(own, f.DeclaredIn...)
-		namesakes = namesakes || n.interpreted() && len(w.catalog.named(w.catalog.unit(n.ID).Name).functions) > 1
+		if n.ID.kind() != ofBody {
+			found = append(append(found, f.DeclaredIn...), w.declaredBy(n)...)
+		}
 		return f.Uses, true
 	})
-	caller, home := map[uint32]bool{}, map[string]uint32{}
-	for _, d := range w.DeclaredIn {
-		if first, known := home[d.name]; known && first != d.OID {
-			home[d.name] = 0
-		} else {
-			home[d.name] = d.OID
+	return slices.DeleteFunc(found, func(d declaredIn) bool { return d.switched })
+}
+
+func namesRole(sets []Setting) bool {
+	return slices.ContainsFunc(sets, func(s Setting) bool { return s.Name == "role" || s.Name == "session_authorization" })
+}
+
+// declaredUnderAnyRole returns those of the functions that may be first called after the statement's text or a body has set the role.
+// A body's own are not among them, nor what it calls before it does so.
+func (w *walker) declaredUnderAnyRole(setsRole bool) (found []declaredIn) {
+	w.reach(w.Uses, func(n *node) ([]nodeID, bool) {
+		f := w.factsOf(n)
+		if f == nil {
+			return nil, false
 		}
-		caller[d.OID] = false
+		if !n.hasCode() || !namesRole(f.Sets) {
+			found = append(found, f.DeclaredIn...)
+		} else if setsRole = true; n.PLpgSQL != "" {
+			return f.AfterRole, true
+		}
+		return f.Uses, true
+	})
+	if !setsRole {
+		return nil
 	}
-	// With a function and a type in each tenant's schema, a role runs only the copy that it may use.
-	for _, d := range own {
-		caller[d.OID] = caller[d.OID] || d.Caller && (!namesakes || home[d.name] != 0)
+	return found
+}
+
+// anyRole stands for a function that sets the role, to one of which only PUBLIC's rights are known.
+var anyRole = nodeOf(ofFunction, uint32(1), functionCall)
+
+// typeSchemas follows gather, before which the statement had its own, and may have set the role itself.
+func (w *walker) typeSchemas(own []declaredIn, setsRole bool) (schemas []uint32, _ *TypeRights) {
+	if len(w.DeclaredIn) == 0 {
+		return nil, nil
 	}
-	for _, oid := range slices.Sorted(maps.Keys(caller)) {
-		schemas = append(schemas, TypeSchema{oid, caller[oid]})
+	lists, switching := rightLists{home: map[string]uint32{}}, map[string][]*node{}
+	for _, d := range w.DeclaredIn {
+		if first, known := lists.home[d.name]; known && first != d.schema {
+			lists.home[d.name] = 0
+		} else {
+			lists.home[d.name] = d.schema
+		}
+		schemas = append(schemas, d.schema)
 	}
-	return schemas
+	w.follow(w.Uses, func(n *node, _ *facts) {
+		if n.switchesRole() {
+			name := w.catalog.unit(n.ID).Name
+			switching[name] = append(switching[name], n)
+		}
+		lists.namesakes = lists.namesakes || n.interpreted() && len(w.catalog.named(w.catalog.unit(n.ID).Name).functions) > 1
+	})
+	lists.add(w.declaredBeneath(slices.Clone(own), w.Uses), 0)
+	lists.add(w.declaredUnderAnyRole(setsRole), anyRole)
+	// Functions of one name are followed together, or a copy for each tenant would take quadratic time.
+	for _, name := range slices.Sorted(maps.Keys(switching)) {
+		var functions, beneath []nodeID
+		for _, n := range switching[name] {
+			lists.add(w.declaredBeneath(w.declaredBy(n), nil), n.ID)
+			functions, beneath = append(functions, n.ID), append(beneath, w.setOffBy(n)...)
+		}
+		lists.add(w.declaredBeneath(nil, beneath), functions...)
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(w.Entered))) {
+		if u := w.catalog.unit(id); u != nil && u.node(id).switchesRole() {
+			lists.add(w.declaredBeneath(w.declaredBy(u.node(id)), w.Uses), id) // a wrapper's uses are among its caller's
+		}
+	}
+	slices.Sort(schemas)
+	return slices.Clone(slices.Compact(schemas)), lists.finish()
+}
+
+// rightLists builds a TypeRights. Each role of a group may need each of its schemas.
+type rightLists struct {
+	namesakes bool              // some of the functions have them
+	home      map[string]uint32 // the schema of each type's name; zero if it has several
+
+	groups  uint32
+	columns [5][]string
+}
+
+func (l *rightLists) row(first int, values ...uint32) {
+	for i, value := range values {
+		l.columns[first+i] = append(l.columns[first+i], strconv.FormatUint(uint64(value), 10))
+	}
+}
+
+// add makes a group of the roles that these functions run as. Zero stands for the statement's own.
+func (l *rightLists) add(declared []declaredIn, as ...nodeID) {
+	if l.groups++; len(declared) == 0 {
+		return
+	}
+	seen := map[[2]uint32]bool{}
+	for _, d := range declared {
+		// With a function and a type in each tenant's schema, a role runs only the copies that it can reach.
+		if !l.namesakes || l.home[d.name] != 0 {
+			d.function = 0
+		}
+		if key := [2]uint32{d.schema, d.function}; !seen[key] {
+			seen[key] = true
+			l.row(0, l.groups, d.schema, d.function)
+		}
+	}
+	for _, function := range as {
+		l.row(3, l.groups, uint32(function.key()))
+	}
+}
+
+func (l *rightLists) finish() *TypeRights {
+	var lists []byte
+	for _, column := range l.columns {
+		lists = append(lists, "{"+strings.Join(column, ",")+"};"...)
+	}
+	return &TypeRights{lists, xxh3.Hash(lists)}
 }

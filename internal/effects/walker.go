@@ -262,14 +262,14 @@ func (w *walker) advanceUnknown() {
 func (w *walker) finish() Statement {
 	s, own := *w.top, leaning{w.Flags & (leans | wavers), slices.Clip(w.Reads)}
 	w.reached = reached{}
-	ownTypes := slices.Clip(w.DeclaredIn)
+	ownTypes, setsRole := slices.Clip(w.DeclaredIn), namesRole(w.Sets)
 	if s.ParseDraws, s.DefersNotices = w.gather(); w.Flags&Defines == Defines {
 		w.usesUnnamed()
 	}
 	if w.reached.view {
 		w.Traits |= ReadsView
 	}
-	s.TypeSchemas = w.typeSchemas(ownTypes)
+	s.TypeSchemas, s.TypeRights = w.typeSchemas(ownTypes, setsRole)
 	w.settleTarget(&s)
 	w.settleDependency(&s, own)
 	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)

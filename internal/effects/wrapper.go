@@ -88,7 +88,7 @@ func (w *walker) callFunction(f object, args arguments) {
 		inner.plpgsqlBody(f.Wrapper.PLpgSQL, params)
 	})
 	for i := declared; i < len(w.DeclaredIn) && w.catalog.unit(f.Node).node(f.Node).switchesRole(); i++ {
-		w.DeclaredIn[i].Caller = false
+		w.DeclaredIn[i].switched = true
 	}
 }
 

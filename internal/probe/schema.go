@@ -24,6 +24,6 @@ var Changed = strings.NewReplacer(
  union select '' from pg_catalog.pg_amproc where oid USERS and FRESH
  union select '' from pg_catalog.pg_event_trigger where FRESH) changed (name)`)
 
-// MayAskChanged tells whether every user has the rights that Changed needs.
+// MayAskChanged tells whether every user has the rights that Changed and ClosedSchemas need.
 const MayAskChanged = `select bool_and(has_table_privilege('public', name, 'select')) and has_function_privilege('public', 'pg_lock_status()', 'execute')
- from unnest('{pg_class,pg_locks,pg_namespace,pg_proc,pg_type,pg_constraint,pg_operator,pg_cast,pg_amproc,pg_event_trigger}'::text[]) name`
+ from unnest('{pg_class,pg_locks,pg_namespace,pg_proc,pg_type,pg_constraint,pg_operator,pg_cast,pg_amproc,pg_event_trigger,pg_depend}'::text[]) name`

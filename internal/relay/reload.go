@@ -116,6 +116,7 @@ func (s *Session) gotLoadTime(st *session.Statement, value []byte) {
 
 // heedReload comes ahead of statements that may run code by other sessions' plans. On a connection of its own a session would make
 // those at its first run of a shape, and then keep them. So at that run the backend discards them if it has had a reload that the proxy has yet to hear of.
+// Any later run may be the first to take some branch, so code that can fold a setting is asked at each.
 func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 	b, db := s.backend, s.class.db
 	if !b.plans.ran || b.plans.under[ofSettings].isFreeFor(s) || bind != nil && len(bind) == 0 || s.w.query == nil || db.analyzer.Builtin() ||
@@ -123,7 +124,8 @@ func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 		return
 	}
 	run := uint32(session.HashPair(b.id.Node, "") + s.w.query.ShapeID)
-	if _, has := slices.BinarySearch(s.codeRuns, run); has {
+	folds := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.RunsCode && st.Traits&effects.FoldsSetting != 0 })
+	if _, has := slices.BinarySearch(s.codeRuns, run); has && !folds {
 		return
 	}
 	node, discard := db.reloads.of(b.id.Node), sqlDiscardPlans

@@ -3,7 +3,6 @@ package relay
 import (
 	"encoding/binary"
 	"slices"
-	"strconv"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
@@ -15,26 +14,26 @@ import (
 // So before such code runs where another role may have compiled it, the backend is asked whether this one has
 // the right too. If not, the session moves to a backend on which the server makes the check.
 
-var sqlClosedSchemas = session.Own(probe.ClosedSchemas, oidText)
+var (
+	sqlClosedSchemas  = session.Own(probe.ClosedSchemas, oidText)
+	sqlClosedToCaller = session.Own(probe.ClosedToCaller, oidText)
+)
 
 // schemaUse is a backend's part in that.
 type schemaUse struct {
 	by map[uint32]choice // who may have passed the check of each schema
 
-	asked  []uint32 // for the statements that are about to be sent
-	closed []uint32 // the answer
+	asked  []uint64 // the hashes of the TypeRights of the statements that are about to be sent
+	closed []uint32 // the answers
 }
 
-// schemaRights is the rights that a class's roles have been seen to have.
+// schemaRights is the rights that a class's roles, and those that their functions switch to, have been seen to have.
 type schemaRights struct {
 	asOf    effects.Version
 	granted map[schemaRight]bool
 }
 
-type schemaRight struct {
-	role   uint64
-	schema uint32
-}
+type schemaRight struct{ role, needs uint64 }
 
 func setsRole(st effects.Statement) bool {
 	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return session.Identity(set.Name) || set.Param != 0 })
@@ -43,16 +42,16 @@ func setsRole(st effects.Statement) bool {
 // checkSchemaRights follows the checkout, which gives the backend the session's role.
 func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step {
 	const most = 4096
-	var schemas []effects.TypeSchema
+	var declaring []*effects.Statement
 	for i := range stmts {
-		if st := &stmts[i]; !s.w.skips(st) && !isBare(st) && (bind == nil || len(bind) > 0) {
-			schemas = append(schemas, st.TypeSchemas...)
+		if st := &stmts[i]; st.TypeRights != nil && !s.w.skips(st) && !isBare(st) && (bind == nil || len(bind) > 0) {
+			declaring = append(declaring, st)
 		}
 	}
 	if s.w.status == wire.Failed {
 		s.backend.plans.schemas.asked = nil // the question may have been skipped
 	}
-	if schemas == nil {
+	if declaring == nil {
 		return step{}
 	}
 	use, rights, who := &s.backend.plans.schemas, &s.class.rights, s.backend.plans.present(s, ofRole)
@@ -62,18 +61,21 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 	if now := s.class.db.analyzer.Version(); rights.asOf != now || rights.granted == nil {
 		*rights = schemaRights{now, map[schemaRight]bool{}}
 	}
-	var doubted []uint32
-	var list []byte
-	for _, schema := range schemas {
-		by, right := use.by[schema.OID], schemaRight{who, schema.OID}
+	passedByAnother := func(schema uint32) bool {
+		by := use.by[schema]
+		return !by.isFreeFor(s)
+	}
+	var doubted []*effects.TypeRights
+	for _, st := range declaring {
+		right := schemaRight{who, st.TypeRights.Hash}
 		switch {
-		case !schema.Caller || by.isFreeFor(s) || rights.granted[right]:
-		case !slices.Contains(use.asked, schema.OID):
-			doubted, list = append(doubted, schema.OID), strconv.AppendUint(append(list, ','), uint64(schema.OID), 10)
-		case slices.Contains(use.closed, schema.OID):
+		case rights.granted[right] || !slices.ContainsFunc(st.TypeSchemas, passedByAnother):
+		case !slices.Contains(use.asked, right.needs):
+			doubted = append(doubted, st.TypeRights)
+		case slices.ContainsFunc(use.closed, passedByAnother):
 			use.asked = nil
 			return s.needsFreshBackend(errCompiledForAnother)
-		case who != unknownChoice:
+		case who != unknownChoice && use.closed == nil:
 			remember(rights.granted, most, right, true)
 		}
 	}
@@ -84,17 +86,29 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 		use.closed = nil
 	}
 	if doubted != nil {
-		use.asked = append(use.asked, doubted...)
-		s.runAheadOf(stmts, func(role role) { s.run(sqlClosedSchemas, role, list[1:]).reads = schemaClosed })
+		question := sqlClosedSchemas
+		if !s.class.db.analyzer.TellsChanges() {
+			question = sqlClosedToCaller
+		}
+		s.runAheadOf(stmts, func(role role) {
+			for _, needs := range doubted {
+				if !slices.Contains(use.asked, needs.Hash) {
+					use.asked = append(use.asked, needs.Hash)
+					s.run(question, role, needs.Lists).reads = schemaClosed
+				}
+			}
+		})
 		return waitUntil(forReplies)
 	}
 	if use.asked = nil; use.by == nil {
 		use.by = map[uint32]choice{}
 	}
-	for _, schema := range schemas {
-		by := use.by[schema.OID]
-		by.note(s, unknownChoice)
-		use.by[schema.OID] = by
+	for _, st := range declaring {
+		for _, schema := range st.TypeSchemas {
+			by := use.by[schema]
+			by.note(s, unknownChoice)
+			use.by[schema] = by
+		}
 	}
 	return step{}
 }

@@ -41,6 +41,45 @@ func TestAFirstCallAfterAReloadHasNoOlderConstant(t *testing.T) {
 	})
 }
 
+func TestABranchFirstTakenAfterAReloadHasNoOlderConstant(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 1)
+		cases := []struct{ expression, setting, value, want string }{
+			{"'a'::bytea::text", "bytea_output", "escape", "a"},
+			{"length(decode('61', 'hex')::text)", "bytea_output", "hex", "4"},
+			{"(select v from folded)", "bytea_output", "escape", "a"},
+			{"length(shown(taken, 'a'))", "bytea_output", "hex", "4"},
+			{"length(pi()::text)", "extra_float_digits", "-12", "4"},
+			{"length(quote_ident('a'))", "quote_all_identifiers", "on", "3"},
+			{"('{null}'::text[])[1] is null", "array_nulls", "off", "false"},
+			{"taken = null", "transform_null_equals", "on", "false"},
+		}
+		schema := "create view folded as select 'a'::bytea::text as v; create function shown(bool, bytea) returns text stable language sql as 'select $2::text';"
+		for i, c := range cases {
+			schema += fmt.Sprintf(`create function f%d(taken bool) returns text language plpgsql as
+				$$ begin perform txid_current(); if taken then return %s; end if; return ''; end $$;`, i, c.expression)
+		}
+		pgtest.Exec(t, dsn, schema)
+		admin := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
+		for i, c := range cases {
+			t.Run(c.expression, func(t *testing.T) {
+				reader, call := pgtest.Connect(t, dsn), fmt.Sprintf("select f%d(1 = 1)", i)
+				pgtest.Exec(t, dsn, call)
+				pgtest.Exec(t, dsn, call)
+				reader.Exec(t, fmt.Sprintf("select f%d(1 = 2)", i))
+				pgtest.Exec(t, dsn, call)
+				admin.Exec(t, "alter system set "+c.setting+" = "+c.value)
+				admin.Exec(t, "select pg_reload_conf()")
+				for shown := ""; shown != c.value; {
+					shown = reader.Exec(t, "select current_setting('"+c.setting+"') from txid_current_if_assigned()")[0]
+				}
+				wantRows(t, reader, "Query "+call, c.want)
+			})
+		}
+	})
+}
+
 func TestNoRoleGetsAnothersRightToASchema(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
@@ -57,6 +96,20 @@ func TestNoRoleGetsAnothersRightToASchema(t *testing.T) {
 		for i, body := range bodies {
 			schema += fmt.Sprintf("create function f%d() returns int language plpgsql as $$ %s return 1; end $$;", i, body)
 		}
+		schema += `create function as_outsider() returns int language sql security definer as 'select f3()'; alter function as_outsider owner to outsider;
+			create function as_colleague() returns int language sql security definer as 'select f3()'; alter function as_colleague owner to colleague;
+			create function nested() returns int language sql security definer as 'select as_outsider()';
+			create function by_clause() returns int language sql set role = outsider as 'select f3()';
+			create function by_body(r text) returns int language plpgsql as $$ begin execute format('set local role %I', r); return f3(); end $$;
+			create function become(r text) returns int language plpgsql as $$ declare v priv.t; begin perform f3(); perform set_config('role', r, true); return 1; end $$;
+			create function by_callee() returns int language plpgsql as $$ begin perform become('outsider'); return f3(); end $$;
+			create procedure commits() language plpgsql as 'begin commit; perform as_colleague(); end';
+			create schema other; grant usage on schema other to outsider; create table other.u (); create table priv.u ();
+			create function twin(int) returns int language plpgsql as 'declare v priv.u; begin return 1; end';
+			create function twin(bool) returns int language plpgsql as 'declare v other.u; begin return 1; end';
+			create function priv.tenant() returns int language plpgsql as 'declare v priv.u; begin return 1; end';
+			create function other.tenant() returns int language plpgsql as 'declare v other.u; begin return 1; end';
+			create view priv.calls as select priv.tenant();`
 		pgtest.Exec(t, dsn, schema+"create function lends() returns int language sql security definer as 'select f3()'")
 		session := func(steps ...string) {
 			t.Helper()
@@ -82,6 +135,14 @@ func TestNoRoleGetsAnothersRightToASchema(t *testing.T) {
 		}
 		session("Query set role outsider", "Query select lends() from txid_current()")
 		session("Query set role outsider", "Query select f3() from txid_current()")
+		for _, call := range []string{"as_outsider()", "nested()", "by_clause()", "by_body('outsider')", "by_callee()", "set_config('role', 'outsider', true), f3()"} {
+			session("Query select f3() from txid_current()")
+			session("Query select " + call + " from txid_current()")
+		}
+		session("Query select twin(1) from txid_current()")
+		session("Query set role outsider", "Query select twin(1) from txid_current()")
+		session("Query select f3() from txid_current()")
+		session("Query set default_transaction_isolation = 'repeatable read'", "Run call commits() | Sync")
 
 		backend := func() string {
 			return pgtest.Exec(t, dsn, "set holdfast.pids = backend", "select pg_backend_pid() from txid_current()")[0]
@@ -89,10 +150,16 @@ func TestNoRoleGetsAnothersRightToASchema(t *testing.T) {
 		first := backend()
 		for _, role := range []string{"insider", "colleague", "insider"} {
 			session("Query begin; insert into visits default values; set local role "+role, "Query select f3()", "Query commit")
-			session("Query set role outsider", "Query select owned(), lends() from txid_current()")
+			session("Query set role outsider", "Query select owned(), lends(), as_colleague(), other.tenant() from txid_current()")
+			session("Query set role "+role, "Query select tenant() from txid_current()", "Query select become('outsider') from txid_current()")
 		}
 		if backend() != first {
 			t.Error("roles that lack no right did not share a backend")
+		}
+
+		pgtest.Exec(t, dsn, "revoke select on pg_depend from public")
+		for _, role := range []string{"insider", "colleague", "outsider"} {
+			session("Query set role "+role, "Query select f3() from txid_current()")
 		}
 	})
 }

@@ -2,8 +2,8 @@
 
 Steps: f declares a variable of a type in the schema priv, and a superuser calls it. Then a session calls it through a SECURITY DEFINER function whose owner lacks USAGE there.
 Expected: 42501, as directly.
-Today: the call succeeds. So does one of a function that has namesakes, if they declare types of one name in several schemas.
-Cause: PL/pgSQL looks a type up once for the life of a backend, and checkSchemaRights (relay/schemarights.go) asks only for the statement's own role.
+Before: the call succeeded. So did one of a function that has namesakes, if they declare types of one name in several schemas.
+Cause: PL/pgSQL looks a type up once for the life of a backend, and checkSchemaRights (relay/schemarights.go) asked only for the statement's own role.
 """
 
 from lib import case

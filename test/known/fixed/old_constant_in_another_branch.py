@@ -2,8 +2,8 @@
 
 Steps: others take one branch of a function, and a session the other. bytea_output is changed by a reload. The session sees the new value, and takes the first branch.
 Expected: it gets the new form, as directly.
-Today: for about 0.1 s it gets the old one.
-Cause: only a session's first run of a statement has the backend look for a reload (heedReload in relay/reload.go).
+Before: for about 0.1 s it got the old one.
+Cause: only a session's first run of a statement had the backend look for a reload (heedReload in relay/reload.go).
 """
 
 from lib import case, value

@@ -1,0 +1,88 @@
+package effects
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// Most code gives the same answers whatever the settings under which it was planned. This file finds the rest: see FoldsSetting.
+
+// plainTypes are read and written alike under all settings, but for the constants that readBySetting matches.
+var plainTypes = setOf(`bool int2 int4 int8 numeric oid text varchar bpchar name uuid json jsonb regclass regtype regconfig
+	date time timetz timestamp timestamptz interval`)
+
+// readBySetting matches what may be a date, a time, an interval of several fields, money, XML or an array with a NULL.
+var readBySetting = regexp.MustCompile(`(?is)\d\D+\d|\d{6}|\p{Sc}\d|<.*>|\{.*null|` + hole)
+
+// floatOperators make a float of integers.
+var floatOperators = setOf("^ |/ ||/")
+
+// isFolded reports whether the planner may compute an expression.
+func isFolded(node *pg.Node) bool {
+	switch n := node.GetNode().(type) {
+	case nil, *pg.Node_AConst:
+		return true
+	case *pg.Node_TypeCast:
+		return isFolded(n.TypeCast.Arg)
+	case *pg.Node_NamedArgExpr:
+		return isFolded(n.NamedArgExpr.Arg)
+	case *pg.Node_CollateClause:
+		return isFolded(n.CollateClause.Arg)
+	case *pg.Node_AIndirection:
+		return isFolded(n.AIndirection.Arg)
+	case *pg.Node_AExpr:
+		return isFolded(n.AExpr.Lexpr) && isFolded(n.AExpr.Rexpr)
+	case *pg.Node_AArrayExpr:
+		return allFolded(n.AArrayExpr.Elements)
+	case *pg.Node_MinMaxExpr:
+		return allFolded(n.MinMaxExpr.Args)
+	case *pg.Node_CoalesceExpr:
+		return isFolded(n.CoalesceExpr.Args[0])
+	case *pg.Node_CaseExpr:
+		return isFolded(n.CaseExpr.Arg) && isFolded(n.CaseExpr.Args[0].GetCaseWhen().GetExpr())
+	}
+	return false
+}
+
+func allFolded(nodes []*pg.Node) bool {
+	return !slices.ContainsFunc(nodes, func(n *pg.Node) bool { return !isFolded(n) })
+}
+
+// foldsSetting takes a part of a function's body. It does not follow what becomes of a folded value, which any assignment may turn into text.
+func (w *walker) foldsSetting(node any) bool {
+	switch n := node.(type) {
+	case *pg.TypeCast:
+		_, name := w.qualified(n.TypeName.GetNames())
+		return !plainTypes[name] && isFolded(n.Arg) && !n.Arg.GetAConst().GetIsnull()
+	case *pg.A_Expr:
+		_, name := w.qualified(n.Name)
+		return floatOperators[name] && isFolded(n.Lexpr) && isFolded(n.Rexpr) ||
+			name == "=" && (n.Lexpr.GetAConst().GetIsnull() || n.Rexpr.GetAConst().GetIsnull()) // transform_null_equals
+	case *pg.FuncCall:
+		_, name := w.qualified(n.Funcname)
+		if argumentsMatter[name] != 0 || strings.HasPrefix(name, "pg_") {
+			return false
+		}
+		all := allFolded(n.Args)
+		return all && (len(n.Args) > 0 || name == "pi") || slices.ContainsFunc(w.find(name).functions, func(f object) bool {
+			rest := w.catalog.unit(f.Node).node(f.Node.at(functionRest))
+			return rest != nil && (rest.Flags&immutable != 0 && all || rest.Flags&inlinable != 0 && slices.ContainsFunc(n.Args, isFolded))
+		})
+	}
+	return false
+}
+
+// isFolded is the same for a part of a view, a default or the like.
+func (n treeNode) isFolded() bool {
+	return n.tag == "CONST" || (n.tag == "FUNCEXPR" || n.tag == "OPEXPR" || n.tag == "COERCEVIAIO") && n.call == 0 && len(n.args) > 0 &&
+		!slices.ContainsFunc(n.args, func(arg treeNode) bool { return !arg.isFolded() })
+}
+
+func (r *treeReader) noteFolding(n treeNode) {
+	if n.isFolded() && (n.tag == "COERCEVIAIO" || n.tag == "FUNCEXPR" && r.functionName(n.function) == "quote_ident") {
+		r.loader.node(r.node).Traits |= FoldsSetting
+	}
+}
