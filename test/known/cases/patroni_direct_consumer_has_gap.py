@@ -1,0 +1,52 @@
+"""Under Patroni, a consumer that connects directly gets every commit after a failover, or an error, even if the agent is late.
+
+Steps: give Patroni a permanent slot. Stall replication, commit a large block, and note the position that a consumer would then store.
+Freeze the standbys' agents, and kill the primary. Commit a row directly on the new one, and more log than was lost. Resume there at the stored position.
+Expected: the stream has the row, or the slot does not exist.
+Today: the new primary passes over the row.
+Cause: Patroni opens the new primary to consumers, and only its agent drops the slot.
+"""
+
+import signal
+import subprocess
+
+from lib import Patroni, ask, case, need, need_patroni, send_signal, value, within
+
+BULK = "INSERT INTO t SELECT repeat('x', 500) FROM generate_series(1, {})"
+SLOT = "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'feed'"
+
+
+def steps(db):
+    cluster = Patroni(db, parameters={"wal_level": "logical"}, slots={"feed": {"database": "postgres", "plugin": "test_decoding"}})
+    old, = cluster.having("primary")
+    session = cluster.connect(old)
+    session.execute("CREATE TABLE t (v text)")
+
+    def copied():
+        return [cluster.once(SLOT, name) for name in cluster.having("replica")] == [1, 1] and cluster.having("sync")
+
+    need(within(30, copied), "Patroni did not copy the slot")
+    senders = value(session, "SELECT array_agg(pid) FROM pg_stat_replication")
+    db.cleanup.callback(send_signal, signal.SIGCONT, senders)
+    db.freeze(senders)
+    session.execute(f"SET synchronous_commit = local; {BULK.format(2000)}")
+    stored = value(session, "SELECT max(lsn) FROM pg_logical_slot_peek_changes('feed', null, null)")
+    db.freeze([agent.pid for name, agent in cluster.agents.items() if name != old])
+    send_signal(signal.SIGKILL, senders)
+    db.pg("pg_ctl", "stop", "-D", old, "-m", "immediate", programs=db.programs, check=False)
+    need(within(40, lambda: set(cluster.having("primary")) - {old}), "Patroni promoted nobody")
+
+    new, = cluster.having("primary")
+    need(within(20, lambda: cluster.once("SELECT pg_is_in_recovery()", new) is False), "the promotion did not end")
+    session = cluster.connect(new)
+    for sql in "INSERT INTO t VALUES ('row')", BULK.format(8000), "INSERT INTO t VALUES ('end')":
+        session.execute(sql)
+    host, port = cluster.address(new, 0).split(":")
+    consumer = subprocess.run([db.programs / "pg_recvlogical", "-d", f"host={host} port={port} user=postgres password=secret dbname=postgres", "-S", "feed",
+                               "--start", "-n", "-I", stored, "-E", ask(session, "SELECT pg_current_wal_lsn()"), "-f", "-"], capture_output=True, text=True)
+    if "does not exist" not in consumer.stderr:
+        need("'end'" in consumer.stdout, f"the consumer failed: {consumer.stderr}")
+        assert "'row'" in consumer.stdout, "the stream lacks a row that the new primary has committed"
+
+
+case(steps, before=need_patroni, programs="PG_BIN_OLD")
