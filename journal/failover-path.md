@@ -41,7 +41,7 @@ A large catalog that has just had an invalidation is not taken, since its pass w
 A listener goes on only if nothing was notified before its hub listened again. The fleet waited for that proof, which has a barrier and a scan of its own: 47 to 98 ms with no replay at all.
 Now the frontier that says the hub is listening bounds the scan, and the proof runs beside other work.
 
-One crash in three under overload held the fleet for 1.2 s. A hub whose own request was under way at the crash was doomed but never closed, so it never listened again.
+One crash in three under overload held the fleet for 1.2 s. [A hub waited for a session that never closed](bugs/busy-hub-never-listens-again.md).
 
 ## Slow and late replays
 

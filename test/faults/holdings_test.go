@@ -68,6 +68,7 @@ func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
 		holdingsStep{"unless it had the lock on the standby", (*holdingsRig).heldOnStandby},
 		holdingsStep{"a listener that has missed a notification ends", (*holdingsRig).missedNotification},
 		holdingsStep{"or gets it from the log", (*holdingsRig).copiedNotifications},
+		holdingsStep{"one whose hub is listening again goes on", (*holdingsRig).relisteningHub},
 		holdingsStep{"one that waits for its notifications goes on", (*holdingsRig).busyListener},
 	)
 }
@@ -420,6 +421,18 @@ func (r *holdingsRig) tenCrashes(t *testing.T) {
 	}
 	wantRow(t, holder, "select pg_advisory_unlock(60)", "t")
 	testkit.Must(t, testkit.Receive(t, granted))
+}
+
+// A dying primary's backends end one by one, so a hub can lose a second one.
+func (r *holdingsRig) relisteningHub(t *testing.T) {
+	listener := r.listener(t, 0, "again")
+	release := r.tap.Hold(`LISTEN "again"`)
+	pgtest.Exec(t, r.PrimaryNode(t).DSN, "select pg_terminate_backend(pid, 10000) from pg_stat_activity where usename = user and datname = current_database() and pid <> pg_backend_pid()")
+	pgtest.Exec(t, r.DSN(0), "insert into log values ('meanwhile')", "insert into log values ('meanwhile')") // the hub goes first
+	r.KillPrimary(t)
+	release()
+	pgtest.Exec(t, r.DSN(1), "notify again, 'after'")
+	wantNotification(t, listener, "after")
 }
 
 // The crash cuts into the round trip with which a listener's request ends.
