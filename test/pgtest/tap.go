@@ -62,6 +62,7 @@ type link struct {
 
 	// These are guarded by the tap's mutex.
 	loggedIn  bool
+	warming   bool // its last request only plans
 	texts     texts
 	cut       *Cut
 	stopped   Direction
@@ -268,10 +269,23 @@ func (t *Tap) pump(l *link, direction Direction, from, to net.Conn) {
 	}
 }
 
+// onlyPlans reports whether the requests are those with which a proxy warms the successor. They hold clients'
+// texts, and so their tags, but belong to no session. One that executed such a text would count like any other.
+func onlyPlans(requests []byte) bool {
+	const limit, executeAndSync, rollback = "lock_timeout\x00\x00\x00\x041000", "E\x00\x00\x00\x09\x00\x00\x00\x00\x00S", "S\x00\x00\x00\x04Q\x00\x00\x00\x0dROLLBACK\x00"
+	return bytes.Contains(requests, []byte(limit)) && bytes.HasSuffix(requests, []byte(rollback)) && !bytes.Contains(requests, []byte(executeAndSync))
+}
+
 // admit returns how many bytes of the messages may pass.
 func (t *Tap) admit(l *link, direction Direction, messages []byte) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if direction == ToServer && len(messages) > 0 {
+		l.warming = onlyPlans(messages)
+	}
+	if l.warming && l.stopped == "" {
+		return len(messages)
+	}
 	if direction == ToServer && t.tagged != nil {
 		if cut := t.tagged[string(tagPattern.Find(messages))]; cut != nil {
 			cut.carriers[l] = true
