@@ -106,3 +106,12 @@ Each of these failed while 32 cores had a load of over 100, and passed in a late
 | `TestWorkersAreKilledUnderLoad`, and the drill's `keeper` faults | XX000 | [An innocent request is blamed](bugs/innocent-request-is-blamed.md) |
 
 `TestAdvisoryLocksAcrossAFailover` failed once on an otherwise idle machine. It [did not force its race](direct-connections.md#what-we-got-wrong), and now does.
+
+## Lock holders on starved cores
+
+With four clusters on three shared cores, `TestHoldersAndListenersWithTheDefaults` failed in two ways. Neither is fixed.
+
+| Step | What happened | What is known |
+|---|---|---|
+| Holders in transactions, on 15 and 18 | 08006 | The logs of that moment were not kept. It passed seven times with fewer clusters, which does not show the cause |
+| Ten crashes, on 15 | The waiter got 08007 | Probably its one request had used up its 9.5 s over the slow failovers |
