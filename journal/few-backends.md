@@ -78,3 +78,4 @@ Counting the reserve as demand gained nothing. Holding back logins for bursts sl
 
 - Over a real network the limit does not bind, since most backends wait for their clients. Stalls still grow the primary's pool to several times its average use, at the reserve's expense.
 - Where proxy, clients and servers share their cores, one user's flood of CPU-bound writes takes another's p99 from 3-20 ms to over 250, as it did before. It was not measured on separate cores.
+- The independent checker's 350 clients, on three cores with everything else, got 15,000 to 25,000 refusals in 30 s. Without early refusal they got none, and all were served within 10 s. Some of them pause, so they look like an open loop. In one run each, acknowledged writes were 9,686 as built, 14,034 without limits, 10,954 without early refusal, and 11,579 on 9538a46. In one starved run five writes that had been sent just before a hang-up did not take effect, probably by such refusals.

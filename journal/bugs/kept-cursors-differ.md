@@ -13,3 +13,5 @@ Cases: `kept_cursor_rounds_floats`, `kept_cursor_after_a_type_changes`, `kept_cu
 | A rollback closed a cursor named `c` | Its name was found within `SELECT` | Only whole words count |
 
 **Test.** The cases, and `TestHoldersAndListenersWithTheDefaults`.
+
+**Left.** A kept cursor ignores a reload that changes `bytea_output`. It has no case.

@@ -11,4 +11,3 @@ Status: open
 **Test.** `database_limit_starves_its_last_client`.
 
 **Open.** A proxy listens on a backend of its own, as a listener's role. A role whose clients all need a backend at once then lacks one (`listener_at_its_roles_limit`). No fix has been tried: a proxy has no role of its own to listen as.
-A lock holder in a full database is ended by a crash (`lock_holder_at_its_databases_limit`), probably because the agent's connection that keeps its lock has its place. No fix has been tried for that either.

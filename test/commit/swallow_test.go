@@ -85,8 +85,8 @@ func TestALevelRaisedByAReloadIsNotReplayed(t *testing.T) {
 		reader.Exec(t, "select count(*) from ledger")
 		writer.Exec(t, "insert into ledger values ('raised')")
 		r.KillPrimary(t)
-		for _, client := range clients {
-			if replies, err := client.Do("Query select 1; commit"); err != nil || replies.Failure() != notReplayed {
+		for client, next := range map[*pgtest.Client]string{reader: "Query select 1; commit", writer: "Query commit"} {
+			if replies, err := client.Do(next); err != nil || replies.Failure() != notReplayed {
 				t.Errorf("its next request got %v\n%s", err, replies)
 			}
 		}

@@ -48,9 +48,11 @@ const (
 
 // The function behind the last column lasts as long as its connection, whose commits
 // wait for nobody. Where pageinspect is missing, which the audit reports, it shows no page.
-// The message tells listeners' claims that this commit is no direct connection's.
+// The message tells listeners' claims that this commit is no direct connection's. Any owner but
+// the bootstrap superuser would get a row in pg_shdepend, which bars the replay of a write that read the catalog.
 const (
 	declarePages = `set synchronous_commit = off; set local session_replication_role = replica; ` + flushQuery + `;
+select set_config('role', rolname, true) from pg_authid where oid = 10 and rolsuper;
 create function pg_temp.raw_page(text, int8) returns bytea strict language `
 	realPages = `c as '$libdir/pageinspect', 'get_raw_page_1_9'`
 	noPages   = `sql as 'select null::bytea'`
