@@ -69,7 +69,6 @@ type services interface {
 	server.Database
 	server.Auditor
 	server.Triggered
-	server.Checker
 	server.Tallier
 	server.CommitLister
 	server.Reserver

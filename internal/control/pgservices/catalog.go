@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/effects"
-	"holdfast/internal/probe"
 )
 
 // DROP DATABASE, a rename and the use of a database as a template wait five
@@ -48,24 +47,6 @@ func (s *Services) CatalogInvalidated(ctx context.Context, database string) (inv
 		return err
 	})
 	return invalidated, err
-}
-
-// CheckSchema implements server.Checker.
-func (s *Services) CheckSchema(ctx context.Context, database string) (changed bool, err error) {
-	const name = "holdfast_check"
-	err = s.inDatabase(ctx, database, func(watcher *pgx.Conn) error {
-		conn := watcher.PgConn()
-		if data := conn.CustomData(); data[name] == nil {
-			if _, err := conn.Prepare(ctx, name, probe.SchemaCheck, nil); err != nil {
-				return err
-			}
-			data[name] = true
-		}
-		result := conn.ExecPrepared(ctx, name, nil, nil, nil).Read()
-		changed = len(result.Rows) != 1 || string(result.Rows[0][0]) != "f"
-		return result.Err
-	})
-	return changed, err
 }
 
 // ReadCatalog implements server.Database. A first reading of the whole can

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +66,6 @@ type watch struct {
 	unseen        bool       // since the last of any kind
 	invalidations uint64     // counts the polls that found it so
 	early         []string   // the names that were read before the store was whole
-	polledAt      time.Time
 	passedAt      time.Time
 	passTook      time.Duration
 
@@ -188,10 +186,7 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 	w.work.Lock()
 	defer w.work.Unlock()
 	store := w.store.Load()
-	if all || len(names) > 0 || !w.stillAsPolled(doubted) {
-		err = w.poll()
-	}
-	if err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog && (!named || !w.migrating())) {
+	if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog && (!named || !w.migrating())) {
 		err, names = w.read(store, effects.Changes{All: true}), nil
 	}
 	// Only a full pass vouches for every name. A quick one misses what has left no new row.
@@ -202,26 +197,6 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 		err = w.read(store, effects.Changes{Names: names})
 	}
 	return reply, err
-}
-
-// Checker is a Database that can make the proxies' schema check, at a small part of the cost of a poll.
-type Checker interface {
-	// CheckSchema reports whether any relation, function or operator may have changed since the last call.
-	CheckSchema(ctx context.Context, database string) (bool, error)
-}
-
-// stillAsPolled reports whether a poll that has just been made will do for looks that follow such checks. One ANALYZE
-// or temporary object sets off that of every backend in the fleet, each at its own time. The caller holds work, and polls if not.
-func (w *watch) stillAsPolled(doubted []string) bool {
-	db, able := w.term.db.(Checker)
-	if !able || time.Since(w.polledAt) > pollInterval/2 || !w.store.Load().Whole() ||
-		slices.ContainsFunc(doubted, func(name string) bool { return strings.HasPrefix(name, "pg_") }) { // which stands for more than a check sees
-		return false
-	}
-	ctx, cancel := context.WithTimeout(w.term.ctx, control.SlowQueryTimeout)
-	defer cancel()
-	changed, err := db.CheckSchema(ctx, w.database)
-	return err == nil && !changed
 }
 
 // migrating reports whether DDL is under way, or has just been. More is then likely to outdate a full pass at once.
@@ -235,7 +210,6 @@ func (w *watch) migrating() bool {
 func (w *watch) poll() error {
 	ctx, cancel := context.WithTimeout(w.term.ctx, control.SlowQueryTimeout)
 	defer cancel()
-	w.polledAt = time.Now()
 	invalidated, err := w.term.db.CatalogInvalidated(ctx, w.database)
 	if invalidated || err != nil {
 		w.invalidated, w.unseen, w.invalidations = true, true, w.invalidations+1
