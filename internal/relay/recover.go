@@ -32,16 +32,6 @@ func (b *Backend) lose(cause *wire.Error) {
 	}
 }
 
-// noteBreak follows a connection's end for which the server gave no reason.
-func (b *Backend) noteBreak() {
-	if b.State >= pool.Closing || b.queue.len() == 0 || b.warned {
-		return
-	}
-	if s := b.served(); s != nil && s.w != nil && s.w.executed && s.w.began != 0 && !s.w.journal.Verifying() && !s.onlyAwaitsLock() {
-		s.w.basis.Broke(s.w.began, b.id.Node)
-	}
-}
-
 // served returns the session that the backend is working or waiting for, if any.
 func (b *Backend) served() *Session {
 	switch {
@@ -245,6 +235,7 @@ func (s *Session) decide(killed *wire.Error) {
 		return
 	}
 	c.GiveUp()
+	w.basis.Blame(s.r.agentLostAt)
 	lost, cause := s.lostState(), w.basis.Refusal(w.asRun())
 	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(), StateLost: lost != nil || killed != nil, Barred: cause != "", Attempts: w.attempts})
 	s.abandon()

@@ -46,6 +46,7 @@ type Voter struct {
 	link       Link
 	dialing    bool
 	redial     time.Duration
+	lostAt     time.Duration // when its last connection ended
 	in         []byte
 	unanswered int
 	heard      time.Duration // or when it was asked, if it owed nothing then
@@ -230,5 +231,8 @@ func (v *Voter) Drained() {}
 
 // Closed says that the connection has ended, or could not be made.
 func (v *Voter) Closed() {
+	if v.link != nil {
+		v.lostAt = v.r.world.Now()
+	}
 	v.link, v.dialing, v.in, v.unanswered, v.redial = nil, false, nil, 0, v.r.world.Now()+voterRedial
 }

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"cmp"
-	"time"
 
 	"holdfast/internal/effects"
 )
@@ -28,9 +27,8 @@ type Basis struct {
 	fetchesInParts bool // its client has asked for some rows, other than for just the first
 	portalsLost    bool // a replay has not kept the snapshots of its portals
 
-	brokenRequest time.Duration // the start of the last under which a connection broke
-	brokenNode    string
-	barred        Cause // for good
+	breaks [2]Break // the last two
+	barred Cause    // for good
 }
 
 // Environment is the state of a database, apart from its rows.
@@ -74,14 +72,6 @@ func (b *Basis) Refusal(r Run) Cause { return cmp.Or(b.Bar(r), b.LockRefusal()) 
 
 // OutOfMemory notes that the proxy had no room for a reply.
 func (b *Basis) OutOfMemory() { b.barred = NoMemory }
-
-// Broke notes that a server ended without a word while the client waited for a request.
-func (b *Basis) Broke(request time.Duration, node string) {
-	if b.brokenRequest == request && b.brokenNode != node {
-		b.barred = cmp.Or(b.barred, CrashesServers)
-	}
-	b.brokenRequest, b.brokenNode = request, node
-}
 
 // Sent notes a statement that is more than a read.
 func (b *Basis) Sent(st *effects.Statement, now Environment) {

@@ -7,6 +7,6 @@ Cases: `crashing_statement_replayed`
 
 **Cause.** A request was tried four times, whatever became of the servers.
 
-**Fix.** One whose connection has broken without warning on two nodes gets 40001. So does an innocent one that meets two such deaths in a row.
+**Fix.** One whose connection has broken without warning on two nodes gets 40001. So does an innocent one that meets two such deaths in a row, [unless the hosts were lost together](read-blamed-for-lost-hosts.md).
 
 **Test.** `TestARequestThatCrashesItsServersIsNotTriedOnAThird` in `internal/relay`.
