@@ -146,7 +146,10 @@ func (s *server) listen() error {
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(s.ctx, func() { listener.Close() })
+	s.group.Go(func() error { // Accept can return before the port is free
+		<-s.ctx.Done()
+		return listener.Close()
+	})
 	slog.Info("listening", "address", listener.Addr(), "position", s.position(s.store.Log.End()))
 	for {
 		conn, err := listener.Accept()
