@@ -78,9 +78,17 @@ func (w *Warden) Later(d time.Duration) {
 }
 
 func TestAVerifierIsRevealedOnlyForItsClient(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { checkReveal(t, 0) })
+	t.Run("after a second lookup", func(t *testing.T) { checkReveal(t, roleLife) })
+}
+
+// checkReveal has each of the warden's steps in the login take that long.
+func checkReveal(t *testing.T, delay time.Duration) {
 	for _, stored := range []string{NewVerifier("pw"), md5Hash("pw", "alice")} {
 		w := NewTestWarden(t, "a", nil)
+		w.now = func() time.Time { return <-time.After(delay) }
 		client, asked, err := w.LogIn(t, Config{}, stored, nil, Password("pw"))
+		w.now = time.Now
 		if err != nil || len(asked) != 1 {
 			t.Fatal(err, asked)
 		}
@@ -88,7 +96,7 @@ func TestAVerifierIsRevealedOnlyForItsClient(t *testing.T) {
 		answer := func(pass string) control.Proof {
 			return control.Proof{Pass: pass, Answer: asked[0].Answer, Transcript: asked[0].Transcript}
 		}
-		for _, p := range []control.Proof{answer(role.Pass), client.Credentials.Proof(role.Pass)} {
+		for _, p := range []control.Proof{answer(asked[0].Pass), client.Credentials.Proof(role.Pass)} {
 			if verifier, err := w.Reveal(p); verifier != stored {
 				t.Errorf("the client's own proof gives %q, %v", verifier, err)
 			}
