@@ -48,7 +48,7 @@ no defaults, then some, then none, leaves no row to tell by, and needed a check 
 - A transcript compared `EXPLAIN ANALYZE`, which on PostgreSQL 18 shows buffers, and so what the backend had cached.
 - The cut tests wanted a ParameterStatus whose value the cut had taken. They now want the 08006 that follows it.
 - The demo offers the load that a whole machine can take, and two ran beside two drills. Each now runs alone.
-- The kit's ports, 23000 to 32000, assume Linux's usual range for outgoing connections. On a machine whose range
+- The kit's ports, 19000 to 32000, assume Linux's usual range for outgoing connections. On a machine whose range
   overlaps, set `net.ipv4.ip_local_reserved_ports`.
 
 ## Seen and left

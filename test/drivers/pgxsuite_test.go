@@ -105,8 +105,20 @@ func keywords(t *testing.T, dsn string) string {
 	return fmt.Sprintf("host=%s port=%d user=%s password=%s dbname=%s", c.Host, c.Port, c.User, c.Password, c.Database)
 }
 
+// buildPgxSuite returns each package's test program. Some of the tests set timers of half a second, so no compiler may run beside them.
+func buildPgxSuite(t *testing.T, tests map[string][]string) map[string]string {
+	programs := map[string]string{}
+	for dir := range tests {
+		programs[dir] = filepath.Join(t.TempDir(), packageName(dir)+".test")
+		if output, err := testkit.Command(t, "go", "test", "-C", dir, "-c", "-o", programs[dir]).CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+	}
+	return programs
+}
+
 // runPgxSuite runs the packages side by side, as "go test ./..." would.
-func runPgxSuite(t *testing.T, tests map[string][]string, dsn string, omit ...string) map[string]outcome {
+func runPgxSuite(t *testing.T, programs map[string]string, tests map[string][]string, dsn string, omit ...string) map[string]outcome {
 	pgtest.Exec(t, dsn, pgxSetup...)
 	env := append(os.Environ(), "PGX_TEST_DATABASE="+keywords(t, dsn), "PGX_TEST_TCP_CONN_STRING="+keywords(t, dsn),
 		"PGX_TEST_SCRAM_PASSWORD_CONN_STRING="+keywords(t, pgtest.As(t, dsn, "pgx_scram")))
@@ -114,8 +126,8 @@ func runPgxSuite(t *testing.T, tests map[string][]string, dsn string, omit ...st
 	reports := map[string]*bytes.Buffer{}
 	for dir, names := range tests {
 		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(omit, packageName(dir)+"."+name) })
-		cmd := testkit.Command(t, "go", "test", "-json", "-count=1", "-parallel=4", "-timeout=8m",
-			"-run=^("+strings.Join(names, "|")+")$")
+		cmd := testkit.Command(t, "go", "tool", "test2json", programs[dir], "-test.v=test2json", "-test.parallel=4", "-test.timeout=8m",
+			"-test.run=^("+strings.Join(names, "|")+")$")
 		reports[dir] = &bytes.Buffer{}
 		cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = dir, env, reports[dir], os.Stderr
 		running.Go(func() { _ = cmd.Run() }) // a failing test is an outcome
@@ -166,8 +178,12 @@ func TestPgxSuiteAgreesWithADirectRun(t *testing.T) {
 	root, err := testkit.Command(t, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/jackc/pgx/v5").Output()
 	testkit.Must(t, err)
 	tests := databaseTests(t, strings.TrimSpace(string(root)))
+	programs := buildPgxSuite(t, tests)
+	var turn sync.Mutex // the versions would share a disk
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		direct := runPgxSuite(t, tests, testkit.StartPostgres(t, version).DSN)
+		turn.Lock()
+		defer turn.Unlock()
+		direct := runPgxSuite(t, programs, tests, testkit.StartPostgres(t, version).DSN)
 		counts := map[string]int{}
 		for name, o := range direct {
 			if counts["directly "+o.action]++; o.action != "pass" {
@@ -178,7 +194,7 @@ func TestPgxSuiteAgreesWithADirectRun(t *testing.T) {
 			t.Fatalf("the direct run is no yardstick: %v", counts)
 		}
 		cluster := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1})
-		proxied := runPgxSuite(t, tests, cluster.DSN(0), tooLong...)
+		proxied := runPgxSuite(t, programs, tests, cluster.DSN(0), tooLong...)
 		for _, name := range slices.Sorted(maps.Keys(direct)) {
 			got := proxied[name]
 			counts["through the proxy "+cmp.Or(got.action, "not run")]++

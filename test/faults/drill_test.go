@@ -42,6 +42,11 @@ func runDrill(t *testing.T, version int, args ...string) *report.Report {
 		cluster = args[at+1]
 	}
 	args = slices.Concat([]string{"drill", "--dir", cluster, "--json", result}, engineFlags(t, version), args)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("--- the causes of clients' errors\n%s", loggedFailures(t, cluster))
+		}
+	})
 	output, err := testkit.Command(t, testkit.Binary(t), args...).CombinedOutput()
 	t.Logf("holdfast %s\n%s", strings.Join(args, " "), output)
 	if err != nil {
@@ -58,6 +63,23 @@ func runDrill(t *testing.T, version int, args ...string) *report.Report {
 		t.Errorf("%d sessions were dropped by a proxy that stayed up", r.Dropped)
 	}
 	return r
+}
+
+// loggedFailures returns the lines in which a cluster's proxies say why a client got an error.
+func loggedFailures(t *testing.T, cluster string) string {
+	logs, err := filepath.Glob(filepath.Join(cluster, "logs", "*"))
+	testkit.Must(t, err)
+	var found strings.Builder
+	for _, path := range logs {
+		text, err := os.ReadFile(path)
+		testkit.Must(t, err)
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, "sqlstate=") {
+				fmt.Fprintf(&found, "%s: %s", filepath.Base(path), line)
+			}
+		}
+	}
+	return found.String()
 }
 
 const slowPrimary = "slow-primary-disk,slow-replication"

@@ -1,5 +1,5 @@
 // Package known shows bugs on whole clusters: in cases those that are still open, and in fixed some that are not.
-// Each file states the right behaviour. scripts/cases runs them, and scripts/test does not.
+// Each file states the right behaviour. scripts/test runs them last, and scripts/cases by themselves.
 package known
 
 import (
@@ -76,6 +76,9 @@ func play(t *testing.T, folder string, judge func(t *testing.T, status int, outp
 	}
 }
 
+// verdict returns the line in which a case sums up.
+func verdict(output string) string { return output[strings.LastIndex(output, "\n")+1:] }
+
 // Some cases depend on a race, so a pass is reported and proves no fix. Nor does one missed verdict fail
 // the test, but more than a fifth do: the cases, or what they need, are then broken.
 func TestCasesThatAreOpenFail(t *testing.T) {
@@ -89,11 +92,11 @@ func TestCasesThatAreOpenFail(t *testing.T) {
 	play(t, "cases", func(t *testing.T, status int, output string) {
 		switch counts[status].Add(1); status {
 		case showed:
-			t.Logf("expected failure: %s", output[strings.LastIndex(output, "\n")+1:])
+			t.Logf("expected failure: %s", verdict(output))
 		case passed:
-			t.Log("UNEXPECTED PASS")
+			t.Log("UNEXPECTED PASS of", t.Name())
 		default:
-			t.Logf("NO VERDICT:\n%s", output)
+			t.Logf("NO VERDICT from %s:\n%s", t.Name(), output)
 		}
 	})
 }
@@ -101,7 +104,7 @@ func TestCasesThatAreOpenFail(t *testing.T) {
 func TestCasesThatAreFixedPass(t *testing.T) {
 	play(t, "fixed", func(t *testing.T, status int, output string) {
 		if status != passed {
-			t.Errorf("status %d:\n%s", status, output)
+			t.Errorf("status %d: %s\n%s", status, verdict(output), output)
 		}
 	})
 }
