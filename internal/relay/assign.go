@@ -28,7 +28,7 @@ func (s *Session) assignLocally() bool {
 	c := &w.script
 	stmts := c.query.Statements
 	if !stmts[0].Assigns || c.next > 0 || c.sets != nil || w.block || w.started || w.recovered || s.backend != nil || s.doom != nil ||
-		s.settings.Len()+len(stmts) > s.r.cfg.MaxSettings {
+		s.settings.Len()+len(stmts) > s.r.cfg.MaxSettings || s.hasOverlongName(stmts, nil) {
 		return false
 	}
 	list := c.analyzer.Assignments(c.query, c.text(), s.told.Lexing)

@@ -43,6 +43,10 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.route()
 		return false
 	}
+	if s.hasOverlongName(stmts, bind) {
+		s.refuse(errLimit("the length of a setting's name in bytes", longestSettingName))
+		return false
+	}
 	if !s.primaryShowsBlockEnough() || !s.settlesDoubts(stmts, bind) {
 		return false
 	}

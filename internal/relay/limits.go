@@ -43,6 +43,26 @@ func (r *Relay) errOversized() *wire.Error {
 	return errLimit("the size of the message in bytes", r.cfg.MaxMessage)
 }
 
+// longestSettingName bounds what outlives a session: backends, databases and the relay remember the names that it has used.
+const longestSettingName = 1024
+
+func (s *Session) hasOverlongName(stmts []effects.Statement, bind []byte) bool {
+	overlong := func(setting effects.Setting) bool {
+		length := len(setting.Name) + len(setting.Prefix)
+		if setting.Param > 0 && len(bind) > 0 {
+			value, _ := boundValue(bind, setting.Param)
+			length += len(value)
+		}
+		return length > longestSettingName
+	}
+	for i := range stmts {
+		if slices.ContainsFunc(stmts[i].Gets, overlong) || slices.ContainsFunc(stmts[i].Sets, overlong) {
+			return true
+		}
+	}
+	return false
+}
+
 // roomForSettings refuses statements that could take the session past its limit.
 func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
 	limit, most := s.r.cfg.MaxSettings, s.settings.Len()+s.w.delta.Len()

@@ -175,14 +175,14 @@ func (s *Session) shed() {
 func (s *Session) weight() int {
 	const fixed, entry = 8 << 10, 96
 	n := fixed + s.client.Buffered() + s.statements.Size() + len(s.sequences)*entry
-	for _, value := range s.settings.All() {
-		n += entry + len(value)
+	for name, value := range s.settings.All() {
+		n += entry + len(name) + len(value)
 	}
 	if l := s.listening; l != nil {
 		n += len(l.queue) + 4*entry*len(l.channels)
 	}
 	if w := s.w; w != nil {
-		n += max(w.journal.Size(), w.reserved) + w.out.Size() + entry*(2*len(w.portals.named)+w.delta.Len()+w.pending)
+		n += max(w.journal.Size(), w.reserved) + w.out.Size() + w.portals.size() + entry*(w.delta.Len()+w.pending)
 	}
 	return n
 }

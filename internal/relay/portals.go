@@ -57,6 +57,18 @@ func (ps *portals) remove(name []byte) {
 	}
 }
 
+// size is the memory that the named ones hold. A statement may be closed or replaced, and live on in a portal.
+func (ps *portals) size() (n int) {
+	const fixed = 192
+	counted := map[*session.Statement]bool{}
+	for _, p := range ps.named {
+		if n += fixed + len(p.bind) + len(p.delegated); !counted[p.st] {
+			n, counted[p.st] = n+p.st.Size(), true
+		}
+	}
+	return n
+}
+
 func (ps *portals) empty() bool { return ps.unnamed.st == nil && len(ps.named) == 0 }
 
 // local returns the portal that no backend knows, if there is one. Only the unnamed one can be.

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Statements is a session's prepared statements by name. A pipeline defines
@@ -42,9 +43,11 @@ func (s *Statements) Named() iter.Seq2[string, *Statement] { return maps.All(s.n
 
 // Put defines a statement, or with nil removes it.
 func (s *Statements) Put(name string, st *Statement) {
-	name = Truncate(name)
+	if short := Truncate(name); len(short) < len(name) {
+		name = strings.Clone(short) // or it would keep all of the name in memory
+	}
 	if before := s.Get([]byte(name)); before != st {
-		s.log, s.logged = append(s.log, Change{name, before, st}), s.logged+before.size()
+		s.log, s.logged = append(s.log, Change{name, before, st}), s.logged+before.Size()
 		s.store(name, st)
 	}
 }
@@ -62,7 +65,8 @@ func (s *Statements) Size() int { return s.size + s.logged }
 // Logged returns the part of that which Forget would free.
 func (s *Statements) Logged() int { return s.logged }
 
-func (st *Statement) size() int {
+// Size is the memory that the statement holds, if no other session shares it.
+func (st *Statement) Size() int {
 	const fixed = 256
 	if st == nil {
 		return 0
@@ -71,7 +75,7 @@ func (st *Statement) size() int {
 }
 
 func (s *Statements) store(name string, st *Statement) {
-	s.size += st.size() - s.Get([]byte(name)).size()
+	s.size += st.Size() - s.Get([]byte(name)).Size()
 	switch {
 	case name == "":
 		s.unnamed = st
@@ -92,7 +96,7 @@ func (s *Statements) Undo(mark int) {
 	for len(s.log) > mark {
 		last := len(s.log) - 1
 		s.store(s.log[last].name, s.log[last].before)
-		s.logged -= s.log[last].before.size()
+		s.logged -= s.log[last].before.Size()
 		s.log = slices.Delete(s.log, last, last+1)
 	}
 }
