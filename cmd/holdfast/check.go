@@ -96,9 +96,10 @@ func check(ctx context.Context, path string, offline bool) error {
 // proxy checks what only a proxy reads. On a database host, which need not run
 // one, a missing file is only a warning.
 func (c *checklist) proxy(f *config.File) {
-	_, clientErr := f.Proxy.TLS.Load()
-	_, backendErr := f.Proxy.BackendTLS.Load()
-	_, rulesErr := login.ReadRules(f.Proxy.HBA)
+	files := config.Contents{}
+	_, clientErr := f.Proxy.TLS.Load(files)
+	_, backendErr := f.Proxy.BackendTLS.Load(files)
+	_, rulesErr := login.ReadRules(f.Proxy.HBA, files.Read)
 	if rulesErr != nil {
 		rulesErr = fmt.Errorf("proxy.hba_file: %w", rulesErr)
 	}

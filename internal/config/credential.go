@@ -86,8 +86,10 @@ func (f *File) ForgetAgentSecrets() {
 }
 
 // Authorities reads ClientCA.
-func (t ClientTLS) Authorities() (*x509.CertPool, error) {
-	pool, err := readAuthorities(t.ClientCA)
+func (t ClientTLS) Authorities() (*x509.CertPool, error) { return t.authorities(Contents{}) }
+
+func (t ClientTLS) authorities(files Contents) (*x509.CertPool, error) {
+	pool, err := files.authorities(t.ClientCA)
 	if err != nil {
 		return nil, fmt.Errorf("proxy.tls.client_ca_file: %w", err)
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -73,18 +74,18 @@ func ReloadOnHangup(ctx context.Context, path string, logger *slog.Logger, apply
 }
 
 // Load reads the certificates. It returns nil if TLS is not configured.
-func (t ClientTLS) Load() (*tls.Config, error) {
+func (t ClientTLS) Load(files Contents) (*tls.Config, error) {
 	if t.Cert == "" {
 		return nil, nil //nolint:nilnil // a nil configuration is how crypto/tls users say "none"
 	}
-	pair, err := tls.LoadX509KeyPair(t.Cert, t.Key)
+	pair, err := files.keyPair(t.Cert, t.Key)
 	if err != nil {
 		return nil, fmt.Errorf("proxy.tls: %w", err)
 	}
 	cfg := &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
 	if t.ClientCA != "" {
 		cfg.ClientAuth = tls.VerifyClientCertIfGiven
-		if cfg.ClientCAs, err = t.Authorities(); err != nil {
+		if cfg.ClientCAs, err = t.authorities(files); err != nil {
 			return nil, err
 		}
 	}
@@ -93,13 +94,13 @@ func (t ClientTLS) Load() (*tls.Config, error) {
 
 // Load reads the authorities. It returns nil unless the mode is "require" or
 // "verify-full". The caller sets ServerName for each server.
-func (t BackendTLS) Load() (cfg *tls.Config, err error) {
+func (t BackendTLS) Load(files Contents) (cfg *tls.Config, err error) {
 	if t.Mode != "require" && t.Mode != "verify-full" {
 		return nil, nil //nolint:nilnil // as in ClientTLS.Load
 	}
 	cfg = &tls.Config{MinVersion: tls.VersionTLS12, InsecureSkipVerify: t.Mode == "require"}
 	if t.CA != "" {
-		if cfg.RootCAs, err = readAuthorities(t.CA); err != nil {
+		if cfg.RootCAs, err = files.authorities(t.CA); err != nil {
 			return nil, fmt.Errorf("proxy.backend_tls.ca_file: %w", err)
 		}
 	}
@@ -111,14 +112,23 @@ func (a Agent) PatroniAuthorities() (pool *x509.CertPool, err error) {
 	if a.PatroniCA == "" {
 		return nil, nil
 	}
-	if pool, err = readAuthorities(a.PatroniCA); err != nil {
+	if pool, err = (Contents{}).authorities(a.PatroniCA); err != nil {
 		return nil, fmt.Errorf("agent.patroni_ca_file: %w", err)
 	}
 	return pool, nil
 }
 
-func readAuthorities(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+func (c Contents) keyPair(certPath, keyPath string) (tls.Certificate, error) {
+	cert, certErr := c.Read(certPath)
+	key, keyErr := c.Read(keyPath)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
+}
+
+func (c Contents) authorities(path string) (*x509.CertPool, error) {
+	text, err := c.Read(path)
 	if err != nil {
 		return nil, err
 	}

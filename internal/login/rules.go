@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -99,11 +98,11 @@ func (rules Rules) match(who applicant, memberOf func() ([]string, error)) (*Rul
 }
 
 // ReadRules is ParseRules for a file. An empty path gives the nil rules.
-func ReadRules(path string) (Rules, error) {
+func ReadRules(path string, read func(path string) ([]byte, error)) (Rules, error) {
 	if path == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ func TestAnAgentChecksTheSignatureOfAClientsHandshake(t *testing.T) {
 	authority, path := testkit.NewAuthority(t), filepath.Join(t.TempDir(), "hba")
 	server, card := authority.Issue(t, "proxy"), authority.Issue(t, "alice")
 	testkit.Must(t, os.WriteFile(path, []byte("hostssl all all all cert"), 0o600))
-	rules, err := login.ReadRules(path)
+	rules, err := login.ReadRules(path, os.ReadFile)
 	testkit.Must(t, err)
 	for name, change := range map[string]func(*tls.Config){
 		"TLS 1.3":        func(*tls.Config) {},

@@ -50,6 +50,7 @@ type Proxy struct {
 	arriving atomic.Int64 // connections that are logging in
 	tunnels  atomic.Int64 // replication connections, of two sockets each
 	draining atomic.Bool
+	patience atomic.Int32 // of the drain
 	// interrupted ends at a SIGINT, which hurries a drain.
 	interrupted context.Context
 	// life ends when the proxy has stopped, which is after it has drained.
@@ -95,7 +96,7 @@ func New(path, version string) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := configure(f, path, version, f.Logger())
+	p, err := configure(f, before.Contents, path, version, f.Logger())
 	if err != nil {
 		return nil, err
 	}
@@ -122,17 +123,18 @@ func New(path, version string) (*Proxy, error) {
 		p.relay.Pause(database)
 	}
 	p.standing.note, p.standing.saved.AgentsKnow = worker.Arena.Settings(), p.agents.Replace(before.AgentsKnow)
+	p.patience.Store(before.Patience)
 	p.saveStanding()
 	return p, nil
 }
 
 // Check reports what New would refuse in f, and in the files that it names. It opens no socket.
 func Check(f *config.File) error {
-	_, err := configure(f, "", "", f.Logger())
+	_, err := configure(f, config.Contents{}, "", "", f.Logger())
 	return err
 }
 
-func configure(f *config.File, path, version string, log *slog.Logger) (*Proxy, error) {
+func configure(f *config.File, files config.Contents, path, version string, log *slog.Logger) (*Proxy, error) {
 	p := &Proxy{path: path, version: version, log: log, started: time.Now(), listeners: map[string]syscall.Conn{}, accepted: make(chan struct{})}
 	p.life, p.stop = context.WithCancel(context.Background())
 	p.front, p.leaveFront = context.WithCancel(p.life)
@@ -155,7 +157,7 @@ func configure(f *config.File, path, version string, log *slog.Logger) (*Proxy, 
 		return nil, err
 	}
 	p.admin = admin.New(operator{p, p.agents}, link.Name, version, f, log)
-	s, err := p.load(f)
+	s, err := p.load(f, files)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +197,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 		Question: p.answer,
 		Catalog:  func() { p.loop.Post(p.relay.AskFrontier) },
 	})
-	defer context.AfterFunc(ctx, func() { p.drain(false) })()
+	defer context.AfterFunc(ctx, func() { p.shutDown(false) })()
 	go p.renewPasses()
 	go p.followKeeper(ctx)
 	served := make(chan error, 1)
@@ -223,9 +225,10 @@ func (p *Proxy) serve() error {
 	settings := &p.current.Load().file.Proxy
 	go func() {
 		defer close(p.accepted)
-		if p.keeper.Stopping {
-			go p.drain(false)
-		} else {
+		if patience := p.patience.Load(); p.keeper.Stopping || patience != noDrain {
+			p.shutDown(patience == patientDrain)
+		}
+		if !p.keeper.Stopping {
 			p.accept()
 		}
 		if p.draining.Load() {

@@ -28,16 +28,17 @@ const (
 // settings is a configuration with the files that it names read.
 type settings struct {
 	file       *config.File
+	contents   config.Contents
 	relay      relay.Config
 	login      login.Config
 	backendTLS *tls.Config
 	sockets    int // that clients may take, logged in or not
 }
 
-func (p *Proxy) load(f *config.File) (*settings, error) {
+func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 	c, limits := &f.Proxy, &f.Proxy.Limits
 	s := &settings{
-		file: f,
+		file: f, contents: files,
 		relay: relay.Config{
 			Proxy:        control.ProxyNumber(p.admin.Name()),
 			Zone:         c.Zone,
@@ -63,16 +64,16 @@ func (p *Proxy) load(f *config.File) (*settings, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.login.TLS, err = c.TLS.Load(); err != nil {
+	if s.login.TLS, err = c.TLS.Load(files); err != nil {
 		return nil, err
 	}
-	if s.backendTLS, err = c.BackendTLS.Load(); err != nil {
+	if s.backendTLS, err = c.BackendTLS.Load(files); err != nil {
 		return nil, err
 	}
 	if s.login.Balancers, err = c.Balancers(); err != nil {
 		return nil, err
 	}
-	if s.login.Rules, err = login.ReadRules(c.HBA); err != nil {
+	if s.login.Rules, err = login.ReadRules(c.HBA, files.Read); err != nil {
 		return nil, fmt.Errorf("proxy.hba_file: %w", err)
 	}
 	return s, nil
@@ -108,7 +109,7 @@ func (p *Proxy) reload(f *config.File) error {
 			return fmt.Errorf("%s cannot change without a restart", key)
 		}
 	}
-	s, err := p.load(f)
+	s, err := p.load(f, config.Contents{})
 	if err == nil {
 		err = p.agents.Reconfigure(f.Control(p.log))
 	}
@@ -118,6 +119,6 @@ func (p *Proxy) reload(f *config.File) error {
 	p.current.Store(s)
 	p.admin.Reconfigure(f)
 	p.acceptor.Reload(s.login)
-	p.loop.Post(func() { p.relay.Reconfigure(s.relay) })
+	p.order(func() { p.relay.Reconfigure(s.relay) })
 	return nil
 }

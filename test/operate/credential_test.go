@@ -272,7 +272,7 @@ func TestARolesCertificateOpensOnlyThatRole(t *testing.T) {
 
 	// The client logs in here, as it would to a proxy.
 	testkit.Must(t, os.WriteFile(hba, []byte(rules), 0o600))
-	parsed, err := login.ReadRules(hba)
+	parsed, err := login.ReadRules(hba, os.ReadFile)
 	testkit.Must(t, err)
 	front := &tls.Config{Certificates: []tls.Certificate{authority.Issue(t, "proxy").Certificate}, ClientCAs: authority.Pool()}
 	card := &tls.Config{Certificates: []tls.Certificate{authority.Issue(t, "carded").Certificate}, RootCAs: authority.Pool()}
