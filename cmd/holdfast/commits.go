@@ -58,7 +58,7 @@ func setupCommits(flags *flag.FlagSet) func(context.Context, []string) error {
 		case err != nil:
 			return err
 		case len(commits.Last) == 0:
-			return fmt.Errorf("the log has no commit through a proxy named %q since it begins, at %s", request.Proxy, commits.LogStart.Format(commitTime))
+			return fmt.Errorf("the log has no commit through a proxy named %q since it begins, at %s%s", request.Proxy, commits.LogStart.Format(commitTime), describeUnnamed("; ", commits))
 		case *asJSON:
 			return json.NewEncoder(os.Stdout).Encode(commits)
 		}
@@ -79,5 +79,17 @@ func printCommits(out io.Writer, commits control.Commits) error {
 	if !commits.LogStart.IsZero() {
 		fmt.Fprintf(w, "The log goes back only to %s.\n", commits.LogStart.UTC().Format(commitTime))
 	}
+	if commits.Unnamed > 0 {
+		fmt.Fprintln(w, describeUnnamed("", commits)+".")
+	}
 	return w.Flush()
+}
+
+func describeUnnamed(lead string, commits control.Commits) string {
+	if commits.Unnamed == 0 {
+		return ""
+	}
+	const shown = 10
+	return fmt.Sprintf("%s%d transactions name no client, and may be of statements that commit by themselves, such as CALL; their XIDs begin with %v",
+		lead, commits.Unnamed, commits.UnnamedXIDs[:min(shown, len(commits.UnnamedXIDs))])
 }

@@ -58,7 +58,15 @@ type Commits struct {
 	Last []Commit `json:"commits"` // the latest first
 	// LogStart is set if the server's log does not go back as far as was asked. It is the time of its oldest commit.
 	LogStart time.Time `json:"log_start,omitzero"`
+	// Unnamed counts the transactions of that time that have committed or still may, and name no client: those of
+	// direct connections, of the server itself, and of statements that commit by themselves, whichever proxy they came through.
+	Unnamed int `json:"unnamed,omitempty"`
+	// UnnamedXIDs has the first MostUnnamed of them, in the form of a row's xmin.
+	UnnamedXIDs []uint32 `json:"unnamed_xids,omitempty"`
 }
+
+// MostUnnamed bounds Commits.UnnamedXIDs.
+const MostUnnamed = 1000
 
 // Commit is the last transaction in which a client wrote.
 type Commit struct {

@@ -3,6 +3,8 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +61,54 @@ func TestCommitsListsTheLastOfEachClientOfALostProxy(t *testing.T) {
 		expect(t, 0, a.PgConn().Conn().LocalAddr().String(), command...)
 		expect(t, 1, `no commit through a proxy named "proxy9"`, "commits", "proxy9", "--config", c.ConfigPath("db1"))
 		expect(t, 1, "takes the cluster's secret", "commits", "proxy1", "--config", c.ConfigPath("proxy2"))
+	})
+}
+
+func TestCommitsLeavesOutNothingThatHasCommittedOrStillMay(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		c := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Replicas: testkit.None, Proxies: 1})
+		ctx, direct := testkit.Context(t), testkit.Connect(t, c.PrimaryNode(t).DSN)
+		do := func(conn *pgx.Conn, sql string) {
+			_, err := conn.Exec(ctx, sql)
+			testkit.Must(t, err)
+		}
+		number := func(conn *pgx.Conn, sql string) (n uint64) {
+			testkit.Must(t, conn.QueryRow(ctx, "select ("+sql+")::text::int8").Scan(&n))
+			return n
+		}
+		// A commit that is slow has logged its marker, and nothing more.
+		begin := func(pid uint32, work string) (*pgx.Conn, uint64) {
+			conn := testkit.Connect(t, c.PrimaryNode(t).DSN)
+			token := control.Author{Proxy: control.ProxyNumber("proxy1"), PID: pid}.Append([]byte(strings.Repeat("A", control.SecretDigits)))
+			do(conn, fmt.Sprintf("begin; %s; select pg_logical_emit_message(true, 'holdfast', '%s ' || pg_current_xact_id())", work, token))
+			return conn, number(conn, "pg_current_xact_id()")
+		}
+		do(direct, "create table t (n int); select pg_create_physical_replication_slot('keep', true)")
+		slow, slowXID := begin(1, "")
+		_, openXID := begin(2, "")
+		// Its record is longer than two segments.
+		large, largeXID := begin(3, `do $$begin for i in 1..50 loop
+			execute format('create view v%s as select %s', i, (select string_agg('1 c' || n, ',') from generate_series(1, 1500) n)); end loop; end$$`)
+		do(direct, "checkpoint")
+		do(direct, "insert into t values (0)")
+		do(direct, "select pg_switch_wal()")
+		client := testkit.Connect(t, c.DSN(0))
+		do(client, "insert into t values (1)")
+		do(slow, "commit")
+		do(large, "commit")
+		do(client, "do $$begin insert into t values (2); commit; end$$")
+
+		var commits control.Commits
+		output, _ := run(t, "commits", "proxy1", "--config", c.ConfigPath("db1"), "--json", "--span", "1ns")
+		testkit.Must(t, json.Unmarshal([]byte(output), &commits))
+		got := map[uint64]bool{}
+		for _, commit := range commits.Last {
+			got[commit.XID] = !commit.Time.IsZero()
+		}
+		if decided, listed := got[openXID]; !got[slowXID] || !got[largeXID] || !listed || decided ||
+			!slices.Contains(commits.UnnamedXIDs, uint32(number(direct, "select xmin from t where n = 2"))) {
+			t.Errorf("with %d slow, %d open and %d large, it said %s", slowXID, openXID, largeXID, output)
+		}
+		expect(t, 0, "name no client", "commits", "proxy1", "--config", c.ConfigPath("db1"))
 	})
 }

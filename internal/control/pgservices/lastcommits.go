@@ -1,8 +1,11 @@
 package pgservices
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,108 +18,155 @@ import (
 
 var _ server.CommitLister = (*Services)(nil)
 
-// segmentQuery gives the commits and markers that start from $1 and before $3, the latest first.
-// The scan goes on to $2, for the record that crosses into the next segment.
-const segmentQuery = `select xid::text::int8, case when record_type = 'COMMIT' then split_part(description, ';', 1)::timestamptz end,
-  case when record_type = 'COMMIT' then '' else description end
-from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)
-where start_lsn < $3::text::pg_lsn and (resource_manager = 'Transaction' and record_type = 'COMMIT'
-  or resource_manager = 'LogicalMessage' and starts_with(description, $4))
+// segmentQuery gives the commits, the markers and the next xid of each list of running transactions, as far as they start from $1
+// and before $3, the latest first. The scan goes on to $2, for the record that crosses into later segments. A last row gives the end of the first record.
+const segmentQuery = `select kind, case kind when 'next' then substring(description from 'nextXid (\d+)')
+    when 'commit' then coalesce(substring(description from '^(\d+): '), xid::text) else xid::text end::int8,
+  case when kind = 'commit' then substring(description from '^(?:\d+: )?([^;]*)')::timestamptz end,
+  case when kind = 'marker' then description else '' end, (end_lsn - '0/0')::int8
+from (select xid, start_lsn, end_lsn, description, row_number() over () as n, case
+    when resource_manager = 'Transaction' and record_type in ('COMMIT', 'COMMIT_PREPARED') then 'commit'
+    when resource_manager = 'LogicalMessage' and starts_with(description, $4) then 'marker'
+    when resource_manager = 'Standby' and record_type = 'RUNNING_XACTS' then 'next' else '' end as kind
+  from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)) records
+where start_lsn < $3::text::pg_lsn and (kind <> '' or n = 1)
 order by start_lsn desc`
 
-// overlap is longer than a commit's record, unless that has a quarter of a million subtransactions.
-const overlap = 1 << 20
+const runningQuery = `select pg_size_bytes(current_setting('wal_segment_size')),
+  array(select backend_xid::text::int8 from pg_stat_activity where backend_xid is not null union select transaction::text::int8 from pg_prepared_xacts)`
 
-// commitList is the state of a walk back through the log.
+const abortedQuery = `select case when $1::text::xid8 < pg_snapshot_xmax(pg_current_snapshot()) then coalesce(pg_xact_status($1::text::xid8) = 'aborted', true) else true end`
+
+// commitList is the state of a walk back through the log. A marker is logged when its commit begins, which may be long before
+// that ends. So the walk goes beyond the span, until each transaction of the span has shown its marker or is known to have none.
 type commitList struct {
 	control.CommitsRequest
 	control.Commits
 	proxy   uint32
 	listed  map[control.Author]bool
-	times   map[uint32]time.Time // of the commits whose markers may be still to come
+	sought  map[uint32]time.Time // the transactions whose markers may be still to come, with the time of their commit if any
+	unnamed map[uint32]time.Time // and those that have none
+	open    []control.Commit     // markers with no commit
 	reached time.Time            // the time of the earliest commit so far
 	until   time.Time            // zero before the proxy's last commit has been found
 }
 
-func (l *commitList) done() bool { return l.reached.Before(l.until) }
+func (l *commitList) pastSpan() bool { return l.reached.Before(l.until) }
+func (l *commitList) done() bool     { return l.pastSpan() && len(l.sought) == 0 }
+
+func (l *commitList) tooLate(at time.Time) bool { return !l.Before.IsZero() && !at.Before(l.Before) }
 
 // LastCommits implements server.CommitLister.
-func (s *Services) LastCommits(ctx context.Context, request control.CommitsRequest, end control.LSN) (control.Commits, error) {
+func (s *Services) LastCommits(ctx context.Context, request control.CommitsRequest) (control.Commits, error) {
 	var segment uint64
-	if err := s.general.QueryRow(ctx, `select pg_size_bytes(current_setting('wal_segment_size'))`).Scan(&segment); err != nil {
+	var running []uint32
+	if err := s.general.QueryRow(ctx, runningQuery).Scan(&segment, &running); err != nil {
 		return control.Commits{}, err
 	}
-	l := &commitList{CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy), listed: map[control.Author]bool{}, times: map[uint32]time.Time{}}
-	for before := end; !l.done(); {
+	end, err := s.Barrier(ctx)
+	l := &commitList{
+		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy),
+		listed: map[control.Author]bool{}, sought: map[uint32]time.Time{}, unnamed: map[uint32]time.Time{},
+	}
+	for _, xid := range running {
+		l.sought[xid] = time.Time{}
+	}
+	for before := end; err == nil && !l.done(); {
 		from := (before - 1) - (before-1)%control.LSN(segment)
-		err := l.read(ctx, s, from, before, min(end, before+overlap))
-		if from == 0 || sqlState(err) == undefinedFile {
-			l.LogStart = l.reached
+		if end, err = l.read(ctx, s, from, before, end); from == 0 || sqlState(err) == undefinedFile {
+			l.LogStart, err = l.reached, nil
 			break
-		} else if err != nil {
-			return control.Commits{}, err
 		}
 		before = from
 	}
-	return l.Commits, nil
+	if err != nil {
+		return control.Commits{}, err
+	}
+	return l.finish(ctx, s)
 }
 
-func (l *commitList) read(ctx context.Context, s *Services, from, before, to control.LSN) error {
+// read returns how far the scan of the segment before has to go.
+func (l *commitList) read(ctx context.Context, s *Services, from, before, to control.LSN) (control.LSN, error) {
 	tx, err := s.general.Begin(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
 	if err := s.declareScanner(ctx, tx); err != nil {
-		return fmt.Errorf("load pg_walinspect: %w", err)
+		return 0, fmt.Errorf("load pg_walinspect: %w", err)
 	}
 	if _, err := tx.Exec(ctx, "set local timezone = 'UTC'"); err != nil { // descriptions abbreviate the zone
-		return err
+		return 0, err
 	}
 	var xid uint32
 	var at *time.Time
-	var description string
+	var kind, description string
 	rows, _ := tx.Query(ctx, segmentQuery, pgx.QueryExecModeExec, from.String(), to.String(), before.String(), markerDescription)
-	type undecided struct {
-		control.Author
-		xid uint64
-	}
-	var open []undecided
-	_, err = pgx.ForEachRow(rows, []any{&xid, &at, &description}, func() error {
-		if l.done() || strings.Count(description, payloadDescription) > 1 { // the latter has another prefix
-			return nil
-		}
-		if at != nil {
-			l.times[xid], l.reached = *at, *at
-			return nil
-		}
-		token, text, _ := parseMarker(description) // whatever it cannot read has no author
-		top, _ := strconv.ParseUint(text, 10, 64)
-		author, known := control.AuthorOf(token)
-		committed, decided := l.times[uint32(top)]
-		delete(l.times, uint32(top))
+	_, err = pgx.ForEachRow(rows, []any{&kind, &xid, &at, &description, (*uint64)(&to)}, func() error {
 		switch {
-		case !known || author.Proxy != l.proxy || l.listed[author]:
-		case !decided:
-			open = append(open, undecided{author, top})
-		case l.Before.IsZero() || committed.Before(l.Before):
-			if l.until.IsZero() {
-				l.until = committed.Add(-l.Span)
+		case l.done():
+		case kind == "commit":
+			if l.reached = *at; !l.pastSpan() {
+				l.sought[xid] = *at
 			}
-			l.listed[author] = true
-			l.Last = append(l.Last, control.Commit{Address: author.Address, PID: author.PID, XID: top, Time: committed})
+		case kind == "next":
+			l.settleFrom(xid)
+		case kind == "marker" && strings.Count(description, payloadDescription) == 1: // or else it has another prefix
+			l.takeMarker(xid, description)
 		}
 		return nil
 	})
-	for _, u := range open {
-		var aborted bool
-		const abortedQuery = `select case when $1::text::xid8 < pg_snapshot_xmax(pg_current_snapshot()) then coalesce(pg_xact_status($1::text::xid8) = 'aborted', true) else true end`
-		if err == nil {
-			err = tx.QueryRow(ctx, abortedQuery, fmt.Sprint(u.xid)).Scan(&aborted)
-		}
-		if err == nil && !aborted && (l.Before.IsZero() || l.reached.Before(l.Before)) {
-			l.Last = append([]control.Commit{{Address: u.Address, PID: u.PID, XID: u.xid}}, l.Last...)
+	return to, err
+}
+
+// settleFrom ends the search for the transactions that had not begun when that xid was the next.
+func (l *commitList) settleFrom(next uint32) {
+	for xid, at := range l.sought {
+		if int32(xid-next) >= 0 {
+			l.unnamed[xid] = at
+			delete(l.sought, xid)
 		}
 	}
-	return err
+}
+
+func (l *commitList) takeMarker(xid uint32, description string) {
+	token, text, _ := parseMarker(description) // whatever it cannot read has no author
+	top, _ := strconv.ParseUint(text, 10, 64)
+	author, known := control.AuthorOf(token)
+	if !known {
+		if strings.HasPrefix(description, barrierDescription) {
+			delete(l.sought, xid)
+		}
+		return
+	}
+	at, sought := l.sought[uint32(top)]
+	delete(l.sought, uint32(top))
+	switch commit := (control.Commit{Address: author.Address, PID: author.PID, XID: top, Time: at}); {
+	case author.Proxy != l.proxy || l.listed[author] || !sought && l.pastSpan() || l.tooLate(cmp.Or(at, l.reached)):
+	case at.IsZero():
+		l.open = append(l.open, commit)
+	default:
+		if l.until.IsZero() {
+			l.until = at.Add(-l.Span)
+		}
+		l.listed[author] = true
+		l.Last = append(l.Last, commit)
+	}
+}
+
+func (l *commitList) finish(ctx context.Context, s *Services) (control.Commits, error) {
+	slices.SortStableFunc(l.Last, func(a, b control.Commit) int { return b.Time.Compare(a.Time) })
+	for _, commit := range l.open {
+		var aborted bool
+		if err := s.general.QueryRow(ctx, abortedQuery, fmt.Sprint(commit.XID)).Scan(&aborted); err != nil {
+			return control.Commits{}, err
+		} else if !aborted {
+			l.Last = slices.Insert(l.Last, 0, commit)
+		}
+	}
+	maps.Copy(l.unnamed, l.sought)
+	maps.DeleteFunc(l.unnamed, func(_ uint32, at time.Time) bool { return !at.IsZero() && (at.Before(l.until) || l.tooLate(at)) })
+	xids := slices.Sorted(maps.Keys(l.unnamed))
+	l.Unnamed, l.UnnamedXIDs = len(xids), xids[:min(len(xids), control.MostUnnamed)]
+	return l.Commits, nil
 }
