@@ -22,7 +22,7 @@ Only the last was built; the others were argued.
 | **A mark, and PostgreSQL's own status files** | Works for any command or library |
 
 The primary moves the mark over each segment that is `.done`, at one `stat` for each, and sends it with its heartbeats. Each server stores it, and
-keeps its log from there with a slot. It is stored in the data directory and never lies beyond that server's own log, so a rewind or a copy brings one that fits, and `Rebuild` needs no code for it.
+keeps its log from there with a slot. It is stored in the data directory and never lies beyond that server's own log, so a rewind or a copy brings one that fits. A rewind [keeps the slot](bugs/rewind-drops-archive-backlog.md).
 An old mark only has more offered again, so it is not synced. A server that was copied after the archive fell behind reads the backlog from the others.
 
 ## The file that is there already
@@ -59,7 +59,7 @@ The test stores a file, and offers other content under its name. A refusal shows
 success shows that the command did not read. A pipeline that hides its errors passes that too, so a new name without a file must fail. An `archive_library` cannot be tested, and needs the `restore_command`.
 
 A `restore_command` must first fetch the test's file, since a broken one looks like an empty archive. The mark then starts behind the last history that it finds, and the heartbeats carry that to every later primary.
-A command that fails just once, in the middle of that search, still ends it early: PostgreSQL gives failure and absence one exit status. An adopted database is not tested, since it has no lost nodes.
+A command that fails just once, in the middle of that search, still ends it early: PostgreSQL gives failure and absence one exit status. An adopted database has no lost nodes, and is tested only if it [may be a trial](bugs/trial-takes-over-the-archive.md).
 
 ## Under Patroni
 

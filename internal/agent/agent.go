@@ -25,8 +25,8 @@ import (
 // server is left running for another agent process, which must start at once.
 var ErrRestart = errors.New("the agent restarts")
 
-// stopPatience bounds each step of stopping.
-const stopPatience = 5 * time.Second
+// stopPatience bounds each step of stopping, but for the wait for the archive.
+const stopPatience, archivePatience = 5 * time.Second, 20 * time.Second
 
 // Agent is one member of the cluster.
 type Agent struct {
@@ -169,6 +169,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		}
 		return cause
 	}
+	unarchived := a.archiveLog(life, archivePatience, true)
 	stopping, cancel := context.WithTimeout(life, stopPatience)
 	defer cancel()
 	if quitter, ok := a.engine.(engine.Quitter); ok {
@@ -181,7 +182,18 @@ func (a *Agent) Run(ctx context.Context) error {
 	if errors.Is(cause, store.ErrNewerFormat) {
 		return cause
 	}
-	return err
+	return errors.Join(unarchived, err)
+}
+
+// archiveLog comes before a primary is stopped for good, since no other may follow it.
+func (a *Agent) archiveLog(ctx context.Context, patience time.Duration, last bool) error {
+	archiver, ok := a.engine.(engine.Archiver)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return archiver.ArchiveLog(ctx, last)
 }
 
 func waitFor(group *sync.WaitGroup, patience time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -232,16 +233,47 @@ func TestAMajorUpgradeGoesAsTheManualSays(t *testing.T) {
 	r.write()
 	// PostgreSQL 15.20 gives each column the option pg_attver, which 18.6 refuses, and the tests do not choose their minor releases.
 	r.exec("update pg_attribute set attoptions = null where attrelid = 't'::regclass")
+	r.exec("alter system set work_mem = '7MB'")
 	old, v := r.PrimaryNode(t), newVault(t, 18)
 	r.Stop()
 	t.Cleanup(func() { local.KillServer(old.DataDir) })
 	if os.Geteuid() != 0 { // the rule for the socket is peer, and the tests' user is not called postgres
 		testkit.Must(t, os.WriteFile(filepath.Join(old.DataDir, "pg_hba.conf"), []byte("local all all trust\n"), 0o600))
 	}
-	v.shell(fmt.Sprintf("OLD_BIN=%s OLD_DATA=%s NEW_BIN=%s; export PGPORTOLD=$PGPORT PGPORTNEW=$PGPORT\n", testkit.PGBin(t, 15), old.DataDir, v.bin) +
+	v.shell(fmt.Sprintf("OLD_BIN=%s OLD_DATA=%s NEW_BIN=%s; export TZ=Asia/Tokyo PGPORTOLD=$PGPORT PGPORTNEW=$PGPORT\n", testkit.PGBin(t, 15), old.DataDir, v.bin) +
 		scripts(t, "### A major release", 1)[0])
 	addr, _ := v.found()
 	awaitAnswer(t, at(old.DSN, addr), "select count(*) from t where not pg_is_in_recovery()", "5")
+	awaitAnswer(t, at(old.DSN, addr), "current_setting('timezone') || current_setting('work_mem')", "UTC7MB")
+}
+
+func TestAPlannedStopLeavesEveryCommitInTheArchive(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
+		t.Run(signal.String(), func(t *testing.T) {
+			v := newVault(t, 18)
+			r := newRig(t, 18, local.Options{Configure: withSettings(map[string]string{"archive_mode": "on", "archive_command": "cp %p " + v.path("archive/%f")})})
+			r.Healthy(t)
+			primary := r.PrimaryNode(t)
+			v.shell("pg_basebackup -d '" + primary.DSN + "' -D backup -c fast --no-sync")
+			r.write()
+			nodes := r.Info().Nodes
+			for _, n := range nodes {
+				testkit.Must(t, errors.Join(r.Hold(n.Name), syscall.Kill(n.AgentPID, signal)))
+			}
+			testkit.Eventually(t, "the agents have ended", func() error {
+				if slices.ContainsFunc(nodes, func(n local.NodeInfo) bool { return syscall.Kill(n.AgentPID, 0) == nil }) {
+					return errors.New("not all")
+				}
+				return nil
+			})
+			prepare, start := manual(t)
+			t.Cleanup(func() { local.KillServer(v.path("restored")) })
+			v.shell(prepare + "echo \"unix_socket_directories = ''\" >>restored/postgresql.conf\n" + start)
+			awaitAnswer(t, at(primary.DSN, testkit.Addr(v.port)), "select count(*) from t where not pg_is_in_recovery()", "5")
+			v.shell("pg_ctl stop -D restored -m immediate")
+		})
+	}
 }
 
 // Debian's pgBackRest knows no later release than 15.

@@ -19,10 +19,17 @@ var errLacksSlots = errors.New("the successor has not copied all of the logical 
 
 // HandOver is Switchover for an agent that stops whatever the outcome, so that a refusal would save no slot.
 func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
-	_, err := a.Switchover(ctx, "", timeout)
+	// The others may be stopping too. An archive that keeps up is waited for once more, when the last transaction has ended.
+	whenQuiet := func() {}
+	if err := a.archiveLog(ctx, archivePatience, false); err != nil {
+		a.log.Warn("the next primary has to finish archiving", "reason", err)
+	} else {
+		whenQuiet = func() { _ = a.archiveLog(ctx, a.rules.Patience(), false) } // the command outlives the server
+	}
+	_, err := a.switchOver(ctx, "", timeout, true, whenQuiet)
 	if errors.Is(err, errLacksSlots) {
 		a.log.Warn("handing over without a logical slot", "reason", errors.Unwrap(err))
-		_, err = a.switchOver(ctx, "", timeout, false)
+		_, err = a.switchOver(ctx, "", timeout, false, whenQuiet)
 	}
 	return err
 }

@@ -41,10 +41,11 @@ var errNoCommit = errors.New("commits do not reach the standbys")
 // returns once the next has opened. If they have not finished within the
 // timeout, or no standby is fit to take over, nothing changes.
 func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration) (cluster.Failover, error) {
-	return a.switchOver(ctx, to, timeout, true)
+	return a.switchOver(ctx, to, timeout, true, func() {})
 }
 
-func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration, withSlots bool) (cluster.Failover, error) {
+// switchOver calls whenQuiet while it holds the traffic back.
+func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration, withSlots bool, whenQuiet func()) (cluster.Failover, error) {
 	if !a.switching.TryLock() {
 		return cluster.Failover{}, errors.New("another switchover is under way")
 	}
@@ -80,8 +81,10 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 			return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
 		}
 		if err == nil {
-			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Resign(now, "switchover", successor) })
-			return a.awaitEpochAfter(ctx, epoch)
+			if whenQuiet(); a.resign(epoch, successor) {
+				return a.awaitEpochAfter(ctx, epoch)
+			}
+			err = errors.New("too few standbys, or too little of etcd, answered to elect another primary")
 		}
 		if attempt > longAttempt && errors.Is(err, errUndrained) && a.control.HasOnlyBriefWork() {
 			attempt = longAttempt - 1 // whatever outlasted that one has ended
@@ -91,6 +94,30 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 			return cluster.Failover{}, fmt.Errorf("nothing was changed, because within %s %w", timeout, err)
 		}
 	}
+}
+
+// resign reports whether the epoch has ended. The standbys may have changed while the traffic was drained.
+func (a *Agent) resign(epoch uint64, successor string) bool {
+	asked := make(chan struct{})
+	a.post(func(n *cluster.Node, now time.Time) cluster.Output {
+		if s := n.Snapshot(); !s.CanHandOver || s.Record.Epoch != epoch {
+			return n.Tick(now)
+		}
+		return n.Resign(now, "switchover", successor)
+	})
+	a.post(func(n *cluster.Node, now time.Time) cluster.Output { // by now the snapshot shows it
+		close(asked)
+		return n.Tick(now)
+	})
+	select {
+	case <-asked:
+	case <-a.done:
+	}
+	for a.published.snapshot().Resigning {
+		time.Sleep(time.Millisecond)
+	}
+	s := a.published.snapshot()
+	return !s.Serving || s.Record.Epoch != epoch
 }
 
 const longAttempt = 2

@@ -201,10 +201,18 @@ type Status struct {
 	// The rules only carry the rest from one engine to another.
 
 	Archived Position  // primary only: see Heartbeat.Archived
+	Archive  Archive   // primary only
 	Bulletin *Bulletin // primary only
 	Settings Settings  // standby only
 	Slots    Slots     // standby only
 	Warning  string
+}
+
+// Archive is what a primary's engine knows of the archive, beside how far it has come. An earlier release leaves it zero.
+type Archive struct {
+	Owed bool   `json:",omitempty"` // the cluster has or has had one
+	None bool   `json:",omitempty"` // it never has, as far as the primary knows
+	Hole string `json:",omitempty"` // the last file that it lacks for good
 }
 
 // Bulletin is what a primary's engine has to tell its standbys' of its settings.

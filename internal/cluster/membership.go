@@ -32,7 +32,7 @@ func (n *Node) shiftVoters() {
 	r, goal, epoch := n.reign, n.record.goal(), n.promised
 	quorum := commitQuorum(goal, n.name())
 	switch {
-	case n.server.op != nil:
+	case n.server.op != nil, r.voters == nil && n.now.Before(n.server.retryAt):
 	case !slices.Equal(r.voters, goal):
 		n.begin(Op{Kind: OpSetQuorum, Quorum: quorum}, func(Result) {
 			n.note("commits wait for %d of [%s]", quorum.Need, strings.Join(quorum.Standbys, ", "))

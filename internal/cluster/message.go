@@ -58,6 +58,7 @@ type Heartbeat struct {
 	Trust   uint64 // the Ack.Run that has caught up, if any
 	// Archived is owed to the archive no longer: the log before it, and the histories up to its epoch.
 	Archived Position  `json:",omitzero"`
+	Archive  Archive   `json:",omitzero"`
 	Bulletin *Bulletin `json:",omitempty"` // until the standby knows it
 
 	Successor string `json:",omitempty"` // the standby that should be the next primary
@@ -78,7 +79,8 @@ type Report struct {
 	Following  uint64 // the epoch whose primary the server was told to follow
 	Run        uint64 // differs whenever the server's log may have changed under it
 	Trusted    bool
-	Diverged   bool // it keeps a log that is off the primary's history
+	Ballot     *Ballot `json:",omitempty"` // what its vote would be; an earlier release does not say
+	Diverged   bool    // it keeps a log that is off the primary's history
 	Rebuilding bool
 	Slots      Slots `json:",omitzero"`
 	Streaming  bool

@@ -89,6 +89,7 @@ type Node struct {
 
 	updating uint64    // the Update in flight
 	updateAt time.Time // the earliest time for the next
+	storedAt time.Time // when one last succeeded
 
 	server   server
 	disk     diskSpeed
@@ -134,7 +135,7 @@ func (n *Node) Updated(now time.Time, id uint64, r Record, err error) Output {
 			return
 		}
 		n.learn(r)
-		n.recall.stored = true
+		n.recall.stored, n.storedAt = true, now
 	})
 }
 

@@ -28,6 +28,7 @@ type reign struct {
 	brake       brake
 	speed       logSpeed
 	restarts    bool // see Heartbeat.Restarts
+	notice      *notice
 }
 
 // standby is what the primary knows of another member.
@@ -98,17 +99,6 @@ func (n *Node) onAppoint(a *Appoint) {
 	})
 }
 
-// Resign ends this node's epoch by stopping its server, and asks for the given
-// successor. That one wins unless another standby's log is longer.
-func (n *Node) Resign(now time.Time, reason, prefer string) Output {
-	return n.step(now, func() {
-		if n.reign != nil {
-			n.resign(reason)
-			n.watch.prefer = prefer
-		}
-	})
-}
-
 func (n *Node) resign(reason string) {
 	n.note("no longer the primary: %s", reason)
 	// A proxy that still holds the lease would take whatever listens at this
@@ -145,6 +135,10 @@ func (n *Node) leaseEnd(voterSets ...[]string) time.Time {
 }
 
 func (n *Node) lead() {
+	if n.serveNotice(); n.reign == nil {
+		n.watchLeader()
+		return
+	}
 	r := n.reign
 	if r.appointed != nil {
 		n.open()
@@ -191,6 +185,7 @@ func (n *Node) lead() {
 			Discard:  slices.Contains(needed, member.Name),
 			Oldest:   n.server.status.Oldest,
 			Archived: n.server.status.Archived,
+			Archive:  n.server.status.Archive,
 
 			Successor: n.successor,
 		}

@@ -177,6 +177,11 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 		}
 		n.fail("cannot " + string(kind) + ": " + result.Err.Error())
 		switch {
+		case n.isOpen():
+			if kind == OpSetQuorum {
+				n.reign.voters = nil // it may have either, until the next attempt
+			}
+			n.giveNotice(n.name()+" could not "+string(kind), "")
 		case n.reign != nil:
 			n.resign(n.name() + " could not " + string(kind))
 		case kind == OpCompare: // the peer's failure, most likely
@@ -335,9 +340,7 @@ func (n *Node) tendServer() {
 			n.stopServer()
 		}
 	case n.reign != nil && n.reign.history != nil && silence > n.answerPatience():
-		if n.couldElect() { // or else its only chance is to answer again
-			n.resign("the server on " + n.name() + " does not answer")
-		}
+		n.giveNotice("the server on "+n.name()+" does not answer", "")
 	case s.runs() && silence > standbyPatience && n.since(s.changed) > standbyPatience:
 		n.fail("the server does not answer")
 		n.replaceServer()

@@ -42,6 +42,7 @@ type Snapshot struct {
 	Successor string
 	// CanHandOver says that the standbys could elect a successor by themselves.
 	CanHandOver bool
+	Resigning   bool              // see Resign
 	Braking     bool              // commits are being slowed
 	Reports     map[string]Report // from the members that are in touch
 }
@@ -86,12 +87,7 @@ func (n *Node) Snapshot() Snapshot {
 	if slices.Contains(s.Admitted, n.successor) {
 		s.Successor = n.successor
 	}
-	// An agent whose own files are on a stalled disk never votes.
-	present := func(name string) bool {
-		standby := n.reign.standby(name)
-		return n.admits(name) && n.since(standby.heard) < n.cfg.Lease && !standby.report.Jammed
-	}
-	s.CanHandOver = n.record.Next == nil && count(s.Quorum.Standbys, present) >= blocking(n.record.Voters)
+	s.CanHandOver, s.Resigning = n.canHandOver(), n.reign.notice != nil
 	s.Braking = n.reign.brake.delay > 0
 	return s
 }
@@ -124,7 +120,7 @@ func (n *Node) report() Report {
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
 		r.Warning = fmt.Sprintf("a failover would wait for it to replay %d MB", backlog>>20)
 	}
-	r.Stolen = s.status.Stolen
+	r.Stolen, r.Ballot = s.status.Stolen, new(n.ballot())
 	if r.Quick, r.SlowDisk = n.quick(), n.diskSlowFor() >= n.cfg.Patience(); r.SlowDisk {
 		r.Warning = cmp.Or(r.Warning, "the disk of its log is slow")
 	}

@@ -1,9 +1,6 @@
 package cluster
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A primary can be alive and commit nothing, because its disk has stalled or its
 // log does not reach the standbys. It only says so. Its standbys replace it, by
@@ -94,22 +91,4 @@ func (n *Node) fit() bool {
 	s, recent := &n.server, n.cfg.Patience()
 	return (s.trusted || n.awaitsPromotion()) && s.op == nil && s.state >= settled && !n.diverged() && s.status.Unwritten < recent &&
 		n.since(s.diskWorked) < recent && n.since(s.observed) < recent && (s.status.Streaming || s.replayed.still >= recent)
-}
-
-// couldElect reports whether an election might succeed if this primary's server were restarted, which costs its vote the trust.
-// Where it cannot tell what a vote would count for, it hopes for the best.
-func (n *Node) couldElect() bool {
-	standing := func(name string) Standing {
-		if name == n.name() {
-			return Restarted
-		}
-		switch s := n.reign.standby(name); {
-		case n.since(s.heard) >= n.cfg.FailureTimeout:
-			return Absent
-		case s.report.Following != 0 && !s.report.Trusted:
-			return Restarted
-		}
-		return Trusted
-	}
-	return !n.isOpen() || !slices.ContainsFunc(n.record.voterSets(), func(voters []string) bool { return !covers(voters, standing) })
 }

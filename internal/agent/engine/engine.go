@@ -73,6 +73,13 @@ type Quitter interface {
 	Quit(ctx context.Context) error
 }
 
+// Archiver is an Engine whose primary may archive its log, a segment at a time.
+type Archiver interface {
+	// ArchiveLog returns once the archive has all that a primary has logged so far, or at once if the server archives nothing.
+	// With last, no op is running, and the server acknowledges no more commits. Otherwise it may run beside any other method.
+	ArchiveLog(ctx context.Context, last bool) error
+}
+
 // Patient is an Engine whose standby can keep a delay of its replay.
 type Patient interface {
 	// AwaitReplay is Settle for a standby that no promotion waits for. It leaves a delay,

@@ -6,6 +6,9 @@ import (
 	"crypto/x509"
 	"net"
 	"net/netip"
+	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -43,11 +46,34 @@ func (s *Server) rescueRules() []string {
 	return []string{rule + rescueAddress.String() + "/32 cert", rule + rescueAddress6.String() + "/128 cert"}
 }
 
-// rescueConfig logs in to this server by a certificate. It is nil if the server would take none.
-func (s *Server) rescueConfig() *pgx.ConnConfig {
+// passfileEntry comes before each password in the file from which PostgreSQL's programs take the first.
+const passfileEntry = "*:*:*:" + engine.AgentRole + ":"
+
+// keptPasswords allows for a secret that is changed again before the cluster has opened with it.
+const keptPasswords = 4
+
+// passwords is the agent's present one, and then those of the cluster's former secrets.
+func (s *Server) passwords() []string {
+	text, _ := os.ReadFile(s.serverPath("pgpass")) // a new agent has none
+	passwords := []string{s.opts.AgentPassword}
+	for line := range strings.Lines(string(text)) {
+		if password, ok := strings.CutPrefix(strings.TrimSuffix(line, "\n"), passfileEntry); ok && !slices.Contains(passwords, password) {
+			passwords = append(passwords, password)
+		}
+	}
+	return passwords[:min(len(passwords), keptPasswords)]
+}
+
+// rescueConfigs log in to this server by a certificate. If it would take none, they try the former passwords.
+func (s *Server) rescueConfigs() (configs []*pgx.ConnConfig) {
 	authority, err := s.authority()
 	if err != nil {
-		return nil
+		for _, former := range s.passwords()[1:] {
+			config := s.Admin()
+			config.Password = former
+			configs = append(configs, config)
+		}
+		return configs
 	}
 	config := s.Admin()
 	config.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -68,7 +94,7 @@ func (s *Server) rescueConfig() *pgx.ConnConfig {
 			return &tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: key}, err
 		},
 	}
-	return config
+	return []*pgx.ConnConfig{config}
 }
 
 func (s *Server) restoreLogin(ctx context.Context) {

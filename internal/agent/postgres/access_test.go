@@ -34,17 +34,33 @@ func promoteLockedOut(t *testing.T, host string) {
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), b.Stop(b.ctx), b.Start(b.ctx)))
 		b.wantObstacle("authentication failed")
 
-		b.settle()
-		_, err = b.Promote(b.ctx, 3, cluster.Quorum{})
-		testkit.Must(t, err)
-		testkit.Must(t, b.Barrier(b.ctx))
-		testkit.Eventually(t, "the password works again", func() error {
-			_, err := b.Status(b.ctx)
-			conn, refusal := postgres.Connect(b.ctx, b.Admin())
-			if refusal == nil {
-				conn.Close(b.ctx)
-			}
-			return errors.Join(err, refusal)
-		})
+		b.promoteAndAwaitPassword(3)
+	})
+}
+
+func TestTheSecretCanBeChangedWhereTheServerTakesNoCertificate(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, a.Init(a.ctx))
+		for _, password := range []string{"mistyped", "new"} {
+			a = newNode(t, version, "a", func(o *engine.Options) { o.Dir, o.DataDir, o.AgentPassword = a.opts.Dir, a.opts.DataDir, password })
+		}
+		testkit.Must(t, a.Start(a.ctx))
+		a.promoteAndAwaitPassword(2)
+	})
+}
+
+func (n *node) promoteAndAwaitPassword(epoch uint64) {
+	n.settle()
+	_, err := n.Promote(n.ctx, epoch, cluster.Quorum{})
+	testkit.Must(n.t, err)
+	testkit.Must(n.t, n.Barrier(n.ctx))
+	testkit.Eventually(n.t, "the password works again", func() error {
+		_, err := n.Status(n.ctx)
+		conn, refusal := postgres.Connect(n.ctx, n.Admin())
+		if refusal == nil {
+			conn.Close(n.ctx)
+		}
+		return errors.Join(err, refusal)
 	})
 }

@@ -2,9 +2,11 @@ package postgres
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,7 +71,7 @@ func (s *Server) adopt(ctx context.Context) error {
 		return err
 	}
 	s.opts.Log.Info("adopting the existing database", "data_dir", s.opts.DataDir)
-	if err := s.leaveFormerTimelines(ctx, control); err != nil {
+	if err := s.takeOverUpgraded(ctx, control); err != nil {
 		return err
 	}
 	if s.isBackup() {
@@ -139,8 +141,30 @@ func (s *Server) runAlone(ctx context.Context, statements ...string) ([]byte, er
 	return engine.Output(cmd)
 }
 
+var aloneAnswer = regexp.MustCompile(`\banswer = "x([0-9a-f]*)"`)
+
+// askAlone is runAlone for queries of one value each. Null is empty.
+func (s *Server) askAlone(ctx context.Context, queries ...string) (answers []string, err error) {
+	statements := []string{"set search_path = pg_catalog"}
+	for _, query := range queries {
+		statements = append(statements, "select concat('x', encode(convert_to(("+strings.ReplaceAll(query, "\n", " ")+")::text, 'UTF8'), 'hex')) as answer")
+	}
+	output, err := s.runAlone(ctx, statements...)
+	for _, match := range aloneAnswer.FindAllSubmatch(output, -1) {
+		text, _ := hex.DecodeString(string(match[1])) // the server has encoded it
+		answers = append(answers, string(text))
+	}
+	if err == nil && len(answers) != len(queries) {
+		err = fmt.Errorf("the server has answered %d of %d questions", len(answers), len(queries))
+	}
+	return answers, err
+}
+
 // install gives a stopped primary the agent's role, without letting anyone connect.
 func (s *Server) install(ctx context.Context, statements ...string) error {
+	if err := s.spareSourcesArchive(ctx); err != nil {
+		return err
+	}
 	verifier, err := quickVerifier(s.opts.AgentPassword)
 	if err != nil {
 		return err
@@ -159,7 +183,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if err := errors.Join(removeIfExists(s.serverPath(sharedFile)), removeIfExists(s.dataPath(baseFile)), s.forgetLogStamp()); err != nil {
 		return err
 	}
-	return errors.Join(removeIfExists(s.dataPath(lastStartFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
+	return errors.Join(removeIfExists(s.dataPath(lastStartFile), s.dataPath(archiversFile), s.dataPath(holeFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
 		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 

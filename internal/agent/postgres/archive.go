@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdfast/internal/cluster"
@@ -50,11 +51,26 @@ type archiveKeeper struct {
 	refusals refusals
 	backlog  backlog
 
-	overwriting string // an archive_command that was seen to; belongs to the ops
+	archivers  string // the text of archiversFile
+	hole       string // and of holeFile
+	reviewedAt time.Time
+
+	note          string // see noteForUpgrade; empty if it has to be read
+	noteCheckedAt time.Time
+
+	wakes atomic.Bool // see refusals.wake
+
+	// These belong to the ops.
+	overwriting  string // an archive_command that was seen to
+	trial        error  // see spareSourcesArchive
+	trialCommand string
+	asked        struct{ system, note string } // see takeOverUpgraded
 
 	mu        sync.Mutex
+	settings  archiving
 	published cluster.Position
-	problem   string // see fetchBacklog
+	account   cluster.Archive
+	problem   string // see describeHole
 	dispute   string // see reportDisputes
 }
 
@@ -75,12 +91,18 @@ func markText(mark cluster.Position) []byte {
 	return fmt.Appendf(nil, "%08X %016X\n", mark.Epoch, uint64(mark.LSN))
 }
 
+func (s *Server) readMark() (mark cluster.Position, known bool) {
+	text, _ := os.ReadFile(s.dataPath(archivedFile)) // an earlier release wrote none
+	_, err := fmt.Sscanf(string(text), "%X %X\n", &mark.Epoch, &mark.LSN)
+	return mark, err == nil
+}
+
 // tendArchive works beside Status, since it waits for the disk.
 func (s *Server) tendArchive(status *cluster.Status, instance string, standby bool, a archiving) {
 	k, seen := &s.archive, *status
 	k.mu.Lock()
-	if !standby && k.published.Epoch > 0 {
-		status.Archived, status.Warning = k.published, cmp.Or(k.problem, k.dispute)
+	if k.settings = a; !standby && k.published.Epoch > 0 {
+		status.Archived, status.Archive, status.Warning = k.published, k.account, cmp.Or(k.problem, k.dispute)
 	}
 	k.mu.Unlock()
 	if !k.work.TryLock() {
@@ -98,41 +120,50 @@ func (s *Server) tendArchive(status *cluster.Status, instance string, standby bo
 func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instance string, standby bool, a archiving) (err error) {
 	k := &s.archive
 	if instance != k.instance {
-		text, _ := os.ReadFile(s.dataPath(archivedFile)) // an earlier release wrote none
-		k.instance, k.mark, k.history, k.kept, k.keptAt, k.noted, k.refusals = instance, cluster.Position{}, nil, 0, time.Time{}, 0, refusals{}
-		_, unread := fmt.Sscanf(string(text), "%X %X\n", &k.mark.Epoch, &k.mark.LSN)
-		k.known = unread == nil
+		k.instance, k.history, k.kept, k.keptAt, k.noted, k.refusals = instance, nil, 0, time.Time{}, 0, refusals{}
+		k.mark, k.known = s.readMark()
+		k.archivers, k.hole, k.backlog, k.note = s.readArchivers(), s.readHole(), backlog{}, ""
 		k.mu.Lock()
 		k.published, k.problem, k.dispute = cluster.Position{}, "", ""
 		k.mu.Unlock()
 	}
-	mark := k.mark
+	mark, hole, owed := k.mark, k.hole, a.mode != "off" || k.archivers != ""
 	switch beat := s.opts.Leader(); {
 	case !standby && a.mode == "off":
-		mark = cluster.Position{Epoch: status.Flushed.Epoch, LSN: a.floor(status.Flushed.LSN)}
+		if !owed { // or else the next primary that archives has to make up for this one
+			mark = cluster.Position{Epoch: status.Flushed.Epoch, LSN: a.floor(status.Flushed.LSN)}
+		}
 	case !standby:
 		if k.history == nil {
 			if mark, err = s.takeOverArchive(status.Flushed, a); err != nil {
 				return err
 			}
-			if err := noteTimeline(ctx, &k.conn, status.Flushed.Epoch); err != nil {
-				s.opts.Log.Warn("cannot note the timeline for a later pg_upgrade", "error", err)
-			}
 		}
-		s.fetchBacklog(ctx)
-		mark = s.advanceMark(mark, status.Flushed, a)
+		if err := errors.Join(s.fetchBacklog(ctx), s.reviewHole()); err != nil {
+			return errors.Join(err, s.saveMark(mark))
+		}
+		mark, hole = s.advanceMark(mark, status.Flushed, a), k.hole
 	case beat != nil && beat.Archived.Epoch > 0 && status.Streaming && status.Flushed.Epoch == beat.Upstream.Epoch:
-		mark = cluster.Position{Epoch: beat.Archived.Epoch, LSN: min(beat.Archived.LSN, a.floor(status.Flushed.LSN))}
+		hole, owed = beat.Archive.Hole, owed || beat.Archive.Owed
+		if !beat.Archive.None || a.mode != "on" || mark.Epoch == 0 { // or else the primary knows nothing of this server's archive
+			mark = cluster.Position{Epoch: beat.Archived.Epoch, LSN: min(beat.Archived.LSN, a.floor(status.Flushed.LSN))}
+		}
 	}
 	if !standby {
 		k.mu.Lock()
-		k.published = mark
+		k.published, k.account = mark, cluster.Archive{Owed: owed, None: !owed, Hole: hole}
+		if a.mode != "off" {
+			k.problem = s.describeHole()
+		}
 		k.mu.Unlock()
 	}
 	if instance != s.Instance() {
 		return nil // the data may be another's by now
 	}
-	err = errors.Join(s.saveMark(mark), s.keepLog(ctx, a))
+	if owed {
+		err = s.noteArchivers(ctx)
+	}
+	err = errors.Join(err, s.saveHole(hole), s.saveMark(mark), s.keepLog(ctx, a))
 	if standby && a.mode == "always" && status.Streaming && k.noted < status.Flushed.Epoch {
 		k.noted = status.Flushed.Epoch
 		history, unread := s.readHistory(k.noted)
@@ -140,6 +171,11 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	}
 	if a.mode == "always" || !standby && a.mode != "off" {
 		err = errors.Join(err, s.watchArchiver(ctx, status.Flushed.Epoch, standby))
+	}
+	if !standby && a.mode == "off" {
+		err = errors.Join(err, s.noteForUpgrade(ctx, 0))
+	} else if !standby {
+		err = errors.Join(err, s.noteForUpgrade(ctx, status.Flushed.Epoch))
 	}
 	return err
 }
@@ -292,6 +328,9 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 	distrust := a.mode != "always" && (!k.known || k.mark.Epoch > 0)
 	err = s.offerHistories(mark.Epoch, flushed.Epoch-1, distrust)
 
+	if reach := longestBacklog * cluster.LSN(a.segmentSize); mark.LSN+reach < fork {
+		mark.LSN = fork - reach
+	}
 	owed, missing := map[string]bool{}, []segment{}
 	for at := mark.LSN; at < fork; at += cluster.LSN(a.segmentSize) {
 		name := s.segmentName(history, at, a)

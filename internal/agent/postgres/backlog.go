@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"holdfast/internal/cluster"
@@ -11,6 +12,9 @@ import (
 
 // fetchPatience lets a server that has the backlog come back, as after a switchover.
 const fetchPatience = time.Minute
+
+// longestBacklog is more segments than any server keeps. Archiving may have been off for years.
+const longestBacklog = 1 << 20
 
 // segment is a file of the log.
 type segment struct {
@@ -25,10 +29,10 @@ type backlog struct {
 }
 
 // fetchBacklog asks the other members for it, until it gives up.
-func (s *Server) fetchBacklog(ctx context.Context) {
+func (s *Server) fetchBacklog(ctx context.Context) error {
 	b := &s.archive.backlog
 	if len(b.missing) == 0 || time.Since(b.triedAt) < slotRetry {
-		return
+		return nil
 	}
 	for _, addr := range s.opts.Peers() {
 		if config, err := s.connConfig(addr); err == nil && len(b.missing) > 0 {
@@ -38,14 +42,14 @@ func (s *Server) fetchBacklog(ctx context.Context) {
 	b.triedAt, s.archive.refusals.wake = time.Now(), true
 	wanted := b.missing
 	if len(wanted) == 0 || time.Since(b.since) < fetchPatience {
-		return
+		return nil
+	}
+	if err := s.saveHole(wanted[len(wanted)-1].name); err != nil {
+		return err
 	}
 	b.missing = nil
-	problem := fmt.Sprintf("no server that answers has the log from %s to %s, which the archive lacks; take a new base backup", wanted[0].name, wanted[len(wanted)-1].name)
-	s.opts.Log.Error(problem)
-	s.archive.mu.Lock()
-	defer s.archive.mu.Unlock()
-	s.archive.problem = problem
+	s.opts.Log.Error("no server that answers has log that the archive lacks; take a new base backup", "first", wanted[0].name, "last", s.archive.hole)
+	return nil
 }
 
 // segmentQuery looks at the position first, since a file is there before it is complete.
@@ -54,7 +58,18 @@ const segmentQuery = `select case when pg_last_wal_replay_lsn() >= '%s' then pg_
 // fetchFrom returns those that are still missing.
 func (s *Server) fetchFrom(ctx context.Context, peer *session, wanted []segment) (missing []segment) {
 	defer peer.close()
+	var names []string
+	listing, cancel := context.WithTimeout(ctx, dropPatience)
+	defer cancel()
+	if peer.row(listing, "select array_agg(name) from pg_ls_waldir()", &names) != nil {
+		return wanted
+	}
+	slices.Sort(names)
 	for i, seg := range wanted {
+		if _, has := slices.BinarySearch(names, seg.name); !has {
+			missing = append(missing, seg)
+			continue
+		}
 		var content []byte
 		attempt, cancel := context.WithTimeout(ctx, dropPatience)
 		err := peer.row(attempt, fmt.Sprintf(segmentQuery, seg.end, seg.name, seg.end-seg.start), &content)

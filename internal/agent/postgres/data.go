@@ -38,7 +38,7 @@ func (s *Server) prepareDirs() error {
 			return err
 		}
 	}
-	passfile := "*:*:*:" + engine.AgentRole + ":" + s.opts.AgentPassword + "\n"
+	passfile := passfileEntry + strings.Join(s.passwords(), "\n"+passfileEntry) + "\n"
 	if old, _ := os.ReadFile(s.serverPath("pgpass")); string(old) == passfile {
 		return nil // so that an agent can start on a full disk
 	}

@@ -37,7 +37,7 @@ func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64)
 	if record, err := s.opts.Record(ctx); err != nil || record.Epoch > 0 {
 		return err
 	}
-	a, err := s.openArchive(ctx)
+	a, err := s.openArchive(ctx, s.serverArgs())
 	if a == nil {
 		return err
 	}
@@ -66,11 +66,11 @@ type archiveAccess struct {
 	dir              string // for the files that go in and out
 }
 
-// openArchive returns nil if the server archives nothing.
-func (s *Server) openArchive(ctx context.Context) (*archiveAccess, error) {
+// openArchive returns nil if a server with those arguments archives nothing.
+func (s *Server) openArchive(ctx context.Context, args []string) (*archiveAccess, error) {
 	values := map[string]string{}
 	for _, name := range []string{"archive_mode", "archive_command", "archive_library"} {
-		value, err := s.tools.command(ctx, "postgres", append([]string{"-C", name}, s.serverArgs()...)...).Output()
+		value, err := s.tools.command(ctx, "postgres", append([]string{"-C", name}, args...)...).Output()
 		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", name, err)
 		}

@@ -62,6 +62,7 @@ type mender struct {
 	dirs          []string      // that listFiles has been through
 	own           []string      // see ownFiles
 	resumed       bool          // an earlier rebuild has left files here
+	keepsBacklog  bool          // the log that the archive lacks stays, and so does its slot
 	sound         cluster.LSN   // see token
 	kept, fetched atomic.Uint64 // bytes
 }
@@ -199,6 +200,9 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		for _, name := range m.own {
 			wanted[name] = true
 		}
+	}
+	if dir == "pg_replslot" {
+		wanted[archiveSlot] = m.keepsBacklog
 	}
 	if !shared {
 		wanted[stampPrefix+m.opts.Name] = true

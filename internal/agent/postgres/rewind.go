@@ -89,6 +89,10 @@ func (m *mender) rewind(ctx context.Context, p *progress) error {
 	if _, err := m.claimData(ctx, *p); err != nil {
 		return err
 	}
+	// A new slot would begin at the last checkpoint, and none can move back. So one that is beyond the fork has to go.
+	mark, _ := m.readMark()
+	m.keepsBacklog = mark.LSN <= p.Fork
+	defer func() { m.keepsBacklog = false }()
 	files, err := m.listFiles(ctx)
 	if err != nil {
 		return err

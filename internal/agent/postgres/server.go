@@ -34,7 +34,7 @@ type Server struct {
 	tools   tools
 	process *engine.Process
 	admin   *pgx.ConnConfig
-	rescue  *pgx.ConnConfig // see rescueConfig
+	rescue  []*pgx.ConnConfig // see rescueConfigs
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status session
@@ -104,11 +104,14 @@ func New(opts engine.Options) (*Server, error) {
 		return nil, err
 	}
 	s.ops.config, s.status.config, s.archive.conn.config = s.admin, s.admin, s.admin
-	s.rescue = s.rescueConfig()
+	if err := s.prepareDirs(); err != nil {
+		return nil, err
+	}
+	s.rescue = s.rescueConfigs()
 	s.ops.rescue, s.status.rescue = s.rescue, s.rescue
 	s.spares = make(chan *pgx.Conn, spareSessions)
 	s.ops.spares = s.spares
-	return s, s.prepareDirs()
+	return s, nil
 }
 
 // Admin returns the settings for a superuser's connection to this server.

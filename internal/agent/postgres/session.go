@@ -63,11 +63,11 @@ func (s *Server) replicate(ctx context.Context) (*pgconn.PgConn, error) {
 	})
 }
 
-// logIn takes the second way, if there is one, when the password is refused.
-func logIn[Conn any](usual, rescue *pgx.ConnConfig, open func(*pgx.ConnConfig) (Conn, error)) (Conn, error) {
+// logIn takes the other ways, for as long as the password is refused.
+func logIn[Conn any](usual *pgx.ConnConfig, rescue []*pgx.ConnConfig, open func(*pgx.ConnConfig) (Conn, error)) (Conn, error) {
 	conn, err := open(usual)
-	if rescue != nil && hasCode(err, wrongPassword) {
-		return open(rescue)
+	if len(rescue) > 0 && hasCode(err, wrongPassword) {
+		return logIn(rescue[0], rescue[1:], open)
 	}
 	return conn, err
 }
@@ -92,7 +92,7 @@ func isOff(value string) bool {
 // standbys would make that commit visible.
 type session struct {
 	config *pgx.ConnConfig
-	rescue *pgx.ConnConfig // see logIn
+	rescue []*pgx.ConnConfig // see logIn
 	conn   *pgx.Conn
 	spares chan *pgx.Conn // if any: open ones, which are taken before a login is tried
 }

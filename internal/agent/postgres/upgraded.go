@@ -4,10 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 
 	"holdfast/internal/agent/engine"
 )
@@ -20,38 +19,75 @@ const (
 	// noteInterval is by how many timelines the note may be out of date. Twice that are skipped.
 	noteInterval = 50
 
-	// notedTimeline is zero if there is no note.
-	notedTimeline = `coalesce(substring(shobj_description(to_regrole('` + engine.AgentRole + `'), 'pg_authid') from '^timeline ([0-9]{1,6})$')::int, 0)`
+	noteQuery = `select case when to_regrole('` + engine.AgentRole + `') is not null
+  then coalesce(shobj_description(to_regrole('` + engine.AgentRole + `'), 'pg_authid'), '` + noNote + `') end`
+	noNote = "timeline 0"
 
 	// skipSignal is the text of recovery.signal and restoringFile in a recovery that only changes the timeline.
 	skipSignal = "# Holdfast is skipping the timelines of the cluster that this database came from.\n"
 )
 
-// noteTimeline does not wait for the standbys, which may be yet to come.
-func noteTimeline(ctx context.Context, conn *session, timeline uint64) error {
-	var noted uint64
-	if err := conn.row(ctx, "select "+notedTimeline, &noted); err != nil || noted > 0 && timeline < noted+noteInterval {
-		return err
-	}
-	return conn.exec(ctx, fmt.Sprintf("set local synchronous_commit = local; set local lock_timeout = 1000; comment on role %s is 'timeline %d'", engine.AgentRole, timeline))
+// notedTimeline is zero if the note names none.
+func notedTimeline(note string) (timeline uint64) {
+	_, _ = fmt.Sscanf(note, "timeline %6d", &timeline)
+	return timeline
 }
 
-var formerTimeline = regexp.MustCompile(`\bformer = "([1-9]\d*)"`)
+// noteForUpgrade takes zero for the timeline of a primary that does not archive. It does not wait for the standbys, which may be yet to come.
+func (s *Server) noteForUpgrade(ctx context.Context, timeline uint64) error {
+	k := &s.archive
+	if time.Since(k.noteCheckedAt) < slotInterval {
+		return nil
+	}
+	if k.noteCheckedAt = time.Now(); k.note == "" {
+		if err := k.conn.row(ctx, noteQuery, &k.note); err != nil {
+			return err
+		}
+	}
+	if noted := notedTimeline(k.note); noted > 0 && timeline < noted+noteInterval {
+		timeline = noted
+	}
+	note := fmt.Sprintf("timeline %d", timeline)
+	if files := s.filesWithSettings(k.note); files != nil {
+		note += " with settings in " + strings.Join(files, " and ")
+	}
+	if note == k.note {
+		return nil
+	}
+	k.note = ""
+	return k.conn.exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; comment on role "+engine.AgentRole+" is "+literal(note))
+}
+
+// takeOverUpgraded does nothing to a database that has never been a cluster's, or is one's as it was.
+func (s *Server) takeOverUpgraded(ctx context.Context, control controlData) error {
+	if control.number("Latest checkpoint's TimeLineID") != 1 || exists(s.dataPath(formatFile)) {
+		return nil
+	}
+	// A refusal is tried again every few seconds, and each question can cost the log a segment.
+	if asked, system := &s.archive.asked, control["Database system identifier"]; asked.system != system {
+		answers, err := s.askAlone(ctx, noteQuery)
+		if err != nil {
+			return err
+		}
+		asked.system, asked.note = system, answers[0]
+	}
+	note := s.archive.asked.note
+	if note == "" {
+		return nil
+	}
+	if err := s.keepFormerSettings(ctx, note); err != nil {
+		return err
+	}
+	return s.leaveFormerTimelines(notedTimeline(note))
+}
 
 // leaveFormerTimelines makes a backup of a stopped database that has come from a cluster, so that its recovery ends above that cluster's timelines.
 // It spares one of which a base backup has been archived, since a restore of that would not get across the gap.
-func (s *Server) leaveFormerTimelines(ctx context.Context, control controlData) error {
+func (s *Server) leaveFormerTimelines(noted uint64) error {
 	names, err := s.walFiles()
-	backedUp := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".backup") })
-	if err != nil || backedUp || control.number("Latest checkpoint's TimeLineID") != 1 || exists(s.dataPath(formatFile)) {
+	if err != nil || noted == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".backup") }) {
 		return err
 	}
-	output, err := s.runAlone(ctx, "set search_path = pg_catalog", "select "+notedTimeline+" as former")
-	match := formerTimeline.FindSubmatch(output)
-	if err != nil || match == nil {
-		return err
-	}
-	noted, _ := strconv.ParseUint(string(match[1]), 10, 32) // six digits
 	last := noted + 2*noteInterval
 	s.opts.Log.Info("skipping the timelines that the database may have had before it was upgraded", "last", last)
 	if err := s.writeHistories(nil, last); err != nil {

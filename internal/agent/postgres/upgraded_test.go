@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
 	"holdfast/internal/testkit"
 )
@@ -74,4 +77,39 @@ func TestASkipOfTimelinesThatWasStoppedEarlyStillSkipsThem(t *testing.T) {
 		t.Fatalf("its history is %v", history)
 	}
 	a.want(ids, "1")
+}
+
+func TestAnUpgradedDatabaseKeepsItsSettingsOrIsRefused(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		old := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(old.Init(old.ctx), old.Start(old.ctx)))
+		old.promote(2)
+		old.exec("alter system set work_mem = '7MB'")
+		old.tendUntil(noted + " like '%auto%' and pg_read_file('postgresql.auto.conf') like '%max_wal_senders%'")
+		fresh := newNode(t, version, "fresh")
+		_, err := engine.Output(fresh.Command(fresh.ctx, "initdb", "--no-sync", fresh.opts.DataDir))
+		testkit.Must(t, err)
+		take := func(to, from *node, name string) {
+			text, err := os.ReadFile(from.DataPath(name))
+			text = regexp.MustCompile(`(?m)^timezone = .*`).ReplaceAll(text, []byte("timezone = 'Asia/Tokyo'"))
+			testkit.Must(t, errors.Join(err, to.Write(filepath.Join(to.opts.DataDir, name), text)))
+		}
+		upgraded := func(note, lastStart string) *node {
+			n := newNode(t, version, "a")
+			testkit.Must(t, errors.Join(n.Init(n.ctx), os.Remove(n.DataPath(postgres.FormatFile))))
+			adopting(n.opts)
+			n.runPlain(lastStart, "comment on role holdfast_agent is '"+note+"'")
+			take(n, fresh, "postgresql.conf")
+			take(n, fresh, "pg_hba.conf")
+			return n
+		}
+
+		upgraded("", "").wantRefusal("copy postgresql.conf")
+		n := upgraded(old.text(noted), "-b")
+		n.wantRefusal("copy postgresql.conf")
+		take(n, old, "postgresql.auto.conf")
+		n.wantFound(true)
+		testkit.Must(t, n.Start(n.ctx))
+		n.want(`concat(current_setting('timezone'), current_setting('work_mem'), pg_read_file('pg_hba.conf') ~ '(?n)^[^#].*trust')`, "UTC7MBf")
+	})
 }

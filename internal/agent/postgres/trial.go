@@ -1,0 +1,145 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"holdfast/internal/agent/engine"
+)
+
+// A restore follows the latest timeline in the archive. So a trial of a backup that archives where its source does
+// leads every later restore away from the real cluster. An adoption that may be such a trial stops before it has archived anything.
+
+// archiversFile exists once the cluster has had an archive. It lists the addresses of its servers, for whoever adopts a backup.
+const archiversFile = archivedFile + ".by"
+
+// sourcePatience is how long such a server gets to answer.
+const sourcePatience = 2 * time.Second
+
+func (s *Server) readArchivers() string {
+	text, _ := os.ReadFile(s.dataPath(archiversFile)) // an earlier release wrote none
+	return string(text)
+}
+
+func (s *Server) noteArchivers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, slotInterval)
+	defer cancel()
+	record, unknown := s.opts.Record(ctx)
+	text := "\n"
+	for _, member := range record.Members {
+		text += member.SQLAddr + "\n"
+	}
+	if unknown != nil || text == s.archive.archivers {
+		return nil //nolint:nilerr // the next round will know
+	}
+	s.archive.archivers = text
+	return s.tools.write(s.dataPath(archiversFile), []byte(text))
+}
+
+// spareSourcesArchive comes before a stopped database that some cluster has run gets this one's password.
+func (s *Server) spareSourcesArchive(ctx context.Context) error {
+	if !exists(s.dataPath(formatFile)) {
+		return nil
+	}
+	args, err := s.privateArgs(ctx)
+	if err != nil {
+		return err
+	}
+	a, err := s.openArchive(ctx, args)
+	if err != nil {
+		return err
+	}
+	if a == nil {
+		return s.withdrawOffers()
+	}
+	defer os.RemoveAll(a.dir)
+	// Each look costs the log a segment, and the archive a file.
+	if k := &s.archive; k.trial != nil && k.trialCommand == a.command {
+		return k.trial
+	}
+	why, err := s.mayBeTrial(ctx)
+	if why == "" {
+		return err
+	}
+	if apart, err := a.isApart(ctx); apart || err != nil {
+		return err
+	}
+	s.archive.trialCommand, s.archive.trial = a.command, fmt.Errorf("%s comes from a cluster that %s, and would spoil its restores by writing to its archive; "+
+		"for a trial, turn archive_mode off, or name another archive and its restore_command in agent.settings; "+
+		"to replace that cluster, stop it and use its secret", s.opts.DataDir, why)
+	return s.archive.trial
+}
+
+// withdrawOffers keeps the recovery's timeline out of an archive that is turned on later.
+func (s *Server) withdrawOffers() (err error) {
+	offers, _ := filepath.Glob(s.statusPath("*", ready)) // fails only on a bad pattern
+	for _, path := range offers {
+		err = errors.Join(err, s.setStatus(strings.TrimSuffix(filepath.Base(path), ready), done))
+	}
+	return err
+}
+
+// mayBeTrial says why the database's cluster may live on, if it may.
+func (s *Server) mayBeTrial(ctx context.Context) (string, error) {
+	answers, err := s.askAlone(ctx, "select rolpassword from pg_authid where rolname = "+literal(engine.AgentRole), systemQuery)
+	if err != nil {
+		return "", err
+	}
+	// That of an early release cannot be compared.
+	if verifier := answers[0]; strings.HasPrefix(verifier, verifierPrefix) && !verifies(verifier, s.opts.AgentPassword) {
+		return "has another secret", nil
+	}
+	for _, addr := range strings.Fields(s.readArchivers()) {
+		config, err := s.connConfig(addr)
+		if err != nil {
+			continue
+		}
+		var system string
+		attempt, cancel := context.WithTimeout(ctx, sourcePatience)
+		err = once(attempt, config, systemQuery, &system)
+		if cancel(); err == nil && system == answers[1] {
+			return "still runs at " + addr, nil
+		}
+	}
+	return "", ctx.Err()
+}
+
+const systemQuery = "select system_identifier::text from pg_control_system()"
+
+// isApart reports whether the archive is seen not to be the source's: some restore_command
+// finds either the source's history files or what archive_command has just stored, but not both.
+func (a *archiveAccess) isApart(ctx context.Context) (bool, error) {
+	commands := slices.DeleteFunc([]string{a.restore, plain(a.readOverrides()[restoreCommand])}, func(command string) bool { return command == "" })
+	timelines, err := a.historyFiles()
+	if err != nil || len(commands) == 0 || len(timelines) == 0 {
+		return false, err
+	}
+	history, err := a.readHistory(timelines[len(timelines)-1])
+	if err != nil {
+		return false, err
+	}
+	finds := func(command, name string) bool {
+		found, failure := a.run(ctx, command, name)
+		err = errors.Join(err, failure, removeIfExists(filepath.Join(a.dir, name)))
+		return found
+	}
+	findsSource := func(command string) (found bool) {
+		for _, fork := range slices.Backward(history) {
+			found = found || finds(command, filepath.Base(a.historyPath(fork.Epoch)))
+		}
+		return found
+	}
+	if a.command == "" { // a library stores no test file, so agent.settings is taken at its word
+		apart := a.restore != "" && !findsSource(a.restore)
+		return apart && err == nil, err
+	}
+	stored, err := a.storeProbe(ctx)
+	apart := err == nil && slices.ContainsFunc(commands, func(command string) bool { return findsSource(command) != finds(command, stored) })
+	return apart && err == nil, err
+}

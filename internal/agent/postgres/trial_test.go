@@ -1,0 +1,45 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
+	"holdfast/internal/testkit"
+)
+
+func TestATrialOfABackupKeepsOutOfItsSourcesArchive(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, archive := newArchiving(t, version, "cp %p DIR/%f.part && mv DIR/%f.part DIR/%f")
+		a.opts.Record = func(context.Context) (cluster.Record, error) {
+			return cluster.Record{Epoch: 2, Members: []cluster.Member{{SQLAddr: a.opts.Listen}}}, nil
+		}
+		a.promote(2)
+		a.awaitArchived(2)
+		a.tendUntil("(pg_stat_file('holdfast.archived.by', true)).size > 0")
+		backup := func(password string) *node {
+			b := newNode(t, version, "b", adopting, func(o *engine.Options) {
+				o.AgentPassword, o.Settings["archive_mode"], o.Settings["archive_command"] = password, "on", a.opts.Settings["archive_command"]
+			})
+			_, err := engine.Output(b.Command(b.ctx, "pg_basebackup", "-D", b.opts.DataDir, "-c", "fast", "--no-sync",
+				"-d", "postgres://"+engine.AgentRole+":"+a.opts.AgentPassword+"@"+a.opts.Listen))
+			testkit.Must(t, errors.Join(err, b.Write(b.DataPath("recovery.signal"), nil)))
+			b.restoreWith("cp " + archive + "/%f %p")
+			return b
+		}
+
+		trial, elsewhere := backup("another secret's"), testkit.Dir(t)
+		trial.wantRefusal("has another secret")
+		testkit.Must(t, os.Chmod(elsewhere, 0o777))
+		trial.opts.Settings["archive_command"] = "cp %p " + elsewhere + "/%f"
+		trial.wantFound(true)
+
+		twin, heir := backup(a.opts.AgentPassword), backup(a.opts.AgentPassword)
+		twin.wantRefusal("still runs at " + a.opts.Listen)
+		testkit.Must(t, a.Quit(a.ctx))
+		heir.wantFound(true)
+	})
+}

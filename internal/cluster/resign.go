@@ -1,0 +1,80 @@
+package cluster
+
+import "time"
+
+// A primary that stops its server spends its trust: its vote then counts as a restarted node's. If no election can
+// succeed without that trust, the cluster serves nothing, although it would have with the primary left alone. So a primary that
+// has the choice first gives notice, and stops only once the standbys and the store have answered since then, and could elect.
+
+// notice is a primary's wish to end its epoch.
+type notice struct {
+	reason, prefer string
+	given          time.Time
+}
+
+// Resign ends this node's epoch by stopping its server, if a primary could then be elected, and asks for the given successor.
+// That one wins unless another standby's log is longer. Snapshot.Resigning is set until it has done so, or decided not to.
+func (n *Node) Resign(now time.Time, reason, prefer string) Output {
+	return n.step(now, func() {
+		if n.reign != nil {
+			n.giveNotice(reason, prefer)
+		}
+	})
+}
+
+func (n *Node) giveNotice(reason, prefer string) {
+	switch r := n.reign; {
+	case !n.isOpen(): // it serves nothing as it is
+		n.resign(reason)
+		n.watch.prefer = prefer
+	case r.notice == nil:
+		r.notice, r.beatAt = &notice{reason, prefer, n.now}, n.now
+	}
+}
+
+func (n *Node) serveNotice() {
+	notice := n.reign.notice
+	answered := func(name string) bool { return !n.reign.standby(name).heard.Before(notice.given) }
+	switch {
+	case notice == nil:
+	case n.since(notice.given) > n.cfg.Patience():
+		n.reign.notice = nil
+	case n.storedAt.Before(notice.given):
+		n.update(func(*Record) bool { return false })
+	case n.couldElect(Restarted, answered):
+		n.resign(notice.reason)
+		n.watch.prefer = notice.prefer
+	}
+}
+
+// couldElect reports whether an election would succeed on the votes of those standbys, and one of that standing from this primary.
+func (n *Node) couldElect(own Standing, votes func(standby string) bool) bool {
+	ballots := tally{n.name(): {Standing: own, Holds: n.promised}}
+	for _, member := range n.record.Members {
+		if member.Name != n.name() && votes(member.Name) {
+			ballots[member.Name] = n.reign.standby(member.Name).report.ballot()
+		}
+	}
+	return n.record.canPromote(ballots)
+}
+
+// ballot is as it would count for a winner that has the primary's log.
+func (r Report) ballot() Ballot {
+	switch {
+	case r.Ballot != nil:
+		return r.Ballot.against(r.Ballot.Bound)
+	case r.Trusted:
+		return Ballot{Standing: Trusted}
+	case r.Following != 0:
+		return Ballot{Standing: Restarted}
+	}
+	return Ballot{}
+}
+
+// canHandOver is Snapshot.CanHandOver. An agent whose own files are on a stalled disk never votes.
+func (n *Node) canHandOver() bool {
+	return n.record.Next == nil && n.couldElect(Absent, func(name string) bool {
+		standby := n.reign.standby(name)
+		return n.admits(name) && n.since(standby.heard) < n.cfg.Lease && !standby.report.Jammed
+	})
+}
