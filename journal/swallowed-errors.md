@@ -1,7 +1,7 @@
 # An error that cannot be missed
 
-**Decision.** An error of the proxy's own ends its block and comes again on every later statement, `ROLLBACK TO` and `COMMIT` included. It is never first
-delivered to a `DEALLOCATE` or [a savepoint command](bugs/driver-rolls-back-unheard.md), and until it has been delivered the block is not reported as failed.
+**Decision.** An error of the proxy's own dooms its block, and comes again on all later work and on `COMMIT`. `DEALLOCATE` and savepoint commands succeed wherever they would on a server,
+[`ROLLBACK TO` after the error included](bugs/nested-block-loses-its-outer.md). The block is reported as failed only while an error stands that the client has been sent.
 
 ## The problem
 
@@ -25,7 +25,11 @@ wrong in itself. Our error falls on whichever statement comes next.
 | Give the error once | The lost orders |
 | Repeat it until the block ends | Right for PDO. Only argued for DBD::Pg: its first `DEALLOCATE` takes the error, its second sees a failed block and rolls back, and the application's commit then succeeds with nothing in it |
 | End the session with a FATAL | Only argued. Some drivers run the statement again on a new connection, outside its transaction |
-| **Repeat it, and keep it from the statements that drivers send** | PDO, DBD::Pg and Rails each report 40001 from their commit |
+| Repeat it, and keep it from the statements that drivers send until it has been delivered | Right for PDO, DBD::Pg and Rails. Django and psycopg answer a failed `ROLLBACK TO` with a silent `ROLLBACK` |
+| **The same, and `ROLLBACK TO` always succeeds** | Every driver reports 40001, from its commit at the latest |
+
+On a mock server, twelve patterns of nested blocks in Django and psycopg lost nothing in silence under the last rule. They lost 5 under the one before it, 4 if `SAVEPOINT` or a plain `ROLLBACK` failed too, and 7 with a FATAL.
+A serializable transaction that PostgreSQL has doomed behaves likewise.
 
 So `DEALLOCATE`, Close and an empty query succeed while the failure is untold, with the status "in a transaction". A `DEALLOCATE` used to visit the backend, to take the snapshot as
 PostgreSQL's does, and so could be in flight at a crash. Once the transaction has its snapshot it no longer does.

@@ -142,17 +142,11 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.statements.Redo(w.known)
 	}
 	ran := w.started || w.recovered
+	w.live, w.owed = w.placeAfterLoss(w.live, w.owed)
 	owed, asServer := w.owed, serverWouldGive(e) && !ran
 	w.failedBefore = w.takenForFailed(w.live.status)
 	over := w.failedBefore && w.live.savepoint == nil // as its client knows
-	if ran && w.onlyTidies() {
-		owed, w.live.script.next = false, 0
-	}
 	w.lostReads = e.Code == codeSerialization && !w.live.block && !w.acted && !w.snapshot
-	if ran && w.live.onlyCloses() && (w.live.block || w.lostReads) {
-		owed, w.live.pos = false, w.live.pos-w.live.closes
-	}
-	w.live.closes = 0
 	w.lostReads = w.lostReads || e.Cause == string(replay.SnapshotIsolation) && w.live.block && !owed && w.onlyReadItsSnapshot()
 
 	if w.commit.Phase() != replay.Proven {

@@ -49,8 +49,14 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
 			return true, false
 		}
-		if w.untold {
+		if w.inLostBlock() {
 			return true, s.savepointInLostBlock(st)
+		}
+	case effects.PrepareTransaction:
+		if failure := w.lost; w.inLostBlock() {
+			s.leaveBlock(false)
+			s.raise(failure)
+			return true, false
 		}
 	}
 	return false, false
@@ -192,7 +198,7 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 			w.warned = w.started
 		}
 	}
-	if st.Chain && st.Kind == effects.Rollback && w.untold {
+	if st.Chain && st.Kind == effects.Rollback && w.inLostBlock() {
 		s.raise(w.lost) // what SET TRANSACTION chose has gone with the block
 		return false
 	}

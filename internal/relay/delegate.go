@@ -151,7 +151,7 @@ func (d *delegate) answer() bool {
 	w.values.Skip()
 	w.out.Add(d.reply[:len(d.reply)-len(readyAndIdle)])
 	s.noteMessage(wire.Execute)
-	if w.closes = 0; read.bind == nil {
+	if read.bind == nil {
 		s.startQuery(read.request)
 		w.script.stop()
 		return true

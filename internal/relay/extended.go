@@ -165,7 +165,7 @@ func (s *Session) bind(msg []byte) {
 		return
 	}
 	values := parameters(msg)
-	local := s.locally(st, q) && len(portalName) == 0 && values.Uint16() == 0 && !values.Short
+	local := s.locally(st, q) && (len(portalName) == 0 || w.inLostBlock()) && values.Uint16() == 0 && !values.Short
 	if local && len(q.Statements) == 0 && w.failedOnServer() {
 		s.refuse(errFailedBlock)
 		return
@@ -363,9 +363,7 @@ func (s *Session) closeObject(msg []byte) {
 	if remote && !s.enter(nil, nil, nil) {
 		return
 	}
-	if w.pos += len(msg); w.started && (w.closes > 0 || w.asked == 0 && w.out.Len() == 0) {
-		w.closes += len(msg)
-	}
+	w.pos += len(msg)
 	switch {
 	case remote && kind == 'P':
 		s.send(msg, client)

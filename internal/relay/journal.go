@@ -8,9 +8,13 @@ func (s *Session) keepJournal() {
 	w := s.w
 	s.charge()
 	between, dropped := !w.started && !w.journal.Verifying(), w.journal.Dropped()
-	if between || dropped {
-		w.journal.Trim(w.pos)
-		w.pos, w.answeredTo = 0, w.answeredTo-w.pos
+	if w.noteIfOwedNothing(); between || dropped {
+		read := w.pos
+		if !between && w.awaited.reaches(read) {
+			read = w.awaited.pos
+		}
+		w.journal.Trim(read)
+		w.pos, w.answeredTo, w.awaited.pos = w.pos-read, w.answeredTo-read, w.awaited.pos-read
 	}
 	if between {
 		s.settleCursors()

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"bytes"
+
 	"holdfast/internal/wire"
 )
 
@@ -85,9 +87,15 @@ func (s *Session) betweenRows() bool {
 // the output instead, as far as the client has had it before; if that differs it fails the transaction and returns false.
 func (s *Session) deliver() bool { return s.offer(false, false) }
 
-// deliverAhead is deliver for when a commit may come next. One that is part of
-// a Query's last statement keeps that statement's tag back, since it may fail.
-func (s *Session) deliverAhead() bool { return s.offer(false, s.w.script.active && s.w.commitsQuery()) }
+// deliverAhead is deliver for when a commit may come next. An implicit one keeps the last statement's tag back.
+// It is part of a Query's statement, and may fail. And a driver may take the tag ahead of a Sync for the commit's.
+func (s *Session) deliverAhead() bool {
+	w := s.w
+	if w.script.active {
+		return s.offer(false, w.commitsQuery())
+	}
+	return s.offer(false, !w.block && bytes.HasPrefix(w.unread(), syncMessage))
+}
 
 func (s *Session) offer(midMessage, keepTag bool) bool {
 	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
@@ -100,6 +108,7 @@ func (s *Session) offer(midMessage, keepTag bool) bool {
 	if k := s.cursors; k != nil {
 		k.offered = k.now
 	}
+	s.w.awaited.offered = s.w.savepoint
 	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
 		return s.give()
 	}
@@ -122,6 +131,7 @@ func (s *Session) give() bool {
 		s.caughtUpWithClient()
 	}
 	if sent > 0 && s.serves == nil {
+		w.awaited.replied()
 		s.charge()
 		if s.noteLocksShown(); s.locks != nil {
 			s.locks.noteTold()
@@ -188,7 +198,7 @@ func (s *Session) ready() {
 		s.diverged() // the first run's output ended here
 	}
 	if !w.journal.Verifying() && !repeated && s.serves == nil { // or the client's next request would lose the time that it has waited
-		w.due, w.answeredTo, w.answeredIn = 0, w.pos, w.savepoint
+		w.due, w.answeredTo = 0, w.pos
 		s.r.counters.Requests++
 		if w.began > 0 {
 			s.r.counters.Latency.add(s.r.now - w.began)

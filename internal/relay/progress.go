@@ -139,7 +139,10 @@ func (at *place) append(dst []byte) []byte {
 		return dst
 	}
 	dst = checkpoint.AppendUint(checkpoint.AppendBytes(dst, at.begin), int(at.isolation))
-	for sp := at.savepoint; sp != nil; sp = sp.outer {
+	for sp, depth := at.savepoint, 0; sp != nil; sp, depth = sp.outer, depth+1 {
+		if depth == maxKeptSavepoints {
+			sp = &savepoint{name: anySavepoints}
+		}
 		dst = checkpoint.AppendBytes(append(dst, 1), sp.name)
 	}
 	return append(dst, 0)

@@ -217,7 +217,7 @@ func (w *work) clientsPlace() (live cursor, owed bool) {
 	}
 	live, owed = w.cursor, w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
 	if owed {
-		live.savepoint = w.answeredIn
+		live.savepoint = w.awaited.savepoint
 	}
 	if w.closedBy != nil || w.atCommit {
 		live.block = false

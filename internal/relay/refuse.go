@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"strings"
 
-	"holdfast/internal/effects"
 	"holdfast/internal/wire"
 )
 
 // Drivers send statements of their own and drop the replies. A server fails only
 // what is wrong in itself, so that is safe there, but an error of the proxy's can
-// fall on any statement. So it ends the block, and every further statement of that
-// block gets it again, until a plain ROLLBACK or a COMMIT that fails with it.
+// fall on any statement. So it dooms the block: all further work gets it again,
+// until a plain ROLLBACK or a COMMIT that fails with it. savepoints.go has what succeeds.
 
 // raise fails the current request, which no backend is working on.
 func (s *Session) raise(e *wire.Error) {
@@ -56,29 +55,6 @@ func (s *Session) raisesLoss(kind byte) bool {
 	}
 	s.raise(e)
 	return true
-}
-
-// onlyTidies reports whether all that the client of a lost block waits for is such a Query.
-func (w *work) onlyTidies() bool {
-	c := &w.live.script
-	return w.live.block && c.tidies() && w.answeredTo+len(c.msg) == w.live.pos
-}
-
-// onlyCloses reports whether all that a client waits for is the replies to Close messages that are still at hand.
-func (c *cursor) onlyCloses() bool { return c.closes > 0 && c.closes <= c.pos && !c.skip }
-
-// tidies reports whether it is a Query that only drops statements or sets and leaves savepoints,
-// as drivers do without telling the application of a failure.
-func (c *script) tidies() bool {
-	if !c.active || c.stopped || c.query == nil {
-		return false
-	}
-	for i := range c.query.Statements {
-		if kind := c.query.Statements[i].Kind; kind != effects.Deallocate && kind != effects.DeallocateAll && savepointCommands[kind] == "" {
-			return false
-		}
-	}
-	return len(c.query.Statements) > 0
 }
 
 // looksUp reports whether it may be a driver's own question, to the catalog or about a large object.
@@ -148,7 +124,7 @@ func (w *work) reportedStatus() byte {
 // hidesLoss reports whether a lost block must look open even after its error, which the application may not have heard.
 // DBD::Pg rolls back a failed block by itself before it drops one of its statements, and it has ways to drop any error.
 func (s *Session) hidesLoss() bool {
-	if !s.w.block || s.w.lost == nil {
+	if !s.w.inLostBlock() {
 		return false
 	}
 	for name := range s.statements.Named() {

@@ -59,6 +59,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 		if s.copiedAhead(e) || s.deliver() {
 			w.copying, w.drain = true, true
 			w.journal.BeginCopy()
+			w.awaited.forget()
 			s.wake()
 		}
 	}

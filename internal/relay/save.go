@@ -288,6 +288,7 @@ func (s *Session) noteProgress(p *progress) {
 		if p.owed = w.owed; w.wait != forVerdict { // by then the attempt is frozen, and its phase no longer says what was sent
 			known, p.owed = w.clientsPlace()
 		}
+		known, p.owed = w.placeAfterLoss(known, p.owed)
 		live, start, portals = &known, &w.checkpoint, &w.startPortal
 	}
 	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == ""); p.restarts {
@@ -323,16 +324,9 @@ func (s *Session) heldByProcess() *wire.Error {
 
 // notePlace reports whether a successor could go on from there. It cannot without the script.
 func (w *work) notePlace(at *place, c *cursor, withScript bool) bool {
-	*at = place{unread: len(w.journal.In) - c.pos, inScript: c.script.active, skip: c.skip, block: c.block, inherited: c.inherited, status: c.status}
+	*at = place{unread: len(w.journal.In) - c.pos, inScript: c.script.active, skip: c.skip, block: c.block, inherited: c.inherited, status: c.status, savepoint: c.savepoint}
 	if c.block && c.begin != nil {
 		at.begin, at.isolation = c.begin.Text, c.beginFx.Isolation
-	}
-	depth := 0
-	for sp := c.savepoint; sp != nil && depth <= maxKeptSavepoints; sp = sp.outer {
-		depth++
-	}
-	if depth <= maxKeptSavepoints { // without them a RELEASE only gets the lost block's error sooner
-		at.savepoint = c.savepoint
 	}
 	if !c.script.active {
 		return true

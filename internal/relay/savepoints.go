@@ -5,8 +5,9 @@ import (
 	"holdfast/internal/wire"
 )
 
-// A lost block answers savepoint commands until its client has had the error (refuse.go).
-// It lets only those succeed that would have on its server.
+// A lost block is like a serializable one that PostgreSQL has doomed: its work and its COMMIT fail, and
+// savepoint commands and DEALLOCATE succeed wherever they would on a server. So ROLLBACK TO makes it look open
+// again. No server fails that on a connection that lives, and drivers answer its failure with a silent ROLLBACK.
 
 var savepointCommands = map[effects.Kind]string{
 	effects.Savepoint: "SAVEPOINT", effects.Release: "RELEASE SAVEPOINT", effects.RollbackTo: "ROLLBACK TO SAVEPOINT",
@@ -20,6 +21,9 @@ type savepoint struct {
 	outer *savepoint
 }
 
+// anySavepoints names an outermost one that stands for all those which a checkpoint has left out. No real name is empty.
+const anySavepoints = ""
+
 // follow applies a savepoint command, and reports whether that names one which exists.
 func (c *cursor) follow(st *effects.Statement) bool {
 	if st.Kind == effects.Savepoint {
@@ -27,13 +31,13 @@ func (c *cursor) follow(st *effects.Statement) bool {
 		return true
 	}
 	named := c.savepoint
-	for named != nil && named.name != st.Name {
+	for named != nil && named.name != st.Name && named.name != anySavepoints {
 		named = named.outer
 	}
 	if named == nil {
 		return false
 	}
-	if c.savepoint = named; st.Kind == effects.Release {
+	if c.savepoint = named; st.Kind == effects.Release && named.name != anySavepoints {
 		c.savepoint = named.outer
 	}
 	return true
@@ -42,9 +46,18 @@ func (c *cursor) follow(st *effects.Statement) bool {
 // looksOpen reports whether the client of a lost block has had no error in it that still stands.
 func (w *work) looksOpen() bool { return w.untold && !w.failedBefore }
 
-// admits reports whether a lost block may answer a savepoint command of that kind.
+// inLostBlock reports whether the client is in a block that no server has any more, by an error of the proxy's.
+func (w *work) inLostBlock() bool { return w.block && w.lost != nil }
+
+// admits reports whether a lost block runs a statement of that kind. COMMIT and PREPARE TRANSACTION fail, but must end it.
 func (w *work) admits(kind effects.Kind) bool {
-	return savepointCommands[kind] != "" && (w.looksOpen() || w.untold && kind == effects.RollbackTo)
+	switch kind {
+	case effects.RollbackTo, effects.Rollback, effects.Commit, effects.PrepareTransaction:
+		return w.inLostBlock()
+	case effects.Savepoint, effects.Release, effects.Deallocate, effects.DeallocateAll:
+		return w.looksOpen()
+	}
+	return false
 }
 
 // savepointInLostBlock runs the command, or gives it the block's error.
@@ -54,7 +67,7 @@ func (s *Session) savepointInLostBlock(st *effects.Statement) bool {
 		s.raise(w.lost)
 		return false
 	}
-	w.failedBefore = false
+	w.untold, w.failedBefore = true, false
 	s.complete(savepointTags[st.Kind])
 	return true
 }

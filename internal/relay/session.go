@@ -292,7 +292,7 @@ func (s *Session) handle(msg []byte) {
 		s.park(forRoom)
 	default:
 		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
-			w.began = s.r.now
+			w.began, w.due = s.r.now, 0 // a recovery that no request waited for may have left its deadline
 		}
 		if s.awaitsDelegate(msg) {
 			return
@@ -304,9 +304,7 @@ func (s *Session) handle(msg []byte) {
 }
 
 func (s *Session) dispatch(msg []byte) {
-	if s.noteMessage(msg[0]); msg[0] != wire.Close && msg[0] != wire.Flush && msg[0] != wire.Sync {
-		s.w.closes = 0
-	}
+	s.noteMessage(msg[0])
 	switch msg[0] {
 	case wire.Query:
 		s.startQuery(msg)
@@ -329,7 +327,7 @@ func (s *Session) dispatch(msg []byte) {
 		s.closeObject(msg)
 	case wire.Flush:
 		if s.sendAtRequestEnd(); s.caughtUp() && s.mayAnswer() {
-			s.w.pos, s.w.closes = s.w.pos+len(msg), 0
+			s.w.pos += len(msg)
 			s.deliver()
 		}
 	case wire.Sync:
@@ -349,12 +347,12 @@ func (s *Session) sync(msg []byte) {
 	case w.open && s.runsAhead(w.pos+len(msg)):
 		s.sendClose('S', noStatement, support)
 		s.runAhead()
-		w.pos, w.closes = w.pos+len(msg), 0
+		w.pos += len(msg)
 	case w.open, w.pending > 0:
 		s.sendAtRequestEnd()
 		s.endSegment()
 	case s.mayAnswer() && s.hasNews():
-		w.pos, w.closes = w.pos+len(msg), 0
+		w.pos += len(msg)
 		w.skip, w.singly = false, max(0, w.singly-1)
 		s.ready()
 	}

@@ -100,8 +100,8 @@ func TestALostBlockIsNotChainedInSilence(t *testing.T) {
 	w.want("the block", c.query("begin isolation level serializable")+c.query(insertRow), "")
 	w.failOver()
 	w.want("the first chain", c.query("rollback and chain"), codeSerialization)
-	w.want("the second", c.query("rollback and chain"), "")
-	w.want("its BEGIN", string(c.s.w.begin.Text), "begin isolation level serializable")
+	w.want("the second", c.query("rollback and chain"), codeSerialization)
+	w.want("a plain ROLLBACK", c.query("rollback"), "")
 }
 
 // commitUnheard has the client's backend commit, and end before any of its replies has left.

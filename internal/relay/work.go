@@ -84,7 +84,6 @@ type cursor struct {
 	inherited bool // its options came by AND CHAIN
 
 	savepoint *savepoint // by the replies so far
-	closes    int        // the length of the Close messages just before pos, if the client awaits no other reply
 }
 
 // txn is what holds for a transaction across all attempts to run it.
@@ -95,7 +94,7 @@ type txn struct {
 	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
 	hadError   bool         // a server has given its client one
 	answeredTo int          // the place in the input up to which the client has had whole answers
-	answeredIn *savepoint   // its innermost there
+	awaited    unanswered
 
 	initial  *session.Parameters // as they stood when it began
 	attempts int

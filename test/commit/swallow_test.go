@@ -27,7 +27,8 @@ func TestAnErrorCannotBeMissed(t *testing.T) {
 			{"Query savepoint y", refused}, {"Run commit | Sync", "ParseComplete, BindComplete, NoData, " + ended},
 		},
 		"it is taken for a statement's own": {
-			{insertText, refused}, {"Query rollback to x", refused}, {"Query release x", refused}, {"Query commit and chain", ended},
+			{insertText, refused}, {"Query rollback to x", "CommandComplete ROLLBACK, ReadyForQuery T"}, {insertText, refused}, {"Query release x", refused},
+			{"Query rollback to x; release x", "CommandComplete ROLLBACK, CommandComplete RELEASE, ReadyForQuery T"}, {"Query commit and chain", ended},
 		},
 		"it rolls back": {{"Query select 1", refused}, {"Query rollback", "CommandComplete ROLLBACK, ReadyForQuery I"}},
 	}
@@ -54,7 +55,7 @@ func TestAnErrorCannotBeMissed(t *testing.T) {
 		// The same goes for a refusal on a healthy cluster.
 		client := pgtest.Connect(t, r.slotDSN(t, 0))
 		client.Exec(t, "begin; savepoint x; insert into ledger values ('refused')")
-		for _, step := range []string{"Parse holdfast.mine select 1 | Sync", "Query rollback to x", "Query commit"} {
+		for _, step := range []string{"Parse holdfast.mine select 1 | Sync", "Query rollback to x; select 1", "Query rollback to x; commit"} {
 			if replies, err := client.Do(step); err != nil || replies.Failure() != "ERROR 42939" {
 				t.Errorf("%s got %v\n%s", step, err, replies)
 			}

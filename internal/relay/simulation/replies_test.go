@@ -172,12 +172,13 @@ func (c *client) notified(msg []byte) {
 func (c *client) completed(x *exchange, tag string) {
 	st := c.current(x)
 	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, tryContested: 1, freeContested: 1, readState: 1, readRow: 1, drawID: 1, call: 1}[st.shape]
+	tidies := slices.Contains([]shape{rollback, savepoint, rollbackTo, release}, st.shape) // a lost block takes these
 	switch {
-	case c.misnamed && !slices.Contains([]shape{rollback, savepoint, rollbackTo, release}, st.shape): // a lost block takes these, and the name is judged again after them
+	case c.misnamed && !tidies: // the name is judged again after them
 		c.failf("was last told the wrong name, %q", c.name)
 	case x.rows != rows:
 		c.failf("got %d rows of %v", x.rows, st)
-	case st.shape == mistake, c.refused && st.shape != rollback, c.status == wire.Failed && tag != "ROLLBACK":
+	case st.shape == mistake, c.refused && !tidies, c.status == wire.Failed && tag != "ROLLBACK":
 		c.failf("has had %v succeed, with %q", st, tag)
 	case st.shape == commit && c.status == wire.InBlock && tag != "COMMIT":
 		c.failf("got %q for a COMMIT, and no error", tag)
