@@ -1,7 +1,7 @@
 # Few backends, a warm successor, and overload
 
 **Decision.** Each user and database has a limit on its backends at work on each node, which follows the kernel's run queue there. The successor's backends plan samples
-of the primary's statements, and go on serving reads. A queue that keeps growing is held to half a second.
+of the primary's statements, and go on serving reads. Early refusal, described below, [was removed](bugs/steady-clients-refused-early.md).
 
 ## The problem
 

@@ -55,3 +55,4 @@ Those rows stay because the product does not meet the strict form, because that 
 | b21374e | In `TestClientsWorkAcrossAFailover`, every driver made its tables before any opened the block that is interrupted | Restored | [Unrelated DDL no longer bars a replay](narrower-refusals.md) |
 | None | `a-count-was-not-shown` lets a replay be tried | As strict | It must still get 40001 and store nothing. Its [guard](narrower-refusals.md#by-row) now finds the new row |
 | None | `TestALevelRaisedByAReloadIsNotReplayed` sends a query before its `COMMIT` | As strict | The `COMMIT` of a block that has only read is now acknowledged |
+| None | `TestOverloadLevelsOff`, `TestEarlierCheapWorkDoesNotExcuseAnOverload` and `TestWorkThatHasBegunIsNotTheOneRefused` expect a refusal after 5 s, not 1 | Narrower | [Early refusal was the bug](bugs/steady-clients-refused-early.md). They hold to the rule that is left |

@@ -23,7 +23,7 @@
 //  2. Hoarding. The last idle backend is kept from a shape that has an eighth of the
 //     share, and from a table that has half of the line (table.go). Slow shapes get three quarters of the share while
 //     there is other work. Others pass a request that waits for those reasons, unless its shape or table keeps moving.
-//  3. Refusal. An overloaded queue is held to half a second (overload.go). Another that moves, and still takes half of the timeout, is cut to what it
+//  3. Refusal. A queue that moves, and still takes half of the timeout, is cut to what it
 //     serves in a quarter. A read that no backend can serve is sent back, for the primary.
 //  4. Choice. A request gets the idle backend that it rates best, and of equals the one
 //     used last, so that few stay warm.

@@ -107,7 +107,7 @@ func (s *Scheduler) start(r *Request, b *Backend) Decision {
 func (s *Scheduler) seat(r *Request, b *Backend) *Request {
 	now := s.facts.Now
 	if !r.Begun { // it has not come through the queue
-		r.queue.flow.served.count++
+		r.queue.throughput.count++
 		r.queue.served++
 	}
 	if r.queue.movedAt = now; r.Line.isPrimary() {

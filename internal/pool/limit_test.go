@@ -20,7 +20,6 @@ type host struct {
 	cores     float64
 	lockedTo  time.Duration // until then, transactions that are marked wait
 	down      bool
-	paced     bool
 	learns    bool // whether the transactions are slow
 	proxies   []*hostProxy
 	tasks     []*task
@@ -56,7 +55,7 @@ func (*task) Spoils(*Backend) bool { return false }
 func (*task) Altered(string) bool  { return false }
 
 func newHost(proxies int, cores float64, trip time.Duration) *host {
-	h := &host{Rand: rand.New(rand.NewPCG(1, 2)), now: time.Hour, cores: cores, trip: trip, paced: true}
+	h := &host{Rand: rand.New(rand.NewPCG(1, 2)), now: time.Hour, cores: cores, trip: trip}
 	for range proxies {
 		p := &hostProxy{facts: Facts{Frontier: &control.Frontier{}, Share: 200, StackDepth: 16, QueueTimeout: 10 * time.Second}}
 		p.NewEpoch("first")
@@ -70,7 +69,7 @@ func (h *host) capacity() float64 { return h.cores * 250 }
 
 func (h *host) send(p *hostProxy, locks bool) *task {
 	t := &task{proxy: p, statements: 4, cpu: -0.001, locks: locks}
-	if t.Request = (Request{Owner: t, Line: &p.class.Primary, Place: h.now, Shape: p.class.Shape(0), Paced: h.paced}); !p.Enqueue(&t.Request, h.now) {
+	if t.Request = (Request{Owner: t, Line: &p.class.Primary, Place: h.now, Shape: p.class.Shape(0)}); !p.Enqueue(&t.Request, h.now) {
 		h.refused++
 	}
 	return t
@@ -88,7 +87,6 @@ func (h *host) open(part float64) func() {
 
 func (h *host) closed(clients int) func() {
 	return func() {
-		h.paced = false
 		for _, p := range h.proxies {
 			for range clients/len(h.proxies) - p.class.Primary.Waiting() - p.Count(Busy) {
 				h.send(p, false)
@@ -255,20 +253,47 @@ func TestANewPrimaryDrainsTheBacklogWithTheBackendsThatItHas(t *testing.T) {
 	}
 }
 
+// firstCut is the longest that a request takes in a queue that moves: half of the timeout, and its own time to run.
+const firstCut = 5100 * time.Millisecond
+
 func TestOverloadLevelsOff(t *testing.T) {
 	for _, proxies := range []int{1, 12} {
 		h := newHost(proxies, 4, time.Millisecond)
 		h.nameSuccessor()
 		load := h.open(2)
-		if h.run(10*time.Second, load); float64(h.served) < 9.5*h.capacity() || h.longest > 2*time.Second {
+		if h.run(10*time.Second, load); float64(h.served) < 9.5*h.capacity() || h.longest > firstCut {
 			t.Errorf("%d proxies served %d, and one waited %v", proxies, h.served, h.longest)
 		}
 		if least := h.proxies[0].served; least < h.served/proxies/proxies {
 			t.Errorf("the least busy of %d proxies served %d", proxies, least)
 		}
 		h.failOver(time.Second, load)
-		if h.run(5*time.Second, load); float64(h.served) < 4.5*h.capacity() || h.longest > 3*time.Second {
+		if h.run(10*time.Second, load); float64(h.served) < 9.5*h.capacity() || h.longest > 9*time.Second {
 			t.Errorf("after a failover, %d proxies served %d, and one waited %v", proxies, h.served, h.longest)
+		}
+	}
+}
+
+// Each client pauses after its answer, or its refusal. Their queue takes about 3 s.
+func TestSteadyClientsAreNotRefused(t *testing.T) {
+	for _, pause := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond, time.Second, 5 * time.Second} {
+		h := newHost(1, 2, time.Millisecond)
+		clients := int((3*time.Second + pause).Seconds() * h.capacity())
+		var due []time.Duration
+		began, joined, answered := h.now, 0, 0
+		h.run(40*time.Second, func() {
+			for ; joined < clients && time.Duration(joined)*15*time.Second <= time.Duration(clients)*(h.now-began); joined++ {
+				h.send(h.proxies[0], false)
+			}
+			for ; answered < h.served+h.refused; answered++ {
+				due = append(due, h.now+pause)
+			}
+			for ; len(due) > 0 && due[0] <= h.now; due = due[1:] {
+				h.send(h.proxies[0], false)
+			}
+		})
+		if h.refused > 0 || h.longest < 2*time.Second {
+			t.Errorf("with pauses of %v, %d were refused, and the longest wait was %v", pause, h.refused, h.longest)
 		}
 	}
 }
@@ -308,6 +333,7 @@ func TestWorkThatHasBegunIsNotTheOneRefused(t *testing.T) {
 	h := newHost(1, 2, time.Millisecond)
 	p, load := h.proxies[0], h.open(3)
 	var begun []*task
+	h.run(7*time.Second, load) // its queue is about to be cut
 	for range 500 {
 		h.run(brief, load)
 		next := &task{proxy: p, statements: 1}
@@ -334,7 +360,7 @@ func TestEarlierCheapWorkDoesNotExcuseAnOverload(t *testing.T) {
 	h.run(2*time.Second, h.open(0.9))
 	h.run(time.Second, func() {})
 	h.trip = 100 * time.Millisecond // the share then carries 500 a second
-	if h.run(8*time.Second, h.open(0.25)); h.longest > 2*time.Second {
+	if h.run(8*time.Second, h.open(0.25)); h.longest > firstCut {
 		t.Errorf("one waited %v", h.longest)
 	}
 }

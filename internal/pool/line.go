@@ -44,7 +44,6 @@ type Request struct {
 	Kind    Kind
 	Urgent  bool // it is a replay, or has had its turn and lost its backend
 	Begun   bool // it goes on with work that has had a turn, and is not refused for a queue's length
-	Paced   bool // see Pace
 	UsesUp  bool // its text shows that it will leave its backend unfit for others
 	Picky   bool // only some backends will do, and there may be none; not with Urgent
 
@@ -122,7 +121,7 @@ func (s *Scheduler) Enqueue(r *Request, now time.Duration) bool {
 	} else if r.Picky {
 		s.pickyCount++
 		q, r.Place, r.number = &l.picky, now, s.pickyCount
-	} else if !q.takes(r, now) || !r.Begun && (r.Shape.slow() || r.usesUp()) && l.passed.over(+1) {
+	} else if !r.Begun && (q.over(+1) || (r.Shape.slow() || r.usesUp()) && l.passed.over(+1)) {
 		return false
 	}
 	if l.Waiting() == 0 {

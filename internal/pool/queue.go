@@ -14,7 +14,7 @@ type queue struct {
 	limit          int // on its length, while it is overloaded
 	served         int // since the time below
 	since, movedAt time.Duration
-	flow           flow
+	throughput     rate
 }
 
 func (q *queue) all() []*Request { return q.items[q.head:] }
@@ -54,7 +54,7 @@ func (r *Request) Cancel() *Request {
 
 // over reports whether the queue is too long, with so many more in it.
 func (q *queue) over(more int) bool {
-	return q.limit > 0 && q.len()+more > q.limit || q.flow.most > 0 && q.len()+more > q.flow.most
+	return q.limit > 0 && q.len()+more > q.limit
 }
 
 // setLimit holds a queue that has moved steadily, and still takes half of the timeout, to what it
@@ -70,4 +70,24 @@ func (q *queue) setLimit(now, timeout time.Duration) {
 		q.limit = max(1, int(float64(q.served)*float64(timeout/4)/float64(now-q.since)))
 		q.since, q.served = now, 0
 	}
+}
+
+// oneTooMany returns the oldest request of a queue that is too long, of those that may be refused, or nil.
+func (q *queue) oneTooMany() *Request {
+	for i := 0; q.over(-i); i++ {
+		if r := q.all()[i]; !r.Begun {
+			return r
+		}
+	}
+	return nil
+}
+
+// oldest passes those that have only just come, and are first because they go on with earlier work.
+func (q *queue) oldest() *Request {
+	for _, r := range q.all() {
+		if !r.Begun {
+			return r
+		}
+	}
+	return nil
 }

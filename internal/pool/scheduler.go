@@ -79,7 +79,6 @@ type Scheduler struct {
 	backlog      bool // queues may hold what an outage has left behind
 
 	resumedAt     time.Duration // when the primary last began to serve
-	recoveredAt   time.Duration // the same, of a new one
 	watchedAt     time.Duration
 	plannedAt     time.Duration
 	quickAt       time.Duration // when a shape that is not slow was last served
@@ -93,8 +92,9 @@ func (s *Scheduler) Begin(f Facts) {
 	if s.facts, s.step, s.cursor = f, 0, 0; due {
 		s.backlog = s.backlog && (!f.Serving || f.Now-s.resumedAt < backlogFor)
 		for _, c := range s.classes {
-			s.watchFlow(&c.Primary, f.Now-s.watchedAt)
-			s.watchFlow(&c.Replicas, f.Now-s.watchedAt)
+			if f.Serving {
+				c.Primary.normal.throughput.sample(f.Now - s.watchedAt)
+			}
 		}
 		s.watchedAt = f.Now
 		s.plan()
@@ -169,9 +169,7 @@ func (s *Scheduler) Expect(c *Class) {
 
 // Resume says that the primary serves, after a time in which it did not.
 func (s *Scheduler) Resume(now time.Duration) {
-	if s.resumedAt = now; s.backlog {
-		s.recoveredAt = now
-	}
+	s.resumedAt = now
 	for _, l := range s.hungry {
 		l.movedAt, l.expected = now, 0
 	}

@@ -128,7 +128,7 @@ func (s *Scheduler) onlyBursts(l *Line) bool {
 	if r == nil || l.normal.len() < l.Waiting() || !l.isPrimary() || s.backlog || l.load < 1 || l.rising() || float64(l.open) < 2*l.load+2 || s.stalled(l) {
 		return false
 	}
-	capacity := l.normal.flow.served.perSecond * float64(l.open) / l.load
+	capacity := l.normal.throughput.perSecond * float64(l.open) / l.load
 	return (now-r.queuedAt).Seconds()+float64(l.Waiting())/capacity < 2*Stall.Seconds()
 }
 

@@ -37,7 +37,6 @@ func (s *Session) ask(req pool.Request) {
 	}
 	if w.began != 0 && w.began != w.servedFor { // a request's later transactions queue afresh
 		req.Place = r.sched.Place(w.began, s.place, s.readyAt)
-		req.Paced = s.pace.Note(w.began, s.readyAt)
 	}
 	if s.waitedToPrepare() > 0 && w.began != w.servedFor { // it is the second half of a statement
 		req.Place, req.Begun = min(req.Place, s.place), true

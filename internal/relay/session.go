@@ -5,7 +5,6 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/outbox"
-	"holdfast/internal/pool"
 	"holdfast/internal/route"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -30,7 +29,6 @@ type Session struct {
 	since   time.Duration
 	readyAt time.Duration // when its latest request ended
 	place   time.Duration // since when its client is taken to have waited for that
-	pace    pool.Pace
 
 	preamble preamble
 
