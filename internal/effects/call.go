@@ -134,7 +134,7 @@ func (w *walker) function(schema, name string, args arguments) {
 	volatile, builtin := c.builtins[name]
 	known := builtin || c.Builtins == ""
 	if known {
-		w.Flags |= builtinEffects(name, volatile)
+		w.Flags |= builtinEffects(name, volatile) | inputFlags(name, c.stable[name])
 		w.useBuiltin(name)
 	}
 	if builtin && !slices.Contains(pureBuiltins, name) {
@@ -190,6 +190,7 @@ func (w *walker) callRoutines(name string) bool {
 			}
 			if r.stmt.SqlBody != nil {
 				inner.visit(r.stmt.SqlBody)
+				inner.lean(inner.leaning(true, r.stmt.SqlBody))
 				inner.settleColumns()
 			} else {
 				inner.code(inner.options(r.stmt.Options), "sql")

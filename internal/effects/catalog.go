@@ -27,6 +27,7 @@ type catalog struct {
 	casts          map[string][]object
 	keywordCasts   []object        // those to one of keywordTypes
 	builtins       map[string]bool // true if volatile
+	stable         map[string]bool
 	modulePrefixes map[string]bool
 	telling        map[string]bool // functions whose arguments may be read
 
@@ -300,6 +301,7 @@ func (c *catalog) indexDatabase(d *database) {
 		}
 	}
 	c.builtins, c.modulePrefixes = map[string]bool{}, setOf(strings.Join(d.ModulePrefixes, " "))
+	c.stable = setOf(d.Stable)
 	for name := range strings.FieldsSeq(d.Builtins) {
 		c.builtins[name] = false
 	}

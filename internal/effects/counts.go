@@ -16,7 +16,8 @@ func (w *walker) leaningOfUncounted(c choice) leaning {
 	table := c.tables[0].GetRangeVar()
 	l := w.leaning(true, slices.Concat(c.with.GetCtes(), c.joined, c.shown, []*pg.Node{c.where})...)
 	l.add(w.leaning(false, c.values...))
-	if len(c.joined) == 0 && !contains([]*pg.Node{c.where}, w.callsCode) && w.usesOnlyKey(table, c.where) {
+	l.flags |= w.chanceIn(c.where)
+	if len(c.joined) == 0 && !contains([]*pg.Node{c.where}, w.callsCode) && !contains([]*pg.Node{c.where}, w.acts) && w.usesOnlyKey(table, c.where) {
 		l.add(w.leaningOnScan(table, NewKey, NewKey))
 	} else {
 		l.add(w.leaningOnScan(table, AnyChange, AnyChange))
@@ -28,7 +29,32 @@ func (w *walker) leaningOfUncounted(c choice) leaning {
 func (w *walker) locksByKey(n *pg.SelectStmt, c choice) bool {
 	tries := func(l *pg.Node) bool { return l.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock }
 	return n != nil && passesRowsOn(n) && len(c.joined) == 0 && len(c.tables) == 1 && len(n.SortClause) == 0 && !slices.ContainsFunc(n.LockingClause, tries) &&
-		w.hasKey(c.tables[0].GetRangeVar(), w.givenColumns(c.tables, c.where), nil, nil)
+		locksWholeRows(n) && w.hasKey(c.tables[0].GetRangeVar(), w.givenColumns(c.tables, c.where), nil, nil)
+}
+
+// locksWholeRows is false for FOR KEY SHARE, under which others may change all but the key.
+func locksWholeRows(n *pg.SelectStmt) bool {
+	whole := []pg.LockClauseStrength{pg.LockClauseStrength_LCS_FORSHARE, pg.LockClauseStrength_LCS_FORNOKEYUPDATE, pg.LockClauseStrength_LCS_FORUPDATE}
+	return !slices.ContainsFunc(n.LockingClause, func(l *pg.Node) bool { return !slices.Contains(whole, l.GetLockingClause().Strength) })
+}
+
+// findsOneAtMost reports whether a write's WHERE sets the whole key equal to values that are the same for every row.
+func (w *walker) findsOneAtMost(c choice) bool {
+	fixed := w.equatedColumns(c.where, func(value *pg.Node) bool { return isGiven(value) || w.standsAlone(value.GetSubLink()) })
+	return w.hasKey(c.tables[0].GetRangeVar(), fixed, nil, nil)
+}
+
+// standsAlone reports whether a subquery gives one value and uses no column but of its own table, so that it runs once.
+func (w *walker) standsAlone(n *pg.SubLink) bool {
+	query := n.GetSubselect().GetSelectStmt()
+	if n.GetSubLinkType() != pg.SubLinkType_EXPR_SUBLINK || len(query.FromClause) != 1 || query.WithClause != nil {
+		return false
+	}
+	table := query.FromClause[0].GetRangeVar()
+	return table != nil && !w.cteReads[table] && len(table.Alias.GetColnames()) == 0 && !contains([]*pg.Node{n.Subselect}, func(node any) bool {
+		column, ok := node.(*pg.ColumnRef)
+		return ok && !w.isOf(table, column)
+	})
 }
 
 // leaningOfInner is that of an UPDATE or a DELETE within another statement.
@@ -38,14 +64,16 @@ func (w *walker) leaningOfInner(node any, c choice) leaning {
 		return uncounted
 	}
 	w.ifCountMisleads.add(uncounted)
-	c.told, c.passedOn = w.counted.told(c), true
+	w.noteCut(c)
+	c.told, c.passedOn, c.picks = w.counted.told(c), true, w.counted.queries
 	return w.leaningOf(c)
 }
 
 // countedCTE is a write in a CTE for each of whose rows the statement returns or inserts one.
 type countedCTE struct {
-	write any
-	shown []*pg.Node // the statement's columns, if it is a SELECT
+	write   any
+	shown   []*pg.Node // the statement's columns, if it is a SELECT
+	queries []*pg.Node // its other CTEs that only read, by which the write may choose
 }
 
 func (w *walker) findCountedCTE(tree *pg.Node) (found countedCTE) {
@@ -62,6 +90,8 @@ func (w *walker) findCountedCTE(tree *pg.Node) (found countedCTE) {
 	for _, node := range with.GetCtes() {
 		cte, from := node.GetCommonTableExpr(), query.FromClause[0].GetRangeVar()
 		switch {
+		case cte.Ctequery.GetSelectStmt() != nil:
+			found.queries = append(found.queries, node)
 		case !w.cteReads[from] || cte.Ctename != from.Relname || len(cte.Aliascolnames)+len(from.Alias.GetColnames()) > 0:
 		case cte.Ctequery.GetUpdateStmt() != nil:
 			found.write = cte.Ctequery.GetUpdateStmt()
@@ -120,6 +150,12 @@ func (w *walker) mayChangeCount(node any) bool {
 	}
 	_, name := w.qualified(call.Funcname)
 	return !scalarFunctions[name] || len(w.find(name).functions) > 0
+}
+
+func (w *walker) mayReturnSet(node any) bool {
+	_, name := w.qualified(asCall(node).GetFuncname())
+	return name != "" && (setFunctions[name] || builtinInputs[name] == catalogRows ||
+		slices.ContainsFunc(w.find(name).functions, func(f object) bool { return w.catalog.unit(f.Node).ReturnsSet || !w.catalog.TellsVetoes }))
 }
 
 // guardOf returns the WHERE of an INSERT ... SELECT that has no FROM. It lets all of the rows in or none, and the count tells which.

@@ -2,7 +2,6 @@ package effects
 
 import (
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -25,6 +24,12 @@ const (
 	OnChance
 )
 
+// Footing is a Dependency, with the changes that would matter to it, as in a Statement.
+type Footing struct {
+	Dependency Dependency
+	RestsOn    []TableChanges
+}
+
 // These flags are only gathered, above the hidden needs.
 const (
 	leans  Flags = 1 << 63 // it reads rows that it may not lock, or changes some without telling how many
@@ -41,6 +46,7 @@ type dependencyNotes struct {
 	showsRows       bool                  // see onlyShowsRest
 	counted         countedCTE
 	ifCountMisleads leaning  // what it rests on too, unless its count is of all its rows
+	ifCut           leaning  // the same, unless its client is given all of its rows
 	namedRowsOf     []nodeID // its target, if the text or the reply tells which rows it writes
 }
 
@@ -51,9 +57,14 @@ func (d *dependencyNotes) noteCTERead(name *pg.RangeVar) {
 	d.cteReads[name] = true
 }
 
-func (w *walker) dependency() Dependency {
-	switch flags := w.Flags; {
-	case flags&Writes == 0 && len(w.Sets) == 0: // a setting can keep what has been read, for a later write
+// keepsAnything counts a setting too, which can keep what has been read for a later write.
+func (f *facts) keepsAnything() bool { return f.Flags&(Writes|setsAny) != 0 || len(f.Sets) > 0 }
+
+func (w *walker) dependency() Dependency { return w.dependencyBy(w.Flags) }
+
+func (w *walker) dependencyBy(flags Flags) Dependency {
+	switch {
+	case !w.keepsAnything():
 		if flags&(opens|leans) == opens|leans {
 			return OnOtherRows
 		}
@@ -102,11 +113,23 @@ func (w *walker) noteDependency(tree *pg.Node) {
 	case *pg.Node_ReindexStmt, *pg.Node_ClusterStmt, *pg.Node_AlterDatabaseSetStmt, *pg.Node_AlterRoleSetStmt,
 		*pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
 		w.leanOnAny() // they change no schema, so no look at the catalog follows their names
+	case *pg.Node_TruncateStmt:
+		if n.TruncateStmt.RestartSeqs {
+			w.use(restartsSequences)
+		}
 	case *pg.Node_CopyStmt:
 		w.lean(w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause))
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
 		*pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt, *pg.Node_ExplainStmt, *pg.Node_CreateTableAsStmt:
 		w.lean(w.leaningOfQuery(tree))
+		w.noteTimeComparison(tree)
+		if tree.GetExplainStmt().GetQuery().GetExecuteStmt() != nil {
+			w.Flags |= byChance // what it executes was judged by a reply that is not given
+		}
+	default:
+		if !isKnownCommand(tree) && w.Flags&Outside == 0 {
+			w.Flags |= byChance
+		}
 	}
 }
 
@@ -121,19 +144,14 @@ func (w *walker) leaningOfQuery(tree *pg.Node) leaning {
 	case w.top == nil:
 		return w.leaning(!w.storesValue, tree)
 	case counted:
-		if len(c.tables) == 1 && len(c.joined) == 0 && w.namesRows(c) {
-			w.noteNamedRows(c.tables[0].GetRangeVar())
-		}
-		return w.leaningOf(c)
+		return w.leaningOfCounted(tree, c)
 	case insert != nil:
 		w.noteNamedRows(insert.Relation)
 		if guard, query := w.guardOf(insert), insert.SelectStmt.GetSelectStmt(); guard != nil {
 			w.ifCountMisleads.add(w.leaning(true, guard))
 			l := w.leaning(false, slices.Concat(insert.WithClause.GetCtes(), query.WithClause.GetCtes(), insert.Cols, query.TargetList,
 				insert.OnConflictClause.GetTargetList(), insert.ReturningList)...)
-			if skipsUnseen(insert, false) {
-				l.add(w.leaningOn(insert.Relation, FreedKey))
-			}
+			l.add(w.leaningOfConflicts(insert, false))
 			return l
 		}
 	}
@@ -141,6 +159,37 @@ func (w *walker) leaningOfQuery(tree *pg.Node) leaning {
 		return w.leaning(true, tree.GetSelectStmt().WithClause.Ctes...)
 	}
 	return w.leaning(tree.GetInsertStmt() == nil, tree)
+}
+
+// leaningOfCounted is that of a client's own UPDATE, DELETE or locking SELECT. Its reply vouches for it only if three things hold:
+// its locks keep all that it uses of its rows, the reply tells of each row, and the client is given enough of the reply.
+func (w *walker) leaningOfCounted(tree *pg.Node, c choice) leaning {
+	named := w.namesRows(c)
+	switch query := tree.GetSelectStmt(); {
+	case query == nil && !w.countsAll(c.tables[0].GetRangeVar(), c.action):
+		return w.leaningOfUncounted(c)
+	case query == nil:
+		w.noteCut(c)
+	case !contains([]*pg.Node{tree}, w.mayStore):
+		if !named && !locksWholeRows(query) { // one row may have left the condition, and another met it
+			return w.leaning(true, tree)
+		}
+	case !locksWholeRows(query), len(c.joined) > 0, contains(query.SortClause, w.mayStore), w.top.IsCursor:
+		return w.leaning(true, tree)
+	case !named:
+		w.ifCut.add(w.leaning(true, tree)) // it acts only for the rows that are fetched
+	}
+	if named && len(c.tables) == 1 && len(c.joined) == 0 {
+		w.noteNamedRows(c.tables[0].GetRangeVar())
+	}
+	return w.leaningOf(c)
+}
+
+// noteCut takes a write whose rows are the statement's. It runs to its end even if the client asks for only some of them.
+func (w *walker) noteCut(c choice) {
+	if len(c.shown) > 0 && !w.findsOneAtMost(c) {
+		w.ifCut.add(w.leaningOfUncounted(c))
+	}
 }
 
 func (w *walker) noteNamedRows(table *pg.RangeVar) {
@@ -175,22 +224,23 @@ type choice struct {
 	picks  []*pg.Node // what else decides which rows
 	values []*pg.Node
 	shown  []*pg.Node
+	action action // unless it only locks
 
 	told     []*pg.ColumnRef // those of its columns that the client is given as they are
 	passedOn bool            // what it returns goes to an outer statement
 }
 
-func choiceOfWrite(table *pg.RangeVar, with *pg.WithClause, where *pg.Node, joined, values, shown []*pg.Node) choice {
+func choiceOfWrite(a action, table *pg.RangeVar, with *pg.WithClause, where *pg.Node, joined, values, shown []*pg.Node) choice {
 	tables := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: table}}}
-	return choice{tables: tables, with: with, where: where, joined: joined, values: values, shown: shown, told: plainColumns(shown)}
+	return choice{tables: tables, with: with, where: where, joined: joined, values: values, shown: shown, action: a, told: plainColumns(shown)}
 }
 
 func choiceOfUpdate(n *pg.UpdateStmt) choice {
-	return choiceOfWrite(n.Relation, n.WithClause, n.WhereClause, n.FromClause, n.TargetList, n.ReturningList)
+	return choiceOfWrite(actUpdate, n.Relation, n.WithClause, n.WhereClause, n.FromClause, n.TargetList, n.ReturningList)
 }
 
 func choiceOfDelete(n *pg.DeleteStmt) choice {
-	return choiceOfWrite(n.Relation, n.WithClause, n.WhereClause, n.UsingClause, nil, n.ReturningList)
+	return choiceOfWrite(actDelete, n.Relation, n.WithClause, n.WhereClause, n.UsingClause, nil, n.ReturningList)
 }
 
 func choiceOf(tree *pg.Node) (c choice, ok bool) {
@@ -231,12 +281,17 @@ func (w *walker) leaningOf(c choice) leaning {
 	chooser := slices.Concat(c.with.GetCtes(), c.joined, c.picks, []*pg.Node{c.where})
 	choosing, byCode := w.leaning(true, chooser...), contains([]*pg.Node{c.where}, w.callsCode)
 	rest := w.leaning(false, slices.Concat(c.values, c.shown)...)
-	if choosing.flags == 0 && !byCode || w.namesRows(c) && !w.usesMore(c) && (choosing.flags&leans == 0 || !contains(chooser, w.mayKeepArguments)) {
+	choosing.flags |= w.chanceIn(c.where)
+	stores := contains(chooser, w.mayStore)
+	if !w.namesRows(c) && contains(chooser, is[*pg.ParamRef]) {
+		w.top.Clock |= ChoosesByParameters
+	}
+	if !stores && (choosing.flags == 0 && !byCode || w.namesRows(c) && !w.usesMore(c)) {
 		return rest
 	}
 	rest.add(leaning{choosing.flags | leans, choosing.reads})
 	for _, table := range c.tables {
-		if table.GetRangeVar() != nil && (byCode || contains(chooser, w.acts)) { // that runs for the rows which are passed over too
+		if table.GetRangeVar() != nil && (byCode || stores || contains(chooser, w.acts)) { // that runs for the rows which are passed over too
 			rest.add(w.leaningOn(table.GetRangeVar(), AnyChange))
 		}
 	}
@@ -247,7 +302,7 @@ func (w *walker) leaningOf(c choice) leaning {
 func (w *walker) usesMore(c choice) bool {
 	ofAnother := func(node any) bool {
 		column, ok := node.(*pg.ColumnRef)
-		return ok && !w.isOf(c.tables[0].GetRangeVar(), column)
+		return ok && !w.isOf(c.tables[0].GetRangeVar(), column) || is[*pg.SubLink](node) // in which any name may be a CTE's
 	}
 	return contains(c.with.GetCtes(), func(node any) bool {
 		switch node.(type) {
@@ -255,7 +310,7 @@ func (w *walker) usesMore(c choice) bool {
 			return true
 		}
 		return false
-	}) || (len(c.joined) > 0 || c.with != nil) && (contains(c.values, ofAnother) || contains(c.shown, is[*pg.FuncCall]) || c.passedOn && contains(c.shown, ofAnother))
+	}) || (len(c.joined) > 0 || c.with != nil) && (contains(c.values, ofAnother) || contains(c.shown, w.mayStore) || c.passedOn && contains(c.shown, ofAnother))
 }
 
 // namesRows reports whether the text or the reply has the key of each row.
@@ -271,15 +326,20 @@ func (w *walker) namesRows(c choice) bool {
 }
 
 // givenColumns returns those that a condition sets equal to a constant, a parameter, or a variable of the code that it is in.
-func (w *walker) givenColumns(from []*pg.Node, where *pg.Node) (given []*pg.ColumnRef) {
+func (w *walker) givenColumns(from []*pg.Node, where *pg.Node) []*pg.ColumnRef {
 	isVariable := func(name *pg.ColumnRef) bool {
 		return w.top == nil && name != nil && len(from) == 1 && from[0].GetRangeVar() != nil &&
 			w.everyRelation(from[0].GetRangeVar(), func(u *unit) bool { return !w.mayBeOf(from[0].GetRangeVar(), u, name) })
 	}
+	return w.equatedColumns(where, func(value *pg.Node) bool { return isGiven(value) || isVariable(value.GetColumnRef()) })
+}
+
+// equatedColumns returns those that a condition sets equal to some kind of value.
+func (w *walker) equatedColumns(where *pg.Node, accepts func(value *pg.Node) bool) (given []*pg.ColumnRef) {
 	for terms := []*pg.Node{where}; len(terms) > 0; terms = terms[1:] {
 		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
 			terms = append(terms, and.Args...)
-		} else if e := terms[0].GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && (isGiven(e.Rexpr) || isVariable(e.Rexpr.GetColumnRef())) {
+		} else if e := terms[0].GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && accepts(e.Rexpr) {
 			if _, operator := w.qualified(e.Name); operator == "=" {
 				given = append(given, e.Lexpr.GetColumnRef())
 			}
@@ -344,10 +404,8 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
 			}
 			return
 		case *pg.InsertStmt:
-			if inserted = n.Relation; skipsUnseen(n, choosing) {
-				l.add(w.leaningOn(n.Relation, FreedKey)) // nobody could add a row that conflicts with those which it did insert
-			}
-			choosing = false
+			l.add(w.leaningOfConflicts(n, choosing || w.top == nil))
+			inserted, choosing = n.Relation, false
 		case *pg.UpdateStmt:
 			l.add(w.leaningOfInner(n, choiceOfUpdate(n)))
 			return
@@ -372,8 +430,8 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
 			if limits(n) && (n != tested || len(n.LockingClause) > 0) && !w.limitIsSure(n) {
 				flags |= wavers
 			}
-			if !choosing {
-				l.add(w.leaning(true, slices.Concat(n.FromClause, []*pg.Node{n.WhereClause, n.HavingClause})...))
+			if flags |= w.chanceIn(n.WhereClause); !choosing {
+				l.add(w.leaning(true, slices.Concat(n.FromClause, n.GroupClause, []*pg.Node{n.WhereClause, n.HavingClause})...))
 			}
 		case *pg.LockingClause:
 			if skipsLocked(n) || n.WaitPolicy == pg.LockWaitPolicy_LockWaitError && w.top == nil {
@@ -388,10 +446,15 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
 			}
 		case *pg.FuncCall:
 			switch _, name := w.qualified(n.Funcname); {
-			case strings.HasPrefix(name, "pg_try_advisory_xact") && (w.top == nil || !shown): // no replay runs a statement that took a session lock
-				flags |= leans | wavers
-			case choosing && (mayVary(name) || name == "nextval" && w.top != nil):
+			case triesLock(name) && (w.top == nil || !shown || !isTarget(parts[0].GetSelectStmt(), n)):
+				flags |= byChance
+			case choosing && (isFresh(name) || name == "nextval" && w.top != nil):
 				flags |= wavers
+			}
+			choosing = choosing || w.callsCode(n) // which may choose rows by its arguments
+		default:
+			if !queryNodes[nodeKind(node)] {
+				flags |= byChance
 			}
 		}
 		eachChild(node, visit)
@@ -409,22 +472,45 @@ func showsOnly(n *pg.SelectStmt) bool {
 		!slices.ContainsFunc(n.TargetList, func(target *pg.Node) bool { return target.GetResTarget().GetVal().GetFuncCall() == nil })
 }
 
-// skipsUnseen reports whether an INSERT may pass over a row, which it does not lock, without its reply telling which.
-func skipsUnseen(n *pg.InsertStmt, nested bool) bool {
-	return n.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING &&
-		(nested || n.SelectStmt != nil && len(n.SelectStmt.GetSelectStmt().GetValuesLists()) != 1)
+func isTarget(n *pg.SelectStmt, call *pg.FuncCall) bool {
+	return slices.ContainsFunc(n.TargetList, func(target *pg.Node) bool { return target.GetResTarget().GetVal().GetFuncCall() == call })
 }
 
-// readsCatalog reports whether one of PostgreSQL's functions reads rights, comments or definitions, of which the analyzer's catalog has only some.
-func readsCatalog(function string) bool {
-	return strings.HasPrefix(function, "has_") && strings.HasSuffix(function, "_privilege") || strings.HasPrefix(function, "pg_get_") ||
-		function == "obj_description" || function == "col_description" || function == "shobj_description"
+// leaningOfConflicts is that of the rows which an INSERT may pass over without its reply telling which.
+func (w *walker) leaningOfConflicts(n *pg.InsertStmt, nested bool) leaning {
+	rows := n.SelectStmt.GetSelectStmt().GetValuesLists()
+	switch {
+	case n.OnConflictClause == nil, !nested && (n.SelectStmt == nil || len(rows) == 1 && !contains(rows, w.mayReturnSet)):
+		return leaning{}
+	case n.OnConflictClause.Action == pg.OnConflictAction_ONCONFLICT_NOTHING:
+		return w.leaningOn(n.Relation, FreedKey) // it does not lock them, but nobody could add one that conflicts with those which it did insert
+	case w.leaning(true, n.OnConflictClause.WhereClause).flags&wavers != 0:
+		return leaning{flags: byChance}
+	}
+	return leaning{}
 }
 
-// mayVary reports whether one of PostgreSQL's functions may give another value for the same arguments and data.
-func mayVary(function string) bool {
-	flags, listed := builtinFlags[function]
-	return listed && flags&Writes == 0 && argumentsMatter[function] == 0 || function == "statement_timestamp"
+// chanceIn gives byChance for a condition that has a fresh value in it, whatever rows it is applied to.
+func (w *walker) chanceIn(condition *pg.Node) Flags {
+	isVolatile := func(f object) bool {
+		n := w.catalog.unit(f.Node).node(f.Node)
+		return n != nil && n.Traits&callsVolatile != 0
+	}
+	if contains([]*pg.Node{condition}, func(node any) bool {
+		if n, ok := node.(*pg.SQLValueFunction); ok {
+			return n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+		}
+		_, name := w.qualified(asCall(node).GetFuncname())
+		return name != "" && (isFresh(name) || slices.ContainsFunc(w.find(name).functions, isVolatile))
+	}) {
+		return byChance
+	}
+	return 0
+}
+
+func asCall(node any) *pg.FuncCall {
+	call, _ := node.(*pg.FuncCall)
+	return call
 }
 
 // callsCode reports whether a node calls a user's function that is not IMMUTABLE. Its body tells whether it wavers.
@@ -437,14 +523,21 @@ func (w *walker) callsCode(node any) bool {
 	return slices.ContainsFunc(w.find(name).functions, func(f object) bool { return w.catalog.unit(f.Node).Varies })
 }
 
-// mayKeepArguments reports whether a node is a call that could store what it is given.
-func (w *walker) mayKeepArguments(node any) bool {
-	call, _ := node.(*pg.FuncCall)
-	if len(call.GetArgs()) == 0 {
+// mayStore reports whether a node, apart from its children, may write or change a setting each time that it is evaluated.
+func (w *walker) mayStore(node any) bool {
+	switch n := node.(type) {
+	case *pg.RangeVar:
+		found, _ := w.relations(w.src.resolve(n.Schemaname), w.src.resolve(n.Relname))
+		return !w.cteReads[n] && slices.ContainsFunc(found, func(r *relation) bool { return !w.onlyReads(r.Actions[actRead]) })
+	case *pg.FuncCall, *pg.A_Expr, *pg.SubLink, *pg.SortBy, *pg.TypeName, *pg.ColumnRef, *pg.A_Indirection:
+	default:
 		return false
 	}
-	_, name := w.qualified(call.Funcname)
-	return w.callsCode(call) || builtinFlags[name]&(Writes|Locks) == Writes || name == "set_config"
+	alone := walker{analysis: w.analysis, src: w.src}
+	if alone.expression(node); alone.Flags&Locks != 0 && alone.Flags&Unknown != Unknown {
+		return false
+	}
+	return alone.keepsAnything() || len(alone.Uses) > 0 && !w.onlyReads(alone.Uses...)
 }
 
 func is[T any](node any) bool {
@@ -471,15 +564,15 @@ func storedDependency(field, value string) Flags {
 	case field == "relid" && value != "0":
 		return leans
 	case (field == "limitCount" || field == "limitOffset" || field == "tablesample") && value == "{",
-		field == "waitPolicy" && value == "1", field == "hasDistinctOn" && value == "true":
+		field == "waitPolicy" && value != "0", field == "hasDistinctOn" && value == "true":
 		return wavers
 	}
 	return 0
 }
 
-// readsClock marks a view, a policy or a stored body that depends on the time.
-func (l *loader) readsClock(id nodeID, flags Flags) {
-	if l.node(id).Flags&TransactionTime != 0 {
+// flagIfFresh marks a stored tree that depends on the time or on chance.
+func (l *loader) flagIfFresh(id nodeID, flags Flags) {
+	if l.fresh[id] || l.node(id).Flags&TransactionTime != 0 {
 		l.flag(id, flags)
 	}
 }

@@ -167,12 +167,14 @@ type Statement struct {
 	Overloads     bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ReadsRows     bool       // it may read rows that it does not lock
 	Keepable      bool       // it calls nextval, or inserts into a table with a default whose value a replay can keep
+	Restarts      bool       // it may run TRUNCATE ... RESTART IDENTITY
 	MakesUUID     bool       // its text or a default may make a random one
 	ParseDraws    bool       // a domain's check may draw on a sequence, and the server runs that as it parses a literal
 	DefersNotices bool       // it may leave a trigger for the commit that raises a notice
 	ReadOnly      bool       // BEGIN READ ONLY
 	Switched      []Switch   // under which one function may have the backend compile another
 	Dependency    Dependency // of what it writes or locks
+	Clock         ClockUse   // its part in choosing rows by a time that the transaction has stored
 	Isolation     Isolation  // from BEGIN, SET TRANSACTION or a change of transaction_isolation
 	Sets          []Setting  // SET NAMES, SET TIME ZONE and the like are given by their settings' names
 	Gets          []Setting  // custom settings only
@@ -189,6 +191,7 @@ type Statement struct {
 	TypeRights  *TypeRights // who must be
 
 	RestsOn    []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
+	IfCut      *Footing       // what it depends on instead if its client is not given all of its rows and its count; nil if that is the same
 	Guards     []string       // the tables in its text on which a replay can be made to fail if it uses a new row
 	WritesTo   []TableChanges // some of those that it may make
 	Tables     []string       // those that a SELECT names, as it spells them

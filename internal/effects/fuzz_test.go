@@ -26,7 +26,7 @@ func FuzzNodeTree(f *testing.F) {
 	f.Add(`{COALESCEEXPR :args ({FUNCEXPR :funcid 1 :args ({CONST :consttype 25 :constvalue 5 [ 20 0 0 0 97 ]})} {CONST :constvalue <>})}`)
 	f.Add(`{FUNCEXPR :funcid 2 :args ({RELABELTYPE :arg {CONST :consttype 2205 :constvalue 4 [ 33 78 0 0 0 0 0 0 ]}})}`)
 	f.Add(`{FUNCEXPR :funcid 2}`)
-	known := &builtins{functions: map[uint32]function{1: {name: "current_setting"}, 2: {"nextval", true}, 3: {"set_config", true}}}
+	known := &builtins{functions: map[uint32]function{1: {name: "current_setting"}, 2: {name: "nextval", volatile: true}, 3: {name: "set_config", volatile: true}}}
 	f.Fuzz(func(t *testing.T, tree string) {
 		if relations := newLoader(known).readTree(nodeOf(ofRelation, uint32(20001), actRead), []byte(tree)); slices.Contains(relations, 0) {
 			t.Fatalf("it reads the relations %v", relations)

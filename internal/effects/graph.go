@@ -17,6 +17,7 @@ type loader struct {
 	nodes   map[nodeID]*node
 	kinds   map[uint32]byte   // of the relations
 	telling map[uint32]string // users' functions whose arguments matter
+	fresh   map[nodeID]bool   // the nodes that call a function which isFresh
 
 	uuidFunctions []uint32
 	libraries     []string
@@ -25,20 +26,20 @@ type loader struct {
 
 // builtins is what initdb has made, which does not change.
 type builtins struct {
-	functions       map[uint32]function
-	bySymbol        map[string]uint32 // by their C names
-	names, volatile []string
+	functions               map[uint32]function
+	bySymbol                map[string]uint32 // by their C names
+	names, volatile, stable []string
 }
 
 type function struct {
-	name     string
-	volatile bool
+	name             string
+	volatile, stable bool
 }
 
 func newLoader(b *builtins) *loader {
 	return &loader{
 		builtins: b, units: map[nodeID]*unit{}, nodes: map[nodeID]*node{}, kinds: map[uint32]byte{}, telling: map[uint32]string{},
-		libraries: []string{"plpgsql", "auto_explain"},
+		fresh: map[nodeID]bool{}, libraries: []string{"plpgsql", "auto_explain"},
 	}
 }
 
@@ -108,7 +109,12 @@ func (l *loader) functionName(oid uint32) string {
 // useFunction notes that node calls a function with arguments that are not known.
 func (l *loader) useFunction(node nodeID, oid uint32) {
 	if f, builtin := l.functions[oid]; builtin {
-		l.flag(node, builtinEffects(f.name, f.volatile))
+		l.flag(node, builtinEffects(f.name, f.volatile)|inputFlags(f.name, f.stable))
+		if triesLock(f.name) {
+			l.flag(node, byChance)
+		} else if isFresh(f.name) && (f.volatile || f.stable) {
+			l.fresh[node] = true
+		}
 		l.link(node, builtinNode(f.name))
 		if traits := temporarySchemaTraits(f.name, nil, true); traits != 0 {
 			l.node(node).Traits |= traits
@@ -150,6 +156,7 @@ func (l *loader) function(r row) {
 	u := l.newUnit(nodeOf(ofFunction, r.oid(0), functionCall), r.text(8))
 	language, volatile, aggregate := r.text(9), r.flag(10), r.flag(12)
 	u.Unary, u.OfRow, u.Varies = r.flag(11), r.flag(11) && r.flag(13), !r.flag(14)
+	u.ReturnsSet = r.flag(22)
 	u.Source = xxh3.HashString(r.text(3) + r.text(4) + r.text(5) + r.text(19))
 	u.noteSignature(r.text(6), r.text(16), language != "sql" || r[7] != nil)
 	var body code
@@ -157,7 +164,7 @@ func (l *loader) function(r row) {
 	case aggregate:
 	case r[3] != nil:
 		l.addTree(u.ID, r[3])
-		l.readsClock(u.ID, wavers)
+		l.flagIfFresh(u.ID, wavers)
 	case len(r[1]) > maxBody:
 		l.flag(u.ID, Unknown)
 	case language == "sql":
@@ -207,7 +214,8 @@ func (l *loader) function(r row) {
 		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
 		u.Wrapper.Texts, u.Wrapper.Prefixes = textParameters(r.text(17), r.text(1)), strictPrefixes(r.text(1))
 	}
-	if l.addTree(rest, r[4]); r.flag(18) {
+	l.addTree(rest, r[4])
+	if l.flagIfFresh(rest, wavers); r.flag(18) {
 		l.node(u.ID).noteSwitch("role", "")
 	}
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
@@ -326,7 +334,7 @@ func (l *loader) finish() {
 		slices.SortFunc(u.Nodes, func(a, b *node) int { return cmp.Compare(a.ID, b.ID) })
 	}
 	if u := l.units[databaseUnit]; u != nil {
-		l.Builtins, l.Volatile = joinDistinct(l.names), joinDistinct(l.volatile)
+		l.Builtins, l.Volatile, l.Stable = joinDistinct(l.names), joinDistinct(l.volatile), joinDistinct(l.stable)
 		l.ModulePrefixes = strings.Fields(joinDistinct(l.ModulePrefixes))
 		u.Database = &l.database
 	}

@@ -74,22 +74,22 @@ func (w *walker) onlyShowsRest(tree *pg.Node) bool {
 	})
 }
 
-// settleGuards completes a Statement's RestsOn.
-func (w *walker) settleGuards(s *Statement, reads []tableRead) {
+// settleGuards completes a RestsOn, and returns the Guards that it then needs.
+func (w *walker) settleGuards(tables []TableChanges, reads []tableRead) (guards []string) {
 	var bare []tableRead
 	for _, read := range reads {
 		if bare = append(bare, tableRead{id: read.id, changes: read.changes &^ read.guarded}); read.guarded != 0 {
-			s.Guards = append(s.Guards, read.name)
+			guards = append(guards, read.name)
 		}
 	}
-	if s.Guards = sortedOnce(s.Guards); s.Guards == nil || w.Flags&(secured|opens) != 0 {
-		s.Guards = nil
-		return
+	if guards == nil || w.Flags&(secured|opens) != 0 {
+		return nil
 	}
 	unguarded := w.withChildren(bare)
-	for i, table := range s.RestsOn {
+	for i, table := range tables {
 		if table.OID != SystemCatalogs {
-			s.RestsOn[i].Guarded = table.Changes &^ unguarded[nodeOf(ofRelation, table.OID, actRead)]
+			tables[i].Guarded = table.Changes &^ unguarded[nodeOf(ofRelation, table.OID, actRead)]
 		}
 	}
+	return guards
 }

@@ -2,7 +2,9 @@ package effects
 
 import (
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -12,8 +14,24 @@ import (
 
 var (
 	BuiltinEffects = builtinEffects
+	InputFlags     = inputFlags
+	SetFunctions   = setFunctions
 	ParseOID       = parseOID[[]byte]
 )
+
+// HasInput reports whether some list says what a function of PostgreSQL's goes by, and a replay heeds that.
+func HasInput(function string) bool {
+	in, listed := inputOf(function)
+	return listed && (in != followedNames || builtinNode(function) == looksUpNames)
+}
+
+// ListedInputs names the functions whose input is given one by one.
+func ListedInputs() []string { return slices.Collect(maps.Keys(builtinInputs)) }
+
+// ListedNodes names the kinds of node that a replay may meet.
+func ListedNodes() []string {
+	return slices.AppendSeq(slices.Collect(maps.Keys(queryNodes)), maps.Keys(commandNodes))
+}
 
 func must(t testing.TB, err error) {
 	t.Helper()

@@ -56,13 +56,15 @@ const (
 )
 
 var steps = []step{
-	{ofBuiltin, `select oid, proname, provolatile = 'v', case when prolang = 12 then prosrc end from pg_proc where oid < 16384 order by oid`,
+	{ofBuiltin, `select oid, proname, provolatile = 'v', case when prolang = 12 then prosrc end,
+		provolatile = 's' and 'internal'::regtype <> all(proargtypes) from pg_proc where oid < 16384 order by oid`,
 		(*loader).builtin},
 	{ofBuiltin, `select typname from pg_type where oid < 16384 and typrelid = 0 and typname !~ '^_'`,
 		func(l *loader, r row) { l.names = append(l.names, r.text(0)) }},
 	{ofAny, `select current_setting('server_version_num')::int / 10000, getdatabaseencoding() = 'UTF8', has_schema_privilege('public', to_regnamespace('public'), 'usage')`,
 		func(l *loader, r row) {
 			l.Server, l.UTF8, l.OpenPublic, l.TellsTraits = int(r.oid(0)), r.flag(1), r.flag(2), true
+			l.TellsVetoes = true
 		}},
 	{ofAny, `select oid, proname from pg_proc where oid::bigint >= 16384
 		and proname = any('{` + strings.Join(slices.Collect(maps.Keys(argumentsMatter)), ",") + `}')`,
@@ -125,7 +127,8 @@ var steps = []step{
 		prorettype = 'trigger'::regtype, array_to_string(proargnames, chr(1)),
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
 			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef, concat(pronamespace, ' ', p.xmin),
-		proparallel = 's' or prorettype in ('trigger'::regtype, 'event_trigger'::regtype), proacl is null or proacl @> makeaclitem(0, proowner, 'execute', false)
+		proparallel = 's' or prorettype in ('trigger'::regtype, 'event_trigger'::regtype), proacl is null or proacl @> makeaclitem(0, proowner, 'execute', false),
+		proretset
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
 	{ofFunction, `select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,
@@ -225,8 +228,10 @@ func (l *loader) beginDatabase(row) {
 }
 
 func (l *loader) builtin(r row) {
-	f := function{name: r.text(1), volatile: r.flag(2)}
-	l.functions[r.oid(0)] = f
+	f := function{name: r.text(1), volatile: r.flag(2), stable: r.flag(4)}
+	if l.functions[r.oid(0)] = f; f.stable {
+		l.stable = append(l.stable, f.name)
+	}
 	if f.volatile {
 		l.volatile = append(l.volatile, f.name)
 	} else {
@@ -359,7 +364,10 @@ func (l *loader) trigger(r row) {
 		node := l.action(r.oid(0), action(a))
 		if r.oid(1)&bit != 0 && r.flag(4) {
 			l.useFunction(node, r.oid(2))
-			l.addTree(node, r[3])
+			l.noteVeto(node, r.oid(1), r.oid(2))
+			if l.addTree(node, r[3]); r[3] != nil {
+				l.flagIfFresh(node, wavers)
+			}
 			if r.flag(8) { // so that the sequence's value is read back
 				for name := range strings.SplitSeq(strings.TrimSuffix(string(arguments), "\x00"), "\x00") {
 					l.node(node).Calls = append(l.node(node).Calls, storedCall{Name: "nextval", Args: []string{name}})
@@ -379,10 +387,12 @@ func (l *loader) rule(r row) {
 	oid := r.oid(0)
 	if actions := commandActions[int(r.oid(1))]; actions != nil {
 		l.addTree(l.action(oid, actions[0]), r[2])
+		l.flagIfFresh(l.action(oid, actions[0]), byChance)
 		return
 	}
 	if l.kinds[oid] == 'm' {
 		l.addTree(l.action(oid, actRefresh), r[2])
+		l.flagIfFresh(l.action(oid, actRefresh), wavers)
 		return
 	}
 	// A write to a view may go to any relation that it reads.
@@ -394,7 +404,7 @@ func (l *loader) rule(r row) {
 		}
 	}
 	l.link(l.action(oid, actInsert), l.action(oid, actDefaults))
-	l.readsClock(l.action(oid, actRead), leans|wavers)
+	l.flagIfFresh(l.action(oid, actRead), byChance)
 }
 
 // A read that locks its rows is subject to the policies for UPDATE too.
@@ -406,7 +416,7 @@ func (l *loader) policy(r row) {
 	l.flag(applies, secured)
 	l.link(applies, node)
 	l.addTree(node, r[2])
-	l.readsClock(node, leans|wavers)
+	l.flagIfFresh(node, byChance)
 }
 
 // preloaded runs last. What the server has loaded shows in pg_settings, so only

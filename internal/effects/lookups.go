@@ -36,7 +36,9 @@ func builtinNode(name string) nodeID {
 	switch {
 	case builtinFlags[name]&leans != 0:
 		return readsAnyTable
-	case readsCatalog(name):
+	case wallClocks[name]:
+		return readsWallClock
+	case builtinInputs[name] == catalogRows:
 		return readsCatalogs
 	case slices.ContainsFunc(lookupPrefixes, starts) && !slices.ContainsFunc(plainPrefixes, starts):
 		return looksUpNames

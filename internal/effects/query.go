@@ -173,7 +173,7 @@ func (w *walker) field(name string, ofRow bool) {
 	if _, builtin := w.catalog.builtins[name]; builtin && !ofRow {
 		w.callWith(name, nil)
 		w.useBuiltin(name)
-		w.Flags |= builtinFlags[name]&^TransactionTime | hiddenInCall(name)
+		w.Flags |= builtinFlags[name]&^TransactionTime | hiddenInCall(name) | inputFlags(name, w.catalog.stable[name])
 	}
 }
 

@@ -140,6 +140,7 @@ type node struct {
 	Switches  []Switch  `json:"sw,omitempty"` // of a function
 	Passes    []passing `json:"ps,omitempty"`
 	OpenToAll bool      `json:"oa,omitempty"` // PUBLIC may execute the function
+	Vetoes    []nodeID  `json:"vt,omitempty"` // the functions of its BEFORE row triggers
 	analysed  analysedCode
 }
 
@@ -155,24 +156,25 @@ type unit struct {
 	// Also is what a read of a relation, or a value of a type, sets off. Most need no node but for it.
 	Also nodeID `json:"a,omitempty"`
 
-	Defaults []object  `json:"d,omitempty"` // by column
-	Key      []string  `json:"k,omitempty"` // the columns of a table's primary key
-	Columns  []byte    `json:"m,omitempty"` // the shortHash of the name and of the type of each of a relation's columns
-	Varies   bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
-	Source   uint64    `json:"h,omitempty"` // a hash of a function's stored trees, settings and schema, or of a domain's default, so that it differs if they do
-	Upkeep   bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice
-	Sequence bool      `json:"q,omitempty"`
-	Unlogged bool      `json:"l,omitempty"`
-	Callable bool      `json:"c,omitempty"` // a type that can be written as a function: not a row's, or an array
-	Unary    bool      `json:"u,omitempty"` // see object
-	OfRow    bool      `json:"r,omitempty"`
-	Wrapper  *wrapper  `json:"w,omitempty"`
-	Database *database `json:"D,omitempty"`
-	Bindings []binding `json:"b,omitempty"`  // by OID
-	Storage  uint64    `json:"F,omitempty"`  // a hash of a table's file and indexes; see definitionOf
-	Indexes  uint32    `json:"X,omitempty"`  // a hash of their names
-	Layout   *layout   `json:"G,omitempty"`  // it follows from the rest, but an older agent leaves it out
-	Typing   *typing   `json:"ty,omitempty"` // likewise
+	Defaults   []object  `json:"d,omitempty"` // by column
+	Key        []string  `json:"k,omitempty"` // the columns of a table's primary key
+	Columns    []byte    `json:"m,omitempty"` // the shortHash of the name and of the type of each of a relation's columns
+	Varies     bool      `json:"v,omitempty"` // a function that is not labelled IMMUTABLE
+	ReturnsSet bool      `json:"rs,omitempty"`
+	Source     uint64    `json:"h,omitempty"` // a hash of a function's stored trees, settings and schema, or of a domain's default, so that it differs if they do
+	Upkeep     bool      `json:"e,omitempty"` // a function whose effects outside the transaction do no harm twice
+	Sequence   bool      `json:"q,omitempty"`
+	Unlogged   bool      `json:"l,omitempty"`
+	Callable   bool      `json:"c,omitempty"` // a type that can be written as a function: not a row's, or an array
+	Unary      bool      `json:"u,omitempty"` // see object
+	OfRow      bool      `json:"r,omitempty"`
+	Wrapper    *wrapper  `json:"w,omitempty"`
+	Database   *database `json:"D,omitempty"`
+	Bindings   []binding `json:"b,omitempty"`  // by OID
+	Storage    uint64    `json:"F,omitempty"`  // a hash of a table's file and indexes; see definitionOf
+	Indexes    uint32    `json:"X,omitempty"`  // a hash of their names
+	Layout     *layout   `json:"G,omitempty"`  // it follows from the rest, but an older agent leaves it out
+	Typing     *typing   `json:"ty,omitempty"` // likewise
 
 	hash       uint64 // of its encoding
 	definition uint64 // the same, without Storage
@@ -184,10 +186,11 @@ type database struct {
 	UTF8   bool `json:",omitempty"` // otherwise only the ASCII start of a name can be compared
 
 	// Builtins lists PostgreSQL's own functions and types, between spaces, and
-	// Volatile the functions among them that are so labelled. If Builtins is
+	// Volatile and Stable the functions among them that are so labelled. If Builtins is
 	// empty, the engine has no functions but PostgreSQL's and those that have units.
 	Builtins string `json:",omitempty"`
 	Volatile string `json:",omitempty"`
+	Stable   string `json:",omitempty"`
 
 	Operators []object `json:",omitempty"`
 	Casts     []object `json:",omitempty"` // explicit ones, by the names of built-in types
@@ -203,6 +206,7 @@ type database struct {
 	RunsDo         bool     `json:",omitempty"` // see Analyzer.RunsDo
 	TellsChanges   bool     `json:",omitempty"` // see Analyzer.TellsChanges
 	TellsTraits    bool     `json:",omitempty"` // the agent gives the nodes theirs
+	TellsVetoes    bool     `json:",omitempty"` // and their Vetoes, and tells which functions return sets
 	OpenPublic     bool     `json:",omitempty"` // every role may use the schema public
 }
 

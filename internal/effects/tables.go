@@ -38,9 +38,12 @@ const mostRestedOn, mostWrittenTo = 1024, 16
 
 // These nodes are in no unit. Reaching one says something of a statement.
 var (
-	readsCatalogs = databaseUnit.at(5)
-	readsAnyTable = databaseUnit.at(6)
-	looksUpNames  = databaseUnit.at(7)
+	readsCatalogs     = databaseUnit.at(5)
+	readsAnyTable     = databaseUnit.at(6)
+	looksUpNames      = databaseUnit.at(7)
+	readsWallClock    = databaseUnit.at(8)
+	comparesTimes     = databaseUnit.at(9)
+	restartsSequences = databaseUnit.at(10)
 )
 
 // policyOf returns the node for the policies that apply to an action.
@@ -50,8 +53,9 @@ const firstPolicySlot action = 0xff00
 
 // reached is what an analysis has met in the graph, beside facts.
 type reached struct {
-	catalogs, anyTable, lookups, view bool
-	written                           []TableChanges
+	catalogs, anyTable, lookups, view  bool
+	wallClock, comparesTimes, restarts bool
+	written                            []TableChanges
 }
 
 var actionChanges = map[action]RowChanges{actInsert: NewKey, actUpdate: OtherChange, actDelete: FreedKey, actTruncate: AnyChange}
@@ -65,6 +69,12 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.anyTable = true
 	case looksUpNames:
 		r.lookups = true
+	case readsWallClock:
+		r.wallClock = true
+	case restartsSequences:
+		r.restarts = true
+	case comparesTimes:
+		r.comparesTimes = true
 	default:
 		if id.kind() == ofRelation && id.slot() >= actInsert && id.slot() <= actTruncate && len(r.written) < mostWrittenTo {
 			r.written = append(r.written, TableChanges{OID: uint32(id.key()), Changes: actionChanges[id.slot()]})
@@ -117,28 +127,55 @@ func (w *walker) leaningOn(table *pg.RangeVar, changes RowChanges) leaning {
 func (w *walker) settleDependency(s *Statement, own leaning) {
 	met := w.reached
 	s.ReadsRows, s.WritesTo = (w.Flags|w.ifCountMisleads.flags)&leans != 0 || w.showsRows, met.written
+	s.Clock, s.Restarts = s.Clock|w.clockUse(), met.restarts
 	unfollowed := w.Flags&notProven == notProven || w.Flags&(Opaque|unseen) != 0
 	unknown := unfollowed || w.Flags&Defines == Defines || w.Flags&Schema != 0
 	s.LooksUp = met.lookups || s.Into == "" && (unfollowed || unknown && !w.spellsAll || slices.Contains(w.Sequences, 0))
 	if w.Flags&(runsCode|leans) != 0 { // a trigger or a rule can drop a row from the count
 		own.add(w.ifCountMisleads)
-		w.Flags |= own.flags
 	}
-	if s.Dependency = w.dependency(); s.Dependency != OnOwnRows || s.IsCursor {
+	footing := func(own leaning, named []nodeID) (f Footing) {
+		if f.Dependency = w.dependencyBy(w.Flags | own.flags); f.Dependency == OnOwnRows && !s.IsCursor {
+			return f
+		}
 		all := w.gatherLeaning(own, nil)
 		if w.Flags&secured != 0 && !unknown {
-			all = w.withoutPolicies(own, all)
-			w.Flags = w.Flags&^(leans|wavers) | all.flags
-			s.Dependency = w.dependency()
+			all = w.withoutPolicies(named, own, all)
+			f.Dependency = w.dependencyBy(w.Flags&^byChance | all.flags)
+		}
+		if f.Dependency != OnOwnRows && w.keepsAnything() && w.readsServerState(all.reads) {
+			f.Dependency = OnChance
 		}
 		if !unknown && !met.anyTable {
-			s.RestsOn = w.tablesOf(all.reads, met.catalogs, s.IsCursor || w.Flags&opens != 0)
-			w.settleGuards(s, all.reads)
+			f.RestsOn = w.tablesOf(all.reads, met.catalogs, s.IsCursor || w.Flags&opens != 0)
+			s.Guards = sortedOnce(append(s.Guards, w.settleGuards(f.RestsOn, all.reads)...))
 		}
+		return f
+	}
+	whole := footing(own, w.namedRowsOf)
+	s.Dependency, s.RestsOn = whole.Dependency, whole.RestsOn
+	if s.Kind == Execute && w.Flags&wavers != 0 {
+		s.Dependency = OnChance // its arguments may choose the rows of a write
+	}
+	if w.ifCut.flags != 0 && s.Dependency != OnChance {
+		own.add(w.ifCut)
+		s.IfCut = new(footing(own, nil))
 	}
 	if w.Flags &^= leans | wavers | opens; w.ifCountMisleads.flags != 0 {
 		s.Into = ""
 	}
+}
+
+// readsServerState reports whether one of some relations can change without a commit: a sequence, or a view of what the server is doing.
+// A replay follows the settings by other means.
+func (w *walker) readsServerState(reads []tableRead) bool {
+	for id := range w.withChildren(reads) {
+		u := w.catalog.unit(id)
+		if u != nil && id.kind() == ofRelation && (u.Sequence || id.key() < firstUserOID && u.node(id) != nil && u.node(id).Flags&(PrimaryOnly|lists) == PrimaryOnly) {
+			return true
+		}
+	}
+	return false
 }
 
 // gatherLeaning adds that of all which the statement sets off, other than by the policies of some tables.
@@ -167,18 +204,18 @@ func relationsRead(n *node) []nodeID {
 	return slices.DeleteFunc(slices.Clone(n.Uses), func(id nodeID) bool { return id.kind() != ofRelation || id.slot() != actRead })
 }
 
-func (w *walker) onlyReads(id nodeID) bool {
+func (w *walker) onlyReads(ids ...nodeID) bool {
 	only := true
-	w.follow([]nodeID{id}, func(_ *node, f *facts) { only = only && f.Flags&(Writes|setsAny) == 0 && len(f.Sets) == 0 })
+	w.follow(ids, func(_ *node, f *facts) { only = only && !f.keepsAnything() })
 	return only
 }
 
 // withoutPolicies leaves out those of a table whose written rows are named by the text or the reply.
 // They can only refuse such a row, and the reply would show that. It does not hold if the table is also read.
-func (w *walker) withoutPolicies(own, all leaning) leaning {
-	rest := w.gatherLeaning(own, w.namedRowsOf)
+func (w *walker) withoutPolicies(named []nodeID, own, all leaning) leaning {
+	rest := w.gatherLeaning(own, named)
 	read := w.withChildren(rest.reads)
-	if slices.ContainsFunc(w.namedRowsOf, func(id nodeID) bool { return read[id] != 0 }) {
+	if slices.ContainsFunc(named, func(id nodeID) bool { return read[id] != 0 }) {
 		return all
 	}
 	return rest

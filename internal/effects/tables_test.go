@@ -25,7 +25,27 @@ create table members (org int, who name);
 create table notes (id int primary key, org int, v int); alter table notes enable row level security;
 create policy member on notes using (org in (select org from members where who = current_user));
 create table events (id int primary key) partition by range (id); create table early partition of events for values from (0) to (9);
-create view all_events as select * from events`
+create view all_events as select * from events;
+create function peek(which int) returns void language plpgsql as $$ declare had int; begin
+  select n into had from counters where id = which for key share; insert into heap values (had); end $$;
+create function mark() returns bool language sql as 'insert into heap values (0) returning true';
+create function kept(int, int) returns bool language sql as 'insert into heap values ($1) returning true';
+create operator ### (leftarg = int, rightarg = int, function = kept);
+create function coin() returns bool return random() < 0.5;
+create function tried() returns bool return pg_try_advisory_xact_lock(1);
+create function expire(t timestamptz default now()) returns int language sql as 'delete from jobs where due < t; select 1';
+create view some_jobs as select * from jobs where random() < 0.5;
+create materialized view overdue as select * from jobs where due < now();
+create table sized (n int8 default pg_relation_size('jobs'));
+create function veto() returns trigger language plpgsql as $$ begin insert into heap values (old.id); return null; end $$;
+create function pass_new() returns trigger language plpgsql as $$ begin insert into heap values (old.id); return new; end $$;
+create function blank() returns trigger language plpgsql as $$ begin insert into heap values (old.id); new = null; return new; end $$;
+create table soft (id int primary key, v int); create trigger t before update or delete on soft for each row execute function veto();
+create table audited (like soft including all); create trigger t after update or delete on audited for each row execute function veto();
+create table sloppy (like soft including all); create trigger t before update or delete on sloppy for each row execute function pass_new();
+create table blanked (like soft including all); create trigger t before update on blanked for each row execute function blank();
+create table split (id int, v int) partition by list (id); create table half partition of split default;
+create trigger t before delete on half for each row execute function veto()`
 
 // Each statement is followed by what it rests on: its own rows, chance, any commit, or some tables. A + stands for only a new key, and a - for only a freed one.
 const restsOn = `insert into heap select id, 1 from jobs -> jobs
@@ -40,7 +60,7 @@ const restsOn = `insert into heap select id, 1 from jobs -> jobs
 	with jobs as (select 1 id) merge into jobs using heap on true when matched then delete -> heap jobs
 	declare c cursor for select * from all_events -> all_events early events
 	insert into heap values (length(lo_get(1))) -> any
-	insert into heap select last_value from jobs_id_seq, jobs -> any
+	insert into heap select last_value from jobs_id_seq, jobs -> chance
 	insert into heap select 1 from pg_tables, jobs -> any
 	insert into heap select 1 from information_schema.tables, jobs -> any
 	insert into heap select 1 from pg_statistic, jobs -> any
@@ -95,7 +115,67 @@ const restsOn = `insert into heap select id, 1 from jobs -> jobs
 	insert into heap select tries as id from jobs order by id limit 1 -> chance
 	update heap set v = 1 where exists (select from jobs limit 1) -> jobs
 	update heap set v = 1 where id in (select distinct abs(tries) as n from jobs, pairs order by n desc offset 1) -> jobs pairs
-	update heap set v = 1 where id in (select tries from jobs order by due offset 1) -> chance`
+	update heap set v = 1 where id in (select tries from jobs order by due offset 1) -> chance
+	with s as (select sum(v) as tries from heap) update jobs set tries = (select tries from s) where id = 1 -> heap
+	with s as (table heap) update jobs set tries = (select count(*) from s) where id = 1 -> heap
+	with s as (table heap) update jobs set state = exists (select from s)::text where id = 1 -> heap
+	with s as (select v as tries from heap) update jobs set tries = (select jobs.tries from s jobs) where id = 1 -> heap
+	with k as (select (random() * 9)::int k), u as (update jobs set tries = 1 from k where id = k returning 1) select * from u -> chance
+	select peek(1) -> counters
+	select add(n) from counters where id = 1 for key share -> counters
+	select add(n) from counters where id = 1 for share -> own
+	select add(n) from counters where id = 1 for no key update -> own
+	select add(v) from counters c, parts p where c.id = 1 and p.id = 1 for update of c -> counters parts
+	select id from counters order by book((select max(v) from pairs)) for update -> counters pairs
+	select n from counters where id = 1 for key share -> own
+	select from counters where live for key share -> counters
+	delete from jobs where id = 1 and exists (select from pairs where mark()) -> jobs pairs
+	delete from jobs where book(tries) returning id -> jobs
+	delete from jobs where tries ### 1 -> jobs
+	insert into heap values (pg_sequence_last_value('jobs_id_seq')) -> chance
+	insert into heap values (pg_relation_size('jobs')) -> chance
+	insert into heap values (('jobs'::regclass).pg_table_size) -> chance
+	insert into heap values (pg_stat_get_live_tuples(1)) -> chance
+	insert into heap values (pg_relation_filenode(1)::int) -> chance
+	insert into sized default values -> chance
+	insert into heap select last_value from pg_sequences -> chance
+	insert into heap select 1 from pg_stat_user_tables -> chance
+	insert into heap values (pg_backend_pid(), txid_current()) -> own
+	insert into heap values ((pg_sequence_parameters(1)).increment) -> catalogs
+	insert into heap select level from pg_partition_tree('events') -> catalogs
+	insert into heap values (length(pg_describe_object(1, 1, 1))) -> catalogs
+	delete from heap where coin() -> chance
+	insert into heap values (tried()::int) -> chance
+	select book(pg_try_advisory_xact_lock(1)::int) -> chance
+	select expire() -> chance
+	insert into heap values (expire(now())) -> chance
+	delete from some_jobs -> chance
+	refresh materialized view overdue -> chance
+	insert into heap select g from generate_series(1, 9) g where random() < 0.5 -> chance
+	insert into parts values (generate_series(1, 2)) on conflict do nothing -> parts-
+	insert into counters values (1) on conflict (id) do update set n = 1 where counters.at < now() -> own
+	insert into counters values (1), (2) on conflict (id) do update set n = 1 where counters.at < now() -> chance
+	delete from soft where v = 1 -> soft
+	update soft set v = 2 where v = 1 returning id -> soft
+	delete from soft where id = 1 -> soft+
+	delete from audited where v = 1 -> own
+	update sloppy set v = 2 where v = 1 -> own
+	delete from sloppy where v = 1 -> sloppy
+	update blanked set v = 2 where v = 1 -> blanked
+	update split set id = 2 where v = 1 -> half split`
+
+// The same, once an Execute with a row limit has left the statement suspended.
+const restsOnIfCut = `delete from jobs where state = $1 returning id -> jobs
+	update jobs set tries = 1 where id = any($1) returning * -> jobs+
+	update jobs set tries = 1 where id = $1 returning * -> own
+	insert into jobs (state) values ($1), ($2) returning id -> own
+	with gone as (delete from heap where v = 1 returning *) select * from gone -> heap
+	update jobs set tries = 1 where id = (select id from jobs where due < now() order by due limit 1 for update skip locked) returning id -> own
+	update jobs set tries = 1 where id in (select id from jobs limit 5 for update skip locked) returning id -> chance
+	update jobs j set tries = 1 where id = (select max(id) from jobs where state = j.state) returning id -> jobs
+	delete from notes where v = 1 returning id -> members notes
+	select tries from jobs where state = $1 for update -> own
+	select add(tries) from jobs where state = $1 for update -> jobs`
 
 func TestWhichTablesAWriteRestsOn(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
@@ -106,9 +186,13 @@ func TestWhichTablesAWriteRestsOn(t *testing.T) {
 		for _, row := range execute(t, conn, "select oid, relname from pg_class") {
 			names[string(row[0])] = string(row[1])
 		}
-		for line := range strings.Lines(restsOn) {
+		cut := false
+		for line := range strings.Lines(restsOn + "\n" + restsOnIfCut) {
 			text, want, _ := strings.Cut(strings.TrimSpace(line), " -> ")
 			st := a.Analyze([]byte(text), Lexing{}).Statements[0]
+			if cut = cut || strings.HasPrefix(restsOnIfCut, line); cut && st.IfCut != nil {
+				st.Dependency, st.RestsOn = st.IfCut.Dependency, st.IfCut.RestsOn
+			}
 			got := []string{[...]string{OnOwnRows: "own", OnOtherRows: "any", OnChance: "chance"}[st.Dependency]}
 			if st.Dependency == OnOtherRows && st.RestsOn != nil {
 				got = nil

@@ -69,6 +69,12 @@ var (
 	hasTime = regexp.MustCompile(`(?is)^` + timeWord + `$|^\s*[\[({](.*[\[({,"])?` + timeWord + `[\])},"]`)
 )
 
+// MayBeRelativeTime reports whether a short value may be one of those. It is quick enough for a first run.
+func MayBeRelativeTime(value []byte) bool {
+	const longest = 256
+	return len(value) <= longest && bytes.ContainsAny(value, "wyWY") && hasTime.Match(value)
+}
+
 // bindsTime reports whether a parameter may be one of those.
 func bindsTime(bind []byte, types []uint32) bool {
 	for i, data := range decodeBind(bind).Parameters {

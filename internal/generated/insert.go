@@ -75,7 +75,7 @@ func (in *insertion) spellOut() bool {
 	}
 	in.given = len(in.rows[0])
 	if in.query != nil && in.given == 0 || in.stmt.Cols != nil && len(in.stmt.Cols) != in.given ||
-		slices.ContainsFunc(in.rows, func(row []*pg.Node) bool { return len(row) != in.given }) {
+		slices.ContainsFunc(in.rows, func(row []*pg.Node) bool { return len(row) != in.given || slices.ContainsFunc(row, isStar) }) {
 		return false
 	}
 	in.listColumns()

@@ -49,6 +49,9 @@ func (s *Session) noteBasis(st *effects.Statement) {
 		return // its replies are all that it does
 	}
 	s.noteWrites(st)
+	if w.clock |= st.Clock; st.Restarts {
+		w.restarting = st
+	}
 	if w.basis.Sent(st, db.environment()); !w.journal.Verifying() || !w.basis.Relied() {
 		return
 	}

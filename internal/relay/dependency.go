@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"slices"
+
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/generated"
 	"holdfast/internal/probe"
 	"holdfast/internal/replay"
 	"holdfast/internal/wire"
@@ -18,10 +21,12 @@ const longestSnapshot = 2048
 
 // dependencies is what an attempt's writes depend on.
 type dependencies struct {
-	weakest effects.Dependency
-	sight   control.Sight // of the first that depends on more than its own rows, or earlier
-	tables  replay.Tables
-	mayHold bool // a cursor WITH HOLD may have been declared
+	weakest    effects.Dependency
+	sight      control.Sight // of the first that depends on more than its own rows, or earlier
+	tables     replay.Tables
+	clock      effects.ClockUse   // of all its statements
+	restarting *effects.Statement // one of them that may have restarted sequences
+	mayHold    bool               // a cursor WITH HOLD may have been declared
 
 	firstResting *effects.Query // on tables that are known, for the forecast
 	writesBefore uint64
@@ -38,8 +43,12 @@ func (s *Session) dependencyOf(st *effects.Statement) (effects.Dependency, []eff
 		if st.Flags&effects.Schema != 0 { // CREATE TABLE AS, whose rows no reply shows and whose query was judged as a read
 			return effects.OnChance, nil
 		}
-		if st.ReadsRows && body[0].Flags&effects.Writes != 0 { // in its arguments
-			return max(body[0].Dependency, effects.OnOtherRows), nil
+		switch {
+		case body[0].Flags&effects.Writes == 0 && len(body[0].Sets) == 0:
+		case st.ReadsRows: // in its arguments
+			return max(st.Dependency, body[0].Dependency, effects.OnOtherRows), nil
+		case st.Dependency == effects.OnChance && body[0].Into == "":
+			return effects.OnChance, nil
 		}
 		st = &body[0]
 	}
@@ -50,6 +59,8 @@ func (s *Session) dependencyOf(st *effects.Statement) (effects.Dependency, []eff
 	switch own := &w.schema; {
 	case st.Kind == effects.Prepare:
 		return effects.OnOwnRows, nil
+	case st.Dependency == effects.OnOtherRows && st.Flags&effects.Writes != 0 && st.Clock&effects.ComparesTimes != 0 && (w.clock|st.Clock)&effects.StoresClock != 0:
+		return effects.OnChance, nil
 	case holdsRows(st) && w.block:
 		return max(st.Dependency, effects.OnOtherRows), tables
 	case st.Flags&(effects.Writes|effects.Schema) != effects.Writes || w.flags&effects.Schema == 0:
@@ -65,7 +76,19 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	on, tables := s.dependencyOf(st)
 	w.checkGuard(st)
 	w.acted = w.acted || !provenRead(st) || st.RunsCode
-	if w.mayHold = w.mayHold || holdsCursor(st); on != effects.OnOwnRows {
+	w.mayHold = w.mayHold || holdsCursor(st)
+	s.restOn(on, tables)
+	for _, p := range w.portals.fetchedBy(st) {
+		if !p.sent && !provenReads(p.query.Statements) { // this runs it, and gives no count of its own
+			s.restOn(effects.OnChance, nil)
+		}
+	}
+}
+
+// restOn adds to what the attempt depends on.
+func (s *Session) restOn(on effects.Dependency, tables []effects.TableChanges) {
+	w := s.w
+	if on != effects.OnOwnRows {
 		w.tables.Add(tables)
 	}
 	if w.weakest = max(w.weakest, on); w.weakest != effects.OnOwnRows && w.sight.To == 0 {
@@ -76,6 +99,18 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	}
 	if s.watchTables(tables); on == effects.OnChance || tables == nil {
 		s.listUnreplayable(replay.RiskOf(on))
+	}
+}
+
+// noteBoundTime follows a Bind. A parameter such as 'now' or 'today' chooses rows by the time, as now() does.
+func (s *Session) noteBoundTime(stmts []effects.Statement, bind []byte) {
+	if len(stmts) == 1 && (stmts[0].Clock&effects.ChoosesByParameters != 0 || stmts[0].IfCut != nil || stmts[0].Dependency == effects.OnOtherRows) {
+		values := parameters(bind)
+		for range values.Uint16() {
+			if generated.MayBeRelativeTime(values.Value()) {
+				s.restOn(effects.OnChance, nil)
+			}
+		}
 	}
 }
 
@@ -113,12 +148,12 @@ func (s *Session) mayQueryAhead(next *effects.Statement) bool {
 
 // foreseeSuspension comes ahead of a Bind, which the rest of the input follows.
 func (s *Session) foreseeSuspension(stmts []effects.Statement, named bool, rest []byte) {
-	if s.w.sight.To != 0 || len(stmts) != 1 || !stmts[0].ReadsRows {
+	if s.w.sight.To != 0 || len(stmts) != 1 || !stmts[0].ReadsRows && stmts[0].IfCut == nil {
 		return
 	}
 	for msg := range wire.Messages(rest) {
 		if body := wire.Body(msg); msg[0] == wire.Execute {
-			if body.String(); !named && (body.Int32() == 0 || stmts[0].Flags&effects.Writes != 0) {
+			if body.String(); !named && (body.Int32() == 0 || stmts[0].Flags&effects.Writes != 0 && stmts[0].IfCut == nil) {
 				return
 			}
 		}
@@ -129,9 +164,23 @@ func (s *Session) foreseeSuspension(stmts []effects.Statement, named bool, rest 
 	s.askFacts(s.takeSight(&stmts[0]), 0)
 }
 
-// noteSuspended follows the PortalSuspended of an Execute.
+// noteSuspended follows the PortalSuspended of an Execute. A write has then run to its end, and its client may never have the count.
 func (s *Session) noteSuspended(e *expect) {
-	if w := s.w; len(e.fx) == 1 && e.fx[0].ReadsRows {
+	if len(e.fx) != 1 {
+		return
+	}
+	w, st := s.w, &e.fx[0]
+	if body := s.executes(st); body != nil {
+		st = &body[0]
+	} else if st.Kind == effects.Execute { // of a statement that is gone by now
+		s.restOn(effects.OnChance, nil)
+	}
+	if st.IfCut != nil && s.unseen(st) {
+		s.restOn(st.IfCut.Dependency, nil)
+	} else if st.IfCut != nil {
+		s.restOn(st.IfCut.Dependency, st.IfCut.RestsOn)
+	}
+	if st.ReadsRows {
 		if w.suspended == nil {
 			w.suspended = map[string]bool{}
 		}
@@ -160,7 +209,25 @@ func (s *Session) mayFetch(name []byte, limit int) bool {
 	if p != nil {
 		p.sent = true
 	}
+	if p != nil && limit > 0 && w.sight.To == 0 && slices.ContainsFunc(p.query.Statements, mayRestOnMoreIfCut) {
+		w.sight.To = s.r.surelySeen()
+	}
+	if len(name) > 0 { // it may be a cursor's
+		w.drawOn(w.byCursors)
+	}
 	return true
+}
+
+func mayRestOnMoreIfCut(st effects.Statement) bool {
+	return st.IfCut != nil || st.Kind == effects.Execute
+}
+
+// fetchedBy returns those that a statement may read as cursors.
+func (ps *portals) fetchedBy(st *effects.Statement) map[string]*portal {
+	if !st.Fetches {
+		return nil
+	}
+	return ps.named
 }
 
 // weighPortals comes when the attempt is thrown away. A client that may ask for more rows relies on the snapshot as on a lock.

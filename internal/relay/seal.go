@@ -89,6 +89,19 @@ func (s *Session) noteDraws(st *effects.Statement) {
 	if st.Fetches {
 		sequences = slices.Concat(sequences, w.byCursors)
 	}
+	for _, p := range w.portals.fetchedBy(st) {
+		if slices.ContainsFunc(p.query.Statements, s.mayDraw) {
+			sequences = anySequence
+		}
+	}
+	w.drawOn(sequences)
+}
+
+func (s *Session) mayDraw(st effects.Statement) bool {
+	return len(st.Sequences) > 0 || st.Kind == effects.Execute || s.unseen(&st)
+}
+
+func (w *work) drawOn(sequences []uint32) {
 	if len(sequences) > 0 && !w.unreadable && w.asked == 0 && w.out.Len() == 0 {
 		w.rowsSince = false
 	}
@@ -129,6 +142,9 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 	s.w.unanswered--
 	if len(value) != 8 {
 		s.w.unreadable = s.w.unreadable || allowed != nil && !isTrue(allowed)
+		if isTrue(allowed) && slices.Contains(s.w.values.Kept(), oid) { // it has issued nothing since it was restarted
+			s.fail(errNotReplayed(replay.SequenceBehind))
+		}
 		return
 	}
 	c, n := &s.r.seals, int64(binary.BigEndian.Uint64(value))

@@ -27,7 +27,9 @@ func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index in
 		st, text = &both, nil
 	}
 	at := generated.Place{Message: s.w.pos + len(bind), Statement: index}
-	return generated.Statement{At: at, Query: q, Effects: st, Unseen: s.unseen(st) && !isBare(st), Text: text, Bind: bind}
+	// A replay restarts a sequence again, and must then draw its values again too.
+	restarted := s.w.restarting != nil && len(st.Sequences) > 0
+	return generated.Statement{At: at, Query: q, Effects: st, Unseen: s.unseen(st) && !isBare(st) || restarted, Text: text, Bind: bind}
 }
 
 // notesValues reports whether the client may be answered for generated values before they are committed.
@@ -81,7 +83,7 @@ func boundText(st *session.Statement) []byte {
 
 // noteBound is notePiece for a Bind.
 func (s *Session) noteBound(st *session.Statement, stmts []effects.Statement, bind []byte) generated.Ticket {
-	if len(stmts) != 1 || !s.notesValues(stmts) {
+	if s.noteBoundTime(stmts, bind); len(stmts) != 1 || !s.notesValues(stmts) {
 		s.w.values.Skip()
 		return 0
 	}
