@@ -35,7 +35,7 @@ func (m *managed) Positions(ctx context.Context) (control.Positions, error) {
 		m.server.Reloaded()
 		m.reloaded.Store(p.Reloaded)
 	}
-	p.Miscounts = need(p) > 1
+	p.Miscounts, p.CutsWaits = need(p) > 1, m.server.LacksGate()
 	digest, collations := m.server.Digest(), m.server.Collations()
 	reports := m.published.snapshot().Reports
 	for i, standby := range p.Standbys {

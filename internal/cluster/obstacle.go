@@ -8,7 +8,10 @@ import (
 // rehearsalLife is several of the driver's rehearsals. One that hangs, as on a stalled disk, reports nothing.
 const rehearsalLife = 20 * time.Second
 
-// rehearsal is the driver's latest trial of what a promotion needs. The rules only pass it on.
+// CannotDetach begins the obstacle of a standby that could not even vote.
+const CannotDetach = "its agent cannot write the server's settings"
+
+// rehearsal is the driver's latest trial of what a promotion needs.
 type rehearsal struct {
 	at       time.Time
 	obstacle string

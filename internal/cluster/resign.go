@@ -1,6 +1,9 @@
 package cluster
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // A primary that stops its server spends its trust: its vote then counts as a restarted node's. If no election can
 // succeed without that trust, the cluster serves nothing, although it would have with the primary left alone. So a primary that
@@ -61,6 +64,7 @@ func (n *Node) couldElect(own Standing, votes func(standby string) bool) bool {
 // ballot is as it would count for a winner that has the primary's log.
 func (r Report) ballot() Ballot {
 	switch {
+	case strings.HasPrefix(r.Obstacle, CannotDetach):
 	case r.Ballot != nil:
 		return r.Ballot.against(r.Ballot.Bound)
 	case r.Trusted:

@@ -15,6 +15,9 @@ func TestNoPrimaryStopsOfItsOwnAccordUnlessAnotherCanBeElected(t *testing.T) {
 			standby.killServer()
 			w.run(5 * time.Second)
 		},
+		"a standby's disk is full": func(_ *world, standby *host) {
+			standby.post(standby.node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Rehearsed(now, cluster.CannotDetach) })
+		},
 		"the store is down": func(w *world, _ *host) { w.noStore = true },
 	}
 	reasons := map[string]func(w *world, primary *host){

@@ -34,6 +34,8 @@ type Positions struct {
 	OldestXID, NextXID uint64
 	// Miscounts says that the server may take one standby for two, and so end a commit's wait too soon.
 	Miscounts bool
+	// CutsWaits says that a signal can make the server show a commit that still lacks its quorum.
+	CutsWaits bool
 }
 
 // Standby is what a standby last told the primary.

@@ -28,11 +28,12 @@ type watermark struct {
 	Epoch, Serial uint64 // order watermarks
 	Primary       string
 	Timeline      cluster.Fork
-	Safe          cluster.LSN // the end of a record that the synchronous standbys have
-	Rule          string      // synchronous_standby_names
-	RuledAt       uint64      // the Serial at which that changed
-	Unarchived    unarchived  `json:",omitzero"`
-	Retiring      string      `json:",omitempty"` // retirement.slots, with spaces between
+	Safe          cluster.LSN        // the end of a record that the synchronous standbys have
+	Rule          string             // synchronous_standby_names
+	RuledAt       uint64             // the Serial at which that changed
+	Unarchived    unarchived         `json:",omitzero"`
+	Collations    cluster.Collations `json:",omitzero"`
+	Retiring      string             `json:",omitempty"` // retirement.slots, with spaces between
 }
 
 func newer(a, b watermark) watermark {
@@ -98,7 +99,11 @@ func (r *reign) noteSafe(safe cluster.LSN) {
 func (r *reign) raiseWatermark() {
 	for ; r.ctx.Err() == nil; wait.Sleep(r.ctx, lookInterval) {
 		p, err := database{r.db, r.Agent}.Positions(r.ctx)
+		collations := r.settings.last().Collations
 		r.update(func() {
+			if w := &r.watermark; w.Collations != collations {
+				w.Serial, w.Collations = w.Serial+1, collations
+			}
 			if w := &r.watermark; err == nil && r.ctx.Err() == nil && p.Rule != w.Rule {
 				w.Serial, w.RuledAt, w.Rule = w.Serial+1, w.Serial+1, p.Rule
 				r.quorum, r.witnesses = required(p.Rule), map[string]bool{}
@@ -113,6 +118,9 @@ func (r *reign) answerFor(w watermark) error {
 	seen := r.Agent.server.look() // its log must be read after the watermark
 	if r.ctx.Err() != nil {
 		return r.ctx.Err()
+	}
+	if err := r.checkCollations(r.ctx, w); err != nil {
+		return err
 	}
 	reason := w.lossOn(r.self.Name, r.history, seen.flushed)
 	if reason == "" || r.excused == w.Epoch {

@@ -1,7 +1,7 @@
 # A hole in the archive was forgotten, or never noticed
 
 Status: fixed
-Cases: none
+Cases: `check_forgets_hole_in_archive`
 
 Found by a reviewer of the code, a model.
 

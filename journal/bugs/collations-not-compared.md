@@ -14,6 +14,6 @@ Comparing only the collations in use: any query can name any collation.
 
 **Checked** on PostgreSQL 18 with a preloaded library that gave one node another ICU version. It served no reads, was not the successor, and was named by `holdfast check`. A switchover to it worked.
 
-**Left.** Under Patroni such a standby serves no reads and is named, but Patroni chooses whom to promote.
+**Under Patroni,** which chooses whom to promote, the watermark carries the last primary's versions. A successor with others is refused for as long as a database or an index has a collation whose recorded version is not its own. That costs an outage until the operator has rebuilt those.
 
-**Tests.** `TestAStandbyKnowsWhetherItSortsAsThePrimaryDoes` in `internal/agent/postgres`, and `TestANodeThatSortsOtherwiseIsPromotedOnlyOnRequest` in `internal/cluster`.
+**Tests.** `TestAPrimaryThatSortsOtherwiseIsRefusedUntilItsIndexesAreRebuilt` in `internal/observe`, `TestAStandbyKnowsWhetherItSortsAsThePrimaryDoes` in `internal/agent/postgres`, and `TestANodeThatSortsOtherwiseIsPromotedOnlyOnRequest` in `internal/cluster`.

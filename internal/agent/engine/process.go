@@ -200,6 +200,9 @@ func (p *Process) lock() (*os.File, error) {
 }
 
 func (p *Process) lockAnew() (*os.File, error) {
+	if err := os.RemoveAll(p.sparedPath()); err != nil {
+		return nil, err
+	}
 	lock, err := os.OpenFile(p.lockPath, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
@@ -337,8 +340,29 @@ func (p *Process) Started(pid int) bool {
 // while when the server is killed. It must lead a session of its own.
 func (p *Process) Spare(leader int) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	isNew := p.spared != leader
 	p.spared, p.sparedAt = leader, time.Now()
+	p.mu.Unlock()
+	if isNew {
+		_ = os.WriteFile(p.sparedPath(), []byte(strconv.Itoa(leader)), 0o600) // without it, they are waited for
+	}
+}
+
+func (p *Process) sparedPath() string { return p.lockPath + ".spared" }
+
+// abandon gives the lock up to the last of the server's processes, if those are all spared programs that have been killed.
+// They will not run again, but one that waits for a stalled disk of its own, such as an archive's, cannot end.
+func (p *Process) abandon(killed map[int]bool) {
+	text, _ := os.ReadFile(p.sparedPath()) // there may be none
+	leader, err := strconv.Atoi(string(text))
+	for pid, signalled := range killed {
+		if err != nil || !signalled || pid == leader || session(pid) != leader {
+			return
+		}
+	}
+	if len(killed) > 0 && os.Remove(p.lockPath) == nil {
+		_ = p.locked.Swap(nil).Close() // it was only read
+	}
 }
 
 func (p *Process) spares(pid int) bool {
@@ -400,7 +424,7 @@ func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience 
 // sees its postmaster die stops waiting for the standbys, and its commit becomes
 // visible to the backends that are still running.
 func (p *Process) killAll(main *os.Process) bool {
-	doomed := map[int]bool{}
+	doomed := map[int]bool{} // false while it is spared
 	if main != nil && main.Signal(syscall.SIGSTOP) == nil {
 		doomed[main.Pid] = true
 		defer main.Kill() //nolint:errcheck // it took the first signal, so it can only be gone already
@@ -419,12 +443,14 @@ func (p *Process) killAll(main *os.Process) bool {
 				}
 			}
 			if pid, notPID := strconv.Atoi(entry.Name()); notPID == nil && !doomed[pid] && readsFrom(pid, lock) {
-				doomed[pid] = true
-				if !p.spares(pid) && errors.Is(syscall.Kill(pid, syscall.SIGKILL), syscall.EPERM) {
+				if doomed[pid] = !p.spares(pid); doomed[pid] && errors.Is(syscall.Kill(pid, syscall.SIGKILL), syscall.EPERM) {
 					err = syscall.EPERM
 				}
 			}
 		}
+	}
+	if err == nil {
+		p.abandon(doomed)
 	}
 	return err == nil && len(doomed) > 0
 }

@@ -3,6 +3,8 @@ package postgres
 import (
 	"context"
 
+	"github.com/jackc/pgx/v5"
+
 	"holdfast/internal/cluster"
 )
 
@@ -49,4 +51,22 @@ func (s *Server) sortsOtherwise(ctx context.Context) (otherwise bool) {
 		_ = s.ops.row(ctx, otherThanMadeQuery, &otherwise) // that only orders the candidates
 	}
 	return otherwise
+}
+
+const outdatedQuery = `select coalesce(
+  (select format('the collation of the database %I', datname) from pg_database
+    where datname = current_database() and datcollversion <> pg_database_collation_actual_version(oid)),
+  (select format('the collation %I in the database %I', collname, current_database()) from pg_collation
+    where oid in (select unnest(indcollation) from pg_index) and collversion <> pg_collation_actual_version(oid) limit 1), '')`
+
+// OutdatedCollation names one that is in use and has another version than the catalog has recorded, or returns "".
+func OutdatedCollation(ctx context.Context, admin *pgx.ConnConfig) (name string, err error) {
+	var databases []string
+	err = once(ctx, admin, "select array_agg(datname::text) from pg_database where datallowconn and datconnlimit <> -2", &databases)
+	for i := 0; i < len(databases) && name == "" && err == nil; i++ {
+		config := admin.Copy()
+		config.Database = databases[i]
+		err = once(ctx, config, outdatedQuery, &name)
+	}
+	return name, err
 }

@@ -48,7 +48,19 @@ func (s *Server) settingAtStart(ctx context.Context, name string, args []string)
 }
 
 // Ungated says why the server has no working gate on its log, or returns "".
-func (s *Server) Ungated() string { return loggate.Tend(s.process.PID()) }
+func (s *Server) Ungated() string {
+	lack := loggate.Tend(s.process.PID())
+	s.lacksGate.Store(new(lack != ""))
+	return lack
+}
+
+// LacksGate is the last word of Ungated, which each Status asks.
+func (s *Server) LacksGate() bool {
+	if lacks := s.lacksGate.Load(); lacks != nil {
+		return *lacks
+	}
+	return s.Ungated() != ""
+}
 
 // loggingQuery lists the values that sessions begin with, and whose they are.
 const loggingQuery = `select json_agg(s) from (

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
 )
 
 // spareSessions is what a promotion uses: one for the ops, and one for the barrier.
@@ -65,7 +66,7 @@ func (s *Server) Rehearse(ctx context.Context) error {
 		{"its agent cannot signal the server", func() error { return errors.Join(syscall.Kill(startup, 0), s.process.Signal(0)) }},
 		{"a module of the contrib package is missing", func() error { return trial.exec(ctx, loadModules) }},
 		{"its agent gets no replication connection", func() error { return s.renewSpareSender(ctx) }},
-		{"its agent cannot write the server's settings", func() error { return s.tryWriting(s.serverPath("rehearsal")) }},
+		{cluster.CannotDetach, func() error { return s.tryWriting(s.serverPath("rehearsal")) }},
 		{"its settings files have an error", func() error { return s.acceptSettings(ctx, &trial) }},
 		{"its log's disk takes no new file", func() error { return engine.TestDisk(s.LogDir()) }},
 		{"its log's disk is full", func() error { return hasRoom(s.LogDir(), promotionSegments*segmentSize) }},

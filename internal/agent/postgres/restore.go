@@ -84,6 +84,7 @@ func (s *Server) recoverBackup(ctx context.Context) error {
 		"listen_addresses=", "unix_socket_directories=@holdfast-" + rand.Text(), "hba_file=" + rules, "ssl=off",
 		"logging_collector=off", "log_destination=stderr", "restart_after_crash=off",
 		"hot_standby=off", "recovery_target_action=promote", "checkpoint_completion_target=0",
+		"recovery_min_apply_delay=0", // the backup may be a delayed standby's
 		"autovacuum=off", "max_worker_processes=0", "max_logical_replication_workers=0",
 		"archive_mode=on", "archive_command=", "archive_library=", // the new timeline's files wait for the cluster's archive
 	}
@@ -123,6 +124,9 @@ func (s *Server) finishRestore(ctx context.Context) error {
 		return fmt.Errorf("the server that was recovering %s has been stopped", s.opts.DataDir)
 	case control["Database cluster state"] != "shut down":
 		return fmt.Errorf("the recovery of %s was interrupted near its end, and could go past its target; unless a server is still at it, restore the backup again", s.opts.DataDir)
+	}
+	if err := s.editOverrides(func(o overrides) { delete(o, "recovery_min_apply_delay") }); err != nil {
+		return err
 	}
 	if err := s.install(ctx); err != nil {
 		return err

@@ -52,6 +52,16 @@ func TestARestoreDoesNotKeepTheWholeArchive(t *testing.T) {
 	})
 }
 
+func TestABackupOfADelayedStandbyIsRestoredAtOnce(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		b, archive := newRestore(t, version, func(*node) {}, func(a *node) { a.exec("create table t as select 7 id") })
+		b.restoreWith("cp " + archive + "/%f %p'\nrecovery_min_apply_delay = '1d")
+		b.wantFound(true)
+		testkit.Must(t, b.Start(b.ctx))
+		b.want("select id || current_setting('recovery_min_apply_delay') from t", "70")
+	})
+}
+
 func TestAnInterruptedRestoreNeverCopiesADatabaseFromLaterFiles(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		var last string

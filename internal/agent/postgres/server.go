@@ -53,6 +53,7 @@ type Server struct {
 	spares      chan *pgx.Conn // see Rehearse
 	spareSender atomic.Pointer[pgconn.PgConn]
 	hold        replayHold
+	lacksGate   atomic.Pointer[bool]
 
 	archive       archiveKeeper
 	sharing       settingsKeeper

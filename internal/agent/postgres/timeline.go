@@ -90,18 +90,33 @@ func (s *Server) writeHistories(history cluster.History, last uint64) error {
 		}
 		text := []byte(placeholder)
 		if i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timeline }); i > 0 {
-			text = nil
-			for j := range i {
-				// These are the server's own bytes, since an archive may refuse a copy that differs.
-				text = fmt.Appendf(text, "\n%d\t%s\tno recovery target specified\n", history[j].Epoch, history[j+1].Start)
-			}
-			text = text[1:]
+			text = s.historyText(history, i)
 		}
 		if err := s.tools.write(s.historyPath(timeline), text); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// historyText is the file of history[i] in the bytes of the server that wrote it, since an archive may refuse a copy that differs.
+// That server has added a line to its parent's file. Only a restore gives a reason of its own, which the newest file here has.
+func (s *Server) historyText(history cluster.History, i int) []byte {
+	var known []byte
+	for j := len(history) - 1; j > 0 && known == nil; j-- {
+		text, _ := os.ReadFile(s.historyPath(history[j].Epoch)) // it may be missing too
+		if own, _ := cluster.ParseHistory(text, history[j].Epoch); slices.Equal(own, history[:j+1]) && !bytes.HasSuffix(text, []byte(format1Reason)) {
+			known = append([]byte("\n"), text...)
+		}
+	}
+	start := func(j int) []byte { return fmt.Appendf(nil, "\n%d\t", history[j].Epoch) }
+	text, _, _ := bytes.Cut(known, start(i))
+	for j := range i {
+		if !bytes.Contains(text, start(j)) {
+			text = fmt.Appendf(text, "%s%s\tno recovery target specified\n", start(j), history[j+1].Start)
+		}
+	}
+	return text[1:]
 }
 
 // dropUnreachedTimelines removes the history files of epochs that a stopped

@@ -176,7 +176,7 @@ func (f *frontier) answer(r *reader, asked control.FrontierRequest) control.Fron
 		reply = control.Frontier{Epoch: t.epoch, Fresh: s.Flushed, Safe: s.safe, Inserted: s.Inserted, Visible: visible, Replicas: s.replicas, Lease: t.lease()}
 	}
 	if reply.Lease > 0 {
-		if reply.Wary = s.Miscounts; t.wary { // a commit that waits is flushed before it is shown
+		if reply.Wary = s.Miscounts; t.wary || s.CutsWaits { // a commit that waits is flushed before it is shown
 			reply.Hold, reply.Wary, reply.Written = true, true, s.Flushed
 		}
 		t.mode.stamp(&reply, s.Inserted)
