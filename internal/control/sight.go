@@ -97,7 +97,13 @@ func (w *LockWatch) Excuse(t Touches) {
 		h, suspects := w.holders[i], map[string]bool{}
 		if !slices.ContainsFunc(h.Sight.Tables, func(table effects.TableChanges) bool {
 			storage, known := t.Tables[Table{h.Database, table.OID}]
-			return !known || slices.ContainsFunc(writers, func(writer *Writer) bool { return t.bars(writer, storage, table, suspects) })
+			barred := !known || slices.ContainsFunc(writers, func(writer *Writer) bool { return t.bars(writer, storage, table, suspects) })
+			if len(suspects) > 0 && table.Guarded != 0 { // any later update of a suspect's row has given it another xmin
+				for _, writer := range writers {
+					t.bars(writer, storage, effects.TableChanges{Changes: effects.AnyChange, Guarded: effects.AnyChange}, suspects)
+				}
+			}
+			return barred
 		}) && len(suspects) <= mostSuspects {
 			w.unseen[i], w.suspects[i] = nil, strings.Join(slices.Sorted(maps.Keys(suspects)), ",")
 		}

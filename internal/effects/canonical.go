@@ -26,9 +26,10 @@ type source struct {
 	names     []string
 	reads     *[]int // where the constants that were read start; nil if no cache cares
 
-	now      bool // a constant may mean the current time
-	broken   bool // it does not scan
-	tooLarge bool // it is too deep or too long for the parser
+	now       bool // a constant may mean the current time
+	keepsRows bool // each row of VALUES has all of its elements
+	broken    bool // it does not scan
+	tooLarge  bool // it is too deep or too long for the parser
 }
 
 // resolve returns what a string of the parse tree stands for.
@@ -83,6 +84,7 @@ type writer struct {
 // newSource rewrites the statement that s is about to scan.
 func newSource(s scanner, c *catalog, reads *[]int) *source {
 	w := writer{catalog: c, source: &source{scanner: s, reads: reads}, lists: make([]list, 1, 8)}
+	w.keepsRows = isShortUpsert(s)
 	var previous token
 	for t := w.code(); t.kind != tokenEnd && !w.broken; previous, t = t, w.code() {
 		w.now = w.now || t.kind == tokenString && w.mayMeanNow(t)
@@ -96,6 +98,17 @@ func newSource(s scanner, c *catalog, reads *[]int) *source {
 	w.tooLarge = w.tooLarge || !w.depth.finish()
 	w.pos = s.pos
 	return w.source
+}
+
+// isShortUpsert reports whether it may matter which column a value is for.
+func isShortUpsert(s scanner) bool {
+	const longest = 64 << 10
+	for t := s.code(); t.kind != tokenEnd && t.kind != tokenBad && len(s.text)-t.start < longest; t = s.code() {
+		if s.is(t, "conflict") {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *writer) mark() mark {
@@ -120,18 +133,14 @@ func (w *writer) structure(previous, t token) {
 		inner.element = w.mark()
 		w.lists = append(w.lists, inner)
 	case (c == ')' || c == ']') && len(w.lists) > 1:
-		if top.unordered {
-			w.dropRepeat(top)
-		}
+		w.dropElement(top)
 		w.write(t)
 		isRow := top.isRow
 		if w.lists = w.lists[:len(w.lists)-1]; isRow {
 			w.dropRepeat(&w.lists[len(w.lists)-1])
 		}
 	case c == ',':
-		if top.unordered {
-			w.dropRepeat(top)
-		}
+		w.dropElement(top)
 		top.element = w.mark()
 		w.write(t)
 	default:
@@ -142,6 +151,12 @@ func (w *writer) structure(previous, t token) {
 		if top.inValues = w.is(t, "values") && !w.is(previous, "."); top.inValues {
 			top.seen, top.element = nil, w.mark()
 		}
+	}
+}
+
+func (w *writer) dropElement(l *list) {
+	if l.unordered && (!l.isRow || !w.keepsRows) {
+		w.dropRepeat(l)
 	}
 }
 

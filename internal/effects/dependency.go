@@ -47,6 +47,7 @@ type dependencyNotes struct {
 	counted         countedCTE
 	ifCountMisleads leaning  // what it rests on too, unless its count is of all its rows
 	ifCut           leaning  // the same, unless its client is given all of its rows
+	onlyCounted     *choice  // its choice, if the reply tells just how many rows that took
 	namedRowsOf     []nodeID // its target, if the text or the reply tells which rows it writes
 }
 
@@ -121,8 +122,13 @@ func (w *walker) noteDependency(tree *pg.Node) {
 		w.lean(w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause))
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
 		*pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt, *pg.Node_ExplainStmt, *pg.Node_CreateTableAsStmt:
-		w.lean(w.leaningOfQuery(tree))
-		w.noteTimeComparison(tree)
+		l := w.leaningOfQuery(tree)
+		if w.lean(l); l.flags&leans != 0 || w.onlyCounted != nil {
+			w.noteFreshChoice(tree)
+		}
+		if c := w.onlyCounted; c != nil && c.action != actRead && slices.Contains(w.Uses, ranksFresh) {
+			w.ifCut.add(w.leaningOfUncounted(*c))
+		}
 		if tree.GetExplainStmt().GetQuery().GetExecuteStmt() != nil {
 			w.Flags |= byChance // what it executes was judged by a reply that is not given
 		}
@@ -283,8 +289,10 @@ func (w *walker) leaningOf(c choice) leaning {
 	rest := w.leaning(false, slices.Concat(c.values, c.shown)...)
 	choosing.flags |= w.chanceIn(c.where)
 	stores := contains(chooser, w.mayStore)
-	if !w.namesRows(c) && contains(chooser, is[*pg.ParamRef]) {
-		w.top.Clock |= ChoosesByParameters
+	if !w.namesRows(c) {
+		if w.onlyCounted = &c; contains(chooser, is[*pg.ParamRef]) {
+			w.top.Fresh |= ChoosesByParameters
+		}
 	}
 	if !stores && (choosing.flags == 0 && !byCode || w.namesRows(c) && !w.usesMore(c)) {
 		return rest
@@ -476,36 +484,24 @@ func isTarget(n *pg.SelectStmt, call *pg.FuncCall) bool {
 	return slices.ContainsFunc(n.TargetList, func(target *pg.Node) bool { return target.GetResTarget().GetVal().GetFuncCall() == call })
 }
 
-// leaningOfConflicts is that of the rows which an INSERT may pass over without its reply telling which.
-func (w *walker) leaningOfConflicts(n *pg.InsertStmt, nested bool) leaning {
-	rows := n.SelectStmt.GetSelectStmt().GetValuesLists()
-	switch {
-	case n.OnConflictClause == nil, !nested && (n.SelectStmt == nil || len(rows) == 1 && !contains(rows, w.mayReturnSet)):
-		return leaning{}
-	case n.OnConflictClause.Action == pg.OnConflictAction_ONCONFLICT_NOTHING:
-		return w.leaningOn(n.Relation, FreedKey) // it does not lock them, but nobody could add one that conflicts with those which it did insert
-	case w.leaning(true, n.OnConflictClause.WhereClause).flags&wavers != 0:
-		return leaning{flags: byChance}
-	}
-	return leaning{}
-}
-
 // chanceIn gives byChance for a condition that has a fresh value in it, whatever rows it is applied to.
 func (w *walker) chanceIn(condition *pg.Node) Flags {
-	isVolatile := func(f object) bool {
-		n := w.catalog.unit(f.Node).node(f.Node)
-		return n != nil && n.Traits&callsVolatile != 0
-	}
-	if contains([]*pg.Node{condition}, func(node any) bool {
-		if n, ok := node.(*pg.SQLValueFunction); ok {
-			return n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
-		}
-		_, name := w.qualified(asCall(node).GetFuncname())
-		return name != "" && (isFresh(name) || slices.ContainsFunc(w.find(name).functions, isVolatile))
-	}) {
+	if contains([]*pg.Node{condition}, w.isFreshValue) {
 		return byChance
 	}
 	return 0
+}
+
+// isFreshValue reports whether a node gives one by itself. Code in SQL or PL/pgSQL has wavers instead.
+func (w *walker) isFreshValue(node any) bool {
+	if n, ok := node.(*pg.SQLValueFunction); ok {
+		return n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+	}
+	_, name := w.qualified(asCall(node).GetFuncname())
+	return name != "" && (isFresh(name) || slices.ContainsFunc(w.find(name).functions, func(f object) bool {
+		n := w.catalog.unit(f.Node).node(f.Node)
+		return n != nil && n.Traits&callsVolatile != 0
+	}))
 }
 
 func asCall(node any) *pg.FuncCall {

@@ -174,7 +174,7 @@ type Statement struct {
 	ReadOnly      bool       // BEGIN READ ONLY
 	Switched      []Switch   // under which one function may have the backend compile another
 	Dependency    Dependency // of what it writes or locks
-	Clock         ClockUse   // its part in choosing rows by a time that the transaction has stored
+	Fresh         FreshUse   // its part in choosing rows by a fresh value that the transaction has stored
 	Isolation     Isolation  // from BEGIN, SET TRANSACTION or a change of transaction_isolation
 	Sets          []Setting  // SET NAMES, SET TIME ZONE and the like are given by their settings' names
 	Gets          []Setting  // custom settings only
@@ -191,7 +191,7 @@ type Statement struct {
 	TypeRights  *TypeRights // who must be
 
 	RestsOn    []TableChanges // if it depends on other rows or is a cursor, the changes that would matter; nil if any may
-	IfCut      *Footing       // what it depends on instead if its client is not given all of its rows and its count; nil if that is the same
+	IfCut      *Footing       // what it depends on instead if its client lacks some of its rows, or its count proves nothing; nil if that is the same
 	Guards     []string       // the tables in its text on which a replay can be made to fail if it uses a new row
 	WritesTo   []TableChanges // some of those that it may make
 	Tables     []string       // those that a SELECT names, as it spells them

@@ -44,6 +44,7 @@ var (
 	readsWallClock    = databaseUnit.at(8)
 	comparesTimes     = databaseUnit.at(9)
 	restartsSequences = databaseUnit.at(10)
+	ranksFresh        = databaseUnit.at(11)
 )
 
 // policyOf returns the node for the policies that apply to an action.
@@ -53,9 +54,10 @@ const firstPolicySlot action = 0xff00
 
 // reached is what an analysis has met in the graph, beside facts.
 type reached struct {
-	catalogs, anyTable, lookups, view  bool
-	wallClock, comparesTimes, restarts bool
-	written                            []TableChanges
+	catalogs, anyTable, lookups, view bool
+	wallClock, restarts               bool
+	fresh                             FreshUse
+	written                           []TableChanges
 }
 
 var actionChanges = map[action]RowChanges{actInsert: NewKey, actUpdate: OtherChange, actDelete: FreedKey, actTruncate: AnyChange}
@@ -74,7 +76,9 @@ func (r *reached) note(id nodeID) (done bool) {
 	case restartsSequences:
 		r.restarts = true
 	case comparesTimes:
-		r.comparesTimes = true
+		r.fresh |= ComparesTimes
+	case ranksFresh:
+		r.fresh |= RanksFresh
 	default:
 		if id.kind() == ofRelation && id.slot() >= actInsert && id.slot() <= actTruncate && len(r.written) < mostWrittenTo {
 			r.written = append(r.written, TableChanges{OID: uint32(id.key()), Changes: actionChanges[id.slot()]})
@@ -127,7 +131,7 @@ func (w *walker) leaningOn(table *pg.RangeVar, changes RowChanges) leaning {
 func (w *walker) settleDependency(s *Statement, own leaning) {
 	met := w.reached
 	s.ReadsRows, s.WritesTo = (w.Flags|w.ifCountMisleads.flags)&leans != 0 || w.showsRows, met.written
-	s.Clock, s.Restarts = s.Clock|w.clockUse(), met.restarts
+	s.Fresh, s.Restarts = s.Fresh|w.freshUse(), met.restarts
 	unfollowed := w.Flags&notProven == notProven || w.Flags&(Opaque|unseen) != 0
 	unknown := unfollowed || w.Flags&Defines == Defines || w.Flags&Schema != 0
 	s.LooksUp = met.lookups || s.Into == "" && (unfollowed || unknown && !w.spellsAll || slices.Contains(w.Sequences, 0))
@@ -161,7 +165,7 @@ func (w *walker) settleDependency(s *Statement, own leaning) {
 		own.add(w.ifCut)
 		s.IfCut = new(footing(own, nil))
 	}
-	if w.Flags &^= leans | wavers | opens; w.ifCountMisleads.flags != 0 {
+	if w.Flags &^= leans | wavers | opens; w.ifCountMisleads.flags != 0 || s.Fresh&ComparesTimes != 0 {
 		s.Into = ""
 	}
 }

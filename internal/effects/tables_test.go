@@ -40,6 +40,7 @@ create table sized (n int8 default pg_relation_size('jobs'));
 create function veto() returns trigger language plpgsql as $$ begin insert into heap values (old.id); return null; end $$;
 create function pass_new() returns trigger language plpgsql as $$ begin insert into heap values (old.id); return new; end $$;
 create function blank() returns trigger language plpgsql as $$ begin insert into heap values (old.id); new = null; return new; end $$;
+create table daily (day date primary key default current_date, n int, m int, at timestamptz default now());
 create table soft (id int primary key, v int); create trigger t before update or delete on soft for each row execute function veto();
 create table audited (like soft including all); create trigger t after update or delete on audited for each row execute function veto();
 create table sloppy (like soft including all); create trigger t before update or delete on sloppy for each row execute function pass_new();
@@ -155,6 +156,16 @@ const restsOn = `insert into heap select id, 1 from jobs -> jobs
 	insert into parts values (generate_series(1, 2)) on conflict do nothing -> parts-
 	insert into counters values (1) on conflict (id) do update set n = 1 where counters.at < now() -> own
 	insert into counters values (1), (2) on conflict (id) do update set n = 1 where counters.at < now() -> chance
+	insert into daily values (current_date, 1) on conflict (day) do update set n = 2 -> chance
+	insert into daily (n, m, day) values ($1, $2, now()::date) on conflict (day) do update set n = 2 -> chance
+	insert into daily (n) values (1) on conflict (day) do update set n = 2 -> chance
+	insert into daily (day) values (today()) on conflict on constraint daily_pkey do update set n = 2 -> chance
+	insert into daily (day, n) values ($1, random()) on conflict on constraint other do update set m = 2 -> chance
+	insert into daily (day) select d from (values (now())) v (d) on conflict (day) do update set n = 2 -> chance
+	insert into daily values (current_date, 1) on conflict (day) do update set n = 2 returning day -> own
+	insert into daily (n, m, day, at) values ($1, $2, $3, now()) on conflict (day) do update set at = now() -> own
+	insert into daily (day, at) select d, now() from unnest($1::date[]) d on conflict (day) do update set n = 2 -> own
+	insert into daily values (current_date) on conflict do nothing -> own
 	delete from soft where v = 1 -> soft
 	update soft set v = 2 where v = 1 returning id -> soft
 	delete from soft where id = 1 -> soft+

@@ -49,7 +49,10 @@ func (s *Session) noteBasis(st *effects.Statement) {
 		return // its replies are all that it does
 	}
 	s.noteWrites(st)
-	if w.clock |= st.Clock; st.Restarts {
+	if st.Into != "" { // which need not come by noteDependency
+		w.stored.add(st)
+	}
+	if st.Restarts {
 		w.restarting = st
 	}
 	if w.basis.Sent(st, db.environment()); !w.journal.Verifying() || !w.basis.Relied() {

@@ -24,8 +24,8 @@ type dependencies struct {
 	weakest    effects.Dependency
 	sight      control.Sight // of the first that depends on more than its own rows, or earlier
 	tables     replay.Tables
-	clock      effects.ClockUse   // of all its statements
-	restarting *effects.Statement // one of them that may have restarted sequences
+	stored     freshStores
+	restarting *effects.Statement // one that may have restarted sequences
 	mayHold    bool               // a cursor WITH HOLD may have been declared
 
 	firstResting *effects.Query // on tables that are known, for the forecast
@@ -34,6 +34,39 @@ type dependencies struct {
 	suspended    map[string]bool // the portals that have more rows of some table to give
 	suspendedIn  uint64          // the epoch of their backend
 	lastRowsOwed bool            // one has ended in the present request
+}
+
+// freshStores is where an attempt may have put values that a replay would make anew.
+type freshStores struct {
+	uses   effects.FreshUse
+	tables uint64 // a bit for each, which several may share
+}
+
+func tableBits(tables []effects.TableChanges) (bits uint64) {
+	for _, table := range tables {
+		bits |= 1 << (table.OID % 61)
+	}
+	return bits
+}
+
+func (f *freshStores) add(st *effects.Statement) {
+	if f.uses |= st.Fresh; st.Fresh&effects.StoresFresh != 0 {
+		f.tables |= tableBits(st.WritesTo)
+	}
+}
+
+// rankedBy reports whether a statement that rests on some tables, or with nil on any, may choose rows by such a value's size.
+func (f freshStores) rankedBy(st *effects.Statement, tables []effects.TableChanges) bool {
+	return st.Fresh&effects.RanksFresh != 0 && f.tables != 0 && (tables == nil || f.tables&tableBits(tables) != 0)
+}
+
+// mayMislead reports whether they may have a write do something else with the same reply. Code sees what its own statement has stored.
+func (f freshStores) mayMislead(st *effects.Statement) bool {
+	if st.RunsCode {
+		f.add(st)
+	}
+	return st.Flags&effects.Writes != 0 && (st.Fresh&effects.ComparesTimes != 0 && f.uses&effects.StoresClock != 0 ||
+		st.Dependency == effects.OnOtherRows && f.rankedBy(st, st.RestsOn))
 }
 
 // dependencyOf also returns the changes that would matter to it, or nil if any may.
@@ -52,22 +85,25 @@ func (s *Session) dependencyOf(st *effects.Statement) (effects.Dependency, []eff
 		}
 		st = &body[0]
 	}
-	tables := st.RestsOn
+	on, tables := st.Dependency, st.RestsOn
+	if st.IfCut != nil && w.stored.rankedBy(st, st.IfCut.RestsOn) { // another's row could make up for one of its own in the count
+		on, tables = st.IfCut.Dependency, st.IfCut.RestsOn
+	}
 	if s.unseen(st) {
 		tables = nil
 	}
 	switch own := &w.schema; {
 	case st.Kind == effects.Prepare:
 		return effects.OnOwnRows, nil
-	case st.Dependency == effects.OnOtherRows && st.Flags&effects.Writes != 0 && st.Clock&effects.ComparesTimes != 0 && (w.clock|st.Clock)&effects.StoresClock != 0:
+	case w.stored.mayMislead(st):
 		return effects.OnChance, nil
 	case holdsRows(st) && w.block:
-		return max(st.Dependency, effects.OnOtherRows), tables
+		return max(on, effects.OnOtherRows), tables
 	case st.Flags&(effects.Writes|effects.Schema) != effects.Writes || w.flags&effects.Schema == 0:
 	case own.untold || named || w.query == nil || w.query.DependsOn(&own.changes):
-		return max(st.Dependency, effects.OnOtherRows), nil // the catalog does not show what the transaction's own DDL has it set off
+		return max(on, effects.OnOtherRows), nil // the catalog does not show what the transaction's own DDL has it set off
 	}
-	return st.Dependency, tables
+	return on, tables
 }
 
 // noteDependency records what a statement that is being executed depends on.
@@ -78,6 +114,7 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	w.acted = w.acted || !provenRead(st) || st.RunsCode
 	w.mayHold = w.mayHold || holdsCursor(st)
 	s.restOn(on, tables)
+	w.stored.add(st)
 	for _, p := range w.portals.fetchedBy(st) {
 		if !p.sent && !provenReads(p.query.Statements) { // this runs it, and gives no count of its own
 			s.restOn(effects.OnChance, nil)
@@ -104,7 +141,7 @@ func (s *Session) restOn(on effects.Dependency, tables []effects.TableChanges) {
 
 // noteBoundTime follows a Bind. A parameter such as 'now' or 'today' chooses rows by the time, as now() does.
 func (s *Session) noteBoundTime(stmts []effects.Statement, bind []byte) {
-	if len(stmts) == 1 && (stmts[0].Clock&effects.ChoosesByParameters != 0 || stmts[0].IfCut != nil || stmts[0].Dependency == effects.OnOtherRows) {
+	if len(stmts) == 1 && (stmts[0].Fresh&effects.ChoosesByParameters != 0 || stmts[0].IfCut != nil || stmts[0].Dependency == effects.OnOtherRows) {
 		values := parameters(bind)
 		for range values.Uint16() {
 			if generated.MayBeRelativeTime(values.Value()) {

@@ -14,7 +14,7 @@ import (
 const readTables = `create table source@ (id int primary key, n int, u int, big text); create index on source@ (u); insert into source@ values (1, 1), (2, 2);
 create table target@ (id int); create view view@ as table source@;
 create table parted@ (id int) partition by list (id); create table part@ partition of parted@ for values in (1); create table loose@ (id int); insert into loose@ values (2);
-create table counted@ (id int);
+create table counted@ (id int); create table stamped@ (id serial primary key, at timestamptz default now(), v int);
 create function count@() returns trigger language plpgsql as $$ begin update source@ set n = n + 1 where id = new.id; return new; end $$;
 create trigger t after insert on counted@ for each row execute function count@()`
 
@@ -25,6 +25,7 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		skipping = "insert into source@ values (2), (5) on conflict do nothing"
 		tallied  = "insert into target@ values ((select count(*) from source@ s where n = 1 and id > 0))"
 		hidden   = "with given as (select 1 n), w as (update source@ s set u = 1 from given where s.n = given.n) select count(*) from source@ join given using (n) where id = 1"
+		stamp    = "insert into stamped@ (v) values (1);"
 		late     = "insert into source@ values (3)"
 	)
 	cases := []struct{ name, pending, write, meanwhile, want string }{
@@ -52,6 +53,11 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"a new row that it counts, where no guard can go", "", "select 1; " + tallied, "insert into source@ values (3, 1)", notReplayed},
 		{"a changed row that a CTE passes over", "", hidden, "update source@ set n = 5 where id = 2", replayed},
 		{"a changed row that it writes", "", hidden, "update source@ set n = 1 where id = 2", notReplayed},
+		{"a new key, and then an update of its row", "", "with gone as (delete from source@ where id = 3) select", late + "|commit|begin|update source@ set n = 5 where id = 3", notReplayed},
+		{"a time that it stored chooses rows", "", stamp + "with gone as (delete from stamped@ where at < (select max(at) from stamped@)) select", "", notReplayed},
+		{"its own row is ranked in a CTE", "", stamp + "with gone as (delete from stamped@ where id < 3) select", "", notReplayed},
+		{"another's row could make up for its own", "", stamp + "delete from stamped@ where id < 3", stamp, notReplayed},
+		{"its own row is chosen by another column", "", stamp + "delete from stamped@ where v < 3", "insert into stamped@ (v) values (3)", replayed},
 		{"a comment", "", "insert into target@ values (length(obj_description('source@'::regclass)))", "comment on table source@ is 'new'", notReplayed},
 		{"the catalog, beside a new row", "", "insert into target@ values (length(obj_description('source@'::regclass)))", late, replayed},
 	}

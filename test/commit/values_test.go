@@ -129,6 +129,10 @@ var traps = []generating{
 	{name: "a trigger replaces the value", holds: "select drawn > 0 from swapped", before: []string{"Query insert into swapped default values returning id"},
 		admin: `create table swapped (id serial, drawn int); create function swap() returns trigger language plpgsql as
 			$$ begin new.drawn := new.id; new.id := -1; return new; end $$; create trigger swap before insert on swapped for each row execute function swap()`},
+	{name: "its sequence was restarted", holds: "select nextval('t_id_seq') = 2", before: []string{"Query select restart()", insertOne},
+		admin: "create function restart() returns void language sql security definer set search_path from current as 'truncate t restart identity'"},
+	{name: "a star fills several columns", refused: replay.HiddenClock, before: []string{"Query select now()", "Query insert into stops values (('(1,2)'::place).*)"},
+		admin: "create type place as (lat int, lon int); create table stops (lat int, lon int, at timestamptz default now(), gone timestamptz)"},
 	{name: "an unseen draw came first", refused: replay.ValuesReordered, before: []string{"Query insert into t (v) values ('0')", insertOne}},
 	{name: "an unseen draw beside it", refused: replay.ValuesReordered, before: []string{"Query insert into t (n) values (nextval('t_id_seq')) returning n"}},
 	{name: "an upsert's trigger sees what it proposed", refused: replay.ShowsGenerated,
@@ -155,6 +159,10 @@ var traps = []generating{
 		admin: "create table words as select 'now'::text w; create function stored() returns timestamptz language plpgsql as $$ begin return (select w from words); end $$"},
 	{name: "the constant now", refused: replay.HiddenClock, before: []string{showTime, "Query insert into stamp values ('a', 'now')"}},
 	{name: "the parameter now", refused: replay.HiddenClock, before: []string{showTime, "Run insert into stamp values ('a', $1) <- now | Sync"}},
+	{name: "the parameter now chooses rows", refused: replay.RowsByChance, before: []string{"Run delete from stamp where at < $1 <- now | Sync"}},
+	{name: "an argument of EXECUTE chooses rows", refused: replay.RowsByChance,
+		before: []string{"Query prepare p (timestamptz) as delete from stamp where at < $1", "Query execute p (now())"}},
+	{name: "a FETCH runs a write's portal", refused: replay.RowsByChance, before: []string{"Parse - delete from stamp returning v | Bind c - | Sync", "Query fetch c"}},
 	{name: "no right to the column", refused: replay.ShowsGenerated, admin: "revoke insert on doc from public; grant insert (v) on doc to public",
 		before: []string{"Query insert into stamp values ('a', now()) returning at"}, after: []string{"Query insert into doc (v) values ('a')"}},
 }

@@ -1,0 +1,94 @@
+package effects
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// A replay stores a later time and other ids where its client has not seen the first. That harms nothing, unless a write
+// then chooses rows by what was stored: in a table, a setting or a trigger's row.
+
+// FreshUse is a set of ways in which a statement takes part in that.
+type FreshUse uint8
+
+const (
+	// StoresClock means that it may put the time into a row or a setting.
+	StoresClock FreshUse = 1 << iota
+	// StoresFresh means the same of any value that a replay makes anew.
+	StoresFresh
+	// ComparesTimes means that it may choose rows by holding a column of times against something that is no constant or parameter.
+	ComparesTimes
+	// RanksFresh means that it may choose them by more than the identity of a time, an id or a UUID, as id < 9 does.
+	RanksFresh
+	// ChoosesByParameters means that its reply has only the count of the rows that its parameters, which may say 'now', have chosen.
+	ChoosesByParameters
+)
+
+// wallClocks read the time without being of TransactionTime.
+var wallClocks = setOf("clock_timestamp statement_timestamp timeofday")
+
+// arithmetic operators give no truth value.
+var arithmetic = setOf("+ - * / % || -> ->>")
+
+// noteFreshChoice looks at a whole query whose reply does not name the rows that it chooses.
+func (w *walker) noteFreshChoice(tree *pg.Node) {
+	var tables []*unit
+	var tests []*pg.A_Expr
+	contains([]*pg.Node{tree}, func(node any) bool {
+		switch n := node.(type) {
+		case *pg.RangeVar:
+			w.everyRelation(n, func(u *unit) bool { tables = append(tables, u); return true })
+		case *pg.A_Expr:
+			if _, operator := w.qualified(n.Name); !arithmetic[operator] {
+				tests = append(tests, n)
+			}
+		}
+		return false
+	})
+	columnThat := func(passes func(*unit, string) bool) func(any) bool {
+		return func(node any) bool {
+			column, ok := node.(*pg.ColumnRef)
+			_, name := w.qualified(column.GetFields())
+			return ok && slices.ContainsFunc(tables, func(u *unit) bool { return passes(u, name) })
+		}
+	}
+	isTime, isGenerated := columnThat(w.catalog.holdsTime), columnThat((*unit).generates)
+	for _, test := range tests {
+		sides := []*pg.Node{test.Lexpr, test.Rexpr}
+		if contains(sides[1:], w.mayBeStored) && contains(sides[:1], w.mayBeStored) && contains(sides, isTime) {
+			w.use(comparesTimes)
+		}
+		if _, operator := w.qualified(test.Name); operator == "=" || operator == "<>" {
+			sides = slices.DeleteFunc(sides, func(side *pg.Node) bool { return side.GetColumnRef() != nil || side.GetSubLink() != nil })
+		}
+		if contains(sides, isTime) || contains(sides, isGenerated) {
+			w.use(ranksFresh)
+		}
+	}
+}
+
+func (c *catalog) holdsTime(u *unit, column string) bool {
+	return anyTime(c.columnTimeness(nil, u, column))
+}
+
+func (u *unit) generates(column string) bool {
+	return u.Layout != nil && slices.ContainsFunc(u.Layout.Generated, func(c Column) bool { return c.Name == column })
+}
+
+// mayBeStored reports whether a node may give what a row, a variable or a setting holds.
+func (w *walker) mayBeStored(node any) bool {
+	_, name := w.qualified(asCall(node).GetFuncname())
+	return is[*pg.ColumnRef](node) || is[*pg.ParamRef](node) && w.top == nil || name == "current_setting" || w.callsCode(node)
+}
+
+func (w *walker) freshUse() (use FreshUse) {
+	switch {
+	case !w.keepsAnything():
+	case w.Flags&TransactionTime != 0 || w.reached.wallClock:
+		use = StoresClock | StoresFresh
+	case len(w.Sequences) > 0 || w.top.MakesUUID:
+		use = StoresFresh
+	}
+	return use | w.reached.fresh
+}
