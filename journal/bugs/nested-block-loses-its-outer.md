@@ -16,3 +16,4 @@ Two faults lay beside it. `ROLLBACK AND CHAIN` succeeded once the error had been
 **Cost.** A loop that retries inside a savepoint never succeeds, as in a serializable transaction that PostgreSQL has doomed. A checkpoint holds the request that is under way in a block, up to 64 KiB.
 
 **Test.** `TestALostBlockAnswersByOneRule` and `TestALostBlockOutlivesFurtherWorkers` in `internal/relay`.
+`TestANestedTransactionIsStoredIfAndOnlyIfItsDriverSaysSo` in `test/drivers` cuts every driver at every request, by both faults.

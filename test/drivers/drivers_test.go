@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -118,17 +119,24 @@ func withPgx(ctx context.Context, dsn string) error {
 	return err
 }
 
-func withLibpq(ctx context.Context, dsn string) error {
+func openLibpq(dsn string) (*sql.DB, error) {
 	config, err := pq.NewConfig(dsn)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	config.Options, config.SSLMode = "-c app.driver=libpq", pq.SSLModeDisable
 	connector, err := pq.NewConnectorConfig(config)
 	if err != nil {
+		return nil, err
+	}
+	return sql.OpenDB(connector), nil
+}
+
+func withLibpq(ctx context.Context, dsn string) error {
+	db, err := openLibpq(dsn)
+	if err != nil {
 		return err
 	}
-	db := sql.OpenDB(connector)
 	record, err := db.PrepareContext(ctx, "insert into ledger (n) values ($1)")
 	if err != nil {
 		return err
@@ -183,13 +191,21 @@ func runAcrossFailover(t *testing.T, cluster *testkit.Cluster, dsn string, all m
 	return errs
 }
 
-func TestClientsWorkAcrossAFailover(t *testing.T) {
-	t.Parallel()
+var installing sync.Mutex
+
+func installNodeModules(t *testing.T) {
+	installing.Lock()
+	defer installing.Unlock()
 	if _, err := os.Stat("testdata/node/node_modules"); err != nil {
 		if output, err := testkit.Command(t, "npm", "ci", "--prefix", "testdata/node").CombinedOutput(); err != nil {
 			t.Fatalf("npm ci: %v\n%s", err, output)
 		}
 	}
+}
+
+func TestClientsWorkAcrossAFailover(t *testing.T) {
+	t.Parallel()
+	installNodeModules(t)
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, dsn := startCluster(t, version)
 		for name, err := range runAcrossFailover(t, cluster, dsn, clients(t, version)) {
