@@ -48,8 +48,16 @@ func (p *Proxy) drain(patient bool) {
 		}
 		if !patient && waited > limit {
 			p.log.Warn("the drain has timed out", "sessions", p.sessions.Load())
+			p.endSessions()
 			break
 		}
 	}
 	time.Sleep(5 * drainPoll) // for the last messages to be read
+}
+
+// endSessions ends those that are left. One that may have committed is first told what is known, which takes no longer than any wait for a primary.
+func (p *Proxy) endSessions() {
+	p.await(func() bool {
+		return onLoop(p, func() int { return p.relay.Kill("") }) == 0 && p.spliced.Load() == 0
+	}, hold)
 }

@@ -53,6 +53,11 @@ func (s *Session) reset() {
 // If not, the client has been told what is known instead. fatal ends the session after that.
 func (s *Session) withdraw(fatal *wire.Error) bool {
 	c := &s.w.commit
+	if b := s.backend; b != nil && s.w.pending > 0 && !c.Covered() { // it must be stopped before its client is told
+		s.doom = cmp.Or(fatal, s.doom)
+		b.lose(nil)
+		return false
+	}
 	s.freeze()
 	if c.GiveUp(); c.LeftNothing() {
 		return true
@@ -141,7 +146,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.statements.Undo(0)
 		s.statements.Redo(w.known)
 	}
-	ran := w.started || w.recovered
+	ran, resets := w.started || w.recovered, w.onlyResets()
 	w.live, w.owed = w.placeAfterLoss(w.live, w.owed)
 	owed, asServer := w.owed, serverWouldGive(e) && !ran
 	w.failedBefore = w.takenForFailed(w.live.status)
@@ -169,6 +174,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		w.lost = nil // nothing of the block has run, so it has failed as it would directly
 	}
 	switch {
+	case resets && s.resetsInPlaceOf(e):
 	case owed, asServer, !w.block && (!ran || w.script.active || w.skip):
 		s.raise(e)
 	case !w.block:

@@ -252,7 +252,7 @@ func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool)
 		s.refuse(errNoStatement(st.Name))
 		return false
 	}
-	if (w.block || more || !w.script.active) && !w.untold && !hidden && !w.snapshotTaken { // the transaction may go on
+	if (w.block || more || !w.script.active && !w.deallocatesAlone(st.Kind)) && !w.untold && !hidden && !w.snapshotTaken { // the transaction may go on
 		if !s.join(q, more) {
 			return false
 		}

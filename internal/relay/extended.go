@@ -25,7 +25,7 @@ func runsLocally(st *session.Statement, q *effects.Query) bool {
 // locally reports whether a message about st can be answered here and now.
 // Behind other messages it is cheaper to let the backend answer.
 func (s *Session) locally(st *session.Statement, q *effects.Query) bool {
-	if len(q.Statements) == 1 && s.w.admits(q.Statements[0].Kind) && bytes.Equal(st.Types, noParameters) {
+	if len(q.Statements) == 1 && (s.w.admits(q.Statements[0].Kind) || s.w.deallocatesAlone(q.Statements[0].Kind)) && bytes.Equal(st.Types, noParameters) {
 		return true
 	}
 	return s.w.pending == 0 && runsLocally(st, q) &&

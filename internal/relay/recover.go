@@ -166,11 +166,14 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 		r.counters.InDoubt++
 	}
 	s.askAboutLocks(&doubt)
-	waiting, asked := s.park(forVerdict), r.now
+	waiting, asked, db, mayCommit := s.park(forVerdict), r.now, s.class.db, !doubt.Finished && (doubt.Token != "" || !w.commit.Covered())
 	r.world.Resolve(doubt, w.due-r.now, func(v control.Verdict, err error) {
 		r.now = r.world.Now()
 		if doubt.Token != "" {
 			r.logVerdict(doubt, v, err, r.now-asked)
+		}
+		if err != nil && mayCommit {
+			r.strays = append(r.strays, &stray{id: backend, db: db})
 		}
 		if !waiting.valid() {
 			return
@@ -188,9 +191,9 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 	})
 }
 
-// needsVerdict is false if the session waits only for a fence, which a new epoch is.
+// needsVerdict is false if a new epoch will do in its place, since the old backend can commit nothing. It may live on: under Patroni an epoch can end while its server runs.
 func (w *work) needsVerdict() bool {
-	return w.commit.Phase() == replay.InDoubt || w.basis.Locks() == replay.Doubted
+	return w.commit.Phase() == replay.InDoubt || !w.commit.Covered() || w.basis.Locks() == replay.Doubted
 }
 
 // giveUpVerdict is for one that is late. The call for it has the same limit, but may not return on time.

@@ -83,7 +83,9 @@ func (s *Session) refuse(e *wire.Error) {
 		if s.pin == 0 {
 			s.release()
 		}
-		s.raise(e)
+		if !w.onlyResets() || !s.resetsInPlaceOf(e) {
+			s.raise(e)
+		}
 	case s.caughtUp():
 		s.sendRefusal(e)
 	}

@@ -153,6 +153,7 @@ type Relay struct {
 	unsafe     []heldReply
 	unsafeFrom sources
 	unfenced   ring[unfenced]
+	strays     []*stray
 	notifying  []*Backend // those that hold notifications
 
 	laggedAt     control.LSN // a position that no replica reached in time

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"holdfast/internal/control"
@@ -43,9 +44,39 @@ func (b *Backend) noteUnfenced() {
 
 // fenceLeftovers is part of the sweep. A verdict ends the backend, unless that is committing.
 func (r *Relay) fenceLeftovers() {
+	r.fenceStrays()
 	for r.serving() && r.unfenced.len() > 0 && r.unfenced.front().due <= r.now {
-		if left := r.unfenced.pop(); left.id.Epoch == r.view.Epoch {
+		if left := r.unfenced.pop(); left.id.Node == r.view.Primary { // of whatever epoch
 			r.world.Resolve(control.Doubt{Backend: left.id}, r.cfg.Hold, func(control.Verdict, error) {})
 		}
+	}
+}
+
+// stray is a backend that may yet commit, though its client has had 08007: no agent could be asked in time.
+// That client is to look whether it did, so the backend is fenced before its database is served again.
+type stray struct {
+	id    control.Backend
+	db    *database
+	asked bool
+}
+
+func (r *Relay) awaitsFence(db *database) bool {
+	return slices.ContainsFunc(r.strays, func(s *stray) bool { return s.db == db && s.id.Node == r.view.Primary })
+}
+
+// fenceStrays keeps nobody waiting for long. One that takes longer to end becomes a leftover.
+func (r *Relay) fenceStrays() {
+	for _, s := range r.strays {
+		if s.asked || !r.serving() {
+			continue
+		}
+		s.asked = true
+		r.world.Resolve(control.Doubt{Backend: s.id}, r.longWait(), func(_ control.Verdict, err error) {
+			if r.now = r.world.Now(); err != nil {
+				*r.unfenced.push() = unfenced{s.id, r.now}
+			}
+			r.strays = slices.DeleteFunc(r.strays, func(other *stray) bool { return other == s })
+			r.openGate()
+		})
 	}
 }

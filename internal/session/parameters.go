@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"hash/maphash"
 	"strings"
 
@@ -86,4 +87,9 @@ func (p *Parameters) AppendChanges(dst []byte, told *Parameters) []byte {
 		}
 	}
 	return dst
+}
+
+// Restored returns a copy that has the values of earlier for the names, in lower case, that were reset.
+func (p *Parameters) Restored(earlier *Parameters, reset func(name string) bool) *Parameters {
+	return cmp.Or(p.Updated(&earlier.values, func(name string) bool { return reset(strings.ToLower(name)) }), p)
 }

@@ -37,7 +37,7 @@ spec:
         checksum/config: {{ print (include "holdfast.proxyConfig" .) .Values.proxies.hba | sha256sum }}
     spec:
       {{- include "holdfast.pod" (list . "proxies") | nindent 6 }}
-      terminationGracePeriodSeconds: {{ add .Values.proxies.drainSeconds 15 }} # proxy.drain_delay comes first
+      terminationGracePeriodSeconds: {{ add .Values.proxies.drainSeconds 25 }} # proxy.drain_delay comes first, and the outcomes of commits last
       topologySpreadConstraints:
         {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
         - topologyKey: {{ . }}

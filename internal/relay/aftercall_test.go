@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// shortages each leave the relay without a server for a request.
+var shortages = map[string]func(*simulation){
+	codeNoPrimary: (*simulation).crash,
+	codeTooMany:   func(w *simulation) { blockQueue(w) },
+}
+
+func TestAPoolsResetIsNeverRefusedForWantOfAServer(t *testing.T) {
+	const reset = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;"
+	for code, begin := range shortages {
+		for _, test := range []struct {
+			request      []byte
+			want, tenant string
+		}{
+			{simpleQuery(reset), "ok ok ok ok I", ""},
+			{simpleQuery(reset + insertRow), code + " I", "a"},
+			{slices.Concat(extendedRun(insertRow), simpleQuery(reset), syncMessage), code + " I", "a"},
+		} {
+			w := newSimulation(t, 1, 1)
+			c := w.newClient()
+			c.knows(reset, reset+insertRow)
+			c.s.settings.Set("search_path", "a")
+			begin(w)
+			c.s.Receive(test.request)
+			w.wait(w.relay.cfg.Hold)
+			w.want("the answer", c.outcome(), test.want)
+			tenant, _ := c.s.settings.Get("search_path")
+			w.want("the setting", tenant, test.tenant)
+		}
+	}
+}
+
+func TestALoneDeallocateNeedsNoServer(t *testing.T) {
+	for code, begin := range shortages {
+		w := newSimulation(t, 1, 1)
+		c := w.newClient()
+		c.knows("DEALLOCATE s")
+		w.want("the Parse", c.exchange(encode(&pgproto3.Parse{Name: "s", Query: insertRow}, &pgproto3.Sync{})), "1Z")
+		begin(w)
+		w.want(code, c.exchange(runs("DEALLOCATE s")), "12CZ")
+		w.want("a second", c.exchange(runs("DEALLOCATE s")), "12E26000Z")
+	}
+}

@@ -1,0 +1,22 @@
+# A CALL committed after its client had had 08007 and looked
+
+Status: fixed
+Cases: `patroni_call_commits_after_08007`
+
+**Found by** a reviewer of the code, a model. The client found no row, called again, and then there were two.
+
+**Cause.** The proxy took a new epoch for a fence. Under Patroni a restart of the primary's agent is a new epoch, and the server runs on.
+
+**Fix.** A statement that commits by itself, or acts outside its transaction, always waits for the agent to end its backend. Three more paths had the same mistake:
+
+- A request that the proxy failed for a reason of its own, while such a statement ran, got 08007 with no fence.
+- If no agent answered in time, the backend was left running. The proxy now has it ended as soon as one answers, and holds that database's new transactions meanwhile, for at most a second.
+- A backend that never heard of its connection's end was not ended if its epoch was over.
+
+**Considered.** A cancel sent straight to the server needs no agent, but one that lands in the wait for the standbys shows a commit that a failover can lose.
+
+**Limit.** While no agent answers, nothing can stop the backend. A look through another proxy in the moment after an agent returns, or on a direct connection before that, can still come first.
+
+**Cost.** At a failover such a statement gets its 08007 when the new primary opens, and no longer when it is named.
+
+**Test.** `TestAStatementThatCommitsByItselfIsStoppedBeforeItsClientCanLook` in `internal/relay`.

@@ -1,0 +1,17 @@
+# A call whose row was stored raised "nothing took effect"
+
+Status: fixed
+Cases: `asyncpg_pool_refusal_after_commit`
+
+**Found by** a reviewer of the code, a model.
+
+**Cause.** Before `pool.execute` returns, asyncpg resets the session, and raises an error of that request as the call's. The proxy refused it like any other, with 57P03 or 53300.
+psycopg does the same with the `DEALLOCATE` that follows a statement when its cache is full.
+
+**Fix.** Where it would refuse that reset, the proxy runs it itself, if the session holds nothing on a backend. A `DEALLOCATE` that is all of its transaction needs no backend under either protocol.
+
+**Considered.** Always answering the reset in the proxy would spare the wait, but would change what the server sees with no fault.
+
+**Cost.** None on the normal path. Such a call still waits for as long as a refusal would have taken.
+
+**Test.** `TestAPoolsResetIsNeverRefusedForWantOfAServer` and `TestALoneDeallocateNeedsNoServer` in `internal/relay`.
