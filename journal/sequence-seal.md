@@ -106,4 +106,4 @@ The span keeps an origin of its own, and the floor is never past what the quorum
 ## What it does not cover
 
 - Draws on a direct connection.
-- A sequence that the winner cannot draw from for 5 s, as when a prepared transaction has altered it. The epoch then opens with a warning, and the agent goes on trying.
+- A sequence on which the winner's server refuses to draw for 5 s. The epoch [then opens with a warning](bugs/epoch-opens-unsealed.md), and the agent goes on trying.

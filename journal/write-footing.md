@@ -28,6 +28,8 @@ Each way out of that argument is a member of the kind:
 
 The choice does not matter if the `WHERE` gives the primary key or the reply shows it, so the catalog now has primary keys. `SELECT ... FOR UPDATE` is judged like a write.
 
+The analysis first took whatever it did not know for safe. It now [lists what it knows](bugs/replay-trusts-by-default.md), and all else rests on chance.
+
 ## Options
 
 | Option | Result |
@@ -53,7 +55,8 @@ Some of those would have been right: a policy only chooses rows, and a counter's
 ## What it does not cover
 
 - Defaults that the client never saw, such as a serial id or `now()`, still differ in a replay.
-- The parameter `'now'`, and `random()` in a function whose body is `RETURN` or `BEGIN ATOMIC`, are not recognised as chance.
+- A later choice of rows by such a value is [seen only for columns of times, ids and UUIDs](bugs/fresh-value-chooses-rows.md).
+- Rows that no commit has changed are taken to come in the same order, as for `string_agg` without `ORDER BY`.
 
 ## Why sysbench loses three in ten
 

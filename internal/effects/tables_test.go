@@ -217,3 +217,13 @@ func TestWhichTablesAWriteRestsOn(t *testing.T) {
 		}
 	})
 }
+
+// Any statement with an operator has a stand-in among its names, which is a catalog's name too.
+func TestAnOperatorIsNoTableOfAReplay(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, "create table orders (id int)")
+	a := AnalyzerOf(t, load(t, conn))
+	if got := a.TablesOf(a.Analyze([]byte("update orders set id = id + 1 where id = '1'::int"), Lexing{})); got.All || !slices.Equal(got.Names, []string{"orders"}) {
+		t.Errorf("its tables are %v", got)
+	}
+}

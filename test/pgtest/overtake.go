@@ -9,10 +9,12 @@ import (
 
 // Overtaking is an open transaction, and what a direct connection commits on the new primary ahead of its replay.
 type Overtaking struct {
-	Name         string
-	Open, Direct string
-	Survives     bool
+	Name                string
+	Setup, Open, Direct string
+	Survives            bool
 }
+
+const rate = "create or replace function rate() returns int language plpgsql as "
 
 // Overtakings leave all replies as they were, so no digest can tell.
 var Overtakings = []Overtaking{
@@ -21,13 +23,14 @@ var Overtakings = []Overtaking{
 	{Name: "it deletes the row of an upsert", Open: "insert into prices (item) values ('tea') on conflict (item) do update set price = 3 returning id", Direct: "delete from prices"},
 	{Name: "it replaces a table's file", Open: "update prices set price = 3 where id = 1", Direct: "alter table prices alter price type int using price + 1"},
 	{Name: "it has had an advisory lock", Open: "select pg_advisory_xact_lock(1)", Direct: "select pg_advisory_xact_lock(1); insert into bills values (0)"},
+	{Name: "it replaces a function", Setup: rate + "'begin return 1; end'", Open: "insert into bills values (rate())", Direct: "set holdfast.node = unannounced; " + rate + "'begin return 2; end'"},
 	{Name: "it changes another table", Open: "update prices set price = 3 where id = 1", Direct: "insert into bills values (0)", Survives: true},
 }
 
 // Play needs the servers that may be promoted. failOver returns the one that was.
 func (o Overtaking) Play(t testkit.T, proxy string, standbys []string, failOver func() (primary string)) {
 	Exec(t, proxy, "create table if not exists prices (id serial primary key, item text unique, price int); create table if not exists bills (price int)",
-		"delete from prices; insert into prices values (1, 'tea', 1); select nextval('prices_id_seq')")
+		"delete from prices; insert into prices values (1, 'tea', 1); select nextval('prices_id_seq');"+o.Setup)
 	// The replay stands still at a lock that the new primary has had since it was a standby.
 	brakes := map[string]*Client{}
 	for _, standby := range standbys {

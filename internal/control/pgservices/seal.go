@@ -3,10 +3,12 @@ package pgservices
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/control"
+	"holdfast/internal/control/server"
 )
 
 // A reservation is kept as the names of two replication origins that are never used: one has its span, and the
@@ -111,14 +113,16 @@ func (s *Services) Seal(ctx context.Context, database string, reserved []control
 			return err
 		}
 		err := moveOn(ctx, conn, columnsOf(reserved))
-		if err == nil || len(bySequence) == 1 {
-			return err
+		if err != nil && len(bySequence) > 1 {
+			err = nil
+			for _, its := range bySequence { // one that fails must not keep the others from moving
+				err = errors.Join(err, moveOn(ctx, conn, columnsOf(its)))
+			}
 		}
-		var failure error
-		for _, its := range bySequence { // one that fails must not keep the others from moving
-			failure = errors.Join(failure, moveOn(ctx, conn, columnsOf(its)))
+		if err != nil && ctx.Err() == nil && !conn.IsClosed() {
+			return fmt.Errorf("%w: %w", server.ErrSealRefused, err)
 		}
-		return failure
+		return err
 	})
 }
 

@@ -21,12 +21,15 @@ type Reserver interface {
 	// KeepReservations adds those that are missing and drops all the others, in one transaction.
 	KeepReservations(ctx context.Context, keep []control.Reservation) error
 	// Seal brings each sequence as far as its floors, and moves it on by its widest Span, or to its end.
-	// It passes over one that is gone, and returns ErrNoDatabase if their database is gone.
+	// It passes over one that is gone, and returns ErrNoDatabase if their database is gone, or ErrSealRefused.
 	Seal(ctx context.Context, database string, reserved []control.Reservation) error
 }
 
+// ErrSealRefused means that the server has answered, and will not draw on a sequence, as while a prepared transaction has its lock.
+var ErrSealRefused = errors.New("the server refuses to draw on a sequence")
+
 const (
-	// sealPatience is how long an epoch waits for a sequence that cannot be moved.
+	// sealPatience is how long an epoch waits for such a sequence, on which no client could draw either. For any other it waits without end.
 	sealPatience = 5 * time.Second
 	// Attempts that fail are ever further apart.
 	firstSealRetry, lastSealRetry = 2 * time.Millisecond, time.Second
@@ -97,15 +100,18 @@ func (s *seal) run(ctx context.Context) {
 	for _, r := range found {
 		owed[r.Database] = append(owed[r.Database], r)
 	}
-	patience := time.AfterFunc(sealPatience, release)
 	sealed := len(found) == 0 || insist(ctx, func(ctx context.Context) error {
-		err := s.move(ctx, db, owed)
+		refusal, failure := s.move(ctx, db, owed)
+		if refusal != nil && failure == nil && time.Since(began) > sealPatience {
+			release()
+		}
+		err := errors.Join(refusal, failure)
 		if err != nil && time.Since(began) > sealPatience/2 {
 			s.log.Warn("cannot move a sequence past the values that interrupted transactions saw", "error", err)
 		}
 		return err
 	})
-	if patience.Stop(); sealed {
+	if sealed {
 		s.held.adopt(ctx, db, s.db.Barrier, found)
 		release()
 		s.held.expire()
@@ -124,7 +130,7 @@ func insist(ctx context.Context, attempt func(context.Context) error) bool {
 }
 
 // move takes out of owed the databases that it has done with.
-func (s *seal) move(ctx context.Context, db Reserver, owed map[string][]control.Reservation) (failure error) {
+func (s *seal) move(ctx context.Context, db Reserver, owed map[string][]control.Reservation) (refusal, failure error) {
 	type result struct {
 		database string
 		err      error
@@ -136,10 +142,12 @@ func (s *seal) move(ctx context.Context, db Reserver, owed map[string][]control.
 	for range len(owed) {
 		if r := <-results; r.err == nil || errors.Is(r.err, control.ErrNoDatabase) {
 			delete(owed, r.database)
+		} else if errors.Is(r.err, ErrSealRefused) {
+			refusal = errors.Join(refusal, r.err)
 		} else {
 			failure = errors.Join(failure, r.err)
 		}
 	}
 	_, err := s.db.Barrier(ctx)
-	return errors.Join(failure, err)
+	return refusal, errors.Join(failure, err)
 }

@@ -1,0 +1,17 @@
+# A replay's new time or id chooses other rows
+
+Status: fixed
+Cases: `replayed_upsert_hits_a_later_bucket`, `replay_chooses_by_a_new_default`, `replay_chooses_by_a_stored_time`
+
+**Found by** the tester of the core, a model. A replayed upsert that was keyed by `now()` overwrote another client's later row. A `DELETE` went by a time or an id that its own transaction had stored, and removed others' rows.
+
+**Cause.** Values that the client has not seen are made anew. The analysis saw that as chance only in a statement's own conditions, and not in a conflict target, a parameter `'now'`, an argument of `EXECUTE`, or a row that held the value meanwhile.
+
+**Fix.** Each of those now rests on chance. A statement tells whether it stores such a value, and whether it compares or ranks a column that may hold one, and the relay puts the two together.
+A write whose count is shown only comes to rest on its table, since it goes wrong unnoticed only if another's row makes up the count.
+
+**Cost.** 40001 for those forms, such as a daily counter's upsert by `current_date` without `RETURNING`. An upsert of over 64 KiB counts all its values as the target's.
+
+**Test.** `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`, `TestReplayKeepsGeneratedValues` and `TestWhichTablesAWriteRestsOn`.
+
+**Left.** Columns are known by their type or their default. A time or `random()` that is stored as a plain number or text, and by which a later write with a hidden count chooses rows, is not seen. Nor is a comparison within a view or a `BEGIN ATOMIC` body.
