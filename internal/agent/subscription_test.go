@@ -225,7 +225,9 @@ func TestATableThatHasLostItsSlotCatchesUp(t *testing.T) {
 				testkit.Must(t, err)
 				awaitAnswer(t, publisher.DSN, "select count(*) from pg_replication_slots", "1")
 				if missed {
-					direct(t, primary.DSN, "select pg_terminate_backend(pid) from pg_stat_subscription where relid is not null")
+					// The lock leaves the table for the next primary to mend.
+					_, err = blocker.Exec(r.ctx(), "begin; select pg_terminate_backend(pid) from pg_stat_subscription where relid is not null; select from pg_subscription_rel for update")
+					testkit.Must(t, err)
 					publish("insert into t values (2)")
 				}
 
