@@ -84,6 +84,7 @@ type Agent struct {
 	patroniErr                atomic.Pointer[string]
 
 	settings      settingsReader
+	plugins       pluginBar
 	subscriptions postgres.SubscriptionWatch
 	mended        atomic.Pointer[sighting] // of the last reign that has run postgres.MendSlots
 	locks         lockWatch
@@ -209,6 +210,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() { a.keepLog(ctx) })
 	group.Go(func() { a.holdWorkers(ctx) })
 	group.Go(func() { a.unblockStandby(ctx) })
+	group.Go(func() { a.barPlugins(ctx) })
 	group.Go(func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, patroniInterval) {
 			a.askPatroni(ctx)

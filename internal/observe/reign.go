@@ -84,6 +84,7 @@ func (r *reign) run(chores *sync.WaitGroup) (err error) {
 	if _, err := r.barrier(); err != nil {
 		return err
 	}
+	r.allowPlugins()
 	epoch, known, err := r.claim()
 	if err != nil {
 		return err

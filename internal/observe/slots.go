@@ -16,7 +16,7 @@ import (
 //	Patroni's permanent Kept after a clean shutdown       Retired: Patroni makes a missing one, and tells nobody
 //	Any other           Dropped                           Kept
 //
-// One of unknown age fares as in the worse column.
+// One of unknown age fares as in the worse column. So does a copy that is not proved whole.
 
 // judgeSlots comes before the first barrier, which may wait for seconds while consumers reconnect.
 // It drops the unsafe slots, but for the permanent ones, which it leaves in Agent.retiring.
@@ -76,6 +76,13 @@ func (r *reign) dropInheritedSlots(direct bool) ([]string, error) {
 	if !clean {
 		return permanent, r.ctx.Err()
 	}
+	carried = slices.DeleteFunc(carried, func(slot string) bool {
+		whole, err := r.db.SlotIsWhole(r.ctx, slot)
+		if !whole {
+			r.log.Warn("Patroni's copy of a logical slot may pass over changes, since it has no snapshot where it begins", "slot", slot, "error", err)
+		}
+		return !whole
+	})
 	// The last primary may have started again with no standby. It served nobody then, but it logged
 	// a few records, and told its consumers how far. This epoch begins a whole segment further on.
 	_, err = conn.Exec(r.ctx, "select pg_switch_wal(); select pg_logical_emit_message(false, 'holdfast', ''); select pg_switch_wal()")

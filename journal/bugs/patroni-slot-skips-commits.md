@@ -26,8 +26,8 @@ The old primary may have started again after that record, with no standby. It op
 
 **Cost.** A permanent slot no longer survives a crash, even if its consumer had read nothing that was lost: only the consumer knows its position. The agents now make one change to Patroni's configuration.
 
-**Left.** A direct consumer that reconnects before the new primary's agent has run streams with a gap, and gets the error only then. One that connects through a proxy cannot.
+**Later,** [direct consumers were barred](direct-consumer-outruns-the-agent.md) until the slot is judged.
 The block was at first a temporary physical slot, which went with the agent's session.
-The fix misses a primary that restarts, is never followed again, and logs over a segment for direct clients.
+The fix misses a primary that restarts while its agent is down, is never followed again, and logs over a segment for direct clients.
 
 **Tests.** `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` and `TestAnUnsafeSlotIsBlockedWhilePatroniKeepsIt` in `test/patroni`.

@@ -113,6 +113,7 @@ func TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover(t *testing.T) {
 	}
 	next := r.switchOver(old)
 	direct := testkit.Connect(t, next.URL.String())
+	r.run(direct, "set output_plugin_libraries = pgoutput") // the standby's agent has left none
 	r.run(direct, "select pg_create_logical_replication_slot('young', 'pgoutput')")
 	testkit.Eventually(t, "a consumer to leave no sign of the older slot's age in its positions", func() error {
 		r.run(direct, "checkpoint")

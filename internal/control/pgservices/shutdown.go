@@ -16,14 +16,19 @@ const shutdownQuery = `select exists (select
 
 // ShutDownAt reports whether the last record before a promotion at fork is a shutdown checkpoint.
 func (s *Services) ShutDownAt(ctx context.Context, fork control.LSN) (clean bool, err error) {
+	err = s.askScanner(ctx, shutdownQuery, fork.String(), &clean)
+	return clean, err
+}
+
+// askScanner runs a query of one row that reads the log.
+func (s *Services) askScanner(ctx context.Context, query, argument string, into ...any) error {
 	tx, err := s.general.Begin(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
 	if err := s.declareScanner(ctx, tx); err != nil {
-		return false, err
+		return err
 	}
-	err = tx.QueryRow(ctx, shutdownQuery, pgx.QueryExecModeExec, fork.String()).Scan(&clean)
-	return clean, err
+	return tx.QueryRow(ctx, query, pgx.QueryExecModeExec, argument).Scan(into...)
 }

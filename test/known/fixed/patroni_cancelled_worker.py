@@ -1,6 +1,7 @@
 """Under Patroni, a subscription's worker that is cancelled confirms no commit that the standbys lack (P1).
 
-Steps: subscribe to a table on a plain server. Stall the cluster's replication and publish row 2. Cancel the apply
+Steps: subscribe to a table on a plain server, and let the agent see its worker: patroni_unshielded_worker is about the time before.
+Stall the cluster's replication and publish row 2. Cancel the apply
 worker as soon as it waits for the standbys.
 Expected: the publisher keeps row 2, which a failover would lose.
 Before: the worker confirmed it. Patroni starts the server, so it has no gate on its log. With CONTROL=1 there is no cancel.
@@ -18,6 +19,11 @@ CANCEL = """SET statement_timeout = '2s'; DO $$ BEGIN LOOP
   EXIT WHEN found; END LOOP; END $$"""
 
 
+def blocks_cancels(pid):
+    with open(f"/proc/{pid}/status") as status:
+        return f"SigBlk:\t{1 << signal.SIGINT - 1:016x}" in status.read()
+
+
 def steps(db):
     cluster = Patroni(db)
     session = cluster.connect(*cluster.having("primary"))
@@ -29,6 +35,7 @@ def steps(db):
         session.execute(f"CREATE SUBSCRIPTION feed CONNECTION '{source}' PUBLICATION feed WITH (copy_data = off, synchronous_commit = on)")
         publisher.execute("INSERT INTO t VALUES (1)")
         need(within(15, lambda: ask(session, "SELECT count(*) FROM t") == 1), "the subscription did not start")
+        within(15, lambda: blocks_cancels(value(session, "SELECT pid FROM pg_stat_subscription")))
 
         senders = value(session, "SELECT array_agg(pid) FROM pg_stat_replication")
         db.cleanup.callback(send_signal, signal.SIGCONT, senders)

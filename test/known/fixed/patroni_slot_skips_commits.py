@@ -42,7 +42,9 @@ def steps(db):
     host, port = cluster.address(new, 0).split(":")
     consumer = subprocess.run([db.programs / "pg_recvlogical", "-d", f"host={host} port={port} user=postgres password=secret dbname=postgres", "-S", "feed",
                                "--start", "-n", "-I", stored, "-E", ask(session, "SELECT pg_current_wal_lsn()"), "-f", "-"], capture_output=True, text=True)
-    if "does not exist" not in consumer.stderr:
+    if "may not be used as an output plugin" in consumer.stderr and not consumer.stdout:  # it has come before the agent
+        assert within(20, lambda: cluster.once(SLOT, new) == 0), "the slot stays"
+    elif "does not exist" not in consumer.stderr:
         need("'end'" in consumer.stdout, f"the consumer failed: {consumer.stderr}")
         assert "'row'" in consumer.stdout, "the stream lacks a row that the new primary has committed"
 

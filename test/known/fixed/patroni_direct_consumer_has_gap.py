@@ -2,8 +2,8 @@
 
 Steps: give Patroni a permanent slot. Stall replication, commit a large block, and note the position that a consumer would then store.
 Freeze the standbys' agents, and kill the primary. Commit a row directly on the new one, and more log than was lost. Resume there at the stored position.
-Expected: the stream has the row, or the slot does not exist.
-Today: the new primary passes over the row.
+Expected: the stream has the row, or the consumer is refused before it gets anything.
+Before: the new primary passed over the row.
 Cause: Patroni opens the new primary to consumers, and only its agent drops the slot.
 """
 
@@ -44,7 +44,8 @@ def steps(db):
     host, port = cluster.address(new, 0).split(":")
     consumer = subprocess.run([db.programs / "pg_recvlogical", "-d", f"host={host} port={port} user=postgres password=secret dbname=postgres", "-S", "feed",
                                "--start", "-n", "-I", stored, "-E", ask(session, "SELECT pg_current_wal_lsn()"), "-f", "-"], capture_output=True, text=True)
-    if "does not exist" not in consumer.stderr:
+    refused = "does not exist" in consumer.stderr or "may not be used as an output plugin" in consumer.stderr
+    if consumer.stdout or not refused:
         need("'end'" in consumer.stdout, f"the consumer failed: {consumer.stderr}")
         assert "'row'" in consumer.stdout, "the stream lacks a row that the new primary has committed"
 

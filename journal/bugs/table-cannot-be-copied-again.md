@@ -1,0 +1,16 @@
+# A table that has lost its slot, and cannot be copied again, gets no more rows
+
+Status: open
+Cases: `table_cannot_be_copied_again`
+
+**Found by** the fixer of [a table's lost slot](table-loses-its-slot.md), a model, as that fix's limit.
+
+**Cause.** The table's worker drops its slot before it commits. If it is terminated just then, or a failover comes then while the agent is away, the subscription's slot may have passed changes that the table lacks.
+The agent copies most tables again, but [not those that could lose rows by it](../../docs/operations.md#logical-subscriptions). They never count as ready, and `holdfast check` names them. A lone server that crashes there does the same.
+
+**Attempts,** each tried by hand on PostgreSQL 18.
+
+| Way | Result |
+|---|---|
+| Read the missing changes from a copy of the subscription's slot, from the table's own position | The server begins at the confirmed position all the same, although `restart_lsn` was early enough. The row did not come |
+| Make a spare copy of that slot while a table is being synchronised | `DROP SUBSCRIPTION` left it on the publisher, where it keeps all log. The agent cannot log in there any more by then |
