@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -57,7 +58,7 @@ func (p *Proxy) dialSender(c *login.Client) (server *login.Server, epoch context
 	settings := append(slices.Clone(c.Settings), login.Setting{Name: "replication", Value: "database"})
 	var refusal *wire.Error
 	epoch, err = p.agents.WithPrimary(ctx, func(ctx context.Context, primary control.Node) (err error) {
-		if server, err = p.logIn(ctx, primary, who, settings); errors.As(err, &refusal) && refusal.Code[:min(2, len(refusal.Code))] != "57" {
+		if server, err = p.logIn(ctx, primary, who, p.asNoStandby(settings)); errors.As(err, &refusal) && refusal.Code[:min(2, len(refusal.Code))] != "57" {
 			return nil // one of that class is starting or stopping
 		}
 		if refusal = nil; err == nil && slices.Contains(server.Params, login.Setting{Name: "in_hot_standby", Value: "on"}) {
@@ -69,6 +70,16 @@ func (p *Proxy) dialSender(c *login.Client) (server *login.Server, epoch context
 		return nil, nil, refusal
 	}
 	return server, epoch, err
+}
+
+// asNoStandby renames a consumer that PostgreSQL might count as a standby.
+func (p *Proxy) asNoStandby(settings []login.Setting) []login.Setting {
+	for i, setting := range settings {
+		if node, _, _ := strings.Cut(setting.Value, "@"); setting.Name == "application_name" && p.agents.IsNode(node) {
+			settings[i].Value = "consumer " + setting.Value
+		}
+	}
+	return settings
 }
 
 // greeting has a key that cancels nothing.

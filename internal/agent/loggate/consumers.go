@@ -12,30 +12,40 @@ import (
 
 // A failover slot's sender waits for the standbys, but its consumer may begin beyond them: at the start of a new slot, or on one
 // that has just lost its failover option. So each logical sender is held before it takes its slot, until the agent has seen to that.
+// So is a process that makes a logical slot: once that has returned, no failover may bring back an earlier slot of the same name.
 
-// Consumers is a directory in the data directory, which the agent makes while there are failover slots. A sender that is
-// held has an empty file there, named by its process id, a dot and its slot. The agent removes that to let it go on.
+// Consumers is a directory in the data directory, which the agent makes while there are failover slots. A process that is
+// held has an empty file there, named by its id, a dot and the slot that it would read. The agent removes that to let it go on.
 const Consumers = "pgsql_tmp.consumers"
 
-var consumeCommand = regexp.MustCompile(`^\s*START_REPLICATION\s+SLOT\s*"?(\w+)"?\s*LOGICAL`)
+var (
+	consumeCommand = regexp.MustCompile(`^\s*START_REPLICATION\s+SLOT\s*"?(\w+)"?\s*LOGICAL`)
+	makeCommand    = regexp.MustCompile(`(?is)^\s*CREATE_REPLICATION_SLOT\b.*\bLOGICAL\b|pg_create_logical_replication_slot`)
+)
 
-// holdConsumer returns nil unless the process is beginning to stream from a logical slot.
-func holdConsumer(p process) (hold, error) {
-	for _, variable := range []struct {
-		name string
-		size int
-	}{{mySlot, 8}, {isExiting, 1}} {
-		if value, err := p.number(variable.name, variable.size); value != 0 || err != nil {
-			return nil, err
-		}
+// slotUse reports whether the process is about to stream from that logical slot, or is making one.
+func slotUse(p process) (slot string, held bool, err error) {
+	exits, exitErr := p.number(isExiting, 1)
+	locks, lockErr := p.number(holdoffs, 4) // the agent might wait for such a process
+	taken, slotErr := p.number(mySlot, 8)
+	if err := errors.Join(exitErr, lockErr, slotErr); exits|locks != 0 || err != nil {
+		return "", false, err
 	}
-	command, _, err := p.pointee(commandText, 128)
-	match := consumeCommand.FindSubmatch(command)
-	if match == nil {
+	command, err := p.text(commandText, longestCommand)
+	if match := consumeCommand.FindSubmatch(command); match != nil {
+		return string(bytes.ToLower(match[1])), taken == 0, nil
+	}
+	return "", taken != 0 && makeCommand.Match(command), err
+}
+
+// holdConsumer returns nil unless slotUse says otherwise.
+func holdConsumer(p process) (hold, error) {
+	slot, held, err := slotUse(p)
+	if !held {
 		return nil, err
 	}
 	pid := strconv.Itoa(p.pid)
-	path, asked := "/proc/"+pid+"/cwd/"+Consumers+"/"+pid+"."+string(bytes.ToLower(match[1])), false
+	path, asked := "/proc/"+pid+"/cwd/"+Consumers+"/"+pid+"."+slot, false
 	return func(time.Duration) bool {
 		var err error
 		if asked {

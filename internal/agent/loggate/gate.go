@@ -142,16 +142,19 @@ func (g *gate) holdFor(w write) (_ hold, err error) {
 		if hold, err := g.senders.holdStart(p); hold != nil || err != nil {
 			return hold, err
 		}
-		return holdConsumer(p)
+		if hold, err := g.senders.refuseNamesake(p); hold != nil || err != nil {
+			return hold, err
+		}
 	}
-	return nil, nil
+	return holdConsumer(p)
 }
 
-// isOrdinary is true only of a process that neither commits nor sends log.
+// isOrdinary is true only of a process that neither commits, sends log nor has a slot.
 func (p process) isOrdinary() bool {
 	held, heldErr := p.number(holdoffs, 4)
 	sender, senderErr := p.number(isSender, 1)
-	return held == 0 && sender == 0 && heldErr == nil && senderErr == nil
+	slot, slotErr := p.number(mySlot, 8)
+	return held|sender|slot == 0 && errors.Join(heldErr, senderErr, slotErr) == nil
 }
 
 // isOrphan reports whether a process of the server has outlived the postmaster, which is the gate's child.

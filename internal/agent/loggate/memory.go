@@ -1,6 +1,7 @@
 package loggate
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
@@ -20,7 +21,13 @@ const (
 	lastRecord  = "XactLastRecEnd"        // XLogRecPtr
 	mySlot      = "MyReplicationSlot"     // *ReplicationSlot
 	isExiting   = "proc_exit_inprogress"  // bool
+
+	clientName   = "application_name"    // *char
+	standbyNames = "SyncRepStandbyNames" // *char
 )
+
+// longestCommand is how much of a client's command is read.
+const longestCommand = 8192
 
 // symbols has their addresses, which are the same in all children of a postmaster.
 type symbols map[string]uint64
@@ -49,7 +56,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)
@@ -86,6 +93,13 @@ func (p process) number(variable string, size int) (uint64, error) {
 	data, err := p.read(p.symbols[variable], size)
 	copy(value[:], data)
 	return binary.LittleEndian.Uint64(value[:]), err
+}
+
+// text returns the start of the string that a variable points to.
+func (p process) text(variable string, size int) ([]byte, error) {
+	data, _, err := p.pointee(variable, size)
+	data, _, _ = bytes.Cut(data, []byte{0})
+	return data, err
 }
 
 // pointee returns what a variable points to, and where that is. Both are zero for a null pointer.

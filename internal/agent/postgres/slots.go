@@ -73,6 +73,7 @@ func (s *Server) tendSlots(ctx context.Context, instance string) {
 		return
 	}
 	k.checkedAt, k.checkedFor = time.Now(), subject
+	s.endNamesakes(ctx, members)
 	var all, idle, used, behind, wanted, names, slots []string
 	for _, member := range members {
 		if member != s.opts.Name {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -27,7 +28,7 @@ func TestAStandbyThatReconnectsCountsOnce(t *testing.T) {
 		a, b, c, up := newTrio(t, version)
 		c.settle()
 		testkit.Must(t, a.SetQuorum(a.ctx, cluster.Quorum{Standbys: []string{"b", "c"}, Need: 2}))
-		a.wantWarning(false)
+		wantWarning(t, a.Admin(), false)
 		done := a.begin("insert into t values (1)")
 		b.await("exists (select from t)")
 		confirmed := "select flush_lsn >= '" + a.text("select pg_current_wal_flush_lsn()") + "' from pg_stat_replication where state = 'streaming'"
@@ -140,22 +141,35 @@ func TestAStandbyWaitsForItsSlot(t *testing.T) {
 		testkit.Must(t, testkit.Receive(t, done))
 
 		testkit.Must(t, a.SetQuorum(a.ctx, cluster.Quorum{Standbys: []string{"b", "c"}, Need: 2}))
-		a.wantWarning(false)
+		wantWarning(t, a.Admin(), false)
 		b.exec("alter system set primary_slot_name = ''", "select pg_reload_conf()") // its Status is not called, which would undo this
-		a.await("exists (select from pg_stat_replication r where sync_priority > 0 and pid not in (select active_pid from pg_replication_slots where active))")
-		a.wantWarning(true)
+		testkit.Eventually(t, "the gate turns it away", func() error {
+			if !strings.Contains(string(a.Process().LogSince(0)), `"b@2" is a standby's`) {
+				return errors.New("not yet")
+			}
+			return nil
+		})
+		a.await("not exists (select from pg_stat_replication where flush_lsn is not null)")
+
+		ungated := testkit.StartPostgres(t, version, "synchronous_standby_names=ANY 2 (b, c)", "synchronous_commit=local")
+		ungated.StartStandby(t, "b")
+		conn := testkit.Connect(t, ungated.DSN)
+		testkit.Eventually(t, "its standby streams", func() error {
+			return holds(t.Context(), conn, "exists (select from pg_stat_replication where sync_priority > 0)")
+		})
+		wantWarning(t, conn.Config(), true)
 	})
 }
 
 // wantWarning checks whether the audit tells of a standby that could count twice.
-func (n *node) wantWarning(want bool) {
-	n.t.Helper()
-	services := pgservices.New(n.Admin())
+func wantWarning(t *testing.T, admin *pgx.ConnConfig, want bool) {
+	t.Helper()
+	services := pgservices.New(admin)
 	defer services.Close()
-	findings, err := services.Audit(n.ctx, 1)
-	testkit.Must(n.t, err)
+	findings, err := services.Audit(testkit.Context(t), 1)
+	testkit.Must(t, err)
 	if slices.ContainsFunc(findings, func(f control.Finding) bool { return strings.Contains(f.Text, "count twice") }) != want {
-		n.t.Fatalf("the audit finds %v; want a warning of a standby that counts twice: %t", findings, want)
+		t.Fatalf("the audit finds %v; want a warning of a standby that counts twice: %t", findings, want)
 	}
 }
 

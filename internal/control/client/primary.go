@@ -4,9 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"holdfast/internal/control"
 )
+
+// IsNode reports whether a node has that name, in upper or lower case.
+func (c *Client) IsNode(name string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.view.Nodes, func(n control.Node) bool { return strings.EqualFold(n.Name, name) })
+}
 
 // WithPrimary repeats an attempt on whichever node is the primary, until one succeeds.
 // The context that it returns ends when another epoch is known, or the link to that node's agent breaks.

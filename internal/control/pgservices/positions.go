@@ -19,8 +19,13 @@ const positionsQuery = `select pg_current_wal_flush_lsn(), pid, flush_lsn, repla
 from (select) one left join pg_stat_get_wal_senders()
   on state = 'streaming' and flush_lsn is not null and replay_lsn is not null`
 
-// A standby's application_name is its node's name, an @ and the epoch that it follows.
-const senderNameQuery = `select coalesce(min(split_part(application_name, '@', 1)), '') from pg_stat_get_activity($1)`
+// A standby's application_name is its node's name. Under Holdfast's own agents an @ and the epoch follow, and it logs in as their role.
+// Any other sender is no standby, whatever it calls itself. A logical one has a database.
+const senderNameQuery = `select coalesce(min(case when datid is null and (strpos(application_name, '@') = 0 or pg_get_userbyid(usesysid) = session_user)
+  then split_part(application_name, '@', 1) else '` + noStandby + `' end), '') from pg_stat_get_activity($1)`
+
+// noStandby is no node's name.
+const noStandby = "@"
 
 // senderNames is the key of a connection's map from the senders' process ids to
 // their standbys' names.
@@ -75,7 +80,7 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (p control.Positions, er
 		if j := slices.IndexFunc(p.Standbys, func(s control.Standby) bool { return s.Name == sender.Name }); j >= 0 {
 			twin := &p.Standbys[j]
 			twin.Flushed, twin.Replayed = max(twin.Flushed, sender.Flushed), min(twin.Replayed, sender.Replayed)
-		} else if sender.Name != "" {
+		} else if sender.Name != "" && sender.Name != noStandby {
 			p.Standbys = append(p.Standbys, sender)
 		}
 	}

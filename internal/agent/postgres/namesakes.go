@@ -1,0 +1,31 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// The server counts any WAL sender that has a standby's name. The gate lets no such sender begin. But one may have begun before
+// that node had a vote, and a server may have no gate.
+
+const namesakesQuery = `select string_agg(application_name, ' ') filter (where pg_terminate_backend(pid)) from pg_stat_replication
+ where lower(application_name) in (%s) and usename <> current_user`
+
+// endNamesakes terminates the senders that would pass for a member's. Only the agents log in as their role.
+func (s *Server) endNamesakes(ctx context.Context, members []string) {
+	epoch, _ := s.epochs()
+	if epoch == 0 {
+		return
+	}
+	var names []string
+	for _, member := range members {
+		names = append(names, literal(strings.ToLower(standbyName(member, epoch))))
+	}
+	var ended *string
+	if err := s.status.row(ctx, fmt.Sprintf(namesakesQuery, strings.Join(names, ",")), &ended); err != nil {
+		s.opts.Log.Debug("cannot list the WAL senders", "error", err)
+	} else if ended != nil {
+		s.opts.Log.Warn("ended a replication connection that has a standby's name", "application_name", *ended)
+	}
+}

@@ -1,0 +1,25 @@
+# A consumer with a standby's name counted in the quorum
+
+Status: fixed
+Cases: `consumer_counts_as_standby`
+
+**Found by** a reviewer of the code, a model. A commit was acknowledged while both standbys stalled, and lost.
+
+**Cause.** PostgreSQL counts any WAL sender by its `application_name`. So did the agent's own count, which also ignored the epoch in the name.
+
+**Fix.**
+
+| Where | What |
+|---|---|
+| The gate | Terminates a sender that is in `synchronous_standby_names` before it streams, unless it uses a standby's slot |
+| The primary's agent | Terminates, ten times a second, a sender of another role that has a member's name. That covers a node that joins later, and a server with no gate or an older one |
+| The count by name | Leaves out logical senders, and senders of another role whose name has an epoch. Under Patroni every acknowledgement rests on this count |
+| A proxy | Puts `consumer ` before such a name, so that an innocent namesake works |
+
+**Wrong guess.** The proxy first refused the login. But a subscription's name is its `application_name`, and `db2` is a likely one.
+
+**Cost.** Ten more small queries a second on a primary.
+
+**Left.** Under Patroni, a physical standby that is no member and has a member's name still counts, as it does for Patroni itself.
+
+**Tests.** `TestNoOtherSenderPassesForAStandby` in `internal/agent/postgres`, and `TestAProxyRenamesAConsumerThatHasAStandbysName` in `test/streams`.
