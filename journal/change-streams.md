@@ -14,7 +14,7 @@ Before 17.7 and 18.1 a missing slot in that setting fails parallel queries, by P
 
 ## Proving it afterwards
 
-A copy's `failover` flag says only what was so when it was copied. So the primary lists its slots in `pg_replication_origin`, with its epoch, and a new primary keeps a copy only if the last epoch in its log listed it.
+A copy's `failover` flag says only what was so when it was copied. So the primary lists its slots in `pg_replication_origin`, with its epoch, and a new primary keeps a copy only if the last epoch that opened, or a later one, listed it.
 A file on each standby would have needed no commit, but is stale on one that has been away. The epoch covers a primary whose agent is of an earlier release.
 
 Reading PostgreSQL's source showed three ways for a consumer to get beyond the quorum all the same:
@@ -31,7 +31,7 @@ One mechanism closes them: [the gate](log-gate.md) holds `START_REPLICATION ... 
 |---|---|
 | PostgreSQL's worker | Read, not built. It sleeps up to 30 s, restarts after 10 s, and completes a copy only once the consumer has passed the standby's own horizon. A rewound node would have no copy while the consumer is down |
 | Copy the slot's file, as Patroni does | Argued. It takes a restart of the standby |
-| **`pg_sync_replication_slots()` each second, with an anchor** | Built. A temporary physical slot, moved back by hot standby feedback, tells the standby that it has the catalog rows and the log. The copy is then complete at the first call |
+| **`pg_sync_replication_slots()` each second, with an anchor** | Built. A temporary physical slot, moved back by hot standby feedback, tells the standby that it has the catalog rows and the log. With [the primary's saved snapshot](bugs/slot-copy-misses-changes.md), the copy is complete at the first call |
 
 That login is a replication connection, or the primary's agent would count it as a direct client's.
 
@@ -41,17 +41,24 @@ A standby cannot drop a copy. So the agent lowers `max_slot_wal_keep_size` and r
 
 ## Cost
 
-With `wal_level = replica`: one query at each start of the server. With `logical` and no failover slot: a query twice a second. In neither case does a failover run another statement.
-With slots, the first barrier has a login and five statements more, each standby logs in to the primary once a second, and a swap is a reload.
+With `wal_level = replica`: one query at each start of the server. With `logical` and no failover slot: a query twice a second. A vote then has one query more.
+With slots, the first barrier has a login and five statements more, each standby logs in to the primary twice a second, and a swap is a reload.
 
 ## Measured
 
 On three shared cores with PostgreSQL 18, five nodes went through 20 failovers in 125 s. The subscription got each of 26,589 commits once and in order. `pg_recvlogical` missed none and got no other,
 but got most several times: it waits 5 s to reconnect, and the next failover often came before it had confirmed anything. A dead standby held the streams for 0.16 to 0.42 s, and a frozen one for 0.6 s, on 17 too.
 
+`TestTransactionsArriveWholeThroughFailovers -failovers 30`, on four shared cores with PostgreSQL 18.6, has three readers and a subscription beside transactions of up to 5 s. Its 30 rounds are 16 crashes and 22 switchovers, 8 of them to a node that has just been rewound and 7 to one that has just been copied.
+
+| Nodes | Took | Transactions | Missing, partial or uncommitted, for any consumer | Slots lost |
+|---|---|---|---|---|
+| 3 | 138 s | 3,870 | 0 | 0 |
+| 7 | 280 s | 2,188 | 0 | 0 |
+
 ## Left
 
-- A standby's copy may be a little ahead of the new primary's. PostgreSQL then copies no further slot there until that consumer has moved on. The copies that it has stay good.
+- A node that has been copied anew has the slot only once the consumer has passed the start of that node's log.
 - A consumer that calls `pg_logical_slot_get_changes` directly on a crashed primary, once that is back as a standby, can read commits that are then lost, as any direct reader can.
 
 **Tests.** `test/streams`; `TestACopyIsKeptOnlyIfItsConsumerWasHeldBack` and `TestAnAbandonedSlotCannotFillTheDisk` in `internal/agent/postgres`.

@@ -15,6 +15,9 @@ import (
 // slotPatience is ample for a standby to copy a slot that has just been made.
 const slotPatience = 10 * time.Second
 
+// lateSlotPatience is how long a switchover holds the traffic for that.
+const lateSlotPatience = time.Second
+
 var errLacksSlots = errors.New("the successor has not copied all of the logical slots")
 
 // HandOver is Switchover for an agent that stops whatever the outcome, so that a refusal would save no slot.
@@ -43,15 +46,15 @@ func (a *Agent) awaitSlotCopies(ctx context.Context, to string) (string, error) 
 	ctx, cancel := context.WithTimeout(ctx, slotPatience)
 	defer cancel()
 	slots, err := carrier.ListSlots(ctx)
-	for err == nil && slots != "" {
+	for err == nil && slots.Has != "" {
 		s := a.published.snapshot()
 		for _, name := range slices.Concat([]string{s.Successor}, s.Admitted) {
-			if r := s.Reports[name]; (to == name || to == "" && s.Record.Votes(name) && !r.Delayed && a.hasOverrides(r)) && r.Slots.Has == slots {
+			if r := s.Reports[name]; (to == name || to == "" && s.Record.Votes(name) && !r.Delayed && a.hasOverrides(r)) && r.Slots.Cover(slots) {
 				return name, nil
 			}
 		}
 		_ = wait.Sleep(ctx, 5*cluster.TickInterval) // the next call fails too
-		lacking := slots
+		lacking := slots.Has
 		if slots, err = carrier.ListSlots(ctx); ctx.Err() != nil {
 			return "", fmt.Errorf("%w %s; 'holdfast status' says why", errLacksSlots, lacking)
 		}

@@ -80,6 +80,11 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 		if errors.Is(err, errNoCommit) {
 			return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
 		}
+		if err == nil && withSlots { // one may have been made since
+			brief, cancel := context.WithTimeout(preparing, lateSlotPatience)
+			_, err = a.awaitSlotCopies(brief, successor)
+			cancel()
+		}
 		if err == nil {
 			if whenQuiet(); a.resign(epoch, successor) {
 				return a.awaitEpochAfter(ctx, epoch)

@@ -202,6 +202,10 @@ func (n *Node) appoint(candidates []string) {
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].SortsOtherwise && name != n.watch.prefer })
 	// Once it has won, nobody's files can show what a crashed primary's lack.
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].mayLackLog() })
+	heirs = spare(heirs, func(name string) bool {
+		hasMore := func(other string) bool { return e.votes[other].Slots > e.votes[name].Slots }
+		return slices.ContainsFunc(heirs, hasMore) && name != n.watch.prefer
+	})
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].LacksSlots && name != n.watch.prefer })
 	heirs = spare(heirs, func(name string) bool { return e.votes[name].SlowDisk && name != n.watch.prefer })
 	isHeir := func(name string) bool { return slices.Contains(heirs, name) }

@@ -144,6 +144,7 @@ type Settled struct {
 	SortsOtherwise bool `json:",omitempty"`
 	// LacksSlots says that it has no copy of a logical slot that should follow the primary.
 	LacksSlots bool `json:",omitempty"`
+	Slots      int  `json:",omitempty"` // how many of those it has
 }
 
 // mayLackLog is true of a server whose files may have changes that its log has lost.

@@ -16,6 +16,7 @@ type host struct {
 	pages     cluster.LSN // the newest change in its tables, if its log has lost that
 	torn      string      // what proves that, if anything
 	otherLibc bool        // it sorts text otherwise
+	slots     int         // its copies of failover slots
 	unchecked bool        // it has been a primary, and has not been compared since
 	spoilt    bool        // its files are not what its log says
 
@@ -419,7 +420,7 @@ func (h *host) command(op cluster.Op, begun *int) (r cluster.Result) {
 			r.Err = errBusy
 		}
 		r.Settled = cluster.Settled{Position: h.position(), System: "system", Overrides: h.overrides, Undelayed: h.closed && !h.delayed}
-		r.Settled.SortsOtherwise = h.otherLibc
+		r.Settled.SortsOtherwise, r.Settled.Slots = h.otherLibc, h.slots
 		r.Settled.Adopted = h.adopted == h.position().Epoch
 		if r.Settled.Unchecked = h.unchecked; h.pages > h.position().LSN {
 			r.Settled.Ahead, r.Settled.Torn = h.pages, h.torn

@@ -4,4 +4,11 @@ package cluster
 type Slots struct {
 	Has   string `json:",omitempty"` // their names, in order and with spaces
 	Lacks bool   `json:",omitempty"` // it has been without one for a while
+	// Newest is where the youngest of them began. It tells a slot from an earlier one of the same name.
+	Newest LSN `json:",omitempty"`
+}
+
+// Cover reports whether these are copies of all of the primary's. An earlier release reports only the names.
+func (s Slots) Cover(primary Slots) bool {
+	return s.Has == primary.Has && (s.Newest == primary.Newest || s.Newest == 0)
 }

@@ -17,6 +17,6 @@ Under Patroni an agent drops them before it opens an epoch after another node's;
 **Cost.** A promotion reads `pg_replslot` three times, and syncs a file for each slot of the user's.
 
 **Left.** A primary whose disk goes back, and that wins all the same, has lost log that its consumer may have read, as a lone server would.
-A standby that stays one keeps its slots, which is right for a consumer that has read from it alone. One that moves there from a namesake on the dead primary is not noticed.
+A standby that stays one keeps its slots, which is right for a consumer that has read from it alone. It [drops one that had a namesake](standbys-namesake-slot.md) on the dead primary.
 
 **Tests.** `TestANewPrimaryHasNoLogicalSlotFromAnotherNodesLog` in `internal/agent/postgres`, and `TestANewPrimaryHasNoLogicalSlotThatPatroniDoesNotCarry` in `test/patroni`.

@@ -1,6 +1,6 @@
 // Package streams tests logical slots' consumers across failovers. The long form is:
 //
-//	go test ./test/streams -run EveryCommit -v -failovers 20 -standbys 4
+//	go test ./test/streams -run ThroughFailovers -v -failovers 30 -standbys 6
 package streams
 
 import (

@@ -128,8 +128,8 @@ type Heir interface {
 
 // SlotCarrier is an Engine whose standbys keep copies of the primary's logical slots.
 type SlotCarrier interface {
-	// ListSlots returns the cluster.Slots.Has of a standby that has them all. It may run beside any other method.
-	ListSlots(ctx context.Context) (string, error)
+	// ListSlots returns what the copies of a standby must cover. It may run beside any other method.
+	ListSlots(ctx context.Context) (cluster.Slots, error)
 }
 
 // Braker is an Engine whose primary can write faster than its standbys replay.

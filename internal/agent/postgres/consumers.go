@@ -43,8 +43,8 @@ type standbyChooser struct {
 func (c *standbyChooser) choose(now time.Time, need int, present []string, flushed map[string]cluster.LSN) []string {
 	if need == 0 {
 		return nil
-	} else if len(flushed) < need {
-		return present
+	} else if len(flushed) < need { // whoever takes an absent standby's slot next may be of another epoch
+		return []string{noStandby}
 	}
 	best := slices.SortedFunc(maps.Keys(flushed), func(a, b string) int { return cmp.Or(cmp.Compare(flushed[b], flushed[a]), cmp.Compare(a, b)) })[:need]
 	if now.Sub(c.at) >= swapAfter {

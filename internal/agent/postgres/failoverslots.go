@@ -2,10 +2,13 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +24,8 @@ import (
 //   - It lists the slots that it holds back, as rows of pg_replication_origin, which are in the log. This file does that.
 //   - Each standby keeps a copy of the listed slots: see slotcopies.go.
 //
-// A new primary keeps a copy only if the last epoch in its log has listed the slot. journal/change-streams.md has the reasons.
+// A new primary keeps a copy only if it is whole (slotstarts.go), and the last epoch that opened has listed the slot.
+// journal/change-streams.md has the reasons.
 
 const (
 	// slotSettings is the settings file for all of that.
@@ -29,17 +33,16 @@ const (
 	// idleSlotInterval is how often a server that has no failover slot is looked at.
 	idleSlotInterval = 500 * time.Millisecond
 
-	// A slot's confirmed position when it was first listed tells it from an earlier one of that name.
+	// A slot's confirmed position when it was first listed tells it from an earlier one of that name: see listedMark.
 	listed = `(select roname, m[1]::int8 as epoch, m[2] as name, m[3]::pg_lsn as since
   from pg_replication_origin, regexp_match(roname, '^holdfast slot (\d{1,18}) (\w+) ([0-9A-F]{1,8}/[0-9A-F]{1,8})$') m where m is not null) listed`
 	failoverSlots = `(select * from pg_replication_slots
   where failover and not temporary and invalidation_reason is null and confirmed_flush_lsn is not null) slots`
-	isListedSlot = `slot_name = name and confirmed_flush_lsn >= since`
 
 	relistQuery = `with wanted as materialized (
-  select slot_name::text, concat_ws(' ', 'holdfast slot %d', slot_name, coalesce((select max(since) from ` + listed + ` where name = slot_name), confirmed_flush_lsn)) as entry
+  select slot_name::text, concat_ws(' ', 'holdfast slot %d', slot_name, coalesce((select max(since) from ` + listed + ` where name = slot_name and name = any (string_to_array(%s, ' '))), confirmed_flush_lsn)) as entry
     from ` + failoverSlots + ` where %t)
-select (select coalesce(string_agg(slot_name, ' ' order by slot_name collate "C"), '') from wanted),
+select array(select slot_name from wanted),
        (select count(pg_replication_origin_drop(roname)::text) from ` + listed + ` where roname not in (select entry from wanted)),
        (select count(pg_replication_origin_create(entry)) from wanted where entry not in (select roname from pg_replication_origin))`
 
@@ -55,6 +58,7 @@ type failoverKeeper struct {
 	promoting atomic.Bool // the copies are yet to be marked
 	admitting atomic.Bool // see admitConsumers
 	bounding  atomic.Bool // see boundSlots
+	needless  atomic.Bool // the instance decodes nothing
 	copies    atomic.Pointer[copyState]
 	syncing   atomic.Pointer[context.CancelFunc] // see interruptSync
 
@@ -90,6 +94,7 @@ func (s *Server) tendFailoverSlots(status *cluster.Status, instance string, stan
 		ctx, k.stop = context.WithCancel(context.Background())
 		k.instance = instance
 		k.copies.Store(nil)
+		k.needless.Store(false)
 		go s.watchFailoverSlots(ctx, instance)
 	}
 	if standby && !s.opts.ForReports {
@@ -119,6 +124,7 @@ func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
 		case err != nil:
 			err = nil // Status reports a server that does not answer
 		case !decodes:
+			s.failover.needless.Store(true)
 			return
 		case !some:
 			s.failover.copies.Store(nil)
@@ -126,9 +132,7 @@ func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
 		case standby:
 			err = errors.Join(s.turnConsumersAway(ctx, conn), copier.step(ctx, conn))
 		default:
-			err = s.chooseStandbys(ctx, conn, &chooser)
-			_, failure := s.relist(ctx, conn)
-			err = errors.Join(err, failure)
+			err = errors.Join(s.chooseStandbys(ctx, conn, &chooser), s.relist(ctx, conn))
 			s.admitConsumers(ctx)
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != logged {
@@ -149,39 +153,49 @@ func (s *Server) listingSession() *session {
 }
 
 // ListSlots implements engine.SlotCarrier.
-func (s *Server) ListSlots(ctx context.Context) (string, error) {
+func (s *Server) ListSlots(ctx context.Context) (cluster.Slots, error) {
 	if s.slotsWith("state") == nil && !exists(s.dataPath(loggate.Consumers)) || !s.carriesSlots() {
-		return "", nil
+		return cluster.Slots{}, nil
 	}
 	conn := s.listingSession()
 	defer conn.close()
-	return s.relist(ctx, conn)
+	if err := s.relist(ctx, conn); err != nil {
+		return cluster.Slots{}, err
+	}
+	state, err := s.readCopies(ctx, conn)
+	return state.slots(), err
 }
 
-// relist brings a primary's listing up to date, and returns the names in it. It leaves the last epoch's for dropStaleSlots to go by.
-func (s *Server) relist(ctx context.Context, conn *session) (names string, err error) {
+// relist brings a primary's listing up to date. It leaves the last epoch's for dropStaleSlots to go by.
+func (s *Server) relist(ctx context.Context, conn *session) error {
 	if err := s.failover.lock(ctx); err != nil {
-		return "", err
+		return err
 	}
 	defer s.failover.mu.Unlock()
 	epoch, _ := s.epochs()
 	if epoch == 0 || s.failover.promoting.Load() || s.slotsWith(staleMark) != nil {
-		return "", nil
+		return nil
 	}
-	var some bool
-	if err := conn.row(ctx, "select exists (select from "+failoverSlots+")", &some); err != nil {
-		return "", err
+	var names []string
+	if err := conn.row(ctx, "select array(select slot_name::text from "+failoverSlots+")", &names); err != nil {
+		return err
 	}
-	if some = some && s.Ungated() == ""; some {
-		if err := s.holdConsumers(); err != nil {
-			return "", err
+	known := s.slotsWith(listedMark)
+	isKnown := func(slot string) bool { return slices.Contains(known, slot) }
+	some := len(names) > 0 && s.Ungated() == ""
+	if some {
+		if err := cmp.Or(s.holdConsumers(), s.addMarks(seenMark, slices.DeleteFunc(names, isKnown))); err != nil {
+			return err
 		}
 	}
-	err = conn.row(ctx, fmt.Sprintf(relistQuery, epoch, some), &names, nil, nil)
-	return names, err
+	if err := conn.row(ctx, fmt.Sprintf(relistQuery, epoch, literal(strings.Join(known, " ")), some), &names, nil, nil); err != nil {
+		return err
+	}
+	return s.changeMarks(seenMark, listedMark, slices.DeleteFunc(names, isKnown))
 }
 
 // inheritedSlots names the slots of a new primary whose consumers have read nothing beyond its fork.
+// An epoch lists them before it opens. A winner that died before that has let no consumer begin.
 func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []string, err error) {
 	if !s.carriesSlots() {
 		return nil, nil
@@ -191,9 +205,21 @@ func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []str
 	if err != nil || len(history) < 2 {
 		return nil, err
 	}
-	const query = `select array(select name from ` + listed + ` join ` + failoverSlots + ` on ` + isListedSlot + ` where epoch = %d)`
-	err = conn.row(ctx, fmt.Sprintf(query, history[len(history)-2].Epoch), &names)
-	return names, err
+	state, err := s.readCopies(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	for _, slot := range state.has {
+		if slot.Epoch < history[len(history)-2].Epoch {
+			if record, err := s.opts.Record(ctx); err != nil {
+				return nil, err
+			} else if slot.Epoch < record.Epoch {
+				continue
+			}
+		}
+		names = append(names, slot.Name)
+	}
+	return names, nil
 }
 
 // epochs returns the one that the server leads and the one that it follows. At least one is zero.

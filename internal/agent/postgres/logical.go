@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +22,10 @@ import (
 const (
 	primaryMark = "holdfast.primary"
 	staleMark   = "holdfast.stale" // its consumer may have read another node's log
+	// listedMark says that the listing's entry is of this very slot. One that is made again has none, and gets a new entry.
+	listedMark = "holdfast.listed"
+	// seenMark comes before a slot's position is read for its entry, and then becomes listedMark.
+	seenMark = "holdfast.seen"
 )
 
 // markSlots comes before a stopped server is made a standby.
@@ -51,9 +56,21 @@ func (s *Server) slotsWith(file string) (slots []string) {
 	return slots
 }
 
+func (s *Server) markPath(slot, mark string) string { return s.dataPath("pg_replslot", slot, mark) }
+
+// changeMarks passes over the slots that have been dropped since they were marked.
+func (s *Server) changeMarks(from, to string, slots []string) error {
+	for _, slot := range slots {
+		if err := os.Rename(s.markPath(slot, from), s.markPath(slot, to)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *Server) addMarks(mark string, slots []string) error {
 	for _, slot := range slots {
-		if path := s.dataPath("pg_replslot", slot, mark); !exists(path) {
+		if path := s.markPath(slot, mark); !exists(path) {
 			if err := s.tools.write(path, nil); err != nil && !errors.Is(err, fs.ErrNotExist) { // it has just been dropped
 				return err
 			}
@@ -80,12 +97,10 @@ func (s *Server) dropStaleSlots(ctx context.Context, own *session) error {
 	err = own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		return logicalslot.Drop(ctx, conn, s.opts.Log, unsafe)
 	})
-	for _, kept := range stale {
-		if err == nil {
-			err = removeIfExists(s.dataPath("pg_replslot", kept, staleMark))
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return s.changeMarks(staleMark, listedMark, stale)
 }
 
 // dropStrandedSlots leaves one that is in use, as a standby allows from PostgreSQL 16 on.
@@ -101,7 +116,7 @@ func (s *Server) dropStrandedSlots(ctx context.Context) (err error) {
 			from (select *, slot_type = 'physical' or to_jsonb(s) @> '{"synced": true}' as stays from pg_replication_slots s) slots
 			where pg_is_in_recovery() and slot_name = `+literal(slot), &stays, &dropped)
 		if stays {
-			failure = removeIfExists(s.dataPath("pg_replslot", slot, primaryMark))
+			failure = removeIfExists(s.markPath(slot, primaryMark))
 		} else if dropped {
 			s.opts.Log.Warn("dropped a logical slot that was left from this node's time as the primary", "slot", slot)
 		}

@@ -6,6 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,19 +32,66 @@ const (
 	copyPatience = 5 * time.Second
 
 	// A former primary's slots are in the way of the copies, but as good as those while they last.
-	copiesQuery = `select coalesce(string_agg(name, ' ' order by name collate "C") filter (where slot_name is not null), ''),
-       coalesce(string_agg(name, ' ') filter (where slot_name is null), '')
-  from ` + listed + ` left join ` + failoverSlots + ` on ` + isListedSlot
-	// An xid goes with its epoch. Slots whose log the standby lacks are left out.
-	horizonQuery = `select coalesce(min(restart_lsn) - '0/0', 0)::int8, coalesce(min(xmax - (xmax - catalog_xmin::text::int8 + (1::int8 << 31)) %% (1::int8 << 32) + (1::int8 << 31)), 0)
-  from ` + failoverSlots + `, cast(pg_snapshot_xmax(pg_current_snapshot())::text as int8) xmax where restart_lsn >= '%s'`
+	copiesQuery = `select json_agg(json_build_object('Name', name, 'Epoch', epoch, 'Since', (since - '0/0')::int8,
+    'Restart', (restart_lsn - '0/0')::int8, 'Confirmed', (confirmed_flush_lsn - '0/0')::int8) order by name collate "C"),
+  (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0')::int8
+  from ` + listed + ` left join ` + failoverSlots + ` on slot_name = name and confirmed_flush_lsn >= since`
+
+	advanceQuery = `select pg_replication_slot_advance(slot_name, '%[2]s') from ` + failoverSlots + ` where slot_name = %[1]s and not active and confirmed_flush_lsn < '%[2]s'`
 )
+
+// A listedCopy is an entry of the listing, with the positions of this node's copy if there is one.
+type listedCopy struct {
+	slotSpan
+	Epoch uint64
+	Since cluster.LSN
+}
 
 // copyState is how a standby's copies stand. Nil means that no slot is listed.
 type copyState struct {
-	has, lacks string    // names, with spaces
-	since      time.Time // it has lacked those
-	failure    error     // of the last attempt
+	has     []listedCopy
+	lacks   string      // names, with spaces
+	logEnd  cluster.LSN // the standby's
+	since   time.Time   // it has lacked those
+	failure error       // of the last attempt
+}
+
+// readCopies counts only those that a consumer could go on with.
+func (s *Server) readCopies(ctx context.Context, conn *session) (*copyState, error) {
+	state := &copyState{since: time.Now()}
+	var entries []listedCopy
+	var lacks []string
+	err := conn.row(ctx, copiesQuery, &entries, &state.logEnd)
+	for _, entry := range entries {
+		if entry.Confirmed != 0 && s.isWhole(entry.slotSpan) {
+			state.has = append(state.has, entry)
+		} else {
+			lacks = append(lacks, entry.Name)
+		}
+	}
+	state.lacks = strings.Join(lacks, " ")
+	return state, err
+}
+
+func (c *copyState) slots() (slots cluster.Slots) {
+	for _, slot := range c.has {
+		slots.Has, slots.Newest = strings.TrimSpace(slots.Has+" "+slot.Name), max(slots.Newest, slot.Since)
+	}
+	return slots
+}
+
+// countCopies is for a vote. The last look may be from before the end of replay, or there may have been none since the server started.
+func (s *Server) countCopies(ctx context.Context) (has int, lacksAny bool) {
+	if s.failover.needless.Load() || !s.carriesSlots() || s.isClosed() {
+		return 0, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncInterval)
+	defer cancel()
+	state, err := s.readCopies(ctx, &s.ops)
+	if len(state.has) > 0 {
+		err = s.holdConsumers() // if it wins, none begins before the listing is its own
+	}
+	return len(state.has), err != nil || state.lacksAny()
 }
 
 func (c *copyState) lacksAny() bool { return c != nil && c.lacks != "" }
@@ -50,8 +100,8 @@ func (c *copyState) report(status *cluster.Status) {
 	if c == nil {
 		return
 	}
-	status.Slots = cluster.Slots{Has: c.has, Lacks: c.lacksAny() && time.Since(c.since) > copyPatience}
-	if status.Slots.Lacks {
+	status.Slots = c.slots()
+	if status.Slots.Lacks = c.lacksAny() && time.Since(c.since) > copyPatience; status.Slots.Lacks {
 		reason := cmp.Or(c.failure, errors.New("their consumers must catch up first"))
 		status.Warning = cmp.Or(status.Warning, fmt.Sprintf("a failover to it would lose the logical slots %s: %v", c.lacks, reason))
 	}
@@ -61,7 +111,6 @@ func (c *copyState) report(status *cluster.Status) {
 type slotCopier struct {
 	*Server
 	syncedAt time.Time
-	triedFor string // the slots that were lacking then
 	failure  error
 }
 
@@ -71,7 +120,7 @@ func (c *slotCopier) step(ctx context.Context, conn *session) error {
 	if err != nil || leader == nil || c.opts.ForReports {
 		return err
 	}
-	if time.Since(c.syncedAt) < syncInterval && (state.lacks == "" || state.lacks == c.triedFor) {
+	if time.Since(c.syncedAt) < syncInterval && (!state.lacksAny() || time.Since(state.since) > syncInterval) {
 		return nil
 	}
 	attempt, cancel := context.WithCancel(ctx)
@@ -80,18 +129,19 @@ func (c *slotCopier) step(ctx context.Context, conn *session) error {
 	if _, follows := c.epochs(); follows != leader.Upstream.Epoch {
 		return nil
 	}
-	c.failure = c.sync(attempt, conn, leader.Upstream, state.lacksAny())
-	c.syncedAt, c.triedFor = time.Now(), state.lacks
+	c.failure = c.sync(attempt, conn, leader.Upstream, state)
+	c.syncedAt = time.Now()
 	_, err = c.look(ctx, conn)
 	return err
 }
 
 // look publishes what it finds.
 func (c *slotCopier) look(ctx context.Context, conn *session) (*copyState, error) {
-	state := &copyState{since: time.Now(), failure: c.failure}
-	if err := conn.row(ctx, copiesQuery, &state.has, &state.lacks); err != nil {
+	state, err := c.readCopies(ctx, conn)
+	if err != nil {
 		return nil, err
 	}
+	state.failure = c.failure
 	if last := c.failover.copies.Load(); last != nil && last.lacks == state.lacks {
 		state.since = last.since
 	}
@@ -99,17 +149,62 @@ func (c *slotCopier) look(ctx context.Context, conn *session) (*copyState, error
 	return state, nil
 }
 
-func (c *slotCopier) sync(ctx context.Context, conn *session, primary cluster.Upstream, lacksAny bool) error {
-	err := c.dropStrandedSlots(ctx)
-	if lacksAny {
+func (c *slotCopier) sync(ctx context.Context, conn *session, primary cluster.Upstream, state *copyState) error {
+	originals, err := c.consult(ctx, primary, state)
+	if err != nil {
+		return err
+	}
+	err = c.dropStrandedSlots(ctx)
+	if after, failure := c.look(ctx, conn); failure != nil || len(after.has) < len(originals) || after.lacksAny() {
 		anchor, failure := c.replicate(ctx)
 		if failure != nil {
 			return failure
 		}
 		defer anchor.Close(ctx)
-		err = errors.Join(err, c.placeAnchor(ctx, anchor, primary))
+		err = errors.Join(err, c.placeAnchor(ctx, anchor, originals))
 	}
-	return errors.Join(err, conn.use(ctx, func(uncancelled context.Context, conn *pgx.Conn) error {
+	return errors.Join(err, c.withSnapshots(originals, func() error { return syncSlots(ctx, conn) }))
+}
+
+// consult reads the primary's slots, and has it clear what keeps them from being copied.
+func (c *slotCopier) consult(ctx context.Context, upstream cluster.Upstream, state *copyState) ([]original, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	config, err := c.connConfig(upstream.SQLAddr)
+	if err != nil {
+		return nil, err
+	}
+	primary := &session{config: config}
+	defer primary.close()
+	originals, err := readOriginals(ctx, primary, state.logEnd)
+	var remedies []string
+	for _, slot := range originals {
+		// The consumer had confirmed more to the last primary than this one knows of. PostgreSQL stops at such a copy, and leaves the rest.
+		i := slices.IndexFunc(state.has, func(own listedCopy) bool { return own.Name == slot.Name && own.Confirmed > slot.Confirmed })
+		if i >= 0 && c.failure != nil {
+			remedies = append(remedies, fmt.Sprintf(advanceQuery, literal(slot.Name), state.has[i].Confirmed))
+		}
+	}
+	// A slot's restart_lsn moves only to such a record, which a server logs every 15 s at most.
+	if state.lacksAny() && time.Since(state.since) < copyPatience && len(c.withinLog(originals)) < len(originals) {
+		remedies = append(remedies, "select pg_log_standby_snapshot()")
+	}
+	for _, remedy := range remedies {
+		if err := primary.exec(ctx, remedy); err != nil {
+			c.opts.Log.Debug("cannot make a slot ready to be copied", "error", err) // its consumer may just have taken it
+		}
+	}
+	return originals, err
+}
+
+// withinLog leaves out the slots whose log this node lacks.
+func (s *Server) withinLog(originals []original) []original {
+	oldest := s.oldestKept()
+	return slices.DeleteFunc(slices.Clone(originals), func(slot original) bool { return slot.Restart < oldest })
+}
+
+func syncSlots(ctx context.Context, conn *session) error {
+	return conn.use(ctx, func(uncancelled context.Context, conn *pgx.Conn) error {
 		// A promotion would wait for the call, and that for a primary which may never answer.
 		backend := int(conn.PgConn().PID())
 		_, err := conn.Exec(uncancelled, "select pg_sync_replication_slots()")
@@ -117,7 +212,7 @@ func (c *slotCopier) sync(ctx context.Context, conn *session, primary cluster.Up
 			_ = syscall.Kill(backend, syscall.SIGTERM) // it may have ended
 		}
 		return err
-	}))
+	})
 }
 
 // interruptSync is for a standby that no longer follows.
@@ -128,17 +223,16 @@ func (k *failoverKeeper) interruptSync() {
 }
 
 // placeAnchor makes the anchor in that session, and moves it back as a standby of this one's would.
-func (c *slotCopier) placeAnchor(ctx context.Context, anchor *pgconn.PgConn, primary cluster.Upstream) error {
+func (c *slotCopier) placeAnchor(ctx context.Context, anchor *pgconn.PgConn, originals []original) error {
+	if originals = c.withinLog(originals); len(originals) == 0 {
+		return nil
+	}
+	restart, xmin := uint64(math.MaxUint64), uint64(math.MaxUint64)
+	for _, slot := range originals {
+		restart, xmin = min(restart, uint64(slot.Restart)), min(xmin, slot.CatalogXmin)
+	}
 	ctx, cancel := context.WithTimeout(ctx, copyPatience)
 	defer cancel()
-	config, err := c.connConfig(primary.SQLAddr)
-	if err != nil {
-		return err
-	}
-	var restart, xmin uint64
-	if err := once(ctx, config, fmt.Sprintf(horizonQuery, c.oldestKept()), &restart, &xmin); err != nil || restart == 0 {
-		return err
-	}
 	if _, err := anchor.Exec(ctx, "CREATE_REPLICATION_SLOT "+anchorSlot+" TEMPORARY PHYSICAL").ReadAll(); err != nil {
 		return err
 	}

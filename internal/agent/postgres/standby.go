@@ -30,7 +30,7 @@ func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Sett
 	settled, err := s.settleFully(ctx, patient)
 	if err == nil {
 		settled.Adopted, settled.SortsOtherwise = s.isAdopted(), s.sortsOtherwise(ctx)
-		settled.LacksSlots = s.failover.copies.Load().lacksAny()
+		settled.Slots, settled.LacksSlots = s.countCopies(ctx)
 		settled.Ahead, settled.Torn, err = s.pagesAhead(ctx, settled.Position.LSN)
 	}
 	return settled, err
@@ -189,6 +189,7 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 	if err := errors.Join(s.keepAdopted(), s.markOutlivedSlots()); err != nil {
 		return err
 	}
+	_ = s.dropTwinSlots(ctx, upstream.Name) // the quorum must not wait for that; doChores tries again, and reports
 	settled := s.settled
 	if settled != nil && s.isNamesake(settled.Epoch, upstream.History) {
 		return fmt.Errorf("its timeline %d is not that epoch's", settled.Epoch)

@@ -148,6 +148,9 @@ func (s *Server) doChores(paused bool) {
 	if err := s.dropStrandedSlots(context.Background()); err != nil {
 		s.opts.Log.Warn("cannot drop a former primary's logical slots", "error", err)
 	}
+	if err := s.markTwinSlots(context.Background()); err != nil {
+		s.opts.Log.Warn("cannot compare this standby's logical slots with the primary's", "error", err)
+	}
 	if err := s.boundSlots(context.Background()); err != nil {
 		s.opts.Log.Warn("cannot bound the log that logical slots keep", "error", err)
 	}
