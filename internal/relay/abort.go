@@ -118,6 +118,7 @@ func (s *Session) fail(e *wire.Error) {
 
 func (s *Session) failFrozen(e *wire.Error) {
 	w := s.w
+	e = w.forPrepared(e)
 	told := s.forRequest(e) // later requests get e itself, since they have committed nothing
 	if told.Code == codeOutcomeUnknown {
 		s.sawPrimary() // the client's next read may be to find out

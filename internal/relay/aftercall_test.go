@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -47,5 +48,36 @@ func TestALoneDeallocateNeedsNoServer(t *testing.T) {
 		begin(w)
 		w.want(code, c.exchange(runs("DEALLOCATE s")), "12CZ")
 		w.want("a second", c.exchange(runs("DEALLOCATE s")), "12E26000Z")
+	}
+}
+
+func TestAPoolsResetOutlivesItsBackendAtAnyLevel(t *testing.T) {
+	for name, lose := range losses {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient().keep()
+		c.knows(poolReset)
+		c.s.settings.Set("default_transaction_isolation", "serializable")
+		c.s.eager = eagerSettings{}
+		for c.s.Receive(simpleQuery(poolReset)); !c.s.w.executed; {
+			w.turn(0.01)
+		}
+		lose(c)
+		w.want(name, c.outcome(), "ok ok ok ok I")
+	}
+}
+
+func TestAPreparedTransactionThatCannotBeFinishedIsNotTakenForRolledBack(t *testing.T) {
+	for code, begin := range shortages {
+		for protocol, request := range protocols {
+			for _, text := range []string{"COMMIT PREPARED 'x'", "ROLLBACK PREPARED 'x'"} {
+				w := newSimulation(t, 1, 1)
+				c := w.newClient()
+				c.knows(text)
+				begin(w)
+				w.wait(2 * time.Second)
+				c.s.Receive(request(text))
+				w.want(code+", "+protocol+", "+text, c.await(w.now), codeOutcomeUnknown)
+			}
+		}
 	}
 }

@@ -125,3 +125,20 @@ func TestARequestDoesNotInheritTheDeadlineOfAnEarlierRecovery(t *testing.T) {
 	w.promote()
 	w.want("with one", c.answer(), "")
 }
+
+func TestARequestIsNotChargedWithTheWaitOfOneThatOutlivedAWorker(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient().keep()
+	w.crash()
+	w.wait(2 * time.Second)
+	c.s.Receive(simpleQuery(insertRow))
+	c.checkpoint()
+	c.inherit()
+	for _, request := range []string{"the first", "the second"} {
+		w.wait(6 * time.Second)
+		w.promote()
+		w.want(request, c.await(w.now), "")
+		w.crash()
+		c.s.Receive(simpleQuery(insertRow))
+	}
+}

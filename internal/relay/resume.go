@@ -127,7 +127,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
 	s.goTo(&h.live, len(in.input))
 	if h.midRequest {
-		w.began = r.now
+		w.began, s.preamble.whole = r.now, true // its messages so far are not seen again
 	}
 	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
 	w.lost, w.untold, w.failedBefore, w.due = h.lost, h.untold, h.failedBefore, r.now+r.holdLimit()

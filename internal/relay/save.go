@@ -291,7 +291,7 @@ func (s *Session) noteProgress(p *progress) {
 		known, p.owed = w.placeAfterLoss(known, p.owed)
 		live, start, portals = &known, &w.checkpoint, &w.startPortal
 	}
-	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == ""); p.restarts {
+	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets()); p.restarts {
 		p.restarts = w.notePlace(&p.start, start, true)
 	}
 	if !w.notePlace(&p.live, live, !p.owed && !p.restarts) {
