@@ -28,7 +28,7 @@ func TestADrainThatTimesOutTellsWhatBecameOfEachWrite(t *testing.T) {
 	direct.Exec(t, "select pg_advisory_lock(1)")
 	requests := map[string]string{
 		"call batch()": "08007",
-		"begin; insert into orders default values; commit": "57P01",
+		"begin; insert into orders default values; commit":                                 "57P01",
 		"begin; insert into orders default values; select pg_advisory_xact_lock_shared(1)": "57P01",
 	}
 	answers := map[string]chan error{}
