@@ -115,6 +115,7 @@ func (a *Agent) prepare() (err error) {
 	a.control = server.New(server.Config{
 		Node: a.cfg.Name, Host: a, Database: a.database, Backends: a.cfg.Backends, Logger: a.log,
 		ModeFile: filepath.Join(a.cfg.Dir, "async-epoch"), ExposureDir: filepath.Join(a.cfg.Dir, "exposures"),
+		RosterFile: filepath.Join(a.cfg.Dir, "proxies.json"),
 	})
 	return nil
 }

@@ -358,3 +358,15 @@ func slotRig(t *testing.T, version int, o local.Options) *rig {
 	t.Cleanup(func() { <-slots })
 	return startRig(t, version, o)
 }
+
+// Between one node's copy and its rename, another begins the same file and loses power.
+func TestTheManualsArchiveCommandIsNotSpoiltByAnotherNodes(t *testing.T) {
+	text, err := os.ReadFile("../../docs/operations.md")
+	testkit.Must(t, err)
+	command := regexp.MustCompile(`(?m)^archive_command = "(.*)"$`).FindSubmatch(text)[1]
+	command = []byte(strings.NewReplacer("/archive", "archive", "%p", "segment", "%f", "segment").Replace(string(command)))
+	newVault(t, 18).shell(fmt.Sprintf(`echo whole >segment
+		sync() { (cp() { echo half >"$2"; exit; }; %[1]s); }
+		%[1]s
+		cmp segment archive/segment`, command))
+}

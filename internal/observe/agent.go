@@ -164,7 +164,7 @@ func New(cfg Config, log *slog.Logger) (*Agent, error) {
 	a.db = pgservices.NewAmended(admin, a.server.skipTriggers)
 	a.control = server.New(server.Config{
 		Node: cfg.Name, Host: a, Database: database{a.db, a}, Backends: cfg.Backends, Logger: log, Wary: true,
-		ExposureDir: filepath.Join(cfg.Dir, "exposures"),
+		ExposureDir: filepath.Join(cfg.Dir, "exposures"), RosterFile: filepath.Join(cfg.Dir, "proxies.json"),
 	})
 	a.update(func() {})
 	return a, nil

@@ -1,7 +1,7 @@
 # A major upgrade changed the time zone and other settings
 
 Status: fixed
-Cases: `major_upgrade_changes_time_zone`, `major_upgrade_loses_alter_system`
+Cases: `major_upgrade_changes_time_zone`, `major_upgrade_loses_alter_system`, `upgraded_backup_trusts_everyone`
 
 Found by a reviewer of the code, a model.
 

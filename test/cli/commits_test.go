@@ -2,9 +2,13 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -111,4 +115,38 @@ func TestCommitsLeavesOutNothingThatHasCommittedOrStillMay(t *testing.T) {
 		}
 		expect(t, 0, "name no client", "commits", "proxy1", "--config", c.ConfigPath("db1"))
 	})
+}
+
+func TestCommitsWaitsUntilASilentProxysBackendsHaveEndedThoughItsAgentRestarts(t *testing.T) {
+	t.Parallel()
+	c := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, 18), Replicas: testkit.None, Proxies: 1})
+	ctx, node, client := testkit.Context(t), c.PrimaryNode(t), testkit.Connect(t, c.DSN(0))
+	direct := testkit.Connect(t, node.DSN)
+	for _, sql := range []string{"create table t (n int)", "begin", "insert into t values (1)"} {
+		_, err := client.Exec(ctx, sql)
+		testkit.Must(t, err)
+	}
+	writer := func() (pid int) {
+		testkit.Must(t, direct.QueryRow(ctx, "select coalesce(min(pid), 0) from pg_locks where relation = 't'::regclass and mode = 'RowExclusiveLock'").Scan(&pid))
+		return pid
+	}
+	await := func(path, text string) {
+		testkit.Eventually(t, path+" has "+text, func() error {
+			if has, err := os.ReadFile(path); !strings.Contains(string(has), text) {
+				return errors.Join(errors.New("not yet"), err)
+			}
+			return nil
+		})
+	}
+	await(filepath.Join(c.Options.Dir, node.Name, "proxies.json"), fmt.Sprintf(`"PID":%d,`, writer()))
+	local.SignalProxy(c.ConfigPath("proxy1"), syscall.SIGSTOP)
+	testkit.Must(t, syscall.Kill(node.AgentPID, syscall.SIGUSR2))
+	await(c.LogPath(node.Name), "still the primary")
+	testkit.Eventually(t, "the command answers", func() error {
+		_, err := c.Control().LastCommits(ctx, control.CommitsRequest{Proxy: "proxy1", Span: time.Second})
+		return err
+	})
+	if pid := writer(); pid != 0 {
+		t.Errorf("backend %d could still commit", pid)
+	}
 }

@@ -97,8 +97,12 @@ func (s *Server) privateArgs(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !exists(s.dataPath("postgresql.conf")) { // Debian keeps it in /etc
-		if err := s.tools.write(s.dataPath("postgresql.conf"), nil); err != nil {
+	// Debian keeps these in /etc, and a restored backup needs them.
+	for name, text := range map[string]string{usersConf: "", "pg_ident.conf": "", "pg_hba.conf": "local all all peer\nhost all all samehost scram-sha-256\n"} {
+		if exists(s.dataPath(name)) {
+			continue
+		}
+		if err := s.tools.write(s.dataPath(name), []byte(text)); err != nil {
 			return nil, err
 		}
 	}

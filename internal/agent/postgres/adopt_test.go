@@ -262,3 +262,12 @@ func TestAnAdoptedDatabaseIsToldFromAnotherClustersCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAdoptedDatabaseGetsTheFilesThatARestoreNeeds(t *testing.T) {
+	t.Parallel()
+	a := newNode(t, 18, "a")
+	testkit.Must(t, errors.Join(a.Init(a.ctx), os.Remove(a.DataPath(postgres.FormatFile)), os.Remove(a.DataPath("postgresql.conf")), os.Remove(a.DataPath("pg_hba.conf"))))
+	adopting(a.opts)
+	a.wantFound(true)
+	a.runPlain("", "select")
+}

@@ -336,7 +336,7 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 		name := s.segmentName(history, at, a)
 		if owed[name] = true; !exists(s.dataPath("pg_wal", name)) {
 			missing = append(missing, segment{name, at, at + cluster.LSN(a.segmentSize)})
-		} else if distrust || !s.isArchived(name) {
+		} else if distrust || k.mark.Epoch > 0 || !s.isArchived(name) { // but not what came with a copy
 			err = errors.Join(err, s.setStatus(name, ready))
 		}
 	}
@@ -349,7 +349,7 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 	if err != nil {
 		return k.mark, err
 	}
-	if k.backlog = (backlog{}); distrust && k.mark.Epoch > 0 {
+	if k.backlog = (backlog{}); k.mark.Epoch > 0 {
 		k.backlog = backlog{missing: missing, since: time.Now()}
 	}
 	k.history, k.refusals.wake = history, true

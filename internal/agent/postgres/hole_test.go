@@ -14,11 +14,11 @@ import (
 )
 
 // archivingPair keeps no log that it need not. The archive takes nothing while it has the file "closed".
-func archivingPair(t *testing.T, version int, primarysMode string) (a, b *node, archive string) {
+func archivingPair(t *testing.T, version int, modeOfA, modeOfB string) (a, b *node, archive string) {
 	archive = testkit.Dir(t)
 	testkit.Must(t, os.Chmod(archive, 0o777))
 	a, b = newPair(t, version, func(o *engine.Options) {
-		o.Settings["archive_mode"] = map[string]string{"a": primarysMode, "b": "on"}[o.Name]
+		o.Settings["archive_mode"] = map[string]string{"a": modeOfA, "b": modeOfB}[o.Name]
 		o.Settings["archive_command"], o.Settings["wal_keep_size"] = fmt.Sprintf("test ! -e %[1]s/closed && cp %%p %[1]s/%%f", archive), "0"
 	})
 	return a, b, archive
@@ -40,7 +40,7 @@ const keepsLog = "exists (select from pg_replication_slots where slot_name = 'ho
 
 func TestARewoundServerKeepsWhatTheArchiveLacks(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
-		a, b, archive := archivingPair(t, version, "on")
+		a, b, archive := archivingPair(t, version, "on", "on")
 		a.tendUntil(keepsLog)
 		testkit.Must(t, os.WriteFile(filepath.Join(archive, "closed"), nil, 0o644))
 		owed := a.nextSegment()
@@ -63,7 +63,7 @@ func TestARewoundServerKeepsWhatTheArchiveLacks(t *testing.T) {
 
 func TestTheNextPrimaryMakesUpForOneThatDidNotArchive(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
-		a, b, archive := archivingPair(t, version, "off")
+		a, b, archive := archivingPair(t, version, "off", "on")
 		passOn(a, b, keepsLog+" and pg_read_file('holdfast.archived') like '00000002%'")
 		owed := a.nextSegment()
 		a.nextSegment()
@@ -82,7 +82,7 @@ func TestTheNextPrimaryMakesUpForOneThatDidNotArchive(t *testing.T) {
 
 func TestAHoleInTheArchiveIsReportedUntilABaseBackup(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
-		a, b, _ := archivingPair(t, version, "on")
+		a, b, _ := archivingPair(t, version, "on", "on")
 		hole := a.nextSegment()
 		wantReport := func(n *node, want bool) {
 			testkit.Eventually(t, fmt.Sprint("the hole is reported: ", want), func() error {
@@ -103,4 +103,20 @@ func TestAHoleInTheArchiveIsReportedUntilABaseBackup(t *testing.T) {
 		b.exec("select pg_backup_start('', true)", "select pg_backup_stop(false)")
 		wantReport(b, false)
 	})
+}
+
+func TestAServerThatAlwaysArchivesKnowsWhatItsCopyCameTooLateFor(t *testing.T) {
+	t.Parallel()
+	a, b, archive := archivingPair(t, 18, "always", "always")
+	a.awaitArchived(2)
+	testkit.Must(t, os.WriteFile(filepath.Join(archive, "closed"), nil, 0o644))
+	owed := a.nextSegment()
+	a.nextSegment()
+	history, err := cluster.ParseHistory([]byte(a.text("pg_read_file('pg_wal/00000002.history')")), 2)
+	testkit.Must(t, err)
+	late := newNode(t, 18, "c", func(o *engine.Options) { o.Settings = a.opts.Settings })
+	late.rebuild(cluster.Upstream{Name: "a", SQLAddr: a.opts.Listen, Epoch: 2, History: history})
+	testkit.Must(t, errors.Join(a.Stop(a.ctx), b.Stop(b.ctx)))
+	late.promote(3)
+	late.awaitDispute("the archive lacks " + owed[:16])
 }

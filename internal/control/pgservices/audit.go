@@ -51,6 +51,10 @@ select false, format('the archive has refused %s, and taken nothing since', last
 from pg_stat_archiver where last_failed_time > coalesce(last_archived_time, '-infinity')
   and exists (select from pg_ls_archive_statusdir() where name = last_failed_wal || '.ready')
 union all
+select false, format('the archive has taken nothing for over two minutes, and %s files wait for it', count(*))
+from pg_ls_archive_statusdir(), pg_stat_archiver where name like '%.ready' and exists (select from pg_stat_activity where backend_type = 'archiver')
+having greatest(min(modification), max(last_archived_time), max(last_failed_time)) < now() - interval '2 minutes'
+union all
 select true, format('the database %s was made with version %s of its collation, and this server has %s, so its indexes on text may miss rows; '
   'give every node the same C library and ICU, or REINDEX and run ALTER DATABASE ... REFRESH COLLATION VERSION', datname, datcollversion, actual)
 from pg_database, pg_database_collation_actual_version(oid) actual where datcollversion <> actual

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"holdfast/internal/control"
+	"holdfast/internal/wait"
 )
 
 // CommitLister is a Database whose log says when each transaction committed.
@@ -17,6 +18,11 @@ func (t *term) lastCommits(ctx context.Context, request control.CommitsRequest) 
 	db, able := t.db.(CommitLister)
 	if !able {
 		return control.Commits{}, errors.New("the built-in database does not log the times of commits")
+	}
+	for t.fleet.mayHaveOrphans(request.Proxy) {
+		if err := wait.Sleep(ctx, planInterval); err != nil {
+			return control.Commits{}, err
+		}
 	}
 	return db.LastCommits(ctx, request)
 }

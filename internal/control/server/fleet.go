@@ -52,6 +52,9 @@ type fleet struct {
 	habit        commitmode.Habit // the keeper's own, or else the last that a proxy has passed on
 
 	unlinkedAt time.Time // when a link last ended; under mu
+
+	rosterFile string
+	inherited  roster // those of the last agent that have yet to call; under mu
 }
 
 // member is one life of one proxy. Its fields are guarded by fleet.mu.

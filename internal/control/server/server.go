@@ -30,6 +30,8 @@ type Config struct {
 	ModeFile string
 	// ExposureDir is where statements that need the fleet to hold are recorded, for the next agent of this server.
 	ExposureDir string
+	// RosterFile is likewise for the proxies' backends.
+	RosterFile string
 	// Wary says that the server may end a commit's wait too soon. Only Positions and Barrier are believed.
 	Wary bool
 }
@@ -89,6 +91,7 @@ type term struct {
 func New(cfg Config) *Server {
 	s := &Server{node: cfg.Node, host: cfg.Host, db: cfg.Database, wary: cfg.Wary, log: cmp.Or(cfg.Logger, slog.Default()), mux: http.NewServeMux()}
 	s.fleet, s.record = newFleet(s, cfg.Backends), openModeRecord(cfg.ModeFile)
+	s.fleet.rosterFile, s.fleet.inherited = cfg.RosterFile, readRoster(cfg.RosterFile)
 	s.exposures = openExposures(cfg.ExposureDir, s.fleet.origin)
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathLink, s.fleet.serveLink)
 	s.mux.HandleFunc("GET "+control.VersionPath+control.PathFrontier, s.serveFrontier)
@@ -137,6 +140,7 @@ func (s *Server) Run(ctx context.Context) {
 	var fleet sync.WaitGroup
 	defer fleet.Wait()
 	fleet.Go(func() { s.fleet.run(ctx) })
+	fleet.Go(func() { s.fleet.keepRoster(ctx) })
 	for {
 		state, changed := s.host.State()
 		s.keepSealing(ctx, state)
