@@ -17,5 +17,5 @@ Status: fixed
 
 **Cost.** A query in each vote with `wal_level = logical`. A consumer that connects in the moment in which its slot is advanced is told that it is in use.
 
-**Tests.** In `internal/agent/postgres`: `TestACopyThatIsNotProvedWholeNeitherCountsNorStays`, `TestSlotsOutliveAWinnerOnlyIfItsEpochNeverOpened`, `TestACopyThatIsAheadOfTheNewPrimaryHoldsUpNoOther` and `TestAnAbsentStandbysSlotIsNotAwaited`.
+**Tests.** In `internal/agent/postgres`: `TestACopyThatReplayInvalidatesIsMadeAgain`, `TestACopyThatIsNotProvedWholeNeitherCountsNorStays`, `TestSlotsOutliveAWinnerOnlyIfItsEpochNeverOpened`, `TestACopyThatIsAheadOfTheNewPrimaryHoldsUpNoOther` and `TestAnAbsentStandbysSlotIsNotAwaited`.
 `TestTheStandbyWithMoreSlotsWins` in `internal/cluster`. `TestASlotThatIsMadeDuringASwitchoverIsNotLeftBehind` and `TestTransactionsArriveWholeThroughFailovers` in `test/streams`.

@@ -12,7 +12,8 @@ For a crash that is not enough, since the standbys may not have the new entry. S
 
 **Cost.** While a server has failover slots, making any logical slot takes up to 0.3 s more, and waits for the agent and the quorum.
 
-**Left.** The gate knows such a process by the first 8 kB of its command. A slot that a function makes, or that is made under a gate of an earlier release, can still give way to its namesake at a crash within 0.1 s, or while replication stalls.
-A consumer that has begun to stream from the new slot is safe in those cases too.
+**Wrong guess.** The gate first knew such a process by its command, which missed a slot that a function makes. It now reads the slot's state.
+
+**Left.** Until a server is restarted, it has the gate of the release that started it. A crash within 0.1 s can then bring the namesake back, unless a consumer has begun to stream.
 
 **Test.** `TestASlotThatIsMadeAgainIsNotItsNamesake` in `internal/agent/postgres`.

@@ -40,6 +40,7 @@ func TestNoConsumerBeginsBeforeItsSlotIsJudged(t *testing.T) {
 	r.awaitAnswer(next, plugins, `test_decoding, "it's, ""odd"""`)
 
 	// What a primary logs after a start is no more than its own, until a standby follows it.
+	r.awaitBothSynchronous(next) // a server that is just being started would escape the kill
 	for _, m := range r.patroni.Members {
 		if m != next {
 			m.Kill()

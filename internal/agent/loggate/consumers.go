@@ -2,6 +2,7 @@ package loggate
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -18,10 +19,10 @@ import (
 // held has an empty file there, named by its id, a dot and the slot that it would read. The agent removes that to let it go on.
 const Consumers = "pgsql_tmp.consumers"
 
-var (
-	consumeCommand = regexp.MustCompile(`^\s*START_REPLICATION\s+SLOT\s*"?(\w+)"?\s*LOGICAL`)
-	makeCommand    = regexp.MustCompile(`(?is)^\s*CREATE_REPLICATION_SLOT\b.*\bLOGICAL\b|pg_create_logical_replication_slot`)
-)
+var consumeCommand = regexp.MustCompile(`^\s*START_REPLICATION\s+SLOT\s*"?(\w+)"?\s*LOGICAL`)
+
+// A lasting logical slot is ephemeral while it is being made. Its persistency is this far into a ReplicationSlot, in each release that has failover slots.
+const persistencyOffset, ephemeral = 92, 1
 
 // slotUse reports whether the process is about to stream from that logical slot, or is making one.
 func slotUse(p process) (slot string, held bool, err error) {
@@ -31,11 +32,15 @@ func slotUse(p process) (slot string, held bool, err error) {
 	if err := errors.Join(exitErr, lockErr, slotErr); exits|locks != 0 || err != nil {
 		return "", false, err
 	}
+	if taken != 0 {
+		persistency, err := p.read(taken+persistencyOffset, 4)
+		return "", len(persistency) == 4 && binary.NativeEndian.Uint32(persistency) == ephemeral, err
+	}
 	command, err := p.text(commandText, longestCommand)
 	if match := consumeCommand.FindSubmatch(command); match != nil {
-		return string(bytes.ToLower(match[1])), taken == 0, nil
+		return string(bytes.ToLower(match[1])), true, nil
 	}
-	return "", taken != 0 && makeCommand.Match(command), err
+	return "", false, err
 }
 
 // holdConsumer returns nil unless slotUse says otherwise.

@@ -130,6 +130,9 @@ func (s *Server) heldConsumers() []fs.DirEntry {
 // admitConsumers lets those go on that a primary's gate holds, once the quorum has the listing and all log that they can know of.
 // It does not wait for that.
 func (s *Server) admitConsumers(ctx context.Context) {
+	if s.failover.admitting.Load() { // a file that is listed meanwhile may go, and come again for the process's next command
+		return
+	}
 	held := s.heldConsumers()
 	if len(held) == 0 || s.failover.promoting.Load() || !s.failover.admitting.CompareAndSwap(false, true) {
 		return

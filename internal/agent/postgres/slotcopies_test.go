@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"testing"
 
 	"holdfast/internal/agent/engine"
@@ -115,30 +114,63 @@ func TestACopyThatIsNotProvedWholeNeitherCountsNorStays(t *testing.T) {
 func TestASlotThatIsMadeAgainIsNotItsNamesake(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t, 18, decodes)
-	a.exec(makeSlot("feed"), makeSlot("hidden"), makeSlot("kept"), makeSlot("late"),
-		"create function remake() returns void language sql as $$select pg_drop_replication_slot('hidden'); "+makeSlot("hidden")+"$$")
-	b.copySlots(a, 2, "feed hidden kept late")
+	a.exec(makeSlot("feed"), makeSlot("kept"), makeSlot("late"),
+		"create function remake() returns void language sql as $$select pg_drop_replication_slot('late'); "+makeSlot("late")+"$$")
+	b.copySlots(a, 2, "feed kept late")
 	before, err := b.Status(b.ctx)
 	b.settle() // which ends the copying
 	testkit.Must(t, errors.Join(err, b.Quit(b.ctx), b.Start(b.ctx), b.Follow(b.ctx, cluster.Upstream{SQLAddr: a.opts.Listen, Epoch: 2})))
 
-	a.exec("select pg_drop_replication_slot('feed'); "+makeSlot("feed"), "select remake()")
+	a.exec("select pg_drop_replication_slot('feed'); "+makeSlot("feed"))
 	if listed, err := a.ListSlots(a.ctx); err != nil || before.Slots.Cover(listed) {
 		t.Errorf("%+v pass for copies of %+v: %v", before.Slots, listed, err)
 	}
 	a.awaitReplay(b)
 	b.settle()
 
-	made := a.begin("select pg_drop_replication_slot('late'); " + makeSlot("late"))
-	for len(made) == 0 && a.text(commitWaiting) != "true" {
+	made := a.begin("select remake()")
+	for len(made) == 0 && a.text(commitWaiting+" and exists (select from pg_ls_dir('"+loggate.Consumers+"'))") != "true" {
 		a.tendUntil("true")
 	}
-	if held, _ := filepath.Glob(a.DataPath(loggate.Consumers + "/*")); len(made) > 0 || len(held) != 1 {
+	if len(made) > 0 || a.text("select confirmed_flush_lsn from pg_replication_slots where slot_name = 'late'") != "" {
 		t.Error("a slot has been made, although the standby takes the former one for it")
 	}
 	b.promote(3)
 	testkit.Must(t, b.Barrier(b.ctx))
 	b.want(logicalSlots, "kept,late")
+}
+
+func TestACopyThatReplayInvalidatesIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	a, b, _, up := newTrio(t, 18, decodes)
+	a.exec(makeSlot("feed"))
+	b.copySlots(a, 2, "feed")
+	b.settle()
+	a.tendUntil("(select catalog_xmin is null and xmin is null and not active from pg_replication_slots where slot_name = '" + postgres.SlotName("b") + "')")
+	a.exec("create table passing ()", "drop table passing")
+	dropped := a.text("pg_current_xact_id()")
+	testkit.Eventually(t, "no slot keeps the table's rows in the catalogs", func() error {
+		a.exec("select pg_log_standby_snapshot()", "insert into t values (1)", slotRows("get", "feed"))
+		if a.text("select count(*) from pg_replication_slots where least(xmin::text::int8, catalog_xmin::text::int8) <= "+dropped) != "0" {
+			return errors.New("one does")
+		}
+		return nil
+	})
+	a.exec("vacuum (freeze) pg_class")
+	b.follow(up)
+	a.awaitReplay(b)
+	b.want("select invalidation_reason from pg_replication_slots where slot_name = 'feed'", "rows_removed")
+	if vote, err := b.Settle(b.ctx); err != nil || vote.Slots != 0 || !vote.LacksSlots {
+		t.Fatalf("it votes with %+v: %v", vote, err)
+	}
+	b.follow(up)
+	b.beats.Load().Store(&cluster.Heartbeat{Upstream: up})
+	b.tendUntil("(select invalidation_reason is null and not temporary from pg_replication_slots where slot_name = 'feed')")
+	a.exec("insert into t values (2)")
+	a.awaitReplay(b)
+	b.promote(3)
+	testkit.Must(t, b.Barrier(b.ctx))
+	b.want(slotRows("peek", "feed"), "2")
 }
 
 func TestSlotsOutliveAWinnerOnlyIfItsEpochNeverOpened(t *testing.T) {
