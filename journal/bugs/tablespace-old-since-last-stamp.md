@@ -10,10 +10,12 @@ Cases: none
 **Fix.** `postgres/unstamped.go`. The agent notes the checkpoint with its stamps. If there has been a later one, a start first reads the log between the two.
 Each page of a table or B-tree that this changes in a tablespace must be at least that new on the disk, unless its file is later cut or dropped. Otherwise the node asks to be rebuilt.
 
+That misses a change whose log has been removed. So a standby also renews the stamps by itself after each restartpoint, through `archive_cleanup_command`: `postgres/restamp.go`.
+
 **Turned down.** Distrusting every checkpoint without a stamp would condemn all nodes after a reboot that follows the agents' end.
 
-**Cost.** That read, only after such a checkpoint.
+**Cost.** That read, only after such a checkpoint, and a shell at each restartpoint.
 
-**Left.** It sees no change whose log has been removed since, and none that touched only other kinds of index.
+**Left.** A primary has no such command. If its agent is down, nothing sees a change whose log has been removed since, or one that touched only other kinds of index. Proxies do not write to such a primary.
 
-**Test.** `TestATablespaceFromAfterItsLastStampIsJudgedByItsPages`.
+**Tests.** `TestAStandbyStampsItsTablespacesWhileItsAgentIsAway` and `TestATablespaceFromAfterItsLastStampIsJudgedByItsPages`.

@@ -223,6 +223,34 @@ func TestATablespaceFromAfterItsLastStampIsJudgedByItsPages(t *testing.T) {
 	})
 }
 
+func TestAStandbyStampsItsTablespacesWhileItsAgentIsAway(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, b := newNode(t, version, "a"), newNode(t, version, "b", func(o *engine.Options) {
+			o.Settings["wal_keep_size"], o.Settings["allow_in_place_tablespaces"] = "0", "on"
+		})
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		up := a.promote(2)
+		a.exec("set allow_in_place_tablespaces = on", "create tablespace space location ''", "create table t (id int) tablespace space")
+		b.rebuild(up)
+		b.tendUntil("(pg_stat_file('" + filepath.Join(b.opts.Dir, "server", "tablespaces") + "', true)).size > 0")
+		space, snapshot := b.DataPath("pg_tblspc/"+a.text("select oid from pg_tablespace where spcname = 'space'")), filepath.Join(b.opts.Dir, "snapshot")
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Start(b.ctx), exec.Command("cp", "-a", space, snapshot).Run()))
+		b.follow(up)
+		a.exec("insert into t values (1)")
+		for range 3 {
+			a.nextSegment()
+		}
+		a.awaitReplay(b)
+		b.exec("checkpoint") // which removes the log of that row
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Start(b.ctx)))
+
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.RemoveAll(space), os.Rename(snapshot, space)))
+		if err := b.Start(b.ctx); err == nil || !strings.Contains(err.Error(), "older than the rest") {
+			t.Fatalf("a start on the old disk gives %v", err)
+		}
+	})
+}
+
 func TestASingleUserServerOfAnotherAgentIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	a := newNode(t, testkit.Versions[0], "a")

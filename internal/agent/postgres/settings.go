@@ -119,6 +119,7 @@ func (s *Server) defaults() map[string]string {
 		"lc_messages":                    "C",
 		"default_text_search_config":     "pg_catalog.english",
 		"cluster_name":                   s.opts.Name,
+		"archive_cleanup_command":        s.restampCommand(),
 	}
 	if s.opts.ForReports {
 		d["hot_standby_feedback"], d["max_standby_streaming_delay"] = "off", "1h"
@@ -181,6 +182,7 @@ func (s *Server) configure(ctx context.Context, r role) error {
 			s.usersInclude() + formatSettings(user) + "include 'role.conf'\ninclude '" + slotSettings + "'\n",
 		slotSettings:  s.firstSlotSettings(),
 		"pg_hba.conf": s.hba(),
+		restampFile:   restampScript,
 	}
 	if s.hasTLS() {
 		key, keyErr := os.ReadFile(s.opts.KeyFile)

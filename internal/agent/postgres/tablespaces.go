@@ -76,7 +76,7 @@ func (s *Server) tendStamps() time.Duration {
 	go func() {
 		defer k.busy.Unlock()
 		defer k.working.Store(false)
-		if err := s.stamp(); err != nil {
+		if err := s.stampAlone(); err != nil {
 			s.opts.Log.Warn("cannot stamp the disks", "error", err)
 		}
 	}()
@@ -98,7 +98,8 @@ func (s *Server) stamp() (err error) {
 	for _, dir := range s.tablespaces("*") {
 		failure := s.setStamp(dir, at)
 		if err = errors.Join(err, failure); failure == nil {
-			stamps[filepath.Base(filepath.Dir(dir))] = at
+			oid := filepath.Base(filepath.Dir(dir))
+			stamps[oid], err = at, errors.Join(err, removeIfExists(s.restampNote(oid)))
 		}
 	}
 	if len(stamps) > 0 {
@@ -129,7 +130,7 @@ func (s *Server) checkStamps(ctx context.Context) error {
 	s.stamper.busy.Lock()
 	defer s.stamper.busy.Unlock()
 	for oid, want := range s.readStamps() {
-		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || s.isOlder(dirs[0], want)) {
+		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || s.isOlder(dirs[0], max(want, changedAt(s.restampNote(oid)).Unix()))) {
 			return s.errOldTablespace(oid)
 		}
 	}

@@ -1,0 +1,13 @@
+# A proxy whose credential names no cluster serves a trial
+
+Status: open
+Cases: `unbound_proxy_serves_a_trial`
+
+Found by the developers.
+
+**How it shows.** A backup is founded as a cluster with the real one's secret, names and addresses. Such a proxy serves it, without the later rows.
+
+**Cause.** A proxy stores nothing, and all that it is told is the same as after a real restore, which it must serve.
+
+**Argued, and not built.** Refusing every adopted cluster to such a proxy would stop those that run today, and any whose credential is made before the first start.
+Refusing a second cluster for the life of the process would miss each proxy that starts. [The credential](../which-cluster.md) is the way to say which is meant.
