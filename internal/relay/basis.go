@@ -45,7 +45,7 @@ func (db *database) environment() replay.Environment {
 // noteBasis follows a statement that is being sent.
 func (s *Session) noteBasis(st *effects.Statement) {
 	w, db := s.w, s.class.db
-	if provenRead(st) {
+	if w.options.follow(st); provenRead(st) {
 		return // its replies are all that it does
 	}
 	s.noteWrites(st)

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -50,4 +52,25 @@ func (s *Session) readChain(commits bool) {
 func (w *work) lacksChain() bool {
 	_, read := w.delta.Value(characteristics[0])
 	return !read && w.asksChain(w.closedBy)
+}
+
+// blockOptions says who knows a block's characteristics.
+type blockOptions uint8
+
+const (
+	asBegun blockOptions = iota // the text of its BEGIN
+	amended                     // only its backend
+)
+
+// follow takes a statement that is being sent.
+func (o *blockOptions) follow(st *effects.Statement) {
+	mayAmend := func(set effects.Setting) bool { return set.Name == "" || slices.Contains(characteristics[:], set.Name) }
+	if st.Isolation != effects.DefaultIsolation || st.SetsAny || slices.ContainsFunc(st.Sets, mayAmend) {
+		*o = amended
+	}
+}
+
+// chainsByItsBegin reports whether a repeatable-read block can be chained without its backend. Another server's default level may differ.
+func (c *cursor) chainsByItsBegin() bool {
+	return c.options == asBegun && c.beginFx.Isolation == effects.Snapshot
 }

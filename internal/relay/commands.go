@@ -107,7 +107,7 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 		if !w.rebegun {
 			if s.enter(nil, nil, nil) {
 				w.rebegun, w.snapshot = true, w.snapshot || st.Isolation == effects.Snapshot
-				if w.block {
+				if w.options = amended; w.block {
 					s.warn(warnInBlock)
 				}
 				s.run(begin, support)
@@ -211,7 +211,7 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 		return s.commit(st)
 	}
 	commits, failure := st.Kind == effects.Commit, w.lost
-	if failure != nil && !failure.Repeated && w.untold && w.lostReads && !st.Chain { // see onlyReadItsSnapshot
+	if failure != nil && !failure.Repeated && w.untold && w.lostReads && (!st.Chain || w.chainsByItsBegin()) { // see onlyReadItsSnapshot
 		failure, w.status = nil, wire.InBlock
 	}
 	tag := commandTag(commits && w.status != wire.Failed)
@@ -235,7 +235,7 @@ func commandTag(commits bool) string {
 func (s *Session) leaveBlock(chain bool) {
 	w := s.w
 	w.portals, w.savepoint, w.lost, w.untold, w.inherited = portals{}, nil, nil, false, chain
-	if w.block, w.status = chain, wire.InBlock; !chain {
+	if w.block, w.status, w.options = chain, wire.InBlock, asBegun; !chain {
 		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
 	}
 	s.startBlockClock()

@@ -142,3 +142,28 @@ func TestARequestIsNotChargedWithTheWaitOfOneThatOutlivedAWorker(t *testing.T) {
 		c.s.Receive(simpleQuery(insertRow))
 	}
 }
+
+func TestALostBlockThatOnlyReadIsChainedIfItsBeginHasAllItsOptions(t *testing.T) {
+	const begin = "begin isolation level repeatable read"
+	for text, want := range map[string]string{
+		readTenant: "ok T",
+		"set transaction isolation level serializable":           "40001 I",
+		"set transaction read only":                              "40001 I",
+		"set transaction deferrable":                             "40001 I",
+		"set transaction_read_only = on":                         "40001 I",
+		"select set_config('transaction_read_only', 'on', true)": "40001 I",
+		"begin read only":                                        "40001 I",
+	} {
+		for _, request := range []func(string) []byte{simpleQuery, runs} {
+			w := newSimulation(t, 1, 2)
+			c := w.newClient()
+			c.knows(begin, text, "commit and chain")
+			w.want("the block", c.query(begin)+c.query(text)+c.query(readCount), "")
+			w.failOver()
+			c.s.Receive(request("commit and chain"))
+			if w.want(text, c.outcome(), want); want == "ok T" {
+				w.want("the next block", string(c.s.w.begin.Text), begin)
+			}
+		}
+	}
+}

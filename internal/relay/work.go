@@ -82,6 +82,7 @@ type cursor struct {
 	begin     *session.Statement
 	beginFx   *effects.Statement
 	inherited bool // its options came by AND CHAIN
+	options   blockOptions
 
 	savepoint *savepoint // by the replies so far
 }
