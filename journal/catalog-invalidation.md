@@ -136,8 +136,8 @@ databases keep a connection, and all polls together come to 40 a second at most.
 
 ## What is still open
 
-Changes that come through no proxy, and writes that were sent before an announcement, are now [caught by a check on the backend](direct-changes.md), which also lists what it misses. These remain:
+Changes that come through no proxy, and writes that were sent before an announcement, are now [caught by a check on the backend](direct-changes.md), which also lists what it misses. This remains:
 
 - A proxy whose lease has been out for over 100 ms ends its running statements by the catalog that it has, unless their check has shown a change. So this matters only for the changes that the check misses.
-- If a backend is lost between a statement's commit and its second judgement, the commit is acknowledged by the first. The write had all the settings that it could read, and nothing is left for another session. But a setting that a new
-  definition made is lost without an error. To refuse every such commit would end sessions at each failover, and the answer to the check dies with the backend.
+
+If a backend is lost between a statement's commit and its second judgement, a look by the agent stands for the check. A session in which a new definition may have left a setting is [then ended](bugs/session-ended-for-a-slow-analysis.md).

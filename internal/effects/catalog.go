@@ -36,6 +36,7 @@ type catalog struct {
 	passed            []string       // those of gets that are read through a wrapper
 	unloggedSequences int
 	readers           map[string]int // the same as getters, for reads
+	setters           map[string]int // the same, for StoredSets
 	reads             []string       // see StoredReads
 	outside, unlogged int            // the units that have those effects
 }
@@ -84,6 +85,7 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 	}
 	next := *c
 	next.serial, next.getters, next.readers = c.history.serials.Add(1), maps.Clone(c.getters), maps.Clone(c.readers)
+	next.setters = maps.Clone(c.setters)
 	r := revision{catalog: &next, old: c, touched: map[string]*named{}}
 	doomed := c.coveredBy(h)
 	for line := range bytes.Lines(lines) {
@@ -230,6 +232,9 @@ func (r *revision) count(u *unit, step int) {
 		if n.Flags&Outside != 0 && !u.Upkeep {
 			r.outside += step
 		}
+		for _, name := range n.storedSets() {
+			tally(r.setters, name)
+		}
 		for name, lenient := range n.storedReads {
 			if tally(r.readers, name); !lenient && name != hole {
 				tally(r.getters, name)
@@ -320,7 +325,7 @@ func indexOf(objects []object) map[string][]object {
 
 // emptyCatalog starts a history.
 func emptyCatalog() *catalog {
-	c := &catalog{history: &history{}, telling: map[string]bool{}, getters: map[string]int{}, readers: map[string]int{}}
+	c := &catalog{history: &history{}, telling: map[string]bool{}, getters: map[string]int{}, readers: map[string]int{}, setters: map[string]int{}}
 	for name := range argumentsMatter {
 		c.telling[name] = true
 	}

@@ -42,6 +42,18 @@ func (a *Analyzer) Alters(c *Changes) bool {
 	})
 }
 
+// ListsLocks reports whether any user may run probe.AdvisoryLocks.
+func (a *Analyzer) ListsLocks() bool { return !a.Builtin() && !a.catalog.HidesLocks }
+
+// ListsSettings reports whether any user may run probe.Source and probe.Assigned.
+func (a *Analyzer) ListsSettings() bool { return !a.catalog.HidesSettings }
+
+// Unwatched reports whether DDL on a direct connection commits unannounced, for lack of the agent's event trigger.
+func (a *Analyzer) Unwatched() bool { return a.catalog.Unwatched }
+
+const unwatchedQuery = `select current_setting('event_triggers', true) is not distinct from 'off'
+	or not exists (select from pg_event_trigger where evtfoid = to_regproc('pg_catalog.holdfast_ddl') and evtenabled <> 'D')`
+
 // TellsChanges reports whether any user may run probe.Changed and probe.ClosedSchemas.
 func (a *Analyzer) TellsChanges() bool { return a.catalog.TellsChanges }
 

@@ -190,6 +190,7 @@ func (l *loader) function(r row) {
 		l.flag(implied, flags&runsCode)
 	case language == "c" && (flags == Unknown || flags == statelessC):
 		l.flag(implied, notProven)
+		l.node(implied).Traits |= SetsUnnamed
 	default:
 		l.link(implied, u.ID)
 	}

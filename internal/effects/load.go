@@ -139,6 +139,8 @@ var steps = []step{
 
 	{ofDatabase, `select 1`, (*loader).beginDatabase},
 	{ofDatabase, probe.MayAskChanged, func(l *loader, r row) { l.TellsChanges = r.flag(0) }},
+	{ofDatabase, probe.Hidden, func(l *loader, r row) { l.HidesLocks, l.HidesSettings = r.flag(0), r.flag(1) }},
+	{ofDatabase, unwatchedQuery, func(l *loader, r row) { l.Unwatched = r.flag(0) }},
 	{ofDatabase, probe.MayDo, func(l *loader, r row) { l.RunsDo = r.flag(0) }},
 	{ofDatabase, `select oprname, oprcode::oid, oprleft, oprright, oid from pg_operator where oid >= 16384 and ` + lasting("oprnamespace") + ` order by oid`,
 		(*loader).operator},

@@ -26,6 +26,10 @@ func (w *walker) listTables(tree *pg.Node) {
 			}
 		case *pg.TypeName:
 			_, name = w.qualified(n.Names)
+		case *pg.A_Indirection: // a field may be a cast or a call, as in (word).date
+			for _, part := range n.Indirection {
+				w.mayConvertField(w.src.resolve(part.GetString_().GetSval()))
+			}
 		case *pg.FuncCall:
 			_, name = w.qualified(n.Funcname)
 		}
@@ -52,13 +56,18 @@ func (w *walker) listTable(schema, name string) {
 // A user's type or a row may contain one.
 func (w *walker) mayConvertTo(name string) {
 	element := strings.TrimPrefix(name, "_")
-	if convertsTimes[element] || len(w.catalog.named(name).types)+len(w.catalog.named(element).types)+len(w.catalog.named(element).relations) > 0 {
+	if convertsTimes[element] || inputFunctions[name] || fillsRow(name) || len(w.catalog.named(name).types)+len(w.catalog.named(element).types)+len(w.catalog.named(element).relations) > 0 {
 		w.top.Detachable = false
 	}
 }
 
-var convertsTimes = setOf(`date time timetz timestamp timestamptz daterange tsrange tstzrange datemultirange tsmultirange tstzmultirange
-	json_populate_record json_populate_recordset jsonb_populate_record jsonb_populate_recordset`)
+func (w *walker) mayConvertField(name string) {
+	if name != "" {
+		w.mayConvertTo(name)
+	}
+}
+
+var convertsTimes = setOf(`date time timetz timestamp timestamptz daterange tsrange tstzrange datemultirange tsmultirange tstzmultirange`)
 
 // settleTables comes when the rest of the statement is known.
 func (w *walker) settleTables(s *Statement) {

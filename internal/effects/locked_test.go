@@ -31,6 +31,8 @@ const locks = `select id from counters where id = $1 -> counters
 	select * from elder -> + elder
 	select * from all_events -> + all_events
 	select * from notes -> + notes
+	select timestamptz_in(textout(c::text), 0, -1) from counters c -> + counters
+	select (c::text).date from counters c -> + counters
 	select newest() from counters -> + counters
 	select current_setting('app.tenant') from counters -> + counters
 	select current_setting('transaction_read_only') from counters -> + counters

@@ -155,6 +155,29 @@ func (a *Analyzer) Shadowed(path string) (views []string) {
 	return views
 }
 
+// MayBeShadowed returns a view that a text names without its schema, and whose name a user's relation has too.
+func (a *Analyzer) MayBeShadowed(text []byte, lexing Lexing) string {
+	s := scanner{text: text, dialect: lexing.dialect()}
+	var previous token
+	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
+		if !t.isName() || s.is(previous, ".") {
+			continue
+		}
+		name := s.name(t)
+		if _, is := standInViews[name]; is && slices.ContainsFunc(a.catalog.named(name).relations, func(r *relation) bool { return r.Schema != "pg_catalog" && r.Schema != "" }) {
+			return name
+		}
+	}
+	return ""
+}
+
+// namesRelation takes the name that DDL gives to one.
+func (w *walker) namesRelation(name string) {
+	if _, is := standInViews[w.src.resolve(name)]; is {
+		w.Traits |= MakesSystemName
+	}
+}
+
 // ownCall is function for a call that is written out.
 func (w *walker) ownCall(n *pg.FuncCall, schema, name string, args arguments) {
 	before, gets := w.Flags, len(w.Gets)

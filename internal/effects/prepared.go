@@ -32,10 +32,40 @@ func ReadsClockWhenParsed(text []byte, lexing Lexing) bool {
 	return false
 }
 
-// MayNameRole tells whether text may have a constant that stands for whichever role had a name at the time of its Parse.
-func MayNameRole(text []byte) bool {
-	text = bytes.ToLower(text)
-	return bytes.Contains(text, []byte("regrole")) || bytes.Contains(text, []byte("aclitem"))
+// MayNameObject tells whether text has a constant that could be the name of an object, or an enum's label.
+func MayNameObject(text []byte, lexing Lexing) bool {
+	if bytes.IndexByte(text, '\'') < 0 && !mayQuoteWithDollars(text) {
+		return false
+	}
+	s := scanner{text: text, dialect: lexing.dialect()}
+	for t := s.code(); t.kind != tokenEnd; t = s.code() {
+		if t.kind == tokenString {
+			return true
+		}
+	}
+	return false
+}
+
+// mayQuoteWithDollars is false if every $ begins a parameter.
+func mayQuoteWithDollars(text []byte) bool {
+	for found := true; found; {
+		if _, text, found = bytes.Cut(text, []byte("$")); len(text) > 0 && (text[0] < '0' || text[0] > '9') {
+			return true
+		}
+	}
+	return false
+}
+
+// Qualifiers returns the names that come ahead of a dot in text. Constants and comments have none.
+func Qualifiers(text []byte, lexing Lexing) map[string]bool {
+	s, names := scanner{text: text, dialect: lexing.dialect()}, map[string]bool{}
+	var previous token
+	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
+		if s.is(t, ".") && previous.isName() {
+			names[s.name(previous)] = true
+		}
+	}
+	return names
 }
 
 // MayHaveTimes tells whether text has a constant that could be read as a date, a time or an interval.

@@ -37,7 +37,7 @@ const (
  union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger
  union all select hash_record_extended((oid, xmin), 10) from pg_language
  union all select hash_record_extended((oid, xmin), 7) from pg_type where oid >= 16384 and typrelid = 0 and typelem = 0) rows (hash)`
-	smallSign = `concat(sign, pg_conf_load_time(), (` + probe.MayAskChanged + `)) from (` + smallCatalogs + `) small (sign)`
+	smallSign = `concat(sign, pg_conf_load_time(), (` + probe.MayAskChanged + `), (select hidden from (` + probe.Hidden + `) hidden)) from (` + smallCatalogs + `) small (sign)`
 	smallRow  = `select 0, 0, ` + smallSign
 )
 

@@ -205,6 +205,9 @@ type database struct {
 	UnknownModule  bool     `json:",omitempty"` // a module may own any setting
 	RunsDo         bool     `json:",omitempty"` // see Analyzer.RunsDo
 	TellsChanges   bool     `json:",omitempty"` // see Analyzer.TellsChanges
+	HidesLocks     bool     `json:",omitempty"` // see Analyzer.ListsLocks
+	Unwatched      bool     `json:",omitempty"` // see Analyzer.Unwatched
+	HidesSettings  bool     `json:",omitempty"`
 	TellsTraits    bool     `json:",omitempty"` // the agent gives the nodes theirs
 	TellsVetoes    bool     `json:",omitempty"` // and their Vetoes, and tells which functions return sets
 	OpenPublic     bool     `json:",omitempty"` // every role may use the schema public

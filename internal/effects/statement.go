@@ -293,6 +293,10 @@ func (w *walker) definition(tree *pg.Node) {
 	if w.defines(tree); w.top != nil {
 		w.top.Inert = w.isInert(tree)
 	}
+	w.noteAttachedCode(tree)
+	if n := tree.GetRenameStmt(); n.GetRelation() != nil && n.Subname == "" {
+		w.namesRelation(n.Newname)
+	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_CreateStmt:
 		retypes := w.Retypes
@@ -367,6 +371,7 @@ func (w *walker) definition(tree *pg.Node) {
 func (w *walker) create(r *pg.RangeVar) {
 	w.change(r.GetRelname())
 	w.retypes(r.GetRelname())
+	w.namesRelation(r.GetRelname())
 	flags := changesSchema
 	if r.GetRelpersistence() == "t" || strings.HasPrefix(r.GetSchemaname(), "pg_temp") {
 		flags = flags&^Schema | Acquires

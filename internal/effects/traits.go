@@ -10,10 +10,10 @@ import (
 )
 
 // Traits is a set of things that a statement does, or that its code may leave on its backend, beyond what Flags and Sets say.
-type Traits uint16
+type Traits uint32
 
 const (
-	// SetsUnnamed means that it may fire a C trigger of an unknown library, which can change any setting for the session.
+	// SetsUnnamed means that it may run a C trigger, operator or cast of an unknown library, which can change any setting for the session.
 	SetsUnnamed Traits = 1 << iota
 	// Unread means that not all of that code has been analysed, so that it may leave anything.
 	Unread
@@ -42,6 +42,14 @@ const (
 	// FoldsSetting means that a plan of the code may hold a constant that was read or computed under the server's settings.
 	// It comes last, since agents send these by number.
 	FoldsSetting
+)
+
+// These are of DDL. They follow those of temporary.go.
+const (
+	// AttachesCode means that it may make an object through which a later statement runs code, as a trigger or a view does.
+	AttachesCode Traits = ShowsTemporarySchema << (1 + iota)
+	// MakesSystemName means that it may give a relation the name of a view that Rewrite replaces.
+	MakesSystemName
 )
 
 // isView also holds for a foreign table.

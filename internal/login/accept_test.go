@@ -120,6 +120,7 @@ var badInputs = []struct{ input, want string }{
 	{packet(3, 0, "user\x00alice\x00"), "expected terminator"},
 	{packet(3, 0, "user\x00alice\x00\x00more"), "expected terminator"},
 	{packet(3, 0, "database\x00app\x00\x00"), "no PostgreSQL user name"},
+	{packet(3, 0, "user\x00andr\xe9\x00\x00"), "not valid UTF-8"},
 	{packet(2, 0, ""), "EFATAL:  unsupported frontend protocol 2.0"},
 	{packet(4, 0, "\x00"), "unsupported frontend protocol 4.0"},
 	{askGSS + askTLS + askTLS, "unsupported frontend protocol 1234.5679"},

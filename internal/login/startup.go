@@ -117,6 +117,11 @@ func (l *attempt) readParameters(body []byte) error {
 	if c.Database == "" {
 		c.Database = c.User
 	}
+	if control.PlainName(c.User) == "" || control.PlainName(c.Database) == "" {
+		refusal := fatal(codeNotSupported, "a user or database name that is not valid UTF-8 is not supported")
+		refusal.Hint = "Rename it, or connect to the database server directly."
+		return refusal
+	}
 	if c.Replication = replication == "database"; !c.Replication && !isFalse(replication) {
 		refusal := fatal(codeNotSupported, "physical replication connections are not supported here")
 		refusal.Hint = "Connect to the database server directly."

@@ -70,7 +70,7 @@ func TestStatementsAnswerAsPostgreSQL(t *testing.T) {
 		"select '16/B374D848'::pg_lsn - '16/0', 's'::regclass, to_regclass('nothing'), 1e23::float8, 0.1::real, 2 ^ 10, 'NaN'::float8 > 1",
 		"select extract(epoch from timestamptz '2020-01-01 00:00:01.5+00'), extract(epoch from interval '1 year 1 day'), now() = current_timestamp, current_date = now()::date",
 		"select current_user, current_database(), pg_is_in_recovery(), txid_current_if_assigned()", "select pg_advisory_unlock(1)",
-		"select pg_advisory_lock(1), pg_try_advisory_lock_shared(1, 2)", oneLine(probe.Holdings), "discard all", oneLine(probe.Holdings),
+		"select pg_advisory_lock(1), pg_try_advisory_lock_shared(1, 2)", oneLine(probe.BuiltinHoldings), "discard all", oneLine(probe.BuiltinHoldings),
 		"begin; lock g; vacuum", "rollback", "vacuum analyze g", "lock g", "set time zone 'Asia/Kolkata'; show timezone", "set work_mem = 2048; show work_mem",
 		"select pg_advisory_unlock_all(); close all; unlisten *; reset all", "close nothing", "select inet_server_port() = current_setting('port')::int",
 		"select t.oid, typarray, nspname from pg_type t join pg_namespace ns on typnamespace = ns.oid where typname in ('int4', 'hstore')",

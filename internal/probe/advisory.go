@@ -29,7 +29,7 @@ const LocksRecord = "locks "
 var AdvisoryLocks = Qualified(`select held, case when $1 and held is not null then
  @pg_logical_emit_message(false, '` + MarkerPrefix + `', @concat('` + LocksRecord + `', @pg_backend_pid(), ' ', db, ' ', held)) end
  from (select @string_agg(@concat_ws(':', classid, objid, objsubid, mode), ' '), @max(database)
-  from (select * from @pg_locks where locktype = 'advisory' and pid = @pg_backend_pid() limit ` + strconv.Itoa(MostAdvisoryLocks+1) + `) l) l (held, db)`)
+  from (select * from @pg_lock_status() where locktype = 'advisory' and pid = @pg_backend_pid() limit ` + strconv.Itoa(MostAdvisoryLocks+1) + `) l) l (held, db)`)
 
 // ParseAdvisoryLocks reads such a list. It returns false if that is cut short or malformed.
 func ParseAdvisoryLocks(list string) (locks []AdvisoryLock, complete bool) {

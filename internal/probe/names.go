@@ -17,11 +17,11 @@ func Unhidden(name string) string {
 }
 
 // Load returns the statement that loads a C function's library, which any role that may call the function can have done.
-// Where PL/pgSQL may be used, it gives no error if that fails.
+// For any other role it does nothing. Where PL/pgSQL may be used, it gives no error at all.
 func Load(function uint32, mayDo bool) string {
 	call := Qualified(fmt.Sprintf("@fmgr_c_validator('%d')", function))
 	if mayDo {
 		return "do $$ begin perform " + call + "; exception when others then null; end $$"
 	}
-	return "select " + call
+	return "select " + call + Qualified(fmt.Sprintf(" where @has_function_privilege('%d'::@oid, 'execute') and @has_language_privilege('c', 'usage')", function))
 }

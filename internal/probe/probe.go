@@ -125,12 +125,16 @@ const SequenceSetting = "holdfast.sequences"
 
 // Holdings tells whether the backend has temporary objects, session advisory
 // locks and held cursors. It runs only after a statement that may change those.
+// Like the other statements here, it calls the functions behind the views that some owners revoke.
 const Holdings = `select
  exists (select from pg_catalog.pg_depend where refclassid operator(pg_catalog.=) 2615::pg_catalog.oid
   and refobjid operator(pg_catalog.=) pg_catalog.pg_my_temp_schema()),
- exists (select from pg_catalog.pg_locks where locktype operator(pg_catalog.=) 'advisory'
+ exists (select from pg_catalog.pg_lock_status() where locktype operator(pg_catalog.=) 'advisory'
   and pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()),
- exists (select from pg_catalog.pg_cursors where is_holdable)`
+ exists (select from pg_catalog.pg_cursor() where is_holdable)`
+
+// BuiltinHoldings is Holdings for the built-in database, which has only the views.
+var BuiltinHoldings = strings.NewReplacer("pg_lock_status()", "pg_locks", "pg_cursor()", "pg_cursors").Replace(Holdings)
 
 // Position reads how far a standby has come. Whatever it showed earlier is at or
 // below the greater of the two positions, provided that the first column is true:

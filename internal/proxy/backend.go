@@ -19,6 +19,7 @@ import (
 	"holdfast/internal/login"
 	"holdfast/internal/probe"
 	"holdfast/internal/relay"
+	"holdfast/internal/wire"
 )
 
 // backendSettings override the defaults of the role and the database.
@@ -114,6 +115,8 @@ func questions(own net.Addr, o *control.Outset, g *relay.Greeting) []question {
 	return append(list, question{text: "COMMIT"})
 }
 
+const codeNoRights = "42501"
+
 // inspect asks the questions, in one round trip.
 func inspect(ctx context.Context, conn net.Conn, open []question, g *relay.Greeting) error {
 	keepOpen := context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -141,6 +144,9 @@ func inspect(ctx context.Context, conn net.Conn, open []question, g *relay.Greet
 		case *pgproto3.CommandComplete:
 			open = open[min(1, len(open)):]
 		case *pgproto3.ErrorResponse:
+			if m.Code == codeNoRights { // no other backend would do, so it is the login that is refused
+				return &wire.Error{Severity: wire.SeverityFatal, Code: m.Code, Message: m.Message, Hint: "The proxy needs that right for each server connection of this role. Grant it."}
+			}
 			return pgconn.ErrorResponseToPgError(m)
 		case *pgproto3.ReadyForQuery:
 			if !keepOpen() {

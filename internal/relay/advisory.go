@@ -206,7 +206,7 @@ func (s *Session) noteLateLocks(stmts []effects.Statement) {
 }
 
 func (s *Session) listLocks(step *lockStep, role role) {
-	if s.class.db.analyzer.Builtin() {
+	if !s.class.db.analyzer.ListsLocks() {
 		return
 	}
 	logs := []byte{0}

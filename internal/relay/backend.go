@@ -431,6 +431,9 @@ func (b *Backend) failed(msg []byte) {
 	if e.role != client && e.role != optional && (s == nil || s.w.seat.shared()) || e.role == prelude {
 		// What the server now skips, and what state it has, is in doubt for
 		// everyone on it.
+		if s != nil && e.role == prelude {
+			s.noteRefusedSettings(string(wire.Field(msg, 'C')))
+		}
 		b.misfit(s, &e, wire.ParseError(msg))
 		return
 	}

@@ -53,6 +53,7 @@ type class struct {
 	private         *session.Settings        // the startup packet of its one session, if it is a private class
 	startup         session.Settings         // what its backends get of its sessions' startup packets
 	resetLate       []string                 // the settings from those that code has been refused for, so that others get them at once
+	takesRights     bool                     // see mayNeedRole
 	skipsTriggers   bool                     // some of its backends may have logged in with event triggers off
 	passedOn        [len(inheritable)]string // to its sessions
 	snapshotDefault bool

@@ -149,8 +149,8 @@ func (s *Session) sendEpilogue() {
 	s.readSettings(epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(epilogue)
-	if w.flags&effects.Holds != 0 && s.pin != session.Unnamed { // even plain DDL, by a default search path
-		s.run(sqlHoldings, epilogue).reads = holdings
+	if w.flags&effects.Holds != 0 && s.pin != session.Unnamed && w.inspects() { // even plain DDL, by a default search path
+		s.readHoldings()
 		s.listLocksAtEnd()
 	}
 	if w.commit.Risk().Barrier {

@@ -233,6 +233,7 @@ func (s *Session) checkCompiled(stmts []effects.Statement) step {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
 		b.tainted, s.compilesAnew = true, true
 	case c.mustRetype(s, stmts), compiles && c.suits(s, stmts) && c.findsOthers(s, stmts), foresees && switches && !c.isFreeFor(s) && s.movable(),
+		switches && s.meetsOthersCode(stmts),
 		(foresees && !onlySets || runsCode) && !c.speaks(s), s.compilesAnew && foresees && !c.isFreeFor(s):
 		s.compilesAnew = true
 	case foresees && c.wouldLikeFresh(s, stmts):
@@ -249,7 +250,7 @@ func (s *Session) checkCompiled(stmts []effects.Statement) step {
 		}
 		if runsCode {
 			c.dialect.note(s, s.dialect())
-			b.private = b.private || switches || w.unreported && s.hasChanged("standard_conforming_strings")
+			b.private = b.private || switches
 		}
 		s.compilesAnew = s.compilesAnew && !foresees && (w.started || !runsCode)
 		return step{}
@@ -283,13 +284,19 @@ func (s *Session) switchesUnseen(stmts []effects.Statement, declares []string) b
 		}
 		return !isPath(to.Name)
 	}
-	return slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+	return s.w.unreported && s.hasChanged("standard_conforming_strings") || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		if body := s.executes(&st); body != nil {
 			st = body[0]
 		}
 		return slices.ContainsFunc(st.Switched, matters) ||
 			slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(effects.DialectSettings, set.Name) })
 	})
+}
+
+// meetsOthersCode reports whether such statements could find a function as another session has compiled it. A role only chooses types.
+func (s *Session) meetsOthersCode(stmts []effects.Statement) bool {
+	c := &s.backend.compiled
+	return !c.role.isFreeFor(s) || !c.dialect.isFreeFor(s) && s.switchesUnseen(stmts, nil)
 }
 
 // lookups yields the names in the types of the statements' variables, each with where it is found. That is by a caller's SET clause, if one has any.

@@ -53,10 +53,15 @@ type cursorStore struct {
 }
 
 // unreportedOutput gives the session's values of the settings that shape text, and that no ParameterStatus tells.
+// A reload can change those too, and is reported only by a backend.
 func (s *Session) unreportedOutput() string {
 	digits, _ := s.settings.Get("extra_float_digits")
 	bytea, _ := s.settings.Get("bytea_output")
-	return digits + " " + bytea
+	var configured int64
+	for _, name := range [...]string{"extra_float_digits", "bytea_output", "timezone", "datestyle", "intervalstyle"} {
+		configured = 31*configured + s.class.db.config.values[name]
+	}
+	return fmt.Sprint(digits, " ", bytea, " ", configured)
 }
 
 // copyCursor follows statements that have just been sent.

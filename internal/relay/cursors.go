@@ -94,6 +94,8 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 	case command.Verb == effects.CloseAllCursors:
 		k.now = nil
 		return false, false // the backend may have more
+	case command.Verb == effects.DeclareCursor && stmts[0].Flags&effects.NeedsBlock != 0 && s.w.standsAlone():
+		return false, false // the server refuses it before it looks at the name
 	case command.Verb == effects.DeclareCursor:
 		s.refuse(newError(codeDuplicateCursor, `cursor "%s" already exists`, c.Name))
 		return true, false

@@ -24,6 +24,9 @@ func (s *Session) noteSetByCode(name string) {
 
 // readSources follows the reading of the values.
 func (s *Session) readSources(role role) {
+	if !s.listsSettings(role) {
+		return
+	}
 	for c := range s.w.delta.Each(session.ByCode) {
 		e := s.run(sqlSource, role, []byte(c.Name))
 		e.reads, e.name = settingSource, c.Name

@@ -119,22 +119,26 @@ func errNeedsBlock(command string) *wire.Error {
 	return newError(codeNoBlock, "%s can only be used in transaction blocks", command)
 }
 
+// raisedBy names the server's routine, by which some drivers know an error.
+func raisedBy(routine string, e *wire.Error) *wire.Error {
+	e.Routine = routine
+	return e
+}
+
 func errNoStatement(name string) *wire.Error {
 	if name == "" {
 		return newError(codeNoStatement, "unnamed prepared statement does not exist")
 	}
-	return newError(codeNoStatement, `prepared statement "%s" does not exist`, name)
+	return raisedBy("FetchPreparedStatement", newError(codeNoStatement, `prepared statement "%s" does not exist`, name))
 }
 
-// errPortalDone names the server's routine, which sets it apart from the proxy's own errors with that code.
+// errPortalDone is set apart by its routine from the proxy's own errors with that code.
 func errPortalDone(name []byte) *wire.Error {
-	e := newError(codeNotRunnable, `portal "%s" cannot be run`, name)
-	e.Routine = "MarkPortalActive"
-	return e
+	return raisedBy("MarkPortalActive", newError(codeNotRunnable, `portal "%s" cannot be run`, name))
 }
 
 func errDuplicateStatement(name string) *wire.Error {
-	return newError(codeDuplicatePrepare, `prepared statement "%s" already exists`, name)
+	return raisedBy("StorePreparedStatement", newError(codeDuplicatePrepare, `prepared statement "%s" already exists`, name))
 }
 
 func errReserved(name string) *wire.Error {

@@ -99,6 +99,9 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	if next := s.checkTemporarySchema(stmts); next.kind != proceed {
 		return next
 	}
+	if next := s.checkShadowed(stmts); next.kind != proceed {
+		return next
+	}
 	if next := s.checkComputed(stmts, bind); next.kind != proceed {
 		return next
 	}

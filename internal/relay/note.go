@@ -102,10 +102,8 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		if st.SetsAny {
 			s.noteComputedNames(st)
 		}
-		if s.noteComputedReads(st); st.Traits&effects.SetsUnnamed != 0 {
-			w.doubts.unnamed, w.doubts.unnamedUnread = true, true
-			s.backend.plans.triggers.fire(s)
-		}
+		s.noteComputedReads(st)
+		s.noteUnnamed(st, bind)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // test/cost counts what each kind of transaction gets.
 
 // ownStatements is a set of those that an attempt has sent or owes, where that bears on what it sends later.
-type ownStatements uint8
+type ownStatements uint16
 
 const (
 	owesIsolation  ownStatements = 1 << iota
@@ -22,6 +22,7 @@ const (
 	lentForSession               // see lendSequencesAhead
 	firedDeferred
 	owesLastvalAlone // it may have drawn on a sequence that has no name in its analysis
+	deniedInspection // see noteDenied
 )
 
 func (o ownStatements) has(some ownStatements) bool { return o&some != 0 }

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
+	"holdfast/internal/probe"
 	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
@@ -84,6 +85,8 @@ func (s *Session) setPin(pin session.Holdings) {
 	}
 	if s.pin = pin; pin&session.TemporaryObjects != 0 && s.backend != nil {
 		s.noteTemporarySchema()
+	} else if s.backend != nil {
+		s.backend.plans.triggers.attached = noSettings
 	}
 }
 
@@ -94,6 +97,24 @@ func (s *Session) mayHaveAcquired() bool {
 		path += *value
 	}
 	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings.read || strings.Contains(path, "pg_temp"))
+}
+
+var sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
+
+func (s *Session) readHoldings() {
+	ask := sqlHoldings
+	if s.class.db.analyzer.Builtin() {
+		ask = sqlBuiltinHoldings
+	}
+	s.run(ask, epilogue).reads = holdings
+}
+
+// noteFailed follows a statement that has failed with an error other than a mistake in its text. No rollback
+// takes back a seed or a connection, so one that is not understood may have left as much as if it had succeeded.
+func (s *Session) noteFailed(st *effects.Statement, failure []byte) {
+	if flags := s.flagsOf(st); flags&effects.Opaque != 0 && (flags&effects.Unparsed == 0 || len(wire.Field(failure, 'W')) > 0) {
+		s.w.opaque = true
+	}
 }
 
 func (w *work) gotHoldings(row *wire.Reader) {

@@ -111,7 +111,9 @@ func (s *Session) applySettings(needed *session.Settings) {
 		if name == "datestyle" && b.settings.Has(name) {
 			batch.add(name, nil) // a DateStyle may be partial, and keep the rest
 		}
-		if !session.Identity(name) {
+		if s.mayNeedRole(name) {
+			batch.addWithRights(name, &value)
+		} else if !session.Identity(name) {
 			batch.add(name, &value)
 		}
 	}
@@ -121,8 +123,11 @@ func (s *Session) applySettings(needed *session.Settings) {
 			names = append(names, name)
 		}
 		for _, name := range names {
-			batch.add(name, nil)
-			b.settings.Delete(name)
+			if b.settings.Delete(name); s.mayNeedRole(name) {
+				batch.addWithRights(name, nil)
+			} else {
+				batch.add(name, nil)
+			}
 		}
 		s.r.names = names
 	}

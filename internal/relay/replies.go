@@ -161,6 +161,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	switch {
 	case e.role == epilogue:
 		w.epilogue = failed
+		s.noteDenied(code)
 		return
 	case e.role == optional:
 		if e.reads == sequenceValue || e.reads == sequenceAndLastval {
@@ -204,6 +205,9 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		// A SET that fails has made nothing. But DDL may find a mistake in one part after it has run another, and so may a cast to regtype.
 		if st := &e.fx[0]; !st.Assigns && (!mistake || st.Flags&effects.Schema != 0 || len(wire.Field(msg, 'W')) > 0) {
 			s.noteMade(e, st)
+		}
+		if !mistake || len(wire.Field(msg, 'W')) > 0 {
+			s.noteFailed(&e.fx[0], msg)
 		}
 		s.keepNamesBefore(len(e.fx))
 	}

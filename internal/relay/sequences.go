@@ -64,8 +64,14 @@ func readsSequence(stmts []effects.Statement) bool {
 
 // comesFirstInTransaction reports whether a statement could not commit by itself if one of the proxy's ran ahead of it.
 func (w *work) comesFirstInTransaction(stmts []effects.Statement) bool {
-	several := w.script.active && len(w.script.query.Statements) > 1
-	return !w.inBlock() && !several && anyOf(stmts, effects.OwnTransaction)
+	return !w.inBlock() && !w.amongSeveral() && anyOf(stmts, effects.OwnTransaction)
+}
+
+func (w *work) amongSeveral() bool { return w.script.active && len(w.script.query.Statements) > 1 }
+
+// standsAlone reports whether every version of the server will find the statement at the cursor outside a block.
+func (w *work) standsAlone() bool {
+	return !w.inBlock() && !w.amongSeveral() && (!w.executed || !w.script.active && w.holdings.statements == 1) // its own Bind
 }
 
 // lendSequencesAhead is lendSequences for such a statement, at the start of an attempt. The values outlast their own transaction, until the epilogue.
@@ -166,8 +172,14 @@ func (s *Session) holdsTrapped(stmts []effects.Statement) bool {
 
 func (s *Session) noteSequences(st *effects.Statement) {
 	// DDL seldom draws, so after that it is only an older value that must not stand.
-	if s.mayAdvance(s.drawnBy(st)); s.mayDrawUnseen(st) && (len(s.sequences) > 0 || st.Flags&effects.Schema == 0) {
+	if s.noteDrawnBy(st); s.mayDrawUnseen(st) && (len(s.sequences) > 0 || st.Flags&effects.Schema == 0) {
 		s.mayAdvance(anySequence)
+	}
+}
+
+func (s *Session) noteDrawnBy(st *effects.Statement) {
+	if s.mayAdvance(s.drawnBy(st)); st.Namesakes {
+		s.w.own |= owesLastvalAlone // it may be from one that the guess has left out
 	}
 }
 
@@ -199,14 +211,15 @@ func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 		}
 		for _, name := range names {
 			named := s.class.db.analyzer.Drawing(name, s.told.Lexing)
-			s.mayAdvance(s.drawnBy(&named))
+			s.noteDrawnBy(&named)
 		}
 	}
 }
 
 // mayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
 func (s *Session) mayDrawUnseen(st *effects.Statement) bool {
-	return (st.Flags&effects.Writes != 0 || st.RunsCode) && !isBare(st) && s.unseen(st)
+	attached := s.backend != nil && s.backend.plans.triggers.attached != noSettings // a temporary view may hide a table
+	return st.Traits&effects.SetsUnnamed != 0 || (st.Flags&effects.Writes != 0 || st.RunsCode || attached) && !isBare(st) && s.unseen(st)
 }
 
 // maxReadBack is the most sequences that are read by name after one statement.
@@ -221,13 +234,18 @@ func (s *Session) drawnBy(st *effects.Statement) []uint32 {
 	return anySequence
 }
 
+// reachedBy is a guess. It leaves out only sequences of which the session has no value, so a wrong one costs an error from currval.
 func (s *Session) reachedBy(st *effects.Statement) []uint32 {
-	if !st.Namesakes || s.w.delta.Touches(isPath) || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return isPath(set.Name) }) {
+	if !st.Namesakes || s.w.delta.Touches(isPath) || setsPath(st) {
 		return st.Sequences
 	}
-	drawn := s.class.db.analyzer.Reachable(st.Sequences, func(schema string) bool {
-		return s.onPath(schema) || qualifiesWith(s.w.running(), schema)
-	})
+	a, path, written := s.class.db.analyzer, s.searchPath(), effects.Qualifiers(s.w.running(), s.told.Lexing)
+	likely := func(schema string) bool { return s.leadsTo(path, schema) || written[schema] }
+	drawn := a.Reachable(st.Sequences, likely)
+	if path == "" && len(drawn) < len(st.Sequences) {
+		path = defaultPath
+		drawn = a.Reachable(st.Sequences, likely)
+	}
 	for _, oid := range st.Sequences {
 		if s.sequences.Has(oid) && !slices.Contains(drawn, oid) {
 			drawn = append(drawn, oid) // stored code may name any schema, and an older value must not stand
@@ -236,9 +254,7 @@ func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 	return drawn
 }
 
-// onPath reports whether the session's own search path may lead to a schema.
-func (s *Session) onPath(schema string) bool { return s.leadsTo(s.searchPath(), schema) }
-
+// leadsTo reports whether a search path may lead the session to a schema.
 func (s *Session) leadsTo(path, schema string) bool {
 	if strings.Contains(path, "$user") {
 		role, has := s.settings.Get("role")
@@ -258,14 +274,8 @@ func (s *Session) leadsTo(path, schema string) bool {
 	return false
 }
 
-// qualifiesWith reports whether a text may give a name that schema.
-func qualifiesWith(text []byte, schema string) bool {
-	for found := true; found && schema != ""; {
-		if _, text, found = bytes.Cut(text, []byte(schema)); bytes.HasPrefix(bytes.TrimLeft(text, "\" \t\r\n"), []byte(".")) {
-			return true
-		}
-	}
-	return false
+func setsPath(st *effects.Statement) bool {
+	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return isPath(set.Name) })
 }
 
 func isPath(name string) bool { return name == "search_path" || name == "" }
@@ -281,7 +291,7 @@ func (s *Session) searchPath() string {
 
 // readSequences asks for the values that the transaction may have changed. One
 // that it did not is an error, which skips the rest, so each gets a Sync of its own.
-// With one sequence, lastval has changed only if that has.
+// If only one sequence can have been drawn on, lastval has changed only if that has.
 func (s *Session) readSequences() {
 	advanced := s.w.delta.Advanced
 	together := len(advanced) == 2 && !s.w.own.has(owesLastvalAlone) && s.w.flags&(lasting|effects.SetsSequence) == 0

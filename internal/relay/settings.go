@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -114,6 +115,21 @@ func boundValue(bind []byte, param int) (value []byte, binary bool) {
 	return values.Value(), binary
 }
 
+// boundValues yields all of them, if there is a Bind.
+func boundValues(bind []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if len(bind) == 0 {
+			return
+		}
+		values := parameters(bind)
+		for range values.Uint16() {
+			if !yield(values.Value()) {
+				return
+			}
+		}
+	}
+}
+
 // withBoundScope settles whether a change is local, if a bound value plainly says.
 func withBoundScope(set effects.Setting, bind []byte) effects.Setting {
 	if set.Local || set.LocalParam == 0 || len(bind) == 0 {
@@ -171,6 +187,9 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			}
 			if st.RunsCode && !set.Local {
 				s.noteSetByCode(name)
+			}
+			if !set.Local {
+				s.noteNumerals(st, set, name, bind)
 			}
 			if name == "session_authorization" {
 				w.delta.Add(kind, "role")
@@ -356,6 +375,9 @@ func (s *Session) keepChanges(held *session.Settings) {
 
 func (s *Session) dropSetting(name string, held *session.Settings) {
 	s.settings.Delete(name)
+	if first, has := s.startup.Get(name); has {
+		s.settings.Set(name, first)
+	}
 	held.Delete(name)
 	s.eager = eagerSettings{}
 }
@@ -372,8 +394,9 @@ func (s *Session) keepSetting(name string, held *session.Settings) {
 	if a := s.eager.analyzer; a != nil && !a.Inert(name) {
 		s.eager = eagerSettings{}
 	}
-	if held.Set(name, *value); session.Lasting(name) {
-		s.settings.Set(name, *value)
+	exact := s.exactValue(name, *value)
+	if held.Set(name, exact); session.Lasting(name) {
+		s.settings.Set(name, exact)
 	}
 }
 

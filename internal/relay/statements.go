@@ -19,6 +19,7 @@ type prepared struct {
 	st      *session.Statement // only for one under the client's own name
 
 	period   *configPeriod      // in which it was parsed
+	parsedAt int64              // as session.Statement.Made
 	planning planning           // under which it has been bound
 	awaited  *session.Statement // whose Parse may yet be skipped, which would leave an older copy there
 }
@@ -26,7 +27,13 @@ type prepared struct {
 // standsFor reports whether a copy is recent enough. The server does not parse it again
 // when a name comes to mean something else, as by a new overload or a table earlier in the path.
 func (p *prepared) standsFor(st *session.Statement) bool {
-	return p != nil && !p.doubted && p.since >= st.Since && p.period.covers(st)
+	return p != nil && !p.doubted && p.since >= st.Since && p.period.covers(st) && (p.parsedAt >= st.Made || !mayNameInConstant(st))
+}
+
+// mayNameInConstant reports whether a constant may stand for whichever role, label or other object had a name at the time of the Parse.
+// No catalog tells of all those in time, so such a statement takes no copy that is older than itself.
+func mayNameInConstant(st *session.Statement) bool {
+	return st.Parsed != nil && effects.MayNameObject(st.Written(), st.Parsed.Lexing)
 }
 
 // changesSeen counts the changes to the catalog that the backend's server is sure to have.
@@ -65,7 +72,7 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.changes
 	context := st.Parsed.ParseHash + s.eagerSettings().context
 	if s.w.delta.Touches(affectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute ||
-		s.readsClockWhenParsed(st) || effects.MayNameRole(st.Written()) {
+		s.readsClockWhenParsed(st) {
 		s.r.serial++
 		context += s.r.serial // what it means cannot be told from here, so it is not shared
 	} else if st.Loose = parsed && len(q.Statements) == 1 && !embeds(q); st.Loose {
@@ -141,7 +148,7 @@ func (s *Session) prepare(st *session.Statement, role role) {
 			p = new(prepared)
 			b.statements[name] = p
 		}
-		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen(), period: b.class.db.reloads.period()}); described && s.w.short && s.mayBeSkipped() {
+		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen(), period: b.class.db.reloads.period(), parsedAt: max(st.Made, s.r.world.Clock().UnixMicro())}); described && s.w.short && s.mayBeSkipped() {
 			p.awaited = st
 		}
 	}

@@ -29,7 +29,9 @@ type doubts struct {
 	starts  []string           // of the names that any of its statements has computed
 	foreign []string           // other sessions' names that the backend knew before the first of those
 
-	unnamed, unnamedUnread bool // see effects.SetsUnnamed
+	unnamed       settingsReach // beyond those that its statements name
+	unnamedUnread bool
+	unlisted      []string // the session's settings that such a statement had reset by the commit
 }
 
 // nameUse is what the sessions of a class have lately met with custom settings.

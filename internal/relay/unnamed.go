@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"holdfast/internal/effects"
@@ -13,12 +14,26 @@ import (
 	"holdfast/internal/wire"
 )
 
-// A C trigger of an unknown library may change any setting. So its transaction asks for all that the server lists,
-// and for the custom ones that anything is known to read. The session's read of any other is refused.
+// Some statements can change a setting that their analysis does not name: by C code of an unknown library, by free text in dynamic SQL, or through
+// an object that no catalog has. Their transaction asks for all that the server lists, and for the custom ones that anything
+// is known to read or change. If there can be more than those, the session's read of any other is refused.
+
+// settingsReach is the custom settings that such a statement can make.
+type settingsReach uint8
+
+const (
+	noSettings    settingsReach = iota // it is no such statement
+	speltSettings                      // those that stored code or a client's text spells
+	usedSettings                       // others too, but most likely none that stored code will only later come to read
+	anySettings
+)
+
+// storedToo is in the list of askedSince if nothing has reached further than usedSettings.
+const storedToo = "stored"
 
 var sqlAssigned = session.Own(probe.Assigned, oidText)
 
-// askedSince begins the entry of Session.unknown that lists, between spaces, what has been asked for since its first such trigger.
+// askedSince begins the entry of Session.unknown that lists, between spaces, what has been asked for since its first such statement.
 const askedSince = "?" + followed
 
 // unnamedTriggers is what such triggers may have left on a backend. A scrub empties a custom setting, but the backend keeps its name.
@@ -27,6 +42,8 @@ type unnamedTriggers struct {
 	unread *Session // who has since the backend last answered
 	asked  []string // in order, the names that are known to have been made or not
 	asking []string
+
+	attached settingsReach // of its session's statements, by objects that are temporary or not committed
 }
 
 func (t *unnamedTriggers) fire(s *Session) {
@@ -56,54 +73,153 @@ func (s *Session) askedNames() (names []string, has bool) {
 	return nil, false
 }
 
-// readUnnamed asks, if the attempt may have fired such a trigger.
-func (s *Session) readUnnamed(role role) {
-	if !s.w.doubts.unnamed || s.pin == session.Unnamed {
+// noteUnnamed follows a statement that is being executed.
+func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
+	k, t, a, reach := &s.w.doubts, &s.backend.plans.triggers, s.class.db.analyzer, noSettings
+	if a.Builtin() {
 		return
 	}
-	db := s.class.db
-	stored, _ := db.analyzer.StoredReads()
-	names, has := s.askedNames()
+	if !isBare(st) && s.unseen(st) {
+		reach = t.attached
+	}
+	if st.Traits&effects.AttachesCode != 0 {
+		_, more := a.StoredSets()
+		if t.attached = max(t.attached, speltSettings); s.noteSpelt(s.w.running()) || more {
+			t.attached = usedSettings
+		}
+		if st.RunsCode {
+			reach = t.attached
+		}
+	}
+	if st.Splices {
+		s.noteSpelt(s.w.running())
+		for value := range boundValues(bind) {
+			s.noteSpelt(value)
+		}
+		reach = usedSettings
+	}
+	if st.Traits&effects.SetsUnnamed != 0 {
+		t.fire(s)
+		reach = anySettings
+	}
+	if reach != noSettings {
+		k.unnamed, k.unnamedUnread = max(k.unnamed, reach), true
+	}
+}
+
+// noteSpelt has the settings asked for that a text may change by name, and reports whether it may change others.
+func (s *Session) noteSpelt(text []byte) (more bool) {
+	const longest = 64 << 10
+	names, more := effects.SettingsChangedIn(string(text[:min(len(text), longest)]))
+	for _, name := range names {
+		s.class.db.noteUsedName(name)
+	}
+	return more || len(text) > longest
+}
+
+func (db *database) noteUsedName(name string) {
+	const most = 1024
+	if db.readNames == nil {
+		db.readNames = map[string]bool{}
+	}
+	remember(db.readNames, most, name, true)
+}
+
+// readUnnamed asks, if the attempt has run such a statement.
+func (s *Session) readUnnamed(role role) {
+	w, db := s.w, s.class.db
+	if w.doubts.unnamed == noSettings || s.pin == session.Unnamed || !s.listsSettings(role) {
+		return
+	}
+	read, _ := db.analyzer.StoredReads()
+	changed, _ := db.analyzer.StoredSets()
+	names, _ := s.askedNames()
 	for name := range s.settings.All() {
 		names = append(names, name)
 	}
-	names = slices.DeleteFunc(sortedUnion(slices.AppendSeq(names, maps.Keys(db.readNames)), stored), func(name string) bool {
+	names = slices.DeleteFunc(sortedUnion(slices.AppendSeq(names, maps.Keys(db.readNames)), append(changed, read...)), func(name string) bool {
 		return !isCustom(name) || !effects.IsASCII(name) || strings.ContainsAny(name, " \x00"+anyRest) || db.analyzer.OfModule(name)
 	})
 	list := strings.Join(names, " ")
 	s.backend.plans.triggers.asking = names
-	if !has {
+	s.noteAsked(list)
+	s.run(sqlAssigned, role, []byte(strings.TrimSpace(list+" "+strings.Join(identity[:], " ")))).reads = assignedSettings
+}
+
+// noteAsked keeps the list of askedSince.
+func (s *Session) noteAsked(list string) {
+	reach := s.w.doubts.unnamed
+	switch i := slices.IndexFunc(s.unknown, func(entry string) bool { return strings.HasPrefix(entry, askedSince) }); {
+	case i >= 0 && reach == anySettings:
+		s.unknown[i] = strings.TrimSuffix(s.unknown[i], " "+storedToo)
+	case i < 0 && reach == anySettings:
 		s.unknown = append(s.unknown, askedSince+list)
+	case i < 0 && reach == usedSettings:
+		s.unknown = append(s.unknown, askedSince+list+" "+storedToo)
 	}
-	s.run(sqlAssigned, role, append([]byte{}, list...)).reads = assignedSettings
 }
 
 // gotUnnamed takes the answer. Before the commit a value may be a local one, and only shows that there is something to lose.
 func (s *Session) gotUnnamed(role role, list []byte) {
-	d, b := &s.w.delta, s.backend
-	if t := &b.plans.triggers; role == epilogue {
+	d, b, listed := &s.w.delta, s.backend, map[string]bool{}
+	if t := &b.plans.triggers; role == epilogue && s.w.doubts.unnamed == anySettings {
 		t.asked, t.unread = t.asking, nil
 	}
 	for entry := range strings.FieldsSeq(string(list)) {
-		first, second, _ := strings.Cut(entry, ":")
+		first, rest, _ := strings.Cut(entry, ":")
+		second, hash, _ := strings.Cut(rest, ":")
 		name, value := fromHex(first), fromHex(second)
-		had, has := s.settings.Get(name)
-		if had == session.Blank {
-			had = ""
-		}
-		switch standing, hasDefault := s.class.defaultOf(name); {
+		switch listed[name] = true; {
 		case d.Has(session.Assigned, name):
-		case !session.Lasting(name), strings.HasPrefix(name, session.ReservedPrefix), has && value == had, role != epilogue && d.Has(session.Localized, name),
-			!has && isCustom(name) && value == standing && (hasDefault || b.knows(name)):
+		case !session.Lasting(name), strings.HasPrefix(name, session.ReservedPrefix), role != epilogue && d.Has(session.Localized, name), s.wasGiven(name, value, hash):
 			continue
 		default:
 			d.Add(session.Assigned, name)
+			d.Numerals(name).Derived = true
 			b.define(name)
 		}
 		if role == epilogue {
+			// The marker gives some a local value, after which the server lists them again.
+			if slices.Contains(s.w.doubts.unlisted, name) && !s.wasGiven(name, value, hash) {
+				d.ReadSource(name, true)
+			}
 			d.Read(name, &value)
+			s.assign(name, false)
 		}
 	}
+	for name := range b.settings.All() { // the server does not list one that has been reset
+		if !listed[name] && !privileged(name) && session.Lasting(name) && !strings.Contains(name, ".") && !d.Any(session.ResetAll) && !d.Has(session.Localized, name) {
+			d.Add(session.Assigned, name)
+			d.ReadSource(name, role == epilogue)
+			s.w.doubts.unlisted = append(s.w.doubts.unlisted, name)
+		}
+	}
+}
+
+// wasGiven reports whether the backend shows a setting as it would without a change by the transaction's code. hash is the value's.
+func (s *Session) wasGiven(name, value, hash string) bool {
+	d, b := &s.w.delta, s.backend
+	had, has := b.settings.Get(name)
+	if d.Stands(session.Lent, name) {
+		had, has = s.settings.Get(name)
+	} else if d.Any(session.ResetAll) && !session.Identity(name) {
+		has = false
+	}
+	if has && had != session.Blank {
+		return value == had || s.mayBeReal(name) && value == session.Shown(had)
+	}
+	configured, isConfigured := s.class.db.config.values[name]
+	switch first, hasFirst := s.class.loginValue(name); {
+	case name == "session_authorization":
+		return value == s.class.User
+	case hasFirst:
+		return value == first
+	case name == "role":
+		return value == "none"
+	case isConfigured:
+		return isCustom(name) && hash == strconv.FormatInt(configured, 10)
+	}
+	return value == "" && b.knows(name)
 }
 
 func fromHex(text string) string {
@@ -111,19 +227,15 @@ func fromHex(text string) string {
 	return string(decoded)
 }
 
-// checkUnnamed refuses the read of a setting that such a trigger may have made, on a backend that the session has left.
+// checkUnnamed refuses the read of a setting that such a statement may have made, on a backend that the session has left.
 func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
-	const most = 1024
 	db := s.class.db
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
 			name, _ := s.settingName(get, bind)
-			if db.readNames == nil {
-				db.readNames = map[string]bool{}
-			}
 			named := !get.Computed && isCustom(name)
 			if named {
-				remember(db.readNames, most, name, true)
+				db.noteUsedName(name)
 			}
 			if s.backend.plans.triggers.mayShow(s, get, name) && stmts[i].Kind != effects.Prepare && !setsSurely(stmts[:i], name) {
 				return s.needsFreshBackend(errTriggerOfAnother)
@@ -132,7 +244,7 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 				continue
 			}
 			_, configured := db.config.values[name]
-			if asked, has := s.askedNames(); has && !slices.Contains(asked, name) && !configured && s.lacks(name) && !setsSurely(stmts[:i], name) {
+			if s.neverAsked(name) && !configured && s.lacks(name) && !setsSurely(stmts[:i], name) {
 				return refuseWith(errSetByTrigger(name))
 			}
 		}
@@ -140,11 +252,17 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 	return step{}
 }
 
+func (s *Session) neverAsked(name string) bool {
+	asked, has := s.askedNames()
+	stored, _ := s.class.db.analyzer.StoredReads()
+	return has && !slices.Contains(asked, name) && (!slices.Contains(asked, storedToo) || !slices.Contains(stored, name) && !slices.Contains(s.class.db.analyzer.StoredGets(), name))
+}
+
 var errTriggerOfAnother = explained(because(replay.BackendUnfit, newError(codeSerialization, "cannot tell whether a setting is unset or empty")),
 	"Another session has fired a C trigger of an unknown extension, on the server connection to which the transaction is tied.", "Run the transaction again, or connect again.")
 
 func errSetByTrigger(name string) *wire.Error {
-	return explained(newError(codeNotRunnable, `cannot tell whether a trigger has made the setting "%s"`, name),
-		"The session has fired a C trigger of an unknown extension, before anything was known to read that setting.",
+	return explained(newError(codeNotRunnable, `cannot tell whether an earlier statement has made the setting "%s"`, name),
+		"The session has run code that can make any setting, such as dynamic SQL or a C trigger, before anything was known to read that setting.",
 		"SET or RESET it, or connect again.")
 }

@@ -47,6 +47,8 @@ type Delta struct {
 	values map[string]*string // as read back; nil for a setting that is not defined
 	unset  map[string]bool    // those whose value is the default's
 
+	numerals map[string]*Numerals
+
 	// Made is the custom settings that the session did not have. No rollback takes a name back.
 	Made   []string
 	made   map[string]bool

@@ -13,6 +13,8 @@ Cases: `setting_in_same_request_compiles_for_others`, `function_keeps_other_sche
 
 **Cost.** A login whenever such a backend would have changed hands. A transaction that is tied to one that found a name elsewhere gets 40001 once. A function's own clause costs nothing.
 
-**Not covered.** In the midst of a transaction, a request that switches the dialect or the role can still find the inner function as other sessions have compiled it. A path that only the server's configuration gives is taken for `public`.
+In the midst of a transaction, such a request moves it off a backend with others' functions, or gets 40001 once if it has written. "a dialect that is switched within a block" of `TestStateIsReadBackOrItsUseFails` shows it.
+
+**Not covered.** A path that only the server's configuration gives is taken for `public`.
 
 **Test.** `TestASessionThatFollowsAnotherOnItsBackend`, and the script "function's type beneath a definer, and after a swap" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

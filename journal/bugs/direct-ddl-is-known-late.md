@@ -12,6 +12,8 @@ Cases: `direct_retype_rounds_by_old_type`
 
 The trigger's first form named only the table in the command. A tester, a model, then found 36 of 36 calls wrong for a variable that took its type from a partition, a child or a typed table. It now lists those too.
 
+In a database without the trigger, a statement whose code takes a variable's type from a name now has the agent look at its names first, which costs a few milliseconds each time. `TestWhatOnlyTheServerCanTell` shows it.
+
 **The option that lost.** The second judgement could ask whether the backend's compiled types are still right, and run the transaction again. But a write's check rides with its commit, so each write that calls such a function
 on a shared backend would need a round trip before it, and stacks and large results would need the same. That was not built. On a direct connection, a session that has called the function keeps the old type for good.
 

@@ -14,4 +14,4 @@ Cases: `kept_cursor_rounds_floats`, `kept_cursor_after_a_type_changes`, `kept_cu
 
 **Test.** The cases, and `TestHoldersAndListenersWithTheDefaults`.
 
-**Left.** A kept cursor ignores a reload that changes `bytea_output`. It has no case.
+A kept cursor also ignored a reload that changed `bytea_output` or the like. A backend now writes its rows out again once the agent has told of one. `TestWhatOnlyTheServerCanTell` in `test/protocol` shows it.

@@ -347,7 +347,7 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.row(nil)
 	case probe.LiftLimit:
 		s.assign("statement_timeout", nil, true)
-	case probe.Holdings:
+	case probe.Holdings, probe.BuiltinHoldings:
 		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0))
 	case probe.Copy:
 		value, _ := s.setting(string(args[1]))

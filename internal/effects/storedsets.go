@@ -1,0 +1,72 @@
+package effects
+
+import (
+	"regexp"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// No catalog has a session's temporary objects, or what its open transaction has made. Those can lead a
+// statement to any stored code. This file bounds the custom settings that such a statement can make.
+
+// noteAttachedCode takes any DDL.
+func (w *walker) noteAttachedCode(tree *pg.Node) {
+	attaches := false
+	switch n := tree.Node.(type) {
+	case *pg.Node_CreateTrigStmt, *pg.Node_RuleStmt, *pg.Node_ViewStmt, *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_RenameStmt,
+		*pg.Node_CreateDomainStmt, *pg.Node_AlterDomainStmt, *pg.Node_CreateCastStmt, *pg.Node_DefineStmt, *pg.Node_CreateEventTrigStmt:
+		attaches = true
+	case *pg.Node_CreateStmt:
+		attaches = len(n.CreateStmt.InhRelations) > 0 || contains([]*pg.Node{tree}, w.mayAddCode)
+	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt:
+		attaches = contains([]*pg.Node{tree}, w.mayAddCode)
+	}
+	if attaches {
+		w.Traits |= AttachesCode
+	}
+}
+
+// settingChange matches set_config, with its first argument if that is one constant, and SET with a name that is
+// dotted or is put together. Quotes are doubled within dynamic SQL.
+var settingChange = regexp.MustCompile(`(?i)\bset_config"?\s*\(\s*(?:'+([^'\s%]+)'+(?:::\w+)?\s*,)?|` +
+	`\bset\s+(?:session\s+)?([\w"]+\.[\w."]+)\s*(?:=|to\b)|['$]\s*set\s+(?:session\s+)?[\w."]*['%$]`)
+
+// SettingsChangedIn returns the custom settings that a text spells as if to change them. computed says that it may change one without that.
+func SettingsChangedIn(text string) (names []string, computed bool) {
+	if lower := strings.ToLower(text); !strings.Contains(lower, "set") {
+		return nil, false
+	}
+	for _, change := range settingChange.FindAllStringSubmatch(text, -1) {
+		if name := change[1] + strings.ReplaceAll(change[2], `"`, ""); name == "" {
+			computed = true
+		} else if strings.Contains(name, ".") {
+			names = append(names, LowerASCII(name))
+		}
+	}
+	return names, computed
+}
+
+// storedSets returns the custom settings that a node may change, with a hole for any that it does not spell.
+func (n *node) storedSets() []string {
+	names, computed := SettingsChangedIn(n.SQL + n.PLpgSQL)
+	if computed || n.Flags&Opaque != 0 && n.ID.kind() == ofFunction || n.Traits&SetsUnnamed != 0 {
+		names = append(names, hole)
+	}
+	for _, call := range n.Calls {
+		if argumentsMatter[call.Name] == setsSetting {
+			names = append(names, LowerASCII(constantArguments(call.Args).texts(0)[0]))
+		}
+	}
+	return names
+}
+
+// StoredSets lists the settings that the database's own objects may change by a constant name. more says that they may change others too.
+func (a *Analyzer) StoredSets() (names []string, more bool) {
+	for name := range a.catalog.setters {
+		if name != hole {
+			names = append(names, name)
+		}
+	}
+	return names, a.catalog.setters[hole] > 0
+}

@@ -1,0 +1,16 @@
+# A real setting moved with six digits
+
+Status: fixed
+Cases: `real_setting_is_rounded`
+
+**Found by** a reviewer of the code, a model. `pg_trgm.similarity_threshold = 0.6666666` became 0.666667 on other backends, and a search found other rows.
+
+**Cause.** The server prints a real setting with `%g`, in `pg_settings` too. No SQL gives more.
+
+**Fix.** The proxy notes the numerals that the transaction gave to the setting, and keeps the one that the server's value picks out. If there are two, or a module's setting got a computed value, or code has left one that shows five digits or more, the session keeps its backend.
+
+**Cost.** Such a session is pinned until it ends.
+
+**Left.** A value such as 0.50000001 that stored code or `set_limit` derives looks short, and is taken for 0.5. Pinning for that would pin every caller of a function that sets a threshold.
+
+**Test.** "real settings" of `TestStateIsReadBackOrItsUseFails` in `test/protocol`.

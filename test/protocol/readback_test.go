@@ -1,0 +1,268 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
+)
+
+const (
+	noteBatch = `a: Query create function note() returns trigger language plpgsql as $$ begin perform set_config('app.batch', new.v, false); return new; end $$`
+	runText   = `a: Query create function run(x text) returns void language plpgsql as $$ begin execute 'select ' || x; end $$`
+	similar   = `a: Query select 'abcdefg' % 'abcdef', txid_current() > 0`
+	hardened  = `
+		a: Query create temp table scratch (n int)
+		a: Run insert into scratch values (1) | Sync
+		a: Query drop table scratch
+		a: Query select 1
+		b: Query select pg_advisory_lock(77)
+		b: Run select pg_advisory_unlock(77) | Sync
+		b: Query select 1`
+)
+
+// These are as stateScripts. MOVE ends alice's backends, which a session outlives only if it is
+// not pinned. A step that starts with ? and a code may get that error instead.
+var readBackScripts = map[string]string{
+	"a namesake's schema in a constant, a comment or a source": `
+		r: Query create schema other authorization alice
+		a: Query create table other.users (id serial, mail text); create table users (id serial, mail text); create table visits (id serial)
+		a: Query alter sequence users_id_seq restart 500; insert into other.users (mail) values ('ann')
+		a: Query create function register() returns void language sql set search_path = public as 'insert into users (mail) values (null)'
+		b: Query insert into visits default values
+		b: Query insert into users (mail) values ('bob@other.com') -- other.users
+		MOVE
+		b: Query select lastval(), currval('users_id_seq')
+		c: Query insert into visits default values
+		c: Run insert into users (mail) select mail from other.users | Sync
+		MOVE
+		c: Query select lastval(), currval('users_id_seq')
+		d: Query set search_path = other
+		d: Query insert into public.visits default values
+		d: Query select public.register()
+		MOVE
+		d: Query select lastval()`,
+	"a temporary table's trigger": noteBatch + `
+		a: Query set app.batch = old
+		a: Query create temp table staging (v text)
+		a: Query create trigger note before insert on staging for each row execute function note()
+		a: Run insert into staging values ('new') | Sync
+		a: Query drop table staging
+		b: Query begin; create temp table staging (v text) on commit drop
+		b: Query create trigger note before insert on staging for each row execute function note()
+		b: Query insert into staging values ('first'); commit
+		MOVE
+		a: Query show app.batch
+		b: Query show app.batch`,
+	"temporary views": noteBatch + `
+		a: Query create trigger note before insert on t for each row execute function note(); create sequence ids start 70; create sequence older
+		a: Query create temp view mine as table t
+		a: Query insert into mine values (1, 'new')
+		a: Query discard temp
+		b: Query select nextval('older')
+		b: Query create temp view t as select set_config('app.viewed', 'yes', false) a, set_config('work_mem', '9MB', false) b, nextval('ids')
+		b: Query table t
+		b: Query select lastval()
+		b: Query drop view t
+		MOVE
+		a: Query show app.batch
+		b: Query select current_setting('app.viewed'), current_setting('work_mem'), current_setting('app.never', true)`,
+	"a trigger that its block makes and drops": noteBatch + `
+		a: Query begin; create trigger note before insert on t for each row execute function note()
+		a: Query insert into t values (1, 'new')
+		a: Query drop trigger note on t; commit
+		MOVE
+		a: Query show app.batch`,
+	"free text": runText + `
+		b: connect lock_timeout=7s
+		b: Query set app.old = old; set work_mem = '9MB'; set lock_timeout = '8s'
+		b: Query select run($$set_config('app.old', 'new', false), set_config('app.spelt', 'new', false), set_config('role', 'clerk', false)$$)
+		b: Query select run($$set_config('work_mem', null, false), set_config('lock_timeout', null, false)$$)
+		a: Query insert into t values (1, $$set_config('app.stored', 'new', false)$$)
+		a: Query select run(v) from t
+		MOVE
+		b: Query select current_setting('app.old'), current_setting('app.spelt'), current_user, current_setting('work_mem'), current_setting('lock_timeout')
+		a: ?55000 Query select current_setting('app.stored', true)`,
+	"free text in a migration that then adds a reader": runText + `
+		a: Query select run(1::text)
+		a: Query alter table t alter v set default current_setting('app.author', true)
+		a: Query insert into t values (1) returning v`,
+	"real settings": `
+		r: Query create extension pg_trgm
+		a: Query set pg_trgm.similarity_threshold = 0.6666666
+		MOVE
+		` + similar + `
+		a: Query set pg_trgm.similarity_threshold = 0.666667; set random_page_cost = 1.1
+		MOVE
+		` + similar + `
+		a: Run select set_config($1, $2, false) <- pg_trgm.similarity_threshold 6.666666e-1 | Sync
+		MOVE
+		` + similar + `
+		a: Query select set_limit(0.4); reset random_page_cost
+		MOVE
+		a: Query select set_config('pg_trgm.similarity_threshold', (2 / 3.0)::text, false)
+		b: Query begin; select txid_current() > 0
+		` + similar,
+	"a failed statement that is not understood": `
+		a: Query select setseed(0.5), 1 / (random() * 0)::int
+		b: Query begin; select txid_current() > 0
+		a: Query select random()
+		a: disconnect
+		b: disconnect
+		c: Query select setseed(0.5) from nowhere
+		c: Run select setseed(0.5) from nowhere | Sync
+		c: Query selec
+		MOVE
+		c: Query select 1`,
+	"a setting that takes a role's rights": `
+		r: Query create role loader; grant set on parameter session_replication_role, plpgsql.variable_conflict to loader; grant loader to clerk; alter role clerk noinherit
+		r: Query revoke loader from clerk; grant loader to clerk
+		a: Query set role loader
+		a: Query set session_replication_role = replica
+		b: Query set role loader; set session_replication_role = local; set plpgsql.variable_conflict = use_column; reset role
+		c: Query select current_user, current_setting('session_replication_role'), txid_current() > 0
+		MOVE
+		a: Query select current_user, current_setting('session_replication_role'), txid_current() > 0
+		b: Query select current_user, current_setting('session_replication_role'), current_setting('plpgsql.variable_conflict'), txid_current() > 0
+		c: Query select current_user, current_setting('session_replication_role'), txid_current() > 0
+		c: Query set session_replication_role = replica
+		d: connect session_replication_role=replica
+		r: Query alter role clerk inherit`,
+	"closed views": `
+		r: Query revoke select on pg_locks, pg_cursors from public` + hardened + `
+		c: Query declare c cursor with hold for select 1
+		MOVE
+		a: Query select 1
+		c: Query fetch c
+		r: Query grant select on pg_locks, pg_cursors to public`,
+	"closed functions": `
+		a: Query create function tune() returns void language plpgsql as $$ begin set geqo = off; end $$
+		r: Query revoke execute on function pg_lock_status, pg_show_all_settings from public` + hardened + `
+		c: Query select tune()
+		c: Query show geqo
+		r: Query grant execute on function pg_lock_status, pg_show_all_settings to public`,
+	"a closed module": `
+		r: Query revoke usage on language plpgsql from public; create extension pgcrypto; revoke execute on all functions in schema public from public
+		a: Query select setting from pg_settings where name = 'max_index_keys'
+		r: Query grant usage on language plpgsql to public`,
+	"a constant whose name has come to mean another object": `
+		r: Query create role passing; set role alice; create type mood as enum ('up', 'down'); create table facts (who regrole, how mood)
+		a: Parse s insert into facts values ('passing', 'up') returning who::text, how | Call s | Sync
+		SERVER: Query alter role passing rename to passed; create role passing
+		b: Parse s insert into facts values ('passing', 'up') returning who::text, how | Sync
+		b: Call s | Sync
+		SERVER: Query alter type mood rename value 'up' to 'old'; alter type mood rename value 'down' to 'up'
+		c: Parse s insert into facts values ('passing', 'up') returning who::text, how | Call s | Sync`,
+	"a dialect that is switched within a block": `
+		a: Query create function tab() returns int language plpgsql as $$ begin return length('a\tb'); end $$
+		a: Query create function legacy() returns int language sql set standard_conforming_strings = off set escape_string_warning = off return tab()
+		MOVE
+		b: Query select tab(), txid_current() > 0
+		c: Query begin; insert into t values (1)
+		c: ?40001 Query select legacy()
+		c: Query rollback
+		c: Query begin; insert into t values (1)
+		c: Query select legacy(); commit`,
+	"a system view's namesakes": `
+		a: ?0A000 Query create temp table pg_locks as select 7 as pid; select pid from pg_locks
+		b: Query create table pg_stat_ssl as select 7 as pid
+		b: Query begin; set local search_path = public, pg_catalog
+		b: ?0A000 Query select pid from pg_stat_ssl`,
+	"a kept cursor's name outside a block": `
+		a: Query declare c cursor with hold for select 1
+		a: Query declare c cursor for select 1
+		a: Run declare c cursor for select 1 | Sync
+		a: Query select 1; declare c cursor for select 1
+		a: Query fetch c`,
+}
+
+func TestStateIsReadBackOrItsUseFails(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		r := startRig(t, version)
+		primary := r.cluster.PrimaryNode(t).DSN
+		for name, script := range readBackScripts {
+			t.Run(name, func(t *testing.T) {
+				direct, proxied := newStage(t, r.direct), newStage(t, r.proxies[0])
+				for line := range strings.Lines(strings.TrimSpace(script)) {
+					switch client, text, _ := strings.Cut(strings.TrimSpace(line), ": "); client {
+					case "MOVE":
+						pgtest.Connect(t, primary).Terminate(t, r.cluster, alicesIdle)
+					case "SERVER":
+						pgtest.Exec(t, pgtest.As(t, r.direct, "boss"), strings.TrimPrefix(text, "Query "))
+						pgtest.Exec(t, primary, strings.TrimPrefix(text, "Query "))
+					default:
+						code := "none"
+						if text[0] == '?' {
+							code, text, _ = strings.Cut(text[1:], " ")
+						}
+						step := pgtest.Step{Client: client, Text: text}
+						if want, got := do(t, direct, step), do(t, proxied, step); !slices.Equal(got.Brief(), want.Brief()) && got.Failure() != "ERROR "+code {
+							t.Error(difference(step, got, want))
+						}
+					}
+				}
+			})
+		}
+	})
+}
+
+// These are about errors and reloads, which the scripts cannot compare.
+func TestWhatOnlyTheServerCanTell(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		cluster, _, dsn := startSmall(t, version, 10)
+		primary := cluster.PrimaryNode(t).DSN
+		t.Run("the routine by which a driver knows to prepare again", func(t *testing.T) {
+			conn, err := pgconn.Connect(t.Context(), dsn)
+			testkit.Must(t, err)
+			defer conn.Close(t.Context())
+			err = conn.ExecPrepared(t.Context(), "gone", nil, nil, nil).Read().Err
+			if e, is := errors.AsType[*pgconn.PgError](err); !is || e.Routine != "FetchPreparedStatement" {
+				t.Errorf("got %#v", err)
+			}
+		})
+		t.Run("a kept cursor after a reload", func(t *testing.T) {
+			client := pgtest.Connect(t, dsn)
+			client.Exec(t, "declare c scroll cursor with hold for select 'ab'::bytea")
+			pgtest.Exec(t, dsn, "alter system set bytea_output = escape", "select pg_reload_conf()")
+			awaitRow(t, pgtest.Connect(t, primary), "show bytea_output", "escape")
+			awaitRow(t, client, "fetch first c", "ab")
+		})
+		t.Run("a variable's type without the event trigger", func(t *testing.T) {
+			server := pgtest.Connect(t, primary)
+			server.Exec(t, "alter database app set holdfast.event_trigger = off")
+			awaitRow(t, server, "select count(*) from pg_event_trigger", "0")
+			pgtest.Exec(t, dsn, `create table prices (n numeric(20, 0));
+				create function price() returns numeric language plpgsql as $$ declare v prices.n%type := 1.111111111; begin return v; end $$`)
+			for scale := range 8 {
+				client := pgtest.Connect(t, dsn)
+				server.Exec(t, fmt.Sprintf("alter table prices alter n type numeric(20, %d)", scale+1))
+				wantRows(t, client, "Query select price() where txid_current() > 0", "1.1"+strings.Repeat("1", scale))
+			}
+		})
+		t.Run("a login that lacks a right", func(t *testing.T) {
+			pgtest.Exec(t, dsn, "create role guest login password 'secret'; revoke execute on function pg_stat_get_backend_start from public")
+			_, err := pgconn.Connect(t.Context(), pgtest.As(t, dsn, "guest"))
+			if e, is := errors.AsType[*pgconn.PgError](err); !is || e.Code != "42501" || !strings.Contains(e.Message, "pg_stat_get_backend_start") {
+				t.Errorf("got %v", err)
+			}
+		})
+	})
+}
+
+func awaitRow(t *testing.T, client *pgtest.Client, sql, want string) {
+	t.Helper()
+	testkit.Eventually(t, sql+" gives "+want, func() error {
+		if got := client.Exec(t, sql); !slices.Equal(got, []string{want}) {
+			return fmt.Errorf("it gives %q", got)
+		}
+		return nil
+	})
+}
