@@ -71,8 +71,8 @@ func TestASessionKeepsWhatAnUnknownTriggerSets(t *testing.T) {
 		path, direct := filepath.Join(testkit.Dir(t), "mine.so"), cluster.PrimaryNode(t).DSN
 		testkit.Must(t, os.WriteFile(path, library, 0o755))
 		pgtest.Exec(t, direct, `create function look() returns trigger language c as '`+path+`', 'check_primary_key';
-			create view keys as select 1 as id from set_config('work_mem', '77MB', false) a, set_config('audit.last', 'x', false) b, set_config('audit.rare', 'y', false) c,
-				set_config('audit.n1', 'z', false) d, set_config('audit.late', 'z', false) e;
+			create view keys as select 1 as id from set_config('work_mem', '77MB', false) a, set_config('audit.last', 'x', false) b, set_config(lower('AUDIT.RARE'), 'y', false) c,
+				set_config(lower('AUDIT.N1'), 'z', false) d, set_config(lower('AUDIT.LATE'), 'z', false) e;
 			create view last as select nullif(current_setting('audit.last', true), '');
 			create table t (id int); create trigger look after insert on t for each row execute function look(id, keys, id)`)
 		const insert, read, rare = "Query insert into t values (1)", "Query select current_setting('work_mem'), * from last", "Query select current_setting('audit.rare')"
