@@ -102,7 +102,7 @@ A call of a function runs on the primary with a marker while that function is be
 ## Still open
 
 - Not simulated: sequences, PIDs and statistics, the event trigger, logins with defaults, memory limits, hand-over, and a deposed primary that keeps running. The frontier, the gate and the catalog's agent are models.
-- A call that is already on its way when its function is redefined to write, and then redefined back before it is judged again, can run twice. The check would show it; no seed has since the fixes.
+- A call whose function is redefined to write, and then back before it is judged again, was thought able to run twice. That needs a call on the primary without a marker. A scene plays it, and no interrupted call has lacked one there or in twice CI's schedules.
 - Marking a queued call has no scene, and the seeds of CI pass without it. About one seed in a thousand needs it.
 - A cancel that hits the prelude of a pinned session ends it with 08006. That is explicit, and the simulation allows it.
 - Any change to the relay deals CI other schedules. A seed that then fails may show an old fault: sweeps of 3,500 and 4,000 seeds each found one, and the last, of 3,000, none.

@@ -147,8 +147,8 @@ func (s *Session) notice(e *expect, msg []byte) {
 		b := s.backend
 		w.noteRows()
 		w.noteReplyTo(e)
-		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && (!w.commit.Ending() || w.asked > 0) {
-			s.deliverPart(false) // a long statement may be reporting its progress
+		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.asked > 0) {
+			s.deliverPart(false) // a long statement may be reporting its progress; a quick one may yet have to run again
 		}
 	}
 }

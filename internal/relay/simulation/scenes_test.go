@@ -56,21 +56,20 @@ var scenes = map[string]func(w *world, a, b *client, step int){
 		a.send(sync)
 	},
 	"a function comes to write under a call": func(w *world, a, b *client, step int) {
-		w.quorumStallsTo = w.now + time.Second // so the primary serves the call
-		w.logBarrier()
-		a.ask([]shape{call})
-		w.passUntil(func() bool { return w.isSent("f(") != nil })
-		slow := w.isSent("f(")
-		slow.stall(w.now + hold)
-		w.quorumStallsTo = 0
-		for behaviour(len(w.drawn))%behaviours != writesRow {
-			b.newStatement(readState)
-		}
-		b.ask([]shape{define})
-		w.passUntil(func() bool { return len(w.definitions) > 0 && len(w.unshown) == 0 })
-		slow.stallsTo, w.serverStallsTo = 0, 0
+		w.redefineUnderCall(a, b)
 		w.pass(step)
 		w.outage(hold)
+	},
+	"a function writes only while a call runs": func(w *world, a, b *client, step int) {
+		slow := w.redefineUnderCall(a, b)
+		slow.paused = true
+		w.pass(20)
+		w.defineAs(b, doesNothing)
+		w.pass(100)
+		w.quorumStallsTo, slow.paused = w.now+time.Second, false // so its reply is held
+		w.logBarrier()
+		w.pass(step)
+		w.outage(0)
 	},
 	"a function comes to take a lock, and nobody is told": func(w *world, a, b *client, step int) {
 		a.do(call)
@@ -167,6 +166,29 @@ func (w *world) passUntil(over func() bool) {
 			w.failf("the scene is stuck")
 		}
 	}
+}
+
+// redefineUnderCall has the function come to write while a call is on its way to the server that it returns.
+func (w *world) redefineUnderCall(caller, definer *client) *server {
+	w.quorumStallsTo = w.now + time.Second // so the primary serves the call
+	w.logBarrier()
+	caller.ask([]shape{call})
+	w.passUntil(func() bool { return w.isSent("f(") != nil })
+	slow := w.isSent("f(")
+	slow.stall(w.now + hold)
+	w.quorumStallsTo = 0
+	w.defineAs(definer, writesRow)
+	slow.stallsTo, w.serverStallsTo = 0, 0
+	return slow
+}
+
+func (w *world) defineAs(definer *client, wanted behaviour) {
+	for behaviour(len(w.drawn))%behaviours != wanted {
+		definer.newStatement(readState)
+	}
+	before := len(w.definitions)
+	definer.ask([]shape{define})
+	w.passUntil(func() bool { return len(w.definitions) > before && len(w.unshown) == 0 })
 }
 
 func (w *world) outage(least time.Duration) {
