@@ -1,7 +1,7 @@
 """With five nodes, no client is shown a commit until two standbys have it (C3).
 
-Steps: stall three of the four WAL senders, and commit a row. Terminate the fourth, and stop it on its way out, after it
-has freed its slot. That is done by letting it run for microseconds at a time. Its standby reconnects.
+Steps: stall three of the four WAL senders, and commit a row. Terminate the fourth, and hold it on its way out, after it
+has freed its slot. It next unmaps the statistics, so strace holds it in munmap. Its standby reconnects.
 Expected: another client's transaction does not see the row.
 Before: it does, though the commit is not acknowledged. The server counts the stopped sender beside the new one.
 """
@@ -9,65 +9,68 @@ Before: it does, though the commit is not acknowledged. The server counts the st
 import contextlib
 import os
 import signal
-import time
+import subprocess
 
 import psycopg
 
-from lib import ask, background, begin_write, case, need, send_signal, within
+from lib import ask, background, begin_write, case, need, need_program, send_signal, within
 
 SENDERS = "SELECT pid FROM pg_stat_get_wal_senders() WHERE state = 'streaming' AND flush_lsn IS NOT NULL"
 
 
-def stop_on_its_way_out(db, server, sender):
-    db.freeze([sender])
-    send_signal(signal.SIGTERM, [sender])
-    with contextlib.suppress(ProcessLookupError):
-        while ask(server, f"SELECT count(*) FROM pg_get_replication_slots() WHERE active_pid = {sender}") == 1:
-            os.kill(sender, signal.SIGCONT)
-            until = time.perf_counter() + 20e-6
-            while time.perf_counter() < until:
-                pass
-            os.kill(sender, signal.SIGSTOP)
-    time.sleep(0.01)
-    if ask(server, f"{SENDERS} AND pid = {sender}") == sender:
-        return True
-    db.thaw([sender])
-    return False
+@contextlib.contextmanager
+def held_on_its_way_out(sender):
+    command = ["strace", "-p", str(sender), "-o", os.devnull, "-e", "trace=munmap", "-e", "inject=munmap:delay_enter=60s"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+        try:
+            tracer.stderr.readline()  # which says that it has attached
+            yield
+        finally:
+            tracer.kill()
 
 
 def attempt(db, n, primary, server, client, reader):
-    """Says whether the sender was caught under that primary."""
+    """Says whether the sender was held under that primary."""
     begin_write(reader)
-    senders = [pid for pid, in server.execute(SENDERS)]
-    if len(senders) != 4:
+    if not within(10, lambda: len(server.execute(SENDERS).fetchall()) == 4):
         return False
-    sender, *others = senders
+    sender = ask(server, SENDERS)
+    others = [pid for pid, in server.execute(SENDERS) if pid != sender]
+
+    def comes_to(condition):
+        return within(5, lambda: ask(server, f"{SENDERS} AND pid = {sender} AND {condition}") == sender)
+
     client.execute(f"BEGIN; INSERT INTO t VALUES ({n})")
-    db.freeze(others)
-    commit = background(ask, client, "COMMIT")
-    waits = f"{SENDERS} AND pid = {sender} AND flush_lsn = pg_current_wal_flush_lsn() AND EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')"
-    caught = within(0.5, lambda: ask(server, waits) == sender) and not os.environ.get("CONTROL") and stop_on_its_way_out(db, server, sender)
-    seen = background(within, 0.6 * caught, lambda: ask(reader, f"SELECT count(*) FROM t WHERE n = {n}") == 1)
-    shown = within(0.8, seen.done) and seen.result()
-    same = db.primary() == primary
-    assert not (shown and same), "a commit that one standby of four had was shown"
-    db.thaw(senders)
+    with held_on_its_way_out(sender):
+        db.freeze(others)
+        commit = background(ask, client, "COMMIT")
+        held = comes_to("flush_lsn = pg_current_wal_flush_lsn() AND EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')")
+        if held and not os.environ.get("CONTROL"):
+            send_signal(signal.SIGTERM, [sender])
+            held = comes_to("NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid)")
+        seen = background(within, 0.6 * held, lambda: ask(reader, f"SELECT count(*) FROM t WHERE n = {n}") == 1)
+        shown = within(0.8, seen.done) and seen.result()
+        same = db.status().get("primary") == primary
+        assert not (shown and same), "a commit that one standby of four had was shown"
+        db.thaw(others)
     commit.result()
     seen.result()
-    return caught and same
+    return held and same
 
 
 def steps(db):
     db.setup("CREATE TABLE t (n int)")
-    caught = 0
+    held = 0
     for n in range(20):
         # A few of these stalls make the primary hand over, so each attempt finds it anew.
         need(within(60, lambda: db.status().get("serving") and db.healthy()), "the cluster did not heal")
         with contextlib.suppress(psycopg.OperationalError), contextlib.ExitStack() as opened:
             sessions = [opened.enter_context(contextlib.closing(begin())) for begin in (db.server, db.connect, db.connect)]
-            caught += attempt(db, n, db.primary(), *sessions)
-    print(f"the sender was caught {caught} times")
-    need(caught or os.environ.get("CONTROL"), "the sender was never caught on its way out")
+            held += attempt(db, n, db.primary(), *sessions)
+        if held == 3:
+            break
+    print(f"the sender was held in {held} attempts of {n + 1}")
+    need(held, "the sender was never held on its way out")
 
 
-case(steps, replicas=4, programs="PG_BIN_OLD")
+case(steps, before=lambda: need_program(["strace", "-V"], "strace"), replicas=4, programs="PG_BIN_OLD")
