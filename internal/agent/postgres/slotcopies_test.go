@@ -121,7 +121,7 @@ func TestASlotThatIsMadeAgainIsNotItsNamesake(t *testing.T) {
 	b.settle() // which ends the copying
 	testkit.Must(t, errors.Join(err, b.Quit(b.ctx), b.Start(b.ctx), b.Follow(b.ctx, cluster.Upstream{SQLAddr: a.opts.Listen, Epoch: 2})))
 
-	a.exec("select pg_drop_replication_slot('feed'); "+makeSlot("feed"))
+	a.exec("select pg_drop_replication_slot('feed'); " + makeSlot("feed"))
 	if listed, err := a.ListSlots(a.ctx); err != nil || before.Slots.Cover(listed) {
 		t.Errorf("%+v pass for copies of %+v: %v", before.Slots, listed, err)
 	}
