@@ -202,7 +202,7 @@ func (c *Cluster) Stop() {
 		os.Remove(filepath.Join(c.opts.Dir, infoFile))
 		nodes := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !m.isNode() })
 		c.stopMembers(slices.DeleteFunc(members, (*member).isNode), proxyStopPatience)
-		c.stopMembers(nodes, agentStopPatience)
+		c.stopMembers(c.standbysFirst(nodes), agentStopPatience)
 		for _, m := range nodes {
 			KillServer(c.dataDir(m.name)) // it outlives an agent that was killed
 			FreeSegment(c.dataDir(m.name))
@@ -213,6 +213,19 @@ func (c *Cluster) Stop() {
 		c.handle.Close()
 		c.lock.Close()
 	})
+}
+
+// standbysFirst orders the signals of a stop. On busy cores seconds can pass between two, since the agents outrank this process,
+// and standbys that outlast their primary replace it.
+func (c *Cluster) standbysFirst(nodes []*member) (ordered []*member) {
+	for _, m := range nodes {
+		if _, err := os.Stat(filepath.Join(c.dataDir(m.name), "standby.signal")); err == nil {
+			ordered = slices.Insert(ordered, 0, m)
+		} else {
+			ordered = append(ordered, m)
+		}
+	}
+	return ordered
 }
 
 // Info returns the addresses and the current process ids.

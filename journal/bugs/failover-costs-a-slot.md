@@ -1,8 +1,9 @@
 # An ordinary failover could cost a healthy consumer its slot
 
 Status: fixed
+Cases: `restarted_standby_wins_without_slot`, `winners_crash_drops_every_slot`
 
-**Found by** a reviewer of the code, a model, which saw slots invalidated (`rows_removed`) or gone after failovers, and read the rest.
+**Found by** a reviewer of the code, a model, which saw slots invalidated (`rows_removed`) or gone after failovers, and read the rest. The tester of the operator's tools, a model, wrote the cases.
 
 | Cause | Fix |
 |---|---|
