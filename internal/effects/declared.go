@@ -27,6 +27,9 @@ func (w *walker) declares(body *cutter) {
 			w.Declares = append(w.Declares, column)
 		}
 	}
+	if slices.ContainsFunc(body.tokens, func(t token) bool { return body.is(t, "collate") }) {
+		w.Declares = append(w.Declares, anyCollation)
+	}
 	if slices.ContainsFunc(body.unqualified, func(name string) bool { return w.find(name).several() }) {
 		w.Flags |= compiles.hidden()
 	}
@@ -47,6 +50,23 @@ func (w *walker) mayFindExisting(n *pg.CreateStmt) bool {
 }
 
 const columnSeparator = "\x00"
+
+// anyCollation is among Statement.Declares if a variable may have one of a user's.
+const anyCollation = " collate"
+
+// collations is the meaning of that. The catalog does not tell them from the other objects that the search path finds.
+func (c *catalog) collations() Meaning {
+	m := Meaning{types: map[string][]byte{}}
+	if u := c.unit(bindingsUnit); u != nil {
+		for _, b := range u.Bindings {
+			if key := string(binary.BigEndian.AppendUint32([]byte(b.Within), b.Name)); b.Within != "" && !b.Called {
+				m.Hash += xxh3.HashStringSeed(key, uint64(b.OID))
+				m.types[key] = binary.BigEndian.AppendUint32(m.types[key], b.OID)
+			}
+		}
+	}
+	return m
+}
 
 // columnOf returns the name of a column among Statement.Declares and Retypes.
 func columnOf(table, column string) string { return table + columnSeparator + column }
@@ -81,6 +101,9 @@ func (m Meaning) Misleads(earlier Meaning) bool {
 func (a *Analyzer) Meaning(name string) Meaning { return a.catalog.meaning(name) }
 
 func (c *catalog) meaning(name string) Meaning {
+	if name == anyCollation {
+		return c.collations()
+	}
 	name, column, isColumn := strings.Cut(name, columnSeparator)
 	n, wanted := c.named(name), shortHash(column)
 	m := Meaning{Several: n.several(), types: map[string][]byte{}}

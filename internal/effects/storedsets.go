@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"encoding/binary"
 	"regexp"
 	"strings"
 
@@ -59,6 +60,21 @@ func (n *node) storedSets() []string {
 		}
 	}
 	return names
+}
+
+// UseOfTypes returns a statement that has a value of each of these types whose checks run code, or nil if there is none. They are OIDs of four bytes.
+func (a *Analyzer) UseOfTypes(oids []byte) (text []byte) {
+	for ; len(oids) >= 4; oids = oids[4:] {
+		if oid := binary.BigEndian.Uint32(oids); oid < firstUserOID {
+			continue
+		} else if u := a.catalog.unit(typeNode(oid)); u != nil && len(u.Nodes) > 0 && u.Name != "" && IsASCII(u.Name) {
+			text = append(text, `, null::"`+strings.ReplaceAll(u.Name, `"`, `""`)+`"`...)
+		}
+	}
+	if text == nil {
+		return nil
+	}
+	return append([]byte("select"), text[1:]...)
 }
 
 // StoredSets lists the settings that the database's own objects may change by a constant name. more says that they may change others too.

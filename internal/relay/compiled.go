@@ -85,8 +85,11 @@ var errCompiledForAnother = explained(because(replay.BackendUnfit, newError(code
 
 // choiceBy identifies the session's values of some settings, as the statements will find them.
 func (s *Session) choiceBy(matters func(name string) bool, values string, stmts []effects.Statement) uint64 {
-	if s.w.delta.Touches(matters) || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return matters(set.Name) })
+	computes := func(starts []string) bool {
+		return len(starts) > 0 && slices.ContainsFunc([]string{"search_path", "role", "session_authorization"}, func(name string) bool { return matters(name) && startsAny(name, starts) })
+	}
+	if s.w.delta.Touches(matters) || computes(s.w.doubts.starts) || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		return computes(st.Makes) || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return matters(set.Name) })
 	}) {
 		return unknownChoice
 	}

@@ -174,7 +174,7 @@ func (s *Session) bind(msg []byte) {
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {
-		if !s.comesFirst(q.Statements) || !s.keepsStartup(q.Statements, msg) || !s.readyToIntrospect(q.Statements) {
+		if !s.typesKeepSettings(st, q.Statements) || !s.comesFirst(q.Statements) || !s.keepsStartup(q.Statements, msg) || !s.readyToIntrospect(q.Statements) {
 			return
 		}
 		w.executing = st
@@ -192,6 +192,7 @@ func (s *Session) bind(msg []byte) {
 		bound.values = s.noteBound(st, q.Statements, msg)
 		s.foreseeSuspension(q.Statements, len(portalName) > 0, w.unread()[len(msg):])
 		s.note(q.Statements)
+		s.noteUnexecuted(q.Statements, msg, w.unread()[len(msg):])
 		s.noteReplayedTypes(st)
 		s.noteSample(q, st, body.Rest)
 		if len(name) == 0 && alias != keptStatement {

@@ -12,6 +12,9 @@ import (
 // noteLateSets follows the queries of cursors, which run when they are fetched.
 func (s *Session) noteLateSets(st *effects.Statement) {
 	w := s.w
+	if st.Fetches {
+		w.noteFetchedPortals()
+	}
 	if st.Fetches && w.cursorsMaySet {
 		s.reviveChanges()
 	}

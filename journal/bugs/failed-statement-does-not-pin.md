@@ -1,7 +1,7 @@
 # A statement that is not understood pinned only if it succeeded
 
 Status: fixed
-Cases: none
+Cases: `failed_statement_does_not_pin`
 
 **Found by** a reviewer of the code, a model. After `select setseed(0.5), 1 / 0` at run time, `random()` had another seed.
 

@@ -1,7 +1,7 @@
 # lastval gave the id of an older insert
 
 Status: fixed
-Cases: `lastval_is_an_older_insert`
+Cases: `lastval_is_an_older_insert`, `lastval_after_a_tenants_function`
 
 **Found by** a reviewer of the code, a model. After an insert of `'bob@acme.com'`, beside a schema `acme` with a table of the same name, `lastval()` gave another table's id.
 

@@ -93,6 +93,32 @@ var readBackScripts = map[string]string{
 		a: Query select run(1::text)
 		a: Query alter table t alter v set default current_setting('app.author', true)
 		a: Query insert into t values (1) returning v`,
+	"a portal that no Execute runs": `
+		a: Query create domain size as text check (set_config('work_mem', value, false) is not null)
+		a: Query begin
+		a: Parse - select set_config('role', 'clerk', false), set_config('app.fetched', 'yes', false) | Bind p - | Sync
+		a: Query fetch p; commit
+		b: Query select current_user, txid_current() > 0
+		b: Parse - select $1::size | Bind - - 9MB | Sync
+		MOVE
+		a: Query select current_user, current_setting('app.fetched')
+		b: Query show work_mem`,
+	"a variable's type under a path that is set by a computed name": `
+		r: Query create schema other authorization alice
+		a: Query create table other.prices (n numeric(9, 0)); create table prices (n numeric(9, 2))
+		a: Query create function price(x numeric) returns numeric language plpgsql as $$ declare v prices.n%type := x; begin return v; end $$
+		MOVE
+		b: Query begin; select set_config(key, value, true) from json_each_text('{"search_path": "other, public"}')
+		b: Query select price(1.26); commit
+		c: Query begin; select set_config(key, value, true) from json_each_text('{"search_path": "public"}')
+		c: Query select price(1.26); commit`,
+	"a variable's collation": `
+		a: Query create collation sorting from "C"
+		a: Query create function sorts() returns text language plpgsql as $$ declare x text collate sorting; begin return pg_collation_for(x); end $$
+		MOVE
+		b: Query select sorts(), txid_current() > 0
+		r: Query alter collation sorting rename to former; create collation sorting from "POSIX"
+		c: Query select sorts(), txid_current() > 0`,
 	"real settings": `
 		r: Query create extension pg_trgm
 		a: Query set pg_trgm.similarity_threshold = 0.6666666
@@ -227,6 +253,15 @@ func TestWhatOnlyTheServerCanTell(t *testing.T) {
 			if e, is := errors.AsType[*pgconn.PgError](err); !is || e.Routine != "FetchPreparedStatement" {
 				t.Errorf("got %#v", err)
 			}
+		})
+		t.Run("a type that only a Parse names", func(t *testing.T) {
+			oid := pgtest.Exec(t, dsn, "create domain size as text check (set_config('work_mem', value, false) is not null)", "select 'size'::regtype::oid")[0]
+			client := pgtest.Connect(t, dsn)
+			got, err := client.Do("Parse - (" + oid + ") select $1 is null | Bind - - 9MB | Execute - | Sync")
+			if testkit.Must(t, err); got.Failure() != "ERROR 0A000" {
+				t.Errorf("got\n%s", got)
+			}
+			wantRows(t, client, "Parse - ("+oid+") select $1::size | Bind - - 9MB | Execute - | Sync", "9MB")
 		})
 		t.Run("a kept cursor after a reload", func(t *testing.T) {
 			client := pgtest.Connect(t, dsn)
