@@ -54,6 +54,7 @@ type archiveKeeper struct {
 	archivers  string // the text of archiversFile
 	hole       string // and of holeFile
 	reviewedAt time.Time
+	isNew      bool // the mark on the disk may be from before there was an archive
 
 	note          string // see noteForUpgrade; empty if it has to be read
 	noteCheckedAt time.Time
@@ -123,6 +124,7 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 		k.instance, k.history, k.kept, k.keptAt, k.noted, k.refusals = instance, nil, 0, time.Time{}, 0, refusals{}
 		k.mark, k.known = s.readMark()
 		k.archivers, k.hole, k.backlog, k.note = s.readArchivers(), s.readHole(), backlog{}, ""
+		k.isNew = k.archivers == ""
 		k.mu.Lock()
 		k.published, k.problem, k.dispute = cluster.Position{}, "", ""
 		k.mu.Unlock()
@@ -145,7 +147,8 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 		mark, hole = s.advanceMark(mark, status.Flushed, a), k.hole
 	case beat != nil && beat.Archived.Epoch > 0 && status.Streaming && status.Flushed.Epoch == beat.Upstream.Epoch:
 		hole, owed = beat.Archive.Hole, owed || beat.Archive.Owed
-		if !beat.Archive.None || a.mode != "on" || mark.Epoch == 0 { // or else the primary knows nothing of this server's archive
+		if !beat.Archive.None || a.mode != "on" || mark.Epoch == 0 || k.isNew { // or else the primary knows nothing of this server's archive
+			k.isNew = false
 			mark = cluster.Position{Epoch: beat.Archived.Epoch, LSN: min(beat.Archived.LSN, a.floor(status.Flushed.LSN))}
 		}
 	}

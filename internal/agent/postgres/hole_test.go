@@ -64,7 +64,9 @@ func TestARewoundServerKeepsWhatTheArchiveLacks(t *testing.T) {
 func TestTheNextPrimaryMakesUpForOneThatDidNotArchive(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a, b, archive := archivingPair(t, version, "off", "on")
-		passOn(a, b, keepsLog+" and pg_read_file('holdfast.archived') like '00000002%'")
+		current := "pg_read_file('holdfast.archived') ^@ '" + a.text("'00000002 ' || lpad(upper(to_hex((pg_current_wal_flush_lsn() - '0/0')::int8 >> 20 << 20)), 16, '0')") + "'"
+		a.tendUntil(current)
+		passOn(a, b, keepsLog+" and "+current)
 		owed := a.nextSegment()
 		a.nextSegment()
 		a.nextSegment()
