@@ -55,4 +55,29 @@ Those rows stay because the product does not meet the strict form, because that 
 | b21374e | In `TestClientsWorkAcrossAFailover`, every driver made its tables before any opened the block that is interrupted | Restored | [Unrelated DDL no longer bars a replay](narrower-refusals.md) |
 | None | `a-count-was-not-shown` lets a replay be tried | As strict | It must still get 40001 and store nothing. Its [guard](narrower-refusals.md#by-row) now finds the new row |
 | None | `TestALevelRaisedByAReloadIsNotReplayed` sends a query before its `COMMIT` | As strict | The `COMMIT` of a block that has only read is now acknowledged |
-| None | `TestOverloadLevelsOff`, `TestEarlierCheapWorkDoesNotExcuseAnOverload` and `TestWorkThatHasBegunIsNotTheOneRefused` expect a refusal after 5 s, not 1 | Narrower | [Early refusal was the bug](bugs/steady-clients-refused-early.md). They hold to the rule that is left |
+| 23639e3 | `TestOverloadLevelsOff`, `TestEarlierCheapWorkDoesNotExcuseAnOverload` and `TestWorkThatHasBegunIsNotTheOneRefused` allow a wait of 5.1 s, not 2, and of 9 s with a failover, not 3 | Narrower | [Early refusal was the bug](bugs/steady-clients-refused-early.md). They hold to the rule that is left |
+| 800b305 | `old_disk_and_file_serve_alone` issues the credential again | Narrower | Its old form still fails, and runs as the open case `old_disk_file_and_credential_serve_alone` |
+| e96a80c | `nologin_ends_idle_session` was deleted | Restored, as an open case | [It still fails](bugs/nologin-ends-a-session.md) |
+| de73797 | `proxy_dies_after_commit` kills only the keeper | As strict for a worker | `TestWorkerDiesAtEveryMessage` kills the worker at each message of a commit, and compares the reply with the rows. If both processes die, the connection closes |
+| b42c8f4 | `failed_call_makes_setting` and `skipped_set_beside_a_handler` accept 55000 | Narrower | A direct connection gets NULL. Only the first such session may be refused, and the wrong value still fails |
+| 9fb0dfe | `direct_alter_system_lost` and `refusing_standby_wins` accept an `ALTER SYSTEM` that fails | As strict | The promise is for one that succeeded. A sound value must succeed, and no node may keep the value that a standby refused. The second case no longer reaches its failover |
+| 9206b2b | `refound_overwrites_history` accepts a cluster that asks for a `restore_command` | As strict | It must then open with one, and both timelines must restore |
+| 14fc0fb, 440ee50 | The drill allows 08006 for holders and listeners at a failover | Narrower | The product gives it there at times. The drill forbids it at a switchover and where no failover is due. `TestHoldersAndListenersWithTheDefaults` forbids it in ten crashes, but under little load |
+| 6dea576 | The two stalls in `TestNoNeedlessFailover` are 2.3 s apart, not 0.1 | Narrower | The old form fails: a primary that stalls so [hands over](../docs/slow-failures.md), which `TestASlowPrimaryHandsOver` requires |
+| fe8e8b4 | Replays that must be refused for a namesake or a new grant | Restored | `TestAWriteIsNotReplayedOnANamesake` has 13, each in its own database |
+| fe8e8b4 | Replays that must outlive unrelated DDL | Restored for six | `TestAWriteIsReplayedBesideNamesThatItCannotMean`. Three now get 40001: a qualified name beside a new namesake, a write beside a grant on a schema, and an operator beside a new extension. A new tenant ahead of a write's first Sync is not tested |
+| d581a6f | The tap does not count the successor's warming | As strict | A request that executes a text counts as before |
+| 850fae9 | A read's counts leave out a replica's probe | Narrower | A probe ahead of every read would go unseen. That would cost only time |
+| b12ae56 | Pages that keeper and worker share count once | As strict | They take memory once, and the bounds are the same |
+| None | CI runs neither the pods' test nor the real programs, and only PostgreSQL 15 and 18 | Narrower | `scripts/pods` and `scripts/applications` are run by hand. Real Kubernetes nodes, systemd, Patroni 5 and Debezium have never been tried, and the drill [can miss a broken lease](checker.md) |
+| 395641c | CI ran no case of `test/known` | Restored | It runs all of them |
+| d2f2962 | `TestTheAgentsSchemaCheckSeesWhatAPollHasSeenFirst` was deleted | As strict | The shortcut that it tested is gone. `TestALookVouchesOnlyForWhatItHasRead` is unchanged |
+| 006bf14 | `TestAVerifierIsRevealedOnlyForItsClient` uses the pass that was asked with | As strict | The old test was wrong about a slow login, which is now a case of its own |
+| 97bdfbd | pgx's suite runs one version at a time, and fewer packages run at once | As strict | The tests and their limits are the same |
+| 9680765 | Savepoint commands may succeed in a lost block, in `TestAnErrorCannotBeMissed` and the relay's simulation | As strict | [The rule changed](bugs/nested-block-loses-its-outer.md). Work and `COMMIT` must still fail after them, and so must a second `ROLLBACK AND CHAIN` |
+| 2c4d4e6 | `TestAStandbyWaitsForItsSlot` looks for the audit's warning on a server with no gate | As strict | A gated server must now turn that standby away |
+| f55a6cc | `TestATableThatHasLostItsSlotCatchesUp` locks the table's row before the failover | As strict | The old primary could otherwise mend the table first. The checks are the same |
+| 00840e2 | `patroni_cancelled_worker` waits until the agent has seen the worker | Narrower | The time before that is the open case `patroni_unshielded_worker` |
+| 00840e2 | Two cases of Patroni's slots accept a consumer that is refused its plugin | As strict | It must have been sent nothing. A stream with a gap still fails |
+| b2ab7c0 | `TestASessionKeepsWhatAnUnknownTriggerSets` computes three names | As strict | Names that are spelled out are now read back, and the test is for those that cannot be |
+| 32ab136 | `standby_counts_twice` passes over an attempt that loses its connection | As strict | It now needs an attempt that held the sender, where it used to pass with none. It failed 3 runs of 3 with the gate's wait taken out |

@@ -1,7 +1,7 @@
 # `NOLOGIN` ends a session once its last backend has gone
 
-Status: no bug
-Cases: `nologin_ends_session` passes on most runs; `nologin_ends_idle_session` showed it always, and has been removed
+Status: open
+Cases: `nologin_ends_session` passes on most runs; `nologin_ends_idle_session` shows it always
 
 **Found by** the testers of the guards and of the record, both models, on 3599dc4.
 
@@ -13,4 +13,4 @@ Cases: `nologin_ends_session` passes on most runs; `nologin_ends_idle_session` s
 
 **Not tried.** Sparing that backend would let a barred role's idle sessions hold the budget, and would not outlast a failover.
 
-**Kept as it is.** Whoever bars a role means to end its access, and the session gets a clear error with nothing lost. [The manual](../../docs/compatibility.md) lists it as a difference.
+**Why it stays open.** Whoever bars a role means to end its access, and the session gets a clear error with nothing lost. [The manual](../../docs/compatibility.md) lists it as a difference.
