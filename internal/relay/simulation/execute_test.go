@@ -3,6 +3,8 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -349,6 +351,8 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.assign("statement_timeout", nil, true)
 	case probe.Holdings, probe.BuiltinHoldings:
 		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0))
+	case probe.Assigned:
+		s.row(s.assigned(strings.Fields(string(args[0]))))
 	case probe.Copy:
 		value, _ := s.setting(string(args[1]))
 		s.assign(string(args[0]), &value, true)
@@ -379,6 +383,18 @@ func (s *server) mark(args [][]byte) {
 	s.guarded, s.cancelled = true, false
 	s.async = len(args) == 2 && uint64(at) < binary.BigEndian.Uint64(args[1])
 	s.row()
+}
+
+// assigned answers probe.Assigned. No setting comes from a file, so the hashes do not matter.
+func (s *server) assigned(asked []string) (list []byte) {
+	names := slices.AppendSeq(slices.AppendSeq(asked, maps.Keys(s.settings)), maps.Keys(s.local))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if value, has := s.setting(name); has {
+			list = fmt.Appendf(list, "%x:%x:0 ", name, value)
+		}
+	}
+	return list
 }
 
 func (s *server) setOrGet(text string, args [][]byte) bool {
