@@ -59,6 +59,7 @@ func (st *Statement) LockCalls(text []byte, lexing Lexing, bound func(param int)
 		ahead := s
 		switch called := t.isName() && ahead.is(ahead.code(), "("); {
 		case s.is(t, "select", "values", "table", "into", "union", "intersect", "except", "group", "having", "order", "limit", "offset", "fetch", "distinct"),
+			s.is(t, "between"), s.is(t, ".") && !s.is(previous, "pg_catalog"), // the server writes their operand out more than once
 			depth == 0 && s.is(t, "from"):
 			return nil
 		case s.is(t, "pg_catalog"), s.is(t, ".") && s.is(previous, "pg_catalog"):

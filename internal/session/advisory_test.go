@@ -27,6 +27,8 @@ func TestLockStatementsAreCounted(t *testing.T) {
 		"select pg_advisory_lock(1), generate_series(1, 2)":                           nil,
 		"select (select pg_advisory_lock(1))":                                         nil,
 		"select pg_advisory_lock(1) limit 0":                                          nil,
+		"select pg_try_advisory_lock(1)::text between 'a' and 'z'":                    nil,
+		"select (pg_try_advisory_lock(1)::text::pair).*":                              nil,
 		"explain select pg_advisory_lock(1)":                                          nil,
 	} {
 		st := effects.Statement{Flags: effects.SessionLock}
