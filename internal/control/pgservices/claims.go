@@ -20,10 +20,16 @@ import (
 
 // eventsQuery gives Holdfast's messages, the commits and the forks. A commit comes with the OID of the database whose rows it has changed.
 // It is left out if it has changed only pg_replication_origin, as a reservation does.
-const eventsQuery = `with records as materialized (
+// The records of a subtransaction that has committed come with its parent's xid.
+const eventsQuery = `with logged as materialized (
   select resource_manager, record_type, xid, end_lsn, case when resource_manager = 'LogicalMessage' then description end as description,
-    case when resource_manager = 'Heap' then block_ref end as block
+    case when resource_manager = 'Heap' or starts_with(record_type, 'MULTI_INSERT') then block_ref end as block,
+    case when resource_manager = 'Transaction' and record_type = 'COMMIT' then substring(description from 'subxacts: ([\d ]+)') end as children
   from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)),
+parents as (
+  select child::xid as xid, xid as parent from logged, string_to_table(children, ' ') child where children is not null),
+records as not materialized (
+  select resource_manager, record_type, coalesce(parent, xid) as xid, end_lsn, description, block from logged left join parents using (xid)),
 writers as (
   select xid, max(split_part(block, '/', 2)) as database, bool_and(block like '%/0/6000 %') as reserves from records where block is not null group by xid)
 select record_type, xid::text::int8, (end_lsn - '0/0')::int8, coalesce(description, database, '')
