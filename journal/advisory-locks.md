@@ -85,7 +85,7 @@ And a primary whose epoch never opened could have given the lock to a direct con
 ## Listeners
 
 A hub notes the xid of the last transaction that it has heard from, which the proxy's closing notification now carries. Notifications arrive in the order of their commits. For those that have none, from triggers and
-direct connections, it asks its backend for the end of the WAL and whether any commit holds the lock for notifying. A heartbeat `NOTIFY` would prove the same, but takes an xid and that lock four times a second, and keeps an idle cluster writing.
+direct connections, it asks its backend for the end of the WAL and whether any commit holds the lock for notifying. The agent then [waits for those commits' signals](bugs/commit-signals-late.md), and one more round trip brings their notifications. A heartbeat `NOTIFY` would prove the same, but takes an xid and that lock four times a second, and keeps an idle cluster writing.
 After listening again, the hub asks whether any later commit may have notified. That search runs into the new epoch, so it covers direct connections there as well.
 
 A commit that survived while its notification was still waiting for the standbys at first ended the listeners. About 1 in 100 of the `app` mix's transactions notifies, so at peak that is likely in any crash.

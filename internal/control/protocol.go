@@ -47,6 +47,7 @@ const (
 	PathReveal        = "reveal"
 	PathRenew         = "renew"
 	PathTableWaits    = "table-waits"
+	PathSignalled     = "signalled"
 	PathDoor          = "door"
 )
 

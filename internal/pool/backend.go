@@ -38,6 +38,7 @@ type Backend struct {
 	usedUp              bool   // that request was likely to leave it unfit
 	openedAt, keptUntil time.Duration
 	servedAt            time.Duration // when a request last ended on it
+	exempt              bool          // see SetExempt
 	shunned             int           // requests that have left it unused since
 	unsuitedTo          uint64        // the number of the latest picky request that it has been found not to suit
 }
@@ -48,6 +49,7 @@ type Class struct {
 	Primary, Replicas Line
 
 	quota  *quota // nil if it has none
+	exempt int    // of its busy backends
 	nodes  map[string]*Node
 	shapes map[uint64]*Shape
 
@@ -143,6 +145,7 @@ func (s *Scheduler) count(b *Backend, n int) {
 		b.Line.opening += n
 	}
 	if b.State == Busy {
+		b.SetExempt(false)
 		if b.Node.busy += n; b.Node.Class.quota != nil {
 			b.Node.Class.quota.busy += n
 		}

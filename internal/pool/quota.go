@@ -29,11 +29,29 @@ func (s *Scheduler) SetQuotas(quotas []Quota) {
 func (s *Scheduler) Assign(c *Class, index int) {
 	if c.quota = nil; index >= 0 {
 		c.quota = s.quotas[index]
+		c.quota.busy -= c.exempt
 		for _, n := range c.nodes {
 			c.quota.busy += n.busy
 		}
 	}
 }
+
+// SetExempt says whether a Busy backend serves other classes too, and so counts against no quota. That ends with its present use.
+func (b *Backend) SetExempt(exempt bool) {
+	if b.exempt == exempt {
+		return
+	}
+	c, n := b.Node.Class, -1
+	if b.exempt = exempt; exempt {
+		n = 1
+	}
+	if c.exempt += n; c.quota != nil {
+		c.quota.busy -= n
+	}
+}
+
+// AtQuota reports whether the quotas leave a class no further backend.
+func (s *Scheduler) AtQuota(c *Class) bool { return s.quotaRoom(c) == 0 }
 
 func (c *Class) weight() float64 {
 	if c.quota == nil {
@@ -60,7 +78,7 @@ func (s *Scheduler) quotaRoom(c *Class) int {
 }
 
 // overQuota reports whether a request must wait for that reason. A replay does not, since all other work waits for it.
-func (s *Scheduler) overQuota(r *Request) bool { return !r.Urgent && s.quotaRoom(r.Line.class) == 0 }
+func (s *Scheduler) overQuota(r *Request) bool { return !r.Urgent && s.AtQuota(r.Line.class) }
 
 // takeTurns keeps the first line from getting all the room of a quota that it has in common with others.
 func (s *Scheduler) takeTurns() {

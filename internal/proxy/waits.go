@@ -14,6 +14,13 @@ func (w world) WaitingForTables(node string, pids []uint32, done func(int)) {
 	})
 }
 
+func (w world) AwaitSignals(b control.Backend, done func(error)) {
+	w.aside(callTimeout, func(ctx context.Context) func() {
+		err := w.agents.AwaitSignals(ctx, b)
+		return func() { done(err) }
+	})
+}
+
 // loadTimeout is how long a silent agent can leave its node's limits as they are.
 const loadTimeout = 500 * time.Millisecond
 

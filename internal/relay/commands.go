@@ -319,7 +319,9 @@ func (s *Session) executed(e *expect) {
 		w.follow(st)
 	case effects.Release, effects.RollbackTo:
 		w.follow(st)
-		s.followSavepoint(st, int(e.changes))
+		if s.followSavepoint(st, int(e.changes)); st.Kind == effects.RollbackTo {
+			w.holdings.copies.noteRollbackTo()
+		}
 	case effects.DiscardAll:
 		s.discardAll()
 	case effects.DiscardSequences:

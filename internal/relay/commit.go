@@ -69,6 +69,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 	w := s.w
 	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
 	marked := commits && !w.commit.ByItself() && (w.block || w.flags&markable != 0)
+	if commits && !s.droppedEarlyNews() {
+		return false
+	}
 	// A replay must have matched, the lease must be live, and no row may be half passed on.
 	if commits && !w.read && !s.verified() || marked && (!s.admitted(false) || !s.betweenRows()) {
 		return false

@@ -29,8 +29,10 @@ func (c *copies) note(st *effects.Statement) {
 	if st.Needs&effects.Notifies != 0 {
 		c.expected++
 	}
-	c.doubted = c.doubted || st.Kind == effects.RollbackTo && c.expected+c.known > 0
 }
+
+// noteRollbackTo follows one that has succeeded.
+func (c *copies) noteRollbackTo() { c.doubted = c.doubted || c.expected+c.known > 0 }
 
 // copyNotification follows the first execution of a statement that notifies. types are those that its parameters were given.
 func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, types []uint32, lexing effects.Lexing) {
@@ -44,7 +46,7 @@ func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, typ
 		value, _ := boundValue(bind, param)
 		return string(value), true
 	})
-	if !known || len(c.messages)+len(payload) > mostCopied || !effects.IsASCII(payload) && (lexing.Encoding != "UTF8" || s.told.Lexing.Encoding != "UTF8" || s.w.params != nil) {
+	if !known || len(c.messages)+len(payload) > mostCopied || !effects.IsASCII(payload) && (lexing.Encoding != "UTF8" || s.told.Lexing.Encoding != "UTF8" || s.reported() != s.told) {
 		return
 	}
 	msg := binary.BigEndian.AppendUint32(wire.Begin(nil, wire.NotificationResponse), s.key.PID)

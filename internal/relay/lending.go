@@ -97,6 +97,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	if len(stmts) == 1 {
 		s.lendSequences(s.executes(&stmts[0]))
 	}
+	s.barPrepare(stmts)
 	if s.lendSequences(stmts); len(stmts) == 1 && stmts[0].Kind == effects.Plain {
 		s.noteBoundDraws(&stmts[0], bind)
 	}

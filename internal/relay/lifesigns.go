@@ -32,11 +32,32 @@ type lifeSigns struct {
 	endToEnd, loopback bool // as in Greeting
 	backlog            int  // the bytes that it has sent since it last owed no reply
 
-	pingedAt    time.Duration
-	pingedAbove control.LSN // zero unless its answer will prove something
-	pingedUpTo  control.LSN
-	hasNews     bool // see pingAfterNews
+	ping       ping          // the latest
+	answeredAt time.Duration // it was alive then. A hub's has passed on all that was notified before
+	news       newsProof
+	newsAt     time.Duration // see pingAfterNews
 }
+
+// ping is what a sign of life will prove.
+type ping struct {
+	at          time.Duration
+	above, upTo control.LSN
+}
+
+// newsProof is a hub's way to know that it has had the notifications of every commit before a ping.
+type newsProof struct {
+	ping
+	stage newsStage
+}
+
+type newsStage uint8
+
+const (
+	unasked    newsStage = iota
+	signalling           // those commits have freed their locks
+	signalled            // the backend will send their notifications ahead of its next ReadyForQuery
+	delivering           // it has, and some are held
+)
 
 type backendEnd uint8
 
@@ -97,6 +118,9 @@ func (b *Backend) claim(c control.Claim) *control.Claim {
 
 // noteAlive follows the last reply to what a session has sent. For a hub that proves nothing, but no commit before its first LISTEN matters.
 func (s *Session) noteAlive() {
+	if s.hub == nil {
+		s.backend.life.answeredAt = s.r.now
+	}
 	if s.locks != nil || s.retakes != nil || s.hub != nil && s.pin == 0 {
 		s.backend.life.seen(s.w.sentAbove, 0)
 	}
@@ -108,8 +132,8 @@ func (r *Relay) pingHolders() {
 		return
 	}
 	for _, b := range r.backends {
-		age := r.now - b.life.pingedAt
-		if age >= pingEvery && b.life.since < r.frontier.Latest.Safe || age >= pingAfterNews && b.life.hasNews {
+		age := r.now - b.life.ping.at
+		if age >= pingEvery && b.life.since < r.frontier.Latest.Safe || age >= pingAfterNews && b.life.newsAt > b.life.answeredAt {
 			b.ping()
 		}
 	}
@@ -124,12 +148,17 @@ func (b *Backend) ping() {
 	if s.w != nil && s.w.started || s.pin != session.AdvisoryLocks && s.pin != session.Channels || s.class.db.analyzer.Builtin() {
 		return
 	}
-	l.pingedAt, l.pingedAbove, l.pingedUpTo = b.r.now, b.r.frontier.Latest.Safe, 0
-	if s.hub != nil {
-		b.sendAlone(notifyingMessage, expect{role: optional, reads: signOfLife})
-	} else {
-		b.sendAlone(syncMessage, expect{role: optional, reads: signOfLife})
+	switch {
+	case s.hub == nil || l.news.stage == signalled:
+		b.sendPing(syncMessage)
+	case l.news.stage == unasked:
+		b.sendPing(notifyingMessage)
 	}
+}
+
+func (b *Backend) sendPing(msg []byte) {
+	b.life.ping = ping{at: b.r.now, above: b.r.frontier.Latest.Safe}
+	b.sendAlone(msg, expect{role: optional, reads: signOfLife})
 }
 
 // gotNotifying takes the row of probe.Notifying.
@@ -137,16 +166,69 @@ func (l *lifeSigns) gotNotifying(msg []byte) {
 	row := wire.Body(msg)
 	row.Uint16()
 	if end, err := strconv.ParseUint(string(row.Value()), 10, 64); err == nil && string(row.Value()) == "f" {
-		l.pingedUpTo = control.LSN(end)
+		l.ping.upTo = control.LSN(end)
 	}
 }
 
 // answeredPing takes its ReadyForQuery.
 func (b *Backend) answeredPing(sent byte) {
-	if l := &b.life; sent == wire.Sync || l.pingedUpTo != 0 && b.notifications.len() == 0 {
-		l.seen(l.pingedAbove, l.pingedUpTo)
-		if l.hasNews = false; len(b.users) == 1 && b.users[0].hub != nil {
-			b.users[0].hub.midway = false
+	if len(b.users) != 1 {
+		return
+	}
+	switch s, l := b.users[0], &b.life; {
+	case s.hub == nil:
+		l.seen(l.ping.above, 0)
+		if l.answeredAt = l.ping.at; s.w != nil && s.w.wait == forNews && (s.listening == nil || s.listening.awaitsRound == 0) {
+			s.wake()
 		}
+	case sent == wire.Sync:
+		l.news.stage = delivering
+		b.afterNotifications(func() {
+			l.seen(l.news.above, l.news.upTo)
+			l.news.stage, l.answeredAt, s.hub.midway = unasked, l.news.at, false
+		})
+	case l.ping.upTo != 0:
+		b.awaitSignals()
+	}
+}
+
+// awaitSignals follows a ping that has found the lock for notifying free. A commit frees its locks, removes files, and only then
+// signals the listeners. No ordinary role can see a backend in between, so the agent waits for those.
+func (b *Backend) awaitSignals() {
+	r, l := b.r, &b.life
+	l.news = newsProof{l.ping, signalling}
+	r.world.AwaitSignals(b.id, func(err error) {
+		if r.now = r.world.Now(); err != nil {
+			l.news.stage = unasked
+			return
+		}
+		l.news.stage = signalled
+		b.ping()
+	})
+}
+
+// heardFromLocks reports whether the backend that has the session's advisory locks, if it may have any,
+// has shown a sign of life within the request. If not, the current step will run again.
+func (s *Session) heardFromLocks() bool {
+	b := s.backend
+	switch {
+	case s.locks == nil && s.pin&(session.AdvisoryLocks|session.Unnamed) == 0, s.partlyDone:
+		return true
+	case s.lacksLocks(): // its claim has a time limit
+	case b == nil, b.life.answeredAt >= s.w.began:
+		return true
+	case b.queue.len() == 0 && b.cancels == 0:
+		b.sendPing(syncMessage)
+	}
+	s.park(forNews)
+	return false
+}
+
+// checkSignOfLife is part of the sweep, for a session that waits there.
+func (s *Session) checkSignOfLife(elapsed time.Duration) {
+	if r, b := s.r, s.backend; b != nil && b.queue.len() > 0 && !r.serving() && s.noteWait(elapsed) >= r.holdLimit() {
+		b.lose(nil)
+	} else {
+		s.wake()
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
-	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -35,8 +34,7 @@ type hub struct {
 	heard    uint32 // as in control.Claim
 	midway   bool   // it may have had only some of a transaction's
 	gap      *gap
-	round    *channel // stands for the round trip of fetchNews that is under way
-	behind   []waiter // for the next
+	newsRounds
 }
 
 type channel struct {
@@ -51,10 +49,12 @@ type channel struct {
 type listening struct {
 	hub *hub
 	// channels are collected for, so that nothing is missed while the commit of a LISTEN is on its way.
-	channels  map[string]struct{}
-	kept      map[string]bool // those of them whose LISTEN has committed
-	queue     []byte
-	askedNews bool // in this request
+	channels map[string]struct{}
+	kept     map[string]bool // those of them whose LISTEN has committed
+	queue    []byte
+
+	awaitsRound uint64 // see hasNews; zero unless it is waiting
+	excused     bool   // from that wait
 }
 
 // listen runs LISTEN or UNLISTEN, which take effect at commit.
@@ -75,6 +75,13 @@ func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) boo
 	w.delta.Append(kind, st.Name)
 	s.complete(tag)
 	return true
+}
+
+// barPrepare has the backend refuse PREPARE TRANSACTION after a LISTEN or UNLISTEN, as it does after a NOTIFY.
+func (s *Session) barPrepare(stmts []effects.Statement) {
+	if len(stmts) == 1 && stmts[0].Kind == effects.PrepareTransaction && s.listening != nil && s.w.delta.Any(session.Listened|session.Unlistened) {
+		s.signNotifications(stmts)
+	}
 }
 
 // subscribe reports whether the hub is collecting the channel for the session.
@@ -160,6 +167,7 @@ func (s *Session) settleListening() {
 	if l == nil {
 		return
 	}
+	l.awaitsRound, l.excused = 0, false
 	for name := range l.channels {
 		if !l.kept[name] {
 			s.unsubscribe(name)
@@ -186,7 +194,7 @@ func (s *Session) notify() {
 			continue
 		}
 		if s.told.Lexing.Encoding != l.hub.key.encoding && !effects.IsASCII(msg[wire.HeaderSize+4:]) {
-			s.missNotifications() // the hub has the encoding of its first LISTEN
+			s.missNotifications(errUndeliverable) // the hub has the encoding of its first LISTEN
 			return
 		}
 		s.sawPrimary()
@@ -258,7 +266,7 @@ func (h *hub) broadcast(msg []byte) {
 		return
 	}
 	if b := h.session.backend; b != nil && h.sender.session == 0 {
-		b.life.hasNews = true
+		b.life.newsAt = h.r.now
 	}
 	c := h.channels[string(channelOf(msg))]
 	if c == nil {
@@ -269,7 +277,7 @@ func (h *hub) broadcast(msg []byte) {
 		l := s.listening
 		switch l.queue = append(l.queue, msg...); {
 		case len(l.queue)+s.client.Buffered() > maxQueuedNotifications:
-			s.missNotifications()
+			s.missNotifications(errUndeliverable)
 		case s.w == nil:
 			s.notify()
 		}
@@ -277,9 +285,9 @@ func (h *hub) broadcast(msg []byte) {
 }
 
 // missNotifications ends a listener, without cutting into a request.
-func (s *Session) missNotifications() {
+func (s *Session) missNotifications(why *wire.Error) {
 	s.stopListening()
-	if s.doom = errStateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications"); s.w == nil {
+	if s.doom = why; s.w == nil {
 		s.end(s.doom)
 	}
 }
@@ -313,13 +321,13 @@ func (h *hub) read() {
 		case wire.ErrorResponse:
 			h.failure = withSeverity(wire.SeverityError, wire.ParseError(msg))
 			if h.gap != nil && !h.gap.reopen {
-				h.gap.failed = true
+				h.noteRefusal()
 			}
 		case wire.ReadyForQuery:
 			c, failure := h.asked[0], h.failure
 			if h.asked, h.failure = h.asked[1:], nil; c != nil {
 				if c.live, c.failure = failure == nil, failure; c == h.round {
-					h.round = nil
+					h.answeredRound()
 				}
 				wakeAll(&c.waiting)
 			}
@@ -337,11 +345,9 @@ func (h *hub) fail() {
 		}
 	}
 	for _, s := range missing {
-		s.missNotifications()
+		s.missNotifications(errMissedNotifications)
 	}
-	if wakeAll(&h.behind); h.round != nil {
-		wakeAll(&h.round.waiting)
-	}
+	wakeAll(&h.behind)
 	for _, w := range waiting {
 		if !w.valid() {
 			continue
@@ -349,7 +355,7 @@ func (h *hub) fail() {
 		switch w.s.stopListening(); {
 		case w.s.doom != nil:
 			w.s.fail(w.s.doom)
-		case h.session.told != nil, h.failure != nil && h.failure.Code == codeNoPrimary && !h.r.serving():
+		case h.session.told != nil, w.s.class.User != h.session.class.User, h.failure != nil && h.failure.Code == codeNoPrimary && !h.r.serving():
 			w.wake() // it has missed nothing, and starts another hub
 		default:
 			w.s.wakeToRefuse(cmp.Or(h.failure, errNoPrimary))

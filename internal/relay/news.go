@@ -1,38 +1,131 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"holdfast/internal/probe"
+	"holdfast/internal/replay"
+	"holdfast/internal/session"
 )
 
-// A server tells a listener of everything that was notified before it answers, ahead of its ReadyForQuery.
-// A hub's backend is another connection. So a listener's request ends with a round trip of the hub's,
-// which all who are waiting share. The request has had its effect by then, and that wait never fails it.
+// A server's ReadyForQuery says that the session still has its advisory locks, and has been told of everything that was notified.
+// The proxy answers some requests itself, and a hub's backend is another connection. So a holder's request ends with a sign of life
+// from its backend (lifesigns.go), and a listener's with a round trip of the hub's, which all who are waiting share.
 
-// hasNews reports whether the session may end its request. If not, the current step will run again when it may.
-func (s *Session) hasNews() bool {
-	l, w := s.listening, s.w
-	if l == nil || w.block || w.journal.Verifying() {
+var (
+	errMissedNotifications = errStateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
+	// errUndeliverable is the same for a client that cannot take one. That is no failure, so it puts no commit in doubt.
+	errUndeliverable = new(*errMissedNotifications)
+)
+
+// newsRounds is a hub's round trips.
+type newsRounds struct {
+	round            *channel // stands for the one that is under way
+	begun, delivered uint64   // the number of the latest, and of the latest whose notifications the listeners have
+	behind           []waiter
+}
+
+// mayEndRequest reports whether a ReadyForQuery would be true. If not, the session has ended, or the current step will run again.
+func (s *Session) mayEndRequest() bool {
+	w := s.w
+	switch {
+	case w.journal.Verifying():
+		return true
+	case w.requestFailed():
+	case s.doom != nil && s.successWouldMislead():
+		s.end(s.doom)
+		return false
+	case !s.heardFromLocks():
+		return false
+	}
+	return w.block || s.hasNews()
+}
+
+// requestFailed reports whether the client's present request has had an error.
+func (w *work) requestFailed() bool { return w.skip || w.script.stopped }
+
+// successWouldMislead is for a session that was doomed within its request.
+func (s *Session) successWouldMislead() bool {
+	if s.doom == errMissedNotifications {
 		return true
 	}
-	if l.askedNews = !l.askedNews; l.askedNews {
-		l.hub.behind, s.r.hubNews = append(l.hub.behind, s.park(forNews)), true
+	return !s.partlyDone && slices.Contains([]replay.Cause{replay.Listener, replay.AdvisoryLocks, replay.TemporaryTables, replay.UnknownState}, replay.Cause(s.doom.Cause))
+}
+
+// hasNews reports whether the session has all that was notified before it first asked. If not, the current step will run again.
+func (s *Session) hasNews() bool {
+	l := s.listening
+	if l == nil {
+		return true
 	}
-	return !l.askedNews
+	h := l.hub
+	if l.awaitsRound == 0 {
+		l.awaitsRound = h.begun + 1
+	}
+	if h.delivered >= l.awaitsRound || l.excused {
+		l.awaitsRound, l.excused = 0, false
+		return true
+	}
+	h.behind, s.r.hubNews = append(h.behind, s.park(forNews)), true
+	return false
+}
+
+// droppedEarlyNews comes before a commit, from which a session's first LISTEN counts. One that was listening already gets
+// what has come on its new channels too, as it does from a server. If it returns false, the current step will run again.
+func (s *Session) droppedEarlyNews() bool {
+	l, w := s.listening, s.w
+	if l == nil || len(l.kept) > 0 || !w.delta.Any(session.Listened) {
+		return true
+	}
+	if w.executed && !s.caughtUp() || !s.hasNews() {
+		return false
+	}
+	l.queue = nil
+	return true
 }
 
 // fetchNews begins a round trip for those who are waiting, unless one is under way.
 func (h *hub) fetchNews() {
-	if h.round == nil && h.gap == nil && len(h.behind) > 0 {
-		h.round, h.behind = &channel{name: probe.SenderChannel, waiting: h.behind}, nil
+	if h.round != nil || h.gap != nil {
+		return
+	}
+	if h.behind = slices.DeleteFunc(h.behind, func(w waiter) bool { return !w.valid() }); len(h.behind) > 0 {
+		h.begun++
+		h.round = &channel{name: probe.SenderChannel}
 		h.ask("LISTEN", h.round, h.round)
 	}
 }
 
-// checkNews lets a session go on whose hub cannot be answered in time.
+// answeredRound takes its ReadyForQuery, which must not overtake the notifications that are held.
+func (h *hub) answeredRound() {
+	b := h.session.backend
+	if b == nil || h.gap != nil || !h.round.live {
+		h.round = nil // another will follow
+		return
+	}
+	b.afterNotifications(func() {
+		h.round, h.delivered, h.r.hubNews = nil, h.begun, true
+		wakeAll(&h.behind)
+	})
+}
+
+// checkNews limits the wait. A request that has failed goes on without its notifications, and so does a
+// commit, which may hold up the hub. Any other has had its effect, so the only true error for it is the session's end.
 func (s *Session) checkNews(elapsed time.Duration) {
-	if r := s.r; !r.serving() || r.holding(s.class.db) || s.noteWait(elapsed) >= r.holdLimit() {
+	r, w, l := s.r, s.w, s.listening
+	if l == nil || l.awaitsRound == 0 {
+		s.checkSignOfLife(elapsed)
+		return
+	}
+	waited := r.now - w.since
+	overdue := waited >= r.holdLimit() || !r.serving() && s.noteWait(elapsed) >= r.holdLimit() && waited >= r.cfg.Hold/40
+	switch {
+	case w.requestFailed() && (overdue || !r.serving()), w.started && (overdue || r.serving() && waited >= r.longWait()):
+		l.excused = true
+		s.wake()
+	case overdue:
+		s.missNotifications(errMissedNotifications)
 		s.wake()
 	}
 }

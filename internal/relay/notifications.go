@@ -10,6 +10,7 @@ const maxHeldNotifications = 1024
 type heldNotification struct {
 	ticket route.Ticket
 	msg    []byte
+	then   func() // set instead by afterNotifications
 }
 
 // notified takes a notification, and keeps it until the commit that sent it is safe.
@@ -28,10 +29,19 @@ func (b *Backend) notified(msg []byte) {
 		if first {
 			r.notifying = append(r.notifying, b)
 		}
-		*b.notifications.push() = heldNotification{r.frontier.Ticket(), snapshot(msg)}
+		*b.notifications.push() = heldNotification{ticket: r.frontier.Ticket(), msg: snapshot(msg)}
 		if b.notifications.len() >= maxHeldNotifications {
 			b.pause()
 		}
+	}
+}
+
+// afterNotifications calls then once those that have come so far are passed on, unless the backend is lost first.
+func (b *Backend) afterNotifications(then func()) {
+	if b.notifications.len() == 0 {
+		then()
+	} else {
+		*b.notifications.push() = heldNotification{then: then}
 	}
 }
 
@@ -44,6 +54,10 @@ func (r *Relay) releaseNotifications() {
 		held := &b.notifications
 		full := held.len() >= maxHeldNotifications
 		for len(b.users) == 1 && held.len() > 0 && b.rest == 0 {
+			if held.front().then != nil {
+				held.pop().then()
+				continue
+			}
 			if _, proven := r.frontier.Proves(route.Claim{Ticket: held.front().ticket}); !proven {
 				break
 			}

@@ -53,6 +53,7 @@ func (s *Session) ask(req pool.Request) {
 	}
 	req.UsesUp = w.first != nil && usesUpBackend(w.first.Statements)
 	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.isPicky()
+	req.Urgent = req.Urgent || s.hub != nil && r.sched.AtQuota(s.class.Class) // its listener may have the last backend, and be waiting
 	s.park(forBackend)
 	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
 		s.fail(errNoBackend)
@@ -163,6 +164,7 @@ func (r *Relay) attach(s *Session, b *Backend, at seat) {
 		b.keptFrom = w.needs.unset
 	}
 	b.markStart(s)
+	b.SetExempt(s.hub != nil)
 	if b.replica {
 		s.startProof(b)
 	}

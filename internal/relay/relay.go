@@ -82,6 +82,8 @@ type World interface {
 	Signal(signals []control.Signal, done func(error))
 	// WaitingForTables counts those of some backends that are known to wait for a table's lock.
 	WaitingForTables(node string, pids []uint32, done func(int))
+	// AwaitSignals waits until each commit in a backend's database that has freed its locks has also signalled the listeners.
+	AwaitSignals(b control.Backend, done func(error))
 	// Tally asks each standby, and gives the sum of the answers as JSON and what has failed for each.
 	Tally(standbys []Standby, request control.TallyRequest, done func(sum string, failures []error))
 	// Load asks a node's agent how many backends want its cores.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/hex"
 	"maps"
 	"slices"
@@ -26,7 +27,8 @@ type gap struct {
 	asker     *Session     // that was listening when the ticket was taken
 	listening route.Ticket // whose answer ends the gap in the WAL; zero once the agent has been asked
 	failed    bool
-	queue     []byte // notifications from the new backend
+	refused   []*class // as which the hub could not listen again
+	queue     []byte   // notifications from the new backend
 }
 
 // noteGap follows the loss of the hub's backend. If it had yet to make up for the last, that gap goes on.
@@ -111,12 +113,32 @@ func (h *hub) mayPass(copies []byte) bool {
 	return true
 }
 
-func (h *hub) listenAgain() {
-	if h.round != nil {
-		h.behind, h.round = append(h.behind, h.round.waiting...), nil
+// sponsor returns the listener as whom the hub is to log in next, if any is left. The role of an earlier one may be gone,
+// and the latest login is the likeliest to work again.
+func (h *hub) sponsor() (latest *Session) {
+	for _, c := range h.channels {
+		for s := range c.listeners {
+			if !slices.Contains(h.gap.refused, s.class) && (latest == nil || cmp.Or(cmp.Compare(s.since, latest.since), cmp.Compare(s.key.PID, latest.key.PID)) > 0) {
+				latest = s
+			}
+		}
 	}
+	return latest
+}
+
+// noteRefusal follows an error of the session that was to listen again.
+func (h *hub) noteRefusal() {
+	g, c := h.gap, h.session.class
+	again := slices.Contains(g.refused, c)
+	g.refused = append(g.refused, c)
+	g.reopen = !again && len(g.queue) == 0 && h.sponsor() != nil
+	g.failed = g.failed || !g.reopen
+}
+
+func (h *hub) listenAgain() {
+	h.round = nil
 	names := slices.Sorted(maps.Keys(h.channels))
-	h.open(h.session.class.Identity, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !h.channels[name].live })...)
+	h.open(cmp.Or(h.sponsor(), h.session).class.Identity, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !h.channels[name].live })...)
 	for _, name := range names {
 		if c := h.channels[name]; !c.live {
 			h.ask("LISTEN", c, c)

@@ -339,6 +339,8 @@ func (s *server) execute(p bound) bool {
 		return s.fail("42501")
 	case text == probe.Position:
 		s.say(s.world.position())
+	case text == probe.Notifying:
+		s.say(&pgproto3.DataRow{Values: [][]byte{[]byte("1"), []byte("f")}})
 	case text == readCount:
 		row(fmt.Append(nil, s.commitsShown()))
 	case text == readCounts:

@@ -349,7 +349,7 @@ func (s *Session) sync(msg []byte) {
 	case w.open, w.pending > 0:
 		s.sendAtRequestEnd()
 		s.endSegment()
-	case s.mayAnswer() && s.hasNews():
+	case s.mayAnswer() && s.mayEndRequest():
 		w.pos += len(msg)
 		w.skip, w.singly = false, max(0, w.singly-1)
 		s.ready()

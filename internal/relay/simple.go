@@ -128,7 +128,7 @@ func (s *Session) endScript() {
 		s.commit(nil)
 	case w.open, w.pending > 0:
 		s.endSegment()
-	case s.mayAnswer() && s.hasNews():
+	case s.mayAnswer() && s.mayEndRequest():
 		s.closeScript()
 		s.ready()
 	}

@@ -19,7 +19,7 @@ const (
 	// pulsesApart is more than the time for which the agent lets single statements through within an attempt.
 	pulsesApart = 100 * time.Millisecond
 	// hubPatience is how long a hub gets to learn that it has had every notification.
-	hubPatience = 30 * time.Millisecond
+	hubPatience = 100 * time.Millisecond
 )
 
 // switchover is the relay's part in one.
@@ -51,7 +51,7 @@ func (r *Relay) drain() bool {
 	heardAll := true
 	for _, b := range r.backends {
 		if len(b.users) == 1 && b.users[0].hub != nil && !b.class.db.analyzer.Builtin() {
-			heardAll = heardAll && b.life.pingedAt >= d.idleSince && b.queue.len() == 0 && !b.life.hasNews
+			heardAll = heardAll && b.life.answeredAt >= max(d.idleSince, b.life.newsAt)
 			b.ping() // again and again, since other proxies may still commit
 		}
 	}

@@ -17,6 +17,8 @@ import (
 
 // simulation is a World in which a seed decides the order of all events.
 type simulation struct {
+	signalsLate error // what AwaitSignals gives
+
 	t      testing.TB
 	random *rand.Rand
 	relay  *Relay
@@ -81,6 +83,10 @@ func (w *simulation) Now() time.Duration { return w.now }
 func (w *simulation) Clock() time.Time { return time.Unix(0, 0).Add(w.now) }
 
 func (w *simulation) WaitingForTables(string, []uint32, func(int)) {}
+
+func (w *simulation) AwaitSignals(_ control.Backend, done func(error)) {
+	w.later(func() { done(w.signalsLate) })
+}
 
 func (w *simulation) Carry(uint64, time.Duration, func(bool)) {}
 

@@ -9,7 +9,7 @@ Cases: D23 (its notifications), pgx's `TestConnOnNotification` and `TestConnect2
 For a listener's own notifications it usually lost, and that had been written down as a difference.
 
 **Fix.** A listener's request outside a block ends with a round trip on the hub's backend. The server sends what it has before it answers that. All listeners that are waiting share one round trip.
-The wait comes after the commit, so neither a cancel nor a limit may fail the request: with no primary, or under a pause, it simply ends.
+The wait comes after the commit, so a cancel does not fail the request. It was [at first given up too easily](ready-proves-too-little.md).
 
 **Cost.** One more round trip to the primary for each request of a session that listens.
 

@@ -70,6 +70,8 @@ func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
 		holdingsStep{"or gets it from the log", (*holdingsRig).copiedNotifications},
 		holdingsStep{"one whose hub is listening again goes on", (*holdingsRig).relisteningHub},
 		holdingsStep{"one that waits for its notifications goes on", (*holdingsRig).busyListener},
+		holdingsStep{"none gets a notification that was rolled back after an error", (*holdingsRig).undoneNotification},
+		holdingsStep{"a commit with open savepoints has its copies", (*holdingsRig).openSavepoints},
 	)
 }
 
@@ -83,6 +85,7 @@ func TestHoldersAndListenersWithTheDefaults(t *testing.T) {
 		holdingsStep{"so is one whose backend was ended in a blocked write", (*holdingsRig).endedInAWrite},
 		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
 		holdingsStep{"a switchover", (*holdingsRig).switchover},
+		holdingsStep{"a listener outlives the roles of others", (*holdingsRig).strangersRoles},
 		holdingsStep{"one under blocks that wait for a second connection", (*holdingsRig).twoConnections},
 	)
 }
@@ -499,6 +502,51 @@ func (r *holdingsRig) copiedNotifications(t *testing.T) {
 	for _, payload := range []string{"it's", "", "é", "next"} {
 		wantNotification(t, listener, payload)
 	}
+}
+
+func (r *holdingsRig) undoneNotification(t *testing.T) {
+	listener, _ := r.listenerBehind(t, func(channel string) {
+		c := r.session(t, 1, "begin", "savepoint s", "notify "+channel+", 'undone'")
+		wantFailure(t, c, "select 1/0", "ERROR 22012")
+		c.Exec(t, "rollback to s", "release s", "insert into log values ('a')", "commit")
+	})
+	if n, err := listener.WaitForNotification(testkit.Context(t)); err == nil || !strings.Contains(err.Error(), "08006") {
+		t.Errorf("the listener got %+v, %v", n, err)
+	}
+}
+
+func (r *holdingsRig) openSavepoints(t *testing.T) {
+	listener, channel := r.listenerBehind(t, func(channel string) {
+		r.session(t, 1, "begin", "savepoint s", "insert into log values ('a')", "commit",
+			"begin", "savepoint s", "insert into log values ('b')", "savepoint t", "notify "+channel+", 'nested'", "commit")
+	})
+	pgtest.Exec(t, r.DSN(1), "notify "+channel+", 'next'")
+	wantNotification(t, listener, "nested")
+	wantNotification(t, listener, "next")
+}
+
+// The role that listened first is dropped, and the one that logged in last may not do so again.
+func (r *holdingsRig) strangersRoles(t *testing.T) {
+	listenAs := func(role string) *pgx.Conn {
+		pgtest.Exec(t, r.DSN(0), "create role "+role+" login password 'secret'")
+		config, err := pgx.ParseConfig(r.DSN(0))
+		testkit.Must(t, err)
+		config.User, config.Password = role, "secret"
+		conn, err := pgx.ConnectConfig(testkit.Context(t), config)
+		testkit.Must(t, err)
+		t.Cleanup(func() { conn.PgConn().Conn().Close() })
+		_, err = conn.Exec(testkit.Context(t), "listen roles")
+		testkit.Must(t, err)
+		return conn
+	}
+	first, listener := listenAs("first"), listenAs("second")
+	listenAs("third")
+	testkit.Must(t, first.Close(testkit.Context(t)))
+	pgtest.Exec(t, r.DSN(1), "drop role first", "alter role third nologin", "notify roles, 'before'")
+	wantNotification(t, listener, "before")
+	testkit.Must(t, r.Switchover(testkit.Context(t), ""))
+	pgtest.Exec(t, r.DSN(1), "notify roles, 'after'")
+	wantNotification(t, listener, "after")
 }
 
 // The blocks overlap, so that there is no moment without one.

@@ -12,6 +12,11 @@ func (c *Client) WaitingForTables(ctx context.Context, node string, pids []uint3
 	return n, err
 }
 
+// AwaitSignals returns once each commit that has freed its locks has also signalled a listening backend, if it is to.
+func (c *Client) AwaitSignals(ctx context.Context, b control.Backend) error {
+	return c.callNode(ctx, b.Node, control.PathSignalled, b.PID, &struct{}{})
+}
+
 // Load measures a node's server.
 func (c *Client) Load(ctx context.Context, node string, request control.LoadRequest) (load control.Load, err error) {
 	err = c.callNode(ctx, node, control.PathLoad, request, &load)

@@ -19,6 +19,7 @@ import (
 	"holdfast/internal/control"
 	"holdfast/internal/control/server"
 	"holdfast/internal/rawio"
+	"holdfast/internal/wait"
 )
 
 // ApplicationName marks the services' own connections in pg_stat_activity.
@@ -52,6 +53,7 @@ type Services struct {
 	scans     *pgxpool.Pool // one, so that the first scan of an epoch finds the connection that was made ready
 	scanning  atomic.Bool   // on that one; other scans use general
 	general   *pgxpool.Pool
+	endings   wait.Batcher[uint32, endings]
 	visits    chan struct{}
 	scanners  sync.Map // by server_version; see declareScanner
 
@@ -100,6 +102,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		watchers:  map[string]*watcher{},
 	}
 	s.places.connect, s.places.databases = s.connect, map[string]*placesIn{}
+	s.endings.Run = s.listEndings
 	go s.horizons.follow(ctx, s.general)
 	return s
 }

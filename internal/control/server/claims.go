@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
 
 	"holdfast/internal/control"
@@ -69,6 +70,16 @@ type Witness interface {
 	// Events is as in ClaimEvidence. A barrier ends at to.
 	Events(ctx context.Context, from, to control.LSN) ([]control.Event, error)
 	Placeholder() Placeholder
+	// AwaitSignals returns once each commit that has freed its locks has also signalled the listener with this PID, if it is to.
+	AwaitSignals(ctx context.Context, listener uint32) error
+}
+
+func (s *Server) awaitSignals(ctx context.Context, listener uint32) (none struct{}, _ error) {
+	db, able := s.db.(Witness)
+	if !able {
+		return none, errors.ErrUnsupported
+	}
+	return none, db.AwaitSignals(ctx, listener)
 }
 
 // claims is one term's ClaimEvidence.

@@ -66,6 +66,8 @@ func (p *proxy) Load(string, control.LoadRequest, func(control.Load, error)) {}
 
 func (p *proxy) WaitingForTables(string, []uint32, func(int)) {}
 
+func (p *proxy) AwaitSignals(_ control.Backend, done func(error)) { p.w.later(func() { done(nil) }) }
+
 func (p *proxy) Report(control.Usage) {}
 
 // Census is only asked for a block of PIDs, which a relay can do without.
