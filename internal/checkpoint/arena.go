@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -30,6 +31,7 @@ const (
 	KilledAt = 16
 
 	formatAt   = 0
+	turnedAt   = 24 // when its last turn ended, in microseconds since 1970; zero from an earlier release
 	settingsAt = 32
 	intakeAt   = 4 << 10
 	blocksAt   = intakeAt + 8<<20
@@ -78,6 +80,7 @@ func (a *Arena) EndTurn() {
 	a.retired, a.intake = a.retired[:0], intakeAt
 	a.turns++
 	binary.LittleEndian.PutUint64(a.memory[TurnsAt:], a.turns)
+	binary.LittleEndian.PutUint64(a.memory[turnedAt:], uint64(time.Now().UnixMicro()))
 }
 
 // Limit bounds Resident from now on.

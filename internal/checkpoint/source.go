@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"time"
 )
 
 // Why a successor cannot have what it asks for.
@@ -23,6 +24,15 @@ func NewSource(memory []byte) (*Source, error) {
 		return nil, fmt.Errorf("the checkpoints are in format %d, and this release reads %d", format, Format)
 	}
 	return &Source{memory}, nil
+}
+
+// StillFor returns how long ago the writer ended its last turn, or zero if it does not say.
+func (s *Source) StillFor() time.Duration {
+	at := int64(binary.LittleEndian.Uint64(s.memory[turnedAt:]))
+	if at == 0 {
+		return 0
+	}
+	return time.Since(time.UnixMicro(at))
 }
 
 func (s *Source) holds(at, length uint32) bool {

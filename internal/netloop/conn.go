@@ -173,12 +173,14 @@ func (c *Conn) received(p []byte) {
 	}
 }
 
-// ended is called by the driver, once, when no more input can come.
+// ended is called by the driver when no more input can come, and again for as long as the handler is Unfinished.
 func (c *Conn) ended() {
 	if c.owedInput || c.paused {
 		c.received(nil) // records that crypto/tls read during the handshake
 	}
-	c.readEnded = true
+	if c.readEnded = true; c.unfinished() {
+		return
+	}
 	c.Close()
 	c.touch()
 	c.owe(&c.owedClosed)

@@ -2,6 +2,7 @@ package netloop
 
 import (
 	"errors"
+	"time"
 
 	"holdfast/internal/checkpoint"
 )
@@ -27,9 +28,17 @@ type Checkpointer interface {
 	Checkpoint(record []byte) []byte
 }
 
+// Finisher is a Checkpointer whose work can outlast its input.
+type Finisher interface {
+	// Unfinished reports whether it is at work on input that must be carried out though the peer has hung up.
+	// For that long the connection stays open, and kept. It must Touch when that changes.
+	Unfinished() bool
+}
+
 // keepable is a link whose socket another process could take.
 type keepable interface {
 	descriptor() int
+	receive()
 }
 
 // inheritor is a driver whose links are keepable.
@@ -100,6 +109,11 @@ func (c *Conn) Bound() bool { return c.tls != nil && !c.tls.portable() }
 // Touch asks for a checkpoint at the end of the turn.
 func (c *Conn) Touch() { c.touch() }
 
+func (c *Conn) unfinished() bool {
+	f, finishes := c.handler.(Finisher)
+	return finishes && c.kept != nil && c.hungUp && c.state == open && f.Unfinished()
+}
+
 func (c *Conn) took(p []byte) {
 	c.kept.slot.Took(p)
 	c.kept.read += uint64(len(p))
@@ -122,6 +136,9 @@ func (k *kept) sent(left int) {
 func (l *Loop) checkpoint() {
 	for _, c := range l.dirty {
 		if c.kept != nil {
+			if c.readEnded && c.state == open {
+				c.ended()
+			}
 			if c.checkpoint(false); !c.kept.registered {
 				c.registerLater()
 			}
@@ -207,6 +224,8 @@ func (c *Conn) Pass() (taken func() bool, passed bool) {
 type Inherited struct {
 	// Progress is from its handler's last Checkpoint, or empty if the connection was being closed.
 	Progress []byte
+	// InputAt is zero, or a time by which more input had come.
+	InputAt time.Time
 
 	saved               *checkpoint.Saved
 	fd                  int
@@ -229,7 +248,7 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 	if actual, err := cookieOf(fd); err != nil || actual != cookie || r.Err() != nil {
 		return nil, checkpoint.ErrEmpty // the slot has gone to another connection
 	}
-	if in.cookie = cookie; last {
+	if in.cookie, in.InputAt = cookie, inputCame(fd, read); last {
 		var err error
 		in.unsent, err = saved.Tape(checkpoint.Output)
 		return in, err
@@ -288,6 +307,9 @@ func (c *Conn) CatchUp(in *Inherited) {
 		c.loop.keeper.Drop(in.cookie)
 	}
 	in.saved.Take() // if the keeper has not heard, it must not find a checkpoint that is out of date
+	if !in.InputAt.IsZero() && c.state == open && !c.paused {
+		c.link.(keepable).receive() // or a cancel would overtake the request that it is for
+	}
 }
 
 // Dismiss closes an inherited connection, after what it is still owed and a farewell.

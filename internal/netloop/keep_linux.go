@@ -2,6 +2,7 @@ package netloop
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,7 +17,7 @@ func cookieOf(fd int) (uint64, error) {
 }
 
 // kernelCounts returns how many bytes were ever read from a TCP socket, and written to it. A packet can
-// arrive between the calls, so they are repeated until none has. A FIN counts as a byte, so the connection must be whole.
+// arrive between the calls, so they are repeated until none has. The peer's FIN counts as a byte. Our own side must be open.
 func kernelCounts(fd int) (read, written uint64, err error) {
 	before, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	for err == nil {
@@ -30,12 +31,25 @@ func kernelCounts(fd int) (read, written uint64, err error) {
 		}
 		switch after, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); {
 		case err != nil:
-		case after.State != unix.BPF_TCP_ESTABLISHED:
+		case after.State != unix.BPF_TCP_ESTABLISHED && after.State != unix.BPF_TCP_CLOSE_WAIT:
 			err = net.ErrClosed
 		case after.Bytes_received == before.Bytes_received && after.Bytes_acked == before.Bytes_acked:
+			if after.State == unix.BPF_TCP_CLOSE_WAIT {
+				unread++
+			}
 			return after.Bytes_received - uint64(unread), after.Bytes_acked + uint64(unacknowledged), nil
 		}
 		before = after
 	}
 	return 0, 0, err
+}
+
+// inputCame returns a time by which a socket had all of its input, or zero if that is no more than so many bytes.
+func inputCame(fd int, known uint64) time.Time {
+	const longestTick = 10 * time.Millisecond // of the kernel's clock
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Bytes_received <= known {
+		return time.Time{}
+	}
+	return time.Now().Add(min(0, longestTick-time.Duration(info.Last_data_recv)*time.Millisecond))
 }

@@ -138,6 +138,7 @@ func (a *arrivals) take(o keeper.Offer) {
 func (a *arrivals) resume(from *netloop.Inherited, in *relay.Inherited) error {
 	p := a.p
 	p.admissions.arrivedAt = time.Now()
+	in.InputCame(from.InputAt)
 	var conn *netloop.Conn
 	return p.relay.TakeOver(in, a.blank, func(s *relay.Session) (_ relay.Link, err error) {
 		if conn, err = p.loop.Resume(from, s); err == nil {

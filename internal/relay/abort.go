@@ -116,6 +116,9 @@ func (s *Session) fail(e *wire.Error) {
 	}
 }
 
+// errStatementsLost follows an 08007, whose client may take all of its request to have run.
+var errStatementsLost = errStateLost(replay.SessionSettings, "the prepared statements that its last request may have changed")
+
 func (s *Session) failFrozen(e *wire.Error) {
 	w := s.w
 	e = w.forPrepared(e)
@@ -135,6 +138,9 @@ func (s *Session) failFrozen(e *wire.Error) {
 	}
 	if s.setLocksAside(); s.owesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.countedOn()) {
 		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
+	}
+	if e.Code == codeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
+		s.doom = cmp.Or(s.doom, errStatementsLost)
 	}
 	if w.commit.Phase() != replay.Proven {
 		s.undoDiscard()

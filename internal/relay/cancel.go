@@ -4,16 +4,24 @@ import (
 	"time"
 
 	"holdfast/internal/control"
+	"holdfast/internal/effects"
 	"holdfast/internal/pool"
 	"holdfast/internal/wire"
 )
 
 // Cancel interrupts the statement of the session that has this key, and
 // reports whether this relay has such a session.
-func (r *Relay) Cancel(key control.CancelKey) bool {
+func (r *Relay) Cancel(key control.CancelKey) bool { return r.CancelBegunBy(key, r.world.Now()) }
+
+// CancelBegunBy is Cancel for one that may be late. It spares a request that began after that reading of World.Now.
+func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	s := r.sessions[key] // by a seeded hash of all of it, so timing gives no part away
 	if s == nil {
+		r.keeping.early.add(key, by)
 		return false
+	}
+	if s.w != nil && s.adopted().began > by {
+		return true
 	}
 	r.now = r.world.Now()
 	r.counters.Cancels++
@@ -23,12 +31,35 @@ func (r *Relay) Cancel(key control.CancelKey) bool {
 	return true
 }
 
-// CancelBegunBy is Cancel for one that may be late. It spares a request that began after that reading of World.Now.
-func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
-	if s := r.sessions[key]; s != nil && s.w != nil && s.w.began > by {
-		return true
+// earlyCancels is the latest that found no session, and when they came. Theirs may be on its way from another worker.
+type earlyCancels struct {
+	newer, older map[control.CancelKey]time.Duration
+}
+
+func (c *earlyCancels) add(key control.CancelKey, by time.Duration) {
+	const generation = 4096
+	if earlier, came := c.take(key); came {
+		by = max(by, earlier)
 	}
-	return r.Cancel(key)
+	if c.newer == nil || len(c.newer) == generation {
+		c.newer, c.older = map[control.CancelKey]time.Duration{}, c.newer
+	}
+	c.newer[key] = by
+}
+
+func (c *earlyCancels) take(key control.CancelKey) (by time.Duration, came bool) {
+	if by, came = c.newer[key]; !came {
+		by, came = c.older[key]
+	}
+	delete(c.newer, key)
+	delete(c.older, key)
+	return by, came
+}
+
+func (s *Session) takeEarlyCancel() {
+	if by, came := s.r.keeping.early.take(s.key); came {
+		s.r.CancelBegunBy(s.key, by)
+	}
 }
 
 func (s *Session) cancel() {
@@ -59,9 +90,24 @@ func (s *Session) cancel() {
 		w.cancelOwed = w.began // it is behind another session's commit
 	case w.wait == forPin:
 		s.wakeToRefuse(errCanceled)
-	case w.wait == forPrimary:
+	case w.wait == forHub:
+		s.refuseSubscription(errCanceled)
+	case w.wait != forInput:
 		w.cancelOwed = w.began // see stoppedByCancel
 	}
+}
+
+// forgetLateCancel comes between two steps. What a client sends once it has all its replies is spared, though no Sync came before it.
+func (w *work) forgetLateCancel() {
+	if w.cancelled() && !w.script.active && len(w.unread()) == 0 && w.pending == 0 && w.out.Len() == 0 && !w.journal.Verifying() {
+		w.cancelOwed, w.cancelSent = 0, 0
+	}
+}
+
+// missedSignal reports whether the request goes on although it was signalled. A server drops a signal that comes
+// between two statements, or overtakes one. Code that may trap a cancel gets only one.
+func (w *work) missedSignal() bool {
+	return w.began != 0 && w.cancelSent == w.began && !w.cutShort && w.flags&(effects.SeesTimeout|effects.Opaque) == 0
 }
 
 // cancelled reports whether the client has asked for the present request to stop. It is then never started afresh.
@@ -72,7 +118,7 @@ func (w *work) cancelled() bool {
 // stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
 func (s *Session) stoppedByCancel() bool {
 	w := s.w
-	if !w.started || w.read || w.began == 0 || w.cancelOwed != w.began || w.journal.Verifying() || w.seat != alone {
+	if w.began == 0 || w.cancelOwed != w.began && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != alone) {
 		return false
 	}
 	if s.caughtUp() {
@@ -143,14 +189,20 @@ func (r *Relay) stopDeserted(id control.Backend, until time.Duration) {
 	})
 }
 
-// outlastsCancel reports whether the session's read still runs although it was signalled. A server drops
-// a signal that overtakes the statement. A user's code may trap a cancel, and so gets only one.
+// outlastsCancel reports whether the session's statement is to be signalled again.
 func (s *Session) outlastsCancel() bool {
-	return s != nil && s.w.read && !s.w.callsCode && s.w.began != 0 && s.w.cancelSent == s.w.began
+	if s == nil {
+		return false
+	}
+	w := s.w
+	if w.read && !w.callsCode {
+		return w.began != 0 && w.cancelSent == w.began
+	}
+	return w.missedSignal() && w.asked > 0 && !w.copying && (w.read || w.seat == alone)
 }
 
-// stopWastedReads cancels long reads whose result nobody will get. Only reads
-// are ever sent behind a read, so the cancel can hit nothing else.
+// stopWastedReads cancels long reads whose result nobody will get, and what has outlasted its cancel.
+// Only reads are ever sent behind a read, and such a write is alone, so the cancel can hit nothing else.
 func (r *Relay) stopWastedReads() {
 	for i := 0; i < len(r.backends); i++ {
 		b := r.backends[i]

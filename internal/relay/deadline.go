@@ -106,10 +106,11 @@ func (s *Session) outageStart() time.Duration {
 
 // waitedSoFar is the total for the present request.
 func (s *Session) waitedSoFar() time.Duration {
+	before := s.waitedToPrepare() + s.adopted().waited
 	if w := s.w; w.waits.request == w.began {
-		return s.waitedToPrepare() + w.waits.total
+		return before + w.waits.total
 	}
-	return s.waitedToPrepare()
+	return before
 }
 
 // queuedTooLong takes the total of the waits. Those for a primary do not count
@@ -205,7 +206,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			return
 		}
 	}
-	if s.outlastsBlock() {
+	if s.followWait(elapsed); s.outlastsBlock() {
 		return
 	}
 	if w.heldAt != 0 && (w.wait <= forRoom || w.wait == forSafe) {
@@ -243,7 +244,11 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		if waited := s.noteWait(elapsed); s.awaitedInOutage() {
 			w.due = min(w.due, r.now+r.holdLimit()-waited)
 		}
-		if r.now >= w.due {
+		switch {
+		case r.now < w.due:
+		case s.judgesInherited():
+			s.carryOn(s.kept.heir)
+		default:
 			s.giveUpVerdict()
 		}
 	case forTask:

@@ -35,7 +35,7 @@ func (r *Relay) changeOver() {
 		case forBackend, forFresh:
 			s.wake()
 		case forVerdict:
-			if !s.w.needsVerdict() {
+			if !s.w.needsVerdict() && !s.judgesInherited() {
 				s.decide(nil)
 			}
 		}

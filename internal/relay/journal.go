@@ -7,6 +7,7 @@ import "holdfast/internal/replay"
 func (s *Session) keepJournal() {
 	w := s.w
 	s.charge()
+	w.forgetLateCancel()
 	between, dropped := !w.started && !w.journal.Verifying(), w.journal.Dropped()
 	if w.noteIfOwedNothing(); between || dropped {
 		read := w.pos

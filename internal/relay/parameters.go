@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"bytes"
 	"cmp"
 
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // A client is told of the values that its own connection would have reported, whichever backends have served it.
@@ -48,16 +50,31 @@ func (b *Backend) parameters() *session.Parameters {
 }
 
 // inferParameters works out what the backend would have reported after its commit.
-func (s *Session) inferParameters() {
+func (s *Session) inferParameters() { s.w.params = s.parametersIfCommitted(s.w.params) }
+
+// parametersIfCommitted takes those from before the transaction.
+func (s *Session) parametersIfCommitted(params *session.Parameters) *session.Parameters {
 	w := s.w
 	if w.delta.Any(session.ResetAll) {
-		w.params = s.greeted
+		params = s.greeted
 	} else if w.delta.Unread() != "" {
-		w.params = cmp.Or(s.told, w.params) // the session is ending, and must not be told an older value
+		params = cmp.Or(s.told, params) // the session is ending, and must not be told an older value
 	}
-	w.params = w.params.With(func(name string) *string {
+	return params.With(func(name string) *string {
 		if value, _ := w.delta.Value(name); w.delta.Stands(session.Assigned, name) && !w.delta.Masked(name) {
 			return value
+		}
+		return nil
+	})
+}
+
+// withReports applies ParameterStatus messages.
+func withReports(params *session.Parameters, reports []byte) *session.Parameters {
+	return params.With(func(name string) *string {
+		for msg := range wire.Messages(reports) {
+			if body := wire.Body(msg); bytes.EqualFold(body.String(), []byte(name)) {
+				return new(string(body.String()))
+			}
 		}
 		return nil
 	})

@@ -34,20 +34,24 @@ type progress struct {
 	acted     bool
 	unmarked  bool
 	cancelled bool
+	unwatched bool     // for long, so an operator may have ended its backend, which another run would undo
 	drawn     []uint32 // sequences that it may have advanced
 	made      []string // custom settings that it has been the first to make
 	mayMake   []string // and those that it may have skipped
+	times
 	transactionEnd
 }
 
 // transactionEnd is what is known of the transaction's end.
 type transactionEnd struct {
-	doubt           control.Doubt // if marked or uncovered
+	doubt           control.Doubt // if marked, uncovered or locking
+	locking         bool          // its backend may live on with locks, which another run would meet
 	marked          bool          // its commit has been sent, behind a marker
 	proven          bool
 	uncovered       bool // it may take effect where no marker shows it
 	doomIfCommitted *wire.Error
 	debts           schemaDebts
+	parameters      []byte // the ParameterStatus messages for what its commit changes
 
 	replied    bool   // reply is all that the client is owed if it has committed, or else if rolledBack
 	rolledBack bool   // by the client
@@ -72,7 +76,7 @@ type place struct {
 
 func (p *progress) append(dst []byte) []byte {
 	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
-		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met)
+		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met, p.locking, p.unwatched)
 	if dst = appendError(dst, p.doom); !p.active {
 		return dst
 	}
@@ -84,22 +88,38 @@ func (p *progress) append(dst []byte) []byte {
 		dst = checkpoint.AppendUint(dst, oid)
 	}
 	dst = checkpoint.AppendTexts(checkpoint.AppendTexts(dst, p.made), p.mayMake)
-	if d := &p.doubt; p.marked || p.uncovered {
-		dst = checkpoint.AppendBytes(checkpoint.AppendBytes(checkpoint.AppendBytes(dst, d.Backend.Node), d.Backend.Database), d.Token)
-		for _, n := range [...]uint64{d.Backend.Epoch, uint64(d.Backend.PID), uint64(d.Backend.Started), d.From.Epoch, uint64(d.From.LSN)} {
-			dst = checkpoint.AppendUint(dst, n)
-		}
-		dst = appendError(dst, p.doomIfCommitted)
+	if p.mayCommit() {
+		dst = appendError(appendDoubt(dst, &p.doubt), p.doomIfCommitted)
 	}
 	if p.replied {
 		dst = checkpoint.AppendBytes(checkpoint.AppendBytes(dst, p.reply), p.statements)
 	}
-	return p.debts.append(dst)
+	if dst = p.debts.append(dst); p.locking && !p.mayCommit() {
+		dst = appendDoubt(dst, &p.doubt)
+	}
+	return checkpoint.AppendBytes(p.times.append(dst), p.parameters)
+}
+
+func (o *transactionEnd) mayCommit() bool { return o.marked || o.uncovered }
+
+func appendDoubt(dst []byte, d *control.Doubt) []byte {
+	dst = checkpoint.AppendBytes(checkpoint.AppendBytes(checkpoint.AppendBytes(dst, d.Backend.Node), d.Backend.Database), d.Token)
+	for _, n := range [...]uint64{d.Backend.Epoch, uint64(d.Backend.PID), uint64(d.Backend.Started), d.From.Epoch, uint64(d.From.LSN)} {
+		dst = checkpoint.AppendUint(dst, n)
+	}
+	return dst
+}
+
+func readDoubt(r *checkpoint.Reader) (d control.Doubt) {
+	d.Backend.Node, d.Backend.Database, d.Token = r.Text(), r.Text(), r.Text()
+	d.Backend.Epoch, d.Backend.PID, d.Backend.Started = r.Uint(), uint32(r.Uint()), int64(r.Uint())
+	d.From = control.Position{Epoch: r.Uint(), LSN: control.LSN(r.Uint())}
+	return d
 }
 
 func (p *progress) read(r *checkpoint.Reader) {
 	r.Flags(&p.active, &p.midRequest, &p.partlyDone, &p.torn, &p.cut, &p.restarts, &p.owed, &p.untold, &p.failedBefore,
-		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met)
+		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met, &p.locking, &p.unwatched)
 	if p.doom = readError(r); !p.active {
 		return
 	}
@@ -111,15 +131,19 @@ func (p *progress) read(r *checkpoint.Reader) {
 		p.drawn = append(p.drawn, uint32(r.Uint()))
 	}
 	p.made, p.mayMake = r.Texts(), r.Texts()
-	if d := &p.doubt; p.marked || p.uncovered {
-		d.Backend.Node, d.Backend.Database, d.Token = r.Text(), r.Text(), r.Text()
-		d.Backend.Epoch, d.Backend.PID, d.Backend.Started = r.Uint(), uint32(r.Uint()), int64(r.Uint())
-		d.From, p.doomIfCommitted = control.Position{Epoch: r.Uint(), LSN: control.LSN(r.Uint())}, readError(r)
+	if p.mayCommit() {
+		p.doubt, p.doomIfCommitted = readDoubt(r), readError(r)
 	}
 	if p.replied {
 		p.reply, p.statements = r.Bytes(), r.Bytes()
 	}
-	p.debts.read(r)
+	if p.debts.read(r); p.locking && !p.mayCommit() {
+		p.doubt = readDoubt(r)
+	}
+	if r.More() { // an earlier release's record ends here
+		p.times.read(r)
+		p.parameters = r.Bytes()
+	}
 }
 
 // input returns how much of the latest input a successor needs.

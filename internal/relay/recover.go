@@ -159,22 +159,14 @@ func aimedAtSession(code string) bool {
 // without one, a replay would only wait for the old backend's locks, or be
 // wasted on a server that is dying.
 func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
-	r, w := s.r, s.w
+	w := s.w
 	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown, Finished: w.released != nil}
 	if w.commit.Phase() == replay.InDoubt {
 		doubt.Token, doubt.From = string(s.appendToken(nil)), w.commit.From
-		r.counters.InDoubt++
 	}
 	s.askAboutLocks(&doubt)
-	waiting, asked, db, mayCommit := s.park(forVerdict), r.now, s.class.db, !doubt.Finished && (doubt.Token != "" || !w.commit.Covered())
-	r.world.Resolve(doubt, w.due-r.now, func(v control.Verdict, err error) {
-		r.now = r.world.Now()
-		if doubt.Token != "" {
-			r.logVerdict(doubt, v, err, r.now-asked)
-		}
-		if err != nil && mayCommit {
-			r.strays = append(r.strays, &stray{id: backend, db: db})
-		}
+	waiting, mayCommit := s.park(forVerdict), !doubt.Finished && (doubt.Token != "" || !w.commit.Covered())
+	s.fence(doubt, mayCommit, func(v control.Verdict, err error) {
 		if !waiting.valid() {
 			return
 		}

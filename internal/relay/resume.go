@@ -21,12 +21,14 @@ import (
 //	anything else that was under way                                         40001
 //	state that was held by a backend or by the process                       one of those, and then 08006
 //
-// No transaction is replayed, since its backend has freed its locks while the primary lived on.
+// First the backend is fenced, as in a failover. No transaction is replayed, since its backend has freed its locks while the primary lived on.
 
 const (
 	// maxCrashes is how many processes a request may end before it is refused.
 	maxCrashes     = 2
 	lostCheckpoint = "what the proxy's last worker had kept of it is damaged"
+	// longUnwatched is more than a worker takes to start, and less than a keeper takes to find that one hangs.
+	longUnwatched = 3 * time.Second
 )
 
 var errCrashes = explained(newError("XX000", "the request is refused, since the proxy has crashed twice while it worked on it"),
@@ -50,9 +52,15 @@ type heir struct {
 	progress
 	waiting waiter      // for the verdict
 	refusal *wire.Error // for its next statement
+
+	adoption adoption
+	fenced   bool // its backend has ended
 }
 
 func (h *heir) waits() bool { return h != nil && h.waiting.valid() }
+
+// judgesInherited reports whether the session's wait for a verdict ends in carryOn. It has no journal for decide.
+func (s *Session) judgesInherited() bool { return s.kept != nil && s.kept.heir.waits() }
 
 // Inherit reads what Session.Checkpoint has appended. It can take as long as parsing all of the session's
 // statements, and needs no relay. If the session cannot go on, farewell is what its client can still be sent.
@@ -72,7 +80,7 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 	if !in.active {
 		in.active, in.restarts, in.start.status, in.live.status = true, true, wire.Idle, wire.Idle
 	}
-	if saved.Running {
+	if in.unwatched = in.unwatched || saved.StillFor() > longUnwatched; saved.Running {
 		in.crashes++
 	}
 	if in.ran && in.restarts {
@@ -95,9 +103,16 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 	return in, nil, nil
 }
 
+// InputCame tells when the input came that the checkpoint does not have.
+func (in *Inherited) InputCame(at time.Time) {
+	if in.began.IsZero() {
+		in.began = at
+	}
+}
+
 // giveUp says first that a commit is in doubt. Some drivers run a statement again after a FATAL alone.
 func (in *Inherited) giveUp(fatal *wire.Error) (_ *Inherited, farewell []byte, err error) {
-	if in.marked || in.uncovered || in.partlyDone {
+	if in.mayCommit() || in.partlyDone {
 		farewell = wire.AppendReady(errCommitUnknown.Append(nil), wire.Idle)
 	}
 	return nil, fatal.Append(farewell), fatal
@@ -125,25 +140,28 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	}
 	s.statements.Redo(in.untold)
 	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
-	s.goTo(&h.live, len(in.input))
+	s.goTo(&h.live, len(in.input), &h.times)
 	if h.midRequest {
 		w.began, s.preamble.whole = r.now, true // its messages so far are not seen again
 	}
 	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
-	w.lost, w.untold, w.failedBefore, w.due = h.lost, h.untold, h.failedBefore, r.now+r.holdLimit()
+	w.lost, w.untold, w.failedBefore = h.lost, h.untold, h.failedBefore
 	if w.lost != nil && w.block && !w.untold {
 		w.lost = repeated(w.lost)
 	}
 	h.waiting = s.park(forVerdict)
 	catchUp()
 	if !s.closed {
+		s.adoptRequest(h)
+		s.takeEarlyCancel()
+		w.due = r.now + max(r.holdLimit()-h.adoption.waited, r.longWait())
 		s.guarded(func() { s.judgeInherited(h) })
 	}
 	return nil
 }
 
 // goTo takes a place in input of some length.
-func (s *Session) goTo(at *place, input int) {
+func (s *Session) goTo(at *place, input int, t *times) {
 	w := s.w
 	w.cursor = cursor{skip: at.skip, status: at.status, block: at.block, inherited: at.inherited, savepoint: at.savepoint}
 	switch {
@@ -163,15 +181,15 @@ func (s *Session) goTo(at *place, input int) {
 		if at.begin != nil {
 			w.begin = s.r.control(at.begin)
 		}
-		s.startBlockClock()
+		s.resumeBlockClock(t)
 	}
 }
 
 var emptyQuery = wire.AppendText(nil, wire.Query, "")
 
-// judgeInherited has the backend fenced first, since it may not yet have read the commit.
+// judgeInherited has the backend fenced first, since it may not yet have read the commit, and has the transaction's locks.
 func (s *Session) judgeInherited(h *heir) {
-	r, c := s.r, &s.w.commit
+	c := &s.w.commit
 	if h.marked {
 		c.Mark(replay.Marker{Token: 1}) // the doubt has the real one
 	}
@@ -186,6 +204,9 @@ func (s *Session) judgeInherited(h *heir) {
 			s.carryOn(h)
 		}
 		if known && committed {
+			if len(h.parameters) > 0 {
+				s.w.params = withReports(s.reported(), h.parameters)
+			}
 			s.paySchemaDebts(h, finish)
 			return
 		}
@@ -194,19 +215,13 @@ func (s *Session) judgeInherited(h *heir) {
 		}
 		finish()
 	}
-	if c.Lose(); h.proven || !h.marked && !h.uncovered {
+	if c.Lose(); h.proven || !h.mayCommit() && !h.locking {
 		judge(h.proven, h.proven)
 		return
 	}
-	if h.marked {
-		r.counters.InDoubt++
-	}
-	asked := r.now
-	r.world.Resolve(h.doubt, s.w.due-r.now, func(v control.Verdict, err error) {
-		if r.now = r.world.Now(); h.marked {
-			r.logVerdict(h.doubt, v, err, r.now-asked)
-		}
+	s.fence(h.doubt, h.mayCommit(), func(v control.Verdict, err error) {
 		if h.waiting.valid() {
+			h.fenced = err == nil
 			s.guarded(func() { judge(h.marked && err == nil, v.Committed) })
 		}
 	})
@@ -240,6 +255,10 @@ func (s *Session) carryOn(h *heir) {
 		failure = s.doom
 	case (h.cancelled || w.cancelled()) && h.ran:
 		failure = errCanceled
+	case h.locking && h.unwatched:
+		failure = errNotReplayed(replay.WorkerDied)
+	case h.restarts && h.locking && !h.fenced:
+		failure = errNoPrimary
 	case h.restarts:
 		s.restartInherited(h)
 		return
@@ -281,7 +300,7 @@ func (s *Session) keepInheritedNames(h *heir) {
 func (s *Session) restartInherited(h *heir) {
 	w := s.w
 	s.statements.Undo(0)
-	s.goTo(&h.start, h.input())
+	s.goTo(&h.start, h.input(), &h.times)
 	if h.ran {
 		s.r.counters.Reruns++
 	}

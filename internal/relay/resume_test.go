@@ -49,8 +49,9 @@ func (c simpleClient) keep() *keptClient {
 func (c *keptClient) checkpoint() { c.slot.Commit(c.s.Checkpoint(nil)) }
 
 // inherit ends the session without a word to its client, and carries on from its last checkpoint.
-func (c *keptClient) inherit() simpleClient {
+func (c *keptClient) inherit(meanwhile ...func(*Inherited)) simpleClient {
 	t, old := c.w.t, c.s
+	c.w.relay.keeping.arena.EndTurn()
 	source, err := checkpoint.NewSource(c.memory)
 	testkit.Must(t, err)
 	saved, err := source.Read(c.slot.Cell())
@@ -60,6 +61,9 @@ func (c *keptClient) inherit() simpleClient {
 	b := old.backend
 	if old.close(); b != nil {
 		b.retire()
+	}
+	for _, happen := range meanwhile {
+		happen(in)
 	}
 	if c.link.Write(farewell); in != nil {
 		attach := func(s *Session) (Link, error) {

@@ -44,6 +44,7 @@ type keeping struct {
 	logins  map[*class]*keptLogin
 	scratch []byte
 	retryAt time.Duration // see keepAgain
+	early   earlyCancels
 }
 
 // Login is what the sessions of a class have in common.
@@ -240,6 +241,9 @@ func (s *Session) Checkpoint(record []byte) []byte {
 	return p.append(appendUnheard(record, s.unheard))
 }
 
+// Unfinished reports whether a successor would have something to carry out, though the client has hung up.
+func (s *Session) Unfinished() bool { return !s.closed && s.mayYetCommit() && s.w.wait != forInput }
+
 // saveInput has the tape hold the end of the input, of which it may have the beginning already.
 func (s *Session) saveInput(p *progress) {
 	k, needed := s.kept, p.input()
@@ -271,6 +275,7 @@ func (s *Session) noteProgress(p *progress) {
 	}
 	p.active, p.cut, p.lost, p.untold, p.failedBefore = true, p.cut || w.oversized != nil, w.lost, w.untold, w.failedBefore
 	p.ran, p.acted, p.unmarked, p.cancelled = !w.between(), w.acted || w.snapshot, w.unmarked, w.cancelled()
+	s.noteTimes(&p.times)
 	for _, name := range w.delta.Made {
 		if fate := w.delta.Fate(name); fate == session.Proven || fate == session.Unnoted {
 			p.made = append(p.made, name)
@@ -344,18 +349,23 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	c := &w.commit
 	o.marked, o.uncovered = c.Token != 0 && c.Phase() != replay.Void, !c.Covered() && k.backend != nil
 	o.proven, o.rolledBack = o.marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.uncovered
-	if o.marked || o.uncovered {
+	o.locking = k.backend != nil && !k.backend.replica && !w.read && w.released == nil && c.Phase() != replay.Proven
+	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && !w.rowsSince) &&
+		w.asked == 0 && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
+	if o.replied = o.replied && !k.tooLarge; o.mayCommit() || o.locking {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
-		o.doomIfCommitted = s.lostIfCommitted()
 	}
-	s.noteSchemaDebts(o)
-	if o.marked {
+	if o.mayCommit() {
+		o.doomIfCommitted = s.lostIfCommitted(o.replied)
+	}
+	if s.noteSchemaDebts(o); o.marked {
 		r.keeping.scratch = s.appendToken(r.keeping.scratch[:0])
 		o.doubt.Token = string(r.keeping.scratch)
 	}
-	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && !w.rowsSince) &&
-		w.asked == 0 && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
-	if o.replied = o.replied && !k.tooLarge; !o.replied {
+	if o.marked && w.delta.Any(session.Outlasting) {
+		o.parameters = s.parametersIfCommitted(w.initial).AppendChanges(nil, w.initial)
+	}
+	if !o.replied {
 		return
 	}
 	reply := append(r.keeping.scratch[:0], w.out.Bytes()...)
@@ -367,7 +377,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 }
 
 // lostIfCommitted is lostState for a successor, which has none of the values that have been read back, even if the commit is proven.
-func (s *Session) lostIfCommitted() *wire.Error {
+func (s *Session) lostIfCommitted(replied bool) *wire.Error {
 	switch w := s.w; {
 	case w.holdings.cursor != nil:
 		return errHoldingLost(session.HeldCursors)
@@ -377,6 +387,8 @@ func (s *Session) lostIfCommitted() *wire.Error {
 		return errHoldingLost(anyHoldings)
 	case w.delta.Any(session.Outlasting):
 		return errChangesLost
+	case !replied && s.statements.ChangedBySQL(w.out.Told):
+		return errStatementsLost
 	case w.check != 0 && slices.ContainsFunc(w.relied, s.mayHaveChanged): // last, since a successor may lift it
 		return errLostToDefinition
 	}

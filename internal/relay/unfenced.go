@@ -52,6 +52,23 @@ func (r *Relay) fenceLeftovers() {
 	}
 }
 
+// fence has a session's lost backend ended, and any commit of its judged, by the session's deadline. mayCommit says that it could yet.
+func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.Verdict, error)) {
+	r, asked, db := s.r, s.r.now, s.class.db
+	if doubt.Token != "" {
+		r.counters.InDoubt++
+	}
+	r.world.Resolve(doubt, s.w.due-r.now, func(v control.Verdict, err error) {
+		if r.now = r.world.Now(); doubt.Token != "" {
+			r.logVerdict(doubt, v, err, r.now-asked)
+		}
+		if err != nil && mayCommit {
+			r.strays = append(r.strays, &stray{id: doubt.Backend, db: db})
+		}
+		done(v, err)
+	})
+}
+
 // stray is a backend that may yet commit, though its client has had 08007: no agent could be asked in time.
 // That client is to look whether it did, so the backend is fenced before its database is served again.
 type stray struct {

@@ -104,6 +104,13 @@ func (s *Statements) Undo(mark int) {
 // Changes returns a copy of the log up to a Mark, for Redo.
 func (s *Statements) Changes(mark int) []Change { return slices.Clone(s.log[:min(mark, len(s.log))]) }
 
+// ChangedBySQL reports whether a change since a Mark has made or dropped a statement of PREPARE.
+func (s *Statements) ChangedBySQL(mark int) bool {
+	return slices.ContainsFunc(s.log[min(mark, len(s.log)):], func(c Change) bool {
+		return c.before != nil && c.before.SQL || c.after != nil && c.after.SQL
+	})
+}
+
 // Redo makes the changes again.
 func (s *Statements) Redo(changes []Change) {
 	for _, c := range changes {

@@ -12,6 +12,8 @@ const (
 	cancelPatience = 500 * time.Millisecond
 	// maxKeptCancels is how many of the latest a proxy gets when it links, as it does to an agent that has just started.
 	maxKeptCancels = 256
+	// longestChangeOfWorker is from one's last turn to the start of the next.
+	longestChangeOfWorker = 30 * time.Second
 )
 
 // keptCancel is for a request that began before it came to its first proxy.
@@ -67,9 +69,10 @@ func (f *fleet) passKeptCancels(m *member) {
 	}
 }
 
-// queueCancel reports whether the proxy will get it. That takes a reading of its clock, and one that ran by then.
+// queueCancel reports whether the proxy will get it. That takes a reading of its clock.
+// A worker that started later gets it too, since it may have the session of one that died.
 func (m *member) queueCancel(cancel control.Cancel, by time.Time) bool {
-	if cancel.By = m.last.Clock + by.Sub(m.heard); m.heard.IsZero() || cancel.By <= 0 || len(m.cancels) >= maxQueuedCancels {
+	if cancel.By = m.last.Clock + by.Sub(m.heard); m.heard.IsZero() || cancel.By == 0 || cancel.By < -longestChangeOfWorker || len(m.cancels) >= maxQueuedCancels {
 		return false
 	}
 	m.cancels, m.cancelled = append(m.cancels, cancel), m.cancelled+1

@@ -1,0 +1,83 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+var bothProtocols = [...][]byte{simpleQuery(insertRow), runs(insertRow)}
+
+// sendInBlock returns a client whose write is on its way to a backend, and is checkpointed so.
+func sendInBlock(t *testing.T, request []byte) (*simulation, *keptClient) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient().keep()
+	w.want("a first write", c.query(insertRow)+c.query("begin"), "")
+	c.s.Receive(request)
+	w.playUntil(func() bool { return c.s.w.pending > 0 })
+	c.checkpoint()
+	return w, c
+}
+
+func TestASuccessorRunsNothingAgainBeforeTheFence(t *testing.T) {
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		first := c.s.backend.id.PID
+		c.inherit()
+		w.playUntil(func() bool { return c.s.w.started })
+		for _, s := range w.servers {
+			w.want("the first run's backend lives", s.id.PID == first && !s.dead, false)
+		}
+		w.want("the answer", c.answer(), "")
+	}
+}
+
+func TestAWriteThatNobodyHasWatchedIsNotRunAgain(t *testing.T) {
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		c.inherit(func(in *Inherited) { in.unwatched = true })
+		c.inherit()
+		w.want("the answer", c.answer(), codeSerialization)
+	}
+}
+
+func TestACancelWaitsForItsSessionToArrive(t *testing.T) {
+	for _, request := range bothProtocols {
+		for after, want := range map[time.Duration]string{time.Millisecond: codeCanceled, -time.Millisecond: ""} {
+			cancel := func(c *keptClient) {
+				began := c.s.w.began
+				c.w.now += time.Second
+				c.inherit(func(in *Inherited) { c.w.relay.CancelBegunBy(in.Key, began+after) })
+			}
+			w, c := sendInBlock(t, request)
+			cancel(c)
+			w.want("the answer to what was sent", c.answer(), want)
+
+			w = newSimulation(t, 1, 2)
+			c = w.newClient().keep()
+			w.relay.Pause("")
+			c.s.Receive(request)
+			c.checkpoint()
+			cancel(c)
+			w.relay.Resume("")
+			w.want("the answer to what had waited", c.answer(), want)
+		}
+	}
+}
+
+func TestTheWaitForAPrimaryRunsOnAcrossWorkers(t *testing.T) {
+	for _, request := range bothProtocols {
+		w := newSimulation(t, 1, 2)
+		c, hold := w.newClient().keep(), w.relay.cfg.Hold
+		w.crash()
+		w.wait(hold)
+		c.s.Receive(request)
+		for range 2 {
+			w.wait(hold * 35 / 100)
+			c.checkpoint()
+			c.inherit()
+		}
+		w.want("before the limit", len(c.link.out), 0)
+		w.wait(hold * 3 / 10)
+		w.want("at the limit", c.answer(), codeNoPrimary)
+	}
+}

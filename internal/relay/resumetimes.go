@@ -1,0 +1,112 @@
+package relay
+
+import (
+	"time"
+
+	"holdfast/internal/checkpoint"
+)
+
+// A request's limits, and a block's, run on across a change of worker.
+
+// times are readings of World.Clock, which all of a proxy's processes share. One that is zero is of nothing.
+type times struct {
+	began   time.Time // the request
+	blockAt time.Time
+	// waitingSince is when the request's waits would have begun, had they come all together and lasted until now.
+	waitingSince time.Time
+}
+
+func (t *times) all() [3]*time.Time { return [...]*time.Time{&t.began, &t.blockAt, &t.waitingSince} }
+
+func (t *times) append(dst []byte) []byte {
+	for _, at := range t.all() {
+		dst = checkpoint.AppendUint(dst, max(0, at.UnixMicro()))
+	}
+	return dst
+}
+
+func (t *times) read(r *checkpoint.Reader) {
+	for _, at := range t.all() {
+		if n := r.Uint(); n != 0 {
+			*at = time.UnixMicro(int64(n))
+		}
+	}
+}
+
+// adoption is what a request has behind it when this worker gets it.
+type adoption struct {
+	request time.Duration // its value of work.began
+	began   time.Duration // when it truly did, which may be before this process
+	waited  time.Duration
+}
+
+// adopted is that for the present request.
+func (s *Session) adopted() adoption {
+	if k := s.kept; k != nil && k.heir != nil && k.heir.adoption.request == s.w.began {
+		return k.heir.adoption
+	}
+	return adoption{began: s.w.began}
+}
+
+// waitStep is by how much a checkpoint may be behind with a request's waits.
+func (r *Relay) waitStep() time.Duration { return r.cfg.Hold / 40 }
+
+// waitedByNow takes in an outage that noteWait has yet to count.
+func (s *Session) waitedByNow() time.Duration {
+	switch {
+	case s.w.began == 0:
+		return 0
+	case s.r.serving():
+		return s.waitedSoFar()
+	}
+	return max(s.waitedSoFar(), s.adopted().waited+s.r.now-s.outageStart())
+}
+
+// followWait is part of the sweep. A checkpoint of a request that waits is so recent that all the time since is the proxy's absence.
+func (s *Session) followWait(elapsed time.Duration) {
+	if now, step := s.r.now, s.r.waitStep(); s.kept != nil && now/step != (now-elapsed)/step && s.waitedByNow() >= step {
+		s.kept.touch()
+	}
+}
+
+func (s *Session) noteTimes(t *times) {
+	r, w := s.r, s.w
+	if w.began == 0 && !w.block {
+		return
+	}
+	clock, now := r.world.Clock(), r.world.Now()
+	if w.began != 0 {
+		t.began = clock.Add(s.adopted().began - now)
+	}
+	if w.block && w.blockAt != 0 {
+		t.blockAt = clock.Add(w.blockAt - now)
+	}
+	if waited := s.waitedByNow(); waited >= r.waitStep() {
+		t.waitingSince = clock.Add(-waited)
+	}
+}
+
+// adoptRequest follows the last of the input that came before this worker had the session.
+func (s *Session) adoptRequest(h *heir) {
+	r, w := s.r, s.w
+	if w.began == 0 {
+		return
+	}
+	clock := r.world.Clock()
+	if h.adoption = (adoption{request: w.began, began: w.began}); !h.began.IsZero() {
+		h.adoption.began = min(w.began, r.world.Now()-clock.Sub(h.began))
+	}
+	if !h.waitingSince.IsZero() {
+		h.adoption.waited = max(0, clock.Sub(h.waitingSince))
+	}
+	if h.cancelled {
+		w.cancelOwed = w.began
+	}
+}
+
+// resumeBlockClock is startBlockClock for a block that an earlier worker has begun.
+func (s *Session) resumeBlockClock(t *times) {
+	if s.startBlockClock(); !t.blockAt.IsZero() {
+		s.w.blockAt -= max(0, s.r.world.Clock().Sub(t.blockAt))
+	}
+}
