@@ -178,7 +178,8 @@ func (c *Conn) ended() {
 	if c.owedInput || c.paused {
 		c.received(nil) // records that crypto/tls read during the handshake
 	}
-	if c.readEnded = true; c.unfinished() {
+	stays := c.unfinished()
+	if c.readEnded = true; stays {
 		return
 	}
 	c.Close()
@@ -259,7 +260,9 @@ func (c *Conn) send() {
 	switch {
 	case err != nil:
 		c.writeClosed, c.writeEnded, c.lent, c.lentSize = true, true, nil, 0
-		c.loop.discard(&c.out)
+		if c.loop.discard(&c.out); c.readEnded && c.state == open {
+			c.ended()
+		}
 	case n < c.out.Len():
 		c.out.Next(n)
 		c.blocked, c.backedUp = true, true

@@ -31,8 +31,9 @@ type Checkpointer interface {
 // Finisher is a Checkpointer whose work can outlast its input.
 type Finisher interface {
 	// Unfinished reports whether it is at work on input that must be carried out though the peer has hung up.
-	// For that long the connection stays open, and kept. It must Touch when that changes.
 	Unfinished() bool
+	// NeedsInput reports whether it has then done all it can. Until that the connection stays open, and kept. It must Touch when that changes.
+	NeedsInput() bool
 }
 
 // keepable is a link whose socket another process could take.
@@ -109,9 +110,10 @@ func (c *Conn) Bound() bool { return c.tls != nil && !c.tls.portable() }
 // Touch asks for a checkpoint at the end of the turn.
 func (c *Conn) Touch() { c.touch() }
 
+// unfinished comes before readEnded is set, and at each checkpoint after it.
 func (c *Conn) unfinished() bool {
 	f, finishes := c.handler.(Finisher)
-	return finishes && c.kept != nil && c.hungUp && c.state == open && f.Unfinished()
+	return finishes && c.kept != nil && c.hungUp && !c.writeClosed && (c.readEnded || f.Unfinished()) && !f.NeedsInput()
 }
 
 func (c *Conn) took(p []byte) {

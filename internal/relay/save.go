@@ -242,7 +242,10 @@ func (s *Session) Checkpoint(record []byte) []byte {
 }
 
 // Unfinished reports whether a successor would have something to carry out, though the client has hung up.
-func (s *Session) Unfinished() bool { return !s.closed && s.mayYetCommit() && s.w.wait != forInput }
+func (s *Session) Unfinished() bool { return !s.closed && s.mayYetCommit() }
+
+// NeedsInput reports whether the session can do no more without its client.
+func (s *Session) NeedsInput() bool { return s.w == nil || s.w.wait == forInput }
 
 // saveInput has the tape hold the end of the input, of which it may have the beginning already.
 func (s *Session) saveInput(p *progress) {

@@ -1,0 +1,29 @@
+# A new worker recovered a session with fewer facts than a failover has
+
+Status: fixed
+Cases: `rerun_meets_its_own_locks`, `inherited_commit_reports_old_parameter`, `committed_request_keeps_old_statement`, `terminate_undone_by_a_new_worker`, `worker_death_restarts_the_wait`, `write_then_close_lost_at_a_workers_death`
+
+**Found by** a reviewer of the code, a model. After a worker's death, `SKIP LOCKED` found none of five free rows and committed. A commit was acknowledged with its setting's old value, and `EXECUTE` ran a statement that a committed Query had replaced.
+A terminated DELETE ran again, 57P03 came after 17 s, and the write of a client that had hung up was dropped.
+
+**Cause.** The checkpoint was a hand-picked part of a session's work, and the successor had its own copy of the steps of a recovery.
+
+**Fix.**
+
+| Lacking | Now |
+|---|---|
+| The backend of a transaction with no commit under way | It is kept, and both recoveries call `Session.fence` first. Nothing runs again without that |
+| What a commit does to reported settings | Both use `parametersIfCommitted` |
+| Statements that `PREPARE` or `DEALLOCATE` changed ahead of an 08007 | They are lost state, and the session ends with 08006. A failover had the same mistake |
+| How the backend ended | A write gets 40001 if the dead worker's last turn was over 3 s ago |
+| The request's waits, and the block's start | They are kept by the host's clock. A waiting request is checkpointed four times a second |
+| A client that has hung up | Its connection stays open and kept while its input may yet commit, and can be taken over half closed |
+
+**A wrong guess.** That a successor's wait could end only by its own verdict. A new epoch and the deadline both ended it in `decide`, which has no journal to go by there. The random deaths in `internal/relay` showed a request with no answer.
+
+**Cost.** One call to the agent for each interrupted transaction that is more than a lone read, and 40001 for writes after a hang. A checkpoint of a session at work reads the clock; that was not measured.
+
+**Not covered.** A backend that is terminated directly within 3 s of its worker's last turn has its write run again: a backend that is gone tells nobody why.
+The write of a client that has left is still dropped at a worker's death if it closed with a TLS alert or a reset. `idle_session_timeout` starts over.
+
+**Test.** `resumefacts_test.go` in `internal/relay`; `TestAWriteOutlivesItsClientAndThenItsWorker` in `test/operate`; the second and third cases in `test/known/fixed`.
