@@ -26,7 +26,7 @@ A throwaway prototype, with simple queries over TLS on four busy cores, gave the
 1. **Checkpoint, then send.** The loop already wrote every socket at the end of its turn. Now every checkpoint is written before any socket, so a turn that dies halfway has
    not happened, except for its reads. That one ordering covers both replies and commits, and no step of the relay had to be made atomic.
 2. **Read into shared memory, and believe the kernel.** A process can die between a system call and its note of it; in the prototype the worker's own counts were behind 293 times in 1,967 kills.
-   Bytes read are `tcpi_bytes_received` less `SIOCINQ`, and bytes written `tcpi_bytes_acked` plus `SIOCOUTQ`. A FIN counts as a byte, so only an established connection is taken over.
+   Bytes read are `tcpi_bytes_received` less `SIOCINQ`, and bytes written `tcpi_bytes_acked` plus `SIOCOUTQ`. The client's FIN counts as a byte. A connection that was reset, or that the proxy has closed, is not taken over.
 3. **Fence, then judge.** The successor asks the agent what the old worker would have asked after a broken backend.
 4. **One owner.** The keeper knows a socket by its cookie, and a worker's `keep` replaces the older checkpoint in one step. The successor also empties the older one before it acts,
    so if the keeper never hears, the session closes and does not run twice.
