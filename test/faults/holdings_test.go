@@ -520,8 +520,8 @@ func (r *holdingsRig) openSavepoints(t *testing.T) {
 		r.session(t, 1, "begin", "savepoint s", "insert into log values ('a')", "commit",
 			"begin", "savepoint s", "insert into log values ('b')", "savepoint t", "notify "+channel+", 'nested'", "commit")
 	})
+	wantNotification(t, listener, "nested") // so its proxy, which may have been late, is listening again
 	pgtest.Exec(t, r.DSN(1), "notify "+channel+", 'next'")
-	wantNotification(t, listener, "nested")
 	wantNotification(t, listener, "next")
 }
 
