@@ -545,6 +545,7 @@ func (r *holdingsRig) strangersRoles(t *testing.T) {
 	pgtest.Exec(t, r.DSN(1), "drop role first", "alter role third nologin", "notify roles, 'before'")
 	wantNotification(t, listener, "before")
 	testkit.Must(t, r.Switchover(testkit.Context(t), ""))
+	testkit.Must(t, listener.Ping(testkit.Context(t))) // it waits until the proxy is listening again
 	pgtest.Exec(t, r.DSN(1), "notify roles, 'after'")
 	wantNotification(t, listener, "after")
 }
