@@ -1,5 +1,7 @@
 package keeper
 
+import "slices"
+
 // maxOffered keeps both directions of a channel from filling up.
 const maxOffered = 128
 
@@ -52,7 +54,17 @@ func (all *sockets) moving() bool { return all.offered > 0 }
 
 // keep puts the worker's checkpoint in the place of any earlier one, in one step.
 func (all *sockets) keep(w *worker, m message) {
-	all.drop(w, m.cookie)
+	switch earlier := all.held[m.cookie]; {
+	case earlier == nil:
+	case earlier.holder == w:
+		all.drop(w, m.cookie)
+	case m.kind == pass: // again, though it had arrived; see transit
+		closeAll(m.fds...)
+		return
+	default: // the same, heard in the other order
+		all.waiting = slices.DeleteFunc(all.waiting, func(s *socket) bool { return s == earlier })
+		all.drop(earlier.holder, m.cookie)
+	}
 	s := &socket{cookie: m.cookie, fd: m.fds[0], cell: m.cell, arena: w.arena.use(), holder: w}
 	if all.held[m.cookie] = s; m.kind == pass {
 		s.holder, all.waiting = nil, append(all.waiting, s)

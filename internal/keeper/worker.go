@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -76,6 +77,7 @@ type Worker struct {
 	role     []message // what a new keeper must be told; the last is retire or stop if there has been one
 	drops    []uint64  // that are yet to be sent
 	keepers  int       // that it has enlisted with
+	transit  transit
 	serves   bool
 	unproven bool // the keeper has started it, and it has yet to serve
 }
@@ -123,7 +125,7 @@ func (w *Worker) enlist() error {
 	}
 	defer closeAll(far)
 	w.channel, w.drops, w.keepers = near, nil, w.keepers+1
-	for _, m := range w.role {
+	for _, m := range slices.Concat(w.role, w.transit.passed) {
 		err = errors.Join(err, send(near, m, true))
 	}
 	return errors.Join(err, send(int(w.door[0].Fd()), message{kind: hello, number: uint32(os.Getpid()), fds: []int{far, int(w.arenaFile.Fd())}}, true))
@@ -193,15 +195,11 @@ func (w *Worker) Keep(cookie uint64, cell uint32, fd int) bool {
 	return w.try(message{kind: keep, cookie: cookie, cell: cell, fds: []int{fd}})
 }
 
-// Pass is for netloop.Keeper.
-func (w *Worker) Pass(cookie uint64, cell uint32, fd int) bool {
-	return w.try(message{kind: pass, cookie: cookie, cell: cell, fds: []int{fd}})
-}
-
 // Drop is for netloop.Keeper.
 func (w *Worker) Drop(cookie uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.transit.noteDropped(cookie)
 	if w.drops = append(w.drops, cookie); len(w.drops) == 1 {
 		w.sendDrops()
 	}
@@ -291,6 +289,8 @@ func (w *Worker) takeOffers(channel int, events Events) (followed bool) {
 			}
 		case err != nil:
 			return followed
+		case m.kind == offer && w.repeated(m.cookie):
+			closeAll(m.fds...)
 		case m.kind == offer && len(m.fds) == 2:
 			if m.number != number {
 				release()

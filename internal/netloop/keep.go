@@ -15,8 +15,8 @@ import (
 type Keeper interface {
 	// Keep reports whether the keeper is sure to get the socket.
 	Keep(cookie uint64, cell uint32, fd int) bool
-	// Pass is Keep for a socket that is to go to the process that now serves.
-	Pass(cookie uint64, cell uint32, fd int) bool
+	// Pass is Keep for a socket that is to go to the process that now serves. Until forget, it outlives the keeper.
+	Pass(cookie uint64, cell uint32, fd int) (forget func(), passed bool)
 	// Drop has it close its copy.
 	Drop(cookie uint64)
 }
@@ -206,20 +206,32 @@ func (c *Conn) endKept(reset bool) {
 	c.kept = nil
 }
 
+// Passage is a connection on its way to another process.
+type Passage struct {
+	// Taken tells whether that has it yet.
+	Taken func() bool
+	// Forget closes this process's last copy of the socket. It must be called once.
+	Forget func()
+}
+
 // Pass gives a kept connection to the process that now serves, as if this one had died. The handler
-// gets no more calls. taken tells whether the other has it yet. On failure nothing has changed.
-func (c *Conn) Pass() (taken func() bool, passed bool) {
+// gets no more calls. On failure nothing has changed.
+func (c *Conn) Pass() (p Passage, passed bool) {
 	k := c.kept
 	if k == nil || c.state != open || c.writeClosed {
-		return nil, false
+		return p, false
 	}
-	if c.checkpoint(true); !k.slot.Holds() || !c.loop.keeper.Pass(k.cookie, k.slot.Cell(), c.link.(keepable).descriptor()) {
+	if c.checkpoint(true); k.slot.Holds() {
+		p.Forget, passed = c.loop.keeper.Pass(k.cookie, k.slot.Cell(), c.link.(keepable).descriptor())
+	}
+	if !passed {
 		c.touch()
-		return nil, false
+		return p, false
 	}
 	c.kept, c.handler = nil, nil
 	c.release(false)
-	return k.slot.Leave(), true
+	p.Taken = k.slot.Leave()
+	return p, true
 }
 
 // Inherited is a connection as another process has left it.

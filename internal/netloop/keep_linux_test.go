@@ -27,10 +27,10 @@ func (c *copier) Keep(_ uint64, cell uint32, fd int) bool {
 	return true
 }
 
-func (c *copier) Pass(uint64, uint32, int) bool   { return false }
-func (c *copier) Drop(uint64)                     {}
-func (c *copier) Receive(p []byte)                { c.input = append(c.input, p...) }
-func (c *copier) Checkpoint(record []byte) []byte { return append(record, c.input...) }
+func (c *copier) Pass(uint64, uint32, int) (func(), bool) { return nil, false }
+func (c *copier) Drop(uint64)                             {}
+func (c *copier) Receive(p []byte)                        { c.input = append(c.input, p...) }
+func (c *copier) Checkpoint(record []byte) []byte         { return append(record, c.input...) }
 
 // The process dies after a read and after a send, each before it has made a note of it.
 func TestASuccessorGoesByTheKernelsCounts(t *testing.T) {

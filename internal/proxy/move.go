@@ -27,8 +27,8 @@ type departures struct {
 }
 
 type departure struct {
-	taken func() bool
-	at    time.Time
+	netloop.Passage
+	at time.Time
 }
 
 func startDepartures(p *Proxy, successor *handover.Successor) *departures {
@@ -43,7 +43,13 @@ func startDepartures(p *Proxy, successor *handover.Successor) *departures {
 // turn runs after the relay's, and returns how long the loop may sleep.
 func (d *departures) turn() time.Duration {
 	// One whose client has left meanwhile may never be taken.
-	d.underWay = slices.DeleteFunc(d.underWay, func(left departure) bool { return left.taken() || time.Since(left.at) > time.Second })
+	d.underWay = slices.DeleteFunc(d.underWay, func(left departure) bool {
+		over := left.Taken() || time.Since(left.at) > time.Second
+		if over {
+			left.Forget()
+		}
+		return over
+	})
 	if d.p.relay.Move(inTransit-len(d.underWay), d.free, d.pass); len(d.underWay) > 0 {
 		return transitPoll
 	}
@@ -83,9 +89,9 @@ func (d *departures) free(link relay.Link, s *relay.Session) (relay.Link, error)
 }
 
 func (d *departures) pass(link relay.Link) bool {
-	taken, passed := link.(*netloop.Conn).Pass()
+	passage, passed := link.(*netloop.Conn).Pass()
 	if passed {
-		d.underWay = append(d.underWay, departure{taken, time.Now()})
+		d.underWay = append(d.underWay, departure{passage, time.Now()})
 		d.passed++
 	}
 	return passed
