@@ -42,11 +42,18 @@ func (b *Backend) fixParameters() {
 
 // parameters returns what the backend has reported, as a value that sessions share.
 func (b *Backend) parameters() *session.Parameters {
-	const maxShared = 4096
+	const maxShared, largestShared = 4096, 4 << 10
 	if shared := b.r.reported[b.reportedHash]; shared != nil {
 		return shared
 	}
-	return remember(b.r.reported, maxShared, b.reportedHash, session.NewParameters(&b.reported))
+	made, size := session.NewParameters(&b.reported), 0
+	for _, value := range b.reported.All() {
+		size += len(value)
+	}
+	if size > largestShared { // it would outlive its session, and count in none's weight
+		return made
+	}
+	return remember(b.r.reported, maxShared, b.reportedHash, made)
 }
 
 // inferParameters works out what the backend would have reported after its commit.

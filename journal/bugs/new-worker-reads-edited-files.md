@@ -1,7 +1,7 @@
 # A new worker took rules that nobody had reloaded, and forgot a patient drain
 
 Status: fixed
-Cases: `new_worker_reads_an_edited_hba_file`, `workers_death_ends_a_patient_drain`
+Cases: `new_worker_reads_an_edited_hba_file`, `workers_death_ends_a_patient_drain`, `half_renewed_certificate_ends_proxy`
 
 **Found by** a reviewer of the code, a model. After a worker's death a rejected role logged in. With a typing mistake in the file, eight workers failed and the proxy exited.
 A worker's death during `SHUTDOWN WAIT_FOR_CLIENTS` ended every session.

@@ -31,7 +31,7 @@ const (
 	barSubscription = `alter subscription %[1]s rename to %[1]s`
 	awaitsLock      = `select pg_stat_clear_snapshot(); select from pg_stat_get_activity(%d) where wait_event_type = 'Lock'`
 	queuedBehind    = `select pg_stat_clear_snapshot(); select from pg_stat_get_activity(null)
-  where case when wait_event = 'object' and application_name <> '` + turnstileName + `' then %d = any (pg_blocking_pids(pid)) end`
+  where case when wait_event = 'object' and (pg_get_userbyid(usesysid), application_name) <> (session_user, '` + turnstileName + `') then %d = any (pg_blocking_pids(pid)) end`
 
 	turnstileName = "holdfast turnstile"
 )
