@@ -42,7 +42,7 @@ func (p *Proxy) drain(patient bool) {
 				p.loop.Post(func() { p.relay.DrainShare(due) })
 			}
 		}
-		expected := p.arriving.Load() > 0 && waited <= loginGrace || patient && p.receiving.Load()
+		expected := p.arriving.Load() > 0 && waited <= loginGrace || patient && p.receiving.Load() || p.inheriting.Load() && waited <= hold
 		if !expected && p.sessions.Load()+p.spliced.Load() == 0 {
 			break
 		}

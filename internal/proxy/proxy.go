@@ -51,6 +51,8 @@ type Proxy struct {
 	tunnels  atomic.Int64 // replication connections, of two sockets each
 	draining atomic.Bool
 	patience atomic.Int32 // of the drain
+	// inheriting says that the keeper may have more of another worker's sessions to offer.
+	inheriting atomic.Bool
 	// interrupted ends at a SIGINT, which hurries a drain.
 	interrupted context.Context
 	// life ends when the proxy has stopped, which is after it has drained.
@@ -124,6 +126,7 @@ func New(path, version string) (*Proxy, error) {
 	}
 	p.standing.note, p.standing.saved.AgentsKnow = worker.Arena.Settings(), p.agents.Replace(before.AgentsKnow)
 	p.patience.Store(before.Patience)
+	p.inheriting.Store(worker.Stopping || before.Patience != noDrain)
 	p.saveStanding()
 	return p, nil
 }
@@ -248,8 +251,22 @@ func (p *Proxy) serve() error {
 
 // followKeeper ends the process if the keeper's end is meant for all of the proxy.
 func (p *Proxy) followKeeper(stopping context.Context) {
-	replaced := func() { p.loop.Post(p.loop.KeeperReplaced) }
-	err := p.keeper.Run(stopping, p.path, p.log, keeper.Events{Offer: p.arrivals.take, Release: p.arrivals.release, Replaced: replaced, Succeed: p.offerSuccessor})
+	replaced := func() {
+		p.loop.Post(func() {
+			if p.loop.KeeperReplaced(); p.departures != nil {
+				p.relay.BeginMoving() // those that found no keeper
+			}
+		})
+	}
+	offer := func(o keeper.Offer) {
+		p.inheriting.Store(true)
+		p.arrivals.take(o)
+	}
+	release := func(unmap func()) {
+		p.arrivals.release(unmap)
+		p.loop.Post(func() { p.inheriting.Store(false) })
+	}
+	err := p.keeper.Run(stopping, p.path, p.log, keeper.Events{Offer: offer, Release: release, Replaced: replaced, Succeed: p.offerSuccessor})
 	p.log.Error("the worker ends", "error", err)
 	os.Exit(1)
 }

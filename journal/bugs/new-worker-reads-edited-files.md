@@ -11,6 +11,9 @@ A worker's death during `SHUTDOWN WAIT_FOR_CLIENTS` ended every session.
 **Fix.** A proxy reads every such file through `config.Contents`, which is left for the successor with the kind of drain. `RELOAD` and `SHUTDOWN` are answered only once that is stored.
 The private key is therefore in the memory that the keeper passes on, where the credential and the sessions' keys were already.
 
+**That was not all.** The drain's case then failed 3 times in 20 beside load. The new worker found no session 10 ms into its drain, before the keeper's first offer, and exited with the sockets that came after.
+A drain now waits until the offers have ended.
+
 **Cost.** A certificate that was replaced without a reload no longer comes into force at a crash.
 
 **Tests.** Both cases, in `test/known/fixed`. The first also tries a valid edit and an emptied key.
