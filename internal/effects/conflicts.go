@@ -78,7 +78,8 @@ func (w *walker) mayProposeAnother(n *pg.InsertStmt, u *unit, column string) boo
 	}
 	return contains(values, w.mayCollide) || byDefault && slices.ContainsFunc(u.Defaults, func(o object) bool {
 		d := u.node(o.Node)
-		return (column == anyColumn || o.Name == column) && (d.Flags&TransactionTime != 0 || slices.Contains(d.Uses, readsWallClock) || w.catalog.holdsTime(u, o.Name))
+		return (column == anyColumn || o.Name == column) && (d.Flags&TransactionTime != 0 || slices.Contains(d.Uses, readsWallClock) ||
+			slices.Contains(d.Uses, disguisesFresh) || w.catalog.holdsTime(u, o.Name))
 	})
 }
 

@@ -17,6 +17,8 @@ const (
 	StoresClock FreshUse = 1 << iota
 	// StoresFresh means the same of any value that a replay makes anew.
 	StoresFresh
+	// DisguisesFresh means that such a value may be a plain number or text, which no column's type gives away.
+	DisguisesFresh
 	// ComparesTimes means that it may choose rows by holding a column of times against something that is no constant or parameter.
 	ComparesTimes
 	// RanksFresh means that it may choose them by more than the identity of a time, an id or a UUID, as id < 9 does.
@@ -26,7 +28,7 @@ const (
 )
 
 // wallClocks read the time without being of TransactionTime.
-var wallClocks = setOf("clock_timestamp statement_timestamp timeofday")
+var wallClocks = setOf("clock_timestamp statement_timestamp")
 
 // arithmetic operators give no truth value.
 var arithmetic = setOf("+ - * / % || -> ->>")
@@ -68,6 +70,43 @@ func (w *walker) noteFreshChoice(tree *pg.Node) {
 	}
 }
 
+// noteTimes is noteFreshChoice for a node of a view, a policy or a stored body.
+func (r *treeReader) noteTimes(n *treeNode) {
+	n.ofTime = n.ofTime || slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofTime })
+	chooses := r.node.kind() == ofFunction || r.node.kind() == ofRelation && (r.node.slot() == actRead || r.node.slot() >= firstPolicySlot)
+	if !chooses || !n.ofTime || !n.isTest {
+		return
+	}
+	if r.link(r.node, ranksFresh); !slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.tag == "CONST" }) {
+		r.link(r.node, comparesTimes)
+	}
+}
+
+// convertsClock reports whether a node may turn the time into a value of another type.
+func (w *walker) convertsClock(node any) bool {
+	isClock := func(node any) bool {
+		_, name := w.qualified(asCall(node).GetFuncname())
+		return (name == "" || wallClocks[name] || builtinFlags[name] == TransactionTime) && w.isFreshValue(node)
+	}
+	switch n := node.(type) {
+	case *pg.FuncCall:
+		_, name := w.qualified(n.Funcname)
+		return !textless[name] && contains(n.Args, isClock)
+	case *pg.TypeCast:
+		_, name := w.qualified(n.TypeName.Names)
+		return contains([]*pg.Node{n.Arg}, isClock) && w.catalog.timenessOfName(name) != onlyTime
+	}
+	return false
+}
+
+// noteDefault does the same for a column's default that the statement uses.
+func (w *walker) noteDefault(column object) {
+	u := w.catalog.unit(column.Node)
+	if d := u.node(column.Node); column.Name != "" && (d.Flags&TransactionTime != 0 || slices.Contains(d.Uses, readsWallClock)) && !w.catalog.holdsTime(u, column.Name) {
+		w.use(disguisesFresh)
+	}
+}
+
 func (c *catalog) holdsTime(u *unit, column string) bool {
 	return anyTime(c.columnTimeness(nil, u, column))
 }
@@ -85,6 +124,7 @@ func (w *walker) mayBeStored(node any) bool {
 func (w *walker) freshUse() (use FreshUse) {
 	switch {
 	case !w.keepsAnything():
+		return 0
 	case w.Flags&TransactionTime != 0 || w.reached.wallClock:
 		use = StoresClock | StoresFresh
 	case len(w.Sequences) > 0 || w.top.MakesUUID:

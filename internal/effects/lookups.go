@@ -36,6 +36,8 @@ func builtinNode(name string) nodeID {
 	switch {
 	case builtinFlags[name]&leans != 0:
 		return readsAnyTable
+	case name == "random", name == "random_normal", name == "timeofday":
+		return disguisesFresh
 	case wallClocks[name]:
 		return readsWallClock
 	case builtinInputs[name] == catalogRows:

@@ -26,6 +26,8 @@ type treeNode struct {
 	command, target int // of a query; target counts in tables from 1
 	tables          []treeNode
 	onConflict      bool
+	isTest          bool // an operator that gives a truth value
+	ofTime          bool // it is a column of times, or computed from one
 }
 
 // Values of CmdType and OIDs of types, which all supported versions share.
@@ -122,6 +124,7 @@ func (r *treeReader) object() treeNode {
 	}
 	r.flag(r.node, nodeEffects(n.tag))
 	r.noteFolding(n)
+	r.noteTimes(&n)
 	switch n.tag {
 	case "FUNCEXPR":
 		return r.call(n)
@@ -170,6 +173,10 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 		} else {
 			r.link(r.node, typeNode(n.dataType))
 		}
+	case "vartype":
+		n.ofTime = timeTypes[parseOID(value)]
+	case "opresulttype":
+		n.isTest = parseOID(value) == typeBool
 	case "typid":
 		n.dataType = parseOID(value)
 	case "relid":

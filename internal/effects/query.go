@@ -246,6 +246,7 @@ func (w *walker) defaultsBut(given []string, targets []*relation) {
 		for _, column := range r.Defaults {
 			if column.Name == "" || !slices.Contains(given, column.Name) {
 				w.use(column.Node)
+				w.noteDefault(column)
 			}
 		}
 	}

@@ -45,6 +45,7 @@ var (
 	comparesTimes     = databaseUnit.at(9)
 	restartsSequences = databaseUnit.at(10)
 	ranksFresh        = databaseUnit.at(11)
+	disguisesFresh    = databaseUnit.at(12)
 )
 
 // policyOf returns the node for the policies that apply to an action.
@@ -77,6 +78,8 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.restarts = true
 	case comparesTimes:
 		r.fresh |= ComparesTimes
+	case disguisesFresh:
+		r.fresh |= DisguisesFresh
 	case ranksFresh:
 		r.fresh |= RanksFresh
 	default:

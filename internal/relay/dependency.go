@@ -36,39 +36,6 @@ type dependencies struct {
 	lastRowsOwed bool            // one has ended in the present request
 }
 
-// freshStores is where an attempt may have put values that a replay would make anew.
-type freshStores struct {
-	uses   effects.FreshUse
-	tables uint64 // a bit for each, which several may share
-}
-
-func tableBits(tables []effects.TableChanges) (bits uint64) {
-	for _, table := range tables {
-		bits |= 1 << (table.OID % 61)
-	}
-	return bits
-}
-
-func (f *freshStores) add(st *effects.Statement) {
-	if f.uses |= st.Fresh; st.Fresh&effects.StoresFresh != 0 {
-		f.tables |= tableBits(st.WritesTo)
-	}
-}
-
-// rankedBy reports whether a statement that rests on some tables, or with nil on any, may choose rows by such a value's size.
-func (f freshStores) rankedBy(st *effects.Statement, tables []effects.TableChanges) bool {
-	return st.Fresh&effects.RanksFresh != 0 && f.tables != 0 && (tables == nil || f.tables&tableBits(tables) != 0)
-}
-
-// mayMislead reports whether they may have a write do something else with the same reply. Code sees what its own statement has stored.
-func (f freshStores) mayMislead(st *effects.Statement) bool {
-	if st.RunsCode {
-		f.add(st)
-	}
-	return st.Flags&effects.Writes != 0 && (st.Fresh&effects.ComparesTimes != 0 && f.uses&effects.StoresClock != 0 ||
-		st.Dependency == effects.OnOtherRows && f.rankedBy(st, st.RestsOn))
-}
-
 // dependencyOf also returns the changes that would matter to it, or nil if any may.
 func (s *Session) dependencyOf(st *effects.Statement) (effects.Dependency, []effects.TableChanges) {
 	w, named := s.w, st.Kind == effects.Execute

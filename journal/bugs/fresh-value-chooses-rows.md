@@ -14,4 +14,5 @@ A write whose count is shown only comes to rest on its table, since it goes wron
 
 **Test.** `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`, `TestReplayKeepsGeneratedValues` and `TestWhichTablesAWriteRestsOn`.
 
-**Left.** Columns are known by their type or their default. A time or `random()` that is stored as a plain number or text, and by which a later write with a hidden count chooses rows, is not seen. Nor is a comparison within a view or a `BEGIN ATOMIC` body.
+**Left.** Two forms are not seen, and have no case. A view, a policy or a `BEGIN ATOMIC` body may rank an id, as `id < 9` does. A write whose count is shown may choose by a random number that its own transaction stored.
+Either can then change other rows in a replay. Returning the value from the write that stores it avoids both.

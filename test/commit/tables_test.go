@@ -15,6 +15,7 @@ const readTables = `create table source@ (id int primary key, n int, u int, big 
 create table target@ (id int); create view view@ as table source@;
 create table parted@ (id int) partition by list (id); create table part@ partition of parted@ for values in (1); create table loose@ (id int); insert into loose@ values (2);
 create table counted@ (id int); create table stamped@ (id serial primary key, at timestamptz default now(), v int);
+create view older@ as select * from stamped@ where at < (select max(at) from stamped@);
 create function count@() returns trigger language plpgsql as $$ begin update source@ set n = n + 1 where id = new.id; return new; end $$;
 create trigger t after insert on counted@ for each row execute function count@()`
 
@@ -26,6 +27,7 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		tallied  = "insert into target@ values ((select count(*) from source@ s where n = 1 and id > 0))"
 		hidden   = "with given as (select 1 n), w as (update source@ s set u = 1 from given where s.n = given.n) select count(*) from source@ join given using (n) where id = 1"
 		stamp    = "insert into stamped@ (v) values (1);"
+		byTarget = "with gone as (delete from source@ where id < (select max(id) from target@)) select"
 		late     = "insert into source@ values (3)"
 	)
 	cases := []struct{ name, pending, write, meanwhile, want string }{
@@ -55,6 +57,10 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"a changed row that it writes", "", hidden, "update source@ set n = 1 where id = 2", notReplayed},
 		{"a new key, and then an update of its row", "", "with gone as (delete from source@ where id = 3) select", late + "|commit|begin|update source@ set n = 5 where id = 3", notReplayed},
 		{"a time that it stored chooses rows", "", stamp + "with gone as (delete from stamped@ where at < (select max(at) from stamped@)) select", "", notReplayed},
+		{"a time that it stored as a number chooses rows", "", "insert into target@ values (extract(epoch from now()));" + byTarget, "", notReplayed},
+		{"a random number that it stored does", "", "insert into target@ values (random() * 9);" + byTarget, "", notReplayed},
+		{"a constant that it stored does", "", "insert into target@ values (2);" + byTarget, "", replayed},
+		{"a view chooses rows by a time that it stored", "", stamp + "with gone as (delete from older@) select", "", notReplayed},
 		{"its own row is ranked in a CTE", "", stamp + "with gone as (delete from stamped@ where id < 3) select", "", notReplayed},
 		{"another's row could make up for its own", "", stamp + "delete from stamped@ where id < 3", stamp, notReplayed},
 		{"its own row is chosen by another column", "", stamp + "delete from stamped@ where v < 3", "insert into stamped@ (v) values (3)", replayed},
