@@ -241,7 +241,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		}
 	case forVerdict:
 		// The backend may have been lost under a lease, when the outage's start was not yet known.
-		if waited := s.noteWait(elapsed); s.awaitedInOutage() {
+		if waited := s.noteWait(elapsed); s.awaitedInOutage() && !s.judgesInherited() { // a new worker needs time to reach an agent
 			w.due = min(w.due, r.now+r.holdLimit()-waited)
 		}
 		switch {

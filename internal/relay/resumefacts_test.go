@@ -81,3 +81,12 @@ func TestTheWaitForAPrimaryRunsOnAcrossWorkers(t *testing.T) {
 		w.want("at the limit", c.answer(), codeNoPrimary)
 	}
 }
+
+func TestASuccessorHasAMomentForAVerdictWhateverTheRequestHasWaited(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	w.crash()
+	w.now += w.relay.cfg.Hold
+	c.inherit(func(in *Inherited) { in.owed, in.waitingSince = true, w.Clock().Add(-w.relay.cfg.Hold) })
+	w.wait(w.relay.longWait() / 2)
+	w.want("it still waits", c.s.judgesInherited(), true)
+}

@@ -21,6 +21,8 @@ A terminated DELETE ran again, 57P03 came after 17 s, and the write of a client 
 
 **A wrong guess.** That a successor's wait could end only by its own verdict. A new epoch and the deadline both ended it in `decide`, which has no journal to go by there. The random deaths in `internal/relay` showed a request with no answer.
 
+The first fix also let the inherited wait take the second that a new worker gets to reach an agent. A worker that took 5 s to start then gave 08007 at once.
+
 **Cost.** One call to the agent for each interrupted transaction that is more than a lone read, and 40001 for writes after a hang. A checkpoint of a session at work reads the clock; that was not measured.
 
 **Not covered.** A backend that is terminated directly within 3 s of its worker's last turn has its write run again: a backend that is gone tells nobody why.
