@@ -128,11 +128,10 @@ var libraryFlags = byName(map[Flags]string{
 		earthdistance fuzzystrmatch hll hstore insert_username ip4r isn ltree pg_bigm pg_trgm pg_uuidv7
 		pgcrypto pgxml plpgsql postgis postgis_raster postgis_sfcgal rum seg semver tablefunc tsm_system_rows
 		tsm_system_time unaccent uuid-ossp vector`,
-	PrimaryOnly | TransactionTime | byChance: `amcheck auto_explain old_snapshot pageinspect pg_buffercache pg_freespacemap
-		pg_logicalinspect pg_visibility pg_walinspect pgrowlocks pgstattuple`,
-	PrimaryOnly | TransactionTime | byChance | ServerUse.hidden(): `pg_stat_statements`,
+	PrimaryOnly | TransactionTime: `amcheck auto_explain old_snapshot pageinspect pg_buffercache pg_freespacemap
+		pg_logicalinspect pg_visibility pg_walinspect pgrowlocks pgstattuple sslinfo`,
+	PrimaryOnly | TransactionTime | ServerUse.hidden(): `pg_stat_statements`,
 
-	PrimaryOnly | TransactionTime:            `sslinfo`,
 	TransactionTime:                          `moddatetime`,
 	writes:                                   `lo pg_prewarm`,
 	writes | ForceMarker | Notifies.hidden(): `tcn`,
