@@ -239,11 +239,16 @@ func (w *world) vanishHolders() {
 }
 
 func TestHoldersAndListenersInRareScenes(t *testing.T) {
+	t.Run("by default", func(t *testing.T) { playHoldingScenes(t, true) })
+	t.Run("with unproven locks", func(t *testing.T) { playHoldingScenes(t, false) })
+}
+
+func playHoldingScenes(t *testing.T, provesDeaths bool) {
 	for name, play := range holdingScenes {
 		t.Run(name, func(t *testing.T) {
 			seeded.Each(t, max(1, *seeded.Schedules/2), nil, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
 				w := newWorld(t, seed, seen)
-				w.faults, w.share = true, 8
+				w.faults, w.share, w.provesDeaths = true, 8, provesDeaths
 				w.start(2, 1)
 				for w.clients[len(w.clients)-1].proxy == w.clients[0].proxy {
 					w.clients = append(w.clients, w.connect())

@@ -33,7 +33,7 @@ type proxy struct {
 func (w *world) newProxy(share int) *proxy {
 	p := &proxy{w: w, share: share}
 	cfg := relay.Config{
-		ReplicaReads: true, RetakeUnprovenLocks: true, ReplicaWait: 10 * time.Millisecond, StackDepth: w.pick(4, 16), Hold: hold, QueueTimeout: hold,
+		ReplicaReads: true, RetakeUnprovenLocks: !w.provesDeaths, ReplicaWait: 10 * time.Millisecond, StackDepth: w.pick(4, 16), Hold: hold, QueueTimeout: hold,
 		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 256, BackendStatements: w.pick(16, 64),
 		MaxJournal: w.pick(4<<10, 4<<20), MaxJournals: 1 << 28, MaxMemory: 1 << 30,
 	}
@@ -95,7 +95,7 @@ func (p *proxy) Dial(b *relay.Backend, to control.Node, who relay.Identity) func
 		s.reported, w.servers = s.parameters(), append(w.servers, s)
 		s.failsIn = w.newFailIn
 		s.start(s.serve)
-		b.Connected(s.link, relay.Greeting{PID: s.pid, Isolation: "read committed", Parameters: s.parameters()})
+		b.Connected(s.link, relay.Greeting{PID: s.pid, Isolation: "read committed", Parameters: s.parameters(), EndToEnd: p.w.provesDeaths, Loopback: p.w.provesDeaths})
 	})
 	return cancel
 }
