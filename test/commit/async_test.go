@@ -150,15 +150,21 @@ func TestAHeldReplyDoesNotEndItsSessionAsIdle(t *testing.T) {
 		client, primary := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
 		const open = "select pid from pg_stat_activity where application_name = 'patient' and xact_start is not null"
 		client.Exec(t, "set application_name = patient", "begin", "insert into ledger values ('first')")
+		backend, console := primary.Exec(t, open)[0], testkit.Connect(t, strings.Replace(r.DSN(0), "/app", "/holdfast", 1))
 		var answer func() string
 		resume := r.strand(t, 0, func() {
 			answer = begin(client, "Query insert into ledger values ('second'); set local idle_in_transaction_session_timeout = 300")
 		})
-		testkit.Eventually(t, "the server ends the backend", func() error {
+		testkit.Eventually(t, "the server ends the backend, and the proxy hears of it", func() error {
 			if len(primary.Exec(t, open)) > 0 {
 				return errors.New("its transaction is open")
 			}
-			return nil
+			rows, _ := console.Query(testkit.Context(t), "show clients")
+			sessions, err := pgx.CollectRows(rows, pgx.RowToMap)
+			if slices.ContainsFunc(sessions, func(s map[string]any) bool { return fmt.Sprint(s["remote_pid"]) == backend }) {
+				return errors.New("the session still has it")
+			}
+			return err
 		})
 		resume()
 		if got := answer(); got != notReplayed { // its locks have been freed

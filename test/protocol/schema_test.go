@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"holdfast/internal/control"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
@@ -91,6 +93,13 @@ var schemaForms = []struct{ name, change, statement, check string }{
 
 func replaceWith(code string) string {
 	return "create or replace function f@() returns text language plpgsql as $$ begin " + code + "; return 'new'; end $$"
+}
+
+func isReadable(t *testing.T, cluster *testkit.Cluster, node string) bool {
+	output, _ := testkit.Command(t, testkit.Binary(t), "status", "--json", "--config", cluster.ConfigPath(node)).Output() // a warning is no failure here
+	var status control.Status
+	testkit.Must(t, json.Unmarshal(output, &status))
+	return !slices.ContainsFunc(status.Nodes, func(n control.NodeStatus) bool { return n.Name == node && !n.Readable })
 }
 
 const schemaBefore = `create table t@ (v text default 'old'); insert into t@ values ('old'); create table log@ (n int); create sequence s@;
@@ -260,7 +269,11 @@ func TestAStatementThatMeetsASchemaChange(t *testing.T) {
 			defer paused.Exec(t, "select pg_wal_replay_resume()")
 			deploy.Exec(t, named("create or replace function f@() returns text language sql as $$ select 'read' $$"))
 			for range 20 {
-				wantRows(t, client, named("Query select f@(), current_setting('holdfast.node')"), "read "+cluster.PrimaryNode(t).Name)
+				got := client.Exec(t, named("select f@(), current_setting('holdfast.node')"))[0]
+				// After a second's pause it is left out of all reads, and the other may have this one.
+				if got != "read "+cluster.PrimaryNode(t).Name && (got != "read "+cluster.Standbys(t)[1].Name || isReadable(t, cluster, standby.Name)) {
+					t.Fatalf("got %q", got)
+				}
 			}
 		})
 
