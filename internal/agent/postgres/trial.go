@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -112,34 +113,43 @@ func (s *Server) mayBeTrial(ctx context.Context) (string, error) {
 
 const systemQuery = "select system_identifier::text from pg_control_system()"
 
-// isApart reports whether the archive is seen not to be the source's: some restore_command
-// finds either the source's history files or what archive_command has just stored, but not both.
+var firstSegment = regexp.MustCompile(`^START WAL LOCATION: .* \(file ([0-9A-F]{24})\)`)
+
+// sourcesFiles names some that the source's archive would have. One that was moved or has expired may have no history file.
+func (s *Server) sourcesFiles() (names []string, err error) {
+	label, _ := os.ReadFile(s.dataPath("backup_label.old")) // a copy of a stopped server has none
+	if match := firstSegment.FindSubmatch(label); match != nil {
+		names = append(names, string(match[1]))
+	}
+	timelines, err := s.historyFiles()
+	if err != nil || len(timelines) == 0 {
+		return names, err
+	}
+	history, err := s.readHistory(timelines[len(timelines)-1])
+	for _, fork := range slices.Backward(history) {
+		names = append(names, filepath.Base(s.historyPath(fork.Epoch)))
+	}
+	return names, err
+}
+
+// isApart reports whether the archive is seen not to be the source's: the restore_command in agent.settings finds what archive_command
+// has just stored, and none of the source's files. The backup's own command proves nothing, since it may read a copy of that archive.
 func (a *archiveAccess) isApart(ctx context.Context) (bool, error) {
-	commands := slices.DeleteFunc([]string{a.restore, plain(a.readOverrides()[restoreCommand])}, func(command string) bool { return command == "" })
-	timelines, err := a.historyFiles()
-	if err != nil || len(commands) == 0 || len(timelines) == 0 {
+	names, err := a.sourcesFiles()
+	if err != nil || a.restore == "" || len(names) == 0 {
 		return false, err
 	}
-	history, err := a.readHistory(timelines[len(timelines)-1])
+	for _, name := range names {
+		if found, err := a.run(ctx, a.restore, name); found || err != nil {
+			return false, err
+		}
+	}
+	if a.command == "" { // a library stores no test file, so agent.settings is taken at its word
+		return true, nil
+	}
+	stored, err := a.storeProbe(ctx)
 	if err != nil {
 		return false, err
 	}
-	finds := func(command, name string) bool {
-		found, failure := a.run(ctx, command, name)
-		err = errors.Join(err, failure, removeIfExists(filepath.Join(a.dir, name)))
-		return found
-	}
-	findsSource := func(command string) (found bool) {
-		for _, fork := range slices.Backward(history) {
-			found = found || finds(command, filepath.Base(a.historyPath(fork.Epoch)))
-		}
-		return found
-	}
-	if a.command == "" { // a library stores no test file, so agent.settings is taken at its word
-		apart := a.restore != "" && !findsSource(a.restore)
-		return apart && err == nil, err
-	}
-	stored, err := a.storeProbe(ctx)
-	apart := err == nil && slices.ContainsFunc(commands, func(command string) bool { return findsSource(command) != finds(command, stored) })
-	return apart && err == nil, err
+	return a.run(ctx, a.restore, stored)
 }

@@ -34,7 +34,21 @@ func TestATrialOfABackupKeepsOutOfItsSourcesArchive(t *testing.T) {
 		trial, elsewhere := backup("another secret's"), testkit.Dir(t)
 		trial.wantRefusal("has another secret")
 		testkit.Must(t, os.Chmod(elsewhere, 0o777))
-		trial.opts.Settings["archive_command"] = "cp %p " + elsewhere + "/%f"
+
+		// The backup's command reads a copy of the archive. A refusal is remembered by the text of archive_command.
+		mirror := testkit.Dir(t)
+		testkit.Must(t, errors.Join(os.Chmod(mirror, 0o777), os.Rename(archive+"/00000002.history", mirror+"/00000002.history")))
+		trial.restoreWith("cp " + mirror + "/%f %p")
+		trial.opts.Settings["archive_command"] += " # again"
+		trial.wantRefusal("has another secret")
+
+		// The source's archive has no history file now, but it has the backup's log.
+		a.tendUntil("not exists (select from pg_ls_archive_statusdir() where name like '%.ready')")
+		trial.opts.Settings["archive_command"] += " # again"
+		trial.opts.Settings["restore_command"] = "cp " + archive + "/%f %p"
+		trial.wantRefusal("has another secret")
+
+		trial.opts.Settings["archive_command"], trial.opts.Settings["restore_command"] = "cp %p "+elsewhere+"/%f", "cp "+elsewhere+"/%f %p"
 		trial.wantFound(true)
 
 		twin, heir := backup(a.opts.AgentPassword), backup(a.opts.AgentPassword)
