@@ -137,5 +137,6 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Simulating the relay from the clients' side](simulation.md)
 - [How long the tests take](ci-time.md)
 - [Rare failures of the tests](rare-failures.md)
+- [Why whole runs of CI failed](ci-runs.md)
 - [The race detector and the fuzzers in CI](races-and-fuzzing.md)
 - [The built-in database](builtin-database.md)

@@ -81,3 +81,8 @@ Those rows stay because the product does not meet the strict form, because that 
 | 00840e2 | Two cases of Patroni's slots accept a consumer that is refused its plugin | As strict | It must have been sent nothing. A stream with a gap still fails |
 | b2ab7c0 | `TestASessionKeepsWhatAnUnknownTriggerSets` computes three names | As strict | Names that are spelled out are now read back, and the test is for those that cannot be |
 | 32ab136 | `standby_counts_twice` passes over an attempt that loses its connection | As strict | It now needs an attempt that held the sender, where it used to pass with none. It failed 3 runs of 3 with the gate's wait taken out |
+| None | The relay's simulation always retook unproven locks | Restored for the holders' scenes | They also run with the default. Random traffic still has the option on |
+| 4424759 | `TestASignalThatFailedIsSentAgain` ends the write once a signal lands | As strict | A real write ends then too, and still only one signal may reach it. One that goes on must now be signalled again |
+| 481ca7c, 9545ddd | Two new tests of listeners notify only once the proxy is listening again | Narrower | Each failed 1 run of 20 without that, at a load of 180. A listener whose proxy is late gets 08006, which is a known issue |
+| 80d8529 | A test of the archive waits for the standby's current mark | As strict | It waits for more than before, and checks the same |
+| d12d7bb | A write that reads a sequence's row must count as chance | As strict | That bars more replays |
