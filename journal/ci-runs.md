@@ -10,6 +10,8 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 1 | b2ab7c0 | `TestAStatementThatMeetsASchemaChange/pg18` | The test: it wanted the primary to serve 20 reads while one standby was paused. They took over a second, so that standby was left out, and the other rightly served one | The other may serve once `holdfast status` shows that. With reads 0.15 s apart, which forces it, 6 runs of 6 passed |
 | 1 | b2ab7c0 | `TestAHeldReplyDoesNotEndItsSessionAsIdle/pg15` | [A race](#a-held-reply-uses-up-the-idle-timeout) between the quorum and the server's FATAL | The test waits until the proxy has read the FATAL. It then passed 20 runs on each version |
 | 1 | b2ab7c0 | `TestACommitThatTheServerMiscountsIsNotAcknowledged` | The test: the gate now turns away the second sender that it needs | That sender does not log its command, so the gate misses it |
+| 1 | b2ab7c0 | `workers_death_ends_a_patient_drain` | The product: a new worker found no sessions to drain before the keeper had offered any | bf0106f |
+| 1 | b2ab7c0 | `patroni_slot_skips_commits`, with no verdict | The case: Patroni promotes nobody if its loop comes between the stall and the kill. That run's logs were not kept, but a pause of 3 s there gave the same message | That Patroni is frozen meanwhile, in `patroni_direct_consumer_has_gap` too. Both pass with the pause |
 
 ## The starved drills
 

@@ -28,12 +28,15 @@ def steps(db):
     need(within(30, copied), "Patroni did not copy the slot")
     senders = value(session, "SELECT array_agg(pid) FROM pg_stat_replication")
     db.cleanup.callback(send_signal, signal.SIGCONT, senders)
-    db.freeze(senders)
+    # Its Patroni would hand over to nobody once it had seen the standbys lag by 1 MB, or gone.
+    patroni = [cluster.members[old].pid]
+    db.freeze(patroni + senders)
     session.execute(f"SET synchronous_commit = local; {BULK.format(2000)}")
     stored = value(session, "SELECT max(lsn) FROM pg_logical_slot_peek_changes('feed', null, null)")
     db.freeze([agent.pid for name, agent in cluster.agents.items() if name != old])
     send_signal(signal.SIGKILL, senders)
     db.pg("pg_ctl", "stop", "-D", old, "-m", "immediate", programs=db.programs, check=False)
+    db.thaw(patroni)
     need(within(40, lambda: set(cluster.having("primary")) - {old}), "Patroni promoted nobody")
 
     new, = cluster.having("primary")
