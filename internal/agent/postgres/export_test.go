@@ -15,6 +15,7 @@ const (
 	SkipSignal       = skipSignal
 	FormatFile       = formatFile
 	SpareConnections = spareConnections
+	AdvanceQuery     = advanceQuery
 )
 
 var (

@@ -37,7 +37,9 @@ const (
   (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0')::int8
   from ` + listed + ` left join ` + failoverSlots + ` on slot_name = name and confirmed_flush_lsn >= since`
 
-	advanceQuery = `select pg_replication_slot_advance(slot_name, '%[2]s') from ` + failoverSlots + ` where slot_name = %[1]s and not active and confirmed_flush_lsn < '%[2]s'`
+	// A consumer that has been sent one transaction again needs all that follow it, or it keeps the older values.
+	advanceQuery = `select pg_replication_slot_advance(slot_name, '%[2]s') from ` + failoverSlots + ` where slot_name = %[1]s and not active and confirmed_flush_lsn < '%[2]s'
+  and (select total_txns = 0 and stats_reset is null from pg_stat_get_replication_slot(%[1]s))`
 )
 
 // A listedCopy is an entry of the listing, with the positions of this node's copy if there is one.

@@ -228,3 +228,22 @@ func TestACopyThatIsAheadOfTheNewPrimaryHoldsUpNoOther(t *testing.T) {
 	c.copySlots(b, 3, "ahead later")
 	b.want(slotRows("peek", "ahead"), "2")
 }
+
+func TestASlotThatHasSentSomethingAgainIsNotAdvanced(t *testing.T) {
+	t.Parallel()
+	a, b, c, _ := newTrio(t, 18, decodes)
+	a.exec(makeSlot("peeked"), makeSlot("polled"), makeSlot("unread"), "insert into t values (1)", "insert into t values (2)")
+	a.want(slotRows("peek", "unread"), "1,2")
+	b.copySlots(a, 2, "peeked polled unread")
+	c.settle()
+	a.awaitReplay(b)
+	b.settle()
+	c.follow(b.promote(3, "c"))
+	b.awaitReplay(c)
+	b.want(slotRows("peek", "peeked"), "1,2")
+	b.exec("select pg_logical_slot_get_changes('polled', null, 1, 'skip-empty-xacts', 'on')")
+	for slot, rest := range map[string]string{"peeked": "1,2", "polled": "2", "unread": ""} {
+		b.exec(fmt.Sprintf(postgres.AdvanceQuery, "'"+slot+"'", b.text("pg_current_wal_flush_lsn()")))
+		b.want(slotRows("peek", slot), rest)
+	}
+}
