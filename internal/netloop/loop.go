@@ -269,3 +269,13 @@ func (l *Loop) discard(b **bytes.Buffer) {
 	}
 	*b = nil
 }
+
+// Flushing reports whether a connection that is closed for writing has output left to send.
+func (l *Loop) Flushing() bool {
+	for c := range l.conns {
+		if c.writeClosed && !c.writeEnded {
+			return true
+		}
+	}
+	return false
+}

@@ -52,6 +52,12 @@ func (p *Proxy) drain(patient bool) {
 			break
 		}
 	}
+	p.sendLastReplies()
+}
+
+// sendLastReplies waits for the output of sessions that have ended, which may acknowledge a commit.
+func (p *Proxy) sendLastReplies() {
+	p.await(func() bool { return !onLoop(p, p.loop.Flushing) }, hold)
 	time.Sleep(5 * drainPoll) // for the last messages to be read
 }
 

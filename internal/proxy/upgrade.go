@@ -189,7 +189,7 @@ func (p *Proxy) leave(d *departures) {
 	moved := d.finish()
 	p.leaveCluster()
 	p.log.Info("no session is left in the old process", "moved", moved, "took", time.Since(started).Round(time.Millisecond), "tls_relayed", p.spliced.Load())
-	time.Sleep(5 * drainPoll) // for the last messages to be read
+	p.sendLastReplies()
 	debug.FreeOSMemory()
 	for p.spliced.Load() > 0 && p.life.Err() == nil {
 		time.Sleep(leavePoll)
