@@ -139,6 +139,7 @@ type Statement struct {
 	Name          string
 	Chain         bool       // AND CHAIN
 	Assigns       bool       // SET, not LOCAL, of Sets[0] to constants
+	Conforms      bool       // SET of standard_conforming_strings to on, as at the head of a dump
 	Shows         bool       // SHOW, which looks its setting up when it is parsed
 	IsNotify      bool       // NOTIFY, which takes neither a snapshot nor a lock
 	IsFetch       bool       // FETCH or MOVE

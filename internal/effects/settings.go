@@ -135,6 +135,7 @@ func (w *walker) setStatement(n *pg.VariableSetStmt) {
 	w.set(name, n.IsLocal, n.Kind == pg.VariableSetKind_VAR_RESET || n.Kind == pg.VariableSetKind_VAR_SET_DEFAULT)
 	if w.top != nil && len(w.Sets) == 1 {
 		w.top.Assigns = n.Kind == pg.VariableSetKind_VAR_SET_VALUE && !w.Sets[0].Local
+		w.top.Conforms = strings.EqualFold(name, DialectSettings[0]) && len(n.Args) == 1 && w.src.resolve(n.Args[0].GetAConst().GetSval().GetSval()) == "on"
 	}
 	if strings.EqualFold(name, "transaction_isolation") {
 		level := ""

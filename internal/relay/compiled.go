@@ -291,6 +291,9 @@ func (s *Session) switchesUnseen(stmts []effects.Statement, declares []string) b
 		if body := s.executes(&st); body != nil {
 			st = body[0]
 		}
+		if st.Conforms {
+			return s.reported().Lexing.BackslashEscapes
+		}
 		return slices.ContainsFunc(st.Switched, matters) ||
 			slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(effects.DialectSettings, set.Name) })
 	})

@@ -36,7 +36,8 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 	n := s.w.delta.Numerals(name)
 	n.Derived = n.Derived || !st.SetsSure || set.MayBeNull || set.Reset || set.Resets || st.Kind != effects.Plain || len(st.Gets)+len(st.GetsOwn) > 0
 	// PostgreSQL's own only weigh plans, and code often puts back what it has read of those.
-	n.Computed = n.Computed || set.MayBeNull && isCustom(name)
+	// A function most likely passes on its argument, as set_limit does.
+	n.Computed = n.Computed || set.MayBeNull && isCustom(name) && !st.RunsCode
 	switch text := s.w.running(); {
 	case set.ValueParam != 0 && len(bind) > 0:
 	case st.SetsSure && set.Param == 0 && set.ValueParam == 0: // the value follows the name, in what may be a long script
@@ -60,6 +61,7 @@ func (s *Session) exactValue(name, shown string) string {
 		return shown
 	}
 	n := s.w.delta.Numerals(name)
+	n.Derived = n.Derived || s.w.delta.Any(session.ResetAll)
 	if s.w.delta.Has(session.Defaulted, name) {
 		n.Add([]byte(shown))
 	} else if n.Derived { // it may have stayed, or gone back

@@ -119,6 +119,24 @@ var readBackScripts = map[string]string{
 		b: Query select sorts(), txid_current() > 0
 		r: Query alter collation sorting rename to former; create collation sorting from "POSIX"
 		c: Query select sorts(), txid_current() > 0`,
+	"real settings that must not pin": `
+		r: Query create extension pg_trgm
+		a: Query create function loosen(x real) returns text language sql return set_config('pg_trgm.similarity_threshold', x::text, false)
+		a: Query select loosen(0.2)
+		b: Query set random_page_cost = 1.5; select 1; reset all
+		MOVE
+		a: Query select show_limit(), txid_current() > 0
+		b: Query select current_setting('random_page_cost'), txid_current() > 0`,
+	"the head of a dump in a block that has written": `
+		a: Query create function tab() returns int language plpgsql as $$ begin return length('a\tb'); end $$
+		MOVE
+		b: Query select tab(), txid_current() > 0
+		c: Query begin; insert into t values (1)
+		c: Query set standard_conforming_strings = 'on'; select tab()
+		c: Query rollback
+		d: Query begin; set local escape_string_warning = off; insert into t values (1)
+		d: ?40001 Query set standard_conforming_strings = 'off'; select tab()
+		d: Query rollback`,
 	"real settings": `
 		r: Query create extension pg_trgm
 		a: Query set pg_trgm.similarity_threshold = 0.6666666
