@@ -15,6 +15,8 @@ Cases: `setting_in_same_request_compiles_for_others`, `function_keeps_other_sche
 
 In the midst of a transaction, such a request moves it off a backend with others' functions, or gets 40001 once if it has written. "a dialect that is switched within a block" of `TestStateIsReadBackOrItsUseFails` shows it.
 
+That at first refused the head of a dump, which sets `standard_conforming_strings` to `on` when it is on. The tester of session state, a model, found it. "the head of a dump in a block that has written" shows it.
+
 **Not covered.** A path that only the server's configuration gives is taken for `public`.
 
 **Test.** `TestASessionThatFollowsAnotherOnItsBackend`, and the script "function's type beneath a definer, and after a swap" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

@@ -7,7 +7,9 @@ Cases: `real_setting_is_rounded`
 
 **Cause.** The server prints a real setting with `%g`, in `pg_settings` too. No SQL gives more.
 
-**Fix.** The proxy notes the numerals that the transaction gave to the setting, and keeps the one that the server's value picks out. If there are two, or a module's setting got a computed value, or code has left one that shows five digits or more, the session keeps its backend.
+**Fix.** The proxy notes the numerals that the transaction gave to the setting, and keeps the one that the server's value picks out. If there are two, or the statement itself computed a module's setting, or code has left one that shows five digits or more, the session keeps its backend.
+
+**Wrong guess.** At first a function that passed its argument to `set_config` pinned every caller, and so did a `SET` with a `RESET ALL` in one transaction. The tester of session state, a model, found both. "real settings that must not pin" shows them.
 
 **Cost.** Such a session is pinned until it ends.
 

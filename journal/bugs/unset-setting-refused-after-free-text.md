@@ -1,0 +1,12 @@
+# A setting that nothing made gets 55000 after free text
+
+Status: open
+Cases: `unset_setting_after_free_text`
+
+**Found by** the tester of session state, a model. After a function with `EXECUTE format('... %s', x)`, `current_setting('app.debug', true)` got 55000 where commit e453cbd gives NULL. So did a read within `nullif`, one after `DISCARD ALL`, one beside its own `set_config`, and an `ADD COLUMN` with such a default. A block that makes a view and goes on does the same, if any stored code can make settings that it does not spell.
+
+**Cause.** It is a cost of [the fix for settings made out of sight](setting-made-out-of-sight.md). The text could have made any name, and only names that were known then were read back. Readers in stored code, such as policies and triggers, are not refused. Nor is a session whose first free text comes after its proxy has seen the name read.
+
+**Options that lost.** Both were only argued. To let the read through brings back a wrong answer, which is worse. To ask the backends that ran the text needs them to be alive and free.
+
+**Test.** The case is an expected failure in `test/known`.
