@@ -498,6 +498,7 @@ func (r *holdingsRig) copiedNotifications(t *testing.T) {
 		testkit.Must(t, err)
 		r.session(t, 1, "begin", "create function pg_temp.f() returns int language sql as 'select 1'; select pg_temp.f(); drop function pg_temp.f()", "insert into log values ('c')", "commit")
 	})
+	testkit.Must(t, listener.Ping(testkit.Context(t))) // it waits until its proxy, which may have been late, is listening again
 	pgtest.Exec(t, r.DSN(1), "notify "+channel+", 'next'")
 	for _, payload := range []string{"it's", "", "é", "next"} {
 		wantNotification(t, listener, payload)
