@@ -136,7 +136,7 @@ var readBackScripts = map[string]string{
 		c: Query rollback
 		d: Query begin; set local escape_string_warning = off; insert into t values (1)
 		d: ?40001 Query set standard_conforming_strings = 'off'; select tab()
-		d: Query rollback`,
+		d: disconnect`,
 	"real settings": `
 		r: Query create extension pg_trgm
 		a: Query set pg_trgm.similarity_threshold = 0.6666666
