@@ -37,11 +37,28 @@ func (w *walker) leaningOfConflicts(n *pg.InsertStmt, nested bool) (l leaning) {
 // anyColumn stands for the columns of a conflict target that are not known.
 const anyColumn = ""
 
+// A constraint always has the name of its index.
+const uniqueQuery = `select indrelid, i.relname, attname from pg_index join pg_class t on t.oid = indrelid join pg_class i on i.oid = indexrelid
+	join pg_attribute on attrelid = indrelid and attnum = any(indkey[:indnkeyatts - 1])
+	where indrelid WANTED and indisunique and indexprs is null and indpred is null and i.relname <> t.relname || '_pkey' order by indrelid, attnum`
+
+func (l *loader) unique(r row) {
+	if u := l.units[l.action(r.oid(0), actRead)]; u != nil && u.Layout != nil {
+		if u.Layout.Unique == nil {
+			u.Layout.Unique = map[string][]string{}
+		}
+		u.Layout.Unique[r.text(1)] = append(u.Layout.Unique[r.text(1)], r.text(2))
+	}
+}
+
 // conflictTarget returns its columns. For DO NOTHING without one, that is the primary key: a row that no other key stops harms nobody.
 func (w *walker) conflictTarget(n *pg.InsertStmt, u *unit) (columns []string) {
 	infer := n.OnConflictClause.Infer
 	if infer == nil || w.src.resolve(infer.Conname) == u.Name+"_pkey" {
 		return u.Key
+	}
+	if u.Layout != nil && infer.Conname != "" {
+		columns = u.Layout.Unique[w.src.resolve(infer.Conname)]
 	}
 	contains(infer.IndexElems, func(node any) bool {
 		if element, ok := node.(*pg.IndexElem); ok && element.Name != "" {

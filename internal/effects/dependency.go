@@ -126,6 +126,9 @@ func (w *walker) noteDependency(tree *pg.Node) {
 			w.use(disguisesFresh)
 		}
 		l := w.leaningOfQuery(tree)
+		if w.top != nil {
+			l.flags |= w.chanceInValues(tree)
+		}
 		if w.lean(l); l.flags&leans != 0 || w.onlyCounted != nil {
 			w.noteFreshChoice(tree)
 		}

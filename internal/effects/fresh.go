@@ -33,10 +33,14 @@ var wallClocks = setOf("clock_timestamp statement_timestamp")
 // arithmetic operators give no truth value.
 var arithmetic = setOf("+ - * / % || -> ->>")
 
+var orderings = setOf("< <= > >= BETWEEN")
+
 // noteFreshChoice looks at a whole query whose reply does not name the rows that it chooses.
 func (w *walker) noteFreshChoice(tree *pg.Node) {
 	var tables []*unit
 	var tests []*pg.A_Expr
+	var sorted []*pg.Node
+	var renamed []*pg.ResTarget
 	contains([]*pg.Node{tree}, func(node any) bool {
 		switch n := node.(type) {
 		case *pg.RangeVar:
@@ -45,17 +49,40 @@ func (w *walker) noteFreshChoice(tree *pg.Node) {
 			if _, operator := w.qualified(n.Name); !arithmetic[operator] {
 				tests = append(tests, n)
 			}
+		case *pg.FuncCall:
+			if _, name := w.qualified(n.Funcname); name == "overlaps" {
+				periods := pg.MakeListNode(n.Args)
+				tests = append(tests, &pg.A_Expr{Name: n.Funcname, Lexpr: periods, Rexpr: periods})
+			}
+		case *pg.WindowDef:
+			sorted = append(sorted, n.OrderClause...)
+		case *pg.SelectStmt:
+			if limits(n) {
+				sorted = append(sorted, n.SortClause...)
+			}
+			for _, target := range n.TargetList {
+				renamed = append(renamed, target.GetResTarget())
+			}
 		}
 		return false
 	})
 	columnThat := func(passes func(*unit, string) bool) func(any) bool {
-		return func(node any) bool {
-			column, ok := node.(*pg.ColumnRef)
-			_, name := w.qualified(column.GetFields())
-			return ok && slices.ContainsFunc(tables, func(u *unit) bool { return passes(u, name) })
+		isOwn := w.columnWhoseName(func(name string) bool {
+			return slices.ContainsFunc(tables, func(u *unit) bool { return passes(u, name) })
+		})
+		aliases := map[string]bool{}
+		for _, target := range renamed {
+			if target.GetName() != "" && contains([]*pg.Node{target.Val}, isOwn) {
+				aliases[w.src.resolve(target.Name)] = true
+			}
 		}
+		isAlias := w.columnWhoseName(func(name string) bool { return aliases[name] })
+		return func(node any) bool { return isOwn(node) || isAlias(node) }
 	}
 	isTime, isGenerated := columnThat(w.catalog.holdsTime), columnThat((*unit).generates)
+	if contains(sorted, isTime) || contains(sorted, columnThat((*unit).makesUUID)) { // new ids keep their order
+		w.use(ranksFresh)
+	}
 	for _, test := range tests {
 		sides := []*pg.Node{test.Lexpr, test.Rexpr}
 		if contains(sides[1:], w.mayBeStored) && contains(sides[:1], w.mayBeStored) && contains(sides, isTime) {
@@ -68,6 +95,34 @@ func (w *walker) noteFreshChoice(tree *pg.Node) {
 			w.use(ranksFresh)
 		}
 	}
+}
+
+func (w *walker) columnWhoseName(passes func(string) bool) func(any) bool {
+	return func(node any) bool {
+		column, ok := node.(*pg.ColumnRef)
+		_, name := w.qualified(column.GetFields())
+		return ok && passes(name)
+	}
+}
+
+// chanceInValues is chanceIn for the conditions within the values that a client's own write stores.
+func (w *walker) chanceInValues(tree *pg.Node) (flags Flags) {
+	insert := tree.GetInsertStmt()
+	values := slices.Concat(tree.GetUpdateStmt().GetTargetList(), insert.GetOnConflictClause().GetTargetList(), []*pg.Node{insert.GetSelectStmt()})
+	contains(values, func(node any) bool {
+		switch n := node.(type) {
+		case *pg.CaseWhen:
+			flags |= w.chanceIn(n.Expr)
+		case *pg.FuncCall:
+			flags |= w.chanceIn(n.AggFilter)
+		case *pg.A_Expr:
+			if _, operator := w.qualified(n.Name); orderings[operator] {
+				flags |= w.chanceIn(n.Lexpr) | w.chanceIn(n.Rexpr)
+			}
+		}
+		return flags != 0
+	})
+	return flags
 }
 
 // noteTimes is noteFreshChoice for a node of a view, a policy or a stored body.
@@ -113,6 +168,10 @@ func (c *catalog) holdsTime(u *unit, column string) bool {
 
 func (u *unit) generates(column string) bool {
 	return u.Layout != nil && slices.ContainsFunc(u.Layout.Generated, func(c Column) bool { return c.Name == column })
+}
+
+func (u *unit) makesUUID(column string) bool {
+	return u.Layout != nil && slices.Contains(u.Layout.Generated, Column{Name: column, UUID: true})
 }
 
 // mayBeStored reports whether a node may give what a row, a variable or a setting holds.

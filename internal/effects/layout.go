@@ -21,6 +21,8 @@ type layout struct {
 	Generated []Column `json:"g,omitempty"`
 	Before    []nodeID `json:"b,omitempty"` // the functions of its BEFORE INSERT row triggers
 	Columns   []byte   `json:"m,omitempty"` // as in a unit, for an engine that has no pg_catalog. Only Generated then draws.
+
+	Unique map[string][]string `json:"u,omitempty"` // the columns of its unique constraints and of its primary key, unless that has the usual name
 }
 
 const layoutQuery = `select c.oid, (select string_agg(tgfoid::text, ' ' order by t.oid) from pg_trigger t

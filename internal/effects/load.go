@@ -73,6 +73,7 @@ var steps = []step{
 	{ofWhole, relationQuery + ` and c.oid < 16384 and relnamespace = 11`, (*loader).relation},
 	{ofRelation, relationQuery + ` and c.oid WANTED`, (*loader).relation},
 	{ofRelation, layoutQuery, (*loader).layout},
+	{ofRelation, uniqueQuery, (*loader).unique},
 	{ofRelation, uuidFunctionsQuery, func(l *loader, r row) { l.uuidFunctions = append(l.uuidFunctions, r.oid(0)) }},
 	{ofRelation, `select attrelid, attname, atttypid, attgenerated, adbin,
 		case when attidentity <> '' then (select min(objid) from pg_depend where refclassid = 1259 and refobjid = attrelid

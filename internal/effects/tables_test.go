@@ -40,7 +40,8 @@ create table sized (n int8 default pg_relation_size('jobs'));
 create function veto() returns trigger language plpgsql as $$ begin insert into heap values (old.id); return null; end $$;
 create function pass_new() returns trigger language plpgsql as $$ begin insert into heap values (old.id); return new; end $$;
 create function blank() returns trigger language plpgsql as $$ begin insert into heap values (old.id); new = null; return new; end $$;
-create table daily (day date primary key default current_date, n int, m int, at timestamptz default now());
+create table daily (day date primary key default current_date, n int, m int, at timestamptz default now(),
+  constraint once unique (n) include (at), constraint "At once" unique (m, at));
 create table soft (id int primary key, v int); create trigger t before update or delete on soft for each row execute function veto();
 create table audited (like soft including all); create trigger t after update or delete on audited for each row execute function veto();
 create table sloppy (like soft including all); create trigger t before update or delete on sloppy for each row execute function pass_new();
@@ -166,6 +167,13 @@ const restsOn = `insert into heap select id, 1 from jobs -> jobs
 	insert into daily (n, m, day, at) values ($1, $2, $3, now()) on conflict (day) do update set at = now() -> own
 	insert into daily (day, at) select d, now() from unnest($1::date[]) d on conflict (day) do update set n = 2 -> own
 	insert into daily values (current_date) on conflict do nothing -> own
+	insert into daily (n) values (1) on conflict on constraint once do update set m = 2, at = now() -> own
+	insert into daily (day, m) values ($1, 1) on conflict on constraint "At once" do update set n = 2 -> chance
+	update jobs set state = case when due < now() then 'late' else state end where id = 1 -> chance
+	update counters set live = at > now() where id = 1 -> chance
+	update counters set live = now() between at and $1 where id = 1 -> chance
+	update jobs set due = case when tries > 1 then now() end where id = 1 returning due < now() -> own
+	insert into heap select count(*) filter (where due < now()) from jobs -> chance
 	delete from soft where v = 1 -> soft
 	update soft set v = 2 where v = 1 returning id -> soft
 	delete from soft where id = 1 -> soft+

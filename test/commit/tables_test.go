@@ -14,7 +14,7 @@ import (
 const readTables = `create table source@ (id int primary key, n int, u int, big text); create index on source@ (u); insert into source@ values (1, 1), (2, 2);
 create table target@ (id int); create view view@ as table source@;
 create table parted@ (id int) partition by list (id); create table part@ partition of parted@ for values in (1); create table loose@ (id int); insert into loose@ values (2);
-create table counted@ (id int); create table stamped@ (id serial primary key, at timestamptz default now(), v int);
+create table counted@ (id int); create table stamped@ (id serial primary key, at timestamptz default now(), v int, u uuid default gen_random_uuid());
 create view older@ as select * from stamped@ where at < (select max(at) from stamped@);
 create function count@() returns trigger language plpgsql as $$ begin update source@ set n = n + 1 where id = new.id; return new; end $$;
 create trigger t after insert on counted@ for each row execute function count@()`
@@ -57,6 +57,11 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"a changed row that it writes", "", hidden, "update source@ set n = 1 where id = 2", notReplayed},
 		{"a new key, and then an update of its row", "", "with gone as (delete from source@ where id = 3) select", late + "|commit|begin|update source@ set n = 5 where id = 3", notReplayed},
 		{"a time that it stored chooses rows", "", stamp + "with gone as (delete from stamped@ where at < (select max(at) from stamped@)) select", "", notReplayed},
+		{"it does under another name", "", stamp + "delete from source@ using (select v, at t from stamped@) a, (select at t from stamped@) b where a.t < b.t and n = v", "", notReplayed},
+		{"it does in a period", "", stamp + "delete from stamped@ a using stamped@ b where (a.at, a.at) overlaps (b.at, b.at)", "", notReplayed},
+		{"it does in a window", "", stamp + "delete from stamped@ where id in (select id from (select id, rank() over (order by at) from stamped@) r where rank > 1)", "", notReplayed},
+		{"a UUID that it stored orders rows", "", stamp + "delete from stamped@ where id in (select id from stamped@ order by u, id limit 1)", "", notReplayed},
+		{"an id that it stored does", "", stamp + "delete from stamped@ where id in (select id from stamped@ order by id desc offset 9)", "", replayed},
 		{"a time that it stored as a number chooses rows", "", "insert into target@ values (extract(epoch from now()));" + byTarget, "", notReplayed},
 		{"a random number that it stored does", "", "insert into target@ values (random() * 9);" + byTarget, "", notReplayed},
 		{"a constant that it stored does", "", "insert into target@ values (2);" + byTarget, "", replayed},
