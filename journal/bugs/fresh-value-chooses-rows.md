@@ -10,9 +10,13 @@ Cases: `replayed_upsert_hits_a_later_bucket`, `replay_chooses_by_a_new_default`,
 **Fix.** Each of those now rests on chance. A statement tells whether it stores such a value, and whether it compares or ranks a column that may hold one, and the relay puts the two together.
 A write whose count is shown only comes to rest on its table, since it goes wrong unnoticed only if another's row makes up the count.
 
+**Wrong guesses**, which the tester of replays, a model, found. Only operators on a table's own column names were taken to compare: an alias, `OVERLAPS`, a window's order and an order by UUID went unseen.
+A stored value was taken to choose nothing, but `SET state = CASE WHEN due < now() ...` does. And with `ON CONSTRAINT` every column counted as the target's,
+so an ordinary upsert got 40001 if its table had a `created_at DEFAULT now()`. The agent now tells each constraint's columns.
+
 **Cost.** 40001 for those forms, such as a daily counter's upsert by `current_date` without `RETURNING`. An upsert of over 64 KiB counts all its values as the target's.
 
 **Test.** `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`, `TestReplayKeepsGeneratedValues` and `TestWhichTablesAWriteRestsOn`.
 
-**Left.** Two forms are not seen, and have no case. A view, a policy or a `BEGIN ATOMIC` body may rank an id, as `id < 9` does. A write whose count is shown may choose by a random number that its own transaction stored.
-Either can then change other rows in a replay. Returning the value from the write that stores it avoids both.
+**Left.** [Some values are not followed](replay-goes-by-an-unfollowed-value.md). Two more forms have no case. A view, a policy or a `BEGIN ATOMIC` body may rank an id, as `id < 9` does; returning the id avoids that.
+And if a constraint is made again under its name, now over a column that takes the time, an upsert that a proxy has already analysed may go by the old columns.
