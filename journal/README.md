@@ -12,7 +12,7 @@ README's [known issues](../README.md#known-issues), and [one file](bugs/not-bugs
 
 ## Bugs
 
-[`bugs`](bugs) has a file for each bug or kind of bug: 333 found, 317 fixed and 16 open. The README's [known issues](../README.md#known-issues) list the open ones,
+[`bugs`](bugs) has a file for each bug or kind of bug. The README's [known issues](../README.md#known-issues) list the open ones,
 and the corners that a fixed one's file names as left. [The gate](data-gate.md) lists every place that can destroy data.
 
 ## Commit and replay
@@ -138,5 +138,6 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [How long the tests take](ci-time.md)
 - [Rare failures of the tests](rare-failures.md)
 - [Why whole runs of CI failed](ci-runs.md)
+- [Leads that have no case yet](open-leads.md)
 - [The race detector and the fuzzers in CI](races-and-fuzzing.md)
 - [The built-in database](builtin-database.md)

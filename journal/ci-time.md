@@ -33,6 +33,11 @@ Each run had other work beside it.
 
 The fault tests' clusters stay on disk. No limit, workload or seed was changed.
 
+## Steadiness before time
+
+Both of two runs of e453cbd failed, so two of those changes were undone. The linters, the simulations and all compilation now end before the fault tests begin, and the six lanes run as two stages of three.
+The cases run in CI again, last: the fixed ones must pass, and an open one that passes is reported. No test's own limit, workload or seed changed for this. [The runs](ci-runs.md) have each failure since.
+
 ## A failure that was not ours
 
 `TestAMajorUpgradeGoesAsTheManualSays` began to fail on commit 72a1acf. PostgreSQL 15.20 gives every column the option `pg_attver`, and `pg_upgrade` of 18.6, which is older, refuses it. A plain 15.20 server shows the option too.

@@ -86,3 +86,6 @@ Those rows stay because the product does not meet the strict form, because that 
 | 481ca7c, 9545ddd | Two new tests of listeners notify only once the proxy is listening again | Narrower | Each failed 1 run of 20 without that, at a load of 180. A listener whose proxy is late gets 08006, which is a known issue |
 | 80d8529 | A test of the archive waits for the standby's current mark | As strict | It waits for more than before, and checks the same |
 | d12d7bb | A write that reads a sequence's row must count as chance | As strict | That bars more replays |
+
+The edits in [the first run's table](ci-runs.md) were read by another model than their author. Those of the Patroni cases and the second sender only restore their scenarios, and the schema test still rejects the paused standby and the old definition.
+`TestAHeldReplyDoesNotEndItsSessionAsIdle` is narrower: it now forces the order that works, and the other is a known issue.

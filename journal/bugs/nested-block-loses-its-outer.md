@@ -1,7 +1,7 @@
 # An outer block ended with no exception, and nothing stored
 
 Status: fixed
-Cases: `django_nested_atomic_loses_outer`, `failover_in_nested_rollback_loses_outer`, `worker_death_in_nested_rollback_loses_outer`, `chain_after_40001_loses_options`, `prepare_transaction_leaves_a_lost_block`, `failed_prepare_transaction_stays_in_block`
+Cases: `django_nested_atomic_loses_outer`, `failover_in_nested_rollback_loses_outer`, `worker_death_in_nested_rollback_loses_outer`, `chain_after_40001_loses_options`, `chain_after_a_workers_death`, `prepare_transaction_leaves_a_lost_block`, `failed_prepare_transaction_stays_in_block`
 
 **Found by** a reviewer of the code, a model. With Django and psycopg, after a failover or a worker's death.
 

@@ -1,0 +1,12 @@
+# A block takes its snapshot at another statement than it does directly
+
+Status: open
+Cases: `snapshot_taken_at_another_statement`
+
+**Found by** the tester of clients, a model. A repeatable-read block begins with `CHECKPOINT`, or a held cursor's binary `FETCH` or `CLOSE`. Its snapshot is earlier or later than on a direct connection.
+
+**Cause**, by reading: the proxy sends a query of its own with CHECKPOINT, and for the FETCH (writtenOut, internal/relay/cursors.go). cursorCommand answers CLOSE without takeSnapshot.
+
+**Fix.** None has been tried.
+
+**Test.** The case, as an expected failure.

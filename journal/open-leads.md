@@ -1,0 +1,26 @@
+# Leads that have no case yet
+
+The testers, all models, saw these and did not find a cause or write a case. Bugs that have a case are in the README's [known issues](../README.md#known-issues).
+
+| Seen | How often | What is known |
+|---|---|---|
+| FATAL 25P03 in a session with no idle timeout | Twice, on e453cbd's code | `Backend.served` may hand it the FATAL of the session that follows it |
+| 57P03 after only 4 to 7 s, for a Parse and its Execute, as a partition ended | Three times, once without starvation | Nothing |
+| 57P03 2.1 s into a block after a hung worker, and others after 8.9 s. In the same check of clients' records, 406 requests took over 10 s and a cancel was lost | One run of 18 faults | The checker itself ran up to 6.5 s late. No check of data, locks, notifications or cursors failed |
+| In an upgrade of agents from e453cbd on PostgreSQL 15, all dropped the proxy, the primary changed once more, and a transaction got 40001. Another cluster did not open again | Once, at a load average of 370 | Starvation was not measured |
+| With the primary's `agent.dir` stalled, a statement that logs an error hung for 40 s while `holdfast check` said ok | Once | Nothing |
+| A savepoint command in a request of over 64 KiB gets 40001 in a lost block | Repeatable | A checkpoint keeps no more of an unanswered request |
+| A `BEGIN` in a named portal gets 40001 at a failover, and leaves a failed block | Seen | Nothing |
+| `COMMIT AND CHAIN` of a repeatable-read block that has only read gets 40001, if it was under way or `BEGIN` did not give the options | Repeatable | The chain's options are not known then |
+| A setting's name that the server computes passes the limit of 1,024 bytes | Seen | Whether the proxy keeps it is unchecked |
+| `holdfast check` briefly reports a gap in the archive after `archive_mode` is turned on again, despite a new backup | Once | Nothing |
+
+Not reproduced: failover slots invalidated as `rows_removed`, and consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
+40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
+
+Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; a keeper's death in a drain by SIGTERM; stalled disks under the log and the tables; incremental backups.
+
+## From a line of work that was lost
+
+Commits 0aaa660 and 374adea never reached this history, and their code is gone. They fixed a slot that missed a commit, which is probably `slot_copy_misses_an_open_transaction`, and five wrong answers that nobody described.
+Two tests failed there once each, for unknown reasons: `TestTheBudgetHoldsInPgStatActivity`, with 13 backends of 12 as a proxy thawed, and `TestRandomProgramsWhileBackendsChangeHands` on 18 with seed 70.
