@@ -13,7 +13,7 @@ Every wait in the proxy keeps the cancel for the request's next statement. A sig
 
 **Cost.** A statement that cannot be interrupted is signalled about 20 times a second.
 
-**Not covered.** Code that may trap a cancel, or is not understood, still gets one signal, which lost packets can let overtake it. A cancel that a worker has read in the turn in which it dies is lost.
+**Not covered.** [Two kinds of cancel can still be lost](cancel-overtakes-trapping-code.md).
 
 **Test.** `TestACancelWaitsForItsSessionToArrive`, `TestAWriteThatOutlastsItsCancelIsSignalledAgain` and `TestAQueryStopsThoughItsSignalWasDropped` in `internal/relay`;
 `TestACancelOutlivesTheWorkerThatNeverSawIt` and `TestACancelStopsAQueryThatWaitsInTheProxy` in `test/operate`.

@@ -25,7 +25,6 @@ The first fix also let the inherited wait take the second that a new worker gets
 
 **Cost.** One call to the agent for each interrupted transaction that is more than a lone read, and 40001 for writes after a hang. A checkpoint of a session at work reads the clock; that was not measured.
 
-**Not covered.** A backend that is terminated directly within 3 s of its worker's last turn has its write run again: a backend that is gone tells nobody why.
-The write of a client that has left is still dropped at a worker's death if it closed with a TLS alert or a reset. `idle_session_timeout` starts over.
+**Not covered.** [Three facts still die with a worker](facts-that-die-with-a-worker.md).
 
 **Test.** `resumefacts_test.go` in `internal/relay`; `TestAWriteOutlivesItsClientAndThenItsWorker` in `test/operate`; the second and third cases in `test/known/fixed`.

@@ -1,0 +1,36 @@
+"""A cancel that reaches the proxy after its statement stops that statement.
+
+Steps: for 1.5 s the packets from a proxy to one backend are lost. In that time a block sends a DO of 8 s that handles query_canceled, and cancels it.
+With CONTROL=1 no packet is lost.
+Expected: 57014.
+Today: the DO runs to its end.
+Cause: the agent's signal overtakes the statement, and the server drops it. missedSignal (internal/relay/cancel.go) repeats none for code that may trap one.
+"""
+
+import os
+import time
+
+from lib import ask, background, begin_write, case, failed, isolate, shell, value
+
+CODE = "DO $$ BEGIN PERFORM pg_sleep(seconds) FROM delay; EXCEPTION WHEN query_canceled THEN RAISE; END $$"
+
+
+def steps(db):
+    db.setup("CREATE TABLE delay (seconds int)")
+    app = db.connect()
+    begin_write(app)
+    app.execute(CODE)
+    app.execute("INSERT INTO delay VALUES (8)")
+    if not os.environ.get("CONTROL"):
+        port = value(db.server(), "SELECT client_port FROM pg_stat_activity WHERE state = 'idle in transaction' AND backend_xid IS NOT NULL")
+        shell(f"nft 'table ip lossy {{ chain in {{ type filter hook input priority 0; tcp sport {port} drop; }}; }}'")
+    answer = background(ask, app, CODE)
+    time.sleep(0.5)
+    app.cancel()
+    time.sleep(1)
+    shell("nft add table ip lossy && nft delete table ip lossy")  # of this case's own network namespace
+    assert failed(answer.result()), f"the cancelled statement gave {answer.result()}"
+
+
+isolate("--net")
+case(steps, replicas=0)
