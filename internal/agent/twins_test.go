@@ -8,7 +8,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/agent/engine"
 	"holdfast/internal/config"
+	"holdfast/internal/control"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -25,6 +27,11 @@ func TestACommitThatTheServerMiscountsIsNotAcknowledged(t *testing.T) {
 	testkit.Must(t, err)
 	login, err := pgconn.ParseConfig(dsn)
 	testkit.Must(t, err)
+	file, err := config.Load(r.ConfigPath(r.PrimaryNode(t).Name))
+	testkit.Must(t, err)
+	identity, err := control.NewIdentity(file.Secret.Reveal())
+	testkit.Must(t, err)
+	login.User, login.Password = engine.AgentRole, identity.Password(engine.AgentRole) // as a standby's; the agent ends any other role's
 	login.RuntimeParams = map[string]string{"replication": "true", "application_name": name, "wal_sender_timeout": "0"}
 	login.RuntimeParams["log_replication_commands"] = "off" // or the gate would see it, and turn it away
 	twin, err := pgconn.ConnectConfig(r.ctx(), login)
