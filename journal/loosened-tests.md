@@ -89,3 +89,5 @@ Those rows stay because the product does not meet the strict form, because that 
 
 The edits in [the first run's table](ci-runs.md) were read by another model than their author. Those of the Patroni cases and the second sender only restore their scenarios, and the schema test still rejects the paused standby and the old definition.
 `TestAHeldReplyDoesNotEndItsSessionAsIdle` is narrower: it now forces the order that works, and the other is a known issue.
+
+The tests in `test/streams` are narrower: their faults wait for the subscriber's first synchronization, where [a failover can lose rows](bugs/subscriber-skips-rows-in-its-first-sync.md).

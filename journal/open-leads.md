@@ -20,6 +20,23 @@ Not reproduced: failover slots invalidated as `rows_removed`, and consumers stuc
 
 Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; a keeper's death in a drain by SIGTERM; stalled disks under the log and the tables; incremental backups.
 
+## Tests that failed without a known cause
+
+All but the last failed at 4e78ca2, in one run at the lowest priority beside a load average of 300 to 440. Starvation is likely, but was not measured for any of them, and a later pass does not show it.
+
+| Test | What happened |
+|---|---|
+| The transcript `a-temporary-schema-is-not-shown-to-others`, on 18 | A session saw a temporary schema that it had not made |
+| pgx's `TestCancelRequestContextWatcherHandler` | 57014 for the statement after the cancelled one. Its cancel may have been over 100 ms late, which does that directly too. The repeated signals of 4424759 are the other suspect |
+| Four transcripts on 15, `TestCutAtEveryMessageOfAnAsyncCommit`, `TestClosedStandbysStillElectAndFollow`, `TestThousandTransactionsPastTheJournalCap`, Patroni's `TestDrill`, and a few more | Not diagnosed |
+| The relay's simulation, seed 1232, which CI does not reach (`-first-seed 600 -schedules 500`) | 57P03 with no fault. It uses no clock, so this is not starvation |
+
+## Tests that lack their 20 runs
+
+These joined CI, or changed, with fewer runs beside load: `TestStateIsReadBackOrItsUseFails`, `TestWhatOnlyTheServerCanTell`, `TestRandomChangesThatNoTextShows`, `TestATableThatHasLostItsSlotCatchesUp`,
+`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover`, the archive's new tests in `internal/agent/postgres`, the replay's new rows in `test/commit`, and several of the newer cases in `test/known/fixed`, among them Patroni's.
+`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do.
+
 ## From a line of work that was lost
 
 Commits 0aaa660 and 374adea never reached this history, and their code is gone. They fixed a slot that missed a commit, which is probably `slot_copy_misses_an_open_transaction`, and five wrong answers that nobody described.
