@@ -8,8 +8,19 @@ Status: open
 Both started again, the table's worker first. The new primary had both slots at or before those positions, but the table's worker ended its stream within 2 ms. The missing rows were committed between the two.
 
 **Cause**, from the logs and `tablesync.c`. The apply worker tells the table's worker to catch up to its own position. Having applied nothing, it had started from 0/0, so that position was behind what it had confirmed.
-If so, any break of both connections can do it, with any publisher.
+The bug is PostgreSQL's own: it shows between two plain servers, and a break of the apply worker's connection is enough.
 
 **Fix.** None has been tried. Compare a table whose first synchronization has met a failover with its source, or subscribe to it anew.
 
 **Test.** The test's first crash fell there by chance. It now waits for the end of that synchronization, which [narrows it](../loosened-tests.md).
+
+[The case](../../test/known/cases/subscriber_skips_rows_in_its_first_sync.py) forces the loss without a failover, by ending the apply worker's sender. Each failure left the table ready with rows 1, 2 and 5 of five.
+
+| Publisher | Runs that lost rows |
+|---|---|
+| The cluster, through a proxy | 9 of 9 |
+| The same, with no sender ended | 0 of 3 |
+| Plain PostgreSQL 18.6 | 3 of 3 |
+| Plain PostgreSQL 15.20, with a subscriber of that version | 3 of 3 |
+
+The case delays each stream's first message by 1 s. Without that delay, 5 of 17 runs lost rows.
