@@ -91,3 +91,5 @@ The edits in [the first run's table](ci-runs.md) were read by another model than
 `TestAHeldReplyDoesNotEndItsSessionAsIdle` is narrower: it now forces the order that works, and the other is a known issue.
 
 The tests in `test/streams` are narrower: their faults wait for the subscriber's first synchronization, where [a failover can lose rows](bugs/subscriber-skips-rows-in-its-first-sync.md).
+
+`TestWorkOnAnotherServerIsNeverRepeated` counts a block's connections from the crash on, so it no longer notices [a move before the remote work](open-leads.md). At a second reader's word, it now also demands exactly one visit for each block before the crash.
