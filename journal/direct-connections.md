@@ -46,7 +46,7 @@ The holder's new backend then queues for each lock. The agent frees it once `pg_
 | Both hold it shared, and the holder upgrades | Only argued. A shared visitor fits beside them |
 | The proxy takes it on the successor by itself | Only argued. If a host dies in silence, the proxy hears of that only after the promotion |
 
-At first a promotion waited for no proxy. On starved cores the election often beat the answers, and holders ended. It now waits up to 250 ms, but only for live proxies whose sessions have used such locks in the last minute. Patroni gives no notice of a promotion, so holders end there.
+At first a promotion waited for no proxy. On starved cores the election often beat the answers, and holders ended. It now waits [up to 2 s](bugs/promotion-outruns-holders-locks.md), but only for live proxies whose sessions have used such locks in the last minute. Patroni gives no notice of a promotion, so holders end there.
 
 ## What we got wrong
 

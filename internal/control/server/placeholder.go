@@ -32,7 +32,6 @@ type places struct {
 	ctx    context.Context
 	end    context.CancelFunc
 	served *sync.Map // the IDs of the proxies whose locks have been taken since the vote
-	voted  time.Time
 }
 
 // HoldPlaces comes when this node may be about to be promoted. It does not wait.
@@ -50,7 +49,7 @@ func (s *Server) HoldPlaces() {
 	}
 	p.expiry.Reset(placeholderLife)
 	ctx, served := p.ctx, &sync.Map{}
-	p.served, p.voted = served, time.Now()
+	p.served = served
 	take := func(a control.Answer) {
 		var all sync.WaitGroup
 		for database, locks := range a.Locks {
@@ -69,20 +68,23 @@ func (s *Server) HoldPlaces() {
 // AwaitPlaces comes just before a promotion. It waits only for live proxies whose sessions use such locks.
 func (s *Server) AwaitPlaces(ctx context.Context) {
 	s.places.mu.Lock()
-	served, voted := s.places.served, s.places.voted
+	served := s.places.served
 	s.places.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, gateSilence)
+	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()
-	_ = waitUntil(ctx, func() bool { return served == nil || s.fleet.hasLocksOnlyAmong(served, voted) }) // the rest may yet be in time
-	s.HoldPlaces()                                                                                       // a primary that lives may have granted more since the vote
+	_ = waitUntil(ctx, func() bool { return served == nil || s.fleet.hasLocksOnlyAmong(served) }) // the rest may yet be in time
+	s.HoldPlaces()                                                                                // a primary that lives may have granted more since the vote
 }
 
-// hasLocksOnlyAmong passes over a proxy that was silent before the vote, as one on the primary's host may be.
-func (f *fleet) hasLocksOnlyAmong(proxies *sync.Map, voted time.Time) bool {
+// placesSilence is how long a proxy must have been silent for a promotion not to wait for it. One that is only slow keeps reporting.
+const placesSilence = 4 * control.Heartbeat
+
+// hasLocksOnlyAmong passes over a silent proxy, as one on the primary's host may be.
+func (f *fleet) hasLocksOnlyAmong(proxies *sync.Map) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for id, m := range f.members {
-		if _, among := proxies.Load(id); !among && m.last.Locks && m.conn != nil && voted.Sub(m.heard) < control.Heartbeat*3/2 {
+		if _, among := proxies.Load(id); !among && m.last.Locks && m.conn != nil && time.Since(m.heard) < placesSilence {
 			return false
 		}
 	}
