@@ -76,6 +76,7 @@ const (
 	CommitEvent EventKind = iota
 	LocksEvent
 	ForkEvent // the server that wrote the WAL up to here has ended
+	GapEvent  // this server lacks the WAL up to here
 )
 
 // Judge goes by the events since a position, once the backend's epoch has ended. It says why the claim falls, if it does.
@@ -88,6 +89,8 @@ func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, miss
 	for _, e := range events {
 		switch {
 		case e.End <= c.Since.LSN:
+		case e.Kind == GapEvent:
+			refusal = "the new primary lacks some of the WAL since its backend was last heard from"
 		case e.Kind == ForkEvent && !c.Listens:
 			return refusal, nil // what follows is for Retaken
 		case e.Kind == ForkEvent:

@@ -72,6 +72,15 @@ func TestLocksWereKeptUnlessACommitFollowedTheirRelease(t *testing.T) {
 
 // The log since an idle transaction's last statement is long, and is skimmed if it has no abort.
 func TestAnIdleTransactionsAbortIsFoundFarBack(t *testing.T) {
+	findAbortBefore(t, "insert into t select generate_series(1, 50000)")
+}
+
+// archive_timeout leaves zeros where the skimming would end.
+func TestAnIdleTransactionsAbortIsFoundBeforeASwitchOfSegments(t *testing.T) {
+	findAbortBefore(t, "select pg_switch_wal(); insert into t values (1); select pg_switch_wal()")
+}
+
+func findAbortBefore(t *testing.T, sql string) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		h := startSolo(t, version, 10)
 		p, other, ended, open := startStandIn(t, h.cfg, "p"), h.backend(t), h.backend(t), h.backend(t)
@@ -88,7 +97,7 @@ func TestAnIdleTransactionsAbortIsFoundFarBack(t *testing.T) {
 		ended.run(t, "rollback")
 		other.run(t, "insert into t values (0)")
 		kept := doubt(open)
-		other.run(t, "insert into t select generate_series(1, 50000)")
+		other.run(t, sql)
 		for _, d := range []control.Doubt{kept, overtaken} {
 			if v := resolveAll(t, p, []control.Doubt{d})[0]; v.KeptLocks != (reflect.DeepEqual(d, kept)) {
 				t.Errorf("%+v got %+v", d, v)

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -41,6 +42,25 @@ order by end_lsn`
 
 // Events implements server.Witness.
 func (s *Services) Events(ctx context.Context, from, to control.LSN) ([]control.Event, error) {
+	events, err := s.readEvents(ctx, from, to)
+	if sqlState(err) != noRecordThere && sqlState(err) != undefinedFile {
+		return events, err
+	}
+	segment, err := s.segmentSize(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A server's WAL begins at its base backup or its last checkpoints, and most claims need less than they ask for.
+	var gap []control.Event
+	for start := from - from%segment; ; start += segment {
+		if events, err = s.readEvents(ctx, start, to); sqlState(err) != undefinedFile || start+segment >= to {
+			return append(gap, slices.DeleteFunc(events, func(e control.Event) bool { return e.End <= from })...), err
+		}
+		gap = []control.Event{{Kind: control.GapEvent, End: start + segment}}
+	}
+}
+
+func (s *Services) readEvents(ctx context.Context, from, to control.LSN) ([]control.Event, error) {
 	tx, err := s.general.Begin(ctx)
 	if err != nil {
 		return nil, err

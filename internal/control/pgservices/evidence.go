@@ -103,21 +103,28 @@ where resource_manager = 'LogicalMessage' and starts_with(description, $3)
 
 // Search implements server.Database.
 func (s *Services) Search(ctx context.Context, search control.Search) (control.Found, error) {
-	found, err := s.scan(ctx, search)
-	if sqlState(err) != internalError {
+	found, err := s.scan(ctx, search, 1)
+	if sqlState(err) != noRecordThere {
 		return found, err
 	}
-	// A standby's position can lie in the zeros that follow a switch of segments,
-	// where no scan can start. The start of a segment always will do.
-	var segment uint64
-	if err := s.general.QueryRow(ctx, `select pg_size_bytes(current_setting('wal_segment_size'))`).Scan(&segment); err != nil {
+	segment, err := s.segmentSize(ctx)
+	if err != nil {
 		return found, err
 	}
-	search.From -= search.From % control.LSN(segment)
-	return s.scan(ctx, search)
+	return s.scan(ctx, search, segment)
 }
 
-func (s *Services) scan(ctx context.Context, search control.Search) (found control.Found, err error) {
+// noRecordThere is the error of a scan that starts in the zeros after a switch of segments. A standby's position
+// can lie there, and so can any that is counted back from another. The start of a segment always will do.
+const noRecordThere = internalError
+
+func (s *Services) segmentSize(ctx context.Context) (size control.LSN, err error) {
+	err = s.general.QueryRow(ctx, `select pg_size_bytes(current_setting('wal_segment_size'))`).Scan((*uint64)(&size))
+	return size, err
+}
+
+// scan starts to read only at multiples of unit.
+func (s *Services) scan(ctx context.Context, search control.Search, unit control.LSN) (found control.Found, err error) {
 	pool := s.general
 	if search.To == 0 { // a scan that comes meanwhile does best to wait for it
 		pool = s.scans
@@ -141,13 +148,14 @@ func (s *Services) scan(ctx context.Context, search control.Search) (found contr
 		return found, err
 	}
 	if len(search.Tokens) == 0 {
-		if search.From, err = skipToAborts(ctx, tx, search.From, search.To); err != nil {
+		if search.From, err = skipToAborts(ctx, tx, search.From, search.To, unit); err != nil {
 			return found, err
 		}
 		for _, h := range search.Holders {
 			search.From = min(search.From, cmp.Or(h.Sight.To, search.From))
 		}
 	}
+	search.From -= search.From % unit
 	locks := control.NewLockWatch(search.Holders)
 	xids, err := readRecords(ctx, tx, search, locks)
 	if err != nil {
@@ -173,12 +181,13 @@ where (select bool_and(count = 0 or "resource_manager/record_type" <> 'Transacti
 
 // skipToAborts shortens the range for a transaction that has long been idle. Counting
 // records is many times faster than describing them, and nothing matters before an abort.
-func skipToAborts(ctx context.Context, tx pgx.Tx, from, to control.LSN) (control.LSN, error) {
-	if to-from < 4*quietTail {
+func skipToAborts(ctx context.Context, tx pgx.Tx, from, to, unit control.LSN) (control.LSN, error) {
+	tail := (to - quietTail) / unit * unit
+	if to-from < 4*quietTail || tail <= from {
 		return from, nil
 	}
 	var edge uint64
-	err := tx.QueryRow(ctx, skipQuery, pgx.QueryExecModeExec, from.String(), (to - quietTail).String(), to.String()).Scan(&edge)
+	err := tx.QueryRow(ctx, skipQuery, pgx.QueryExecModeExec, (from - from%unit).String(), tail.String(), to.String()).Scan(&edge)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return from, nil

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -50,7 +49,7 @@ func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence
 		var events []control.Event
 		if end > from {
 			if events, err = e.Events(ctx, from, end); err != nil {
-				v.Refusal = cmp.Or(v.Refusal, err.Error())
+				v.Refusal = "the search of the log failed: " + err.Error()
 				return v, nil
 			}
 		}
