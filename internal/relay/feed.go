@@ -100,6 +100,9 @@ func (r *Relay) askFrontier() time.Duration {
 	polling = polling || r.replaying && (r.yielding || len(r.replays) > 0) || r.seals.awaited > r.seals.sealed
 	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.writesAwait != 0, r.unsafeFrom.open || r.writesAwait != 0)
 	if r.frontier.Spare(r.now, r.sched.PrimaryDelay); r.frontier.Due(r.now, polling) <= 0 {
+		if !r.frontier.Awaited(polling) {
+			r.counters.Heartbeats++
+		}
 		r.frontier.Sent(r.now)
 		request := control.FrontierRequest{
 			Catalog: r.catalogQuote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),

@@ -35,6 +35,7 @@ type Counters struct {
 	Waited                         time.Duration // for backends, in all
 
 	AgentCalls, FrontierRequests, Rounds uint64
+	Heartbeats                           uint64 // requests for the frontier that nobody waited for
 
 	Samples  uint64 // of the primary's statements, sent to the successor's backends
 	Measures uint64 // of a server's runnable backends

@@ -108,6 +108,11 @@ func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
 	return f.sentAt[f.sent%history] + gap - now
 }
 
+// Awaited reports whether anybody has asked or waits for the next request. If not, it is only a heartbeat.
+func (f *Frontier) Awaited(polling bool) bool {
+	return max(f.wanted, f.readers.wanted) > f.sent || f.readers.waiting > 0 || f.readers.polling || f.paced || polling
+}
+
 // Sent notes a request.
 func (f *Frontier) Sent(now time.Duration) {
 	f.payForRequest(now)

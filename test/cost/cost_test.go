@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdfast/internal/commitmode"
 	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/probe"
@@ -25,8 +26,8 @@ type counts struct {
 	packets int // in which the servers answer
 	calls   int // of the proxy's to an agent
 
-	// A proxy also sends these by the clock, so they are the least that any transaction took.
-	frontiers int // requests to the primary's agent
+	// A proxy sends more of these while it waits, so they are the least that any transaction took.
+	frontiers int // requests to the primary's agent, apart from heartbeats
 	rounds    int // questions to the standbys' agents
 
 	opened int // backends, for every ten transactions
@@ -146,8 +147,16 @@ func (k kind) run(t *testing.T, client *pgtest.Client, key int, first bool) {
 	}
 }
 
-// totals reads the counters of the servers and of the proxy.
+// totals reads the counters of the servers and of the proxy. It first waits out any trial of
+// another commit mode, which a run of slow single writes begins: the table is that of sync.
 func (r *rig) totals(t *testing.T) (c counts) {
+	testkit.Eventually(t, "the commit mode is sync", func() error {
+		status, err := r.Control().Status(testkit.Context(t))
+		if err == nil && status.Commits.Mode != commitmode.Sync {
+			return fmt.Errorf("it is %+v", status.Commits)
+		}
+		return err
+	})
 	number := func(text string) int {
 		n, err := strconv.ParseFloat(text, 64)
 		testkit.Must(t, err)
@@ -169,6 +178,7 @@ func (r *rig) totals(t *testing.T) (c counts) {
 		return number(value)
 	}
 	c.calls, c.frontiers, c.rounds = metric(`agent_requests_total{kind="call"}`), metric(`agent_requests_total{kind="frontier"}`), metric(`agent_requests_total{kind="round"}`)
+	c.frontiers -= metric("agent_heartbeats_total")
 	c.opened = metric("server_connections_opened_total")
 	return c
 }
