@@ -28,6 +28,9 @@ const (
 	undecided
 )
 
+// timed cases have a limit that takes free CPU to meet, so each runs ahead of the rest of its folder.
+var timed = []string{"power_loss_behind_file_copy", "starved_proxy_refuses_late"}
+
 func cases(t *testing.T, folder string) (names []string) {
 	files, err := filepath.Glob(folder + "/*.py")
 	testkit.Must(t, err)
@@ -60,7 +63,9 @@ func play(t *testing.T, folder string, judge func(t *testing.T, status int, outp
 		"HOLDFAST="+testkit.Binary(t), "PG_BIN="+testkit.PGBin(t, 18), "PG_BIN_OLD="+testkit.PGBin(t, 15))
 	for _, name := range cases(t, folder) {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if !slices.Contains(timed, name) {
+				t.Parallel()
+			}
 			run := exec.CommandContext(testkit.LongContext(t), python, "-B", filepath.Join(folder, name+".py"))
 			run.Env = append(slices.Clip(environment), fmt.Sprint("PORT=", testkit.Ports(t, local.PortSpan)))
 			run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) } // the case then stops its cluster

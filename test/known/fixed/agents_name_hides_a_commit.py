@@ -10,7 +10,7 @@ Cause: unshownQuery (internal/control/pgservices/visible.go) left backends out b
 import os
 import time
 
-from lib import ask, background, begin_write, case, need, value, within
+from lib import ask, background, begin_write, case, value, wait_for
 
 
 def steps(db):
@@ -23,12 +23,12 @@ def steps(db):
     senders = db.stall_replication()
     background(ask, writer, "DO 'BEGIN INSERT INTO orders VALUES (1); COMMIT; END'")
     waiter = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'clerk'"
-    need(within(2, lambda: value(server, waiter)), "the commit did not wait")
+    wait_for(lambda: value(server, waiter), "the commit did not wait")
     paused = [value(server, waiter)]
     db.freeze(paused)
     db.thaw(senders)
     background(lambda: time.sleep(4) or db.thaw(paused))
-    need(within(8, lambda: ask(reader, count) == 1), "the row was never shown")
+    wait_for(lambda: ask(reader, count) == 1, "the row was never shown")
     begin_write(reader)
     assert ask(reader, count) != 0, "the session saw the row, and its next read did not"
 

@@ -11,10 +11,12 @@ import socket
 import threading
 import time
 
-from lib import SPARE_PORT, ask, background, case, dial, need, relay, within
+from lib import PATIENCE, SPARE_PORT, ask, background, case, dial, relay, wait_for, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY, v int)"
 SLOTS = "SELECT count(*) FROM pg_replication_slots"
+# It waits for the exit. A worker that finds the signal and the publisher's reply together commits first, and its table is then whole.
+END_WORKER = f"SELECT pg_terminate_backend(pid, {PATIENCE * 1000}) FROM pg_stat_subscription WHERE relid IS NOT NULL"
 ROWS = "SELECT md5(string_agg(t::text, '' ORDER BY n)) FROM t WHERE n > 0"
 
 
@@ -25,7 +27,7 @@ def steps(db):
     def look(data):
         if b"DROP_REPLICATION_SLOT" in data and not dropped.is_set():
             db.freeze(agent)
-            server.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_subscription WHERE relid IS NOT NULL")
+            server.execute(END_WORKER)
             dropped.set()
 
     def write(session):
@@ -39,9 +41,9 @@ def steps(db):
         writer = background(write, dial(**login))
         db.stalled, senders = db.status(), db.processes(db.primary(), "backend_type = 'walsender'")
         db.setup(f"CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={SPARE_PORT + 1} user=postgres' PUBLICATION feed")
-        need(dropped.wait(30) and within(2, lambda: ask(publisher, SLOTS) == 1), "the first copy did not end")
+        wait_for(lambda: dropped.is_set() and ask(publisher, SLOTS) == 1, "the first copy did not end")
         position = ask(publisher, "SELECT pg_current_wal_lsn()")
-        need(within(5, lambda: ask(publisher, f"{SLOTS} WHERE confirmed_flush_lsn > '{position}'")), "nothing was passed over")
+        wait_for(lambda: ask(publisher, f"{SLOTS} WHERE confirmed_flush_lsn > '{position}'"), "nothing was passed over")
         db.fail_over(senders)
         db.thaw(agent)
 

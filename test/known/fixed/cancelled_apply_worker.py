@@ -8,10 +8,10 @@ Before: 1 and 3. The worker confirms row 2 to the publisher, though no standby h
 
 import os
 
-from lib import ask, background, case, dial, failed, need, within
+from lib import PATIENCE, ask, background, case, dial, failed, need, wait_for, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY)"
-CANCEL = """SET statement_timeout = '2s'; DO $$ BEGIN LOOP
+CANCEL = f"""SET statement_timeout = '{PATIENCE}s'; DO $$ BEGIN LOOP
   PERFORM pg_stat_clear_snapshot();
   PERFORM pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type LIKE 'logical%';
   EXIT WHEN found; END LOOP; END $$"""
@@ -27,7 +27,7 @@ def steps(db):
         source = " ".join(f"{key}={text}" for key, text in login.items())
         db.setup(TABLE, f"CREATE SUBSCRIPTION feed CONNECTION '{source}' PUBLICATION feed WITH (copy_data = off)")
         publisher.execute("INSERT INTO t VALUES (1)")
-        need(within(15, lambda: rows() == [1]), "the subscription did not start")
+        wait_for(lambda: rows() == [1], "the subscription did not start")
 
         server = db.server()
         senders = db.stall_replication()

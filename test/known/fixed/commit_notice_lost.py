@@ -8,7 +8,7 @@ It needs root and nftables, and works in a network namespace of its own.
 
 import os
 
-from lib import ask, background, case, isolate, lose_packets, need, value, within
+from lib import ask, background, case, isolate, lose_packets, value, wait_for, within
 
 
 def steps(db):
@@ -19,9 +19,9 @@ def steps(db):
     session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     session.execute("BEGIN; INSERT INTO t VALUES (1)")
     if not os.environ.get("CONTROL"):
-        lose_packets(db.proxy_pids(), [value(server, "SELECT pid FROM pg_locks WHERE relation = 't'::regclass")])
+        lose_packets(db.proxy_pids(), [value(server, "SELECT pid FROM pg_locks WHERE relation = 't'::regclass AND mode = 'RowExclusiveLock'")])
     commit = background(ask, session, "COMMIT")
-    need(within(10, lambda: value(server, "SELECT is_called FROM fired")), "the trigger did not run")
+    wait_for(lambda: value(server, "SELECT is_called FROM fired"), "the trigger did not run")
     within(1, lambda: value(server, "SELECT count(*) FROM t"))  # the commit, if it was sent without the trigger's reply
     db.fail_over()
     assert commit.result() != "COMMIT" or notices == ["checked"], "a commit was acknowledged without its trigger's notice"

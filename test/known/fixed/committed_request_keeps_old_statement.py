@@ -14,17 +14,19 @@ from pathlib import Path
 
 import psycopg
 
-from lib import ask, background, case, need, send_signal, value, within
+from lib import ask, background, case, send_signal, value, wait_for, within
 
 
 def steps(db):
-    db.setup("CREATE TABLE old_log (id int)", "CREATE TABLE new_log (id int)", "CREATE TABLE rotations (id int)")
-    app, server = db.connect(), db.server()
+    db.setup("CREATE TABLE old_log (id int)", "CREATE TABLE new_log (id int)", "CREATE TABLE rotations (id int UNIQUE)")
+    app, server, blocker = db.connect(), db.server(), db.server()
     worker = [pid for pid in db.proxy_pids() if b"HOLDFAST_WORKER=" in Path(f"/proc/{pid}/environ").read_bytes()]
     app.execute("PREPARE put AS INSERT INTO old_log VALUES (1)")
+    blocker.execute("BEGIN; INSERT INTO rotations VALUES (1)")
     answer = background(app.execute, "DEALLOCATE put; PREPARE put AS INSERT INTO new_log VALUES (1); INSERT INTO rotations SELECT 1 FROM pg_sleep(1)")
-    need(within(5, lambda: value(server, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%rotations%'")), "the write did not start")
+    wait_for(lambda: value(server, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid' AND query LIKE '%rotations%'"), "the write did not start")
     db.freeze(worker)
+    blocker.execute("ROLLBACK")
     within(3, lambda: value(server, "SELECT count(*) FROM rotations"))
     if not os.environ.get("CONTROL"):
         send_signal(signal.SIGKILL, worker)

@@ -8,7 +8,7 @@ Expected: the next FETCH gives the second row.
 import os
 import time
 
-from lib import ask, background, case, failed, need, within
+from lib import ask, background, case, failed, need, wait_for, within
 
 
 def steps(db):
@@ -20,6 +20,7 @@ def steps(db):
     need(not failed(declared.result()), declared.result())
     need(ask(session, "FETCH 1 FROM c") == 1, "the cursor has no first row")
     need(within(30, db.healthy), "the old primary did not return")
+    wait_for(db.could_switch_over, "a standby cannot be promoted")
     need((moved := db.holdfast("switchover")).returncode == 0, moved.stderr)
     answer = ask(session, "FETCH 1 FROM c")
     assert answer == 2, f"the FETCH got {answer}"

@@ -8,23 +8,23 @@ Before: the client sees the row, and it is lost.
 
 import os
 
-from lib import ask, background, case, failed, need, within
+from lib import ask, background, case, failed, need, wait_for, within
 
 COUNT = "SELECT count(*) FROM t"
-WAITING = "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database()"
 
 
 def steps(db):
     db.setup("CREATE TABLE t (n int)")
     writer, reader, server = db.server(), db.connect(), db.server()
+    waiting = f"FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = {writer.info.backend_pid}"
     reader.execute("BEGIN")
     reader.execute(COUNT)
 
     senders = db.stall_replication()
     write = background(ask, writer, "INSERT INTO t VALUES (1)")
-    need(within(2, lambda: ask(server, f"SELECT count(*) {WAITING}") == 1), "the commit did not wait")
+    wait_for(lambda: ask(server, f"SELECT count(*) {waiting}") == 1, "the commit did not wait")
     if not os.environ.get("CONTROL"):
-        ask(server, f"SELECT pg_cancel_backend(pid) {WAITING}")
+        ask(server, f"SELECT pg_cancel_backend(pid) {waiting}")
     within(0.5, write.done)
     read = background(ask, reader, COUNT)
     within(0.5, read.done)

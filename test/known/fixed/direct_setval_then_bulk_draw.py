@@ -10,7 +10,7 @@ Cause: the proxy's next reading is past its anchor again, so it does not notice 
 import os
 import time
 
-from lib import ask, background, case, failed, need, value
+from lib import ask, background, case, failed, need, value, wait_for
 
 
 def steps(db):
@@ -19,7 +19,7 @@ def steps(db):
     for _ in range(40):
         for sql in "BEGIN", "SELECT nextval('ids')", "COMMIT":
             client.execute(sql)
-    need(value(primary, "SELECT count(*) FROM pg_replication_origin"), "the sequence is not reserved")
+    wait_for(lambda: value(primary, "SELECT count(*) FROM pg_replication_origin"), "the sequence is not reserved")
     (db.connect(proxy=1) if os.environ.get("CONTROL") else primary).execute("SELECT setval('ids', 1)")
     client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     senders = db.stall_replication()

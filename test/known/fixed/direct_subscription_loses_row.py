@@ -10,7 +10,7 @@ With CONTROL=1 the statement gives that option itself.
 import os
 import signal
 
-from lib import ask, case, dial, need, send_signal, within
+from lib import PATIENCE, ask, case, dial, need, send_signal, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY)"
 
@@ -27,11 +27,12 @@ def steps(db):
         source = " ".join(f"{key}={text}" for key, text in login.items())
         option = ", synchronous_commit = on" if os.environ.get("CONTROL") else ""
         primary = db.primary()
-        server, senders = db.server(options="-c statement_timeout=5s"), db.processes(primary, "backend_type = 'walsender'")
+        server, senders = db.server(options=f"-c statement_timeout={PATIENCE}s"), db.processes(primary, "backend_type = 'walsender'")
 
-        db.freeze([db.nodes[primary]["agent_pid"]])
-        server.execute(f"CREATE SUBSCRIPTION feed CONNECTION '{source}' PUBLICATION feed WITH (copy_data = off, create_slot = off{option})")
-        db.freeze(senders)
+        with db.no_election():
+            db.freeze([db.nodes[primary]["agent_pid"]])
+            server.execute(f"CREATE SUBSCRIPTION feed CONNECTION '{source}' PUBLICATION feed WITH (copy_data = off, create_slot = off{option})")
+            db.freeze(senders)
         publisher.execute("INSERT INTO t VALUES (1)")
         position = ask(publisher, "SELECT pg_current_wal_lsn()")
         within(5, lambda: ask(publisher, f"SELECT confirmed_flush_lsn >= '{position}' FROM pg_replication_slots"))

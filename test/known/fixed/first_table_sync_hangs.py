@@ -13,10 +13,11 @@ import socket
 import threading
 import time
 
-from lib import SPARE_PORT, Patroni, ask, background, case, dial, need, need_patroni, relay, send_signal, value, within
+from lib import SPARE_PORT, Patroni, ask, background, case, dial, need_patroni, relay, send_signal, value, wait_for, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY)"
 SLOTS = "SELECT count(*) FROM pg_replication_slots"
+FOLLOWED = "SELECT count(*) FROM pg_stat_replication WHERE application_name = current_setting('synchronous_standby_names')"
 
 
 def steps(db):
@@ -42,14 +43,17 @@ def steps(db):
         background(relay, socket.create_server(("127.0.0.1", SPARE_PORT + 1)), look)
         session.execute(TABLE)
         session.execute(f"CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={SPARE_PORT + 1} user=postgres' PUBLICATION feed WITH (synchronous_commit = on)")
-        need(stalled.wait(15), "the first copy did not end")
-        need(within(2, lambda: ask(publisher, SLOTS) == 1), "the slot was not dropped")
+        wait_for(stalled.is_set, "the first copy did not end")
+        wait_for(lambda: ask(publisher, SLOTS) == 1, "the slot was not dropped")
+        patroni = cluster.hold(primary)
         send_signal(signal.SIGKILL, senders)  # which makes the server end its other processes
         db.pg("pg_ctl", "stop", "-D", primary, "-m", "immediate", programs=db.programs, check=False)
+        db.thaw(patroni)
         if control:
             within(30, lambda: answer("SELECT srsubstate <> 'f' FROM pg_subscription_rel") == [True])
         publisher.execute("INSERT INTO t VALUES (2)")
-        need(within(40, lambda: set(cluster.having("primary")) - {primary}), "Patroni promoted nobody")
+        wait_for(lambda: set(cluster.having("primary")) - {primary}, "Patroni promoted nobody")
+        wait_for(lambda: answer(FOLLOWED) == [1], "Patroni gave it no synchronous standby")  # which tries every 5 s
         arrived = within(15, lambda: answer("SELECT count(*) FROM t") == [2])
         assert arrived, f"after 15 s the table has {answer('SELECT count(*) FROM t')} of 2 rows"
 

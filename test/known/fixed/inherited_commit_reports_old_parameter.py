@@ -14,7 +14,7 @@ import os
 import signal
 from pathlib import Path
 
-from lib import ask, background, case, failed, need, send_signal, within
+from lib import ask, background, case, failed, need, send_signal, wait_for
 
 ZONE = "Etc/GMT-10"
 
@@ -27,7 +27,7 @@ def workers(cluster):
 def steps(cluster):
     cluster.setup("create table t (i int)")
     for command in "SET LOCAL", "SET":
-        need(within(30, cluster.healthy), "the cluster is not whole")
+        wait_for(cluster.healthy, "the cluster is not whole")
         session, server, victims = cluster.connect(), cluster.server(), workers(cluster)
         need(victims, "the proxy has no worker")
         want = ZONE if command == "SET" else session.info.parameter_status("TimeZone")
@@ -35,9 +35,9 @@ def steps(cluster):
             session.execute(sql)
         senders = cluster.stall_replication()
         commit = background(ask, session, "COMMIT")
-        need(within(2, lambda: ask(server, "select count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep' and pid in "
-                                           "(select pid from pg_locks where relation = 't'::regclass)") is True),
-             "the commit did not wait for the standbys")
+        wait_for(lambda: ask(server, "select count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep' and pid in "
+                                     "(select pid from pg_locks where relation = 't'::regclass)") is True,
+                 "the commit did not wait for the standbys")
         if not os.environ.get("CONTROL"):
             send_signal(signal.SIGKILL, victims)
         cluster.thaw(senders)

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psycopg
 
-from lib import HOLDFAST, SPARE_PORT, ask, case, dial, failed, need, within
+from lib import HOLDFAST, SPARE_PORT, ask, case, dial, failed, need, wait_for
 
 OLD = Path(__file__).parent.parent / "testdata" / "named_unique"
 
@@ -29,7 +29,7 @@ def builtin(data):
 
     with subprocess.Popen([HOLDFAST, "db", "--dir", data, "--listen", f"127.0.0.1:{SPARE_PORT}"], env={**os.environ, "PGPASSWORD": "secret"}) as server:
         try:
-            need(within(30, logged_in), "the built-in database did not start")
+            wait_for(logged_in, "the built-in database did not start")
             with sessions[0] as session:
                 yield session
         finally:

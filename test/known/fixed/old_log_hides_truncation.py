@@ -13,7 +13,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from lib import Hosts, case, need, send_signal, value, within, write
+from lib import Hosts, case, need, send_signal, value, wait_for, within, write
 
 ROWS = 1000
 COUNT = "SELECT count(*) FROM t"
@@ -23,13 +23,13 @@ def steps(db):
     db.stop()
     hosts = Hosts(db)
     hosts.power_on(*db.nodes)
-    need(within(20, lambda: db.healthy() and db.status().get("serving")), "the cluster did not start again")
+    wait_for(lambda: db.healthy() and db.status().get("serving"), "the cluster did not start again")
     old, session, snapshot = db.primary(), db.server(), db.root / "snapshot"
     for sql in f"CREATE TABLE t AS SELECT generate_series(1, {ROWS}) n", "VACUUM FREEZE ANALYZE t", "CHECKPOINT", "SET synchronous_commit = local":
         session.execute(sql)
     for node in db.standbys():
         standby = db.server(node)
-        need(within(5, lambda: value(standby, "SELECT to_regclass('t') IS NOT NULL")), "a standby lags")
+        wait_for(lambda: value(standby, "SELECT to_regclass('t') IS NOT NULL"), "a standby lags")
     log, senders = Path(db.nodes[old]["data_dir"], "pg_wal"), db.processes(old, "backend_type = 'walsender'")
 
     def stamps():
@@ -37,7 +37,7 @@ def steps(db):
 
     for _ in range(2):  # the checkpoint brings one forward
         before = stamps()
-        need(within(5, lambda: stamps() != before), "the disks are not stamped")
+        wait_for(lambda: stamps() != before, "the disks are not stamped")
     subprocess.run(["cp", "-a", log, snapshot], check=True)
     send_signal(signal.SIGSTOP, [hosts.agents[old].pid, *senders])
     try:
@@ -51,6 +51,7 @@ def steps(db):
     need(within(20, lambda: write(db, COUNT) == ROWS), "no failover undid the TRUNCATE")
     hosts.power_on(old)
     need(within(25, db.healthy), "the node did not come back")
+    wait_for(db.could_switch_over, "a standby cannot be promoted")
     db.holdfast("switchover", "--to", old)
     need(within(10, lambda: db.status().get("primary") == old and db.status().get("serving")), "there was no switchover")
     rows = value(db.server(), COUNT)

@@ -12,7 +12,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from lib import Hosts, case, need, send_signal, value, within
+from lib import Hosts, case, need, send_signal, value, wait_for, within
 
 STATE = "SELECT (SELECT count(*) FROM t) || ' and ' || (SELECT count(*) FROM moved)"
 
@@ -21,7 +21,7 @@ def steps(db):
     db.stop()
     hosts, (name,) = Hosts(db), db.nodes
     hosts.power_on(name)
-    need(within(20, lambda: db.status().get("serving")), "the cluster did not start again")
+    wait_for(lambda: db.status().get("serving"), "the cluster did not start again")
     session, log, snapshot = db.server(), Path(db.nodes[name]["data_dir"], "pg_wal"), db.root / "snapshot"
     for sql in "CREATE TABLE t AS SELECT generate_series(1, 1000) n", "CREATE TABLE moved (n int)", "CHECKPOINT":
         session.execute(sql)

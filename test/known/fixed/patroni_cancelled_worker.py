@@ -10,10 +10,10 @@ Before: the worker confirmed it. Patroni starts the server, so it has no gate on
 import os
 import signal
 
-from lib import Patroni, ask, background, case, dial, failed, need, need_patroni, send_signal, value, within
+from lib import PATIENCE, Patroni, ask, background, case, dial, failed, need, need_patroni, send_signal, value, wait_for, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY)"
-CANCEL = """SET statement_timeout = '2s'; DO $$ BEGIN LOOP
+CANCEL = f"""SET statement_timeout = '{PATIENCE}s'; DO $$ BEGIN LOOP
   PERFORM pg_stat_clear_snapshot();
   PERFORM pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type LIKE 'logical%';
   EXIT WHEN found; END LOOP; END $$"""
@@ -21,7 +21,7 @@ CANCEL = """SET statement_timeout = '2s'; DO $$ BEGIN LOOP
 
 def blocks_cancels(pid):
     with open(f"/proc/{pid}/status") as status:
-        return f"SigBlk:\t{1 << signal.SIGINT - 1:016x}" in status.read()
+        return int(status.read().partition("SigBlk:")[2].split()[0], 16) & 1 << signal.SIGINT - 1
 
 
 def steps(db):
@@ -34,8 +34,8 @@ def steps(db):
         session.execute(TABLE)
         session.execute(f"CREATE SUBSCRIPTION feed CONNECTION '{source}' PUBLICATION feed WITH (copy_data = off, synchronous_commit = on)")
         publisher.execute("INSERT INTO t VALUES (1)")
-        need(within(15, lambda: ask(session, "SELECT count(*) FROM t") == 1), "the subscription did not start")
-        within(15, lambda: blocks_cancels(value(session, "SELECT pid FROM pg_stat_subscription")))
+        wait_for(lambda: ask(session, "SELECT count(*) FROM t") == 1, "the subscription did not start")
+        within(PATIENCE, lambda: blocks_cancels(value(session, "SELECT pid FROM pg_stat_subscription")))
 
         senders = value(session, "SELECT array_agg(pid) FROM pg_stat_replication")
         db.cleanup.callback(send_signal, signal.SIGCONT, senders)

@@ -10,7 +10,7 @@ Cause: Patroni opens the new primary to consumers, and only its agent drops the 
 import signal
 import subprocess
 
-from lib import Patroni, ask, case, need, need_patroni, send_signal, value, within
+from lib import PATIENCE, Patroni, ask, case, need, need_patroni, send_signal, value, wait_for, within
 
 BULK = "INSERT INTO t SELECT repeat('x', 500) FROM generate_series(1, {})"
 SLOT = "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'feed'"
@@ -22,25 +22,28 @@ def steps(db):
     session = cluster.connect(old)
     session.execute("CREATE TABLE t (v text)")
 
+    def seen_by_its_agent(name):
+        return cluster.once("SELECT sourcefile LIKE '%auto.conf' FROM pg_settings WHERE name = 'output_plugin_libraries'", name) is True
+
     def copied():
         return [cluster.once(SLOT, name) for name in cluster.having("replica")] == [1, 1] and cluster.having("sync")
 
-    need(within(30, copied), "Patroni did not copy the slot")
+    wait_for(copied, "Patroni did not copy the slot")
+    within(PATIENCE, lambda: all(map(seen_by_its_agent, set(cluster.members) - {old})))  # they have only just started
+    patroni = cluster.hold(old)
     senders = value(session, "SELECT array_agg(pid) FROM pg_stat_replication")
     db.cleanup.callback(send_signal, signal.SIGCONT, senders)
-    # Its Patroni would hand over to nobody once it had seen the standbys lag by 1 MB, or gone.
-    patroni = [cluster.members[old].pid]
-    db.freeze(patroni + senders)
+    db.freeze(senders)
     session.execute(f"SET synchronous_commit = local; {BULK.format(2000)}")
     stored = value(session, "SELECT max(lsn) FROM pg_logical_slot_peek_changes('feed', null, null)")
     db.freeze([agent.pid for name, agent in cluster.agents.items() if name != old])
     send_signal(signal.SIGKILL, senders)
     db.pg("pg_ctl", "stop", "-D", old, "-m", "immediate", programs=db.programs, check=False)
     db.thaw(patroni)
-    need(within(40, lambda: set(cluster.having("primary")) - {old}), "Patroni promoted nobody")
+    wait_for(lambda: set(cluster.having("primary")) - {old}, "Patroni promoted nobody")
 
     new, = cluster.having("primary")
-    need(within(20, lambda: cluster.once("SELECT pg_is_in_recovery()", new) is False), "the promotion did not end")
+    wait_for(lambda: cluster.once("SELECT pg_is_in_recovery()", new) is False, "the promotion did not end")
     session = cluster.connect(new)
     for sql in "INSERT INTO t VALUES ('row')", BULK.format(8000), "INSERT INTO t VALUES ('end')":
         session.execute(sql)

@@ -8,7 +8,7 @@ Before: it was dropped, like any slot from before the promotion.
 import os
 import time
 
-from lib import MEMBERS, Patroni, case, failed, need, need_patroni, within
+from lib import MEMBERS, Patroni, case, failed, need, need_patroni, wait_for
 
 
 def steps(db):
@@ -19,7 +19,8 @@ def steps(db):
         agent.wait()
     if not os.environ.get("CONTROL"):
         cluster.rest(primary, "switchover", {"leader": primary, "candidate": heir})
-        need(within(30, lambda: cluster.having("primary") == [heir] and cluster.having("sync")), "no switchover")
+        wait_for(lambda: cluster.having("primary") == [heir] and cluster.having("sync"), "no switchover")
+        wait_for(lambda: cluster.could_fail_over(heir), "the others do not follow")
         primary = heir
     need(not failed(cluster.once("SELECT pg_create_logical_replication_slot('cdc', 'test_decoding')", primary)), "no slot was made")
     for name in MEMBERS:

@@ -9,7 +9,7 @@ Before: the new primary passed over the row.
 import signal
 import subprocess
 
-from lib import Patroni, ask, case, need, need_patroni, send_signal, value, within
+from lib import Patroni, ask, case, need, need_patroni, send_signal, value, wait_for, within
 
 BULK = "INSERT INTO t SELECT repeat('x', 500) FROM generate_series(1, {})"
 SLOT = "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'feed'"
@@ -24,21 +24,20 @@ def steps(db):
     def copied():
         return [cluster.once(SLOT, name) for name in cluster.having("replica")] == [1, 1] and cluster.having("sync")
 
-    need(within(30, copied), "Patroni did not copy the slot")
+    wait_for(copied, "Patroni did not copy the slot")
+    patroni = cluster.hold(old)
     senders = value(session, "SELECT array_agg(pid) FROM pg_stat_replication")
     db.cleanup.callback(send_signal, signal.SIGCONT, senders)
-    # Its Patroni would hand over to nobody once it had seen the standbys lag by 1 MB, or gone.
-    patroni = [cluster.members[old].pid]
-    db.freeze(patroni + senders)
+    db.freeze(senders)
     session.execute(f"SET synchronous_commit = local; {BULK.format(2000)}")
     stored = value(session, "SELECT max(lsn) FROM pg_logical_slot_peek_changes('feed', null, null)")
     send_signal(signal.SIGKILL, senders)
     db.pg("pg_ctl", "stop", "-D", old, "-m", "immediate", programs=db.programs, check=False)
     db.thaw(patroni)
-    need(within(40, lambda: set(cluster.having("primary")) - {old}), "Patroni promoted nobody")
+    wait_for(lambda: set(cluster.having("primary")) - {old}, "Patroni promoted nobody")
 
     new, = cluster.having("primary")
-    need(within(20, lambda: cluster.once("SELECT pg_is_in_recovery()", new) is False), "the promotion did not end")
+    wait_for(lambda: cluster.once("SELECT pg_is_in_recovery()", new) is False, "the promotion did not end")
     session = cluster.connect(new)
     for sql in "INSERT INTO t VALUES ('row')", BULK.format(8000), "INSERT INTO t VALUES ('end')":
         session.execute(sql)

@@ -6,7 +6,7 @@ Before: it gets the longer.
 Cause: the two share a plan on the backend, in which the text is folded. A proxy does not learn of a reload, and the server keeps its plans through one.
 """
 
-from lib import case, need, within
+from lib import case, wait_for
 
 SQL = b"SELECT (1 / 3::float8)::text, txid_current()"
 
@@ -21,7 +21,7 @@ def steps(db):
     for _ in range(10):
         run(db)
     db.setup("ALTER SYSTEM SET extra_float_digits = -10", "SELECT pg_reload_conf()")
-    need(within(10, lambda: db.once("SELECT current_setting('extra_float_digits'), txid_current()") == "-10"), "no reload")
+    wait_for(lambda: db.once("SELECT current_setting('extra_float_digits'), txid_current()") == "-10", "no reload")
     answer = run(db)
     assert answer == "0.33333", f"a new session got {answer}"
 

@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from lib import Hosts, ask, case, need, send_signal, within
+from lib import Hosts, ask, case, need, send_signal, wait_for, within
 
 
 def steps(db):
@@ -24,6 +24,7 @@ def steps(db):
 
     start()
     if not os.environ.get("CONTROL"):
+        wait_for(db.could_switch_over, "a standby cannot be promoted")
         need(db.holdfast("switchover").returncode == 0 and within(40, db.healthy), "no switchover")
     before = db.primary()
     db.server().execute("SELECT pg_create_logical_replication_slot('cdc', 'test_decoding')")

@@ -8,10 +8,10 @@ Before: the connection closed with no error, and there were two rows.
 
 import signal
 
-from lib import ask, background, case, failed, need, send_signal, within
+from lib import ask, background, case, failed, need, send_signal, wait_for
 
 INSERT = "INSERT INTO t VALUES (1)"
-WAITING = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database()"
+WAITING = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid IN (SELECT pid FROM pg_locks WHERE relation = 't'::regclass)"
 
 
 def steps(db):
@@ -19,7 +19,7 @@ def steps(db):
     client, server = db.connect(), db.server()
     senders = db.stall_replication()
     write = background(ask, client, INSERT)
-    need(within(2, lambda: ask(server, WAITING) == 1), "the commit did not wait")
+    wait_for(lambda: ask(server, WAITING) == 1, "the commit did not wait")
     send_signal(signal.SIGKILL, [db.proxies[0]["pid"]])
     db.thaw(senders)
     if failed(told := write.result()) and told.code is None:

@@ -11,7 +11,7 @@ import shutil
 import signal
 import subprocess
 
-from lib import HOLDFAST, Hosts, case, need, send_signal, within
+from lib import HOLDFAST, Hosts, case, need, send_signal, wait_for
 
 
 def steps(db):
@@ -35,12 +35,13 @@ def steps(db):
             shutil.rmtree(folder, ignore_errors=True)
         subprocess.run(["cp", "-a", db.shared / "backup", data], check=True)
         hosts.power_on(*db.nodes)
-        need(within(40, db.healthy), "the restored cluster did not open")
+        wait_for(db.healthy, "the restored cluster did not open")
         return db.writes_within(12, "INSERT INTO t VALUES (1)")
 
     db.cleanup.callback(stop)
     need(not restore(), "the first restore is not served")
     if not os.environ.get("CONTROL"):
+        wait_for(db.could_switch_over, "a standby cannot be promoted")
         need(db.holdfast("switchover").returncode == 0, "there was no switchover")
     error = restore()
     assert not error, f"the cluster is well in epoch {db.status()['epoch']}, and the proxy says {error}"

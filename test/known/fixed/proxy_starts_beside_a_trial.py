@@ -11,7 +11,7 @@ import os
 import shutil
 import subprocess
 
-from lib import HOLDFAST, Hosts, case, failed, need, within
+from lib import HOLDFAST, Hosts, case, failed, need, wait_for, within
 
 
 def steps(db):
@@ -30,7 +30,7 @@ def steps(db):
     shutil.rmtree(db.dir / "db3")
     hosts = Hosts(db)
     hosts.power_on("db3")
-    need(within(40, lambda: "opened epoch" in (db.root / "db3.log").read_text()), "the copy did not open")
+    wait_for(lambda: "opened epoch" in (db.root / "db3.log").read_text(), "the copy did not open")
 
     with (db.root / "proxy.log").open("w") as log:
         proxy = subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf/proxy1.toml"], stdout=log, stderr=log)

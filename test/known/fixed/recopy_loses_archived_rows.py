@@ -8,17 +8,18 @@ Before: the row is gone from both servers, and the foreign key dangles, since ev
 Cause: undoCopy deletes the first copy as if a second would bring the same rows. It looks neither at pubdelete nor at the subscriber's own columns.
 """
 
-import contextlib
 import itertools
 import os
 import socket
 import threading
 import time
 
-from lib import SPARE_PORT, ask, background, case, dial, need, within
+from lib import PATIENCE, SPARE_PORT, ask, background, case, dial, need, wait_for, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY, v int)"
 SLOTS = "SELECT count(*) FROM pg_replication_slots"
+# It waits for the exit. A worker that finds the signal and the publisher's reply together commits first, and its table is then whole.
+END_WORKER = f"SELECT pg_terminate_backend(pid, {PATIENCE * 1000}) FROM pg_stat_subscription WHERE relid IS NOT NULL"
 
 
 def relay(listener, look):
@@ -47,7 +48,7 @@ def steps(db):
             seen.append(db.once("INSERT INTO notes SELECT own FROM t WHERE n = 160000 RETURNING (SELECT n FROM t WHERE n = 150000)"))
             if not os.environ.get("CONTROL"):
                 db.freeze(agent)
-                server.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_subscription WHERE relid IS NOT NULL")
+                server.execute(END_WORKER)
             dropped.set()
 
     def write(session):
@@ -61,11 +62,11 @@ def steps(db):
         writer = background(write, dial(**login))
         db.stalled, senders = db.status(), db.processes(db.primary(), "backend_type = 'walsender'")
         db.setup(f"CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={SPARE_PORT + 1} user=postgres' PUBLICATION feed")
-        need(dropped.wait(30) and within(2, lambda: ask(publisher, SLOTS) == 1), "the first copy did not end")
+        wait_for(lambda: dropped.is_set() and ask(publisher, SLOTS) == 1, "the first copy did not end")
         need(seen == [150000], f"the first copy was not shown: {seen}")
         publisher.execute("DELETE FROM t WHERE n = 150000")
         position = ask(publisher, "SELECT pg_current_wal_lsn()")
-        need(within(5, lambda: ask(publisher, f"{SLOTS} WHERE confirmed_flush_lsn > '{position}'")), "nothing was passed over")
+        wait_for(lambda: ask(publisher, f"{SLOTS} WHERE confirmed_flush_lsn > '{position}'"), "nothing was passed over")
         db.fail_over(senders)
         db.thaw(agent)
 

@@ -14,7 +14,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from lib import HOLDFAST, OWNER, ask, case, dial, failed, need, need_program, value, within
+from lib import HOLDFAST, OWNER, ask, case, dial, failed, need, need_program, value, wait_for, within
 
 os.environ["PG_BIN"] = os.environ["PG_BIN_OLD"]  # Debian's pgBackRest is too old for 18
 KIND = os.environ.get("ARCHIVE", "pgbackrest")
@@ -61,7 +61,7 @@ def stop(*processes):
 def steps(db):
     db.stop()
     agents, proxy = {name: start(db, "agent", name) for name in db.nodes}, start(db, "proxy", "proxy1")
-    need(within(30, db.healthy), "the cluster did not open again")
+    wait_for(db.healthy, "the cluster did not open again")
     need(not db.writes_within(20, "CREATE TABLE t (n int)"), "the cluster does not serve")
     db.base_backup()
     if KIND == "pgbackrest":
@@ -108,7 +108,7 @@ def count_restored(db, timeline):
     restore(db, data, f"recovery_target_timeline = '{timeline}'")
     try:
         with db.plain_server(data, "hot_standby = off") as login:
-            need(within(20, lambda: db.pg("pg_isready", "-h", login["host"], "-p", login["port"], check=False).returncode == 0), "hung")
+            wait_for(lambda: db.pg("pg_isready", "-h", login["host"], "-p", login["port"], check=False).returncode == 0, "hung")
             rows = ask(dial(**login, dbname="app"), "SELECT count(*) FROM t")
     except Exception:
         rows = [line.partition("FATAL:")[2] for line in Path(f"{data}.log").read_text().splitlines() if "FATAL" in line][:1]

@@ -10,7 +10,7 @@ import os
 import resource
 from pathlib import Path
 
-from lib import ask, background, case, failed, need, within
+from lib import ask, background, case, failed, need, wait_for, within
 
 STORED = "SELECT count(*) FROM pg_file_settings WHERE name = 'max_stack_depth'"
 
@@ -18,8 +18,10 @@ STORED = "SELECT count(*) FROM pg_file_settings WHERE name = 'max_stack_depth'"
 def steps(db):
     primary, (refuser, heir) = db.primary(), db.standbys()
     resource.prlimit(db.nodes[refuser]["agent_pid"], resource.RLIMIT_STACK, (4 << 20, 4 << 20))
+    streaming = f"pid IN (SELECT pid FROM pg_stat_replication WHERE state = 'streaming' AND application_name LIKE '{refuser}@%')"
+    former = db.processes(primary, streaming)
     db.crash(refuser)
-    need(within(5, lambda: not db.healthy()) and within(30, db.healthy), "the standby did not come back")
+    wait_for(lambda: db.processes(primary, streaming) not in ([], former) and db.healthy() and db.could_switch_over(), "the standby did not come back")
     if failed(db.once("ALTER SYSTEM SET max_stack_depth = '5MB'")):
         servers = [db.server(node) for node in db.nodes]
         assert within(5, lambda: all(ask(server, STORED) == 0 for server in servers)), "a node keeps the value of a statement that failed"

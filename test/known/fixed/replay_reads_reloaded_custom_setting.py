@@ -5,7 +5,7 @@ Expected: the old value, or 40001 and no row.
 Before: the new value is stored.
 """
 
-from lib import ask, case, failed, need, within
+from lib import ask, case, failed, need, wait_for
 
 
 def configure(db, rate):
@@ -17,7 +17,7 @@ def configure(db, rate):
         with db.server(node) as session:
             return ask(session, "SHOW app.rate") == rate
 
-    need(within(30, lambda: all(map(has_it, db.nodes))), "a node did not reload")
+    wait_for(lambda: all(map(has_it, db.nodes)), "a node did not reload")
 
 
 def steps(db):

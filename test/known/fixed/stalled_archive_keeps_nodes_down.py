@@ -10,7 +10,7 @@ Before: a former primary stays "starting", with no reason in status, check or it
 import os
 import time
 
-from lib import ARCHIVE, case, isolate, need, shell, within
+from lib import ARCHIVE, case, isolate, need, shell, wait_for, within
 
 isolate("--mount")
 
@@ -20,6 +20,7 @@ def steps(db):
     shell(f"truncate -s 200M {image} && mkfs.ext4 -q {image} && mount -o loop {image} {db.shared} && chown postgres {db.shared}")
     db.cleanup.callback(shell, f"fsfreeze -u {db.shared}; umount -l {db.shared}")
     db.setup("CREATE TABLE t (n int)")
+    wait_for(db.could_switch_over, "a standby cannot be promoted")
     if not os.environ.get("CONTROL"):
         shell(f"fsfreeze -f {db.shared}")
 

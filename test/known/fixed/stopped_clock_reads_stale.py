@@ -16,7 +16,7 @@ import struct
 import subprocess
 import time
 
-from lib import HOLDFAST, Hosts, Wire, background, case, failed, isolate, lose_packets, need, need_program, query, send_signal, within
+from lib import HOLDFAST, Hosts, Wire, background, case, failed, isolate, lose_packets, need, need_program, query, send_signal, wait_for, within
 
 LIBRARY = r"""
 #include <elf.h>
@@ -56,7 +56,7 @@ def start_proxy(db, number, **environment):
         subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf" / f"{db.proxies[number]['name']}.toml"],
                          env={**os.environ, **environment}, stdout=log, stderr=log)
     db.cleanup.callback(lambda: [send_signal(each, db.proxy_pids(number)) for each in (signal.SIGSTOP, signal.SIGKILL)])
-    need(within(30, lambda: not failed(db.once("SELECT pg_current_xact_id()", proxy=number))), "a proxy did not start")
+    wait_for(lambda: not failed(db.once("SELECT pg_current_xact_id()", proxy=number)), "a proxy did not start")
     return db.proxy_pids(number)
 
 
@@ -69,10 +69,10 @@ def steps(db):
     db.stop()
     hosts = Hosts(db)
     hosts.power_on(*db.nodes)
-    need(within(30, db.healthy), "the cluster did not start again")
+    wait_for(db.healthy, "the cluster did not start again")
     proxy = start_proxy(db, 0, LD_PRELOAD=str(library))
     start_proxy(db, 1)
-    need(within(30, lambda: sum(bool(node.get("promotable")) for node in db.status()["nodes"]) == 2), "no standby can be promoted")
+    wait_for(db.could_switch_over, "no standby can be promoted")
     reader, primary, others = db.connect(), db.primary(), [hosts.agents[node].pid for node in db.standbys()]
     agent, *server = hosts.pids(primary)
     for _ in range(20):

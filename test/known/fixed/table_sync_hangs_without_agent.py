@@ -10,7 +10,7 @@ import os
 import socket
 import threading
 
-from lib import SPARE_PORT, ask, background, case, dial, need, relay, within
+from lib import SPARE_PORT, ask, background, case, dial, relay, wait_for, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY)"
 SLOTS = "SELECT count(*) FROM pg_replication_slots"
@@ -32,17 +32,18 @@ def steps(db):
         background(relay, socket.create_server(("127.0.0.1", SPARE_PORT + 1)), look)
         blocker.execute("BEGIN; INSERT INTO t VALUES (1)")
         db.setup(f"CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={SPARE_PORT + 1} user=postgres' PUBLICATION feed")
-        need(within(15, lambda: ask(server, "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'")), "the copy did not begin")
+        wait_for(lambda: ask(server, "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'"), "the copy did not begin")
         publisher.execute("CREATE TABLE other ()")
         position = ask(publisher, "SELECT pg_current_wal_lsn()")
-        need(within(15, lambda: ask(publisher, f"{SLOTS} WHERE slot_name = 'feed' AND confirmed_flush_lsn >= '{position}'")), "nothing was confirmed")
+        wait_for(lambda: ask(publisher, f"{SLOTS} WHERE slot_name = 'feed' AND confirmed_flush_lsn >= '{position}'"), "nothing was confirmed")
 
         db.stalled, agent = db.status(), [] if os.environ.get("CONTROL") else [db.nodes[primary]["agent_pid"]]
-        db.freeze(agent)
-        if agent:
-            server.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'holdfast turnstile'")
-        blocker.execute("ROLLBACK")
-        need(stalled.wait(5) and within(2, lambda: ask(publisher, SLOTS) == 1), "the first copy did not end")
+        with db.no_election():
+            db.freeze(agent)
+            if agent:
+                server.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'holdfast turnstile'")
+            blocker.execute("ROLLBACK")
+            wait_for(lambda: stalled.is_set() and ask(publisher, SLOTS) == 1, "the first copy did not end")
         db.fail_over(senders)
         db.thaw(agent)
 

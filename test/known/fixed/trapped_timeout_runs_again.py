@@ -27,15 +27,16 @@ def steps(db):
             for other in others:
                 other.execute(sql)
         others[0].execute("BEGIN; SELECT FROM t FOR UPDATE")
-        session = db.connect()
+        session, server = db.connect(), db.server()
         session.execute(first)
         answer = background(ask, session, "SELECT job(false)")
+        wait_for(lambda: answer.done() or value(server, "SELECT count(*) FROM pg_locks WHERE NOT granted"), "the call does not wait")
         time.sleep(1.5)
-        then(session)
+        then(session, answer)
         others[0].execute("ROLLBACK")
         return answer.result(), ask(session, "COMMIT"), ask(session, "SELECT n FROM t")
 
-    got = [call("SET statement_timeout = '1s'", lambda _: None), call("BEGIN", lambda session: (session.cancel(), time.sleep(0.5)))]
+    got = [call("SET statement_timeout = '1s'", lambda *_: None), call("BEGIN", lambda session, answer: (session.cancel(), within(PATIENCE, answer.done)))]
     assert got == [("P0001: job stopped", "COMMIT", 0), ("P0001: job stopped", "ROLLBACK", 0)], f"the call, COMMIT and n gave {got}"
 
 

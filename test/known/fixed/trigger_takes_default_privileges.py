@@ -11,14 +11,14 @@ ALTER EXTENSION ADD records those in pg_init_privs, which DROP OWNED leaves befo
 
 import os
 
-from lib import ask, case, need, within
+from lib import PATIENCE, ask, case, need, within
 
 DEFAULTS = "ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO clerk"
 
 
 def steps(db):
     def triggers(count):
-        return within(15, lambda: db.once("SELECT count(*) FROM pg_event_trigger") == count)
+        return within(PATIENCE, lambda: db.once("SELECT count(*) FROM pg_event_trigger") == count)
 
     control = os.environ.get("CONTROL")
     db.setup("CREATE ROLE clerk", "CREATE TABLE t AS SELECT 1 AS n", "ALTER DATABASE app SET holdfast.event_trigger = off")

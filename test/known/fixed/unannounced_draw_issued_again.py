@@ -9,7 +9,7 @@ Cause: a block was checked for such DDL only at its end, so its rows did not wai
 
 import time
 
-from lib import ask, background, case, failed, need, value
+from lib import ask, background, case, failed, need, value, wait_for
 
 
 def parent(pid):
@@ -30,7 +30,7 @@ def steps(db):
     time.sleep(0.1)
     db.thaw(agent)
     time.sleep(0.4)
-    need(value(primary, "SELECT is_called FROM ids"), "the insert did not draw")
+    wait_for(lambda: value(primary, "SELECT is_called FROM ids"), "the insert did not draw")
     db.fail_over(senders)
     first, second = draw.result(), db.once("SELECT nextval('ids')", proxy=1)
     need(not failed(second), second)

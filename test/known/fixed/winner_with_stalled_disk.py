@@ -11,7 +11,7 @@ import os
 import subprocess
 import sys
 
-from lib import Hosts, background, case, need, within, write
+from lib import Hosts, background, case, need, wait_for, within, write
 
 
 def shell(command):
@@ -34,12 +34,12 @@ def steps(db):
         status = db.status()
         return status.get("successor") and sum(bool(node.get("promotable")) for node in status["nodes"]) == 2
 
-    need(within(30, ready), "the cluster did not start again")
+    wait_for(ready, "the cluster did not start again")
     before = db.status()
     if not os.environ.get("CONTROL"):
         volume = db.nodes[before["successor"]]["data_dir"]
         db.cleanup.callback(subprocess.run, ["fsfreeze", "-u", volume])
-        shell(f"fsfreeze -f {volume}")
+        shell(f"sync -f {volume} && fsfreeze -f {volume}")  # a long freeze would give the stall away
     background(db.holdfast, "switchover", "--to", before["successor"])
     need(within(10, lambda: not db.status().get("serving") or db.status()["epoch"] > before["epoch"]), "there was no switchover")
     wrote = within(25, lambda: write(db, "INSERT INTO t VALUES (1)") == "INSERT 0 1")

@@ -11,7 +11,7 @@ import os
 import signal
 from pathlib import Path
 
-from lib import ask, background, case, failed, need, need_version, send_signal, value, within
+from lib import ask, background, case, failed, need_version, send_signal, value, wait_for, within
 
 
 def steps(db):
@@ -21,7 +21,7 @@ def steps(db):
     locker.execute("BEGIN; SELECT FROM t FOR UPDATE")
     returning = "v" if os.environ.get("CONTROL") else "WITH (NEW AS n) n.v"
     update = background(ask, client, f"BEGIN; UPDATE t SET v = 'new' RETURNING {returning}")
-    need(within(10, lambda: value(server, "SELECT count(*) FROM pg_locks WHERE NOT granted")), "the UPDATE does not wait")
+    wait_for(lambda: value(server, "SELECT count(*) FROM pg_locks WHERE NOT granted"), "the UPDATE does not wait")
     send_signal(signal.SIGKILL, [pid for pid in db.proxy_pids() if b"HOLDFAST_WORKER=" in Path(f"/proc/{pid}/environ").read_bytes()])
     within(1, update.done)
     locker.execute("COMMIT")
