@@ -13,14 +13,16 @@ import (
 func init() {
 	register(command{
 		name:    "switchover",
-		summary: "Make a standby the primary, with no error for any client",
+		summary: "Make a standby the primary, between transactions",
 		usage:   "--config FILE [--to NAME]",
 		help: `
 Proxies hold new transactions back while the running ones finish, and the
-primary then steps down. If they do not finish in time, nothing changes.`,
+primary then steps down. If they do not finish in time, nothing changes.
+A session ends with an error if it has state that cannot move, such as a
+temporary table.`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			connect := agentClientFlag(flags)
-			to := flags.String("to", "", "the `NAME` of the new primary; by default, any standby that has caught up")
+			to := flags.String("to", "", "the `NAME` of the new primary; by default the successor, or another standby if that one lags")
 			timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying for a moment with no transaction")
 			return func(ctx context.Context, _ []string) error {
 				if *timeout <= 0 {
