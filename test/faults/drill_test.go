@@ -47,8 +47,9 @@ func runDrill(t *testing.T, version int, args ...string) *report.Report {
 			t.Logf("--- the causes of clients' errors\n%s", loggedFailures(t, cluster))
 		}
 	})
+	machine := watchMachine(t)
 	output, err := testkit.Command(t, testkit.Binary(t), args...).CombinedOutput()
-	t.Logf("holdfast %s\n%s", strings.Join(args, " "), output)
+	t.Logf("holdfast %s\n%s%s", strings.Join(args, " "), output, machine())
 	if err != nil {
 		t.Fatalf("%v\n%s", err, local.LogTails(cluster, 40))
 	}
