@@ -77,6 +77,7 @@ type Quitter interface {
 type Archiver interface {
 	// ArchiveLog returns once the archive has all that a primary has logged so far, or at once if the server archives nothing.
 	// With last, no op is running, and the server acknowledges no more commits. Otherwise it may run beside any other method.
+	// With last, any other server may be stopped, and fails if it has commits that no primary is left to archive.
 	ArchiveLog(ctx context.Context, last bool) error
 }
 

@@ -26,6 +26,9 @@ func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
 	s.mu.Lock()
 	end := cluster.Position{Epoch: s.epoch}
 	s.mu.Unlock()
+	if last && (end.Epoch == 0 || instance == "") {
+		return s.checkLeftLog(ctx)
+	}
 	if end.Epoch == 0 || instance == "" || a.mode == "" || a.mode == "off" {
 		return nil
 	}
@@ -40,7 +43,7 @@ func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
 	if last {
 		// Nothing is acknowledged from now on. Commits begin to wait once the checkpointer has read the setting.
 		nobody := role{quorum: &cluster.Quorum{Standbys: []string{"no standby"}, Need: 1}, epoch: end.Epoch}
-		err = errors.Join(s.writeRole(nobody), s.reload(), wait.Sleep(ctx, reloadMargin))
+		err = errors.Join(s.writeRole(nobody), s.reload(), wait.Sleep(ctx, reloadMargin), conn.exec(ctx, lastWords))
 	}
 	var taken, refused int64
 	if err == nil {

@@ -3,7 +3,7 @@
 Steps: take a base backup, and commit 20 rows. The hosts of the primary and of one standby lose power, so none follows.
 Stop the last agent, and restore the backup with the whole archive. With CONTROL=1 the primary has archived its segment.
 Expected: the restore has the 20 rows, or that agent exits with an error.
-Today: it exits with 0, and the restore succeeds without them.
+Before: it exited with 0, and the restore succeeded without them.
 """
 
 import os

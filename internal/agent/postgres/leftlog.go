@@ -1,0 +1,67 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// Only a primary archives. Another server cannot do so in its place, since the crashed one may have had more in the same segment.
+// So a server that is stopped with no primary in sight says if its log has commits beyond the archive's mark.
+
+// lastWords tells the standbys that this primary acknowledges no more, and answers for the archive by its own exit status.
+const lastWords = `select pg_logical_emit_message(false, 'holdfast', 'stop')`
+
+var lastWordsRecord = fmt.Appendf(nil, `MESSAGE non-transactional, prefix "holdfast"; payload (4 bytes): % X`, "stop")
+
+// checkLeftLog stops the server if it has to read the log.
+func (s *Server) checkLeftLog(ctx context.Context) error {
+	mark, known := s.readMark()
+	if !known || !exists(s.dataPath(archiversFile)) || exists(s.unfinishedPath()) || s.findsPrimary(ctx) {
+		return nil
+	}
+	a, err := s.openArchive(ctx, s.serverArgs())
+	if a == nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(a.dir), s.Quit(ctx)); err != nil {
+		return err
+	}
+	var commits, answered bool
+	l, err := s.readOwnLog(ctx, nil)
+	if err == nil {
+		err = l.dump(ctx, max(mark.LSN, l.oldestKept()), endless, func(line []byte) bool {
+			r := parseRecord(line)
+			commits = commits || r.decides() != 0
+			answered = r.at >= l.history[len(l.history)-1].Start && bytes.HasPrefix(r.description, lastWordsRecord)
+			return !answered
+		})
+	}
+	if answered || !commits && err == nil {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("no primary answers, and the archive may lack the commits from %s on, so keep %s until a primary has archived them",
+		mark.LSN, s.opts.DataDir), err)
+}
+
+func (s *Server) findsPrimary(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, dropPatience)
+	defer cancel()
+	peers := s.opts.Peers()
+	answers := make(chan bool, len(peers))
+	for _, addr := range peers {
+		go func() {
+			var leads bool
+			config, err := s.connConfig(addr)
+			answers <- err == nil && once(ctx, config, "select not pg_is_in_recovery()", &leads) == nil && leads
+		}()
+	}
+	for range peers {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
