@@ -1,13 +1,23 @@
-# Some trials pass for a real restore, and write to the archive
+# Some trials passed for a real restore, and wrote to the archive
 
-Status: open
+Status: fixed
 Cases: `trial_with_the_secret_takes_the_archive`, `upgrade_trial_writes_to_the_archive`
 
 Found by the developers.
 
-**How it shows.** After a trial with the real cluster's secret, while that was stopped, a restore had 0 of 20 later rows. A trial of a major upgrade left 102 history files in the real archive. Those follow a gap, and so lead no restore.
+**How it showed.** After a trial with the real cluster's secret, while that was stopped, a restore had 0 of 20 later rows. A trial of a major upgrade left 102 history files in the real archive.
 
-**Cause.** [The check](trial-takes-over-the-archive.md) knows a trial by another secret or a source that answers, and does not run on an upgraded database.
-From reading, it also takes the source's archive for another if that has no history file and lacks the backup's first segment.
+**Cause.** [The check](trial-takes-over-the-archive.md) took a source that did not answer to be gone, and did not run on an upgraded database.
 
-**Not tried.** A primary could report a later timeline in its archive, given a `restore_command`. An upgraded database still has the agent's password, which could be compared.
+**Fix.** Silence no longer counts. The new cluster must have one of the source's addresses, or the operator must delete the backup's list of them, as the error says.
+An upgraded database whose source archived gets the same check, and the manual's script copies that list.
+
+**Turned down.** To ask for that step at every restore would stop each script that restores in place. The real cluster cannot notice a trial afterwards: it need have no `restore_command`,
+and an `archive_command` that skips a file which exists refuses nothing.
+
+**Cost.** A restore on new addresses that keeps the archive takes one more step.
+
+**Limit.** A trial with the source's secret and one of its addresses, as on an isolated network with the same names, is a real restore in every respect. So is one with that secret and no list: a backup from commit e453cbd, or an upgrade that did not copy it.
+From reading, the source's archive passes for another if it has no history file and lacks the backup's first segment.
+
+**Tests.** The cases, `TestATrialOfABackupKeepsOutOfItsSourcesArchive` and `TestATrialOfAnUpgradeKeepsOutOfItsSourcesArchive`.

@@ -64,7 +64,7 @@ type archiveKeeper struct {
 	// These belong to the ops.
 	overwriting  string // an archive_command that was seen to
 	trial        error  // see spareSourcesArchive
-	trialCommand string
+	trialGrounds string
 	asked        struct{ system, note string } // see takeOverUpgraded
 
 	mu        sync.Mutex

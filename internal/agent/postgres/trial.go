@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/cluster"
 )
 
 // A restore follows the latest timeline in the archive. So a trial of a backup that archives where its source does
@@ -45,7 +47,7 @@ func (s *Server) noteArchivers(ctx context.Context) error {
 
 // spareSourcesArchive comes before a stopped database that some cluster has run gets this one's password.
 func (s *Server) spareSourcesArchive(ctx context.Context) error {
-	if !exists(s.dataPath(formatFile)) {
+	if !exists(s.dataPath(formatFile)) && !s.isUpgraded() {
 		return nil
 	}
 	args, err := s.privateArgs(ctx)
@@ -61,7 +63,7 @@ func (s *Server) spareSourcesArchive(ctx context.Context) error {
 	}
 	defer os.RemoveAll(a.dir)
 	// Each look costs the log a segment, and the archive a file.
-	if k := &s.archive; k.trial != nil && k.trialCommand == a.command {
+	if k := &s.archive; k.trial != nil && k.trialGrounds == a.command+s.readArchivers() {
 		return k.trial
 	}
 	why, err := s.mayBeTrial(ctx)
@@ -71,11 +73,14 @@ func (s *Server) spareSourcesArchive(ctx context.Context) error {
 	if apart, err := a.isApart(ctx); apart || err != nil {
 		return err
 	}
-	s.archive.trialCommand, s.archive.trial = a.command, fmt.Errorf("%s comes from a cluster that %s, and would spoil its restores by writing to its archive; "+
+	s.archive.trialGrounds, s.archive.trial = a.command+s.readArchivers(), fmt.Errorf("%s comes from a cluster that %s, and would spoil its restores by writing to its archive; "+
 		"for a trial, turn archive_mode off, or name another archive and its restore_command in agent.settings; "+
-		"to replace that cluster, stop it and use its secret", s.opts.DataDir, why)
+		"to replace that cluster, stop it for good and use its secret, and at other addresses also delete %s", s.opts.DataDir, why, s.dataPath(archiversFile))
 	return s.archive.trial
 }
+
+// isUpgraded reports whether the database that is being adopted was made by pg_upgrade from one that archived.
+func (s *Server) isUpgraded() bool { return s.skipMark(restoringFile) != nil }
 
 // withdrawOffers keeps the recovery's timeline out of an archive that is turned on later.
 func (s *Server) withdrawOffers() (err error) {
@@ -96,7 +101,8 @@ func (s *Server) mayBeTrial(ctx context.Context) (string, error) {
 	if verifier := answers[0]; strings.HasPrefix(verifier, verifierPrefix) && !verifies(verifier, s.opts.AgentPassword) {
 		return "has another secret", nil
 	}
-	for _, addr := range strings.Fields(s.readArchivers()) {
+	former := strings.Fields(s.readArchivers())
+	for _, addr := range former {
 		config, err := s.connConfig(addr)
 		if err != nil {
 			continue
@@ -104,11 +110,16 @@ func (s *Server) mayBeTrial(ctx context.Context) (string, error) {
 		var system string
 		attempt, cancel := context.WithTimeout(ctx, sourcePatience)
 		err = once(attempt, config, systemQuery, &system)
-		if cancel(); err == nil && system == answers[1] {
+		if cancel(); err == nil && (system == answers[1] || s.isUpgraded()) {
 			return "still runs at " + addr, nil
 		}
 	}
-	return "", ctx.Err()
+	// Silence proves nothing. But a cluster that takes the place of one of those servers is meant to replace them.
+	record, err := s.opts.Record(ctx)
+	if err == nil && len(former) > 0 && !slices.ContainsFunc(record.Members, func(m cluster.Member) bool { return slices.Contains(former, m.SQLAddr) }) {
+		return "may still run at " + strings.Join(former, ", "), nil
+	}
+	return "", cmp.Or(err, ctx.Err())
 }
 
 const systemQuery = "select system_identifier::text from pg_control_system()"
@@ -128,6 +139,9 @@ func (s *Server) sourcesFiles() (names []string, err error) {
 	history, err := s.readHistory(timelines[len(timelines)-1])
 	for _, fork := range slices.Backward(history) {
 		names = append(names, filepath.Base(s.historyPath(fork.Epoch)))
+	}
+	if len(history) > 1 && history[1].Epoch > 2*noteInterval && s.isUpgraded() { // see leaveFormerTimelines
+		names = append(names, filepath.Base(s.historyPath(history[1].Epoch-1-2*noteInterval)))
 	}
 	return names, err
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/cluster"
 	"holdfast/internal/testkit"
 )
@@ -54,6 +55,36 @@ func TestATrialOfABackupKeepsOutOfItsSourcesArchive(t *testing.T) {
 		twin, heir := backup(a.opts.AgentPassword), backup(a.opts.AgentPassword)
 		twin.wantRefusal("still runs at " + a.opts.Listen)
 		testkit.Must(t, a.Quit(a.ctx))
+		heir.wantRefusal("may still run at " + a.opts.Listen)
+		testkit.Must(t, os.Remove(heir.DataPath("holdfast.archived.by")))
 		heir.wantFound(true)
+
+		twin.opts.Settings["archive_command"] += " # again"
+		twin.opts.Record = func(context.Context) (cluster.Record, error) {
+			return cluster.Record{Members: []cluster.Member{{SQLAddr: a.opts.Listen}}}, nil
+		}
+		twin.wantFound(true)
 	})
+}
+
+// A new database with the role and its comment stands for what pg_upgrade leaves.
+func TestATrialOfAnUpgradeKeepsOutOfItsSourcesArchive(t *testing.T) {
+	t.Parallel()
+	a, archive, elsewhere := newNode(t, 18, "a"), testkit.Dir(t), testkit.Dir(t)
+	testkit.Must(t, errors.Join(a.Init(a.ctx), os.Remove(a.DataPath(postgres.FormatFile)),
+		os.Chmod(archive, 0o777), os.Chmod(elsewhere, 0o777), os.WriteFile(archive+"/00000007.history", nil, 0o644)))
+	adopting(a.opts)
+	a.runPlain("", "comment on role holdfast_agent is 'timeline 7'")
+	a.opts.AgentPassword, a.opts.Settings["archive_mode"] = "another secret's", "on"
+	use := func(dir string) {
+		a.opts.Settings["archive_command"], a.opts.Settings["restore_command"] = "cp %p "+dir+"/%f", "cp "+dir+"/%f %p"
+	}
+	use(archive)
+	a.wantRefusal("has another secret")
+	a.wantRefusal("has another secret")
+	use(elsewhere)
+	a.wantFound(true)
+	if _, err := os.Stat(a.DataPath("pg_wal/0000006D.history")); err == nil {
+		t.Error("a refusal has cost a timeline")
+	}
 }

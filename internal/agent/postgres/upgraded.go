@@ -106,7 +106,7 @@ func (s *Server) skipMark(file string) []byte {
 
 // resumeSkip has an interrupted one run again. It has no target to go past, and no client has written.
 func (s *Server) resumeSkip() error {
-	if mark := s.skipMark(restoringFile); mark != nil {
+	if mark := s.skipMark(restoringFile); mark != nil && s.archive.trial == nil { // a refusal comes after its end
 		return s.tools.write(s.dataPath(recoverySignal), mark)
 	}
 	return nil

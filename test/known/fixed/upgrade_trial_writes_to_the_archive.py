@@ -3,7 +3,7 @@
 Steps: upgrade a base backup as the manual says, and found a cluster on it, with a secret of its own and the real one's
 archive_command. With CONTROL=1 it has archive_mode off.
 Expected: the archive gains no timeline.
-Today: it gains the trial's, under the names that the real upgrade will use.
+Before: it gained the trial's, under the names that the real upgrade would use.
 """
 
 import os

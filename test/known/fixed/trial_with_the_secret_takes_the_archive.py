@@ -3,7 +3,7 @@
 Steps: take a base backup, and stop the cluster. Found a trial on the backup, with the same secret and archive, and stop it.
 Start the real cluster, commit 20 rows, and let it archive them. Restore the backup. With CONTROL=1 the trial has archive_mode off.
 Expected: the restore has the 20 rows, or `holdfast check` reports the archive.
-Today: the restore follows the trial, and succeeds without them.
+Before: the restore followed the trial, and succeeded without them.
 """
 
 import os
