@@ -101,9 +101,9 @@ func copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.C
 	go func() {
 		defer d.Wake()
 		var buffers [3][tunnelChunk]byte // one is being written, one waits, and one is being read into
-		for i := 0; ; i++ {
+		for i, sender := 0, newSenderReader(server); ; i++ {
 			buffer := buffers[i%len(buffers)][:]
-			n, err := server.Read(buffer)
+			n, err := sender.Read(buffer)
 			select {
 			case down <- buffer[:n]:
 				d.Wake()

@@ -2,9 +2,9 @@
 
 Steps: a trigger holds the table's worker in its copy, while rows 2 to 4 are published and the apply worker confirms them.
 End the apply worker's sender. Pause the launcher, which stands for wal_retrieve_retry_interval, until the table's worker is at row 2.
-A relay delays each stream's first message, which otherwise races with the new apply worker.
+A relay delays what follows the packet that begins a stream, which otherwise races with the new apply worker.
 Expected: the subscriber has rows 1 to 5. With CONTROL=1 no sender is ended. With PLAIN=1 the publisher is a plain server.
-Today: it lacks rows 3 and 4, with either publisher.
+Before: it often lacked rows 3 and 4, as it still does with a plain publisher.
 Cause: PostgreSQL's new apply worker has the table's worker catch up to what it has applied, which is behind what it has confirmed.
 """
 
@@ -38,11 +38,9 @@ def delay_streams(listener, login):
     def pump(source, target):
         with source:
             while data := source.recv(65536):
-                before, start, after = data.partition(COPY_BOTH)
-                target.sendall(before + start)
-                if start:
+                target.sendall(data)
+                if COPY_BOTH in data:
                     time.sleep(1)
-                    target.sendall(after)
             target.shutdown(socket.SHUT_RDWR)
 
     while True:
