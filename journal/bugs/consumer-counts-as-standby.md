@@ -13,13 +13,13 @@ Cases: `consumer_counts_as_standby`
 |---|---|
 | The gate | Terminates a sender that is in `synchronous_standby_names` before it streams, unless it uses a standby's slot |
 | The primary's agent | Terminates, ten times a second, a sender of another role that has a member's name. That covers a node that joins later, and a server with no gate or an older one |
-| The count by name | Leaves out logical senders, and senders of another role whose name has an epoch. Under Patroni every acknowledgement rests on this count |
+| The count by name | Leaves out logical senders, and senders of another role whose name has an epoch. It also leaves out a name with no epoch where the quorum's have one, and a sender that does not hold the slot of its name, which Patroni makes for each member. Under Patroni every acknowledgement rests on this count |
 | A proxy | Puts `consumer ` before such a name, so that an innocent namesake works |
 
 **Wrong guess.** The proxy first refused the login. But a subscription's name is its `application_name`, and `db2` is a likely one.
 
 **Cost.** Ten more small queries a second on a primary.
 
-**Left.** Under Patroni, a physical standby that is no member and has a member's name still counts, as it does for Patroni itself.
+**Left.** With Patroni's `use_slots` off, a physical standby that has a member's name still counts, as it does for Patroni itself. So does one that takes the member's slot too. Addresses would not tell them apart behind NAT.
 
-**Tests.** `TestNoOtherSenderPassesForAStandby` in `internal/agent/postgres`, and `TestAProxyRenamesAConsumerThatHasAStandbysName` in `test/streams`.
+**Tests.** `TestNoOtherSenderPassesForAStandby` and `TestAStandbyCountsOnlyThroughTheSlotOfItsName` in `internal/agent/postgres`, and `TestAProxyRenamesAConsumerThatHasAStandbysName` in `test/streams`.

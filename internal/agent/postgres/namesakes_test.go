@@ -75,3 +75,23 @@ func TestNoOtherSenderPassesForAStandby(t *testing.T) {
 		}
 	})
 }
+
+// The names have no epoch here, as under Patroni.
+func TestAStandbyCountsOnlyThroughTheSlotOfItsName(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		a.exec("select pg_create_physical_replication_slot('db_1', true), pg_create_physical_replication_slot('db_2', true)")
+		for name, slot := range map[string]string{"db-1": "SLOT db_1 ", "DB-2": "", "db-3": ""} {
+			testkit.Must(t, a.streamAs(name, "true", "START_REPLICATION "+slot+a.text("pg_current_wal_flush_lsn()"))())
+		}
+		a.await("(select count(replay_lsn) from pg_stat_replication where state = 'streaming') = 3")
+		services := pgservices.New(a.Admin())
+		defer services.Close()
+		p, err := services.Positions(a.ctx)
+		if err != nil || len(p.Standbys) != 2 || p.Standbys[0].Name == "DB-2" || p.Standbys[1].Name == "DB-2" {
+			t.Errorf("the standbys are %+v: %v", p.Standbys, err)
+		}
+	})
+}

@@ -20,9 +20,15 @@ from (select) one left join pg_stat_get_wal_senders()
   on state = 'streaming' and flush_lsn is not null and replay_lsn is not null`
 
 // A standby's application_name is its node's name. Under Holdfast's own agents an @ and the epoch follow, and it logs in as their role.
-// Any other sender is no standby, whatever it calls itself. A logical one has a database.
-const senderNameQuery = `select coalesce(min(case when datid is null and (strpos(application_name, '@') = 0 or pg_get_userbyid(usesysid) = session_user)
-  then split_part(application_name, '@', 1) else '` + noStandby + `' end), '') from pg_stat_get_activity($1)`
+// Under Patroni it uses the slot of its name, if there is one. Any other sender is no standby, whatever it calls itself. A logical one has a database.
+// The answer is empty if it may yet change.
+const senderNameQuery = `select coalesce(min(case
+  when datid is not null then '` + noStandby + `'
+  when strpos(application_name, '@') > 0 then case when pg_get_userbyid(usesysid) = session_user then split_part(application_name, '@', 1) else '` + noStandby + `' end
+  when strpos(current_setting('synchronous_standby_names'), '@') > 0 then '` + noStandby + `'
+  when not exists (select from pg_get_replication_slots() where slot_type = 'physical'
+    and slot_name = translate(lower(application_name), '-', '_') and active_pid is distinct from $1) then application_name
+  end), '') from pg_stat_get_activity($1)`
 
 // noStandby is no node's name.
 const noStandby = "@"
