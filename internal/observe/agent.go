@@ -208,6 +208,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() { a.readSettings(ctx) })
 	group.Go(func() { a.keepWatermark(ctx) })
 	group.Go(func() { a.keepLog(ctx) })
+	for _, n := range a.cfg.Nodes {
+		group.Go(func() { a.standIn(ctx, n) })
+	}
 	group.Go(func() { a.holdWorkers(ctx) })
 	group.Go(func() { a.unblockStandby(ctx) })
 	group.Go(func() { a.barPlugins(ctx) })

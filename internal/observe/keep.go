@@ -12,17 +12,18 @@ import (
 )
 
 const (
+	ownSlot      = "holdfast_archive"
 	keepInterval = time.Second
 	// outdatedBy is how far the log may get ahead of the watermark before no agent is taken to keep count any more.
 	outdatedBy = 1 << 30
 
 	// The slot is temporary, so Patroni leaves it alone and it ends with the agent. It leaves Patroni room for its own.
-	keepQuery = `select pg_create_physical_replication_slot('holdfast_archive', true, true)
-  where not exists (select from pg_replication_slots where slot_name = 'holdfast_archive')
-    and (select count(*) from pg_replication_slots) + %d <= current_setting('max_replication_slots')::int;
+	keepQuery = `select pg_create_physical_replication_slot('%[1]s', true, true)
+  where not exists (select from pg_replication_slots where slot_name = '%[1]s')
+    and (select count(*) from pg_replication_slots) + %[2]d <= current_setting('max_replication_slots')::int;
 select pg_replication_slot_advance(slot_name, goal) from pg_replication_slots,
-    least('%s', case when pg_is_in_recovery() then pg_last_wal_replay_lsn() end) goal
-  where slot_name = 'holdfast_archive' and restart_lsn < goal`
+    least('%[3]s', case when pg_is_in_recovery() then pg_last_wal_replay_lsn() end) goal
+  where slot_name = '%[1]s' and restart_lsn < goal`
 )
 
 // keepLog has the local server keep the log that the archive may lack, up to max_slot_wal_keep_size, in case it is promoted.
@@ -52,8 +53,8 @@ func (a *Agent) keepLog(ctx context.Context) {
 				conn, err = pgx.ConnectConfig(ctx, a.server.admin())
 			}
 			if conn != nil {
-				needed, asideErr := a.setAside(ctx, conn, w.Unarchived.Keep, seen)
-				if _, err = conn.Exec(ctx, fmt.Sprintf(keepQuery, len(a.cfg.Nodes), needed)); err != nil {
+				needed, asideErr := setAside(ctx, conn, w.Unarchived.Keep, seen)
+				if _, err = conn.Exec(ctx, fmt.Sprintf(keepQuery, ownSlot, len(a.cfg.Nodes), needed)); err != nil {
 					release()
 				}
 				err = errors.Join(err, asideErr)

@@ -21,6 +21,6 @@ A new primary puts each copy back before it offers it, since some commands use o
 
 **Cost.** While the archive is that far behind, a standby writes each segment twice, and keeps up to half of `wal_keep_size` more. Each server lists `pg_wal` once a second. The folder stays if the agents are removed during a backlog.
 
-**Limit.** A standby whose agent stays down while more than half of `wal_keep_size` is written can still lack a part. `holdfast check` names it after a promotion.
+**Limit.** A standby whose agent stays down [needs the primary's](patroni-agentless-standby-leaves-hole.md).
 
 **Tests.** `TestABacklogOutlivesTheStandbysAgents` and `TestANewPrimaryArchivesWhatTheLastHadNot` in `test/patroni`.

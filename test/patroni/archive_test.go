@@ -164,6 +164,7 @@ func TestABacklogOutlivesTheStandbysAgents(t *testing.T) {
 		r.await(conn, "select count(*)::text from pg_ls_dir('pg_wal/holdfast_backlog', true, false) name where name in ('"+left[0]+"', '"+left[1]+"')", "2")
 		r.processes[m.Name].Kill()
 		r.await(conn, "select count(*)::text from pg_replication_slots where slot_name = 'holdfast_archive'", "0")
+		r.await(conn, "select count(*)::text from pg_replication_slots, pg_stat_activity where slot_name = 'holdfast_archive_by_primary' and pid = active_pid and state = 'idle'", "1")
 		r.run(conn, "checkpoint")
 		r.await(conn, "select count(*)::text from pg_ls_waldir() where name = '"+left[0]+"'", "0")
 		r.launch(m.Name)

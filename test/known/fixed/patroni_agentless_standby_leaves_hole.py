@@ -3,14 +3,14 @@
 Steps: close the archive, and kill the standbys' agents. Log more than wal_keep_size, with checkpoints. Start those agents,
 cut the primary's power, and open the archive. With CONTROL=1 the agents keep running.
 Expected: the new primary archives the first segment of that time.
-Today: no standby has kept it.
+Before: no standby had kept it.
 """
 
 import os
-import time
 
 from lib import ARCHIVE, Patroni, case, need, need_patroni, value, within
 
+STAND_IN = "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'holdfast_archive_by_primary'"
 SWITCH = "SELECT pg_walfile_name(pg_switch_wal() - 1) FROM pg_logical_emit_message(true, 'case', '')"
 
 
@@ -25,6 +25,8 @@ def steps(db):
     for name in away:
         cluster.agents[name].kill()
         cluster.agents[name].wait()
+    # The small wal_keep_size would not last the second in which the primary's agent notices.
+    within(60, lambda: all(cluster.once(STAND_IN, name) == 1 for name in away))
     first, *_, last = [value(session, SWITCH) for _ in range(40)]
 
     def removed():
@@ -35,7 +37,7 @@ def steps(db):
     within(10, removed)
     for name in away:
         cluster.start_agent(name)
-    time.sleep(3)  # for them to hear what the archive lacks; if they have not, there is no verdict
+    need(within(60, lambda: all(cluster.once(STAND_IN, name) == 0 for name in away)), "the primary's agent has not heard from them")
     cluster.power_off(primary)
     cluster.agents[primary].kill()
     closed.unlink()
