@@ -70,11 +70,13 @@ func printCommits(out io.Writer, commits control.Commits) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "CLIENT\tPID\tXID\tCOMMITTED")
 	for _, c := range commits.Last {
-		when := "not yet; ask again"
-		if !c.Time.IsZero() {
-			when = c.Time.UTC().Format(commitTime)
+		xid, when := fmt.Sprint(c.XID), c.Time.UTC().Format(commitTime)
+		if c.Time.IsZero() {
+			when = "not yet; ask again"
+		} else if c.Called {
+			xid, when = "?", "perhaps, by a CALL or DO that began at "+when
 		}
-		fmt.Fprintf(w, "%s\t%d\t%d\t%s\n", c.Address, c.PID, c.XID, when)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", c.Address, c.PID, xid, when)
 	}
 	if !commits.LogStart.IsZero() {
 		fmt.Fprintf(w, "The log goes back only to %s.\n", commits.LogStart.UTC().Format(commitTime))

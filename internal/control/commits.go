@@ -75,4 +75,6 @@ type Commit struct {
 	XID     uint64         `json:"xid"`
 	// Time is zero if the server has been asked to commit, and has yet to decide.
 	Time time.Time `json:"time,omitzero"`
+	// Called says that the client began a CALL or DO at that time, which may have committed any of Commits.Unnamed. XID is then zero.
+	Called bool `json:"called,omitempty"`
 }

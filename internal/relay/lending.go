@@ -98,6 +98,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		s.lendSequences(s.executes(&stmts[0]))
 	}
 	s.barPrepare(stmts)
+	s.namePreparer(stmts)
 	if s.lendSequences(stmts); len(stmts) == 1 && stmts[0].Kind == effects.Plain {
 		s.noteBoundDraws(&stmts[0], bind)
 	}

@@ -39,8 +39,8 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	modules, proves := s.unloaded(stmts, bind, s.w.block), s.provesAhead(stmts)
-	if soiled || discards || first || proves || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
+	modules, proves, names := s.unloaded(stmts, bind, s.w.block), s.provesAhead(stmts), s.namesCaller(stmts)
+	if soiled || discards || first || proves || names || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, prelude)
 		if soiled {
 			s.scrub()
@@ -53,6 +53,9 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 		}
 		if s.loadModules(modules, prelude); proves {
 			s.proveProxy(prelude)
+		}
+		if names {
+			s.run(sqlNameCaller, prelude, s.blankToken())
 		}
 		s.claimSequences(stmts, prelude)
 		s.run(sqlCommit, prelude)

@@ -31,11 +31,15 @@ func (s *Session) tokenNumber() uint64 {
 
 // appendToken gives the token of the session's commit. It ends with the client, for whoever must account for a lost proxy.
 func (s *Session) appendToken(dst []byte) []byte {
+	return s.appendAuthor(s.r.appendSecret(dst, s.w.commit.Token))
+}
+
+func (s *Session) appendAuthor(dst []byte) []byte {
 	var address netip.AddrPort
 	if s.address != "" {
 		address, _ = netip.ParseAddrPort(s.address) // zero unless it is one of TCP
 	}
-	return control.Author{Proxy: s.r.cfg.Proxy, PID: s.key.PID, Address: address}.Append(s.r.appendSecret(dst, s.w.commit.Token))
+	return control.Author{Proxy: s.r.cfg.Proxy, PID: s.key.PID, Address: address}.Append(dst)
 }
 
 func (r *Relay) appendSecret(dst []byte, number uint64) []byte {

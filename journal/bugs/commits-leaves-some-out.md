@@ -11,7 +11,7 @@ Found by a reviewer of the code, a model.
 | "Not yet" for a transaction that had made 1,500 tables | The scan of a segment went 1 MB into the next, and that commit's record was longer | It goes as far as the first record that has been read |
 | A `CALL` that commits, or a prepared transaction, had no line | It has no marker | The transactions that name no client are counted and listed apart |
 
-**Limit.** The log does not say whose those are, which [stays open](commits-names-no-client-for-some.md).
+**Limit.** A proxy's clients among those are named by [another fix](commits-names-no-client-for-some.md).
 
 **Cost.** Usually up to 15 s more of the log is read, and beside a long transaction all since its start.
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/config"
 	"holdfast/internal/control"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
@@ -149,4 +150,53 @@ func TestCommitsWaitsUntilASilentProxysBackendsHaveEndedThoughItsAgentRestarts(t
 	if pid := writer(); pid != 0 {
 		t.Errorf("backend %d could still commit", pid)
 	}
+}
+
+func TestCommitsNamesTheClientsOfWorkThatHasNoMarker(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		c := testkit.StartCluster(t, local.Options{
+			Engine: "postgres", PGBin: testkit.PGBin(t, version), Replicas: testkit.None, Proxies: 1,
+			Configure: func(_ string, f *config.File) { f.Agent.Settings = map[string]any{"max_prepared_transactions": "5"} },
+		})
+		ctx, direct := testkit.LongContext(t), testkit.Connect(t, c.PrimaryNode(t).DSN)
+		_, err := testkit.Connect(t, c.DSN(0)).Exec(ctx, `create table t (n int);
+			create procedure p() language plpgsql as 'begin insert into t values (9); commit; end'`)
+		testkit.Must(t, err)
+		// A line is shown by its row, and the latest comes first.
+		for script, want := range map[string]string{
+			"+1;begin;+2;prepare transaction 'a';commit prepared 'a'":   "2",
+			"begin;+1;prepare transaction 'a';+2;commit prepared 'a'":   "1 2",
+			"+1;begin;+2;prepare transaction 'a';rollback prepared 'a'": "1",
+			"begin;+1;prepare transaction 'PID';+2":                     "open 2",
+			"+1;call p();call p()":                                      "called 1",
+			"call p();+1":                                               "1",
+		} {
+			for _, extended := range []bool{false, true} {
+				client := testkit.Connect(t, c.DSN(0)).PgConn()
+				for sql := range strings.SplitSeq(strings.NewReplacer("+", "insert into t select ", "PID", fmt.Sprint(client.PID())).Replace(script), ";") {
+					if extended {
+						testkit.Must(t, client.ExecParams(ctx, sql, nil, nil, nil, nil).Read().Err)
+					} else {
+						testkit.Must(t, client.Exec(ctx, sql).Close())
+					}
+				}
+				var commits control.Commits
+				output, _ := run(t, "commits", "proxy1", "--config", c.ConfigPath("db1"), "--json", "--span", "1h")
+				testkit.Must(t, json.Unmarshal([]byte(output), &commits))
+				var got []string
+				for _, commit := range slices.DeleteFunc(commits.Last, func(c control.Commit) bool { return c.PID != client.PID() }) {
+					line := "called"
+					if commit.Time.IsZero() {
+						line = "open"
+					} else if !commit.Called {
+						testkit.Must(t, direct.QueryRow(ctx, "select n::text from t where xmin::text::int8 = $1", commit.XID).Scan(&line))
+					}
+					got = append(got, line)
+				}
+				if strings.Join(got, " ") != want {
+					t.Errorf("after %s (extended: %t), the lines are %q, and not %s", script, extended, got, want)
+				}
+			}
+		}
+	})
 }

@@ -14,19 +14,21 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/control/server"
+	"holdfast/internal/probe"
 )
 
 var _ server.CommitLister = (*Services)(nil)
 
-// segmentQuery gives the commits, the markers and the next xid of each list of running transactions, as far as they start from $1
+// segmentQuery gives the commits, Holdfast's messages and the next xid of each list of running transactions, as far as they start from $1
 // and before $3, the latest first. The scan goes on to $2, for the record that crosses into later segments. A last row gives the end of the first record.
 const segmentQuery = `select kind, case kind when 'next' then substring(description from 'nextXid (\d+)')
     when 'commit' then coalesce(substring(description from '^(\d+): '), xid::text) else xid::text end::int8,
   case when kind = 'commit' then substring(description from '^(?:\d+: )?([^;]*)')::timestamptz end,
-  case when kind = 'marker' then description else '' end, (end_lsn - '0/0')::int8
+  case when kind in ('marker', 'note') then description else '' end, (end_lsn - '0/0')::int8
 from (select xid, start_lsn, end_lsn, description, row_number() over () as n, case
     when resource_manager = 'Transaction' and record_type in ('COMMIT', 'COMMIT_PREPARED') then 'commit'
     when resource_manager = 'LogicalMessage' and starts_with(description, $4) then 'marker'
+    when resource_manager = 'LogicalMessage' and starts_with(description, 'non-' || $4) then 'note'
     when resource_manager = 'Standby' and record_type = 'RUNNING_XACTS' then 'next' else '' end as kind
   from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)) records
 where start_lsn < $3::text::pg_lsn and (kind <> '' or n = 1)
@@ -43,7 +45,8 @@ type commitList struct {
 	control.CommitsRequest
 	control.Commits
 	proxy   uint32
-	listed  map[control.Author]bool
+	listed  map[control.Author]time.Time
+	callers map[control.Author]bool
 	sought  map[uint32]time.Time // the transactions whose markers may be still to come, with the time of their commit if any
 	unnamed map[uint32]time.Time // and those that have none
 	open    []control.Commit     // markers with no commit
@@ -66,7 +69,7 @@ func (s *Services) LastCommits(ctx context.Context, request control.CommitsReque
 	end, err := s.Barrier(ctx)
 	l := &commitList{
 		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy),
-		listed: map[control.Author]bool{}, sought: map[uint32]time.Time{}, unnamed: map[uint32]time.Time{},
+		listed: map[control.Author]time.Time{}, callers: map[control.Author]bool{}, sought: map[uint32]time.Time{}, unnamed: map[uint32]time.Time{},
 	}
 	for _, xid := range running {
 		l.sought[xid] = time.Time{}
@@ -111,8 +114,14 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 			}
 		case kind == "next":
 			l.settleFrom(xid)
-		case kind == "marker" && strings.Count(description, payloadDescription) == 1: // or else it has another prefix
-			l.takeMarker(xid, description)
+		case strings.Count(description, payloadDescription) != 1: // it has another prefix
+		case kind == "note":
+			l.takeNote(description)
+		case strings.HasPrefix(description, barrierDescription):
+			delete(l.sought, xid)
+		default:
+			token, top, _ := parseMarker(description) // whatever it cannot read has no author
+			l.takeMarker(token, top, false)
 		}
 		return nil
 	})
@@ -129,27 +138,42 @@ func (l *commitList) settleFrom(next uint32) {
 	}
 }
 
-func (l *commitList) takeMarker(xid uint32, description string) {
-	token, text, _ := parseMarker(description) // whatever it cannot read has no author
+// takeNote takes a message that may name the client of work with no marker.
+func (l *commitList) takeNote(description string) {
+	start, text, _ := parseMarker(description) // whatever it cannot read has no author
+	if token, is := strings.CutPrefix(start, probe.PreparesRecord); is {
+		l.takeMarker(token, text, true)
+	}
+	token, is := strings.CutPrefix(start, probe.CallsRecord)
+	author, known := control.AuthorOf(token)
+	seconds, err := time.ParseDuration(text + "s")
+	at := time.Unix(0, int64(seconds))
+	if is && known && err == nil && author.Proxy == l.proxy && l.listed[author].IsZero() && !l.callers[author] && !at.Before(l.until) && !l.tooLate(at) {
+		l.callers[author] = true
+		l.Last = append(l.Last, control.Commit{Address: author.Address, PID: author.PID, Time: at, Called: true})
+	}
+}
+
+// takeMarker also lists a prepared transaction that is still open, or has committed after its client's later ones.
+func (l *commitList) takeMarker(token, text string, prepared bool) {
 	top, _ := strconv.ParseUint(text, 10, 64)
 	author, known := control.AuthorOf(token)
 	if !known {
-		if strings.HasPrefix(description, barrierDescription) {
-			delete(l.sought, xid)
-		}
 		return
 	}
 	at, sought := l.sought[uint32(top)]
 	delete(l.sought, uint32(top))
+	later, listed := l.listed[author]
+	outdone := listed && (!prepared || !sought || !at.IsZero() && at.Before(later))
 	switch commit := (control.Commit{Address: author.Address, PID: author.PID, XID: top, Time: at}); {
-	case author.Proxy != l.proxy || l.listed[author] || !sought && l.pastSpan() || l.tooLate(cmp.Or(at, l.reached)):
+	case author.Proxy != l.proxy || outdone || !sought && l.pastSpan() || l.tooLate(cmp.Or(at, l.reached)):
 	case at.IsZero():
 		l.open = append(l.open, commit)
 	default:
-		if l.until.IsZero() {
+		if l.until.IsZero() && !prepared { // that may have been committed long after the proxy's end
 			l.until = at.Add(-l.Span)
 		}
-		l.listed[author] = true
+		l.listed[author] = at
 		l.Last = append(l.Last, commit)
 	}
 }

@@ -2,7 +2,7 @@
 
 Steps: a proxy's client commits one INSERT, and then another by PREPARE TRANSACTION and COMMIT PREPARED. Run `holdfast commits proxy1`.
 Expected: the connection's line has the second transaction. With CONTROL=1 that ends in a plain COMMIT.
-Today: the line has the first, and the second is only among those that name no client. A CALL that commits fares the same.
+Before: the line had the first.
 """
 
 import json
