@@ -159,6 +159,7 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 		return cluster.Found{}, errors.Join(s.disown(promotedByHand), s.Stop(ctx))
 	}
 	if s.closed = !s.takesConnections(); !found.Primary {
+		s.setRole(0, s.toldToFollow())
 		s.holdReplay()
 	}
 	if found.Primary {

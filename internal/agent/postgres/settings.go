@@ -273,6 +273,17 @@ func (r role) text() string {
 	return formatSettings(settings)
 }
 
+var followedEpoch = regexp.MustCompile(`(?m)^primary_conninfo = .* application_name='*[\w-]+@(\d+)`)
+
+// toldToFollow returns the epoch in the last role that any agent has written, or zero.
+func (s *Server) toldToFollow() uint64 {
+	text, _ := os.ReadFile(s.serverPath("role.conf")) // without it, the server follows nobody
+	if match := followedEpoch.FindSubmatch(text); match != nil {
+		return uint64(number(match[1]))
+	}
+	return 0
+}
+
 func (s *Server) writeRole(r role) error {
 	s.roleMu.Lock()
 	defer s.roleMu.Unlock()
