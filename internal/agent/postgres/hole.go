@@ -13,6 +13,9 @@ import (
 // so that it is reported until a base backup has made it harmless, whichever server is the primary by then.
 const holeFile = archivedFile + ".hole"
 
+// copyLabel is that of the base backups by which agents copy a server. Nobody keeps those.
+const copyLabel = "holdfast copy"
+
 func (s *Server) readHole() string {
 	text, _ := os.ReadFile(s.dataPath(holeFile)) // there is seldom one
 	return strings.TrimSpace(string(text))
@@ -42,7 +45,14 @@ func (s *Server) reviewHole() error {
 	k.reviewedAt = time.Now()
 	place := func(name string) string { return name[min(len(name), 8):min(len(name), segmentNameLength)] }
 	names, err := s.walFiles()
-	if !exists(s.dataPath(holeFile)) || slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".backup") && place(name) > place(k.hole) }) {
+	mends := func(name string) bool {
+		if !strings.HasSuffix(name, ".backup") || place(name) <= place(k.hole) {
+			return false
+		}
+		text, err := os.ReadFile(s.dataPath("pg_wal", name))
+		return err == nil && strings.Contains(string(text), "\nSTOP TIME") && !strings.Contains(string(text), "\nLABEL: "+copyLabel+"\n")
+	}
+	if !exists(s.dataPath(holeFile)) || slices.ContainsFunc(names, mends) {
 		return s.saveHole("")
 	}
 	return err

@@ -100,7 +100,10 @@ func TestAHoleInTheArchiveIsReportedUntilABaseBackup(t *testing.T) {
 		wantReport(a, true)
 		passOn(a, b, "(pg_stat_file('holdfast.archived.hole', true)).size > 0")
 		testkit.Must(t, a.Stop(a.ctx))
-		b.promote(4)
+		up := b.promote(4)
+		wantReport(b, true)
+		newNode(t, version, "c").rebuild(up)
+		b.tendUntil("clock_timestamp() > '" + b.text("clock_timestamp() + '1.5s'") + "'") // it looks once a second
 		wantReport(b, true)
 		b.exec("select pg_backup_start('', true)", "select pg_backup_stop(false)")
 		wantReport(b, false)

@@ -152,7 +152,7 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 	}
 	if len(entries) == 0 && !hasTablespaces && m.tools.dirMode().Perm() != groupAccess { // the tool takes the source's modes
 		if _, err = m.process.Run(m.tools.command(ctx, "pg_basebackup", "-D", m.opts.DataDir, "-d", m.toolSource(m.src.addr),
-			"--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
+			"--label="+copyLabel, "--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
 			p.Needs, err = m.src.reached(ctx)
 		}
 	} else {
