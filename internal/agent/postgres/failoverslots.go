@@ -195,7 +195,7 @@ func (s *Server) relist(ctx context.Context, conn *session) error {
 }
 
 // inheritedSlots names the slots of a new primary whose consumers have read nothing beyond its fork.
-// An epoch lists them before it opens. A winner that died before that has let no consumer begin.
+// An epoch lists them before it opens. A winner that died before that has let no consumer begin. A founding has no quorum to prove anything.
 func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []string, err error) {
 	if !s.carriesSlots() {
 		return nil, nil
@@ -210,10 +210,10 @@ func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []str
 		return nil, err
 	}
 	for _, slot := range state.has {
-		if slot.Epoch < history[len(history)-2].Epoch {
+		if last := history[len(history)-2].Epoch; slot.Epoch < last || cluster.Founds(last, epoch) {
 			if record, err := s.opts.Record(ctx); err != nil {
 				return nil, err
-			} else if slot.Epoch < record.Epoch {
+			} else if slot.Epoch < record.Epoch || record.Epoch == 0 {
 				continue
 			}
 		}

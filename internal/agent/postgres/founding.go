@@ -29,14 +29,23 @@ var discarding = regexp.MustCompile(`^\s*(:|(/usr)?(/bin/)?true)?\s*$`)
 var errMayOverwrite = errors.New("founding the cluster again could overwrite the lost nodes' history files in the archive; " +
 	"put a restore_command for the archive in agent.settings, and restart the agent")
 
-// spareArchivedHistories comes before a promotion from one timeline to an epoch.
-func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64) error {
+// prepareFounding comes before a promotion from one timeline to an epoch.
+func (s *Server) prepareFounding(ctx context.Context, from, epoch uint64) error {
 	if !cluster.Founds(from, epoch) || s.opts.Record == nil {
 		return nil
 	}
 	if record, err := s.opts.Record(ctx); err != nil || record.Epoch > 0 {
 		return err
 	}
+	if !s.isAdopted() { // any slot's consumer may have read the lost nodes' log
+		if err := s.addMarks(staleMark, s.slotsWith("state")); err != nil {
+			return err
+		}
+	}
+	return s.spareArchivedHistories(ctx, from, epoch)
+}
+
+func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64) error {
 	a, err := s.openArchive(ctx, s.serverArgs())
 	if a == nil {
 		return err

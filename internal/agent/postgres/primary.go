@@ -26,7 +26,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if settled == nil || settled.Epoch >= epoch {
 		return nil, fmt.Errorf("the server is not settled in an epoch before %d", epoch)
 	}
-	if err := s.spareArchivedHistories(ctx, settled.Epoch, epoch); err != nil {
+	if err := s.prepareFounding(ctx, settled.Epoch, epoch); err != nil {
 		return nil, err
 	}
 	s.failover.promoting.Store(true)

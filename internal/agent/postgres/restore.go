@@ -63,6 +63,11 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := s.tools.write(s.dataPath(restoringFile), s.skipMark(recoverySignal)); err != nil {
 		return err
 	}
+	if s.skipMark(recoverySignal) == nil { // a snapshot has slots, whose consumers may have read beyond the recovery's end
+		if err := s.addMarks(staleMark, s.slotsWith("state")); err != nil {
+			return err
+		}
+	}
 	if err := s.recoverBackup(ctx); err != nil {
 		return err
 	}

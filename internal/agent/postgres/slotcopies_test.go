@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"holdfast/internal/agent/engine"
@@ -245,5 +246,42 @@ func TestASlotThatHasSentSomethingAgainIsNotAdvanced(t *testing.T) {
 	for slot, rest := range map[string]string{"peeked": "1,2", "polled": "2", "unread": ""} {
 		b.exec(fmt.Sprintf(postgres.AdvanceQuery, "'"+slot+"'", b.text("pg_current_wal_flush_lsn()")))
 		b.want(slotRows("peek", slot), rest)
+	}
+}
+
+func TestAnAgentThatTakesOverAStandbyGoesOnCopyingSlots(t *testing.T) {
+	t.Parallel()
+	a, b := newPair(t, 18, decodes)
+	b.Close()
+	var err error
+	b.Server, err = postgres.New(*b.opts)
+	testkit.Must(t, err)
+	b.wantFound(true)
+	a.exec(makeSlot("feed"))
+	b.copySlots(a, 2, "feed")
+}
+
+func TestAClusterThatIsFoundedOnASurvivorKeepsNoLogicalSlot(t *testing.T) {
+	t.Parallel()
+	var lost atomic.Bool
+	a, b := newPair(t, 18, decodes, func(o *engine.Options) {
+		record := o.Record
+		o.Record = func(ctx context.Context) (cluster.Record, error) {
+			if lost.Load() {
+				return cluster.Record{}, nil
+			}
+			return record(ctx)
+		}
+	})
+	a.exec(makeSlot("feed"))
+	b.copySlots(a, 2, "feed")
+	testkit.Must(t, a.Stop(a.ctx))
+	b.settle()
+	testkit.Must(t, a.Start(a.ctx))
+	lost.Store(true)
+	for _, survivor := range []*node{a, b} {
+		survivor.promote(104)
+		testkit.Must(t, survivor.Barrier(survivor.ctx))
+		survivor.want(logicalSlots, "")
 	}
 }
