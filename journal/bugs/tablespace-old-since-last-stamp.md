@@ -1,7 +1,7 @@
 # A tablespace's disk went back to a time after its last stamp
 
 Status: fixed
-Cases: none
+Cases: `agentless_primary_takes_old_tablespace`
 
 **Found by** the developers: it is what [the stamps](tablespace-disk-forgets.md) left.
 
@@ -11,11 +11,12 @@ Cases: none
 Each page of a table or B-tree that this changes in a tablespace must be at least that new on the disk, unless its file is later cut or dropped. Otherwise the node asks to be rebuilt.
 
 That misses a change whose log has been removed. So a standby also renews the stamps by itself after each restartpoint, through `archive_cleanup_command`: `postgres/restamp.go`.
+A primary has no such setting, so its gate watches the control file, and runs the same command.
 
 **Turned down.** Distrusting every checkpoint without a stamp would condemn all nodes after a reboot that follows the agents' end.
 
-**Cost.** That read, only after such a checkpoint, and a shell at each restartpoint.
+**Cost.** That read, only after such a checkpoint, and a shell at each restartpoint or checkpoint of a server with tablespaces.
 
-**Left.** A primary has no such command. If its agent is down, nothing sees a change whose log has been removed since, or one that touched only other kinds of index. Proxies do not write to such a primary.
+**Left.** A primary that an earlier release has started has no such gate. If its agent is down, nothing sees a change whose log has been removed since, or one that touched only other kinds of index. Proxies do not write to such a primary.
 
-**Tests.** `TestAStandbyStampsItsTablespacesWhileItsAgentIsAway` and `TestATablespaceFromAfterItsLastStampIsJudgedByItsPages`.
+**Tests.** The case, `TestAStandbyStampsItsTablespacesWhileItsAgentIsAway` and `TestATablespaceFromAfterItsLastStampIsJudgedByItsPages`.

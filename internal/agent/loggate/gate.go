@@ -43,6 +43,7 @@ func run(uid, gid string, command []string) (err error) {
 	if err := errors.Join(err, become(uid, gid)); err != nil {
 		return err
 	}
+	go restamp(os.Getenv(restampVariable), os.Getenv(dataVariable))
 	trapped, ended := make(chan *listener), make(chan error, 1)
 	go func() {
 		// The filter is this thread's, and so is the death that kills the postmaster. The thread ends with the goroutine.

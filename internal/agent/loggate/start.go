@@ -8,6 +8,7 @@
 // It also holds the call by which ALTER SYSTEM takes effect on a primary, until the agent has decided. See altersystem.go.
 // It holds a logical slot's consumer likewise, before it begins. See consumers.go.
 // It ends any other sender that has a standby's name. See namesakes.go.
+// It renews the stamps of a primary's tablespaces. See restamp.go.
 // And it notes each truncation of a table's file before it happens. See truncation.go.
 //
 // The gate goes by the process's title and variables, and never by the line, so the log's format, its language and what clients

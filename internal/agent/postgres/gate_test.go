@@ -217,6 +217,10 @@ func TestATablespaceFromAfterItsLastStampIsJudgedByItsPages(t *testing.T) {
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
 
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), os.Rename(space, space+".gone"), os.Rename(snapshot, space)))
+		notes, _ := filepath.Glob(filepath.Join(a.opts.Dir, "server", "restamp.*"))
+		for _, note := range notes { // so that only the pages tell, as on a server with no gate
+			testkit.Must(t, os.Remove(note))
+		}
 		if err := a.Start(a.ctx); err == nil || !strings.Contains(err.Error(), "older than the rest") {
 			t.Fatalf("a start on the old disk gives %v", err)
 		}

@@ -27,6 +27,7 @@ func (s *Server) startServer(ctx context.Context, args []string) error {
 		return err
 	}
 	defer gate.Close()
+	gate.Restamp(s.restampCommand(), s.opts.DataDir)
 	if s.opts.Carry != nil {
 		gate.HoldAlterSystem()
 	}

@@ -8,6 +8,7 @@ import (
 
 // A standby whose agent is down goes on making restartpoints, and may remove the log that checkUnstamped needs. So it renews
 // the stamps itself after each, by its archive_cleanup_command: that of the log first, as the agent does, and its note last.
+// A primary's gate runs the same command after each checkpoint.
 
 const restampFile = "restamp"
 
