@@ -238,7 +238,8 @@ func (r *plainReader) readRelation(name string) bool {
 func (r *plainReader) readCall(name string) bool {
 	_, builtin := r.catalog.builtins[name]
 	overloaded := builtinFlags[name]&ReadsSequence != 0 && len(r.catalog.named(name).functions) > 0
-	if overloaded || hiddenInCall(name) != 0 || r.catalog.telling[name] || !builtin && len(r.catalog.named(name).functions) == 0 && r.catalog.Builtins != "" {
+	seesTemporary := temporarySchemaTraits(name, nil, false) != 0
+	if overloaded || seesTemporary || hiddenInCall(name) != 0 || r.catalog.telling[name] || !builtin && len(r.catalog.named(name).functions) == 0 && r.catalog.Builtins != "" {
 		return false
 	}
 	r.function("", name, nil)

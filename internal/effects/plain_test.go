@@ -16,8 +16,10 @@ func checkPlain(t *testing.T, a *Analyzer, text string) bool {
 	if plain == nil || parsed[0].Flags&Unparsed != 0 {
 		return false
 	}
+	const seesTemporary = ShowsTemporarySchema | ComparesTemporarySchema
 	got, want := plain[0], parsed[0]
-	if len(parsed) != 1 || want.Flags&^got.Flags != 0 || !covers(got.Gets, want.Gets) || !covers(got.Sets, want.Sets) || !covers(got.Sequences, want.Sequences) {
+	if len(parsed) != 1 || want.Flags&^got.Flags != 0 || want.Traits&^got.Traits&seesTemporary != 0 ||
+		!covers(got.Gets, want.Gets) || !covers(got.Sets, want.Sets) || !covers(got.Sequences, want.Sequences) {
 		t.Fatalf("%s\nwithout the parser: %+v\nwith it: %+v", text, plain, parsed)
 	}
 	return true
@@ -47,6 +49,10 @@ func TestPlainSelectsMissNothing(t *testing.T) {
 		if !checkPlain(t, a, text) {
 			t.Errorf("%s needs the parser", text)
 		}
+	}
+	for _, call := range []string{"pg_my_temp_schema()", "current_schemas(true)", "pg_is_other_temp_schema(1)"} {
+		checkPlain(t, a, "select "+call)
+		checkPlain(t, a, "select from plain where a = "+call)
 	}
 	compared := 0
 	for range 150_000 {

@@ -17,7 +17,7 @@ import (
 // startSmall starts one proxy with few backends, and returns a superuser's DSN through it.
 func startSmall(t *testing.T, version, backends int) (*testkit.Cluster, *pgtest.Tap, string) {
 	cluster, tap := pgtest.StartTapped(t, local.Options{
-		Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: backends,
+		Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: backends, Configure: testkit.Patient,
 	})
 	return cluster, tap, cluster.DSN(0)
 }
@@ -117,6 +117,26 @@ func TestBackendKeepsABoundedNumberOfStatements(t *testing.T) {
 	}
 	wantBounded()
 	wantRows(t, client, "Query select count(*) from pg_prepared_statements", strconv.Itoa(statements))
+}
+
+// The backend that has just made one is the only idle one, so each asker is offered that first.
+func TestAPlainSelectIsNotShownAnothersTemporarySchema(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		dsn := testkit.StartCluster(t, local.Options{PGBin: testkit.PGBin(t, version), Replicas: testkit.None, Proxies: 1, Backends: 1}).DSN(0)
+		maker := pgtest.Connect(t, dsn)
+		for sql, want := range map[string]string{
+			"select pg_my_temp_schema()":                                        "0",
+			"select current_schemas(true)":                                      "{pg_catalog,public}",
+			"select count(*) from pg_namespace where oid = pg_my_temp_schema()": "0",
+		} {
+			for _, step := range []string{"Query " + sql, "Run " + sql + " | Sync"} {
+				asker := pgtest.Connect(t, dsn)
+				maker.Exec(t, "create function pg_temp.f() returns int language sql as 'select 1'; select pg_temp.f(); drop function pg_temp.f()")
+				wantRows(t, asker, step, want)
+			}
+		}
+	})
 }
 
 func TestLostStateEndsTheSessionAndIsNamed(t *testing.T) {
