@@ -311,6 +311,8 @@ func (s *Session) timedOut() {
 		s.fail(errNotReplayed(replay.NoPrimary))
 	case w.wait == forBackend && s.r.serving():
 		s.fail(errNoBackend) // a primary came in time, but its queue was too long
+	case w.wait == forSafe && s.r.serving() && w.waits.request == w.began && w.waits.queued >= s.r.holdLimit():
+		s.fail(errNoBackend) // a queue has left it only a moment for the quorum
 	case !w.started && !w.recovered:
 		s.fail(w.waits.refusal())
 	default:
