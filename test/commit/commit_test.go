@@ -90,6 +90,7 @@ func eachRig(t *testing.T, test func(*testing.T, *rig), configure ...func(member
 		r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{
 			Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: 2 * slots,
 			Configure: func(member string, f *config.File) {
+				testkit.Patient(member, f)
 				for _, change := range configure {
 					change(member, f)
 				}

@@ -148,9 +148,14 @@ func TestGeneratedWritesCommitWhatTheyFirstWrote(t *testing.T) {
 		}
 		r.KillPrimary(t)
 		var safe, committed int
-		for n, w := range writes {
-			replies, err := clients[n].Do("Query commit")
+		var answers []pgtest.Replies // all come first: other work that waited would put a limit on the replays' time
+		for _, client := range clients {
+			replies, err := client.Do("Query commit")
 			testkit.Must(t, err)
+			answers = append(answers, replies)
+		}
+		for n, w := range writes {
+			replies := answers[n]
 			answer := replies.Failure()
 			if got := admin.Exec(t, of(writtenRows, "_proxied", n)); !slices.Equal(got, outcomes[n][answer]) || w.safe && answer != "" {
 				t.Errorf("%s%s\ngot %s (plainly safe: %v), and left\n%v, want\n%v\n%s",

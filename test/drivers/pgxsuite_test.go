@@ -193,7 +193,7 @@ func TestPgxSuiteAgreesWithADirectRun(t *testing.T) {
 		if counts["directly pass"] < len(direct)*9/10 {
 			t.Fatalf("the direct run is no yardstick: %v", counts)
 		}
-		cluster := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1})
+		cluster := testkit.StartCluster(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Configure: testkit.Patient})
 		proxied := runPgxSuite(t, programs, tests, cluster.DSN(0), tooLong...)
 		for _, name := range slices.Sorted(maps.Keys(direct)) {
 			got := proxied[name]

@@ -273,6 +273,7 @@ func (t *Tap) pump(l *link, direction Direction, from, to net.Conn) {
 // texts, and so their tags, but belong to no session. One that executed such a text would count like any other.
 func onlyPlans(requests []byte) bool {
 	const limit, executeAndSync, rollback = "lock_timeout\x00\x00\x00\x041000", "E\x00\x00\x00\x09\x00\x00\x00\x00\x00S", "S\x00\x00\x00\x04Q\x00\x00\x00\x0dROLLBACK\x00"
+	requests = bytes.TrimSuffix(requests, []byte("S\x00\x00\x00\x04")) // a new epoch's Sync may come in the same read
 	return bytes.Contains(requests, []byte(limit)) && bytes.HasSuffix(requests, []byte(rollback)) && !bytes.Contains(requests, []byte(executeAndSync))
 }
 

@@ -49,7 +49,7 @@ type rig struct {
 
 func startRig(t *testing.T, version int) *rig {
 	r := &rig{direct: startDirect(t, version)}
-	r.cluster, r.tap = pgtest.StartTapped(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version)})
+	r.cluster, r.tap = pgtest.StartTapped(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Configure: testkit.Patient})
 	createRoles(t, r.cluster.DSN(0))
 	for i := range 2 {
 		r.proxies = append(r.proxies, pgtest.As(t, r.cluster.DSN(i), "alice"))

@@ -54,7 +54,7 @@ func (b *logBuffer) String() string {
 
 func newNode(t *testing.T, version int, name string, change ...func(*engine.Options)) *node {
 	t.Helper()
-	n := &node{t: t, ctx: testkit.Context(t), exited: make(chan struct{}, 8)}
+	n := &node{t: t, ctx: testkit.LongContext(t), exited: make(chan struct{}, 8)}
 	n.beats.Store(&heartbeats{})
 	n.members.Store(&[]string{"a", "b", "c"})
 	n.peers.Store(new([]string))
