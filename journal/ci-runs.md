@@ -14,6 +14,8 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 1 | b2ab7c0 | `patroni_slot_skips_commits`, with no verdict | The case: Patroni promotes nobody if its loop comes between the stall and the kill. That run's logs were not kept, but a pause of 3 s there gave the same message | That Patroni is frozen meanwhile, in `patroni_direct_consumer_has_gap` too. Both pass with the pause |
 | 2 | 4f553e9 | `TestTransactionsArriveWholeThroughFailovers` | [A real loss](bugs/subscriber-skips-rows-in-its-first-sync.md), in the subscriber's first synchronization | None. It is a known issue, and the test's faults now begin after that |
 | 2 | 4f553e9 | `TestACommitThatTheServerMiscountsIsNotAcknowledged` | The test: the agent now ends a sender that has a standby's name and another role | Its second sender logs in as a standby does |
+| 3 | a174877 | "Ten crashes" of `TestHoldersAndListenersWithTheDefaults/15` | The product: [a search of the WAL began in zeros](bugs/search-starts-in-zeros.md) | f831082 |
+| 3 | a174877 | `slow links` of `TestPromisesHoldUnderFaults` | [A backlog that the fault did not make](#the-backlog-in-slow-links) | None |
 
 Run 2 had the machine to itself, and took 25 minutes. All else passed, and each of the 54 open cases showed its bug.
 
@@ -26,6 +28,22 @@ Other work kept the load of 32 cores at 170 to 370, and some process waited for 
 | `app` | 127 | 154 | 66 | 69 |
 | `busy` | 200 | 199 | 39 | 37 |
 | `busy`, built-in engine | 179 | 182 | 21 | 21 |
+
+## The backlog in slow links
+
+`hide-replica` was charged 13.65 s. But each proxy had given the replica up within 0.9 s, and had it back at 8 s. The median wait was 0.2 s from the first seconds, and the longest came at 30 s, with all nodes whole.
+For 40 s the cluster served about the 800 operations a second that were due, with no room to work off a backlog. Even the quickest 2% took over 20 ms. That run's steal and disk were not measured, so why it was slow is not proven. Each drill of the tests now logs them.
+
+The same drill on seven cores of a busy machine, whose host stole 6% to 23% of all its time:
+
+| | e453cbd | a174877 |
+|---|---|---|
+| Cores in use | 3.7 | 3.9 |
+| The quickest 2% | 8 to 18 ms | 6 to 14 ms |
+| Longest wait | 1.4 and 1.8 s | 0.9 to 1.0 s, three times |
+| Whole after | 6.8 and 13.0 s | 6.6 to 6.8 s |
+
+Half of the CPU time is the kernel's, and the profile's top is waking threads. Side by side on four starved cores, with no schedule, e453cbd ran 311 and 259 operations a second, and f831082 ran 269 and 237.
 
 ## A held reply uses up the idle timeout
 

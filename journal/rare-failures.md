@@ -114,5 +114,5 @@ With four clusters on three shared cores, `TestHoldersAndListenersWithTheDefault
 | Step | What happened | What is known |
 |---|---|---|
 | Holders in transactions, on 15 and 18 | 08006 | The logs of that moment were not kept. It passed seven times with fewer clusters, which does not show the cause |
-| Ten crashes, on 15 | The waiter got 08007 | Probably its one request had used up its 9.5 s over the slow failovers |
+| Ten crashes, on 15 | The waiter got 08007 | Probably its one request had used up its 9.5 s over the slow failovers. That is [since fixed](bugs/waiter-uses-up-its-time.md) |
 | A switchover, on 18, in 2 runs of 20 at a load average of 320 | 08006 | The winner logged "the server has been promoted already": `AwaitPlaces` gave up before the agent had taken the holder's lock. [Since fixed](bugs/promotion-outruns-holders-locks.md) |

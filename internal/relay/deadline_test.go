@@ -298,3 +298,29 @@ func TestAListenIsNotRefusedForTheWaitOfAnother(t *testing.T) {
 		w.want("the second", second.await(w.now), "")
 	}
 }
+
+// A standby leader waits in pg_advisory_lock for months.
+func TestAWaiterForAnAdvisoryLockHasTheWholeLimitInEachOutage(t *testing.T) {
+	for _, silence := range []time.Duration{0, time.Second} {
+		w := newSimulation(t, 1, 1)
+		c := w.newClient()
+		w.rowHolder = &server{}
+		c.query(awaitLock)
+		for range 8 {
+			w.play(3 * time.Second)
+			w.down = true
+			w.play(silence)
+			w.crash()
+			w.play(1500*time.Millisecond - silence)
+			w.promote()
+			w.rowHolder = &server{}
+		}
+		w.play(3 * time.Second)
+		w.want("its answer", c.answer(), noAnswer)
+		w.crash()
+		crashed := w.now
+		if code := c.await(crashed); code != codeOutcomeUnknown && code != codeNoPrimary || w.now-crashed < 9*time.Second {
+			t.Errorf("with no primary it got %q in %v", code, w.now-crashed)
+		}
+	}
+}

@@ -150,7 +150,8 @@ func (s *server) runUntil(there func() bool) {
 // can be locked, while another backend has it.
 func (s *server) waitsForRow() bool {
 	holder := s.world.rowHolder
-	return holder != nil && holder != s && !holder.dead && !s.eof && bytes.HasPrefix(s.out, encode(&pgproto3.Query{String: lockRow}))
+	next := func(text string) bool { return bytes.HasPrefix(s.out, encode(&pgproto3.Query{String: text})) }
+	return holder != nil && holder != s && !holder.dead && !s.eof && (next(lockRow) || next(awaitLock))
 }
 
 func (s *server) extended(kind byte, body *wire.Reader) bool {
@@ -363,6 +364,9 @@ func (s *server) overruns(chance float64) bool {
 
 // lockRow keeps other backends' lockRow waiting until its transaction ends.
 const lockRow = "update t set n = 1"
+
+// awaitLock waits for that row's holder too.
+const awaitLock = "select pg_advisory_lock(1)"
 
 // copyRows asks for data, and takes none.
 const copyRows = "copy t from stdin"
