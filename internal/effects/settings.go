@@ -98,7 +98,7 @@ func (w *walker) set(written string, local, reset bool) {
 	// Code may skip its RESET, so only a statement of its own is sure to reset.
 	w.Sets = append(w.Sets, Setting{Name: name, Local: local || transactionModes[name], Reset: reset && w.top != nil, Resets: reset && w.top == nil})
 	if name == "session_authorization" {
-		w.set("role", local, true)
+		w.set("role", local, reset) // a SET makes it none
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -28,6 +29,14 @@ const (
 )
 
 const rowsStatement = session.ReservedPrefix + "rows"
+
+// An array's NULL is read back as such only under array_nulls. A portal that is bound before that is turned on holds the value to go back to.
+const (
+	arrayNullsPortal  = session.ReservedPrefix + "array_nulls"
+	restoreArrayNulls = `select pg_catalog.set_config('array_nulls', case when ('{NULL}'::pg_catalog.text[])[1] is null then 'on' else 'off' end, true)`
+)
+
+var nullElement = regexp.MustCompile(`NULL[,}]`)
 
 var sqlScrolls = session.Own(probe.Scrolls, oidText)
 
@@ -78,8 +87,11 @@ func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
 	w.holdings.cursor = &cursorCopy{Cursor: session.Cursor{Result: result, Name: declared.Name}, shape: shape}
 	s.run(sqlScrolls, closing, []byte(declared.Name)).reads = cursorScrolls
 	s.send(s.r.named(wire.Describe, 'P', declared.Name), closing).reads = cursorRows
-	execute := binary.BigEndian.AppendUint32(wire.AppendString(wire.Begin(nil, wire.Execute), declared.Name), mostCursorRows+1)
-	s.send(wire.End(execute, 0), closing).reads = cursorRows
+	s.sendExecuteOf(declared.Name, mostCursorRows+1, closing).reads = cursorRows
+}
+
+func (s *Session) sendExecuteOf(portal string, rows uint32, role role) *expect {
+	return s.send(wire.End(binary.BigEndian.AppendUint32(wire.AppendString(wire.Begin(nil, wire.Execute), portal), rows), 0), role)
 }
 
 // mayCopyCursor reports whether the DECLARE is all of its transaction and may run twice, and its values' text says all of them.
@@ -183,27 +195,40 @@ func (s *Session) sendRows(start string, result *session.Result, rows [][]byte, 
 		rows, rest = [][]byte{nulls}, " where false"
 	}
 	count := binary.BigEndian.AppendUint16(nil, uint16(len(rows)*len(columns)))
-	types, tuples := bytes.Clone(count), make([]string, len(rows))
-	bind := append(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), ownPortal), rowsStatement), 0, 0), count...)
+	types, values, tuples := bytes.Clone(count), count, make([]string, len(rows))
 	list := make([]string, len(columns))
 	for i, row := range rows {
 		for j, col := range columns {
 			list[j], types = fmt.Sprint("$", i*len(columns)+j+1), binary.BigEndian.AppendUint32(types, col.oid)
 		}
-		tuples[i], bind = "("+strings.Join(list, ",")+")", append(bind, row[wire.HeaderSize+2:]...)
+		tuples[i], values = "("+strings.Join(list, ",")+")", append(values, row[wire.HeaderSize+2:]...)
 	}
 	for j, col := range columns {
 		list[j] = fmt.Sprintf("column%d as %s", j+1, quoteName(col.name))
 	}
 	text := start + "select " + strings.Join(list, ", ") + " from (values " + strings.Join(tuples, ",") + ") v" + rest
+	mayHaveNulls := nullElement.Match(values)
+	if mayHaveNulls {
+		s.bindOnce(arrayNullsPortal, restoreArrayNulls, noParameters, slices.Concat(noParameters, noParameters), role)
+		s.set("array_nulls", new("on"), true, role)
+	}
 	s.send(closeOwnPortal, role).reads = portalClosed
-	s.sendClose('S', rowsStatement, role) // an error may have left it
-	s.send(wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Parse), rowsStatement), text), types...), 0), role)
-	s.send(wire.End(append(bind, formats...), 0), role)
+	s.bindOnce(ownPortal, text, types, append(values, formats...), role)
+	if mayHaveNulls {
+		s.sendExecuteOf(arrayNullsPortal, 0, role)
+		s.sendClose('P', arrayNullsPortal, role)
+	}
 	s.send(executeOwnPortal, role)
 	s.send(closeOwnPortal, role).reads = portalClosed
 	s.sendClose('S', rowsStatement, role)
 	return s.backend.queue.at(s.backend.queue.len() - 3)
+}
+
+// bindOnce parses a text as rowsStatement, and binds it. rest is the Bind's values, as text, and its results' formats.
+func (s *Session) bindOnce(portal, text string, types, rest []byte, role role) {
+	s.sendClose('S', rowsStatement, role) // an error may have left it
+	s.send(wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Parse), rowsStatement), text), types...), 0), role)
+	s.send(wire.End(slices.Concat(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), portal), rowsStatement), noParameters, rest), 0), role)
 }
 
 func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }

@@ -194,7 +194,7 @@ func (s *Session) notify() {
 			continue
 		}
 		if s.told.Lexing.Encoding != l.hub.key.encoding && !effects.IsASCII(msg[wire.HeaderSize+4:]) {
-			s.missNotifications(errUndeliverable) // the hub has the encoding of its first LISTEN
+			s.missNotifications() // the hub has the encoding of its first LISTEN
 			return
 		}
 		s.sawPrimary()
@@ -277,7 +277,7 @@ func (h *hub) broadcast(msg []byte) {
 		l := s.listening
 		switch l.queue = append(l.queue, msg...); {
 		case len(l.queue)+s.client.Buffered() > maxQueuedNotifications:
-			s.missNotifications(errUndeliverable)
+			s.missNotifications()
 		case s.w == nil:
 			s.notify()
 		}
@@ -285,9 +285,9 @@ func (h *hub) broadcast(msg []byte) {
 }
 
 // missNotifications ends a listener, without cutting into a request.
-func (s *Session) missNotifications(why *wire.Error) {
+func (s *Session) missNotifications() {
 	s.stopListening()
-	if s.doom = why; s.w == nil {
+	if s.doom = errMissedNotifications; s.w == nil {
 		s.end(s.doom)
 	}
 }
@@ -345,7 +345,7 @@ func (h *hub) fail() {
 		}
 	}
 	for _, s := range missing {
-		s.missNotifications(errMissedNotifications)
+		s.missNotifications()
 	}
 	wakeAll(&h.behind)
 	for _, w := range waiting {

@@ -13,11 +13,7 @@ import (
 // The proxy answers some requests itself, and a hub's backend is another connection. So a holder's request ends with a sign of life
 // from its backend (lifesigns.go), and a listener's with a round trip of the hub's, which all who are waiting share.
 
-var (
-	errMissedNotifications = errStateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
-	// errUndeliverable is the same for a client that cannot take one. That is no failure, so it puts no commit in doubt.
-	errUndeliverable = new(*errMissedNotifications)
-)
+var errMissedNotifications = errStateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
 
 // newsRounds is a hub's round trips.
 type newsRounds struct {
@@ -45,11 +41,8 @@ func (s *Session) mayEndRequest() bool {
 // requestFailed reports whether the client's present request has had an error.
 func (w *work) requestFailed() bool { return w.skip || w.script.stopped }
 
-// successWouldMislead is for a session that was doomed within its request.
+// successWouldMislead is for a session that was doomed within its request. One that has committed is told so first, since any error would put that in doubt.
 func (s *Session) successWouldMislead() bool {
-	if s.doom == errMissedNotifications {
-		return true
-	}
 	return !s.partlyDone && slices.Contains([]replay.Cause{replay.Listener, replay.AdvisoryLocks, replay.TemporaryTables, replay.UnknownState}, replay.Cause(s.doom.Cause))
 }
 
@@ -125,7 +118,7 @@ func (s *Session) checkNews(elapsed time.Duration) {
 		l.excused = true
 		s.wake()
 	case overdue:
-		s.missNotifications(errMissedNotifications)
+		s.missNotifications()
 		s.wake()
 	}
 }

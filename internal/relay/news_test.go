@@ -81,15 +81,16 @@ func encodeNotification(channel string) []byte {
 	return msg
 }
 
-func TestAListenersRequestFailsIfItsNotificationsAreLost(t *testing.T) {
-	for text, want := range map[string]string{"": "E08006", insertRow: "E08007ZE08006"} {
+func TestAListenersRequestFailsIfItsNotificationsAreLostUnlessItHasCommitted(t *testing.T) {
+	for text, want := range map[string]string{"": "IE08006", insertRow: "CZE08006"} {
 		w := newSimulation(t, 1, 4)
 		c, hub := w.newListener()
 		hub.backend.pause()
-		w.want("it has ended early", strings.Contains(c.repliesWithin(time.Second, text), "Z"), false)
+		early := c.repliesWithin(time.Second, text)
+		w.want("it has ended early", strings.Contains(early, "Z"), false)
 		w.cut(hub)
 		w.wait(time.Second)
-		w.want("its end", c.link.answers(), want)
+		w.want("its replies", early+c.link.answers(), want)
 	}
 }
 

@@ -13,6 +13,6 @@ A session whose locks or notifications are lost meanwhile gets its 08006 in that
 We first gave 08007 to any listener that was ended after its commit. The simulation showed that for a slow reader, with no fault. Such a one is still told its outcome, and ended next.
 
 **Cost.** A round trip for a holder's pings and `BEGIN`, and for those of a session that code has pinned. In a failover these wait, as a listener's do, and a listener's that gets no primary within 10 s ends its session.
-A listener whose notifications are lost during its own commit gets 08007 before the 08006.
+A listener whose notifications are lost during its own commit is [told of the commit first](listeners-commit-called-unknown.md).
 
 **Test.** `internal/relay/news_test.go`.

@@ -218,6 +218,26 @@ var readBackScripts = map[string]string{
 		b: Query create table pg_stat_ssl as select 7 as pid
 		b: Query begin; set local search_path = public, pg_catalog
 		b: ?0A000 Query select pid from pg_stat_ssl`,
+	"a kept cursor's arrays without array_nulls": `
+		a: Query declare c cursor with hold for select array['a', null, 'NULL'], array[n, null] from generate_series(1, 4) n
+		a: Query set time zone 'Asia/Tokyo'
+		a: Query begin; fetch c; show array_nulls; commit
+		a: Query begin; set array_nulls = off; fetch c; show array_nulls; commit
+		MOVE
+		a: Run fetch c | Sync
+		a: Query select count(*) from pg_cursors where name = 'c'
+		a: Query fetch c; show array_nulls`,
+	"a role from the startup packet, and another session user": `
+		r: disconnect
+		r: connect role=clerk
+		r: Query set session authorization alice
+		r: Query select current_user, session_user, txid_current() > 0
+		r: Run set session authorization pg_monitor | Sync
+		r: Query select current_user, session_user
+		r: Query reset session authorization
+		r: Query select current_user, session_user
+		r: Query begin; set local session authorization alice; select current_user; commit
+		r: Query select current_user, session_user`,
 	"a kept cursor's name outside a block": `
 		a: Query declare c cursor with hold for select 1
 		a: Query declare c cursor for select 1
