@@ -14,27 +14,12 @@ import socket
 import threading
 import time
 
-from lib import PATIENCE, SPARE_PORT, ask, background, case, dial, need, wait_for, within
+from lib import PATIENCE, SPARE_PORT, ask, background, case, dial, need, relay, wait_for, within
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY, v int)"
 SLOTS = "SELECT count(*) FROM pg_replication_slots"
 # It waits for the exit. A worker that finds the signal and the publisher's reply together commits first, and its table is then whole.
 END_WORKER = f"SELECT pg_terminate_backend(pid, {PATIENCE * 1000}) FROM pg_stat_subscription WHERE relid IS NOT NULL"
-
-
-def relay(listener, look):
-    """Passes connections on to SPARE_PORT, and shows each piece to look first."""
-    def pump(source, target):
-        with source:
-            while data := source.recv(65536):
-                look(data)
-                target.sendall(data)
-            target.shutdown(socket.SHUT_RDWR)
-
-    while True:
-        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", SPARE_PORT))
-        background(pump, near, far)
-        background(pump, far, near)
 
 
 def steps(db):
