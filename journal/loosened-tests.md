@@ -93,3 +93,23 @@ The edits in [the first run's table](ci-runs.md) were read by another model than
 The tests in `test/streams` are narrower: their faults wait for the subscriber's first synchronization, where [a failover can lose rows](bugs/subscriber-skips-rows-in-its-first-sync.md).
 
 `TestWorkOnAnotherServerIsNeverRepeated` counts a block's connections from the crash on, so it no longer notices [a move before the remote work](open-leads.md). At a second reader's word, it now also demands exactly one visit for each block before the crash.
+
+## The set-up of the fixed cases
+
+`busy_table_misses_changes` once reached no verdict in CI. A worker that finds its signal and the publisher's reply together commits first, so the table was whole, and the apply worker queued at the frozen agent's turnstile.
+Starving that worker repeats it. All the fixed cases were then read for steps that hope. No assertion has changed, but for the moment from which one counts.
+
+| Change | Verdict | Why |
+|---|---|---|
+| Steps of the set-up, and Patroni's own promotion, get 90 s | As strict | Their time is not what is tested |
+| That case and `recopy_loses_archived_rows` pass the drop on once the worker has exited | As strict | It forces their trigger |
+| `table_sync_hangs_without_agent` and `direct_subscription_loses_row` freeze the standbys' agents until the stall stands | As strict | Their steps had to fit in the failure timeout's 1 s |
+| The relay to a publisher passes a reset on | As strict | The publisher kept a dead worker's slot in use for 10 s |
+| `committed_request_keeps_old_statement` holds its write by a row until the worker is paused | As strict | It had 1 s to get there |
+| `trapped_timeout_runs_again` counts its 1.5 s from the call's wait, and keeps the lock until the cancel is answered | Narrower | It no longer notices a cancel that takes over 0.5 s |
+| `first_table_sync_hangs` counts its 15 s from when the new primary has a synchronous standby | Narrower | Patroni takes 5 to 9 s for that, and no agent can serve sooner |
+| Patroni's cases begin with both standbys streaming, and three freeze the leader only while etcd names a synchronous one | As strict | It would otherwise hand over to nobody |
+| `patroni_direct_consumer_has_gap` freezes the standbys' agents once they have barred the plugins | Narrower | It leaves out an agent's first moments, which it met only by chance |
+| `patroni_cancelled_worker` tests one bit of the signal mask | Stricter | Its wait never came true, and always took 15 s |
+| A switchover waits until both standbys are promotable, and a wait for a commit names that commit's backend | As strict | Each is still tried once |
+| `power_loss_behind_file_copy` and `starved_proxy_refuses_late` run ahead of the other fixed cases, and the first looks once a second | As strict | Their limits are the same. With one core for each cluster, the first took 13 to 24 s of its 20, mostly for two nodes' copies |
