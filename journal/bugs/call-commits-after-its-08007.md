@@ -15,6 +15,9 @@ Cases: `patroni_call_commits_after_08007`
 
 **Considered.** A cancel sent straight to the server needs no agent, but one that lands in the wait for the standbys shows a commit that a failover can lose.
 
+`client_connection_check_interval` was tried on a plain PostgreSQL 18. It stopped a `DO` block whose connection was closed, but not one whose client was only silent, as behind a cut link.
+It would narrow the limit below, and the procedure would see a setting that is not its session's. It was not built.
+
 **Limit.** While no agent answers, nothing can stop the backend. A look through another proxy in the moment after an agent returns, or on a direct connection before that, can still come first.
 
 **Cost.** At a failover such a statement gets its 08007 when the new primary opens, and no longer when it is named.

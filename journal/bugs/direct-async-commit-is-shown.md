@@ -11,3 +11,5 @@ Found by the developers.
 
 **Tried.** [Holding every reply](direct-connections-cut-waits.md), twice. That made all transactions three to five times as long, and stopped them all while one commit waited. For this bug each reply would also have to wait for a flush.
 To hold only while a direct connection exists would miss one that logs in and commits within a lease, and any monitoring session would slow the whole fleet. That was only argued.
+
+On PostgreSQL 18 an ordinary role also turned the setting off after `REVOKE ALL ON PARAMETER synchronous_commit FROM PUBLIC`, and despite its own default.

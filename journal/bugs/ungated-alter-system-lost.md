@@ -7,4 +7,7 @@ Found by the developers.
 
 **How it shows.** The statement succeeds, the primary's host is lost, and the next primary has the old value.
 
-**Cause.** The server answers before its agent has told the standbys. Nothing but [the gate](../log-gate.md) stands between that client and the server. No fix has been tried.
+**Cause.** The server answers before its agent has told the standbys. Nothing but [the gate](../log-gate.md) stands between that client and the server.
+
+**Attempts.** [A lease on the file](direct-alter-system-lost.md) ends with the agent. `allow_alter_system = off` refuses the statement on PostgreSQL 18, but no session can turn that on again (55P02).
+So it would refuse the proxies' clients and the agent too, and releases before 17 lack it.
