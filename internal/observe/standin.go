@@ -52,7 +52,9 @@ func (a *Agent) keepLogOn(ctx context.Context, n Node) error {
 	defer cancel()
 	limit := time.AfterFunc(lookLimit, cancel)
 	defer limit.Stop()
-	conn, err := pgx.ConnectConfig(ctx, a.adminOf(n))
+	config := a.adminOf(n)
+	config.RuntimeParams["idle_session_timeout"] = fmt.Sprint(standInPatience.Milliseconds()) // the slot must not outlast this host for long
+	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
 	}
