@@ -11,14 +11,14 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from lib import OWNER, Hosts, case, need, value, within
+from lib import OWNER, PATIENCE, Hosts, case, value, wait_for, within
 
 
 def steps(db):
     db.stop()
     hosts, (name,), space, snapshot = Hosts(db), db.nodes, db.shared / "space", db.shared / "snapshot"
     hosts.power_on(name)
-    need(within(30, lambda: db.status().get("serving")), "the cluster did not start again")
+    wait_for(lambda: db.status().get("serving"), "the cluster did not start again")
     subprocess.run(["mkdir", space], user=OWNER, check=True)
     session = db.server()
     for sql in f"CREATE TABLESPACE space LOCATION '{space}'", "CREATE TABLE t (n int) TABLESPACE space", "CHECKPOINT":
@@ -27,24 +27,24 @@ def steps(db):
     def stamps():
         return [entry.stat().st_mtime for entry in space.glob("*/holdfast.stamp.*")]
 
-    need(within(10, stamps), "the tablespace is not stamped")
+    wait_for(stamps, "the tablespace is not stamped")
     first = stamps()
-    need(within(10, lambda: session.execute("CHECKPOINT") and stamps() != first), "the tablespace is not stamped again")
+    wait_for(lambda: session.execute("CHECKPOINT") and stamps() != first, "the tablespace is not stamped again")
     hosts.agents[name].kill()
     hosts.agents[name].wait()
     subprocess.run(["cp", "-a", space, snapshot], check=True)
     (copied,) = [entry.stat().st_mtime for entry in snapshot.glob("*/holdfast.stamp.*")]
     session.execute("INSERT INTO t SELECT generate_series(1, 20)")
     segment = Path(db.nodes[name]["data_dir"], "pg_wal", value(session, "SELECT pg_walfile_name(pg_current_wal_lsn())"))
-    need(within(20, lambda: session.execute("SELECT pg_switch_wal(); CHECKPOINT") and not segment.exists()), "the log is kept")
-    within(30, lambda: any(note.stat().st_mtime > copied for note in (db.dir / name).glob("server/restamp.*")))  # the gate may be slow
+    wait_for(lambda: session.execute("SELECT pg_switch_wal(); CHECKPOINT") and not segment.exists(), "the log is kept")
+    within(PATIENCE, lambda: any(note.stat().st_mtime > copied for note in (db.dir / name).glob("server/restamp.*")))  # the gate may be slow
     hosts.power_off(name)
     if not os.environ.get("CONTROL"):
         shutil.rmtree(space)
         snapshot.rename(space)
 
     hosts.power_on(name)
-    need(within(30, lambda: db.status().get("serving") or "tablespace" in str(db.status())), "the node neither serves nor says why")
+    wait_for(lambda: db.status().get("serving") or "tablespace" in str(db.status()), "the node neither serves nor says why")
     if db.status().get("serving"):
         rows = value(db.server(), "SELECT count(*) FROM t")
         assert rows == 20, f"the node serves {rows} of 20 acknowledged rows"

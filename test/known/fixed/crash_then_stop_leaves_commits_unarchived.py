@@ -7,20 +7,21 @@ Before: it exited with 0, and the restore succeeded without them.
 """
 
 import os
+from pathlib import Path
 
-from lib import ARCHIVE, Hosts, case, need, value, within
+from lib import ARCHIVE, Hosts, ask, case, value, wait_for
 
 
 def steps(db):
     db.stop()
     hosts = Hosts(db)
     hosts.power_on(*db.nodes)
-    need(within(40, lambda: db.healthy() and db.status().get("serving")), "the cluster did not start again")
+    wait_for(lambda: db.healthy() and db.status().get("serving"), "the cluster did not start again")
     primary, (lost, last), session = db.primary(), db.standbys(), db.server()
 
     def archive():
         name = value(session, "SELECT pg_walfile_name(pg_switch_wal() - 1)")
-        need(within(20, (db.shared / name).exists), "the log was not archived")
+        wait_for((db.shared / name).exists, "the log was not archived")
 
     db.base_backup()
     session.execute("CREATE TABLE t (id int)")
@@ -28,6 +29,8 @@ def steps(db):
     session.execute("INSERT INTO t SELECT generate_series(1, 20)")
     if os.environ.get("CONTROL"):
         archive()
+    survivor, marks = db.server(last), [Path(db.nodes[last]["data_dir"], name) for name in ("holdfast.archived", "holdfast.archived.by")]
+    wait_for(lambda: ask(survivor, "SELECT count(*) FROM t") == 20 and all(map(Path.exists, marks)), "the standby did not catch up")
     hosts.power_off(primary, lost)
     hosts.agents[last].terminate()
     complained, rows = hosts.agents[last].wait() != 0, db.restore("SELECT count(*) FROM t")

@@ -13,7 +13,7 @@ import os
 import socket
 import time
 
-from lib import SPARE_PORT, ask, background, case, dial, need, value, within
+from lib import SPARE_PORT, ask, background, case, dial, value, wait_for
 
 TABLE = "CREATE TABLE t (n int PRIMARY KEY)"
 HOLD = """CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(NEW.n); RETURN NEW; END';
@@ -25,7 +25,7 @@ COPY_BOTH = b"W\0\0\0\7\0\0\0"
 
 
 def wait(session, sql):
-    need(within(15, lambda: ask(session, sql) is True), f"never true: {sql}")
+    wait_for(lambda: ask(session, sql) is True, f"never true: {sql}")
 
 
 def plain(db, stack, name, port):

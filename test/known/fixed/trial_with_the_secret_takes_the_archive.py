@@ -10,11 +10,12 @@ import os
 import subprocess
 import tomllib
 
-from lib import ARCHIVE, Hosts, case, need, try_out, value, within
+from lib import ARCHIVE, Hosts, case, try_out, value, wait_for
 
 
 def steps(db):
     db.setup("CREATE TABLE t (id int)")
+    wait_for(lambda: os.path.exists(db.nodes["db1"]["data_dir"] + "/holdfast.archived.by"), "the agent does not look after the archive")
     db.base_backup()
     db.stop()
     data = db.shared / "trial"
@@ -25,10 +26,10 @@ def steps(db):
     try_out(db, data, tomllib.loads((db.dir / "conf/db1.toml").read_text())["secret"], "off" if os.environ.get("CONTROL") else "on")
 
     Hosts(db).power_on(*db.nodes)
-    need(within(40, lambda: db.healthy() and db.status().get("serving")), "the cluster did not start again")
+    wait_for(lambda: db.healthy() and db.status().get("serving"), "the cluster did not start again")
     db.server().execute("INSERT INTO t SELECT generate_series(1, 20)")
     last = value(db.server(), "SELECT pg_walfile_name(pg_switch_wal() - 1)")
-    need(within(20, (db.shared / last).exists), "the log was not archived")
+    wait_for((db.shared / last).exists, "the log was not archived")
     rows = db.restore("SELECT count(*) FROM t")
     assert rows == 20 or db.check_rejects("archive"), f"the real cluster's restore has {rows} of 20 archived rows"
 

@@ -9,7 +9,7 @@ Before: it gained the trial's, under the names that the real upgrade would use.
 import os
 import subprocess
 
-from lib import ARCHIVE, SPARE_PORT, case, need, pg_bin, try_out, value, within
+from lib import ARCHIVE, SPARE_PORT, case, pg_bin, try_out, value, wait_for
 
 NOTE = "SELECT shobj_description('holdfast_agent'::regrole, 'pg_authid')"
 WAITING = "SELECT count(*) FROM pg_ls_archive_statusdir() WHERE name ~ 'ready$'"
@@ -17,7 +17,7 @@ WAITING = "SELECT count(*) FROM pg_ls_archive_statusdir() WHERE name ~ 'ready$'"
 
 def steps(db):
     session, old, new = db.server(), db.shared / "backup", db.shared / "new"
-    need(within(30, lambda: value(session, NOTE) and not value(session, WAITING)), "the archive did not catch up")
+    wait_for(lambda: value(session, NOTE) and not value(session, WAITING), "the archive did not catch up")
     db.base_backup()
     db.pg("pg_ctl", "start", "-D", old, "-l", "old.log", "-o", f"-p {SPARE_PORT} -c listen_addresses= -k {db.shared}", programs=db.programs)
     db.pg("pg_ctl", "stop", "-D", old, programs=db.programs)
