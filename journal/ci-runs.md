@@ -16,6 +16,7 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 2 | 4f553e9 | `TestACommitThatTheServerMiscountsIsNotAcknowledged` | The test: the agent now ends a sender that has a standby's name and another role | Its second sender logs in as a standby does |
 | 3 | a174877 | "Ten crashes" of `TestHoldersAndListenersWithTheDefaults/15` | The product: [a search of the WAL began in zeros](bugs/search-starts-in-zeros.md) | f831082 |
 | 3 | a174877 | `slow links` of `TestPromisesHoldUnderFaults` | [A backlog that the fault did not make](#the-backlog-in-slow-links) | None |
+| 3 | a174877 | `TestWhatATransactionCosts/TPC-B` | The test: a proxy sends a heartbeat every 25 ms, and each of its 40 transactions took longer. With 8 ms before each statement, seven of the ten kinds failed so | Heartbeats have a counter, and are left out. With the same delay, every kind keeps its limits |
 
 Run 2 had the machine to itself, and took 25 minutes. All else passed, and each of the 54 open cases showed its bug.
 

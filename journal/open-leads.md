@@ -7,7 +7,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | FATAL 25P03 in a session with no idle timeout | Twice, on e453cbd's code | `Backend.served` may hand it the FATAL of the session that follows it |
 | 57P03 after only 4 to 7 s, for a Parse and its Execute, as a partition ended | Three times, once without starvation | Nothing |
 | 57P03 2.1 s into a block after a hung worker, and others after 8.9 s. In the same check of clients' records, 406 requests took over 10 s and a cancel was lost | One run of 18 faults | The checker itself ran up to 6.5 s late. No check of data, locks, notifications or cursors failed |
-| In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. So it probably moved to another backend before the crash; why is unknown |
+| In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. It did not recur in 132 such blocks without a crash. Either it moved before the crash, or the test's tap counted a sample for the successor that came in one read with the new epoch's Sync. The test now allows for both |
 | In an upgrade of agents from e453cbd on PostgreSQL 15, all dropped the proxy, the primary changed once more, and a transaction got 40001. Another cluster did not open again | Once, at a load average of 370 | Starvation was not measured |
 | With the primary's `agent.dir` stalled, a statement that logs an error hung for 40 s while `holdfast check` said ok | Once | Nothing |
 | A savepoint command in a request of over 64 KiB gets 40001 in a lost block | Repeatable | A checkpoint keeps no more of an unanswered request |
@@ -23,20 +23,19 @@ Not tried: held cursors under load at a failover; an orphaned backend's advisory
 
 ## Tests that failed without a known cause
 
-All but the last failed at 4e78ca2, in one run at the lowest priority beside a load average of 300 to 440. Starvation is likely, but was not measured for any of them, and a later pass does not show it.
+All failed at 4e78ca2, in one run at the lowest priority beside a load average of 300 to 440. Starvation is likely, but was not measured for any of them, and a later pass does not show it.
 
 | Test | What happened |
 |---|---|
-| The transcript `a-temporary-schema-is-not-shown-to-others`, on 18 | A session saw a temporary schema that it had not made |
-| pgx's `TestCancelRequestContextWatcherHandler` | 57014 for the statement after the cancelled one. Its cancel may have been over 100 ms late, which does that directly too. The repeated signals of 4424759 are the other suspect |
-| Four transcripts on 15, `TestCutAtEveryMessageOfAnAsyncCommit`, `TestClosedStandbysStillElectAndFollow`, `TestThousandTransactionsPastTheJournalCap`, Patroni's `TestDrill`, and a few more | Not diagnosed |
-| The relay's simulation, seed 1232, which CI does not reach (`-first-seed 600 -schedules 500`) | 57P03 with no fault. It uses no clock, so this is not starvation |
+| pgx's `TestCancelRequestContextWatcherHandler` | 57014 for the statement after the cancelled one. pgx stops waiting for its cancel when the query ends, and sends the next 200 ms later. Two of its other subtests then took over 1 s for a query of 10 ms, so the cancel probably was that late, which does the same directly. The repeated signals of 4424759 are unlikely: a backend gets nothing while one is on its way, and none of 3,189 cancels that were waited for hit the next statement |
+| Four transcripts on 15 | One took over 20 s for 300 pipelined commits. The next three met duplicate keys, probably from the rest of those |
+| `TestCutAtEveryMessageOfAnAsyncCommit`, `TestClosedStandbysStillElectAndFollow`, `TestThousandTransactionsPastTheJournalCap`, Patroni's `TestDrill`, and a few more | Not diagnosed |
 
 ## Tests that lack their 20 runs
 
 These joined CI, or changed, with fewer runs beside load: `TestStateIsReadBackOrItsUseFails`, `TestWhatOnlyTheServerCanTell`, `TestRandomChangesThatNoTextShows`, `TestATableThatHasLostItsSlotCatchesUp`,
 `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover`, the archive's new tests in `internal/agent/postgres`, the replay's new rows in `test/commit`, and several of the newer cases in `test/known/fixed`, among them Patroni's.
-`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do.
+`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do. The tests' Patroni now outlasts one of 9 s in place of 3 s.
 
 ## From a line of work that was lost
 

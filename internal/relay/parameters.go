@@ -31,9 +31,15 @@ func (s *Session) noteParameters() {
 
 // fixParameters comes ahead of a report. A session that has had all its replies may still be on
 // the backend, waiting for a cancel to land, and what is reported from now on is of those behind it.
+// A read may also wait for its stack's check, which comes behind the messages of a session that has left.
 func (b *Backend) fixParameters() {
 	for _, s := range b.users {
-		if w := s.w; b.queue.len() > 0 && w != nil && w.started && w.pending == 0 {
+		w := s.w
+		if b.queue.len() == 0 || w == nil || !w.started {
+			continue
+		}
+		answered := w.read && w.drain && w.asked == 0 && w.backendStatus == wire.Idle
+		if w.pending == 0 || answered && b.queue.front().s != s {
 			s.noteParameters()
 			w.paramsFixed = true
 		}
