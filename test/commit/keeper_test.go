@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
@@ -21,37 +22,57 @@ func TestWorkerDiesAtEveryMessageOfAsyncCommits(t *testing.T) { eachAsyncRig(t, 
 func killAtEveryMessage(t *testing.T, r *rig) {
 	endings := map[string]int{}
 	for batch := range slices.Chunk(r.everyCut(t, pgtest.ToServer, pgtest.ToProxy), slots) {
-		var stopped []*attempt
-		var hangUps []func()
-		for slot, a := range batch {
-			hangUps = append(hangUps, a.connect(t, r, slot))
-		}
-		r.awaitMode(t)
-		for _, a := range batch {
-			if a.start() {
-				stopped = append(stopped, a)
+		for tries := 1; !killUnder(t, r, batch, endings); tries++ {
+			if tries == 5 {
+				t.Fatal("no new worker has come in time")
 			}
-		}
-		workers := local.WorkerPIDs(r.ConfigPath("proxy1"))
-		testkit.Freeze(t, workers...) // or it would recover by itself
-		late := make(chan func(), len(stopped))
-		inParallel(stopped, func(a *attempt) { late <- a.cut.SeverProxySide() })
-		testkit.Must(t, syscall.Kill(workers[0], syscall.SIGKILL))
-		inParallel(batch, func(a *attempt) { <-a.done })
-		inParallel(stopped, func(*attempt) { (<-late)() })
-
-		rows := r.rows(t)
-		for _, a := range batch {
-			if ending := a.judgeAfterKill(t, rows); slices.Contains(stopped, a) {
-				endings[ending]++
-			}
-		}
-		for _, hangUp := range hangUps {
-			hangUp()
 		}
 	}
 	t.Logf("endings: %v", endings)
 	wantEndings(t, endings, acknowledged, replayed, notReplayed, inDoubt)
+}
+
+// briefSilence is a little under the 3 s after which a new worker runs no write again: see docs/keeper.md.
+const briefSilence = 2500 * time.Millisecond
+
+// killUnder reports whether the new worker came in time to run writes again. All else is checked even if it did not.
+func killUnder(t *testing.T, r *rig, batch []*attempt, endings map[string]int) (inTime bool) {
+	var stopped []*attempt
+	var hangUps []func()
+	for slot, a := range batch {
+		hangUps = append(hangUps, a.connect(t, r, slot))
+	}
+	witness := pgtest.Connect(t, r.DSN(0))
+	defer witness.Close()
+	r.awaitMode(t)
+	for _, a := range batch {
+		if a.start() {
+			stopped = append(stopped, a)
+		}
+	}
+	workers, frozenAt := local.WorkerPIDs(r.ConfigPath("proxy1")), time.Now()
+	testkit.Freeze(t, workers...) // or it would recover by itself
+	late := make(chan func(), len(stopped))
+	inParallel(stopped, func(a *attempt) { late <- a.cut.SeverProxySide() })
+	testkit.Must(t, syscall.Kill(workers[0], syscall.SIGKILL))
+	witness.Exec(t, ";") // which the new worker answers by itself
+	silence := time.Since(frozenAt)
+	if inTime = silence < briefSilence; !inTime {
+		t.Logf("there was no worker for %v", silence)
+	}
+	inParallel(batch, func(a *attempt) { <-a.done })
+	inParallel(stopped, func(*attempt) { (<-late)() })
+
+	rows := r.rows(t)
+	for _, a := range batch {
+		if ending := a.judgeAfterKill(t, rows, inTime); inTime && slices.Contains(stopped, a) {
+			endings[ending]++
+		}
+	}
+	for _, hangUp := range hangUps {
+		hangUp()
+	}
+	return inTime
 }
 
 // What a commit leaves in its session is either there afterwards, or named as lost.
@@ -150,7 +171,7 @@ func TestWorkerDiesAsTheSchemaChanges(t *testing.T) {
 }
 
 // judgeAfterKill is judge for a worker's death, after which only a transaction whose client has seen none of it runs again.
-func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int) (ending string) {
+func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int, inTime bool) (ending string) {
 	t.Helper()
 	count, failure := rows[a.cut.Tag], a.replies.Failure()
 	toldEarly := len(a.steps) > 1 || strings.Contains(a.name, "copy")
@@ -168,7 +189,7 @@ func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int) (ending stri
 		problem = "it ran again after its client had been answered"
 	case failure == notReplayed && count != 0:
 		problem = "it committed, but the client got 40001"
-	case failure == notReplayed && !toldEarly:
+	case failure == notReplayed && !toldEarly && inTime:
 		problem = "it could have run again"
 	case failure == inDoubt && a.mayFail != inDoubt:
 		problem = "it could have been acknowledged"
