@@ -169,6 +169,9 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if err := s.spareSourcesArchive(ctx); err != nil {
 		return err
 	}
+	if err := s.spareSourcesSubscriptions(ctx); err != nil {
+		return err
+	}
 	verifier, err := quickVerifier(s.opts.AgentPassword)
 	if err != nil {
 		return err

@@ -79,6 +79,24 @@ func (s *Server) spareSourcesArchive(ctx context.Context) error {
 	return s.archive.trial
 }
 
+// spareSourcesSubscriptions disables those of a possible trial, which would take rows from the slots that its source reads.
+func (s *Server) spareSourcesSubscriptions(ctx context.Context) error {
+	if !exists(s.dataPath(formatFile)) && !s.isUpgraded() && s.archive.asked.note == "" {
+		return nil
+	}
+	names, err := s.askAlone(ctx, "select string_agg(subname, ', ') from pg_subscription where subenabled")
+	if err != nil || names[0] == "" {
+		return err
+	}
+	why, err := s.mayBeTrial(ctx)
+	if why == "" {
+		return err
+	}
+	s.opts.Log.Warn("disabling the subscriptions, since the database comes from a cluster that "+why+"; enable them if that is gone for good", "subscriptions", names[0])
+	_, err = s.runAlone(ctx, "update pg_catalog.pg_subscription set subenabled = false")
+	return err
+}
+
 // isUpgraded reports whether the database that is being adopted was made by pg_upgrade from one that archived.
 func (s *Server) isUpgraded() bool { return s.skipMark(restoringFile) != nil }
 

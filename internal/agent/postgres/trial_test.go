@@ -25,9 +25,8 @@ func TestATrialOfABackupKeepsOutOfItsSourcesArchive(t *testing.T) {
 			b := newNode(t, version, "b", adopting, func(o *engine.Options) {
 				o.AgentPassword, o.Settings["archive_mode"], o.Settings["archive_command"] = password, "on", a.opts.Settings["archive_command"]
 			})
-			_, err := engine.Output(b.Command(b.ctx, "pg_basebackup", "-D", b.opts.DataDir, "-c", "fast", "--no-sync",
-				"-d", "postgres://"+engine.AgentRole+":"+a.opts.AgentPassword+"@"+a.opts.Listen))
-			testkit.Must(t, errors.Join(err, b.Write(b.DataPath("recovery.signal"), nil)))
+			b.takeBackupOf(a)
+			testkit.Must(t, b.Write(b.DataPath("recovery.signal"), nil))
 			b.restoreWith("cp " + archive + "/%f %p")
 			return b
 		}
@@ -87,4 +86,26 @@ func TestATrialOfAnUpgradeKeepsOutOfItsSourcesArchive(t *testing.T) {
 	if _, err := os.Stat(a.DataPath("pg_wal/0000006D.history")); err == nil {
 		t.Error("a refusal has cost a timeline")
 	}
+}
+
+func TestATrialOfABackupLeavesItsSourcesSubscriptionsAlone(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a := newNode(t, version, "a")
+		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
+		a.promote(2)
+		a.exec("create subscription feed connection 'host="+a.opts.Dir+"' publication feed with (connect = false)", "alter subscription feed enable")
+		for password, enabled := range map[string]string{a.opts.AgentPassword: "1", "another secret's": "0"} {
+			b := newNode(t, version, "b", adopting, func(o *engine.Options) { o.AgentPassword = password })
+			b.takeBackupOf(a)
+			b.wantFound(true)
+			testkit.Must(t, b.Start(b.ctx))
+			b.want("select count(*) from pg_subscription where subenabled", enabled)
+		}
+	})
+}
+
+func (n *node) takeBackupOf(source *node) {
+	_, err := engine.Output(n.Command(n.ctx, "pg_basebackup", "-D", n.opts.DataDir, "-c", "fast", "--no-sync",
+		"-d", "postgres://"+engine.AgentRole+":"+source.opts.AgentPassword+"@"+source.opts.Listen))
+	testkit.Must(n.t, err)
 }
