@@ -154,9 +154,9 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 	return true
 }
 
-// tellOfReplays completes a request for the frontier. A replay gains as it has its verdict, gets a backend, and catches up.
+// tellOfReplays completes a request for the frontier. A replay gains as it has its verdict, gets a backend, and catches up, and a claim with each stage.
 func (r *Relay) tellOfReplays(request *control.FrontierRequest) {
-	behind, caughtUp := 0, false
+	behind, caughtUp := r.claimsBehind(), false
 	for _, s := range r.replays {
 		switch {
 		case !s.awaitsLocks():
@@ -170,7 +170,7 @@ func (r *Relay) tellOfReplays(request *control.FrontierRequest) {
 			behind++
 		}
 	}
-	request.Replaying, request.Gaining, request.ProvesNothing = behind > 0 || r.hasClaimsBehind(), behind < r.behind, !caughtUp
+	request.Replaying, request.Gaining, request.ProvesNothing = behind > 0, behind < r.behind, !caughtUp
 	r.behind = behind
 }
 

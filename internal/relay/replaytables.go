@@ -48,7 +48,7 @@ func (s *Session) keepsToRows() bool {
 
 // tablesOfReplays returns nil if other work must go on waiting: it could take the backend that a replay needs, or notify unheard.
 func (r *Relay) tablesOfReplays(epoch uint64) *control.ReplayTables {
-	if r.frontier.Latest.Epoch != epoch || r.hasClaimsBehind() || len(r.claims) > 0 {
+	if r.frontier.Latest.Epoch != epoch || r.claimsBehind() > 0 || len(r.claims) > 0 {
 		return nil
 	}
 	tables := &control.ReplayTables{Epoch: epoch, Names: map[string][]string{}}

@@ -390,12 +390,15 @@ func (s *Session) dropLocks() {
 // goesFirst reports whether the session is the proxy's own, and is getting back what a failover has taken.
 func (s *Session) goesFirst() bool { return s.retakes != nil || s.hub != nil && s.hub.gap != nil }
 
-// hasClaimsBehind reports whether other work must wait for that.
-func (r *Relay) hasClaimsBehind() bool {
+// claimsBehind counts the steps of claims and hubs for which other work must still wait.
+func (r *Relay) claimsBehind() (steps int) {
 	for _, h := range r.hubs {
 		if h.isDeaf() {
-			return true
+			steps++
 		}
 	}
-	return slices.ContainsFunc(r.claims, func(c *lockClaim) bool { return c.stage < provingInTime })
+	for _, c := range r.claims {
+		steps += int(provingInTime - min(c.stage, provingInTime))
+	}
+	return steps
 }

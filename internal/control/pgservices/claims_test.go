@@ -1,10 +1,14 @@
 package pgservices_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"holdfast/internal/control"
 	"holdfast/internal/control/pgservices"
@@ -48,4 +52,33 @@ func TestEventsAreReadFromAnyByte(t *testing.T) {
 		check(early, since, end, "")
 		check(early, written, end, "lacks some of the WAL")
 	})
+}
+
+func TestTheFirstScansCreateTheExtensionOnce(t *testing.T) {
+	t.Parallel()
+	ctx, pg := testkit.Context(t), testkit.StartPostgres(t, 18, "log_statement=all")
+	config, err := pgx.ParseConfig(pg.DSN)
+	testkit.Must(t, err)
+	services, holder, observer := pgservices.New(config), testkit.Connect(t, pg.DSN), testkit.Connect(t, pg.DSN)
+	defer services.Close()
+	from, err := services.Barrier(ctx)
+	testkit.Must(t, err)
+	to, err := services.Barrier(ctx)
+	testkit.Must(t, err)
+	_, err = holder.Exec(ctx, "begin; create extension pg_walinspect")
+	testkit.Must(t, err)
+	var scans errgroup.Group
+	for range 2 {
+		scans.Go(func() error { _, err := services.Events(ctx, from, to); return err })
+	}
+	testkit.Eventually(t, "both scans have begun", func() error {
+		return observer.QueryRow(ctx, "select from pg_stat_activity where xact_start is not null and query ~ '^(select json_object_agg|set local)' having count(*) >= 2").Scan()
+	})
+	_, err = holder.Exec(ctx, "rollback")
+	testkit.Must(t, errors.Join(err, scans.Wait()))
+	log, err := os.ReadFile(filepath.Join(pg.DataDir, "../server.log"))
+	testkit.Must(t, err)
+	if n := strings.Count(string(log), "savepoint borrow"); n != 1 {
+		t.Errorf("it was created %d times", n)
+	}
 }

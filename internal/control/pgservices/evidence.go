@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"holdfast/internal/control"
@@ -59,21 +60,32 @@ rollback to borrow`
 // declareScanner gives the transaction the functions pg_temp.wal_records and pg_temp.wal_stats.
 func (s *Services) declareScanner(ctx context.Context, tx pgx.Tx) error {
 	conn := tx.Conn().PgConn()
+	declaration, err := s.scannerDeclaration(ctx, conn)
+	if err != nil {
+		return err
+	}
+	return conn.Exec(ctx, scanSettings+declaration).Close()
+}
+
+// scannerDeclaration borrows it once. A failover's first scans come together, and would each wait for the extension's name and create it again.
+func (s *Services) scannerDeclaration(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+	if err := s.borrowing.Acquire(ctx, 1); err != nil {
+		return "", err
+	}
+	defer s.borrowing.Release(1)
 	release := conn.ParameterStatus("server_version")
-	declaration, known := s.scanners.Load(release)
-	if !known {
+	if s.scanners[release] == "" {
 		results, err := conn.Exec(ctx, scanSettings+borrowScanner).ReadAll()
 		if err != nil {
-			return err
+			return "", err
 		}
 		found := results[len(results)-2].Rows
 		if len(found) != 1 {
-			return errors.New("it lacks pg_get_wal_records_info or pg_get_wal_stats")
+			return "", errors.New("it lacks pg_get_wal_records_info or pg_get_wal_stats")
 		}
-		declaration = string(found[0][0])
-		s.scanners.Store(release, declaration)
+		s.scanners = map[string]string{release: string(found[0][0])}
 	}
-	return conn.Exec(ctx, scanSettings+declaration.(string)).Close()
+	return s.scanners[release], nil
 }
 
 // markerDescription is how pg_walinspect begins to describe a marker. The

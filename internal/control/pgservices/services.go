@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/semaphore"
 
 	"holdfast/internal/control"
 	"holdfast/internal/control/server"
@@ -55,7 +56,8 @@ type Services struct {
 	general   *pgxpool.Pool
 	endings   wait.Batcher[uint32, endings]
 	visits    chan struct{}
-	scanners  sync.Map // by server_version; see declareScanner
+	scanners  map[string]string // by server_version, under borrowing; see scannerDeclaration
+	borrowing *semaphore.Weighted
 
 	places    placeholder
 	rivals    atomic.Pointer[rivalWatch] // during the replays
@@ -98,6 +100,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		roles:     newPool(roles, amend, 1, 1),
 		scans:     newPool(maintenance, amend, 1, 1),
 		general:   newPool(maintenance, amend, generalConnections, generalConnections),
+		borrowing: semaphore.NewWeighted(1),
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}
