@@ -358,6 +358,7 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 			w.Flags |= splices.hidden()
 		}
 	}
+	w.textInSight = own&(runsCode|splices.hidden()) == 0 && w.splicesInSight(running)
 	if len(w.Sequences) > 0 {
 		w.follow(checks, func(_ *node, f *facts) { parseDraws = parseDraws || len(f.Sequences) > 0 })
 	}

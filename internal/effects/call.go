@@ -48,6 +48,7 @@ type arguments []argument
 type argument struct {
 	texts          func() []string // the values that it may have, with holes
 	tame           func() bool     // see splices.go
+	passedOn       func() bool     // it would be tame if the parameters of its function were; nil means no
 	notNull        func() bool     // it certainly is not NULL, of which texts says nothing
 	literal        bool            // it is constant text
 	param          int             // the bound parameter that it is, if any
@@ -122,6 +123,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 		}
 	}
 	w.Traits |= temporarySchemaTraits(name, args, n == w.comparedCall)
+	w.noteArguments(schema, name, n.Args)
 	w.ownCall(n, schema, name, args)
 	w.readsSequence(schema, name, args)
 	return args

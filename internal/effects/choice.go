@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"iter"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -77,6 +78,7 @@ func (w *walker) leaningOf(c choice) leaning {
 	choosing.flags |= w.chanceIn(c.where)
 	stores := contains(chooser, w.mayStore)
 	if !w.namesRows(c) {
+		w.top.Fresh |= ChoosesUnseen
 		if w.onlyCounted = &c; contains(chooser, is[*pg.ParamRef]) {
 			w.top.Fresh |= ChoosesByParameters
 		}
@@ -131,16 +133,27 @@ func (w *walker) givenColumns(from []*pg.Node, where *pg.Node) []*pg.ColumnRef {
 
 // equatedColumns returns those that a condition sets equal to some kind of value.
 func (w *walker) equatedColumns(where *pg.Node, accepts func(value *pg.Node) bool) (given []*pg.ColumnRef) {
-	for terms := []*pg.Node{where}; len(terms) > 0; terms = terms[1:] {
-		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
-			terms = append(terms, and.Args...)
-		} else if e := terms[0].GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && accepts(e.Rexpr) {
-			if _, operator := w.qualified(e.Name); operator == "=" {
-				given = append(given, e.Lexpr.GetColumnRef())
-			}
+	for column, value := range w.equations(where) {
+		if accepts(value) {
+			given = append(given, column)
 		}
 	}
 	return given
+}
+
+// equations yields the two sides of each that a condition needs to hold. The left one is nil unless it is a column.
+func (w *walker) equations(where *pg.Node) iter.Seq2[*pg.ColumnRef, *pg.Node] {
+	return func(yield func(*pg.ColumnRef, *pg.Node) bool) {
+		for terms := []*pg.Node{where}; len(terms) > 0; terms = terms[1:] {
+			if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
+				terms = append(terms, and.Args...)
+			} else if e := terms[0].GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP {
+				if _, operator := w.qualified(e.Name); operator == "=" && !yield(e.Lexpr.GetColumnRef(), e.Rexpr) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func isGiven(node *pg.Node) bool {
@@ -161,10 +174,12 @@ func (w *walker) hasKey(table *pg.RangeVar, given, shown []*pg.ColumnRef, assign
 	if all && len(assigned) == 0 {
 		return true
 	}
-	unknown := func(column string) bool {
-		return !slices.Contains(givenNames, column) && (!all && !slices.Contains(shownNames, column) || slices.Contains(assigned, column))
-	}
-	return w.everyRelation(table, func(u *unit) bool { return len(u.Key) > 0 && !slices.ContainsFunc(u.Key, unknown) })
+	return w.everyRelation(table, func(u *unit) bool {
+		return len(u.Key) > 0 && !slices.ContainsFunc(u.Key, func(column string) bool {
+			return !slices.Contains(givenNames, column) &&
+				(!all && !slices.Contains(shownNames, column) || slices.Contains(assigned, column) || len(assigned) > 0 && w.mayRewrite(u, column))
+		})
+	})
 }
 
 // columnsOf names those of the columns that may be the table's, and tells whether one is its star.

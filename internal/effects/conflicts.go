@@ -79,6 +79,9 @@ func (w *walker) conflictTarget(n *pg.InsertStmt, u *unit) (columns []string) {
 // mayProposeAnother reports whether a replay may propose another value for a column, which some row may have.
 func (w *walker) mayProposeAnother(n *pg.InsertStmt, u *unit, column string) bool {
 	values, byDefault := w.proposed(n, u, column)
+	if w.top != nil && contains(values, w.mayBeStored) {
+		w.top.Fresh |= ChoosesUnseen
+	}
 	if column == anyColumn || w.catalog.holdsTime(u, column) {
 		if w.src.now && contains(values, is[*pg.A_Const]) {
 			return true

@@ -176,6 +176,7 @@ func (w *walker) leaningOfQuery(tree *pg.Node) leaning {
 // leaningOfCounted is that of a client's own UPDATE, DELETE or locking SELECT. Its reply vouches for it only if three things hold:
 // its locks keep all that it uses of its rows, the reply tells of each row, and the client is given enough of the reply.
 func (w *walker) leaningOfCounted(tree *pg.Node, c choice) leaning {
+	w.noteTimeless(tree, c)
 	named := w.namesRows(c)
 	switch query := tree.GetSelectStmt(); {
 	case query == nil && !w.countsAll(c.tables[0].GetRangeVar(), c.action):

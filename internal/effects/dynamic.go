@@ -244,6 +244,9 @@ func (w *walker) dynamic(sql argument) {
 		if w.Flags |= notProven | unseen; w.Flags&splices.hidden() == 0 && !sql.tame() {
 			w.Flags |= splices.hidden()
 		}
+		if w.Flags&splices.hidden() != 0 && !slices.Contains(w.Uses, hidesText) && (sql.passedOn == nil || !sql.passedOn()) {
+			w.use(hidesText)
+		}
 	}
 	for _, skeleton := range skeletons {
 		w.within(len(skeleton), func(inner *walker) {

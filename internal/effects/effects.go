@@ -156,6 +156,8 @@ type Statement struct {
 	Fetches       bool       // it may run the query of a cursor further
 	Unseen        bool       // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
 	Splices       bool       // that SQL may have free text in it, and so act outside the transaction
+	SplicesGiven  bool       // all of that text is among its own constants and parameters
+	Timeless      uint64     // a bit for each of its first parameters that is surely not read as a time
 	Undoes        bool       // its code may change a setting and take that back, by an exception handler or a SET clause
 	MayCommit     bool       // CALL or DO, which can commit before it fails
 	Compiles      bool       // a variable in its code has a type that the search path chooses, once for the life of the backend

@@ -25,6 +25,8 @@ const (
 	RanksFresh
 	// ChoosesByParameters means that its reply has only the count of the rows that its parameters, which may say 'now', have chosen.
 	ChoosesByParameters
+	// ChoosesUnseen means that neither its text nor its reply names the rows that it chooses, as it may by a setting.
+	ChoosesUnseen
 )
 
 // wallClocks read the time without being of TransactionTime.
@@ -105,6 +107,38 @@ func (w *walker) columnWhoseName(passes func(string) bool) func(any) bool {
 	}
 }
 
+// noteTimeless finds the parameters that are only assigned to, or equated with, columns that hold no time.
+func (w *walker) noteTimeless(tree *pg.Node, c choice) {
+	if len(c.tables) != 1 || len(c.joined) > 0 || c.with != nil {
+		return
+	}
+	table, plain := c.tables[0].GetRangeVar(), map[*pg.ParamRef]bool{}
+	note := func(column string, value *pg.Node) {
+		if param := value.GetParamRef(); param != nil {
+			plain[param] = w.everyRelation(table, func(u *unit) bool { return slices.Equal(w.catalog.columnTimeness(nil, u, column), []timeness{noTime}) })
+		}
+	}
+	for _, target := range c.values {
+		note(w.src.resolve(target.GetResTarget().GetName()), target.GetResTarget().GetVal())
+	}
+	for column, value := range w.equations(c.where) {
+		if _, name := w.qualified(column.GetFields()); column != nil {
+			note(name, value)
+		}
+	}
+	var all, others uint64
+	contains([]*pg.Node{tree}, func(node any) bool {
+		if param, is := node.(*pg.ParamRef); is {
+			bit := uint64(1) << uint32(param.Number-1)
+			if all |= bit; !plain[param] {
+				others |= bit
+			}
+		}
+		return false
+	})
+	w.top.Timeless = all &^ others
+}
+
 // chanceInValues is chanceIn for the conditions within the values that a client's own write stores.
 func (w *walker) chanceInValues(tree *pg.Node) (flags Flags) {
 	insert := tree.GetInsertStmt()
@@ -129,6 +163,10 @@ func (w *walker) chanceInValues(tree *pg.Node) (flags Flags) {
 func (r *treeReader) noteTimes(n *treeNode) {
 	n.ofTime = n.ofTime || slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofTime })
 	chooses := r.node.kind() == ofFunction || r.node.kind() == ofRelation && (r.node.slot() == actRead || r.node.slot() >= firstPolicySlot)
+	if n.ofID = n.ofID || slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofID }); chooses && r.node.key() >= firstUserOID && n.isTest &&
+		slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofID && (!n.equates || arg.tag != "VAR") }) {
+		r.link(r.node, ranksFresh)
+	}
 	if !chooses || !n.ofTime || !n.isTest {
 		return
 	}

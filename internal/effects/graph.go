@@ -272,6 +272,9 @@ func (l *loader) defineCFunction(u *unit, volatile, stateless bool, library, sym
 		flags = notProven // a user's own name for it
 	}
 	l.flag(u.ID, flags|symbolFlags[symbol])
+	if known && flags&(PrimaryOnly|TransactionTime|Writes) == PrimaryOnly|TransactionTime { // a library for monitoring
+		l.link(u.ID, readsStatistics)
+	}
 	u.Upkeep = upkeepLibraries[library]
 }
 

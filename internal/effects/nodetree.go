@@ -28,6 +28,8 @@ type treeNode struct {
 	onConflict      bool
 	isTest          bool // an operator that gives a truth value
 	ofTime          bool // it is a column of times, or computed from one
+	ofID            bool // the same for integers and UUIDs, any of which may be generated
+	equates         bool // the operator is = or <>
 }
 
 // Values of CmdType and OIDs of types, which all supported versions share.
@@ -48,6 +50,9 @@ const (
 
 	columnCmin, columnCmax = "-3", "-5" // see walker.column
 )
+
+// idTypes are the integers and uuid.
+var idTypes = map[uint32]bool{20: true, 21: true, 23: true, 2950: true}
 
 var commandActions = map[int][]action{
 	commandUpdate: {actUpdate},
@@ -167,6 +172,8 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 		r.useFunction(r.node, parseOID(value))
 	case "opfuncid":
 		r.useImplied(r.node, parseOID(value))
+		function := r.functionName(parseOID(value))
+		n.equates = strings.HasSuffix(function, "eq") || strings.HasSuffix(function, "ne")
 	case "resulttype", "consttype", "row_typeid":
 		if n.dataType = parseOID(value); name == "consttype" && n.dataType == typeRegclass {
 			r.regclasses++
@@ -174,7 +181,7 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 			r.link(r.node, typeNode(n.dataType))
 		}
 	case "vartype":
-		n.ofTime = timeTypes[parseOID(value)]
+		n.ofTime, n.ofID = timeTypes[parseOID(value)], idTypes[parseOID(value)]
 	case "opresulttype":
 		n.isTest = parseOID(value) == typeBool
 	case "typid":

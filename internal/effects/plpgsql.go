@@ -36,6 +36,7 @@ type variable struct {
 	textual   bool        // its type is not among tameTypes
 	column    string      // whose %TYPE it has, by columnOf
 	ofTrigger bool        // it is one of triggerParameters
+	argument  bool        // it is spoiled only by being a parameter
 	givenTame func() bool // of a parameter
 	sources   []piece     // all that are assigned to it
 }
@@ -133,6 +134,11 @@ func (w *walker) textsOfPiece(p piece) (texts []string) {
 
 func (w *walker) valueOf(p piece) argument {
 	value := argument{texts: func() []string { return w.textsOfPiece(p) }, tame: func() bool { return w.taming().tamePiece(p) }}
+	value.passedOn = func() bool {
+		t := w.taming()
+		t.trustsCaller = true
+		return t.tamePiece(p)
+	}
 	w.inPiece(p, func(tree *pg.Node) { value.literal = w.isLiteral(soleTarget(tree)) })
 	return value
 }
@@ -213,7 +219,7 @@ func (c *cutter) expression(tokens []token) {
 func (c *cutter) spoil(tokens []token) {
 	for _, t := range tokens {
 		if v := c.variables[c.variableName(t)]; v != nil {
-			v.spoiled = true
+			v.spoiled, v.argument = true, false
 		}
 	}
 }

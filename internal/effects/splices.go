@@ -44,6 +44,8 @@ type taming struct {
 	seen  map[tamed]bool
 	place int // of the assignment that is being followed, if any
 	handling
+
+	trustsCaller bool // see argument.passedOn
 }
 
 // handling is what becomes of a value on its way into the text.
@@ -184,7 +186,7 @@ func (t taming) tameCall(call *pg.FuncCall) bool {
 		t.handling = handling{true, true}
 		return t.all(call.Args...)
 	case name == "string_agg" && len(call.Args) == 2:
-		return t.tame(call.Args[0]) && taming{t.walker, t.seen, t.place, handling{t.cut, true}}.tame(call.Args[1])
+		return t.tame(call.Args[0]) && taming{t.walker, t.seen, t.place, handling{t.cut, true}, false}.tame(call.Args[1])
 	default:
 		t.hidden = t.hidden || name != "concat" && name != "format"
 		return tameResults[name] || quotes[name] && !t.cut || (quotes[name] || joinsArguments[name]) && t.all(call.Args...)
@@ -198,6 +200,7 @@ func (t taming) tameVariable(name string) bool {
 		return triggerNames[name]
 	case !v.textual || t.tameColumn(v.column) || t.seen[tamed{v, t.handling}]:
 		return true
+	case t.trustsCaller && v.argument && t.handling == handling{}:
 	case v.spoiled || v.givenTame != nil && (t.handling != handling{} || !v.givenTame()):
 		return false
 	}
@@ -238,7 +241,7 @@ func parametersOf(names, types string) (params []parameter) {
 func unknownValues(params []parameter) variables {
 	values := variables{}
 	for i, p := range params {
-		v := &variable{spoiled: true, textual: !p.Tame, ofTrigger: p.OfTrigger}
+		v := &variable{spoiled: true, argument: !p.OfTrigger, textual: !p.Tame, ofTrigger: p.OfTrigger}
 		if values["$"+strconv.Itoa(i+1)] = v; p.Name != "" {
 			values[p.Name] = v
 		}

@@ -15,17 +15,37 @@ import (
 func (w *walker) noteAttachedCode(tree *pg.Node) {
 	attaches := false
 	switch n := tree.Node.(type) {
-	case *pg.Node_CreateTrigStmt, *pg.Node_RuleStmt, *pg.Node_ViewStmt, *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_RenameStmt,
+	case *pg.Node_CreateTrigStmt, *pg.Node_RuleStmt, *pg.Node_ViewStmt, *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt,
 		*pg.Node_CreateDomainStmt, *pg.Node_AlterDomainStmt, *pg.Node_CreateCastStmt, *pg.Node_DefineStmt, *pg.Node_CreateEventTrigStmt:
 		attaches = true
+	case *pg.Node_RenameStmt:
+		kind := n.RenameStmt.RenameType
+		attaches = kind != pg.ObjectType_OBJECT_TABCONSTRAINT && (kind != pg.ObjectType_OBJECT_COLUMN || w.columnsMayRunCode(n.RenameStmt.Relation))
 	case *pg.Node_CreateStmt:
-		attaches = len(n.CreateStmt.InhRelations) > 0 || contains([]*pg.Node{tree}, w.mayAddCode)
+		attaches = len(n.CreateStmt.InhRelations) > 0 || contains([]*pg.Node{tree}, func(node any) bool {
+			if like, is := node.(*pg.TableLikeClause); is {
+				return w.columnsMayRunCode(like.Relation)
+			}
+			return w.mayAddCode(node)
+		})
 	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt:
 		attaches = contains([]*pg.Node{tree}, w.mayAddCode)
 	}
 	if attaches {
 		w.Traits |= AttachesCode
 	}
+}
+
+// columnsMayRunCode reports whether a table's defaults, checks, indexes or types may call a user's function or change a setting. Its triggers count too.
+func (w *walker) columnsMayRunCode(table *pg.RangeVar) bool {
+	return !w.everyRelation(table, func(u *unit) bool {
+		plain := true
+		w.reach([]nodeID{u.ID.at(actDefaults), u.ID.at(actCheck), u.ID.at(actInsert)}, func(n *node) ([]nodeID, bool) {
+			plain = n.ID.kind() != ofFunction && n.Flags&Opaque == 0 && len(n.Calls)+len(n.Sets) == 0
+			return n.Uses, plain
+		})
+		return plain
+	})
 }
 
 // settingChange matches set_config, with its first argument if that is one constant, and SET with a name that is

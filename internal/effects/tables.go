@@ -46,6 +46,8 @@ var (
 	restartsSequences = databaseUnit.at(10)
 	ranksFresh        = databaseUnit.at(11)
 	disguisesFresh    = databaseUnit.at(12)
+	readsStatistics   = databaseUnit.at(13)
+	hidesText         = databaseUnit.at(14)
 )
 
 // policyOf returns the node for the policies that apply to an action.
@@ -57,6 +59,7 @@ const firstPolicySlot action = 0xff00
 type reached struct {
 	catalogs, anyTable, lookups, view bool
 	wallClock, restarts               bool
+	statistics, hidesText             bool
 	fresh                             FreshUse
 	written                           []TableChanges
 }
@@ -76,6 +79,10 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.wallClock = true
 	case restartsSequences:
 		r.restarts = true
+	case readsStatistics:
+		r.statistics = true
+	case hidesText:
+		r.hidesText = true
 	case comparesTimes:
 		r.fresh |= ComparesTimes
 	case disguisesFresh:
@@ -183,6 +190,21 @@ func (w *walker) readsServerState(reads []tableRead) bool {
 		}
 	}
 	return false
+}
+
+// storesStatistics is for a statement that reaches readsStatistics. A computed name reaches every view, so beside one only a call in code counts.
+func (w *walker) storesStatistics() (called bool) {
+	if !slices.Contains(w.names, hole) {
+		return true
+	}
+	isReading := func(id nodeID) bool {
+		u := w.catalog.unit(id)
+		return id.kind() == ofFunction && u != nil && u.node(id) != nil && slices.Contains(u.node(id).Uses, readsStatistics)
+	}
+	w.follow(w.Uses, func(n *node, f *facts) {
+		called = called || n.ID.kind() == ofBody && slices.ContainsFunc(f.Uses, isReading)
+	})
+	return called || slices.ContainsFunc(w.Uses, isReading)
 }
 
 // gatherLeaning adds that of all which the statement sets off, other than by the policies of some tables.

@@ -97,6 +97,7 @@ type walker struct {
 	switched      []Switch
 	inDDL         bool
 	leadsToTables bool           // see noteOtherTables
+	textInSight   bool           // see splicesInSight
 	fillsTable    bool           // that DDL is CREATE TABLE AS
 	conditions    []*pg.A_Expr   // see noteCondition
 	inCondition   bool           // the statement is the SELECT of one
@@ -270,6 +271,9 @@ func (w *walker) finish() Statement {
 		w.Traits |= ReadsView
 	}
 	s.TypeSchemas, s.TypeRights = w.typeSchemas(ownTypes, setsRole)
+	if w.reached.statistics && w.keepsAnything() && w.storesStatistics() {
+		w.Flags, own.flags = w.Flags|byChance, own.flags|byChance
+	}
 	w.settleTarget(&s)
 	w.settleDependency(&s, own)
 	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)
@@ -285,6 +289,7 @@ func (w *walker) finish() Statement {
 	s.Embeds, s.Secured = s.Flags&(inlinable|immutable|Opaque) != 0, s.Flags&secured != 0
 	s.Flags &^= runsCode | heldCursor | lists | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
+	s.SplicesGiven = s.Splices && w.textInSight
 	s.Sets, s.Gets, s.Makes = distinct(s.Sets), distinct(s.Gets), sortedOnce(w.Makes)
 	s.GetsOwn, s.Traits = sortedOnce(w.GetsOwn), w.Traits
 	s.Declares, s.Retypes, s.Validates = sortedOnce(w.Declares), sortedOnce(w.Retypes), w.Validates

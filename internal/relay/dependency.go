@@ -106,14 +106,23 @@ func (s *Session) restOn(on effects.Dependency, tables []effects.TableChanges) {
 	}
 }
 
-// noteBoundTime follows a Bind. A parameter such as 'now' or 'today' chooses rows by the time, as now() does.
+// noteBoundTime follows a Bind. A parameter such as 'now' or 'today' stores the time or chooses rows by it, as now() does.
 func (s *Session) noteBoundTime(stmts []effects.Statement, bind []byte) {
-	if len(stmts) == 1 && (stmts[0].Fresh&effects.ChoosesByParameters != 0 || stmts[0].IfCut != nil || stmts[0].Dependency == effects.OnOtherRows) {
-		values := parameters(bind)
-		for range values.Uint16() {
-			if generated.MayBeRelativeTime(values.Value()) {
-				s.restOn(effects.OnChance, nil)
-			}
+	if len(stmts) != 1 {
+		return
+	}
+	st := &stmts[0]
+	chooses := st.Fresh&effects.ChoosesByParameters != 0 || st.IfCut != nil || st.Dependency == effects.OnOtherRows
+	if !chooses && st.Flags&effects.Writes == 0 {
+		return
+	}
+	values := parameters(bind)
+	for i := range values.Uint16() {
+		if !generated.MayBeRelativeTime(values.Value()) || st.Timeless>>i&1 != 0 && !s.unseen(st) {
+			continue
+		}
+		if s.w.stored.addBoundTime(st); chooses {
+			s.restOn(effects.OnChance, nil)
 		}
 	}
 }

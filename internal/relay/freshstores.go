@@ -31,6 +31,13 @@ func (f *freshStores) add(st *effects.Statement) {
 	}
 }
 
+// addBoundTime is for a statement that is given a parameter such as 'now'.
+func (f *freshStores) addBoundTime(st *effects.Statement) {
+	if st.Flags&effects.Writes != 0 {
+		f.uses, f.tables = f.uses|effects.StoresClock, f.tables|tableBits(st.WritesTo, nil)
+	}
+}
+
 // restsOnAny reports whether a statement that rests on some tables, or with nil on all, rests on one of those with these bits.
 func restsOnAny(bits uint64, st *effects.Statement, tables []effects.TableChanges) bool {
 	return bits != 0 && (tables == nil || bits&tableBits(tables, st.Gets) != 0)
@@ -48,5 +55,6 @@ func (f *freshStores) mayMislead(st *effects.Statement) bool {
 		seen.add(st)
 	}
 	return st.Flags&effects.Writes != 0 && (st.Fresh&effects.ComparesTimes != 0 && seen.uses&effects.StoresClock != 0 ||
+		st.Fresh&effects.ChoosesUnseen != 0 && len(st.Gets) > 0 && f.disguised&settingsBit != 0 ||
 		st.Dependency == effects.OnOtherRows && (seen.rankedBy(st, st.RestsOn) || restsOnAny(seen.disguised, st, st.RestsOn)))
 }

@@ -92,11 +92,13 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 		}
 	}
 	if st.Splices {
-		s.noteSpelt(s.w.running())
+		more := s.noteSpelt(s.w.running()) || !st.SplicesGiven || effects.CallsIn(s.w.running()) > 1
 		for value := range boundValues(bind) {
-			s.noteSpelt(value)
+			more = s.noteSpelt(value) || more || effects.CallsIn(value) > 0
 		}
-		reach = usedSettings
+		if reach = max(reach, speltSettings); more {
+			reach = usedSettings
+		}
 	}
 	if st.Traits&effects.SetsUnnamed != 0 {
 		t.fire(s)

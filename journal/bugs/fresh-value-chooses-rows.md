@@ -15,8 +15,8 @@ A stored value was taken to choose nothing, but `SET state = CASE WHEN due < now
 so an ordinary upsert got 40001 if its table had a `created_at DEFAULT now()`. The agent now tells each constraint's columns.
 
 **Cost.** 40001 for those forms, such as a daily counter's upsert by `current_date` without `RETURNING`. An upsert of over 64 KiB counts all its values as the target's.
+A view, a policy or a `BEGIN ATOMIC` body is taken to rank a new id if it does more than equate any integer or UUID, since its tree does not tell which columns are generated.
 
 **Test.** `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`, `TestReplayKeepsGeneratedValues` and `TestWhichTablesAWriteRestsOn`.
 
-**Left.** [Some values are not followed](replay-goes-by-an-unfollowed-value.md). Two more forms have no case. A view, a policy or a `BEGIN ATOMIC` body may rank an id, as `id < 9` does; returning the id avoids that.
-And if a constraint is made again under its name, now over a column that takes the time, an upsert that a proxy has already analysed may go by the old columns.
+**Left.** If a constraint is made again under its name, now over a column that takes the time, an upsert that a proxy has already analysed may go by the old columns.

@@ -22,4 +22,4 @@ A failover between agents of the two builds takes a table with such a trigger fo
 **Test.** `TestGeneratedWritesCommitWhatTheyFirstWrote`, in which 13 of 80 writes fail on e453cbd. That build commits 35 of them, and the fix 21. `TestWhichTablesAWriteRestsOn` has each form.
 `TestEachKindOfNodeHasBeenJudgedForAReplay` and `TestEachBuiltinFunctionHasBeenJudgedForAReplay` check the lists.
 
-**Left.** A write that stores the result of an extension such as `pgstattuple` or `pg_stat_statements` can store a later one. Barring those was undone: computed SQL may reach any view, so merely installing such an extension barred its replay.
+Monitoring extensions have [an entry of their own](replay-goes-by-an-unfollowed-value.md).

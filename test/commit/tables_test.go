@@ -16,6 +16,11 @@ create table target@ (id int); create view view@ as table source@;
 create table parted@ (id int) partition by list (id); create table part@ partition of parted@ for values in (1); create table loose@ (id int); insert into loose@ values (2);
 create table counted@ (id int); create table stamped@ (id serial primary key, at timestamptz default now(), v int, u uuid default gen_random_uuid());
 create view older@ as select * from stamped@ where at < (select max(at) from stamped@);
+create view first@ as select * from stamped@ where id < 3; create view ones@ as select * from stamped@ where v = 1;
+create table renumbered@ (id int primary key, n int); insert into renumbered@ values (1), (2);
+create function renumber@() returns trigger language plpgsql as $$ begin select 1, new.n into new.n, new.id; return new; end $$;
+create trigger t before update on renumbered@ for each row execute function renumber@();
+create table derived@ (n int, id int generated always as (n + 1) stored primary key); insert into derived@ values (1), (2);
 create function count@() returns trigger language plpgsql as $$ begin update source@ set n = n + 1 where id = new.id; return new; end $$;
 create trigger t after insert on counted@ for each row execute function count@()`
 
@@ -28,6 +33,7 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		hidden   = "with given as (select 1 n), w as (update source@ s set u = 1 from given where s.n = given.n) select count(*) from source@ join given using (n) where id = 1"
 		stamp    = "insert into stamped@ (v) values (1);"
 		byTarget = "with gone as (delete from source@ where id < (select max(id) from target@)) select"
+		drawn    = "select set_config('app.lot', (5 + random() * 9)::int::text, true) is null;"
 		late     = "insert into source@ values (3)"
 	)
 	cases := []struct{ name, pending, write, meanwhile, want string }{
@@ -69,12 +75,29 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"its own row is ranked in a CTE", "", stamp + "with gone as (delete from stamped@ where id < 3) select", "", notReplayed},
 		{"another's row could make up for its own", "", stamp + "delete from stamped@ where id < 3", stamp, notReplayed},
 		{"its own row is chosen by another column", "", stamp + "delete from stamped@ where v < 3", "insert into stamped@ (v) values (3)", replayed},
+		{"a view ranks an id that it stored", "", stamp + "insert into target@ select max(v) from first@", "", notReplayed},
+		{"another's row could make up for its own in that view", "", stamp + "delete from first@", stamp, notReplayed},
+		{"a view only equates", "", stamp + "insert into target@ select max(v) from ones@", "", replayed},
+		{"a random setting chooses rows", "", drawn + "delete from source@ where id = current_setting('app.lot')::int", "", notReplayed},
+		{"it is only stored", "", drawn + "update source@ set n = current_setting('app.lot')::int where id = 1", "", replayed},
+		{"a constant setting chooses rows", "", "set local app.lot = 1; delete from source@ where id = current_setting('app.lot')::int", "", replayed},
+		{"a trigger makes the key that it returns", "", "update renumbered@ set n = 9 where id = (select max(id) - 1 from source@) returning id", late, notReplayed},
+		{"a generated column is that key", "", "update derived@ set n = 9 where n = (select max(id) - 1 from source@) returning id", late, notReplayed},
+		{"a reading of statistics", "", "insert into target@ select tuple_count from pgstattuple('source@')", "", notReplayed},
+		{"one through a view", "", "insert into target@ table pages", "", notReplayed},
+		{"one in computed SQL", "", "do $$ begin execute format('insert into target@ select pg_relpages(%L)', lower('source@')); end $$", "", notReplayed},
 		{"a comment", "", "insert into target@ values (length(obj_description('source@'::regclass)))", "comment on table source@ is 'new'", notReplayed},
 		{"the catalog, beside a new row", "", "insert into target@ values (length(obj_description('source@'::regclass)))", late, replayed},
 	}
+	bound := []struct{ name, write, then, want string }{
+		{"a bound time that it stored chooses rows", "insert into stamped@ values (1, $1, 1, null) <- now", "delete from stamped@ where at = (select min(at) from stamped@)", notReplayed},
+		{"a bound time chooses rows", "update stamped@ set v = $1 where at = $2 <- 1 today", "", notReplayed},
+		{"the same word as text", "update source@ set big = $1 where n = $2 and big = $3 <- today 1 now", "", replayed},
+	}
 	eachRig(t, func(t *testing.T, r *rig) {
 		admin, writer := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.PrimaryNode(t).DSN)
-		for i := range cases {
+		admin.Exec(t, "create extension pgstattuple; create view pages as select pg_relpages('pg_am')")
+		for i := range len(cases) + len(bound) {
 			admin.Exec(t, strings.ReplaceAll(readTables, "@", fmt.Sprint(i)))
 		}
 		var clients []*pgtest.Client
@@ -86,7 +109,19 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 			writer.Exec(t, strings.Split(named(c.meanwhile)+"|commit", "|")...)
 			clients = append(clients, client)
 		}
+		for _, c := range bound {
+			named, client := strings.NewReplacer("@", fmt.Sprint(len(clients))).Replace, pgtest.Connect(t, r.DSN(0))
+			client.Exec(t, "begin")
+			if got, err := client.Do("Run " + named(c.write) + " | Sync"); err != nil || got.Failure() != "" {
+				t.Fatal(got, err)
+			}
+			client.Exec(t, named(c.then))
+			clients = append(clients, client)
+		}
 		r.KillPrimary(t)
+		for i, c := range bound {
+			t.Run(c.name, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[len(cases)+i]) })
+		}
 		for i, c := range cases {
 			t.Run(c.name, func(t *testing.T) { interrupted{want: c.want}.finish(t, clients[i]) })
 		}

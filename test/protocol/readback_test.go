@@ -89,6 +89,25 @@ var readBackScripts = map[string]string{
 		MOVE
 		b: Query select current_setting('app.old'), current_setting('app.spelt'), current_user, current_setting('work_mem'), current_setting('lock_timeout')
 		a: ?55000 Query select current_setting('app.stored', true)`,
+	"free text that is in plain sight": `
+		a: Query create function look(c text) returns void language plpgsql as $$ begin execute format('select from t where %s', c); end $$
+		a: Query create function look_up() returns void language plpgsql as $$ begin execute format('select from t where %s', (select v from t)); end $$
+		b: Query insert into t values (1, $$set_config('app.hidden', 'new', false) > ''$$)
+		a: Query select look('1 in (1, 2)')
+		a: Run select look($1) <- true | Sync
+		b: Query select look(v) from t
+		c: Query select look_up()
+		MOVE
+		a: Query select current_setting('app.never', true)
+		b: ?55000 Query select current_setting('app.hidden', true)
+		c: ?55000 Query select current_setting('app.hidden', true)`,
+	"a staging table and a renamed column, beside code that can make any setting": `
+		a: Query create function set_var(k text, v text) returns text language sql as $$ select set_config(k, v, true) $$
+		a: Query create table orders (id serial primary key, v text check (v > ''))
+		a: Query begin; create temp table staging (like orders including all) on commit drop
+		a: Query insert into staging (v) values ('a'); alter table orders rename v to w
+		a: Query insert into orders table staging; commit
+		a: Query select current_setting('app.unheard_of', true)`,
 	"free text in a migration that then adds a reader": runText + `
 		a: Query select run(1::text)
 		a: Query alter table t alter v set default current_setting('app.author', true)

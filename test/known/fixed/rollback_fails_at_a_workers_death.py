@@ -2,7 +2,7 @@
 
 Steps: a block has written a row, and read one. Its backend is paused, the client sends ROLLBACK, and the worker is killed. CONTROL=1 leaves the kill out.
 Expected: ROLLBACK.
-Today: 40001. The block is over all the same, and nothing is stored.
+Before: 40001. The block is over all the same, and nothing is stored.
 Cause: the checkpoint leaves out a rollback's reply once the block has had rows or an error.
 """
 

@@ -3,7 +3,7 @@
 Steps: a block stores pgstattuple's count of a table's rows. Another client adds a row, the primary dies, and the block commits.
 With CONTROL=1 there is no failover.
 Expected: the first count is stored, or the COMMIT fails and nothing is.
-Today: the COMMIT succeeds with the later count.
+Before: the COMMIT succeeds with the later count.
 Cause: internal/effects takes a monitoring extension's functions for harmless, and does not ask what they read.
 """
 

@@ -1,0 +1,21 @@
+"""A custom setting that nothing has made reads as NULL after dynamic SQL.
+
+Steps: a function splices a condition from a table into a query. The session then reads a setting that no stored code or other client has named.
+Expected: NULL, as directly.
+Today: 55000, until the session sets it or connects again.
+Cause: free text could have made it, and no SQL lists custom settings (checkUnnamed in relay/unnamed.go).
+"""
+
+from lib import ask, case
+
+
+def steps(db):
+    db.setup("CREATE FUNCTION look(condition text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT WHERE %s', condition); END $$",
+             "CREATE TABLE filters AS SELECT '1 = 1' AS condition")
+    session = db.connect()
+    session.execute("SELECT look(condition) FROM filters")
+    got = ask(session, "SELECT current_setting('app.debug', true)")
+    assert got is None, f"in place of NULL it got {got}"
+
+
+case(steps, direct=True)
