@@ -125,4 +125,4 @@ The verdicts here are their author's.
 | `TestGeneratedWritesCommitWhatTheyFirstWrote` reads the rows after all the commits | As strict | Each write has its own tables. A read that waits limits the replays' time |
 | The tap knows a sample that has a lone Sync behind it | As strict | It still counts a text that is executed |
 | A node in `internal/agent/postgres` may live for 6 minutes in place of 90 s, and a package run for 35 in place of 20 | As strict | These only end a test that hangs |
-| `TestWorkerDiesAtEveryMessage` and its `async` form play a batch again if there was no worker for 2.5 s, five times at most | As strict | Their own freeze counts towards the 3 s after which no write runs again, and on crowded cores a worker once took 2.2 s more to start. Each cut must still pass with a timely worker, and a late batch gets every other check |
+| `TestWorkerDiesAtEveryMessage` and its `async` form play a batch again if a write was refused after there had been no worker for 2.5 s, five times at most | As strict | Their own freeze counts towards the 3 s after which no write runs again, and on crowded cores a worker once took 2.2 s more to start. Each cut must still pass with a timely worker, and a late batch gets every other check |

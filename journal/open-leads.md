@@ -33,7 +33,7 @@ All failed at 4e78ca2, in one run at the lowest priority beside a load average o
 
 ## Tests that lack their 20 runs
 
-These joined CI, or changed, with fewer runs beside load: `TestStateIsReadBackOrItsUseFails`, `TestWhatOnlyTheServerCanTell`, `TestRandomChangesThatNoTextShows`, `TestATableThatHasLostItsSlotCatchesUp`,
+These joined CI, or changed, with fewer runs beside load: `TestWhatATransactionCosts`, `TestWorkerDiesAtEveryMessage`, `TestStateIsReadBackOrItsUseFails`, `TestWhatOnlyTheServerCanTell`, `TestRandomChangesThatNoTextShows`, `TestATableThatHasLostItsSlotCatchesUp`,
 `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover`, the archive's new tests in `internal/agent/postgres`, the replay's new rows in `test/commit`, and several of the newer cases in `test/known/fixed`, among them Patroni's.
 `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do. The tests' Patroni now outlasts one of 9 s in place of 3 s.
 

@@ -57,11 +57,11 @@ func killUnder(t *testing.T, r *rig, batch []*attempt, endings map[string]int) (
 	testkit.Must(t, syscall.Kill(workers[0], syscall.SIGKILL))
 	witness.Exec(t, ";") // which the new worker answers by itself
 	silence := time.Since(frozenAt)
-	if inTime = silence < briefSilence; !inTime {
-		t.Logf("there was no worker for %v", silence)
-	}
 	inParallel(batch, func(a *attempt) { <-a.done })
 	inParallel(stopped, func(*attempt) { (<-late)() })
+	if inTime = silence < briefSilence || !slices.ContainsFunc(batch, (*attempt).couldHaveRunAgain); !inTime {
+		t.Logf("there was no worker for %v", silence)
+	}
 
 	rows := r.rows(t)
 	for _, a := range batch {
@@ -170,11 +170,15 @@ func TestWorkerDiesAsTheSchemaChanges(t *testing.T) {
 	})
 }
 
+func (a *attempt) couldHaveRunAgain() bool {
+	toldEarly := len(a.steps) > 1 || strings.Contains(a.name, "copy")
+	return a.replies.Failure() == notReplayed && !toldEarly
+}
+
 // judgeAfterKill is judge for a worker's death, after which only a transaction whose client has seen none of it runs again.
 func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int, inTime bool) (ending string) {
 	t.Helper()
 	count, failure := rows[a.cut.Tag], a.replies.Failure()
-	toldEarly := len(a.steps) > 1 || strings.Contains(a.name, "copy")
 	var problem string
 	switch {
 	case a.err != nil:
@@ -189,7 +193,7 @@ func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int, inTime bool)
 		problem = "it ran again after its client had been answered"
 	case failure == notReplayed && count != 0:
 		problem = "it committed, but the client got 40001"
-	case failure == notReplayed && !toldEarly && inTime:
+	case inTime && a.couldHaveRunAgain():
 		problem = "it could have run again"
 	case failure == inDoubt && a.mayFail != inDoubt:
 		problem = "it could have been acknowledged"
