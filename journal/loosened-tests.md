@@ -121,7 +121,7 @@ The verdicts here are their author's.
 | Change | Verdict | Why |
 |---|---|---|
 | `TestWhatATransactionCosts` leaves out heartbeats, and waits out a trial of the `async` mode | As strict | Its limits are the same. A request that anybody asks or waits for still counts |
-| The rigs of `test/protocol` and `test/commit`, and pgx's suite, have a `failure_timeout` of 5 s, and Patroni's a `retry_timeout` of 9 s | As strict | They test no failure detector. They no longer notice a needless failover by chance |
+| The rigs of `test/protocol` and `test/commit`, and pgx's suite, have a `failure_timeout` of 5 s | As strict | They test no failure detector. They no longer notice a needless failover by chance |
 | `TestGeneratedWritesCommitWhatTheyFirstWrote` reads the rows after all the commits | As strict | Each write has its own tables. A read that waits limits the replays' time |
 | The tap knows a sample that has a lone Sync behind it | As strict | It still counts a text that is executed |
 | A node in `internal/agent/postgres` may live for 6 minutes in place of 90 s, and a package run for 35 in place of 20 | As strict | These only end a test that hangs |

@@ -31,11 +31,14 @@ All failed at 4e78ca2, in one run at the lowest priority beside a load average o
 | Four transcripts on 15 | One took over 20 s for 300 pipelined commits. The next three met duplicate keys, probably from the rest of those |
 | `TestCutAtEveryMessageOfAnAsyncCommit`, `TestClosedStandbysStillElectAndFollow`, `TestThousandTransactionsPastTheJournalCap`, Patroni's `TestDrill`, and a few more | Not diagnosed |
 
+Two more failed on five cores that also ran up to six other clusters and the linter. Patroni's `TestDrill`, with a `retry_timeout` of 9 s that was then taken back, served 93 of its 400 operations a second, and four requests broke P7's 10 s.
+`TestWorkerDiesAtEveryMessage` or its `async` form got errors other than 40001 and 08007, for blocks that had stored nothing, when new workers took 3 to 4 s to start. Their code was not kept.
+
 ## Tests that lack their 20 runs
 
 These joined CI, or changed, with fewer runs beside load: `TestWhatATransactionCosts`, `TestWorkerDiesAtEveryMessage`, `TestStateIsReadBackOrItsUseFails`, `TestWhatOnlyTheServerCanTell`, `TestRandomChangesThatNoTextShows`, `TestATableThatHasLostItsSlotCatchesUp`,
 `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover`, the archive's new tests in `internal/agent/postgres`, the replay's new rows in `test/commit`, and several of the newer cases in `test/known/fixed`, among them Patroni's.
-`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do. The tests' Patroni now outlasts one of 9 s in place of 3 s.
+`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do.
 
 ## From a line of work that was lost
 

@@ -61,8 +61,7 @@ func startWith(t *testing.T, parameters peers.Object) *rig {
 	var err error
 	r.patroni, err = peers.Patroni{
 		Program: *program, PGBin: testkit.PGBin(t, *release), Dir: r.dir, Port: port, Members: members,
-		Dynamic:    peers.Object{"synchronous_mode": *mode, "retry_timeout": 9}, // the longest pause of etcd that its ttl allows
-		Parameters: parameters,
+		Dynamic: peers.Object{"synchronous_mode": *mode}, Parameters: parameters,
 	}.Start(testkit.Context(t))
 	testkit.Must(t, err)
 	t.Cleanup(r.patroni.Stop)
