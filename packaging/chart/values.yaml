@@ -22,6 +22,8 @@ agents:
   minReadySeconds: 35
   # Server settings, as in agent.settings.
   settings: {}
+  # Who else may connect to the servers, as for a backup. Each entry is a peer of a NetworkPolicy.
+  directFrom: []
   nodeSelector: {}
   tolerations: []
 
@@ -30,8 +32,12 @@ proxies:
   cpu: 1
   memory: 1Gi
   serviceType: ClusterIP
-  # A Secret of the type kubernetes.io/tls, for clients.
+  # A Secret of the type kubernetes.io/tls, for clients. Without one, the chart makes a self-signed certificate.
   tlsSecret: ""
+  # Who may connect, as peers of a NetworkPolicy. If there are none, anybody may.
+  clientsFrom: []
+  # Who may read the status page and the metrics, which have no login. If there are none, nobody may.
+  statusFrom: []
   # Rules in the form of pg_hba.conf.
   hba: ""
   # How long a proxy that is stopping lets transactions finish.

@@ -88,9 +88,7 @@ limits.memory = "{{ .Values.proxies.memory }}B"
 {{- if .Values.proxies.hba }}
 hba_file = "pg_hba.conf"
 {{- end }}
-{{- if .Values.proxies.tlsSecret }}
 tls.cert_file = "/run/holdfast/tls/tls.crt"
 tls.key_file = "/run/holdfast/tls/tls.key"
-{{- end }}
 {{- include "holdfast.nodes" . }}
 {{- end }}

@@ -79,14 +79,10 @@ spec:
             - {name: config, mountPath: /etc/holdfast}
             - {name: credential, mountPath: /run/holdfast/credential, readOnly: true}
             - {name: tmp, mountPath: /tmp}
-            {{- if .Values.proxies.tlsSecret }}
             - {name: tls, mountPath: /run/holdfast/tls}
-            {{- end }}
       volumes:
         {{- include "holdfast.volumes" . | nindent 8 }}
         - name: credential
           emptyDir: {medium: Memory}
-        {{- with .Values.proxies.tlsSecret }}
         - name: tls
-          secret: {secretName: {{ quote . }}, defaultMode: 0440}
-        {{- end }}
+          secret: {secretName: {{ .Values.proxies.tlsSecret | default (print .Release.Name "-self-signed") | quote }}, defaultMode: 0440}
