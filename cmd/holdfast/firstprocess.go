@@ -7,8 +7,9 @@ import (
 	"os/exec"
 	"os/signal"
 	"syscall"
+	"time"
 
-	"github.com/prometheus/procfs"
+	"holdfast/internal/keeper"
 )
 
 // runAsFirstProcess is for a container. Its first process inherits every orphan, and must collect them. That would take the exit statuses
@@ -26,8 +27,8 @@ func runAsFirstProcess() int {
 	isProxy := os.Args[1] == "proxy"
 	go func() {
 		for received := range signals {
-			if cmd.Process.Signal(received) != nil && isProxy {
-				signalChildren(received.(syscall.Signal))
+			for cmd.Process.Signal(received) != nil && isProxy && !keeper.SignalStandIn(received.(syscall.Signal)) {
+				time.Sleep(50 * time.Millisecond) // the worker is starting one
 			}
 		}
 	}()
@@ -44,15 +45,6 @@ func runAsFirstProcess() int {
 		}
 		if pid == cmd.Process.Pid && !isProxy {
 			return last
-		}
-	}
-}
-
-func signalChildren(sig syscall.Signal) {
-	all, _ := procfs.AllProcs() // a container has /proc
-	for _, p := range all {
-		if stat, err := p.Stat(); err == nil && stat.PPID == os.Getpid() {
-			_ = syscall.Kill(p.PID, sig) // it may have ended
 		}
 	}
 }

@@ -66,6 +66,29 @@ node = [{name = "db1", sql = "pod:%d", agent = "pod:%d", etcd_peer = "pod:%d", e
 	testkit.Must(t, errors.Join(syscall.Kill(first, syscall.SIGTERM), container.Wait()))
 }
 
+// The pinned session keeps the old worker, which is the new keeper's parent.
+func TestAContainerOutlivesItsKeeperAndStillStops(t *testing.T) {
+	t.Parallel()
+	c := testkit.StartCluster(t, local.Options{Proxies: 1, Replicas: testkit.None, NoRestart: true})
+	dsn, path, log := c.DSN(0), c.ConfigPath("proxy1"), filepath.Join(t.TempDir(), "log")
+	logs := func(part string) { testkit.Eventually(t, part, func() error { return hasLine(log, part) }) }
+	testkit.Must(t, c.Kill("proxy1"))
+	container := testkit.Command(t, "unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `exec "$0" proxy --config="$1" 2>"$2"`, testkit.Binary(t), path, log)
+	testkit.Must(t, container.Start())
+	logs("proxy listening")
+	pinned, idle := testkit.Connect(t, dsn).PgConn(), testkit.Connect(t, dsn).PgConn()
+	testkit.Must(t, pinned.Exec(testkit.Context(t), "create temp table mine ()").Close())
+
+	first := children(container.Process.Pid)[0]
+	testkit.Must(t, syscall.Kill(children(first)[0], syscall.SIGKILL))
+	logs("a new process has taken over")
+	testkit.Must(t, errors.Join(pinned.Exec(testkit.Context(t), "table mine").Close(), idle.Exec(testkit.Context(t), "select 1").Close()))
+
+	ended := make(chan error, 1)
+	go func() { ended <- container.Wait() }()
+	testkit.Must(t, errors.Join(syscall.Kill(first, syscall.SIGTERM), testkit.Receive(t, ended)))
+}
+
 func TestAProxyRefusesAServerThatIsNotTheOneItsNameStoodFor(t *testing.T) {
 	t.Parallel()
 	c := testkit.StartCluster(t, local.Options{Proxies: 1})
