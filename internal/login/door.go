@@ -54,7 +54,11 @@ type knock struct {
 	Proof    control.Proof
 	Database string
 	Params   []Setting
+	// ForCertificate asks for one in place of a connection. A Proof by certificate implies it.
+	ForCertificate bool
 }
+
+func (k knock) wantsCertificate() bool { return k.ForCertificate || len(k.Proof.Signed) > 0 }
 
 type entry struct {
 	PID     uint32
@@ -70,7 +74,7 @@ type entry struct {
 
 // DialDoor is Dial over a connection to an agent's ServeDoor, which it closes on failure.
 func DialDoor(ctx context.Context, conn net.Conn, proof control.Proof, database string, params []Setting) (*Server, error) {
-	e, err := knock{proof, database, params}.send(ctx, conn)
+	e, err := knock{Proof: proof, Database: database, Params: params}.send(ctx, conn)
 	if err != nil {
 		conn.Close()
 		return nil, err
@@ -78,11 +82,11 @@ func DialDoor(ctx context.Context, conn net.Conn, proof control.Proof, database 
 	return &Server{Conn: conn, PID: e.PID, Params: e.Params, Notices: e.Notices}, nil
 }
 
-// AskCertificate is DialDoor for credentials that are ByCertificate. It returns
+// AskCertificate is DialDoor for a member of CertificateRole, whatever its client has proved. It returns
 // one that the agent's server takes for PassLife, and closes conn.
 func AskCertificate(ctx context.Context, conn net.Conn, proof control.Proof) (tls.Certificate, error) {
 	defer conn.Close()
-	e, err := knock{Proof: proof}.send(ctx, conn)
+	e, err := knock{Proof: proof, ForCertificate: true}.send(ctx, conn)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -156,7 +160,7 @@ func (w *Warden) enter(ctx context.Context, k knock) (e entry, _ net.Conn, err e
 	if err != nil {
 		return e, nil, shut(err.Error())
 	}
-	if e.Cert, e.Key, err = issuer.Issue(name, PassLife); err != nil || len(k.Proof.Signed) > 0 {
+	if e.Cert, e.Key, err = issuer.Issue(name, PassLife); err != nil || k.wantsCertificate() {
 		return e, nil, err
 	}
 	cert, err := e.certificate()
@@ -185,7 +189,7 @@ func (w *Warden) admit(ctx context.Context, k knock) (role uint32, name string, 
 		return 0, "", err
 	}
 	now, err := w.door.Standing(ctx, p.RoleOID)
-	switch byCertificate := len(k.Proof.Signed) > 0; {
+	switch byCertificate := k.wantsCertificate(); {
 	case err != nil:
 	case slices.ContainsFunc(k.Params, isOfLogin):
 		err = shut("the settings must not say who logs in, or how")
@@ -210,4 +214,10 @@ const hintUnanswerable = "The server's pg_hba.conf must fit the user's stored pa
 func IsOutdated(err error) bool {
 	refusal, ok := errors.AsType[*wire.Error](err)
 	return ok && (refusal.Code == codeInvalidPassword || refusal.Hint == hintUnanswerable)
+}
+
+// MayWantCertificate reports whether Dial failed as it does over TLS for a member of CertificateRole. The text is in the server's language.
+func MayWantCertificate(err error) bool {
+	refusal, ok := errors.AsType[*wire.Error](err)
+	return ok && refusal.Code == codeInvalidAuthorization && !IsOutdated(err)
 }

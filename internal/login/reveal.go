@@ -30,19 +30,8 @@ func (l *attempt) reveal(proof control.Proof) error {
 	if !l.concealed {
 		return nil
 	}
-	var verifier string
-	var err error
 	proof.Pass = l.client.Role.Pass
-	ask := func() {
-		ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
-		defer cancel()
-		verifier, err = l.Reveal(ctx, proof)
-	}
-	if shared := l.transport.shared; shared != nil {
-		shared.Aside(ask)
-	} else {
-		ask()
-	}
+	verifier, err := l.askAgent(l.Reveal, proof)
 	if errors.Is(err, control.ErrUnproven) {
 		return nil
 	} else if err != nil {
@@ -54,6 +43,20 @@ func (l *attempt) reveal(proof control.Proof) error {
 		time.AfterFunc(revealedLife, func() { revealed.Delete(standIn) })
 	}
 	return nil
+}
+
+func (l *attempt) askAgent(call func(context.Context, control.Proof) (string, error), proof control.Proof) (answer string, err error) {
+	ask := func() {
+		ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
+		defer cancel()
+		answer, err = call(ctx, proof)
+	}
+	if shared := l.transport.shared; shared != nil {
+		shared.Aside(ask)
+	} else {
+		ask()
+	}
+	return answer, err
 }
 
 // md5Salt is the agent's choice if the agent is to judge the answer.

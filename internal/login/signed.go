@@ -58,18 +58,23 @@ func (l *attempt) keepSignature() error {
 	return err
 }
 
+// enterCertificate has an agent note the certificate in the pass. If it will not, the first backend's login says why.
+func (l *attempt) enterCertificate() {
+	if c := &l.client; c.Credentials.ByCertificate() && l.Renew != nil {
+		if pass, err := l.askAgent(l.Renew, c.Credentials.Proof(c.Role.Pass)); err == nil {
+			c.Role.Pass = pass
+		}
+	}
+}
+
 // ByCertificate reports whether there is no password behind the credentials, so that only AskCertificate can use them.
 func (c Credentials) ByCertificate() bool { return c.signed != "" }
 
-// checkSigned judges the certificate as of the login, since its expiry ends no session.
-func (d *Door) checkSigned(text []byte, p pass) error {
+// checkSigned judges the certificate as of the login, and notes it in the pass, since neither its expiry nor a change of authorities ends a session.
+func (d *Door) checkSigned(text []byte, p *pass) error {
 	var s signed
 	if d == nil || json.Unmarshal(text, &s) != nil {
 		return control.ErrUnproven
-	}
-	roots, err := d.Authorities()
-	if err != nil {
-		return shut(err.Error())
 	}
 	chain, err := x509.ParseCertificates(bytes.Join(s.Chain, nil))
 	if err != nil || len(chain) == 0 {
@@ -81,6 +86,14 @@ func (d *Door) checkSigned(text []byte, p pass) error {
 		chain[0].CheckSignature(algorithms[s.Scheme], s.Text, s.Signature) != nil {
 		return control.ErrUnproven
 	}
+	hash := digest(crypto.SHA256, chain[0].Raw)
+	if bytes.Equal(p.Certificate, hash) {
+		return nil
+	}
+	roots, err := d.Authorities()
+	if err != nil {
+		return shut(err.Error())
+	}
 	options := x509.VerifyOptions{
 		Roots: roots, Intermediates: x509.NewCertPool(), CurrentTime: time.Unix(p.Since, 0), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -90,5 +103,6 @@ func (d *Door) checkSigned(text []byte, p pass) error {
 	if _, err := chain[0].Verify(options); err != nil {
 		return shut("the agent's proxy.tls.client_ca_file does not vouch for the certificate: " + err.Error())
 	}
+	p.Certificate = hash
 	return nil
 }

@@ -34,12 +34,13 @@ type Warden struct {
 
 // pass is a role as a lookup found it.
 type pass struct {
-	User      string `json:"u"`
-	RoleOID   uint32 `json:"o"`
-	Verifier  string `json:"v"` // empty if no password would have been accepted
-	Challenge []byte `json:"c"`
-	Since     int64  `json:"s"` // the time of the lookup
-	Until     int64  `json:"t"`
+	User        string `json:"u"`
+	RoleOID     uint32 `json:"o"`
+	Verifier    string `json:"v"` // empty if no password would have been accepted
+	Challenge   []byte `json:"c"`
+	Since       int64  `json:"s"` // the time of the lookup
+	Until       int64  `json:"t"`
+	Certificate []byte `json:"x,omitempty"` // the hash of the client's, once an agent has verified that
 }
 
 // NewWarden returns an agent's Warden. Without a Door it opens no connections.
@@ -109,7 +110,8 @@ func (w *Warden) check(proof control.Proof) (pass, error) {
 	p, ok := w.open(proof.Pass)
 	switch {
 	case ok && len(proof.Signed) > 0:
-		return p, w.door.checkSigned(proof.Signed, p)
+		err := w.door.checkSigned(proof.Signed, &p)
+		return p, err
 	case ok && p.isKnownTo(proof):
 		return p, nil
 	}

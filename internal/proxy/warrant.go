@@ -49,12 +49,21 @@ func (w *warrant) proof() control.Proof { return w.Proof(w.pass.Load().text) }
 func (p *Proxy) logIn(ctx context.Context, node control.Node, who relay.Identity, settings []login.Setting) (*login.Server, error) {
 	w := warrantOf(who)
 	if w.ByCertificate() {
-		return p.logInByCertificate(ctx, node, who, settings)
+		server, err := p.logInByCertificate(ctx, node, who, settings)
+		if errors.Is(err, login.ErrDoorShut) {
+			err = &wire.Error{Severity: wire.SeverityFatal, Code: "28000", Message: err.Error()}
+		}
+		return server, err
 	}
 	var refusal error
 	if !w.outdated.Load() {
 		target := login.Target{Addr: node.SQLAddr, Dial: netloop.Dial, TLS: p.backendTLS(node.SQLAddr)}
 		server, err := login.Dial(ctx, target, who.User, who.Database, w.Credentials, settings)
+		if target.TLS != nil && login.MayWantCertificate(err) {
+			if server, err := p.logInByCertificate(ctx, node, who, settings); !errors.Is(err, login.ErrDoorShut) {
+				return server, err
+			}
+		}
 		if !login.IsOutdated(err) {
 			return server, err
 		}
@@ -85,9 +94,7 @@ func (p *Proxy) logInByCertificate(ctx context.Context, node control.Node, who r
 		return nil, err
 	}
 	cert, err := login.AskCertificate(ctx, conn, warrantOf(who).proof())
-	if errors.Is(err, login.ErrDoorShut) {
-		return nil, &wire.Error{Severity: wire.SeverityFatal, Code: "28000", Message: err.Error()}
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	secure := cmp.Or(p.current.Load().backendTLS, p.credential.ServersTLS()).Clone()

@@ -1,12 +1,16 @@
 # A new authority ends the sessions of the old one
 
-Status: open
+Status: fixed
 Cases: `new_authority_ends_open_sessions`
 
 **Found by** the tester of clients, a model. An authority is removed from `client_ca_file`. Its open sessions get FATAL 08006 at their next new backend.
 
 **Cause**, by reading: Door.checkSigned (internal/login/signed.go) verifies the chain again for each backend, as of the login's time but against today's file.
 
-**Fix.** None has been tried.
+**Fix.** During the login the primary's agent verifies the chain, and seals the certificate's hash in the pass. With that pass, agents check only the client's signature and the role's membership.
 
-**Test.** The case, as an expected failure.
+**Cost.** One more call to the agent in each login by certificate.
+
+**Not covered.** An agent of commit e453cbd drops the hash. A new authority must reach the agents' files before the proxies', or its clients' roles get no new backend.
+
+**Test.** The case.
