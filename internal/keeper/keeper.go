@@ -88,7 +88,9 @@ func Run(ctx context.Context, path string, log *slog.Logger) error {
 	for nextTick, busy := time.Now().Add(tick), true; ; {
 		k.poll(time.Until(nextTick), busy)
 		signals := k.caught() // first, since whoever sent one may have known of what is heard next
-		k.admit()
+		if k.admit(); slices.Contains(signals, syscall.SIGKILL) {
+			return k.killAll()
+		}
 		busy = k.listen()
 		k.actOn(signals)
 		if time.Now().After(nextTick) {
@@ -113,7 +115,16 @@ func (k *keeper) catchSignals(ctx context.Context) (err error) {
 	}
 	caught := make(chan os.Signal, 16)
 	signal.Notify(caught, syscall.SIGHUP, syscall.SIGUSR2, syscall.SIGINT, syscall.SIGCHLD)
-	context.AfterFunc(ctx, func() { caught <- syscall.SIGTERM })
+	again := make(chan os.Signal, 1)
+	signal.Notify(again, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() {
+		caught <- syscall.SIGTERM
+		if time.Sleep(time.Second); len(again) > 0 { // one request to stop often arrives twice
+			<-again
+		}
+		<-again
+		caught <- syscall.SIGKILL
+	})
 	go func() {
 		for s := range caught {
 			k.signals <- s
@@ -242,6 +253,14 @@ func (k *keeper) stop(s syscall.Signal) {
 			w.signal(s)
 		}
 	}
+}
+
+// killAll follows a second SIGTERM. A worker would take the keeper's own end for an accident, and replace it.
+func (k *keeper) killAll() error {
+	for _, w := range k.workers {
+		w.signal(syscall.SIGKILL)
+	}
+	return errors.New("a second signal has cut the drain short")
 }
 
 func (k *keeper) reap() {

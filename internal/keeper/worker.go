@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -241,8 +240,8 @@ func (w *Worker) forgetRole() {
 }
 
 // Run takes the keeper's offers, and replaces a keeper that dies. It returns only if the worker is to end at once:
-// the keeper that started it has died before it served, or after stopping had ended, as it does at a second signal.
-func (w *Worker) Run(stopping context.Context, path string, log *slog.Logger, events Events) error {
+// the keeper that started it has died before it served.
+func (w *Worker) Run(path string, log *slog.Logger, events Events) error {
 	w.log = log
 	for {
 		w.mu.Lock()
@@ -251,7 +250,7 @@ func (w *Worker) Run(stopping context.Context, path string, log *slog.Logger, ev
 		relieved := w.takeOffers(channel, events)
 		w.mu.Lock()
 		err := errors.New("the keeper has ended")
-		if !w.unproven && stopping.Err() == nil {
+		if !w.unproven {
 			err = w.enlist()
 			closeAll(channel)
 		}

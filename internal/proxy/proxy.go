@@ -202,7 +202,7 @@ func (p *Proxy) Run(ctx context.Context) error {
 	})
 	defer context.AfterFunc(ctx, func() { p.shutDown(false) })()
 	go p.renewPasses()
-	go p.followKeeper(ctx)
+	go p.followKeeper()
 	served := make(chan error, 1)
 	go func() { served <- p.serve() }()
 	if err := p.loop.Run(p.life, p.turn); err != nil {
@@ -250,7 +250,7 @@ func (p *Proxy) serve() error {
 }
 
 // followKeeper ends the process if the keeper's end is meant for all of the proxy.
-func (p *Proxy) followKeeper(stopping context.Context) {
+func (p *Proxy) followKeeper() {
 	replaced := func() {
 		p.loop.Post(func() {
 			if p.loop.KeeperReplaced(); p.departures != nil {
@@ -266,7 +266,7 @@ func (p *Proxy) followKeeper(stopping context.Context) {
 		p.arrivals.release(unmap)
 		p.loop.Post(func() { p.inheriting.Store(false) })
 	}
-	err := p.keeper.Run(stopping, p.path, p.log, keeper.Events{Offer: offer, Release: release, Replaced: replaced, Succeed: p.offerSuccessor})
+	err := p.keeper.Run(p.path, p.log, keeper.Events{Offer: offer, Release: release, Replaced: replaced, Succeed: p.offerSuccessor})
 	p.log.Error("the worker ends", "error", err)
 	os.Exit(1)
 }

@@ -315,6 +315,32 @@ func TestAWorkerThatDiesInADrainIsReplacedToFinishIt(t *testing.T) {
 	ends(t, first)
 }
 
+func TestADrainOutlivesItsKeeperButNoSecondSignal(t *testing.T) {
+	t.Parallel()
+	in := startInstallation(t, local.Options{Replicas: testkit.None, NoRestart: true})
+	first, second, proxies := testkit.Connect(t, in.DSN(0)), testkit.Connect(t, in.DSN(1)), in.Info().Proxies
+	run(t, first, "create table loads ()", "begin", "insert into loads default values")
+	in.logs("proxy1", "draining", func() { signalProxy(t, in.Cluster, 0, syscall.SIGINT) })
+	in.logs("proxy1", "stands in", func() { testkit.Must(t, syscall.Kill(proxies[0].PID, syscall.SIGKILL)) })
+	run(t, first, "commit")
+
+	run(t, second, "begin", "insert into loads default values")
+	in.logs("proxy2", "a second signal", func() {
+		testkit.Eventually(t, "a repeated SIGTERM to end the keeper", func() error {
+			if syscall.Kill(proxies[1].PID, syscall.SIGTERM) == nil {
+				return errors.New("it is still there")
+			}
+			return nil
+		})
+	})
+	testkit.Eventually(t, "no process to be left", func() error {
+		if left := append(in.ProxyPIDs("proxy1"), in.ProxyPIDs("proxy2")...); len(left) > 0 {
+			return fmt.Errorf("%v are", left)
+		}
+		return nil
+	})
+}
+
 // arenaOf opens a worker's shared memory.
 func arenaOf(t *testing.T, worker int) *os.File {
 	folder := fmt.Sprintf("/proc/%d/fd/", worker)
