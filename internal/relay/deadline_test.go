@@ -324,3 +324,23 @@ func TestAWaiterForAnAdvisoryLockHasTheWholeLimitInEachOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitThatIsOverLeavesNoDeadline(t *testing.T) {
+	w := newSimulation(t, 1, 1)
+	w.lease = time.Second
+	c := w.newClient()
+	w.want("the block", c.query("begin")+c.query(insertRow), "")
+	w.down = true
+	w.playUntil(func() bool { return !w.relay.serving() })
+	c.s.Receive(simpleQuery("commit"))
+	w.want("the commit waits for the lease", c.s.w.wait, forPrimary)
+	slow := w.serverOf(c)
+	w.down, slow.paused = false, true
+	w.play(w.relay.cfg.Hold + time.Second)
+	w.want("it waits for its answer", c.s.w.wait, forReplies)
+	slow.flushed = nil
+	w.crash()
+	w.play(time.Second)
+	w.promote()
+	w.want("the commit", c.await(w.now), "")
+}

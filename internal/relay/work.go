@@ -262,6 +262,9 @@ func (s *Session) park(why wait) waiter {
 	s.serial++
 	s.w.request.Cancel()
 	s.w.wait, s.w.since = why, s.r.now
+	if why <= forRoom && !s.w.journal.Verifying() {
+		s.w.due = 0 // the server's and the client's time is not limited, and the next wait gets what the earlier ones have left
+	}
 	return waiter{s, s.serial}
 }
 
