@@ -2,6 +2,7 @@ package relay
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -23,4 +24,29 @@ func TestNoWriteFollowsACommitWhoseBackendIsPaused(t *testing.T) {
 			t.Errorf("paused: %v, commits followed: %d", paused, w.relay.counters.Followed)
 		}
 	}
+}
+
+func TestAFatalGoesToTheSessionBehindAFinishedCommit(t *testing.T) {
+	w := newSimulation(t, 1, 1)
+	w.lease = time.Second
+	leader, follower := w.newClient(), w.newClient()
+	w.want("the blocks", leader.query(insertRow)+leader.query("begin")+leader.query(insertRow)+follower.query("begin"), "")
+	b, server := leader.s.backend, w.serverOf(leader)
+	leader.s.Receive(simpleQuery("commit"))
+	follower.s.Receive(simpleQuery(insertRow))
+	w.relay.Turn()
+	server.paused = true
+	w.turn(1)
+	w.down = true // so the first must wait for a lease before it leaves
+	w.playUntil(func() bool { return !w.relay.serving() })
+	server.paused = false
+	w.turn(1)
+	w.want("both are there, and owed nothing", len(b.users) == 2 && b.queue.len() == 0, true)
+	server.terminate()
+	w.turn(1)
+	w.down = false
+	w.want("the commit", leader.await(w.now), "")
+	w.play(time.Second)
+	w.want("the first is ended", leader.s.closed || leader.s.doom != nil, false)
+	w.want("the second is ended", follower.s.closed, true)
 }

@@ -32,13 +32,16 @@ func (b *Backend) lose(cause *wire.Error) {
 	}
 }
 
-// served returns the session that the backend is working or waiting for, if any.
+// served returns the session that the backend is working or waiting for, if any. Once it has answered everything,
+// that is the last one that sent anything. Those ahead of it are done with the backend, though they may not have left it yet.
 func (b *Backend) served() *Session {
-	switch {
-	case b.queue.len() > 0 && b.queue.front().reads != signOfLife:
+	if b.queue.len() > 0 && b.queue.front().reads != signOfLife {
 		return b.queue.front().s
-	case len(b.users) > 0:
-		return b.users[0]
+	}
+	for i, s := range slices.Backward(b.users) {
+		if i == 0 || s.w != nil && s.w.started {
+			return s
+		}
 	}
 	return nil
 }
