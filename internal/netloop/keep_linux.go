@@ -53,3 +53,8 @@ func inputCame(fd int, known uint64) time.Time {
 	}
 	return time.Now().Add(min(0, longestTick-time.Duration(info.Last_data_recv)*time.Millisecond))
 }
+
+func hasInput(fd int) bool {
+	unread, err := unix.IoctlGetUint32(fd, unix.SIOCINQ)
+	return err == nil && unread > 0
+}

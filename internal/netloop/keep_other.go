@@ -12,3 +12,5 @@ func cookieOf(int) (uint64, error) { return 0, errors.ErrUnsupported }
 func kernelCounts(int) (read, written uint64, err error) { return 0, 0, errors.ErrUnsupported }
 
 func inputCame(int, uint64) time.Time { return time.Time{} }
+
+func hasInput(int) bool { return false }

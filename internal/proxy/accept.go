@@ -104,7 +104,24 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client) error {
 
 // cancelFromAfar acts on a CancelRequest that another proxy has passed on.
 func (p *Proxy) cancelFromAfar(key control.CancelKey, by time.Time) bool {
-	return onLoop(p, func() bool { return p.relay.CancelBegunBy(key, by.Sub(p.started)) })
+	const mostTurns = 64 // a client may never stop sending
+	for range mostTurns {
+		if !onLoop(p, func() bool { c := p.connOf(key); return c != nil && c.Unread() }) {
+			break
+		}
+	}
+	return onLoop(p, func() bool {
+		if c := p.connOf(key); c != nil && c.HadAllInputBy(by) { // however late this process has read it
+			return p.relay.Cancel(key)
+		}
+		return p.relay.CancelBegunBy(key, by.Sub(p.started))
+	})
+}
+
+// connOf returns the connection of the session that has this key, or nil.
+func (p *Proxy) connOf(key control.CancelKey) *netloop.Conn {
+	c, _ := p.relay.LinkOf(key).(*netloop.Conn)
+	return c
 }
 
 // cancel acts on a CancelRequest, whichever proxy has the session.

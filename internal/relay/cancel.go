@@ -31,6 +31,14 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	return true
 }
 
+// LinkOf returns the connection of the session that has this key, or nil.
+func (r *Relay) LinkOf(key control.CancelKey) Link {
+	if s := r.sessions[key]; s != nil {
+		return s.client.Link()
+	}
+	return nil
+}
+
 // earlyCancels is the latest that found no session, and when they came. Theirs may be on its way from another worker.
 type earlyCancels struct {
 	newer, older map[control.CancelKey]time.Duration
