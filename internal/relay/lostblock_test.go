@@ -167,3 +167,19 @@ func TestALostBlockThatOnlyReadIsChainedIfItsBeginHasAllItsOptions(t *testing.T)
 		}
 	}
 }
+
+func TestTheFirstRequestOfALostBlockAnswersLikeAnyOther(t *testing.T) {
+	for loss, lose := range losses {
+		for protocol, request := range protocols {
+			w := newSimulation(t, 1, 2)
+			c := w.newClient().keep()
+			c.knows("savepoint a")
+			w.want("the block", c.query(insertRow)+c.query("begin isolation level repeatable read"), "")
+			c.s.Receive(request("savepoint a"))
+			w.relay.Turn()
+			w.want("it is under way", c.s.w.asked > 0, true)
+			lose(c)
+			w.want(loss+", "+protocol, c.outcome(), "ok T")
+		}
+	}
+}

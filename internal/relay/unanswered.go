@@ -41,6 +41,11 @@ func (u *unanswered) reaches(pos int) bool {
 // Outside a block it goes back only to a Close behind reads, which may succeed (raisesLoss).
 func (w *work) placeAfterLoss(live cursor, owed bool) (cursor, bool) {
 	u := &w.awaited
+	if first := &w.checkpoint; owed && live.block && u.block && u.status != 0 && first.script.active && u.pos+len(first.script.msg) == first.pos {
+		// The Query with which an attempt begins has left the input by then.
+		live.pos, live.status, live.script, live.skip = first.pos, u.status, first.script, false
+		return live, false
+	}
 	if !owed || !u.reaches(live.pos) || u.block != live.block {
 		return live, owed
 	}
