@@ -224,7 +224,9 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	switch w.wait {
 	case forPrimary, forFresh, forBackend, forSafe:
 		if r.isPaused(s.class.db) && r.serving() {
-			w.due = r.now + r.holdLimit()
+			if w.due = r.now + r.holdLimit(); w.wait == forPrimary && !w.started && s.holdsUpPause() {
+				s.wake()
+			}
 			return
 		}
 		waited := s.noteWait(elapsed)

@@ -1,6 +1,12 @@
 package relay
 
-import "holdfast/internal/wire"
+import (
+	"slices"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/session"
+	"holdfast/internal/wire"
+)
 
 // Pause holds new transactions in a database, or with "" in all, until Resume.
 // Those that are running go on; Busy counts them. It does nothing, and says so, while pauses are barred.
@@ -9,6 +15,20 @@ func (r *Relay) Pause(database string) bool {
 		r.paused[database] = true
 	}
 	return !r.pausesBarred
+}
+
+// holdsUpPause reports whether the session has advisory locks, for which a statement that the pause waits for may be waiting.
+// It then goes on, or it could never free them. Once nothing is running, nothing starts.
+func (s *Session) holdsUpPause() bool {
+	r, db := s.r, s.class.db
+	return s.pin&session.AdvisoryLocks != 0 && r.isPaused(db) && !r.view.Draining && !r.awaitsFence(db) && slices.ContainsFunc(r.backends, func(b *Backend) bool {
+		other := b.served()
+		if other == nil || other.w == nil || other.class.db != db {
+			return false
+		}
+		w := other.w
+		return other.busy() && w.asked > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= r.longWait()
+	})
 }
 
 // BarPauses is for an upgrade, whose new process would not be paused. It fails if there is a pause.

@@ -108,6 +108,21 @@ func TestConsole(t *testing.T) {
 		testkit.Must(t, testkit.Receive(t, held))
 	})
 
+	t.Run("pause lets a session free the lock that a statement waits for", func(t *testing.T) {
+		ctx, holder, waiter, pauser := testkit.Context(t), testkit.Connect(t, c.DSN(0)), testkit.Connect(t, c.DSN(0)), console(t, c)
+		for _, lock := range []string{"select pg_advisory_xact_lock(7)", "select pg_advisory_lock(7)"} {
+			run(t, holder, "select pg_advisory_lock(7)")
+			run(t, waiter, "begin", "select pg_current_xact_id()")
+			waited := inBackground(func() error { _, err := waiter.Exec(ctx, lock+"; commit"); return err })
+			paused := inBackground(func() error { _, err := pauser.Exec(ctx, "pause app"); return err })
+			shows(t, admin, "show state", "state=paused")
+			run(t, holder, "select pg_advisory_unlock(7)")
+			testkit.Must(t, testkit.Receive(t, waited))
+			testkit.Must(t, testkit.Receive(t, paused))
+			run(t, admin, "resume app")
+		}
+	})
+
 	t.Run("a misspelt database is an error, and an unused one is not", func(t *testing.T) {
 		for _, command := range []string{"pause nope", "kill nope"} {
 			if _, err := admin.Exec(testkit.Context(t), command); sqlState(err) != "3D000" {
