@@ -61,8 +61,13 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		if !slices.Contains(s.class.resetLate, sure) {
 			s.class.resetLate = append(s.class.resetLate, sure)
 		}
+		e := explained(because(replay.BackendUnfit, errResetInCode(codeSerialization, sure)), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again.")
+		if !w.commit.Covered() { // to leave the backend would make its outcome unknown, so the next transaction moves
+			s.refuse(e)
+			return false
+		}
 		s.joinWithStartup(names)
-		s.fail(explained(because(replay.BackendUnfit, errResetInCode(codeSerialization, sure)), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again."))
+		s.fail(e)
 	}
 	return false
 }
