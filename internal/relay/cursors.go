@@ -105,6 +105,8 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 		}
 		s.complete(string(command.Verb))
 		return true, true
+	case !s.roomToFetch():
+		return true, false
 	}
 	answer := s.fetch(q, more, c, command, p.resultFormats())
 	switch {
@@ -116,6 +118,18 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 		s.w.out.Add(c.Description)
 	}
 	return true, s.answerFetch(answer, limit)
+}
+
+// roomToFetch reports whether the client has taken most of the earlier replies, and else waits for that. One request can fetch the same rows any number of times.
+func (s *Session) roomToFetch() bool {
+	if s.w.out.Len() > highWater && (!s.caughtUp() || !s.mayAnswer() || !s.deliver()) {
+		return false
+	}
+	full := s.client.Buffered() > highWater
+	if full {
+		s.park(forRoom)
+	}
+	return !full
 }
 
 // fetch moves a cursor. If it returns nil, the session is waiting or the request has failed.

@@ -1,12 +1,14 @@
-# A kept cursor's rows have no back-pressure
+# A kept cursor's rows had no back-pressure
 
-Status: open
+Status: fixed
 Cases: `kept_cursor_fetches_fill_memory`
 
-**Found by** the tester of clients, a model. One Query fetches a small held cursor hundreds of times, and its client does not read. The proxy holds all those rows, and its worker can be ended as hung.
+**Found by** the tester of clients, a model. One Query fetched a small held cursor hundreds of times, and its client did not read. The proxy held all those rows, and its worker could be ended as hung.
 
-**Cause**, by reading: answerFetch (internal/relay/cursors.go) adds rows to the session's output with no back-pressure.
+**Cause.** The proxy waited for a slow client only between messages, and in a transaction with a backend kept its own replies until the request's end.
 
-**Fix.** None has been tried.
+**Fix.** Each `FETCH` from a kept cursor first sends on a large backlog, and waits for the client to take it.
 
-**Test.** The case, as an expected failure.
+**Cost.** None.
+
+**Test.** The case.
