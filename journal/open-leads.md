@@ -4,7 +4,6 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 
 | Seen | How often | What is known |
 |---|---|---|
-| FATAL 25P03 in a session with no idle timeout | Twice, on e453cbd's code | `Backend.served` may hand it the FATAL of the session that follows it |
 | 57P03 after only 4 to 7 s, for a Parse and its Execute, as a partition ended | Three times, once without starvation | Nothing |
 | 57P03 2.1 s into a block after a hung worker, and others after 8.9 s. In the same check of clients' records, 406 requests took over 10 s and a cancel was lost | One run of 18 faults | The checker itself ran up to 6.5 s late. No check of data, locks, notifications or cursors failed |
 | In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. It did not recur in 132 such blocks without a crash. Either it moved before the crash, or the test's tap counted a sample for the successor that came in one read with the new epoch's Sync. The test now allows for both |
@@ -19,7 +18,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 Not reproduced: failover slots invalidated as `rows_removed`, and consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
 40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
 
-Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; a keeper's death in a drain by SIGTERM; stalled disks under the log and the tables; incremental backups.
+Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; stalled disks under the log and the tables; incremental backups.
 
 ## Tests that failed without a known cause
 
