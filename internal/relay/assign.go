@@ -44,6 +44,7 @@ func (s *Session) assignLocally() bool {
 	}
 	s.keepConstants(stmts, list)
 	s.completeSets(len(list))
+	s.deliverLocal() // a checkpoint has the values from now on, and not the replies that are held
 	c.next = len(stmts)
 	return true
 }

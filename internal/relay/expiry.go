@@ -43,7 +43,8 @@ func (s *Session) becameIdle() {
 	case s.doom != nil:
 		s.expireIn(doomDelay, s.doom)
 	case s.settings.Len() > 0 && s.eagerSettings().idleTimeout > 0:
-		s.expireIn(s.eager.idleTimeout, errIdleTimeout)
+		// A new worker leaves a moment to read what came while there was none.
+		s.expireIn(max(s.idleFrom(r.now)+s.eager.idleTimeout-r.now, min(s.eager.idleTimeout, doomDelay)), errIdleTimeout)
 	}
 }
 
@@ -79,7 +80,7 @@ func (s *Session) outlastsBlock() bool {
 	}
 	switch {
 	case !w.block || w.wait != forInput && w.wait != forReplies || w.commit.Ending() || !w.commit.Covered():
-	case !w.started && !s.midRequest && passed(control.IdleInBlockTimeout, w.since):
+	case !w.started && !s.midRequest && passed(control.IdleInBlockTimeout, s.idleFrom(w.since)):
 		s.end(errIdleInBlock)
 	case w.status != wire.Failed && w.blockAt != 0 && !w.opaque && passed(control.TransactionTimeout, w.blockAt):
 		s.end(errBlockTimeout)

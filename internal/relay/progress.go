@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"holdfast/internal/checkpoint"
 	"holdfast/internal/control"
 	"holdfast/internal/effects"
@@ -17,6 +19,7 @@ type progress struct {
 	torn       bool        // the client has part of a message
 	cut        bool        // input or values that are needed have not been kept
 	doom       *wire.Error // the session cannot go on without its backend
+	idleSince  time.Time   // by World.Clock; zero during a request
 	crashes    uint8       // of processes, while they worked on its present request
 	reruns     uint8       // of that request, by successors
 
@@ -78,7 +81,7 @@ func (p *progress) append(dst []byte) []byte {
 	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
 		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met, p.locking, p.unwatched)
 	if dst = appendError(dst, p.doom); !p.active {
-		return dst
+		return appendTime(dst, p.idleSince)
 	}
 	if dst = p.live.append(appendError(append(dst, p.crashes, p.reruns), p.lost)); p.restarts {
 		dst = p.start.append(dst)
@@ -97,7 +100,7 @@ func (p *progress) append(dst []byte) []byte {
 	if dst = p.debts.append(dst); p.locking && !p.mayCommit() {
 		dst = appendDoubt(dst, &p.doubt)
 	}
-	return checkpoint.AppendBytes(p.times.append(dst), p.parameters)
+	return appendTime(checkpoint.AppendBytes(p.times.append(dst), p.parameters), p.idleSince)
 }
 
 func (o *transactionEnd) mayCommit() bool { return o.marked || o.uncovered }
@@ -120,9 +123,15 @@ func readDoubt(r *checkpoint.Reader) (d control.Doubt) {
 func (p *progress) read(r *checkpoint.Reader) {
 	r.Flags(&p.active, &p.midRequest, &p.partlyDone, &p.torn, &p.cut, &p.restarts, &p.owed, &p.untold, &p.failedBefore,
 		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met, &p.locking, &p.unwatched)
-	if p.doom = readError(r); !p.active {
-		return
+	if p.doom = readError(r); p.active {
+		p.readWork(r)
 	}
+	if r.More() { // as below
+		p.idleSince = readTime(r)
+	}
+}
+
+func (p *progress) readWork(r *checkpoint.Reader) {
 	p.crashes, p.reruns, p.lost = uint8(r.Uint()), uint8(r.Uint()), readError(r)
 	if p.live.read(r); p.restarts {
 		p.start.read(r)

@@ -136,13 +136,13 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 		w.params = in.standing
 	}
 	if s.startKeeping(); s.kept != nil {
-		s.kept.heir = h
+		s.kept.heir, s.kept.idleSince = h, r.onOwnClock(h.idleSince)
 	}
 	s.statements.Redo(in.untold)
 	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
 	s.goTo(&h.live, len(in.input), &h.times)
-	if h.midRequest {
-		w.began, s.preamble.whole = r.now, true // its messages so far are not seen again
+	if h.midRequest || !h.began.IsZero() { // the latter alone if it has waited for a replay
+		w.began, s.preamble.whole = r.now, h.midRequest // its messages so far are not seen again
 	}
 	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
 	w.lost, w.untold, w.failedBefore = h.lost, h.untold, h.failedBefore
@@ -326,8 +326,9 @@ func (s *Session) refusesInherited() bool {
 		return false
 	}
 	if refusal := h.refusal; s.caughtUp() {
-		h.refusal, s.midRequest = nil, true
-		s.refuse(refusal)
+		if h.refusal, s.midRequest = nil, true; !s.raisesLoss(wire.Query) { // a request gets one error
+			s.refuse(refusal)
+		}
 	}
 	return true
 }

@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"holdfast/internal/outbox"
 )
 
 var bothProtocols = [...][]byte{simpleQuery(insertRow), runs(insertRow)}
@@ -89,4 +91,54 @@ func TestASuccessorHasAMomentForAVerdictWhateverTheRequestHasWaited(t *testing.T
 	c.inherit(func(in *Inherited) { in.owed, in.waitingSince = true, w.Clock().Add(-w.relay.cfg.Hold) })
 	w.wait(w.relay.longWait() / 2)
 	w.want("it still waits", c.s.judgesInherited(), true)
+}
+
+func TestAWaitForAnInheritedVerdictRunsOnAcrossWorkers(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	w.crash()
+	c.inherit()
+	w.wait(w.relay.cfg.Hold / 2)
+	c.checkpoint()
+	c.inherit()
+	w.wait(w.relay.cfg.Hold / 2)
+	w.want("it still waits", c.s.judgesInherited(), false)
+}
+
+func TestIdleTimeRunsOnAcrossWorkers(t *testing.T) {
+	for setting, last := range map[string]string{"idle_session_timeout": readCount, "idle_in_transaction_session_timeout": "begin"} {
+		for _, asksAgain := range []bool{false, true} {
+			w := newSimulation(t, 1, 2)
+			c := w.newClient().keep()
+			c.s.settings.Set(setting, "12s")
+			c.s.eager = eagerSettings{}
+			w.want("the last request", c.query(last), "")
+			for range 3 {
+				c.checkpoint()
+				w.wait(3 * time.Second)
+				c.inherit()
+			}
+			if asksAgain {
+				c.query("")
+			}
+			w.wait(2 * time.Second)
+			w.want(setting+" has ended it early", c.s.closed, false)
+			w.wait(2 * time.Second)
+			w.want(setting+" has ended it", c.s.closed, !asksAgain)
+		}
+	}
+}
+
+func TestASuccessorDoesNotAcknowledgeACommitWithoutItsNotices(t *testing.T) {
+	for defers, want := range map[bool]string{false: "", true: codeOutcomeUnknown} {
+		w, c := sendInBlock(t, simpleQuery(insertRow))
+		w.want("the write", c.answer(), "")
+		c.s.Receive(simpleQuery("commit"))
+		w.playUntil(func() bool { return c.s.w.commit.Token != 0 })
+		c.s.w.defersNotices = defers
+		c.checkpoint()
+		c.s.client = outbox.To(nil) // the worker is dead
+		w.playUntil(func() bool { return w.rows[insertRow] == 2 })
+		c.inherit()
+		w.want("the answer", c.answer(), want)
+	}
 }

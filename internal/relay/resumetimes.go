@@ -20,16 +20,48 @@ func (t *times) all() [3]*time.Time { return [...]*time.Time{&t.began, &t.blockA
 
 func (t *times) append(dst []byte) []byte {
 	for _, at := range t.all() {
-		dst = checkpoint.AppendUint(dst, max(0, at.UnixMicro()))
+		dst = appendTime(dst, *at)
 	}
 	return dst
 }
 
 func (t *times) read(r *checkpoint.Reader) {
 	for _, at := range t.all() {
-		if n := r.Uint(); n != 0 {
-			*at = time.UnixMicro(int64(n))
-		}
+		*at = readTime(r)
+	}
+}
+
+func appendTime(dst []byte, at time.Time) []byte {
+	return checkpoint.AppendUint(dst, max(0, at.UnixMicro()))
+}
+
+func readTime(r *checkpoint.Reader) time.Time {
+	if n := r.Uint(); n != 0 {
+		return time.UnixMicro(int64(n))
+	}
+	return time.Time{}
+}
+
+// onOwnClock turns one of the times into a reading of World.Now, which may be before the process began.
+func (r *Relay) onOwnClock(at time.Time) time.Duration {
+	if at.IsZero() {
+		return 0
+	}
+	return r.world.Now() - max(0, r.world.Clock().Sub(at))
+}
+
+// idleFrom takes the moment since which this worker has seen the session idle, and returns the true one.
+func (s *Session) idleFrom(seen time.Duration) time.Duration {
+	if s.kept != nil && s.kept.idleSince != 0 {
+		return s.kept.idleSince
+	}
+	return seen
+}
+
+func (s *Session) noteIdleness(p *progress) {
+	at := s.idleFrom(s.readyAt) // zero if it is not known
+	if p.idleSince = (time.Time{}); at != 0 && !s.midRequest && (s.w == nil || len(s.w.unread()) == 0) {
+		p.idleSince = s.r.world.Clock().Add(at - s.r.world.Now())
 	}
 }
 
@@ -81,8 +113,12 @@ func (s *Session) noteTimes(t *times) {
 	if w.block && w.blockAt != 0 {
 		t.blockAt = clock.Add(w.blockAt - now)
 	}
-	if waited := s.waitedByNow(); waited >= r.waitStep() {
-		t.waitingSince = clock.Add(-waited)
+	s.noteWaits(t)
+}
+
+func (s *Session) noteWaits(t *times) {
+	if waited := s.waitedByNow(); waited >= s.r.waitStep() {
+		t.waitingSince = s.r.world.Clock().Add(-waited)
 	}
 }
 

@@ -71,6 +71,8 @@ type kept struct {
 	fresh    int32    // bytes of input since the last checkpoint
 	logged   int32    // the mark in its statements up to which they are saved
 	login    uint32
+	// idleSince is when an earlier worker last answered it. It is zero once the client has sent more.
+	idleSince time.Duration
 	// tooLarge says that its statements are, so that its values are not saved.
 	tooLarge bool
 
@@ -125,7 +127,7 @@ func (k *kept) touch() {
 // received counts input.
 func (k *kept) received(n int) {
 	if k != nil {
-		k.fresh += int32(n)
+		k.fresh, k.idleSince = k.fresh+int32(n), 0
 	}
 }
 
@@ -228,6 +230,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 		s.saveTold(w.out.Told)
 		s.noteProgress(&p)
 	}
+	s.noteIdleness(&p)
 	s.saveInput(&p)
 	if k.class != s.class {
 		k.class, k.login = s.class, s.r.keeping.noteOf(s.class)
@@ -242,7 +245,9 @@ func (s *Session) Checkpoint(record []byte) []byte {
 }
 
 // Unfinished reports whether a successor would have something to carry out, though the client has hung up.
-func (s *Session) Unfinished() bool { return !s.closed && s.mayYetCommit() }
+func (s *Session) Unfinished() bool {
+	return !s.closed && (s.mayYetCommit() || s.judgesInherited() && s.kept.heir.restarts)
+}
 
 // NeedsInput reports whether the session can do no more without its client.
 func (s *Session) NeedsInput() bool { return s.w == nil || s.w.wait == forInput }
@@ -354,7 +359,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	o.proven, o.rolledBack = o.marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.uncovered
 	o.locking = k.backend != nil && !k.backend.replica && !w.read && w.released == nil && c.Phase() != replay.Proven
 	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && (!w.rowsSince || w.out.Len() == 0)) &&
-		w.asked == 0 && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
+		w.asked == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
 	if o.replied = o.replied && !k.tooLarge; o.mayCommit() || o.locking {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
 	}
@@ -411,6 +416,7 @@ func (r *Relay) touchCommits() {
 func (s *Session) inheritedProgress(p *progress) {
 	k := s.kept
 	*p = k.heir.progress
+	s.noteWaits(&p.times)
 	more := len(s.w.journal.In) - p.input()
 	p.start.unread, p.live.unread, p.cancelled = p.start.unread+more, p.live.unread+more, p.cancelled || s.w.cancelled()
 	if p.replied {
