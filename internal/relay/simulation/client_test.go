@@ -33,6 +33,8 @@ type client struct {
 
 	cancelled bool // since it was last idle
 	gone      bool
+	kept      *keptLink // nil if workers do not die
+	struck    bool      // by a worker's death, with something to lose
 	beliefs
 }
 
@@ -59,7 +61,7 @@ func (w *world) connect() *client {
 	session := c.proxy.relay.NewSession(&login)
 	c.link = w.newLink("client", session)
 	c.transcript.Watch = c.watch
-	session.Start(c.link, relay.Identity{User: c.user, Database: "d"})
+	session.Start(c.attach(session), relay.Identity{User: c.user, Database: "d"})
 	return c
 }
 
@@ -95,7 +97,7 @@ func (c *client) act(more bool) {
 func (c *client) checkWait() {
 	if c.owed == 0 || c.eof || c.stalled() || c.w.now < max(c.w.serverStallsTo, c.proxy.pausedTo) || len(c.asked) > 0 && c.asked[0].copying {
 		c.excusedAt = c.w.now
-	} else if c.w.now-c.excusedAt > hold {
+	} else if c.w.now-c.excusedAt > hold && c.w.now > c.proxy.worker.judgesTo {
 		clients := c.proxy.relay.DescribeClients()
 		c.failf("has waited for more than %v: %+v", hold, slices.DeleteFunc(clients, func(i relay.ClientInfo) bool { return i.PID != c.key.PID }))
 	}

@@ -26,17 +26,21 @@ func TestPromisesHoldForEveryKindOfTraffic(t *testing.T) {
 		w := newWorld(t, seed, seen)
 		w.start(w.pick(1, 1, 2), max(8, w.share*3/2))
 		for range 1500 {
-			if w.oneIn(w.roughness) {
-				w.disturb()
-			}
-			if w.newFailIn = 0; w.faults && w.oneIn(6) {
-				w.newFailIn = 1 + w.IntN(12) // most likely in a replay's first messages
-			}
-			w.recover(true)
-			w.turn(true)
+			w.busyTurn()
 		}
 		return w.finish()
 	})
+}
+
+func (w *world) busyTurn() {
+	if w.oneIn(w.roughness) {
+		w.disturb()
+	}
+	if w.newFailIn = 0; w.faults && w.oneIn(6) {
+		w.newFailIn = 1 + w.IntN(12) // most likely in a replay's first messages
+	}
+	w.recover(true)
+	w.turn(true)
 }
 
 // finish makes the checks that must wait for the end, and returns the digest.

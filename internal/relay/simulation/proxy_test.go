@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -19,15 +18,17 @@ const hold = 10 * time.Second
 
 // proxy is a relay and its World.
 type proxy struct {
-	relay.World    // the calls that no client here gives cause for
-	w              *world
-	relay          *relay.Relay
-	share, dialing int
-	feeds          []*feed
-	deafTo         time.Duration // until when its requests for the frontier are on their way
-	pausedTo       time.Duration
-	analyzer       *effects.Analyzer
-	errorLog       bytes.Buffer
+	relay.World // the calls that no client here gives cause for
+	w           *world
+	config      relay.Config
+	relay       *relay.Relay
+	worker      *worker
+	share       int
+	feeds       []*feed
+	deafTo      time.Duration // until when its requests for the frontier are on their way
+	pausedTo    time.Duration
+	analyzer    *effects.Analyzer
+	errorLog    bytes.Buffer
 }
 
 func (w *world) newProxy(share int) *proxy {
@@ -41,7 +42,8 @@ func (w *world) newProxy(share int) *proxy {
 	if cfg.StackDepth == 4 && cfg.MaxJournal == 4<<10 {
 		cfg.MaxMemory = 1 << 19 // too little to hold large rows whole
 	}
-	p.relay = relay.New(cfg, p, slog.New(slog.NewTextHandler(&p.errorLog, &slog.HandlerOptions{Level: slog.LevelError})))
+	p.config = cfg
+	p.startWorker()
 	return p
 }
 
@@ -58,6 +60,7 @@ func (p *proxy) turn() {
 	if p.relay.Turn(); p.errorLog.Len() > 0 {
 		p.w.failf("the relay has logged: %s", &p.errorLog)
 	}
+	p.worker.endTurn()
 }
 
 func (p *proxy) Now() time.Duration                                          { return p.w.now }
@@ -66,7 +69,7 @@ func (p *proxy) Load(string, control.LoadRequest, func(control.Load, error)) {}
 
 func (p *proxy) WaitingForTables(string, []uint32, func(int)) {}
 
-func (p *proxy) AwaitSignals(_ control.Backend, done func(error)) { p.w.later(func() { done(nil) }) }
+func (p *proxy) AwaitSignals(_ control.Backend, done func(error)) { p.later(func() { done(nil) }) }
 
 func (p *proxy) Report(control.Usage) {}
 
@@ -74,15 +77,18 @@ func (p *proxy) Report(control.Usage) {}
 func (p *proxy) Census(control.Question, func(*control.Census, error)) {}
 
 func (p *proxy) Dial(b *relay.Backend, to control.Node, who relay.Identity) func() {
-	w, due := p.w, p.w.now+p.w.loginTime
-	if p.dialing++; p.held() > p.share {
+	w, by, due := p.w, p.worker, p.w.now+p.w.loginTime
+	if by.dialing++; p.held() > p.share {
 		w.failf("%d backends on a share of %d: %+v", p.held(), p.share, p.relay.Snapshot().Backends)
 	}
 	w.seen["backends"]++
 	n := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == to.Name })]
 	defaults := maps.Collect(who.Packet.All())
-	cancel := sync.OnceFunc(func() { p.dialing-- }) // which may come too late to stop it
+	cancel := sync.OnceFunc(func() { by.dialing-- }) // which may come too late to stop it
 	w.when(func() bool { return w.now >= due }, func() {
+		if by.dead {
+			return
+		}
 		if cancel(); n == w.primary && w.dead {
 			b.DialFailed(errors.New("refused"))
 			return
@@ -102,7 +108,7 @@ func (p *proxy) Dial(b *relay.Backend, to control.Node, who relay.Identity) func
 
 // held counts the connections that a server may still be keeping for the proxy.
 func (p *proxy) held() int {
-	n := p.dialing
+	n := p.worker.dialing
 	for _, s := range p.w.servers {
 		if s.proxy == p && !s.over && !s.dropped {
 			n++
@@ -112,18 +118,18 @@ func (p *proxy) held() int {
 }
 
 func (p *proxy) Cancel(b control.Backend, done func(error)) {
-	p.w.later(func() {
+	p.later(func() {
 		if s := p.w.server(b); s != nil && !s.guarded && (s.running || s.ready()) {
 			s.trace("is signalled")
 			s.cancelled = true
 		}
-		p.w.later(func() { done(nil) })
+		p.later(func() { done(nil) })
 	})
 }
 
 func (p *proxy) Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error)) {
 	var v control.Verdict
-	p.w.ask(within, func(r *request) (err error) {
+	p.ask(within, func(r *request) (err error) {
 		v, err = r.settle(d)
 		return err
 	}, func(err error) {
@@ -141,21 +147,23 @@ func (p *proxy) Resolve(d control.Doubt, within time.Duration, done func(control
 func (p *proxy) Expose(_ control.Exposure, granted func()) func(bool) {
 	var at *term
 	ended := false
-	p.w.ask(time.Hour, func(r *request) error {
+	p.ask(time.Hour, func(r *request) error {
 		if at = r.term; !ended {
 			at.exposures++
 		}
 		return r.wait(func() bool { return ended || r.hold && r.w.now >= r.plainUntil })
 	}, func(error) { granted() })
-	return func(bool) {
+	end := sync.OnceFunc(func() {
 		if ended = true; at != nil {
 			at.exposures--
 		}
-	}
+	})
+	p.worker.exposures = append(p.worker.exposures, end)
+	return func(bool) { end() }
 }
 
 func (p *proxy) Announce(change control.SchemaChange, done func(error)) {
-	p.w.ask(hold/2, func(r *request) error {
+	p.ask(hold/2, func(r *request) error {
 		generation := r.announce(change)
 		return r.wait(func() bool { return r.allKnow(generation) })
 	}, done)
@@ -164,7 +172,7 @@ func (p *proxy) Announce(change control.SchemaChange, done func(error)) {
 func (p *proxy) LookAtCatalog(_ control.Look, done func(control.Looked, error)) {
 	var looked control.Looked
 	p.w.seen["looks at the catalog"]++
-	p.w.ask(hold, func(r *request) error {
+	p.ask(hold, func(r *request) error {
 		looked = r.look()
 		return nil
 	}, func(err error) { done(looked, err) })
@@ -172,7 +180,7 @@ func (p *proxy) LookAtCatalog(_ control.Look, done func(control.Looked, error)) 
 
 func (p *proxy) Catalog(_ string, have *effects.Analyzer, done func(*effects.Analyzer, control.Catalog, error)) {
 	var c control.Catalog
-	p.w.ask(hold, func(r *request) error {
+	p.ask(hold, func(r *request) error {
 		c = r.catalog()
 		return nil
 	}, func(err error) {
@@ -201,11 +209,11 @@ func (p *proxy) warm(texts ...string) {
 
 func (p *proxy) Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query)) {
 	p.w.seen["analyzed later"]++
-	p.w.later(func() { done(a.Analyze(text, lexing)) })
+	p.later(func() { done(a.Analyze(text, lexing)) })
 }
 
 func (p *proxy) Compute(work func(), done func(bool)) {
-	p.w.later(func() { work(); done(true) })
+	p.later(func() { work(); done(true) })
 }
 
 // feed is a connection to the primary's agent for the frontier.
@@ -229,7 +237,7 @@ func (f *feed) Abort()         { f.aborted = true }
 
 func (p *proxy) DialFrontier(to *relay.Feed, v control.View) {
 	w := p.w
-	w.later(func() {
+	p.later(func() {
 		if v.Epoch != w.epoch || w.dead {
 			to.Closed()
 			return

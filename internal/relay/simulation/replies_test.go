@@ -257,16 +257,16 @@ func (c *client) failed(x *exchange, e *wire.Error) {
 		// A block moves to another backend, by a replay, if its own has had a setting that it reads and lacks.
 		_, hasTenant := c.setting("app.tenant")
 		moves := !hasTenant && slices.ContainsFunc(x.statements[x.done:], func(st *statement) bool { return st.shape == readState })
-		due = c.w.faults || c.refused || c.w.seen["ran schema"] > 0 || moves || strings.Contains(e.Message, "unset")
+		due = c.faulted() || c.refused || c.w.seen["ran schema"] > 0 || moves || strings.Contains(e.Message, "unset")
 		// So does the first that does not make the setting, after blocks that began with the same read did.
 		if !due && !hasTenant && c.status != wire.Idle && len(c.writes) == 0 && strings.Contains(e.Detail, "other results") {
 			c.w.seen["a block broke a habit"]++
 			due = c.w.seen["a block broke a habit"] == 1
 		}
 	case "08007":
-		due = c.w.faults || what == call // a second run has found it redefined
+		due = c.faulted() || what == call // a second run has found it redefined
 	case "57P03", outOfMemory:
-		due = c.w.faults
+		due = c.faulted()
 	case "57014":
 		due = c.cancelled
 	case "57P01":
@@ -368,9 +368,9 @@ func (c *client) giveUp(requests []*exchange) {
 // dismissed takes a FATAL. Nothing that is still unanswered may take effect.
 func (c *client) dismissed(e *wire.Error) {
 	c.w.seen["ended by "+e.Code]++
-	atLogin := c.key.PID == 0 && (e.Code == "53300" || (e.Code == "57P03" || e.Code == outOfMemory) && c.w.faults)
+	atLogin := c.key.PID == 0 && (e.Code == "53300" || (e.Code == "57P03" || e.Code == outOfMemory) && c.faulted())
 	tooSlow := c.scale > 1 && strings.Contains(e.Message, "missed notifications")
-	mayLoseState := c.w.faults || tooSlow || c.cancelled || c.w.seen["ran schema"] > 0
+	mayLoseState := c.faulted() || tooSlow || c.cancelled || c.w.seen["ran schema"] > 0
 	if !atLogin && (e.Code != "57P01" || !c.w.terminated) && (e.Code != "08006" || !mayLoseState) {
 		c.failf("was ended by %s: %s", e.Code, e.Message)
 	}

@@ -33,6 +33,7 @@ type climate struct {
 	mix                    mix
 	blockReads             bool
 	sessionConsistency     bool
+	workersDie             bool
 	provesDeaths           bool // a hang-up shows that a backend was killed, and no other lock is retaken, as by default
 }
 
