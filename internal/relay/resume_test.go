@@ -20,6 +20,8 @@ type keptClient struct {
 	simpleClient
 	memory []byte
 	slot   *checkpoint.Slot
+
+	onArrival func() // sees a session that has been taken over, before it goes on
 }
 
 // keptLink is its link.
@@ -39,7 +41,7 @@ var keptMemory = make([]byte, 12<<20)
 
 // keep is for one client at a time.
 func (c simpleClient) keep() *keptClient {
-	kept := &keptClient{simpleClient: c, memory: keptMemory}
+	kept := &keptClient{simpleClient: c, memory: keptMemory, onArrival: func() {}}
 	c.w.relay.KeepIn(checkpoint.NewArena(kept.memory, func([]byte) {}), func(Login) []byte { return nil })
 	c.s.client = outbox.To(keptLink{c.link, kept})
 	c.s.startKeeping()
@@ -70,7 +72,7 @@ func (c *keptClient) inherit(meanwhile ...func(*Inherited)) simpleClient {
 			c.s = s
 			return keptLink{c.link, c}, nil
 		}
-		testkit.Must(t, c.w.relay.TakeOver(in, analyzer, attach, c.checkpoint))
+		testkit.Must(t, c.w.relay.TakeOver(in, analyzer, attach, func() { c.onArrival(); c.checkpoint() }))
 	}
 	return c.simpleClient
 }
