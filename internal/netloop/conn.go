@@ -50,6 +50,7 @@ type Conn struct {
 	writeClosed bool // no more output is accepted
 	writeEnded  bool // and none will be sent
 	readEnded   bool
+	inputVoid   bool // what more the socket gives does not follow on from what was delivered
 	hungUp      bool // see HungUp
 	receiving   bool // the handler is in Receive
 	dismissed   bool // it was closed in answer to its input, with nothing to send
@@ -155,7 +156,7 @@ func (c *Conn) HungUp() bool { return c.hungUp }
 
 // received is called by the driver with bytes from the socket.
 func (c *Conn) received(p []byte) {
-	if c.state != open {
+	if c.state != open || c.inputVoid {
 		return
 	}
 	intact := true
@@ -167,7 +168,9 @@ func (c *Conn) received(p []byte) {
 		c.handler.Receive(p)
 		c.receiving = false
 	}
-	if !intact {
+	if c.inputVoid = !intact; !intact && c.unfinished() {
+		c.readEnded = true
+	} else if !intact {
 		c.Close()
 		c.owe(&c.owedClosed)
 	}
@@ -257,6 +260,9 @@ func (c *Conn) flush() {
 
 func (c *Conn) send() {
 	n, err := c.link.send(c.out.Bytes())
+	if err != nil && c.finisher() != nil && c.finisher().Unfinished() {
+		n, err = c.out.Len(), nil // nobody will read it, and the work goes on
+	}
 	switch {
 	case err != nil:
 		c.writeClosed, c.writeEnded, c.lent, c.lentSize = true, true, nil, 0

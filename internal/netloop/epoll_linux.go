@@ -249,6 +249,7 @@ func (k *epollLink) send(p []byte) (int, error) {
 		n = 0
 	} else if errno != 0 {
 		k.fail()
+		k.update()
 		return 0, errno
 	}
 	if k.blocked = n < len(p); k.blocked || k.watching&unix.EPOLLOUT != 0 {

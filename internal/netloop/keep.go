@@ -112,8 +112,16 @@ func (c *Conn) Touch() { c.touch() }
 
 // unfinished comes before readEnded is set, and at each checkpoint after it.
 func (c *Conn) unfinished() bool {
-	f, finishes := c.handler.(Finisher)
-	return finishes && c.kept != nil && c.hungUp && !c.writeClosed && (c.readEnded || f.Unfinished()) && !f.NeedsInput()
+	f := c.finisher()
+	return f != nil && (c.readEnded || f.Unfinished()) && !f.NeedsInput()
+}
+
+// finisher is nil unless a successor could go on with the handler's work.
+func (c *Conn) finisher() Finisher {
+	if f, finishes := c.handler.(Finisher); finishes && c.kept != nil && !c.writeClosed {
+		return f
+	}
+	return nil
 }
 
 func (c *Conn) took(p []byte) {
@@ -181,7 +189,7 @@ func (c *Conn) checkpoint(last bool) {
 		k.slot.Append(checkpoint.Output, c.out.Bytes()[k.stored:])
 		k.stored, k.written = k.stored+fresh, k.written+uint64(fresh)
 	}
-	record := checkpoint.AppendFlags(c.loop.record[:0], last, k.counted, c.tls != nil)
+	record := checkpoint.AppendFlags(c.loop.record[:0], last, k.counted, c.tls != nil, c.inputVoid)
 	record = checkpoint.AppendUint(checkpoint.AppendUint(checkpoint.AppendUint(record, k.cookie), k.read), k.written)
 	if c.tls != nil {
 		state := c.tls.appendState(k.slot.Scratch())
@@ -245,15 +253,19 @@ type Inherited struct {
 	fd                  int
 	cookie              uint64
 	unsent, intake, tls []byte
+	inputVoid           bool
 }
 
-var errUncounted = errors.New("the kernel does not say how far the connection had come")
+var (
+	errUncounted = errors.New("the kernel does not say how far the connection had come")
+	errReset     = errors.New("the connection has been reset")
+)
 
 // Inherit works out where a connection stands. It may be called from any goroutine.
 func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 	in, r := &Inherited{saved: saved, fd: fd}, checkpoint.NewReader(saved.Record)
 	var last, counted, secure bool
-	r.Flags(&last, &counted, &secure)
+	r.Flags(&last, &counted, &secure, &in.inputVoid)
 	cookie, read, written := r.Uint(), r.Uint(), r.Uint()
 	if secure {
 		in.tls = r.Bytes()
@@ -267,11 +279,14 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 		in.unsent, err = saved.Tape(checkpoint.Output)
 		return in, err
 	}
-	if !counted {
-		return nil, errUncounted
-	}
 	hasRead, hasWritten, err := kernelCounts(fd)
-	if err != nil {
+	switch {
+	case errors.Is(err, errReset): // its counts are gone, so only the input that the checkpoint has is carried out
+		in.inputVoid = true
+		return in, nil
+	case !counted:
+		return nil, errUncounted
+	case err != nil:
 		return nil, err
 	}
 	if hasRead < read || hasWritten > written {
@@ -289,7 +304,7 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 
 // Resume adopts an inherited connection, and closes it on failure. The caller may Keep it, and must then call CatchUp.
 func (l *Loop) Resume(in *Inherited, h Handler) (*Conn, error) {
-	c := &Conn{loop: l, handler: h}
+	c := &Conn{loop: l, handler: h, inputVoid: in.inputVoid}
 	var err error
 	if c.link, err = l.driver.(inheritor).attachDescriptor(c, in.fd); err != nil {
 		return nil, err
@@ -321,6 +336,9 @@ func (c *Conn) CatchUp(in *Inherited) {
 		c.loop.keeper.Drop(in.cookie)
 	}
 	in.saved.Take() // if the keeper has not heard, it must not find a checkpoint that is out of date
+	if c.inputVoid {
+		c.ended()
+	}
 	if !in.InputAt.IsZero() && c.state == open && !c.paused {
 		c.link.(keepable).receive() // or a cancel would overtake the request that it is for
 	}

@@ -31,6 +31,8 @@ func kernelCounts(fd int) (read, written uint64, err error) {
 		}
 		switch after, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); {
 		case err != nil:
+		case after.State == unix.BPF_TCP_CLOSE:
+			err = errReset
 		case after.State != unix.BPF_TCP_ESTABLISHED && after.State != unix.BPF_TCP_CLOSE_WAIT:
 			err = net.ErrClosed
 		case after.Bytes_received == before.Bytes_received && after.Bytes_acked == before.Bytes_acked:

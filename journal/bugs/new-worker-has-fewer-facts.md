@@ -25,6 +25,6 @@ The first fix also let the inherited wait take the second that a new worker gets
 
 **Cost.** One call to the agent for each interrupted transaction that is more than a lone read, and 40001 for writes after a hang. A checkpoint of a session at work reads the clock; that was not measured.
 
-**Not covered.** [Three facts still die with a worker](facts-that-die-with-a-worker.md).
+**Not covered.** [Why a backend ended still dies with a worker](facts-that-die-with-a-worker.md).
 
 **Test.** `resumefacts_test.go` in `internal/relay`; `TestAWriteOutlivesItsClientAndThenItsWorker` in `test/operate`; the second and third cases in `test/known/fixed`.

@@ -38,6 +38,46 @@ func TestPromisesHoldWhenWorkersDie(t *testing.T) {
 	})
 }
 
+// deathScenes are those that a random schedule seldom comes to.
+var deathScenes = map[string]func(w *world, a, b *client, step int){
+	"a listener's SET waits for the hub": func(w *world, a, b *client, step int) {
+		a.do(listen)
+		a.plan, b.plan = slices.Repeat([][]shape{{setTenant}}, 20), slices.Repeat([][]shape{{notify}}, 4)
+		w.pass(1 + step)
+		a.proxy.replaceWorker()
+	},
+	"a request waits behind a replay": func(w *world, a, _ *client, step int) {
+		a.do(begin, insertRow)
+		w.outage(2 * hold)
+		w.pass(step)
+		a.ask([]shape{insertRow})
+		w.passUntil(func() bool { return w.now >= w.outageTo-3*hold/2 })
+		a.proxy.replaceWorker()
+	},
+	"a cancelled request outlives many workers": func(w *world, a, _ *client, step int) {
+		a.ask([]shape{insertRow})
+		w.pass(step)
+		w.outage(2 * hold)
+		a.cancel()
+		for range 6 {
+			w.pass(4)
+			a.proxy.replaceWorker()
+		}
+	},
+}
+
+func TestWorkersDieInRareScenes(t *testing.T) {
+	for name, play := range deathScenes {
+		t.Run(name, func(t *testing.T) {
+			seeded.Each(t, max(1, *seeded.Schedules/2), nil, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+				w := newWorld(t, seed, seen)
+				w.workersDie = true
+				return stage(w, seed, play)
+			})
+		})
+	}
+}
+
 // worker is what a proxy has for the life of one relay.
 type worker struct {
 	dead      bool
