@@ -116,9 +116,12 @@ func (s *Session) noteTimes(t *times) {
 	s.noteWaits(t)
 }
 
+// noteWaits leaves out a brief wait, unless workers that die in a row could each add one.
 func (s *Session) noteWaits(t *times) {
-	if waited := s.waitedByNow(); waited >= s.r.waitStep() {
-		t.waitingSince = s.r.world.Clock().Add(-waited)
+	r, w := s.r, s.w
+	lasts := w.began != 0 && (s.judgesInherited() || w.wait == forPrimary && !r.serving() && !r.isPaused(s.class.db))
+	if waited := s.waitedByNow(); lasts || waited >= r.waitStep() {
+		t.waitingSince = r.world.Clock().Add(-waited)
 	}
 }
 

@@ -15,7 +15,7 @@ Cases: `idle_timeout_restarts_in_a_new_worker`, `write_then_reset_lost_at_a_work
 | The write of a client that had left by a reset or a TLS alert was dropped | Only a half-closed socket stayed kept | Any does while its input may yet commit. A successor runs what the checkpoint has, and reads no more |
 | A listener's `SET` got a ReadyForQuery and no tag | The proxy had done it, and held the tag while it waited for the hub | The tag is sent at once |
 | One request got two errors | The refusal after many deaths raised a lost transaction's error, and left it owed | It is raised once |
-| A request waited for a primary past its limit | Its wait was not kept while it awaited an inherited verdict, or if it had come during a replay | It is |
+| A request waited for a primary past its limit | Its wait was not kept while it awaited an inherited verdict, if it had come during a replay, or if each worker lived only a moment | It is |
 | A commit was acknowledged without its deferred triggers' notices | Only a failover asked `mayLackNotices` | Both give 08007 |
 
 **Cost.** The checkpoint after each request reads the clock, and is eight bytes longer. That was not measured.
