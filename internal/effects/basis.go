@@ -301,6 +301,11 @@ func (c *catalog) analyse(n *node) *codeFacts {
 	}
 	w.sqlBody(n.SQL, nil)
 	w.plpgsqlBody(n.PLpgSQL, unknownValues(n.Params))
+	if len(w.Sets) > 0 && hasPrecise(n.SQL+n.PLpgSQL) {
+		for i := range w.Sets {
+			w.Sets[i].Precise = true
+		}
+	}
 	rest := w.followPassed(n)
 	w.Uses = append(w.Uses, rest...)
 	done := &codeFacts{w.facts, w.basis()}

@@ -1,6 +1,11 @@
 package effects
 
-import "github.com/zeebo/xxh3"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
 
 // Schemas, roles, enum labels and the like have no units, but they too decide what a statement's words mean. They
 // share one unit, on which no analysis rests. A change to it is an edit all the same, so a statement
@@ -58,4 +63,26 @@ func (l *loader) binding(r row) {
 		b.Schema = r.text(1)
 	}
 	u.Bindings = append(u.Bindings, b)
+}
+
+// FormerNames is a set of names that roles have had, as bindings hash them.
+type FormerNames []uint32
+
+// Has takes a name in the database's encoding.
+func (f FormerNames) Has(name string) bool { return slices.Contains(f, uint32(xxh3.HashString(name))) }
+
+// RolesRenamedSince returns the names that roles had in an earlier catalog, and no longer have.
+func (a *Analyzer) RolesRenamedSince(earlier *Analyzer) (former FormerNames) {
+	was, is := earlier.catalog.unit(bindingsUnit), a.catalog.unit(bindingsUnit)
+	if was == nil || is == nil || was == is {
+		return nil
+	}
+	isRole := func(b binding) bool { return b.Rights != 0 && b.Schema == "" }
+	for _, old := range was.Bindings {
+		i, stays := slices.BinarySearchFunc(is.Bindings, old.OID, func(b binding, oid uint32) int { return cmp.Compare(b.OID, oid) })
+		if stays && isRole(old) && isRole(is.Bindings[i]) && is.Bindings[i].Name != old.Name {
+			former = append(former, old.Name)
+		}
+	}
+	return former
 }

@@ -259,6 +259,7 @@ func (w *walker) setConfig(args arguments) {
 			}
 			if len(args) > 1 {
 				set.Resets, set.ValueParam, set.MayBeNull = args[1].null, args[1].param, !args[1].constant && args[1].param == 0
+				set.Precise = w.top == nil && args[1].constant && slices.ContainsFunc(args.texts(1), hasPrecise)
 			}
 		}
 	}(len(w.Sets))

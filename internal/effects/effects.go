@@ -129,6 +129,7 @@ type Setting struct {
 	Lenient    bool   // the reader takes a setting that was never made for an empty one
 	Computed   bool   // the reader computes the name, of which Name is only the start
 	Hideable   bool   // and Rewrite reaches it, as it does one whose name is bound: see ComputedNames
+	Precise    bool   `json:"-"` // code may give it a constant with more digits than the server shows of a real
 }
 
 // Statement is what one statement can do. It is immutable.
@@ -142,6 +143,7 @@ type Statement struct {
 	Conforms      bool       // SET of standard_conforming_strings to on, as at the head of a dump
 	Shows         bool       // SHOW, which looks its setting up when it is parsed
 	IsNotify      bool       // NOTIFY, which takes neither a snapshot nor a lock
+	IsCheckpoint  bool       // CHECKPOINT, which takes no snapshot either
 	IsFetch       bool       // FETCH or MOVE
 	IsLock        bool       // LOCK TABLE, which takes no snapshot
 	IsSet         bool       // any form of SET or RESET, even SET CONSTRAINTS, which takes none either

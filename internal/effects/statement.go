@@ -270,7 +270,9 @@ func (w *walker) maintenance(tree *pg.Node) bool {
 			w.top.Needs |= Subscribes
 		}
 	case *pg.Node_CheckPointStmt:
-		w.Flags |= outside
+		if w.Flags |= outside; w.top != nil {
+			w.top.IsCheckpoint = true
+		}
 	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt,
 		*pg.Node_AlterRoleSetStmt, *pg.Node_AlterDatabaseSetStmt:
 		w.Flags |= writes | ReadsAnySetting // SET ... FROM CURRENT

@@ -137,7 +137,7 @@ func (r *Relay) fetchCatalog(db *database) {
 }
 
 func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog) {
-	first := !db.loaded
+	first, before := !db.loaded, db.analyzer
 	db.watched.secret = c.DDLSecret
 	if db.analyzer, db.loaded = a, true; !c.Whole {
 		c.Changing = c.Changing.Add(db.changing) // their ends may have been told to the old primary, or to nobody
@@ -148,6 +148,8 @@ func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog
 	}
 	if db.config.take(c.Settings); first {
 		db.replicas.Have = db.state()
+	} else {
+		r.endRenamedRoles(db, before)
 	}
 	r.touchCommits()
 	r.AskFrontier() // the agent waits to hear the generation quoted

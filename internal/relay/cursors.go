@@ -100,6 +100,13 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 		s.refuse(newError(codeDuplicateCursor, `cursor "%s" already exists`, c.Name))
 		return true, false
 	case command.Verb == effects.CloseCursor:
+		if w := s.w; w.block && !w.snapshotTaken && !c.Returned {
+			if !s.join(q, more) {
+				return true, false
+			}
+			s.takeSnapshot()
+			w.queried = true
+		}
 		if k.now = k.now.Without(c.Name); c.Returned {
 			return false, false
 		}

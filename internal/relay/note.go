@@ -114,7 +114,9 @@ func (w *work) skips(st *effects.Statement) bool {
 }
 
 // isBare reports whether a statement evaluates nothing of its own, whatever the schema is. The server takes no snapshot for it, so neither may the proxy.
-func isBare(st *effects.Statement) bool { return st.IsLock || st.IsSet || st.IsNotify || st.Shows }
+func isBare(st *effects.Statement) bool {
+	return st.IsLock || st.IsSet || st.IsNotify || st.IsCheckpoint || st.Shows
+}
 
 // precedesSnapshot reports whether a statement fails, or protects less, once the snapshot has been taken.
 func precedesSnapshot(st *effects.Statement) bool {
@@ -126,5 +128,5 @@ func precedesSnapshot(st *effects.Statement) bool {
 func takesSnapshot(st *effects.Statement) bool {
 	mayBeSet := (len(st.Sets) > 0 || st.Flags&effects.ResetsAll != 0) && !st.RunsCode
 	return (st.Kind == effects.Plain || st.Kind == effects.Execute) && st.Flags&(effects.NeedsBlock|effects.Unparsed) == 0 &&
-		!st.Shows && !st.IsNotify && !mayBeSet
+		!st.Shows && !st.IsNotify && !st.IsCheckpoint && !mayBeSet
 }

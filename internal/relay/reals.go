@@ -37,7 +37,7 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 	n.Derived = n.Derived || !st.SetsSure || set.MayBeNull || set.Reset || set.Resets || st.Kind != effects.Plain || len(st.Gets)+len(st.GetsOwn) > 0
 	// PostgreSQL's own only weigh plans, and code often puts back what it has read of those.
 	// A function most likely passes on its argument, as set_limit does.
-	n.Computed = n.Computed || set.MayBeNull && isCustom(name) && !st.RunsCode
+	n.Computed = n.Computed || set.Precise || set.MayBeNull && isCustom(name) && !st.RunsCode
 	switch text := s.w.running(); {
 	case set.ValueParam != 0 && len(bind) > 0:
 	case st.SetsSure && set.Param == 0 && set.ValueParam == 0: // the value follows the name, in what may be a long script

@@ -7,6 +7,8 @@ Cases: `snapshot_taken_at_another_statement`
 
 **Cause**, by reading: the proxy sends a query of its own with CHECKPOINT, and for the FETCH (writtenOut, internal/relay/cursors.go). cursorCommand answers CLOSE without takeSnapshot.
 
-**Fix.** None has been tried.
+**Fix.** No query of the proxy's goes with `CHECKPOINT`, and `CLOSE` takes the snapshot.
 
-**Test.** The case, as an expected failure.
+**Left.** The `FETCH`: only a query can write the kept rows out again, and any query takes the snapshot. To run it on a second backend has not been tried.
+
+**Test.** "the snapshot of a block that begins with CHECKPOINT or CLOSE" of `TestStateIsReadBackOrItsUseFails`. The case is an expected failure.

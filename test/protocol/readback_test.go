@@ -172,6 +172,28 @@ var readBackScripts = map[string]string{
 		a: Query select set_config('pg_trgm.similarity_threshold', (2 / 3.0)::text, false)
 		b: Query begin; select txid_current() > 0
 		` + similar,
+	"a real setting from stored code": `
+		r: Query create extension pg_trgm
+		a: Query create function tune() returns void language plpgsql as $$ begin set pg_trgm.similarity_threshold = 0.50000001; end $$
+		a: Query create function tuned() returns text language sql return set_config('pg_trgm.similarity_threshold', '0.50000001', false)
+		a: Query select tune()
+		b: Query begin; select txid_current() > 0
+		a: Query select 'abc' % 'abcd', txid_current() > 0
+		a: disconnect
+		b: Query commit
+		c: Query select tuned() > ''
+		b: Query begin; select txid_current() > 0
+		c: Query select 'abc' % 'abcd', txid_current() > 0`,
+	"the snapshot of a block that begins with CHECKPOINT or CLOSE": `
+		r: Query declare c cursor with hold for select 1
+		r: Query begin isolation level repeatable read
+		r: Query checkpoint
+		a: Query insert into t values (1)
+		r: Query lock t; select count(*) from t; commit
+		r: Query begin isolation level repeatable read
+		r: Run close c | Sync
+		a: Query insert into t values (2)
+		r: Query lock t; select count(*) from t; commit`,
 	"a failed statement that is not understood": `
 		a: Query select setseed(0.5), 1 / (random() * 0)::int
 		b: Query begin; select txid_current() > 0
@@ -319,6 +341,18 @@ func TestWhatOnlyTheServerCanTell(t *testing.T) {
 				t.Errorf("got\n%s", got)
 			}
 			wantRows(t, client, "Parse - ("+oid+") select $1::size | Bind - - 9MB | Execute - | Sync", "9MB")
+		})
+		t.Run("a role that was taken, and has given its name to another", func(t *testing.T) {
+			// The tables have the proxy read the catalog.
+			pgtest.Exec(t, dsn, "create role tenant; create role steady", "create table before_rename ()")
+			renamed, steady := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+			renamed.Exec(t, "set role tenant")
+			steady.Exec(t, "set role steady")
+			pgtest.Exec(t, dsn, "alter role tenant rename to former; create role tenant", "create table after_rename ()", "table after_rename")
+			if got, err := renamed.Do("Query select current_user"); err == nil && got.Failure() != "FATAL 08006" {
+				t.Errorf("got\n%s", got)
+			}
+			wantRows(t, steady, "Query select current_user", "steady")
 		})
 		t.Run("a kept cursor after a reload", func(t *testing.T) {
 			client := pgtest.Connect(t, dsn)

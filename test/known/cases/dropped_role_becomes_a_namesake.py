@@ -1,7 +1,7 @@
 """A session never becomes another role that has taken the name (S33), and its role follows it (S3).
 
-Steps: a user runs SET ROLE tenant. That role is renamed, and a new one of the same name is granted to the user. The session goes on.
-Expected: it is still the renamed role, or gets an error.
+Steps: a user runs SET ROLE tenant. That role is dropped, and a new one of the same name is granted to the user. The session goes on.
+Expected: an error.
 Today: on another backend it silently is the new role.
 Cause: the session keeps `role` as text, and it is restored by name (internal/relay/restore.go). Only the login's role is held by its OID.
 """
@@ -16,7 +16,7 @@ def steps(db):
     login = db.role("service", "IN ROLE tenant")
     app = db.connect(**login)
     app.execute("SET ROLE tenant")
-    db.setup("ALTER ROLE tenant RENAME TO old_tenant; CREATE ROLE tenant ROLE service")
+    db.setup("DROP ROLE tenant; CREATE ROLE tenant ROLE service")
     time.sleep(3)
     answers = db.everywhere(app, "SELECT current_user", **login)
     assert "tenant" not in answers, f"the session ran as {answers}"
