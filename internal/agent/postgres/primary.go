@@ -29,6 +29,9 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := s.prepareFounding(ctx, settled.Epoch, epoch); err != nil {
 		return nil, err
 	}
+	if err := s.endEarlyReaders(ctx); err != nil {
+		return nil, err
+	}
 	s.failover.promoting.Store(true)
 	defer s.failover.promoting.Store(false)
 	s.settled = nil

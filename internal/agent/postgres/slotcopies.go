@@ -22,7 +22,7 @@ import (
 // A standby copies the failover slots by pg_sync_replication_slots. PostgreSQL makes a new copy only if the standby has kept back as many
 // catalog rows and as much log as the slot needs, which it goes by its own slots to tell. It would wait for the consumer to catch up, and
 // under load or with no consumer it would wait for ever. But the standby does have those rows, since the primary has. So the agent gives it
-// a temporary physical slot, the anchor, which keeps back just what the primary's slots do.
+// a temporary physical slot, the anchor, which keeps back just what the primary's slots do. For the sessions that miss that, see slothorizons.go.
 
 const (
 	anchorSlot = "holdfast_anchor"
@@ -142,6 +142,9 @@ func (c *slotCopier) look(ctx context.Context, conn *session) (*copyState, error
 	state, err := c.readCopies(ctx, conn)
 	if err != nil {
 		return nil, err
+	}
+	if err := c.markHorizons(ctx, conn, state.has); err != nil {
+		c.opts.Log.Debug("cannot mark a slot's copy", "error", err) // a promotion would only end more sessions
 	}
 	state.failure = c.failure
 	if last := c.failover.copies.Load(); last != nil && last.lacks == state.lacks {

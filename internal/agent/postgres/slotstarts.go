@@ -15,11 +15,17 @@ import (
 //
 // So a standby fetches that file before it copies the slot. A copy counts only if decoding would begin as it does on the primary.
 
-// originalsQuery leaves out the slots that begin beyond the standby's log, which may yet be lost. An xid goes with its epoch.
+const (
+	snapshotXmax = `cast(pg_snapshot_xmax(pg_current_snapshot())::text as int8) xmax`
+	// fullCatalogXmin is a slot's with its epoch, which it takes from snapshotXmax.
+	fullCatalogXmin = `xmax - mod(xmax - catalog_xmin::text::int8 + (1::int8 << 31), 1::int8 << 32) + (1::int8 << 31)`
+)
+
+// originalsQuery leaves out the slots that begin beyond the standby's log, which may yet be lost.
 const originalsQuery = `select json_agg(json_build_object('Name', slot_name, 'Restart', (restart_lsn - '0/0')::int8, 'Confirmed', (confirmed_flush_lsn - '0/0')::int8,
-    'CatalogXmin', xmax - (xmax - catalog_xmin::text::int8 + (1::int8 << 31)) %% (1::int8 << 32) + (1::int8 << 31),
+    'CatalogXmin', ` + fullCatalogXmin + `,
     'Snapshot', encode(pg_read_binary_file(` + pgservices.SlotSnapshot + `, true), 'base64')))
-  from ` + failoverSlots + `, cast(pg_snapshot_xmax(pg_current_snapshot())::text as int8) xmax
+  from ` + failoverSlots + `, ` + snapshotXmax + `
  where restart_lsn < '%s' and not pg_is_in_recovery()`
 
 // slotSpan is the log that a slot decodes before it sends anything.

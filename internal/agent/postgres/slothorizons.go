@@ -1,0 +1,90 @@
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// A backend remembers up to which xid dead catalog rows may go, since PostgreSQL never moves that horizon back. The anchor does.
+// So after a promotion, a session that is older than a copy would prune rows that the slot needs, and decoding would pass over changes.
+// Nothing makes a backend forget. Such sessions are ended before the promotion, unless the slot has passed all that they can remember.
+
+const (
+	// horizonMark holds a horizon from just after the copy was made.
+	horizonMark = "holdfast.horizon"
+
+	// A login that is under way may not be listed yet, and the clock may have been set back.
+	// A temporary slot or the anchor stands for a copy that may yet be finished.
+	horizonQuery = `select xmax, (select greatest(clock_timestamp(), max(backend_start)) from pg_stat_get_activity(null)),
+  (select json_object_agg(slot_name, ` + fullCatalogXmin + `) from pg_replication_slots
+    where (failover or slot_name = '` + anchorSlot + `') and invalidation_reason is null)
+  from ` + snapshotXmax
+
+	// Only a process with a database reads the catalogs after its login.
+	endReadersQuery = `select count(pg_terminate_backend(pid)) = 0 from pg_stat_get_activity(null) where datid is not null and backend_start <= '%s'`
+)
+
+// A horizon says that the sessions which had begun by then may take for dead whatever an earlier xid than Xmax has deleted.
+type horizon struct {
+	Xmax uint64
+	At   time.Time
+}
+
+// readHorizon also returns the catalog_xmin of each copy.
+func readHorizon(ctx context.Context, conn *session) (now horizon, needs map[string]uint64, err error) {
+	err = conn.row(ctx, horizonQuery, &now.Xmax, &now.At, &needs)
+	return now, needs, err
+}
+
+// markHorizons gives each new copy its mark.
+func (s *Server) markHorizons(ctx context.Context, conn *session, copies []listedCopy) error {
+	copies = slices.DeleteFunc(slices.Clone(copies), func(slot listedCopy) bool { return exists(s.markPath(slot.Name, horizonMark)) })
+	if len(copies) == 0 {
+		return nil
+	}
+	now, _, err := readHorizon(ctx, conn)
+	if err != nil {
+		return err
+	}
+	mark, _ := json.Marshal(now) // it is plain data
+	for _, slot := range copies {
+		err = errors.Join(err, s.tools.writeQuickly(s.markPath(slot.Name, horizonMark), string(mark)))
+	}
+	return err
+}
+
+// markedHorizon takes a copy whose mark is missing or torn to have been made just now.
+func (s *Server) markedHorizon(slot string, now horizon) (marked horizon) {
+	if mark, err := os.ReadFile(s.markPath(slot, horizonMark)); err != nil || json.Unmarshal(mark, &marked) != nil {
+		return now
+	}
+	return marked
+}
+
+// endEarlyReaders comes before a promotion, and returns once they are gone. The agent's own are among them, and log in again.
+func (s *Server) endEarlyReaders(ctx context.Context) error {
+	if s.failover.needless.Load() || s.slotsWith("state") == nil || !s.carriesSlots() || s.isClosed() {
+		return nil
+	}
+	now, needs, err := readHorizon(ctx, &s.ops)
+	if err != nil {
+		return err
+	}
+	var until time.Time
+	for slot, xmin := range needs {
+		// One that this node has had as a primary was there when the server started.
+		if then := s.markedHorizon(slot, now); xmin < then.Xmax && !exists(s.markPath(slot, listedMark)) && then.At.After(until) {
+			until = then.At
+		}
+	}
+	if until.IsZero() {
+		return nil
+	}
+	s.opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
+	return s.ops.await(ctx, fmt.Sprintf(endReadersQuery, until.Format(time.RFC3339Nano)))
+}
