@@ -33,7 +33,9 @@ One mechanism closes them: [the gate](log-gate.md) holds `START_REPLICATION ... 
 | Copy the slot's file, as Patroni does | Argued. It takes a restart of the standby |
 | **`pg_sync_replication_slots()` each second, with an anchor** | Built. A temporary physical slot, moved back by hot standby feedback, tells the standby that it has the catalog rows and the log. With [the primary's saved snapshot](bugs/slot-copy-misses-changes.md), the copy is complete at the first call |
 
-That login is a replication connection, or the primary's agent would count it as a direct client's.
+Backends do not see the horizon go back, so [a promotion may end the older ones](bugs/promoted-copy-loses-catalog-rows.md).
+
+The sync's login is a replication connection, or the primary's agent would count it as a direct client's.
 
 ## The disk
 

@@ -15,7 +15,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A setting's name that the server computes passes the limit of 1,024 bytes | Seen | Whether the proxy keeps it is unchecked |
 | `holdfast check` briefly reports a gap in the archive after `archive_mode` is turned on again, despite a new backup | Once | Nothing |
 
-Not reproduced: failover slots invalidated as `rows_removed`, and consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
+Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
 40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
 
 Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; stalled disks under the log and the tables; incremental backups.
