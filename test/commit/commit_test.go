@@ -127,6 +127,7 @@ type attempt struct {
 
 	answered   atomic.Bool // the client has the replies to all but its last step
 	knewBefore bool        // it had them when the cut fired
+	unwatched  bool        // its session may have had no worker for longSilence
 
 	cut     *pgtest.Cut
 	done    chan struct{}

@@ -22,21 +22,18 @@ func TestWorkerDiesAtEveryMessageOfAsyncCommits(t *testing.T) { eachAsyncRig(t, 
 func killAtEveryMessage(t *testing.T, r *rig) {
 	endings := map[string]int{}
 	for batch := range slices.Chunk(r.everyCut(t, pgtest.ToServer, pgtest.ToProxy), slots) {
-		for tries := 1; !killUnder(t, r, batch, endings); tries++ {
-			if tries == 5 {
-				t.Fatal("no new worker has come in time")
-			}
-		}
+		killUnder(t, r, batch, endings)
 	}
 	t.Logf("endings: %v", endings)
 	wantEndings(t, endings, acknowledged, replayed, notReplayed, inDoubt)
 }
 
-// briefSilence is a little under the 3 s after which a new worker runs no write again: see docs/keeper.md.
-const briefSilence = 2500 * time.Millisecond
+const (
+	longSilence = 3 * time.Second        // without a worker, after which no write runs again: see docs/keeper.md
+	takingOver  = 500 * time.Millisecond // from the witness's session to the last, since they come in any order
+)
 
-// killUnder reports whether the new worker came in time to run writes again. All else is checked even if it did not.
-func killUnder(t *testing.T, r *rig, batch []*attempt, endings map[string]int) (inTime bool) {
+func killUnder(t *testing.T, r *rig, batch []*attempt, endings map[string]int) {
 	var stopped []*attempt
 	var hangUps []func()
 	for slot, a := range batch {
@@ -50,29 +47,30 @@ func killUnder(t *testing.T, r *rig, batch []*attempt, endings map[string]int) (
 			stopped = append(stopped, a)
 		}
 	}
-	workers, frozenAt := local.WorkerPIDs(r.ConfigPath("proxy1")), time.Now()
+	workers, aliveAt := local.WorkerPIDs(r.ConfigPath("proxy1")), time.Now()
+	witness.Exec(t, ";", ";")     // the second answer shows that the worker has ended a turn since
 	testkit.Freeze(t, workers...) // or it would recover by itself
 	late := make(chan func(), len(stopped))
 	inParallel(stopped, func(a *attempt) { late <- a.cut.SeverProxySide() })
 	testkit.Must(t, syscall.Kill(workers[0], syscall.SIGKILL))
 	witness.Exec(t, ";") // which the new worker answers by itself
-	silence := time.Since(frozenAt)
-	inParallel(batch, func(a *attempt) { <-a.done })
+	silence := time.Since(aliveAt)
+	t.Logf("there was no worker for %v", silence)
+	inParallel(batch, func(a *attempt) {
+		<-a.done
+		a.unwatched = min(silence+takingOver, time.Since(aliveAt)) >= longSilence
+	})
 	inParallel(stopped, func(*attempt) { (<-late)() })
-	if inTime = silence < briefSilence || !slices.ContainsFunc(batch, (*attempt).couldHaveRunAgain); !inTime {
-		t.Logf("there was no worker for %v", silence)
-	}
 
 	rows := r.rows(t)
 	for _, a := range batch {
-		if ending := a.judgeAfterKill(t, rows, inTime); inTime && slices.Contains(stopped, a) {
+		if ending := a.judgeAfterKill(t, rows); slices.Contains(stopped, a) {
 			endings[ending]++
 		}
 	}
 	for _, hangUp := range hangUps {
 		hangUp()
 	}
-	return inTime
 }
 
 // What a commit leaves in its session is either there afterwards, or named as lost.
@@ -170,15 +168,11 @@ func TestWorkerDiesAsTheSchemaChanges(t *testing.T) {
 	})
 }
 
-func (a *attempt) couldHaveRunAgain() bool {
-	toldEarly := len(a.steps) > 1 || strings.Contains(a.name, "copy")
-	return a.replies.Failure() == notReplayed && !toldEarly
-}
-
 // judgeAfterKill is judge for a worker's death, after which only a transaction whose client has seen none of it runs again.
-func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int, inTime bool) (ending string) {
+func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int) (ending string) {
 	t.Helper()
 	count, failure := rows[a.cut.Tag], a.replies.Failure()
+	toldEarly := len(a.steps) > 1 || strings.Contains(a.name, "copy")
 	var problem string
 	switch {
 	case a.err != nil:
@@ -193,7 +187,7 @@ func (a *attempt) judgeAfterKill(t *testing.T, rows map[string]int, inTime bool)
 		problem = "it ran again after its client had been answered"
 	case failure == notReplayed && count != 0:
 		problem = "it committed, but the client got 40001"
-	case inTime && a.couldHaveRunAgain():
+	case failure == notReplayed && !toldEarly && !a.unwatched:
 		problem = "it could have run again"
 	case failure == inDoubt && a.mayFail != inDoubt:
 		problem = "it could have been acknowledged"

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"holdfast/internal/commitmode"
 	"holdfast/internal/config"
@@ -54,10 +55,11 @@ type rig struct {
 	*testkit.Cluster
 	tap     *pgtest.Tap
 	servers []*pgtest.Client
+	began   time.Time // before the proxy did
 }
 
 func TestWhatATransactionCosts(t *testing.T) {
-	var r rig
+	r := rig{began: time.Now()}
 	r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{PGBin: testkit.PGBin(t, 18), Proxies: 1, Backends: backends, Configure: func(member string, f *config.File) {
 		testkit.Patient(member, f)
 		f.Agent.Settings = map[string]any{
@@ -178,7 +180,11 @@ func (r *rig) totals(t *testing.T) (c counts) {
 		return number(value)
 	}
 	c.calls, c.frontiers, c.rounds = metric(`agent_requests_total{kind="call"}`), metric(`agent_requests_total{kind="frontier"}`), metric(`agent_requests_total{kind="round"}`)
-	c.frontiers -= metric("agent_heartbeats_total")
+	heartbeats := metric("agent_heartbeats_total")
+	if age := time.Since(r.began); heartbeats > int(age/(25*time.Millisecond)) {
+		t.Fatalf("%d heartbeats in %v are more than the clock explains", heartbeats, age)
+	}
+	c.frontiers -= heartbeats
 	c.opened = metric("server_connections_opened_total")
 	return c
 }

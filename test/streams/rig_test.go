@@ -99,8 +99,6 @@ func (r *rig) subscribe(version int) consumer {
 	server := testkit.StartPostgres(r, version, "wal_retrieve_retry_interval=100ms")
 	pgtest.Exec(r, server.DSN, "create table events (id int8 primary key, arrived bigserial)",
 		"create subscription subscriber connection '"+r.anyProxy()+"' publication events with (failover)")
-	// A failover before this can lose rows: see journal/bugs/subscriber-skips-rows-in-its-first-sync.md.
-	r.awaitAnswer(server.DSN, "select srsubstate in ('s', 'r') from pg_subscription_rel", "t")
 	return func() []int64 { return r.ids(server.DSN, "select id from events order by arrived") }
 }
 
