@@ -48,7 +48,7 @@ Those rows stay because the product does not meet the strict form, because that 
 | c88f3ed | 15 of pgx's tests differ, and one is not run | Narrower in two | One wants protocol 3.2. `TestListenNotifyWhileBusyIsSafe` takes minutes and is still not run |
 | None | The independent check ran at lower rates, allowed the close in a large row, and restarted the servers in an upgrade | Narrower | The close is a known issue. The restart is a step of the changelog's. That check is not in this repository, and its rates were not compared |
 | 0cdb5d2 | `TestResultIsCutInTheMiddle` has no other work beside its replays | Narrower | The old test was wrong: such a replay may rightly get 40001 after a second. `TestReplaysAcrossTheFleet` has other work, but no cut result |
-| None | The mode tests' `failure_timeout` of 5 s | Restored but for two | Those restart an agent. Several tests in `internal/agent` that forbid a failover have the 5 s too |
+| None | The mode tests' `failure_timeout` of 5 s | Narrower | It was restored, and [is 5 s again](#for-slow-cores). Several tests in `internal/agent` that forbid a failover have the 5 s too |
 | None | `putOffALoss` | Restored | It is gone, since a lost block keeps its savepoints |
 | ac1669f | No lone `RELEASE` in `errors-and-savepoints` | Restored | It must succeed, and the next statement must get the 40001 |
 | None | In `deferred-new`, a direct connection can see the commit early | Narrower | The trigger itself turns the wait off. To fire it earlier [gave wrong errors](bugs/own-deferred-trigger-run-early.md). No client of a proxy sees it |
@@ -90,7 +90,7 @@ Those rows stay because the product does not meet the strict form, because that 
 The edits in [the first run's table](ci-runs.md) were read by another model than their author. Those of the Patroni cases and the second sender only restore their scenarios, and the schema test still rejects the paused standby and the old definition.
 `TestAHeldReplyDoesNotEndItsSessionAsIdle` is narrower: it now forces the order that works, and the other is a known issue.
 
-The tests in `test/streams` are narrower: their faults wait for the subscriber's first synchronization, where [a failover can lose rows](bugs/subscriber-skips-rows-in-its-first-sync.md).
+The tests in `test/streams` are restored: their faults no longer wait for the subscriber's first synchronization, since [the loss there](bugs/subscriber-skips-rows-in-its-first-sync.md) is fixed.
 
 `TestWorkOnAnotherServerIsNeverRepeated` counts a block's connections from the crash on, so it no longer notices [a move before the remote work](open-leads.md). At a second reader's word, it now also demands exactly one visit for each block before the crash.
 
@@ -98,6 +98,7 @@ The tests in `test/streams` are narrower: their faults wait for the subscriber's
 
 `busy_table_misses_changes` once reached no verdict in CI. A worker that finds its signal and the publisher's reply together commits first, so the table was whole, and the apply worker queued at the frozen agent's turnstile.
 Starving that worker repeats it. All the fixed cases were then read for steps that hope. No assertion has changed, but for the moment from which one counts.
+A reviewer of the tests, a model, read each change and gave these verdicts.
 
 | Change | Verdict | Why |
 |---|---|---|
@@ -106,23 +107,48 @@ Starving that worker repeats it. All the fixed cases were then read for steps th
 | `table_sync_hangs_without_agent` and `direct_subscription_loses_row` freeze the standbys' agents until the stall stands | As strict | Their steps had to fit in the failure timeout's 1 s |
 | The relay to a publisher passes a reset on | As strict | The publisher kept a dead worker's slot in use for 10 s |
 | `committed_request_keeps_old_statement` holds its write by a row until the worker is paused | As strict | It had 1 s to get there |
-| `trapped_timeout_runs_again` counts its 1.5 s from the call's wait, and keeps the lock until the cancel is answered | Narrower | It no longer notices a cancel that takes over 0.5 s |
-| `first_table_sync_hangs` counts its 15 s from when the new primary has a synchronous standby | Narrower | Patroni takes 5 to 9 s for that, and no agent can serve sooner |
+| `trapped_timeout_runs_again` counts its 1.5 s from the call's wait, and keeps the lock until the cancel is answered | As strict as the promise | It no longer notices a cancel that takes over 0.5 s, for which the manual gives no time. One that is lost still fails it |
+| `first_table_sync_hangs` counts its 15 s from when the new primary has a synchronous standby | As strict as the promise | Patroni takes 5 to 9 s for that, and no agent can serve sooner. The bug was a wait without end |
 | Patroni's cases begin with both standbys streaming, and three freeze the leader only while etcd names a synchronous one | As strict | It would otherwise hand over to nobody |
-| `patroni_direct_consumer_has_gap` freezes the standbys' agents once they have barred the plugins | Narrower | It leaves out an agent's first moments, which it met only by chance |
+| `patroni_direct_consumer_has_gap` freezes the standbys' agents once they have barred the plugins | Narrower | It leaves out a standby that is promoted before its agent has seen the slot. That gap is open, and is a known issue |
 | `patroni_cancelled_worker` tests one bit of the signal mask | Stricter | Its wait never came true, and always took 15 s |
 | A switchover waits until both standbys are promotable, and a wait for a commit names that commit's backend | As strict | Each is still tried once |
 | `power_loss_behind_file_copy` and `starved_proxy_refuses_late` run ahead of the other fixed cases, and the first looks once a second | As strict | Their limits are the same. With one core for each cluster, the first took 13 to 24 s of its 20, mostly for two nodes' copies |
 
 ## For slow cores
 
-The verdicts here are their author's.
+A reviewer of the tests, a model, gave the verdicts from here on.
 
 | Change | Verdict | Why |
 |---|---|---|
-| `TestWhatATransactionCosts` leaves out heartbeats, and waits out a trial of the `async` mode | As strict | Its limits are the same. A request that anybody asks or waits for still counts |
-| The rigs of `test/protocol` and `test/commit`, and pgx's suite, have a `failure_timeout` of 5 s | As strict | They test no failure detector. They no longer notice a needless failover by chance |
+| `TestWhatATransactionCosts` leaves out heartbeats, and waits out a trial of the `async` mode | As strict | Its limits are the same. Since the proxy itself says what is a heartbeat, the test also allows no more than one for each 25 ms |
+| The rigs of `test/protocol` and `test/commit`, and pgx's suite, have a `failure_timeout` of 5 s | Narrower | No assertion has changed, and none is about the failure detector. But these rigs no longer have the default, so a needless failover is left to `test/faults` and the simulation to find |
 | `TestGeneratedWritesCommitWhatTheyFirstWrote` reads the rows after all the commits | As strict | Each write has its own tables. A read that waits limits the replays' time |
 | The tap knows a sample that has a lone Sync behind it | As strict | It still counts a text that is executed |
 | A node in `internal/agent/postgres` may live for 6 minutes in place of 90 s, and a package run for 35 in place of 20 | As strict | These only end a test that hangs |
-| `TestWorkerDiesAtEveryMessage` and its `async` form play a batch again if a write was refused after there had been no worker for 2.5 s, five times at most | As strict | Their own freeze counts towards the 3 s after which no write runs again, and on crowded cores a worker once took 2.2 s more to start. Each cut must still pass with a timely worker, and a late batch gets every other check |
+| `TestWorkerDiesAtEveryMessage` and its `async` form played a batch up to five times if a worker was late | Replaced | That was a rerun until it passed. Each batch is played once. A write may get the 40001 that [the manual](../docs/keeper.md) gives after 3 s only if its client has waited that long, and an idle session for 2.5 s. All other checks hold then too, and some write must have run again |
+| Two fault tests run at a time in place of four, and Patroni's `TestDrill` alone | Narrower | Limits, rates and seeds are the same, but the machine is less busy. It followed a failure of `slow_links` in which starvation was likely and not measured. Waits on starved CPUs are a known issue |
+
+## With the later fixes
+
+| Change | Verdict | Why |
+|---|---|---|
+| P7 gives a waiter for an advisory lock its limit anew at each promotion (537c7a6) | As strict as the promise | It is an exception to the note that all of a request's waits share 10 s. P7 itself is about one promotion, and each still has the limit. The waiter loses only an error that a direct connection would not get |
+| The relay of `subscriber_skips_rows_in_its_first_sync` delays the next packet, and no longer cuts one | Narrower | It changed together with the fix, which the old form defeats. Without the fix it fails 1 run in 3, where it failed 9 of 9. `TestAStreamBeginsTogetherWithItsFirstMessage` has no race |
+| `patroni_agentless_standby_leaves_hole` waits for the primary's slot | Narrower | More than `wal_keep_size` of log in the second before that can still leave a hole, which `holdfast check` names |
+| A listener's commit is acknowledged before its 08006, in `internal/relay` | As strict | The old test demanded the bug. The new one compares every reply |
+| `SET SESSION AUTHORIZATION` counts as setting the role, not resetting it | As strict | The old line was the bug. A new script compares it with a direct connection |
+| The tablespace's test removes the gate's notes, and a second sender logs in as a standby does | As strict | Each would otherwise meet another guard than the one that it tests |
+| The tests of trials, of holes in the archive and of plain `SELECT`s | Stricter | They only gain checks |
+
+## The older narrower rows, read again
+
+None could be restored cheaply and steadily.
+
+| Rows | Verdict | Why |
+|---|---|---|
+| The stalls in `TestNoNeedlessFailover` | As strict as the promise | The manual has a primary hand over after two slow waits within 2 s, and 2.3 s is just beyond that |
+| Drivers that send one request; no `DateStyle` literals; no work beside cut results; a newcomer's share | As strict as the promise | The old forms demanded what P7, P4 and the budget do not give, or what PostgreSQL itself does not |
+| No fault starts in a backlog; the independent check's rates; pgx's unrun test | Less is tested | No bug is known behind them. The overload tests have a failover, and the drill checks every notification |
+| The drill's 08006 for holders and listeners | Hides open bugs | P5 allows the error, but the drill cannot tell a needless one. The causes are known issues |
+| P7's prompt proxy; a lost proxy's host; the close in a large row; a young copy of a disk under Patroni; direct readers; a lone Parse, some Describes and a first Execute | Hide open bugs | Each is in the README's known issues |

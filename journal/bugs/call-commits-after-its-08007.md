@@ -23,3 +23,6 @@ It would narrow the limit below, and the procedure would see a setting that is n
 **Cost.** At a failover such a statement gets its 08007 when the new primary opens, and no longer when it is named.
 
 **Test.** `TestAStatementThatCommitsByItselfIsStoppedBeforeItsClientCanLook` in `internal/relay`.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed only for a proxy that cannot reach the server either. If it can, it could log in as the same role and terminate the backend.
+The objection to a cancel does not hold where [the gate](../log-gate.md) hides a commit whose wait is cut, nor under Patroni, where every reply is held. That is left to try.

@@ -13,3 +13,6 @@ Found by the developers.
 To hold only while a direct connection exists would miss one that logs in and commits within a lease, and any monitoring session would slow the whole fleet. That was only argued.
 
 On PostgreSQL 18 an ordinary role also turned the setting off after `REVOKE ALL ON PARAMETER synchronous_commit FROM PUBLIC`, and despite its own default.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed that no setting or gate can close it, but not that nothing can. Both attempts waited only for what was flushed, and were given up mainly for their cost.
+Left to try: hold each reply until the quorum has all that the primary has inserted in its log.

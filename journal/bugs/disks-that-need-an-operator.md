@@ -10,3 +10,5 @@ Cases: `thin_disks_fill`, D30
 **Not tried.** Nothing inside the machine shows how much is really there.
 
 **Test.** An expected failure in `test/known`, on loop devices over sparse files. Disks that state their real size pass it.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed that it cannot be foreseen. Recovery is left to try: ENOSPC beside stated free space does give such a disk away, and an agent could then free some ballast and keep less log.

@@ -10,3 +10,5 @@ Cases: `old_disk_file_and_credential_serve_alone`
 **No fix is possible** without some witness that was not rolled back. The credential is the one that Holdfast offers.
 
 **Test.** The case is an expected failure.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed: all that the node and the proxy can read is the same as after a restart of a cluster of one, which must serve.

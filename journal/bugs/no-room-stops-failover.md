@@ -10,3 +10,5 @@ Cases: `no_room_stops_failover`
 **Left on purpose.** Rebuilding it anyway brings that loss back. Keeping only the files that a rebuild changes does not bound the room, since replay may change any of them.
 
 **Test.** The case is an expected failure in `test/known`.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed: with two nodes of five down, any rebuild in place gives up a copy that a commit may need.

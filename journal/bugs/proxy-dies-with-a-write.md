@@ -13,3 +13,5 @@ Cases: `proxy_dies_after_commit`, D8, D54
 an unmodified client sends nothing that names it. That is a stated limit of P2 and P3.
 
 **Test.** `TestWorkerDiesAtEveryMessage`, `TestWorkersAreKilledUnderLoad` and `TestTheKeeperIsReplaced`.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed: a retry and a second, intended write are the same bytes. Only another host that took over the address and the TCP and TLS state could keep the connection open, and the driver could still give up first.

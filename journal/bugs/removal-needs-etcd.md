@@ -11,3 +11,5 @@ Cases: `dead_node_of_two_not_removed`
 The manual now names the condition, and the two ways out.
 
 **Test.** An expected failure in `test/known`.
+
+**Reviewed** by a reviewer of the tests, a model. Not shown to be impossible. The two nodes are not alike, since the standby cannot be promoted without the primary's vote in etcd. Left to try: let only the recorded primary found etcd again, at the operator's command.

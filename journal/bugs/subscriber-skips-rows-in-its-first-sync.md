@@ -18,7 +18,7 @@ It goes wrong only in the moment between `CopyBothResponse` and that keepalive. 
 
 **Limit.** A subscriber that connects straight to a server has PostgreSQL's bug.
 
-**Test.** The test's first crash fell there by chance. It now waits for the end of that synchronization, which [narrows it](../loosened-tests.md).
+**Test.** The test's first crash fell there by chance. It still can.
 
 [The case](../../test/known/fixed/subscriber_skips_rows_in_its_first_sync.py) forces the loss without a failover, by ending the apply worker's sender. Each failure left the table ready with rows 1, 2 and 5 of five.
 

@@ -14,3 +14,5 @@ The agent copies most tables again, but [not those that could lose rows by it](.
 |---|---|
 | Read the missing changes from a copy of the subscription's slot, from the table's own position | The server begins at the confirmed position all the same, although `restart_lsn` was early enough. The row did not come |
 | Make a spare copy of that slot while a table is being synchronised | `DROP SUBSCRIPTION` left it on the publisher, where it keeps all log. The agent cannot log in there any more by then |
+
+**Reviewed** by a reviewer of the tests, a model. Agreed: the publisher no longer offers those changes, and the table is reported and never counts as ready.

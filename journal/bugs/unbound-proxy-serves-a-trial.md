@@ -11,3 +11,5 @@ Found by the developers.
 
 **Argued, and not built.** Refusing every adopted cluster to such a proxy would stop those that run today, and any whose credential is made before the first start.
 Refusing a second cluster for the life of the process would miss each proxy that starts. [The credential](../which-cluster.md) is the way to say which is meant.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed: a proxy that starts has no input that differs between the trial and a real restore.
