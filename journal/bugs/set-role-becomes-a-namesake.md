@@ -15,3 +15,5 @@ Cases: `dropped_role_becomes_a_namesake`; fixed: `set_role_becomes_a_namesake`
 Nor does this cover a role that is dropped and made again: the news can come after a session has rightly taken the new one, as test suites do. Both need the session to keep the role's OID, also in its checkpoint. That has not been tried.
 
 **Test.** "a role that was taken, and has given its name to another" of `TestWhatOnlyTheServerCanTell`. The open case is an expected failure.
+
+**Reviewed** by a reviewer of the tests, a model. Keeping the OID is the fix left to try.

@@ -12,3 +12,5 @@ Cases: `snapshot_taken_at_another_statement`
 **Left.** The `FETCH`: only a query can write the kept rows out again, and any query takes the snapshot. To run it on a second backend has not been tried.
 
 **Test.** "the snapshot of a block that begins with CHECKPOINT or CLOSE" of `TestStateIsReadBackOrItsUseFails`. The case is an expected failure.
+
+**Reviewed** by a reviewer of the tests, a model. The second backend is the fix left to try.

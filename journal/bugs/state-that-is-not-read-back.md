@@ -13,3 +13,6 @@ Cases: `setting_by_stable_c_code`, `unspelt_setting_with_a_later_reader`, `real_
 | A role without `set_config` loses its session | [The proxy's statements have the client's rights](proxy-lacks-a-right.md) |
 
 **Test.** The cases are expected failures in `test/known`.
+
+**Reviewed** by a reviewer of the tests, a model. Agreed that no SQL lists custom settings or gives more digits. But the wrong answers are left for their cost, and none is shown to be beyond a fix.
+Left to try: pin a session whose code is unknown or computes a real setting, refuse the later reader too, and check for a reload or a changed type on the backend.
