@@ -139,6 +139,8 @@ A reviewer of the tests, a model, gave the verdicts from here on.
 | A listener's commit is acknowledged before its 08006, in `internal/relay` | As strict | The old test demanded the bug. The new one compares every reply |
 | `SET SESSION AUTHORIZATION` counts as setting the role, not resetting it | As strict | The old line was the bug. A new script compares it with a direct connection |
 | The tablespace's test removes the gate's notes, and a second sender logs in as a standby does | As strict | Each would otherwise meet another guard than the one that it tests |
+| `write_then_reset_lost_at_a_workers_death` was deleted with its fix | Narrower | A test in `internal/netloop` has its place, with no real server. The case passed when it was run again, five times of five, but needs a new worker within 3 s |
+| The relay's simulation allows a fault's errors after a worker's death, and 1.1 s for each successor's verdict | As strict | Only its new runs kill workers. That second can take a request past its 10 s, as [the fix's entry](bugs/checkpoint-omits-session-state.md) says |
 | The tests of trials, of holes in the archive and of plain `SELECT`s | Stricter | They only gain checks |
 
 ## The older narrower rows, read again
