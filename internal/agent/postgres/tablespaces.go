@@ -76,6 +76,7 @@ func (s *Server) tendStamps() time.Duration {
 	go func() {
 		defer k.busy.Unlock()
 		defer k.working.Store(false)
+		s.process.AwaitLogDisk()
 		if err := s.stampAlone(); err != nil {
 			s.opts.Log.Warn("cannot stamp the disks", "error", err)
 		}

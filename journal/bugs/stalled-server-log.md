@@ -1,0 +1,16 @@
+# With the disk of the server's messages stalled, a statement hung for ever
+
+Status: fixed
+Cases: `stalled_log_file_hangs_errors`
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it showed.** With only the primary's `agent.dir` frozen, a statement that logged an error hung until the disk thawed. There was no failover.
+
+**Cause.** `server.log` lies there, and nothing watched that disk.
+
+**Fix.** The [trial write to the tables' disks](stalled-tables.md) first touches that file, so the same rules apply. The statement then got its error from the new primary after 31.5 s. The case allows 20 s, which is less than those rules do.
+
+**Cost.** Four system calls every 2 s, and no flush.
+
+**Test.** `TestAServerLogThatTakesNoWriteCountsAsAStalledDisk` in `internal/agent/postgres`.
