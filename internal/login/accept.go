@@ -67,8 +67,9 @@ type Config struct {
 	Ask func(user, database string, answer func(*control.Role))
 	// Reveal is needed if roles come with a Pass; see server.Warden.
 	Reveal func(ctx context.Context, proof control.Proof) (string, error)
-	// Renew, if set, is called for each login by certificate.
-	Renew func(ctx context.Context, proof control.Proof) (string, error)
+	// Renew, if set, is called for each login by certificate, unless IsConsole says that it needs no server.
+	Renew     func(ctx context.Context, proof control.Proof) (string, error)
+	IsConsole func(database string) bool
 	// Denied, if set, may say why a role cannot connect to a database, in place of PostgreSQL's reason.
 	Denied func(database string) string
 	// Timeout bounds a whole login. Zero is one minute.
@@ -220,7 +221,9 @@ func (l *attempt) run() error {
 	if err := l.refresh(); err != nil {
 		return err
 	}
-	l.enterCertificate()
+	if err := l.enterCertificate(); err != nil {
+		return err
+	}
 	// As in PostgreSQL, what follows is revealed only to the authenticated.
 	l.out = appendAuth(l.out, authOK, nil)
 	if err := l.authorize(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"strings"
 	"time"
 
@@ -58,13 +59,24 @@ func (l *attempt) keepSignature() error {
 	return err
 }
 
-// enterCertificate has an agent note the certificate in the pass. If it will not, the first backend's login says why.
-func (l *attempt) enterCertificate() {
-	if c := &l.client; c.Credentials.ByCertificate() && l.Renew != nil {
-		if pass, err := l.askAgent(l.Renew, c.Credentials.Proof(c.Role.Pass)); err == nil {
-			c.Role.Pass = pass
-		}
+// enterCertificate has an agent note the certificate in the pass. If it will not, the client is refused:
+// its credentials would replace those of its role's other sessions, and open no backend.
+func (l *attempt) enterCertificate() error {
+	c := &l.client
+	if !c.Credentials.ByCertificate() || l.Renew == nil || l.IsConsole(c.Database) {
+		return nil
 	}
+	pass, err := l.askAgent(l.Renew, c.Credentials.Proof(c.Role.Pass))
+	if errors.Is(err, control.ErrUnproven) {
+		refusal := l.failed(codeInvalidAuthorization, "certificate")
+		refusal.Detail = "The primary's agent does not accept the certificate."
+		refusal.Hint = "The agents must run PostgreSQL themselves, and have its authority in their proxy.tls.client_ca_file."
+		return refusal
+	} else if err != nil {
+		return unreachable(err)
+	}
+	c.Role.Pass = pass
+	return nil
 }
 
 // ByCertificate reports whether there is no password behind the credentials, so that only AskCertificate can use them.

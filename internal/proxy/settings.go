@@ -50,7 +50,7 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 			MaxJournal: limits.Journal.Bytes, MaxJournals: limits.Journals.Bytes, MaxMemory: limits.Memory.Bytes,
 		},
 		login: login.Config{
-			Roles: p.admin.Role, Ask: world{p}.askRole, Reveal: p.agents.Reveal, Renew: p.agents.Renew, Denied: admin.Denied,
+			Roles: p.admin.Role, Ask: world{p}.askRole, Reveal: p.agents.Reveal, Renew: p.agents.Renew, IsConsole: admin.IsConsole, Denied: admin.Denied,
 			Timeout: limits.LoginTimeout.Duration, Secret: p.credential.Salts(),
 		},
 	}
