@@ -83,3 +83,22 @@ func FuzzPlainSelect(f *testing.F) {
 	a := AnalyzerOf(f, fixtureFor(f, 15).snapshot)
 	f.Fuzz(func(t *testing.T, text string) { checkPlain(t, a, text) })
 }
+
+// A query that could show another's temporary schema is refused in a transaction that cannot move. Lookups of the catalogs must not be.
+func TestALookupByTheSearchPathShowsNoTemporarySchema(t *testing.T) {
+	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)
+	for condition, shows := range map[string]bool{
+		"a = any(current_schemas(true))":                      false,
+		"a in (select unnest(current_schemas(true)))":         false,
+		"length(current_schemas(false)::text) > a":            false,
+		"a in (select unnest(current_schemas(true)) limit 1)": true,
+		"a in (select cardinality(current_schemas(true)))":    true,
+		"a < any(select unnest(current_schemas(true)))":       true,
+		"a = array(select unnest(current_schemas(true)))":     true,
+		"a in (values (pg_my_temp_schema()))":                 true,
+	} {
+		if parsed := Uncached(a, "select from plain where "+condition, Lexing{}); parsed[0].Traits&ShowsTemporarySchema != 0 != shows {
+			t.Errorf("%s: got %+v", condition, parsed)
+		}
+	}
+}

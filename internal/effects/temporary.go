@@ -80,3 +80,15 @@ func (w *walker) noteComparedCall(n *pg.A_Expr) {
 		}
 	}
 }
+
+// noteListedCall is noteComparedCall for "column IN (SELECT unnest(call))", which means "column = ANY (call)".
+func (w *walker) noteListedCall(n *pg.SubLink) {
+	list := n.Subselect.GetSelectStmt()
+	if n.Testexpr.GetColumnRef() == nil || len(n.OperName) > 0 || len(list.GetTargetList()) != 1 || list.LimitCount != nil || list.LimitOffset != nil {
+		return
+	}
+	outer := list.TargetList[0].GetResTarget().GetVal().GetFuncCall()
+	if _, name := w.qualified(outer.GetFuncname()); name == "unnest" && len(outer.Args) == 1 {
+		w.comparedCall = outer.Args[0].GetFuncCall()
+	}
+}

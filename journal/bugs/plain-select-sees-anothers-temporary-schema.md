@@ -15,4 +15,7 @@ Cases: none
 
 **Cost.** These statements are parsed once, and may need a new backend, as the manual already said.
 
+**What the fix broke.** After a write, `schemaname IN (SELECT unnest(current_schemas(true)))` got 55000, where e453cbd answered. It now counts as the comparison that it is.
+Other uses, such as `array_position`, are still refused there. `TestALookupByTheSearchPathShowsNoTemporarySchema` has both kinds.
+
 **Tests.** `TestAPlainSelectIsNotShownAnothersTemporarySchema` has one backend. `TestPlainSelectsMissNothing` now compares these traits too.
