@@ -11,6 +11,8 @@ Two more places had the mistake. The skimming for an idle transaction's abort en
 
 **Fix.** After that error, each starts again at the start of the segment. Claims are read from the first segment that the server has, and only those whose positions lie before it are refused. A failed search is given as the reason.
 
+At first a claim that lay wholly in the missing segments saw no gap if it shared a listener's scan, and was granted. A tester found that by reading; see `TestAClaimThatLiesWhollyInAGapIsRefused`.
+
 **Wrong guess.** That the node's rewind had left it a segment of another history. `pg_waldump` showed the switch.
 
 **Cost.** A second scan, only after the first has failed.

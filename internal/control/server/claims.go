@@ -123,7 +123,8 @@ func (c *claims) Pass(ctx context.Context, to control.Backend, locks []probe.Adv
 // Events implements ClaimEvidence.
 func (c *claims) Events(ctx context.Context, from, to control.LSN) ([]control.Event, error) {
 	events, _, err := c.scans.Ask(ctx, [2]control.LSN{from, to})
-	return slices.DeleteFunc(slices.Clone(events), func(e control.Event) bool { return e.End <= from || e.End > to }), err
+	outside := func(e control.Event) bool { return e.End <= from || e.End > to && e.Kind != control.GapEvent } // a gap may cover it all
+	return slices.DeleteFunc(slices.Clone(events), outside), err
 }
 
 func (c *claims) scan(ranges [][2]control.LSN) ([]control.Event, error) {

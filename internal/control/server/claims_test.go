@@ -45,3 +45,16 @@ func TestAClaimIsJudgedByAsMuchOfTheLogAsItNeeds(t *testing.T) {
 		}
 	}
 }
+
+// A listener's later range lets a shared scan succeed, though all of the holder's is gone.
+func TestAClaimThatLiesWhollyInAGapIsRefused(t *testing.T) {
+	var evidence claims
+	evidence.scans.Run = func([][2]control.LSN) ([]control.Event, error) {
+		return []control.Event{{Kind: control.GapEvent, End: claimsFork + 16<<20}}, nil
+	}
+	doubt := control.Doubt{Backend: control.Backend{Epoch: 1}, Claim: &control.Claim{Since: control.Position{Epoch: 1, LSN: claimsFork - 100}}}
+	v, err := Judge{Node: "new", Epoch: 2, Evidence: claimLog{}}.SettleClaim(t.Context(), doubt, &evidence)
+	if err != nil || v.Granted || v.Refusal == "" {
+		t.Errorf("got %+v, %v", v, err)
+	}
+}
