@@ -32,7 +32,7 @@ done
 `
 
 func (s *Server) restampCommand() string {
-	return "sh -e '" + strings.NewReplacer("'", `'\''`, "%", "%%").Replace(s.serverPath(restampFile)) + "' " + stampPrefix + s.opts.Name
+	return "sh -e '" + strings.ReplaceAll(s.serverPath(restampFile), "'", `'\''`) + "' " + stampPrefix + s.opts.Name
 }
 
 // restampNote exists if the server has stamped that tablespace since the agent did.

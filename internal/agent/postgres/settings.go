@@ -119,7 +119,7 @@ func (s *Server) defaults() map[string]string {
 		"lc_messages":                    "C",
 		"default_text_search_config":     "pg_catalog.english",
 		"cluster_name":                   s.opts.Name,
-		"archive_cleanup_command":        s.restampCommand(),
+		"archive_cleanup_command":        strings.ReplaceAll(s.restampCommand(), "%", "%%"),
 	}
 	if s.opts.ForReports {
 		d["hot_standby_feedback"], d["max_standby_streaming_delay"] = "off", "1h"
