@@ -5,9 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"syscall"
 	"time"
+
+	"holdfast/internal/wait"
 )
 
 // A backend remembers up to which xid dead catalog rows may go, since PostgreSQL never moves that horizon back. The anchor does.
@@ -17,6 +21,12 @@ import (
 const (
 	// horizonMark holds a horizon from just after the copy was made.
 	horizonMark = "holdfast.horizon"
+	// exposedMark says that the server was promoted with such a session still there.
+	exposedMark = "holdfast.exposed"
+	// exitPatience is long, since its end costs a slot.
+	exitPatience = 10 * time.Second
+
+	tooManyConnections = "53300"
 
 	// A login that is under way may not be listed yet, and the clock may have been set back.
 	// A temporary slot or the anchor stands for a copy that may yet be finished.
@@ -26,7 +36,8 @@ const (
   from ` + snapshotXmax
 
 	// Only a process with a database reads the catalogs after its login.
-	endReadersQuery = `select count(pg_terminate_backend(pid)) = 0 from pg_stat_get_activity(null) where datid is not null and backend_start <= '%s'`
+	endReadersQuery = `select array_agg(pid), min(backend_start), count(pg_terminate_backend(pid))
+  from pg_stat_get_activity(null) where datid is not null and backend_start <= '%s'`
 )
 
 // A horizon says that the sessions which had begun by then may take for dead whatever an earlier xid than Xmax has deleted.
@@ -66,25 +77,59 @@ func (s *Server) markedHorizon(slot string, now horizon) (marked horizon) {
 	return marked
 }
 
-// endEarlyReaders comes before a promotion, and returns once they are gone. The agent's own are among them, and log in again.
+// exposedCopies returns when each copy was made whose catalog rows an earlier session could prune.
+func (s *Server) exposedCopies(ctx context.Context) (map[string]time.Time, error) {
+	now, needs, err := readHorizon(ctx, &s.ops)
+	made := map[string]time.Time{}
+	for slot, xmin := range needs {
+		// One that this node has had as a primary was there when the server started.
+		if then := s.markedHorizon(slot, now); xmin < then.Xmax && !exists(s.markPath(slot, listedMark)) {
+			made[slot] = then.At
+		}
+	}
+	return made, err
+}
+
+// endEarlyReaders comes before a promotion. If one will not go, the copies that it could spoil no longer count.
 func (s *Server) endEarlyReaders(ctx context.Context) error {
 	if s.failover.needless.Load() || s.slotsWith("state") == nil || !s.carriesSlots() || s.isClosed() {
 		return nil
 	}
-	now, needs, err := readHorizon(ctx, &s.ops)
-	if err != nil {
+	made, err := s.exposedCopies(ctx)
+	if err != nil || len(made) == 0 {
 		return err
 	}
-	var until time.Time
-	for slot, xmin := range needs {
-		// One that this node has had as a primary was there when the server started.
-		if then := s.markedHorizon(slot, now); xmin < then.Xmax && !exists(s.markPath(slot, listedMark)) && then.At.After(until) {
-			until = then.At
+	until := slices.MaxFunc(slices.Collect(maps.Values(made)), time.Time.Compare)
+	s.opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
+	oldest, err := s.endSessions(ctx, until)
+	if err != nil || oldest == nil {
+		return err
+	}
+	if made, err = s.exposedCopies(ctx); err != nil { // another may have been finished meanwhile
+		return err
+	}
+	maps.DeleteFunc(made, func(_ string, at time.Time) bool { return at.Before(*oldest) })
+	lost := slices.Sorted(maps.Keys(made))
+	s.opts.Log.Warn("giving up failover slots, since a session that could prune their catalog rows does not end", "slots", lost, "backend_start", *oldest)
+	return s.addMarks(exposedMark, lost)
+}
+
+// endSessions ends those that had begun by then, and returns the start of the oldest that has outlasted exitPatience.
+// The agent's own are among them, and log in again.
+func (s *Server) endSessions(ctx context.Context, until time.Time) (oldest *time.Time, err error) {
+	for began := time.Now(); ; {
+		var pids []int
+		late := time.Since(began) > exitPatience
+		err = s.ops.row(ctx, fmt.Sprintf(endReadersQuery, until.Format(time.RFC3339Nano)), &pids, &oldest, nil)
+		// A full server has room again only once one of them has exited.
+		if late || len(pids) == 0 && !hasCode(err, tooManyConnections) {
+			return oldest, err
+		}
+		for _, pid := range pids {
+			_ = syscall.Kill(pid, syscall.SIGCONT) // it may have ended
+		}
+		if err := wait.Sleep(ctx, time.Millisecond+time.Since(began)/100); err != nil {
+			return nil, err
 		}
 	}
-	if until.IsZero() {
-		return nil
-	}
-	s.opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
-	return s.ops.await(ctx, fmt.Sprintf(endReadersQuery, until.Format(time.RFC3339Nano)))
 }

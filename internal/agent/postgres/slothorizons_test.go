@@ -1,9 +1,11 @@
 package postgres_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -79,4 +81,42 @@ func TestNoSessionIsEndedForACopyWhoseConsumerHasCaughtUp(t *testing.T) {
 	b.promote(3)
 	_, err := early.Exec(b.ctx, "select")
 	testkit.Must(t, err)
+}
+
+func TestAStoppedSessionCostsNeitherThePromotionNorTheSlot(t *testing.T) {
+	t.Parallel()
+	a, b := newPair(t, 18, decodes)
+	backend, err := os.FindProcess(int(readBeforeTheCopy(a, b).PgConn().PID()))
+	testkit.Must(t, err)
+	testkit.Must(t, backend.Signal(syscall.SIGSTOP))
+	defer backend.Signal(syscall.SIGCONT) //nolint:errcheck // it should have ended
+	b.promote(3)
+	testkit.Must(t, b.Barrier(b.ctx))
+	b.want(publishedRows, publishedTables)
+}
+
+func TestASessionThatCannotEndCostsOnlyTheCopiesThatItCouldSpoil(t *testing.T) {
+	t.Parallel()
+	a, b := newPair(t, 18, decodes)
+	a.exec(makeSlot("before"), "insert into t values (1)")
+	b.copySlots(a, 2, "before")
+
+	// A backend takes no interrupt while it reads a pipe.
+	path := b.DataPath("pipe")
+	testkit.Must(t, errors.Join(syscall.Mkfifo(path, 0o644), os.Chmod(path, 0o644)))
+	stuck := b.connect().PgConn()
+	stuck.Exec(context.Background(), "load '"+path+"'")
+	var pipe *os.File
+	testkit.Eventually(t, "the backend has opened the pipe", func() (err error) {
+		pipe, err = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err
+	})
+	defer pipe.Close()
+	testkit.Must(t, os.Remove(path))
+
+	a.exec(makeSlot("later"), "insert into t values (2)")
+	b.copySlots(a, 2, "before later")
+	b.promote(3)
+	testkit.Must(t, b.Barrier(b.ctx))
+	b.want("select string_agg(slot_name, ' ') from pg_replication_slots where failover", "before")
 }

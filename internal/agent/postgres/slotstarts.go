@@ -50,6 +50,9 @@ func (s *Server) snapshotPath(at cluster.LSN) string {
 
 // isWhole reports whether this node's slot is proved to send every change of each transaction.
 func (s *Server) isWhole(slot slotSpan) bool {
+	if exists(s.markPath(slot.Name, exposedMark)) {
+		return false
+	}
 	return exists(s.snapshotPath(slot.Restart)) || exists(s.markPath(slot.Name, slot.birthMark())) || exists(s.markPath(slot.Name, listedMark))
 }
 
