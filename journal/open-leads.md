@@ -8,6 +8,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | 57P03 2.1 s into a block after a hung worker, and others after 8.9 s. In the same check of clients' records, 406 requests took over 10 s and a cancel was lost | One run of 18 faults | The checker itself ran up to 6.5 s late. No check of data, locks, notifications or cursors failed |
 | In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. It did not recur in 132 such blocks without a crash. Either it moved before the crash, or the test's tap counted a sample for the successor that came in one read with the new epoch's Sync. The test now allows for both |
 | In an upgrade of agents from e453cbd on PostgreSQL 15, all dropped the proxy, the primary changed once more, and a transaction got 40001. Another cluster did not open again | Once, at a load average of 370 | Starvation was not measured |
+| With a standby's `agent.dir` stalled, a crash of the primary's server left three nodes without a primary for the 30 s that were watched | Twice in two | Probably that standby cannot vote, and the two others are no proof that they have every commit, as one has restarted |
 | A savepoint command in a request of over 64 KiB gets 40001 in a lost block | Repeatable | A checkpoint keeps no more of an unanswered request |
 | A `BEGIN` in a named portal gets 40001 at a failover, and leaves a failed block | Seen | Nothing |
 | `COMMIT AND CHAIN` of a repeatable-read block that has only read gets 40001, if it was under way or `BEGIN` did not give the options | Repeatable | The chain's options are not known then |

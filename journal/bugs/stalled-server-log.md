@@ -1,6 +1,6 @@
-# With the disk of the server's messages stalled, a statement hung for ever
+# With the disk of the server's messages stalled, a statement hangs
 
-Status: fixed
+Status: open
 Cases: `stalled_log_file_hangs_errors`
 
 **Found by** the tester of the operator's tools, a model.
@@ -9,7 +9,9 @@ Cases: `stalled_log_file_hangs_errors`
 
 **Cause.** `server.log` lies there, and nothing watched that disk.
 
-**Fix.** The [trial write to the tables' disks](stalled-tables.md) first touches that file, so the same rules apply. The statement then got its error from the new primary after 31.5 s. The case allows 20 s, which is less than those rules do.
+**Fix.** The [trial write to the tables' disks](stalled-tables.md) first touches that file, so the same rules apply. The statement then got its error from the new primary after 31.5 s.
+
+**Still open.** For those 30 s statements that log hang, and `holdfast check` says ok. The case allows 20 s.
 
 **Cost.** Four system calls every 2 s, and no flush.
 
