@@ -138,6 +138,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [How long the tests take](ci-time.md)
 - [Rare failures of the tests](rare-failures.md)
 - [Why whole runs of CI failed](ci-runs.md)
+- [Checks by testers who wrote none of the code](independent-checks.md)
 - [Leads that have no case yet](open-leads.md)
 - [The race detector and the fuzzers in CI](races-and-fuzzing.md)
 - [The built-in database](builtin-database.md)

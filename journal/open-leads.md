@@ -9,6 +9,9 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. It did not recur in 132 such blocks without a crash. Either it moved before the crash, or the test's tap counted a sample for the successor that came in one read with the new epoch's Sync. The test now allows for both |
 | In an upgrade of agents from e453cbd on PostgreSQL 15, all dropped the proxy, the primary changed once more, and a transaction got 40001. Another cluster did not open again | Once, at a load average of 370 | Starvation was not measured |
 | With a standby's `agent.dir` stalled, a crash of the primary's server left three nodes without a primary for the 30 s that were watched | Twice in two | Probably that standby cannot vote, and the two others are no proof that they have every commit, as one has restarted |
+| In `TestHoldersAndListenersWithTheDefaults`, a session got 08007 with no new election, and then 08006 for temporary tables | Twice, with four clusters on two cores | It was probably a lock's waiter. Failovers took up to 8 s there |
+| A lone write gets 40001 as interrupted too often | Twice, on starved cores | Its client had an `idle_in_transaction_session_timeout` of 100 ms, which the proxy's own block used up |
+| A proxy may answer guesses at a password faster than a server | From reading | It is neither measured nor throttled |
 | A savepoint command in a request of over 64 KiB gets 40001 in a lost block | Repeatable | A checkpoint keeps no more of an unanswered request |
 | A `BEGIN` in a named portal gets 40001 at a failover, and leaves a failed block | Seen | Nothing |
 | `COMMIT AND CHAIN` of a repeatable-read block that has only read gets 40001, if it was under way or `BEGIN` did not give the options | Repeatable | The chain's options are not known then |
@@ -18,7 +21,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
 40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
 
-Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; stalled disks under the log and the tables; incremental backups.
+Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; stalled disks under the log and the tables.
 
 ## Tests that failed without a known cause
 
