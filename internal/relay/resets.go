@@ -35,7 +35,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		}
 	})
 	for _, name := range s.class.resetLate {
-		if !w.started && s.startup.Has(name) && !s.class.startup.Has(name) {
+		if (!w.started || !w.snapshotTaken) && s.startup.Has(name) && !s.class.startup.Has(name) { // a Parse may have begun the attempt
 			names = append(names, name)
 		}
 	}

@@ -11,4 +11,6 @@ Cases: `free_text_block_gets_08007_with_no_fault`
 
 **Cost.** None.
 
+**Wrong guess.** The retry moved only if its attempt had not begun, but a Parse begins one. So a retry with parameters got 40001 each time. The tester of the fix, a model, found that.
+
 **Test.** The case.
