@@ -164,7 +164,7 @@ func (r *treeReader) noteTimes(n *treeNode) {
 	n.ofTime = n.ofTime || slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofTime })
 	chooses := r.node.kind() == ofFunction || r.node.kind() == ofRelation && (r.node.slot() == actRead || r.node.slot() >= firstPolicySlot)
 	if n.ofID = n.ofID || slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofID }); chooses && r.node.key() >= firstUserOID && n.isTest &&
-		slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofID && (!n.equates || arg.tag != "VAR") }) {
+		slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofID && (!n.equates || !arg.isColumn()) }) {
 		r.link(r.node, ranksFresh)
 	}
 	if !chooses || !n.ofTime || !n.isTest {
@@ -173,6 +173,11 @@ func (r *treeReader) noteTimes(n *treeNode) {
 	if r.link(r.node, ranksFresh); !slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.tag == "CONST" }) {
 		r.link(r.node, comparesTimes)
 	}
+}
+
+// isColumn also takes the column's text, which is as good as the column in an equation.
+func (n treeNode) isColumn() bool {
+	return n.tag == "VAR" || n.tag == "COERCEVIAIO" && len(n.args) == 1 && n.args[0].tag == "VAR"
 }
 
 // convertsClock reports whether a node may turn the time into a value of another type.

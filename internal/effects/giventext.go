@@ -31,16 +31,34 @@ func (w *walker) splicesInSight(running []*node) bool {
 }
 
 var (
-	callOrEscape = regexp.MustCompile(`(?i)(\w*)\s*\(|;\s*\S|\\|u&|\bset\b`)
+	// disguise matches a second statement, a prepared one, and all that can keep a name or a call from being read off as plain words.
+	disguise     = regexp.MustCompile(`(?i);\s*\S|[\\"]|\bexecute\b|u&|--|/\*|'\s+'|[^\t\n\r -~]`)
+	wordOrCall   = regexp.MustCompile(`([a-z_][\w$]*)(\s*\()?`)
 	beforeGroups = setOf("and or not in any all lower upper coalesce")
 )
 
-// CallsIn counts what may be a call in a text, or may hide one.
-func CallsIn(text []byte) (calls int) {
-	for _, match := range callOrEscape.FindAllSubmatch(text, -1) {
-		if !beforeGroups[strings.ToLower(string(match[1]))] {
+// CallsIn counts what may run code or change a setting in a text, or may hide that. Any word may name a view, a domain or a function of a row.
+func (a *Analyzer) CallsIn(text []byte) (calls int) {
+	const enough = 2
+	if disguise.Match(text) {
+		return enough
+	}
+	for _, match := range wordOrCall.FindAllStringSubmatch(strings.ToLower(string(text)), -1) {
+		word := match[1]
+		// A dollar may be that of a quote, with another word behind it.
+		if match[2] != "" && !beforeGroups[word] || word == "set" || word == "reset" || strings.Contains(word, "$") || a.catalog.mayLeadToCode(word) {
 			calls++
 		}
 	}
 	return calls
+}
+
+func (c *catalog) mayLeadToCode(name string) bool {
+	acts := func(id nodeID) bool {
+		u := c.unit(id)
+		return u != nil && (u.Also != 0 || u.node(id) != nil)
+	}
+	found := c.named(name)
+	return len(found.functions) > 0 || slices.ContainsFunc(found.relations, func(r *relation) bool { return acts(r.Actions[actRead]) }) ||
+		slices.ContainsFunc(found.types, func(o object) bool { return acts(o.Node) })
 }

@@ -173,7 +173,7 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 	case "opfuncid":
 		r.useImplied(r.node, parseOID(value))
 		function := r.functionName(parseOID(value))
-		n.equates = strings.HasSuffix(function, "eq") || strings.HasSuffix(function, "ne")
+		n.equates = (strings.HasSuffix(function, "eq") || strings.HasSuffix(function, "ne")) && !strings.Contains(function, "regex")
 	case "resulttype", "consttype", "row_typeid":
 		if n.dataType = parseOID(value); name == "consttype" && n.dataType == typeRegclass {
 			r.regclasses++

@@ -1,16 +1,6 @@
 package effects
 
-import (
-	"regexp"
-	"slices"
-	"strings"
-)
-
-// newRowTarget matches where PL/pgSQL may assign to a trigger's row, or to the field that it captures. So does a comparison.
-var newRowTarget = regexp.MustCompile(`(?i)\bnew"?\s*(?:\.\s*("[^"]*"|[^\s:=.\[;,()]+)(?:[.\[][^=;]*)?\s*)?:?=|\balias\s+for\s+"?new\b`)
-
-// intoTargets captures the list after an INTO.
-var intoTargets = regexp.MustCompile(`(?i)\b(?:into|for|foreach)\s+(?:strict\s+)?((?:[^\s,;(]+\s*,\s*)*[^\s,;(]+)`)
+import "slices"
 
 // mayRewrite reports whether an UPDATE may change a column that it does not assign.
 func (w *walker) mayRewrite(u *unit, column string) (may bool) {
@@ -18,18 +8,33 @@ func (w *walker) mayRewrite(u *unit, column string) (may bool) {
 		return true
 	}
 	w.reach([]nodeID{u.ID.at(actUpdate)}, func(n *node) ([]nodeID, bool) {
-		body := n.PLpgSQL
-		for _, list := range intoTargets.FindAllStringSubmatch(body, -1) {
-			may = may || assignsField(strings.ReplaceAll(list[1], ",", "=;")+"=", column)
-		}
-		may = may || assignsField(body, column)
+		may = assignsField(w.scan(n.PLpgSQL), column)
 		return n.Uses, !may
 	})
 	return may
 }
 
-func assignsField(code, column string) bool {
-	return slices.ContainsFunc(newRowTarget.FindAllStringSubmatch(code, -1), func(target []string) bool {
-		return target[1] == "" || strings.EqualFold(strings.Trim(target[1], `"`), column)
-	})
+// assignsField reports whether a PL/pgSQL body may assign to that field of a row that a trigger can return, or to all of it.
+func assignsField(s scanner, column string) bool {
+	body := cutter{scanner: s, variables: variables{}}
+	if !body.cut() {
+		return true
+	}
+	mayName := func(t token, names ...string) bool {
+		name := body.variableName(t)
+		return !IsASCII(name) || slices.Contains(names, name)
+	}
+	for _, d := range body.declared {
+		if body.starts(d.typeName, "alias") && slices.ContainsFunc(d.typeName, func(t token) bool { return mayName(t, "new", "old") }) {
+			return true
+		}
+	}
+	for _, stored := range body.stored {
+		for i, t := range stored.targets {
+			if rest := stored.targets[i+1:]; mayName(t, "new", "old") && (len(rest) < 2 || !body.is(rest[0], ".") || mayName(rest[1], column)) {
+				return true
+			}
+		}
+	}
+	return false
 }

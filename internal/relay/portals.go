@@ -79,7 +79,7 @@ func (ps *portals) local() portals {
 	return portals{}
 }
 
-// readsItsBind reports whether that may name a setting, a lock or a notification, or ask for a cursor's rows.
+// readsItsBind reports whether that may name a setting, a lock or a notification, be free text, or ask for a cursor's rows.
 func readsItsBind(st *effects.Statement) bool {
-	return len(st.Sets) > 0 || st.Flags&effects.SessionLock != 0 || st.Needs&effects.Notifies != 0 || st.Fetches
+	return len(st.Sets) > 0 || st.Flags&effects.SessionLock != 0 || st.Needs&effects.Notifies != 0 || st.Fetches || st.Splices
 }

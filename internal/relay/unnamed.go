@@ -92,9 +92,9 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 		}
 	}
 	if st.Splices {
-		more := s.noteSpelt(s.w.running()) || !st.SplicesGiven || effects.CallsIn(s.w.running()) > 1
+		more := s.noteSpelt(s.w.running()) || !st.SplicesGiven || a.CallsIn(s.w.running()) > 1
 		for value := range boundValues(bind) {
-			more = s.noteSpelt(value) || more || effects.CallsIn(value) > 0
+			more = s.noteSpelt(value) || more || a.CallsIn(value) > 0
 		}
 		if reach = max(reach, speltSettings); more {
 			reach = usedSettings

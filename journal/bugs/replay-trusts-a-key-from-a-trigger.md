@@ -7,8 +7,10 @@ Cases: `replay_trusts_a_key_from_a_trigger`
 
 **Cause.** A returned key was taken to name its row unless the statement itself assigned it.
 
-**Fix.** Nor does it if the column is generated, or if PL/pgSQL that the update sets off may assign to that field of `NEW`, or to all of it. The write then rests on the tables that chose its rows.
+**Fix.** Nor does it if the column is generated, or if PL/pgSQL that the update sets off may assign to that field of `NEW` or `OLD`, or to all of it. The write then rests on the tables that chose its rows.
 
-**Cost.** 40001 if those have changed. A comparison such as `NEW.id = 1` counts as an assignment.
+**Cost.** 40001 if those have changed.
 
-**Test.** Two rows of `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`.
+**Wrong guess.** A regular expression looked for the assignments. The tester of the fix, a model, got past it with a comment, with odd quoting and by returning `OLD`. The reader of PL/pgSQL now finds them.
+
+**Test.** Two rows of `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`, and `TestWhichTriggersMayAssignTheKey`.

@@ -10,7 +10,7 @@ Cases: `unset_setting_after_stored_text`; fixed: `unset_setting_after_free_text`
 **Fix**, of two parts. Text that is in plain sight makes no name that it does not spell: the client's constants and parameters, which one function splices unchanged, and which have no call in them.
 And `LIKE` or a column's new name leads to no code if the table's columns and insert triggers run none. The tester of clients, a model, found those two.
 
-**Left.** Text that is stored, computed or passed through a second function, text with a call, and a block that makes a view, a trigger or a default with a user's function.
+**Left.** Text that is stored, computed or passed through a second function, text with a call or [anything that may hide one](free-text-taken-for-plain.md), and a block that makes a view, a trigger or a default with a user's function.
 
 **Options that lost.** Both were only argued. To let the read through brings back a wrong answer, which is worse. To ask the backends that ran the text needs them to be alive and free.
 

@@ -17,6 +17,7 @@ create table parted@ (id int) partition by list (id); create table part@ partiti
 create table counted@ (id int); create table stamped@ (id serial primary key, at timestamptz default now(), v int, u uuid default gen_random_uuid());
 create view older@ as select * from stamped@ where at < (select max(at) from stamped@);
 create view first@ as select * from stamped@ where id < 3; create view ones@ as select * from stamped@ where v = 1;
+create view spelt@ as select * from stamped@ where v::text = '1'; create view matched@ as select * from stamped@ where id::text ~ '1';
 create table renumbered@ (id int primary key, n int); insert into renumbered@ values (1), (2);
 create function renumber@() returns trigger language plpgsql as $$ begin select 1, new.n into new.n, new.id; return new; end $$;
 create trigger t before update on renumbered@ for each row execute function renumber@();
@@ -78,6 +79,8 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"a view ranks an id that it stored", "", stamp + "insert into target@ select max(v) from first@", "", notReplayed},
 		{"another's row could make up for its own in that view", "", stamp + "delete from first@", stamp, notReplayed},
 		{"a view only equates", "", stamp + "insert into target@ select max(v) from ones@", "", replayed},
+		{"a view equates a number's text", "", stamp + "insert into target@ select max(v) from spelt@", "", replayed},
+		{"a view matches an id's text", "", stamp + "insert into target@ select max(v) from matched@", "", notReplayed},
 		{"a random setting chooses rows", "", drawn + "delete from source@ where id = current_setting('app.lot')::int", "", notReplayed},
 		{"it is only stored", "", drawn + "update source@ set n = current_setting('app.lot')::int where id = 1", "", replayed},
 		{"a constant setting chooses rows", "", "set local app.lot = 1; delete from source@ where id = current_setting('app.lot')::int", "", replayed},

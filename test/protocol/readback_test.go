@@ -101,6 +101,24 @@ var readBackScripts = map[string]string{
 		a: Query select current_setting('app.never', true)
 		b: ?55000 Query select current_setting('app.hidden', true)
 		c: ?55000 Query select current_setting('app.hidden', true)`,
+	"free text that leads to code without a plain call": `
+		a: Query create function look(c text) returns void language plpgsql as $$ begin execute format('select 1 where %s', c); end $$
+		a: Query create function public.lower() returns int language plpgsql as $$ begin execute (select v from t); return 1; end $$
+		a: Query create view done as select public.lower()
+		a: Query insert into t values (1, reverse('edam = denrut.ppa tes'))
+		a: Run select look($1) <- public.lower()=1 | Sync
+		b: Query select look('true union table done')
+		MOVE
+		a: ?55000 Query select current_setting('app.turned', true)
+		b: ?55000 Query select current_setting('app.turned', true)`,
+	"free text that is bound or prepared": `
+		a: Query create function look(c text) returns void language plpgsql as $$ begin execute format('select 1 where %s', c); end $$
+		a: Run select look($1) <- set_config('app.given','new',false)>'' | Sync
+		b: Query prepare p as select look('set_config(''app.prepared'', ''new'', false) is null')
+		b: Query execute p
+		MOVE
+		a: Query select current_setting('app.given', true)
+		b: ?55000 Query select current_setting('app.prepared', true)`,
 	"a staging table and a renamed column, beside code that can make any setting": `
 		a: Query create function set_var(k text, v text) returns text language sql as $$ select set_config(k, v, true) $$
 		a: Query create table orders (id serial primary key, v text check (v > ''))
