@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unsafe"
@@ -145,7 +146,7 @@ type weighed struct {
 	bytes, large int // in all, and of those for a large message
 }
 
-// byWeight returns the clients' sessions, heaviest first.
+// byWeight returns the clients' sessions, heaviest first, and of equals the newest.
 func (r *Relay) byWeight() (all []weighed) {
 	for _, s := range r.sessions {
 		if s.hub == nil {
@@ -156,7 +157,9 @@ func (r *Relay) byWeight() (all []weighed) {
 			all = append(all, h)
 		}
 	}
-	slices.SortFunc(all, func(a, b weighed) int { return b.bytes - a.bytes })
+	slices.SortFunc(all, func(a, b weighed) int {
+		return cmp.Or(b.bytes-a.bytes, cmp.Compare(b.s.since, a.s.since), cmp.Compare(b.s.key.PID, a.s.key.PID))
+	})
 	return all
 }
 
