@@ -41,6 +41,7 @@ type judgement struct {
 	owesRefresh      bool                // in place of a check
 	behindLeaver     bool                // a session ahead of it has left the backend unjudged
 	refreshSince     time.Duration       // zero unless it is waiting
+	partSince        time.Duration       // the same, for the start of a large result
 	refreshAfterLoss schemawatch.Refresh // which it waits for since its backend was lost
 	suspects         []string            // settings that a statement may have changed, if it ran a new definition
 }
@@ -319,12 +320,18 @@ func (s *Session) awaitsCatalog() bool {
 }
 
 func (r *Relay) wakeRejudging() {
-	for _, b := range r.refreshing {
-		if b.State == pool.Busy {
+	paused := r.refreshing
+	r.refreshing = nil
+	for _, b := range paused {
+		if b.State != pool.Busy {
+			continue
+		}
+		if s := b.served(); b.paused && s != nil && s.holdsEnoughUnjudged() {
+			r.refreshing = append(r.refreshing, b)
+		} else {
 			b.resume() // its next row pauses it again, if need be
 		}
 	}
-	r.refreshing = nil
 	wakeAll(&r.rejudging)
 	waiting := r.afterLoss
 	r.afterLoss = nil

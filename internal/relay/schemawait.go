@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/effects"
@@ -70,9 +71,10 @@ func (s *Session) mayPassPart() bool {
 	}
 	if s.needRefresh(w.unchecked); !r.catalogCurrent(db, w.refreshAfter) {
 		s.backend.pause()
-		r.refreshing = append(r.refreshing, s.backend)
+		r.refreshing, w.partSince = append(r.refreshing, s.backend), cmp.Or(w.partSince, r.now)
 		return false
 	}
+	w.partSince = 0
 	for _, on := range w.relied {
 		if !on.fresh || !db.analyzer.ChangedSince(on.query, on.version) {
 			continue
@@ -88,6 +90,14 @@ func (s *Session) mayPassPart() bool {
 		return false
 	}
 	return true
+}
+
+// holdsEnoughUnjudged reports whether a backend that mayPassPart has paused stays so. That has
+// a limit, since the refresh may be waiting for a lock that only the statement's end will free.
+func (s *Session) holdsEnoughUnjudged() bool {
+	r, w := s.r, s.w
+	return w != nil && w.out.Len() >= holdBackUnproven && w.partSince != 0 && r.now-w.partSince < r.longWait() &&
+		!r.catalogCurrent(s.class.db, w.refreshAfter)
 }
 
 // noteEnd follows a ReadyForQuery. It takes down what would be lost while the session waits to be judged, and others run.

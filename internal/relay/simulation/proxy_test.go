@@ -173,6 +173,11 @@ func (p *proxy) LookAtCatalog(_ control.Look, done func(control.Looked, error)) 
 	var looked control.Looked
 	p.w.seen["looks at the catalog"]++
 	p.ask(hold, func(r *request) error {
+		if p.w.now < p.w.looksStallTo {
+			if err := r.wait(func() bool { return p.w.now >= p.w.looksStallTo }); err != nil {
+				return err
+			}
+		}
 		looked = r.look()
 		return nil
 	}, func(err error) { done(looked, err) })

@@ -47,6 +47,17 @@ var scenes = map[string]func(w *world, a, b *client, step int){
 		w.pass(step * 4)
 		a.cancel()
 	},
+	"a large result waits for a slow look at the catalog": func(w *world, a, b *client, step int) {
+		b.do(setTenant) // so that the backend differs from the session
+		a.do(begin, insertRow)
+		w.looksStallTo = w.now + time.Second/2
+		a.ask([]shape{readMany})
+		read := w.drawn[len(w.drawn)-1]
+		read.chunks, read.size = hugeChunks, 30<<10
+		if w.pass(step * 40); step%2 == 1 {
+			w.outage(0)
+		}
+	},
 	"a Sync comes late": func(w *world, a, _ *client, step int) {
 		a.do(begin, setName)
 		a.ask([]shape{rollback})

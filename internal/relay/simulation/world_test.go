@@ -66,7 +66,7 @@ type world struct {
 	unwatched     bool // the agent reads the catalog only when it is asked to
 	terminated    bool // a backend, as an operator would
 
-	outageTo, quorumStallsTo, serverStallsTo time.Duration
+	outageTo, quorumStallsTo, serverStallsTo, looksStallTo time.Duration
 
 	drawn  []*statement
 	recent [6]*statement // for reads to ask about
@@ -108,7 +108,7 @@ func (w *world) start(proxies, clients int) {
 	}
 	w.primary, w.epoch, w.wantAsync = w.nodes[0], 1, w.modes
 	w.newTerm()
-	for _, text := range []string{`LISTEN "news"`, `UNLISTEN "news"`, `LISTEN "holdfast.sender"`} {
+	for _, text := range []string{`LISTEN "news"`, `UNLISTEN "news"`, `LISTEN "holdfast.sender"`, `LISTEN "holdfast.sender"; LISTEN "news"`} {
 		w.willSend(text, text)
 	}
 	w.trace("%+v, %d proxies", w.climate, len(w.proxies))
