@@ -64,6 +64,8 @@ const (
 	RedialLimit = 500 * time.Millisecond
 	// SweepMargin is the time that other agents get to end a lost proxy's backends.
 	SweepMargin = 250 * time.Millisecond
+	// CancelPatience bounds how long a frozen proxy can delay the end of a cancel request.
+	CancelPatience = 500 * time.Millisecond
 )
 
 const (

@@ -110,8 +110,9 @@ func (p *Proxy) cancelFromAfar(key control.CancelKey, by time.Time) bool {
 			break
 		}
 	}
+	came := by.Add(-control.CancelPatience) // not every client waits for its cancel to end
 	return onLoop(p, func() bool {
-		if c := p.connOf(key); c != nil && c.HadAllInputBy(by) { // however late this process has read it
+		if c := p.connOf(key); c != nil && c.HadAllInputBy(came) { // however late this process has read it
 			return p.relay.Cancel(key)
 		}
 		return p.relay.CancelBegunBy(key, by.Sub(p.started))

@@ -26,8 +26,11 @@ func (s *Session) holdsUpPause() bool {
 		if other == nil || other.w == nil || other.class.db != db {
 			return false
 		}
-		w := other.w
-		return other.busy() && w.asked > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= r.longWait()
+		w, long := other.w, r.longWait()
+		if other.pin&session.AdvisoryLocks != 0 {
+			long = r.cfg.Hold / 2 // or holders that take turns at a lock would let each other go on for ever
+		}
+		return other.busy() && w.asked > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= long
 	})
 }
 

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// cancelPatience bounds how long a frozen proxy can delay the end of a cancel request.
-	cancelPatience = 500 * time.Millisecond
 	// maxKeptCancels is how many of the latest a proxy gets when it links, as it does to an agent that has just started.
 	maxKeptCancels = 256
 	// longestChangeOfWorker is from one's last turn to the start of the next.
@@ -37,7 +35,7 @@ func (f *fleet) broadcast(ctx context.Context, cancel control.Cancel) (struct{},
 		f.mu.Unlock()
 	}
 	if cancel.Age == 0 {
-		by = by.Add(cancelPatience)
+		by = by.Add(control.CancelPatience)
 	}
 	owed := map[*member]uint64{}
 	f.tell(func(m *member) {
@@ -45,7 +43,7 @@ func (f *fleet) broadcast(ctx context.Context, cancel control.Cancel) (struct{},
 			owed[m] = m.cancelled
 		}
 	})
-	ctx, stop := context.WithTimeout(ctx, cancelPatience)
+	ctx, stop := context.WithTimeout(ctx, control.CancelPatience)
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
 		f.mu.Lock()
