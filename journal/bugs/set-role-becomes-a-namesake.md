@@ -1,7 +1,7 @@
 # `SET ROLE` comes to mean a namesake
 
 Status: open
-Cases: `dropped_role_becomes_a_namesake`; fixed: `set_role_becomes_a_namesake`
+Cases: `dropped_role_becomes_a_namesake`, `role_renamed_within_its_block`; fixed: `set_role_becomes_a_namesake`
 
 **Found by** the tester of clients, a model. A role that a session has taken by `SET ROLE` is renamed, and the user is granted a new one of that name. The session silently becomes the new role.
 
@@ -11,7 +11,7 @@ Cases: `dropped_role_becomes_a_namesake`; fixed: `set_role_becomes_a_namesake`
 
 **Cost.** A direct session would go on as the renamed role.
 
-**Left.** The catalog is polled, so a namesake can be taken for a moment after the rename, or for good if the role was made, taken and renamed between two polls.
+**Left.** The catalog is polled, so a namesake can be taken for a moment after the rename, or for good if the role was made, taken and renamed between two polls, or while the block that took it was open.
 Nor does this cover a role that is dropped and made again: the news can come after a session has rightly taken the new one, as test suites do. Both need the session to keep the role's OID, also in its checkpoint. That has not been tried.
 
 **Test.** "a role that was taken, and has given its name to another" of `TestWhatOnlyTheServerCanTell`. The open case is an expected failure.
