@@ -15,4 +15,4 @@ const SignOffPrefix = "x"
 // Notifying reads the end of the WAL, as a number, and after that whether a commit has the lock for notifying. If none has,
 // every commit up to there has signalled its listeners, and the backend passes their notifications on before its ReadyForQuery.
 var Notifying = Qualified(`select @pg_wal_lsn_diff(@pg_current_wal_insert_lsn(), '0/0'),
- exists (select from @pg_lock_status() where locktype = 'object' and classid = '1262' and objid = '0')`)
+ exists (select from @pg_lock_status() as pg_locks where locktype = 'object' and classid = '1262' and objid = '0')`)
