@@ -15,8 +15,13 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 2 | 4f553e9 | `TestTransactionsArriveWholeThroughFailovers` | [A real loss](bugs/subscriber-skips-rows-in-its-first-sync.md), in the subscriber's first synchronization | None. It is a known issue, and the test's faults now begin after that |
 | 2 | 4f553e9 | `TestACommitThatTheServerMiscountsIsNotAcknowledged` | The test: the agent now ends a sender that has a standby's name and another role | Its second sender logs in as a standby does |
 | 3 | a174877 | "Ten crashes" of `TestHoldersAndListenersWithTheDefaults/15` | The product: [a search of the WAL began in zeros](bugs/search-starts-in-zeros.md) | f831082 |
-| 3 | a174877 | `slow links` of `TestPromisesHoldUnderFaults` | [A backlog that the fault did not make](#the-backlog-in-slow-links) | None |
+| 3 | a174877 | `slow links` of `TestPromisesHoldUnderFaults` | [A backlog that the fault did not make](#the-backlog-in-slow-links) | None in the product. The fault tests now run two at a time, not four |
 | 3 | a174877 | `TestWhatATransactionCosts/TPC-B` | The test: a proxy sends a heartbeat every 25 ms, and each of its 40 transactions took longer. With 8 ms before each statement, seven of the ten kinds failed so | Heartbeats have a counter, and are left out. With the same delay, every kind keeps its limits |
+| 4 | b1f4c76 | `TestTheReadmeListsEachCase` | Two fixed cases still had their rows | The rows are gone |
+| 5 | 847ce07 | `TestTwoThousandSessionsRideThroughACrash` | Its clients never worked off their backlog. The host withheld 39% of the CPU time that was asked for, while run 4 shared the machine. P1 to P7 held | None |
+| 5 | 847ce07 | `slow primary` of `TestPromisesHoldUnderFaults` | A slow disk caused no failover, and 42 errors. The host withheld 39%, while five other clusters ran. P1 to P7 held | None |
+
+Run 4 shared the machine with other work, took 53 minutes, and passed all else. Run 5 was stopped after its fault tests, so that the next could have the machine to itself.
 
 Run 2 had the machine to itself, and took 25 minutes. All else passed, and each of the 54 open cases showed its bug.
 
