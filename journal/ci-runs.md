@@ -20,6 +20,9 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 4 | b1f4c76 | `TestTheReadmeListsEachCase` | Two fixed cases still had their rows | The rows are gone |
 | 5 | 847ce07 | `TestTwoThousandSessionsRideThroughACrash` | Its clients never worked off their backlog. The host withheld 39% of the CPU time that was asked for, while run 4 shared the machine. P1 to P7 held | None |
 | 5 | 847ce07 | `slow primary` of `TestPromisesHoldUnderFaults` | A slow disk caused no failover, and 42 errors. The host withheld 39%, while five other clusters ran. P1 to P7 held | None |
+| 6 | be8a3b6 | `TestEveryMutantAppliesAndCompiles` | A fix had changed a line of context in `counts.patch` | cc24062, with the same mutation |
+
+Run 6 had the machine to itself from its first tests on, took 35 minutes, and passed all else. Each of the 53 open cases showed its bug.
 
 Run 4 shared the machine with other work, took 53 minutes, and passed all else. Run 5 was stopped after its fault tests, so that the next could have the machine to itself.
 
