@@ -101,6 +101,7 @@ type Acceptor struct {
 	fallback string        // for Config.Secret
 	slots    chan struct{} // see transport
 	revealed sync.Map      // verifiers, by their stand-ins
+	refusals pace
 }
 
 // policy is a Config made ready for use.
@@ -145,7 +146,7 @@ func (a *Acceptor) Accept(ctx context.Context, conn net.Conn) (*Client, error) {
 
 func (a *Acceptor) begin(ctx context.Context, p *policy, conn net.Conn) *attempt {
 	t := &transport{Conn: conn}
-	return &attempt{policy: p, ctx: ctx, slots: a.slots, revealed: &a.revealed, transport: t, conn: t, out: make([]byte, 0, usualOutput)}
+	return &attempt{policy: p, ctx: ctx, slots: a.slots, revealed: &a.revealed, refusals: &a.refusals, transport: t, conn: t, out: make([]byte, 0, usualOutput)}
 }
 
 // end turns the outcome of run into the result of Accept.
@@ -187,6 +188,7 @@ type attempt struct {
 	*policy
 	ctx      context.Context // bounds the calls to agents
 	revealed *sync.Map
+	refusals *pace
 	slots    chan struct{}
 	role     func(user, database string) (control.Role, error)
 
@@ -332,6 +334,9 @@ func (l *attempt) refuse(err error) error {
 		err = refusal
 	default:
 		return err
+	}
+	if refusal.Code == codeInvalidPassword {
+		l.refusals.wait(l.transport.Conn)
 	}
 	if major := l.protocol >> 16; major == 1 || major == 2 {
 		l.out = wire.AppendString([]byte{wire.ErrorResponse}, "FATAL:  "+refusal.Message+"\n")
