@@ -218,6 +218,7 @@ func (l *loader) function(r row) {
 	l.addTree(rest, r[4])
 	if l.flagIfFresh(rest, wavers); r.flag(18) {
 		l.node(u.ID).noteSwitch("role", "")
+		u.noteOwner(r.oid(23))
 	}
 	for clause := range strings.SplitSeq(r.text(5), "\x01") {
 		name, value, _ := strings.Cut(clause, "=")

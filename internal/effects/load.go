@@ -129,7 +129,7 @@ var steps = []step{
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
 			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef, concat(pronamespace, ' ', p.xmin),
 		proparallel = 's' or prorettype in ('trigger'::regtype, 'event_trigger'::regtype), proacl is null or proacl @> makeaclitem(0, proowner, 'execute', false),
-		proretset
+		proretset, proowner
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
 	{ofFunction, `select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,

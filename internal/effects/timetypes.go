@@ -26,6 +26,8 @@ type typing struct {
 	Fields   map[string]uint32 `json:"f,omitempty"` // of columns, or of parameters by name and by $n
 	Value    uint32            `json:"v,omitempty"` // of a function's result, or what a domain, an array or a range is made of
 	FromText []uint32          `json:"t,omitempty"` // that its stored expressions, or a database's unwritten casts, make from text
+
+	Owner uint32 `json:"o,omitempty"` // of a SECURITY DEFINER function; it is here so as not to count in definitionOf
 }
 
 // typed returns where a type of the unit's is noted. That is lost if the type cannot hold a time.

@@ -13,7 +13,7 @@ import (
 
 // TypeRights says which roles may need that right to which schemas, for one statement.
 type TypeRights struct {
-	Lists []byte // the parameter of probe.ClosedSchemas
+	Lists []byte // the parameter of probe.ClosedSchemas and probe.ClosedSchemasByLists
 	Hash  uint64
 }
 
@@ -63,6 +63,12 @@ func (w *walker) noteTypeSchemas(body *cutter) {
 
 func (n *node) switchesRole() bool {
 	return n != nil && slices.Contains(n.Switches, Switch{Name: "role"})
+}
+
+func (u *unit) noteOwner(role uint32) {
+	t := u.typing()
+	t.Owner = role
+	u.Typing = &t
 }
 
 // declaredBy returns those of a function's own body.
@@ -128,7 +134,7 @@ func (w *walker) typeSchemas(own []declaredIn, setsRole bool) (schemas []uint32,
 	if len(w.DeclaredIn) == 0 {
 		return nil, nil
 	}
-	lists, switching := rightLists{home: map[string]uint32{}}, map[string][]*node{}
+	lists, switching := rightLists{catalog: w.catalog, home: map[string]uint32{}}, map[string][]*node{}
 	for _, d := range w.DeclaredIn {
 		if first, known := lists.home[d.name]; known && first != d.schema {
 			lists.home[d.name] = 0
@@ -142,6 +148,7 @@ func (w *walker) typeSchemas(own []declaredIn, setsRole bool) (schemas []uint32,
 			name := w.catalog.unit(n.ID).Name
 			switching[name] = append(switching[name], n)
 		}
+		lists.addCaller(n)
 		lists.namesakes = lists.namesakes || n.interpreted() && len(w.catalog.named(w.catalog.unit(n.ID).Name).functions) > 1
 	})
 	lists.add(w.declaredBeneath(slices.Clone(own), w.Uses), 0)
@@ -166,11 +173,12 @@ func (w *walker) typeSchemas(own []declaredIn, setsRole bool) (schemas []uint32,
 
 // rightLists builds a TypeRights. Each role of a group may need each of its schemas.
 type rightLists struct {
+	catalog   *catalog
 	namesakes bool              // some of the functions have them
 	home      map[string]uint32 // the schema of each type's name; zero if it has several
 
 	groups  uint32
-	columns [5][]string
+	columns [9][]string
 }
 
 func (l *rightLists) row(first int, values ...uint32) {
@@ -196,7 +204,22 @@ func (l *rightLists) add(declared []declaredIn, as ...nodeID) {
 		}
 	}
 	for _, function := range as {
-		l.row(3, l.groups, uint32(function.key()))
+		l.row(3, l.groups, uint32(function.key()), l.catalog.unit(function).typing().Owner)
+	}
+}
+
+// catalogOfKind has the OIDs of pg_class, pg_type and pg_proc.
+var catalogOfKind = map[kind]uint32{ofRelation: 1259, ofType: 1247, ofFunction: 1255}
+
+// addCaller lists what pg_depend would tell, if users may not read it: the functions that a trigger, a view or the like calls by their OIDs.
+func (l *rightLists) addCaller(n *node) {
+	if l.catalog.TellsChanges {
+		return
+	}
+	for _, id := range n.Uses {
+		if id.kind() == ofFunction && id.unit() != n.ID.unit() {
+			l.row(6, uint32(id.key()), catalogOfKind[n.ID.kind()], uint32(n.ID.key()))
+		}
 	}
 }
 

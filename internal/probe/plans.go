@@ -30,7 +30,22 @@ const ClosedSchemas = `with needs as materialized (
 ) select distinct n from needs join roles on needs.g operator(pg_catalog.=) roles.g
  where not pg_catalog.has_schema_privilege(who, n, 'usage') and (door is null or pg_catalog.has_schema_privilege(who, door, 'usage'))`
 
-// ClosedToCaller stands in for it where users may not read the catalogs. It asks only for what the current role certainly needs.
-const ClosedToCaller = `select n from rows from (pg_catalog.unnest(pg_catalog.split_part($1, ';', 1)::pg_catalog.oid[]),
- pg_catalog.unnest(pg_catalog.split_part($1, ';', 2)::pg_catalog.oid[]), pg_catalog.unnest(pg_catalog.split_part($1, ';', 3)::pg_catalog.oid[])) d (g, n, f)
- where g operator(pg_catalog.=) '1' and f operator(pg_catalog.=) '0' and not pg_catalog.has_schema_privilege(n, 'usage')`
+// ClosedSchemasByLists stands in for it where users may not read the catalogs, and takes four more arrays. The sixth has the role of each
+// function in the fifth, or 0 for PUBLIC if that is not known. The last three are rows of a function, and the class and OID of an object that calls it.
+const ClosedSchemasByLists = `with declared as materialized (
+ select g, n, f from rows from (pg_catalog.unnest(pg_catalog.split_part($1, ';', 1)::pg_catalog.oid[]),
+  pg_catalog.unnest(pg_catalog.split_part($1, ';', 2)::pg_catalog.oid[]), pg_catalog.unnest(pg_catalog.split_part($1, ';', 3)::pg_catalog.oid[])) d (g, n, f)
+), needs as materialized (
+ select g, n, case when class operator(pg_catalog.<>) '0' and caller operator(pg_catalog.<>) '0'
+  then pg_catalog.to_regnamespace((pg_catalog.pg_identify_object(class, caller, 0)).schema)::pg_catalog.oid end as door
+ from (select g, n, 'pg_catalog.pg_proc'::pg_catalog.regclass::pg_catalog.oid, f from declared
+  union all select g, n, class, caller from declared join rows from (pg_catalog.unnest(pg_catalog.split_part($1, ';', 7)::pg_catalog.oid[]),
+   pg_catalog.unnest(pg_catalog.split_part($1, ';', 8)::pg_catalog.oid[]), pg_catalog.unnest(pg_catalog.split_part($1, ';', 9)::pg_catalog.oid[])) c (called, class, caller)
+   on called operator(pg_catalog.=) f) doors (g, n, class, caller)
+), roles as materialized (
+ select distinct g, case when f operator(pg_catalog.=) '0' then pg_catalog.to_regrole(pg_catalog.quote_ident(current_user))::pg_catalog.oid else owner end as who
+ from rows from (pg_catalog.unnest(pg_catalog.split_part($1, ';', 4)::pg_catalog.oid[]),
+  pg_catalog.unnest(pg_catalog.split_part($1, ';', 5)::pg_catalog.oid[]), pg_catalog.unnest(pg_catalog.split_part($1, ';', 6)::pg_catalog.oid[])) r (g, f, owner)
+) select distinct n from needs join roles on needs.g operator(pg_catalog.=) roles.g
+ where (door is null or door operator(pg_catalog.<>) n)
+  and not pg_catalog.has_schema_privilege(who, n, 'usage') and (door is null or pg_catalog.has_schema_privilege(who, door, 'usage'))`

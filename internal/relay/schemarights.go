@@ -15,8 +15,8 @@ import (
 // the right too. If not, the session moves to a backend on which the server makes the check.
 
 var (
-	sqlClosedSchemas  = session.Own(probe.ClosedSchemas, oidText)
-	sqlClosedToCaller = session.Own(probe.ClosedToCaller, oidText)
+	sqlClosedSchemas        = session.Own(probe.ClosedSchemas, oidText)
+	sqlClosedSchemasByLists = session.Own(probe.ClosedSchemasByLists, oidText)
 )
 
 // schemaUse is a backend's part in that.
@@ -88,7 +88,7 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 	if doubted != nil {
 		question := sqlClosedSchemas
 		if !s.class.db.analyzer.TellsChanges() {
-			question = sqlClosedToCaller
+			question = sqlClosedSchemasByLists
 		}
 		s.runAheadOf(stmts, func(role role) {
 			for _, needs := range doubted {
