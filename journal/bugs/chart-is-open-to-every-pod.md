@@ -18,7 +18,7 @@ Cases: none
 | Default | Why it is no hole |
 |---|---|
 | No TLS without a certificate | So it is with `ssl`. No password is sent in the clear |
-| No delay after a failed login | A server has none without `auth_delay`. Each guess takes a connection and is logged. A proxy forks no process, so it may answer more guesses a second; that was not measured |
+| No lockout after failed logins | A server has none. Each guess takes a connection, is logged, and [waits its turn](guesses-are-answered-too-fast.md) |
 | The status page has no login | It is on loopback, where `ps` shows a server's roles and databases too |
 | Go's profiles | They are served only to loopback, whatever `proxy.http` is, and hold stacks but no values |
 | The console | It takes a superuser's login |

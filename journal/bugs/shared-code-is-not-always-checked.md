@@ -1,16 +1,20 @@
-# Where users may not read the catalogs, shared code is checked only for the statement's role
+# Where users may not read the catalogs, shared code was checked only for the statement's role
 
-Status: open
-Cases: `closed_catalog_passes_closed_type`
+Status: fixed
+Cases: `closed_catalog_passes_closed_type`, K32
 
-**Found by** a model, while it fixed [the other forms](shared-code-keeps-anothers.md). Those fixes are the attempts that fell short.
+**Found by** a model, while it fixed [the other forms](shared-code-keeps-anothers.md).
 
-The question about a function's owner and about namesakes reads `pg_proc` and `pg_depend` as the session's role. Its first version would have failed for every caller where `PUBLIC` may not read those.
-So if any catalog of `probe.MayAskChanged` is closed, only the statement's own role is asked about. The role gets a variable of the type, and no row.
+**Cause.** The question about a function's owner and about namesakes reads `pg_proc` and `pg_depend` as the session's role.
+So if any catalog of `probe.MayAskChanged` was closed, only the statement's own role was asked about. The role got a variable of the type, and no row.
 
-| Only argued | Why not |
-|---|---|
-| A fresh backend whenever the answer is unknown | A login for each session that calls such a function. Databases with a role for each tenant are the likeliest to close their catalogs |
-| The agent sends each function's owner and schema | It should work, and is not built |
+**Fix.** The agent sends the owner of each `SECURITY DEFINER` function. The proxy lists those, and the triggers, views and the like that the statement reaches, in the question's parameter.
+`pg_identify_object` gives their schemas, and needs no right to a catalog.
 
-From reading the code, and not reproduced: a namesake is also missed if the role reaches it only through two objects, such as an open view of a table in the closed schema whose trigger calls it.
+**Only argued.** A fresh backend whenever the answer is unknown would cost a login for each session that calls such a function.
+
+**Cost.** That is still what happens, with closed catalogs, under a `SET role` clause or an agent of commit e453cbd, unless `PUBLIC` may use the schema. A transaction that cannot move gets 40001 once.
+
+**Not covered.** From reading the code, and not reproduced: a namesake is missed if the role reaches it only through two objects, such as an open view of a table in the closed schema whose trigger calls it.
+
+**Test.** The case, in `test/known/fixed`.

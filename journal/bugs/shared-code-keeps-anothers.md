@@ -34,6 +34,6 @@ A namesake counts if the role may use its schema, or that of a trigger or view t
 
 The scrub empties it, but the next session read `''` for NULL, by a computed name or by one that nothing had read before. Such a read now moves to a backend on which no other session has fired the trigger.
 
-[One form is left](shared-code-is-not-always-checked.md).
+[One more form was fixed later](shared-code-is-not-always-checked.md).
 
 **Tests.** `TestAFirstCallAfterAReloadHasNoOlderConstant`, `TestABranchFirstTakenAfterAReloadHasNoOlderConstant`, `TestNoRoleGetsAnothersRightToASchema` and `TestASessionKeepsWhatAnUnknownTriggerSets` in `test/protocol`.
