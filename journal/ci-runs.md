@@ -21,6 +21,9 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 5 | 847ce07 | `TestTwoThousandSessionsRideThroughACrash` | Its clients never worked off their backlog. The host withheld 39% of the CPU time that was asked for, while run 4 shared the machine. P1 to P7 held | None |
 | 5 | 847ce07 | `slow primary` of `TestPromisesHoldUnderFaults` | A slow disk caused no failover, and 42 errors. The host withheld 39%, while five other clusters ran. P1 to P7 held | None |
 | 6 | be8a3b6 | `TestEveryMutantAppliesAndCompiles` | A fix had changed a line of context in `counts.patch` | cc24062, with the same mutation |
+| 7 | 876e990 | `TestPgxSuiteAgreesWithADirectRun/pg15`, for pgx's `TestConnCopyFromConnectionTerminated` | The test: [its neighbours had spent the allowance of replaced backends](bugs/pgx-timers-beside-their-neighbours.md), so a temporary table took over 500 ms | pgx's six timed tests are judged by a run of their own |
+
+Run 7 had the machine to itself, took 29 minutes, and passed all else.
 
 Run 6 had the machine to itself from its first tests on, took 35 minutes, and passed all else. Each of the 53 open cases showed its bug.
 

@@ -142,6 +142,7 @@ A reviewer of the tests, a model, gave the verdicts from here on.
 | `write_then_reset_lost_at_a_workers_death` was deleted with its fix | Narrower | A test in `internal/netloop` has its place, with no real server. The case passed when it was run again, five times of five, but needs a new worker within 3 s |
 | The relay's simulation allows a fault's errors after a worker's death, and 1.1 s for each successor's verdict | As strict | Only its new runs kill workers. That second can take a request past its 10 s, as [the fix's entry](bugs/checkpoint-omits-session-state.md) says |
 | The tests of trials, of holes in the archive and of plain `SELECT`s | Stricter | They only gain checks |
+| [pgx's six timed tests](bugs/pgx-timers-beside-their-neighbours.md) are judged apart from its others, and the cluster is in memory | As strict as the promise | Their limits and the others' load are the same. The old form demanded that no statement waits for the allowance of replacements, runs again after DDL, or meets a slow fsync |
 
 ## The older narrower rows, read again
 

@@ -15,7 +15,7 @@ Cases: the tests below
 
 **Tried.** We timed that read through a proxy, beside writes, at a load average of about 200. Among quick reads, the slowest of 435 took 367 ms.
 Among only slow ones, at least 15 of 402 took 540 to 790 ms. The likely cause is in `stopWastedReads`: it looks whether a read was too early only after
-four times the typical read, so such a read can run to its end and then again. Whether the failing run met this is not known.
+four times the typical read, so such a read can run to its end and then again. Whether the failing run met this is not known. Beside pgx's own suite, [it was DDL](pgx-timers-beside-their-neighbours.md) that had the read run twice.
 
 **Not seen again.** A stall in the drill's `kill-voter` (119 failovers), a failure of `TestRehearsalNamesWhatIsWrongAndThePrimaryKeepsItsLogin` (30 runs on one core),
 and a 40001 at seeds 86 and 666 of `TestPromisesHoldForEveryKindOfTraffic` (seeds 0 to 1999). Their causes were not found.
