@@ -191,7 +191,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 		return err
 	}
 	return errors.Join(removeIfExists(s.dataPath(lastStartFile), s.dataPath(archiversFile), s.dataPath(holeFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
-		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
+		s.tools.write(s.dataPath(originFile), []byte(thisHost()+"\n")), s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 
 // adoptedPath exists from an adoption until the promotion. Meanwhile no other node can have a copy of that database.

@@ -54,6 +54,7 @@ type archiveKeeper struct {
 	archivers  string // the text of archiversFile
 	hole       string // and of holeFile
 	reviewedAt time.Time
+	originAt   time.Time
 	isNew      bool // the mark on the disk may be from before there was an archive
 
 	note          string // see noteForUpgrade; empty if it has to be read
@@ -124,7 +125,7 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 		k.instance, k.history, k.kept, k.keptAt, k.noted, k.refusals = instance, nil, 0, time.Time{}, 0, refusals{}
 		k.mark, k.known = s.readMark()
 		k.archivers, k.hole, k.backlog, k.note = s.readArchivers(), s.readHole(), backlog{}, ""
-		k.isNew = k.archivers == ""
+		k.isNew, k.originAt = k.archivers == "", time.Time{}
 		k.mu.Lock()
 		k.published, k.problem, k.dispute = cluster.Position{}, "", ""
 		k.mu.Unlock()
@@ -163,10 +164,7 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	if instance != s.Instance() {
 		return nil // the data may be another's by now
 	}
-	if owed {
-		err = s.noteArchivers(ctx)
-	}
-	err = errors.Join(err, s.saveHole(hole), s.saveMark(mark), s.keepLog(ctx, a))
+	err = errors.Join(s.noteOrigin(ctx, owed), s.saveHole(hole), s.saveMark(mark), s.keepLog(ctx, a))
 	if standby && a.mode == "always" && status.Streaming && k.noted < status.Flushed.Epoch {
 		k.noted = status.Flushed.Epoch
 		history, unread := s.readHistory(k.noted)

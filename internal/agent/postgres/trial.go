@@ -19,31 +19,8 @@ import (
 // A restore follows the latest timeline in the archive. So a trial of a backup that archives where its source does
 // leads every later restore away from the real cluster. An adoption that may be such a trial stops before it has archived anything.
 
-// archiversFile exists once the cluster has had an archive. It lists the addresses of its servers, for whoever adopts a backup.
-const archiversFile = archivedFile + ".by"
-
-// sourcePatience is how long such a server gets to answer.
+// sourcePatience is how long a server of the backup's cluster gets to answer.
 const sourcePatience = 2 * time.Second
-
-func (s *Server) readArchivers() string {
-	text, _ := os.ReadFile(s.dataPath(archiversFile)) // an earlier release wrote none
-	return string(text)
-}
-
-func (s *Server) noteArchivers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, slotInterval)
-	defer cancel()
-	record, unknown := s.opts.Record(ctx)
-	text := "\n"
-	for _, member := range record.Members {
-		text += member.SQLAddr + "\n"
-	}
-	if unknown != nil || text == s.archive.archivers {
-		return nil //nolint:nilerr // the next round will know
-	}
-	s.archive.archivers = text
-	return s.tools.write(s.dataPath(archiversFile), []byte(text))
-}
 
 // spareSourcesArchive comes before a stopped database that some cluster has run gets this one's password.
 func (s *Server) spareSourcesArchive(ctx context.Context) error {
@@ -63,19 +40,21 @@ func (s *Server) spareSourcesArchive(ctx context.Context) error {
 	}
 	defer os.RemoveAll(a.dir)
 	// Each look costs the log a segment, and the archive a file.
-	if k := &s.archive; k.trial != nil && k.trialGrounds == a.command+s.readArchivers() {
+	from := s.readOrigin()
+	grounds := fmt.Sprint(a.command, s.readArchivers(), from)
+	if k := &s.archive; k.trial != nil && k.trialGrounds == grounds {
 		return k.trial
 	}
-	why, err := s.mayBeTrial(ctx)
+	why, err := s.mayBeTrial(ctx, from, !from.stated || exists(s.dataPath(archiversFile)))
 	if why == "" {
 		return err
 	}
 	if apart, err := a.isApart(ctx); apart || err != nil {
 		return err
 	}
-	s.archive.trialGrounds, s.archive.trial = a.command+s.readArchivers(), fmt.Errorf("%s comes from a cluster that %s, and would spoil its restores by writing to its archive; "+
+	s.archive.trialGrounds, s.archive.trial = grounds, fmt.Errorf("%s comes from a cluster that %s, and would spoil its restores by writing to its archive; "+
 		"for a trial, turn archive_mode off, or name another archive and its restore_command in agent.settings; "+
-		"to replace that cluster, stop it for good and use its secret, and at other addresses also delete %s", s.opts.DataDir, why, s.dataPath(archiversFile))
+		"to replace that cluster, stop it for good, use its secret, and make %s an empty file", s.opts.DataDir, why, s.dataPath(originFile))
 	return s.archive.trial
 }
 
@@ -88,7 +67,7 @@ func (s *Server) spareSourcesSubscriptions(ctx context.Context) error {
 	if err != nil || names[0] == "" {
 		return err
 	}
-	why, err := s.mayBeTrial(ctx)
+	why, err := s.mayBeTrial(ctx, s.readOrigin(), true)
 	if why == "" {
 		return err
 	}
@@ -109,8 +88,8 @@ func (s *Server) withdrawOffers() (err error) {
 	return err
 }
 
-// mayBeTrial says why the database's cluster may live on, if it may.
-func (s *Server) mayBeTrial(ctx context.Context) (string, error) {
+// mayBeTrial says why the database's cluster may live on, if it may. With needsProof, it does unless something shows that it is being replaced.
+func (s *Server) mayBeTrial(ctx context.Context, from origin, needsProof bool) (string, error) {
 	answers, err := s.askAlone(ctx, "select rolpassword from pg_authid where rolname = "+literal(engine.AgentRole), systemQuery)
 	if err != nil {
 		return "", err
@@ -119,7 +98,7 @@ func (s *Server) mayBeTrial(ctx context.Context) (string, error) {
 	if verifier := answers[0]; strings.HasPrefix(verifier, verifierPrefix) && !verifies(verifier, s.opts.AgentPassword) {
 		return "has another secret", nil
 	}
-	former := strings.Fields(s.readArchivers())
+	former := from.addresses
 	for _, addr := range former {
 		config, err := s.connConfig(addr)
 		if err != nil {
@@ -132,10 +111,19 @@ func (s *Server) mayBeTrial(ctx context.Context) (string, error) {
 			return "still runs at " + addr, nil
 		}
 	}
+	if !needsProof || from.isGone() {
+		return "", ctx.Err()
+	}
+	if !from.stated {
+		return "did not record where it runs", nil
+	}
 	// Silence proves nothing. But a cluster that takes the place of one of those servers is meant to replace them.
 	record, err := s.opts.Record(ctx)
 	if err == nil && len(former) > 0 && !slices.ContainsFunc(record.Members, func(m cluster.Member) bool { return slices.Contains(former, m.SQLAddr) }) {
 		return "may still run at " + strings.Join(former, ", "), nil
+	}
+	if from.host != thisHost() {
+		return "may still run at the same addresses on another network", nil
 	}
 	return "", cmp.Or(err, ctx.Err())
 }

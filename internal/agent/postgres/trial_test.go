@@ -104,6 +104,29 @@ func TestATrialOfABackupLeavesItsSourcesSubscriptionsAlone(t *testing.T) {
 	})
 }
 
+// The backups have the trial's secret and address. One is from another host, and one from a release that recorded neither.
+func TestABackupIsATrialUnlessSomethingSaysOtherwise(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version int) {
+		a, _ := newArchiving(t, version, "cp %p DIR/%f.part && mv DIR/%f.part DIR/%f")
+		a.promote(2)
+		a.awaitArchived(2)
+		b := newNode(t, version, "b", adopting, func(o *engine.Options) {
+			o.AgentPassword, o.Settings["archive_mode"], o.Settings["archive_command"] = a.opts.AgentPassword, "on", a.opts.Settings["archive_command"]
+			o.Record = func(context.Context) (cluster.Record, error) {
+				return cluster.Record{Members: []cluster.Member{{SQLAddr: o.Listen}}}, nil
+			}
+		})
+		b.takeBackupOf(a)
+		origin, archivers, text := b.DataPath("holdfast.origin"), b.DataPath("holdfast.archived.by"), []byte("host=another\n"+b.opts.Listen+"\n")
+		testkit.Must(t, errors.Join(b.Write(origin, text), b.Write(archivers, text)))
+		b.wantRefusal("at the same addresses on another network")
+		testkit.Must(t, errors.Join(os.Remove(origin), os.Remove(archivers)))
+		b.wantRefusal("did not record where it runs")
+		testkit.Must(t, b.Write(origin, nil))
+		b.wantFound(true)
+	})
+}
+
 func (n *node) takeBackupOf(source *node) {
 	_, err := engine.Output(n.Command(n.ctx, "pg_basebackup", "-D", n.opts.DataDir, "-c", "fast", "--no-sync",
 		"-d", "postgres://"+engine.AgentRole+":"+source.opts.AgentPassword+"@"+source.opts.Listen))
