@@ -14,16 +14,18 @@ func init() {
 	register(command{
 		name:    "switchover",
 		summary: "Make a standby the primary, between transactions",
-		usage:   "--config FILE [--to NAME]",
+		usage:   "--config FILE [--to NAME] [--empty-unlogged]",
 		help: `
 Proxies hold new transactions back while the running ones finish, and the
 primary then steps down. If they do not finish in time, nothing changes.
 A session ends with an error if it has state that cannot move, such as a
-temporary table.`,
+temporary table. It is refused while an unlogged table has rows, which no
+standby has.`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			connect := agentClientFlag(flags)
 			to := flags.String("to", "", "the `NAME` of the new primary; by default the successor, or another standby if that one lags")
 			timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying for a moment with no transaction")
+			emptyUnlogged := flags.Bool("empty-unlogged", false, "go ahead though unlogged tables lose their rows")
 			return func(ctx context.Context, _ []string) error {
 				if *timeout <= 0 {
 					return usageError("--timeout must be above zero")
@@ -32,14 +34,14 @@ temporary table.`,
 				if err != nil {
 					return err
 				}
-				return switchover(ctx, client, *to, *timeout)
+				return switchover(ctx, client, *to, *timeout, *emptyUnlogged)
 			}
 		},
 	})
 }
 
-func switchover(ctx context.Context, client *agent.Client, to string, timeout time.Duration) error {
-	done, err := client.Switchover(ctx, to, timeout)
+func switchover(ctx context.Context, client *agent.Client, to string, timeout time.Duration, emptyUnlogged bool) error {
+	done, err := client.Switchover(ctx, to, timeout, emptyUnlogged)
 	if err != nil {
 		return err
 	}

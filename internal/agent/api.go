@@ -35,8 +35,9 @@ const (
 
 // request is the body of every call.
 type request struct {
-	Member  string        `json:",omitempty"`
-	Timeout time.Duration `json:",omitempty"`
+	Member        string        `json:",omitempty"`
+	Timeout       time.Duration `json:",omitempty"`
+	EmptyUnlogged bool          `json:",omitempty"`
 }
 
 // serve answers other agents and tools, which must hold the secret, and proxies.
@@ -56,7 +57,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	})
 	handle(mux, recordPath, func(ctx context.Context, _ request) (cluster.Record, error) { return a.store.Read(ctx) })
 	handle(mux, switchoverPath, func(ctx context.Context, r request) (cluster.Failover, error) {
-		return a.Switchover(ctx, r.Member, r.Timeout)
+		return a.Switchover(ctx, r.Member, r.Timeout, r.EmptyUnlogged)
 	})
 	handle(mux, removePath, func(ctx context.Context, r request) (cluster.Record, error) { return a.remove(ctx, r.Member) })
 	handle(mux, readmitPath, func(ctx context.Context, r request) (cluster.Record, error) {

@@ -94,8 +94,8 @@ func (c *Client) Record(ctx context.Context) (cluster.Record, error) {
 
 // Switchover hands the primary's role to a standby: the named one, or any if
 // to is empty. Running transactions get the timeout to finish.
-func (c *Client) Switchover(ctx context.Context, to string, timeout time.Duration) (done cluster.Failover, err error) {
-	err = c.callPrimary(ctx, switchoverPath, &request{Member: to, Timeout: timeout}, &done)
+func (c *Client) Switchover(ctx context.Context, to string, timeout time.Duration, emptyUnlogged bool) (done cluster.Failover, err error) {
+	err = c.callPrimary(ctx, switchoverPath, &request{Member: to, Timeout: timeout, EmptyUnlogged: emptyUnlogged}, &done)
 	return done, err
 }
 

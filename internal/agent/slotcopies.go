@@ -20,7 +20,7 @@ const lateSlotPatience = time.Second
 
 var errLacksSlots = errors.New("the successor has not copied all of the logical slots")
 
-// HandOver is Switchover for an agent that stops whatever the outcome, so that a refusal would save no slot.
+// HandOver is Switchover for an agent that stops whatever the outcome, so that a refusal would save no slot or unlogged table.
 func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
 	// The others may be stopping too. An archive that keeps up is waited for once more, when the last transaction has ended.
 	whenQuiet := func() {}
@@ -29,10 +29,10 @@ func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
 	} else {
 		whenQuiet = func() { _ = a.archiveLog(ctx, a.rules.Patience(), false) } // the command outlives the server
 	}
-	_, err := a.switchOver(ctx, "", timeout, true, whenQuiet)
+	_, err := a.switchOver(ctx, "", timeout, keeps{slots: true}, whenQuiet)
 	if errors.Is(err, errLacksSlots) {
 		a.log.Warn("handing over without a logical slot", "reason", errors.Unwrap(err))
-		_, err = a.switchOver(ctx, "", timeout, false, whenQuiet)
+		_, err = a.switchOver(ctx, "", timeout, keeps{}, whenQuiet)
 	}
 	return err
 }

@@ -39,13 +39,17 @@ var errNoCommit = errors.New("commits do not reach the standbys")
 
 // Switchover lets running transactions finish, ends this node's epoch and
 // returns once the next has opened. If they have not finished within the
-// timeout, or no standby is fit to take over, nothing changes.
-func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration) (cluster.Failover, error) {
-	return a.switchOver(ctx, to, timeout, true, func() {})
+// timeout, or no standby is fit to take over, nothing changes. Nor does it
+// if unlogged tables have rows, unless they may be emptied.
+func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration, emptyUnlogged bool) (cluster.Failover, error) {
+	return a.switchOver(ctx, to, timeout, keeps{slots: true, unlogged: !emptyUnlogged}, func() {})
 }
 
+// keeps is what a switchover must not lose.
+type keeps struct{ slots, unlogged bool }
+
 // switchOver calls whenQuiet while it holds the traffic back.
-func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration, withSlots bool, whenQuiet func()) (cluster.Failover, error) {
+func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration, keep keeps, whenQuiet func()) (cluster.Failover, error) {
 	if !a.switching.TryLock() {
 		return cluster.Failover{}, errors.New("another switchover is under way")
 	}
@@ -64,7 +68,10 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 	}
 	preparing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if withSlots {
+	if keep.unlogged {
+		err = a.spareUnlogged(preparing, timeout)
+	}
+	if err == nil && keep.slots {
 		to, err = a.awaitSlotCopies(preparing, to)
 	}
 	if err != nil {
@@ -77,13 +84,16 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 			return cluster.Failover{}, err
 		}
 		successor, err := a.quiesce(preparing, epoch, to, windowOf(attempt))
-		if errors.Is(err, errNoCommit) {
-			return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
-		}
-		if err == nil && withSlots { // one may have been made since
+		if err == nil && keep.slots { // one may have been made since
 			brief, cancel := context.WithTimeout(preparing, lateSlotPatience)
 			_, err = a.awaitSlotCopies(brief, successor)
 			cancel()
+		}
+		if err == nil && keep.unlogged { // a row may have been written since
+			err = a.spareUnlogged(preparing, lateRowPatience)
+		}
+		if errors.Is(err, errNoCommit) || errors.Is(err, errUnloggedData) {
+			return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
 		}
 		if err == nil {
 			if whenQuiet(); a.resign(epoch, successor) {

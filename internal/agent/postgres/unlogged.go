@@ -7,35 +7,56 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 )
 
 // checkUnlogged refuses a database that would lose something when it starts as a standby,
 // since PostgreSQL then puts each unlogged relation's init file in the place of its data.
 func (s *Server) checkUnlogged() error {
-	for _, pattern := range []string{"base/*/*_init", "pg_tblspc/*/PG_*/*/*_init"} {
-		inits, _ := filepath.Glob(s.dataPath(pattern)) // fails only on a bad pattern
-		for _, init := range inits {
-			path := strings.TrimSuffix(init, "_init")
-			if used, err := isUsed(path, init); err != nil {
-				return err
-			} else if used {
-				return fmt.Errorf("the unlogged table or sequence in %s would be emptied, now and at every failover; "+
-					"start PostgreSQL yourself, make it LOGGED or TRUNCATE it with RESTART IDENTITY, and stop PostgreSQL again", path)
-			}
+	for _, path := range s.unloggedFiles() {
+		if used, err := isUsed(path); err != nil {
+			return err
+		} else if used {
+			return fmt.Errorf("the unlogged table or sequence in %s would be emptied, now and at every failover; "+
+				"start PostgreSQL yourself, make it LOGGED or TRUNCATE it with RESTART IDENTITY, and stop PostgreSQL again", path)
 		}
 	}
 	return nil
 }
 
+func (s *Server) unloggedFiles() (paths []string) {
+	for _, pattern := range []string{"base/*/*", "pg_tblspc/*/PG_*/*/*"} {
+		inits, _ := filepath.Glob(s.dataPath(pattern + initFork)) // fails only on a bad pattern
+		for _, init := range inits {
+			paths = append(paths, strings.TrimSuffix(init, initFork))
+		}
+	}
+	return paths
+}
+
+// DatabasesWithUnloggedPages gives their OIDs. A running server extends a file before it fills the page.
+func (s *Server) DatabasesWithUnloggedPages() (oids []uint32) {
+	for _, path := range s.unloggedFiles() {
+		if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+			continue
+		}
+		if oid, err := strconv.ParseUint(filepath.Base(filepath.Dir(path)), 10, 32); err == nil && !slices.Contains(oids, uint32(oid)) {
+			oids = append(oids, uint32(oid))
+		}
+	}
+	return oids
+}
+
 // isUsed is true of a table that has a page, and of a sequence that has moved. An index only follows its table.
-func isUsed(path, init string) (bool, error) {
+func isUsed(path string) (bool, error) {
 	const sequenceMagic, magicFromEnd, stateSize = 0x1717, 8, 24
 	first, err := firstPage(path)
 	if err != nil {
 		return false, err
 	}
-	empty, err := firstPage(init)
+	empty, err := firstPage(path + initFork)
 	if len(empty) < magicFromEnd+stateSize || len(first) != len(empty) {
 		return len(empty) == 0 && len(first) > 0, err
 	}
