@@ -97,11 +97,12 @@ func greeting(server *login.Server) []byte {
 
 // copyBothWays takes turns, since only the dialogue's own script may use the client's connection.
 func copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.Conn) {
+	sender := newSenderReader(server)
 	down := make(chan []byte, 1) // nil is the end
 	go func() {
 		defer d.Wake()
 		var buffers [3][tunnelChunk]byte // one is being written, one waits, and one is being read into
-		for i, sender := 0, newSenderReader(server); ; i++ {
+		for i := 0; ; i++ {
 			buffer := buffers[i%len(buffers)][:]
 			n, err := sender.Read(buffer)
 			select {
@@ -123,6 +124,7 @@ func copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.C
 	for up := make([]byte, tunnelChunk); ; {
 		n, err := client.Read(up)
 		if err == nil {
+			sender.noteCommand(up[:n])
 			_, err = server.Write(up[:n])
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
 			chunk := <-down

@@ -3,6 +3,8 @@ package proxy
 import (
 	"bufio"
 	"io"
+	"regexp"
+	"sync/atomic"
 
 	"holdfast/internal/wire"
 )
@@ -16,10 +18,18 @@ type senderReader struct {
 	in       *bufio.Reader
 	left     int // of the message that is being passed on
 	streamed bool
+	physical atomic.Bool // the client has asked for a stream that begins with no keepalive
 }
 
 func newSenderReader(server io.Reader) *senderReader {
 	return &senderReader{in: bufio.NewReaderSize(server, tunnelChunk)}
+}
+
+var physicalStart = regexp.MustCompile(`(?i)^\s*START_REPLICATION\s+(SLOT\s+("\w+"|\w+)\s+)?(PHYSICAL\s+)?[0-9A-F]+/`)
+
+// noteCommand takes what the client says, before the server gets it.
+func (r *senderReader) noteCommand(said []byte) {
+	r.physical.Store(len(said) > wire.HeaderSize && said[0] == 'Q' && wire.Size(said) == len(said) && physicalStart.Match(said[wire.HeaderSize:]))
 }
 
 func (r *senderReader) Read(p []byte) (int, error) {
@@ -27,7 +37,7 @@ func (r *senderReader) Read(p []byte) (int, error) {
 	if !r.streamed && r.left == 0 {
 		kind, end := r.peek(0)
 		r.streamed = kind == copyBoth || kind == 0
-		for more := kind == copyBoth; more; more = kind == notice {
+		for more := kind == copyBoth && !r.physical.Load(); more; more = kind == notice {
 			kind, end = r.peek(end)
 		}
 		if r.streamed {
