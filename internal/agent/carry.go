@@ -19,7 +19,13 @@ const (
 )
 
 // Carry implements server.Carrier, for a server without a gate. With one, the statement has waited already.
-func (m *managed) Carry(ctx context.Context) error { return m.carry(ctx, engine.Proposal{}) }
+func (m *managed) Carry(ctx context.Context) error {
+	m.server.EndAlterSystem()
+	return m.carry(ctx, engine.Proposal{})
+}
+
+// Permit implements server.Carrier.
+func (m *managed) Permit() error { return m.server.PermitAlterSystem() }
 
 // carry returns once a quorum has the primary's overrides. Each election hears from a node of that quorum, as it does
 // for a commit. But any voter can win with the longest log, so none may refuse a new value.

@@ -34,6 +34,7 @@ const (
 	PathExpose        = "expose"
 	PathEndExposure   = "end-exposure"
 	PathCarry         = "carry"
+	PathPermit        = "permit"
 	PathAudit         = "audit"
 	PathStatus        = "status"
 	PathPoll          = "poll"

@@ -130,6 +130,13 @@ func (w world) Expose(e control.Exposure, granted func()) func(over bool) {
 	}
 }
 
+func (w world) Permit(done func()) {
+	w.call(callTimeout, func(ctx context.Context) func() {
+		_ = w.agents.Permit(ctx) // an older agent needs none, and otherwise the server refuses the statement
+		return done
+	})
+}
+
 func (w world) Carry(epoch uint64, within time.Duration, done func(carried bool)) {
 	w.call(within, func(ctx context.Context) func() {
 		carried, err := w.agents.Carry(ctx, epoch)

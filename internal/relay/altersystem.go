@@ -11,6 +11,25 @@ var errNotCarried = explained(because(replay.NotOnStandby, newError(codeOutcomeU
 var errSpoilsSettings = explained(newError("42602", "ALTER SYSTEM cannot store a setting whose name has a dollar sign or more than one dot"),
 	"The statement did not run. The server could not read its settings file any more.", "Choose another name, or use ALTER DATABASE ... SET.")
 
+// permitAlterSystem reports whether the statement may be sent, and else parks the session. A server with no gate makes the frontier wary.
+func (s *Session) permitAlterSystem() bool {
+	r, w := s.r, s.w
+	if w.permitted || !r.frontier.Latest.Wary {
+		return true
+	}
+	if !s.caughtUp() {
+		return false
+	}
+	waiting := s.park(forTask)
+	r.world.Permit(func() {
+		if r.now = r.world.Now(); waiting.valid() {
+			w.permitted = true
+			s.wake()
+		}
+	})
+	return false
+}
+
 // carriedSettings reports whether the transaction may be acknowledged, and else parks the session.
 func (s *Session) carriedSettings() bool {
 	r, w := s.r, s.w

@@ -79,7 +79,7 @@ var fates = []struct {
 			snapshotTaken borrower unreported toRevise rewritten shift;
 		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early;
 		judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked owesRefresh behindLeaver refreshSince partSince refreshAfterLoss;
-		introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed alteredIn;
+		introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
 		doubts: marked undone others asked fresh running starts foreign unnamed unnamedUnread unlisted;

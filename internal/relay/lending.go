@@ -36,6 +36,7 @@ type lending struct {
 	targets   *targets
 	hiding    bool   // see lendHidden
 	signed    bool   // see signNotifications
+	permitted bool   // see permitAlterSystem
 	alteredIn uint64 // the epoch of an ALTER SYSTEM that is not known to be carried
 }
 
@@ -79,6 +80,9 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		return false
 	}
 	if (needs|hidden)&effects.AltersSystem != 0 {
+		if !s.permitAlterSystem() {
+			return false
+		}
 		s.w.alteredIn = s.backend.id.Epoch
 	}
 	if len(s.sequences) > 0 && !s.holdsTrapped(stmts) || needs|hidden != 0 && !s.lendPIDs(stmts, bind, needs, hidden, flags) {

@@ -76,6 +76,8 @@ type World interface {
 	Expose(e control.Exposure, granted func()) (end func(over bool))
 	// Reserve asks the primary's agent for a reservation.
 	Reserve(r control.Reservation, done func(granted bool))
+	// Permit has the primary's agent let an ALTER SYSTEM through.
+	Permit(done func())
 	// Carry tells whether an ALTER SYSTEM that has run in that epoch is sure to survive a failover.
 	Carry(epoch uint64, within time.Duration, done func(carried bool))
 	Census(q control.Question, done func(*control.Census, error))

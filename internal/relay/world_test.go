@@ -90,6 +90,8 @@ func (w *simulation) AwaitSignals(_ control.Backend, done func(error)) {
 
 func (w *simulation) Carry(uint64, time.Duration, func(bool)) {}
 
+func (w *simulation) Permit(func()) {}
+
 func (w *simulation) Load(string, control.LoadRequest, func(control.Load, error)) {}
 
 func (w *simulation) Tally([]Standby, control.TallyRequest, func(string, []error)) {}

@@ -25,7 +25,8 @@ const (
 const (
 	// ProposalPatience is how long a statement waits.
 	ProposalPatience = 9 * time.Second
-	newSettings      = "postgresql.auto.conf.tmp"
+	// NewSettings is the file that the server writes, and then renames.
+	NewSettings = "postgresql.auto.conf.tmp"
 	// holdsVariable is in the environment of a gate whose agent decides on proposals.
 	holdsVariable = "HOLDFAST_HOLD_ALTER_SYSTEM"
 )
@@ -38,8 +39,8 @@ func (l *Launch) HoldAlterSystem() { l.Cmd.Env = append(l.Cmd.Env, holdsVariable
 // judgeRename sees to it that the call ends in time. It does not wait.
 func (g *gate) judgeRename(call write, source uint64) {
 	// Any process that cannot be read is no backend, or the gate has complained.
-	text, _ := process{pid: call.pid}.read(source, len(newSettings)+1)
-	if !bytes.Equal(text, []byte(newSettings+"\x00")) {
+	text, _ := process{pid: call.pid}.read(source, len(NewSettings)+1)
+	if !bytes.Equal(text, []byte(NewSettings+"\x00")) {
 		call.resume()
 		return
 	}
@@ -80,7 +81,7 @@ func (p proposal) has(name string) bool {
 
 // propose does nothing for a call that has begun again.
 func (p proposal) propose() error {
-	if !p.has(newSettings) {
+	if !p.has(NewSettings) {
 		return nil
 	}
 	for name := range proposalErrors {
@@ -88,7 +89,7 @@ func (p proposal) propose() error {
 			return err
 		}
 	}
-	return os.Rename(p.path(newSettings), p.path(Proposed))
+	return os.Rename(p.path(NewSettings), p.path(Proposed))
 }
 
 // outcome has no error if the agent has stored the file.

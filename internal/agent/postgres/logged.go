@@ -31,7 +31,7 @@ func (s *Server) startServer(ctx context.Context, args []string) error {
 	if s.opts.Carry != nil {
 		gate.HoldAlterSystem()
 	}
-	if err := removeIfExists(s.dataPath(loggate.Proposed)); err != nil { // its statement has ended with the last server
+	if err := errors.Join(removeIfExists(s.dataPath(loggate.Proposed)), s.clearBar()); err != nil { // its statement has ended with the last server
 		return err
 	}
 	return s.process.StartBelow(gate.Cmd, func() (int, error) { return gate.Postmaster(ctx) })

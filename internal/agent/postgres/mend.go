@@ -32,7 +32,7 @@ const (
 // A backup has these directories empty, and none of these files.
 var (
 	emptied = []string{"pg_dynshmem", "pg_notify", "pg_replslot", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
-	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", tempPrefix, "lost+found", stampPrefix, keptPrefix, crashFile, stopFile}
+	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", tempPrefix, "lost+found", stampPrefix, keptPrefix, crashFile, stopFile, autoConf + ".tmp"}
 )
 
 const listQuery = `select name, isdir, size, case when $1 = 'pg_tblspc' then pg_tablespace_location(substring(name from '^\d+$')::oid) end

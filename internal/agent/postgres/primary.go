@@ -48,6 +48,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := s.endRecovery(ctx, s.hush(role{quorum: &quorum, epoch: epoch})); err != nil {
 		return nil, err
 	}
+	s.tendBar()
 	// The worker that copies failover slots has had until now to make another.
 	if err := cmp.Or(s.markStandbySlots(), s.forgetCrash(), s.listRunning(ctx, byCheckpoint)); err != nil {
 		return nil, err

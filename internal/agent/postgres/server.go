@@ -62,6 +62,7 @@ type Server struct {
 
 	roleMu      sync.Mutex // orders the writes of role.conf
 	overridesMu sync.Mutex // and the agent's of postgresql.auto.conf
+	bar         alterBar
 
 	settled *cluster.Position // while the server is detached at that position
 	closed  bool              // see isClosed

@@ -113,6 +113,9 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.tendSettings(&status, instance, standby, loaded)
 		s.tendFailoverSlots(&status, instance, standby)
 	}
+	if !standby && (ungated != "" || s.bar.stands.Load()) {
+		go s.tendBar()
+	}
 	status.Warning = cmp.Or(status.Warning, ungated)
 	if delay != "" { // on a primary, ALTER SYSTEM would wait for the next Status
 		err = errors.Join(s.editOverrides(func(o overrides) { o["recovery_min_apply_delay"] = quote(delay) }), s.reload())

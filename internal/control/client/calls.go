@@ -246,6 +246,11 @@ func (c *Client) EndExposure(ctx context.Context, e control.Exposure) error {
 	return c.callPrimary(ctx, control.PathEndExposure, e, &struct{}{})
 }
 
+// Permit comes before an ALTER SYSTEM on a primary that may have no gate.
+func (c *Client) Permit(ctx context.Context) error {
+	return c.callPrimary(ctx, control.PathPermit, struct{}{}, &struct{}{})
+}
+
 // Carry waits until an ALTER SYSTEM that has run in that epoch would survive a failover. It gives false if one came first.
 func (c *Client) Carry(ctx context.Context, epoch uint64) (carried bool, err error) {
 	err = c.callPrimary(ctx, control.PathCarry, epoch, &carried)

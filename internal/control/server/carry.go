@@ -6,6 +6,15 @@ import "context"
 type Carrier interface {
 	// Carry returns once any later primary would have all that was stored before the call.
 	Carry(ctx context.Context) error
+	// Permit lets the statement run, until Carry, on a server that refuses it to direct connections.
+	Permit() error
+}
+
+func (t *term) permit(context.Context, struct{}) (struct{}, error) {
+	if db, able := t.db.(Carrier); able {
+		return struct{}{}, db.Permit()
+	}
+	return struct{}{}, nil
 }
 
 // carry tells whether what was stored in that epoch is sure to last, as far as the agents see to that.

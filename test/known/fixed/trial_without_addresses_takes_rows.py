@@ -3,8 +3,7 @@
 Steps: a cluster that does not archive subscribes to a plain server. Back it up, pause its subscription, and found a trial on the backup,
 with the same secret and other addresses. The publisher commits a row. Stop the trial, resume the subscription, and commit another.
 Expected: the real cluster has both rows. With CONTROL=1 the trial has its own secret.
-Today: the trial confirms the first, and the real cluster silently goes on without it.
-Cause: a backup lists its cluster's addresses only if that archives, so mayBeTrial (internal/agent/postgres/trial.go) has nobody to ask.
+Before: the trial confirmed the first, and the real cluster silently went on without it.
 """
 
 import os
