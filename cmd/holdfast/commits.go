@@ -81,6 +81,9 @@ func printCommits(out io.Writer, commits control.Commits) error {
 	if !commits.LogStart.IsZero() {
 		fmt.Fprintf(w, "The log goes back only to %s.\n", commits.LogStart.UTC().Format(commitTime))
 	}
+	if !commits.CallsFrom.IsZero() {
+		fmt.Fprintf(w, "A CALL or DO that began before %s may have no line.\n", commits.CallsFrom.UTC().Format(commitTime))
+	}
 	if commits.Unnamed > 0 {
 		fmt.Fprintln(w, describeUnnamed("", commits)+".")
 	}

@@ -58,6 +58,8 @@ type Commits struct {
 	Last []Commit `json:"commits"` // the latest first
 	// LogStart is set if the server's log does not go back as far as was asked. It is the time of its oldest commit.
 	LogStart time.Time `json:"log_start,omitzero"`
+	// CallsFrom is about how far back the log was read for calls that began before the span, if it was.
+	CallsFrom time.Time `json:"calls_from,omitzero"`
 	// Unnamed counts the transactions of that time that have committed or still may, and name no client: those of
 	// direct connections, of the server itself, and of statements that commit by themselves, whichever proxy they came through.
 	Unnamed int `json:"unnamed,omitempty"`

@@ -46,16 +46,28 @@ type commitList struct {
 	control.Commits
 	proxy   uint32
 	listed  map[control.Author]time.Time
-	callers map[control.Author]bool
-	sought  map[uint32]time.Time // the transactions whose markers may be still to come, with the time of their commit if any
-	unnamed map[uint32]time.Time // and those that have none
-	open    []control.Commit     // markers with no commit
-	reached time.Time            // the time of the earliest commit so far
-	until   time.Time            // zero before the proxy's last commit has been found
+	callers map[control.Author]bool // whose earlier calls get no line
+	sought  map[uint32]time.Time    // the transactions whose markers may be still to come, with the time of their commit if any
+	unnamed map[uint32]time.Time    // and those that have none
+	open    []control.Commit        // markers with no commit
+	reached time.Time               // the time of the earliest commit so far
+	until   time.Time               // zero before the proxy's last commit has been found
 }
 
 func (l *commitList) pastSpan() bool { return l.reached.Before(l.until) }
-func (l *commitList) done() bool     { return l.pastSpan() && len(l.sought) == 0 }
+func (l *commitList) settled() bool  { return l.pastSpan() && len(l.sought) == 0 }
+
+// callPatience is how long the walk goes on after that, for calls that began earlier.
+const callPatience = 5 * time.Second
+
+// seeksCalls reports whether the span has a transaction that may be such a call's.
+func (l *commitList) seeksCalls() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(l.unnamed)), l.inSpan)
+}
+
+func (l *commitList) inSpan(at time.Time) bool {
+	return at.IsZero() || !at.Before(l.until) && !l.tooLate(at)
+}
 
 func (l *commitList) tooLate(at time.Time) bool { return !l.Before.IsZero() && !at.Before(l.Before) }
 
@@ -74,10 +86,17 @@ func (s *Services) LastCommits(ctx context.Context, request control.CommitsReque
 	for _, xid := range running {
 		l.sought[xid] = time.Time{}
 	}
-	for before := end; err == nil && !l.done(); {
+	for before, unsettled := end, time.Now(); err == nil && (!l.settled() || l.seeksCalls()); {
+		if !l.settled() {
+			unsettled = time.Now()
+		} else if l.CallsFrom = l.reached; time.Since(unsettled) > callPatience {
+			break
+		}
 		from := (before - 1) - (before-1)%control.LSN(segment)
 		if end, err = l.read(ctx, s, from, before, end); from == 0 || sqlState(err) == undefinedFile {
-			l.LogStart, err = l.reached, nil
+			if err = nil; !l.settled() {
+				l.LogStart = l.reached
+			}
 			break
 		}
 		before = from
@@ -107,7 +126,7 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 	rows, _ := tx.Query(ctx, segmentQuery, pgx.QueryExecModeExec, from.String(), to.String(), before.String(), markerDescription)
 	_, err = pgx.ForEachRow(rows, []any{&kind, &xid, &at, &description, (*uint64)(&to)}, func() error {
 		switch {
-		case l.done():
+		case kind == "commit" && l.settled() && at.After(l.reached): // times are not quite in the log's order
 		case kind == "commit":
 			if l.reached = *at; !l.pastSpan() {
 				l.sought[xid] = *at
@@ -148,7 +167,7 @@ func (l *commitList) takeNote(description string) {
 	author, known := control.AuthorOf(token)
 	seconds, err := time.ParseDuration(text + "s")
 	at := time.Unix(0, int64(seconds))
-	if is && known && err == nil && author.Proxy == l.proxy && l.listed[author].IsZero() && !l.callers[author] && !at.Before(l.until) && !l.tooLate(at) {
+	if is && known && err == nil && author.Proxy == l.proxy && l.listed[author].IsZero() && !l.callers[author] && !l.tooLate(at) {
 		l.callers[author] = true
 		l.Last = append(l.Last, control.Commit{Address: author.Address, PID: author.PID, Time: at, Called: true})
 	}
@@ -163,6 +182,9 @@ func (l *commitList) takeMarker(token, text string, prepared bool) {
 	}
 	at, sought := l.sought[uint32(top)]
 	delete(l.sought, uint32(top))
+	if !prepared && !sought && l.pastSpan() { // the client's earlier calls ended before the span
+		l.callers[author] = true
+	}
 	later, listed := l.listed[author]
 	outdone := listed && (!prepared || !sought || !at.IsZero() && at.Before(later))
 	switch commit := (control.Commit{Address: author.Address, PID: author.PID, XID: top, Time: at}); {
@@ -189,7 +211,10 @@ func (l *commitList) finish(ctx context.Context, s *Services) (control.Commits, 
 		}
 	}
 	maps.Copy(l.unnamed, l.sought)
-	maps.DeleteFunc(l.unnamed, func(_ uint32, at time.Time) bool { return !at.IsZero() && (at.Before(l.until) || l.tooLate(at)) })
+	maps.DeleteFunc(l.unnamed, func(_ uint32, at time.Time) bool { return !l.inSpan(at) })
+	if len(l.unnamed) == 0 {
+		l.Last = slices.DeleteFunc(l.Last, func(c control.Commit) bool { return c.Called && c.Time.Before(l.until) })
+	}
 	xids := slices.Sorted(maps.Keys(l.unnamed))
 	l.Unnamed, l.UnnamedXIDs = len(xids), xids[:min(len(xids), control.MostUnnamed)]
 	return l.Commits, nil

@@ -2,8 +2,8 @@
 
 Steps: a proxy's client calls a procedure that sleeps for longer than the span, and then inserts and commits. Another client commits last.
 Expected: `holdfast commits proxy1 --span 3s` has a line for the caller. With CONTROL=1 the procedure does not sleep.
-Today: it has none, and the call's commit is only counted among those that name no client.
-Cause: the call's one message is logged when it begins (internal/relay/authors.go), and the log is read only as far back as the span.
+Before: it had none, and the call's commit was only counted among those that name no client.
+Cause: the call's one message is logged when it begins (internal/relay/authors.go), and the log was read only as far back as the span.
 """
 
 import json
