@@ -26,18 +26,22 @@ func (n *node) streamAs(name, kind, command string) (next func() error) {
 	testkit.Must(n.t, conn.Frontend().Flush())
 	end, err := cluster.ParseLSN(n.text("pg_current_wal_flush_lsn()"))
 	testkit.Must(n.t, err)
-	update, _ := binary.Append([]byte{'r'}, binary.BigEndian, []cluster.LSN{end, end, end, 0}) // the sizes are fixed
 	return func() error {
 		for {
 			reply, err := conn.ReceiveMessage(n.ctx)
 			if err != nil {
 				return err
 			} else if _, begins := reply.(*pgproto3.CopyBothResponse); begins {
-				conn.Frontend().Send(&pgproto3.CopyData{Data: append(update, 0)})
+				conn.Frontend().Send(confirmation(end))
 				return conn.Frontend().Flush()
 			}
 		}
 	}
+}
+
+func confirmation(end cluster.LSN) *pgproto3.CopyData {
+	update, _ := binary.Append([]byte{'r'}, binary.BigEndian, []cluster.LSN{end, end, end, 0}) // the sizes are fixed
+	return &pgproto3.CopyData{Data: append(update, 0)}
 }
 
 func TestNoOtherSenderPassesForAStandby(t *testing.T) {
@@ -91,6 +95,33 @@ func TestAStandbyCountsOnlyThroughTheSlotOfItsName(t *testing.T) {
 		defer services.Close()
 		p, err := services.Positions(a.ctx)
 		if err != nil || len(p.Standbys) != 2 || p.Standbys[0].Name == "DB-2" || p.Standbys[1].Name == "DB-2" {
+			t.Errorf("the standbys are %+v: %v", p.Standbys, err)
+		}
+	})
+}
+
+func TestANamesakeDoesNotAnswerForAStandbyThatLags(t *testing.T) {
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		server := testkit.StartPostgres(t, version, "synchronous_standby_names=b", "synchronous_commit=local")
+		ctx, conn := testkit.Context(t), testkit.Connect(t, server.DSN)
+		var end string
+		testkit.Must(t, conn.QueryRow(ctx, "select pg_current_wal_flush_lsn()::text").Scan(&end))
+		for _, flushed := range []cluster.LSN{2, 1, 3} {
+			config := conn.Config().Config.Copy()
+			config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", "b"
+			sender, err := pgconn.ConnectConfig(ctx, config)
+			testkit.Must(t, err)
+			defer sender.Conn().Close()
+			sender.Frontend().Send(&pgproto3.Query{String: "START_REPLICATION " + end})
+			sender.Frontend().Send(confirmation(flushed))
+			testkit.Must(t, sender.Frontend().Flush())
+		}
+		testkit.Eventually(t, "all three have reported", func() error {
+			return conn.QueryRow(ctx, "select from pg_stat_replication where state = 'streaming' having count(replay_lsn) = 3").Scan()
+		})
+		services := pgservices.New(conn.Config())
+		defer services.Close()
+		if p, err := services.Positions(ctx); err != nil || len(p.Standbys) != 1 || p.Standbys[0].Flushed != 1 {
 			t.Errorf("the standbys are %+v: %v", p.Standbys, err)
 		}
 	})

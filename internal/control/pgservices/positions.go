@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -85,7 +86,11 @@ func readPositions(ctx context.Context, conn *pgx.Conn) (p control.Positions, er
 		// once. What it has flushed stays flushed, but a restart takes replay back.
 		if j := slices.IndexFunc(p.Standbys, func(s control.Standby) bool { return s.Name == sender.Name }); j >= 0 {
 			twin := &p.Standbys[j]
-			twin.Flushed, twin.Replayed = max(twin.Flushed, sender.Flushed), min(twin.Replayed, sender.Replayed)
+			if twin.Replayed = min(twin.Replayed, sender.Replayed); p.Rule == "" || strings.Contains(p.Rule, "@") {
+				twin.Flushed = max(twin.Flushed, sender.Flushed)
+			} else { // under Patroni either may be a namesake
+				twin.Flushed = min(twin.Flushed, sender.Flushed)
+			}
 		} else if sender.Name != "" && sender.Name != noStandby {
 			p.Standbys = append(p.Standbys, sender)
 		}
