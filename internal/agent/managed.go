@@ -66,8 +66,15 @@ func (m *managed) Barrier(ctx context.Context) (control.LSN, error) {
 	return position, err
 }
 
+// longWrite is more than a checkpoint keeps a sound disk busy for.
+const longWrite = 10 * time.Second
+
 // Audit implements server.Auditor.
 func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, error) {
+	if stalled := m.server.Unwritten(); stalled > longWrite { // a query might hang
+		text := fmt.Sprintf("a write to the disk of agent.dir or of the tables has not returned for %s, so statements that log a message or need that disk hang", stalled.Round(time.Second))
+		return []control.Finding{{Severe: true, Text: text}}, nil
+	}
 	findings, err := m.Services.Audit(ctx, backends)
 	if self := m.published.self; self.NonVoter && !m.published.snapshot().Record.Votes(self.Name) { // no failover waits for its replay
 		findings = slices.DeleteFunc(findings, func(f control.Finding) bool { return strings.HasPrefix(f.Text, "max_standby_streaming_delay ") })

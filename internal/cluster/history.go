@@ -140,6 +140,8 @@ type Settled struct {
 	Unchecked bool `json:",omitempty"`
 	// LogWhole says that its log is known not to be old all the same. What else a crash leaves harms no winner.
 	LogWhole bool `json:",omitempty"`
+	// Untouched says that this agent process has stopped it, and found the log unchanged at the next start.
+	Untouched bool `json:"-"`
 	// SortsOtherwise says that its Collations are not those by which the indexes were built.
 	SortsOtherwise bool `json:",omitempty"`
 	// LacksSlots says that it has no copy of a logical slot that should follow the primary.

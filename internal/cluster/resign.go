@@ -45,9 +45,25 @@ func (n *Node) serveNotice() {
 	case n.storedAt.Before(notice.given):
 		n.update(func(*Record) bool { return false })
 	case n.couldElect(Restarted, answered):
+		flushed := n.server.status.Flushed
 		n.resign(notice.reason)
-		n.watch.prefer = notice.prefer
+		n.watch.prefer, n.server.stoodDown = notice.prefer, stoodDown{n.now, flushed}
 	}
+}
+
+// stoodDown is a stop after such a notice. It lasts until the server stops again or has a part in another epoch.
+// It is only in the agent's memory, so no old disk brings it back.
+type stoodDown struct {
+	at      time.Time
+	flushed Position
+}
+
+// hasItsLogBack reports whether the server has since started on the very log that it left. That helps if a standby has died
+// between its answer and its vote. The standbys get time to elect without it, so that a slow successor is not passed over.
+func (n *Node) hasItsLogBack() bool {
+	s := &n.server
+	return s.stoodDown.flushed.Epoch != 0 && n.since(s.stoodDown.at) > 5*n.cfg.Patience() && s.state == settled &&
+		s.settled.Untouched && s.settled.Ahead == 0 && s.settled.Position.Compare(s.stoodDown.flushed) >= 0
 }
 
 // couldElect reports whether an election would succeed on the votes of those standbys, and one of that standing from this primary.

@@ -112,12 +112,13 @@ type server struct {
 	// A database that starts is either the old one or a whole new one, which ends this.
 	discarded uint64
 	bound     Position // see Ballot.Bound
-	surveyed  uint64   // the epoch for which its log has been read, since it last had a part in one
-	foreign   bool     // it holds some other cluster's database
-	remains   bool     // see Found.Remains
-	offCourse uint64   // the epoch whose history the survey found its log or its files to leave
-	offBy     string   // how
-	differs   uint64   // the epoch for which its files were found to differ, once it had settled
+	stoodDown stoodDown
+	surveyed  uint64 // the epoch for which its log has been read, since it last had a part in one
+	foreign   bool   // it holds some other cluster's database
+	remains   bool   // see Found.Remains
+	offCourse uint64 // the epoch whose history the survey found its log or its files to leave
+	offBy     string // how
+	differs   uint64 // the epoch for which its files were found to differ, once it had settled
 	plea      Plea
 	pleadedAt time.Time
 
@@ -283,6 +284,7 @@ func (n *Node) begin(op Op, done func(Result)) {
 func (n *Node) stopServer() {
 	s := &n.server
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
+	s.stoodDown = stoodDown{}
 	n.begin(Op{Kind: OpStop}, func(r Result) { n.foundStopped(r.Found) })
 }
 
@@ -505,6 +507,7 @@ func (n *Node) expect() {
 func (n *Node) countOn() {
 	s := &n.server
 	s.counted, s.spared, s.discarded, s.surveyed, s.offCourse, s.plea = n.promised, 0, 0, 0, 0, Plea{}
+	s.stoodDown = stoodDown{}
 }
 
 func (n *Node) keepFollowing() {
@@ -533,7 +536,7 @@ func (n *Node) rebuild(beat *Heartbeat, why string, upstream Upstream) {
 	s := &n.server
 	n.note("rebuilding to follow %s: %s", beat.Upstream.Name, why)
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
-	s.plea, s.offCourse, s.differs, s.stuck = Plea{}, 0, 0, 0
+	s.plea, s.offCourse, s.differs, s.stuck, s.stoodDown = Plea{}, 0, 0, 0, stoodDown{}
 	if successor, named := n.record.Member(beat.Successor); named {
 		upstream.SuccessorAddr = successor.SQLAddr
 	}

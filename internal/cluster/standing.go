@@ -15,7 +15,7 @@ func (n *Node) standing() Standing {
 		return Blank
 	case s.doing(OpRebuild):
 		return Damaged
-	case s.runs() && s.trusted:
+	case s.runs() && s.trusted, n.hasItsLogBack():
 		return Trusted
 	case s.state == settled, s.state == following:
 		return Restarted

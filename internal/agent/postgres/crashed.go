@@ -57,6 +57,7 @@ func (l *ownLog) crash() crashNote {
 
 // noteCrash comes before a start.
 func (l *ownLog) noteCrash() error {
+	l.compareWithKill()
 	whole, err := l.isWhole()
 	if err != nil || !l.led {
 		return err

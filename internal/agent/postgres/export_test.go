@@ -48,3 +48,5 @@ func (s *Server) Reaches(ctx context.Context, timeline, segmentSize uint64) (boo
 func (s *Server) BoundSlots(ctx context.Context) error { return s.boundSlots(ctx) }
 
 func (s *Server) LiftDelay(ctx context.Context, delay string) error { return s.liftDelay(ctx, delay) }
+
+func (s *Server) AwaitNoteOfKill() { s.killed.left <- <-s.killed.left }

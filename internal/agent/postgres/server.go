@@ -54,6 +54,7 @@ type Server struct {
 	spareSender atomic.Pointer[pgconn.PgConn]
 	hold        replayHold
 	lacksGate   atomic.Pointer[bool]
+	unwritten   atomic.Int64
 
 	archive       archiveKeeper
 	sharing       settingsKeeper
@@ -65,7 +66,8 @@ type Server struct {
 	bar         alterBar
 
 	settled *cluster.Position // while the server is detached at that position
-	closed  bool              // see isClosed
+	killed  killed
+	closed  bool // see isClosed
 
 	failedSources []string // see noteSource
 
@@ -350,8 +352,13 @@ func (s *Server) takesConnections() bool {
 // Stop implements engine.Engine.
 func (s *Server) Stop(ctx context.Context) error {
 	s.ops.close()
-	s.settled = nil
-	return s.process.Kill(ctx)
+	s.settled, s.killed = nil, killed{}
+	ran := s.Instance() != ""
+	err := s.process.Kill(ctx)
+	if ran && err == nil {
+		s.noteKill()
+	}
+	return err
 }
 
 // Quit implements engine.Quitter. The postmaster gives its shared memory back,

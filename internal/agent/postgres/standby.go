@@ -95,7 +95,7 @@ func (s *Server) settleAt(ctx context.Context, patient bool) (cluster.Settled, e
 		_, err = s.awaitEndOfLog(ctx, patient) // lets the server find the cap
 	}
 	s.settled = &at
-	return cluster.Settled{Position: at, System: string(system[0])}, err
+	return cluster.Settled{Position: at, System: string(system[0]), Untouched: s.killed.untouched}, err
 }
 
 // An empty pg_stat_wal_receiver would prove nothing, since a receiver that is

@@ -107,6 +107,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	s.tendSubscriptions(instance, subscribed, standby)
 	if !exists(s.unfinishedPath()) {
 		status.Unwritten = s.tendStamps()
+		s.unwritten.Store(int64(status.Unwritten))
 		s.tendCopies(databases, standby)
 		s.tendUnshared(instance, standby)
 		s.tendArchive(&status, instance, standby, archiving)
@@ -122,6 +123,9 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	}
 	return status, errors.Join(err, s.guardOverrides())
 }
+
+// Unwritten is that of the last Status.
+func (s *Server) Unwritten() time.Duration { return time.Duration(s.unwritten.Load()) }
 
 // guardOverrides undoes an ALTER SYSTEM that would take over the agent's settings.
 func (s *Server) guardOverrides() error {

@@ -47,6 +47,34 @@ func (s *Server) noteStop() {
 	}
 }
 
+// killed is the like of stopFile for an agent that lives on. It belongs to the ops.
+type killed struct {
+	left      chan []byte // the logState
+	untouched bool        // the next start found the same
+}
+
+// noteKill does not keep an election waiting for the list of segments.
+func (s *Server) noteKill() {
+	left := make(chan []byte, 1)
+	s.killed.left = left
+	go func() {
+		if state, err := s.logState(); err == nil {
+			left <- state
+		}
+	}()
+}
+
+// compareWithKill comes before a start.
+func (s *Server) compareWithKill() {
+	select {
+	case left := <-s.killed.left:
+		now, _ := s.logState() // a failure makes them differ
+		s.killed = killed{untouched: bytes.Equal(left, now)}
+	default:
+		s.killed = killed{}
+	}
+}
+
 // agesWithTables reports whether the log is on one file system with all tables, so that a loss of power or
 // a snapshot leaves them of one age, and whether its last segment is the server's own and no copy.
 func (l *ownLog) agesWithTables() bool {

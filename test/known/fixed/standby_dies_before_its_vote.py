@@ -3,7 +3,7 @@
 Steps: switch over to one standby. The other's host loses power at the moment when the primary's server ends.
 With CONTROL=1 it does so after the switchover.
 Expected: the cluster takes a write within 15 s.
-Today: it waits for the third node, since the former primary votes as a restarted one.
+Before: it waited for the third node, since the former primary voted as a restarted one.
 """
 
 import os
