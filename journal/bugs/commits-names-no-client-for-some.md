@@ -14,7 +14,7 @@ A prepared transaction gets a line like any commit, and also while it is open. A
 
 **Wrong guess.** Both first counted as the proxy's last commit, from which the span is measured. But another proxy's client can commit a prepared transaction an hour later.
 
-**Limit.** A call that began before the span has no line. Its commits are still counted apart.
+A call that began before the span has [an entry of its own](commits-omits-a-long-call.md).
 
 **Cost.** One more statement before a `PREPARE TRANSACTION`, and three before such a call, in the same packet.
 

@@ -1,12 +1,14 @@
 # `holdfast commits` has no line for a call that began before the span
 
-Status: open
+Status: fixed
 Cases: `commits_omits_a_long_call`
 
 **Found by** the developers. The call's commits within the span are only counted among those that name no client.
 
 **Cause**, by reading: [the message that names the caller](commits-names-no-client-for-some.md) is logged once, ahead of the call, and the log is read only as far back as the span.
 
-**Fix.** None has been tried. Nothing logs a call's end, so reading further back would list every earlier caller.
+**Fix.** If the span has a transaction that names no client, the walk goes on through older log, and lists each client whose last known work is a call. The answer says how far back it got.
 
-**Test.** The case, as an expected failure.
+**Cost.** Up to 5 s more. Nothing logs a call's end, so a client whose call ended long ago gets a line too. Every such line says "perhaps".
+
+**Test.** The case.

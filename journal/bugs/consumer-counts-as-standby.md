@@ -20,6 +20,10 @@ Cases: `consumer_counts_as_standby`
 
 **Cost.** Ten more small queries a second on a primary.
 
-**Left.** With Patroni's `use_slots` off, a physical standby that has a member's name still counts, as it does for Patroni itself. So does one that takes the member's slot too. Addresses would not tell them apart behind NAT.
+Of two senders with one name the faster used to count, since one may be a standby's old connection. Under Patroni the slower now does, as `TestANamesakeDoesNotAnswerForAStandbyThatLags` shows.
+So with `use_slots` off, an old connection that was never closed holds commits up until `wal_sender_timeout`.
+
+**Left.** While a member is disconnected, a physical standby with its name, and its slot if there are slots, still counts, as it does for Patroni itself. Addresses would not tell them apart behind NAT.
+Not tried: to take each position from the member's own agent, which adds a round trip to every commit and stops them while that agent is down.
 
 **Tests.** `TestNoOtherSenderPassesForAStandby` and `TestAStandbyCountsOnlyThroughTheSlotOfItsName` in `internal/agent/postgres`, and `TestAProxyRenamesAConsumerThatHasAStandbysName` in `test/streams`.

@@ -13,6 +13,6 @@ Found by a reviewer of the code, a model.
 
 **Cost.** On such a server only, transactions take [about three times as long](direct-connections-cut-waits.md), and none takes a step while the standbys are down.
 
-**Left.** Such a server can still [lose a direct `ALTER SYSTEM`](ungated-alter-system-lost.md).
+Such a server also [refuses a direct `ALTER SYSTEM`](ungated-alter-system-lost.md).
 
 **Test.** The case, in `test/known/fixed`.

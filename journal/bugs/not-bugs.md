@@ -26,4 +26,4 @@ These come from the developers' own notes on commit 3599dc4. Each was judged aga
 | | `verify_heapam` on both standbys says "tuple is root of chain but is marked as heap-only tuple" | A standby counts a transaction that died with the primary as running while an older one is prepared. Its HOT update then looks orphaned once the row is updated again. Reproduced so on PostgreSQL 18: the primary was clean, and the standbys were after `COMMIT PREPARED` and the next list of running transactions. No snapshot sees that tuple. The first report had no details, so this is only its likely cause |
 
 **Reviewed** by a reviewer of the tests, a model. Agreed that nothing can keep a commit through the loss of a majority, a forced promotion or a superuser's sabotage, or an unlogged table through a crash.
-A planned switchover empties unlogged tables too, which a clean restart would keep. P1 says so and `holdfast check` warns of them. To refuse that switchover, as adoption does, is left to try.
+A planned switchover that would empty one [is refused](switchover-empties-unlogged-table.md).

@@ -17,7 +17,7 @@ and an `archive_command` that skips a file which exists refuses nothing.
 
 **Cost.** A restore on new addresses that keeps the archive takes one more step.
 
-**Limit.** A trial with the source's secret and one of its addresses, as on an isolated network with the same names, is a real restore in every respect. So is one with that secret and no list: a backup from commit e453cbd, or an upgrade that did not copy it.
+**Limit.** [A later fix](trial-without-addresses.md) covers a trial with the source's addresses on another network, and a backup with no list.
 From reading, the source's archive passes for another if it has no history file and lacks the backup's first segment.
 
 **Tests.** The cases, `TestATrialOfABackupKeepsOutOfItsSourcesArchive` and `TestATrialOfAnUpgradeKeepsOutOfItsSourcesArchive`.

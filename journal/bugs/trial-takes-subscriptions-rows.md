@@ -13,6 +13,6 @@ Found by the tester of the operator's tools, a model.
 
 **Cost.** After a real restore with a new secret, the operator must enable them. The publisher keeps their rows meanwhile.
 
-**Limit.** A trial with its source's secret is [known only if that source archives](trial-without-addresses.md), since only then does a backup list its addresses.
+A trial with its source's secret has [an entry of its own](trial-without-addresses.md).
 
 **Test.** `TestATrialOfABackupLeavesItsSourcesSubscriptionsAlone`.

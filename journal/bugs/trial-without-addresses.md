@@ -1,12 +1,20 @@
 # A trial with its source's secret is not noticed if the backup lists no addresses
 
-Status: open
+Status: fixed
 Cases: `trial_without_addresses_takes_rows`
 
 **Found by** the developers. The trial's subscription confirmed a row, and the real cluster went on without it.
 
 **Cause**, by reading: only a cluster that archives writes `holdfast.archived.by`, and commit e453cbd never did. So [the check](trial-passes-for-a-restore.md) has nobody to ask.
 
-**Fix.** None has been tried. The file also says that an archive is owed its log, so other clusters would need a second list. To take every backup with no list for a trial would disable a real restore's subscriptions.
+**Fix.** Every node now writes `holdfast.origin`, with the cluster's addresses and a digest of its machine id, host name and network namespace. A backup passes for a restore only if it has one of the addresses, on that host.
+So a trial on an isolated network with the same addresses is noticed too. A backup with no such record counts as a trial. The operator overrules both by making the file empty.
 
-**Test.** The case, as an expected failure.
+**Turned down.** To ask for that step at every restore would stop each script that restores in place.
+
+**Cost.** A restore on another host, in a new container, or of a backup by commit e453cbd takes that step, or its archive is refused and its subscriptions are disabled.
+
+**Limit.** A trial on the stopped cluster's own host, with its secret and address, differs from a restore in nothing that an agent can see. Nor does one on a clone of that host with the same machine id and name.
+A backup from before its cluster archived is kept out of that archive only while the cluster answers, or by another secret.
+
+**Tests.** The case, and `TestABackupIsATrialUnlessSomethingSaysOtherwise`.

@@ -1,6 +1,6 @@
 # Without the gate, a direct `ALTER SYSTEM` can be lost
 
-Status: open
+Status: fixed
 Cases: `ungated_alter_system_lost`
 
 Found by the developers.
@@ -12,5 +12,11 @@ Found by the developers.
 **Attempts.** [A lease on the file](direct-alter-system-lost.md) ends with the agent. `allow_alter_system = off` refuses the statement on PostgreSQL 18, but no session can turn that on again (55P02).
 So it would refuse the proxies' clients and the agent too, and releases before 17 lack it.
 
-**Reviewed** by a reviewer of the tests, a model. A fix is left to try. With a directory named `postgresql.auto.conf.tmp`, the statement failed with "Is a directory" and changed nothing, on PostgreSQL 15 and 18 in single-user mode.
-That needs no gate and outlasts the agent. The agent would have to lift it for a proxy's statement and its own, so only a direct statement at that moment could be lost. Other direct ones would be refused.
+**Fix**, proposed by a reviewer of the tests, a model. On a primary with no gate the agent creates `postgresql.auto.conf.tmp` read-only, so the statement fails with 42501 before it changes anything. That outlasts the agent.
+A proxy asks for the file to be taken away before its own statement, and its request to carry the change puts it back. The proposal had a directory, but backup tools know that name only as a file's.
+
+**Cost.** Such a primary refuses direct statements, and those of an older proxy. A proxy's statement takes one more call while the frontier is wary.
+
+**Limit.** A direct statement passes while a proxy's runs, or within 5 s of one that has failed. It is lost if the host is, within the next 0.1 s.
+
+**Test.** The case, which also runs a proxy's statement under both protocols, before and after the failover.
