@@ -70,6 +70,14 @@ need_modules() {
 
 need_postgres15() { need_debian postgresql-15 postgresql-client-15; }
 
+# Patroni's tests need output_plugin_libraries, which a machine's own PostgreSQL 15 may be too old to have.
+need_recent_postgres15() {
+	need_postgres15
+	dpkg --compare-versions "$(dpkg-query -W -f '${Version}' postgresql-15)" lt 15.19 || return 0
+	say "upgrading Debian's PostgreSQL 15, since the tests need 15.19 or newer"
+	retry install_debian postgresql-15 postgresql-client-15
+}
+
 need_postgres18() {
 	[ ! -x "$HOLDFAST_PG18/bin/postgres" ] || return 0
 	have micromamba || die "PostgreSQL 18 comes from conda-forge, and micromamba is not on PATH.
