@@ -106,7 +106,7 @@ func (s *Session) outageStart() time.Duration {
 
 // waitedSoFar is the total for the present request.
 func (s *Session) waitedSoFar() time.Duration {
-	before := s.waitedToPrepare() + s.adopted().waited
+	before := max(s.waitedToPrepare(), s.waitedBehind()) + s.adopted().waited
 	if w := s.w; w.waits.request == w.began {
 		return before + w.waits.total
 	}

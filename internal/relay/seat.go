@@ -30,6 +30,7 @@ type queuing struct {
 	alias     string        // of the statement that this binds, if any
 	servedFor time.Duration // the value of began when it last got a backend
 	waits     waits
+	arrivals  arrivals
 }
 
 // placing is where the attempts of a transaction may not run, after what the earlier ones met.

@@ -124,7 +124,7 @@ func (s *Session) Receive(p []byte) {
 		s.activate()
 	}
 	w := s.w
-	if w.copying {
+	if s.noteArrival(len(p)); w.copying {
 		w.pos = w.journal.TakeCopy(p, w.pos, &s.r.journals, s.r.journalCaps())
 	} else {
 		w.journal.Take(p, !w.refersToInput())
@@ -290,7 +290,7 @@ func (s *Session) handle(msg []byte) {
 		s.park(forRoom)
 	default:
 		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
-			w.began, w.due = s.r.now, 0 // a recovery that no request waited for may have left its deadline
+			s.beginRequest()
 		}
 		if s.awaitsDelegate(msg) {
 			return

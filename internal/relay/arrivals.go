@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// arrivals is when a client's input came. A request that is behind another of
+// its client's waits for the same primary, and its limit runs meanwhile.
+type arrivals struct {
+	latest  batch
+	earlier []batch // oldest first
+
+	request time.Duration // the value of began
+	behind  time.Duration // the outage that it had behind it then
+}
+
+// batch is input that came at about one time.
+type batch struct {
+	at   time.Duration
+	size int
+}
+
+// noteArrival comes before the input is taken in.
+func (s *Session) noteArrival(size int) {
+	r, a := s.r, &s.w.arrivals
+	if len(s.w.unread()) == 0 {
+		a.latest, a.earlier = batch{at: r.now}, nil
+	} else if r.now-a.latest.at >= r.waitStep() {
+		a.earlier = slices.DeleteFunc(append(a.earlier, a.latest), func(b batch) bool { return r.now-b.at > r.cfg.Hold })
+		a.latest = batch{at: r.now}
+	}
+	a.latest.size += size
+}
+
+// of returns when the first of the last so many bytes came, or zero if that was before any that it knows of.
+func (a *arrivals) of(unread int) time.Duration {
+	if unread -= a.latest.size; unread <= 0 {
+		return a.latest.at
+	}
+	for _, b := range slices.Backward(a.earlier) {
+		if unread -= b.size; unread <= 0 {
+			return b.at
+		}
+	}
+	return 0
+}
+
+// beginRequest starts the clock of the request that the session has come to.
+func (s *Session) beginRequest() {
+	r, w := s.r, s.w
+	w.began, w.due = r.now, 0 // a recovery that no request waited for may have left its deadline
+	a := &w.arrivals
+	if a.request, a.behind = w.began, 0; r.serving() {
+		return
+	}
+	if since := max(a.of(len(w.unread())), r.frontier.KeptUp()); since < s.readyAt {
+		a.behind = s.readyAt - since
+		w.due = r.now + max(0, r.holdLimit()-a.behind)
+	}
+}
+
+// waitedBehind is what the present request has waited for a primary before its turn came.
+func (s *Session) waitedBehind() time.Duration {
+	if a := &s.w.arrivals; a.request == s.w.began {
+		return a.behind
+	}
+	return 0
+}

@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/wire"
+)
+
+func TestPipelinedRequestsWaitForAPrimaryTogether(t *testing.T) {
+	for name, request := range map[string][]byte{
+		"simple":   encode(&pgproto3.Query{String: insertRow}),
+		"extended": encode(&pgproto3.Parse{Query: insertRow}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSimulation(t, 1, 1)
+			c, hold := w.newClient(), w.relay.cfg.Hold
+			w.crash()
+			w.play(time.Second)
+			var sent []time.Duration // of the requests that have no answer
+			send := func(count int) {
+				for range count {
+					sent = append(sent, w.now)
+					c.s.Receive(request)
+				}
+			}
+			send(200)
+			for step := range 1250 {
+				if step%35 == 0 {
+					send(2)
+				}
+				w.play(20 * time.Millisecond)
+				for msg := c.link.next(); msg != nil; msg = c.link.next() {
+					if msg[0] != wire.ErrorResponse {
+						continue
+					}
+					if code, waited := string(wire.Field(msg, 'C')), w.now-sent[0]; code != codeNoPrimary || waited < hold*9/10 {
+						t.Fatalf("%s after %v", code, waited)
+					}
+					sent = sent[1:]
+				}
+				if waited := w.now - sent[0]; waited > hold {
+					t.Fatalf("no answer after %v", waited)
+				}
+			}
+			w.promote()
+			w.play(time.Second)
+			served := 0
+			for range sent {
+				if c.answer() == "" {
+					served++
+				}
+			}
+			if served < len(sent)-2 { // the oldest two may run out of time meanwhile
+				t.Errorf("the new primary served %d of %d", served, len(sent))
+			}
+		})
+	}
+}
