@@ -23,6 +23,7 @@ These come from the developers' own notes on commit 3599dc4. Each was judged aga
 | D54 | Under Patroni, a lost host gives over 20 s of refusals | That is Patroni's `ttl`, and P7 allows a refusal |
 | D55 | Plain `SELECT`s are read by a second recogniser | `TestPlainSelectsMissNothing` holds it to the parser's result |
 | | A draw from an unreserved sequence waits while the standbys stall | So does a commit. It is [the seal's cost](../sequence-seal.md#what-it-costs) |
+| | MediaWiki got one 23505 on `objectcache_pkey` in each of three runs on be8a3b6, and in none on e453cbd | It fills its cache by `DELETE` and `INSERT`, so two first views of a page race. In ten more runs of each build it came once, on 876e990, 7 s before the first crash. With no proxy, two MediaWiki processes that set one key got it 277 times in 1,000 |
 | | `verify_heapam` on both standbys says "tuple is root of chain but is marked as heap-only tuple" | A standby counts a transaction that died with the primary as running while an older one is prepared. Its HOT update then looks orphaned once the row is updated again. Reproduced so on PostgreSQL 18: the primary was clean, and the standbys were after `COMMIT PREPARED` and the next list of running transactions. No snapshot sees that tuple. The first report had no details, so this is only its likely cause |
 
 **Reviewed** by a reviewer of the tests, a model. Agreed that nothing can keep a commit through the loss of a majority, a forced promotion or a superuser's sabotage, or an unlogged table through a crash.

@@ -1,0 +1,16 @@
+# Pipelined requests each waited 10 s for a primary
+
+Status: fixed
+Cases: `pipelined_requests_wait_in_turn`
+
+**Found by** the tester of the core, a model. With no primary, three requests that were sent together got 57P03 after 9.5, 19 and 28.5 s. Commit e453cbd does the same.
+
+**Cause.** A request's clock started when its session came to it.
+
+**Fix.** A session notes when its unread input came, to within 0.25 s. A request whose turn comes during an outage starts with the part of that outage that it has already waited, and is refused at once if that was all of its time.
+
+Time behind a request that runs, or that queues for a backend, still does not count. Otherwise a long pipeline could not run on a busy pool. A new worker counts the later requests' waits from its own start.
+
+**Cost.** Two comparisons for each read from a client, and at most 40 entries for a session whose input is waiting.
+
+**Test.** `TestPipelinedRequestsWaitForAPrimaryTogether`, under both protocols. It also fails for a refusal that comes early.
