@@ -20,7 +20,7 @@ var fates = []struct {
 	fields, note string
 }{
 	{byItsParts, `Session: preamble eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed;
-		queuing: waits; waits: waited earlier; cursor: script; portals: unnamed; txn: placing awaited live; placing: needs;
+		queuing: waits arrivals; arrivals: latest; waits: waited earlier; cursor: script; portals: unnamed; txn: placing awaited live; placing: needs;
 		attempt: routing train pipeline doubts proof quarantine reads judgement schema made tenure draws introspection lending restoration before ending marks;
 		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies`, ""},
 
@@ -43,7 +43,7 @@ var fates = []struct {
 	{safelyLost, "Session: hasTempSchema", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "Session: place largeShape reader promptChecks migrating pinnedBefore; work: singly", "they choose among ways that are all right"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
-	{derived, "queuing: arrivals", "the present request's wait is in waitingSince, and later ones count from the successor's start"},
+	{derived, "arrivals: earlier request behind; batch: at size", "the present request's wait is in waitingSince, and later ones count from the successor's start"},
 
 	// The conversation.
 	{keptAsIs, "work: blockAt untold failedBefore; cursor: skip status block inherited savepoint", ""},
