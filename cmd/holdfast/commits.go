@@ -48,7 +48,11 @@ func setupCommits(flags *flag.FlagSet) func(context.Context, []string) error {
 		if err != nil {
 			return err
 		}
-		agents, err := client.New(file.Control(slog.New(slog.DiscardHandler)))
+		access := file.Control(slog.New(slog.DiscardHandler))
+		if identity, err := control.NewIdentity(access.Secret); err == nil { // or else the request is refused
+			request.Key = new(identity.Proxies().AuthorKey())
+		}
+		agents, err := client.New(access)
 		if err != nil {
 			return err
 		}
@@ -66,10 +70,9 @@ func setupCommits(flags *flag.FlagSet) func(context.Context, []string) error {
 	}
 }
 
-func printCommits(out io.Writer, commits control.Commits) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+func printCommitLines(w io.Writer, lines []control.Commit) {
 	fmt.Fprintln(w, "CLIENT\tPID\tXID\tCOMMITTED")
-	for _, c := range commits.Last {
+	for _, c := range lines {
 		xid, when := fmt.Sprint(c.XID), c.Time.UTC().Format(commitTime)
 		if c.Time.IsZero() {
 			when = "not yet; ask again"
@@ -77,6 +80,19 @@ func printCommits(out io.Writer, commits control.Commits) error {
 			xid, when = "?", "perhaps, by a CALL or DO that began at "+when
 		}
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", c.Address, c.PID, xid, when)
+	}
+}
+
+func printCommits(out io.Writer, commits control.Commits) error {
+	const unsigned = "The following lines are not signed. They are from a proxy of commit e453cbd, or a role has forged them."
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if commits.NoneSigned {
+		fmt.Fprintln(w, unsigned)
+	}
+	printCommitLines(w, commits.Last)
+	if len(commits.Unsigned) > 0 {
+		fmt.Fprintln(w, unsigned)
+		printCommitLines(w, commits.Unsigned)
 	}
 	if !commits.LogStart.IsZero() {
 		fmt.Fprintf(w, "The log goes back only to %s.\n", commits.LogStart.UTC().Format(commitTime))

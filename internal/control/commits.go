@@ -51,11 +51,16 @@ type CommitsRequest struct {
 	Proxy  string
 	Before time.Time     // later commits are passed over; zero is now
 	Span   time.Duration // how far to look back from the proxy's last commit
+	Key    *AuthorKey    `json:",omitempty"` // without it, every marker is believed
 }
 
 // Commits answers a CommitsRequest.
 type Commits struct {
 	Last []Commit `json:"commits"` // the latest first
+	// Unsigned has the further lines that unsigned markers would give. Those are forged, or from a proxy of commit e453cbd.
+	Unsigned []Commit `json:"unsigned,omitempty"`
+	// NoneSigned says that the log has no signed marker of the proxy's, and so Last goes by the others.
+	NoneSigned bool `json:"none_signed,omitempty"`
 	// LogStart is set if the server's log does not go back as far as was asked. It is the time of its oldest commit.
 	LogStart time.Time `json:"log_start,omitzero"`
 	// CallsFrom is about how far back the log was read for calls that began before the span, if it was.

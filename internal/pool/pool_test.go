@@ -121,6 +121,8 @@ func (g *rig) carryOut(d Decision) {
 	case Inquire:
 		if g.tableLocked {
 			d.Answer(len(d.Backends), now)
+		} else {
+			d.Answer(0, now)
 		}
 	case Close:
 		g.closed++

@@ -41,6 +41,7 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 		file: f, contents: files,
 		relay: relay.Config{
 			Proxy:        control.ProxyNumber(p.admin.Name()),
+			AuthorKey:    p.credential.AuthorKey(),
 			Zone:         c.Zone,
 			ReplicaReads: c.ReplicaReads, BlockReads: c.BlockReads, RetakeUnprovenLocks: c.RetakeUnprovenLocks, SessionConsistency: c.Consistency == "session",
 			ReplicaWait: c.ReplicaWait.Duration, StackDepth: max(1, c.StackDepth),

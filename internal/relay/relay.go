@@ -96,7 +96,8 @@ type World interface {
 
 // Config is the relay's settings. Sizes are in bytes.
 type Config struct {
-	Proxy uint32 // see control.ProxyNumber; it must never change
+	Proxy     uint32            // see control.ProxyNumber; it must never change
+	AuthorKey control.AuthorKey // nor must this
 
 	Zone                string // whose replicas are preferred, if any
 	ReplicaReads        bool

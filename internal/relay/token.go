@@ -34,12 +34,16 @@ func (s *Session) appendToken(dst []byte) []byte {
 	return s.appendAuthor(s.r.appendSecret(dst, s.w.commit.Token))
 }
 
+// appendAuthor completes the token whose secret ends dst.
 func (s *Session) appendAuthor(dst []byte) []byte {
 	var address netip.AddrPort
 	if s.address != "" {
 		address, _ = netip.ParseAddrPort(s.address) // zero unless it is one of TCP
 	}
-	return control.Author{Proxy: s.r.cfg.Proxy, PID: s.key.PID, Address: address}.Append(dst)
+	start := len(dst) - control.SecretDigits
+	dst = control.Author{Proxy: s.r.cfg.Proxy, PID: s.key.PID, Address: address}.Append(dst)
+	s.r.cfg.AuthorKey.Sign(dst[start:])
+	return dst
 }
 
 func (r *Relay) appendSecret(dst []byte, number uint64) []byte {

@@ -82,7 +82,9 @@ func (w *simulation) Now() time.Duration { return w.now }
 
 func (w *simulation) Clock() time.Time { return time.Unix(0, 0).Add(w.now) }
 
-func (w *simulation) WaitingForTables(string, []uint32, func(int)) {}
+func (w *simulation) WaitingForTables(_ string, _ []uint32, done func(int)) {
+	w.later(func() { done(0) })
+}
 
 func (w *simulation) AwaitSignals(_ control.Backend, done func(error)) {
 	w.later(func() { done(w.signalsLate) })

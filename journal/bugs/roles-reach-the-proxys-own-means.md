@@ -1,13 +1,12 @@
-# A role can misuse the markers and guards, and a RESET can log a secret
+# A role can misuse the guards, and a RESET can log a secret
 
 Status: open
-Cases: `forged_line_of_commits`, `prepared_guard_ends_a_session`, `reset_logs_a_startup_value`
+Cases: `prepared_guard_ends_a_session`, `reset_logs_a_startup_value`
 
 **Found by** the developers, and reproduced by a model. The proxy's statements run as the client's role, so any role can imitate them.
 
 | Case | Cause | What a fix would take |
 |---|---|---|
-| `forged_line_of_commits` | A token's author is not signed, so `holdfast commits` lists a stranger's transaction for a client. [Verdicts](forged-marker.md) do not rest on that part | A signature in each marker, under a key that the agents know, and a way to tell an older proxy's markers from forgeries |
 | `prepared_guard_ends_a_session` | A guard is an advisory lock, and [a prepared transaction that holds one cannot be ended](prepared-guard-stops-commits.md). Without prepared transactions a role can delay commits by about a second each time | A lock that needs a privilege |
 | `reset_logs_a_startup_value` | Only `SET` can put a value back without taking the snapshot, and it has no parameters. Whoever may read the server's log or that role's rows of `pg_stat_statements` sees it | Putting the value back just before the next statement that could read it. To use `set_config` at once would fail every such block that goes on to `SET TRANSACTION` |
 

@@ -81,10 +81,15 @@ func TestCommitsLeavesOutNothingThatHasCommittedOrStillMay(t *testing.T) {
 			testkit.Must(t, conn.QueryRow(ctx, "select ("+sql+")::text::int8").Scan(&n))
 			return n
 		}
+		file, err := config.Load(c.ConfigPath("db1"))
+		testkit.Must(t, err)
+		identity, err := control.NewIdentity(file.Secret.Reveal())
+		testkit.Must(t, err)
 		// A commit that is slow has logged its marker, and nothing more.
 		begin := func(pid uint32, work string) (*pgx.Conn, uint64) {
 			conn := testkit.Connect(t, c.PrimaryNode(t).DSN)
 			token := control.Author{Proxy: control.ProxyNumber("proxy1"), PID: pid}.Append([]byte(strings.Repeat("A", control.SecretDigits)))
+			identity.Proxies().AuthorKey().Sign(token)
 			do(conn, fmt.Sprintf("begin; %s; select pg_logical_emit_message(true, 'holdfast', '%s ' || pg_current_xact_id())", work, token))
 			return conn, number(conn, "pg_current_xact_id()")
 		}

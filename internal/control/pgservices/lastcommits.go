@@ -52,6 +52,17 @@ type commitList struct {
 	open    []control.Commit        // markers with no commit
 	reached time.Time               // the time of the earliest commit so far
 	until   time.Time               // zero before the proxy's last commit has been found
+	doubted bool                    // an unsigned marker has named the proxy
+}
+
+// authorOf goes only by signed tokens, if there is a key.
+func (l *commitList) authorOf(token string) (control.Author, bool) {
+	author, known := control.AuthorOf(token)
+	if known && l.Key != nil && !l.Key.Signed(token) {
+		l.doubted = l.doubted || author.Proxy == l.proxy
+		return control.Author{}, false
+	}
+	return author, known
 }
 
 func (l *commitList) pastSpan() bool { return l.reached.Before(l.until) }
@@ -73,16 +84,43 @@ func (l *commitList) tooLate(at time.Time) bool { return !l.Before.IsZero() && !
 
 // LastCommits implements server.CommitLister.
 func (s *Services) LastCommits(ctx context.Context, request control.CommitsRequest) (control.Commits, error) {
+	signed := newCommitList(request)
+	commits, err := signed.walk(ctx, s)
+	if err != nil || !signed.doubted {
+		return commits, err
+	}
+	request.Key = nil
+	all, err := newCommitList(request).walk(ctx, s)
+	if all.NoneSigned = len(commits.Last) == 0; all.NoneSigned {
+		return all, err
+	}
+	listed := map[control.Commit]bool{}
+	for _, line := range commits.Last {
+		line.Time = line.Time.UTC()
+		listed[line] = true
+	}
+	for _, line := range all.Last {
+		if line.Time = line.Time.UTC(); !listed[line] {
+			commits.Unsigned = append(commits.Unsigned, line)
+		}
+	}
+	return commits, err
+}
+
+func newCommitList(request control.CommitsRequest) *commitList {
+	return &commitList{
+		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy),
+		listed: map[control.Author]time.Time{}, callers: map[control.Author]bool{}, sought: map[uint32]time.Time{}, unnamed: map[uint32]time.Time{},
+	}
+}
+
+func (l *commitList) walk(ctx context.Context, s *Services) (control.Commits, error) {
 	var segment uint64
 	var running []uint32
 	if err := s.general.QueryRow(ctx, runningQuery).Scan(&segment, &running); err != nil {
 		return control.Commits{}, err
 	}
 	end, err := s.Barrier(ctx)
-	l := &commitList{
-		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy),
-		listed: map[control.Author]time.Time{}, callers: map[control.Author]bool{}, sought: map[uint32]time.Time{}, unnamed: map[uint32]time.Time{},
-	}
 	for _, xid := range running {
 		l.sought[xid] = time.Time{}
 	}
@@ -164,7 +202,7 @@ func (l *commitList) takeNote(description string) {
 		l.takeMarker(token, text, true)
 	}
 	token, is := strings.CutPrefix(start, probe.CallsRecord)
-	author, known := control.AuthorOf(token)
+	author, known := l.authorOf(token)
 	seconds, err := time.ParseDuration(text + "s")
 	at := time.Unix(0, int64(seconds))
 	if is && known && err == nil && author.Proxy == l.proxy && l.listed[author].IsZero() && !l.callers[author] && !l.tooLate(at) {
@@ -176,7 +214,7 @@ func (l *commitList) takeNote(description string) {
 // takeMarker also lists a prepared transaction that is still open, or has committed after its client's later ones.
 func (l *commitList) takeMarker(token, text string, prepared bool) {
 	top, _ := strconv.ParseUint(text, 10, 64)
-	author, known := control.AuthorOf(token)
+	author, known := l.authorOf(token)
 	if !known {
 		return
 	}

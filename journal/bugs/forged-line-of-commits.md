@@ -1,0 +1,20 @@
+# A role could put a line of `holdfast commits` in another client's name
+
+Status: fixed
+Cases: `forged_line_of_commits`, K33
+
+**Found by** the developers, and reproduced by a model.
+
+**Cause.** A marker is logged as the client's role, so any role can imitate one, and the author at the end of its token was not signed. [Verdicts](forged-marker.md) do not rest on that part.
+
+**Fix.** 45 bits of the token are a signature of its author, under a key from the proxies' credential. The command sends the key with its request, so an older command gets the answer that it knows.
+The agent goes by signed markers. If it has met an unsigned one for that proxy, it reads the log again, and gives the further lines apart.
+
+**Turned down.** To drop unsigned lines would hide the commits of a proxy of commit e453cbd. A longer token would cost log, and an older agent would misread its address.
+
+**Cost.** One SHA-256 for each commit. A token has 83 random bits in place of 128. For a proxy that has signed nothing, the command reads the whole log.
+
+**Not covered.** A role that has learnt one of its own tokens can log it again. That gives a false line for its own connection, and can move the end of the span, as `--before` and `--span` can undo.
+The signature cannot cover the XID, which the proxy does not know yet.
+
+**Test.** The case, and `TestCommitsKeepsUnsignedLinesApart` in `test/cli`.
