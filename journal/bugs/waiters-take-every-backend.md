@@ -1,7 +1,7 @@
-# Statements that wait for a table's lock can take every backend
+# Statements that wait for a table's lock took every backend
 
-Status: open
-Cases: `table_lock_under_a_burst`, `table_lock_beside_a_common_write` (fixed), `table_lock_takes_every_backend` (fixed), K24, D35
+Status: fixed
+Cases: `table_lock_under_a_burst`, `table_lock_beside_a_common_write`, `table_lock_takes_every_backend`, K24, D35
 
 **Found by** the developers and by a review of commit 3599dc4. Twenty different writes to a locked table, on a budget of 16, gave a write to another table 53300.
 
@@ -16,6 +16,10 @@ A transaction counts against the table of its latest statement, and is held back
 Under a lock that nobody has announced, a common write still took all backends but one, and any other statement for that table took the last.
 Now, when a table's backends have stood still for 50 ms, the proxy asks their node's agent whether they wait for a relation's lock. If so, the table counts as if DDL on it were announced.
 
-**Still open.** A burst can take every backend within those 50 ms. That takes a way to get a backend back from a waiter, which would lose its place at the lock, and has not been built.
+A burst could still take every backend within those 50 ms. Now, when writes to one table have taken half of the line and given none back, the last backend waits for the agent's answer.
 
-**Test.** Those of `internal/pool/table_test.go`, and an expected failure in `test/known`.
+**Cost.** If the table is not locked, such a write waits for the first backend that comes back, or about 50 ms, and those behind it wait too.
+
+**Not covered.** A server so slow that none of the burst has reached the lock in 50 ms, and a burst of reads on the primary.
+
+**Test.** Those of `internal/pool/table_test.go`. The case of the burst passed, and was replaced by one of those, since it rests on that timing.
