@@ -11,7 +11,6 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | With a standby's `agent.dir` stalled, a crash of the primary's server left three nodes without a primary for the 30 s that were watched | Twice in two | Probably that standby cannot vote, and the two others are no proof that they have every commit, as one has restarted |
 | In `TestHoldersAndListenersWithTheDefaults`, a session got 08007 with no new election, and then 08006 for temporary tables | Twice, with four clusters on two cores | It was probably a lock's waiter. Failovers took up to 8 s there |
 | A lone write gets 40001 as interrupted too often | Twice, on starved cores | Its client had an `idle_in_transaction_session_timeout` of 100 ms, which the proxy's own block used up |
-| The case `migration_starves_others` reaches no verdict in 120 s | Three runs of three, and the one on e453cbd | The machine was busy each time. Which step is slow is unknown |
 | A savepoint command in a request of over 64 KiB gets 40001 in a lost block | Repeatable | A checkpoint keeps no more of an unanswered request |
 | A `BEGIN` in a named portal gets 40001 at a failover, and leaves a failed block | Seen | Nothing |
 | `COMMIT AND CHAIN` of a repeatable-read block that has only read gets 40001, if it was under way or `BEGIN` did not give the options | Repeatable | The chain's options are not known then |

@@ -7,7 +7,7 @@ Cases: `private_function_pins_everyone`, `agent_upgrade_ends_relayed_session`
 
 | Case | Cause |
 |---|---|
-| `private_function_pins_everyone` | An operator on built-in types counts for every statement, whatever its schema and whoever may use it. To go by the rights on that schema would not do, since its owner can grant them to all. It takes an analysis for each search path, which was not built |
+| `private_function_pins_everyone` | An operator on built-in types counts for every statement, whatever its schema and whoever may use it. To go by the rights on that schema would not do, since its owner can grant them to all. It takes an analysis for each search path, which was not built: the proxy does not know the server's default path or one that a function sets, a cast has no schema at all, and a wrong guess would leak a session's state. It gives a role no new power, since [one direct connection can fail every other role's logins and statements on tables](roles-reach-the-proxys-own-means.md). But the operator's harm outlasts its owner's session |
 | `agent_upgrade_ends_relayed_session` | The agent relays the backend of a role whose password has changed, and its restart breaks that. The state of TLS cannot outlive the `exec`, so the relay would need a process of its own |
 
 **Not tried.** Each is an expected failure in `test/known`, whose text has the steps.

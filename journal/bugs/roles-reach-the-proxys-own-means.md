@@ -10,4 +10,10 @@ Cases: `prepared_guard_ends_a_session`, `reset_logs_a_startup_value`
 | `prepared_guard_ends_a_session` | A guard is an advisory lock, and [a prepared transaction that holds one cannot be ended](prepared-guard-stops-commits.md). Without prepared transactions a role can delay commits by about a second each time | A lock that needs a privilege |
 | `reset_logs_a_startup_value` | Only `SET` can put a value back without taking the snapshot, and it has no parameters. Whoever may read the server's log or that role's rows of `pg_stat_statements` sees it | Putting the value back just before the next statement that could read it. To use `set_config` at once would fail every such block that goes on to `SET TRANSACTION` |
 
-**Not tried.** Each is an expected failure in `test/known`, and passes with its trigger left out.
+**The guards give a role no new power.** With advisory locks it can do more harm on a direct connection, and needs no prepared transaction. A role with no rights and `CONNECTION LIMIT 1` ran this on PostgreSQL 18, and then idled:
+
+    SELECT count(pg_advisory_lock(n)) FROM generate_series(1, 1000000) n
+
+It fails with 53200, but keeps the locks, which fill the server's table. Another role's `INSERT` and `SELECT` on its direct connection then got 53200, and its next login FATAL "out of shared memory".
+
+Each case is an expected failure in `test/known`, and passes with its trigger left out.
