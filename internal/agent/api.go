@@ -86,6 +86,14 @@ func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error)
 	if a.holdsLastEtcd(primary.Record, name) {
 		return primary.Record, fmt.Errorf("no other member embeds etcd, so the cluster cannot do without %s; add a node with etcd addresses first", name)
 	}
+	// The standby of two can open no epoch without this node, so it can never do the same.
+	if _, heard := primary.Reports[name]; !heard && a.embedded != nil && name != a.cfg.Name && len(primary.Record.Members) == 2 && primary.Record.Votes(name) {
+		if _, err := a.store.Read(ctx); err != nil {
+			if err := a.embedded.StandAlone(ctx, name); err != nil {
+				return primary.Record, err
+			}
+		}
+	}
 	record, err := a.store.Update(ctx, func(r *cluster.Record) bool {
 		member, _ := r.Member(name)
 		return !member.Leaving && r.Remove(name, primary.Admitted) == nil

@@ -119,7 +119,11 @@ func (c *Client) AcceptLoss(ctx context.Context) error {
 
 // Remove takes a standby out of the cluster, and waits until no quorum counts on it.
 func (c *Client) Remove(ctx context.Context, name string) error {
-	if err := c.callPrimary(ctx, removePath, &request{Member: name}, new(cluster.Record)); err != nil {
+	if _, err := c.Record(ctx); err != nil { // the primary may be able to do without etcd's majority
+		if _, refusal := c.callAny(ctx, removePath, name); refusal != nil {
+			return fmt.Errorf("%w (%w)", err, refusal)
+		}
+	} else if err := c.callPrimary(ctx, removePath, &request{Member: name}, new(cluster.Record)); err != nil {
 		return err
 	}
 	var member cluster.Member

@@ -16,4 +16,6 @@ A row, a used sequence that serves no unlogged table, or a failure to look refus
 
 **Limit.** A direct connection is not drained, and can write a first row after the last look.
 
+On PostgreSQL 15.18 a new unlogged sequence gave "bad magic number" after the switchover. It does so after a promotion between two plain servers too, and not on 18.6.
+
 **Test.** The case.

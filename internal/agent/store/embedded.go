@@ -93,6 +93,7 @@ type Embedded struct {
 	broken   chan string
 	etcd     atomic.Pointer[embed.Etcd]
 	entering atomic.Bool
+	alone    atomic.Bool  // see StandAlone
 	applied  atomic.Value // a State
 }
 
@@ -163,6 +164,7 @@ func (e *Embedded) runOnce(ctx context.Context) error {
 		return err
 	}
 	config := e.config()
+	config.ForceNewCluster = e.alone.Swap(false) && e.Holding().Joined && e.knowsEachOutcome()
 	defer e.entering.Store(false)
 	if !e.Holding().Data {
 		if err := e.enter(ctx, config); err != nil {
@@ -391,6 +393,8 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 		own := e.state(ctx, server)
 		e.applied.Store(own)
 		switch {
+		case e.alone.Load():
+			return errors.New("it starts again without the other member")
 		case e.diverged(ctx, own, &found):
 			e.discard()
 			return errDiverged

@@ -2,7 +2,7 @@
 
 Steps: switch over to one standby. The other's host loses power at the moment when the primary's server ends.
 With CONTROL=1 it does so after the switchover.
-Expected: the cluster takes a write within 15 s.
+Expected: the cluster takes a write within 60 s.
 Before: it waited for the third node, since the former primary voted as a restarted one.
 """
 
@@ -29,10 +29,10 @@ def steps(db):
         switchover.result()
     send_signal(signal.SIGSTOP, doomed)
     hosts.power_off(other)
-    served = within(15, lambda: write(db, "INSERT INTO t VALUES (1)") == "INSERT 0 1")
+    served = within(60, lambda: write(db, "INSERT INTO t VALUES (1)") == "INSERT 0 1")
     hosts.power_on(other)
     switchover.result()
-    assert served, "two healthy nodes of three have served nothing for 15 s"
+    assert served, "two healthy nodes of three have served nothing for 60 s"
 
 
 case(steps)

@@ -28,7 +28,7 @@ def steps(db):
     writer.execute("""DELETE FROM "Cache"; SELECT nextval('tickets')""")
     refused(db.holdfast("switchover"), "tickets")
 
-    for sql, flags in ("DROP SEQUENCE tickets", []), ('INSERT INTO "Cache" DEFAULT VALUES', ["--empty-unlogged"]):
+    for sql, flags in ("DROP SEQUENCE tickets", []), ('INSERT INTO "Cache" VALUES (2)', ["--empty-unlogged"]):
         db.setup(sql)
         wait_for(db.could_switch_over, "the standbys are not ready")
         result = db.holdfast("switchover", *flags)
