@@ -48,6 +48,8 @@ type Backend struct {
 	portalLeft    bool // the proxy's own portal may still be open
 	hasTempSchema bool // or may have
 
+	roles [len(identity)]string // the OIDs of those in its settings, as roleOID gives them
+
 	usedTemp bool // it may have had a temporary table
 	tainted  bool // it may hold state that nobody can name
 	private  bool // the same, but its last user may have it again

@@ -81,7 +81,7 @@ func (s *Session) mayDelegate() bool {
 	case w.status != wire.InBlock || w.backendBlock != asClients || w.open || w.pending > 0 || w.out.Len() > 0 || w.cancelled():
 	case w.snapshot || s.defaultsToSnapshot(s.class.snapshotDefault):
 	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || len(w.suspended) > 0:
-	case s.mayHaveOwnObjects() || s.doom != nil || w.params != nil || len(s.unknown) > 0:
+	case s.mayHaveOwnObjects() || s.doom != nil || w.params != nil || s.hasUnknown():
 	default:
 		return s.namesMeanTheSame() && r.now-w.reads.ranAt < s.withinIdleTimeout(longestAway)
 	}

@@ -41,7 +41,7 @@ func (s *Session) delegate(read singleRead) {
 	if d.session == nil {
 		d.session = &Session{
 			r: r, client: outbox.To(d), class: s.class, serves: d,
-			startup: s.startup, settings: s.settings.Clone(), eager: *s.eagerSettings(), told: s.told,
+			startup: s.startup, settings: s.settings.Clone(), eager: *s.eagerSettings(), told: s.told, unknown: slices.Clone(s.unknown),
 		}
 	}
 	patience := s.withinIdleTimeout(longestDelegated)

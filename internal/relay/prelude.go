@@ -32,6 +32,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 			b.plans.under[of] = choice{unknownChoice, s}
 		}
 	}
+	s.doubtNamesakes()
 	kept, borrows := needed, s.borrows(needed, stmts)
 	if borrows {
 		kept = &s.r.kept
@@ -134,8 +135,9 @@ func (s *Session) applySettings(needed *session.Settings) {
 		}
 		s.r.names = names
 	}
-	for _, name := range identity {
-		if value, has := needed.Get(name); has {
+	for i, name := range identity {
+		value, has := needed.Get(name)
+		if b.roles[i] = s.roleOID(name, value); has {
 			batch.add(name, &value)
 		}
 	}

@@ -85,6 +85,10 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotValues(e.name, &row)
 	case privilegedValue:
 		s.gotPrivileged(e.name, row.Value())
+	case roleOIDs:
+		s.gotRoles(&row)
+	case roleTaken:
+		s.gotRoleTaken(e.name, row.Value())
 	case assignedSettings:
 		s.gotUnnamed(e.role, row.Value())
 	case settingSource:

@@ -73,6 +73,8 @@ const (
 	settingValue
 	settingSource
 	privilegedValue
+	roleOIDs
+	roleTaken
 	assignedSettings
 	moduleLoaded
 	plansDiscarded

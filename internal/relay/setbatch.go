@@ -49,6 +49,10 @@ func (s *Session) batch(local bool, role role) *setBatch {
 
 // add changes a setting, or with nil resets it.
 func (b *setBatch) add(name string, value *string) {
+	if b.s.r.counters.SettingsApplied++; value != nil && b.s.isOtherRole(name, *value) {
+		b.addRole(name, *value)
+		return
+	}
 	start := len(b.text)
 	b.text = append(b.text, name...)
 	b.args = append(b.args, b.text[start:], nil)
@@ -57,7 +61,6 @@ func (b *setBatch) add(name string, value *string) {
 		b.text = append(b.text, *value...)
 		b.args[len(b.args)-1] = b.text[start:]
 	}
-	b.s.r.counters.SettingsApplied++
 	if len(b.args)/2 == atOnce {
 		b.send()
 	}

@@ -328,6 +328,7 @@ func (s *Session) readSettings(role role) {
 	}
 	s.r.names = names
 	s.readValues(names, role)
+	s.readRoles(role)
 	if s.readSources(role); role == epilogue {
 		s.readUnnamed(role)
 	}
@@ -393,6 +394,9 @@ func (s *Session) keepSetting(name string, held *session.Settings) {
 	}
 	if a := s.eager.analyzer; a != nil && !a.Inert(name) {
 		s.eager = eagerSettings{}
+	}
+	if session.Identity(name) {
+		s.keepRole(name, *value, held)
 	}
 	exact := s.exactValue(name, *value)
 	if held.Set(name, exact); session.Lasting(name) {

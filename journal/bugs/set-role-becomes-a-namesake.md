@@ -1,19 +1,17 @@
-# `SET ROLE` comes to mean a namesake
+# `SET ROLE` came to mean a namesake
 
-Status: open
-Cases: `dropped_role_becomes_a_namesake`, `role_renamed_within_its_block`; fixed: `set_role_becomes_a_namesake`
+Status: fixed
+Cases: `dropped_role_becomes_a_namesake`, `role_renamed_within_its_block`, `set_role_becomes_a_namesake`
 
-**Found by** the tester of clients, a model. A role that a session has taken by `SET ROLE` is renamed, and the user is granted a new one of that name. The session silently becomes the new role.
+**Found by** the tester of clients, a model. A role that a session had taken by `SET ROLE` was renamed or dropped, and the user was granted a new one of that name. The session silently became the new role.
 
-**Cause**, by reading: the session keeps `role` as text, and it is restored by name (internal/relay/restore.go). Only the login's role is held by its OID.
+**Cause.** The session kept `role` as text, and other backends got it by name. A backend that had the former role also passed for one that had the new.
 
-**Fix.** When the catalog shows that a role has been renamed, each session that has taken it by its former name gets FATAL 08006 at its next request.
+**Fix.** The role's OID is read back with the setting, and saved with the session. A backend that is given the role refuses a name with another OID, and the session gets FATAL 08006. A backend's own role counts only if its OID is the session's.
+The same holds for `SET SESSION AUTHORIZATION`. A role from the startup packet or from an older worker gets its OID when a primary's backend first takes it.
 
-**Cost.** A direct session would go on as the renamed role.
+**Wrong guess.** The first fix only ended sessions when the catalog showed a rename. That is polled, missed an open block, and could not tell who had taken a dropped role and who the new one.
 
-**Left.** The catalog is polled, so a namesake can be taken for a moment after the rename, or for good if the role was made, taken and renamed between two polls, or while the block that took it was open.
-Nor does this cover a role that is dropped and made again: the news can come after a session has rightly taken the new one, as test suites do. Both need the session to keep the role's OID, also in its checkpoint. That has not been tried.
+**Cost.** One more statement wherever a role is read back or given to a backend, and no more round trips. A direct session would go on as the renamed role.
 
-**Test.** "a role that was taken, and has given its name to another" of `TestWhatOnlyTheServerCanTell`. The open case is an expected failure.
-
-**Reviewed** by a reviewer of the tests, a model. Keeping the OID is the fix left to try.
+**Tests.** The first two cases, in `test/known/fixed`. "a role that was taken, and has given its name to another" and "a role that is dropped and made again" of `TestWhatOnlyTheServerCanTell`.

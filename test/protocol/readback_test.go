@@ -372,6 +372,21 @@ func TestWhatOnlyTheServerCanTell(t *testing.T) {
 			}
 			wantRows(t, steady, "Query select current_user", "steady")
 		})
+		for i, take := range []string{"Query set role %s", "Run set session authorization %s | Sync"} {
+			t.Run("a role that is dropped and made again", func(t *testing.T) {
+				name := fmt.Sprint("Lodger é ", i)
+				quoted := `"` + name + `"`
+				pgtest.Exec(t, dsn, "create role "+quoted)
+				former, namesake := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+				wantRows(t, former, fmt.Sprintf(take, quoted))
+				pgtest.Exec(t, primary, "drop role "+quoted+"; create role "+quoted)
+				wantRows(t, namesake, fmt.Sprintf(take, quoted))
+				if got, err := former.Do("Query select current_user where txid_current() > 0"); err == nil && got.Failure() == "" {
+					t.Errorf("got\n%s", got)
+				}
+				wantRows(t, namesake, "Query select current_user where txid_current() > 0", name)
+			})
+		}
 		t.Run("a kept cursor after a reload", func(t *testing.T) {
 			client := pgtest.Connect(t, dsn)
 			client.Exec(t, "declare c scroll cursor with hold for select 'ab'::bytea")

@@ -353,6 +353,11 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0))
 	case probe.Assigned:
 		s.row(s.assigned(strings.Fields(string(args[0]))))
+	case probe.Roles:
+		s.row(someRole, someRole)
+	case probe.TakeRole:
+		s.assign(string(args[1]), new(string(args[2])), args[0][0] != 0)
+		s.row(someRole, asBool(false))
 	case probe.Copy:
 		value, _ := s.setting(string(args[1]))
 		s.assign(string(args[0]), &value, true)
@@ -377,6 +382,9 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 	}
 	return true
 }
+
+// someRole is the OID of every role, since none is ever renamed.
+var someRole = []byte{0, 0, 0, 10}
 
 func (s *server) mark(args [][]byte) {
 	at := s.log(record{kind: markerRecord, token: string(args[0])})
