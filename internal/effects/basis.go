@@ -295,6 +295,9 @@ func (c *catalog) analyse(n *node) *codeFacts {
 	w.add(&n.facts)
 	for _, call := range n.Calls {
 		first, args := len(w.Gets), constantArguments(call.Args)
+		for i := range min(len(args), len(call.Origins)) {
+			args[i].origin = call.Origins[i]
+		}
 		if w.callWith(call.Name, args); call.Lenient && args.isTrue(1) {
 			w.markLenient(first)
 		}

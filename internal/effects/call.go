@@ -53,6 +53,7 @@ type argument struct {
 	literal        bool            // it is constant text
 	param          int             // the bound parameter that it is, if any
 	null, constant bool
+	origin         origin // if it is a setting's value
 }
 
 func (a arguments) at(i int) argument {
@@ -113,9 +114,12 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 		args[i].texts = func() []string { return w.texts(arg) }
 		args[i].tame, args[i].literal = func() bool { return w.taming().tame(arg) }, w.isLiteral(arg)
 		args[i].notNull = func() bool { return w.notNull(arg) }
-		if name == "set_config" {
+		if name == "set_config" || name == setsThreshold {
 			constant := w.withoutCasts(arg).GetAConst()
 			args[i].null, args[i].constant = constant.GetIsnull(), constant != nil
+			if i == min(1, len(args)-1) {
+				args[i].origin = w.originOf(arg, true)
+			}
 		}
 		// Elsewhere $1 belongs to a function or to PREPARE, and is never bound.
 		if w.top != nil && w.top.Kind != Prepare {
@@ -204,6 +208,9 @@ func (w *walker) callRoutines(name string) bool {
 
 // callWith notes what a function does because of its arguments.
 func (w *walker) callWith(name string, args arguments) {
+	if name == setsThreshold {
+		w.setThreshold(args)
+	}
 	switch argumentsMatter[name] {
 	case setsSetting:
 		w.setConfig(args)
@@ -259,7 +266,10 @@ func (w *walker) setConfig(args arguments) {
 			}
 			if len(args) > 1 {
 				set.Resets, set.ValueParam, set.MayBeNull = args[1].null, args[1].param, !args[1].constant && args[1].param == 0
-				set.Precise = w.top == nil && args[1].constant && slices.ContainsFunc(args.texts(1), hasPrecise)
+				if w.top == nil {
+					set.Precise = args[1].constant && slices.ContainsFunc(args.texts(1), hasPrecise)
+					set.noteDigits(args[1])
+				}
 			}
 		}
 	}(len(w.Sets))

@@ -51,6 +51,13 @@ func (a *Analyzer) ListsSettings() bool { return !a.catalog.HidesSettings }
 // Unwatched reports whether DDL on a direct connection commits unannounced, for lack of the agent's event trigger.
 func (a *Analyzer) Unwatched() bool { return a.catalog.Unwatched }
 
+// UsesType reports whether a query rests on a user's type other than a row's, whose changes no backend's check shows.
+func (a *Analyzer) UsesType(q *Query) bool {
+	return slices.ContainsFunc(q.Names(), func(name string) bool {
+		return slices.ContainsFunc(a.catalog.named(name).types, func(o object) bool { return o.Callable })
+	})
+}
+
 const unwatchedQuery = `select current_setting('event_triggers', true) is not distinct from 'off'
 	or not exists (select from pg_event_trigger where evtfoid = to_regproc('pg_catalog.holdfast_ddl') and evtenabled <> 'D')`
 

@@ -129,7 +129,8 @@ type Setting struct {
 	Lenient    bool   // the reader takes a setting that was never made for an empty one
 	Computed   bool   // the reader computes the name, of which Name is only the start
 	Hideable   bool   // and Rewrite reaches it, as it does one whose name is bound: see ComputedNames
-	Precise    bool   `json:"-"` // code may give it a constant with more digits than the server shows of a real
+	Precise    bool   `json:"-"` // code may give it more digits than the server shows of a real
+	HandedOn   bool   `json:"-"` // or a value that it has been given
 }
 
 // Statement is what one statement can do. It is immutable.

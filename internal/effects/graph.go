@@ -179,13 +179,18 @@ func (l *loader) function(r row) {
 			n.Traits |= SetsUnnamed
 		} else if volatile {
 			n.Traits |= callsVolatile
+		} else if _, known := libraryFlags[libraryName(r.text(2))]; !known && u.Varies {
+			n.Traits |= RunsStableC
 		}
 	default:
 		l.flag(u.ID, Unknown)
 	}
-	// Behind an operator or a cast, C code that is not volatile is trusted, as the
+	// Behind an operator or a cast, C code that is immutable is trusted, as the
 	// server's own indexes trust it; otherwise one extension's = would hide every read.
 	switch implied, flags := u.ID.at(functionImplied), l.node(u.ID).Flags; {
+	case language == "c" && l.node(u.ID).Traits&RunsStableC != 0:
+		l.flag(implied, notProven)
+		l.node(implied).Traits |= RunsStableC
 	case language == "c" && !volatile:
 		l.flag(implied, flags&runsCode)
 	case language == "c" && (flags == Unknown || flags == statelessC):

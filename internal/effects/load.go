@@ -67,7 +67,7 @@ var steps = []step{
 			l.TellsVetoes = true
 		}},
 	{ofAny, `select oid, proname from pg_proc where oid::bigint >= 16384
-		and proname = any('{` + strings.Join(slices.Collect(maps.Keys(argumentsMatter)), ",") + `}')`,
+		and proname = any('{` + strings.Join(slices.AppendSeq([]string{setsThreshold}, maps.Keys(argumentsMatter)), ",") + `}')`,
 		func(l *loader, r row) { l.telling[r.oid(0)] = r.text(1) }},
 
 	{ofWhole, relationQuery + ` and c.oid < 16384 and relnamespace = 11`, (*loader).relation},

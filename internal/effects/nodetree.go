@@ -26,6 +26,7 @@ type treeNode struct {
 	command, target int // of a query; target counts in tables from 1
 	tables          []treeNode
 	onConflict      bool
+	isCast          bool
 	isTest          bool // an operator that gives a truth value
 	ofTime          bool // it is a column of times, or computed from one
 	ofID            bool // the same for integers and UUIDs, any of which may be generated
@@ -168,6 +169,8 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 	switch name {
 	case "funcid":
 		n.function = parseOID(value)
+	case "funcformat":
+		n.isCast = value == "1" || value == "2" // explicit or implicit
 	case "tsmhandler":
 		r.useFunction(r.node, parseOID(value))
 	case "opfuncid":
@@ -259,18 +262,42 @@ func (r *treeReader) call(n treeNode) treeNode {
 		if r.useFunction(r.node, n.function); n.function >= firstUserOID {
 			r.loader.node(r.node).Passes = append(r.loader.node(r.node).Passes, passing{nodeOf(ofFunction, n.function, functionCall), n.constants()})
 		}
+		if name == setsThreshold {
+			r.loader.node(r.node).Calls = append(r.loader.node(r.node).Calls, n.stored(name))
+		}
 	case role == advancesSequence && n.function < firstUserOID && len(n.args) > 0 && n.args[0].dataType == typeRegclass && len(n.args[0].datum) == 8:
 		r.regclasses--
 		r.flag(r.node, sequenceFlags(name))
 		r.link(r.node, r.action(uint32(binary.NativeEndian.Uint64(n.args[0].datum)), actAdvance))
 	default:
-		call := storedCall{Name: name, Args: n.constants()}
-		r.loader.node(r.node).Calls = append(r.loader.node(r.node).Calls, call)
+		r.loader.node(r.node).Calls = append(r.loader.node(r.node).Calls, n.stored(name))
 		n.call = len(r.loader.node(r.node).Calls)
 		r.link(r.node, builtinNode(name))
 		r.link(r.node, userNode(ofFunction, n.function, functionCall))
 	}
 	return n
+}
+
+func (n treeNode) stored(name string) storedCall {
+	call := storedCall{Name: name, Args: n.constants()}
+	if name == setsThreshold || argumentsMatter[name] == setsSetting {
+		for _, arg := range n.args {
+			call.Origins = append(call.Origins, arg.origin())
+		}
+	}
+	return call
+}
+
+func (n treeNode) origin() origin {
+	switch {
+	case n.tag == "CONST":
+		return knownNumber
+	case n.tag == "PARAM":
+		return givenNumber
+	case (n.tag == "COERCEVIAIO" || n.isCast) && len(n.args) > 0:
+		return n.args[0].origin()
+	}
+	return computedNumber
 }
 
 // constants is constant for each argument of a call.

@@ -39,6 +39,7 @@ type variable struct {
 	argument  bool        // it is spoiled only by being a parameter
 	givenTame func() bool // of a parameter
 	sources   []piece     // all that are assigned to it
+	assigned  []piece     // the same, even if it is spoiled
 }
 
 // settle gives a parameter its argument, which is not read until it is needed.
@@ -100,7 +101,10 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 
 func (w *walker) assign(p piece) {
 	v := w.variables[p.assigns]
-	if v == nil || v.spoiled {
+	if v == nil {
+		return
+	}
+	if v.assigned = append(v.assigned, p); v.spoiled {
 		return
 	}
 	v.settle()

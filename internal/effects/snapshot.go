@@ -129,7 +129,8 @@ func (c *code) hasCode() bool { return c.Calls != nil || c.SQL != "" || c.PLpgSQ
 type storedCall struct {
 	Name    string
 	Args    []string
-	Lenient bool `json:",omitempty"` // see Setting
+	Lenient bool     `json:",omitempty"` // see Setting
+	Origins []origin `json:",omitempty"` // of the arguments, if it changes a setting
 }
 
 type node struct {

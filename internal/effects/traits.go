@@ -52,6 +52,9 @@ const (
 	MakesSystemName
 )
 
+// RunsStableC means that it may run a stable C function of an unknown library. Nothing keeps that from changing a setting.
+const RunsStableC = MakesSystemName << 1
+
 // isView also holds for a foreign table.
 func (u *unit) isView() bool {
 	return u.ID.kind() == ofRelation && u.ID.key() >= firstUserOID && u.Storage == 0 && !u.Sequence && !u.Unlogged

@@ -30,7 +30,7 @@ type wrapper struct {
 const maxWrapperWork = 1 << 20
 
 // mayWrap finds the bodies that are worth keeping as wrappers.
-var mayWrap = regexp.MustCompile(`(?i)set_config|execute|current_setting"?\s*\(\s*(?:[^'\s]|'[^']*'\s*[^,)\s])`)
+var mayWrap = regexp.MustCompile(`(?i)set_config|set_limit|execute|current_setting"?\s*\(\s*(?:[^'\s]|'[^']*'\s*[^,)\s])`)
 
 var mayExecute = regexp.MustCompile(`(?i)execute`)
 

@@ -61,18 +61,6 @@ type cursorStore struct {
 	unfit map[uint64]bool // the shapes of the queries whose cursors have not fitted
 }
 
-// unreportedOutput gives the session's values of the settings that shape text, and that no ParameterStatus tells.
-// A reload can change those too, and is reported only by a backend.
-func (s *Session) unreportedOutput() string {
-	digits, _ := s.settings.Get("extra_float_digits")
-	bytea, _ := s.settings.Get("bytea_output")
-	var configured int64
-	for _, name := range [...]string{"extra_float_digits", "bytea_output", "timezone", "datestyle", "intervalstyle"} {
-		configured = 31*configured + s.class.db.config.values[name]
-	}
-	return fmt.Sprint(digits, " ", bytea, " ", configured)
-}
-
 // copyCursor follows statements that have just been sent.
 func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
 	if len(stmts) != 1 || !holdsCursor(&stmts[0]) || !s.mayCopyCursor(&stmts[0]) {
@@ -83,7 +71,7 @@ func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
 	if declared.Verb != effects.DeclareCursor || declared.Binary || !effects.IsASCII(declared.Name) || s.r.cursors.unfit[shape] {
 		return
 	}
-	result := &session.Result{Parameters: s.told, Unreported: s.unreportedOutput()}
+	result := &session.Result{Encoding: s.told.Lexing.Encoding}
 	w.holdings.cursor = &cursorCopy{Cursor: session.Cursor{Result: result, Name: declared.Name}, shape: shape}
 	s.run(sqlScrolls, closing, []byte(declared.Name)).reads = cursorScrolls
 	s.send(s.r.named(wire.Describe, 'P', declared.Name), closing).reads = cursorRows
@@ -98,17 +86,22 @@ func (s *Session) sendExecuteOf(portal string, rows uint32, role role) *expect {
 func (s *Session) mayCopyCursor(st *effects.Statement) bool {
 	const harmless = effects.PrimaryOnly | effects.Holds | effects.Acquires | effects.ForceMarker | effects.ReadsAnySetting | effects.TransactionTime
 	r, w := s.r, s.w
+	digits, _ := s.settings.Get("extra_float_digits")
 	single := w.script.active && len(w.script.query.Statements) == 1 && w.commitsQuery() || !w.script.active && bytes.HasPrefix(w.unread(), syncMessage)
 	return single && !w.block && w.holdings.statements == 1 && !w.cursorUnfit && s.pin == 0 && s.locks == nil && s.reported() == s.told &&
 		st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Needs == 0 && !s.class.db.analyzer.Builtin() &&
 		len(s.cursors.all()) < mostCursors && r.cursors.bytes < r.cfg.MaxMemory/cursorsPart &&
-		strings.HasPrefix(s.told.Get("DateStyle"), "ISO") && s.told.Get("IntervalStyle") != "sql_standard" && !roundsFloats(s.unreportedOutput())
+		strings.HasPrefix(s.told.Get("DateStyle"), "ISO") && s.told.Get("IntervalStyle") != "sql_standard" && !roundsFloats(digits)
 }
 
 // gotScrolls takes the row of probe.Scrolls.
 func (c *cursorCopy) gotScrolls(row *wire.Reader) {
 	c.Scrolls = isTrue(row.Value())
-	c.unfit = roundsFloats(string(row.Value()))
+	for _, name := range probe.OutputSettings {
+		c.Shaping.Set(name, string(row.Value()))
+	}
+	digits, _ := c.Shaping.Get("extra_float_digits")
+	c.unfit = roundsFloats(digits)
 }
 
 func roundsFloats(digits string) bool {
@@ -122,6 +115,7 @@ func (c *cursorCopy) take(msg []byte) {
 	case msg[0] == wire.RowDescription:
 		c.Description = bytes.Clone(msg)
 		columns := columnsOf(msg)
+		c.Shaping = shaping(&c.Shaping, columns)
 		c.unfit = len(columns) == 0 || slices.ContainsFunc(columns, func(col column) bool { return !slices.Contains(keptTypes, col.oid) })
 	case msg[0] == wire.DataRow:
 		row := wire.Body(msg)

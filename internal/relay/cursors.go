@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 
 	"holdfast/internal/effects"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
 
-// The proxy answers FETCH, MOVE and CLOSE for the cursors that it keeps. If rows are wanted in binary, or
-// under other settings than they were read with, any backend writes them out again.
+// The proxy answers FETCH, MOVE and CLOSE for the cursors that it keeps.
 
 // keptCursors is a session's. No rollback moves a cursor back, but a replay must, and so must the loss of replies that its client never had.
 type keptCursors struct {
@@ -101,7 +99,7 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 		return true, false
 	case command.Verb == effects.CloseCursor:
 		if w := s.w; w.block && !w.snapshotTaken && !c.Returned {
-			if !s.join(q, more) {
+			if !s.take(s.checkFetchedEarly()) || !s.join(q, more) {
 				return true, false
 			}
 			s.takeSnapshot()
@@ -159,40 +157,6 @@ func (s *Session) fetch(q *effects.Query, more bool, c *session.Cursor, command 
 		return nil
 	}
 	return answer
-}
-
-// writtenOut returns rows as the client is to have them. If it returns nil, the session is waiting or the request has failed.
-func (s *Session) writtenOut(q *effects.Query, more bool, result *session.Result, rows [][]byte, formats []byte) [][]byte {
-	w := s.w
-	now, changes := cmp.Or(w.params, s.told), func(name string) bool { return !isCustom(name) }
-	if !slices.ContainsFunc(formats[2:], func(b byte) bool { return b != 0 }) && now == result.Parameters && s.unreportedOutput() == result.Unreported && !w.delta.Touches(changes) {
-		return rows
-	}
-	if again := w.holdings.rewritten; again != nil {
-		w.holdings.rewritten = nil
-		return again
-	}
-	set, _ := s.settings.Get("client_encoding")
-	first, _ := s.startup.Get("client_encoding")
-	recoded := now.Lexing.Encoding != result.Parameters.Lexing.Encoding ||
-		w.delta.Has(session.Changed, "client_encoding") || w.delta.Has(session.Changed, "") || w.delta.Any(session.ResetAll) && set != first
-	if recoded && slices.ContainsFunc(rows, hasOtherThanASCII) {
-		s.refuse(errCursorEncoding)
-	} else if s.join(q, more) {
-		s.sendRows("", result, rows, formats, support).reads = rewrittenRows
-		s.caughtUp()
-	}
-	return nil
-}
-
-func hasOtherThanASCII(row []byte) bool {
-	values := wire.Body(row)
-	for range values.Uint16() {
-		if !effects.IsASCII(values.Value()) {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *Session) answerFetch(answer *fetched, limit int) bool {

@@ -78,13 +78,13 @@ var fates = []struct {
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape;
 		attempt: exposure sending passed pending ahead open implicit drain copying cutShort backendBlock backendStatus own query executed foreseen
 			snapshotTaken borrower unreported toRevise rewritten shift;
-		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early;
+		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early used fetchedEarly;
 		judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked owesRefresh behindLeaver refreshSince partSince refreshAfterLoss;
 		introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
 		doubts: marked undone others asked fresh running starts foreign unnamed unnamedUnread unlisted;
-		leftBehind: statements asksMore redefines xactLocks unsure rewritten; copies: expected known doubted messages;
+		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known doubted messages;
 		draws: unasked byCursors unanswered unreadable drew`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},
 	{summedUp, "triggers: defersNotices", "replied"},

@@ -208,8 +208,9 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		at = at.Add(effects.Changes{Names: lacks})
 	}
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
-	// And no check tells in time that a variable's type has changed while there was no agent, or no event trigger.
-	if !db.whole && (db.generation != 0 || !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) || db.analyzer.Unwatched() && declares(q) {
+	// And no check tells in time that a type has changed while there was no agent, or no event trigger.
+	if !db.whole && (db.generation != 0 || !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) ||
+		db.analyzer.Unwatched() && (declares(q) || db.analyzer.UsesType(q)) {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {

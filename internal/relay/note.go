@@ -21,6 +21,7 @@ func (s *Session) note(stmts []effects.Statement) {
 	for i := range stmts {
 		st := &stmts[i]
 		flags := st.Flags
+		w.used = w.used || !st.IsFetch
 		switch {
 		case w.skips(st):
 			s.noteParseDraws(stmts[i : i+1]) // as a PREPARE may

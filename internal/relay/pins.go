@@ -25,6 +25,7 @@ type leftBehind struct {
 
 	cursor    *cursorCopy
 	rewritten [][]byte // see writtenOut
+	shown     *session.Settings
 }
 
 // escapesAnalysis is unseen, but for the transaction's temporary functions. A call of one is followed, or else counts as unknown.

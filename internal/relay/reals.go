@@ -36,8 +36,9 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 	n := s.w.delta.Numerals(name)
 	n.Derived = n.Derived || !st.SetsSure || set.MayBeNull || set.Reset || set.Resets || st.Kind != effects.Plain || len(st.Gets)+len(st.GetsOwn) > 0
 	// PostgreSQL's own only weigh plans, and code often puts back what it has read of those.
-	// A function most likely passes on its argument, as set_limit does.
 	n.Computed = n.Computed || set.Precise || set.MayBeNull && isCustom(name) && !st.RunsCode
+	n.Computed = n.Computed || set.HandedOn && len(st.Tables) > 0 // the argument may be a row's
+	n.HandedOn = n.HandedOn || set.HandedOn
 	switch text := s.w.running(); {
 	case set.ValueParam != 0 && len(bind) > 0:
 	case st.SetsSure && set.Param == 0 && set.ValueParam == 0: // the value follows the name, in what may be a long script
@@ -50,7 +51,9 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 	}
 	if set.ValueParam != 0 || !st.SetsSure {
 		for value := range boundValues(bind) {
-			n.Add(value)
+			if n.Add(value); set.HandedOn {
+				n.AddBinary(value)
+			}
 		}
 	}
 }

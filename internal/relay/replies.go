@@ -124,6 +124,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.holdings.cursor.gotScrolls(&row)
 	case rewrittenRows:
 		w.holdings.rewritten = append(w.holdings.rewritten, snapshot(msg))
+	case outputSetting:
+		w.holdings.gotShown(e.name, row.Value())
 	case locksListed:
 		s.gotLocks(e, &row)
 	case holdings:
@@ -191,7 +193,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.rerunAlone()
 		return
 	}
-	w.holdings.rewritten = nil
+	w.holdings.rewritten, w.holdings.shown = nil, nil
 	if w.commit.Fail(); mayQuoteValue(code) {
 		w.noteRows()
 	}

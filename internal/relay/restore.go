@@ -21,6 +21,9 @@ import (
 type restoration struct {
 	queried bool     // its client has sent a statement for which the server takes the snapshot
 	early   []string // the settings that a query has put back before that
+
+	used         bool // it has sent another statement than FETCH or MOVE
+	fetchedEarly bool // a query has written out the rows of a kept cursor, ahead of the snapshot
 }
 
 func anyQuery(stmts []effects.Statement) bool {
@@ -29,7 +32,7 @@ func anyQuery(stmts []effects.Statement) bool {
 		case effects.Begin, effects.StartTransaction, effects.Commit, effects.Rollback,
 			effects.Savepoint, effects.Release, effects.RollbackTo, effects.Listen, effects.Unlisten:
 		default:
-			if imports := st.Isolation == effects.Snapshot && len(st.Sets) == 0; imports || !isBare(st) {
+			if imports := st.Isolation == effects.Snapshot && len(st.Sets) == 0; imports || !isBare(st) && !st.IsFetch {
 				return true
 			}
 		}
@@ -66,6 +69,9 @@ func (s *Session) setAgain(name, value string, local bool) {
 // checkSnapshot starts the transaction over before its client could tell that a query has put a value back, or before it no longer can.
 func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 	w := s.w
+	if next := s.checkFetchedEarly(); next.kind != proceed && anyQuery(stmts) {
+		return next
+	}
 	if w.early == nil || w.queried || w.status == wire.Failed {
 		return step{}
 	}

@@ -85,6 +85,7 @@ const (
 	cursorRows
 	cursorScrolls
 	rewrittenRows
+	outputSetting
 	signOfLife
 	changedNames
 	sequencesCleared

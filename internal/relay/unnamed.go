@@ -100,6 +100,9 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 			reach = usedSettings
 		}
 	}
+	if st.Traits&effects.RunsStableC != 0 {
+		reach = max(reach, speltSettings)
+	}
 	if st.Traits&effects.SetsUnnamed != 0 {
 		t.fire(s)
 		reach = anySettings

@@ -12,9 +12,8 @@ type Result struct {
 	Rows        [][]byte // DataRows
 	Size        int
 	Scrolls     bool
-	// The settings under which the rows were written out.
-	Parameters *Parameters
-	Unreported string
+	Encoding    string   // of the rows
+	Shaping     Settings // those that have shaped their text
 }
 
 // Cursor is a place in a Result.

@@ -1,6 +1,9 @@
 package session
 
 import (
+	"encoding/binary"
+	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,6 +18,7 @@ type Numerals struct {
 	values []float64
 	// Derived says that a value need not be one of them, and Computed that it need not be any constant.
 	Derived, Computed bool
+	HandedOn          bool // by a function, whose caller may have computed it
 }
 
 var numeral = regexp.MustCompile(`(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?`)
@@ -28,6 +32,16 @@ func (n *Numerals) Add(text []byte) {
 		if value, err := strconv.ParseFloat(string(digits), 64); err == nil && !slices.Contains(n.values, value) {
 			n.values = append(n.values, value)
 		}
+	}
+}
+
+// AddBinary notes the number that a bound value is, if it is a float in binary.
+func (n *Numerals) AddBinary(value []byte) {
+	switch len(value) {
+	case 4:
+		n.Add(fmt.Append(nil, math.Float32frombits(binary.BigEndian.Uint32(value))))
+	case 8:
+		n.Add(fmt.Append(nil, math.Float64frombits(binary.BigEndian.Uint64(value))))
 	}
 }
 
@@ -53,7 +67,7 @@ func (n *Numerals) Exact(shown string) (value string, known bool) {
 	case n.Computed || len(alike) > 1:
 		return shown, false
 	case len(alike) == 0: // a constant in stored code is taken to be as short as it looks
-		return shown, n.Derived && len(mantissa) <= len("1.234")
+		return shown, n.Derived && !n.HandedOn && len(mantissa) <= len("1.234")
 	case alike[0] == number:
 		return shown, true
 	}

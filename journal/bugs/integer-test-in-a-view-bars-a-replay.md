@@ -9,6 +9,6 @@ Cases: `integer_test_in_a_view_bars_a_replay`
 
 **Fixed part.** A policy such as `tenant_id::text = current_setting('app.tenant')` was refused too. An equation of a column's text now ranks nothing.
 
-**Left.** To resolve a stored tree's columns to their tables. That has not been tried. Without the refusal a replay can change other rows, which is worse.
+**Left.** To resolve a stored tree's columns to their tables. That has not been built. A view is not read again when its table gets a new default, so each column would need a node of its own, and one that a trigger fills with an id must still count. Without the refusal a replay can change other rows, which is worse.
 
 **Test.** "a view equates a number's text" of `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`. The open case is an expected failure.

@@ -13,6 +13,6 @@ Cases: `real_setting_is_rounded`, `real_setting_from_stored_code`
 
 **Cost.** Such a session is pinned until it ends.
 
-**Left.** A value such as 0.50000001 that code computes or reads from a table looks short, and is taken for 0.5. Pinning for that would pin every caller of a function that sets a threshold.
+**Later.** At first a value that code computes or reads from a table was taken to be as short as it looks. [It now pins](state-that-is-not-read-back.md).
 
 **Test.** "real settings" and "a real setting from stored code" of `TestStateIsReadBackOrItsUseFails` in `test/protocol`.

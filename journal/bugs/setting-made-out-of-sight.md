@@ -15,6 +15,6 @@ A value from the configuration files is known by its hash, so it does not become
 
 **Cost.** Two readings of `pg_settings` in each such transaction. Plain temporary tables cost nothing.
 
-**Left.** No SQL lists custom settings. So one is still lost if no text spells it and its first reader is stored afterwards. C code that is not labelled volatile, or runs behind an index, is still trusted: to doubt it would take every query that uses such a type off the replicas.
+**Left.** No SQL lists custom settings. So one is still lost if no text spells it and its first reader is stored afterwards. C code that is labelled immutable, or runs behind an index, is still trusted: to doubt it would take every query that uses such a type off the replicas.
 
-**Test.** The scripts on temporary objects and free text of `TestStateIsReadBackOrItsUseFails` in `test/protocol`, and `TestRandomChangesThatNoTextShows`. Nothing tests a C operator that makes a setting.
+**Test.** The scripts on temporary objects and free text of `TestStateIsReadBackOrItsUseFails` in `test/protocol`, and `TestRandomChangesThatNoTextShows`. The case `setting_by_stable_c_code` has a C operator.

@@ -1,16 +1,17 @@
-# A block takes its snapshot at another statement than it does directly
+# A block took its snapshot at another statement than it does directly
 
-Status: open
+Status: fixed
 Cases: `snapshot_taken_at_another_statement`
 
-**Found by** the tester of clients, a model. A repeatable-read block begins with `CHECKPOINT`, or a held cursor's binary `FETCH` or `CLOSE`. Its snapshot is earlier or later than on a direct connection.
+**Found by** the tester of clients, a model. A repeatable-read block began with `CHECKPOINT`, or a held cursor's binary `FETCH` or `CLOSE`. Its snapshot was earlier or later than on a direct connection.
 
-**Cause**, by reading: the proxy sends a query of its own with CHECKPOINT, and for the FETCH (writtenOut, internal/relay/cursors.go). cursorCommand answers CLOSE without takeSnapshot.
+**Cause.** The proxy sent a query of its own with `CHECKPOINT`, and another to write out the cursor's rows. It answered `CLOSE` without taking the snapshot.
 
-**Fix.** No query of the proxy's goes with `CHECKPOINT`, and `CLOSE` takes the snapshot.
+**Fix.** No query goes with `CHECKPOINT`, and `CLOSE` takes the snapshot. After the query for a `FETCH`, a block that has done nothing else begins again by `COMMIT AND CHAIN`.
+One that has, as by `SET LOCAL` or `SAVEPOINT`, gets 0A000 at its first query, under repeatable read or serializable. A `FETCH` in text needs that query only if a setting that shapes its columns has changed.
 
-**Left.** The `FETCH`: only a query can write the kept rows out again, and any query takes the snapshot. To run it on a second backend has not been tried.
+**The option that lost.** It was only argued. A second backend could write the rows out, but sessions that each hold one and wait for another can use up the pool.
 
-**Test.** "the snapshot of a block that begins with CHECKPOINT or CLOSE" of `TestStateIsReadBackOrItsUseFails`. The case is an expected failure.
+**Cost.** One more statement for each such `FETCH`, and that error.
 
-**Reviewed** by a reviewer of the tests, a model. The second backend is the fix left to try.
+**Tests.** The case, in `test/known/fixed`, and the two scripts on "the snapshot of a block" of `TestStateIsReadBackOrItsUseFails`.

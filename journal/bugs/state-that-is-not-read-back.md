@@ -1,18 +1,26 @@
-# Some state is still not read back, or is known late
+# Some state was not read back, or was known late
 
 Status: open
-Cases: `setting_by_stable_c_code`, `unspelt_setting_with_a_later_reader`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`, `revoked_set_config`
+Cases: `unspelt_setting_with_a_later_reader`, `revoked_set_config`; fixed: `setting_by_stable_c_code`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`
 
 **Found by** the developers, as what their fixes leave. The tester of session state, a model, reproduced each.
 
-| How it shows | Cause, and why it is left |
-|---|---|
-| A setting is lost that stable C code has made, or that no text spells | [Such code is trusted, and no SQL lists custom settings](setting-made-out-of-sight.md) |
-| A 0.50000001 that a function reads from a table becomes 0.5 | [The server shows six digits](real-setting-rounded.md) |
-| An old definition, or a cursor's old output, stands for 0.1 s | Only the agent's poll finds a reload, or [DDL without the event trigger](direct-ddl-is-known-late.md). No fix was tried |
-| A role without `set_config` loses its session | [The proxy's statements have the client's rights](proxy-lacks-a-right.md) |
+| How it showed | Cause | Fix | Cost |
+|---|---|---|---|
+| A setting was lost that stable C code had made | [Such code was trusted](setting-made-out-of-sight.md) | The settings are read back after a stable C function of an unknown library, also behind an operator or a cast | Two readings of `pg_settings`, and the statement runs on the primary |
+| A 0.50000001 that a function read from a table became 0.5 | [The server shows six digits](real-setting-rounded.md) | The session keeps its backend if code computes or reads a module's real setting, or hands on one that the client's statement does not spell | It is pinned until it ends |
+| A held cursor gave its old output for 0.1 s after a reload | Only the agent's poll found the reload | A `FETCH` has a backend show the settings that shape its columns | A round trip, as directly, if it has dates, intervals, floats or `bytea` |
+| Without the event trigger, a domain's old definition stood for 0.1 s | [No check on the backend shows a change to a type](direct-ddl-is-known-late.md) | There, a statement that rests on a user's type first has the agent look at its names | A few milliseconds each |
 
-**Test.** The cases are expected failures in `test/known`.
+Immutable C code is still trusted: the server may run it when it plans, or not at all, so it has no effect to count on. A cast between built-in types that changes without the trigger is still known late.
 
-**Reviewed** by a reviewer of the tests, a model. Agreed that no SQL lists custom settings or gives more digits. But the wrong answers are left for their cost, and none is shown to be beyond a fix.
-Left to try: pin a session whose code is unknown or computes a real setting, refuse the later reader too, and check for a reload or a changed type on the backend.
+**Tests.** Three cases are in `test/known/fixed`. See also "a real setting that code reads from a row" and "a real setting that code puts back" of `TestStateIsReadBackOrItsUseFails`, and "a kept cursor as soon as its session sees a reload" of `TestWhatOnlyTheServerCanTell`.
+
+## Left
+
+A role without `set_config` loses its session: [the proxy's statements have the client's rights](proxy-lacks-a-right.md).
+
+A custom setting is lost if no text spells it and its first reader is stored later. No SQL lists custom settings, so the value cannot be read back. That leaves two fixes. Both were tried, passed the case, and broke ordinary work:
+
+- To refuse the later reader. A migration that splices a column's definition from a table, and then adds a default with `current_setting`, got 55000 at its next insert. So would every older session that has run such text.
+- To pin the session. Each caller of a function with computed free text then keeps a backend for life. The same migration's session ended at a failover.

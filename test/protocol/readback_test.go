@@ -27,6 +27,16 @@ const (
 		b: Query select 1`
 )
 
+// keepsDigits has a session change its threshold by a SELECT, and then compare two words while another has taken a backend.
+func keepsDigits(change string) string {
+	return `
+		a: Query select ` + change + `
+		b: Query begin; select txid_current() > 0
+		a: Query select 'abc' % 'abcd', txid_current() > 0
+		a: disconnect
+		b: Query commit`
+}
+
 // These are as stateScripts. MOVE ends alice's backends, which a session outlives only if it is
 // not pinned. A step that starts with ? and a code may get that error instead.
 var readBackScripts = map[string]string{
@@ -202,6 +212,33 @@ var readBackScripts = map[string]string{
 		c: Query select tuned() > ''
 		b: Query begin; select txid_current() > 0
 		c: Query select 'abc' % 'abcd', txid_current() > 0`,
+	"a real setting that code reads from a row": `
+		r: Query create extension pg_trgm
+		a: Query insert into t values (1, '0.5000001')
+		a: Query create function tune() returns void language plpgsql as $$ declare x text; begin x := (select v from t); perform set_config('pg_trgm.similarity_threshold', x, false); end $$
+		a: Query create function limit_it() returns real language sql return set_limit((select v::real from t))
+		a: Query create function loosen(x text) returns text language sql as $$ select set_config('pg_trgm.similarity_threshold', x, false) $$
+		a: disconnect` + keepsDigits("tune()") + keepsDigits("limit_it()") + keepsDigits("loosen(v) > '' from t") + keepsDigits("set_limit(v::real) from t"),
+	"a real setting that code puts back": `
+		r: Query create extension pg_trgm
+		a: Query create function search() returns void language plpgsql as $$ declare was real := show_limit(); begin perform set_limit(0.4); perform set_limit(was); end $$
+		a: Query select search()
+		MOVE
+		a: Query select show_limit(), txid_current() > 0`,
+	"the snapshot of a block that begins with a kept cursor's FETCH": `
+		r: Query declare c cursor with hold for select 'ab'::bytea from generate_series(1, 9)
+		r: Query begin isolation level repeatable read
+		r: Parse - fetch c | Bind - - =>binary | Execute - | Sync
+		r: Parse - fetch c | Bind - - =>binary | Execute - | Sync
+		a: Query insert into t values (1)
+		r: Query select count(*), current_setting('transaction_isolation') from t; commit
+		r: Query begin isolation level repeatable read; set local work_mem = '9MB'; fetch c
+		a: Query insert into t values (2)
+		r: Query select count(*), current_setting('work_mem') from t; commit
+		r: Query begin isolation level repeatable read; set local bytea_output = escape; fetch c
+		a: Query insert into t values (3)
+		r: ?0A000 Query select count(*) from t
+		r: disconnect`,
 	"the snapshot of a block that begins with CHECKPOINT or CLOSE": `
 		r: Query declare c cursor with hold for select 1
 		r: Query begin isolation level repeatable read
@@ -393,6 +430,18 @@ func TestWhatOnlyTheServerCanTell(t *testing.T) {
 			pgtest.Exec(t, dsn, "alter system set bytea_output = escape", "select pg_reload_conf()")
 			awaitRow(t, pgtest.Connect(t, primary), "show bytea_output", "escape")
 			awaitRow(t, client, "fetch first c", "ab")
+		})
+		t.Run("a kept cursor as soon as its session sees a reload", func(t *testing.T) {
+			client, server := pgtest.Connect(t, dsn), pgtest.Connect(t, primary)
+			for _, form := range []string{"hex", "escape", "hex"} {
+				client.Exec(t, "declare c cursor with hold for select 'ab'::bytea")
+				client.Exec(t, "begin; select txid_current()")
+				server.Exec(t, "alter system set bytea_output = "+form)
+				server.Exec(t, "select pg_reload_conf()")
+				awaitRow(t, client, "show bytea_output", form)
+				wantRows(t, client, "Query fetch c", client.Exec(t, "select 'ab'::bytea")...)
+				client.Exec(t, "close c; commit")
+			}
 		})
 		t.Run("a variable's type without the event trigger", func(t *testing.T) {
 			server := pgtest.Connect(t, primary)

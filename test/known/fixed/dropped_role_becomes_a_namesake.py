@@ -2,7 +2,7 @@
 
 Steps: a user runs SET ROLE tenant. That role is dropped, and a new one of the same name is granted to the user. The session goes on.
 Expected: an error.
-Today: on another backend it silently is the new role.
+Before: on another backend it silently is the new role.
 Cause: the session keeps `role` as text, and it is restored by name (internal/relay/restore.go). Only the login's role is held by its OID.
 """
 

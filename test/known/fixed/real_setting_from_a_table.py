@@ -2,7 +2,7 @@
 
 Steps: a function sets a threshold to the 0.50000001 of a row. The session then compares two words whose similarity is 0.5, on several backends.
 Expected: they never match, as directly.
-Today: they match on the other backends.
+Before: they match on the other backends.
 Cause: the server shows 0.5, and a value that stored code derives is taken to be as short as it looks (session/reals.go).
 """
 

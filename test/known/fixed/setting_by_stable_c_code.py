@@ -2,7 +2,7 @@
 
 Steps: an operator's function is of an unknown library, is labelled stable, and changes a threshold. The session uses it, and changes backends.
 Expected: the new value, as directly.
-Today: the old one.
+Before: the old one.
 Cause: C code that is not labelled volatile is trusted to change nothing.
 """
 

@@ -3,7 +3,7 @@
 Steps: the block begins with CHECKPOINT, or a binary FETCH of a held cursor, which take no snapshot, or with that cursor's CLOSE, which does. Another session then commits a row.
 The block locks the table and counts.
 Expected: 1, 1 and 0 rows.
-Today: 0, 0 and 1. The first two miss a commit that was acknowledged before their LOCK.
+Before: 0, 0 and 1. The first two miss a commit that was acknowledged before their LOCK.
 Cause: the proxy sends a query of its own with CHECKPOINT, and for the FETCH (writtenOut, internal/relay/cursors.go). cursorCommand answers CLOSE without takeSnapshot.
 """
 

@@ -2,7 +2,7 @@
 
 Steps: a direct connection gives a domain a check that changes work_mem. At once a session casts to it, and then changes backends.
 Expected: the session has the new value, as directly.
-Today: it has the old one, if the cast came within about 0.1 s.
+Before: it has the old one, if the cast came within about 0.1 s.
 Cause: only the agent's next poll finds a change to a type alone.
 """
 
