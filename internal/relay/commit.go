@@ -69,6 +69,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 	w := s.w
 	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
 	marked := commits && !w.commit.ByItself() && (w.block || w.flags&markable != 0)
+	if w.status != wire.Failed {
+		s.putBackByQuery()
+	}
 	if commits && !s.droppedEarlyNews() {
 		return false
 	}

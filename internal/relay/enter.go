@@ -48,6 +48,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		s.refuse(errLimit("the length of a setting's name in bytes", longestSettingName))
 		return false
 	}
+	s.putBackBefore(stmts, bind != nil && len(bind) == 0)
 	if !s.primaryShowsBlockEnough() || !s.settlesDoubts(stmts, bind) {
 		return false
 	}

@@ -323,6 +323,7 @@ func (s *Session) execute(msg []byte) {
 		return
 	}
 	w.pos += len(msg)
+	s.putBackBefore(stmts, false)
 	s.noteRun(stmts, bound.bind)
 	e := s.send(msg, client)
 	e.fx, e.name, e.values, e.lock = stmts, string(name), bound.values, lock

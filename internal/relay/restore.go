@@ -15,15 +15,22 @@ import (
 // The proxy follows a RESET with the value from the startup packet. A query would take the snapshot, which the
 // client's RESET has not. So SET does it, unless that would spell the value otherwise, or put a custom
 // setting's in a statement's text: it may be a secret. If the client could tell that a query has done it instead, the
-// transaction starts over on backends that log in with the value. If it could not start over, its snapshot counts for more.
+// transaction starts over on backends that log in with the value. If it could not start over, the value is put back with its first query.
+// Only if a savepoint or a use of the setting comes before that does SET have to do it, since the snapshot counts for more.
 
 // restoration is what an attempt knows of that.
 type restoration struct {
-	queried bool     // its client has sent a statement for which the server takes the snapshot
-	early   []string // the settings that a query has put back before that
+	queried bool           // its client has sent a statement for which the server takes the snapshot
+	early   []string       // the settings that a query has put back before that
+	putOff  []startupValue // and those that are still to be put back
 
 	used         bool // it has sent another statement than FETCH or MOVE
 	fetchedEarly bool // a query has written out the rows of a kept cursor, ahead of the snapshot
+}
+
+type startupValue struct {
+	name, value string
+	local       bool
 }
 
 func anyQuery(stmts []effects.Statement) bool {
@@ -55,15 +62,56 @@ func (s *Session) setAgain(name, value string, local bool) {
 	case exact && !isCustom(name):
 		s.run(s.r.control(command), support)
 	case command != nil && !w.queried && !s.mayStartOver() && (w.block || w.snapshot):
-		s.backend.define(name)
-		s.run(&session.Statement{Text: command, Types: noParameters}, support) // which no backend keeps
-		s.run(sqlNothing, support)                                             // and pg_stat_activity does not go on showing
+		if w.putOff = append(w.putOff, startupValue{name, value, local}); !w.block || !s.class.db.analyzer.Inert(name) {
+			s.putBackBySet()
+		}
 	default:
 		s.set(name, &value, local, support)
 		if !w.queried && !slices.Contains(w.early, name) {
 			w.early = append(w.early, name)
 		}
 	}
+}
+
+// putBackBefore sends what has been put off, unless the statements can do without it. A mere Parse need not take the snapshot.
+func (s *Session) putBackBefore(stmts []effects.Statement, onlyParsed bool) {
+	switch w := s.w; {
+	case w.putOff == nil:
+	case w.status == wire.Failed:
+		w.putOff = nil // no savepoint has followed the RESET, so any rollback undoes it
+	case !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !w.mayOvertake(&st, onlyParsed) }):
+	case anyQuery(stmts[:1]) && !isBare(&stmts[0]) && !stmts[0].IsFetch && stmts[0].Flags&effects.Unparsed == 0:
+		s.putBackByQuery()
+	default:
+		s.putBackBySet()
+	}
+}
+
+// mayOvertake reports whether it makes no difference if the values are put back after a statement.
+func (r *restoration) mayOvertake(st *effects.Statement, onlyParsed bool) bool {
+	isPutOff := func(setting effects.Setting) bool {
+		return !effects.IsASCII(setting.Name) || slices.ContainsFunc(r.putOff, func(v startupValue) bool { return v.name == setting.Name })
+	}
+	const unsure = effects.ResetsAll | effects.ReadsAnySetting | effects.Opaque
+	return !st.RunsCode && len(st.Gets) == 0 &&
+		(onlyParsed || isBare(st) && !st.SetsAny && st.Flags&unsure == 0 && !slices.ContainsFunc(st.Sets, isPutOff))
+}
+
+func (s *Session) putBackByQuery() {
+	for i, v := range s.w.putOff {
+		s.set(v.name, &s.w.putOff[i].value, v.local, support)
+	}
+	s.w.putOff = nil
+}
+
+func (s *Session) putBackBySet() {
+	for _, v := range s.w.putOff {
+		command, _ := setCommand(v.name, v.value, v.local)
+		s.backend.define(v.name)
+		s.run(&session.Statement{Text: command, Types: noParameters}, support) // which no backend keeps
+	}
+	s.run(sqlNothing, support) // and pg_stat_activity does not go on showing
+	s.w.putOff = nil
 }
 
 // checkSnapshot starts the transaction over before its client could tell that a query has put a value back, or before it no longer can.

@@ -1,14 +1,17 @@
 # A role can misuse the guards, and a RESET can log a secret
 
 Status: open
-Cases: `prepared_guard_ends_a_session`, `reset_logs_a_startup_value`
+Cases: `prepared_guard_ends_a_session`, `reset_then_savepoint_logs_a_value`, `reset_logs_a_startup_value` (fixed)
 
 **Found by** the developers, and reproduced by a model. The proxy's statements run as the client's role, so any role can imitate them.
 
 | Case | Cause | What a fix would take |
 |---|---|---|
 | `prepared_guard_ends_a_session` | A guard is an advisory lock, and [a prepared transaction that holds one cannot be ended](prepared-guard-stops-commits.md). Without prepared transactions a role can delay commits by about a second each time | A lock that needs a privilege |
-| `reset_logs_a_startup_value` | Only `SET` can put a value back without taking the snapshot, and it has no parameters. Whoever may read the server's log or that role's rows of `pg_stat_statements` sees it | Putting the value back just before the next statement that could read it. To use `set_config` at once would fail every such block that goes on to `SET TRANSACTION` |
+| `reset_then_savepoint_logs_a_value` | Only `SET` can put a value back without taking the snapshot, and it has no parameters. Whoever may read the server's log or that role's rows of `pg_stat_statements` sees it | Putting the value back again after each `ROLLBACK TO`, and answering `SHOW` in the proxy. To use `set_config` at once would fail every such block that goes on to `SET TRANSACTION` |
+
+**Fixed in part.** The value now waits for the block's first query or its end, and goes as a parameter. `LOCK`, `NOTIFY`, `SET TRANSACTION` and a `SET` of another name may pass it. A savepoint may not, since a rollback to it would lose the value.
+`TestAPinnedSessionGetsAStartupValueBackWhateverFollowsTheReset` in `test/protocol` checks that no order of statements sees it missing.
 
 **The guards give a role no new power.** With advisory locks it can do more harm on a direct connection, and needs no prepared transaction. A role with no rights and `CONNECTION LIMIT 1` ran this on PostgreSQL 18, and then idled:
 
