@@ -125,6 +125,7 @@ func New(path, version string) (*Proxy, error) {
 		p.relay.Pause(database)
 	}
 	p.standing.note, p.standing.saved.AgentsKnow = worker.Arena.Settings(), p.agents.Replace(before.AgentsKnow)
+	p.standing.nodes = before.Nodes
 	p.patience.Store(before.Patience)
 	p.inheriting.Store(worker.Stopping || before.Patience != noDrain)
 	p.saveStanding()
@@ -275,6 +276,9 @@ func (p *Proxy) setView(v control.View) {
 	if v.Epoch != p.epoch {
 		p.epoch = v.Epoch
 		p.roles.Drop() // the old primary may never answer
+	}
+	if len(v.Nodes) > 0 {
+		p.standing.nodes = v.Nodes
 	}
 	if !p.quit {
 		p.relay.SetView(v)

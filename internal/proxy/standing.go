@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/checkpoint"
 	"holdfast/internal/config"
+	"holdfast/internal/control"
 )
 
 // standing is what operators have told a worker. The one that replaces it after its death goes by the same,
@@ -18,6 +19,8 @@ type standing struct {
 	Patience int32
 	// AgentsKnow is the name by which the agents know the worker.
 	AgentsKnow string
+	// Nodes lets it reach its predecessor's backends while no agent answers.
+	Nodes []control.Node
 }
 
 // An impatient drain may follow a patient one, and is not undone by another.
@@ -60,16 +63,17 @@ func readStanding(previous []byte, path string) (s standing, f *config.File, err
 type standingNote struct {
 	note     *checkpoint.Note
 	settings *settings
+	nodes    []control.Node // of the latest view
 	saved    standing
 }
 
 func (p *Proxy) saveStanding() {
 	n := &p.standing
 	settings, paused, patience := p.current.Load(), p.relay.Pauses(), p.patience.Load()
-	if settings == n.settings && slices.Equal(paused, n.saved.Paused) && patience == n.saved.Patience {
+	if settings == n.settings && slices.Equal(paused, n.saved.Paused) && patience == n.saved.Patience && slices.Equal(n.nodes, n.saved.Nodes) {
 		return
 	}
-	n.saved.Contents, n.saved.Patience = settings.contents, patience
+	n.saved.Contents, n.saved.Patience, n.saved.Nodes = settings.contents, patience, n.nodes
 	text, err := settings.file.Marshal()
 	if n.settings, n.saved.Config, n.saved.Paused = settings, text, paused; err != nil {
 		p.log.Error("cannot keep the configuration for the next worker", "error", err)

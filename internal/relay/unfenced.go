@@ -44,6 +44,7 @@ func (b *Backend) noteUnfenced() {
 
 // fenceLeftovers is part of the sweep. A verdict ends the backend, unless that is committing.
 func (r *Relay) fenceLeftovers() {
+	r.stopRunaways()
 	r.fenceStrays()
 	for r.serving() && r.unfenced.len() > 0 && r.unfenced.front().due <= r.now {
 		if left := r.unfenced.pop(); left.id.Node == r.view.Primary { // of whatever epoch
@@ -54,16 +55,22 @@ func (r *Relay) fenceLeftovers() {
 
 // fence has a session's lost backend ended, and any commit of its judged, by the session's deadline. mayCommit says that it could yet.
 func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.Verdict, error)) {
-	r, asked, db := s.r, s.r.now, s.class.db
+	r, asked := s.r, s.r.now
 	if doubt.Token != "" {
 		r.counters.InDoubt++
+	}
+	var lost *runaway
+	if mayCommit {
+		lost = s.noteRunaway(doubt.Backend)
 	}
 	r.world.Resolve(doubt, s.w.due-r.now, func(v control.Verdict, err error) {
 		if r.now = r.world.Now(); doubt.Token != "" {
 			r.logVerdict(doubt, v, err, r.now-asked)
 		}
 		if err != nil && mayCommit {
-			r.strays = append(r.strays, &stray{id: doubt.Backend, db: db})
+			r.strays = append(r.strays, &stray{runaway: lost})
+		} else if mayCommit {
+			lost.ended = true
 		}
 		done(v, err)
 	})
@@ -72,13 +79,12 @@ func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.V
 // stray is a backend that may yet commit, though its client has had 08007: no agent could be asked in time.
 // That client is to look whether it did, so the backend is fenced before its database is served again.
 type stray struct {
-	id    control.Backend
-	db    *database
+	*runaway
 	asked bool
 }
 
 func (r *Relay) awaitsFence(db *database) bool {
-	return slices.ContainsFunc(r.strays, func(s *stray) bool { return s.db == db && s.id.Node == r.view.Primary })
+	return slices.ContainsFunc(r.strays, func(s *stray) bool { return s.class.db == db && s.id.Node == r.view.Primary })
 }
 
 // fenceStrays keeps nobody waiting for long. One that takes longer to end becomes a leftover.
@@ -89,7 +95,7 @@ func (r *Relay) fenceStrays() {
 		}
 		s.asked = true
 		r.world.Resolve(control.Doubt{Backend: s.id}, r.longWait(), func(_ control.Verdict, err error) {
-			if r.now = r.world.Now(); err != nil {
+			if r.now, s.ended = r.world.Now(), true; err != nil {
 				*r.unfenced.push() = unfenced{s.id, r.now}
 			}
 			r.strays = slices.DeleteFunc(r.strays, func(other *stray) bool { return other == s })
