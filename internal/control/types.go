@@ -129,6 +129,8 @@ type Doubt struct {
 	// Finished says that the backend reported the commit as done, and may serve
 	// others by now. It is not fenced.
 	Finished bool `json:",omitempty"`
+	// Unwatched is zero, or for how long the server's word of the backend's end could have gone unheard, as the worker has died.
+	Unwatched time.Duration `json:",omitempty"`
 	// XID is that of a transaction whose client believes that it holds locks, or zero.
 	XID uint64 `json:",omitempty"`
 	// Held is a safe position, noted no later than a time at which it did. If it is zero, From is such a one.
@@ -150,6 +152,8 @@ type Verdict struct {
 	// Incidental says that a Terminated backend was not singled out: its server
 	// is shutting down, or the agent took its proxy for lost.
 	Incidental bool
+	// MayBeTerminated says that somebody other than the agent may have terminated a backend of that database while this one was Unwatched.
+	MayBeTerminated bool `json:",omitempty"`
 	// KeptLocks says that the Doubt's XID was of an earlier epoch, and that nothing which
 	// survives of that epoch was committed after the transaction had given up its locks.
 	KeptLocks bool

@@ -133,7 +133,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 			return step{kind: restartAsWrite}
 		case w.borrower != nil && !w.read && !stackableWrite(st): // what it has borrowed may no longer do
 			return step{kind: restartUnstacked}
-		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || w.journal.Verifying() && st.Flags&effects.Outside != 0):
+		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.sentWhole) && st.Flags&effects.Outside != 0):
 			return giveUpWith(errEffectUnknown) // the live catalog shows that the first run was no mere read
 		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
 			return waitUntil(forPin)

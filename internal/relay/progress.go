@@ -36,11 +36,13 @@ type progress struct {
 	ran       bool // a backend has been sent some of the transaction
 	acted     bool
 	unmarked  bool
+	sentWhole bool
 	cancelled bool
-	unwatched bool     // for long, so an operator may have ended its backend, which another run would undo
+	unwatched bool     // for long, or during a terminate, so an operator may have ended its backend, which another run would undo
 	drawn     []uint32 // sequences that it may have advanced
 	made      []string // custom settings that it has been the first to make
 	mayMake   []string // and those that it may have skipped
+	computed  []string // the starts of names that it has computed
 	times
 	transactionEnd
 }
@@ -52,6 +54,7 @@ type transactionEnd struct {
 	marked          bool          // its commit has been sent, behind a marker
 	proven          bool
 	uncovered       bool // it may take effect where no marker shows it
+	onlyOutside     bool // and yet cannot commit by itself
 	doomIfCommitted *wire.Error
 	debts           schemaDebts
 	parameters      []byte // the ParameterStatus messages for what its commit changes
@@ -79,7 +82,8 @@ type place struct {
 
 func (p *progress) append(dst []byte) []byte {
 	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
-		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met, p.locking, p.unwatched)
+		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met, p.locking, p.unwatched,
+		p.onlyOutside, p.sentWhole, len(p.computed) > 0)
 	if dst = appendError(dst, p.doom); !p.active {
 		return appendTime(dst, p.idleSince)
 	}
@@ -100,7 +104,10 @@ func (p *progress) append(dst []byte) []byte {
 	if dst = p.debts.append(dst); p.locking && !p.mayCommit() {
 		dst = appendDoubt(dst, &p.doubt)
 	}
-	return appendTime(checkpoint.AppendBytes(p.times.append(dst), p.parameters), p.idleSince)
+	if dst = appendTime(checkpoint.AppendBytes(p.times.append(dst), p.parameters), p.idleSince); len(p.computed) > 0 {
+		dst = checkpoint.AppendTexts(dst, p.computed)
+	}
+	return dst
 }
 
 func (o *transactionEnd) mayCommit() bool { return o.marked || o.uncovered }
@@ -121,13 +128,18 @@ func readDoubt(r *checkpoint.Reader) (d control.Doubt) {
 }
 
 func (p *progress) read(r *checkpoint.Reader) {
+	var computes bool
 	r.Flags(&p.active, &p.midRequest, &p.partlyDone, &p.torn, &p.cut, &p.restarts, &p.owed, &p.untold, &p.failedBefore,
-		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met, &p.locking, &p.unwatched)
+		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met, &p.locking, &p.unwatched,
+		&p.onlyOutside, &p.sentWhole, &computes)
 	if p.doom = readError(r); p.active {
 		p.readWork(r)
 	}
 	if r.More() { // as below
 		p.idleSince = readTime(r)
+	}
+	if computes {
+		p.computed = r.Texts()
 	}
 }
 

@@ -243,15 +243,13 @@ func (s *Session) decide(killed *wire.Error) {
 	}
 	c.GiveUp()
 	w.basis.Blame(s.r.agentLostAt)
-	lost, cause := s.lostState(), w.basis.Refusal(w.asRun())
-	action := c.Decide(replay.Facts{ReplyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(), StateLost: lost != nil || killed != nil, Barred: cause != "", Attempts: w.attempts})
+	lost := cmp.Or(killed, s.lostState())
+	action, failure := findings{
+		replyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(),
+		cancelled:  w.cancelled(), attempts: w.attempts, lost: lost, bar: s.barToReplay(),
+	}.rule(c)
 	s.abandon()
-	switch { // a session that is doomed already stays so
-	case killed != nil:
-		s.doom = killed
-	case lost != nil:
-		s.doom = lost
-	}
+	s.doom = cmp.Or(lost, s.doom)
 	if w.params = w.initial; c.Phase() == replay.Proven {
 		w.out.Outlived()
 		s.inferParameters()
@@ -262,27 +260,27 @@ func (s *Session) decide(killed *wire.Error) {
 	case action == replay.Acknowledge:
 		w.backendBlock = asClients
 		s.conclude()
-	case action == replay.ReportNoReply:
-		s.failFrozen(errReplyLost)
-	case action == replay.ReportUnknown && (c.Covered() || c.Token != 0 && c.Phase() == replay.Unknown):
-		s.failFrozen(errCommitUnknown)
-	case action == replay.ReportUnknown:
-		s.failFrozen(errEffectUnknown)
-	case action == replay.EndSession:
-		s.failFrozen(s.doom)
-	case s.overAnyway():
-	case w.cancelled():
-		s.failFrozen(errCanceled)
-	case action == replay.Replay:
+	case c.LeftNothing() && lost == nil && s.overAnyway():
+	case failure != nil:
+		s.failFrozen(failure)
+	default:
 		w.attempts++
 		s.r.counters.Replays++
 		s.rewind()
+	}
+}
+
+func (s *Session) barToReplay() *wire.Error {
+	w := s.w
+	switch cause := w.basis.Refusal(w.asRun()); {
+	case cause == "":
+		return nil
 	case cause == replay.NoMemory:
-		s.failFrozen(s.r.errNoMemory())
+		return s.r.errNoMemory()
 	case cause == replay.LocksLost && s.r.now >= w.due && !w.clientIdle():
-		s.failFrozen(errNoPrimary) // to ask about them
+		return errNoPrimary // to ask about them
 	default:
-		s.failFrozen(errNotReplayed(cmp.Or(cause, replay.TooManyAttempts)))
+		return errNotReplayed(cause)
 	}
 }
 

@@ -154,7 +154,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	if !s.closed {
 		s.adoptRequest(h)
 		s.takeEarlyCancel()
-		w.due = r.now + max(r.holdLimit()-h.adoption.waited, r.longWait())
+		w.due = r.now + r.timeForVerdict(h.adoption.waited)
 		s.guarded(func() { s.judgeInherited(h) })
 	}
 	return nil
@@ -193,7 +193,9 @@ func (s *Session) judgeInherited(h *heir) {
 	if h.marked {
 		c.Mark(replay.Marker{Token: 1}) // the doubt has the real one
 	}
-	if h.uncovered && !h.marked {
+	if h.onlyOutside {
+		c.Run(replay.Risk{Reach: replay.Outside})
+	} else if h.uncovered {
 		c.Run(replay.Risk{Reach: replay.Itself})
 	}
 	judge := func(known, committed bool) {
@@ -219,54 +221,49 @@ func (s *Session) judgeInherited(h *heir) {
 		judge(h.proven, h.proven)
 		return
 	}
+	if h.restarts && h.locking {
+		h.doubt.Unwatched = longUnwatched + s.r.cfg.Hold
+	}
 	s.fence(h.doubt, h.mayCommit(), func(v control.Verdict, err error) {
 		if h.waiting.valid() {
-			h.fenced = err == nil
+			h.fenced, h.unwatched = err == nil, h.unwatched || v.MayBeTerminated
 			s.guarded(func() { judge(h.marked && err == nil, v.Committed) })
 		}
 	})
 }
 
+// carryOn is decide for a session that has no journal.
 func (s *Session) carryOn(h *heir) {
-	w := s.w
-	w.commit.GiveUp()
-	phase := w.commit.Phase()
-	if phase == replay.Void {
+	w, c := s.w, &s.w.commit
+	if c.GiveUp(); c.Phase() == replay.Void {
 		s.doom = h.doom
 	}
-	switch {
-	case h.crashes >= maxCrashes:
+	if h.crashes >= maxCrashes {
 		h.refusal = errCrashes
-	case h.reruns > replay.MaxAttempts:
-		h.refusal = errNotReplayed(replay.TooManyAttempts)
 	}
-	var failure *wire.Error
-	switch {
-	case h.replied && (phase == replay.Proven || h.rolledBack):
+	found := findings{replyKnown: h.replied, bar: h.barToRestart()}
+	if h.ran {
+		found.lost, found.cancelled, found.attempts = s.doom, h.cancelled || w.cancelled(), int(h.reruns)-1
+	}
+	switch action, failure := found.rule(c); {
+	case action == replay.Acknowledge, h.replied && h.rolledBack:
 		s.replyInherited(h)
-		return
-	case phase == replay.Proven:
-		failure = errReplyLost
-	case h.uncovered:
-		failure = errEffectUnknown
-	case phase != replay.Void:
-		failure = errCommitUnknown
-	case s.doom != nil && h.ran:
-		failure = s.doom
-	case (h.cancelled || w.cancelled()) && h.ran:
-		failure = errCanceled
-	case h.locking && h.unwatched:
-		failure = errNotReplayed(replay.WorkerDied)
-	case h.restarts && h.locking && !h.fenced:
-		failure = errNoPrimary
-	case h.restarts:
-		s.restartInherited(h)
-		return
+	case failure != nil:
+		s.keepInheritedNames(h)
+		s.failFrozen(failure)
 	default:
-		failure = errNotReplayed(replay.WorkerDied)
+		s.restartInherited(h)
 	}
-	s.keepInheritedNames(h)
-	s.failFrozen(failure)
+}
+
+func (h *heir) barToRestart() *wire.Error {
+	switch {
+	case !h.restarts, h.locking && h.unwatched:
+		return errNotReplayed(replay.WorkerDied)
+	case h.locking && !h.fenced:
+		return errNoPrimary
+	}
+	return nil
 }
 
 func (s *Session) replyInherited(h *heir) {
@@ -285,6 +282,7 @@ func (s *Session) replyInherited(h *heir) {
 
 // keepInheritedNames is keepMade.
 func (s *Session) keepInheritedNames(h *heir) {
+	s.w.doubts.starts = h.computed // for keepComputed
 	for _, name := range slices.Concat(h.made, h.mayMake) {
 		switch {
 		case s.settings.Has(name):
@@ -305,7 +303,7 @@ func (s *Session) restartInherited(h *heir) {
 		s.r.counters.Reruns++
 	}
 	w.txn, w.attempt, w.due = txn{}, attempt{}, 0
-	w.drawn, w.unmarked, w.recovered = h.drawn, h.unmarked, h.unmarked // see mayRun
+	w.drawn, w.unmarked, w.sentWhole, w.recovered = h.drawn, h.unmarked, h.sentWhole || h.marked, h.unmarked // see checkTerms
 	if len(w.unread()) == 0 && !w.script.active {
 		w.began, h.refusal, h.crashes, h.reruns = 0, nil, 0, 0
 	}

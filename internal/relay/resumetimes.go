@@ -149,3 +149,12 @@ func (s *Session) resumeBlockClock(t *times) {
 		s.w.blockAt -= max(0, s.r.world.Clock().Sub(t.blockAt))
 	}
 }
+
+// timeForVerdict is what a new worker has for a request that has waited so long. If the limit has
+// passed while there was no worker, the client is better served by a verdict than by a refusal that is late anyway.
+func (r *Relay) timeForVerdict(waited time.Duration) time.Duration {
+	if left := r.cfg.Hold - waited; left > 0 {
+		return max(r.holdLimit()-waited, left/2)
+	}
+	return r.longWait()
+}

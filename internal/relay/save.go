@@ -283,6 +283,7 @@ func (s *Session) noteProgress(p *progress) {
 	}
 	p.active, p.cut, p.lost, p.untold, p.failedBefore = true, p.cut || w.oversized != nil, w.lost, w.untold, w.failedBefore
 	p.ran, p.acted, p.unmarked, p.cancelled = !w.between(), w.acted || w.snapshot, w.unmarked, w.cancelled()
+	p.sentWhole, p.computed = w.sentWhole, w.doubts.starts
 	s.noteTimes(&p.times)
 	for _, name := range w.delta.Made {
 		if fate := w.delta.Fate(name); fate == session.Proven || fate == session.Unnoted {
@@ -355,7 +356,10 @@ func (w *work) notePlace(at *place, c *cursor, withScript bool) bool {
 func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	r, w, k := s.r, s.w, s.kept
 	c := &w.commit
-	o.marked, o.uncovered = c.Token != 0 && c.Phase() != replay.Void, !c.Covered() && k.backend != nil
+	if o.marked = c.Token != 0 && c.Phase() != replay.Void; k.backend != nil {
+		byItself := c.ByItself() || !k.backend.replica && s.mayHaveWrittenUnmarked()
+		o.uncovered, o.onlyOutside = byItself || !c.Covered(), !byItself && !c.Covered()
+	}
 	o.proven, o.rolledBack = o.marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.uncovered
 	o.locking = k.backend != nil && !k.backend.replica && !w.read && w.released == nil && c.Phase() != replay.Proven
 	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && (!w.rowsSince || w.out.Len() == 0)) &&
@@ -406,7 +410,7 @@ func (s *Session) lostIfCommitted(replied bool) *wire.Error {
 // touchCommits follows news of the catalog, which bears on the checkpoints of commits that are under way.
 func (r *Relay) touchCommits() {
 	for _, s := range r.active {
-		if s.w.commit.Token != 0 {
+		if s.w.commit.Token != 0 || s.w.unmarked {
 			s.kept.touch()
 		}
 	}

@@ -108,6 +108,7 @@ type txn struct {
 	cutShorts int  // replays that have started over after a timeout
 	misfits   int  // backends that have refused the session's settings
 	unmarked  bool // an attempt on the primary could commit without a marker
+	sentWhole bool // by an earlier worker, which took none of it to act outside the transaction
 
 	// What the client knew when the backend was lost.
 	live      cursor

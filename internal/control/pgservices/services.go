@@ -59,11 +59,12 @@ type Services struct {
 	scanners  map[string]string // by server_version, under borrowing; see scannerDeclaration
 	borrowing *semaphore.Weighted
 
-	places    placeholder
-	rivals    atomic.Pointer[rivalWatch] // during the replays
-	horizons  xidHorizons
-	stop      context.CancelFunc // ends their following
-	ddlSecret string
+	places     placeholder
+	rivals     atomic.Pointer[rivalWatch] // during the replays
+	horizons   xidHorizons
+	terminates terminates
+	stop       context.CancelFunc // ends their following
+	ddlSecret  string
 
 	mu       sync.Mutex
 	watchers map[string]*watcher
@@ -106,6 +107,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 	}
 	s.places.connect, s.places.databases = s.connect, map[string]*placesIn{}
 	s.endings.Run = s.listEndings
+	s.terminates.looks.Run, s.terminates.databases = s.countTerminates, map[string]terminated{}
 	go s.horizons.follow(ctx, s.general)
 	return s
 }

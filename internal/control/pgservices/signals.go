@@ -108,7 +108,7 @@ func (s *Services) Fence(ctx context.Context, b control.Backend) error {
 			return err
 		}
 		if state != awaitingStandbys && !first && !signalled {
-			if signalled, err = s.signal(ctx, b, syscall.SIGTERM); signalled {
+			if signalled, err = s.terminate(ctx, b); signalled {
 				pause = time.Millisecond
 			}
 			// A database that takes no new connections leaves us to wait for the backend.

@@ -83,6 +83,7 @@ func (t *term) resolve(ctx context.Context, d control.Doubt) (control.Verdict, e
 	if d.Terminated && d.Backend.Node == t.node {
 		v.Incidental = t.fleet.hasSwept(d.Backend) || !t.admitsConnections(ctx, d.Backend)
 	}
+	v.MayBeTerminated = !v.Committed && t.mayBeTerminated(ctx, d)
 	return v, nil
 }
 
