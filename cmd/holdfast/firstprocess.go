@@ -25,14 +25,9 @@ func runAsFirstProcess() int {
 	}
 	// A proxy's processes replace each other, so it lasts until the last has gone.
 	isProxy := os.Args[1] == "proxy"
-	go func() {
-		for received := range signals {
-			for cmd.Process.Signal(received) != nil && isProxy && !keeper.SignalStandIn(received.(syscall.Signal)) {
-				time.Sleep(50 * time.Millisecond) // the worker is starting one
-			}
-		}
-	}()
-	for last := 0; ; {
+	ended := make(chan struct{})
+	go passSignals(signals, cmd.Process, isProxy, ended)
+	for first, last := cmd.Process.Pid, 0; ; {
 		var status syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &status, 0, nil)
 		if errors.Is(err, syscall.EINTR) {
@@ -43,8 +38,34 @@ func runAsFirstProcess() int {
 		if last = status.ExitStatus(); status.Signaled() {
 			last = 128 + int(status.Signal())
 		}
-		if pid == cmd.Process.Pid && !isProxy {
+		if pid == first && !isProxy {
 			return last
+		} else if pid == first {
+			first = 0
+			close(ended)
+		}
+	}
+}
+
+// passSignals repeats a request to stop once a proxy's keeper has ended, since that may have died before it acted.
+func passSignals(signals <-chan os.Signal, child *os.Process, isProxy bool, ended <-chan struct{}) {
+	var stop os.Signal
+	toStandIn := func(s os.Signal) {
+		for s != nil && isProxy && !keeper.SignalStandIn(s.(syscall.Signal)) {
+			time.Sleep(50 * time.Millisecond) // the worker is starting one
+		}
+	}
+	for {
+		select {
+		case received := <-signals:
+			if child.Signal(received) != nil {
+				toStandIn(received)
+			} else if received == syscall.SIGTERM || received == syscall.SIGINT {
+				stop = received
+			}
+		case <-ended:
+			ended = nil
+			toStandIn(stop)
 		}
 	}
 }

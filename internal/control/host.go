@@ -18,6 +18,8 @@ type Finding struct {
 var (
 	// ErrNoEvidence means that the log which could settle a doubt is gone.
 	ErrNoEvidence = errors.New("the log that would settle the commit is no longer kept")
+	// ErrNothingToCancel means that the backend awaits a statement, and was sent no signal, since it would drop that.
+	ErrNothingToCancel = errors.New("the backend is running no statement")
 	// ErrNoDatabase means that the database does not exist or takes no connections.
 	ErrNoDatabase = errors.New("the database does not exist or takes no connections")
 )

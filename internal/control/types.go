@@ -119,6 +119,11 @@ type Backend struct {
 	Started  int64 // from probe.Backend: a process with another start has only reused the PID
 }
 
+// Signalled answers a cancel of a backend's statement.
+type Signalled struct {
+	Idle bool `json:",omitempty"` // stands for ErrNothingToCancel, which an earlier release would take for a failure
+}
+
 // Doubt asks what became of a transaction whose connection broke.
 type Doubt struct {
 	Backend Backend

@@ -245,7 +245,7 @@ func (k *keeper) actOn(signals []syscall.Signal) {
 
 func (w *worker) signal(s syscall.Signal) { _ = unix.Kill(w.pid, s) } // it may have just ended
 
-// stop sends SIGTERM only once, since a second would kill. SIGINT hurries a drain.
+// stop sends SIGTERM only once, since a second would kill a worker of an earlier release. SIGINT hurries a drain.
 func (k *keeper) stop(s syscall.Signal) {
 	if !k.stopping || s == syscall.SIGINT {
 		k.stopping, k.stopSignal = true, s

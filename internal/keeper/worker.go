@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strings"
 	"sync"
@@ -87,6 +88,7 @@ func Join(take func(name string) *os.File) (w *Worker, err error) {
 	if w.door[0] == nil || w.door[1] == nil {
 		return nil, fmt.Errorf("%s is set, but there is no keeper", workerVariable)
 	}
+	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM) // a new keeper may repeat it, and cuts a drain short by SIGKILL
 	go growFileTable(int(w.door[0].Fd()))
 	if last := take(previous); last != nil {
 		if source, unmap, err := checkpoint.Open(int(last.Fd())); err == nil {

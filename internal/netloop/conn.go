@@ -50,6 +50,7 @@ type Conn struct {
 	writeClosed bool // no more output is accepted
 	writeEnded  bool // and none will be sent
 	readEnded   bool
+	foundReset  bool // when it was inherited, which took the socket's error
 	inputVoid   bool // what more the socket gives does not follow on from what was delivered
 	hungUp      bool // see HungUp
 	receiving   bool // the handler is in Receive
@@ -152,7 +153,7 @@ func (c *Conn) Close() {
 func (c *Conn) Abort() { c.release(true) }
 
 // HungUp reports whether the input has ended with the peer's own close, so that all it sent has arrived. After a reset some may be lost.
-func (c *Conn) HungUp() bool { return c.hungUp }
+func (c *Conn) HungUp() bool { return c.hungUp && !c.foundReset }
 
 // received is called by the driver with bytes from the socket.
 func (c *Conn) received(p []byte) {

@@ -253,7 +253,7 @@ type Inherited struct {
 	fd                  int
 	cookie              uint64
 	unsent, intake, tls []byte
-	inputVoid           bool
+	inputVoid, reset    bool
 }
 
 var (
@@ -281,8 +281,8 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 	}
 	hasRead, hasWritten, err := kernelCounts(fd)
 	switch {
-	case errors.Is(err, errReset): // its counts are gone, so only the input that the checkpoint has is carried out
-		in.inputVoid = true
+	case errors.Is(err, errReset):
+		in.reset, in.inputVoid = true, in.inputVoid || !counted || !in.findPlaceAfterReset(read)
 		return in, nil
 	case !counted:
 		return nil, errUncounted
@@ -302,9 +302,20 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 	return in, err
 }
 
+// findPlaceAfterReset reports whether it has. If not, only the input that the checkpoint has is carried out.
+func (in *Inherited) findPlaceAfterReset(read uint64) bool {
+	hasRead, known := readBeforeReset(in.fd)
+	if !known || hasRead < read {
+		return false
+	}
+	var err error
+	in.intake, err = in.saved.Intake(hasRead - read)
+	return err == nil
+}
+
 // Resume adopts an inherited connection, and closes it on failure. The caller may Keep it, and must then call CatchUp.
 func (l *Loop) Resume(in *Inherited, h Handler) (*Conn, error) {
-	c := &Conn{loop: l, handler: h, inputVoid: in.inputVoid}
+	c := &Conn{loop: l, handler: h, inputVoid: in.inputVoid, foundReset: in.reset}
 	var err error
 	if c.link, err = l.driver.(inheritor).attachDescriptor(c, in.fd); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package netloop
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -44,6 +45,22 @@ func kernelCounts(fd int) (read, written uint64, err error) {
 		before = after
 	}
 	return 0, 0, err
+}
+
+// readBeforeReset is the first of kernelCounts for a socket that has been reset. Only its pending error
+// tells whether a FIN came first, and that is given once, so it is not known if anybody has had that.
+func readBeforeReset(fd int) (read uint64, known bool) {
+	info, infoErr := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	unread, unreadErr := unix.IoctlGetUint32(fd, unix.SIOCINQ)
+	pending, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	switch {
+	case errors.Join(infoErr, unreadErr, err) != nil:
+	case unix.Errno(pending) == unix.ECONNRESET:
+		return info.Bytes_received - uint64(unread), true
+	case unix.Errno(pending) == unix.EPIPE:
+		return info.Bytes_received - uint64(unread) - 1, true
+	}
+	return 0, false
 }
 
 // inputCame returns a time by which a socket had all of its input, or zero if that is no more than so many bytes.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"time"
 
 	"holdfast/internal/control"
@@ -155,12 +156,23 @@ func (b *Backend) signal() {
 	b.probes.cancelled = b.probes.sent
 	b.r.world.Cancel(b.id, func(err error) {
 		b.r.now = b.r.world.Now()
-		if b.cancels--; err != nil {
+		if b.cancels--; errors.Is(err, control.ErrNothingToCancel) {
+			b.signalCameEarly()
+		} else if err != nil {
 			b.signalFailed(err)
 		}
 		b.wakeBlocked()
 		b.offer()
 	})
+}
+
+// signalCameEarly has a cancel tried again that no statement can have had, if the statement would not otherwise get a second.
+func (b *Backend) signalCameEarly() {
+	if s := b.served(); s != nil && s.w != nil && !b.paused {
+		if w := s.w; w.cancelled() && !w.missedSignal() && !w.cutShort && !w.skip && w.asked > 0 {
+			w.cancelOwed = w.began
+		}
+	}
 }
 
 // signalFailed has the client's cancel tried again, for as long as its request lasts.
@@ -191,7 +203,7 @@ func (b *Backend) desert() {
 // stopDeserted keeps trying until then, as the agent may be restarting.
 func (r *Relay) stopDeserted(id control.Backend, until time.Duration) {
 	r.world.Cancel(id, func(err error) {
-		if err != nil && r.world.Now() < until {
+		if err != nil && !errors.Is(err, control.ErrNothingToCancel) && r.world.Now() < until {
 			r.stopDeserted(id, until)
 		}
 	})

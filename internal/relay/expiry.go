@@ -80,12 +80,30 @@ func (s *Session) outlastsBlock() bool {
 	}
 	switch {
 	case !w.block || w.wait != forInput && w.wait != forReplies || w.commit.Ending() || !w.commit.Covered():
-	case !w.started && !s.midRequest && passed(control.IdleInBlockTimeout, s.idleFrom(w.since)):
+	case !w.started && !s.midRequest && passed(control.IdleInBlockTimeout, s.idleFrom(w.since)),
+		w.reprieve.until != 0 && now >= w.reprieve.until && !s.midRequest && s.readyAt == w.reprieve.readyAt:
 		s.end(errIdleInBlock)
 	case w.status != wire.Failed && w.blockAt != 0 && !w.opaque && passed(control.TransactionTimeout, w.blockAt):
 		s.end(errBlockTimeout)
 	}
 	return s.closed
+}
+
+// reprieve is the rest of a client's idle time in a block, after its server has ended the backend for that.
+type reprieve struct {
+	until   time.Duration
+	readyAt time.Duration // as in Session, while the client stays idle
+}
+
+// postponesIdleTimeout reports whether the server has counted a long hold of the last reply as the client's idleness.
+// The client then gets that time back, though the transaction has lost its backend.
+func (s *Session) postponesIdleTimeout() bool {
+	w := s.w
+	if w.lastHold < s.r.cfg.Hold/100 {
+		return false
+	}
+	w.reprieve = reprieve{s.r.now + w.lastHold, s.readyAt}
+	return true
 }
 
 // startBlockClock notes the start of a block, which a replay does not move.

@@ -17,6 +17,7 @@ import (
 type quarantine struct {
 	heldAt       time.Duration // since when the client has waited; zero if it does not
 	holdFor      time.Duration // what was left of its limit then
+	lastHold     time.Duration // how long its latest output was held
 	waitedBefore bool          // it had had a long wait by then
 	vouchedBy    control.Round // the one that was asked for with its latest request
 	owesRound    bool          // none was; see askRound
@@ -26,7 +27,7 @@ type quarantine struct {
 // heard notes that output for the client has come from the session's backend.
 func (s *Session) heard() {
 	w, frontier := s.w, &s.r.frontier
-	if !w.replica {
+	if w.lastHold = 0; !w.replica {
 		s.sawPrimary()
 	}
 	if w.replica || w.owesRound || frontier.Holds(s.r.now) {
@@ -108,6 +109,9 @@ func (s *Session) releaseProven() {
 	shown, proven := w.out.Prove(&s.r.frontier)
 	if !proven {
 		return
+	}
+	if w.heldAt != 0 {
+		w.lastHold = s.r.now - w.heldAt
 	}
 	if w.heldAt = 0; w.replica {
 		s.sawUpTo(shown)

@@ -141,7 +141,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	if cause != nil && !aimedAtSession(cause.Code) {
 		cause = nil
-	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen()) {
+	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen() || s.postponesIdleTimeout()) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)

@@ -42,6 +42,7 @@ type work struct {
 	pumping    bool
 	since      time.Duration // when the wait began
 	began      time.Duration // when the request did; zero between requests
+	reprieve   reprieve
 	cancelOwed time.Duration // the value of began for a request whose cancel has to wait
 	cancelSent time.Duration // the same, for one whose backend was signalled
 	sawRow     bool          // since the last CommandComplete

@@ -31,6 +31,10 @@ const guardQuery = `select pg_try_advisory_lock(` + probe.GuardClass + `, $1)`
 const interruptibleQuery = `select exists (select from pg_locks
 where locktype = 'advisory' and classid = ` + probe.GuardClass + ` and objid = ` + probe.InterruptibleKey + ` and objsubid = 2 and pid = $1)`
 
+// awaitsStatementQuery tells whether a backend would drop a cancel. One that waits for the rows of a COPY keeps it.
+const awaitsStatementQuery = `select exists (select from pg_stat_get_activity($1) where wait_event = 'ClientRead' and state <> 'disabled')
+  and not exists (select from pg_stat_get_progress_info('COPY') where pid = $1)`
+
 type backendState int
 
 const (
@@ -79,7 +83,13 @@ func (s *Services) signal(ctx context.Context, b control.Backend, signal syscall
 		}
 		// The state matters under the guard too: a statement that commits by itself takes none.
 		state, err := stateOf(ctx, conn, b)
+		idle := false
+		if err == nil && state == blocked && signal == syscall.SIGINT {
+			err = conn.QueryRow(ctx, awaitsStatementQuery, b.PID).Scan(&idle)
+		}
 		switch {
+		case idle:
+			return control.ErrNothingToCancel
 		case err != nil || state == gone || state == awaitingStandbys:
 		case guarded:
 			err = conn.QueryRow(ctx, signalFunctions[signal], b.PID).Scan(&sent)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"holdfast/internal/control"
@@ -13,6 +14,14 @@ const (
 	// longestChangeOfWorker is from one's last turn to the start of the next.
 	longestChangeOfWorker = 30 * time.Second
 )
+
+func (s *Server) cancelStatement(ctx context.Context, b control.Backend) (control.Signalled, error) {
+	err := s.db.Cancel(ctx, b)
+	if errors.Is(err, control.ErrNothingToCancel) {
+		return control.Signalled{Idle: true}, nil
+	}
+	return control.Signalled{}, err
+}
 
 // keptCancel is for a request that began before it came to its first proxy.
 type keptCancel struct {

@@ -92,5 +92,5 @@ func (t *term) resolve(ctx context.Context, d control.Doubt) (control.Verdict, e
 // agent's turn comes. Cancelling a backend that is gone only takes a new connection.
 func (t *term) admitsConnections(ctx context.Context, gone control.Backend) bool {
 	err := t.db.Cancel(ctx, gone)
-	return err == nil || errors.Is(err, control.ErrNoDatabase)
+	return err == nil || errors.Is(err, control.ErrNoDatabase) || errors.Is(err, control.ErrNothingToCancel)
 }

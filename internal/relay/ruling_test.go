@@ -1,0 +1,107 @@
+package relay
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+)
+
+func TestASuccessorKnowsThatNamesWereComputed(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	w.want("the write", c.answer(), "")
+	c.s.w.doubts.starts = []string{"app."}
+	c.checkpoint()
+	c.inherit()
+	c.inherit()
+	w.want("the commit", c.query("commit"), codeSerialization)
+	w.want("it may have made one", c.s.computedEarlier("app.x"), true)
+}
+
+func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) {
+	const callsReader = "select f()"
+	for _, request := range [][]byte{simpleQuery(callsReader), runs(callsReader)} {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient().keep()
+		c.knows(callsReader)
+		c.s.Receive(request)
+		w.playUntil(func() bool { return c.s.w.unmarked })
+		db := c.s.class.db
+		db.changing = effects.Changes{All: true}
+		c.checkpoint()
+		db.changing = effects.Changes{}
+		c.inherit()
+		w.want("the answer", c.answer(), codeOutcomeUnknown)
+	}
+}
+
+func TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside(t *testing.T) {
+	const text = "select pg_reload_conf()"
+	for _, request := range [][]byte{simpleQuery(text), runs(text)} {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient().keep()
+		c.knows(text)
+		c.s.Receive(request)
+		w.playUntil(func() bool { return c.s.w.commit.Ending() })
+		c.checkpoint()
+		var start place
+		c.s.w.notePlace(&start, &c.s.w.checkpoint, true)
+		start.script = slices.Clone(start.script)
+		pid := c.s.backend.id.PID
+		w.servers = slices.DeleteFunc(w.servers, func(s *server) bool { return s.id.PID == pid })
+		c.inherit(func(in *Inherited) { in.uncovered, in.onlyOutside, in.restarts, in.start = false, false, true, start })
+		w.want("the answer", c.answer(), codeOutcomeUnknown)
+	}
+}
+
+func TestAMarkerDoesNotClearWhatMayHaveCommittedByItself(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	w.want("the write", c.answer(), "")
+	c.s.Receive(simpleQuery("commit"))
+	w.playUntil(func() bool { return c.s.w.commit.Token != 0 })
+	c.s.w.commit.Run(replay.Risk{Reach: replay.Itself})
+	c.s.w.blind, w.servers = true, nil
+	c.checkpoint()
+	c.inherit()
+	w.want("the answer", c.answer(), codeOutcomeUnknown)
+	w.wait(2 * doomDelay)
+	w.want("its state is named as lost", c.s.closed, true)
+}
+
+func TestASuccessorRefusesWithinTheLimitIfItStillCan(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	hold := w.relay.cfg.Hold
+	w.crash()
+	w.now += hold
+	c.inherit(func(in *Inherited) { in.owed, in.waitingSince = true, w.Clock().Add(-hold*95/100) })
+	w.wait(hold * 4 / 100)
+	w.want("it still waits", c.s.judgesInherited(), false)
+}
+
+func TestAClientGetsBackTheIdleTimeThatAHoldHasUsed(t *testing.T) {
+	for idle, want := range map[time.Duration]string{time.Second: codeSerialization, 3 * time.Second: codeIdleInBlock} {
+		w := newAsyncSimulation(t)
+		c := w.newClient()
+		c.query("begin; insert into t values (1)")
+		w.quorumDelay = never
+		w.wait(20 * time.Millisecond)
+		c.s.Receive(simpleQuery("insert into t values (2)"))
+		w.wait(2 * time.Second)
+		w.quorumDelay = 1
+		w.want("the held answer", c.answer(), "")
+		s := w.servers[0]
+		s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeIdleInBlock})
+		s.flush()
+		s.dead = true
+		if w.wait(idle); !c.s.closed {
+			c.s.Receive(simpleQuery("commit"))
+		}
+		w.wait(time.Second)
+		w.want("after "+idle.String(), strings.Contains(c.link.answers(), want), true)
+	}
+}
