@@ -1,7 +1,7 @@
 # A CALL committed after its client had had 08007 and looked
 
 Status: fixed
-Cases: `patroni_call_commits_after_08007`
+Cases: `patroni_call_commits_after_08007`, `commit_after_08007_without_an_agent`
 
 **Found by** a reviewer of the code, a model. The client found no row, called again, and then there were two.
 
@@ -18,11 +18,13 @@ Cases: `patroni_call_commits_after_08007`
 `client_connection_check_interval` was tried on a plain PostgreSQL 18. It stopped a `DO` block whose connection was closed, but not one whose client was only silent, as behind a cut link.
 It would narrow the limit below, and the procedure would see a setting that is not its session's. It was not built.
 
-**Limit.** While no agent answers, nothing can stop the backend. A look through another proxy in the moment after an agent returns, or on a direct connection before that, can still come first.
+**Without an agent.** A reviewer of the tests, a model, noted that a proxy which reaches the server needs none. So a second before the 08007 is due, the proxy logs in as the
+backend's role and terminates it, and tries again until the backend is gone or an agent answers. A write whose commit had been sent behind it had the same fault, and gets the same.
+Like the agent, the proxy takes the commit's guard first, and spares a backend that waits for the standbys. A new worker has the servers' addresses from the last.
 
-**Cost.** At a failover such a statement gets its 08007 when the new primary opens, and no longer when it is named.
+**Limit.** The client must be answered within 10 s, so the backend can outlive the 08007 if the proxy cannot log in either: it is cut off, the role is at its `CONNECTION LIMIT`, or
+only an agent can vouch for the role, as with a certificate or a changed password. So it can if `pg_terminate_backend` is revoked, or its commit has begun.
 
-**Test.** `TestAStatementThatCommitsByItselfIsStoppedBeforeItsClientCanLook` in `internal/relay`.
+**Cost.** At a failover such a statement gets its 08007 when the new primary opens, and no longer when it is named. A proxy that terminates backends has one connection beyond its share meanwhile.
 
-**Reviewed** by a reviewer of the tests, a model. Agreed only for a proxy that cannot reach the server either. If it can, it could log in as the same role and terminate the backend.
-The objection to a cancel does not hold where [the gate](../log-gate.md) hides a commit whose wait is cut, nor under Patroni, where every reply is held. That is left to try.
+**Test.** `TestAStatementThatCommitsByItselfIsStoppedBeforeItsClientCanLook` in `internal/relay`, and the second case, in `test/known/fixed`.

@@ -13,6 +13,9 @@ The kernel dates only the last input, to 10 ms. So such a request is still spare
 **Wrong guess.** The first fix also took input from the 0.5 s for which an agent waits for the proxy. Its tester, a model, showed that this hit the next statement of a client that did not wait for its cancel to end.
 That time is now taken off, even from a cancel that had to wait for an agent or a link, which so spares a request that was sent in the 0.5 s before it and read late.
 
+**Tried for the open case.** `SO_TIMESTAMPNS` should date each read. But the kernel merges unread segments and keeps the later date: of two writes a second apart, the first byte had the time of the second.
+So the proxy cannot tell that case from one in which both requests came after the cancel, and to stop the wrong statement is worse than to miss one.
+
 **Cost.** A turn of the loop for each cancel from another proxy, and two system calls where the session is.
 
 **Test.** The cases.

@@ -20,6 +20,6 @@ Cases: `idle_timeout_restarts_in_a_new_worker`, `write_then_reset_lost_at_a_work
 
 **Cost.** The checkpoint after each request reads the clock, and is eight bytes longer. That was not measured.
 
-**Not covered.** A reset socket has no counts, so [input that came after the last checkpoint](reset-hides-the-last-input.md) is dropped. Each new worker has [a second for a verdict](new-worker-waits-past-the-limit.md), even past a request's limit. A successor does not call `keepComputed` or `mayHaveWrittenUnmarked`; nobody has tried whether a client can tell.
+**Fixed later.** [A reset socket's last input](reset-hides-the-last-input.md), [the wait for a verdict](new-worker-waits-past-the-limit.md), and [a successor's own decision](successor-decides-by-itself.md).
 
 **Test.** `fates_test.go` in `internal/relay` declares each field, and `fields_test.go` holds it to the code. `TestPromisesHoldWhenWorkersDie` in the simulation, `resumefacts_test.go`, and `TestWorkOutlivesAResetAndThenItsProcess` in `internal/netloop`. Both cases are in `test/known/fixed`. The TLS alert has no test, and held when tried by hand.

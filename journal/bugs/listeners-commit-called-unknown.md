@@ -10,4 +10,7 @@ Status: fixed
 
 **Cost.** That one ReadyForQuery does not vouch for earlier notifications. The one behind the 08007 did not either.
 
+**No better ending exists.** The commit has happened and the notifications are gone, and a request can end in only three ways. A FATAL alone passes for a failure, and some drivers then write twice.
+An error is this bug. A FATAL in the same packet as the ReadyForQuery reaches libpq's users as a notice. A round trip of the hub's before the commit would not cover the commit itself.
+
 **Test.** `TestAListenersRequestFailsIfItsNotificationsAreLostUnlessItHasCommitted` in `internal/relay`.
