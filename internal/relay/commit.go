@@ -72,7 +72,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 	if w.status != wire.Failed {
 		s.putBackByQuery()
 	}
-	if commits && !s.droppedEarlyNews() {
+	if commits && !s.droppedEarlyNews() || marked && !s.stillListens() {
 		return false
 	}
 	// A replay must have matched, the lease must be live, and no row may be half passed on.
@@ -346,7 +346,7 @@ func (s *Session) acknowledge() {
 	}
 	s.noteResultSize()
 	if w.commit.Token != 0 || w.commit.ByItself() {
-		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.commit.Failed()
+		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.commit.Failed() && !s.listenerOnlyRead()
 	}
 	s.partlyDone = s.partlyDone || w.commit.Risk().Reach == replay.Outside // which no rollback undoes
 	if w.refused != nil {

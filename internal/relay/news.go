@@ -78,6 +78,28 @@ func (s *Session) droppedEarlyNews() bool {
 	return true
 }
 
+// stillListens comes before a commit, which would be acknowledged although notifications are lost. So if some may
+// have been, that is settled first. If it returns false, the session has ended, or the current step will run again.
+func (s *Session) stillListens() bool {
+	l, w := s.listening, s.w
+	if s.doom != errMissedNotifications && (l == nil || l.hub.gap == nil && l.awaitsRound == 0) {
+		return true
+	}
+	if w.executed && !s.caughtUp() {
+		return false
+	}
+	if s.doom == errMissedNotifications {
+		s.fail(s.doom)
+		return false
+	}
+	return s.hasNews()
+}
+
+// listenerOnlyRead reports whether a commit leaves nothing that the end of a listener's session would put in doubt.
+func (s *Session) listenerOnlyRead() bool {
+	return (s.listening != nil || s.doom == errMissedNotifications) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
+}
+
 // fetchNews begins a round trip for those who are waiting, unless one is under way.
 func (h *hub) fetchNews() {
 	if h.round != nil || h.gap != nil {

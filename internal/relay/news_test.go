@@ -164,3 +164,31 @@ func TestAHubCountsAgainstNoQuota(t *testing.T) {
 		w.want("that write then", other.link.answers(), "CZ")
 	}
 }
+
+func TestAListenersBlockThatOnlyReadDoesNotSucceedWithoutItsNotifications(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	c, hub := w.newListener()
+	w.want("the block", c.query("begin;"+readCount), "")
+	hub.backend.pause()
+	early := c.repliesWithin(time.Second, "commit")
+	w.cut(hub)
+	w.wait(time.Second)
+	w.want("its replies", early+c.link.answers(), "CE08006")
+}
+
+func TestAListenerDoesNotCommitOnceItsNotificationsAreLost(t *testing.T) {
+	for _, commit := range [][]byte{simpleQuery("commit"), runs("commit")} {
+		w := newSimulation(t, 1, 4)
+		c, hub := w.newListener()
+		w.want("the block", c.query("begin;"+insertRow), "")
+		w.down = true
+		w.cut(hub)
+		c.s.Receive(commit)
+		w.wait(200 * time.Millisecond)
+		w.down = false
+		w.wait(2 * time.Second)
+		replies := c.link.answers()
+		w.want(replies+" is only the session's end", strings.TrimLeft(replies, "12"), "E08006")
+		w.want("rows", len(w.rows), 0)
+	}
+}
