@@ -19,6 +19,8 @@ const (
 	terminatePause = 3 * time.Millisecond
 )
 
+var _ relay.Terminator = world{}
+
 func (w world) Terminate(who relay.Identity, backends []control.Backend, done func(alive []uint32, err error)) {
 	nodes := w.standing.nodes
 	w.aside(callTimeout, func(ctx context.Context) func() {

@@ -44,7 +44,7 @@ func (b *Backend) noteUnfenced() {
 
 // fenceLeftovers is part of the sweep. A verdict ends the backend, unless that is committing.
 func (r *Relay) fenceLeftovers() {
-	r.stopRunaways()
+	r.terminateStrays()
 	r.fenceStrays()
 	for r.serving() && r.unfenced.len() > 0 && r.unfenced.front().due <= r.now {
 		if left := r.unfenced.pop(); left.id.Node == r.view.Primary { // of whatever epoch
@@ -59,46 +59,54 @@ func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.V
 	if doubt.Token != "" {
 		r.counters.InDoubt++
 	}
-	var lost *runaway
+	lost := &stray{id: doubt.Backend, class: s.class, terminateAt: s.w.due - r.longWait()}
 	if mayCommit {
-		lost = s.noteRunaway(doubt.Backend)
+		r.strays = append(r.strays, lost)
 	}
 	r.world.Resolve(doubt, s.w.due-r.now, func(v control.Verdict, err error) {
 		if r.now = r.world.Now(); doubt.Token != "" {
 			r.logVerdict(doubt, v, err, r.now-asked)
 		}
-		if err != nil && mayCommit {
-			r.strays = append(r.strays, &stray{runaway: lost})
-		} else if mayCommit {
-			lost.ended = true
+		if lost.overdue = err != nil; err == nil {
+			r.forgetStray(lost)
 		}
 		done(v, err)
 	})
 }
 
-// stray is a backend that may yet commit, though its client has had 08007: no agent could be asked in time.
-// That client is to look whether it did, so the backend is fenced before its database is served again.
+// stray is a lost backend that may yet commit.
 type stray struct {
-	*runaway
-	asked bool
+	id    control.Backend
+	class *class
+	// overdue says that no agent could be asked in time, so its client has had 08007. That client
+	// is to look whether it committed, so the backend is fenced before its database is served again.
+	overdue bool
+	asked   bool // since then
+
+	terminateAt               time.Duration // see terminateStrays
+	terminating, gone, logged bool
+}
+
+func (r *Relay) forgetStray(s *stray) {
+	r.strays = slices.DeleteFunc(r.strays, func(other *stray) bool { return other == s })
 }
 
 func (r *Relay) awaitsFence(db *database) bool {
-	return slices.ContainsFunc(r.strays, func(s *stray) bool { return s.class.db == db && s.id.Node == r.view.Primary })
+	return slices.ContainsFunc(r.strays, func(s *stray) bool { return s.overdue && s.class.db == db && s.id.Node == r.view.Primary })
 }
 
 // fenceStrays keeps nobody waiting for long. One that takes longer to end becomes a leftover.
 func (r *Relay) fenceStrays() {
 	for _, s := range r.strays {
-		if s.asked || !r.serving() {
+		if !s.overdue || s.asked || !r.serving() {
 			continue
 		}
 		s.asked = true
 		r.world.Resolve(control.Doubt{Backend: s.id}, r.longWait(), func(_ control.Verdict, err error) {
-			if r.now, s.ended = r.world.Now(), true; err != nil {
+			if r.now = r.world.Now(); err != nil {
 				*r.unfenced.push() = unfenced{s.id, r.now}
 			}
-			r.strays = slices.DeleteFunc(r.strays, func(other *stray) bool { return other == s })
+			r.forgetStray(s)
 			r.openGate()
 		})
 	}

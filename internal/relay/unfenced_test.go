@@ -81,6 +81,3 @@ func (v *verdictWatcher) Resolve(d control.Doubt, within time.Duration, done fun
 		done(verdict, err)
 	})
 }
-
-// Terminate is never answered: no simulated server can be reached while its agent cannot.
-func (w *simulation) Terminate(Identity, []control.Backend, func([]uint32, error)) {}

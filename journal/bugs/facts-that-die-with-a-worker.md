@@ -15,6 +15,6 @@ If another's has been counted in the last 13 s, the write gets 40001 in place of
 **Limit.** The count names no backend. A terminate can pass for the agent's if both hit one backend in the same moment, or if the agent has in the last seconds signalled one that was ending anyway.
 An agent of commit e453cbd does not count. As without a worker's death, a failover forgets a terminate.
 
-**Cost.** A query every 5 s on the primary. If a worker dies within 18 s of any direct terminate in a database, or of the agent's start after one, its interrupted writes there get 40001.
+**Cost.** A query every 5 s on each server. If a worker dies within 18 s of any direct terminate in a database, or of the agent's start after one, its interrupted writes there get 40001.
 
 **Test.** The case, in `test/known/fixed`. `TestWorkerDiesAtEveryMessage` in `test/commit` shows that the agent's own signals bar no second run.

@@ -109,6 +109,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 	s.endings.Run = s.listEndings
 	s.terminates.looks.Run, s.terminates.databases = s.countTerminates, map[string]terminated{}
 	go s.horizons.follow(ctx, s.general)
+	go s.followTerminates(ctx)
 	return s
 }
 

@@ -80,6 +80,13 @@ func (s *Services) LastTerminates(ctx context.Context) (map[string]time.Time, er
 	return last, err
 }
 
+// followTerminates keeps an old one from passing for new.
+func (s *Services) followTerminates(ctx context.Context) {
+	for wait.Sleep(ctx, 5*time.Second) == nil {
+		_, _ = s.LastTerminates(ctx) // the next round asks again
+	}
+}
+
 func (s *Services) countTerminates([]struct{}) (map[string]time.Time, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), control.QueryTimeout)
 	defer cancel()
