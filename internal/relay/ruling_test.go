@@ -28,6 +28,7 @@ func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) 
 	for _, request := range [][]byte{simpleQuery(callsReader), runs(callsReader)} {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()
+		w.relay.cfg.ReplicaReads = false
 		c.knows(callsReader)
 		c.s.Receive(request)
 		w.playUntil(func() bool { return c.s.w.unmarked })

@@ -50,10 +50,14 @@ func (c *Client) Resolve(ctx context.Context, d control.Doubt) (v control.Verdic
 }
 
 // Cancel interrupts the backend's statement, unless it is committing. It tries
-// once, since a second signal might hit a later statement. After an error the
-// signal may still be on its way.
+// once, since a second signal might hit a later statement. After an error other than
+// ErrNothingToCancel the signal may still be on its way.
 func (c *Client) Cancel(ctx context.Context, b control.Backend) error {
-	return c.callNode(ctx, b.Node, control.PathCancel, b, &struct{}{})
+	var reply control.Signalled
+	if err := c.callNode(ctx, b.Node, control.PathCancel, b, &reply); err != nil || !reply.Idle {
+		return err
+	}
+	return control.ErrNothingToCancel
 }
 
 // Role returns what the primary says of a user, read after the call began. It

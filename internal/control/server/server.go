@@ -107,7 +107,7 @@ func New(cfg Config) *Server {
 	handle(s, control.PathTally, s.tally)
 	handle(s, control.PathLoad, s.load)
 	handle(s, control.PathStatus, s.status)
-	handle(s, control.PathCancel, func(ctx context.Context, b control.Backend) (struct{}, error) { return struct{}{}, s.db.Cancel(ctx, b) })
+	handle(s, control.PathCancel, s.cancelStatement)
 	handle(s, control.PathBroadcast, s.fleet.broadcast)
 	handleInTerm(s, control.PathResolve, (*term).resolveOne)
 	handle(s, control.PathResolveAll, s.resolveAll)
