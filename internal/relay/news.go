@@ -82,7 +82,7 @@ func (s *Session) droppedEarlyNews() bool {
 // have been, that is settled first. If it returns false, the session has ended, or the current step will run again.
 func (s *Session) stillListens() bool {
 	l, w := s.listening, s.w
-	if s.doom != errMissedNotifications && (l == nil || l.hub.gap == nil && l.awaitsRound == 0) {
+	if s.doom != errMissedNotifications && (l == nil || l.hub.gap == nil && !l.hub.session.closed && l.awaitsRound == 0) {
 		return true
 	}
 	if w.executed && !s.caughtUp() {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/replay"
+	"holdfast/internal/testkit"
 )
 
 func TestASuccessorKnowsThatNamesWereComputed(t *testing.T) {
@@ -24,15 +24,15 @@ func TestASuccessorKnowsThatNamesWereComputed(t *testing.T) {
 }
 
 func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) {
-	const callsReader = "select f()"
-	for _, request := range [][]byte{simpleQuery(callsReader), runs(callsReader)} {
+	for _, request := range [][]byte{simpleQuery(readCount), runs(readCount)} {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()
 		w.relay.cfg.ReplicaReads = false
-		c.knows(callsReader)
+		c.knows(readCount)
 		c.s.Receive(request)
 		w.playUntil(func() bool { return c.s.w.unmarked })
 		db := c.s.class.db
+		c.s.w.relied[0].query = db.analyzer.Analyze([]byte("select f()"), effects.Lexing{})
 		db.changing = effects.Changes{All: true}
 		c.checkpoint()
 		db.changing = effects.Changes{}
@@ -42,7 +42,7 @@ func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) 
 }
 
 func TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside(t *testing.T) {
-	const text = "select pg_reload_conf()"
+	const text = "select f()"
 	for _, request := range [][]byte{simpleQuery(text), runs(text)} {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()
@@ -50,12 +50,10 @@ func TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside(t *testing.T) {
 		c.s.Receive(request)
 		w.playUntil(func() bool { return c.s.w.commit.Ending() })
 		c.checkpoint()
-		var start place
-		c.s.w.notePlace(&start, &c.s.w.checkpoint, true)
-		start.script = slices.Clone(start.script)
-		pid := c.s.backend.id.PID
-		w.servers = slices.DeleteFunc(w.servers, func(s *server) bool { return s.id.PID == pid })
-		c.inherit(func(in *Inherited) { in.uncovered, in.onlyOutside, in.restarts, in.start = false, false, true, start })
+		redefined, err := effects.NewAnalyzer(effects.BuildCatalog(nil, nil, []effects.Function{{Name: "f", Flags: usersCode | effects.Outside}}))
+		testkit.Must(t, err)
+		c.s.class.db.analyzer, w.servers = redefined, nil
+		c.inherit()
 		w.want("the answer", c.answer(), codeOutcomeUnknown)
 	}
 }
