@@ -48,6 +48,8 @@ var fates = []struct {
 	// The conversation.
 	{keptAsIs, "work: blockAt untold failedBefore; cursor: skip status block inherited savepoint", ""},
 	{summedUp, "work: lost", "lost"},
+	{byItsParts, "work: reprieve", ""},
+	{safelyLost, "reprieve: until readyAt", "a successor times a lost block by the session's setting"},
 	{summedUp, "work: began", "began"},
 	{summedUp, "work: cancelOwed cancelSent", "cancelled"},
 	{summedUp, "work: journal", "input restarts"},
@@ -60,7 +62,7 @@ var fates = []struct {
 	{safelyLost, "work: lostReads; cursor: options", "they only spare a client the error of a lost transaction"},
 
 	// The transaction. A successor never replays one: it runs one again only if the client has seen none of it.
-	{summedUp, "txn: acted unmarked drawn; attempt: started snapshot", "acted unmarked drawn ran"},
+	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot; doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: known", "State"},
 	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused; routing: read; quarantine: released; draws: rowsSince", "doubt marked proven uncovered locking replied"},
@@ -73,7 +75,7 @@ var fates = []struct {
 		tenure: showsLocks offersLocks xid xidState changesAtWrite sentAbove heldAbove inFlight takenSince atRisk inSavepoint mayBeFreed;
 		dependencies: weakest sight tables restarting mayHold firstResting writesBefore suspended suspendedIn lastRowsOwed;
 		freshStores: uses tables disguised; comparison: owesComparison comparisonRefresh hasGuard replayedNames`, "they serve a replay"},
-	{safelyLost, `proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; quarantine: heldAt holdFor waitedBefore vouchedBy owesRound;
+	{safelyLost, `proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; quarantine: heldAt lastHold holdFor waitedBefore vouchedBy owesRound;
 		draws: round heldFor showsNone late`, "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape;
 		attempt: exposure sending passed pending ahead open implicit drain copying cutShort backendBlock backendStatus own query executed foreseen
@@ -83,7 +85,7 @@ var fates = []struct {
 		introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
-		doubts: marked undone others asked fresh running starts foreign unnamed unnamedUnread unlisted;
+		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted;
 		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known doubted messages;
 		draws: unasked byCursors unanswered unreadable drew`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},

@@ -3,8 +3,8 @@
 Steps: for 1.5 s the packets from a proxy to one backend are lost. In that time a block sends a DO of 8 s that handles query_canceled, and cancels it.
 With CONTROL=1 no packet is lost.
 Expected: 57014.
-Today: the DO runs to its end.
-Cause: the agent's signal overtakes the statement, and the server drops it. missedSignal (internal/relay/cancel.go) repeats none for code that may trap one.
+Before the fix: the DO ran to its end.
+Cause: the signal overtook the statement, and the server dropped it. Code that may trap one gets no second (internal/relay/cancel.go).
 """
 
 import os

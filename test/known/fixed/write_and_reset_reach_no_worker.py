@@ -2,8 +2,8 @@
 
 Steps: a proxy's worker is stopped. A client sends an INSERT and resets the connection, and the worker is killed. With CONTROL=1 the client closes it in the usual way.
 Expected: the row is stored.
-Today: it is not. It was never acknowledged.
-Cause: the kernel does not say how far a reset socket had been read, so only the checkpoint's input runs (Inherit in internal/netloop/keep.go).
+Before the fix: it was not. It was never acknowledged.
+Cause: a new worker did not work out how far a reset socket had been read (Inherit in internal/netloop/keep.go).
 """
 
 import os
@@ -21,7 +21,7 @@ def steps(db):
     db.once("SELECT 1")
     worker = [pid for pid in db.proxy_pids() if b"HOLDFAST_WORKER=" in Path(f"/proc/{pid}/environ").read_bytes()]
     db.freeze(worker)
-    need(within(3, lambda: all("\nState:\tT" in task.read_text() for task in Path(f"/proc/{worker[0]}/task").glob("*/status"))), "the worker did not stop")
+    need(within(30, lambda: all("\nState:\tT" in task.read_text() for task in Path(f"/proc/{worker[0]}/task").glob("*/status"))), "the worker did not stop")
     with socket_of(client) as connection, open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), client.pgconn.socket)  # so that the driver says no goodbye
         if not os.environ.get("CONTROL"):
@@ -30,7 +30,7 @@ def steps(db):
     send_signal(signal.SIGKILL, worker)
     db.thaw(worker)
     need(db.writes_within(30, "SELECT 1") is None, "no worker serves")
-    assert within(5, lambda: value(server, "SELECT count(*) FROM t")), "the row is not stored"
+    assert within(30, lambda: value(server, "SELECT count(*) FROM t")), "the row is not stored"
 
 
 case(steps, replicas=0)

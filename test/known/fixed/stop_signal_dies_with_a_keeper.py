@@ -2,8 +2,8 @@
 
 Steps: a proxy is the first process of a PID namespace. That gets SIGTERM, and the keeper dies before it has acted on it. With CONTROL=1 the signal comes after that death.
 Expected: the proxy drains and ends.
-Today: it runs on until it gets another signal.
-Cause: runAsFirstProcess (cmd/holdfast/firstprocess.go) passes each signal on once, and cannot tell whether a keeper has acted on it.
+Before the fix: it ran on until it got another signal.
+Cause: runAsFirstProcess (cmd/holdfast/firstprocess.go) passed each signal on only once.
 """
 
 import os

@@ -3,8 +3,8 @@
 Steps: a DELETE waits for a row. Its proxy's worker is stopped, the DELETE's backend is terminated on the primary, and the worker is killed at once.
 That is tried up to three times. With CONTROL=1 the worker goes on instead.
 Expected: the session gets an error, and the row is still there.
-Today: the new worker runs the DELETE again, and it commits.
-Cause: the server's FATAL went with the old worker. Session.carryOn (internal/relay/resume.go) refuses only a write that was unwatched for 3 s.
+Before the fix: the new worker ran the DELETE again, and it committed.
+Cause: the FATAL went with the old worker. The agent now tells the new one of recent terminates (internal/control/pgservices/terminates.go).
 """
 
 import os
