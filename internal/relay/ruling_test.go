@@ -46,6 +46,7 @@ func TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside(t *testing.T) {
 	for _, request := range [][]byte{simpleQuery(text), runs(text)} {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()
+		w.relay.cfg.ReplicaReads = false
 		c.knows(text)
 		c.s.Receive(request)
 		w.playUntil(func() bool { return c.s.w.commit.Ending() })
