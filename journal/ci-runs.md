@@ -61,4 +61,4 @@ Half of the CPU time is the kernel's, and the profile's top is waking threads. S
 
 While a proxy holds a reply, the server counts towards `idle_in_transaction_session_timeout`. If the proxy reads the FATAL during the hold, the client gets 40001 and keeps its session.
 If the hold ends first, the client gets its reply, and then FATAL 25P03 before it has been idle for that long. In the failed run the session ended 17 ms after the server's FATAL.
-Nothing has committed by then. This is not fixed: keep that timeout well above 10 s where replies are held, as in the `async` commit mode.
+Nothing has committed by then. [The client now gets that time back](bugs/held-reply-uses-up-the-idle-timeout.md).
