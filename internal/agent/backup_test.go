@@ -229,8 +229,9 @@ func TestADumpIsRestoredIntoAClusterThatThenFailsOver(t *testing.T) {
 }
 
 func TestAMajorUpgradeGoesAsTheManualSays(t *testing.T) {
-	r := newRig(t, 15, local.Options{Replicas: testkit.None})
+	r := newRig(t, 15, local.Options{Replicas: testkit.None, Configure: withSettings(map[string]string{"wal_level": "logical"})})
 	r.write()
+	r.exec("select pg_create_logical_replication_slot('feed', 'pgoutput')")
 	// PostgreSQL 15.20 gives each column the option pg_attver, which 18.6 refuses, and the tests do not choose their minor releases.
 	r.exec("update pg_attribute set attoptions = null where attrelid = 't'::regclass")
 	r.exec("alter system set work_mem = '7MB'")

@@ -83,6 +83,13 @@ func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, e
 	for _, fault := range append(m.server.Faults(), silenced...) {
 		findings = append(findings, control.Finding{Severe: true, Text: fault})
 	}
+	pending, unread := m.server.Pending(ctx)
+	for _, name := range pending {
+		findings = append(findings, control.Finding{Text: "the new value of " + name + " waits for a restart"})
+	}
+	if m.published.snapshot().Self.Slots.Lacks {
+		findings = append(findings, control.Finding{Text: "it has no copy of a failover slot, which a failover to it would lose; holdfast status says why"})
+	}
 	if lack := m.server.Ungated(); lack != "" {
 		findings = append(findings, control.Finding{Text: lack})
 	}
@@ -90,7 +97,7 @@ func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, e
 		findings = append(findings, control.Finding{Severe: true, Text: "a failover would end its recovery_min_apply_delay or pause " +
 			"(pg_wal_replay_pause), since the cluster needs its vote; a delayed standby takes three other nodes"})
 	}
-	return findings, cmp.Or(err, failure)
+	return findings, cmp.Or(err, failure, unread)
 }
 
 // hasOverrides reports whether a standby has had all of this primary's ALTER SYSTEM, or is of a kind that never will.

@@ -71,6 +71,9 @@ func (s *Server) adopt(ctx context.Context) error {
 		return err
 	}
 	s.opts.Log.Info("adopting the existing database", "data_dir", s.opts.DataDir)
+	if err := s.takeOverOuterConf(ctx); err != nil {
+		return err
+	}
 	if err := s.takeOverUpgraded(ctx, control); err != nil {
 		return err
 	}
@@ -136,11 +139,15 @@ func (s *Server) privateArgs(ctx context.Context) ([]string, error) {
 
 // runAlone runs statements in a stopped primary, and returns what the server prints.
 func (s *Server) runAlone(ctx context.Context, statements ...string) ([]byte, error) {
+	return s.runAloneWith(ctx, nil, statements)
+}
+
+func (s *Server) runAloneWith(ctx context.Context, moreArgs, statements []string) ([]byte, error) {
 	args, err := s.privateArgs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, []string{"postgres"})...)
+	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, moreArgs, []string{"postgres"})...)
 	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
 	return engine.Output(cmd)
 }
@@ -148,12 +155,16 @@ func (s *Server) runAlone(ctx context.Context, statements ...string) ([]byte, er
 var aloneAnswer = regexp.MustCompile(`\banswer = "x([0-9a-f]*)"`)
 
 // askAlone is runAlone for queries of one value each. Null is empty.
-func (s *Server) askAlone(ctx context.Context, queries ...string) (answers []string, err error) {
+func (s *Server) askAlone(ctx context.Context, queries ...string) ([]string, error) {
+	return s.askAloneWith(ctx, nil, queries...)
+}
+
+func (s *Server) askAloneWith(ctx context.Context, moreArgs []string, queries ...string) (answers []string, err error) {
 	statements := []string{"set search_path = pg_catalog"}
 	for _, query := range queries {
 		statements = append(statements, "select concat('x', encode(convert_to(("+strings.ReplaceAll(query, "\n", " ")+")::text, 'UTF8'), 'hex')) as answer")
 	}
-	output, err := s.runAlone(ctx, statements...)
+	output, err := s.runAloneWith(ctx, moreArgs, statements)
 	for _, match := range aloneAnswer.FindAllSubmatch(output, -1) {
 		text, _ := hex.DecodeString(string(match[1])) // the server has encoded it
 		answers = append(answers, string(text))

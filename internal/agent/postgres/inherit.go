@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"holdfast/internal/cluster"
@@ -22,6 +23,8 @@ const (
 	baseFile = "holdfast.shared"
 	// editionLine heads both, unless an older agent wrote the file.
 	editionLine = "# epoch %d, serial %d\n"
+	// unsure stands in baseFile for a value that may or may not have been stored. It differs from whatever the primary has or lacks.
+	unsure = "?"
 )
 
 // An edition is cluster.Overrides with the file's own bytes, which need not be UTF-8.
@@ -61,21 +64,41 @@ func (s *Server) readBase() edition {
 	heard, _ := s.readShared() // a new node has none
 	unknown := parseOverrides(heard.text)
 	for name := range unknown {
-		unknown[name] = "?"
+		unknown[name] = unsure
 	}
 	return edition{text: unknown.text()}
 }
 
-// noteShared follows the changes. Those that were refused, or are only proposed, stay out of the base, and so are tried again.
-func (s *Server) noteShared(e edition, refused []string) error {
-	before, base := parseOverrides(s.readBase().text), parseOverrides(e.text)
-	for _, name := range refused {
-		base.apply(overrides{name: before[name]})
+func (e edition) unsureOf(names []string) edition {
+	values := parseOverrides(e.text)
+	for _, name := range names {
+		values[name] = unsure
 	}
-	if err := s.writeEdition(s.serverPath(sharedFile), e); err != nil {
+	return edition{e.epoch, e.serial, values.text()}
+}
+
+// noteIntent comes before the changes. One that was stored and never noted would pass for this node's own, and outlive the primary's RESET.
+func (s *Server) noteIntent(base edition, changes overrides) error {
+	stored := s.readOverrides()
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(changes)), func(name string) bool { return changes[name] == stored[name] })
+	if len(names) == 0 {
+		return nil
+	}
+	return s.writeEdition(s.dataPath(baseFile), base.unsureOf(names))
+}
+
+// noteShared follows the changes. Those that were refused, or are only proposed, stay as they were before, and so are tried again.
+func (s *Server) noteShared(e, before edition, unstored []string) error {
+	kept, base := parseOverrides(before.text), parseOverrides(e.text)
+	for _, name := range unstored {
+		base.apply(overrides{name: kept[name]})
+	}
+	err := s.writeEdition(s.serverPath(sharedFile), e)
+	if err != nil && bytes.Equal(base.text(), s.readBase().text) {
 		return err
 	}
-	return s.writeEdition(s.dataPath(baseFile), edition{e.epoch, e.serial, base.text()})
+	// The base must fit the data, also while the agent's directory is full.
+	return errors.Join(err, s.writeEdition(s.dataPath(baseFile), edition{e.epoch, e.serial, base.text()}))
 }
 
 func (s *Server) primaryEpoch() uint64 {
@@ -120,10 +143,15 @@ func (s *Server) copyOverrides(e edition, p *profile) (refused []string, err err
 		return nil, errors.New("the server is being promoted")
 	}
 	e.epoch = cmp.Or(e.epoch, following) // an older agent names none
-	if refused, err = s.alterSystem(e.changesSince(s.readBase(), p)); err != nil {
+	base := s.readBase()
+	changes := e.changesSince(base, p)
+	if err := s.noteIntent(base, changes); err != nil {
 		return nil, err
 	}
-	return refused, s.noteShared(e, refused)
+	if refused, err = s.alterSystem(changes); err != nil {
+		return nil, err
+	}
+	return refused, s.noteShared(e, base, refused)
 }
 
 // Overrides implements engine.Heir.
@@ -164,10 +192,13 @@ func (s *Server) catchUpOverrides(offered edition, p *profile) error {
 			delete(changes, name)
 		}
 	}
+	if err := s.noteIntent(base, changes); err != nil {
+		return err
+	}
 	if err := s.storeOverrides(changes); err != nil {
 		return err
 	}
-	return s.noteShared(e, refused)
+	return s.noteShared(e, base, refused)
 }
 
 // updateOverrides comes before a start, which may fail for just what the primary has since taken back.
@@ -237,7 +268,7 @@ func (s *Server) takeOverSettings() {
 	}
 	shared := parseOverrides(e.text)
 	for _, name := range differences(s.readOverrides(), shared) {
-		if !p.bearsOnAnswers(name) {
+		if !p.bearsOnAnswers(name) || shared[name] == unsure {
 			continue
 		}
 		err := s.storeOverrides(overrides{name: shared[name]})

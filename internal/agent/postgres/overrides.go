@@ -35,12 +35,19 @@ func foldName(name string) string {
 	return string(folded)
 }
 
+// commented matches a value and the start of a comment after it, as a hand or a tool may write.
+var commented = regexp.MustCompile(`^('(?:[^'\\]|\\.|'')*'|[^\s'#]+)\s*#`)
+
 func parseOverrides(text []byte) overrides {
 	o := overrides{}
 	for line := range strings.Lines(string(text)) {
 		line = strings.TrimSpace(line)
-		if end := strings.IndexAny(line, "= \t"); end > 0 && storedName.MatchString(line[:end]) {
-			o[foldName(line[:end])] = strings.TrimLeft(line[end:], "= \t")
+		if end := strings.IndexAny(line, "= \t'"); end > 0 && storedName.MatchString(line[:end]) {
+			value := strings.TrimLeft(line[end:], "= \t")
+			if match := commented.FindStringSubmatch(value); match != nil {
+				value = strings.TrimSpace(match[1])
+			}
+			o[foldName(line[:end])] = value
 		}
 	}
 	return o
@@ -68,8 +75,8 @@ func (o overrides) number(name string) uint64 {
 	return n
 }
 
-// outranked is what agent.settings may have but ALTER SYSTEM may not, since that would outrank the agent's own files: see hba and role.
-var outranked = []string{"ssl_ca_file", "wal_receiver_status_interval", "wal_receiver_timeout"}
+// outranked is what agent.settings may have but ALTER SYSTEM may not, since that would outrank the agent's own files: see hba, role and firstSlotSettings.
+var outranked = []string{"ssl_ca_file", "wal_receiver_status_interval", "wal_receiver_timeout", "sync_replication_slots"}
 
 // reserved names those that the user may not set. With a name that it cannot read, the server would neither reload nor start.
 func (o overrides) reserved() (names []string) {
@@ -197,18 +204,36 @@ func arguments(name, value string) string {
 		return literal(value)
 	}
 	for i, element := range elements {
-		elements[i] = literal(unquote(element, `"`))
+		if name == "search_path" && element[0] != '"' {
+			element = foldName(element)
+		}
+		elements[i] = literal(unquote(element))
 	}
 	return strings.Join(elements, ", ")
 }
 
-// plain undoes the file's quoting of a value.
-func plain(value string) string { return unquote(value, "'", `\\`, `\`) }
+var escape = regexp.MustCompile(`''|\\[0-7]{1,3}|\\.`)
 
-// unquote takes pairs of further escapes and their meanings.
-func unquote(text, mark string, escapes ...string) string {
-	if len(text) < 2 || !strings.HasPrefix(text, mark) {
-		return text
+// plain undoes the file's quoting of a value.
+func plain(value string) string {
+	if len(value) < 2 || value[0] != '\'' {
+		return value
 	}
-	return strings.NewReplacer(append(escapes, mark+mark, mark)...).Replace(text[1 : len(text)-1])
+	return escape.ReplaceAllStringFunc(value[1:len(value)-1], func(match string) string {
+		if code, err := strconv.ParseUint(match[1:], 8, 16); err == nil {
+			return string([]byte{byte(code)})
+		}
+		if i := strings.IndexByte("bfnrt", match[1]); i >= 0 {
+			return "\b\f\n\r\t"[i : i+1]
+		}
+		return match[1:]
+	})
+}
+
+// unquote is for a listElement.
+func unquote(element string) string {
+	if len(element) < 2 || element[0] != '"' {
+		return element
+	}
+	return strings.ReplaceAll(element[1:len(element)-1], `""`, `"`)
 }

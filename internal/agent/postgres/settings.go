@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,10 +74,13 @@ const spareConnections = 50
 // settingName matches what a settings file can name.
 var settingName = regexp.MustCompile(`^[a-zA-Z_[:^ascii:]][\w[:^ascii:]]*(\.[a-zA-Z_[:^ascii:]][\w[:^ascii:]]*)?$`)
 
+// reservedFamily matches no custom setting, since those have a dot.
+var reservedFamily = regexp.MustCompile(`^(recovery_target|include)\w*$`)
+
 func isReserved(name string) bool {
 	name = foldName(name)
 	_, isFixed := fixed[name]
-	return isFixed || slices.Contains(managed, name) || strings.HasPrefix(name, "recovery_target") || strings.HasPrefix(name, "include")
+	return isFixed || slices.Contains(managed, name) || reservedFamily.MatchString(name)
 }
 
 func isMinimal(name, value string) bool {
@@ -156,12 +160,8 @@ func diskSize(dir string) uint64 {
 	return stat.Blocks * uint64(stat.Bsize)
 }
 
-// configure writes every file that the server reads at its start.
-func (s *Server) configure(ctx context.Context, r role) error {
-	control, err := s.controlData(ctx)
-	if err != nil {
-		return err
-	}
+// chosen is what the agent's own file asks for. It outranks the data directory's postgresql.conf.
+func (s *Server) chosen() map[string]string {
 	user := map[string]string{}
 	if s.hasTLS() {
 		// Proxies expect the cluster's certificate, whatever an adopted file says.
@@ -169,13 +169,51 @@ func (s *Server) configure(ctx context.Context, r role) error {
 		user["ssl_cert_file"], user["ssl_ca_file"] = s.serverPath("server.crt"), s.serverPath("server.crt")
 	}
 	maps.Copy(user, s.opts.Settings)
-	connections := s.opts.MaxConnections + spareConnections + turnstileRoom(user["max_logical_replication_workers"])
+	return user
+}
+
+func (s *Server) startingSizes(ctx context.Context) (map[string]uint64, error) {
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return nil, err
+	}
+	connections := s.opts.MaxConnections + spareConnections + turnstileRoom(s.opts.Settings["max_logical_replication_workers"])
 	least := map[string]uint64{"max_connections": uint64(connections), "max_wal_senders": 40}
 	starting := map[string]uint64{}
 	for name, label := range sizes {
-		asked, _ := strconv.ParseUint(user[name], 10, 64) // zero if not given
-		starting[name] = max(asked, least[name], control.number(label))
-		user[name] = strconv.FormatUint(starting[name], 10)
+		asked, _ := strconv.ParseUint(s.opts.Settings[name], 10, 64) // zero if not given
+		if starting[name], err = s.raisedByUsersConf(ctx, name, max(asked, least[name], control.number(label))); err != nil {
+			return nil, err
+		}
+	}
+	return starting, nil
+}
+
+// raisedByUsersConf returns that size, or a larger one from the data directory's postgresql.conf and what it includes.
+func (s *Server) raisedByUsersConf(ctx context.Context, name string, size uint64) (uint64, error) {
+	text, _ := os.ReadFile(s.dataPath(usersConf)) // it need not exist
+	if set := parseOverrides(text); s.opts.Settings[name] != "" || cmp.Or(set[name], set["include"], set["include_if_exists"], set["include_dir"]) == "" {
+		return size, nil
+	}
+	path := s.serverPath("size.conf")
+	if err := s.tools.writeQuickly(path, fmt.Sprintf("%s = %d\n%s", name, size, s.usersInclude())); err != nil {
+		return 0, err
+	}
+	// In the real data directory, what recordSizes has stored would hide the value.
+	value, _, err := s.settingAtStart(ctx, name, []string{"-D", s.serverPath(""), "-c", "config_file=" + path, "-c", "data_directory=" + s.serverPath("")})
+	asked, _ := strconv.ParseUint(value, 10, 64) // zero if the start will fail
+	return max(size, asked), err
+}
+
+// configure writes every file that the server reads at its start.
+func (s *Server) configure(ctx context.Context, r role) error {
+	starting, err := s.startingSizes(ctx)
+	if err != nil {
+		return err
+	}
+	user := s.chosen()
+	for name, size := range starting {
+		user[name] = strconv.FormatUint(size, 10)
 	}
 	files := map[string]string{
 		"postgresql.conf": "# Written by the agent at every start of the server.\n" + formatSettings(s.defaults()) +
@@ -204,9 +242,11 @@ func (s *Server) configure(ctx context.Context, r role) error {
 	return s.writeRole(r)
 }
 
+const agentRule = "host all,replication " + engine.AgentRole + " all scram-sha-256"
+
 func (s *Server) hba() string {
 	lines := append([]string{"# Written by the agent at every start of the server."}, s.rescueRules()...)
-	lines = append(lines, "host all,replication "+engine.AgentRole+" all scram-sha-256")
+	lines = append(lines, agentRule)
 	lines = append(lines, s.aroundRules(s.opts.HBA)...)
 	// md5 means SCRAM for every role that has a SCRAM verifier.
 	return strings.Join(append(lines, "local all all peer", "host all,replication all all md5", ""), "\n")

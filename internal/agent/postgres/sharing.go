@@ -25,7 +25,7 @@ import (
 // caused it, and a standby serves reads only while that is the same as on the primary.
 
 // ownSetting matches what says where a node is or what it is for, and so stays with it.
-var ownSetting = regexp.MustCompile(`^(cluster_name|recovery_min_apply_delay|external_pid_file|ident_file|log_directory|unix_socket_.*|ssl|ssl_.*_(file|dir))$`)
+var ownSetting = regexp.MustCompile(`^(cluster_name|recovery_min_apply_delay|external_pid_file|ident_file|log_directory|unix_socket_\w*|ssl|ssl_\w*_(file|dir))$`)
 
 // shared leaves only what is to be the same on every node.
 func (o overrides) shared() overrides {
@@ -298,7 +298,7 @@ func (s *Server) publish(p *profile) error {
 	k.mu.Unlock()
 	s.opts.Changed()
 	onlyProposed := differences(parseOverrides(now.text), s.readOverrides().shared())
-	return errors.Join(s.noteShared(now, onlyProposed), s.recordSizes(p.sizes))
+	return errors.Join(s.noteShared(now, now.unsureOf(onlyProposed), onlyProposed), s.recordSizes(p.sizes))
 }
 
 // obey makes the primary's changes here. What was set on this standby alone stays, until the primary changes that setting.

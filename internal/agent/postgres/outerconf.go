@@ -1,0 +1,82 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"holdfast/internal/agent/loggate"
+)
+
+// Debian keeps a server's settings outside its data directory, where no standby or backup would get them. Among them is what initdb
+// chose for the host, such as the time zone. An adoption copies those that bear on answers into the data directory's postgresql.conf.
+
+const (
+	outerConfHeading = "\n# The agent took these from the settings file that the database had before its adoption.\n"
+
+	// The bytes of a file need not be text in the database's encoding.
+	outerConfQuery = `select coalesce(json_agg(json_build_object('Name', encode(convert_to(name, getdatabaseencoding()), 'base64'),
+    'Value', encode(convert_to(setting, getdatabaseencoding()), 'base64')) order by seqno), '[]')
+  from pg_file_settings, (` + namesQuery + `) names(known, custom)
+  where lower(name collate "C") = any (known || custom collate "C") and sourcefile <> current_setting('config_file') and sourcefile not like '%/` + autoConf + `'`
+)
+
+var (
+	confArgument = regexp.MustCompile(`^.* "(?:-c|--)?config[_-]file=([^"]+)"`)
+	dirArgument  = regexp.MustCompile(`^.* "-D(?:" ")?([^"]+)"`)
+)
+
+// outerConf names the file that the server's last command line had in place of the data directory's, if any.
+func (s *Server) outerConf(hasOwn bool) (path string) {
+	if !s.ranOutside() {
+		return ""
+	}
+	line, _ := os.ReadFile(s.dataPath(lastStartFile)) // it has just been read
+	if match := confArgument.FindSubmatch(line); match != nil {
+		path = string(match[1])
+	} else if match := dirArgument.FindSubmatch(line); match != nil && !hasOwn {
+		path = filepath.Join(string(match[1]), usersConf)
+	}
+	outer, err := os.Stat(path)
+	if own, _ := os.Stat(s.dataPath(usersConf)); os.SameFile(own, outer) || hasOwn && (err != nil || !filepath.IsAbs(path)) {
+		return ""
+	}
+	return path
+}
+
+func (s *Server) takeOverOuterConf(ctx context.Context) error {
+	text, _ := os.ReadFile(s.dataPath(usersConf)) // it need not exist
+	outer := s.outerConf(len(text) > 0)
+	if outer == "" || bytes.Contains(text, []byte(outerConfHeading)) {
+		return nil
+	}
+	if !filepath.IsAbs(outer) || !exists(outer) {
+		return fmt.Errorf("%s last ran with the settings in %s, which cannot be found; put those that its applications know, such as timezone, in %s",
+			s.opts.DataDir, outer, s.dataPath(usersConf))
+	}
+	path := s.serverPath("outer.conf")
+	if err := s.tools.writeQuickly(path, "include "+quote(outer)+"\n"+formatSettings(s.opts.Settings)); err != nil {
+		return err
+	}
+	answers, err := s.askAloneWith(ctx, []string{"-c", "config_file=" + path, "-c", "lc_messages=C"}, outerConfQuery)
+	if err != nil {
+		return err
+	}
+	var settings []struct{ Name, Value []byte }
+	if err := json.Unmarshal([]byte(answers[0]), &settings); err != nil {
+		return err
+	}
+	taken := map[string]string{}
+	for _, setting := range settings {
+		if name := foldName(string(setting.Name)); !slices.Contains(loggate.Settings, name) {
+			taken[name] = string(setting.Value)
+		}
+	}
+	s.opts.Log.Info("copying the settings that bear on answers into the data directory", "from", outer)
+	return s.tools.write(s.dataPath(usersConf), append(text, outerConfHeading+formatSettings(taken)...))
+}

@@ -1,0 +1,42 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+)
+
+// raisedQuery names those of some sizes that a file has raised, where the agent's later line hides that from a reload.
+const raisedQuery = `select array(select s.name from pg_settings s join pg_file_settings f on lower(f.name collate "C") = s.name
+  where not pending_restart and f.sourcefile not like '%%/` + autoConf + `'
+    and case when s.name = any ('{%s}') and f.setting ~ '^[1-9][0-9]{0,8}$' then f.setting::int > s.setting::int end)`
+
+// Pending names the settings that wait for a restart, though the server does not know it. The agent writes its files only at a start.
+func (s *Server) Pending(ctx context.Context) (names []string, err error) {
+	text, err := os.ReadFile(s.serverPath("postgresql.conf"))
+	if err != nil {
+		return nil, err
+	}
+	conn := session{config: s.admin, rescue: s.rescue}
+	defer conn.close()
+	err = conn.row(ctx, fmt.Sprintf(raisedQuery, strings.Join(slices.Collect(maps.Keys(sizes)), ",")), &names)
+	names = slices.DeleteFunc(names, func(name string) bool { return s.opts.Settings[name] != "" })
+
+	_, afterDefaults, _ := strings.Cut(string(text), "\ninclude_if_exists ")
+	written, wanted := parseOverrides([]byte(afterDefaults)), parseOverrides([]byte(formatSettings(s.chosen())))
+	for _, name := range differences(written, wanted) {
+		if !isReserved(name) && (sizes[name] == "" || wanted.number(name) > written.number(name)) {
+			names = append(names, name)
+		}
+	}
+	rules, unread := os.ReadFile(s.serverPath("pg_hba.conf"))
+	if _, forClients, _ := strings.Cut(s.hba(), agentRule); unread == nil && !strings.HasSuffix(string(rules), agentRule+forClients) {
+		names = append(names, "agent.hba")
+	}
+	slices.Sort(names)
+	return slices.Compact(names), cmp.Or(err, unread)
+}
