@@ -136,7 +136,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.end(e)
 		return
 	}
-	if s.setLocksAside(); s.owesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.countedOn()) {
+	if s.setLocksAside(); s.owesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.countedOn() || w.lostOutOfSight(false) != nil) {
 		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
 	}
 	if e.Code == codeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
@@ -208,7 +208,7 @@ func (s *Session) abandon() {
 	case !started, w.seat.followed() && len(b.users) > 1:
 	case w.read, w.onlyPrepared():
 		s.endSegment()
-	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0:
+	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
 		b.tainted = true
 	default:
 		s.run(sqlRollback, support)

@@ -83,7 +83,10 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.waitAtGate()
 		return false
 	}
-	if w.status != wire.Failed && !s.knowsWhatItMade() || !s.checkedForCommit(commits) || commits && (!s.mayCommitSchema() || !s.mayExposeCommit()) {
+	if w.status != wire.Failed && !s.knowsWhatItMade() || marked && !s.heardWhatItLeaves() {
+		return false
+	}
+	if !s.checkedForCommit(commits) || commits && (!s.mayCommitSchema() || !s.mayExposeCommit()) {
 		return false
 	}
 	if s.backend.cancels > 0 { // one that landed in the commit would cut its wait short
@@ -155,7 +158,7 @@ func (s *Session) sendEpilogue() {
 	s.readSettings(epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(epilogue)
-	if w.flags&effects.Holds != 0 && s.pin != session.Unnamed && w.inspects() { // even plain DDL, by a default search path
+	if (w.flags&effects.Holds != 0 || w.holdings.text.ran) && s.pin != session.Unnamed && w.inspects() { // even plain DDL, by a default search path
 		s.readHoldings()
 		s.listLocksAtEnd()
 	}

@@ -22,7 +22,7 @@ var fates = []struct {
 	{byItsParts, `Session: preamble eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed;
 		queuing: waits arrivals; arrivals: latest; waits: waited earlier; cursor: script; portals: unnamed; txn: placing awaited live; placing: needs;
 		attempt: routing train pipeline doubts proof quarantine reads judgement schema made tenure draws introspection lending restoration before ending marks;
-		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies`, ""},
+		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies text`, ""},
 
 	// Between transactions.
 	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard doom midRequest partlyDone", ""},
@@ -64,7 +64,7 @@ var fates = []struct {
 	// The transaction. A successor never replays one: it runs one again only if the client has seen none of it.
 	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot; doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: known", "State"},
-	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor", "doom doomIfCommitted made mayMake drawn"},
+	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor; freeText: found; doubts: unsettled", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused; routing: read; quarantine: released; draws: rowsSince", "doubt marked proven uncovered locking replied"},
 	{summedUp, "schemaChange: changes untold besideWrites asked announcement publishing; draws: setsBack justSet", "debts"},
 	{derived, "txn: recovered attempts cutShorts misfits", "a successor counts its own runs"},
@@ -85,7 +85,7 @@ var fates = []struct {
 		introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
-		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted;
+		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered; freeText: ran unasked;
 		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known doubted messages;
 		draws: unasked byCursors unanswered unreadable drew`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},

@@ -93,6 +93,9 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 		return
 	}
 	s.followCounters(stmts)
+	if w.inBlock() || !w.script.active && !anyOf(stmts, effects.OwnTransaction) {
+		s.askWhatTextHolds()
+	}
 	if w.exposed != nil && (w.inBlock() || !w.script.active) { // otherwise the epilogue is next
 		s.relistStatements(support)
 		s.caughtUp()

@@ -95,15 +95,20 @@ func (s *Session) relistStatements(role role) {
 	}
 }
 
-// gotStatements takes the answer.
-func (s *Session) gotStatements(list []byte) {
-	w, b := s.w, s.backend
+// parseStatements returns the texts in an answer, by name.
+func parseStatements(list []byte) map[string][]byte {
 	listed := map[string][]byte{}
 	for entry := range strings.FieldsSeq(string(list)) {
 		name, source, _ := strings.Cut(entry, ":")
 		key, _ := hex.DecodeString(name)
 		listed[string(key)], _ = hex.DecodeString(source)
 	}
+	return listed
+}
+
+// gotStatements takes the answer.
+func (s *Session) gotStatements(list []byte) {
+	w, b, listed := s.w, s.backend, parseStatements(list)
 	_, someLeft := listed[sqlSentinel.Alias]
 	for _, n := range w.exposed {
 		p := b.statements[n.name]
@@ -116,7 +121,12 @@ func (s *Session) gotStatements(list []byte) {
 		}
 	}
 	w.exposed = nil
-	lexing := s.reported().Lexing
+	s.adoptStatements(listed)
+}
+
+// adoptStatements gives the session those that its code has prepared.
+func (s *Session) adoptStatements(listed map[string][]byte) {
+	b, lexing := s.backend, s.reported().Lexing
 	for name, source := range listed {
 		text, known := effects.FindPrepare(source, name, lexing), s.statements.Get([]byte(name))
 		if p := b.statements[name]; text == nil || p != nil && p.st != known ||

@@ -22,6 +22,7 @@ type leftBehind struct {
 	xactLocks  bool              // or asks for an advisory lock of the transaction's
 	unsure     control.Assurance // what its commit cannot give
 	copies     copies
+	text       freeText
 
 	cursor    *cursorCopy
 	rewritten [][]byte // see writtenOut
@@ -41,6 +42,7 @@ func (s *Session) escapesAnalysis(st *effects.Statement) bool {
 // note follows a statement that is being sent. unseen says that it may do more than its analysis shows.
 func (l *leftBehind) note(st *effects.Statement, unseen bool) {
 	l.statements++
+	l.text.ran = l.text.ran || st.Splices
 	l.asksMore = l.asksMore || st.Flags&effects.Acquires != 0 && (st.Flags&effects.SessionLock == 0 || st.RunsCode || st.IsCursor || st.Flags&effects.Defines == effects.Defines)
 	if st.Flags&effects.Locks != 0 && !st.IsLock {
 		l.xactLocks, l.unsure = true, l.unsure|control.NoUnloggedLock
@@ -103,11 +105,14 @@ func (s *Session) mayHaveAcquired() bool {
 var sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
 
 func (s *Session) readHoldings() {
-	ask := sqlHoldings
-	if s.class.db.analyzer.Builtin() {
-		ask = sqlBuiltinHoldings
+	switch {
+	case s.class.db.analyzer.Builtin():
+		s.run(sqlBuiltinHoldings, epilogue).reads = holdings
+	case s.w.holdings.text.ran:
+		s.run(sqlAllHoldings, epilogue).reads = holdingsOfText
+	default:
+		s.run(sqlHoldings, epilogue).reads = holdings
 	}
-	s.run(ask, epilogue).reads = holdings
 }
 
 // noteFailed follows a statement that has failed with an error other than a mistake in its text. No rollback
@@ -119,12 +124,16 @@ func (s *Session) noteFailed(st *effects.Statement, failure []byte) {
 }
 
 func (w *work) gotHoldings(row *wire.Reader) {
-	w.holdings.read, w.holdings.found = true, 0
+	w.holdings.read, w.holdings.found = true, holdingsIn(row)
+}
+
+func holdingsIn(row *wire.Reader) (found session.Holdings) {
 	for kind := session.TemporaryObjects; kind <= session.HeldCursors; kind <<= 1 {
 		if isTrue(row.Value()) {
-			w.holdings.found |= kind
+			found |= kind
 		}
 	}
+	return found
 }
 
 // anyHoldings is what a transaction may have left if the epilogue has not said.

@@ -296,7 +296,7 @@ func (s *Session) lostHoldings(mayHaveCommitted bool) *wire.Error {
 	case s.locks.countedOn() && w.flags&effects.Opaque == 0, s.locks != nil && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
 		return errHoldingLost(session.AdvisoryLocks)
 	}
-	return nil
+	return s.w.lostOutOfSight(mayHaveCommitted)
 }
 
 // lostState names session state that has gone with the backend, if any has.

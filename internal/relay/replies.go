@@ -130,6 +130,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotLocks(e, &row)
 	case holdings:
 		w.gotHoldings(&row)
+	case holdingsOfText:
+		s.gotWhatTextHolds(e.role, &row)
 	}
 }
 

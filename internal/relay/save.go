@@ -332,6 +332,8 @@ func (s *Session) heldByProcess() *wire.Error {
 	case w == nil:
 	case w.opaque:
 		return errHoldingLost(session.Unnamed)
+	default:
+		return w.lostOutOfSight(false)
 	}
 	return nil
 }
@@ -390,6 +392,9 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 
 // lostIfCommitted is lostState for a successor, which has none of the values that have been read back, even if the commit is proven.
 func (s *Session) lostIfCommitted(replied bool) *wire.Error {
+	if lost := s.w.lostOutOfSight(true); lost != nil {
+		return lost
+	}
 	switch w := s.w; {
 	case w.holdings.cursor != nil:
 		return errHoldingLost(session.HeldCursors)

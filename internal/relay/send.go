@@ -81,6 +81,7 @@ const (
 	sequenceValue
 	sequenceAndLastval
 	holdings
+	holdingsOfText
 	locksListed
 	cursorRows
 	cursorScrolls

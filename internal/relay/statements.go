@@ -84,7 +84,7 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 
 // mayHaveOwnObjects reports whether a name could mean a temporary object, or one that is not committed yet.
 func (s *Session) mayHaveOwnObjects() bool {
-	return s.pin != 0 || s.w.flags&(effects.Schema|effects.Holds|effects.Opaque) != 0
+	return s.pin != 0 || s.w.flags&(effects.Schema|effects.Holds|effects.Opaque) != 0 || s.w.holdings.text.found != 0
 }
 
 func embeds(q *effects.Query) bool {

@@ -32,6 +32,8 @@ type doubts struct {
 	unnamed       settingsReach // beyond those that its statements name
 	unnamedUnread bool
 	unlisted      []string // the session's settings that such a statement had reset by the commit
+	altered       []string // and those that it had changed, if only locally
+	unsettled     string   // one whose lasting value only the epilogue can tell, until that has
 }
 
 // nameUse is what the sessions of a class have lately met with custom settings.
@@ -210,6 +212,7 @@ func (s *Session) knowsWhatItMade() bool {
 	if (k.fresh != nil || k.unnamedUnread) && !s.w.erred {
 		s.readValues(k.fresh, support)
 		s.readUnnamed(support)
+		s.askWhatTextHolds()
 		s.flush()
 	}
 	k.fresh, k.unnamedUnread = nil, false

@@ -97,8 +97,11 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 			more = s.noteSpelt(value) || more || a.CallsIn(value) > 0
 		}
 		if reach = max(reach, speltSettings); more {
-			reach = usedSettings
+			reach, s.w.holdings.text.unasked = usedSettings, true
 		}
+	}
+	if text := &s.w.holdings.text; text.ran && st.Fetches {
+		text.unasked = true
 	}
 	if st.Traits&effects.RunsStableC != 0 {
 		reach = max(reach, speltSettings)
@@ -166,18 +169,26 @@ func (s *Session) noteAsked(list string) {
 
 // gotUnnamed takes the answer. Before the commit a value may be a local one, and only shows that there is something to lose.
 func (s *Session) gotUnnamed(role role, list []byte) {
-	d, b, listed := &s.w.delta, s.backend, map[string]bool{}
-	if t := &b.plans.triggers; role == epilogue && s.w.doubts.unnamed == anySettings {
+	d, k, b, listed := &s.w.delta, &s.w.doubts, s.backend, map[string]bool{}
+	if k.unsettled = ""; role != epilogue && k.unnamed >= usedSettings {
+		for c := range d.Each(session.Changed) { // no value shows whether unknown code has changed it too, for another span
+			k.unsettled = c.Name
+		}
+	}
+	if t := &b.plans.triggers; role == epilogue && k.unnamed == anySettings {
 		t.asked, t.unread = t.asking, nil
 	}
 	for entry := range strings.FieldsSeq(string(list)) {
-		first, rest, _ := strings.Cut(entry, ":")
-		second, hash, _ := strings.Cut(rest, ":")
-		name, value := fromHex(first), fromHex(second)
+		shown := parseShown(entry)
+		name := shown.name
 		switch listed[name] = true; {
 		case d.Has(session.Assigned, name):
-		case !session.Lasting(name), strings.HasPrefix(name, session.ReservedPrefix), role != epilogue && d.Has(session.Localized, name), s.wasGiven(name, value, hash):
+		case !session.Lasting(name), strings.HasPrefix(name, session.ReservedPrefix), role != epilogue && d.Has(session.Localized, name),
+			s.wasGiven(shown) && !slices.Contains(k.altered, name):
 			continue
+		case role != epilogue:
+			k.altered, k.unsettled = append(k.altered, name), name
+			b.define(name)
 		default:
 			d.Add(session.Assigned, name)
 			d.Numerals(name).Derived = true
@@ -185,25 +196,48 @@ func (s *Session) gotUnnamed(role role, list []byte) {
 		}
 		if role == epilogue {
 			// The marker gives some a local value, after which the server lists them again.
-			if slices.Contains(s.w.doubts.unlisted, name) && !s.wasGiven(name, value, hash) {
+			if slices.Contains(k.unlisted, name) && !s.wasGiven(shown) {
 				d.ReadSource(name, true)
 			}
-			d.Read(name, &value)
+			d.Read(name, &shown.value)
 			s.assign(name, false)
 		}
 	}
 	for name := range b.settings.All() { // the server does not list one that has been reset
-		if !listed[name] && !privileged(name) && session.Lasting(name) && !strings.Contains(name, ".") && !d.Any(session.ResetAll) && !d.Has(session.Localized, name) {
+		switch {
+		case listed[name], privileged(name), !session.Lasting(name), strings.Contains(name, "."), d.Any(session.ResetAll):
+		case role == epilogue:
 			d.Add(session.Assigned, name)
-			d.ReadSource(name, role == epilogue)
-			s.w.doubts.unlisted = append(s.w.doubts.unlisted, name)
+			d.ReadSource(name, true)
+		case d.Has(session.Localized, name):
+		case d.Has(session.Assigned, name):
+			k.unlisted = append(k.unlisted, name)
+		default:
+			k.unlisted, k.unsettled = append(k.unlisted, name), name
 		}
 	}
 }
 
-// wasGiven reports whether the backend shows a setting as it would without a change by the transaction's code. hash is the value's.
-func (s *Session) wasGiven(name, value, hash string) bool {
-	d, b := &s.w.delta, s.backend
+// shownSetting is an entry of probe.Assigned.
+type shownSetting struct{ name, value, hash, kind, unit string }
+
+func parseShown(entry string) shownSetting {
+	var parts [5]string
+	copy(parts[:], strings.Split(entry, ":"))
+	return shownSetting{fromHex(parts[0]), fromHex(parts[1]), parts[2], parts[3], parts[4]}
+}
+
+// wasGreetedWith reports whether the server reported just that at login, for this value from the startup packet.
+func (s *Session) wasGreetedWith(shown shownSetting, given string) bool {
+	first, has := s.startup.Get(shown.name)
+	return has && first == given && slices.ContainsFunc(session.ParseTime, func(name string) bool {
+		return strings.EqualFold(name, shown.name) && s.greeted.Get(name) == shown.value
+	})
+}
+
+// wasGiven reports whether the backend shows a setting as it would without a change by the transaction's code.
+func (s *Session) wasGiven(shown shownSetting) bool {
+	d, b, name, value := &s.w.delta, s.backend, shown.name, shown.value
 	had, has := b.settings.Get(name)
 	if d.Stands(session.Lent, name) {
 		had, has = s.settings.Get(name)
@@ -211,7 +245,8 @@ func (s *Session) wasGiven(name, value, hash string) bool {
 		has = false
 	}
 	if has && had != session.Blank {
-		return value == had || s.mayBeReal(name) && value == session.Shown(had)
+		return value == had || s.mayBeReal(name) && value == session.Shown(had) ||
+			session.SurelyMeans(had, value, shown.kind, shown.unit) || s.wasGreetedWith(shown, had)
 	}
 	configured, isConfigured := s.class.db.config.values[name]
 	switch first, hasFirst := s.class.loginValue(name); {
@@ -222,7 +257,7 @@ func (s *Session) wasGiven(name, value, hash string) bool {
 	case name == "role":
 		return value == "none"
 	case isConfigured:
-		return isCustom(name) && hash == strconv.FormatInt(configured, 10)
+		return isCustom(name) && shown.hash == strconv.FormatInt(configured, 10)
 	}
 	return value == "" && b.knows(name)
 }
@@ -249,12 +284,25 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 				continue
 			}
 			_, configured := db.config.values[name]
-			if s.neverAsked(name) && !configured && s.lacks(name) && !setsSurely(stmts[:i], name) {
+			if s.neverAsked(name) && !configured && s.lacks(name) && !setsSurely(stmts[:i], name) && !s.beginsBySetting(stmts, i, bind, name) {
 				return refuseWith(errSetByTrigger(name))
 			}
 		}
 	}
 	return step{}
+}
+
+// beginsBySetting reports whether a statement gives the setting a value before it reads it.
+func (s *Session) beginsBySetting(stmts []effects.Statement, i int, bind []byte, name string) bool {
+	switch c := &s.w.script; {
+	case !slices.ContainsFunc(stmts[i].Sets, func(set effects.Setting) bool { return set.Name == name }):
+		return false
+	case bind != nil: // a Parse reads nothing
+		return len(bind) == 0 || s.w.executing != nil && effects.BeginsBySetting(boundText(s.w.executing), name, s.w.executing.Parsed.Lexing)
+	default:
+		return c.active && c.sets == nil && c.next+i < len(c.query.Statements) && &stmts[i] == &c.query.Statements[c.next+i] &&
+			effects.BeginsBySetting(s.statementText(c.next+i), name, s.told.Lexing)
+	}
 }
 
 func (s *Session) neverAsked(name string) bool {

@@ -15,7 +15,7 @@ import (
 
 const (
 	noteBatch = `a: Query create function note() returns trigger language plpgsql as $$ begin perform set_config('app.batch', new.v, false); return new; end $$`
-	runText   = `a: Query create function run(x text) returns void language plpgsql as $$ begin execute 'select ' || x; end $$`
+	runText   = "a: Query " + defineRun
 	similar   = `a: Query select 'abcdefg' % 'abcdef', txid_current() > 0`
 	hardened  = `
 		a: Query create temp table scratch (n int)
@@ -99,6 +99,44 @@ var readBackScripts = map[string]string{
 		MOVE
 		b: Query select current_setting('app.old'), current_setting('app.spelt'), current_user, current_setting('work_mem'), current_setting('lock_timeout')
 		a: ?55000 Query select current_setting('app.stored', true)`,
+	"free text that takes a lock": runText + `
+		a: Run select run($1) <- pg_advisory_lock(4711) | Sync
+		b: Query begin; select run('pg_advisory_lock(4712)'); rollback
+		c: Query select run('pg_advisory_lock(4713), 1 / (txid_current() * 0)')
+		a: Query select pg_advisory_unlock(4711)
+		b: Query select pg_advisory_unlock(4712)
+		c: Query select pg_advisory_unlock(4713)
+		MOVE
+		a: Query select run('1')`,
+	"free text that leaves something on its backend": runText + `
+		a: Query select run('1; create temp table t as select 5 as id')
+		b: Query select run('1; declare c cursor with hold for select 6')
+		c: Query begin
+		c: Query select run('1; listen news')
+		c: Query commit
+		d: Query select run('1; prepare p as select 7')
+		a: Query table t
+		b: Query fetch c
+		d: Query execute p
+		c: Query notify news`,
+	"free text beside statements that the proxy follows": runText + `
+		a: Query prepare p as select 1; select run('abs(1)'); prepare q as select 2
+		b: Query select run('abs(1)')
+		a: Query begin; execute p; select run('abs(1)'); deallocate p; commit
+		MOVE
+		a: Query execute q
+		b: Query select run('1')`,
+	"free text that resets what has a local value": runText + `
+		a: Query set timezone = 'Asia/Tokyo'
+		a: Query begin; set local timezone = 'Asia/Dubai'
+		a: Query select run($$set_config('timezone', null, false)$$); commit
+		MOVE
+		a: Query select current_setting('timezone')`,
+	"a statement that makes a setting and reads it, after free text": runText + `
+		a: Query select run('abs(1)')
+		a: Query do $$ begin perform set_config('app.own_1', '7', true); insert into t values (current_setting('app.own_1')::int); end $$
+		a: Query select 1; select set_config('app.own_2', 'x', false), current_setting('app.own_2')
+		a: Run select set_config('app.own_3', $1, true), current_setting('app.own_3') <- x | Sync`,
 	"free text that is in plain sight": `
 		a: Query create function look(c text) returns void language plpgsql as $$ begin execute format('select from t where %s', c); end $$
 		a: Query create function look_up() returns void language plpgsql as $$ begin execute format('select from t where %s', (select v from t)); end $$
@@ -421,7 +459,7 @@ func TestWhatOnlyTheServerCanTell(t *testing.T) {
 				if got, err := former.Do("Query select current_user where txid_current() > 0"); err == nil && got.Failure() == "" {
 					t.Errorf("got\n%s", got)
 				}
-				wantRows(t, namesake, "Query select current_user where txid_current() > 0", name)
+				wantRows(t, namesake, "Query select current_user where txid_current() > 0", quoted)
 			})
 		}
 		t.Run("a kept cursor after a reload", func(t *testing.T) {
