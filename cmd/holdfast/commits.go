@@ -77,7 +77,7 @@ func printCommitLines(w io.Writer, lines []control.Commit) {
 		if c.Time.IsZero() {
 			when = "not yet; ask again"
 		} else if c.Called {
-			xid, when = "?", "perhaps, by a CALL or DO that began at "+when
+			xid, when = "?", "perhaps, by a CALL, DO or statement that is not understood, which began at "+when
 		}
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", c.Address, c.PID, xid, when)
 	}

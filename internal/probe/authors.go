@@ -11,6 +11,6 @@ const (
 const NamePreparer = `select pg_catalog.pg_logical_emit_message(false, '` + MarkerPrefix + `',
  pg_catalog.concat('` + PreparesRecord + `', $1, ' ', pg_catalog.pg_current_xact_id()))` + ifWritten
 
-// NameCaller comes before a CALL or DO that may commit.
+// NameCaller comes before a CALL or DO that may commit, and a lone statement that is not understood.
 const NameCaller = `select pg_catalog.pg_logical_emit_message(false, '` + MarkerPrefix + `',
  pg_catalog.concat('` + CallsRecord + `', $1, ' ', pg_catalog.extract('epoch', pg_catalog.clock_timestamp())))`

@@ -21,7 +21,7 @@ func (s *Session) namePreparer(stmts []effects.Statement) {
 
 // namesCaller reports whether the prelude must do that.
 func (s *Session) namesCaller(stmts []effects.Statement) bool {
-	return len(stmts) == 1 && stmts[0].MayCommit && s.w.comesFirstInTransaction(stmts) && !s.class.db.analyzer.Builtin()
+	return len(stmts) == 1 && (stmts[0].MayCommit || stmts[0].Flags&effects.Opaque != 0) && s.w.comesFirstInTransaction(stmts) && !s.class.db.analyzer.Builtin()
 }
 
 // blankToken names the client, and no commit.
