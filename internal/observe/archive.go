@@ -32,7 +32,8 @@ const (
 	archiverQuery = `select pg_current_wal_flush_lsn()::text, pg_size_bytes(current_setting('wal_segment_size')),
   current_setting('archive_mode') = 'on', current_setting('archive_library') <> '', current_setting('archive_command'),
   array(select left(name, -6) from pg_ls_dir('pg_wal/archive_status') name where name ~ '^(\w{24}|\w{8}\.history)\.ready$' order by name collate "C"),
-  coalesce(last_failed_wal, ''), failed_count, archived_count from pg_stat_archiver`
+  coalesce(last_failed_wal, ''), failed_count, archived_count,
+  (select coalesce(max(name collate "C"), '') from pg_ls_dir('pg_wal') name where $1 and name ~ '^\w{24}\.\w{8}\.backup$') from pg_stat_archiver`
 )
 
 // unarchived is what the archive may lack. It is zero if nobody keeps count.
@@ -145,11 +146,11 @@ func (k *archivist) step(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	var position, command, failed string
+	var position, command, failed, backup string
 	var size uint64
 	var on, library bool
 	var ready []string
-	if err := k.conn.QueryRow(ctx, archiverQuery).Scan(&position, &size, &on, &library, &command, &ready, &failed, &k.failures, &k.successes); err != nil {
+	if err := k.conn.QueryRow(ctx, archiverQuery, len(k.lost) > 0).Scan(&position, &size, &on, &library, &command, &ready, &failed, &k.failures, &k.successes, &backup); err != nil {
 		return err
 	}
 	if !on { // until a restart
@@ -192,7 +193,9 @@ func (k *archivist) step(ctx context.Context) (err error) {
 	slices.Sort(files)
 	files = slices.Compact(files)
 	k.refusals.noteBacklog(len(files))
-	now.Files, now.Keep = strings.Join(files, " "), now.From
+	// A lost file stays in the watermark, for the next agent or primary, until this server has the label of a later backup.
+	k.lost = slices.DeleteFunc(k.lost, func(name string) bool { return !needs(backup, name) })
+	now.Files, now.Keep = strings.Join(slices.Concat(files, k.lost), " "), now.From
 	for _, name := range files {
 		if _, start, isSegment := parseName(name, size); isSegment && !k.refusals.unwanted(name) {
 			now.Keep = min(now.Keep, start)
@@ -203,6 +206,11 @@ func (k *archivist) step(ctx context.Context) (err error) {
 		return err
 	}
 	return k.offer(ctx, command, library)
+}
+
+// needs reports whether a restore needs a file although the backup with that label, if any, has been taken.
+func needs(label, name string) bool {
+	return strings.TrimSuffix(name, ".history") >= label[:min(len(label), 24)]
 }
 
 func parseName(name string, segmentSize uint64) (timeline uint64, start cluster.LSN, isSegment bool) {

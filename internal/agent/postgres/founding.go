@@ -68,6 +68,30 @@ func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64)
 	return s.saveMark(cluster.Position{Epoch: last, LSN: k.mark.LSN})
 }
 
+// checkTimeline refuses a backup that was recovered as a plain server, if its cluster has since archived another timeline of the same number.
+func (a *archiveAccess) checkTimeline(ctx context.Context, args []string) error {
+	if exists(a.dataPath(restoringFile)) { // the agent has only just recovered it
+		return nil
+	}
+	control, err := a.controlData(ctx)
+	if err != nil {
+		return err
+	}
+	recoveredBy, _, err := a.settingAtStart(ctx, restoreCommand, args)
+	restore, timeline := cmp.Or(a.restore, recoveredBy), control.number("Latest checkpoint's TimeLineID")
+	if err != nil || restore == "" {
+		return err
+	}
+	name := filepath.Base(a.historyPath(timeline))
+	_, _ = a.run(ctx, restore, name)                   // the database's own command may be outdated
+	text, _ := os.ReadFile(filepath.Join(a.dir, name)) // and the archive seldom has the file
+	if archived, _ := cluster.ParseHistory(text, timeline); a.isNamesake(timeline, archived) {
+		return fmt.Errorf("%s is on timeline %d, and the archive has another of that number; restore the backup again and let the agent recover it, "+
+			"or name another archive and its restore_command in agent.settings", a.opts.DataDir, timeline)
+	}
+	return ctx.Err()
+}
+
 // archiveAccess runs the commands of an archive as the server would.
 type archiveAccess struct {
 	*Server

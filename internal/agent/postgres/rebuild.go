@@ -197,7 +197,7 @@ func (m *mender) dropOtherLog(ctx context.Context, history cluster.History) erro
 			err = errors.Join(err, os.Remove(m.dataPath("pg_wal", name)), m.setStatus(name, ""))
 		}
 	}
-	return errors.Join(err, syncDir(m.LogDir()))
+	return errors.Join(err, m.dropOtherSummaries(history), syncDir(m.LogDir()))
 }
 
 // errNotStarted is a rebuilt server that did not start for a reason other than its data. It would not after a copy either.

@@ -46,8 +46,10 @@ func (s *Server) spareSourcesArchive(ctx context.Context) error {
 		return k.trial
 	}
 	why, err := s.mayBeTrial(ctx, from, !from.stated || exists(s.dataPath(archiversFile)))
-	if why == "" {
+	if err != nil {
 		return err
+	} else if why == "" {
+		return a.checkTimeline(ctx, args)
 	}
 	if apart, err := a.isApart(ctx); apart || err != nil {
 		return err
