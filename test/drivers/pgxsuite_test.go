@@ -42,6 +42,9 @@ var timed = []string{
 	"pgx.TestSendBatchHandlesTimeoutBetweenParseAndDescribe",
 }
 
+// noDelayExplains matches the errors that count against a timed test even beside the others: a broken protocol, a statement that is lost or left over, or a crash.
+var noDelayExplains = regexp.MustCompile(`(SQLSTATE |")(08P01|26000|42P05|XX000)\b`)
+
 // What pgx's own set-up script creates, less the roles for kinds of login that the run does not use.
 var pgxSetup = []string{
 	"create extension hstore; create extension ltree; create domain uint64 as numeric(20,0)",
@@ -128,7 +131,7 @@ func buildPgxSuite(t *testing.T, tests map[string][]string) map[string]string {
 	return programs
 }
 
-// runPgxSuite runs the timed tests, and then the whole suite, in which their cancels are only a load on the others.
+// runPgxSuite runs the timed tests, and then the whole suite, in which they may run out of time.
 func runPgxSuite(t *testing.T, programs map[string]string, tests map[string][]string, dsn string, omit ...string) map[string]outcome {
 	pgtest.Exec(t, dsn, pgxSetup...)
 	apart := runPackages(t, programs, tests, dsn, func(name string) bool { return slices.Contains(timed, name) })
@@ -136,7 +139,11 @@ func runPgxSuite(t *testing.T, programs map[string]string, tests map[string][]st
 		t.Fatalf("of the timed tests, only %v ran", slices.Sorted(maps.Keys(apart)))
 	}
 	outcomes := runPackages(t, programs, tests, dsn, func(name string) bool { return !slices.Contains(omit, name) })
-	maps.Copy(outcomes, apart)
+	for name, alone := range apart {
+		if beside := outcomes[name]; beside.action != "fail" || !noDelayExplains.MatchString(beside.output) {
+			outcomes[name] = alone
+		}
+	}
 	return outcomes
 }
 
