@@ -142,7 +142,11 @@ A reviewer of the tests, a model, gave the verdicts from here on.
 | `write_then_reset_lost_at_a_workers_death` was deleted with its fix | Narrower | A test in `internal/netloop` has its place, with no real server. The case passed when it was run again, five times of five, but needs a new worker within 3 s |
 | The relay's simulation allows a fault's errors after a worker's death, and 1.1 s for each successor's verdict | As strict | Only its new runs kill workers. That second can take a request past its 10 s, as [the fix's entry](bugs/checkpoint-omits-session-state.md) says |
 | The tests of trials, of holes in the archive and of plain `SELECT`s | Stricter | They only gain checks |
-| [pgx's six timed tests](bugs/pgx-timers-beside-their-neighbours.md) are judged apart from its others, and the cluster is in memory | As strict as the promise | Their limits and the others' load are the same. The old form demanded that no statement waits for the allowance of replacements, runs again after DDL, or meets a slow fsync |
+| [pgx's six timed tests](bugs/pgx-timers-beside-their-neighbours.md) are judged apart from its others, and the cluster is in memory | Narrower | Their limits are the same, and no promise gives those beside other work. But their checks of cancels and terminations now count only in the quiet run. Beside the others, 08P01, 26000, 42P05 and XX000 count again. Any other failure there could be a delay's |
+| `table_lock_under_a_burst` gave way to a test in `internal/pool` | Narrower | That has no real agent or lock, so CI does not show that the answer comes in time. It adds a table that is not locked. The case passed five times of five on a loaded machine, but rests on 50 ms |
+| The mock agents of `internal/pool` and `internal/relay` say that no backend waits for a table, where they were silent | As strict | No check changed. A real proxy always gets an answer, and takes a failed call for the same one. A slow answer is no longer simulated |
+| `TestCommitsLeavesOutNothingThatHasCommittedOrStillMay` signs its markers | As strict | It imitates today's proxy, with the same checks. `TestCommitsKeepsUnsignedLinesApart` has unsigned ones |
+| `closed_catalog_passes_closed_type` has no direct run, and two rounds in place of five | Stricter | It demands the same 42501, in three forms, and that allowed calls succeed. Its steps passed on a direct connection when run again |
 
 ## The older narrower rows, read again
 

@@ -12,5 +12,6 @@ Cases: `pipelined_requests_wait_in_turn`
 Time behind a request that runs, or that queues for a backend, still does not count. Otherwise a long pipeline could not run on a busy pool. A new worker counts the later requests' waits from its own start.
 
 **Cost.** Two comparisons for each read from a client, and at most 40 entries for a session whose input is waiting.
+A proxy's own freeze counts as an outage. After one of 12 s it refuses every pipelined request that it holds, though the primary is well, where it used to fail only the first. After one of 6 s it serves them.
 
 **Test.** `TestPipelinedRequestsWaitForAPrimaryTogether`, under both protocols. It also fails for a refusal that comes early.
