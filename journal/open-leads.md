@@ -37,9 +37,22 @@ Two more failed on five cores that also ran up to six other clusters and the lin
 
 ## Tests that lack their 20 runs
 
-These joined CI, or changed, with fewer runs beside load: `TestWhatATransactionCosts`, `TestWorkerDiesAtEveryMessage`, `TestStateIsReadBackOrItsUseFails`, `TestWhatOnlyTheServerCanTell`, `TestRandomChangesThatNoTextShows`, `TestATableThatHasLostItsSlotCatchesUp`,
-`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover`, the archive's new tests in `internal/agent/postgres`, the replay's new rows in `test/commit`, and several of the newer cases in `test/known/fixed`, among them Patroni's.
-`TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do.
+These were repeated on 876e990's product, up to 14 clusters at once on six cores.
+
+| Test | Passed | Failures |
+|---|---|---|
+| `TestNoConsumerBeginsBeforeItsSlotIsJudged` with `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` | 19 of 20 | 57P03 in the second's set-up |
+| `TestWhatATransactionCosts` | 14 of 14 | |
+| `TestATableThatHasLostItsSlotCatchesUp` | 12 of 14 | Its `ALTER SUBSCRIPTION` got "tuple concurrently updated", probably from a worker's `disable_on_error`. It now enables only a disabled subscription, and that half passed 15 of 15 |
+| The archive's tests in `internal/agent/postgres`; 22 of the newest cases in `test/known/fixed` | 4 of 4 | |
+| `TestStateIsReadBackOrItsUseFails`, `TestWhatOnlyTheServerCanTell`, `TestRandomChangesThatNoTextShows` | 3 of 3 | |
+| `TestWorkerDiesAtEveryMessage` | 2 of 3 | 57P03, when new workers took up to 7 s |
+| `patroni_direct_consumer_has_gap`, `patroni_slot_skips_commits`, `patroni_copy_misses_changes` | 4, 3 and 2 of 4 | No verdict: a server closed the case's connection |
+| `TestPgxSuiteAgreesWithADirectRun` | 6 of 6 | A seventh was stopped. Several of its tests had failed directly |
+| pgx's six timed tests alone | 25 of 30 | A read of 250 ms passed its limit, in runs whose reads of 10 ms took up to 360 to 570 ms |
+
+All failures but one of the subscription's came in the busiest minutes, when clusters took up to 17 s to open. Starvation is likely, and not proven. The replay's new rows in `test/commit` were not repeated.
+Earlier, `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do.
 
 ## From a line of work that was lost
 

@@ -238,7 +238,10 @@ func TestATableThatHasLostItsSlotCatchesUp(t *testing.T) {
 				if primary = r.PrimaryNode(t); missed {
 					r.awaitLog(primary.Name, "so it is copied again", 1)
 					testkit.Eventually(t, "the second copy", func() error {
-						direct(t, primary.DSN, "alter subscription feed enable") // a worker may have asked for the slot first
+						// A worker that has asked for the slot first disables it. An ALTER that meets it doing so fails.
+						if enabled, _ := ask(t, primary.DSN, "select subenabled::text from pg_subscription"); enabled == "false" {
+							direct(t, primary.DSN, "alter subscription feed enable")
+						}
 						if state, err := ask(t, primary.DSN, "select srsubstate::text from pg_subscription_rel"); state != "r" {
 							return errors.Join(fmt.Errorf("the state is %s", state), err)
 						}

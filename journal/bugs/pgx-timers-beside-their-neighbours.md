@@ -34,3 +34,4 @@ On a large machine the cluster is now in memory, as the yardstick has fsync off.
 **Cost.** About 10 s for each run of the suite. The six no longer show that their limits hold beside other work.
 
 **Test.** Ten runs of the six, two at a time on six cores: the table took at most 95 ms of its 500, the read 281 of its 600, and the cancelled reads 76 of their 1,000. No read ran twice.
+On starved cores [they still fail](../open-leads.md#tests-that-lack-their-20-runs), so nothing may run beside them.
